@@ -507,7 +507,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A car whose repairs were off said that it was idle](bug-port-8-off-said-idle.md)
 - [A slow round trip hid every other fault of a relay](bug-pace-1-2-slowness-hid-other-faults.md)
 - [A relay that made every repair late was kept if it was only a little slower](bug-pace-2-slightly-slower-relay-was-kept.md)
-- [The wait for a quicker relay outlasted the failover's 2 s](bug-meter-2-3-standby-outlasted-the-failover.md)
+- [The wait for a quicker relay outlasted the failover's 2 s](bug-meter-2-standby-outlasted-the-failover.md)
+- [A relay that dropped repairs was left late among slow neighbours](bug-meter-3-relay-that-drops-repairs-left-late.md)
 - [A thin stream's reserve went to whoever asked first](bug-K7-reserve-went-to-the-first.md)
 - [Repairs are bought that are likelier to be late than not](bug-J40-unlikely-repairs.md)
 - [A sender's count of its stream's spending read high](bug-J45-senders-count-read-high.md)

@@ -22,7 +22,7 @@ We also drew 200 scenarios with up to eight failed relays, and 200 with one or t
 A limit of 680 ms on that wait was too short for nine relays.
 
 **What is left.** A stream at the least rate that has only just begun pays for a try every 110 ms, since its receivers are lent half of what it earns. If it takes three slow relays for a slow
-cell, and the only quick one comes last of nine, it needs up to 2.3 s. [One deadline](bug-meter-2-3-standby-outlasted-the-failover.md) has since mended that.
+cell, and the only quick one comes last of nine, it needs up to 2.3 s. [One deadline](bug-meter-2-standby-outlasted-the-failover.md) has since mended that.
 
 **Cost.** In the slow cells a run's worst failover takes 980 ms on average, against 920. With many failed relays it takes 770, against 900.
 

@@ -8,7 +8,7 @@ A city with no positions makes every site a neighbour.
 **Cause.** A slow winner stood by until every other relay had been tried, 60 ms apart. The way out for a slow cell did not apply, since the first answer came while the dead relay was still only doubted.
 
 **Fix.** A stream whose relay is doubted or silent moves to a fit winner 1.2 s after the trouble began, at the latest. The tester's case then took 1.5 to 1.7 s.
-That was not enough, and [one deadline](bug-meter-2-3-standby-outlasted-the-failover.md) has replaced it.
+That was not enough, and [one deadline](bug-meter-2-standby-outlasted-the-failover.md) has replaced it.
 
 **Cost.** Such a failover is still slower than in 0.4.0. A quick relay that is tried after that time must be found from the slow one.
 

@@ -1,6 +1,6 @@
 # What 3,000 fresh seeds still break
 
-A model ran seeds 88300000 to 88302999, before the change to [the standby](bug-meter-2-3-standby-outlasted-the-failover.md). 23 failed, none on promises 1 to 3.
+A model ran seeds 88300000 to 88302999, before the change to [the standby](bug-meter-2-standby-outlasted-the-failover.md). 23 failed, none on promises 1 to 3.
 
 | seeds | clause | cause |
 | --- | --- | --- |

@@ -79,12 +79,15 @@ Result<> save(FleetFolder& folder, const std::vector<std::filesystem::path>& pat
   for (const Result<wire::Identity>& identity : made) {
     if (identity) list_renewed_file(folder, identity->credential);
   }
+  std::vector<uint8_t> elsewhere(paths.size());  // not bits, since several threads write it
   const auto draft = [&](size_t i) {
-    return made[i] && lies_in(folder, paths[i]) ? wire::save_identity(folder.draft_of(paths[i]), *made[i])
-                                                : Result<>();
+    if (!made[i]) return Result<>();
+    if (lies_in(folder, paths[i])) return wire::save_identity(folder.draft_of(paths[i]), *made[i]);
+    elsewhere[i] = 1;
+    return Result<>();
   };
   const auto write_elsewhere = [&](size_t i) {
-    if (!made[i] || lies_in(folder, paths[i])) return Result<>();
+    if (elsewhere[i] == 0) return Result<>();
     if (const Result<> saved = wire::save_identity(behind_link(paths[i]), *made[i]); !saved)
       made[i] = fail(saved.error());
     return Result<>();

@@ -38,6 +38,21 @@ class References : public TripTest {
     return found;
   }
 
+  // The scene is too hard for a frame whose reference is over `reach` frames old, and for the `hold` frames
+  // after one. Each frame is 'r' if it is reduced, and '-' if not.
+  std::string frames_of_a_hard_scene(int length, int reach, int hold) {
+    std::string frames;
+    int left = 0;
+    count(length, [&](const ReferenceState& state) {
+      const bool hard = state.key_wanted || (state.decoded & ((1U << reach) - 1)) == 0;
+      left = hard ? hold + 1 : state.whole_wanted ? 0 : std::max(0, left - 1);
+      trip->camera.coverage = left > 0 ? kHardScene : Coverage{};
+      frames += left > 0 ? 'r' : '-';
+      return false;
+    });
+    return frames;
+  }
+
   // The far receiver gets no frame whole. A key frame of the usual size has that coverage. Each frame is
   // 'r' if it is reduced, 'k' if it is a whole key frame, and '-' if it builds on one that is lost there.
   std::string minute_with_a_bad_link(const Coverage& of_key) {
@@ -123,23 +138,13 @@ TEST_F(References, TheLimitsHoldBesideAReceiverThatLosesNothingButWhoseFeedbackI
   }
 }
 
-// The scene is too hard for a frame whose reference is over four frames old, and for the 30 frames after one.
 TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularOrNotAtAll) {
   for (const bool cellular : {true, false}) {
     start_source({.floor_bytes_per_s = 6'000 / 0.033, .nominal_bytes_per_s = 24'000 / 0.033}, true);
     trip->drops = [=](const Datagram& datagram) {
       return Street::car_at(datagram.from) == kFar && (datagram.path == Datagram::Path::kDirect || !cellular);
     };
-    std::string frames;
-    int left = 0;
-    count(cellular ? 1818 : 330, [&](const ReferenceState& state) {
-      left = state.key_wanted || (state.decoded & 0xf) == 0 ? 31
-             : state.whole_wanted                           ? 0
-                                                            : std::max(0, left - 1);
-      trip->camera.coverage = left > 0 ? kHardScene : Coverage{};
-      frames += left > 0 ? 'r' : '-';
-      return false;
-    });
+    const std::string frames = frames_of_a_hard_scene(cellular ? 1818 : 330, 4, 30);
     EXPECT_EQ(frames.find(std::string(151, 'r')), std::string::npos) << cellular;
     EXPECT_GT(std::ranges::count(frames, 'r'), 0);
     EXPECT_LT(std::ranges::count(frames, 'r'), 454);
@@ -154,15 +159,7 @@ TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularIfTheC
   trip->drops = [](const Datagram& datagram) {
     return Street::car_at(datagram.from) == kFar && datagram.path == Datagram::Path::kDirect;
   };
-  std::string frames;
-  int left = 0;
-  count(600, [&](const ReferenceState& state) {
-    const bool hard = state.key_wanted || (state.decoded & 0x7) == 0;
-    left = hard ? 11 : state.whole_wanted ? 0 : std::max(0, left - 1);
-    trip->camera.coverage = left > 0 ? kHardScene : Coverage{};
-    frames += left > 0 ? 'r' : '-';
-    return false;
-  });
+  const std::string frames = frames_of_a_hard_scene(600, 3, 10);
   EXPECT_EQ(frames.find(std::string(51, 'r')), std::string::npos) << frames;
   EXPECT_GT(std::ranges::count(frames, 'r'), 0);
   EXPECT_LE(std::ranges::count(frames, 'r'), 150);

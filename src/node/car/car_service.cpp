@@ -182,7 +182,7 @@ Instant CarService::look_for_trouble() {
 
 void CarService::follow_late_renewal() {
   LateRenewal& late = member_files_.late_renewal;
-  if (closing_ || !late.valid() || late.wait_for(0s) != std::future_status::ready) return;
+  if (closing_ || !late.valid() || !is_answered(late)) return;
   if (late.get().first) {
     if (!std::exchange(late_renewal_seen_, true)) reload_in_background();
     return;
@@ -432,8 +432,7 @@ Result<> CarService::watch(const Target& target, const std::optional<std::string
 bool CarService::unwatch(const Target& target) {
   std::promise<void> ended;  // as it goes, after the outlet
   const std::shared_ptr<Outlet> outlet = ask(network_.loop(), [&] {
-    std::erase_if(viewers_ending_,
-                  [](const auto& each) { return each.second.wait_for(0s) == std::future_status::ready; });
+    std::erase_if(viewers_ending_, [](const auto& each) { return is_answered(each.second); });
     viewers_ending_.emplace_back(target, ended.get_future());
     return stop_showing(target);
   });

@@ -8,12 +8,12 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "node/io/ask_disk.h"
 
 namespace sidelink::node {
 namespace {
 
 constexpr const char* kName = "state";
-constexpr int kReadTries = 3;
 constexpr std::string_view kUnreadMark = ".unread-";
 constexpr std::string_view kDamagedMark = ".damaged";
 
@@ -98,10 +98,9 @@ Result<Reading> read_once(const std::filesystem::path& path, std::optional<CarId
 }
 
 Result<Reading> read_state(const std::filesystem::path& path, std::optional<CarId> car) {
-  Result<Reading> reading = read_once(path, car);
-  for (int tries = 1; tries < kReadTries && reading && reading->outcome != kWhole; ++tries)
-    reading = read_once(path, car);
-  return reading;
+  return read_with_retries(
+      [&] { return read_once(path, car); },
+      [](const Result<Reading>& reading) { return !reading || reading->outcome == kWhole; });
 }
 
 void set_aside(const std::filesystem::path& path, const std::filesystem::path& place) {

@@ -13,9 +13,18 @@ inline Overdue& disk_questions() {
   return questions;
 }
 
-template <typename T>
-bool is_answered(const std::future<T>& answer) {
+template <typename Future>
+bool is_answered(const Future& answer) {
   return answer.wait_for(0s) == std::future_status::ready;
+}
+
+// A read may fail once and then work. Gives the first result that is `settled`, or else the last.
+template <typename Read, typename Settled>
+auto read_with_retries(Read read, Settled settled) {
+  constexpr int kTries = 3;
+  auto result = read();
+  for (int tries = 1; tries < kTries && !settled(result); ++tries) result = read();
+  return result;
 }
 
 // Waits for the answer, but only a moment if an earlier question is still open. The work must own all that it

@@ -86,16 +86,14 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
   return fail("{}: not signed by the fleet of {}", name, config.city.string());
 }
 
-bool is_ready(const LateRenewal& read) { return read.wait_for(0s) == std::future_status::ready; }
-
 // A car waits for a slow disk only if it can do nothing without what is stored there. Gives the read if it is
 // still under way, or has failed.
 LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& credential, wire::Trust& trust,
                                 WallTime wall, const MemberFiles* running) {
   LateRenewal read = running != nullptr ? running->late_renewal : LateRenewal();
-  const bool begun = read.valid() && (!is_ready(read) || read.get().first);
+  const bool begun = read.valid() && (!is_answered(read) || read.get().first);
   if (!begun) read = ask_disk([data = config.data, trust] { return read_renewal(data, trust); }).share();
-  const bool late = !is_ready(read);
+  const bool late = !is_answered(read);
   // What it runs on may have come from that file, or gone into it since the read began.
   if (running != nullptr && (begun || late || !read.get().first))
     take_if_better(credential, running->identity.credential, trust);
@@ -186,9 +184,8 @@ void keep_city(const MemberConfig& config, const wire::City& city) {
 }
 
 RenewalRead read_renewal(const std::filesystem::path& data, wire::Trust known) {
-  constexpr int kTries = 3;
-  auto found = load_renewal(data, known);
-  for (int tries = 1; tries < kTries && !found; ++tries) found = load_renewal(data, known);
+  auto found = read_with_retries([&] { return load_renewal(data, known); },
+                                 [](const auto& read) { return read.has_value(); });
   return {std::move(found), std::move(known)};
 }
 
@@ -247,7 +244,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   // The stored records may have brought the key that signed it.
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
   if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good) {
-    const bool unread = late.valid() && is_ready(late) && !late.get().first;
+    const bool unread = late.valid() && is_answered(late) && !late.get().first;
     return unread
                ? fail("{}. Without that renewal, {}", late.get().first.error().message, good.error().message)
                : fail(good.error());

@@ -1,10 +1,10 @@
 # The wait for a quicker relay outlasted the failover's 2 s
 
-**Found by** a model that tested from outside, as meter-2 and meter-3. They are what the fix of [turn-1](bug-turn-1-many-slow-neighbours.md) left. The same change mends most of what was
+**Found by** a model that tested from outside, as meter-2. It is what the fix of [turn-1](bug-turn-1-many-slow-neighbours.md) left. The same change mends [meter-3](bug-meter-3-relay-that-drops-repairs-left-late.md), and most of what was
 [left of K8](bug-K8-three-relays-at-once.md).
 
-**How it showed.** Every neighbour was 26 to 40 ms away. A relay that died just after a round was replaced after 2.05 to 2.15 s. One that dropped repairs was replaced after 2.2 s among nine sites, and after
-5.2 s among 40. And a new thin stream took three slow answers for a slow cell, so it found the one quick relay of nine only after 2.1 to 2.3 s.
+**How it showed.** Every neighbour was 26 to 40 ms away. A relay that died just after a round was replaced after 2.05 to 2.15 s.
+And a new thin stream took three slow answers for a slow cell, so it found the one quick relay of nine only after 2.1 to 2.3 s.
 
 **Cause.** A slow winner stands by while the other relays are tried. That wait had two exits, a cap of 1.2 s and a guess that the cell is slow. Each applied to only some troubles, and both ran from when the
 trouble was noticed, which is up to 1.5 s after the fault.
@@ -25,11 +25,11 @@ run's worst failover.
 **What lost.** Not trying again a relay that had answered slowly in the last 2 s left only 3 of the slow cells failing. But a spike then hid the one quick relay for too long, in 1 of 100 seeds of
 `ThinStream.FailsOverInTimeWhenThreeRelaysFailTogether`.
 
-On the real programs, the scripts of meter-2, meter-3 and turn-1 now take 1.3 to 1.8 s, also among 40 sites.
+On the real programs, the scripts of meter-2 and turn-1 now take 1.3 to 1.8 s, also among 40 sites.
 
 **What is left.** The chosen relay can die just after its answer, which shows only after the move. A new thin stream in a slow cell has no time for that, and needs up to 2.7 s. A shorter wait is what lost the one quick relay of nine.
 `KnownBugOfSlowCells.ANewThinStreamSurvivesTheDeathOfTheRelayThatItChose` is expected to fail.
 
 **Cost.** A new stream in a slow cell tries every relay before it takes one, where it tried three.
 
-**Test.** Both tests of `ManySlowNeighbours`, `SlowCell.ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst`, and `Recovery.ANewThinStreamFindsTheOneQuickRelayOfNineInTime`, which was expected to fail.
+**Test.** `ManySlowNeighbours.ARelayThatDiesOrLagsJustAfterARoundIsLeftInTime`, `SlowCell.ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst`, and `Recovery.ANewThinStreamFindsTheOneQuickRelayOfNineInTime`, which was expected to fail.
