@@ -10,6 +10,7 @@
 
 **What lost.** Believing them would show a lagging camera as fresh, since they are the same whatever its lag. Saying so after the first would blame ffmpeg, whose first report often bears its first frame's timestamp.
 
-**Cost.** Such a camera still needs `require_reports = false`, which 0.4.0 did not ask for.
+**Cost.** Such a camera still needs `require_reports = false`, which 0.4.0 did not ask for. That is the intended cost of K3, and no open bug:
+its reports hold no evidence of a frame's age. `CaptureClock.ReportsThatRepeatAFramesTimestampGiveVideoOnlyIfNoneAreRequired` pins it.
 
 **Test.** `CaptureClock.ACameraWhoseReportsSayNothingIsNotToldThatItSendsNone` failed before.

@@ -8,6 +8,7 @@
 
 **Fix.** The refusal stays, since any user could otherwise close its socket to pass for root. It is now logged, at most once a minute, and the changelog gives the step.
 
-**Cost.** Such a client must be changed.
+**Cost.** Such a client must be changed. That is the intended cost of checking users, and no open bug: the client can have closed its socket before the car first runs, so no
+earlier look would help. `LocalUsers.BothWaysFindTheOwnerOfASocketUntilItIsClosed` pins that a closed socket has no user.
 
 **Test.** `test_a_client_that_does_not_wait_for_its_answer_is_named_in_the_log` failed before.

@@ -6,4 +6,9 @@
 
 **Cause.** The fixes that keep the record true added both. The manual described them, but the changelog gave no step.
 
-**Fix.** The changelog gives it. No code changed, so there is no test.
+**Fix.** The changelog gives it. No code changed.
+
+**Cost.** A reader of 0.4.0's formats must be changed. That is the intended cost of those fixes, and no open bug. Without a break, the record would claim that a view lasted while the car was off, and without
+the blanks its film would differ from the screen.
+
+**Test.** `RecordLines.ARunBeginsWithABreakThatHasNoTime` and `DriverRecord.ABlankHasItsWordsInThePlaceOfAJpegFile` pin both forms, byte for byte.

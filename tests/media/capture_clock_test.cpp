@@ -280,6 +280,18 @@ TEST(CaptureClock, ACameraWhoseReportsSayNothingIsNotToldThatItSendsNone) {
   }
 }
 
+// Such reports are the same whatever the camera's lag.
+TEST(CaptureClock, ReportsThatRepeatAFramesTimestampGiveVideoOnlyIfNoneAreRequired) {
+  for (const bool required : {true, false}) {
+    CaptureClock clock({.require_reports = required});
+    for (int n = 0; n < 3000; ++n) {
+      clock.time_of(ticks(nominal(n)), Instant{from_ms(nominal(n))});
+      if (n % 150 == 10) clock.on_report({0, 0, ticks(nominal(n)), Instant{from_ms(nominal(n) + 7)}});
+      ASSERT_EQ(clock.doubt().empty(), !required) << n;
+    }
+  }
+}
+
 TEST(CaptureClock, TheFirstReportTellsASlipBeforeItFromALag) {
   const auto arrival = [](int n) { return nominal(n) + (n < 6 ? 0 : 67); };
   EXPECT_LT(most_from(ages(600, arrival, nominal, {}, {{arrival, nominal}}), 11), 1);

@@ -34,6 +34,11 @@ TEST(DriverRecord, PicturesThatAreNotKeptKeepTheirPlace) {
   EXPECT_EQ(kept, "P-P-P-P-P-");
 }
 
+TEST(DriverRecord, ABlankHasItsWordsInThePlaceOfAJpegFile) {
+  EXPECT_EQ(write_entry({.unix_micros = 7, .output = "ahead", .lost = "no view"}),
+            std::string(7, '\0') + "\007\005ahead\014lost\tno view");
+}
+
 TEST(DriverRecord, ACarThatDoesNotStartTouchesNothing) {
   const ScratchFolder folder;
   const std::filesystem::path seen = folder.path() / kRecordFolder;

@@ -42,6 +42,11 @@ class RecordLines : public testing::Test {
   std::string text;
 };
 
+TEST_F(RecordLines, ARunBeginsWithABreakThatHasNoTime) {
+  drive("l");
+  EXPECT_EQ(text, "\tahead\n1970-01-01T00:00:00.000Z\tahead\tlost\t\tno reason\n");
+}
+
 TEST_F(RecordLines, AWholeRecordProvesEveryGap) {
   drive("llvvvlllllvvlv");
   EXPECT_EQ(proved(), "llvvvlllllvvl ");

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "base/random.h"
 #include "support/known_bug.h"
 
@@ -77,6 +79,26 @@ TEST(ReportAges, ALagThatWaversDoesNotAddUp) {
           << jitters << " " << to_seconds(time);
     }
   }
+}
+
+// The lag of 0.4 s has each of these added to it for 200 s in turn.
+Duration error_after_eight_hours(std::array<Duration, 3> wave, int ppm) {
+  ReportAges ages;
+  Duration error{};
+  for (Duration time{}; time < 8h; time += 1s) {
+    const Duration lag = time < 15s ? 0us : 400ms + wave.at(time / 200s % 3);
+    error = ages.of(kDate + time, Instant{time + time * ppm / 1'000'000 + lag}).value() - lag;
+  }
+  return error;
+}
+
+TEST(KnownBug, ALagThatWaversOverMinutesAddsUpOrWearsAway) {
+  EXPECT_NEAR(to_ms(error_after_eight_hours({0ms, 45ms, 45ms}, 0)), 0, 120);
+  const Duration falls_in_steps = error_after_eight_hours({0ms, 45ms, 20ms}, 0);
+  const Duration rises_in_steps = error_after_eight_hours({0ms, 20ms, 45ms}, 0);
+  const Duration drifts_meanwhile = error_after_eight_hours({0ms, 45ms, 45ms}, 50);
+  for (const Duration error : {falls_in_steps, rises_in_steps, drifts_meanwhile})
+    known_bug([&] { EXPECT_NEAR(to_ms(error), 0, 120); });
 }
 
 TEST(ReportAges, ASuddenLagThatNothingExplainsGivesNoAgeUntilItEnds) {
