@@ -370,6 +370,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`reconcile` added a SIM's subtotal to its records](bug-chest-4-subtotal-added-to-records.md)
 - [`reconcile` missed a range of dates, and stamps among zeros](bug-latch-5-ranges-of-dates.md)
 - [Every guess at dates left `reconcile` a form that it missed](bug-chest-3-no-guess-at-dates.md)
+- [The tests of key procedures waited for a seat that the viewer already had](bug-test-of-a-move-waited-for-a-second-seat.md)
 - [Some subtotals were still added to their records](bug-latch-6-subtotals-still-added.md)
 - [`reconcile` refused sound files](bug-latch-7-sound-files-refused.md)
 - [A car that rejoined a stream counted from zero](bug-ledger-1-rejoin-from-zero.md)

@@ -132,6 +132,21 @@ class Member:
         until(f"{self.name}'s {name} reaches {target}", lambda: self.metric(name) >= target)
 
 
+def move_with_new_handshakes(sender: Member, viewer: Member, relay: Member, site: int) -> None:
+    """It shows that their keys work now."""
+    before = {name: relay.metric(name) for name in ("attaches_total", "seats_total")}
+    # A stall may have sent the stream there already. Only a new one cannot go back to those sessions.
+    has_sessions = relay.metric("cars") > 0
+    for car in (sender, viewer):
+        car.api("PUT", "site", site=site)
+    if has_sessions:
+        viewer.await_more("frames_received_total", 15)
+        sender.api("DELETE", "streaming")
+        sender.api("PUT", "streaming")
+    until(f"both are at {site}", lambda: all(relay.metric(name) > before[name] for name in before))
+    viewer.await_more("frames_received_total", 15)
+
+
 class FleetTest(unittest.TestCase):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory())) / "fleet"

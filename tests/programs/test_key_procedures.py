@@ -4,7 +4,7 @@ import base64
 import shutil
 import tomllib
 
-from fleet import Member, until
+from fleet import Member, move_with_new_handshakes, until
 from homes import CITY, LIST, HomesTest
 
 
@@ -32,16 +32,7 @@ class KeyProcedures(HomesTest):
             member.reload()
 
     def assert_served(self, viewer: Member, site: int) -> None:
-        """A move needs a new handshake, so it shows that the keys work now."""
-        cars, other = (self.sender, viewer), (site + 1) % len(self.relays)
-        for car in cars:  # since a failover may have taken them to that site already
-            car.api("PUT", "site", site=other)
-        until(f"neither is at {site}", lambda: all(car.api("GET", "status")["relay"] != site for car in cars))
-        before = {name: self.relays[site].metric(name) for name in ("attaches_total", "seats_total")}
-        for car in cars:
-            car.api("PUT", "site", site=site)
-        until(f"both are at {site}", lambda: all(self.relays[site].metric(n) > before[n] for n in before))
-        viewer.await_more("frames_received_total", 15)
+        move_with_new_handshakes(self.sender, viewer, self.relays[site], site)
 
     def stolen_car_sees_nothing(self) -> bool:
         before = self.stolen.metric("frames_received_total")

@@ -1,6 +1,6 @@
 """The key rotations of docs/security.md, step by step, on a running fleet."""
 
-from fleet import GENERATED, FleetTest, Member, until, watching
+from fleet import GENERATED, FleetTest, Member, move_with_new_handshakes, until, watching
 
 
 class Rotation(FleetTest):
@@ -16,12 +16,7 @@ class Rotation(FleetTest):
             member.reload()
 
     def assert_served_at(self, site: int) -> None:
-        """A move needs a new handshake, so it shows that the keys work now."""
-        before = {name: self.relays[site].metric(name) for name in ("attaches_total", "seats_total")}
-        for car in (self.sender, self.receiver):
-            car.api("PUT", "site", site=site)
-        until(f"both are at {site}", lambda: all(self.relays[site].metric(n) > before[n] for n in before))
-        self.receiver.await_more("frames_received_total", 15)
+        move_with_new_handshakes(self.sender, self.receiver, self.relays[site], site)
         until("that site is billed", lambda: self.billed("--site", str(site)) > 0)
 
     def test_relay_keys(self) -> None:
