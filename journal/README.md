@@ -574,7 +574,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A new site's restart recorded the loss of every disk](bug-folio-1-restarted-newcomer.md)
 - [Disks that were put back by several lives escaped a late witness](bug-folio-2-lives-counted-again.md)
 - [A site that never ran counted as a lost disk](bug-folio-3-site-that-never-ran.md)
-- [A loss of disks that ran 0.4.0 is still dated by slow clocks](bug-folio-4-lost-disks-of-0.4.0.md)
+- [Slow clocks outvoted the survivors of a loss](bug-folio-4-lost-disks-of-0.4.0.md)
+- [A damaged relay of 0.4.0 passed for sound](bug-books-7-damaged-old-relay.md)
+- [A relay's own file passed for a backup](bug-books-8-own-file-as-a-backup.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)
 - [Fleet bills queued, at a request for each question](bug-J31-a-request-for-each-question.md)

@@ -16,7 +16,21 @@ claiming the old stamp would make every witness of the later lives cry rollback.
 
 **Cost.** Sixteen bytes in each hello between relays, and for each site on disk. A start takes one more write.
 
-**What is left.** A witness can still be missed if either relay restarts within a second of their first meeting again, or if the disk has 32 earlier starts that wait for another witness.
-
 **Test.** `LateWitnesses.FindOutThreeDisksThatHaveRestartedSinceTheyCaughtUp`, seen to fail without the fix. Two more show that a disk which only restarted, or was regained from a majority,
 raises no doubt. It was not tried on real processes.
+
+## Two gaps that were left
+
+**How they showed,** in virtual time. The witness heard the put-back disks, but its answers were lost, and either side then restarted. Or the disks already had 32 starts that waited for another
+witness. The bill stayed sure both times.
+
+**Cause.** The witness moved on to the new life's stamp as soon as that life could hear it, and kept the old one only in memory. A disk noted no start past the 32nd.
+
+**Fix.** A hello now says that its sender has had the witness's stamp, and has stored what it showed. Only then does the witness move on. A disk keeps every start that waits.
+
+**What lost,** on paper. To drop the oldest start moves the gap. To join two starts makes a witness of the life between them cry rollback.
+
+**Cost.** One more hello when two relays meet. While a witness is missing, each restart that catches up can add about 90 bytes to the record, without a limit.
+
+**Test.** `LateWitnesses.FindOutThreeDisksThoughEitherSideRestartsAsTheyMeetAgain` and `LateWitnesses.FindOutThreeDisksHoweverManyEarlierStartsWaitForAnotherWitness`, both seen to fail without the
+fix. They were not tried on real processes.

@@ -38,5 +38,7 @@ reaches that far too. No clock that is stepped later has a say in it.
 
 **Test.** `LossDates.ALossReachesADayThatBeganAfterItsDisksWereLastHeard`, seen to fail without the fix. It was not tried on real processes.
 
-**What is left.** If every survivor has restarted too, nothing measures the time since. Three clocks that are slow then look just like two that are fast, and to believe the two would let them put all
-bills in doubt. So that has no fix. `KnownBug.ALossIsDatedBySlowClocksIfTheLostDisksWereLastHeardOnAnEarlierDay` shows it.
+## Survivors that had restarted
+
+Nothing then measures the time since. We first held that this had no fix, because three slow clocks look just like two fast ones. [The survivors' clocks now count](bug-folio-4-lost-disks-of-0.4.0.md),
+since a doubt that a fast clock raises can be ended and a low bill cannot.

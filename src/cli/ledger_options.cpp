@@ -23,6 +23,7 @@ struct Source {
   size_t threads = 1;
   bool is_file = false;  // then a failure to read is bad input, and not an unsure ledger
   Witnesses witnesses{};
+  std::string doubt{};  // of any bill from it
 };
 
 Result<int> read_and_use(const Source& source, const Filter& filter, const Grouping& grouping,
@@ -40,7 +41,7 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
     return kept = kept.and_then([&] { return bill.lines.add(lines); });
   };
   const auto read = [&] {
-    const auto& [layout, ask, threads, is_file, witnesses] = source;
+    const auto& [layout, ask, threads, is_file, witnesses, doubt] = source;
     Result<> done = check_against_archives(layout, filter, witnesses.archives, ask, threads);
     if (done) done = read_bill_in_slices(layout, filter, finer, ask, keep, threads);
     return done ? earlier.read(layout, ask, threads, whole_shards) : done;
@@ -50,7 +51,7 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
   if (!doubts) return source.is_file ? Result<int>(fail(doubts.error())) : unsure(doubts.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
-  bill.warning = doubts->warning();
+  bill.warning = source.doubt.empty() ? doubts->warning() : source.doubt;
   if (bill.warning.empty()) bill.warning = earlier.warning();
   if (bill.warning.empty()) {
     earlier.note_as_sure();
@@ -121,7 +122,10 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
     });
   return open_backup(options.backup).and_then([&](const AskSite& ask) {
     return narrow_to_backup(options.backup, *filter).and_then([&](const Filter& narrowed) {
-      return read_and_use({.layout = lone_layout(), .ask = ask, .is_file = true}, narrowed, grouping, use);
+      return doubt_of_backup(options.backup).and_then([&](const std::string& doubt) {
+        return read_and_use({.layout = lone_layout(), .ask = ask, .is_file = true, .doubt = doubt}, narrowed,
+                            grouping, use);
+      });
     });
   });
 }

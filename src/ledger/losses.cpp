@@ -11,8 +11,9 @@ constexpr uint32_t kEmptied = 1;   // earlier releases used kAccepted for it, wi
 constexpr uint32_t kMadeUp = 2;
 constexpr uint32_t kLastSeen = 3;            // `up` is the time
 constexpr uint32_t kReach = kLastStatedTag;  // `up` is the first day that was open at its date
-constexpr uint32_t kDated = 2 << 16;   // plus the home. `up` is its time, and `down` a majority of the homes
-constexpr uint32_t kCopied = 1 << 16;  // plus the home. The site's own has the life that it is back in
+constexpr uint32_t kDated = 2 << 16;  // plus the home. `up` is its time, and `down` a majority of the homes
+constexpr uint32_t kSurvived = 3 << 16;  // plus the home. `up` is its time negated, so that the earliest wins
+constexpr uint32_t kCopied = 1 << 16;    // plus the home. The site's own has the life that it is back in
 
 WallTime time_of(const Mark& mark) { return WallTime{std::chrono::seconds(mark.serial)}; }
 
@@ -34,10 +35,25 @@ Row copied_row(const Row& accepted, SiteId home) {
   return row_of(accepted.key.shard(), SiteId{mark.number}, time_of(mark), kCopied + raw(home), 1, 0);
 }
 
+bool is_of_a_home(const Mark& mark, uint32_t tag) { return mark.tag >> 16 == tag >> 16; }
+
+constexpr uint64_t negated(uint64_t seconds) { return UINT32_MAX - seconds; }
+
+Row survived_row(Shard shard, const Mark& loss, SiteId home, WallTime time) {
+  return row_of(shard, SiteId{loss.number}, time_of(loss), kSurvived + raw(home),
+                negated(time.time_since_epoch().count()), 0);
+}
+
+WallTime survivors_time(const Row& row) { return WallTime{std::chrono::seconds(negated(row.up))}; }
+
 bool is_accepted(const Mark& mark) { return mark.tag == kAccepted && mark.serial != 0; }
 
 Mark mark_for(const Loss& loss) {
   return {raw(loss.site), static_cast<uint64_t>(loss.when.time_since_epoch().count())};
+}
+
+bool is_about(const Mark& mark, const Loss& loss) {
+  return mark.number == raw(loss.site) && time_of(mark) == loss.when;
 }
 
 bool closed_before(WallTime date, const ClosedDays& days, Day day) {
@@ -67,6 +83,10 @@ Row last_seen_row(const Row& loss, WallTime time) {
                 time.time_since_epoch().count(), 0);
 }
 
+Row survivor_row(const Row& loss, SiteId home, WallTime time) {
+  return survived_row(loss.key.shard(), mark_of(loss.key), home, time);
+}
+
 const Row* Losses::find(Mark mark, uint32_t tag) const {
   mark.tag = tag;
   const RowKey key = marked_key(rows_.front().key.shard(), Section::kLosses, mark);
@@ -81,7 +101,7 @@ std::optional<WallTime> Losses::date_of(const Loss& loss) const {
   uint64_t majority = UINT64_MAX;
   for (const Row& row : rows_) {
     const Mark mark = mark_of(row.key);
-    if (mark.tag < kDated || mark.number != raw(loss.site) || time_of(mark) != loss.when) continue;
+    if (!is_of_a_home(mark, kDated) || !is_about(mark, loss)) continue;
     times.emplace_back(std::chrono::seconds(row.up));
     majority = std::clamp<uint64_t>(row.down, 1, majority);
   }
@@ -137,7 +157,7 @@ std::vector<Row> Losses::for_backup(const Losses& before, const Layout& layout,
   std::vector<Row> rows = before.verdicts(layout);
   std::ranges::copy_if(rows_, std::back_inserter(rows), [&](const Row& row) {
     const Mark mark = mark_of(row.key);
-    const bool mends = mark.tag == kMadeUp || (kCopied <= mark.tag && mark.tag < kDated);
+    const bool mends = mark.tag == kMadeUp || is_of_a_home(mark, kCopied);
     return !mends || std::ranges::count(before.rows_, row.key, &Row::key) > 0;
   });
   for (const Loss& loss : all()) {
@@ -166,6 +186,18 @@ std::vector<Row> Losses::dates(SiteId home, WallTime now, size_t majority) const
     if (!is_plausible(day_of(now)) || find(mark_for(loss), kDated + raw(home)) != nullptr) continue;
     rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kDated + raw(home),
                           now.time_since_epoch().count(), majority));
+  }
+  return rows;
+}
+
+std::vector<Row> Losses::corrections(SiteId home, WallTime now) const {
+  std::vector<Row> rows;
+  for (const Loss& loss : all()) {
+    const Row* said = find(mark_for(loss), kSurvived + raw(home));
+    const std::optional<WallTime> date = date_of(loss);
+    // A clock that reads less than the majority's did has gone wrong, and has not been set right.
+    if (said != nullptr && date && by_majority(loss, *date) <= now && now < survivors_time(*said))
+      rows.push_back(survived_row(said->key.shard(), mark_for(loss), home, now));
   }
   return rows;
 }
@@ -205,10 +237,18 @@ std::vector<SiteId> Losses::to_copy(SiteId home) const {
   return sites;
 }
 
+WallTime Losses::by_majority(const Loss& loss, WallTime date) const {
+  const Row* seen = find(mark_for(loss), kLastSeen);
+  return seen == nullptr ? date : std::max(date, WallTime{std::chrono::seconds(seen->up)});
+}
+
 // Late entries that were lost had been due in the first day that was still open.
 Day Losses::reach_of(const Loss& loss, WallTime date, const ClosedDays& days) const {
-  if (const Row* seen = find(mark_for(loss), kLastSeen))
-    date = std::max(date, WallTime{std::chrono::seconds(seen->up)});
+  date = by_majority(loss, date);
+  for (const Row& row : rows_) {
+    const Mark mark = mark_of(row.key);
+    if (is_of_a_home(mark, kSurvived) && is_about(mark, loss)) date = std::max(date, survivors_time(row));
+  }
   return first_open_at(date, days, day_of(date));
 }
 

@@ -7,10 +7,14 @@
 //   a later day                        nothing had been acknowledged for it
 //   a day that was closed before it    its statement has a manifest, so a part that is missing shows
 //
-// Each home notes when it learnt of a loss, and its date is the time by which a majority had. So fewer wrong
-// clocks than that neither hide a loss nor stretch it. Until it has a date, a loss touches every day. More
-// slow clocks do not hide it either, as it reaches at least the time at which its disks were last seen, plus
-// the time that has passed since for a home that has kept running.
+// Each home notes when it learnt of a loss, and its date is the time by which a majority had. Until it has a
+// date, a loss touches every day. New machines may all have slow clocks, so a loss also reaches
+//
+//   the time at which its disks were last seen, plus what has passed since for a home that has kept running
+//   the time of each home whose disk survived, when the loss was recorded
+//
+// So one survivor with a right clock is enough. One with a fast clock stretches the loss until it is set
+// right.
 //
 // A loss that an operator accepted is made up once enough of the missing disks are back, and a majority
 // of the homes have each copied all that those hold. The first home to see that says so in a row, since the
@@ -41,6 +45,7 @@ Row emptied_row(Shard shard, SiteId site, uint64_t random);
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted);
 // `loss` is one of those two rows.
 Row last_seen_row(const Row& loss, WallTime time);
+Row survivor_row(const Row& loss, SiteId home, WallTime time);
 
 // One shard's rows of that section.
 class Losses {
@@ -62,6 +67,7 @@ class Losses {
 
   // What a home has to add. The first gives its own time for each loss that lacks it.
   std::vector<Row> dates(SiteId home, WallTime now, size_t majority) const;
+  std::vector<Row> corrections(SiteId home, WallTime now) const;  // of a survivor's clock that was fast
   std::vector<Row> verdicts(const Layout& layout) const;  // that losses are made up, where no row says so yet
   // The home, in this life, is a written-off disk that is back, if its file had begun by the life that was
   // lost.
@@ -74,6 +80,7 @@ class Losses {
  private:
   const Row* find(Mark mark, uint32_t tag) const;
   std::optional<WallTime> date_of(const Loss& loss) const;
+  WallTime by_majority(const Loss& loss, WallTime date) const;
   Day reach_of(const Loss& loss, WallTime date, const ClosedDays& days) const;
 
   std::vector<Row> rows_;

@@ -22,15 +22,13 @@ TEST_F(KnownBug, BytesSinceTheLastBackupAreMissedWithoutAWordWhenEveryDiskIsLost
   known_bug([&] { EXPECT_TRUE(total(0, 0).billed.up == 100 || !warning.empty()); });
 }
 
-TEST_F(KnownBug, ALossIsDatedBySlowClocksIfTheLostDisksWereLastHeardOnAnEarlierDay) {
+TEST_F(KnownBug, ALossIsDatedTooEarlyIfEveryHomeRestartsWithASlowClock) {
   city_.run_for(1s);
   for (const size_t i : {3, 4}) cut_off(city_, site(i), true);
   city_.wall = day(1);
   save({count(1, Side::kCar, 100, 0)});
-  for (const size_t i : {0, 1, 2}) {
-    restart_empty(city_, site(i));
-    city_.nodes[site(i)].replica->set_clock([](Instant) { return WallTime{day(-3)}; });
-  }
+  city_.wall = day(-3);
+  for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
   for (const size_t i : {3, 4}) ASSERT_TRUE(city_.start(site(i)));
   city_.links.clear();
   city_.run_for(45s);

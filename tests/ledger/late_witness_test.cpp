@@ -16,7 +16,7 @@ class LateWitness {
   LateWitness(size_t sites, SiteId witness) : city(sites, 1), layout(first_sites(sites)), witness_(witness) {}
 
   // They write while they are split from all but the witness, which is then cut off.
-  void put_back(const std::vector<SiteId>& sites) {
+  void put_back(const std::vector<SiteId>& sites, const std::vector<Start>& waiting = {}) {
     ASSERT_TRUE(comes_up(city, 5s));
     ASSERT_TRUE(saves(city, sites[0], {count(0, Side::kCar, 100, 0)}));
     const auto inside = [&](SiteId id) { return id == witness_ || std::ranges::count(sites, id) > 0; };
@@ -34,6 +34,8 @@ class LateWitness {
     cut_off(city, witness_, true);
     for (const auto& [id, copy] : copies) {
       city.nodes[id].disk = copy;
+      std::vector<Start>& starts = city.nodes[id].disk.membership.record.unwitnessed;
+      starts.insert(starts.begin(), waiting.begin(), waiting.end());
       ASSERT_TRUE(city.start(id));
     }
   }
@@ -62,6 +64,18 @@ class LateWitness {
     city.links[{id, witness_}].cut = city.links[{witness_, id}].cut = false;
     city.run_for(12s);
   }
+  // The others hear it first, and it then hears them, but its answers are lost.
+  void witness_returns_by_halves() {
+    for (const bool hears : {false, true}) {
+      for (const SiteId id : layout.sites()) {
+        city.links[{witness_, id}].cut = hears;
+        city.links[{id, witness_}].cut = !hears;
+      }
+      city.run_for(1200ms);
+    }
+    cut_off(city, witness_, true);
+  }
+  void restart_witness() { ASSERT_TRUE(city.start(witness_)); }
   void witness_returns() {
     city.links.clear();
     city.run_for(5s);
@@ -141,6 +155,35 @@ TEST(LateWitnesses, FindOutThreeDisksThatHaveRestartedSinceTheyCaughtUp) {
     ASSERT_TRUE(scene.city.all_ready());
     EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty())) << hearsay_first;
   }
+}
+
+TEST(LateWitnesses, FindOutThreeDisksThoughEitherSideRestartsAsTheyMeetAgain) {
+  for (const bool witness_restarts : {false, true}) {
+    LateWitness scene = with_a_witness_that_is_no_home();
+    const std::span<const SiteId> homes = scene.layout.homes(kShard);
+    scene.put_back({homes[0], homes[1], homes[2]});
+    scene.catch_up_without_witness();
+    scene.restart_all_but_witness();
+    scene.witness_returns_by_halves();
+    witness_restarts ? scene.restart_witness() : scene.restart_all_but_witness();
+    scene.witness_returns();
+    ASSERT_TRUE(scene.city.all_ready());
+    EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty())) << witness_restarts;
+  }
+}
+
+TEST(LateWitnesses, FindOutThreeDisksHoweverManyEarlierStartsWaitForAnotherWitness) {
+  std::vector<Start> waiting;
+  for (uint64_t life = 1; life <= 100; ++life)
+    waiting.push_back({{Incarnation{life}}, Incarnation{life + 1}, {}, ShardSet().set(kShard)});
+  LateWitness scene = with_a_witness_that_is_no_home();
+  const std::span<const SiteId> homes = scene.layout.homes(kShard);
+  scene.put_back({homes[0], homes[1], homes[2]}, waiting);
+  scene.catch_up_without_witness();
+  scene.restart_all_but_witness();
+  scene.witness_returns();
+  ASSERT_TRUE(scene.city.all_ready());
+  EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty()));
 }
 
 TEST(LateWitnesses, FindOutDisksThatWerePutBackSeveralLivesAndHaveRestartedInTurn) {

@@ -90,6 +90,56 @@ TEST(LossDates, ALossReachesADayThatBeganAfterItsDisksWereLastHeard) {
   EXPECT_FALSE(in_doubt(city, first_sites(5), {day(2), day(999), kCar}));
 }
 
+void set_clock(ModelCity& city, SiteId id, WallTime time) {
+  city.nodes[id].replica->set_clock([time](Instant) { return time; });
+}
+
+// Sites 3 and 4 survive. They are cut off before the day begins, and restart.
+void lose_a_day_among_slow_clocks(ModelCity& city, const std::vector<SiteId>& slow) {
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+  city.wall = day(1) + 1h;
+  ASSERT_TRUE(saves(city, site(0), {count(1, Side::kCar, 100, 0)}));
+  for (const SiteId id : first_sites(3)) restart_empty(city, id);
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city.start(site(i)));
+  for (const SiteId id : slow) set_clock(city, id, day(-3));
+  city.links.clear();
+  ASSERT_TRUE(comes_up(city, 5s));
+}
+
+TEST(LossDates, OneSurvivorWithARightClockIsEnoughThoughItHasRestarted) {
+  for (const size_t slow : {3, 4}) {
+    ModelCity city(5, 1);
+    lose_a_day_among_slow_clocks(city, first_sites(slow));
+    for (int second = 0; second < 30; ++second, city.run_for(1s))
+      ASSERT_TRUE(in_doubt(city, first_sites(5), {day(1), day(1), kCar})) << second;
+    EXPECT_FALSE(in_doubt(city, first_sites(5), {day(2), day(999), kCar}));
+  }
+}
+
+TEST(LossDates, ASurvivorsClockThatTurnsSlowLaterEndsNoDoubt) {
+  ModelCity city(5, 1);
+  lose_a_day_among_slow_clocks(city, first_sites(3));
+  city.wall = day(-2);
+  city.run_for(30s);
+  EXPECT_TRUE(in_doubt(city, first_sites(5), {day(1), day(1), kCar}));
+}
+
+TEST(LossDates, ASurvivorsFastClockStretchesALossOnlyUntilItIsSetRight) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  set_clock(city, site(4), day(200));
+  city.run_for(2s);
+  for (const SiteId id : first_sites(3)) restart_empty(city, id);
+  city.run_for(30s);
+  EXPECT_TRUE(in_doubt(city, first_sites(5), {day(200), day(200), kCar}));
+  set_clock(city, site(4), city.wall + 1min);
+  city.run_for(60s);
+  EXPECT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar}));
+  EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+}
+
 TEST(LossDates, ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss) {
   ModelCity city(5, 1);
   for (const int today : {200, 0}) {

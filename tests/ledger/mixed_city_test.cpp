@@ -31,6 +31,16 @@ struct MixedCity {
     std::erase(sites, id);
     give_file(city, sites);
   }
+  void replace_with_slow_clock(SiteId id) {
+    old.erase(id);
+    restart_empty(city, id);
+    city.nodes[id].replica->set_clock([](Instant) { return WallTime{day(-3)}; });
+  }
+  bool ends_with_doubt_of(Day on) {
+    EXPECT_TRUE(comes_up(city, 10s));
+    city.run_for(30s);
+    return !read_doubts(Layout(sites), {on, on, kCar}, city.ask()).value().losses.empty();
+  }
   bool ends_in_doubt() {
     EXPECT_TRUE(comes_up(city, 10s));
     city.run_for(2s);
@@ -60,6 +70,37 @@ TEST(MixedCities, TooManyEmptyDisksAreALossThoughTheSurvivorHasJustBeenUpgraded)
     for (size_t i = lost; i < 3; ++i) restart_on_a_file_of_format_4(mixed.city, site(i));
     EXPECT_EQ(mixed.ends_in_doubt(), lost == 2);
   }
+}
+
+TEST(MixedCities, SlowClocksHideNoLossOfDisksThatRanTheOldRelease) {
+  MixedCity mixed(3, {site(0), site(1)});
+  cut_off(mixed.city, site(2), true);
+  mixed.city.wall = day(1);
+  ASSERT_TRUE(saves(mixed.city, site(0), {count(1, Side::kCar, 100, 0)}));
+  for (const SiteId id : first_sites(2)) mixed.replace_with_slow_clock(id);
+  mixed.city.links.clear();
+  EXPECT_TRUE(mixed.ends_with_doubt_of(day(1)));
+}
+
+TEST(KnownBugOfMixedCities, SlowClocksDateALossWhoseSurvivorsAllRunTheOldRelease) {
+  MixedCity mixed(3, {site(2)});
+  for (const SiteId id : first_sites(2)) mixed.replace_with_slow_clock(id);
+  const bool in_doubt = mixed.ends_with_doubt_of(day(0));
+  known_bug([&] { EXPECT_TRUE(in_doubt); });
+}
+
+// Release 0.4.0 goes on saying that its file has caught up, if it set that aside for a damaged outbox.
+TEST(KnownBugOfMixedCities, AnOldRelayThatSetsAFileAsideForItsOutboxPassesForSound) {
+  MixedCity mixed(3, {site(1)});
+  mixed.city.rewrite_hello = [as_old = mixed.city.rewrite_hello](SiteId from, SiteId to, Hello& hello) {
+    as_old(from, to, hello);
+    hello.filled |= from == site(1);
+    // So it looks for no loss itself.
+    if (to == site(1)) hello.disk_lost = hello.knew_earlier_life = false;
+  };
+  for (const SiteId id : first_sites(2)) mixed.replace_disk(id);
+  const bool in_doubt = mixed.ends_in_doubt();
+  known_bug([&] { EXPECT_TRUE(in_doubt); });
 }
 
 TEST(MixedCities, ANewSiteIsNoThirdLostDisk) {

@@ -77,6 +77,8 @@ class LedgerTest(FleetTest):
 
         data = self.folder / "data"
         self.relays[0].stop()
+        own = self.sidelink("ledger", "--backup", "data/relay-0/ledger.db", "--format", "json", expect=1)
+        self.assertIn("one relay's own file", own)
         (data / "relay-0" / "ledger.db").write_bytes(b"rubbish" * 1000)
         until("it is rebuilt", self.relays[0].start().ready)
         self.assertTrue((data / "relay-0" / "damaged-1.db").exists())

@@ -50,7 +50,7 @@ void Context::note_start() {
   std::vector<Start>& starts = record.unwitnessed;
   if (!starts.empty() && starts.back().found_at == at_start_) {
     starts.back().life = incarnation;
-  } else if (starts.size() < kStartsMax) {
+  } else {
     starts.push_back({at_start_, incarnation, record.held});
   }
 }
@@ -75,7 +75,12 @@ void Context::check_starts(const Stamp& seen) {
     give_up(start.as_found);
     note_put_back(start.counted);
   }
+  refuted_ = gap->found_at;
   starts.erase(starts.begin(), gap + 1);
+}
+
+bool Context::verdicts_on_disk() const {
+  return std::ranges::count(record_on_disk.unwitnessed, refuted_, &Start::found_at) == 0;
 }
 
 void Context::settle_starts(bool all_witnesses_heard) {

@@ -50,10 +50,10 @@ class Context {
 
   bool ready() const { return caught_up == layout.shards_of(self); }
 
+  bool damaged() const { return store_.damaged(); }
   Claim claim() const {
-    return store_.damaged()
-               ? Claim{}
-               : Claim{record.held, at_start_, regained_ & record.held, record.moved & record.held};
+    return damaged() ? Claim{}
+                     : Claim{record.held, at_start_, regained_ & record.held, record.moved & record.held};
   }
   // The store's count, once the disk knows of this life's catch-up.
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
@@ -61,6 +61,7 @@ class Context {
   void sight(SiteId site, const Sighting& sighting);
   // The same for the last stamp that a witness had from an earlier life of this site.
   void check_starts(const Stamp& seen);
+  bool verdicts_on_disk() const;  // a restart would not undo what that has shown
   // Drops the starts that no witness can say anything more about.
   void settle_starts(bool all_witnesses_heard);
   // If the disk has just been shown to have been put back: the shards on which it may have passed for sound.
@@ -91,7 +92,6 @@ class Context {
 
  private:
   static constexpr size_t kRowsWaitingMax = 250'000;
-  static constexpr size_t kStartsMax = 32;
 
   struct Waiting {
     size_t weight = 0;
@@ -105,6 +105,7 @@ class Context {
 
   Store& store_;
   Stamp at_start_;
+  Stamp refuted_;  // of the last start that a witness has shown to have been put back
   ShardSet regained_;
   // The shards on which this disk, as this life found it, may have been counted as sound.
   ShardSet counted_;

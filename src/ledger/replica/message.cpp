@@ -34,6 +34,7 @@ constexpr uint8_t kFilled = 2;
 constexpr uint8_t kKnewEarlierLife = 4;
 constexpr uint8_t kTakesMore = 8;
 constexpr uint8_t kDeaf = 16;
+constexpr uint8_t kTold = 32;
 
 constexpr uint8_t kHasTestimony = 128;
 constexpr size_t kSightingsMax = 4 * kHomesMax;  // two for each home, now or before a change
@@ -46,7 +47,7 @@ void put(ByteWriter& out, const Hello& hello) {
   put_shards(out, hello.caught_up);
   out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : 0) | (hello.filled ? kFilled : 0) |
                                (hello.takes_more ? kTakesMore : 0) | (hello.deaf ? kDeaf : 0) |
-                               (hello.knew_earlier_life ? kKnewEarlierLife : 0)));
+                               (hello.knew_earlier_life ? kKnewEarlierLife : 0) | (hello.told ? kTold : 0)));
   if (!hello.more) return;
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
@@ -70,6 +71,7 @@ void get(ByteReader& in, Hello& hello) {
   hello.takes_more = (flags & kTakesMore) != 0;
   hello.knew_earlier_life = (flags & kKnewEarlierLife) != 0;
   hello.deaf = (flags & kDeaf) != 0;
+  hello.told = (flags & kTold) != 0;
   if (in.remaining() == 0) return;
   hello.more = {{get_shards(in), get_stamp(in), get_shards(in), get_shards(in)}, in.get<uint64_t>()};
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};

@@ -26,6 +26,7 @@ struct Hello {
   // The sender's disk had caught up, and knew an earlier life of the receiver. It stands in for the record
   // that 0.4.0 did not keep.
   bool knew_earlier_life = false;
+  bool told = false;  // the sender has had the receiver's `last_heard`, and a restart would not undo that
 
   struct More {
     Claim claim;

@@ -66,6 +66,7 @@ Testimony Recovery::testimony(Shard shard) const {
 }
 
 void Recovery::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
+  roster_.note_answer({from, incarnation});
   puller_.on_reply(from, incarnation, std::move(reply));
 }
 
@@ -214,8 +215,9 @@ void Recovery::count_empty_disks_as_lost(const Progress& progress, std::vector<H
 
 bool Recovery::others_hold_everything() const {
   return std::ranges::none_of(shards_, [&](Shard shard) {
-    std::vector<SiteId> absent =
-        without(sources_of(shard), [&](SiteId site) { return roster_.reachable(site); });
+    std::vector<SiteId> absent = without(sources_of(shard), [&](SiteId site) {
+      return roster_.reachable(site) && !roster_.may_be_damaged(site);
+    });
     absent.push_back(context_.self);
     return lost_disks(shard, absent).majority;
   });
@@ -276,9 +278,22 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
   }
   // The lost disks may have worked on for long after they were last heard.
   const WallTime seen = std::max(last_seen(shard, lost.emptied), progress_[shard].reckoned);
-  for (size_t i = 0, losses = rows.size(); i < losses && is_plausible(day_of(seen)); ++i)
-    rows.push_back(last_seen_row(rows[i], seen));
+  for (size_t i = 0, losses = rows.size(); i < losses; ++i) {
+    if (is_plausible(day_of(seen))) rows.push_back(last_seen_row(rows[i], seen));
+    for (const auto& [site, time] : survivors_clocks(shard))
+      rows.push_back(survivor_row(rows[i], site, time));
+  }
   return rows;
+}
+
+std::map<SiteId, WallTime> Recovery::survivors_clocks(Shard shard) const {
+  std::map<SiteId, WallTime> clocks;
+  for (const SiteId site : context_.layout.homes(shard)) {
+    const WallTime time = roster_.clock_of(site);
+    const bool present = site == context_.self || progress_[shard].has_merged(site);
+    if (present && disk_of(site, shard) == Disk::kSound && is_plausible(day_of(time))) clocks[site] = time;
+  }
+  return clocks;
 }
 
 // The time that a majority of the homes' clocks had reached, each while its disk was still whole.
@@ -353,7 +368,8 @@ void Recovery::advance(Shard shard) {
     return finish(shard);
   }
   auto source = std::ranges::find_if(sources, [&](SiteId site) {
-    return !progress.vouched.contains(site) && roster_.caught_up(site, shard);
+    return (!progress.vouched.contains(site) && roster_.caught_up(site, shard)) ||
+           (context_.damaged() && roster_.may_be_damaged(site));
   });
   // Merges in any state would start over when the next home is met.
   if (source == sources.end() && can_do_without(shard, without(sources, [&](SiteId site) {
@@ -399,8 +415,9 @@ void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied)
                                                                         life](StoreOutcome& outcome) {
     if (outcome.page.rows.empty()) return;
     const Losses losses(std::move(outcome.page.rows));
-    std::vector<Row> rows =
-        losses.dates(context_.self, context_.wall(context_.now), context_.layout.majority());
+    const WallTime now = context_.wall(context_.now);
+    std::vector<Row> rows = losses.dates(context_.self, now, context_.layout.majority());
+    std::ranges::move(losses.corrections(context_.self, now), std::back_inserter(rows));
     std::ranges::move(losses.verdicts(context_.layout), std::back_inserter(rows));
     std::ranges::move(losses.returns(life, context_.record.held_since), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));

@@ -102,6 +102,7 @@ class Recovery {
   std::vector<SiteId> wanted_to_begin(Shard shard) const;
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
   WallTime last_seen(Shard shard, const std::vector<SiteId>& emptied) const;
+  std::map<SiteId, WallTime> survivors_clocks(Shard shard) const;
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);
   void review_losses(Shard shard, std::optional<SiteIncarnation> copied = {});

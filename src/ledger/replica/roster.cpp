@@ -85,10 +85,11 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
     peer.layout = message.layout;
     peer.caught_up = hello.caught_up;
     peer.heard = context_.now;
+    peer.said_lost = !hello.takes_more && hello.disk_lost;
     note_disk(from, peer, hello);
   }
-  if (reply) greet(from);
-  if (reachable(from)) reached_.insert(from);
+  const bool newly_told = reachable(from) && reached_.insert(from).second && peer.takes_more;
+  if (reply || newly_told) greet(from);
   return !was_reachable && reachable(from);
 }
 
@@ -100,20 +101,22 @@ void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
     peer.claim = hello.more->claim;
     if (peer.layout == context_.layout.fingerprint()) begun_ |= hello.more->begun;
     if (hello.more->put_back_from) context_.sight(context_.self, *hello.more->put_back_from);
-    times_[site] = hello.more->time;
+    peer.time = times_[site] = hello.more->time;
     context_.check_starts(hello.more->last_heard);
-    if (hello.more->commits > 0 && hello.caught_up.any()) note_progress(site, peer, *hello.more);
+    if (hello.more->commits > 0 && hello.caught_up.any()) note_progress(site, peer, hello);
   } else if (!hello.takes_more) {
     context_.sight(site, {{peer.incarnation}, hello.caught_up});
     peer.claim = {hello.disk_lost && !hello.filled ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
   }
 }
 
-void Roster::note_progress(SiteId site, const Peer& peer, const Hello::More& more) {
+void Roster::note_progress(SiteId site, const Peer& peer, const Hello& hello) {
+  const Hello::More& more = *hello.more;
   const Stamp stamp{peer.incarnation, more.commits};
   context_.sight(site, {stamp, peer.caught_up, more.time});
-  // A life that cannot hear this replica is not told what came before it, so the next one must be.
-  if (Stamp& heard = context_.record.seen[site].heard; peer.knows_us) heard = std::max(heard, stamp);
+  // Until this life has been told what came before it, the next one may have to be.
+  if (Stamp& heard = context_.record.seen[site].heard; peer.knows_us && hello.told)
+    heard = std::max(heard, stamp);
   auto& [newest, earlier] = readings_[site];
   if (newest.life != peer.incarnation) earlier = std::exchange(newest, {});
   newest = {peer.incarnation, newest.caught_up | peer.caught_up, more.time, context_.now};
@@ -132,6 +135,13 @@ WallTime Roster::reckon_time(Shard shard) const {
   }
   std::ranges::sort(times, std::greater{});
   return std::max(times[context_.layout.majority() - 1], WallTime{});
+}
+
+WallTime Roster::clock_of(SiteId site) const {
+  if (site == context_.self) return context_.wall(context_.now);
+  const auto found = peers_.find(site);
+  if (found == peers_.end() || found->second.time == WallTime{}) return {};
+  return found->second.time + std::chrono::floor<std::chrono::seconds>(context_.now - found->second.heard);
 }
 
 // Only of shards that the site has lost: a new city's homes are seen with theirs while the last is still
@@ -179,7 +189,8 @@ void Roster::greet(SiteId site) {
               .deaf = context_.now - peer.heard >= kSilenceMax,
               .disk_lost = disk_is_lost(),
               .filled = !disk_is_lost(),
-              .knew_earlier_life = knew_earlier_life(site, peer)};
+              .knew_earlier_life = knew_earlier_life(site, peer),
+              .told = reached_.contains(site) && context_.verdicts_on_disk()};
   if (peer.takes_more)
     hello.more = {context_.claim(),
                   context_.commits(),
@@ -261,6 +272,16 @@ Claim Roster::claim_of(SiteId site) const {
   if (site == context_.self) return context_.claim();
   const auto found = peers_.find(site);
   return found == peers_.end() ? Claim{} : found->second.claim;
+}
+
+void Roster::note_answer(const SiteIncarnation& life) {
+  const auto found = peers_.find(life.site);
+  if (found != peers_.end() && found->second.incarnation == life.incarnation)
+    found->second.has_answered = true;
+}
+
+bool Roster::may_be_damaged(SiteId site) const {
+  return reachable(site) && peers_.at(site).said_lost && !peers_.at(site).has_answered;
 }
 
 bool Roster::takes_more(SiteId site) const {

@@ -51,12 +51,16 @@ class Roster {
   bool said_behind(SiteId site, Shard shard) const;  // in its last hello
   bool caught_up(SiteId site, Shard shard) const;
   Claim claim_of(SiteId site) const;
+  // Release 0.4.0 can say the same of a damaged file as of a sound one. Only the sound one answers a pull.
+  void note_answer(const SiteIncarnation& life);
+  bool may_be_damaged(SiteId site) const;
   bool takes_more(SiteId site) const;         // see Hello
   std::vector<SiteId> never_reached() const;  // under this layout, in this replica's life
   bool reached_all_fellow_homes() const;      // likewise
   // The time that a majority of the shard's homes have reached by now, if each one's clock has run on since
   // this process last heard it hold the shard.
   WallTime reckon_time(Shard shard) const;
+  WallTime clock_of(SiteId site) const;  // now, or zero if its newest life has not said
   bool begun(Shard shard) const {
     return begun_[shard];
   }  // a peer has seen this site and a majority of its homes with it
@@ -77,8 +81,11 @@ class Roster {
     ShardSet caught_up;
     Claim claim;
     bool takes_more = false;
+    bool said_lost = false;  // as release 0.4.0
+    bool has_answered = false;
     Instant heard = kLongAgo;
     Stamp last_heard{};  // before this life
+    WallTime time{};     // in its last hello
   };
   // The last reading of one life's clock.
   struct Reading {
@@ -93,7 +100,7 @@ class Roster {
   };
 
   void note_disk(SiteId site, Peer& peer, const Hello& hello);
-  void note_progress(SiteId site, const Peer& peer, const Hello::More& more);
+  void note_progress(SiteId site, const Peer& peer, const Hello& hello);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
   std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
   bool disk_is_lost() const;

@@ -89,6 +89,16 @@ Result<Filter> narrow_to_backup(const fs::path& backup, Filter filter) {
   });
 }
 
+Result<std::string> doubt_of_backup(const fs::path& backup) {
+  return on_file(backup, [&]() -> Result<std::string> {
+    if (!LedgerFile(backup, Database::Access::kRead).is_a_relays()) return {};
+    return fmt::format(
+        "{} is one relay's own file, which lacks what only other relays hold; make a backup with `sidelink "
+        "ledger backup`",
+        backup.string());
+  });
+}
+
 Result<std::vector<ClosedDays>> closed_days_in(const fs::path& backup, std::optional<CarId> car) {
   return on_file(backup, [&]() -> Result<std::vector<ClosedDays>> {
     LedgerFile file(backup, Database::Access::kRead);

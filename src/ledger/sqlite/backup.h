@@ -18,6 +18,8 @@ Result<size_t> write_backup(const std::filesystem::path& path,
 Result<AskSite> open_backup(const std::filesystem::path& backup);
 // The filter with which to read it. An archive or a period's backup has a bill for that period alone.
 Result<Filter> narrow_to_backup(const std::filesystem::path& backup, Filter filter);
+// Why no bill from the file can be sure, or nothing if it is a backup.
+Result<std::string> doubt_of_backup(const std::filesystem::path& backup);
 
 // By shard, and with no check of the rest of the file. Given a car, the other shards have none.
 Result<std::vector<ClosedDays>> closed_days_in(const std::filesystem::path& backup, std::optional<CarId> car);

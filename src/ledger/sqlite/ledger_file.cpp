@@ -200,6 +200,10 @@ void LedgerFile::write_record(uint64_t id, const Bytes& bytes) {
   write_record_.run(id, bytes, checksum(bytes));
 }
 
+bool LedgerFile::is_a_relays() {
+  return read_record(kSites, [](ByteReader&) {});
+}
+
 Membership LedgerFile::membership() {
   Membership membership;
   bool has_caught_up = true;

@@ -39,6 +39,7 @@ class LedgerFile {
   std::vector<Row> outbox();
   void change_outbox(const StoreJob& job);  // of kind kKeep or kForget
 
+  bool is_a_relays();  // a relay has run on it, or it was restored for one
   Membership membership();
   void set_membership(const Membership& membership);
 
