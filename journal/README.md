@@ -576,6 +576,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A site that never ran counted as a lost disk](bug-folio-3-site-that-never-ran.md)
 - [Slow clocks outvoted the survivors of a loss](bug-folio-4-lost-disks-of-0.4.0.md)
 - [A damaged relay of 0.4.0 passed for sound](bug-books-7-damaged-old-relay.md)
+- [An empty replacement ended the doubt of an accepted loss](bug-ember-2-replacement-passed-for-the-lost-disk.md)
+- [A displaced home returned, and nobody copied its entries](bug-ember-1-displaced-home-returns.md)
+- [A doubt waited for a disk that had never been there](bug-ember-3-doubt-waited-for-a-newcomer.md)
 - [A relay's own file passed for a backup](bug-books-8-own-file-as-a-backup.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)

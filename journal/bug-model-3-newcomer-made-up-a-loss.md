@@ -9,7 +9,7 @@ without an acknowledged entry.
 
 **Fix.** The number also includes the missing disks that are not among those homes, since they may be the first to return.
 
-**What lost,** on paper. To record which disks count for which homes would end such a doubt sooner, but needs a new kind of row.
+**What lost,** on paper. To record which disks count for which homes would end such a doubt sooner, but needs a new kind of row. [That has since replaced this fix](bug-ember-3-doubt-waited-for-a-newcomer.md).
 
 **Cost.** A loss that is accepted during a change of sites may wait for one more disk than it needs.
 

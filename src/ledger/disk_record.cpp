@@ -76,6 +76,7 @@ Bytes encode(const DiskRecord& record) {
     put_shards(out, start.as_found);
     put_shards(out, start.counted);
   }
+  out.put(record.upgraded_in);
   return bytes;
 }
 
@@ -95,8 +96,9 @@ DiskRecord decode_disk_record(ByteReader in) {
   }
   record.whole_since = in.remaining() > 0 ? in.get<Incarnation>() : record.held_since;
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
-  while (in.remaining() > 0)
+  while (in.remaining() > sizeof(Incarnation))
     record.unwitnessed.push_back({get_stamp(in), in.get<Incarnation>(), get_shards(in), get_shards(in)});
+  if (in.remaining() > 0) record.upgraded_in = in.get<Incarnation>();
   return record;
 }
 

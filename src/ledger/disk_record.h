@@ -78,6 +78,10 @@ struct DiskRecord {
                      // count
   Incarnation whole_since{};  // `held_since`, as of when the disk last lacked nothing that a home counts on
   std::vector<Start> unwitnessed{};
+  Incarnation
+      upgraded_in{};  // the first life on a file of an earlier release, which does not say when it began
+
+  Incarnation known_since() const { return std::max(held_since, upgraded_in); }
 
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };

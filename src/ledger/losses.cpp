@@ -6,10 +6,13 @@ namespace sidelink::ledger {
 namespace {
 
 // A row's mark has the site and the time, and one of these tags.
-constexpr uint32_t kAccepted = 0;  // `up` is the disks wanted, and the payload the life that was lost
-constexpr uint32_t kEmptied = 1;   // earlier releases used kAccepted for it, with no time
+constexpr uint32_t kAccepted =
+    0;  // `up` and `down` are the disks wanted, and the payload the life that was lost
+constexpr uint32_t kEmptied = 1;  // earlier releases used kAccepted for it, with no time
 constexpr uint32_t kMadeUp = 2;
-constexpr uint32_t kLastSeen = 3;            // `up` is the time
+constexpr uint32_t kLastSeen = 3;  // `up` is the time
+constexpr uint32_t kReplaced = 4;  // the site came back without the shard
+constexpr uint32_t kOutside = 5;   // `up` and `down` say toward which of the disks wanted it does not count
 constexpr uint32_t kReach = kLastStatedTag;  // `up` is the first day that was open at its date
 constexpr uint32_t kDated = 2 << 16;  // plus the home. `up` is its time, and `down` a majority of the homes
 constexpr uint32_t kSurvived = 3 << 16;  // plus the home. `up` is its time negated, so that the earliest wins
@@ -73,8 +76,15 @@ Row emptied_row(Shard shard, SiteId site, uint64_t random) {
   return row_of(shard, site, WallTime{std::chrono::seconds(1 + random % UINT32_MAX)}, kEmptied, 1, 0);
 }
 
-Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted) {
-  return with_life(row_of(shard, site, when, kAccepted, disks_wanted, 0), life);
+Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted,
+                 size_t earlier_wanted) {
+  return with_life(row_of(shard, site, when, kAccepted, disks_wanted, earlier_wanted), life);
+}
+
+Row outsider_row(const Row& accepted, bool of_present, bool of_earlier) {
+  const Mark mark = mark_of(accepted.key);
+  return row_of(accepted.key.shard(), SiteId{mark.number}, time_of(mark), kOutside, of_present ? 1 : 0,
+                of_earlier ? 1 : 0);
 }
 
 Row last_seen_row(const Row& loss, WallTime time) {
@@ -123,22 +133,29 @@ std::set<Loss> Losses::made_up(const Layout& layout) const {
     uint64_t wanted = 0;
     uint64_t back = 0;
   };
-  std::map<WallTime, Count> counts;
+  std::map<WallTime, std::array<Count, 2>> counts;  // among the present homes, and the earlier ones
   for (const Row& row : rows_) {
     const Mark mark = mark_of(row.key);
     if (!is_accepted(mark)) continue;
     const size_t copies = std::ranges::count_if(layout.homes(row.key.shard()), [&](SiteId home) {
       return find(mark, kCopied + raw(home)) != nullptr;
     });
-    Count& count = counts[time_of(mark)];
-    count.wanted = std::max(count.wanted, row.up);
     // A lone site, as a backup is read, had no part in a loss that others accepted.
-    count.back += copies >= std::max<size_t>(layout.majority(), 2) ? 1 : 0;
+    const bool back = copies >= std::max<size_t>(layout.majority(), 2);
+    const Row* outside = find(mark, kOutside);
+    const auto add = [&](Count& count, uint64_t Row::*homes) {
+      count.wanted = std::max(count.wanted, row.*homes);
+      count.back += back && (outside == nullptr || outside->*homes == 0) ? 1 : 0;
+    };
+    auto& [present, earlier] = counts[time_of(mark)];
+    add(present, &Row::up);
+    add(earlier, &Row::down);
   }
+  const auto lacks_disks = [](const Count& count) { return count.back < count.wanted; };
   std::set<Loss> losses = all();
   std::erase_if(losses, [&](const Loss& loss) {
     return !loss.accepted ||
-           (counts[loss.when].back < counts[loss.when].wanted && find(mark_for(loss), kMadeUp) == nullptr);
+           (std::ranges::any_of(counts[loss.when], lacks_disks) && find(mark_for(loss), kMadeUp) == nullptr);
   });
   return losses;
 }
@@ -202,12 +219,22 @@ std::vector<Row> Losses::corrections(SiteId home, WallTime now) const {
   return rows;
 }
 
+std::vector<Row> Losses::disclaimers(SiteId home) const {
+  std::vector<Row> rows;
+  for (const Loss& loss : all()) {
+    if (loss.accepted && loss.site == home && find(mark_for(loss), kReplaced) == nullptr)
+      rows.push_back(row_of(rows_.front().key.shard(), home, loss.when, kReplaced, 1, 0));
+  }
+  return rows;
+}
+
 std::vector<Row> Losses::returns(const SiteIncarnation& home, Incarnation file_began) const {
   std::vector<Row> rows;
   for (const Row& row : rows_) {
     const Mark mark = mark_of(row.key);
     const Incarnation lost = life_in(row);
-    if (!is_accepted(mark) || mark.number != raw(home.site) || lost == Incarnation{} || file_began > lost)
+    if (!is_accepted(mark) || mark.number != raw(home.site) || lost == Incarnation{} || file_began > lost ||
+        find(mark, kReplaced) != nullptr)
       continue;
     const Row* said = find(mark, kCopied + raw(home.site));
     if (said == nullptr || life_in(*said) < home.incarnation)

@@ -41,9 +41,12 @@ inline constexpr uint32_t kFirstStatedTag = 1 << 8;
 inline constexpr uint32_t kLastStatedTag = 2 * kFirstStatedTag - 1;
 
 Row emptied_row(Shard shard, SiteId site, uint64_t random);
-// `life` is the site's last known one. The loss is within the cover again once `disks_wanted` are back.
-Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted);
-// `loss` is one of those two rows.
+// `life` is the site's last known one. The loss is within the cover again once `disks_wanted` of the shard's
+// homes are back, and `earlier_wanted` of those before an unfinished change.
+Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted,
+                 size_t earlier_wanted = 0);
+Row outsider_row(const Row& accepted, bool of_present, bool of_earlier);  // its site is not among those homes
+// `loss` is an emptied or an accepted row.
 Row last_seen_row(const Row& loss, WallTime time);
 Row survivor_row(const Row& loss, SiteId home, WallTime time);
 
@@ -69,8 +72,10 @@ class Losses {
   std::vector<Row> dates(SiteId home, WallTime now, size_t majority) const;
   std::vector<Row> corrections(SiteId home, WallTime now) const;  // of a survivor's clock that was fast
   std::vector<Row> verdicts(const Layout& layout) const;  // that losses are made up, where no row says so yet
+  // The home is about to hold the shard by a catch-up alone, so it is not the disk that was written off.
+  std::vector<Row> disclaimers(SiteId home) const;
   // The home, in this life, is a written-off disk that is back, if its file had begun by the life that was
-  // lost.
+  // lost, and it has made no disclaimer.
   std::vector<Row> returns(const SiteIncarnation& home, Incarnation file_began) const;
   // The home has copied all that the source holds.
   std::vector<Row> copies(SiteId home, const SiteIncarnation& source) const;

@@ -1,6 +1,7 @@
 // Whether a loss past the cover is noticed and rightly dated, and whether its doubt ends for good.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -8,6 +9,14 @@ namespace {
 
 bool in_doubt(const ModelCity& city, const std::vector<SiteId>& sites, const Filter& filter = {.car = kCar}) {
   return !read_doubts(Layout(sites), filter, city.ask()).value().losses.empty();
+}
+
+void accept_loss(ModelCity& city, const std::vector<SiteId>& missing) {
+  for (int round = 0; round < 8; ++round, city.run_for(1s)) {
+    for (auto& [id, node] : city.nodes)
+      ASSERT_TRUE(!node.replica || std::ranges::count(missing, id) > 0 ||
+                  node.replica->write_off(missing, day(0)));
+  }
 }
 
 TEST(PutBackDisks, AreFoundOutThoughTheyWriteAndRestartBeforeAWitnessIsBack) {
@@ -205,6 +214,82 @@ TEST(ANewHome, ThatReturnsMakesUpNoLossAmongTheEarlierOnes) {
   EXPECT_TRUE(in_doubt(city, sites));
 }
 
+// Sites 2, 3 and 4 of five alone hold an entry. A sixth site is added while they are down, and 2 and 3 lose
+// their disks.
+class LossInAChange : public testing::Test {
+ protected:
+  void accept_without(const std::vector<SiteId>& missing, SiteId displaced) {
+    while (Layout(sites_).is_home(displaced, shard_of(car_))) car_ = CarId{raw(car_) + 1};
+    ASSERT_TRUE(comes_up(city_));
+    city_.run_for(1s);
+    for (const SiteId id : first_sites(2)) cut_off(city_, id, true);
+    ASSERT_TRUE(saves(city_, site(2), {count(0, Side::kCar, 100, 0, 1, car_)}));
+    for (const SiteId id : first_sites(5)) city_.stop(id);
+    city_.run_for(100ms);
+    city_.links.clear();
+    for (const size_t i : {2, 3}) city_.nodes[site(i)].disk = {};
+    give_file(city_, sites_);
+    for (const SiteId id : missing) city_.stop(id);
+    accept_loss(city_, missing);
+    ASSERT_TRUE(in_doubt());
+  }
+  void bring_back(SiteId id) {
+    ASSERT_TRUE(city_.start(id));
+    city_.run_for(45s);
+  }
+  bool in_doubt() const { return ledger::in_doubt(city_, sites_, {.car = car_}); }
+  size_t entries() const { return read_entries(Layout(sites_), {.car = car_}, city_.ask()).value().size(); }
+
+  ModelCity city_{5, 1};
+  const std::vector<SiteId> sites_ = first_sites(6);
+  CarId car_{1};
+};
+
+TEST_F(LossInAChange, IsMadeUpWithoutANewSiteThatHadYetToStart) {
+  accept_without({site(4), site(5)}, site(2));
+  ASSERT_TRUE(city_.start(site(5)));
+  bring_back(site(4));
+  EXPECT_EQ(entries(), 1);
+  EXPECT_FALSE(in_doubt());
+}
+
+TEST_F(LossInAChange, TheEntriesOfADisplacedHomeAreCopiedWhenItReturns) {
+  accept_without({site(4)}, site(4));
+  ASSERT_EQ(entries(), 0);
+  bring_back(site(4));
+  EXPECT_EQ(entries(), 1);
+}
+
+struct KnownBugOfChanges : LossInAChange {};
+
+TEST_F(KnownBugOfChanges, ADisplacedHomeThatReturnsEndsNoDoubt) {
+  accept_without({site(4)}, site(4));
+  bring_back(site(4));
+  known_bug([&] { EXPECT_FALSE(in_doubt()); });
+}
+
+TEST(AnEmptyDisk, ThatCaughtUpOnOtherShardsDoesNotPassForTheOneThatWasWrittenOff) {
+  for (const bool restarts : {false, true}) {
+    ModelCity city(7, 1);
+    const Layout layout(first_sites(7));
+    const std::span<const SiteId> homes = layout.homes(kShard);
+    ASSERT_TRUE(comes_up(city));
+    city.run_for(1s);
+    for (const SiteId id : homes.first(3)) city.stop(id);
+    restart_empty(city, homes[0]);
+    city.run_for(3s);
+    ASSERT_GT(city.nodes[homes[0]].replica->status().shards_caught_up, 0);
+    cut_off(city, homes[0], true);
+    for (const SiteId id : {homes[1], homes[2]}) restart_empty(city, id);
+    accept_loss(city, {homes[0]});
+    ASSERT_TRUE(in_doubt(city, layout.sites()));
+    ASSERT_TRUE(!restarts || city.start(homes[0]));
+    city.links.clear();
+    city.run_for(45s);
+    EXPECT_TRUE(in_doubt(city, layout.sites())) << restarts;
+  }
+}
+
 // In a city of three, site 1 has lost its disk and another is missing. That loss is accepted.
 class AcceptedLoss : public testing::Test {
  protected:
@@ -243,6 +328,39 @@ TEST_F(AcceptedLoss, ABackupIsInDoubtForJustAsLongAsTheBill) {
     city_.run_for(50ms);
   }
   EXPECT_FALSE(backup_in_doubt());
+}
+
+TEST_F(AcceptedLoss, AReplacementThatCaughtUpOnTheOldReleaseDoesNotPassForTheLostDisk) {
+  accept(site(0));
+  MemoryDisk& disk = city_.nodes[site(0)].disk;
+  disk.totals = city_.nodes[site(2)].disk.totals;
+  for (SiteIncarnation& life : disk.membership.incarnations) {
+    if (life.site == site(0)) life.incarnation = incarnation_after(life.incarnation, 0);
+  }
+  restart_on_a_file_of_format_4(city_, site(0));
+  city_.run_for(60s);
+  EXPECT_TRUE(in_doubt(city_, first_sites(3)));
+}
+
+TEST_F(AcceptedLoss, ADiskThatWasUpgradedBeforeItWentMissingEndsTheDoubt) {
+  ASSERT_TRUE(comes_up(city_));
+  for (const SiteId id : first_sites(3)) restart_on_a_file_of_format_4(city_, id);
+  accept(site(0));
+  ASSERT_TRUE(city_.start(site(0)));
+  city_.run_for(60s);
+  EXPECT_FALSE(in_doubt(city_, first_sites(3)));
+}
+
+TEST_F(AcceptedLoss, ADiskThatWasOnlyCutOffInItsFirstLifeEndsTheDoubt) {
+  ASSERT_TRUE(comes_up(city_));
+  city_.run_for(1s);
+  cut_off(city_, site(0), true);
+  restart_empty(city_, site(1));
+  accept_loss(city_, {site(0)});
+  ASSERT_TRUE(in_doubt(city_, first_sites(3)));
+  city_.links.clear();
+  city_.run_for(60s);
+  EXPECT_FALSE(in_doubt(city_, first_sites(3)));
 }
 
 TEST_F(AcceptedLoss, ADoubtThatHasEndedStaysSoWhenTheSitesChange) {

@@ -34,6 +34,7 @@ void Context::read_record() {
 
 void Context::renew(Incarnation last) {
   incarnation = incarnation_after(last, entropy.next());
+  if (record.held.any() && record.known_since() == Incarnation{}) record.upgraded_in = incarnation;
   caught_up.reset();
   counted_.reset();
   if (record.found_at.life != record_on_disk.caught_up_in)

@@ -3,6 +3,7 @@
 // has its table.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -22,11 +23,17 @@ struct HomeDisk {
   Disk disk = Disk::kSound;
 };
 
+// So many of these absent disks bring some homes within the cover.
+struct WantedBack {
+  size_t count = 0;
+  std::vector<SiteId> of;
+};
+
 struct LostDisks {
-  std::vector<SiteId> emptied;  // those that count, and are not absent
-  size_t beyond_cover = 0;      // how many more there are than the ledger covers
-  bool majority = false;        // some entry may have been on these alone
-  size_t wanted_back = 0;       // so many absent disks, whichever they are, bring it within the cover
+  std::vector<SiteId> emptied;            // those that count, and are not absent
+  size_t beyond_cover = 0;                // how many more there are than the ledger covers
+  bool majority = false;                  // some entry may have been on these alone
+  std::array<WantedBack, 2> wanted_back;  // for the present homes, and the earlier ones
 };
 
 // `before` has the shard's homes before a change that it has yet to get through, if there is one. `begun`

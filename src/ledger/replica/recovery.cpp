@@ -17,10 +17,17 @@ std::vector<SiteId> without(std::vector<SiteId> sites, const std::function<bool(
   return sites;
 }
 
+StoreJob list_losses(Shard shard) {
+  return {
+      .kind = StoreJob::Kind::kList,
+      .listing = {branch(car_day_key(shard, Section::kLosses, {}), Level::kCar), Level::kEntry, SIZE_MAX}};
+}
+
 }  // namespace
 
 void Recovery::restart(std::optional<Layout> previous) {
   previous_ = std::move(previous);
+  ++restarts_;
   puller_.cancel_all();
   shards_.clear();
   written_off_.clear();
@@ -88,6 +95,8 @@ void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
   progress.pulling = false;
   if (context_.caught_up[result.shard]) {
+    if (result.merged && !context_.layout.is_home(result.source, result.shard))
+      progress.copied[result.source] = result.life;
     const bool whole = result.merged && !result.skipped;
     return review_losses(result.shard,
                          whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
@@ -261,16 +270,21 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
   std::vector<SiteId> absent =
       without(sources, [&](SiteId site) { return progress_[shard].has_merged(site); });
   const LostDisks lost = lost_disks(shard, absent);
-  size_t disks_wanted = lost.wanted_back;
+  auto [present, earlier] = lost.wanted_back;
   if (const std::vector<SiteId> unreached = wanted_to_begin(shard); !unreached.empty()) {
     absent = unreached;
-    disks_wanted = std::max(disks_wanted, unreached.size());
+    present = {std::max(present.count, unreached.size()), unreached};
   }
   std::vector<Row> rows;
+  std::vector<Row> outsiders;
   for (const SiteId site : absent) {
-    if (loss_accepted_ && is_written_off(site) && disks_wanted > 0)
-      rows.push_back(accepted_row(shard, site, *loss_accepted_,
-                                  roster_.incarnation_of(site).value_or(Incarnation{}), disks_wanted));
+    if (!loss_accepted_ || !is_written_off(site) || present.count + earlier.count == 0) continue;
+    rows.push_back(accepted_row(shard, site, *loss_accepted_, life_of(site), present.count, earlier.count));
+    const auto lacks_site = [&](const WantedBack& wanted) {
+      return wanted.count > 0 && std::ranges::count(wanted.of, site) == 0;
+    };
+    if (lacks_site(present) || lacks_site(earlier))
+      outsiders.push_back(outsider_row(rows.back(), lacks_site(present), lacks_site(earlier)));
   }
   if (rows.empty() && lost.majority) {
     const uint64_t random = context_.entropy.next();
@@ -283,6 +297,7 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
     for (const auto& [site, time] : survivors_clocks(shard))
       rows.push_back(survivor_row(rows[i], site, time));
   }
+  std::ranges::move(outsiders, std::back_inserter(rows));
   return rows;
 }
 
@@ -385,8 +400,30 @@ void Recovery::advance(Shard shard) {
   puller_.start(shard, *source);
 }
 
+// Gives true once this disk has said that it makes up for no accepted loss that its catch-up has brought.
+bool Recovery::disclaim_losses(Shard shard) {
+  Progress& progress = progress_[shard];
+  if (progress.disclaimed || std::exchange(progress.disclaiming, true)) return progress.disclaimed;
+  const auto end = [this, shard](const StoreOutcome& outcome) {
+    progress_[shard].disclaimed = std::exchange(progress_[shard].disclaiming, false) && outcome.ok;
+    if (outcome.ok) advance(shard);
+  };
+  context_.submit(list_losses(shard), [this, end, restarts = restarts_](StoreOutcome& outcome) {
+    if (restarts != restarts_) return;
+    std::vector<Row> rows = Losses(std::move(outcome.page.rows)).disclaimers(context_.self);
+    if (!outcome.ok || rows.empty()) return end(outcome);
+    normalize(rows);
+    context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)},
+                    [this, end, restarts](const StoreOutcome& written) {
+                      if (restarts == restarts_) end(written);
+                    });
+  });
+  return false;
+}
+
 // The others take the first vote as proof that this disk holds the shard, so the disk must know that first.
 void Recovery::finish(Shard shard) {
+  if (!context_.record.held[shard] && !disclaim_losses(shard)) return;
   if (!context_.hold(shard, !progress_[shard].previous_homes.empty())) return;
   context_.caught_up.set(shard);
   progress_[shard] = {.turn = progress_[shard].turn};
@@ -395,10 +432,13 @@ void Recovery::finish(Shard shard) {
 }
 
 // A disk that is back need not wait for its turn, but gets no more than one pull besides each of the usual.
+// One that is no longer a home has no turn, and is copied once in each of its lives.
 void Recovery::copy_from_returned(Shard shard, const std::vector<SiteId>& written_off) {
   Progress& progress = progress_[shard];
-  const std::vector<SiteId> back =
-      without(written_off, [&](SiteId site) { return !roster_.caught_up(site, shard); });
+  const std::vector<SiteId> back = without(written_off, [&](SiteId site) {
+    if (context_.layout.is_home(site, shard)) return !roster_.caught_up(site, shard);
+    return !roster_.reachable(site) || progress.copied[site] == life_of(site);
+  });
   if (back.empty() || progress.pulling || !context_.caught_up[shard] ||
       !std::exchange(progress.may_pull_again, false))
     return;
@@ -408,18 +448,15 @@ void Recovery::copy_from_returned(Shard shard, const std::vector<SiteId>& writte
 
 // `copied` is a home from which all has just been merged.
 void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied) {
-  const Listing listing{branch(car_day_key(shard, Section::kLosses, {}), Level::kCar), Level::kEntry,
-                        SIZE_MAX};
   const SiteIncarnation life{context_.self, context_.incarnation};
-  context_.submit({.kind = StoreJob::Kind::kList, .listing = listing}, [this, shard, copied,
-                                                                        life](StoreOutcome& outcome) {
+  context_.submit(list_losses(shard), [this, shard, copied, life](StoreOutcome& outcome) {
     if (outcome.page.rows.empty()) return;
     const Losses losses(std::move(outcome.page.rows));
     const WallTime now = context_.wall(context_.now);
     std::vector<Row> rows = losses.dates(context_.self, now, context_.layout.majority());
     std::ranges::move(losses.corrections(context_.self, now), std::back_inserter(rows));
     std::ranges::move(losses.verdicts(context_.layout), std::back_inserter(rows));
-    std::ranges::move(losses.returns(life, context_.record.held_since), std::back_inserter(rows));
+    std::ranges::move(losses.returns(life, context_.record.known_since()), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
     if (!rows.empty()) context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
     copy_from_returned(shard, losses.to_copy(context_.self));

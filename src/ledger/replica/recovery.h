@@ -70,11 +70,12 @@ class Recovery {
  private:
   struct Progress {
     bool pulling = false;
-    size_t turn = 0;                      // rotates the choice of source
-    std::set<SiteId> vouched;             // merged while they were caught up
-    std::set<SiteId> merged;              // in any state, by pulls that began since `lives` last changed
-    std::map<SiteId, Incarnation> lives;  // of the sources, as far as they are known
-    std::map<SiteId, Claim> claims;       // as they were when their last pulls began
+    size_t turn = 0;                       // rotates the choice of source
+    std::set<SiteId> vouched;              // merged while they were caught up
+    std::set<SiteId> merged;               // in any state, by pulls that began since `lives` last changed
+    std::map<SiteId, Incarnation> lives;   // of the sources, as far as they are known
+    std::map<SiteId, Claim> claims;        // as they were when their last pulls began
+    std::map<SiteId, Incarnation> copied;  // written-off sites that are no homes now
     std::vector<SiteId> previous_homes;
     std::set<SiteId> formers;
     WallTime reckoned{};         // the latest time that a source has reckoned
@@ -83,6 +84,8 @@ class Recovery {
     bool begun = false;          // the shard was known to have begun before any of `merged` was pulled
     bool recording_loss = false;
     bool loss_recorded = false;
+    bool disclaiming = false;
+    bool disclaimed = false;
     bool may_pull_again = false;
     bool complete = false;  // it only waits for the disk to say that it holds the shard
 
@@ -103,6 +106,7 @@ class Recovery {
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
   WallTime last_seen(Shard shard, const std::vector<SiteId>& emptied) const;
   std::map<SiteId, WallTime> survivors_clocks(Shard shard) const;
+  bool disclaim_losses(Shard shard);
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);
   void review_losses(Shard shard, std::optional<SiteIncarnation> copied = {});
@@ -126,6 +130,7 @@ class Recovery {
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
   size_t repair_turn_ = 0;
+  uint64_t restarts_ = 0;
 };
 
 }  // namespace sidelink::ledger
