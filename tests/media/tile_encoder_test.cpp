@@ -113,6 +113,27 @@ TEST(TileEncoder, NoSecondOfAStreamThatIsTooThinForItsPicturesOvershootsItsRate)
   }
 }
 
+// The grain is on odd rows, which the estimate of a picture's size does not sample.
+TEST(KnownBugOfRates, ASecondOvershootsWhenGrainThatTheEstimateMissesSetsIn) {
+  SeededEntropy entropy(1);
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  std::vector<size_t> sizes;
+  while (sizes.size() < 60) {
+    Picture picture = *pictures->read().value();
+    const Picture grainy = spoilt(picture, 1, sizes.size() < 45 ? 0 : 100, entropy);
+    for (int y = 1; y < picture.height(); y += 2)
+      std::copy_n(grainy.row(0, y), picture.width(), picture.row(0, y));
+    sizes.push_back(send(stream, picture).bytes.size());
+  }
+  const auto share_from = [&](int first) {
+    return static_cast<double>(std::reduce(sizes.begin() + first, sizes.begin() + first + 30)) /
+           (30 * kSmallUsualBytes);
+  };
+  EXPECT_LE(share_from(15), 1.1);
+  known_bug([&] { EXPECT_LE(share_from(18), 1.1); });
+}
+
 TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {
   const auto pictures = road(kSmall);
   TiledStream stream(kSmall);

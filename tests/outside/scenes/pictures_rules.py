@@ -22,6 +22,8 @@ def _check_times(scene: Pictures, car: int, verdict: Verdict) -> None:
     for shown, following in zip(screen, screen[1:]):
         if shown.look and following.since - shown.at > _BLANK_AFTER:
             verdict.fail("frames.not_blanked", shown.at, f"car {car}, for {following.since - shown.at:.3f} s")
+        if shown.look and not following.look:
+            verdict.keep_worst("frames.blank_ms_max", (following.since - shown.at) * 1000)
         if shown.number is None:
             continue
         age = shown.since - scene.start - shown.number / FPS
