@@ -361,6 +361,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The cure for a forked chain left cars on the other one](bug-latch-3-cars-on-the-other-chain.md)
 - [The cure for a forked chain failed if it took one command](bug-latch-4-fork-mended-in-one-command.md)
 - [Relays could leave the chain that every car was on](bug-latch-8-relays-left-their-cars-chain.md)
+- [`revoke` could void nothing, and say that it had](bug-ember-5-revocation-that-voided-nothing.md)
+- [The cure for a forked chain fails if one chain has a key's rotation](bug-ember-6-fork-with-a-rotation.md)
 - [One failed read of its renewal kept a car from starting](bug-pane-5-one-failed-read-of-the-renewal.md)
 - [A client that did not wait for its answers was refused in silence](bug-pane-6-client-that-does-not-wait.md)
 - [The record's files had changed with no upgrade step](bug-pane-7-record-formats-without-a-step.md)
@@ -595,6 +597,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A car offered no position without saying so, and its follower looked past it](bug-pane-9-no-position-and-no-word.md)
 - [The computer's drift was added to the age of gpsd's fixes, without bound](bug-pane-3-drift-on-a-standing-lag.md)
 - [A lag of gpsd's reports that wavered added up](bug-frost-2-wavering-lag-added-up.md)
+- [Drift is added to fixes' ages while gpsd's lag keeps moving](bug-quill-5-drift-while-a-lag-moves.md)
 - [After one lost sentence, no fix from gpsd had a heading again](bug-gpsd-1-second-report.md)
 - [A healthy camera under lamps that flicker was withheld as frozen](bug-lens-1-flickering-light.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)

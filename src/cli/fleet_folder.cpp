@@ -233,9 +233,21 @@ Result<> FleetFolder::check_ours(const wire::Credential& credential,
               source.string(), wire::kCredentialListName);
 }
 
+// A revocation voids the serials up to the chain's length. Keys have a higher one if the city file has gone
+// back since they were made.
+void FleetFolder::advance_serial_to(const wire::Credential& credential) {
+  if (credential.serial <= fleet_.serial() || !fleet_.trust().once_issued(credential)) return;
+  while (fleet_.serial() < credential.serial) fleet_.advance_serial();
+}
+
 void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
   for (const uint32_t id : ids) {
-    if (const wire::Listed* listed = credentials_.find(role, id)) note_revoked(*listed);
+    if (const wire::Listed* listed = credentials_.find(role, id)) {
+      note_revoked(*listed);
+      advance_serial_to(listed->credential);
+    }
+    if (const Result<wire::Identity> file = wire::load_identity(key_path(role, id)))
+      advance_serial_to(file->credential);
   }
   fleet_.revoke(role, ids);
 }

@@ -51,6 +51,37 @@ struct Procedures : KeyCommands {
   }
 };
 
+TEST_F(Procedures, ARevocationVoidsKeysThatWereMadeUnderACityFileThatWasThenDropped) {
+  make_own_keys("home", 17);
+  make_own_keys("anew", 17);
+  std::filesystem::copy(folder / "city.toml", folder / "delivered");
+  run({"revoke car 7", "revoke car 8", "sign home.csv"});
+  const Credential stolen = list().find(Role::kCar, 17)->credential;
+  std::filesystem::rename(folder / "delivered", folder / "city.toml");
+  const Trust of_relays = city().trust;
+
+  run({"revoke car 17", "sign anew.csv"});
+  EXPECT_TRUE(city().trust.extends(of_relays));
+  EXPECT_FALSE(city().trust.issued(stolen));
+  EXPECT_TRUE(city().trust.issued(list().find(Role::kCar, 17)->credential));
+  EXPECT_TRUE(admits(member("car-1"), city()));
+  const uint32_t records = city().trust.revocation_version();
+  run({"revoke car 17"});
+  EXPECT_EQ(city().trust.revocation_version(), records + 1);
+}
+
+TEST_F(Procedures, SoItDoesIfTheListsWentBackTooAndOnlyAKeyFileIsLeft) {
+  const std::array names{"city.toml", "credentials.csv", "known-keys.csv"};
+  std::filesystem::create_directory(folder / "backup");
+  for (const char* name : names) hand("backup", name);
+  run({"revoke car 1", "enrol car 1"});
+  for (const char* name : names) std::filesystem::rename(folder / "backup" / name, folder / name);
+  run({"revoke car 1"});
+  EXPECT_FALSE(admits(member("car-1"), city()));
+  run({"enrol car 1"});
+  EXPECT_TRUE(admits(member("car-1"), city()));
+}
+
 TEST_F(Procedures, KeysThatWereRevokedLongAgoAreNeverSignedAgain) {
   for (const char* home : {"first", "second", "third"}) make_own_keys(home, 17);
   run({"sign first.csv", "revoke car 17", "sign second.csv", "revoke car 17"});

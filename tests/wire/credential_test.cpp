@@ -94,6 +94,19 @@ TEST_F(ForkedChain, ARelayRefusesOneRecordAfterTheEndOfTheShorterSinceItsCarsWou
   EXPECT_TRUE(of_a_car.accepts(car_3, kNow));
 }
 
+TEST_F(ForkedChain, AFinishedRotationOfARelaysKeyIsRepeatedByAnother) {
+  const auto rotate = [&] {
+    longer.advance_serial();
+    longer.revoke_before(longer.serial(), Role::kRelay, std::array{2U});
+  };
+  rotate();
+  while (fleet.serial() < longer.serial()) fleet.advance_serial();
+  longer.revoke(Role::kCar, std::array{3U, 9U, 10U, 11U});
+  EXPECT_FALSE(longer.trust().may_replace(fleet.trust()));
+  rotate();
+  EXPECT_TRUE(longer.trust().may_replace(fleet.trust()));
+}
+
 using KnownBugOfForks = ForkedChain;
 
 // Every relay has the first chain, as after the one with the other has lost its disk, so none objects.
@@ -103,6 +116,12 @@ TEST_F(KnownBugOfForks, ACarThatFollowedAnotherChainMissesARevocation) {
   of_a_car.catch_up_with(fleet.trust());
   ASSERT_EQ(of_a_car.revocation_version(), fleet.trust().revocation_version());
   known_bug([&] { EXPECT_FALSE(of_a_car.accepts(car_3, kNow)); });
+}
+
+TEST_F(KnownBugOfForks, RepeatedRevocationsDoNotMendOneThatHasANewFleetKey) {
+  longer.rotate_key(entropy);
+  longer.revoke(Role::kCar, std::array{3U, 9U, 10U, 11U});
+  known_bug([&] { EXPECT_TRUE(longer.trust().may_replace(fleet.trust())); });
 }
 
 TEST_F(Credentials, RecordsAreSmallAndApplyOnlyWholeOnceAndInOrder) {
