@@ -15,3 +15,4 @@ line adds no records. The tester's script now holds, also with `--cure`.
 the key file, as when a car made its own keys and the whole folder was put back from before they were signed. Each further `revoke` then reaches one serial higher.
 
 **Test.** `Procedures.ARevocationVoidsKeysThatWereMadeUnderACityFileThatWasThenDropped` and `Procedures.SoItDoesIfTheListsWentBackTooAndOnlyAKeyFileIsLeft` failed before.
+`KnownBugOfProcedures.KeysThatAFolderFromABackupNeverSawOutliveTheirRevocation` is expected to fail.

@@ -319,6 +319,17 @@ TEST_F(Procedures, ACarThatCameThroughAnEarlierReleasesRotationIsNotCalledVoid) 
 
 using KnownBugOfProcedures = Procedures;
 
+TEST_F(KnownBugOfProcedures, KeysThatAFolderFromABackupNeverSawOutliveTheirRevocation) {
+  make_own_keys("backup", 17);
+  const std::array names{"city.toml", "credentials.csv", "known-keys.csv"};
+  for (const char* name : names) hand("backup", name);
+  run({"revoke car 7", "sign backup.csv"});
+  const Credential stolen = list().find(Role::kCar, 17)->credential;
+  for (const char* name : names) std::filesystem::rename(folder / "backup" / name, folder / name);
+  run({"revoke car 17"});
+  known_bug([&] { EXPECT_FALSE(city().trust.issued(stolen)); });
+}
+
 TEST_F(KnownBugOfProcedures, ACarThatMissedARotationWhichAnEarlierReleaseFinishedIsNotCalledVoid) {
   run({"rotate fleet", "renew --days 100", "rotate fleet --finish"});
   list_as_an_earlier_release_did();
