@@ -76,7 +76,8 @@ Bytes encode(const DiskRecord& record) {
     put_shards(out, start.as_found);
     put_shards(out, start.counted);
   }
-  out.put(record.upgraded_in);
+  put_stamp(out, {});
+  for (const Incarnation life : record.lives) out.put(life);
   return bytes;
 }
 
@@ -96,9 +97,12 @@ DiskRecord decode_disk_record(ByteReader in) {
   }
   record.whole_since = in.remaining() > 0 ? in.get<Incarnation>() : record.held_since;
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
-  while (in.remaining() > sizeof(Incarnation))
-    record.unwitnessed.push_back({get_stamp(in), in.get<Incarnation>(), get_shards(in), get_shards(in)});
-  if (in.remaining() > 0) record.upgraded_in = in.get<Incarnation>();
+  while (in.remaining() >= sizeof(Stamp)) {
+    const Stamp found_at = get_stamp(in);
+    if (found_at == Stamp{}) break;
+    record.unwitnessed.push_back({found_at, in.get<Incarnation>(), get_shards(in), get_shards(in)});
+  }
+  while (in.remaining() >= sizeof(Incarnation)) record.lives.push_back(in.get<Incarnation>());
   return record;
 }
 

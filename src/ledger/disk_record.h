@@ -78,10 +78,7 @@ struct DiskRecord {
                      // count
   Incarnation whole_since{};  // `held_since`, as of when the disk last lacked nothing that a home counts on
   std::vector<Start> unwitnessed{};
-  Incarnation
-      upgraded_in{};  // the first life on a file of an earlier release, which does not say when it began
-
-  Incarnation known_since() const { return std::max(held_since, upgraded_in); }
+  std::vector<Incarnation> lives{};  // the latest that ran on this file, since it last lost anything
 
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };

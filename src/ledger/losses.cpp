@@ -228,12 +228,13 @@ std::vector<Row> Losses::disclaimers(SiteId home) const {
   return rows;
 }
 
-std::vector<Row> Losses::returns(const SiteIncarnation& home, Incarnation file_began) const {
+std::vector<Row> Losses::returns(const SiteIncarnation& home,
+                                 std::span<const Incarnation> files_lives) const {
   std::vector<Row> rows;
   for (const Row& row : rows_) {
     const Mark mark = mark_of(row.key);
     const Incarnation lost = life_in(row);
-    if (!is_accepted(mark) || mark.number != raw(home.site) || lost == Incarnation{} || file_began > lost ||
+    if (!is_accepted(mark) || mark.number != raw(home.site) || std::ranges::count(files_lives, lost) == 0 ||
         find(mark, kReplaced) != nullptr)
       continue;
     const Row* said = find(mark, kCopied + raw(home.site));

@@ -74,9 +74,9 @@ class Losses {
   std::vector<Row> verdicts(const Layout& layout) const;  // that losses are made up, where no row says so yet
   // The home is about to hold the shard by a catch-up alone, so it is not the disk that was written off.
   std::vector<Row> disclaimers(SiteId home) const;
-  // The home, in this life, is a written-off disk that is back, if its file had begun by the life that was
-  // lost, and it has made no disclaimer.
-  std::vector<Row> returns(const SiteIncarnation& home, Incarnation file_began) const;
+  // The home, in this life, is a written-off disk that is back, if the life that was lost ran on its file,
+  // and it has made no disclaimer.
+  std::vector<Row> returns(const SiteIncarnation& home, std::span<const Incarnation> files_lives) const;
   // The home has copied all that the source holds.
   std::vector<Row> copies(SiteId home, const SiteIncarnation& source) const;
   std::vector<SiteId> to_copy(

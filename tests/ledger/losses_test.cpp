@@ -342,6 +342,27 @@ TEST_F(AcceptedLoss, AReplacementThatCaughtUpOnTheOldReleaseDoesNotPassForTheLos
   EXPECT_TRUE(in_doubt(city_, first_sites(3)));
 }
 
+TEST_F(AcceptedLoss, StaysInDoubtWhenItsBackupIsRestoredOnRelaysThatAreAllNew) {
+  for (int life = 0; life < 2; ++life) {
+    ASSERT_TRUE(comes_up(city_));
+    ASSERT_TRUE(city_.start(site(0)));
+  }
+  accept(site(0));
+  city_.run_for(30s);
+  const auto backup = city_.nodes[site(2)].disk.totals;
+  for (const bool have_run : {false, true}) {
+    ModelCity city(3, 2);
+    ASSERT_TRUE(!have_run || comes_up(city));
+    for (auto& [id, node] : city.nodes) {
+      city.stop(id);
+      node.disk.totals = backup;
+      ASSERT_TRUE(city.start(id));
+    }
+    city.run_for(60s);
+    EXPECT_TRUE(in_doubt(city, first_sites(3))) << have_run;
+  }
+}
+
 TEST_F(AcceptedLoss, ADiskThatWasUpgradedBeforeItWentMissingEndsTheDoubt) {
   ASSERT_TRUE(comes_up(city_));
   for (const SiteId id : first_sites(3)) restart_on_a_file_of_format_4(city_, id);

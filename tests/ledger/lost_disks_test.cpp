@@ -67,14 +67,17 @@ TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
   const Incarnation lost = incarnation_after({}, 500);
   const Losses losses({accepted_row(0, SiteId{1}, kClockUnsetBefore, lost, 1)});
   const SiteIncarnation back{SiteId{1}, incarnation_after(lost, 0)};
-  EXPECT_EQ(losses.returns(back, lost).size(), 1);
-  EXPECT_EQ(losses.returns(back, incarnation_after({}, 501)).size(), 0);
+  EXPECT_EQ(losses.returns(back, std::array{lost}).size(), 1);
+  for (const uint64_t other : {499, 501})
+    EXPECT_EQ(losses.returns(back, std::array{incarnation_after({}, other)}).size(), 0);
 }
 
 TEST(LostDisks, TheRecordIsReadAsItWasWritten) {
   DiskRecord record{SiteId{3}, ShardSet(5) << 200, Incarnation{7}, Incarnation{8}};
   record.seen[SiteId{1}] = {{{Incarnation{4}, 5}, ShardSet(6)},
                             {{Incarnation{1}, 2}, ShardSet(3), WallTime{9s}}};
+  record.unwitnessed = {{{Incarnation{5}, 6}, Incarnation{7}, ShardSet(1)}};
+  record.lives = {Incarnation{7}, Incarnation{8}};
   for (const DiskRecord& each : {record, DiskRecord{}})
     EXPECT_EQ(decode_disk_record(ByteReader(encode(each))), each);
 }

@@ -34,7 +34,8 @@ void Context::read_record() {
 
 void Context::renew(Incarnation last) {
   incarnation = incarnation_after(last, entropy.next());
-  if (record.held.any() && record.known_since() == Incarnation{}) record.upgraded_in = incarnation;
+  if (record.lives.size() >= kLivesKept) record.lives.erase(record.lives.begin());
+  record.lives.push_back(incarnation);
   caught_up.reset();
   counted_.reset();
   if (record.found_at.life != record_on_disk.caught_up_in)
@@ -114,6 +115,7 @@ void Context::give_up(const ShardSet& shards) {
   if ((record.held & shards).none()) return;
   record.held &= ~shards;
   record.held_since = incarnation;
+  record.lives = {incarnation};
   record_news = true;
 }
 

@@ -92,6 +92,7 @@ class Context {
 
  private:
   static constexpr size_t kRowsWaitingMax = 250'000;
+  static constexpr size_t kLivesKept = 64;
 
   struct Waiting {
     size_t weight = 0;

@@ -456,7 +456,7 @@ void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied)
     std::vector<Row> rows = losses.dates(context_.self, now, context_.layout.majority());
     std::ranges::move(losses.corrections(context_.self, now), std::back_inserter(rows));
     std::ranges::move(losses.verdicts(context_.layout), std::back_inserter(rows));
-    std::ranges::move(losses.returns(life, context_.record.known_since()), std::back_inserter(rows));
+    std::ranges::move(losses.returns(life, context_.record.lives), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
     if (!rows.empty()) context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
     copy_from_returned(shard, losses.to_copy(context_.self));
