@@ -6,7 +6,8 @@
 
 **Cause.** Each dash turns every cell on its track twice. The track is a thin diagonal, with one short run in each row, and the twelve runs that were left out covered it. None of our cases had had so bare a road at such a speed.
 
-**Fix.** Busy runs in over four adjoining rows are print only if they turn 16 times in 64 pictures, which takes nearly four dashes a second. The tester's script now shows 418 of 420 frames.
+**Fix.** Busy runs in over four adjoining rows are print only if they turn 16 times in 64 pictures, which takes nearly four dashes a second. The tester's script then showed 418 of 420 frames.
+That rule failed in both directions, and [another has taken its place](bug-quill-1-print-and-dashes.md).
 
 **Measurements.** We drew 30 such roads, at 12 to 33 m/s, with marks of 40 to 150 grey levels. Half have no sway at all, and those are mostly withheld by any rule.
 

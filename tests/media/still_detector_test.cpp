@@ -337,7 +337,8 @@ TEST(StillDetector, ATrainThatPassesIsNotTakenForPrint) {
   }
 }
 
-TEST(StillDetector, DashesThatGoByQuicklyInTheDarkAreNotTakenForPrint) {
+// Dashes of 3 m, one in each `cycle`. Their track goes `slant` pixels to the left for each that it goes down.
+std::vector<Picture> dashes_in_the_dark(int cycle, int slant) {
   SeededEntropy entropy(1);
   std::vector<uint8_t> worn(100);
   for (uint8_t& shade : worn) shade = static_cast<uint8_t>(100 + entropy.next() % 120);
@@ -347,11 +348,65 @@ TEST(StillDetector, DashesThatGoByQuicklyInTheDarkAreNotTakenForPrint) {
     for (uint16_t y = 224; y < 304; ++y) {
       const int way = 820 * n + n * n / 3 + 1'000'000 / (y - 180);  // millimetres, from 25 to 29 m/s
       std::fill_n(picture.row(0, y) + 140 + y, 8, 120);
-      if (way % 12'000 < 3000) std::fill_n(picture.row(0, y) + 500 - y, 8, worn[way / 12'000]);
+      const int x = 320 - slant * (y - 180);
+      if (way % cycle < 3000) std::fill_n(picture.row(0, y) + x, 8, worn[way / cycle]);
     }
     ++n;
   }
+  return pictures;
+}
+
+TEST(StillDetector, DashesThatGoByQuicklyInTheDarkAreNotTakenForPrint) {
+  EXPECT_EQ(judge(dashes_in_the_dark(12'000, 1)), std::string(200, '.'));
+}
+
+TEST(StillDetector, CloseDashesAreNotTakenForPrintEvenStraightAhead) {
+  for (const int slant : {0, 1})
+    EXPECT_EQ(judge(dashes_in_the_dark(5000, slant)), std::string(200, '.')) << slant;
+}
+
+TEST(StillDetector, NorAreDashesBesideALampThatFlickers) {
+  std::vector<Picture> pictures = dashes_in_the_dark(12'000, 1);
+  for (size_t n = 0; n < pictures.size(); n += 3) fill(pictures[n], {312, 184, 8, 8}, {180, 128, 128});
   EXPECT_EQ(judge(pictures), std::string(200, '.'));
+}
+
+// A frozen road with a block of dots, which are drawn anew once in so many pictures.
+std::vector<Picture> with_block(int across, int down, size_t every) {
+  SeededEntropy entropy(1);
+  std::vector<Picture> pictures(150, film("road", 1)[0]);
+  for (size_t n = 0; n < pictures.size(); n += every) {
+    for (int dot = 0; dot < across * down; ++dot) {
+      const Box place{static_cast<uint16_t>(80 + 8 * (dot % across)),
+                      static_cast<uint16_t>(96 + 8 * (dot / across)), 8, 8};
+      fill(pictures[n], place, {static_cast<uint8_t>(16 + entropy.next() % 220), 128, 128});
+    }
+    std::fill_n(pictures.begin() + static_cast<ptrdiff_t>(n) + 1, every - 1, pictures[n]);
+  }
+  return pictures;
+}
+
+TEST(StillDetector, ABlockOfPrintHidesNoFreezeAtAnyPace) {
+  for (const size_t every : {1, 3, 5})
+    for (const int down : {8, 20})
+      EXPECT_EQ(judge(with_block(4, down, every)).substr(75), std::string(75, 's')) << every << " " << down;
+}
+
+TEST(KnownBug, VeryLargePrintHidesAFreeze) {
+  const std::string verdicts = judge(with_block(14, 14, 1));
+  known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });
+}
+
+TEST(KnownBug, ATrainThatIsSeenThroughAGapIsTakenForPrint) {
+  SeededEntropy entropy(1);
+  std::vector<uint8_t> panels(200);
+  for (uint8_t& shade : panels) shade = static_cast<uint8_t>(16 + entropy.next() % 220);
+  std::vector<Picture> pictures(150, film("road", 1)[0]);
+  for (size_t n = 0; n < pictures.size(); ++n)
+    for (uint16_t x = 280; x < 344; x += 2)
+      fill(pictures[n], {x, 160, 2, 32}, {panels[(x + 12 * n) / 16], 128, 128});
+  const std::string verdicts = judge(pictures);
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(150, '.')); });
 }
 
 TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {

@@ -4,6 +4,7 @@
 // journal/bug-pane-1-one-lamp-hid-the-traffic.md has the measurements.
 #pragma once
 
+#include "media/picture/cell_runs.h"
 #include "media/picture/cells.h"
 
 namespace sidelink::media {
@@ -19,17 +20,11 @@ class PrintFinder {
 
     bool rose = false;  // at its last turn
     int turns = 0;      // lately
-  };
-
-  // Cells side by side that may be print.
-  struct Run {
-    int first = 0;
-    int length = 0;
-    int turns = 0;  // of its busiest
+    RowChanges::OfCell changes{};
   };
 
   bool crowded() const;
-  std::vector<Run> busiest_runs(int across) const;
+  std::vector<CellRun> busy_runs(int across) const;
 
   std::vector<Place> places_;  // one for each cell
 };
