@@ -23,6 +23,16 @@ def shown(arrival: Callable[[float], float], seconds: int = 20) -> list[tuple[fl
     return frames
 
 
+def delayed(delay: Callable[[float], float], drift: float, seconds: int) -> list[float]:
+    """The captures that a player shows whose clock drifts, behind a link that is sound for its first 10 s."""
+    draw = random.Random(1)
+
+    def arrival(captured: float) -> float:
+        return (captured + draw.uniform(0.002, 0.01) + delay(captured) * (captured >= 10)) * (1 + drift)
+
+    return [captured for captured, _ in shown(arrival, seconds) if captured >= 10]
+
+
 class PlayerClock(unittest.TestCase):
     def test_a_player_that_starts_inside_a_backlog_waits_until_it_has_drained(self) -> None:
         for pace in 1.15, 1.5, 3, 1000:
@@ -35,6 +45,18 @@ class PlayerClock(unittest.TestCase):
         for pause_s in 0.2, 0.4, 2:
             frames = shown(lambda made: max(made + 0.01, 4 + made / 1.5 + pause_s * (made > 6)), 30)
             self.assertLess(max(age for _, age in frames), 0.05, pause_s)
+
+    def test_behind_a_link_that_delivers_in_batches_it_shows_the_timely_frames(self) -> None:
+        for every_s in 0.1024, 0.2048, 0.3072:
+            frames = shown(lambda captured: captured + 0.005 + -captured % every_s)
+            self.assertGreaterEqual(sum(captured >= 10 for captured, _ in frames), 10 / every_s, every_s)
+            self.assertLess(max(age for _, age in frames), 0.12, every_s)
+
+    def test_nor_do_batches_hide_a_backlog_that_drains(self) -> None:
+        for every_s in 0.1024, 0.2048:
+            for pace in 1.15, 1.5, 3:
+                frames = shown(lambda made: (sent := max(made, 2 + made / pace)) + -sent % every_s, 30)
+                self.assertLess(max(age for _, age in frames), 0.12, (every_s, pace))
 
     def test_frames_that_it_waits_out_have_deadlines_of_their_own(self) -> None:
         """GStreamer's parser of H.264 replaces a timestamp that repeats."""
@@ -55,6 +77,35 @@ class PlayerClock(unittest.TestCase):
             frames = shown(arrival)
             self.assertLess(frames[0][0], 1.2, f"seed {seed}")
             self.assertEqual(sum(captured >= 1.2 for captured, _ in frames), 20 * FPS - 36, f"seed {seed}")
+
+    def test_a_delay_that_stands_is_never_forgiven_and_pictures_return_when_it_ends(self) -> None:
+        for drift in -PLAYER["DRIFT_MAX"], -50e-6, 0, 50e-6, PLAYER["DRIFT_MAX"]:
+            for delay in 0.08, 0.3:
+                captures = delayed(lambda captured: delay * (captured < 900), drift, 910)
+                self.assertGreaterEqual(captures[0], 900, (drift, delay))
+                self.assertEqual(sum(each >= 902 for each in captures), 8 * FPS, (drift, delay))
+
+    def test_it_says_why_a_delay_that_stands_leaves_no_picture(self) -> None:
+        clock, said = PLAYER["CarClock"](), []
+        for number in range(30 * FPS):
+            clock.deadline(3000 * number, number / FPS + 0.1 * (10 <= number / FPS < 20), ("127.0.0.1", 5004))
+            said.append(clock.trouble())
+        self.assertIn("keep coming late", said[19 * FPS])
+        self.assertEqual(set(said[:14 * FPS] + said[21 * FPS:]), {""})
+
+    def test_a_clock_that_drifts_keeps_its_picture_for_hours(self) -> None:
+        for drift in -PLAYER["DRIFT_MAX"], PLAYER["DRIFT_MAX"]:
+            self.assertEqual(len(delayed(lambda _: 0, drift, 7210)), 7200 * FPS, drift)
+
+    def test_known_bug_a_delay_that_keeps_changing_is_worn_away(self) -> None:
+        captures = delayed(lambda captured: 0.1 + 0.05 * (captured // 40 % 2), 0, 600)
+        with known_bug():
+            self.assertEqual(len(captures), 0)
+
+    def test_known_bug_a_delay_that_drains_as_slowly_as_a_clock_drifts_seems_to_stand(self) -> None:
+        captures = delayed(lambda captured: max(0.3 - 0.0004 * captured, 0), 0, 800)
+        with known_bug():
+            self.assertGreater(len(captures), 0)
 
     def test_known_bug_a_link_that_is_always_slow_passes_for_a_quick_one(self) -> None:
         frames = shown(lambda captured: captured + 2)
