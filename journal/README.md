@@ -499,6 +499,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A blind viewer's failover is late among many slow neighbours](bug-lane-3-blind-viewer-among-slow-neighbours.md)
 - [A test's display began to listen in the middle of a picture](bug-ci-1-display-that-listened-late.md)
 - [The frozen camera's warning sometimes outlasted the freeze by over a second](bug-ci-2-frozen-warning-ended-late.md)
+- [A raw output's lost view waited for fresh memory](bug-ci-3-lost-view-waited-for-memory.md)
 - [A second has too many bytes when a scene suddenly gets hard](bug-quill-6-overshoot-at-an-onset.md)
 - [An overfull channel waited for the later of two warnings](bug-search-3-later-warning.md)
 - [A clock that stepped during a join left a probe undated](bug-search-4-step-during-a-join.md)

@@ -168,7 +168,7 @@ class RawOutput final : public Screen {
     const bool first_lost = now >= lost_at_ && lost_stays_until_ == kNever;
     if (first_lost) lost_stays_until_ = now + kRefreshMax;
     const bool road = next_.pages && !first_lost;
-    if (!road && !lost_view_) lost_view_ = filled(media::lost_view(size_, lost_reason_));
+    if (!road && !lost_view_) lost_view_ = filled(media::lost_view(size_, lost_reason_), std::move(spare_));
     current_ = road ? std::exchange(next_, {}) : Item{lost_view_};
     unread_at_ = untouched_at_ = now;
   }
