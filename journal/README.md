@@ -501,6 +501,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The frozen camera's warning sometimes outlasted the freeze by over a second](bug-ci-2-frozen-warning-ended-late.md)
 - [A raw output's lost view waited for fresh memory](bug-ci-3-lost-view-waited-for-memory.md)
 - [A second has too many bytes when a scene suddenly gets hard](bug-quill-6-overshoot-at-an-onset.md)
+- [A viewer whose feedback was late kept the others' pictures reduced](bug-axle-1-late-feedback-at-a-slow-camera.md)
+- [A relay that is cut off one way is left late in a slow cell](bug-axle-2-one-way-cut-in-a-slow-cell.md)
+- [A blind viewer never finds the relay that reaches it](bug-axle-3-relays-that-only-hear.md)
 - [An overfull channel waited for the later of two warnings](bug-search-3-later-warning.md)
 - [A clock that stepped during a join left a probe undated](bug-search-4-step-during-a-join.md)
 - [The built-in encoder shrank below the least rate](bug-meter-7-under-the-least-rate.md)

@@ -20,5 +20,16 @@ tries came to nothing. A viewer now hurries again once the stream has its place.
 No rule removes that, since the offer holds the key to which a join is sealed. A message that asks for an offer would bring the cost of each loss from 230 ms down to about a frame. It would be new on the wire,
 anyone could send it, and a viewer whose sender is out of range would send it without end, so we did not build it.
 
+**A later attempt** offered more often while a seat is free or a receiver is missed. These figures are from one run of 48 streams, six to a channel, with viewers that join at random.
+
+| gap between offers | first frame, 99th percentile | frames missed | airtime besides video, as a share of it |
+| --- | --- | --- | --- |
+| 230 ms, as it is | 1,003 ms | 4.9% | 2.7% |
+| 125 ms | 348 ms | 4.9% | 3.2% |
+| every picture | 450 ms | 5.0% | 7.0% |
+
+Either would make the expected failure pass, since that loses six offers. But it only shortens what each loss costs, a fade of the same length hides more offers, and every stream with a free seat
+would pay for it all the time. We did not keep it. The gap of 125 ms is the one to try on real radios.
+
 **Test.** `CrowdedRadio.AViewerThatRestartsIsOfferedAFullStreamAsOftenAsAnyOther` took 2.5 s before. `SharedChannel.StreamsThatEndUnheardHoldNoOtherUp` is the road. The rest is
 `KnownBugOfOffers.AViewerThatHearsEveryFrameJoinsWithinASecondThoughOffersAreLost`.

@@ -12,4 +12,4 @@
 
 **Cost.** That of meter-6, at slow cameras too.
 
-**Test.** `References.TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularIfTheCameraIsSlow` failed before.
+**Test.** `SlowCamera.TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellular` failed before.

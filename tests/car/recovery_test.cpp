@@ -416,6 +416,25 @@ TEST_F(KnownBugOfRepairs, NoRepairIsBoughtThatIsLikelierToBeLateThanNot) {
   known_bug([&] { EXPECT_EQ(bought(), before); });
 }
 
+// Its tries reach every relay, so each passes its audition, and its credit is gone before the sound one's
+// turn.
+TEST_F(KnownBugOfRepairs, ABlindReceiverFindsTheOneRelayOfNineThatReachesIt) {
+  Duration longest{};
+  for (const uint16_t sound : {0, 1, 2, 3, 5, 6, 7, 8}) {
+    begin_with(9);
+    trip->hears = [](CarId listener, const Datagram& datagram) {
+      return listener != kNear && Street::car_at(datagram.from) != kNear;
+    };
+    trip->run(1s);
+    trip->drops = [=](const Datagram& datagram) {
+      return goes_down(datagram, kNear) && !touches(datagram, SiteId(sound));
+    };
+    trip->run(12ms);
+    longest = std::max(longest, time_to_round_trip(kNear));
+  }
+  known_bug([&] { EXPECT_LE(longest, 2s); });
+}
+
 TEST_F(KnownBugOfRepairs, ABlindReceiverFindsAnotherRelayAfterAllHaveBeenOutForLong) {
   begin_with(9);
   black_out();

@@ -151,18 +151,35 @@ TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularOrNotA
   }
 }
 
-// At 10 frames a second, a round of cellular has fewer frames than an encoder keeps.
-TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularIfTheCameraIsSlow) {
-  start_source({.floor_bytes_per_s = 6'000 / 0.033, .nominal_bytes_per_s = 24'000 / 0.033}, true);
-  trip->camera.period = [] { return 100ms; };
-  trip->run(4s);
-  trip->drops = [](const Datagram& datagram) {
+// It gives 10 frames a second, and those that refer back by over three come out reduced.
+struct SlowCamera : References {
+  void SetUp() override {
+    start_source({.floor_bytes_per_s = 6'000 / 0.033, .nominal_bytes_per_s = 24'000 / 0.033}, true);
+    trip->camera.period = [] { return 100ms; };
+    trip->run(4s);
+  }
+
+  static bool is_far_radio(const Datagram& datagram) {
     return Street::car_at(datagram.from) == kFar && datagram.path == Datagram::Path::kDirect;
-  };
-  const std::string frames = frames_of_a_hard_scene(600, 3, 10);
-  EXPECT_EQ(frames.find(std::string(51, 'r')), std::string::npos) << frames;
-  EXPECT_GT(std::ranges::count(frames, 'r'), 0);
-  EXPECT_LE(std::ranges::count(frames, 'r'), 150);
+  }
+
+  void expect_limits_kept_for_a_minute() {
+    const std::string frames = frames_of_a_hard_scene(600, 3, 10);
+    EXPECT_EQ(frames.find(std::string(51, 'r')), std::string::npos) << frames;
+    EXPECT_GT(std::ranges::count(frames, 'r'), 0);
+    EXPECT_LE(std::ranges::count(frames, 'r'), 150);
+  }
+};
+
+// A round of cellular has fewer frames than an encoder keeps.
+TEST_F(SlowCamera, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellular) {
+  trip->drops = is_far_radio;
+  expect_limits_kept_for_a_minute();
+}
+
+TEST_F(SlowCamera, TheLimitsHoldBesideAReceiverWhoseFeedbackIsLate) {
+  trip->extra_delay = [](const Datagram& datagram) { return is_far_radio(datagram) ? 450ms : 0ms; };
+  expect_limits_kept_for_a_minute();
 }
 
 TEST_F(References, AReceiverThatJoinsIsServedAtOnceThoughAnotherHasSpentTheRation) {

@@ -51,6 +51,24 @@ TEST_F(SlowCell, ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst) {
 
 using KnownBugOfSlowCells = SlowCell;
 
+// The receiver's first try passes for a sign of life, and every wait is longer in such a cell.
+TEST_F(KnownBugOfSlowCells, ARelayThatIsCutOffOnlyTowardAReceiverIsLeftInTimeWithLegsOf40Ms) {
+  Duration took{};
+  for (Duration phase{}; phase < 1400ms && took <= 2s; phase += 100ms) {
+    begin_with(5);
+    trip->extra_delay = [](const Datagram& datagram) { return is_cellular(datagram) ? 32ms : 0ms; };
+    trip->run(4s + phase);
+    const SiteId site = trip->car(kSender).relay().value();
+    trip->drops = [=](const Datagram& datagram) {
+      return goes_down(datagram, kFar) && touches(datagram, site);
+    };
+    trip->run(50ms);
+    took = 50ms + time_to_round_trip(kFar);
+  }
+  EXPECT_LT(took, 4s);
+  known_bug([&] { EXPECT_LE(took, 2s); });
+}
+
 // Noticing, an audition and its answer take over five round trips, besides the waits.
 TEST_F(KnownBugOfSlowCells, ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf200Ms) {
   const Duration took = time_past_a_cut_with_legs_slower_by(190ms);

@@ -31,6 +31,7 @@ bool shows_that_we_are_heard(const wire::Feedback& feedback) {
 
 // A receiver that has none of the last eight frames has none that an encoder still keeps.
 constexpr uint32_t kRecentFrames = 8;
+constexpr Duration kTrailingMax = 250ms;  // which is as long as those take at 30 frames a second
 
 bool is_heard(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard <= kAcknowledgerSilenceMax;
@@ -252,11 +253,23 @@ bool Sender::has_none_of_last(const Watcher& watcher, uint32_t frames) const {
   return static_cast<uint32_t>(std::countr_zero(decoded_by(watcher))) >= frames;
 }
 
+// A receiver that has none of so many frames is behind. Among other streams, acknowledgements are further
+// apart, and one may be lost. All acknowledge the same frames, so it is also judged against the foremost.
+uint32_t Sender::frames_behind(Instant capture) {
+  const uint32_t per_feedback = context_.channel.frames_per_feedback(capture);
+  const auto trailing = std::max<uint32_t>(per_feedback, kTrailingMax / context_.channel.period());
+  uint32_t frames = kRecentFrames + 2 * (per_feedback - 1);
+  for (const Watcher& watcher : audience_.watchers()) {
+    if (is_heard(watcher, capture))
+      frames = std::min<uint32_t>(frames, std::countr_zero(decoded_by(watcher)) + trailing + 1);
+  }
+  return frames;
+}
+
 // Says since when frames have been built for a receiver that only now proves to lag.
 Instant Sender::review_lags(Instant capture) {
   const Duration period = context_.channel.period();
-  // Among other streams, acknowledgements are further apart, and one may be lost.
-  const uint32_t frames = kRecentFrames + 2 * (context_.channel.frames_per_feedback(capture) - 1);
+  const uint32_t frames = frames_behind(capture);
   Instant since = kNever;
   for (Watcher& watcher : audience_.watchers()) {
     const bool sound = is_heard(watcher, capture) && watcher.state.burst_loss == 0;

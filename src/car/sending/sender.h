@@ -52,6 +52,7 @@ class Sender {
   bool waits_for_key(const Watcher& watcher, Instant capture) const;
   uint64_t decoded_by(const Watcher& watcher) const;  // bit i: frame newest_ - i
   bool has_none_of_last(const Watcher& watcher, uint32_t frames) const;
+  uint32_t frames_behind(Instant capture);
   Instant review_lags(Instant capture);
   void find_common_frames(ReferenceState& state, Instant capture);
   void narrow_to_fair_share(ReferenceState& state, Instant capture);
