@@ -501,6 +501,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The frozen camera's warning sometimes outlasted the freeze by over a second](bug-ci-2-frozen-warning-ended-late.md)
 - [A raw output's lost view waited for fresh memory](bug-ci-3-lost-view-waited-for-memory.md)
 - [A second has too many bytes when a scene suddenly gets hard](bug-quill-6-overshoot-at-an-onset.md)
+- [A second had too many bytes after short stalls](bug-axle-5-overshoot-after-stalls.md)
 - [A viewer whose feedback was late kept the others' pictures reduced](bug-axle-1-late-feedback-at-a-slow-camera.md)
 - [A relay that is cut off one way is left late in a slow cell](bug-axle-2-one-way-cut-in-a-slow-cell.md)
 - [A blind viewer never finds the relay that reaches it](bug-axle-3-relays-that-only-hear.md)

@@ -1,7 +1,9 @@
 // The built-in encoder keeps its rate, its floor and its sharpness, and gives up detail when it must.
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <numeric>
+#include <ranges>
 
 #include "base/random.h"
 #include "media/codec/encoding_pace.h"
@@ -73,22 +75,41 @@ TEST(TileEncoder, KeepsItsRateWhateverTheCameraRateAndAcknowledgements) {
   }
 }
 
+// Encodes seven seconds, with the gap before each picture that `gap_at` gives for the time. Returns the
+// number of pictures that were skipped.
+int expect_no_second_a_tenth_over(const std::function<Duration(Duration)>& gap_at) {
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  stream.horizon = Horizon{};
+  std::vector<std::pair<Duration, size_t>> sent;
+  for (Duration time{}; time < 7s; time += stream.interval) {
+    stream.interval = gap_at(time);
+    sent.emplace_back(time + stream.interval, send(stream, *pictures->read().value()).bytes.size());
+  }
+  for (auto first = sent.begin(); first != sent.end(); ++first) {
+    double bytes = 0;
+    for (auto each = first; each != sent.end() && each->first < first->first + 990ms; ++each)
+      bytes += static_cast<double>(each->second);
+    EXPECT_LE(bytes * 8e-6, 1.1 * kSmall.bitrate_mbps) << "from " << to_ms(first->first);
+  }
+  return static_cast<int>(std::ranges::count(sent | std::views::values, size_t{0}));
+}
+
 TEST(TileEncoder, NoSecondHasATenthTooMuchWhenTheCameraSpeedsUp) {
   for (const Duration slow : {100ms, 67ms, 42ms}) {
-    const auto pictures = road(kSmall);
-    TiledStream stream(kSmall);
-    stream.horizon = Horizon{};
-    std::vector<std::pair<Duration, size_t>> sent;
-    for (Duration time{}; time < 7s; time += stream.interval) {
-      stream.interval = time > 1s && time < 5s ? slow : 33'334us;
-      sent.emplace_back(time + stream.interval, send(stream, *pictures->read().value()).bytes.size());
-    }
-    for (auto first = sent.begin(); first != sent.end(); ++first) {
-      double bytes = 0;
-      for (auto each = first; each != sent.end() && each->first < first->first + 990ms; ++each)
-        bytes += static_cast<double>(each->second);
-      ASSERT_LE(bytes * 8e-6, 1.1 * kSmall.bitrate_mbps) << to_ms(slow) << " from " << to_ms(first->first);
-    }
+    SCOPED_TRACE(to_ms(slow));
+    expect_no_second_a_tenth_over([&](Duration time) { return time > 1s && time < 5s ? slow : 33'334us; });
+  }
+}
+
+TEST(TileEncoder, NoSecondHasATenthTooMuchAfterShortStalls) {
+  for (const int every : {2, 3, 5, 8}) {
+    SCOPED_TRACE(every);
+    int count = 0;
+    const auto gap_at = [&](Duration time) {
+      return time > 1s && ++count % every == 0 && count <= 2 * every ? 166'670us : 33'334us;
+    };
+    EXPECT_LE(expect_no_second_a_tenth_over(gap_at), 3);
   }
 }
 

@@ -43,6 +43,7 @@ constexpr double kDebtMax = 2.5;
 constexpr double kBorrowingMax = 1.5;
 // No second may have a tenth too much, and a frame may be larger than was expected.
 constexpr double kSecondShareMax = 1.07;
+constexpr double kSqueezedSecondShareMax = 1.09;
 constexpr double kEstimateErrorMax = 1.5;  // of the least bytes that a picture takes
 constexpr double kSqueezedShare = 0.5;     // of its size, which a frame may have even so
 
@@ -79,8 +80,8 @@ void Budgeter::follow(Duration gap) {
   span_ = quick ? least : interval_;
 }
 
-double Budgeter::bytes_left() const {
-  double left = kSecondShareMax * settings_.bitrate_mbps * 1e6 / 8;
+double Budgeter::bytes_left(double share) const {
+  double left = share * settings_.bitrate_mbps * 1e6 / 8;
   for (const Sent& each : sent_) left -= each.bytes;
   return left;
 }
@@ -104,7 +105,7 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
   const double scale = std::clamp(size.width / kModelWidth, kScaleMin, kScaleMax);
   const double floor = floor_bytes_per_s(settings_, settings_.format.size) * to_seconds(span_);
   const Grade softest = receivers.full_frames_only ? kFull : kSoftest;
-  const double most = std::max({bytes_left(), floor, kSqueezedShare * wanted});
+  const double most = std::max({bytes_left(kSecondShareMax), floor, kSqueezedShare * wanted});
   return {
       .wanted = wanted,
       .aim = std::min(aim, most),
@@ -120,12 +121,17 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
       .quantiser_max = quantiser_for_step(scale * std::lerp(kBandStepMax, kStepMax, share))};
 }
 
+bool Budgeter::has_room(const FrameBudget& budget) const {
+  return budget.aim <= bytes_left(kSqueezedSecondShareMax);
+}
+
 bool Budgeter::skips(double least_bytes) {
   thin_ = least_bytes > usual_bytes();
   if (!thin_) return false;
   // A longer gap ends the stream, so only the limit on a second's bytes may cause one.
   const bool due = sent_.empty() || capture_last_ - sent_.back().capture + 3 * interval_ / 2 > kCaptureGapMax;
-  if (kEstimateErrorMax * least_bytes <= bytes_left() && (due || !usual_ || debt_ + arrears_ <= 0))
+  if (kEstimateErrorMax * least_bytes <= bytes_left(kSecondShareMax) &&
+      (due || !usual_ || debt_ + arrears_ <= 0))
     return false;
   if (arrears_ >= 1)
     --arrears_;

@@ -39,6 +39,9 @@ class Budgeter {
   // has no room for it in this second. The picture then counts as skipped.
   bool skips(double least_bytes);
 
+  // Whether the second has room for the last budget's frame, which is squeezed only so far.
+  bool has_room(const FrameBudget& budget) const;
+
   Duration interval() const { return interval_; }
 
  private:
@@ -49,7 +52,7 @@ class Budgeter {
 
   void follow(Duration gap);
   double usual_bytes() const;
-  double bytes_left() const;  // of what any second may have
+  double bytes_left(double share) const;  // of that share of the rate, in the last second
 
   EncoderSettings settings_;
   Duration interval_;  // between captures, smoothed, so that it follows the camera's rate but not its jitter
