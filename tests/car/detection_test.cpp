@@ -2,6 +2,7 @@
 // repairing video have met.
 #include <numeric>
 
+#include "base/random.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -143,6 +144,26 @@ TEST_F(Quiet, OneSwapAfterAMinuteInOrderIsNotLoss) {
 }
 
 // A doubt that every receiver shares counts as a loss, so this costs one packet and no more.
+// One packet in fifty is held up before it is broadcast, and one frame in ten loses another.
+TEST_F(Quiet, ReorderingThatAllReceiversShareIsSoonNotRepaired) {
+  begin();
+  trip->add_car(CarId{4}, kSender, SiteId{0});
+  trip->extra_delay = [](const Datagram& datagram) {
+    if (datagram.kind() != Kind::kVideo) return 0us;
+    const uint64_t lot = mix(uint64_t{packet_in(datagram)->frame} << 16 | packet_in(datagram)->index);
+    return lot % 50 == 0 ? Duration(lot / 50 % 2000) : 0us;
+  };
+  const auto is_lost = [](FrameNumber frame, uint16_t index) { return frame % 10 == 0 && index == 3; };
+  trip->loses = [=](const wire::PacketHeader& packet) { return is_lost(packet.frame, packet.index); };
+  trip->run(5s);
+  const Instant learnt = trip->now();
+  EXPECT_EQ(trip->run_counting_missed(15s), 0);
+  const auto needless = [&](const Trip::Repair& repair) {
+    return repair.at > learnt && !is_lost(repair.frame, repair.index);
+  };
+  EXPECT_LE(std::ranges::count_if(trip->repairs, needless), 15);
+}
+
 TEST_F(Quiet, ASwapThatEveryReceiverSeesCostsAtMostThatPacket) {
   begin();
   trip->run(1min);

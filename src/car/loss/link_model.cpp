@@ -11,6 +11,9 @@ namespace {
 constexpr double kUnseenPackets = 0.2;
 constexpr Duration kUnseenFrom = 1ms;
 
+// Only a needless repair shows that reordering is shared, so that is remembered for this many times longer.
+constexpr double kSharingMemory = 6;
+
 }  // namespace
 
 void LinkModel::Lateness::observe(Duration lateness) {
@@ -35,6 +38,14 @@ void LinkModel::observe_spacing(Duration spacing) {
   spacing_ += (static_cast<double>(spacing.count()) - spacing_) / spacing_weight_;
 }
 
+// Twice what chance would give is still taken for chance.
+void LinkModel::observe_vain_doubt(int companions) {
+  vain_doubts_ += 1;
+  const double missing = std::min(1.0, chance_overtaken(0us) + std::max(usual_loss(), loss_now()));
+  vain_repairs_beyond_chance_ =
+      std::max(0.0, vain_repairs_beyond_chance_ - 2 * std::pow(missing, companions));
+}
+
 void LinkModel::observe_frame(const std::vector<bool>& arrived) {
   losses_.observe_frame(arrived);
   const auto came = static_cast<double>(std::count(arrived.begin(), arrived.end(), true));
@@ -42,6 +53,9 @@ void LinkModel::observe_frame(const std::vector<bool>& arrived) {
   overtaken_.fade(kept);
   stalled_.fade(kept);
   packets_ = packets_ * kept + came;
+  const double kept_longer = std::pow(kept, 1 / kSharingMemory);
+  vain_doubts_ *= kept_longer;
+  vain_repairs_beyond_chance_ *= kept_longer;
 }
 
 double LinkModel::chance_overtaken(Duration waited) const {
@@ -108,7 +122,10 @@ double LinkModel::late_packets_per_loss(Run run, Duration waited, int companions
   if (companions == 0) return all.late_packets / all.loss;
   // A stall is the sender's, so every receiver sees it, and their word adds nothing.
   const double stalled = chance_stalled(run, waited) * run.length;
-  return ((all.late_packets - stalled) * std::pow(chance_overtaken(waited), companions) + stalled) / all.loss;
+  // One vain repair may be a coincidence.
+  const double shared = (vain_repairs_beyond_chance_ - 1) / std::max(vain_doubts_, 1.0);
+  const double seconded = std::clamp(shared, std::pow(chance_overtaken(waited), companions), 1.0);
+  return ((all.late_packets - stalled) * seconded + stalled) / all.loss;
 }
 
 }  // namespace sidelink::car

@@ -22,6 +22,11 @@ class LinkModel {
   // A packet came this long after it was passed.
   void observe_late(Duration lateness) { overtaken_.observe(lateness); }
 
+  // Such a packet had been doubted, though not asked for. Its repair comes only if all the companions missed
+  // it.
+  void observe_vain_doubt(int companions);
+  void observe_vain_repair() { vain_repairs_beyond_chance_ += 1; }
+
   // A packet that was the newest of its frame came this much later than the pace predicted.
   void observe_stall(Duration excess) { stalled_.observe(excess); }
   void observe_spacing(Duration spacing);
@@ -31,7 +36,7 @@ class LinkModel {
 
   // If every run like this were asked for after `waited`, the packets bought needlessly for each real loss.
   // With companions, only where that many other receivers miss it too: a fade often hits a whole convoy, but
-  // each link reorders on its own.
+  // each link reorders on its own, unless vain repairs have shown that packets are held up before they part.
   double late_packets_per_loss(Run run, Duration waited, int companions) const;
 
   // That such a run holds a real loss, and that so many packets which are not yet due will.
@@ -88,6 +93,8 @@ class LinkModel {
   Lateness stalled_;
   LossPattern losses_;
   double packets_ = 0;
+  double vain_doubts_ = 0;
+  double vain_repairs_beyond_chance_ = 0;
   double spacing_ = 500;  // microseconds
   double spacing_weight_ = 0;
 };

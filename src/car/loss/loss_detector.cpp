@@ -23,6 +23,8 @@ constexpr double kChanceKept = 0.5;
 
 constexpr double kWaitCostPerMs = 0.001;  // in frames: even with time to spare, sooner is better
 
+constexpr size_t kVainDoubtsKept = 32;
+
 }  // namespace
 
 LossDetector::Track& LossDetector::track(FrameNumber number, Instant now) {
@@ -71,6 +73,11 @@ void LossDetector::on_original(const wire::PacketHeader& header, Instant arrived
   while (frame.first_missing < frame.size() && frame.arrived[frame.first_missing]) ++frame.first_missing;
   frame.last_news = arrived;
   wakeup_ = kLongAgo;
+  if (index < frame.highest && frame.doubted[index] && !frame.lost[index]) {
+    model_.observe_vain_doubt(companions_);
+    if (vain_doubts_.size() == kVainDoubtsKept) vain_doubts_.pop_front();
+    vain_doubts_.emplace_back(header.frame, header.index);
+  }
   if (index < frame.highest) return model_.observe_late(arrived - frame.passed_at[index]);
 
   observe_pace(frame, header, arrived);
@@ -78,6 +85,10 @@ void LossDetector::on_original(const wire::PacketHeader& header, Instant arrived
   frame.highest = index;
   frame.highest_at = arrived;
   frame.unpaused_until = header.count;
+}
+
+void LossDetector::on_repair(const wire::PacketHeader& header) {
+  if (std::erase(vain_doubts_, std::pair(header.frame, header.index)) > 0) model_.observe_vain_repair();
 }
 
 // Only packets that left together show the link's pace. The last is short, and has none behind it to show

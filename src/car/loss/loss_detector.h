@@ -13,6 +13,8 @@
 // at once.
 #pragma once
 
+#include <deque>
+
 #include "car/common/pricing.h"
 #include "car/loss/assembler.h"
 #include "car/loss/frame_clock.h"
@@ -28,6 +30,7 @@ class LossDetector {
   // Whether that original is news, even if a repair has filled its place.
   bool awaits(const wire::PacketHeader& header) const;
   void on_original(const wire::PacketHeader& header, Instant arrived);
+  void on_repair(const wire::PacketHeader& header);
 
   // Judges what has come due, given how long a request and its repair take. True if there is something new to
   // ask for. `eager`: in a burst, do not wait to see what the whole frame will cost.
@@ -101,6 +104,7 @@ class LossDetector {
   // The model's losses before it counted that frame, which was only guessed at, and those guessed since.
   std::optional<std::pair<FrameNumber, LossPattern>> before_guess_;
   std::vector<Track> tracks_;
+  std::deque<std::pair<FrameNumber, uint16_t>> vain_doubts_;  // the last packets that were doubted, and came
   int companions_ = 0;
   Instant wakeup_ = kNever;
 };

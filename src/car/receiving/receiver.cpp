@@ -88,6 +88,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
       (outcome == Assembler::Outcome::kNew ||
        (outcome == Assembler::Outcome::kUnwanted && is_genuine(*header, packet, key_)))) {
     cellular_arrivals_.note_repair(*header, arrived);
+    detector_.on_repair(*header);
     late_repair_untold_ =
         clock_.to_ours(header->capture + kFrameDeadline) - wire::stamp(arrived) < decode_time_;
     if (wire::ahead(header->frame, newest_repaired_) > 0) newest_repaired_ = header->frame;
