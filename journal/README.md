@@ -505,6 +505,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A viewer whose feedback was late kept the others' pictures reduced](bug-axle-1-late-feedback-at-a-slow-camera.md)
 - [A relay that is cut off one way is left late in a slow cell](bug-axle-2-one-way-cut-in-a-slow-cell.md)
 - [A blind viewer never finds the relay that reaches it](bug-axle-3-relays-that-only-hear.md)
+- [Reordering that all viewers shared was taken for loss](bug-axle-4-shared-reordering.md)
+- [A sender's count of its spending reads high in a lossy cell](bug-axle-6-count-in-a-lossy-cell.md)
 - [An overfull channel waited for the later of two warnings](bug-search-3-later-warning.md)
 - [A clock that stepped during a join left a probe undated](bug-search-4-step-during-a-join.md)
 - [The built-in encoder shrank below the least rate](bug-meter-7-under-the-least-rate.md)

@@ -132,8 +132,12 @@ TEST_F(Reports, FramesWhoseRepairsWouldBeLateAreLaidToTheCell) {
 }
 
 struct IdleReports : Reports {
-  double counted_over_billed(Duration span) {
+  double counted_over_billed(Duration span, bool lossy = false) {
     begin();
+    trip->drops = [lossy, count = 0](const Datagram& datagram) mutable {
+      return lossy && datagram.path == Datagram::Path::kToRelay && !wire::is_backhaul(datagram.kind()) &&
+             ++count % 11 == 0;
+    };
     trip->run(span);
     const ledger::Grouping all{false, false, false, false, false};
     const ledger::BillLine total =
@@ -152,6 +156,12 @@ using KnownBugOfReports = IdleReports;
 TEST_F(KnownBugOfReports, ASendersCountOfAnIdleStreamsSpendIsTheBill) {
   const double ratio = counted_over_billed(20s);
   known_bug([&] { EXPECT_NEAR(ratio, 1, 0.01); });
+}
+
+// It counts the downlinks that a lost uplink would have caused.
+TEST_F(KnownBugOfReports, ASendersCountIsTheBillThoughUplinksAreLost) {
+  const double ratio = counted_over_billed(100s, true);
+  known_bug([&] { EXPECT_LT(ratio, 1.01); });
 }
 
 TEST_F(Reports, ASendersCountOfItsStreamsSpendIsCloseToTheBill) {
