@@ -592,6 +592,9 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [An empty replacement ended the doubt of an accepted loss](bug-ember-2-replacement-passed-for-the-lost-disk.md)
 - [A displaced home returned, and nobody copied its entries](bug-ember-1-displaced-home-returns.md)
 - [A doubt waited for a disk that had never been there](bug-ember-3-doubt-waited-for-a-newcomer.md)
+- [A site that was added again hid a loss with its old disk](bug-ember-7-old-disk-of-a-new-site.md)
+- [`recover` counted a new site as a lost disk](bug-ember-8-recover-counted-a-new-site.md)
+- [A relay on a full disk slows another's restart](bug-ember-9-slow-restart-beside-a-full-disk.md)
 - [A relay's own file passed for a backup](bug-books-8-own-file-as-a-backup.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)

@@ -13,6 +13,9 @@ seen it hold anything. Its hellos are then those of a relay that was really empt
 - Only disks that know themselves to be emptied could record the loss, as in 0.4.0. That release does not count a retired disk, and always takes one empty disk for a new site's.
 - A hello that names our earlier life seems to show a disk that was kept. But an emptied relay learns such lives from any survivor.
 
+A third rule was built, and taken out again. A relay of 0.4.0 says in its replies whether a change is under way, and so whether its file is from before the change. We took such a file for sound if its site had been
+seen with shards. That cured the tester's script and the expected failure. But on real relays, two that were emptied just before the change said the same, and the bill was a sure 0 for 2,210 bytes.
+
 A false doubt is the lesser harm. Restarting each relay of 0.4.0 once before the change avoids it, and so does finishing the upgrade first.
 
 **Test.** `KnownBugOfMixedCities.OldRelaysInTheirFirstRunAreTakenForLostAfterAPowerCutInAChange`.

@@ -24,3 +24,7 @@ ways, which we showed in virtual time.
 **What is left.** A shard that caught up by counting, as after `sidelink recover`, is still given up when the witness returns. If two more disks are lost just then, the doubt
 is false, and if two relays are down, bills wait for one. The relay does not know whether the disks that it counted were put back too, so sparing it could give a sure bill that is low.
 `KnownBugOfWitnesses.ADiskThatCaughtUpByCountingIsLostAgainWhenItsWitnessReturns` shows it.
+
+**What was tried for that.** In a city of up to five the witness is itself a home with a copy, so we spared every relay there that was ready. That cured the expected failure. But four disks that had been put back
+together then went unnoticed, in `LateWitnesses.FindOutDisksThatWerePutBackSeveralLivesAndHaveRestartedInTurn`, so it was taken out again. A safe rule must know that the disks which were counted had not been put
+back. Only their own records of their starts can show that to the witness, and in this scene those disks are lost or down.

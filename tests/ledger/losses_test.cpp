@@ -260,6 +260,47 @@ TEST_F(LossInAChange, TheEntriesOfADisplacedHomeAreCopiedWhenItReturns) {
   EXPECT_EQ(entries(), 1);
 }
 
+TEST_F(LossInAChange, IsNotHiddenByTheDiskThatTheNewSiteHadOnceBefore) {
+  ASSERT_TRUE(comes_up(city_));
+  for (const size_t sites : {6, 5}) {
+    if (sites == 5) city_.stop(site(5));
+    give_file(city_, first_sites(sites));
+    city_.run_for(3s);
+  }
+  accept_without({site(4)}, site(2));
+  EXPECT_EQ(entries(), 0);
+}
+
+TEST(ANewSite, IsNoLostDiskWhenAnotherIsDoneWithout) {
+  struct Scene {
+    size_t sites;
+    std::vector<SiteId> missing, emptied;
+  };
+  for (const Scene& scene :
+       {Scene{5, {site(4)}, {site(3)}}, {5, {site(3), site(4)}, {}}, {3, {site(2)}, {}}}) {
+    ModelCity city(scene.sites, 1);
+    ASSERT_TRUE(comes_up(city));
+    city.run_for(1s);
+    const std::vector<SiteId> sites = first_sites(scene.sites + 1);
+    give_file(city, sites);
+    for (const SiteId id : scene.missing) city.stop(id);
+    for (const SiteId id : scene.emptied) restart_empty(city, id);
+    city.run_for(4s);
+    for (auto& [id, node] : city.nodes) {
+      if (!node.replica) continue;
+      EXPECT_FALSE(node.replica->status().past_cover) << raw(id);
+      ASSERT_TRUE(node.replica->write_off(scene.missing));
+    }
+    city.run_for(3s);
+    for (auto& [id, node] : city.nodes) {
+      if (!node.replica) continue;
+      const LedgerStatus status = node.replica->status();
+      ASSERT_EQ(status.shards_caught_up, status.shards) << raw(id);
+    }
+    EXPECT_FALSE(in_doubt(city, sites, {}));
+  }
+}
+
 struct KnownBugOfChanges : LossInAChange {};
 
 TEST_F(KnownBugOfChanges, ADisplacedHomeThatReturnsEndsNoDoubt) {

@@ -37,8 +37,9 @@ struct LostDisks {
 };
 
 // `before` has the shard's homes before a change that it has yet to get through, if there is one. `begun`
-// says that a majority of its homes were seen with it.
+// says that a majority of its homes were seen with it, and `moved` that a sound one has all that the earlier
+// homes had.
 LostDisks count_lost_disks(std::span<const HomeDisk> now, std::span<const HomeDisk> before = {},
-                           bool begun = false);
+                           bool begun = false, bool moved = false);
 
 }  // namespace sidelink::ledger

@@ -191,11 +191,14 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
   std::vector<HomeDisk> now;
   std::vector<HomeDisk> before;
   add(now, context_.layout.homes(shard));
-  // A home that has caught up since the change has all that the earlier homes had.
-  const auto has_moved = [&](const HomeDisk& home) {
-    return home.disk == Disk::kSound && claim_of(home.site, shard).moved.test(shard);
-  };
-  if (std::ranges::none_of(now, has_moved)) add(before, progress.previous_homes);
+  add(before, progress.previous_homes);
+  // A home that has caught up since the change has all that the earlier homes had. A newcomer's disk may be
+  // from an earlier time that its site was added.
+  const bool moved = std::ranges::any_of(now, [&](const HomeDisk& home) {
+    const Claim claim = claim_of(home.site, shard);
+    return home.disk == Disk::kSound && claim.moved[shard] &&
+           (claim.regained[shard] || std::ranges::count(progress.previous_homes, home.site) > 0);
+  });
   // Release 0.4.0 names only the home that was displaced.
   if (progress.previous_homes.empty()) add(now, progress.formers);
   // Each disk that was emptied then counts for itself, as in 0.4.0. Every majority has one of those.
@@ -203,7 +206,7 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
     count_empty_disks_as_lost(progress, now);
     count_empty_disks_as_lost(progress, before);
   }
-  return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard));
+  return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard), moved);
 }
 
 // All but a newcomer's. Release 0.4.0 does not name that one, so any one is then taken for it.
@@ -365,6 +368,18 @@ Recovery::Missing Recovery::missing() const {
   return {{sites.begin(), sites.end()}, past_cover};
 }
 
+// Such merges would start over when the next home is met. But only a pull tells an empty disk of a change,
+// and who is new in it.
+bool Recovery::worth_merging_in_any_state(Shard shard, const std::vector<SiteId>& sources) const {
+  const auto expected = [&](SiteId site) {
+    return roster_.reachable(site) || (roster_.met(site) && !is_written_off(site));
+  };
+  if (can_do_without(shard, without(sources, expected))) return true;
+  const std::vector<SiteId> absent = without(sources, [&](SiteId site) { return roster_.reachable(site); });
+  return !context_.record.held[shard] && progress_[shard].previous_homes.empty() && out_of_patience() &&
+         lost_disks(shard, absent).beyond_cover > 0;
+}
+
 // One source at a time: an empty disk then fetches the rows once, and only compares digests with the others.
 void Recovery::advance(Shard shard) {
   Progress& progress = progress_[shard];
@@ -386,11 +401,7 @@ void Recovery::advance(Shard shard) {
     return (!progress.vouched.contains(site) && roster_.caught_up(site, shard)) ||
            (context_.damaged() && roster_.may_be_damaged(site));
   });
-  // Merges in any state would start over when the next home is met.
-  if (source == sources.end() && can_do_without(shard, without(sources, [&](SiteId site) {
-                                                  return roster_.reachable(site) ||
-                                                         (roster_.met(site) && !is_written_off(site));
-                                                }))) {
+  if (source == sources.end() && worth_merging_in_any_state(shard, sources)) {
     source = std::ranges::find_if(
         sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site); });
   }

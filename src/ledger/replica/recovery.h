@@ -94,6 +94,7 @@ class Recovery {
 
   void on_result(const PullResult& result);
   void advance(Shard shard);
+  bool worth_merging_in_any_state(Shard shard, const std::vector<SiteId>& sources) const;
   bool has_merged_enough(Shard shard, const std::vector<SiteId>& sources);
   bool can_do_without(Shard shard, const std::vector<SiteId>& sites) const;
   Incarnation life_of(SiteId site) const;
