@@ -88,11 +88,12 @@ Result<Filter> filter_of(const LedgerOptions& options) {
     return fail("--from {} comes after --to {}", options.from, options.to);
   if (options.car) filter.car = CarId{*options.car};
   if (options.site) filter.site = SiteId{*options.site};
-  if (options.stream.empty()) return filter;
-  return parse_stream(options.stream).map([&](StreamId stream) {
-    filter.stream = stream;
-    return filter;
-  });
+  if (!options.stream.empty()) {
+    const Result<StreamId> stream = parse_stream(options.stream);
+    if (!stream) return fail(stream.error());
+    filter.stream = *stream;
+  }
+  return options.backup.empty() ? filter : narrow_to_backup(options.backup, filter);
 }
 
 Result<QueryClient> client_of(const LedgerOptions& options) {
@@ -121,11 +122,9 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
                        grouping, use);
     });
   return open_backup(options.backup).and_then([&](const AskSite& ask) {
-    return narrow_to_backup(options.backup, *filter).and_then([&](const Filter& narrowed) {
-      return doubt_of_backup(options.backup).and_then([&](const std::string& doubt) {
-        return read_and_use({.layout = lone_layout(), .ask = ask, .is_file = true, .doubt = doubt}, narrowed,
-                            grouping, use);
-      });
+    return doubt_of_backup(options.backup).and_then([&](const std::string& doubt) {
+      return read_and_use({.layout = lone_layout(), .ask = ask, .is_file = true, .doubt = doubt}, *filter,
+                          grouping, use);
     });
   });
 }

@@ -39,6 +39,7 @@ void add_query(CLI::App& app, LedgerOptions& options);   // the city, the identi
 void add_report(CLI::App& app, LedgerOptions& options);  // those, a backup to read, and the format
 CLI::Validator between(double low, double high);
 
+// With a backup of one period, the days that are left open are that period's.
 Result<ledger::Filter> filter_of(const LedgerOptions& options);
 Result<ledger::QueryClient> client_of(const LedgerOptions& options);
 // Prints why the ledger cannot be sure, and gives the exit code for that.

@@ -3,6 +3,7 @@
 import calendar
 import csv
 import datetime
+import json
 import re
 import resource
 import shutil
@@ -49,6 +50,15 @@ class ClosingTest(FleetTest):
             for site in range(3)
         ]
 
+    def assert_reconciles_only_its_day(self, day: str) -> None:
+        archive = ("--backup", f"archive/{day}.db")
+        rows = json.loads(self.sidelink("ledger", *archive, "--format", "json"))["rows"]
+        (self.folder / "sims.csv").write_text("car,sim\n1,sim1\n2,sim2\n")
+        (self.folder / "usage.csv").write_text("sim,day,bytes\nsim1,2020-01-01,9000000\n" + "".join(
+            f"sim{row['car']},{day},{row['bytes']}\n" for row in rows))
+        self.sidelink("ledger", "reconcile", "usage.csv", "--sims", "sims.csv", "--date-column", "day",
+                      *archive)
+
     def test_a_close_under_load_is_killed_raced_repeated_and_restored(self) -> None:
         self.start_relays()
         today = datetime.datetime.now(datetime.UTC).date()
@@ -70,6 +80,7 @@ class ClosingTest(FleetTest):
         self.assertGreater(column_sum(statement, "bytes"), 0)
         self.assertEqual(column_sum(statement, "open_bytes"), 0)
         self.assertEqual(self.bill("--backup", f"archive/{today}.db"), statement)
+        self.assert_reconciles_only_its_day(str(today))
 
         until("later bytes are adjustments", lambda: column_sum(self.bill(), "adjustment_bytes"))
         for car in cars:
