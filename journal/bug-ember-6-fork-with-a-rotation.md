@@ -6,7 +6,7 @@
 
 **Cause.** `--finish` revokes the relay's old key, and the steps did not say to repeat that. A new fleet key cannot be repeated at all: a car that has another record under that number can check no later one.
 
-**What was done.** The program is right to refuse both, and is unchanged. The manual now says to rotate that relay again, and for a fleet key to remove the relay's `city-in-use.toml`. With either step, the tester's script holds.
+**What was done.** The program is right to refuse both, and is unchanged. The manual now says to [give that relay new keys](bug-flint-3-cure-for-a-fork-was-refused.md), and for a fleet key to remove the relay's `city-in-use.toml`. With either step, the tester's script holds.
 
 **What lost.** A relay that took such a file by itself would make `status` pass while its cars could never learn another revocation, which is [latch-8](bug-latch-8-relays-left-their-cars-chain.md).
 

@@ -213,6 +213,7 @@ Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& id
 }
 
 Result<> FleetFolder::issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous) {
+  advance_serial_past(wire::Role::kRelay, raw(site.id), 1);
   return issue(wire::Role::kRelay, raw(site.id), days, previous).map([&](const wire::Identity& identity) {
     site.key = identity.credential.exchange_key;
     site.key_serial = identity.credential.serial;
@@ -233,21 +234,21 @@ Result<> FleetFolder::check_ours(const wire::Credential& credential,
               source.string(), wire::kCredentialListName);
 }
 
-// A revocation voids the serials up to the chain's length. Keys have a higher one if the city file has gone
-// back since they were made.
-void FleetFolder::advance_serial_to(const wire::Credential& credential) {
-  if (credential.serial <= fleet_.serial() || !fleet_.trust().once_issued(credential)) return;
-  while (fleet_.serial() < credential.serial) fleet_.advance_serial();
+// A revocation voids the serials up to the chain's length, and new keys get that length. A member's keys have
+// a higher serial if the city file has gone back since they were made.
+void FleetFolder::advance_serial_past(wire::Role role, uint32_t id, uint32_t beyond) {
+  const auto pass = [&](const wire::Credential& held) {
+    if (held.serial + beyond <= fleet_.serial() || !fleet_.trust().once_issued(held)) return;
+    while (fleet_.serial() < held.serial + beyond) fleet_.advance_serial();
+  };
+  if (const wire::Listed* listed = credentials_.find(role, id)) pass(listed->credential);
+  if (const Result<wire::Identity> file = wire::load_identity(key_path(role, id))) pass(file->credential);
 }
 
 void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
   for (const uint32_t id : ids) {
-    if (const wire::Listed* listed = credentials_.find(role, id)) {
-      note_revoked(*listed);
-      advance_serial_to(listed->credential);
-    }
-    if (const Result<wire::Identity> file = wire::load_identity(key_path(role, id)))
-      advance_serial_to(file->credential);
+    if (const wire::Listed* listed = credentials_.find(role, id)) note_revoked(*listed);
+    advance_serial_past(role, id, 0);
   }
   fleet_.revoke(role, ids);
 }

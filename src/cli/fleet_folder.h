@@ -72,7 +72,7 @@ class FleetFolder {
   Result<> list_key_files();
   void remember(const wire::Listed& line);
   void note_revoked(const wire::Listed& listed);
-  void advance_serial_to(const wire::Credential& credential);
+  void advance_serial_past(wire::Role role, uint32_t id, uint32_t beyond);
   Result<wire::Identity> write_new_keys(wire::Role role, uint32_t id, int days,
                                         const std::optional<wire::ExchangeKeys>& previous) const;
 

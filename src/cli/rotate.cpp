@@ -79,7 +79,10 @@ Result<wire::ExchangeKeys> keys_in_city(const wire::Identity& identity, const wi
   if (identity.previous_exchange && identity.previous_exchange->public_key == site.key)
     return *identity.previous_exchange;
   if (identity.credential.exchange_key != site.key)
-    return fail("relay {}'s key file does not match the city file", raw(site.id));
+    return fail(
+        "relay {0}'s key file does not match the city file. If the city file is the right one, run "
+        "`sidelink revoke relay {0}`, and then this again",
+        raw(site.id));
   if (identity.previous_exchange)
     return fail("relay {} is in a rotation already; end that with --finish first", raw(site.id));
   return identity.exchange_keys();
@@ -93,7 +96,6 @@ Result<NextStep> begin_relays(FleetFolder& folder, const std::vector<Rotation>& 
     const Result<wire::ExchangeKeys> keys = keys_in_city(*identity, *site);
     if (!keys) return fail(keys.error());
     previous[i] = *keys;
-    if (site->key_serial == folder.fleet().serial()) folder.fleet().advance_serial();
   }
   for (size_t i = 0; i < relays.size(); ++i) {
     if (const Result<> issued = folder.issue(*relays[i].site, days, previous[i]); !issued)

@@ -82,6 +82,33 @@ TEST_F(Procedures, SoItDoesIfTheListsWentBackTooAndOnlyAKeyFileIsLeft) {
   EXPECT_TRUE(admits(member("car-1"), city()));
 }
 
+TEST_F(Procedures, ARelaysNewKeysReplaceThoseThatWereMadeUnderACityFileThatWasThenDropped) {
+  const std::array names{"city.toml", "relay-2.key"};
+  std::filesystem::create_directory(folder / "backup");
+  for (const char* name : names) hand("backup", name);
+  run({"revoke car 7", "revoke car 8", "rotate relay 2"});
+  const Credential dropped = list().find(Role::kRelay, 2)->credential;
+  for (const char* name : names) std::filesystem::rename(folder / "backup" / name, folder / name);
+
+  run({"rotate relay 2", "rotate relay 2 --finish"});
+  EXPECT_EQ(list().find(Role::kRelay, 2)->credential.exchange_key, city().sites[2].key);
+  EXPECT_TRUE(city().trust.revoked(Role::kRelay, 2, dropped.serial));
+}
+
+TEST_F(Procedures, ARelayWhoseFinishedRotationWasDroppedIsToldToBeRevoked) {
+  std::filesystem::copy(folder / "city.toml", folder / "kept");
+  run({"rotate relay 2", "rotate relay 2 --finish"});
+  const Trust of_others = city().trust;
+  std::filesystem::rename(folder / "kept", folder / "city.toml");
+  run({"revoke car 7", "revoke car 8", "revoke car 9"});  // the longer chain, which is kept
+  run({"revoke car 7-9"});
+  EXPECT_THAT(error_of("rotate relay 2"), HasSubstr("sidelink revoke relay 2"));
+
+  run({"revoke relay 2", "rotate relay 2"});
+  EXPECT_EQ(list().find(Role::kRelay, 2)->credential.exchange_key, city().sites[2].key);
+  EXPECT_TRUE(city().trust.may_replace(of_others));
+}
+
 TEST_F(Procedures, KeysThatWereRevokedLongAgoAreNeverSignedAgain) {
   for (const char* home : {"first", "second", "third"}) make_own_keys(home, 17);
   run({"sign first.csv", "revoke car 17", "sign second.csv", "revoke car 17"});
