@@ -12,13 +12,15 @@ PLAYER = runpy.run_path(str(ROOT / "packaging/sidelink-play"))
 FPS = 30
 
 
-def shown(arrival: Callable[[float], float], seconds: int = 20) -> list[tuple[float, float]]:
+def shown(
+    arrival: Callable[[float], float], seconds: int = 20, lost: Callable[[float], bool] = lambda _: False
+) -> list[tuple[float, float]]:
     """When each frame that a new player shows was captured, and its age. `arrival` is given the capture."""
     clock, frames = PLAYER["CarClock"](), []
     for number in range(seconds * FPS):
         captured = number / FPS
         came = arrival(captured)
-        if came <= clock.deadline(number * 90_000 // FPS, came, ("127.0.0.1", 5004)):
+        if not lost(captured) and came <= clock.deadline(number * 90_000 // FPS, came, ("127.0.0.1", 5004)):
             frames.append((captured, came - captured))
     return frames
 
@@ -45,6 +47,18 @@ class PlayerClock(unittest.TestCase):
         for pause_s in 0.2, 0.4, 2:
             frames = shown(lambda made: max(made + 0.01, 4 + made / 1.5 + pause_s * (made > 6)), 30)
             self.assertLess(max(age for _, age in frames), 0.05, pause_s)
+
+    def test_nor_does_the_wait_for_a_key_frame_after_a_loss(self) -> None:
+        for pace in 1.15, 1.3, 3:
+            for gap_s in 0.3, 1, 1.8:
+                frames = shown(
+                    lambda made: max(made + 0.01, 4 + made / pace), 40, lambda made: made % 4 >= 4 - gap_s
+                )
+                self.assertLess(max(age for _, age in frames), 0.05, (pace, gap_s))
+
+    def test_on_a_sound_link_the_key_frame_after_a_loss_is_shown(self) -> None:
+        frames = shown(lambda made: made + 0.01, 20, lambda made: 3 <= made < 4)
+        self.assertEqual(sum(captured >= 4 for captured, _ in frames), 16 * FPS)
 
     def test_behind_a_link_that_delivers_in_batches_it_shows_the_timely_frames(self) -> None:
         for every_s in 0.1024, 0.2048, 0.3072:
