@@ -267,6 +267,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One flickering lamp, or a train, made a busy junction frozen](bug-pane-1-one-lamp-hid-the-traffic.md)
 - [On an unlit road at speed, the dashes were taken for print](bug-frost-1-dashes-taken-for-print.md)
 - [A block of print passed for dashes, and close dashes for print](bug-quill-1-print-and-dashes.md)
+- [People who crossed in front of a waiting car were taken for print](bug-reed-1-people-taken-for-print.md)
 - [Two counters that ticked ten times a second hid a freeze](bug-pane-2-slow-counters.md)
 - [A loop of over 32 pictures was taken for a recording, and shown as live](bug-loop-1-long-loop-shown-as-live.md)
 - [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)
@@ -278,6 +279,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The player showed a backlog as live after its link had stalled](bug-port-3-player-plays-a-backlog.md)
 - [A player that started inside a backlog showed it as live](bug-port-3-player-starts-in-a-backlog.md)
 - [A pause in a draining backlog let the player show it](bug-frost-3-pause-in-a-backlog.md)
+- [A lost packet in a draining backlog let the player show it](bug-reed-2-loss-in-a-backlog.md)
 - [The player wore a standing delay away](bug-quill-2-player-forgave-a-delay.md)
 - [A player that started behind a link that delivers in batches showed nothing](bug-quill-4-player-behind-batches.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)

@@ -45,7 +45,7 @@ many of them faint, 28% are withheld, against 27%.
 - We guessed that quick digits would show no lag on average. But milliseconds go round three shapes, always in one order. With lags added run by run, and a limit of one picture, 24% of frozen pictures with a long line passed.
 - With no limit on runs, 3.8% of the pictures under banded light were withheld, against none. With no limit on busy cells either, it was 17% behind a wiper, against 5.5%.
 
-**What is left.** Print that turns over 100 cells is still taken for light, and a loop's own changes can hide print. Travel along a row is not measured.
+**What is left.** Print that turns over 100 cells is still taken for light, and a loop's own changes can hide print. Travel along a row was not measured, which caused [reed-1](bug-reed-1-people-taken-for-print.md).
 
 **Test.** `StillDetector.ABlockOfPrintHidesNoFreezeAtAnyPace`, `CloseDashesAreNotTakenForPrintEvenStraightAhead` and `NorAreDashesBesideALampThatFlickers` failed before. `KnownBug.VeryLargePrintHidesAFreeze` and
 `KnownBug.ATrainThatIsSeenThroughAGapIsTakenForPrint` show what is left, and both showed before too.

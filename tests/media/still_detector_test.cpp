@@ -392,6 +392,30 @@ TEST(StillDetector, ABlockOfPrintHidesNoFreezeAtAnyPace) {
       EXPECT_EQ(judge(with_block(4, down, every)).substr(75), std::string(75, 's')) << every << " " << down;
 }
 
+// People walk both ways through an opening in a still scene, by so many pixels in each picture.
+std::vector<Picture> people_who_cross(int opening, int pace) {
+  SeededEntropy entropy(1);
+  std::vector<Picture> pictures(240, film("road", 1)[0]);
+  for (int person = 0; person < 40; ++person) {
+    const auto coat = static_cast<uint8_t>(20 + entropy.next() % 210);
+    const int start = 64 * (person / 2) + static_cast<int>(entropy.next() % 24) - opening;
+    for (int n = 0; Picture & picture : pictures) {
+      const int walked = pace * n++ - start;
+      const int x = person % 2 == 0 ? walked : opening - walked;
+      const int left = std::max(x, 0), end = std::min(x + 16, opening);
+      for (int y = 150; y < 230 && left < end; ++y)
+        std::fill_n(picture.row(0, y) + 200 + left, end - left, y < 190 ? coat : 30);
+    }
+  }
+  return pictures;
+}
+
+TEST(StillDetector, PeopleWhoCrossBetweenTwoVehiclesAreNotTakenForPrint) {
+  for (const int opening : {80, 240})
+    for (const int pace : {2, 4})
+      EXPECT_EQ(judge(people_who_cross(opening, pace)), std::string(240, '.')) << opening << " " << pace;
+}
+
 TEST(KnownBug, VeryLargePrintHidesAFreeze) {
   const std::string verdicts = judge(with_block(14, 14, 1));
   known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });

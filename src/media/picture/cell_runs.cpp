@@ -16,6 +16,7 @@ constexpr double kChangeOfNoise = 12 * Cells::kLevel;
 constexpr int kGapInStackMax = 2;  // cells
 // The pictures that a change takes to cross a track. Digits that change in every picture seem to take some.
 constexpr double kCrossingMin = 2.5;
+constexpr double kCarriedOnMin = 0.1;  // of a change, into the next picture
 
 double energy(std::span<const double> changes) {
   return std::inner_product(changes.begin(), changes.end(), changes.begin(), 0.0);
@@ -47,15 +48,23 @@ void RowChanges::add(const OfCell& cell) {
   for (size_t i = 0; i < kPictures; ++i) {
     net_[i] += cell[i];
     gross_[i] += std::abs(cell[i]);
+    squares_ += cell[i] * cell[i];
+    if (i > 0) carried_on_ += cell[i] * cell[i - 1];
   }
 }
 
 void RowChanges::add(const RowChanges& other) {
   std::ranges::transform(net_, other.net_, net_.begin(), std::plus{});
   std::ranges::transform(gross_, other.gross_, gross_.begin(), std::plus{});
+  squares_ += other.squares_;
+  carried_on_ += other.carried_on_;
 }
 
 bool RowChanges::mixed() const { return 2 * energy(net_) < energy(gross_); }
+
+bool RowChanges::gradual() const {
+  return carried_on_ > kCarriedOnMin * (squares_ + kChangeOfNoise * kChangeOfNoise);
+}
 
 double RowChanges::lead_over(const RowChanges& other) const {
   double lead = 0;
@@ -64,15 +73,22 @@ double RowChanges::lead_over(const RowChanges& other) const {
   return lead / std::sqrt((energy(gross_) + noise) * (energy(other.gross_) + noise));
 }
 
-void mark_tracks(std::vector<CellRun>& runs) {
+void mark_travel(std::vector<CellRun>& runs) {
   const std::vector<size_t> stacks = stacks_of(runs);
   std::map<std::pair<size_t, int>, RowChanges> rows;  // by stack and row
-  for (size_t i = 0; i < runs.size(); ++i) rows[{stacks[i], runs[i].row}].add(runs[i].changes);
+  std::vector<RowChanges> wholes(runs.size());        // by stack
+  for (size_t i = 0; i < runs.size(); ++i) {
+    rows[{stacks[i], runs[i].row}].add(runs[i].changes);
+    wholes[stacks[i]].add(runs[i].changes);
+  }
   std::vector<double> crossings(runs.size());  // by stack
   for (const auto& [place, changes] : rows)
     if (const auto below = rows.find({place.first, place.second + 1}); below != rows.end())
       crossings[place.first] += changes.lead_over(below->second);
-  for (size_t i = 0; i < runs.size(); ++i) runs[i].on_track = std::abs(crossings[stacks[i]]) >= kCrossingMin;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    runs[i].on_track = std::abs(crossings[stacks[i]]) >= kCrossingMin;
+    runs[i].slides = wholes[stacks[i]].gradual();
+  }
 }
 
 }  // namespace sidelink::media

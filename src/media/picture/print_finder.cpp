@@ -19,11 +19,12 @@ constexpr int kRunLengthMax = 16;  // a longer one is a train, say
 constexpr int kPlainRunsMax = 12;
 
 std::vector<CellRun> print_among(std::vector<CellRun> runs) {
-  mark_tracks(runs);
+  mark_travel(runs);
   std::ranges::stable_sort(runs, std::greater{}, &CellRun::turns);
   std::vector<CellRun> print;
   for (int plain = 0; const CellRun& run : runs)
     if (run.changes.mixed() || (!run.on_track && ++plain <= kPlainRunsMax)) print.push_back(run);
+  std::erase_if(print, std::mem_fn(&CellRun::slides));
   return print;
 }
 
