@@ -268,6 +268,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [On an unlit road at speed, the dashes were taken for print](bug-frost-1-dashes-taken-for-print.md)
 - [A block of print passed for dashes, and close dashes for print](bug-quill-1-print-and-dashes.md)
 - [People who crossed in front of a waiting car were taken for print](bug-reed-1-people-taken-for-print.md)
+- [Bright dashes at town speed were taken for print](bug-reed-3-dashes-at-town-speed.md)
 - [Two counters that ticked ten times a second hid a freeze](bug-pane-2-slow-counters.md)
 - [A loop of over 32 pictures was taken for a recording, and shown as live](bug-loop-1-long-loop-shown-as-live.md)
 - [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)

@@ -371,6 +371,32 @@ TEST(StillDetector, NorAreDashesBesideALampThatFlickers) {
   EXPECT_EQ(judge(pictures), std::string(200, '.'));
 }
 
+// A middle lane in headlamps, with dashes of 6 m in 18 on both sides. The pace is in metres for each picture.
+std::vector<Picture> middle_lane_in_the_dark(double pace) {
+  SeededEntropy entropy(1);
+  std::vector<int> worn(100);
+  for (int& shade : worn) shade = static_cast<int>(140 + entropy.next() % 80);
+  std::vector<Picture> pictures(400, Picture(kSize));
+  for (int n = 0; Picture & picture : pictures) {
+    fill(picture, {0, 0, 640, 360}, {20, 128, 128});
+    for (int y = 190; y < kSize.height; ++y) {
+      const double ahead = 650.0 / (y - 180), light = std::min(400 / (ahead * ahead), 1.0);
+      const int way = static_cast<int>(1000 * (ahead + pace * n + 0.0001 * n * n));
+      if (way % 18'000 >= 6000) continue;
+      const auto shade = static_cast<uint8_t>(20 + light * worn[way / 18'000]);
+      const int aside = static_cast<int>(875 / ahead), wide = 1 + static_cast<int>(75 / ahead);
+      for (const int x : {320 - aside - wide, 320 + aside}) std::fill_n(picture.row(0, y) + x, wide, shade);
+    }
+    ++n;
+  }
+  return pictures;
+}
+
+TEST(StillDetector, NorAreDashesOnBothSidesAtTownSpeed) {
+  for (const double pace : {0.35, 0.45, 0.55})
+    EXPECT_EQ(judge(middle_lane_in_the_dark(pace)), std::string(400, '.')) << pace;
+}
+
 // A frozen road with a block of dots, which are drawn anew once in so many pictures.
 std::vector<Picture> with_block(int across, int down, size_t every) {
   SeededEntropy entropy(1);
