@@ -19,8 +19,8 @@ to hold one by a catch-up alone first writes a row that disclaims each accepted 
 - To record the last life in which the site was seen with the shard does not work, since sightings of earlier lives are joined. It also needs a witness.
 - To count a migrated file from its last life under 0.4.0 still passes an empty relay that was written off while cut off, and caught up in the same life.
 
-**Cost.** A new disk reads each shard's losses once more before it votes, and the record has up to 528 more bytes. The true disk no longer ends the doubt if it went missing on 0.4.0, if it could not store its last life, or
-if it has restarted 64 times unheard. Its entries are still copied.
+**Cost.** A new disk reads each shard's losses once more before it votes, and the record has up to 528 more bytes. The true disk no longer ends the doubt if it went missing on 0.4.0.
+The first form of the rule [also failed others](bug-flint-4-life-that-no-disk-stored.md). Such a disk's entries are still copied.
 
 **Test.** `AnEmptyDisk.ThatCaughtUpOnOtherShardsDoesNotPassForTheOneThatWasWrittenOff` and `AcceptedLoss.AReplacementThatCaughtUpOnTheOldReleaseDoesNotPassForTheLostDisk`, both seen to fail without the
 fix. `AcceptedLoss.StaysInDoubtWhenItsBackupIsRestoredOnRelaysThatAreAllNew` failed under the first rule. Two more of `AcceptedLoss` show that the true disk still ends the doubt. The tester's scripts hold in all three forms.

@@ -41,8 +41,8 @@ inline constexpr uint32_t kFirstStatedTag = 1 << 8;
 inline constexpr uint32_t kLastStatedTag = 2 * kFirstStatedTag - 1;
 
 Row emptied_row(Shard shard, SiteId site, uint64_t random);
-// `life` is the site's last known one. The loss is within the cover again once `disks_wanted` of the shard's
-// homes are back, and `earlier_wanted` of those before an unfinished change.
+// `life` is the last in which the site is known to have caught up. The loss is within the cover again once
+// `disks_wanted` of the shard's homes are back, and `earlier_wanted` of those before an unfinished change.
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted,
                  size_t earlier_wanted = 0);
 Row outsider_row(const Row& accepted, bool of_present, bool of_earlier);  // its site is not among those homes

@@ -413,6 +413,28 @@ TEST_F(AcceptedLoss, ADiskThatWasUpgradedBeforeItWentMissingEndsTheDoubt) {
   EXPECT_FALSE(in_doubt(city_, first_sites(3)));
 }
 
+TEST_F(AcceptedLoss, ADiskThatCouldNotStoreItsLastLifeEndsTheDoubt) {
+  ASSERT_TRUE(comes_up(city_));
+  city_.run_for(1s);
+  ASSERT_TRUE(city_.start(site(0)));
+  city_.nodes[site(0)].store->set_full(true);
+  city_.run_for(1s);
+  city_.stop(site(0));
+  accept(site(0));
+  ASSERT_TRUE(city_.start(site(0)));
+  city_.run_for(60s);
+  EXPECT_FALSE(in_doubt(city_, first_sites(3)));
+}
+
+TEST_F(AcceptedLoss, ADiskThatKeptRestartingWhileCutOffEndsTheDoubt) {
+  accept(site(0));
+  cut_off(city_, site(0), true);
+  for (int life = 0; life < 100; ++life, city_.run_for(20ms)) ASSERT_TRUE(city_.start(site(0)));
+  city_.links.clear();
+  city_.run_for(60s);
+  EXPECT_FALSE(in_doubt(city_, first_sites(3)));
+}
+
 TEST_F(AcceptedLoss, ADiskThatWasOnlyCutOffInItsFirstLifeEndsTheDoubt) {
   ASSERT_TRUE(comes_up(city_));
   city_.run_for(1s);

@@ -34,7 +34,9 @@ void Context::read_record() {
 
 void Context::renew(Incarnation last) {
   incarnation = incarnation_after(last, entropy.next());
-  if (record.lives.size() >= kLivesKept) record.lives.erase(record.lives.begin());
+  // The others know this disk by the last life in which it caught up.
+  if (record.lives.size() >= kLivesKept)
+    record.lives.erase(record.lives.begin() + (record.lives.front() == record.caught_up_in ? 1 : 0));
   record.lives.push_back(incarnation);
   caught_up.reset();
   counted_.reset();

@@ -165,6 +165,12 @@ Incarnation Recovery::life_of(SiteId site) const {
   return site == context_.self ? context_.incarnation : roster_.incarnation_of(site).value_or(Incarnation{});
 }
 
+// A life that was only heard of may be on no disk, as when that was full.
+Incarnation Recovery::last_life_with(SiteId site, Shard shard) const {
+  const Sightings& seen = context_.sightings_of(site);
+  return seen.shards().test(shard) ? std::max(seen.newest.stamp, seen.earlier.stamp).life : life_of(site);
+}
+
 // A source is taken as it was when its pull began.
 Claim Recovery::claim_of(SiteId site, Shard shard) const {
   return progress_[shard].has_merged(site) ? progress_[shard].claims.at(site) : roster_.claim_of(site);
@@ -282,7 +288,8 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
   std::vector<Row> outsiders;
   for (const SiteId site : absent) {
     if (!loss_accepted_ || !is_written_off(site) || present.count + earlier.count == 0) continue;
-    rows.push_back(accepted_row(shard, site, *loss_accepted_, life_of(site), present.count, earlier.count));
+    rows.push_back(accepted_row(shard, site, *loss_accepted_, last_life_with(site, shard), present.count,
+                                earlier.count));
     const auto lacks_site = [&](const WantedBack& wanted) {
       return wanted.count > 0 && std::ranges::count(wanted.of, site) == 0;
     };

@@ -98,6 +98,7 @@ class Recovery {
   bool has_merged_enough(Shard shard, const std::vector<SiteId>& sources);
   bool can_do_without(Shard shard, const std::vector<SiteId>& sites) const;
   Incarnation life_of(SiteId site) const;
+  Incarnation last_life_with(SiteId site, Shard shard) const;
   Claim claim_of(SiteId site, Shard shard) const;
   Disk disk_of(SiteId site, Shard shard) const;
   LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent) const;
