@@ -602,6 +602,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`recover` counted a new site as a lost disk](bug-ember-8-recover-counted-a-new-site.md)
 - [A relay on a full disk slows another's restart](bug-ember-9-slow-restart-beside-a-full-disk.md)
 - [A disk that was full at its last start ended no doubt](bug-flint-4-life-that-no-disk-stored.md)
+- [A fast survivor's doubt outlasted a change of sites](bug-flint-5-fast-survivor-left-the-shard.md)
+- [A snapshot passed for the disk that was written off](bug-flint-7-snapshot-ended-a-doubt.md)
 - [A relay's own file passed for a backup](bug-books-8-own-file-as-a-backup.md)
 - [A live stream hid its own lost legs](bug-tally-3-live-stream.md)
 - [Two closes kept overtaking each other](bug-close-1-two-closers.md)

@@ -9,6 +9,6 @@
 **Fix.** The loss records one number for the present homes and one for the earlier ones, and which missing site counts toward which.
 
 **Cost.** One more row for a missing site that is among only one of the two. If the present homes are past the cover only with the new site, the doubt still stays. That site may have acknowledged entries on
-a disk that it has lost since, and nobody can tell.
+a disk that it has lost since, and nobody can tell. A model that tested from outside met that as flint-6, and `KnownBugOfChanges.ADoubtWaitsForANewSiteThatNeverHadADisk` shows it.
 
 **Test.** `LossInAChange.IsMadeUpWithoutANewSiteThatHadYetToStart`, seen to fail without the fix. The test of model-3 passes unchanged, and the tester's script holds.

@@ -9,7 +9,6 @@ So they did if it had restarted over 64 times while it was cut off.
 overlooked that a failing disk is just the kind that goes missing.
 
 **Fix.** The loss names the last life in which the site was seen to have caught up, which is on its disk before anyone sees that. A file never drops the last life in which it caught up.
-If nobody has seen the site with the shard, the loss names its newest life as before.
 
 **Cost.** An older copy of the disk passes if nobody saw it catch up since the copy was made. That is a case of J1.
 

@@ -18,8 +18,8 @@ clock later reads less than that, it lowers its own row, but never to below the 
 - Every home's clock would let a new machine's fast one stretch the loss, which was [books-4](bug-books-4-wrong-clock-dates-a-loss.md).
 - The earliest of the survivors' clocks keeps one fast clock of five from stretching a loss, but lets four slow ones hide it.
 
-**Cost.** One fast clock at a survivor now stretches the doubt, where it took a majority. That ends within a minute of its being set right, but the days until then stay in doubt. If its site
-stops being a home first, the doubt lasts until the day that it gave. A loss has one more row for each survivor.
+**Cost.** One fast clock at a survivor now stretches the doubt, where it took a majority. That ends within two minutes of its being set right, but the days until then stay in doubt.
+[A change of sites at first made it last](bug-flint-5-fast-survivor-left-the-shard.md). A loss has one more row for each survivor.
 
 **Test.** `LossDates.OneSurvivorWithARightClockIsEnoughThoughItHasRestarted`, `LossDates.ASurvivors*` and `MixedCities.SlowClocksHideNoLossOfDisksThatRanTheOldRelease`, all seen to fail
 without the fix. On real relays the tester's script now gives exit 1.

@@ -207,14 +207,19 @@ std::vector<Row> Losses::dates(SiteId home, WallTime now, size_t majority) const
   return rows;
 }
 
-std::vector<Row> Losses::corrections(SiteId home, WallTime now) const {
+std::vector<Row> Losses::corrections(const std::function<WallTime(SiteId)>& clock_of) const {
   std::vector<Row> rows;
   for (const Loss& loss : all()) {
-    const Row* said = find(mark_for(loss), kSurvived + raw(home));
     const std::optional<WallTime> date = date_of(loss);
-    // A clock that reads less than the majority's did has gone wrong, and has not been set right.
-    if (said != nullptr && date && by_majority(loss, *date) <= now && now < survivors_time(*said))
-      rows.push_back(survived_row(said->key.shard(), mark_for(loss), home, now));
+    for (const Row& row : rows_) {
+      const Mark mark = mark_of(row.key);
+      if (!date || !is_of_a_home(mark, kSurvived) || !is_about(mark, loss)) continue;
+      const auto survivor = static_cast<SiteId>(mark.tag - kSurvived);
+      const WallTime now = clock_of(survivor);
+      // A clock that reads less than the majority's did has gone wrong, and has not been set right.
+      if (by_majority(loss, *date) <= now && now < survivors_time(row))
+        rows.push_back(survived_row(row.key.shard(), mark, survivor, now));
+    }
   }
   return rows;
 }

@@ -149,6 +149,37 @@ TEST(LossDates, ASurvivorsFastClockStretchesALossOnlyUntilItIsSetRight) {
   EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
 }
 
+TEST(LossDates, AFastSurvivorThatIsSetRightOrRetiredStretchesNoLossOfAShardThatItHasLeft) {
+  for (const bool retired : {false, true}) {
+    ModelCity city(5, 1);
+    ASSERT_TRUE(comes_up(city));
+    set_clock(city, site(4), day(200));
+    city.run_for(2s);
+    for (const SiteId id : first_sites(3)) restart_empty(city, id);
+    city.run_for(5s);
+    const std::vector<SiteId> sites = first_sites(retired ? 4 : 6);
+    if (retired) city.stop(site(4));
+    give_file(city, sites);
+    city.run_for(5s);
+    city.wall += 1min;
+    if (!retired) set_clock(city, site(4), city.wall);
+    city.run_for(90s);
+    EXPECT_TRUE(in_doubt(city, sites, {day(0), day(0)}));
+    EXPECT_FALSE(in_doubt(city, sites, {day(1), day(999)})) << retired;
+  }
+}
+
+TEST(KnownBugOfLossDates, SlowClocksPrevailOnceTheSurvivorWithTheRightOneIsRetired) {
+  ModelCity city(5, 1);
+  lose_a_day_among_slow_clocks(city, first_sites(4));
+  city.run_for(5s);
+  city.stop(site(4));
+  give_file(city, first_sites(4));
+  for (const SiteId id : first_sites(4)) set_clock(city, id, day(0) + 1h);
+  city.run_for(60s);
+  known_bug([&] { EXPECT_TRUE(in_doubt(city, first_sites(4), {day(1), day(1), kCar})); });
+}
+
 TEST(LossDates, ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss) {
   ModelCity city(5, 1);
   for (const int today : {200, 0}) {
@@ -303,6 +334,14 @@ TEST(ANewSite, IsNoLostDiskWhenAnotherIsDoneWithout) {
 
 struct KnownBugOfChanges : LossInAChange {};
 
+TEST_F(KnownBugOfChanges, ADoubtWaitsForANewSiteThatNeverHadADisk) {
+  accept_without({site(4), site(5)}, site(0));
+  ASSERT_TRUE(city_.start(site(5)));
+  bring_back(site(4));
+  ASSERT_EQ(entries(), 1);
+  known_bug([&] { EXPECT_FALSE(in_doubt()); });
+}
+
 TEST_F(KnownBugOfChanges, ADisplacedHomeThatReturnsEndsNoDoubt) {
   accept_without({site(4)}, site(4));
   bring_back(site(4));
@@ -433,6 +472,23 @@ TEST_F(AcceptedLoss, ADiskThatKeptRestartingWhileCutOffEndsTheDoubt) {
   city_.links.clear();
   city_.run_for(60s);
   EXPECT_FALSE(in_doubt(city_, first_sites(3)));
+}
+
+TEST_F(AcceptedLoss, AnOldCopyEndsNoDoubtIfTheSurvivorKeptNoCountOfItsCommits) {
+  ASSERT_TRUE(comes_up(city_));
+  city_.run_for(1s);
+  const MemoryDisk copy = city_.nodes[site(0)].disk;
+  ASSERT_TRUE(saves(city_, site(0), {count(0, Side::kCar, 100, 0)}));
+  city_.stop(site(0));
+  city_.run_for(1s);
+  restart_empty(city_, site(1));
+  restart_on_a_file_of_format_4(city_, site(2));
+  accept_loss(city_, {site(0)});
+  ASSERT_TRUE(in_doubt(city_, first_sites(3)));
+  city_.nodes[site(0)].disk = copy;
+  ASSERT_TRUE(city_.start(site(0)));
+  city_.run_for(60s);
+  EXPECT_TRUE(in_doubt(city_, first_sites(3)));
 }
 
 TEST_F(AcceptedLoss, ADiskThatWasOnlyCutOffInItsFirstLifeEndsTheDoubt) {

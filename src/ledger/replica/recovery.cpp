@@ -165,10 +165,11 @@ Incarnation Recovery::life_of(SiteId site) const {
   return site == context_.self ? context_.incarnation : roster_.incarnation_of(site).value_or(Incarnation{});
 }
 
-// A life that was only heard of may be on no disk, as when that was full.
+// A life that was only heard of may be on no disk, as when that was full. Nor could anyone tell its disk from
+// an older copy.
 Incarnation Recovery::last_life_with(SiteId site, Shard shard) const {
   const Sightings& seen = context_.sightings_of(site);
-  return seen.shards().test(shard) ? std::max(seen.newest.stamp, seen.earlier.stamp).life : life_of(site);
+  return seen.shards().test(shard) ? std::max(seen.newest.stamp, seen.earlier.stamp).life : Incarnation{};
 }
 
 // A source is taken as it was when its pull began.
@@ -464,6 +465,14 @@ void Recovery::copy_from_returned(Shard shard, const std::vector<SiteId>& writte
   puller_.start(shard, back[progress.turn % back.size()]);
 }
 
+// A survivor that has left the shard cannot correct its own time there. The majority's stands in for a
+// retired one's.
+WallTime Recovery::clock_for(SiteId survivor, Shard shard) const {
+  if (!context_.layout.has(survivor)) return roster_.reckon_time(shard);
+  const bool displaced = !context_.layout.is_home(survivor, shard) && roster_.reachable(survivor);
+  return survivor == context_.self || displaced ? roster_.clock_of(survivor) : WallTime{};
+}
+
 // `copied` is a home from which all has just been merged.
 void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied) {
   const SiteIncarnation life{context_.self, context_.incarnation};
@@ -472,7 +481,8 @@ void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied)
     const Losses losses(std::move(outcome.page.rows));
     const WallTime now = context_.wall(context_.now);
     std::vector<Row> rows = losses.dates(context_.self, now, context_.layout.majority());
-    std::ranges::move(losses.corrections(context_.self, now), std::back_inserter(rows));
+    std::ranges::move(losses.corrections([&](SiteId site) { return clock_for(site, shard); }),
+                      std::back_inserter(rows));
     std::ranges::move(losses.verdicts(context_.layout), std::back_inserter(rows));
     std::ranges::move(losses.returns(life, context_.record.lives), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));

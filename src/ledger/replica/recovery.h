@@ -108,6 +108,7 @@ class Recovery {
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
   WallTime last_seen(Shard shard, const std::vector<SiteId>& emptied) const;
   std::map<SiteId, WallTime> survivors_clocks(Shard shard) const;
+  WallTime clock_for(SiteId survivor, Shard shard) const;
   bool disclaim_losses(Shard shard);
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);
