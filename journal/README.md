@@ -505,6 +505,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A raw output's lost view waited for fresh memory](bug-ci-3-lost-view-waited-for-memory.md)
 - [A second has too many bytes when a scene suddenly gets hard](bug-quill-6-overshoot-at-an-onset.md)
 - [A second had too many bytes after short stalls](bug-axle-5-overshoot-after-stalls.md)
+- [A slow camera that changed its rate had too many bytes in a second](bug-reed-4-overshoot-at-a-slow-camera.md)
 - [`reconcile` compared an archive's days with the carrier's rows of all days](bug-flint-1-reconcile-against-an-archive.md)
 - [`renew` renewed a relay's dropped key, and the relay expired](bug-flint-2-dropped-relay-key-was-renewed.md)
 - [The manual's cure for a fork was refused if a rotation had been dropped](bug-flint-3-cure-for-a-fork-was-refused.md)

@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <numeric>
-#include <ranges>
 
 #include "base/random.h"
 #include "media/codec/encoding_pace.h"
@@ -75,41 +74,72 @@ TEST(TileEncoder, KeepsItsRateWhateverTheCameraRateAndAcknowledgements) {
   }
 }
 
-// Encodes seven seconds, with the gap before each picture that `gap_at` gives for the time. Returns the
-// number of pictures that were skipped.
-int expect_no_second_a_tenth_over(const std::function<Duration(Duration)>& gap_at) {
+struct Spending {
+  double worst_second = 0;  // as a share of the rate
+  int skipped = 0;
+  Duration longest_gap{};
+};
+
+// Encodes seven seconds, with the gap before each picture that `gap_at` gives for the time.
+Spending spending_with(const std::function<Duration(Duration)>& gap_at) {
   const auto pictures = road(kSmall);
   TiledStream stream(kSmall);
   stream.horizon = Horizon{};
+  Spending spending;
   std::vector<std::pair<Duration, size_t>> sent;
   for (Duration time{}; time < 7s; time += stream.interval) {
     stream.interval = gap_at(time);
-    sent.emplace_back(time + stream.interval, send(stream, *pictures->read().value()).bytes.size());
+    const size_t bytes = send(stream, *pictures->read().value()).bytes.size();
+    if (bytes == 0) ++spending.skipped;
+    if (bytes > 0) sent.emplace_back(time + stream.interval, bytes);
   }
   for (auto first = sent.begin(); first != sent.end(); ++first) {
     double bytes = 0;
     for (auto each = first; each != sent.end() && each->first < first->first + 990ms; ++each)
       bytes += static_cast<double>(each->second);
-    EXPECT_LE(bytes * 8e-6, 1.1 * kSmall.bitrate_mbps) << "from " << to_ms(first->first);
+    spending.worst_second = std::max(spending.worst_second, bytes * 8e-6 / kSmall.bitrate_mbps);
+    if (first->first > 1s)
+      spending.longest_gap = std::max(spending.longest_gap, first->first - first[-1].first);
   }
-  return static_cast<int>(std::ranges::count(sent | std::views::values, size_t{0}));
+  return spending;
 }
 
 TEST(TileEncoder, NoSecondHasATenthTooMuchWhenTheCameraSpeedsUp) {
   for (const Duration slow : {100ms, 67ms, 42ms}) {
-    SCOPED_TRACE(to_ms(slow));
-    expect_no_second_a_tenth_over([&](Duration time) { return time > 1s && time < 5s ? slow : 33'334us; });
+    const auto gap_at = [&](Duration time) { return time > 1s && time < 5s ? slow : 33'334us; };
+    EXPECT_LE(spending_with(gap_at).worst_second, 1.1) << to_ms(slow);
   }
 }
 
 TEST(TileEncoder, NoSecondHasATenthTooMuchAfterShortStalls) {
   for (const int every : {2, 3, 5, 8}) {
-    SCOPED_TRACE(every);
     int count = 0;
-    const auto gap_at = [&](Duration time) {
+    const Spending spending = spending_with([&](Duration time) {
       return time > 1s && ++count % every == 0 && count <= 2 * every ? 166'670us : 33'334us;
-    };
-    EXPECT_LE(expect_no_second_a_tenth_over(gap_at), 3);
+    });
+    EXPECT_LE(spending.worst_second, 1.1) << every;
+    EXPECT_LE(spending.skipped, 3) << every;
+  }
+}
+
+TEST(TileEncoder, NoSecondHasATenthTooMuchWhileASlowCameraChangesItsRate) {
+  for (const Duration quick : {67ms, 80ms}) {
+    const Spending spending =
+        spending_with([&](Duration time) { return time / 1s % 2 == 0 ? 100ms : quick; });
+    EXPECT_LE(spending.worst_second, 1.1) << to_ms(quick);
+    EXPECT_LT(spending.longest_gap, 180ms) << to_ms(quick);
+  }
+}
+
+TEST(TileEncoder, ACameraThatOnlyJittersLosesNoPicture) {
+  for (const Duration interval : {33'334us, 66'667us, 100'000us, 133'333us}) {
+    SeededEntropy entropy(1);
+    Duration late{};
+    const Spending spending = spending_with([&](Duration) {
+      const Duration before = std::exchange(late, Duration(entropy.next() % 25'000));
+      return interval + late - before;
+    });
+    EXPECT_EQ(spending.skipped, 0) << to_ms(interval);
   }
 }
 

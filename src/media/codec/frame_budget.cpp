@@ -44,6 +44,7 @@ constexpr double kBorrowingMax = 1.5;
 // No second may have a tenth too much, and a frame may be larger than was expected.
 constexpr double kSecondShareMax = 1.07;
 constexpr double kSqueezedSecondShareMax = 1.09;
+constexpr Duration kJitter = 10ms;         // a frame that is a second old but for this is out of the second
 constexpr double kEstimateErrorMax = 1.5;  // of the least bytes that a picture takes
 constexpr double kSqueezedShare = 0.5;     // of its size, which a frame may have even so
 
@@ -89,7 +90,8 @@ double Budgeter::bytes_left(double share) const {
 FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceState& receivers) {
   const Duration gap = capture - std::exchange(capture_last_, capture);
   follow(gap);
-  while (!sent_.empty() && capture - sent_.front().capture > 1s - span_ / 2) sent_.pop_front();
+  while (!sent_.empty() && capture - sent_.front().capture > 1s - std::min(span_ / 2, kJitter))
+    sent_.pop_front();
 
   usual_ = receivers.bytes_wanted == 0;
   const double wanted = usual_ ? usual_bytes() : static_cast<double>(receivers.bytes_wanted);
