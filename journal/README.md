@@ -500,6 +500,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [At a slow camera, a viewer heard only over cellular still kept the others' pictures reduced](bug-lane-1-unheard-viewer-at-a-slow-camera.md)
 - [Offers that a viewer passed on cut off a stream on an empty channel](bug-lane-2-passed-on-offers-reach-too-far.md)
 - [A blind viewer's failover is late among many slow neighbours](bug-lane-3-blind-viewer-among-slow-neighbours.md)
+- [A sender moved to a standby that had died during the wait](bug-spoke-1-standby-that-died-unseen.md)
 - [A test's display began to listen in the middle of a picture](bug-ci-1-display-that-listened-late.md)
 - [The frozen camera's warning sometimes outlasted the freeze by over a second](bug-ci-2-frozen-warning-ended-late.md)
 - [A raw output's lost view waited for fresh memory](bug-ci-3-lost-view-waited-for-memory.md)

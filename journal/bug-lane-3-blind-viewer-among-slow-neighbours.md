@@ -26,7 +26,7 @@ tried each position at two moments.
 
 **Wrong guesses.** Two earlier scenes did not show it. It depends on where in a round the fault falls, so a scene must be swept over that.
 
-**Cost.** In such a city the standby may have been unseen for 1.3 s at the move. If that very relay has died meanwhile, the stream finds out only after moving.
+**Cost.** In such a city the standby could be unseen for 1.3 s at the move, which became [spoke-1](bug-spoke-1-standby-that-died-unseen.md).
 
 **What is left.** If the relay in use is slow too, its sender is always searching, and may be anywhere in the order when that relay dies. Its auditions also take a blind viewer's credit. In virtual time 3 of 13
 failovers among 30 relays then took over 6 s, and none among 9 or 16 took over 1.7 s. Fourteen trials on the real programs did not show it. Keeping credit back from auditions would not reach a relay far down

@@ -46,6 +46,22 @@ struct ManySlowNeighbours : Recovery {
     return trip->now() - began;
   }
 
+  // The relay in use dies, and so long afterwards the first one that has answered a try.
+  Duration failover_if_the_standby_dies(Duration after) {
+    const SiteId used = begin_among(20);
+    trip->run(2500ms);
+    trip->stop_relay(used);
+    std::optional<SiteId> first;
+    trip->after_delivery = [&](const Datagram& datagram) {
+      if (datagram.kind() != Kind::kAttached || !goes_down(datagram, kSender)) return;
+      for (uint16_t site = 0; site < 20 && !first; ++site)
+        if (SiteId{site} != used && touches(datagram, SiteId{site})) first = SiteId{site};
+    };
+    trip->run(after);
+    trip->stop_relay(first.value());
+    return after + time_to_round_trip(kFar);
+  }
+
   std::chrono::milliseconds lag{};
 };
 
@@ -83,6 +99,11 @@ TEST_F(ManySlowNeighbours, AReceiverThatIsBlindAtTheFaultOrSoonAfterMeetsItsSend
   }
 }
 
+TEST_F(ManySlowNeighbours, AStandbyThatDiesWhileTheOthersAreTriedIsNotMovedTo) {
+  for (const Duration dies_after : {750ms, 1100ms})
+    EXPECT_LE(failover_if_the_standby_dies(dies_after), 2s) << to_ms(dies_after);
+}
+
 using KnownBugOfManySlowNeighbours = ManySlowNeighbours;
 
 // The sender of a slow relay keeps trying the others, and its auditions take the blind receiver's credit.
@@ -97,6 +118,13 @@ TEST_F(KnownBugOfManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySea
     trip->stop_relay(trip->car(kSender).relay().value_or(used));
     took = time_to_round_trip(kNear);
   }
+  known_bug([&] { EXPECT_LE(took, 2s); });
+}
+
+TEST_F(KnownBugOfManySlowNeighbours, AStandbyThatDiesJustBeforeTheMoveCostsASecondWait) {
+  Duration took{};
+  for (Duration after = 1250ms; after < 1600ms && took <= 2s; after += 100ms)
+    took = failover_if_the_standby_dies(after);
   known_bug([&] { EXPECT_LE(took, 2s); });
 }
 

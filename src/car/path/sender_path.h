@@ -136,6 +136,7 @@ class SenderPath {
     SiteId site = kNoSite;
     RoundTripSample trip{kNever};
     bool fit = true;
+    Instant called_again = kNever;  // as a standby
 
     bool poor() const { return !fit || trip.took >= kFrameDeadline; }
   };
@@ -174,6 +175,7 @@ class SenderPath {
   void on_rival(const RelayLink::Delivery& delivery, Instant now);
   bool may_have_returned(Instant now) const;
   void on_winner(const Answer& winner, Instant now);
+  bool still_stands_by(const Answer& winner, Instant now);
   Instant standby_ends() const;
   void move_to(SiteId site, Duration took, Instant now);
 

@@ -13,6 +13,8 @@ constexpr double kLongSearchShare = 0.2;  // of the income
 // later, so only this many are sure to have its try in time.
 constexpr size_t kFoundBlind = 9;
 
+constexpr Duration kStandbyCallGap = 150ms;
+
 bool is_race(Trouble trouble) { return trouble >= kDoubted && trouble != kUnfit; }
 
 }  // namespace
@@ -136,12 +138,22 @@ void SenderPath::on_winner(const Answer& winner, Instant now) {
     return std::tuple(!answer.fit, -search_.reach(answer.site), answer.trip.took + handicap);
   };
   // A standby may die unseen, so of two that are alike the newer is taken, unless the older is our own
-  // site's. In a long order it is not, since any receiver may be blind by the time of the move.
+  // site's. In a long order the older is kept while it answers, since any receiver may be blind by the move.
+  const bool long_order = link_.candidates(stream_).size() > kFoundBlind;
+  if (long_order && standby_ && standby_->site == winner.site) standby_.reset();
   const bool keeps_older =
-      standby_ && (standby_->site == link_.home() || link_.candidates(stream_).size() > kFoundBlind);
+      standby_ && (long_order ? still_stands_by(winner, now) : standby_->site == link_.home());
   const Duration handicap = keeps_older ? kClearlySooner : -kClearlySooner / 2;
   if (!standby_ || rank(winner, handicap) < rank(*standby_, 0us)) standby_ = winner;
   trouble_ = std::max(trouble_, kDoubted);
+}
+
+// Calls the standby again now and then. It is gone once a relay that was called clearly later has answered.
+bool SenderPath::still_stands_by(const Answer& winner, Instant now) {
+  if (standby_->called_again != kNever) return winner.trip.sent < standby_->called_again + kClearlySooner;
+  if (now >= standby_->trip.sent + kStandbyCallGap && link_.attach({place(standby_->site), budget_}, now))
+    standby_->called_again = now;
+  return true;
 }
 
 // The relay in use may have failed just after it last served well. However many others are left to try, the
