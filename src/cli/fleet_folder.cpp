@@ -213,7 +213,7 @@ Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& id
 }
 
 Result<> FleetFolder::issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous) {
-  advance_serial_past(wire::Role::kRelay, raw(site.id), 1);
+  advance_serial_past(wire::Role::kRelay, raw(site.id), previous ? 1 : 0);  // a rotation will revoke those
   return issue(wire::Role::kRelay, raw(site.id), days, previous).map([&](const wire::Identity& identity) {
     site.key = identity.credential.exchange_key;
     site.key_serial = identity.credential.serial;

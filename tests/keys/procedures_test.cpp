@@ -95,6 +95,17 @@ TEST_F(Procedures, ARelaysNewKeysReplaceThoseThatWereMadeUnderACityFileThatWasTh
   EXPECT_TRUE(city().trust.revoked(Role::kRelay, 2, dropped.serial));
 }
 
+TEST_F(Procedures, ASiteThatIsAddedAgainAfterAnUndoCanBeUndoneAgain) {
+  const Trust before = city().trust;
+  std::filesystem::copy(folder / "city.toml", folder / "kept");
+  run({"site add 3 --address 127.0.0.1:7403 --position 0.02,0 --neighbours 2"});
+  std::filesystem::rename(folder / "kept", folder / "city.toml");
+  for (const char* name : {"relay-3.key", "relay-3.toml"}) std::filesystem::remove(folder / name);
+  run({"site add 3 --address 127.0.0.1:7403 --position 0.02,0 --neighbours 2"});
+  EXPECT_TRUE(before.extends(city().trust));
+  EXPECT_EQ(list().find(Role::kRelay, 3)->credential.exchange_key, city().sites[3].key);
+}
+
 TEST_F(Procedures, ARelayWhoseFinishedRotationWasDroppedIsToldToBeRevoked) {
   std::filesystem::copy(folder / "city.toml", folder / "kept");
   run({"rotate relay 2", "rotate relay 2 --finish"});
