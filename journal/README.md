@@ -127,6 +127,7 @@ still stands. Figures here are those of their day; the current ones are in the [
 - [The second review of the tests that changed since 0.4.0](review-of-replaced-tests-2.md)
 - [The third review of the tests that changed since 0.4.0](review-of-replaced-tests-3.md)
 - [The fourth review of the tests that changed since 0.4.0](review-of-replaced-tests-4.md)
+- [The fifth review of the tests that changed since 0.4.0](review-of-replaced-tests-5.md)
 
 ## Results and studies
 
