@@ -10,7 +10,7 @@ A model ran seeds 88300000 to 88302999, before the change to [the standby](bug-m
 | 1 | `failover.no_repair_path` | In 88300848 a stream of 0.5 Mbps paid for two dropped repairs and two moves within 1.3 s, and its rounds then waited for its budget. That is K8. |
 | 1 | `failover.stayed_on_overfull_channel` | In 88301519 a stream left its turn to two that had warned later. That is [search-3](bug-search-3-later-warning.md), and is fixed. |
 | 1 | `ledger.wrong_day` | In 88301134 attaches were held past midnight while every relay restarted, which is checker-5. |
-| 1 | `ledger.wrong_day` | In 88300814 a receiver's first probe is undated. Every clock stepped by a day while its welcome was on the air. That is [search-4](bug-search-4-step-during-a-join.md), and is fixed. |
+| 1 | `ledger.wrong_day` | In 88300814 a receiver's first probe is undated. Every clock stepped by a day while its welcome was on the air. That is [search-4](bug-search-4-step-during-a-join.md), which is open. |
 | 1 | `ledger.video_figures` | In 88302713 a receiver was paused throughout a stream of 3 s, and so counted none of its 90 frames as due. No byte is affected. That is K10: the wish to watch began and ended while the program stood still, so it cannot know of either. `KnownBug.FramesOfAStreamThatAViewerWasPausedThroughAreNotCountedAsDue` shows it. |
 
 Of two earlier failures, 77100288 now passes. 77100048 is K9: six streams whose key frames cannot be asked for share a channel, and a viewer waits over 6 s for its first frame.

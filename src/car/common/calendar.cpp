@@ -4,9 +4,6 @@
 
 namespace sidelink::car {
 
-// The other car's first reading may have left before our clock stepped, and then agrees with what that was.
-constexpr Duration kReadingOnItsWay = 1s;
-
 void Calendar::update(WallTime own, Instant now) {
   const WallTime witness = witness_ ? witness_->read(now) : WallTime{};
   const WallTime relay = relay_ ? relay_->read(now) : WallTime{};
@@ -14,11 +11,6 @@ void Calendar::update(WallTime own, Instant now) {
   if (clocks_agree(witness, relay)) agreed_ = relay;
   if (clocks_agree(own, witness) || clocks_agree(own, relay)) agreed_ = own;
   if (!agreed_ && last_agreed_ && clocks_agree(own, last_agreed_->read(now))) agreed_ = own;
-  if (own_ && !clocks_agree(own, own_->read(now))) before_step_ = {*own_, now + kReadingOnItsWay};
-  own_.emplace(own, now);
-  if (!agreed_ && !last_agreed_ && before_step_ && now < before_step_->until &&
-      clocks_agree(witness, before_step_->clock.read(now)))
-    agreed_ = witness;
   if (agreed_) last_agreed_.emplace(*agreed_, now);
   if (!agreed_ && last_agreed_) agreed_ = last_agreed_->read(now);
   error_ = agreed_ ? std::optional(own - *agreed_) : std::nullopt;

@@ -21,13 +21,6 @@ class Calendar {
   std::optional<std::chrono::seconds> error() const { return error_; }  // of its own clock, against that time
 
  private:
-  struct BeforeStep {
-    RemoteClock clock;
-    Instant until;
-  };
-
-  std::optional<RemoteClock> own_;
-  std::optional<BeforeStep> before_step_;
   std::optional<RemoteClock> witness_;
   std::optional<RemoteClock> relay_;
   std::optional<RemoteClock> last_agreed_;
