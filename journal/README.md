@@ -520,6 +520,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [An overfull channel waited for the later of two warnings](bug-search-3-later-warning.md)
 - [A clock that stepped during a join leaves a probe undated](bug-search-4-step-during-a-join.md)
 - [A clock that had just been put right gave way to its peer's wrong one](bug-spoke-3-clock-just-put-right.md)
+- [Streams that yield to a large one take their places back](bug-spoke-2-yielders-take-places-back.md)
 - [The built-in encoder shrank below the least rate](bug-meter-7-under-the-least-rate.md)
 - [A needless rejoin spoiled a good clock bound](bug-search-2-slow-rejoin.md)
 - [A thin stream failed over late among three failed relays](bug-K8-three-relays-at-once.md)

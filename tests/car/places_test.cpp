@@ -348,6 +348,26 @@ TEST_F(Sharing, TheOldestStreamYieldsAfterItsTenureAndAWarning) {
   EXPECT_EQ(channel.standing(), Standing::kWaiting);
 }
 
+// Ours and stream 1 yield to a camera of twice the frame rate. That has room only once both have gone.
+TEST_F(KnownBugOfSharing, AStreamThatYieldsToOneThatNeedsTwoPlacesDoesNotTakeItsOwnBack) {
+  constexpr wire::Need kFast{0.173, 0.35, kPeriod / 2};
+  channel.note_offered(kOwn);
+  run(1s, [] {});
+  run(31s, [&] { hear_offers(1, kPlaces - 1, Standing::kSending); });
+  const Instant asked = now;
+  const auto others = [&](Standing first, Duration age) {
+    hear_offers(1, 1, first, age);
+    hear_offers(2, kPlaces - 2, Standing::kSending);
+    hear_offers(30, 1, Standing::kWaiting, now - asked, kFast);
+  };
+  run(kYieldWarning, [&] { others(Standing::kYielding, 31s); });
+  ASSERT_EQ(channel.standing(), Standing::kYielding);
+  run(600ms, [&] { others(Standing::kYielding, 31s); });
+  ASSERT_EQ(channel.standing(), Standing::kWaiting);
+  run(kPeriod, [&] { others(Standing::kWaiting, 0s); });
+  known_bug([&] { EXPECT_EQ(channel.standing(), Standing::kWaiting); });
+}
+
 TEST_F(Sharing, NoStreamYieldsInPlaceOfAnOlderOneOrOnceNobodyWaits) {
   run(1s, [] {});
   run(40s, [&] {
