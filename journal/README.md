@@ -268,6 +268,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One flickering lamp, or a train, made a busy junction frozen](bug-pane-1-one-lamp-hid-the-traffic.md)
 - [On an unlit road at speed, the dashes were taken for print](bug-frost-1-dashes-taken-for-print.md)
 - [A block of print passed for dashes, and close dashes for print](bug-quill-1-print-and-dashes.md)
+- [Dashes that came close together were taken for print](bug-quill-3-close-dashes.md)
+- [Beside a flickering lamp, dashes were taken for print again](bug-quill-7-dashes-beside-a-lamp.md)
 - [People who crossed in front of a waiting car were taken for print](bug-reed-1-people-taken-for-print.md)
 - [Bright dashes at town speed were taken for print](bug-reed-3-dashes-at-town-speed.md)
 - [Two counters that ticked ten times a second hid a freeze](bug-pane-2-slow-counters.md)
@@ -602,8 +604,10 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Slow clocks outvoted the survivors of a loss](bug-folio-4-lost-disks-of-0.4.0.md)
 - [A damaged relay of 0.4.0 passed for sound](bug-books-7-damaged-old-relay.md)
 - [An empty replacement ended the doubt of an accepted loss](bug-ember-2-replacement-passed-for-the-lost-disk.md)
+- [A restore on new relays ended the doubt that its backup carried](bug-ember-4-restore-ended-a-doubt.md)
 - [A displaced home returned, and nobody copied its entries](bug-ember-1-displaced-home-returns.md)
 - [A doubt waited for a disk that had never been there](bug-ember-3-doubt-waited-for-a-newcomer.md)
+- [A doubt still waits for a new site that never had a disk](bug-flint-6-doubt-for-a-site-without-a-disk.md)
 - [A site that was added again hid a loss with its old disk](bug-ember-7-old-disk-of-a-new-site.md)
 - [`recover` counted a new site as a lost disk](bug-ember-8-recover-counted-a-new-site.md)
 - [A relay on a full disk slows another's restart](bug-ember-9-slow-restart-beside-a-full-disk.md)

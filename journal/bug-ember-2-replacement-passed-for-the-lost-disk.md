@@ -1,6 +1,6 @@
 # An empty replacement ended the doubt of an accepted loss
 
-**Found by** a model that tested from outside, as ember-2 and ember-4. Release 0.4.0 never ended such a doubt, so it did not have the bug.
+**Found by** a model that tested from outside, as ember-2. [ember-4](bug-ember-4-restore-ended-a-doubt.md) has the same cause. Release 0.4.0 never ended such a doubt, so it did not have the bug.
 
 **How it showed.** Three of seven disks were lost. One relay started empty and went down again, and the loss was accepted without it. When it returned, the bill was sure and low. The same
 happened if the replacement caught up under 0.4.0 and was then upgraded, or if a backup with the loss was restored on relays that were all new.

@@ -447,6 +447,18 @@ TEST(KnownBug, VeryLargePrintHidesAFreeze) {
   known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });
 }
 
+TEST(KnownBug, PrintThatScrollsHidesAFreeze) {
+  SeededEntropy entropy(1);
+  std::vector<uint8_t> letters(200);
+  for (uint8_t& shade : letters) shade = static_cast<uint8_t>(16 + entropy.next() % 220);
+  std::vector<Picture> pictures(150, film("road", 1)[0]);
+  for (size_t n = 0; n < pictures.size(); ++n)
+    for (uint16_t x = 80; x < 560; x += 2)
+      fill(pictures[n], {x, 96, 2, 16}, {letters[(x + 2 * n) / 8], 128, 128});
+  const std::string verdicts = judge(pictures);
+  known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });
+}
+
 TEST(KnownBug, ATrainThatIsSeenThroughAGapIsTakenForPrint) {
   SeededEntropy entropy(1);
   std::vector<uint8_t> panels(200);
