@@ -514,6 +514,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`renew` renewed a relay's dropped key, and the relay expired](bug-flint-2-dropped-relay-key-was-renewed.md)
 - [The manual's cure for a fork was refused if a rotation had been dropped](bug-flint-3-cure-for-a-fork-was-refused.md)
 - [Adding a site a second time lengthened the chain](bug-flint-8-second-addition-made-a-record.md)
+- [An older list displaced the keys of a site that was added twice](bug-slate-3-older-list-won-a-tie.md)
+- [`reconcile` added the rows under another month's heading](bug-slate-4-heading-of-another-month.md)
 - [A viewer whose feedback was late kept the others' pictures reduced](bug-axle-1-late-feedback-at-a-slow-camera.md)
 - [A relay that is cut off one way is left late in a slow cell](bug-axle-2-one-way-cut-in-a-slow-cell.md)
 - [A blind viewer never finds the relay that reaches it](bug-axle-3-relays-that-only-hear.md)

@@ -111,6 +111,13 @@ Result<> FleetFolder::load_credentials() {
 void FleetFolder::remember(const wire::Listed& line) {
   const wire::Credential& held = line.credential;
   if (fleet_.trust().revoked(held.role, held.id, held.serial)) note_revoked(line);
+  // A site that was added twice has had two sets of keys with one serial. The city file names those in use.
+  const wire::Listed* known = credentials_.find(held.role, held.id);
+  if (held.role == wire::Role::kRelay && known != nullptr && known->credential.serial == held.serial &&
+      !wire::same_keys(known->credential, held)) {
+    const Result<wire::Site*> its = site(held.id);
+    if (its && (*its)->key == known->credential.exchange_key) return;
+  }
   credentials_.add(line);
 }
 

@@ -106,6 +106,22 @@ TEST_F(Procedures, ASiteThatIsAddedAgainAfterAnUndoCanBeUndoneAgain) {
   EXPECT_EQ(list().find(Role::kRelay, 3)->credential.exchange_key, city().sites[3].key);
 }
 
+TEST_F(Procedures, AListFromASitesDroppedAdditionDoesNotDisplaceItsKeys) {
+  std::filesystem::copy(folder / "city.toml", folder / "kept");
+  run({"site add 3 --address 127.0.0.1:7403 --position 0.02,0 --neighbours 2"});
+  std::filesystem::copy(folder / "credentials.csv", folder / "older");
+  std::filesystem::rename(folder / "kept", folder / "city.toml");
+  for (const char* name : {"relay-3.key", "relay-3.toml"}) std::filesystem::remove(folder / name);
+  run({"site add 3 --address 127.0.0.1:7403 --position 0.02,0 --neighbours 2"});
+  const Credential held = list().find(Role::kRelay, 3)->credential;
+  std::filesystem::rename(folder / "older", folder / "credentials.csv");
+
+  run({"renew --days 900"});
+  const Credential listed = list().find(Role::kRelay, 3)->credential;
+  EXPECT_EQ(listed.exchange_key, city().sites[3].key);
+  EXPECT_GT(listed.expiry, held.expiry);
+}
+
 TEST_F(Procedures, ARelayWhoseFinishedRotationWasDroppedIsToldToBeRevoked) {
   std::filesystem::copy(folder / "city.toml", folder / "kept");
   run({"rotate relay 2", "rotate relay 2 --finish"});

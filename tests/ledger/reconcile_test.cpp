@@ -122,6 +122,25 @@ TEST(Reconcile, NoRowIsAddedUnaskedThatAnyCellMayDateOutsideThePeriod) {
   EXPECT_THAT(used(late + "a,2027-04-01,1"), HasSubstr("may be outside the period"));
 }
 
+TEST(Reconcile, NoRowIsAddedUnaskedUnderAHeadingThatMayBeOfAnotherPeriod) {
+  for (const std::string heading :
+       {"2026-11,,", "Nov 2026,,", "Februar,,", "Period: 2026-11,,", ",Nov 2026,", "2026-11,Total,6"}) {
+    const std::string file = "month,sim,bytes\n2027-03,,\n,a,5\n" + heading + "\nmonth,sim,bytes\n,a,6\n";
+    EXPECT_THAT(used(file), AllOf(HasSubstr("f.csv:4: "), HasSubstr("--date-column none"))) << heading;
+  }
+  EXPECT_EQ(used("month,sim,bytes\n2026-11,,\n,a,5\n", kUndated), "5");
+}
+
+TEST(Reconcile, HeadingsOfThePeriodTotalsAndFootersNeedNoOption) {
+  const std::string file =
+      "month,sim,bytes\nMar 2027,,\n,a,20261105\nMar 2027 Total,,20261105\n,unused,\n,a,1\nPrices exclude "
+      "VAT,,\n";
+  EXPECT_EQ(used(file), "20261106");
+  EXPECT_THAT(used(file + "2027-04-02,Invoice date,\n"), HasSubstr("--date-column none"));
+  EXPECT_EQ(used(file + "2027-04-02,Invoice date,\n", kUndated), "20261106");
+  EXPECT_EQ(used("day,sim,bytes\n2026-11,,\n2026-11-02,a,5\n2027-03-02,a,6\n", {.date = "day"}), "6");
+}
+
 TEST(Reconcile, OtherColumnsNeedTheDateColumnOrNone) {
   const std::string file =
       "sim,plan,address,invoice,day,cost,bytes\n"

@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kDatesRemembered = 100'000;
 constexpr Period kAllTime{Filter{}.day_first, Filter{}.day_last};
+constexpr const char* kHeadingAdvice =
+    "date each row and give --date-column, or give --date-column none if all rows are of the period";
 
 // A file's amounts are added up under each decimal mark, since the cell that shows which it has may be the
 // last.
@@ -53,7 +55,7 @@ class Reader {
   Result<> take(const CsvRow& row) {
     if (!is_record(row)) {
       ++rows_of_totals_;
-      return {};
+      return check_heading(row);
     }
     const Result<std::string> sim = read_sim(file_, row, sim_column_);
     if (!sim) return fail(sim.error());
@@ -79,6 +81,8 @@ class Reader {
   }
 
  private:
+  enum class RowKind : uint8_t { kRecord, kHeading };
+
   bool is_record(const CsvRow& row) const {
     const std::string& sim = row.fields[sim_column_];
     if (sims_.contains(sim)) return true;
@@ -104,26 +108,47 @@ class Reader {
   // Any cell may date its row, in a form that cannot be told from a number or a name. Which one does is for
   // the user to say, unless it could make no difference.
   Result<> check_other_cells(const CsvRow& row) {
-    if (!columns_.date.empty() || covers(period_, kAllTime)) return {};
-    std::optional<size_t> unread;
-    for (size_t column = 0; column < row.fields.size(); ++column) {
-      const std::string& text = row.fields[column];
-      if (text.empty() || column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
-      const std::vector<Period>& read = dates_in(text);
-      if (read.empty() && !unread) unread = column;
-      if (std::ranges::all_of(read, [&](const Period& days) { return covers(period_, days); })) continue;
-      return fail(file_.error(
-          row, column,
-          fmt::format("'{}' may be outside the period; give --date-column '{}' to leave such rows "
-                      "out, or --date-column none to add them all",
-                      text, file_.header()[column])));
-    }
-    if (!unread) return {};
+    if (unread_heading_) return fail(*unread_heading_);
+    const Result<std::optional<size_t>> unread = check_dates(row, RowKind::kRecord);
+    if (!unread) return fail(unread.error());
+    if (!*unread) return {};
     return fail(
-        file_.error(row, *unread,
+        file_.error(row, **unread,
                     fmt::format("nothing says whether '{}' dates this row; give --date-column with the "
                                 "column that does, or --date-column none if all rows are of the period",
-                                row.fields[*unread])));
+                                row.fields[**unread])));
+  }
+
+  // A row that is no record may date the records beneath it. If none follows, its text was only a footer.
+  Result<> check_heading(const CsvRow& row) {
+    return check_dates(row, RowKind::kHeading).map([&](std::optional<size_t> unread) {
+      if (!unread || row.fields == file_.header() || std::ranges::any_of(row.fields, says_total)) return;
+      unread_heading_ = file_.error(row, *unread,
+                                    fmt::format("nothing says whether '{}' dates the rows beneath it; {}",
+                                                row.fields[*unread], kHeadingAdvice));
+    });
+  }
+
+  // Refuses a date outside the period, and gives the first column whose cell is no date, besides the SIM's.
+  Result<std::optional<size_t>> check_dates(const CsvRow& row, RowKind kind) {
+    std::optional<size_t> unread;
+    if (!columns_.date.empty() || covers(period_, kAllTime)) return unread;
+    for (size_t column = 0; column < row.fields.size(); ++column) {
+      const std::string& text = row.fields[column];
+      if (text.empty() || std::ranges::count(usage_columns_, column) != 0) continue;
+      if (column == sim_column_ && kind == RowKind::kRecord) continue;
+      const std::vector<Period>& read = dates_in(text);
+      if (read.empty() && !unread && column != sim_column_) unread = column;
+      if (std::ranges::all_of(read, [&](const Period& days) { return covers(period_, days); })) continue;
+      const std::string advice =
+          kind == RowKind::kHeading
+              ? kHeadingAdvice
+              : fmt::format(
+                    "give --date-column '{}' to leave such rows out, or --date-column none to add them all",
+                    file_.header()[column]);
+      return fail(file_.error(row, column, fmt::format("'{}' may be outside the period; {}", text, advice)));
+    }
+    return unread;
   }
 
   Result<std::optional<CarId>> car_of(const CsvRow& row, const std::string& sim, const Period& days) const {
@@ -186,6 +211,7 @@ class Reader {
   absl::flat_hash_map<std::string, std::vector<Period>> dates_;
   std::vector<Reading> readings_;
   std::optional<Error> doubt_;  // of the first cell that could be thousands or a fraction
+  std::optional<Error> unread_heading_;
   size_t rows_of_totals_ = 0;
   size_t rows_outside_period_ = 0;
 };
