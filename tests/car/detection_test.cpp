@@ -143,7 +143,6 @@ TEST_F(Quiet, OneSwapAfterAMinuteInOrderIsNotLoss) {
   EXPECT_THAT(trip->frames_asked(kFar), IsEmpty());
 }
 
-// A doubt that every receiver shares counts as a loss, so this costs one packet and no more.
 // One packet in fifty is held up before it is broadcast, and one frame in ten loses another.
 TEST_F(Quiet, ReorderingThatAllReceiversShareIsSoonNotRepaired) {
   begin();
@@ -164,6 +163,7 @@ TEST_F(Quiet, ReorderingThatAllReceiversShareIsSoonNotRepaired) {
   EXPECT_LE(std::ranges::count_if(trip->repairs, needless), 15);
 }
 
+// A doubt that every receiver shares counts as a loss, so this costs one packet and no more.
 TEST_F(Quiet, ASwapThatEveryReceiverSeesCostsAtMostThatPacket) {
   begin();
   trip->run(1min);

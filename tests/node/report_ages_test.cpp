@@ -96,7 +96,8 @@ TEST(KnownBug, ALagThatWaversOverMinutesAddsUpOrWearsAway) {
   EXPECT_NEAR(to_ms(error_after_eight_hours({0ms, 45ms, 45ms}, 0)), 0, 120);
   const Duration falls_in_steps = error_after_eight_hours({0ms, 45ms, 20ms}, 0);
   const Duration rises_in_steps = error_after_eight_hours({0ms, 20ms, 45ms}, 0);
-  for (const Duration error : {falls_in_steps, rises_in_steps})
+  const Duration drifts_meanwhile = error_after_eight_hours({0ms, 45ms, 45ms}, 50);
+  for (const Duration error : {falls_in_steps, rises_in_steps, drifts_meanwhile})
     known_bug([&] { EXPECT_NEAR(to_ms(error), 0, 120); });
 }
 
