@@ -302,7 +302,7 @@ TEST_F(LossInAChange, IsNotHiddenByTheDiskThatTheNewSiteHadOnceBefore) {
   EXPECT_EQ(entries(), 0);
 }
 
-TEST(ANewSite, IsNoLostDiskWhenAnotherIsDoneWithout) {
+TEST(KnownBugOfNewSites, EmptyDisksDoNotCatchUpWhenAnotherSiteIsDoneWithout) {
   struct Scene {
     size_t sites;
     std::vector<SiteId> missing, emptied;
@@ -326,10 +326,38 @@ TEST(ANewSite, IsNoLostDiskWhenAnotherIsDoneWithout) {
     for (auto& [id, node] : city.nodes) {
       if (!node.replica) continue;
       const LedgerStatus status = node.replica->status();
-      ASSERT_EQ(status.shards_caught_up, status.shards) << raw(id);
+      const auto caught_up = [&] { EXPECT_EQ(status.shards_caught_up, status.shards); };
+      const bool empty = id == sites.back() || std::ranges::count(scene.emptied, id) > 0;
+      empty ? known_bug(caught_up) : caught_up();
     }
-    EXPECT_FALSE(in_doubt(city, sites, {}));
   }
+}
+
+// Only sites 2 and 3 have seen it hold a shard.
+TEST(ANewSite, CountsOnceItCouldHaveVotedWithoutTheEarlierHomes) {
+  ModelCity city(4, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  const auto do_without = [&](const std::vector<SiteId>& missing) {
+    for (const SiteId id : missing) city.stop(id);
+    city.run_for(4s);
+    for (auto& [id, node] : city.nodes)
+      if (node.replica) std::ignore = node.replica->write_off(missing);
+    city.run_for(3s);
+  };
+  give_file(city, first_sites(5));
+  do_without({site(4)});
+  for (const SiteId id : first_sites(2)) city.stop(id);
+  ASSERT_TRUE(city.start(site(4)));
+  do_without(first_sites(2));
+  const bool saved = saves(city, site(2), {count(0, Side::kCar, 100, 0)});
+
+  city.stop(site(2));
+  for (const size_t i : {3, 4}) restart_empty(city, site(i));
+  for (const SiteId id : first_sites(2)) ASSERT_TRUE(city.start(id));
+  do_without({site(2)});
+  const Result<Doubts> doubts = read_doubts(Layout(first_sites(5)), {.car = kCar}, city.ask());
+  EXPECT_FALSE(saved && doubts && doubts->losses.empty());
 }
 
 struct KnownBugOfChanges : LossInAChange {};

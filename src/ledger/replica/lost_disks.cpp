@@ -4,12 +4,10 @@
 
 namespace sidelink::ledger {
 
-LostDisks count_lost_disks(std::span<const HomeDisk> now, std::span<const HomeDisk> before, bool begun,
-                           bool moved) {
-  const std::span<const HomeDisk> earlier = moved ? std::span<const HomeDisk>() : before;
+LostDisks count_lost_disks(std::span<const HomeDisk> now, std::span<const HomeDisk> before, bool begun) {
   const auto any = [&](Disk disk) {
     return std::ranges::count(now, disk, &HomeDisk::disk) +
-               std::ranges::count(earlier, disk, &HomeDisk::disk) >
+               std::ranges::count(before, disk, &HomeDisk::disk) >
            0;
   };
   // Then those who saw an empty disk hold the shard may be just the ones who cannot say so.
@@ -22,7 +20,7 @@ LostDisks count_lost_disks(std::span<const HomeDisk> now, std::span<const HomeDi
   LostDisks lost;
   // An entry was acknowledged by a majority of one of the two.
   for (const size_t which : {0, 1}) {
-    const std::span<const HomeDisk> homes = which == 0 ? now : earlier;
+    const std::span<const HomeDisk> homes = which == 0 ? now : before;
     if (homes.empty()) continue;
     const size_t count = std::ranges::count_if(homes, counts);
     const size_t size = std::min(homes.size(), kHomesMax);

@@ -37,9 +37,8 @@ struct LostDisks {
 };
 
 // `before` has the shard's homes before a change that it has yet to get through, if there is one. `begun`
-// says that a majority of its homes were seen with it, and `moved` that a sound one has all that the earlier
-// homes had.
+// says that a majority of its homes were seen with it.
 LostDisks count_lost_disks(std::span<const HomeDisk> now, std::span<const HomeDisk> before = {},
-                           bool begun = false, bool moved = false);
+                           bool begun = false);
 
 }  // namespace sidelink::ledger

@@ -198,7 +198,6 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
   std::vector<HomeDisk> now;
   std::vector<HomeDisk> before;
   add(now, context_.layout.homes(shard));
-  add(before, progress.previous_homes);
   // A home that has caught up since the change has all that the earlier homes had. A newcomer's disk may be
   // from an earlier time that its site was added.
   const bool moved = std::ranges::any_of(now, [&](const HomeDisk& home) {
@@ -206,6 +205,8 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
     return home.disk == Disk::kSound && claim.moved[shard] &&
            (claim.regained[shard] || std::ranges::count(progress.previous_homes, home.site) > 0);
   });
+  // From then on a newcomer's vote may have counted, so its empty disk counts like any other.
+  if (!moved) add(before, progress.previous_homes);
   // Release 0.4.0 names only the home that was displaced.
   if (progress.previous_homes.empty()) add(now, progress.formers);
   // Each disk that was emptied then counts for itself, as in 0.4.0. Every majority has one of those.
@@ -213,7 +214,7 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
     count_empty_disks_as_lost(progress, now);
     count_empty_disks_as_lost(progress, before);
   }
-  return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard), moved);
+  return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard));
 }
 
 // All but a newcomer's. Release 0.4.0 does not name that one, so any one is then taken for it.
