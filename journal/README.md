@@ -272,6 +272,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Beside a flickering lamp, dashes were taken for print again](bug-quill-7-dashes-beside-a-lamp.md)
 - [People who crossed in front of a waiting car were taken for print](bug-reed-1-people-taken-for-print.md)
 - [Bright dashes at town speed were taken for print](bug-reed-3-dashes-at-town-speed.md)
+- [Print that changes over two pictures hides a freeze](bug-fern-1-blended-print.md)
+- [Before a slow camera, people who cross are still taken for print](bug-fern-3-people-before-a-slow-camera.md)
 - [Two counters that ticked ten times a second hid a freeze](bug-pane-2-slow-counters.md)
 - [A loop of over 32 pictures was taken for a recording, and shown as live](bug-loop-1-long-loop-shown-as-live.md)
 - [One stuck buffer put an old road in every fourth picture](bug-glass-5-one-stuck-buffer.md)
@@ -510,6 +512,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A second has too many bytes when a scene suddenly gets hard](bug-quill-6-overshoot-at-an-onset.md)
 - [A second had too many bytes after short stalls](bug-axle-5-overshoot-after-stalls.md)
 - [A slow camera that changed its rate had too many bytes in a second](bug-reed-4-overshoot-at-a-slow-camera.md)
+- [A slow camera with a little jitter had pictures skipped, and lost its view](bug-fern-2-skip-lost-a-slow-view.md)
 - [`reconcile` compared an archive's days with the carrier's rows of all days](bug-flint-1-reconcile-against-an-archive.md)
 - [`renew` renewed a relay's dropped key, and the relay expired](bug-flint-2-dropped-relay-key-was-renewed.md)
 - [The manual's cure for a fork was refused if a rotation had been dropped](bug-flint-3-cure-for-a-fork-was-refused.md)

@@ -13,4 +13,6 @@ We had cleared the same suspect for [axle-5](bug-axle-5-overshoot-after-stalls.m
 
 **Cost.** Such a camera loses up to four pictures in seven seconds. In 5 of the 36 patterns, all with spells of 8 pictures a second or fewer, that left a gap of 192 to 230 ms, in which the view is lost.
 
+**Since then.** A steady, slow camera lost its view by that, as [fern-2](bug-fern-2-skip-lost-a-slow-view.md). With its mend, 4 of the 36 patterns are over again, by up to 113%.
+
 **Test.** `TileEncoder.NoSecondHasATenthTooMuchWhileASlowCameraChangesItsRate` failed before. `ACameraThatOnlyJittersLosesNoPicture` guards the healthy case.

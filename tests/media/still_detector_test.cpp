@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 #include <numbers>
+#include <numeric>
 
 #include "base/random.h"
 #include "media/display/drawing.h"
@@ -418,6 +419,15 @@ TEST(StillDetector, ABlockOfPrintHidesNoFreezeAtAnyPace) {
       EXPECT_EQ(judge(with_block(4, down, every)).substr(75), std::string(75, 's')) << every << " " << down;
 }
 
+TEST(KnownBug, PrintWhoseChangesAreSpreadOverTwoPicturesHidesAFreeze) {
+  std::vector<Picture> pictures = with_block(4, 8, 3);
+  for (size_t n = 3; n + 1 < pictures.size(); n += 3)
+    std::ranges::transform(pictures[n - 1].bytes(), pictures[n + 1].bytes(), pictures[n].bytes().begin(),
+                           [](uint8_t before, uint8_t after) { return std::midpoint(before, after); });
+  const std::string verdicts = judge(pictures);
+  known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });
+}
+
 // People walk both ways through an opening in a still scene, by so many pixels in each picture.
 std::vector<Picture> people_who_cross(int opening, int pace) {
   SeededEntropy entropy(1);
@@ -440,6 +450,11 @@ TEST(StillDetector, PeopleWhoCrossBetweenTwoVehiclesAreNotTakenForPrint) {
   for (const int opening : {80, 240})
     for (const int pace : {2, 4})
       EXPECT_EQ(judge(people_who_cross(opening, pace)), std::string(240, '.')) << opening << " " << pace;
+}
+
+TEST(KnownBug, PeopleWhoCrossANarrowOpeningBeforeASlowCameraAreTakenForPrint) {
+  const std::string verdicts = judge(people_who_cross(80, 12));
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(240, '.')); });
 }
 
 TEST(KnownBug, VeryLargePrintHidesAFreeze) {

@@ -81,9 +81,10 @@ struct Spending {
 };
 
 // Encodes seven seconds, with the gap before each picture that `gap_at` gives for the time.
-Spending spending_with(const std::function<Duration(Duration)>& gap_at) {
-  const auto pictures = road(kSmall);
-  TiledStream stream(kSmall);
+Spending spending_with(const std::function<Duration(Duration)>& gap_at,
+                       const EncoderSettings& settings = kSmall) {
+  const auto pictures = road(settings);
+  TiledStream stream(settings);
   stream.horizon = Horizon{};
   Spending spending;
   std::vector<std::pair<Duration, size_t>> sent;
@@ -97,7 +98,7 @@ Spending spending_with(const std::function<Duration(Duration)>& gap_at) {
     double bytes = 0;
     for (auto each = first; each != sent.end() && each->first < first->first + 990ms; ++each)
       bytes += static_cast<double>(each->second);
-    spending.worst_second = std::max(spending.worst_second, bytes * 8e-6 / kSmall.bitrate_mbps);
+    spending.worst_second = std::max(spending.worst_second, bytes * 8e-6 / settings.bitrate_mbps);
     if (first->first > 1s)
       spending.longest_gap = std::max(spending.longest_gap, first->first - first[-1].first);
   }
@@ -141,6 +142,33 @@ TEST(TileEncoder, ACameraThatOnlyJittersLosesNoPicture) {
     });
     EXPECT_EQ(spending.skipped, 0) << to_ms(interval);
   }
+}
+
+// There a single picture that is skipped would lose the view.
+TEST(TileEncoder, NorDoesASlowOneWithAHighFloor) {
+  for (const Duration interval : {100ms, 125ms}) {
+    SeededEntropy entropy(1);
+    EncoderSettings settings = kSmall;
+    settings.format.fps = 10;
+    settings.bitrate_mbps = 0.2;
+    settings.floor_share = 0.9;
+    Duration late{};
+    const auto gap_at = [&](Duration) {
+      const Duration before = std::exchange(late, Duration(entropy.next() % 25'000));
+      return interval + late - before;
+    };
+    EXPECT_EQ(spending_with(gap_at, settings).skipped, 0) << to_ms(interval);
+  }
+}
+
+TEST(KnownBugOfRates, ASecondOvershootsAtACameraThatIsTooSlowToSkipAPicture) {
+  double worst = 0;
+  for (const Duration slow : {125ms, 150ms})
+    for (const Duration spell : {1s, 2s})
+      worst = std::max(worst, spending_with([&](Duration time) {
+                                return time / spell % 2 == 0 ? slow : 80ms;
+                              }).worst_second);
+  known_bug([&] { EXPECT_LE(worst, 1.1); });
 }
 
 TEST(TileEncoder, NoSecondOfAStreamThatIsTooThinForItsPicturesOvershootsItsRate) {

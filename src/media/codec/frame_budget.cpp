@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "media/codec/quantiser.h"
+#include "media/display/display.h"
 
 namespace sidelink::media {
 namespace {
@@ -124,7 +125,8 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
 }
 
 bool Budgeter::has_room(const FrameBudget& budget) const {
-  return budget.aim <= bytes_left(kSqueezedSecondShareMax);
+  if (sent_.empty() || budget.aim <= bytes_left(kSqueezedSecondShareMax)) return true;
+  return std::max(capture_last_ - sent_.back().capture, interval_) + interval_ > kViewLostAfter;
 }
 
 bool Budgeter::skips(double least_bytes) {

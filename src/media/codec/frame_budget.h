@@ -39,7 +39,8 @@ class Budgeter {
   // has no room for it in this second. The picture then counts as skipped.
   bool skips(double least_bytes);
 
-  // Whether the second has room for the last budget's frame, which is squeezed only so far.
+  // Whether the second has room for the last budget's frame, which is squeezed only so far. There is always
+  // room for one without which the view would be lost.
   bool has_room(const FrameBudget& budget) const;
 
   Duration interval() const { return interval_; }
