@@ -286,6 +286,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A player that started inside a backlog showed it as live](bug-port-3-player-starts-in-a-backlog.md)
 - [A pause in a draining backlog let the player show it](bug-frost-3-pause-in-a-backlog.md)
 - [A lost packet in a draining backlog let the player show it](bug-reed-2-loss-in-a-backlog.md)
+- [A slow key frame after a loss ended the player's wait in a backlog](bug-fern-4-slow-key-frame-in-a-backlog.md)
 - [The player wore a standing delay away](bug-quill-2-player-forgave-a-delay.md)
 - [A player that started behind a link that delivers in batches showed nothing](bug-quill-4-player-behind-batches.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "support/known_bug.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -129,6 +131,11 @@ TEST(Reconcile, NoRowIsAddedUnaskedUnderAHeadingThatMayBeOfAnotherPeriod) {
     EXPECT_THAT(used(file), AllOf(HasSubstr("f.csv:4: "), HasSubstr("--date-column none"))) << heading;
   }
   EXPECT_EQ(used("month,sim,bytes\n2026-11,,\n,a,5\n", kUndated), "5");
+}
+
+TEST(KnownBugOfReconcile, AMonthsNameThatCannotBeReadPassesForAnUnusedSim) {
+  const std::string outcome = used("sim,bytes\nFebruar,\na,5\n");
+  known_bug([&] { EXPECT_THAT(outcome, HasSubstr("--date-column none")); });
 }
 
 TEST(Reconcile, HeadingsOfThePeriodTotalsAndFootersNeedNoOption) {

@@ -56,6 +56,13 @@ class PlayerClock(unittest.TestCase):
                 )
                 self.assertLess(max(age for _, age in frames), 0.05, (pace, gap_s))
 
+    def test_nor_if_that_key_frame_takes_as_much_longer_as_the_backlog_has_drained(self) -> None:
+        def arrival(made: float) -> float:
+            return max(made + 0.01, 4 + made / 1.25, 4 + 6 / 1.25 + 0.22 if made >= 6 else 0)
+
+        frames = shown(arrival, 40, lambda made: 5 <= made < 6)
+        self.assertLess(max(age for _, age in frames), 0.05)
+
     def test_on_a_sound_link_the_key_frame_after_a_loss_is_shown(self) -> None:
         frames = shown(lambda made: made + 0.01, 20, lambda made: 3 <= made < 4)
         self.assertEqual(sum(captured >= 4 for captured, _ in frames), 16 * FPS)
