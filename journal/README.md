@@ -617,6 +617,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A site that was added again hid a loss with its old disk](bug-ember-7-old-disk-of-a-new-site.md)
 - [`recover` counted a new site as a lost disk](bug-ember-8-recover-counted-a-new-site.md)
 - [A new site that had voted and lost its disk was not counted](bug-slate-1-newcomer-that-had-voted.md)
+- [A fast clock dates a loss that a bare majority accepts](bug-slate-2-fast-clock-in-a-bare-majority.md)
+- [A survivor's later start with a slow clock moved a loss back](bug-slate-5-slow-start-moved-a-loss-back.md)
 - [A relay on a full disk slows another's restart](bug-ember-9-slow-restart-beside-a-full-disk.md)
 - [A disk that was full at its last start ended no doubt](bug-flint-4-life-that-no-disk-stored.md)
 - [A fast survivor's doubt outlasted a change of sites](bug-flint-5-fast-survivor-left-the-shard.md)

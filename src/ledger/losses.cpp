@@ -207,7 +207,8 @@ std::vector<Row> Losses::dates(SiteId home, WallTime now, size_t majority) const
   return rows;
 }
 
-std::vector<Row> Losses::corrections(const std::function<WallTime(SiteId)>& clock_of) const {
+std::vector<Row> Losses::corrections(const std::function<WallTime(SiteId)>& clock_of,
+                                     WallTime reached) const {
   std::vector<Row> rows;
   for (const Loss& loss : all()) {
     const std::optional<WallTime> date = date_of(loss);
@@ -217,7 +218,7 @@ std::vector<Row> Losses::corrections(const std::function<WallTime(SiteId)>& cloc
       const auto survivor = static_cast<SiteId>(mark.tag - kSurvived);
       const WallTime now = clock_of(survivor);
       // A clock that reads less than the majority's did has gone wrong, and has not been set right.
-      if (by_majority(loss, *date) <= now && now < survivors_time(row))
+      if (by_majority(loss, *date) <= now && std::max(now, reached) < survivors_time(row))
         rows.push_back(survived_row(row.key.shard(), mark, survivor, now));
     }
   }

@@ -71,7 +71,8 @@ class Losses {
   // What a home has to add. The first gives its own time for each loss that lacks it.
   std::vector<Row> dates(SiteId home, WallTime now, size_t majority) const;
   // Of survivors' clocks that were fast. `clock_of` gives zero for one that this home cannot speak for.
-  std::vector<Row> corrections(const std::function<WallTime(SiteId)>& clock_of) const;
+  // A time that most homes' clocks have `reached` is never corrected.
+  std::vector<Row> corrections(const std::function<WallTime(SiteId)>& clock_of, WallTime reached) const;
   std::vector<Row> verdicts(const Layout& layout) const;  // that losses are made up, where no row says so yet
   // The home is about to hold the shard by a catch-up alone, so it is not the disk that was written off.
   std::vector<Row> disclaimers(SiteId home) const;

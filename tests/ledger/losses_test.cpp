@@ -135,6 +135,40 @@ TEST(LossDates, ASurvivorsClockThatTurnsSlowLaterEndsNoDoubt) {
   EXPECT_TRUE(in_doubt(city, first_sites(5), {day(1), day(1), kCar}));
 }
 
+TEST(LossDates, NorDoesOneThatSlipsBackOnceTheOthersAreRight) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.run_for(1s);
+  for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+  city.wall = day(5) + 1h;
+  for (const SiteId id : first_sites(3)) restart_empty(city, id);
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city.start(site(i)));
+  for (const SiteId id : first_sites(4)) set_clock(city, id, day(1));
+  city.links.clear();
+  city.run_for(30s);
+  ASSERT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar}));
+  for (const SiteId id : first_sites(5)) set_clock(city, id, day(8));
+  city.run_for(90s);
+  set_clock(city, site(4), day(3));
+  city.run_for(90s);
+  EXPECT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar}));
+}
+
+TEST(KnownBugOfLossDates, AFastClockInABareMajorityDatesAnAcceptedLoss) {
+  ModelCity city(4, 1);
+  ASSERT_TRUE(comes_up(city));
+  set_clock(city, site(0), day(400));
+  city.run_for(2s);
+  city.stop(site(3));
+  for (const size_t i : {1, 2}) restart_empty(city, site(i));
+  accept_loss(city, {site(3)});
+  city.run_for(30s);
+  set_clock(city, site(0), city.wall + 1min);
+  city.run_for(90s);
+  EXPECT_TRUE(in_doubt(city, first_sites(4), {day(0), day(0), kCar}));
+  known_bug([&] { EXPECT_FALSE(in_doubt(city, first_sites(4), {day(30), day(30), kCar})); });
+}
+
 TEST(LossDates, ASurvivorsFastClockStretchesALossOnlyUntilItIsSetRight) {
   ModelCity city(5, 1);
   ASSERT_TRUE(comes_up(city));

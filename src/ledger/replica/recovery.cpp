@@ -482,8 +482,8 @@ void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied)
     const Losses losses(std::move(outcome.page.rows));
     const WallTime now = context_.wall(context_.now);
     std::vector<Row> rows = losses.dates(context_.self, now, context_.layout.majority());
-    std::ranges::move(losses.corrections([&](SiteId site) { return clock_for(site, shard); }),
-                      std::back_inserter(rows));
+    const auto clock_of = [&](SiteId site) { return clock_for(site, shard); };
+    std::ranges::move(losses.corrections(clock_of, roster_.reckon_time(shard)), std::back_inserter(rows));
     std::ranges::move(losses.verdicts(context_.layout), std::back_inserter(rows));
     std::ranges::move(losses.returns(life, context_.record.lives), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
