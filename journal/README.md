@@ -142,6 +142,7 @@ still stands. Figures here are those of their day; the current ones are in the [
 - [The upgrade from 0.2.0](upgrade-0.3.0.md)
 - [0.4.0 against its targets, 0.3.0 and the baseline](results-0.4.0.md)
 - [The last fault search of 0.4.0](search-0.4.0.md)
+- [The checks of 0.5.0](checks-0.5.0.md)
 
 ## Bugs
 
