@@ -288,6 +288,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A pause in a draining backlog let the player show it](bug-frost-3-pause-in-a-backlog.md)
 - [A lost packet in a draining backlog let the player show it](bug-reed-2-loss-in-a-backlog.md)
 - [A slow key frame after a loss ended the player's wait in a backlog](bug-fern-4-slow-key-frame-in-a-backlog.md)
+- [A backlog still seems calm while it gains back a slow key frame](bug-birch-4-backlog-still-seems-calm.md)
 - [The player wore a standing delay away](bug-quill-2-player-forgave-a-delay.md)
 - [A player that started behind a link that delivers in batches showed nothing](bug-quill-4-player-behind-batches.md)
 - [A second output that began on the same car blanked the first](bug-glass-8-second-output-blanks-the-first.md)
@@ -508,6 +509,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Offers that a viewer passed on cut off a stream on an empty channel](bug-lane-2-passed-on-offers-reach-too-far.md)
 - [A blind viewer's failover is late among many slow neighbours](bug-lane-3-blind-viewer-among-slow-neighbours.md)
 - [A sender moved to a standby that had died during the wait](bug-spoke-1-standby-that-died-unseen.md)
+- [A dead standby is kept if it was quicker than the others](bug-birch-2-dead-standby-that-was-quicker.md)
 - [A test's display began to listen in the middle of a picture](bug-ci-1-display-that-listened-late.md)
 - [The frozen camera's warning sometimes outlasted the freeze by over a second](bug-ci-2-frozen-warning-ended-late.md)
 - [A raw output's lost view waited for fresh memory](bug-ci-3-lost-view-waited-for-memory.md)
@@ -521,6 +523,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Adding a site a second time lengthened the chain](bug-flint-8-second-addition-made-a-record.md)
 - [An older list displaced the keys of a site that was added twice](bug-slate-3-older-list-won-a-tie.md)
 - [`reconcile` added the rows under another month's heading](bug-slate-4-heading-of-another-month.md)
+- [`reconcile` passes over a total that names another month](bug-birch-3-total-that-names-a-month.md)
 - [A viewer whose feedback was late kept the others' pictures reduced](bug-axle-1-late-feedback-at-a-slow-camera.md)
 - [A relay that is cut off one way is left late in a slow cell](bug-axle-2-one-way-cut-in-a-slow-cell.md)
 - [A blind viewer never finds the relay that reaches it](bug-axle-3-relays-that-only-hear.md)
@@ -620,6 +623,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A new site that had voted and lost its disk was not counted](bug-slate-1-newcomer-that-had-voted.md)
 - [A fast clock dates a loss that a bare majority accepts](bug-slate-2-fast-clock-in-a-bare-majority.md)
 - [A survivor's later start with a slow clock moved a loss back](bug-slate-5-slow-start-moved-a-loss-back.md)
+- [After a power cut, a survivor's slow clock still moves a loss back](bug-birch-1-slow-start-after-a-power-cut.md)
 - [A relay on a full disk slows another's restart](bug-ember-9-slow-restart-beside-a-full-disk.md)
 - [A disk that was full at its last start ended no doubt](bug-flint-4-life-that-no-disk-stored.md)
 - [A fast survivor's doubt outlasted a change of sites](bug-flint-5-fast-survivor-left-the-shard.md)

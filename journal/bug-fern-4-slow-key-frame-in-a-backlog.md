@@ -10,4 +10,6 @@
 
 **Cost.** A player's first picture comes later at under 5 pictures a second, or behind batches that are over 186 ms apart. It needs at most three timely frames.
 
+**Wrong guess.** Three runs of the tester's script passed, and we took it for cured. It still fails in 5 of 13, as [birch-4](bug-birch-4-backlog-still-seems-calm.md).
+
 **Test.** `test_nor_if_that_key_frame_takes_as_much_longer_as_the_backlog_has_drained` showed a picture 3 s old before.

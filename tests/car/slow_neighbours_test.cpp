@@ -46,8 +46,9 @@ struct ManySlowNeighbours : Recovery {
     return trip->now() - began;
   }
 
-  // The relay in use dies, and so long afterwards the first one that has answered a try.
-  Duration failover_if_the_standby_dies(Duration after) {
+  // The relay in use dies, and so long afterwards the first one that has answered a try. From that answer on,
+  // the legs to all others are `further` longer.
+  Duration failover_if_the_standby_dies(Duration after, std::chrono::milliseconds further = {}) {
     const SiteId used = begin_among(20);
     trip->run(2500ms);
     trip->stop_relay(used);
@@ -57,9 +58,15 @@ struct ManySlowNeighbours : Recovery {
       for (uint16_t site = 0; site < 20 && !first; ++site)
         if (SiteId{site} != used && touches(datagram, SiteId{site})) first = SiteId{site};
     };
+    const auto usual = trip->extra_delay;
+    trip->extra_delay = [&](const Datagram& datagram) {
+      return usual(datagram) + (first && is_cellular(datagram) && !touches(datagram, *first) ? further : 0ms);
+    };
     trip->run(after);
     trip->stop_relay(first.value());
-    return after + time_to_round_trip(kFar);
+    const Duration took = after + time_to_round_trip(kFar);
+    trip->extra_delay = usual;
+    return took;
   }
 
   std::chrono::milliseconds lag{};
@@ -118,6 +125,11 @@ TEST_F(KnownBugOfManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySea
     trip->stop_relay(trip->car(kSender).relay().value_or(used));
     took = time_to_round_trip(kNear);
   }
+  known_bug([&] { EXPECT_LE(took, 2s); });
+}
+
+TEST_F(KnownBugOfManySlowNeighbours, ADeadStandbyIsKeptIfItWasQuickerThanTheOthers) {
+  const Duration took = failover_if_the_standby_dies(750ms, 15ms);
   known_bug([&] { EXPECT_LE(took, 2s); });
 }
 

@@ -135,8 +135,8 @@ TEST(LossDates, ASurvivorsClockThatTurnsSlowLaterEndsNoDoubt) {
   EXPECT_TRUE(in_doubt(city, first_sites(5), {day(1), day(1), kCar}));
 }
 
-TEST(LossDates, NorDoesOneThatSlipsBackOnceTheOthersAreRight) {
-  ModelCity city(5, 1);
+// Only site 4 dates the loss rightly, on day 5. Afterwards all clocks are right, on day 8.
+void lose_a_day_and_set_the_clocks_right(ModelCity& city) {
   ASSERT_TRUE(comes_up(city));
   city.run_for(1s);
   for (const size_t i : {3, 4}) cut_off(city, site(i), true);
@@ -149,9 +149,29 @@ TEST(LossDates, NorDoesOneThatSlipsBackOnceTheOthersAreRight) {
   ASSERT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar}));
   for (const SiteId id : first_sites(5)) set_clock(city, id, day(8));
   city.run_for(90s);
+}
+
+TEST(LossDates, NorDoesOneThatSlipsBackOnceTheOthersAreRight) {
+  ModelCity city(5, 1);
+  lose_a_day_and_set_the_clocks_right(city);
   set_clock(city, site(4), day(3));
   city.run_for(90s);
   EXPECT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar}));
+}
+
+TEST(KnownBugOfLossDates, ASurvivorThatStartsSlowAfterAPowerCutMovesALossBack) {
+  ModelCity city(5, 1);
+  lose_a_day_and_set_the_clocks_right(city);
+  city.wall = day(8);
+  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city.start(id));
+  set_clock(city, site(4), day(3));
+  // It catches up first, since the others do not hear each other yet.
+  for (const SiteId from : first_sites(4))
+    for (const SiteId to : first_sites(4)) city.links[{from, to}].cut = from != to;
+  city.run_for(10s);
+  city.links.clear();
+  city.run_for(60s);
+  known_bug([&] { EXPECT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar})); });
 }
 
 TEST(KnownBugOfLossDates, AFastClockInABareMajorityDatesAnAcceptedLoss) {

@@ -138,6 +138,11 @@ TEST(KnownBugOfReconcile, AMonthsNameThatCannotBeReadPassesForAnUnusedSim) {
   known_bug([&] { EXPECT_THAT(outcome, HasSubstr("--date-column none")); });
 }
 
+TEST(KnownBugOfReconcile, ATotalThatNamesAnotherMonthIsPassedOver) {
+  const std::string outcome = used("month,sim,bytes\n2026-11 Total,,5\n,a,5\n");
+  known_bug([&] { EXPECT_THAT(outcome, HasSubstr("--date-column none")); });
+}
+
 TEST(Reconcile, HeadingsOfThePeriodTotalsAndFootersNeedNoOption) {
   const std::string file =
       "month,sim,bytes\nMar 2027,,\n,a,20261105\nMar 2027 Total,,20261105\n,unused,\n,a,1\nPrices exclude "

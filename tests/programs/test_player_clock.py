@@ -118,6 +118,15 @@ class PlayerClock(unittest.TestCase):
         for drift in -PLAYER["DRIFT_MAX"], PLAYER["DRIFT_MAX"]:
             self.assertEqual(len(delayed(lambda _: 0, drift, 7210)), 7200 * FPS, drift)
 
+    def test_known_bug_a_backlog_that_gains_back_a_slow_key_frame_seems_calm(self) -> None:
+        def arrival(made: float) -> float:
+            """The first frame after the gap is 45 ms late, and the next ones gain that back."""
+            return max(made + 0.01, 4 + made / 1.12 + (0.082 if made >= 5.33 else 0))
+
+        frames = shown(arrival, 60, lambda made: 5 <= made < 5.33)
+        with known_bug():
+            self.assertLess(max(age for _, age in frames), 0.05)
+
     def test_known_bug_a_delay_that_keeps_changing_is_worn_away(self) -> None:
         captures = delayed(lambda captured: 0.1 + 0.05 * (captured // 40 % 2), 0, 600)
         with known_bug():
