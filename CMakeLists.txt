@@ -12,6 +12,7 @@ option(SIDELINK_TESTS "Build the tests" ON)
 # This is off because the peers and tools that the benchmarks link are large, and nothing shipped needs them.
 # `make benchmarks` turns it on, to measure or to lint them. See journal/switches.md.
 option(SIDELINK_BENCHMARKS "Build the benchmarks, which need packages/bench.txt" OFF)
+include(cmake/CompilerCache.cmake)
 include(cmake/Targets.cmake)
 
 # Each layer may depend only on those before it.

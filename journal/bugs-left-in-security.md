@@ -20,4 +20,4 @@ We looked again for a mend of J21 or J22 within today's messages, on paper, and 
 
 The fourth would mend J21 with one new flag, for a join that wants only an answer. Holders of 0.4.0 must not be sent it, so recordings of their offers would work until none is left in the fleet.
 
-J27 has since been [measured](bug-J27-memory-under-a-flood.md).
+J27 has since been [measured](bugs/J27-memory-under-a-flood.md).

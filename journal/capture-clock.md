@@ -95,5 +95,5 @@ Without reports all its frames are. A creep of 0.15% without reports showed 892 
 
 ## Since then
 
-[Frames now wait for a report](bug-K3-lags-without-evidence.md), and `counted_timestamps` and the rule for a short step
-[are gone](bug-connectors-3-jitter-wears-lag.md).
+[Frames now wait for a report](bugs/K3-lags-without-evidence.md), and `counted_timestamps` and the rule for a short step
+[are gone](bugs/connectors-3-jitter-wears-lag.md).

@@ -2,7 +2,7 @@
 
 **Decision.** A recovery that may lose entries is recorded in the ledger itself, so that later answers say so.
 
-**Status.** In part. Lost disks are now counted from [one record](bug-ledger-2-one-record.md), and a bill in doubt [exits 1](bug-J1-doubtful-bills.md).
+**Status.** In part. Lost disks are now counted from [one record](bugs/ledger-2-one-record.md), and a bill in doubt [exits 1](bugs/J1-doubtful-bills.md).
 
 **Problem.** In a city of five, one disk was wiped and two sound relays were off. `status` advised `recover --without 1,2`, and a sure
 total of 128,611 became a sure 49,739. Recovery compared only the sites written off with the cover of two, and forgot that the

@@ -13,7 +13,7 @@ as strict as the new behaviour allows. Verdict (c) means looser than it need be,
 | `Sharing.AStreamThatCannotNarrowTakesTheLastRoomButYieldsToOneThatWaits` | It has four neighbours in place of eight, but its last 10 s still have eight. | (c) | Four follow from the fix of J41. But eight now overfill the channel, which alone makes the stream yield within 10 s, so the test would pass if the waiting stream were ignored. To restore it, demand that the standing becomes `kWaiting` at some frame of the 8 s with the waiting stream. That probably passes, since the warning takes 5.3 s and the patience at most 2.1 s. |
 | `SwampedChannel.ReceiversGetTheirCredit...` | It accepts any number of `no_path_before_joining`, in place of demanding a pass. | (c) | The old checker lacked that clause, so nothing that was forbidden is allowed. But the failure has no mark that would end with the bug, and the later fix of J41 makes most of these seven streams wait. The channel is then probably not swamped, and nothing asserts that it is. To restore it, demand `judgement.passed` again, which probably passes now, or else put that demand in `known_bug`. Also add a `Trip` test whose radio drops every notice that follows a frame, and demand a repair path after the cut. That probably passes, since notices also go ahead of frames. |
 | `has_room` in `src/lab/check/repair_path_rule.cpp` | A rescue is owed while the cap can pay for it and for a failover, in place of while under 85% of the cap is spent. | (c) | That is stricter for most streams, but looser wherever the reserve exceeds 15% of the cap. With three receivers and one lost packet the reserve is about 10,300 bytes. So less is owed under 0.68 Mbps, and in the first 7 s at 1 Mbps. To restore it, owe a rescue when either condition holds. That probably passes, since the product met the old one. |
-| `SharedChannel.StreamsThatKeepBeginningHoldNoOtherUp`, from `KnownBug.AStreamOnACrowdedChannel...` | It runs 30 seeds, where the expected failure had up to 60. | (c) | The bug showed in only 10 of 120 seeds, and no reason is given for halving them. To restore it, run 60. That probably passes, since [checker-4](bug-checker-4-endless-caution.md) reports no failure in 120. |
+| `SharedChannel.StreamsThatKeepBeginningHoldNoOtherUp`, from `KnownBug.AStreamOnACrowdedChannel...` | It runs 30 seeds, where the expected failure had up to 60. | (c) | The bug showed in only 10 of 120 seeds, and no reason is given for halving them. To restore it, run 60. That probably passes, since [checker-4](bugs/checker-4-endless-caution.md) reports no failure in 120. |
 | `rolling_upgrade.py` | It skips without a namespace or the last release, where it failed. | (c) | That suits `make test`, and its assertions are the same, in both orders now. But `make test-upgrade` now exits 0 when it has checked nothing. To restore it, have that target fail on a skip. That probably passes as root. |
 
 ## Changed with the behaviour

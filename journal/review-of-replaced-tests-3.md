@@ -20,7 +20,7 @@ All five have been restored.
 
 | Test | What changed | Verdict | Reason |
 | --- | --- | --- | --- |
-| `KnownBug.ASlowRejoinAfterAPause...`, now `KnownBug.ARunOfEquallySlowFeedbacks...` | It has no pause, and shows another cause. | (c) | A new test shows the fix for a silence of 3 s. But after one of over 6 s [a slow join can still cost a frame](bug-search-2-slow-rejoin.md), and at fc05ff76 no test or known issue says so. To restore it, add an expected failure with 7 s of silence and a join that is held up by 46 ms, and name it under search-2. That was then done, by another model. |
+| `KnownBug.ASlowRejoinAfterAPause...`, now `KnownBug.ARunOfEquallySlowFeedbacks...` | It has no pause, and shows another cause. | (c) | A new test shows the fix for a silence of 3 s. But after one of over 6 s [a slow join can still cost a frame](bugs/search-2-slow-rejoin.md), and at fc05ff76 no test or known issue says so. To restore it, add an expected failure with 7 s of silence and a join that is held up by 46 ms, and name it under search-2. That was then done, by another model. |
 | `KnownBug.AnEmptyLedgersBillTakesThousandsOfQuestions` | It was removed, with J31's row. | (c), restored | It would still have failed, and nothing counted a bill's requests in its place. Both are back in 086d0ac0. |
 | `KnownBugOfSecurity.ForgedTriesDoNotPushOutARealOne` | Its two successors gave the real try an address of its own. | (c), restored | The old scene, with one address for all, still fails. It has an expected failure again in 086d0ac0, and J26's row names it. |
 

@@ -8,7 +8,7 @@ It built nothing and ran no test, so each forecast of a pass or a failure comes 
 
 | Test | What changed | Verdict | Reason |
 | --- | --- | --- | --- |
-| `Reports.ASendersCountOfAnIdleStreamsSpendIsTheBill` (J45) | It is a plain test, and runs for 150 s in place of 20. | (c) | The old test did compare counts of different ages. But 1% now hides over seven times as many bytes, and [the old scene still fails](bug-J45-senders-count-read-high.md), 3% low, with no test or row. To restore it, keep the 20 s as an expected failure with a row, or compare both counts at one moment. |
+| `Reports.ASendersCountOfAnIdleStreamsSpendIsTheBill` (J45) | It is a plain test, and runs for 150 s in place of 20. | (c) | The old test did compare counts of different ages. But 1% now hides over seven times as many bytes, and [the old scene still fails](bugs/J45-senders-count-read-high.md), 3% low, with no test or row. To restore it, keep the 20 s as an expected failure with a row, or compare both counts at one moment. |
 | K7's expected failure, now `KnownBugOfThinStreams.OneOfTheReceiversGoesSecondsWithoutARescue` | It makes three repairs late, in place of searching 80 seeds with the checker. | (c) | The row says that one or two suffice, and no control shows that the scene passes with none. So it could go on failing after a real mend. To restore it, keep the old test beside it. |
 
 ## Looser, and restored during the review
@@ -17,9 +17,9 @@ The first three were restored in 785bb7a5, and the last in 0c96112f. The checker
 
 | Test | What changed | Verdict | Reason |
 | --- | --- | --- | --- |
-| `clock_doubt` in `direct_video_rule.cpp` | The best bound drifted until the deadline, and gave up 2 µs for rounding. | (c) | [The argument](bug-J49-just-in-time.md) is sound: a car that allows for 500 ppm and is never late needs that margin. But the checker was 2 to 27 µs looser, where it may only become stricter, and the promises name neither the drift nor the rounding. It also took the margin from the product's `ClockBound::loosening`, so a car that gave up more was excused more. The old line is back. |
+| `clock_doubt` in `direct_video_rule.cpp` | The best bound drifted until the deadline, and gave up 2 µs for rounding. | (c) | [The argument](bugs/J49-just-in-time.md) is sound: a car that allows for 500 ppm and is never late needs that margin. But the checker was 2 to 27 µs looser, where it may only become stricter, and the promises name neither the drift nor the rounding. It also took the margin from the product's `ClockBound::loosening`, so a car that gave up more was excused more. The old line is back. |
 | `KnownBug.AFrameIsWithheld...`, for a while `SlowEncoder.EveryFrameIsShown...` | It had 25 convoys for 1.6 s, in place of 4 for 10 s. | (c) | The runs were shortened to end before a failure that remains, in 1 seed of 200. The old scene and its ten seeds are an expected failure again, with J49's row. |
-| `KnownBug.ALateFrameHoldsUp...`, now `StalledSender.ALateFrameDoesNot...` | All frames have one size. | (c) | The checker does convict a large frame that nothing held up, but no test or row said so. And only unequal frames need [the doubled decoding time](bug-K9-late-frame-held-the-decoder.md), so nothing guarded it. A case of `LateFrame` now does, and the old scene is an expected failure under J49. |
+| `KnownBug.ALateFrameHoldsUp...`, now `StalledSender.ALateFrameDoesNot...` | All frames have one size. | (c) | The checker does convict a large frame that nothing held up, but no test or row said so. And only unequal frames need [the doubled decoding time](bugs/K9-late-frame-held-the-decoder.md), so nothing guarded it. A case of `LateFrame` now does, and the old scene is an expected failure under J49. |
 | `ledger-woken-process.patch`, `ledger-close-own-statement.patch` | The code around them changed, for the second before fc05ff76. | (c) | Neither applied without fuzz, so `tests/ledger/planted.sh` would have stopped at them. Every planted bug applies now. |
 
 ## Changed with the behaviour
@@ -29,7 +29,7 @@ The first three were restored in 785bb7a5, and the last in 0c96112f. The checker
 | `ARunOfEquallySlowFeedbacks...` (search-2) | It holds the feedbacks up itself, in place of searching 400 seeds. | (b) | It shows the same cause, is still an expected failure with a row, and also demands that the first 700 ms lose nothing. |
 | `KnownBug.ALossIsDatedBySlowClocks...` (desk-9) | The survivors restart too. | (b) | The fix counts the time that has passed, and the old scene only stepped the clocks. A plain test now lets midnight pass, and the row names the restart. |
 | `test_a_clock_that_is_set_back_in_a_gap_does_not_end_the_position` | It demands the words that the car offers no position, in place of "gives fixes". | (b) | Fixes must still resume, and the car offered none before either, as lens-3's row says. The name promises more than the test shows. |
-| `UnheardSender.HasAPlaceWithinAMinute` | It became an expected failure, which waits the whole minute for one frame. | (b) | Its fix [was undone](bug-lane-2-passed-on-offers-reach-too-far.md). The demand is the promise's, and meter-5 has a row. |
+| `UnheardSender.HasAPlaceWithinAMinute` | It became an expected failure, which waits the whole minute for one frame. | (b) | Its fix [was undone](bugs/lane-2-passed-on-offers-reach-too-far.md). The demand is the promise's, and meter-5 has a row. |
 | `Layout.Offer` | The golden bytes have one more flag. | (b) | It also reads the flags of 0.4.0. |
 
 ## As strict or stricter

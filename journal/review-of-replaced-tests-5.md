@@ -22,7 +22,7 @@ It built nothing and ran no test, so each forecast comes from reading. The check
 | Test | What changed | Verdict | Reason |
 | --- | --- | --- | --- |
 | The expected failures of J45 and K7 | They are restored. | (a) | J45 has its 20 s and 1% again, beside the run of 150 s. K7's text is that of fc05ff76, with 80 seeds. Both have rows. |
-| `assert_served` and `assert_served_at` | They share `move_with_new_handshakes`, which starts a new stream if the relay has sessions. | (a) | [The test was wrong](bug-test-of-a-move-waited-for-a-second-seat.md). Both counts must still rise, and 15 frames must follow. With a new stream it proves the keys, which is its purpose, but not the move of a running stream. |
+| `assert_served` and `assert_served_at` | They share `move_with_new_handshakes`, which starts a new stream if the relay has sessions. | (a) | [The test was wrong](bugs/test-of-a-move-waited-for-a-second-seat.md). Both counts must still rise, and 15 frames must follow. With a new stream it proves the keys, which is its purpose, but not the move of a running stream. |
 | The displays of `tests/outside` | They listen before their cars start. | (a) | They hear more, and no limit changed. `frames.blank_ms_max` is only a figure. |
 | `TileEncoder.NoSecondHasATenthTooMuchWhenTheCameraSpeedsUp` | It shares `spending_with`. | (a) | The scenes, the 990 ms and the 1.1 are the same. The encoder may now skip a picture, which this test does not limit, though three new ones do. |
 | `LostDisks`, and the ledger's rigs `Homes`, `LateWitness` and `MixedCity` | They gained cases and options. | (a) | The defaults are as before, and no assertion was lost. |

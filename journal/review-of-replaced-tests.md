@@ -13,7 +13,7 @@ step, whose ages are 4.7 ms too high), the roles' stalls, the viewer's bill, the
 The limit of two thirds is back as an expected failure.
 
 The rig had told its senders not to listen first, because four tests failed when they did. They now listen. Two of the three `Outsider` tests had found
-[replaced-1](bug-replaced-1-altered-joins.md), and the third [replaced-2](bug-replaced-2-offer-of-an-unknown-run.md). All three pass unchanged.
+[replaced-1](bugs/replaced-1-altered-joins.md), and the third [replaced-2](bugs/replaced-2-offer-of-an-unknown-run.md). All three pass unchanged.
 
 `SlowRelays.AreAllPassedOverAtOnce` was wrong. With listening, every datagram of its trace is the same and 72 ms later, because the sender's round of calls begins
 later. It allowed 750 ms from a fault that happened to come 186 ms before a call, so 564 ms from that call. It now allows 560 ms from the call, demands the call

@@ -93,7 +93,7 @@ Over 500 other seeds, the programs before and after the first four rows found th
 
 - **Link-time and profile-guided optimisation changed the results,** of about half of the seeds. With GCC 12.2, a closer's
   generator did not advance when `Attempt::run` drew its ballot from it. Valgrind finds nothing in the ordinary build, and we saw
-  nothing undefined in the source, and [it was the compiler](bug-J33-results-changed-under-lto.md). Whoever tries these flags again must compare records. They
+  nothing undefined in the source, and [it was the compiler](bugs/J33-results-changed-under-lto.md). Whoever tries these flags again must compare records. They
   also need a second build and a training run, for 7%.
 - **The fiber** made no difference to how busy the cores were, so the threads had not been waiting for the scheduler, as we had guessed.
   Its gain is that of a process with one thread. AddressSanitizer warns that it may report falsely with `swapcontext`, so the fiber went.

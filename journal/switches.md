@@ -21,7 +21,7 @@ that no measurement decided.
 | `keyframe_on_request`, `stock_player` | a scenario | [pass-through](pass-through.md) |
 | `chain`, `beacons`, `one_way`, `held` | a scenario | [the repair path](repair-path.md), [the channel](channel-model.md), [link models](link-models.md) |
 | `handoff_new_address` | a scenario | It describes a carrier, not the product. The default assumes that a handoff keeps the car's address. |
-| `silent_outages` | a scenario | [cars that are not told of outages](bug-J57-lab-tells-of-outages.md) |
+| `silent_outages` | a scenario | [cars that are not told of outages](bugs/J57-lab-tells-of-outages.md) |
 | `--ignore-syncs` | `sidelink run` | It plants a fault, to show that the check of promise 4 can fail. |
 | `SIDELINK_BENCHMARKS` | the build | It needs GStreamer's and SRT's headers and matplotlib, which nothing shipped does. |
 | `SIDELINK_FUZZERS` | the build | [security tests](security-tests.md) |

@@ -18,7 +18,7 @@ class in the relay, a backhaul message, a second clock bound in the car, and thr
 | write every total to the disk before submitting it | a second write for each entry, always, for a case that is rare |
 | **a table of its own, for totals that have waited 200 ms** | a healthy relay never touches it |
 
-Only the last was built. Cars' reports were not kept at first, since cars store and repeat them, but [now are](bug-K5-dropped-reports.md).
+Only the last was built. Cars' reports were not kept at first, since cars store and repeat them, but [now are](bugs/K5-dropped-reports.md).
 
 ## A shard without a majority
 

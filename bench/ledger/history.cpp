@@ -1,7 +1,7 @@
 #include "ledger/history.h"
 
-#include "ledger/bill.h"
-#include "ledger/packing.h"
+#include "ledger/query/bill.h"
+#include "ledger/query/packing.h"
 #include "ledger/sqlite/ledger_file.h"
 
 namespace sidelink::bench {

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "ledger/closed_days.h"
+#include "ledger/rows/closed_days.h"
 
 namespace sidelink::bench {
 

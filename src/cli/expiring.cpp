@@ -1,7 +1,7 @@
 // `sidelink expiring`: the cars that will soon be shut out, because they have not taken a renewal.
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
-#include "ledger/standings.h"
+#include "ledger/query/standings.h"
 #include "wire/city_file.h"
 
 namespace sidelink::cli {

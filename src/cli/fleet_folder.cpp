@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "base/number.h"
 #include "base/parallel.h"
-#include "ledger/layout.h"
+#include "ledger/homes/layout.h"
 #include "wire/renewal.h"
 
 namespace sidelink::cli {

@@ -1,7 +1,7 @@
 // sidelink ledger backup, and restore.
 #include "cli/ledger_options.h"
-#include "ledger/sections.h"
-#include "ledger/silent_sites.h"
+#include "ledger/query/sections.h"
+#include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/restore.h"
 #include "wire/city_file.h"

@@ -4,8 +4,8 @@
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
-#include "ledger/read.h"
-#include "ledger/silent_sites.h"
+#include "ledger/query/read.h"
+#include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/close.h"
 
 namespace sidelink::cli {

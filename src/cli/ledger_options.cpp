@@ -4,9 +4,9 @@
 
 #include "cli/operator_files.h"
 #include "ledger/billing/sliced_bill.h"
-#include "ledger/doubts.h"
-#include "ledger/read.h"
-#include "ledger/silent_sites.h"
+#include "ledger/query/doubts.h"
+#include "ledger/query/read.h"
+#include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/backup.h"
 #include "wire/city_file.h"

@@ -312,7 +312,7 @@ TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
 }
 
 // A window that begins just before a repair has only the video that follows. See
-// journal/bug-J35-dark-source.md.
+// journal/bugs/J35-dark-source.md.
 TEST(KnownBug, ASourceThatGoesDarkAfterRepairsBreaksTheCap) {
   Trip trip(stream_of(4, 2));
   trip.loses = [](const wire::PacketHeader& header) { return header.index == 0; };

@@ -1,5 +1,5 @@
 // Renewed credentials reach cars in the middle of a stream, and cars tell the ledger how they are doing.
-#include "ledger/standings.h"
+#include "ledger/query/standings.h"
 #include "support/known_bug.h"
 #include "support/trip_test.h"
 

@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "keys/key_commands.h"
-#include "node/car/car_config.h"
+#include "node/car/common/car_config.h"
 #include "node/relay/relay_config.h"
 #include "node/service/stored_renewal.h"
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "keys/key_commands.h"
-#include "ledger/standings.h"
+#include "ledger/query/standings.h"
 #include "node/service/stored_renewal.h"
 #include "support/known_bug.h"
 #include "wire/renewal.h"

@@ -3,10 +3,10 @@
 
 #include <gmock/gmock.h>
 
-#include "ledger/bill.h"
-#include "ledger/closer.h"
+#include "ledger/closing/closer.h"
 #include "ledger/model_city.h"
-#include "ledger/read.h"
+#include "ledger/query/bill.h"
+#include "ledger/query/read.h"
 
 namespace sidelink::ledger {
 

@@ -1,4 +1,4 @@
-#include "ledger/legs.h"
+#include "ledger/rows/legs.h"
 
 #include "ledger/closing_city.h"
 

@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include "ledger/disk_record.h"
-#include "ledger/losses.h"
+#include "ledger/homes/disk_record.h"
+#include "ledger/query/losses.h"
 
 namespace sidelink::ledger {
 namespace {

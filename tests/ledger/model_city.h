@@ -6,7 +6,7 @@
 #include <queue>
 #include <string>
 
-#include "ledger/memory_store.h"
+#include "ledger/memory/memory_store.h"
 #include "ledger/replica/replica.h"
 
 namespace sidelink::ledger {

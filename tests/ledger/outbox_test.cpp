@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "ledger/memory_store.h"
+#include "ledger/memory/memory_store.h"
 #include "ledger/model_city.h"
 #include "ledger/open_store.h"
 #include "support/scratch_folder.h"

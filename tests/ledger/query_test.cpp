@@ -4,14 +4,14 @@
 #include <thread>
 
 #include "base/parallel.h"
-#include "ledger/bill.h"
 #include "ledger/model_city.h"
-#include "ledger/read.h"
-#include "ledger/sections.h"
+#include "ledger/query/bill.h"
+#include "ledger/query/read.h"
+#include "ledger/query/sections.h"
+#include "ledger/query/silent_sites.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/query_client.h"
 #include "ledger/service/query_server.h"
-#include "ledger/silent_sites.h"
 #include "ledger/whole_reads.h"
 #include "wire/fleet.h"
 

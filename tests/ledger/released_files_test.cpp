@@ -1,7 +1,7 @@
 // Files of formats 2 to 4, as the released programs wrote them, open with every figure unchanged.
 #include "ledger/closing_city.h"
-#include "ledger/late_entries.h"
 #include "ledger/open_store.h"
+#include "ledger/query/late_entries.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/whole_reads.h"
 #include "support/known_bug.h"

@@ -1,5 +1,5 @@
 // A site that was silent is not waited for again, unless a majority needs it.
-#include "ledger/silent_sites.h"
+#include "ledger/query/silent_sites.h"
 
 #include "ledger/closing_city.h"
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/billing/bill_spool.h"
-#include "ledger/closer.h"
+#include "ledger/closing/closer.h"
 #include "ledger/closing_city.h"
 
 namespace sidelink::ledger {

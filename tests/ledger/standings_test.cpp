@@ -1,5 +1,5 @@
 // Which cars the city believes to be near the end of their credentials.
-#include "ledger/standings.h"
+#include "ledger/query/standings.h"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
 // Reads that hold all of their result in memory, which the product never needs.
 #pragma once
 
-#include "ledger/bill.h"
 #include "ledger/billing/statement.h"
-#include "ledger/doubts.h"
-#include "ledger/sections.h"
+#include "ledger/query/bill.h"
+#include "ledger/query/doubts.h"
+#include "ledger/query/sections.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/restore.h"
 

@@ -7,7 +7,7 @@
 #include "node/camera/live_camera.h"
 #include "node/camera/rtsp_message.h"
 #include "node/camera/v4l2_format.h"
-#include "node/car/view_health.h"
+#include "node/car/health/view_health.h"
 
 namespace sidelink::node {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/car/car_process.h"
+#include "node/car/common/car_process.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
-#include "node/car/car_config.h"
-#include "node/car/site_choice.h"
+#include "node/car/common/car_config.h"
+#include "node/car/links/site_choice.h"
 #include "node/relay/relay_config.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"

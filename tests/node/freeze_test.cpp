@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "car/common/troubles.h"
-#include "node/car/freeze_judge.h"
-#include "node/car/frozen_warning.h"
+#include "node/car/display/frozen_warning.h"
+#include "node/car/source/freeze_judge.h"
 #include "wire/piece.h"
 
 namespace sidelink::node {

@@ -1,4 +1,4 @@
-#include "node/car/horizon_memory.h"
+#include "node/car/source/horizon_memory.h"
 
 #include <gtest/gtest.h>
 

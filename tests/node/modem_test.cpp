@@ -1,4 +1,4 @@
-#include "node/car/modem.h"
+#include "node/car/links/modem.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>

@@ -1,5 +1,5 @@
 // A raw output against readers that are slow, paced, stalled or missing.
-#include "node/car/raw_output.h"
+#include "node/car/display/raw_output.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

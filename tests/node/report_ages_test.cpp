@@ -1,4 +1,4 @@
-#include "node/car/report_ages.h"
+#include "node/car/position/report_ages.h"
 
 #include <gtest/gtest.h>
 

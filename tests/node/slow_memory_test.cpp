@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "base/descriptor.h"
-#include "node/car/raw_output.h"
+#include "node/car/display/raw_output.h"
 #include "node/io/clock.h"
 #include "support/scratch_folder.h"
 

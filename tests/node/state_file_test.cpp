@@ -1,4 +1,4 @@
-#include "node/car/state_file.h"
+#include "node/car/disk/state_file.h"
 
 #include <gmock/gmock.h>
 

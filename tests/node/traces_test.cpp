@@ -1,11 +1,11 @@
-#include "node/car/traces.h"
+#include "node/car/links/traces.h"
 
 #include <gtest/gtest.h>
 
 #include <sstream>
 
 #include "base/random.h"
-#include "node/car/drive_recorder.h"
+#include "node/car/links/drive_recorder.h"
 
 namespace sidelink::node {
 namespace {

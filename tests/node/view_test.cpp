@@ -1,4 +1,4 @@
-#include "node/car/view.h"
+#include "node/car/display/view.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include "media/codec/tile_encoder.h"
 #include "media/rtp/lost_view.h"
 #include "media/sources/road.h"
-#include "node/car/notes.h"
+#include "node/car/display/notes.h"
 #include "node/io/clock.h"
 
 namespace sidelink::node {

@@ -10,7 +10,7 @@
 #include <set>
 
 #include "car/car.h"
-#include "ledger/memory_store.h"
+#include "ledger/memory/memory_store.h"
 #include "ledger/relay/relay_with_ledger.h"
 #include "wire/fleet.h"
 #include "wire/format.h"

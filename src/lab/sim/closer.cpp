@@ -1,6 +1,6 @@
 #include "lab/sim/closer.h"
 
-#include "ledger/closer.h"
+#include "ledger/closing/closer.h"
 
 namespace sidelink::lab::sim {
 

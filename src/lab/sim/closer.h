@@ -8,7 +8,7 @@
 
 #include "lab/scenario/draw.h"
 #include "lab/world/closing_plan.h"
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::lab::sim {
 

@@ -8,7 +8,7 @@
 #include "lab/world/agenda.h"
 #include "lab/world/interfaces.h"
 #include "lab/world/product.h"
-#include "ledger/memory_store.h"
+#include "ledger/memory/memory_store.h"
 #include "ledger/relay/relay_with_ledger.h"
 
 namespace sidelink::lab::sim {

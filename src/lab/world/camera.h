@@ -7,7 +7,7 @@
 #include "lab/world/emulated_ports.h"
 #include "lab/world/footage.h"
 #include "media/codec/encoding_pace.h"
-#include "node/car/car_process.h"
+#include "node/car/common/car_process.h"
 
 namespace sidelink::lab {
 

@@ -3,7 +3,7 @@
 #include "lab/world/closing_plan.h"
 #include "lab/world/interfaces.h"
 #include "lab/world/product.h"
-#include "ledger/read.h"
+#include "ledger/query/read.h"
 
 namespace sidelink::lab {
 namespace {

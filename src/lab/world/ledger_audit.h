@@ -5,7 +5,7 @@
 
 #include "lab/record/recorder.h"
 #include "lab/scenario/scenario.h"
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::lab {
 

@@ -6,7 +6,7 @@
 #include "media/codec/tile_decoder.h"
 #include "media/display/display.h"
 #include "media/display/player_chain.h"
-#include "node/car/car_process.h"
+#include "node/car/common/car_process.h"
 
 namespace sidelink::lab {
 

@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "base/descriptor.h"
-#include "ledger/bill.h"
+#include "ledger/query/bill.h"
 
 namespace sidelink::ledger {
 

@@ -8,9 +8,9 @@
 #include "base/random.h"
 #include "ledger/billing/sliced_bill.h"
 #include "ledger/billing/statement.h"
-#include "ledger/doubts.h"
-#include "ledger/late_entries.h"
-#include "ledger/read.h"
+#include "ledger/query/doubts.h"
+#include "ledger/query/late_entries.h"
+#include "ledger/query/read.h"
 #include "wire/keys.h"
 
 namespace sidelink::ledger {

@@ -16,7 +16,7 @@
 #include <filesystem>
 #include <set>
 
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::ledger {
 

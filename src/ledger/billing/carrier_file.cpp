@@ -5,8 +5,8 @@
 #include <cmath>
 
 #include "ledger/billing/subtotals.h"
-#include "ledger/query.h"
-#include "ledger/row.h"
+#include "ledger/query/query.h"
+#include "ledger/rows/row.h"
 
 namespace sidelink::ledger {
 namespace {

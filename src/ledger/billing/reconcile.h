@@ -3,7 +3,7 @@
 
 #include "ledger/billing/carrier_file.h"
 #include "ledger/billing/sheet.h"
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::ledger {
 

@@ -3,9 +3,9 @@
 #include <map>
 #include <mutex>
 
-#include "ledger/in_flight.h"
-#include "ledger/late_entries.h"
-#include "ledger/read.h"
+#include "ledger/query/in_flight.h"
+#include "ledger/query/late_entries.h"
+#include "ledger/query/read.h"
 
 namespace sidelink::ledger {
 namespace {

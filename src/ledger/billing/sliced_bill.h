@@ -3,7 +3,7 @@
 // A car that has too many lines by itself is read a few days at a time.
 #pragma once
 
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::ledger {
 

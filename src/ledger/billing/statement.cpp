@@ -3,7 +3,7 @@
 #include <absl/time/civil_time.h>
 
 #include "base/number.h"
-#include "ledger/bill.h"
+#include "ledger/query/bill.h"
 
 namespace sidelink::ledger {
 namespace {

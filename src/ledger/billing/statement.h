@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "ledger/billing/sheet.h"
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::ledger {
 

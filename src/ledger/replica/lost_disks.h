@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "ledger/shards.h"
+#include "ledger/homes/shards.h"
 
 namespace sidelink::ledger {
 

@@ -6,7 +6,7 @@
 #include <variant>
 #include <vector>
 
-#include "ledger/store.h"
+#include "ledger/rows/store.h"
 
 namespace sidelink::ledger {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/losses.h"
+#include "ledger/query/losses.h"
 
 namespace sidelink::ledger {
 namespace {

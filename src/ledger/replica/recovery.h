@@ -11,8 +11,8 @@
 //
 // lost_disks.h counts the disks that are known to be lost. If they and those written off are more than the
 // cover, the shard goes on only where the operator has accepted the loss, and once that is recorded
-// (ledger/losses.h). If a majority of the homes are back without what they had, there is no site to wait for.
-// Each home then records the loss by itself, and goes on.
+// (ledger/query/losses.h). If a majority of the homes are back without what they had, there is no site to
+// wait for. Each home then records the loss by itself, and goes on.
 //
 // With five homes and one missing, nothing less will do: an entry may have been on that home and on two whose
 // disks were rolled back, and what is left looks just as if it had never been written.

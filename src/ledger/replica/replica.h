@@ -7,7 +7,7 @@
 #include <memory>
 #include <mutex>
 
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 #include "ledger/replica/acceptor.h"
 #include "ledger/replica/recovery.h"
 

@@ -1,6 +1,6 @@
 #include "ledger/service/codec.h"
 
-#include "ledger/bill.h"
+#include "ledger/query/bill.h"
 
 namespace sidelink::ledger {
 namespace {

@@ -1,7 +1,7 @@
 // Questions and answers as the bodies of HTTP requests and responses.
 #pragma once
 
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::ledger {
 

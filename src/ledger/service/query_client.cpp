@@ -5,7 +5,7 @@
 #include <csignal>
 #include <mutex>
 
-#include "ledger/read.h"
+#include "ledger/query/read.h"
 #include "ledger/service/batcher.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"

@@ -1,6 +1,6 @@
 #include "ledger/sqlite/archives.h"
 
-#include "ledger/read.h"
+#include "ledger/query/read.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/backup_file.h"
 #include "ledger/sqlite/folder.h"

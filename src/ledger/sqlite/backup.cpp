@@ -6,8 +6,8 @@
 #include <cstdio>
 #include <cstring>
 
-#include "ledger/read.h"
-#include "ledger/sections.h"
+#include "ledger/query/read.h"
+#include "ledger/query/sections.h"
 #include "ledger/sqlite/backup_file.h"
 #include "ledger/sqlite/folder.h"
 

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "ledger/query.h"
+#include "ledger/query/query.h"
 
 namespace sidelink::ledger {
 

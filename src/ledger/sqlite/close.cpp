@@ -5,10 +5,10 @@
 #include <set>
 #include <thread>
 
-#include "ledger/closer.h"
-#include "ledger/losses.h"
-#include "ledger/read.h"
-#include "ledger/sections.h"
+#include "ledger/closing/closer.h"
+#include "ledger/query/losses.h"
+#include "ledger/query/read.h"
+#include "ledger/query/sections.h"
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/folder.h"

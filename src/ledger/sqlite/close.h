@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
-#include "ledger/closed_days.h"
-#include "ledger/query.h"
+#include "ledger/query/query.h"
+#include "ledger/rows/closed_days.h"
 
 namespace sidelink::ledger {
 

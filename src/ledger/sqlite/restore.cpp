@@ -1,9 +1,9 @@
 #include "ledger/sqlite/restore.h"
 
-#include "ledger/losses.h"
-#include "ledger/manifests.h"
-#include "ledger/read.h"
-#include "ledger/sections.h"
+#include "ledger/query/losses.h"
+#include "ledger/query/manifests.h"
+#include "ledger/query/read.h"
+#include "ledger/query/sections.h"
 #include "ledger/sqlite/backup_file.h"
 #include "ledger/sqlite/folder.h"
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "ledger/layout.h"
+#include "ledger/homes/layout.h"
 
 namespace sidelink::ledger {
 

@@ -1,8 +1,8 @@
 // One table of rows, and the two that hold the digests of its cars' days and of its days.
 #pragma once
 
+#include "ledger/rows/store.h"
 #include "ledger/sqlite/database.h"
-#include "ledger/store.h"
 
 namespace sidelink::ledger {
 

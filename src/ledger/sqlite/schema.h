@@ -12,7 +12,7 @@
 // transaction migrates a file of any size, and rows of older versions stay as they are.
 #pragma once
 
-#include "ledger/row.h"
+#include "ledger/rows/row.h"
 #include "ledger/sqlite/database.h"
 
 namespace sidelink::ledger {

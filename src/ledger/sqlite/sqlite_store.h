@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "ledger/store.h"
+#include "ledger/rows/store.h"
 
 namespace sidelink::ledger {
 

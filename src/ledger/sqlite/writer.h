@@ -7,8 +7,8 @@
 
 #include <chrono>
 
+#include "ledger/closing/sweeper.h"
 #include "ledger/sqlite/ledger_file.h"
-#include "ledger/sweeper.h"
 
 namespace sidelink::ledger {
 

@@ -1,5 +1,5 @@
 // Cells side by side that keep changing, and what the order of their changes says of the cause.
-// journal/bug-quill-1-print-and-dashes.md and journal/bug-reed-1-people-taken-for-print.md have the
+// journal/bugs/quill-1-print-and-dashes.md and journal/bugs/reed-1-people-taken-for-print.md have the
 // measurements.
 #pragma once
 

@@ -1,7 +1,7 @@
 // Finds where a camera prints counters, which tick on over a frozen picture. What moves passes a place by,
 // but print turns light and dark in one place, again and again. So does a lamp that flickers, and so only
 // such places themselves are left out, and not the traffic beside them.
-// journal/bug-pane-1-one-lamp-hid-the-traffic.md has the measurements.
+// journal/bugs/pane-1-one-lamp-hid-the-traffic.md has the measurements.
 #pragma once
 
 #include "media/picture/cell_runs.h"

@@ -3,7 +3,7 @@
 // brightness of coarse cells, with each of the last that were new. An encoder's noise is spread over the
 // picture, while what moves stands out from it, so the tolerance follows how much most cells change.
 // Light may come and go while the road moves on, so it counts neither as noise nor as a sign of a loop.
-// journal/bug-lens-1-flickering-light.md has the measurements.
+// journal/bugs/lens-1-flickering-light.md has the measurements.
 #pragma once
 
 #include <deque>

@@ -21,7 +21,7 @@ namespace sidelink::media {
 struct CaptureTiming {
   Duration delay_min{};  // from capture to a frame's first packet
   // Without reports, a camera that lags from its start, or creeps, is shown stale. Turn this off only for one
-  // that cannot send them, and has been measured. See journal/bug-K3-lags-without-evidence.md.
+  // that cannot send them, and has been measured. See journal/bugs/K3-lags-without-evidence.md.
   bool require_reports = true;
 };
 

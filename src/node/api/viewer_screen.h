@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "base/result.h"
-#include "node/car/screen.h"
+#include "node/car/display/screen.h"
 #include "sidelink/sidelink.h"
 
 namespace sidelink::api {

@@ -1,6 +1,6 @@
 #include "node/relay/car_census.h"
 
-#include "ledger/standings.h"
+#include "ledger/query/standings.h"
 
 namespace sidelink::node {
 

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "ledger/store.h"
+#include "ledger/rows/store.h"
 #include "node/service/member_config.h"
 #include "node/service/metrics.h"
 

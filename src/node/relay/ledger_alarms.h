@@ -1,7 +1,7 @@
 // Logs what a relay finds out about the city that an operator must know, once each time that it changes.
 #pragma once
 
-#include "ledger/late_entries.h"
+#include "ledger/query/late_entries.h"
 #include "ledger/replica/replica.h"
 #include "relay/twin_detector.h"
 

@@ -4,7 +4,7 @@
 #include <net/if.h>
 
 #include "base/version.h"
-#include "ledger/read.h"
+#include "ledger/query/read.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
 #include "node/io/usage.h"

@@ -1,0 +1,178 @@
+#include "ledger/closing/closer.h"
+
+#include <set>
+
+#include "ledger/query/late_entries.h"
+#include "ledger/query/manifests.h"
+#include "ledger/query/packing.h"
+#include "ledger/query/read.h"
+
+namespace sidelink::ledger {
+namespace {
+
+// One try at closing, under one ballot.
+class Attempt {
+ public:
+  Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask, WallTime now)
+      : layout_(layout), shard_(shard), ask_(ask), now_(now) {
+    for (const Day day : days) proposals_.push_back({day});
+  }
+
+  Result<bool> run(Entropy& entropy) {
+    if (const Result<> read = read_ballots(); !read) return fail(read.error());
+    Ballot highest = kFirstKeepingBallot;
+    for (const Proposal& each : proposals_) highest = std::max(highest, known_.state(each.day).highest);
+    ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
+
+    for (const CloseStage stage : {CloseStage::kPrepared, CloseStage::kAccepted}) {
+      if (proposals_.empty()) return true;
+      const Result<> reached = (stage == CloseStage::kAccepted ? propose() : Result<>{})
+                                   .and_then([&] { return write_ballots(stage); })
+                                   .and_then([&] { return read_ballots(); });
+      if (!reached) return fail(reached.error());
+      if (std::ranges::any_of(proposals_,
+                              [&](const Proposal& each) { return known_.state(each.day).highest > ballot_; }))
+        return false;
+    }
+    return write_ballots(CloseStage::kDecided).map([] { return true; });
+  }
+
+ private:
+  Result<> read_ballots() {
+    return read_closed_days(layout_, shard_, ask_).map([&](ClosedDays days) {
+      known_ = std::move(days);
+      std::erase_if(proposals_, [&](const Proposal& each) { return known_.closed(each.day); });
+    });
+  }
+
+  Result<> write_ballots(CloseStage stage) const {
+    std::vector<Row> rows;
+    rows.reserve(proposals_.size());
+    for (const Proposal& each : proposals_)
+      rows.push_back(ballot_row(shard_, ballot_, stage, each, claimed_.contains(each.day)));
+    return write_rows(layout_, shard_, rows, ask_);
+  }
+
+  Result<> propose() {
+    // Entries of other days are taken in as undated ones, since any earlier statement may have had them.
+    const Filter period{std::max(proposals_.front().day, kFirstPlausibleDay),
+                        std::min(proposals_.back().day, kLastPlausibleDay)};
+    const auto car_days = list_car_days(layout_, {layout_.fingerprint(), shard_, period}, ask_);
+    if (!car_days) return fail(car_days.error());
+    for (Proposal& proposal : proposals_) {
+      const ClosedDays::State& state = known_.state(proposal.day);
+      proposal = {proposal.day, state.statement, state.manifest};
+      Result<> ready;
+      if (proposal.statement == 0) {
+        proposal = {proposal.day, ballot_, Manifest{.made = now_, .basis = known_.basis()}};
+        ready =
+            write_statement(proposal.day, std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day),
+                            proposal.manifest->weight);
+      } else {
+        ready = check_statements(layout_, shard_, {proposal}, ask_);
+      }
+      if (!ready) return ready;
+    }
+    return {};
+  }
+
+  // Two days that are closed at once could both take in the undated entries. Each closer writes its claim
+  // before it reads the others, so at least one of them sees the other here, and leaves those entries to a
+  // later day. A ballot that we have outbid counts too, since a third closer may yet decide its statement.
+  bool claiming_alone(Day day, const ClosedDays& days) const {
+    return std::ranges::all_of(days.begun(), [&](const auto& each) {
+      const auto& [other, state] = each;
+      return other == day || days.closed(other) ||
+             std::ranges::all_of(state.claimants, [&](Ballot claimant) { return claimant == ballot_; });
+    });
+  }
+
+  // A car's first day is read anew for each statement and may change, so only one of ours takes them in.
+  Result<> take_in_undated(const Question& question, LateEntriesByCar& late) {
+    const Day day = question.filter.day_first;
+    LateEntriesByCar undated;
+    if (Result<> read = read_undated_entries(layout_, question, known_, ask_, undated);
+        !read || undated.empty())
+      return read;
+    undated.clear();
+    claimed_.insert(day);
+    return write_rows(layout_, shard_,
+                      std::array{ballot_row(shard_, ballot_, CloseStage::kPrepared, {day}, true)}, ask_)
+        .and_then([&] { return read_closed_days(layout_, shard_, ask_); })
+        .and_then([&](const ClosedDays& days) {
+          return claiming_alone(day, days) ? read_undated_entries(layout_, question, days, ask_, undated)
+                                           : Result<>{};
+        })
+        .map([&] {
+          for (auto& [car, due] : undated) {
+            if (undated_taken_.insert(car).second) late[car].add(std::move(due));
+          }
+        });
+  }
+
+  Result<> write_statement(Day day, std::span<const RowKey> car_days, uint64_t& weight) {
+    const Question question{layout_.fingerprint(), shard_, {day, day}};
+    LateEntriesByCar late;
+    Result<> read = read_late_entries(layout_, question, known_, ask_, late);
+    if (read) read = take_in_undated(question, late);
+    if (!read) return read;
+
+    const StreamId id = statement_id(day, ballot_);
+    std::vector<Row> packed;
+    const auto add = [&](CarId car, std::span<const Row> entries) {
+      std::ranges::move(pack(car, id, entries, std::move(late[car])), std::back_inserter(packed));
+      late.erase(car);
+    };
+    const auto flush = [&] {
+      normalize(packed);
+      for (const Row& row : packed) weight += row.key.section() == Section::kLegs ? 0 : weight_of(row);
+      return write_rows(layout_, shard_, std::exchange(packed, {}), ask_);
+    };
+    const auto take = [&](std::span<const Row> rows) {
+      for_each_branch(rows, Level::kCar, [&](std::span<const Row> entries) {
+        add(to_entry_key(entries.front().key).car, entries);
+      });
+      return flush();
+    };
+    std::vector<Row> held_by_the_legs;
+    return merge_rows(layout_, {layout_.fingerprint(), shard_}, car_days, ask_, take, &held_by_the_legs)
+        .and_then([&] {
+          while (!late.empty()) add(late.begin()->first, {});
+          return flush();
+        });
+  }
+
+  const Layout& layout_;
+  const Shard shard_;
+  const AskSite& ask_;
+  const WallTime now_;
+  ClosedDays known_;
+  Ballot ballot_ = 0;
+  std::vector<Proposal> proposals_;  // for the days that are not closed yet
+  std::set<Day> claimed_;
+  std::set<CarId> undated_taken_;
+};
+
+}  // namespace
+
+Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
+                        const AskSite& ask, WallTime now) {
+  return Attempt(layout, shard, days, ask, now).run(entropy);
+}
+
+Result<> mark_archived(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask) {
+  return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) -> Result<> {
+    std::vector<Row> rows;
+    for (const Day day : days) {
+      const ClosedDays::State& state = known.state(day);
+      if (state.stage < CloseStage::kDecided)
+        return fail("{} is not closed in shard {}", to_string(day), shard);
+      if (state.stage == CloseStage::kDecided)
+        rows.push_back(ballot_row(shard, state.statement, CloseStage::kArchived,
+                                  {day, state.statement, state.manifest}));
+    }
+    return write_rows(layout, shard, rows, ask);
+  });
+}
+
+}  // namespace sidelink::ledger

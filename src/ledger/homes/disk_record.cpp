@@ -1,0 +1,109 @@
+#include "ledger/homes/disk_record.h"
+
+namespace sidelink::ledger {
+
+namespace {
+
+// The later time is not kept, or a clock that was once fast would stay so.
+Sighting joined(const Sighting& known, const Sighting& other) {
+  const bool newer = other.stamp >= known.stamp && other.time != WallTime{};
+  return {std::max(known.stamp, other.stamp), known.shards | other.shards, newer ? other.time : known.time};
+}
+
+}  // namespace
+
+bool Sightings::add(const Sighting& sighting) {
+  const auto join = [](Sighting& into, const Sighting& other) {
+    const bool news = other.stamp.life > into.stamp.life || (other.shards & ~into.shards).any();
+    into = joined(into, other);
+    return news;
+  };
+  if (sighting.stamp.life > newest.stamp.life) join(earlier, std::exchange(newest, {}));
+  return join(sighting.stamp.life >= newest.stamp.life ? newest : earlier, sighting);
+}
+
+Sighting Sightings::before(Incarnation life) const {
+  Sighting all;
+  for (const Sighting* sighting : {&earlier, &newest}) {
+    if (sighting->stamp.life < life) all = joined(all, *sighting);
+  }
+  return all;
+}
+
+ShardSet Sightings::lost_by(Incarnation life, const Claim& claim) const {
+  const auto [reached, had, time] = before(life);
+  return claim.at_start < reached ? (had | claim.held) & ~claim.regained : had & ~claim.held;
+}
+
+void put_stamp(ByteWriter& out, const Stamp& stamp) {
+  out.put(stamp.life);
+  out.put(stamp.commits);
+}
+
+Stamp get_stamp(ByteReader& in) { return {in.get<Incarnation>(), in.get<uint64_t>()}; }
+
+void put_time(ByteWriter& out, WallTime time) {
+  out.put(static_cast<uint32_t>(time.time_since_epoch().count()));
+}
+
+WallTime get_time(ByteReader& in) { return WallTime{std::chrono::seconds(in.get<uint32_t>())}; }
+
+Bytes encode(const DiskRecord& record) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.put(record.site.value_or(kNoSite));
+  put_shards(out, record.held);
+  out.put(record.held_since);
+  out.put(record.caught_up_in);
+  put_shards(out, record.moved);
+  put_stamp(out, record.found_at);
+  for (const auto& [site, sightings] : record.seen) {
+    out.put(site);
+    for (const Sighting* sighting : {&sightings.newest, &sightings.earlier}) {
+      put_stamp(out, sighting->stamp);
+      put_shards(out, sighting->shards);
+    }
+  }
+  out.put(kNoSite);
+  for (const auto& [site, sightings] : record.seen) {
+    for (const Sighting* sighting : {&sightings.newest, &sightings.earlier}) put_time(out, sighting->time);
+  }
+  out.put(record.whole_since);
+  for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
+  for (const Start& start : record.unwitnessed) {
+    put_stamp(out, start.found_at);
+    out.put(start.life);
+    put_shards(out, start.as_found);
+    put_shards(out, start.counted);
+  }
+  put_stamp(out, {});
+  for (const Incarnation life : record.lives) out.put(life);
+  return bytes;
+}
+
+DiskRecord decode_disk_record(ByteReader in) {
+  DiskRecord record{in.get<SiteId>(), get_shards(in), in.get<Incarnation>(), in.get<Incarnation>()};
+  record.moved = get_shards(in);
+  record.found_at = get_stamp(in);
+  if (record.site == kNoSite) record.site.reset();
+  while (in.remaining() > 0) {
+    const auto site = in.get<SiteId>();
+    if (site == kNoSite) break;
+    record.seen[site] = {{get_stamp(in), get_shards(in)}, {get_stamp(in), get_shards(in)}};
+  }
+  for (auto& [site, sightings] : record.seen) {
+    for (Sighting* sighting : {&sightings.newest, &sightings.earlier})
+      sighting->time = in.remaining() > 0 ? get_time(in) : WallTime{};
+  }
+  record.whole_since = in.remaining() > 0 ? in.get<Incarnation>() : record.held_since;
+  for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
+  while (in.remaining() >= sizeof(Stamp)) {
+    const Stamp found_at = get_stamp(in);
+    if (found_at == Stamp{}) break;
+    record.unwitnessed.push_back({found_at, in.get<Incarnation>(), get_shards(in), get_shards(in)});
+  }
+  while (in.remaining() >= sizeof(Incarnation)) record.lives.push_back(in.get<Incarnation>());
+  return record;
+}
+
+}  // namespace sidelink::ledger

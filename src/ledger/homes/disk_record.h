@@ -1,0 +1,93 @@
+// What a disk has held of each shard, and what it has seen the other disks hold.
+//
+// A disk that was emptied or put back cannot know that by itself. The others saw it hold a shard, and saw how
+// far it had come. They pass that on with each catch-up, so it lasts as an entry does.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "ledger/homes/incarnation.h"
+#include "ledger/homes/shards.h"
+
+namespace sidelink::ledger {
+
+// How far a disk has come. It falls only if the disk is put back, or another takes its place.
+struct Stamp {
+  Incarnation life{};  // the last in which it caught up
+  uint64_t commits = 0;
+
+  friend auto operator<=>(const Stamp&, const Stamp&) = default;  // NOLINT(modernize-use-nullptr)
+};
+
+// What one life of a site says of its disk.
+struct Claim {
+  ShardSet held;
+  Stamp at_start;
+  ShardSet regained{};  // it has caught up on these in this life, whatever it began with
+  ShardSet moved{};     // see DiskRecord
+};
+
+struct Sighting {
+  Stamp stamp;
+  ShardSet shards;  // that had caught up
+  WallTime time{};  // by that site's clock, when it was last seen with this stamp
+
+  friend bool operator==(const Sighting&, const Sighting&) = default;
+};
+
+// Of one site. Its newest life is kept apart, since only earlier ones say what that life should have begun
+// with.
+struct Sightings {
+  Sighting newest;
+  Sighting earlier;  // all others together
+  Stamp heard{};     // from that site itself, and not through others
+
+  bool add(const Sighting& sighting);  // says whether it is more news than a higher count of commits
+  ShardSet shards() const { return newest.shards | earlier.shards; }
+  Sighting before(Incarnation life) const;  // all earlier lives together
+  // The shards that lives before this one were seen with, and that it has begun without. A disk that
+  // was put back has lost all that it holds, whichever shards it was seen with.
+  ShardSet lost_by(Incarnation life, const Claim& claim) const;
+
+  friend bool operator==(const Sightings&, const Sightings&) = default;
+};
+
+// How one life found the disk, kept until every witness has had its say. A witness that saw a stamp between
+// the two shows that the disk had been put back, however often it has restarted since.
+struct Start {
+  Stamp found_at;
+  Incarnation life{};
+  ShardSet as_found;   // no catch-up has regained these since
+  ShardSet counted{};  // these may have been counted as sound before they were regained
+
+  friend bool operator==(const Start&, const Start&) = default;
+};
+
+struct DiskRecord {
+  std::optional<SiteId> site;  // whose disk it is
+  ShardSet held;               // it has caught up on these, and is not known to have lost anything since
+  Incarnation held_since{};
+  Incarnation caught_up_in{};
+  std::map<SiteId, Sightings> seen;  // its own site's too
+  ShardSet moved{};  // of those held, the ones that it has brought through the last change of the city
+  Stamp found_at{};  // as a later life first found the disk. What it writes until it has caught up must not
+                     // count
+  Incarnation whole_since{};  // `held_since`, as of when the disk last lacked nothing that a home counts on
+  std::vector<Start> unwitnessed{};
+  std::vector<Incarnation> lives{};  // the latest that ran on this file, since it last lost anything
+
+  friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
+};
+
+void put_stamp(ByteWriter& out, const Stamp& stamp);
+Stamp get_stamp(ByteReader& in);
+void put_time(ByteWriter& out, WallTime time);
+WallTime get_time(ByteReader& in);
+Bytes encode(const DiskRecord& record);
+DiskRecord decode_disk_record(ByteReader in);
+
+}  // namespace sidelink::ledger

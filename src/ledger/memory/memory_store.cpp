@@ -1,0 +1,111 @@
+#include "ledger/memory/memory_store.h"
+
+namespace sidelink::ledger {
+namespace {
+
+template <typename Visitor>
+void visit_range(const MemoryDisk& disk, const KeyRange& range, Visitor visit) {
+  for (auto it = disk.totals.lower_bound(range.first); it != disk.totals.end() && !(range.last < it->first);
+       ++it) {
+    if (!visit(it->second)) return;
+  }
+}
+
+}  // namespace
+
+void MemoryStore::set_sync_extra(Duration extra, Instant now) {
+  sync_extra_ = extra;
+  if (sync_start_ <= now) return;
+  sync_end_ = sync_start_ + sync_time_ + extra;
+  for (Queued& queued : queue_) {
+    if (queued.done > sync_start_) queued.done = sync_end_;
+  }
+}
+
+void MemoryStore::submit(StoreJob job, Instant now) {
+  if (job.kind != StoreJob::Kind::kList && now > sync_start_) {
+    sync_start_ = std::max(now, sync_end_);
+    sync_end_ = sync_start_ + sync_time_ + sync_extra_;
+  }
+  queue_.push_back({std::move(job), std::max(now, sync_end_)});
+}
+
+std::optional<StoreOutcome> MemoryStore::poll(Instant now) {
+  if (next_wakeup() > now) return std::nullopt;
+  StoreOutcome outcome = perform(queue_.front().job);
+  queue_.pop_front();
+  return outcome;
+}
+
+Result<> MemoryStore::save(std::vector<Row> rows) {
+  if (!perform({.rows = std::move(rows)}).ok) return fail("its disk is full");
+  return {};
+}
+
+std::vector<Row> MemoryStore::take_outbox() {
+  std::vector<Row> rows;
+  for (const auto& [key, row] : disk_.outbox) rows.push_back(row);
+  return rows;
+}
+
+void MemoryStore::flush() {
+  for (const Queued& queued : queue_) perform(queued.job);
+}
+
+void MemoryStore::reopen() {
+  ++generation_;
+  sweeper_ = Sweeper([this](const Listing& listing) { return page_of(listing); });
+}
+
+Page MemoryStore::page_of(const Listing& listing) const {
+  PageBuilder builder(listing);
+  visit_range(disk_, listing.range, [&](const Row& row) { return builder.add(row); });
+  return builder.take();
+}
+
+Page MemoryStore::list(const Listing& listing) const {
+  Page page = page_of(listing);
+  sweeper_.describe(listing.range.first.shard(), page);
+  return page;
+}
+
+StoreOutcome MemoryStore::perform(const StoreJob& job) {
+  if (!full_ && sweeper_.has_work()) {
+    for (const Row& row : sweeper_.step()) disk_.totals.erase(row.key);
+  }
+  if (job.kind == StoreJob::Kind::kList) return {true, list(job.listing)};
+  if (full_) return {false};
+  ++disk_.commits;
+  if (job.kind == StoreJob::Kind::kRemember && job.generation.value_or(generation_) == generation_)
+    disk_.membership = job.membership;
+  for (const Row& row : job.rows) {
+    merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
+    sweeper_.note_written(row.key);
+  }
+  for (const Row& row : job.outbox) {
+    if (job.kind == StoreJob::Kind::kKeep) disk_.outbox[row.key] = row;
+    if (job.kind == StoreJob::Kind::kForget) disk_.outbox.erase(row.key);
+  }
+  return {true};
+}
+
+Result<> MemoryStore::scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const {
+  // The ranges ascend, so one that begins before the next row needs no search.
+  auto it = ranges.empty() ? disk_.totals.end() : disk_.totals.lower_bound(ranges.front().first);
+  for (const KeyRange& range : ranges) {
+    if (it != disk_.totals.end() && it->first < range.first) it = disk_.totals.lower_bound(range.first);
+    for (; it != disk_.totals.end() && !(range.last < it->first); ++it) visit(it->second);
+  }
+  return {};
+}
+
+Result<std::vector<RowKey>> MemoryStore::days(const KeyRange& range) const {
+  std::vector<RowKey> keys;
+  for (auto it = disk_.totals.lower_bound(range.first); it != disk_.totals.end() && !(range.last < it->first);
+       it = disk_.totals.upper_bound(branch(it->first, Level::kDay).last)) {
+    keys.push_back(it->first);
+  }
+  return keys;
+}
+
+}  // namespace sidelink::ledger

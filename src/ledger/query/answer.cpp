@@ -1,0 +1,85 @@
+// One home's side of a query.
+#include "ledger/query/bill.h"
+#include "ledger/query/query.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr std::chrono::days kShortPeriod{100};
+
+Result<std::vector<KeyRange>> ranges_of(const RowSource& store, const Question& question) {
+  std::vector<KeyRange> ranges(question.car_days.size());
+  std::ranges::transform(question.car_days, ranges.begin(),
+                         [](const RowKey& key) { return branch(key, Level::kCar); });
+  if (!ranges.empty()) return ranges;
+
+  const Filter& filter = question.filter;
+  const auto first = std::max(filter.day_first, Filter{}.day_first);
+  const auto last = std::min(filter.day_last, Filter{}.day_last);
+  if (first > last) return ranges;
+  const auto key = [&](std::chrono::sys_days day, CarId car = {}) {
+    return car_day_key(question.shard, filter.section, day, filter.car.value_or(car));
+  };
+  const KeyRange period{branch(key(first), Level::kDay).first, branch(key(last), Level::kDay).last};
+  if (!filter.car && !filter.sliced()) return std::vector{period};
+  const auto add = [&](Day day) {
+    ranges.push_back({key(day, filter.car_first), branch(key(day, filter.car_last), Level::kCar).last});
+  };
+  // Trying each day of a short period is quicker than finding out which of them have rows.
+  if (last - first < kShortPeriod) {
+    ranges.reserve((last - first).count() + 1);
+    for (Day day = first; day <= last; day += kOneDay) add(day);
+    return ranges;
+  }
+  return store.days(period).map([&](const std::vector<RowKey>& used) {
+    for (const RowKey& day : used) add(day.day());
+    return std::move(ranges);
+  });
+}
+
+bool passes(const Filter& filter, const Row& row) {
+  const EntryKey key = to_entry_key(row.key);
+  if (row.key.section() != Section::kEntries)
+    return filter.closed.empty() || std::ranges::binary_search(filter.closed, key.stream);
+  return filter.admits(key.stream, key.site) &&
+         !std::ranges::binary_search(filter.closed, row.key.day(), {},
+                                     [](StreamId each) { return day_of(each); });
+}
+
+}  // namespace
+
+Result<Answer> answer_from(const RowSource& store, const Question& question) {
+  const Result<std::vector<KeyRange>> ranges = ranges_of(store, question);
+  if (!ranges) return fail(ranges.error());
+  Answer answer;
+  Bill bill(question.grouping, question.filter.site);
+  RowKey car_day_last;
+  const Result<> scanned = store.scan(*ranges, [&](const Row& row) {
+    if (!passes(question.filter, row)) return;
+    if (question.want == Question::Want::kRows) {
+      // Rows are large, so it pays to move them less often than the vector would.
+      if (answer.rows.size() == answer.rows.capacity()) answer.rows.reserve(5 + 5 * answer.rows.size());
+      return answer.rows.push_back(row);
+    }
+    if (answer.car_days.empty() || car_day_last < row.key) {
+      if (!answer.car_days.empty()) answer.car_days.back().lines = bill.take();
+      const KeyRange car_day = branch(row.key, Level::kCar);
+      answer.car_days.push_back({{car_day.first, 0}, {}});
+      car_day_last = car_day.last;
+    }
+    answer.car_days.back().summary.digest ^= digest(row);
+    answer.car_days.back().weight += weight_of(row);
+    if (question.want == Question::Want::kLines) bill.add(row);
+  });
+  if (!scanned) return fail(scanned.error());
+  if (!answer.car_days.empty()) answer.car_days.back().lines = bill.take();
+  return answer;
+}
+
+AskSite ask_store(const RowSource& store, const ShardSet& shards) {
+  return [&store, shards](SiteId, const Question& question) {
+    return shards[question.shard] ? answer_from(store, question) : Answer{};
+  };
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,84 @@
+#include "ledger/query/doubts.h"
+
+#include <fmt/ranges.h>
+
+#include "ledger/query/read.h"
+#include "ledger/query/sections.h"
+
+namespace sidelink::ledger {
+
+std::string Doubts::warning() const {
+  std::vector<std::string> reasons;
+  if (!losses.empty()) reasons.push_back(describe(losses));
+  if (!unsettled.archives.empty()) reasons.push_back(describe(unsettled.archives));
+  if (!unsettled.overbilled.empty())
+    reasons.push_back(fmt::format(
+        "the bill of {} is too high: a day was closed twice, and an adjustment in {} repeats bytes of it",
+        name_cars(unsettled.overbilled), to_string(unsettled.overbilled.begin()->first)));
+  if (!unsettled.unfounded.empty())
+    reasons.push_back(
+        fmt::format("the bill of {} may be too high: an adjustment in {} is for an earlier day whose "
+                    "statement the relays "
+                    "lack. Restore the earlier archives",
+                    name_cars(unsettled.unfounded), to_string(unsettled.unfounded.begin()->first)));
+  if (!unsettled.credited.empty())
+    reasons.push_back(
+        fmt::format("the bill of {} may be short: late bytes in {} were taken for ones that release 0.3.0 "
+                    "had billed in a sum",
+                    name_cars(unsettled.credited), to_string(unsettled.credited.begin()->first)));
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+// Only what had ended a doubt before the bill was read counts for it. Losses are read afterwards, because a
+// home records one before it answers for what is left.
+Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, const AskSite& ask,
+                                size_t threads, const std::function<Result<>()>& read_bill) {
+  struct Before {
+    std::set<Loss> made_up;
+    ClosedDays days;
+  };
+  std::vector<Before> before(kShards);
+  const auto read_before = [&](Shard shard) {
+    return read_losses(layout, shard, ask).and_then([&](const Losses& losses) -> Result<> {
+      if (losses.all().empty()) return {};
+      return read_closed_days(layout, shard, ask).map([&](ClosedDays days) {
+        before[shard] = {losses.made_up(layout), std::move(days)};
+      });
+    });
+  };
+
+  Doubts doubts;
+  std::map<Day, size_t> shards_closed;
+  std::mutex mutex;
+  const auto read_after = [&](Shard shard) -> Result<> {
+    const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
+    if (!days) return fail(days.error());
+    const Question question{layout.fingerprint(), shard, filter};
+    Result<Unsettled> unsettled =
+        filter.due_is_stated ? Unsettled{} : read_unsettled(layout, question, *days, ask);
+    if (!unsettled) return fail(unsettled.error());
+    return read_losses(layout, shard, ask).map([&](const Losses& losses) {
+      const std::scoped_lock lock(mutex);
+      doubts.unsettled.add(std::move(*unsettled));
+      doubts.unsettled.add(stated_unsettled(losses.rows(), filter));
+      for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
+        ++shards_closed[each.day];
+      for (const Loss& loss : losses.all()) {
+        if (!before[shard].made_up.contains(loss) &&
+            losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
+          doubts.losses.insert(loss);
+      }
+    });
+  };
+  return for_each_shard(filter, threads, read_before)
+      .and_then(read_bill)
+      .and_then([&] { return for_each_shard(filter, threads, read_after); })
+      .map([&] {
+        for (const auto& [day, shards] : shards_closed) {
+          if (!filter.only_shard() && shards < kShards && !doubts.half_closed) doubts.half_closed = day;
+        }
+        return std::move(doubts);
+      });
+}
+
+}  // namespace sidelink::ledger

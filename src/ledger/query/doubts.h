@@ -1,0 +1,21 @@
+// What can be wrong with a bill although a majority of every shard's homes has answered.
+#pragma once
+
+#include "ledger/query/late_entries.h"
+#include "ledger/query/losses.h"
+
+namespace sidelink::ledger {
+
+struct Doubts {
+  std::set<Loss> losses;  // that may have touched the bill
+  Unsettled unsettled;
+  std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
+
+  std::string warning() const;  // empty if the figures are exact
+};
+
+// Calls `read_bill`, which is to read that filter's bill, and gives the doubts about what it read.
+Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, const AskSite& ask,
+                                size_t threads, const std::function<Result<>()>& read_bill);
+
+}  // namespace sidelink::ledger

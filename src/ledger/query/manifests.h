@@ -1,0 +1,24 @@
+// Tells a statement that is all there from one that is still being restored or copied.
+//
+// A ballot can reach a majority before its statement does, and a missing statement looks just like an empty
+// one. So the ballot carries the weight of the statement's lines and late entries. Rows are only ever added
+// to a statement, and each adds weight. Its legs are too large to weigh for each bill, and are checked
+// against its lines.
+#pragma once
+
+#include "ledger/query/query.h"
+
+namespace sidelink::ledger {
+
+// In the order given. A majority holds what was weighed by the time that it returns.
+Result<std::vector<uint64_t>> weigh_statements(const Layout& layout, Shard shard,
+                                               std::span<const Proposal> statements, const AskSite& ask,
+                                               std::launch launch = std::launch::deferred);
+
+// Succeeds once a majority holds all of each of them that has a manifest.
+Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposal> statements,
+                          const AskSite& ask, std::launch launch = std::launch::deferred);
+
+Error statement_missing(Day day);
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,252 @@
+// The client's side of a query. One home sends billed lines and the others only digests, car-day by car-day.
+// Entries travel only for the car-days on which they differ, which are those still being written. What
+// is not on all of them is written back before it is given out.
+#include "ledger/query/query.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <future>
+
+#include "base/parallel.h"
+#include "ledger/query/bill.h"
+
+namespace sidelink::ledger {
+namespace {
+
+// Each of many threads holds a batch, so one has only as many cars' days as the last suggests would weigh
+// this.
+constexpr uint64_t kBatchWeight = 2048;
+constexpr size_t kCarDaysAtFirst = 4;
+
+struct Reply {
+  SiteId home{};
+  Result<Answer> answer;
+  bool as_given = false;  // it answers the question itself, and not the lesser one
+};
+
+// A process that was replaced and has woken may not know it. But its successor caught up from a majority of
+// the other homes, so any majority with the old process in it has a home that names the successor.
+void discard_superseded(std::vector<Reply>& replies) {
+  absl::InlinedVector<SiteIncarnation, kHomesMax * kHomesMax> lives;
+  for (const Reply& reply : replies) {
+    if (reply.answer) lives.insert(lives.end(), reply.answer->lives.begin(), reply.answer->lives.end());
+  }
+  for (Reply& reply : replies) {
+    if (!reply.answer) continue;
+    const auto own = std::ranges::find(reply.answer->lives, reply.home, &SiteIncarnation::site);
+    if (own != reply.answer->lives.end() && names_a_later_life(lives, *own))
+      reply.answer = fail("another process has run in its place, and it has not caught up since");
+  }
+}
+
+// The first answer is to the question as given. If that wants lines, the others may be only digests.
+Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask) {
+  const std::span<const SiteId> homes = layout.homes(question.shard);
+  const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
+  const bool wants_lines = question.want == Question::Want::kLines;
+  std::optional<Question> for_digests;
+  if (wants_lines) for_digests.emplace(question).want = Question::Want::kDigests;
+  const Question& lesser = for_digests ? *for_digests : question;
+  std::vector<std::future<Result<Answer>>> begun;
+  for (size_t i = 1; i < layout.majority() && question.launch != std::launch::deferred; ++i)
+    begun.push_back(std::async(question.launch, std::cref(ask), home(i), std::cref(lesser)));
+
+  std::vector<Reply> replies;
+  replies.reserve(homes.size());
+  const auto stands = [](const Reply& reply) { return reply.answer.has_value(); };
+  const auto leads = [](const Reply& reply) { return reply.answer && reply.as_given; };
+  const auto count = [&] { return static_cast<size_t>(std::ranges::count_if(replies, stands)); };
+  for (size_t i = 0; i < homes.size() && count() < layout.majority(); ++i) {
+    // The early ones are one short of a majority, so whichever home completes one can be asked for lines.
+    const bool early = i > 0 && i < layout.majority();
+    const bool as_given = !early && std::ranges::none_of(replies, leads);
+    replies.push_back(
+        {home(i), early && !begun.empty() ? begun[i - 1].get() : ask(home(i), as_given ? question : lesser),
+         as_given || !wants_lines});
+    discard_superseded(replies);
+  }
+  for (Reply& reply : replies) {
+    if (reply.answer || reply.answer.error().message != kPassedOver || count() >= layout.majority()) continue;
+    const bool as_given = std::ranges::none_of(replies, leads);
+    Question again = as_given ? question : lesser;
+    again.last_resort = true;
+    reply = {reply.home, ask(reply.home, again), as_given || !wants_lines};
+    discard_superseded(replies);
+  }
+  if (count() < layout.majority()) {
+    std::string reasons;
+    for (const Reply& reply : replies) {
+      if (!reply.answer)
+        reasons += fmt::format("; site {}: {}", raw(reply.home), reply.answer.error().message);
+    }
+    return fail("the ledger cannot be sure: shard {} needs {} of its {} homes, and {} answered{}",
+                question.shard, layout.majority(), homes.size(), count(), reasons);
+  }
+  std::vector<Answer> answers;
+  answers.reserve(replies.size());
+  for (Reply& reply : replies) {
+    if (reply.answer)
+      answers.insert(reply.as_given ? answers.begin() : answers.end(), std::move(*reply.answer));
+  }
+  return answers;
+}
+
+// Of the merged rows, those that some answer lacks, or has with lower totals. All are in key order.
+std::vector<Row> not_held_by_all(const std::vector<Row>& merged, const std::vector<Answer>& answers) {
+  std::vector<Row> rows;
+  std::ranges::copy_if(merged, std::back_inserter(rows), [&](const Row& row) {
+    return std::ranges::any_of(answers, [&](const Answer& answer) {
+      const auto held = std::ranges::lower_bound(answer.rows, row.key, std::less{}, &Row::key);
+      return held == answer.rows.end() || *held != row;
+    });
+  });
+  return rows;
+}
+
+struct Agreement {
+  uint64_t digest = 0;
+  // How many homes gave that digest.
+  size_t homes = 0;
+};
+
+absl::btree_map<RowKey, Agreement> compare(const std::vector<Answer>& answers) {
+  absl::btree_map<RowKey, Agreement> agreements;
+  for (const Answer& answer : answers) {
+    for (const auto& [summary, lines, weight] : answer.car_days) {
+      Agreement& agreement = agreements.try_emplace(summary.key, Agreement{summary.digest, 0}).first->second;
+      if (agreement.digest == summary.digest) ++agreement.homes;
+    }
+  }
+  return agreements;
+}
+
+// Visits each car's day on which a majority agrees, and the rows of the others once they are written back.
+Result<> read_car_days(const Layout& layout, const Question& question, const AskSite& ask,
+                       const std::function<void(const Answer::CarDay&)>& agreed, const RowVisitor& merged) {
+  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
+  if (!answers) return fail(answers.error());
+  const absl::btree_map<RowKey, Agreement> agreements = compare(*answers);
+  for (const Answer::CarDay& car_day : answers->front().car_days) {
+    if (agreements.at(car_day.summary.key).homes == answers->size()) agreed(car_day);
+  }
+  std::vector<RowKey> differing;
+  for (const auto& [key, agreement] : agreements) {
+    if (agreement.homes < answers->size()) differing.push_back(key);
+  }
+  return merge_rows(layout, question, differing, ask, [&](const std::vector<Row>& rows) {
+    for (const Row& row : rows) merged(row);
+    return Result<>{};
+  });
+}
+
+Result<> merge_batch(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
+                     std::vector<Row>* unheld) {
+  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
+  if (!answers) return fail(answers.error());
+  const std::vector<Row>& first = answers->front().rows;
+  const std::span<const Answer> others = std::span(*answers).subspan(1);
+  if (std::ranges::all_of(others, [&](const Answer& other) { return other.rows == first; }))
+    return take(first);
+  std::vector<Row> merged;
+  for (const Answer& answer : *answers) merged.insert(merged.end(), answer.rows.begin(), answer.rows.end());
+  normalize(merged);
+  std::vector<Row> weak = not_held_by_all(merged, *answers);
+  if (unheld != nullptr) {
+    std::ranges::move(weak, std::back_inserter(*unheld));
+  } else if (Result<> held = write_rows(layout, question.shard, weak, ask); !held) {
+    return held;
+  }
+  return take(merged);
+}
+
+}  // namespace
+
+Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
+                    const AskSite& ask, const RowSink& take, std::vector<Row>* unheld) {
+  question.want = Question::Want::kRows;
+  for (size_t count = kCarDaysAtFirst; !car_days.empty();) {
+    const std::span<const RowKey> batch = car_days.first(std::min(car_days.size(), count));
+    car_days = car_days.subspan(batch.size());
+    question.car_days.assign(batch.begin(), batch.end());
+    const auto weigh_and_take = [&](const std::vector<Row>& rows) {
+      uint64_t weight = 1;
+      for (const Row& row : rows) weight += weight_of(row);
+      count = std::clamp<size_t>(batch.size() * kBatchWeight / weight, 1,
+                                 std::min(4 * batch.size(), kCarDaysAtOnce));
+      return take(rows);
+    };
+    if (Result<> taken = merge_batch(layout, question, ask, weigh_and_take, unheld); !taken) return taken;
+  }
+  return {};
+}
+
+Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask) {
+  Bill bill(question.grouping, question.filter.site);
+  const auto agreed = [&](const Answer::CarDay& car_day) {
+    for (const BillLine& line : car_day.lines) bill.add(line);
+  };
+  return read_car_days(layout, question, ask, agreed, [&](const Row& row) { bill.add(row); }).map([&] {
+    return bill.take();
+  });
+}
+
+Result<std::map<Day, uint64_t>> weigh_days(const Layout& layout, Question question, const AskSite& ask) {
+  question.want = Question::Want::kDigests;
+  std::map<Day, uint64_t> weights;
+  const auto agreed = [&](const Answer::CarDay& car_day) {
+    weights[car_day.summary.key.day()] += car_day.weight;
+  };
+  const auto merged = [&](const Row& row) { weights[row.key.day()] += weight_of(row); };
+  return read_car_days(layout, question, ask, agreed, merged).map([&] { return std::move(weights); });
+}
+
+Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const AskSite& ask) {
+  while (!rows.empty()) {
+    const std::span<const Row> batch = rows.first(rows_fitting(rows, kWriteBytesMax));
+    rows = rows.subspan(batch.size());
+    const Question write{.layout = layout.fingerprint(),
+                         .shard = shard,
+                         .want = Question::Want::kWrite,
+                         .rows = {batch.begin(), batch.end()}};
+    if (const auto answers = ask_majority(layout, write, ask); !answers) return fail(answers.error());
+  }
+  return {};
+}
+
+Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
+  if (const std::optional<Shard> shard = filter.only_shard()) return work(*shard);
+  return for_each_index(kShards, threads, [&](size_t shard) { return work(static_cast<Shard>(shard)); });
+}
+
+Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask) {
+  question.want = Question::Want::kDigests;
+  return ask_majority(layout, question, ask).map([](const std::vector<Answer>& answers) {
+    std::vector<RowKey> car_days;
+    for (const auto& [key, agreement] : compare(answers)) car_days.push_back(key);
+    return car_days;
+  });
+}
+
+Result<> read_rows(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
+                   std::vector<Row>* unheld) {
+  return list_car_days(layout, question, ask).and_then([&](const std::vector<RowKey>& car_days) {
+    return merge_rows(layout, question, car_days, ask, take, unheld);
+  });
+}
+
+Result<std::vector<Row>> read_marked_rows(const Layout& layout, Shard shard, Section section,
+                                          const AskSite& ask, std::launch launch) {
+  std::vector<Row> all;
+  return merge_rows(layout, {.layout = layout.fingerprint(), .shard = shard, .launch = launch},
+                    std::array{car_day_key(shard, section, {})}, ask, append_to(all))
+      .map([&] { return std::move(all); });
+}
+
+RowSink append_to(std::vector<Row>& all) {
+  return [&all](const std::vector<Row>& rows) {
+    all.insert(all.end(), rows.begin(), rows.end());
+    return Result<>{};
+  };
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,30 @@
+// Reading what closing has made. read.cpp also has read_bill() of query.h, which joins a shard's open days,
+// its closed days, and the adjustments that are due.
+#pragma once
+
+#include "ledger/query/query.h"
+#include "ledger/rows/closed_days.h"
+
+namespace sidelink::ledger {
+
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask,
+                                    std::launch launch = std::launch::deferred);
+
+Error being_closed(Day day);
+
+// Asked through this, a day that is being closed reads as open. Its figures may still grow or move.
+AskSite ignoring_undecided(AskSite ask);
+
+// With threads to spare, as for one car, a shard's homes are asked at the same time.
+inline std::launch launch_for(const Filter& filter, size_t threads) {
+  return filter.car && threads > 1 ? std::launch::async : std::launch::deferred;
+}
+
+// The bill of the one shard that the question names, as read_bill() would give it.
+Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
+                                              const AskSite& ask);
+
+// The first day, in any of these shards of one store, that has entries and is not closed and archived.
+Result<std::optional<Day>> oldest_open_day(const RowSource& store, const ShardSet& shards);
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,143 @@
+#include "ledger/query/sections.h"
+
+#include "ledger/query/late_entries.h"
+#include "ledger/query/losses.h"
+#include "ledger/query/manifests.h"
+#include "ledger/query/read.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr int kTriesMax = 5;
+
+// Among the losses, with the day and the car as their mark.
+constexpr uint32_t kUnsettled = kFirstStatedTag;  // plus the kind
+
+uint16_t number_of(Day day) { return static_cast<uint16_t>(day.time_since_epoch().count()); }
+Day day_numbered(uint64_t number) { return Day{std::chrono::days(number)}; }
+
+std::vector<Row> rows_of(Shard shard, const LateEntriesByCar& late, const Unsettled& unsettled) {
+  std::vector<Row> rows;
+  for (uint32_t kind = 0; kind < Unsettled::kKinds.size(); ++kind) {
+    for (const auto& [day, cars] : unsettled.*Unsettled::kKinds[kind]) {
+      for (const CarId car : cars)
+        rows.push_back(
+            {marked_key(shard, Section::kLosses, {number_of(day), raw(car), kUnsettled + kind}), 1});
+    }
+  }
+  for (const auto& [car, due] : late) {
+    std::map<Day, Adjustments> by_day;
+    for (const BillLine& line : due.lines) by_day[line.day].lines.push_back(line);
+    for (const auto& [day, lines] : by_day)
+      std::ranges::move(pack(car, statement_id(day, 0), {}, lines), std::back_inserter(rows));
+    rows.insert(rows.end(), due.entries.begin(), due.entries.end());
+  }
+  normalize(rows);
+  return rows;
+}
+
+class ShardCopier {
+ public:
+  ShardCopier(const Layout& layout, Question question, const AskSite& ask, const RowSink& take)
+      : layout_(layout), question_(std::move(question)), ask_(ask), take_(take) {}
+
+  // In this order, an entry that is dropped meanwhile is in a statement that is read, with its ballot.
+  Result<> run() {
+    const Filter filter = question_.filter;
+    const Result<Losses> losses_before = read_losses(layout_, shard(), ask_);
+    if (!losses_before) return fail(losses_before.error());
+    Result<> read = filter.section == Section::kEntries ? copy(Section::kEntries) : Result<>{};
+    read = read.and_then([&] { return read_ballots(); });
+    if (read && has_period(filter)) read = copy_what_is_due();
+    const ClosedDays all_days(ballots_);
+    std::erase_if(ballots_, [&](const Row& row) {
+      return day_of_ballot(row) < filter.day_first || day_of_ballot(row) > filter.day_last;
+    });
+    read = read.and_then(
+                   [&] { return check_statements(layout_, shard(), ClosedDays(ballots_).decided(), ask_); })
+               .and_then([&] { return take_(ballots_); });
+    for (const Section section : {Section::kStatements, Section::kOldDetails, Section::kDetails,
+                                  Section::kOldTallies, Section::kStandings, Section::kLegs})
+      read = read.and_then([&] { return copy(section); });
+    return read.and_then([&] { return read_losses(layout_, shard(), ask_); })
+        .and_then([&](const Losses& losses) {
+          return take_(losses.for_backup(*losses_before, layout_, all_days));
+        });
+  }
+
+ private:
+  Shard shard() const { return question_.shard; }
+
+  Result<> copy(Section section) const {
+    Question question = question_;
+    question.filter.section = section;
+    return read_rows(layout_, question, ask_, take_);
+  }
+
+  Result<> read_ballots() {
+    return read_marked_rows(layout_, shard(), Section::kBallots, ask_).map([&](std::vector<Row> rows) {
+      ballots_ = std::move(rows);
+    });
+  }
+
+  // It must be worked out from the very ballots that are copied.
+  Result<> copy_what_is_due() {
+    for (int tries = 0; tries < kTriesMax; ++tries) {
+      const ClosedDays days(ballots_);
+      const Result<LateEntriesByCar> late = read_adjustments_due(layout_, question_, days, ask_);
+      if (!late) return fail(late.error());
+      const Result<Unsettled> unsettled = read_unsettled(layout_, question_, days, ask_);
+      if (!unsettled) return fail(unsettled.error());
+      if (Result<> read = read_ballots(); !read) return read;
+      if (ClosedDays(ballots_).statements({}, kNoDay) == days.statements({}, kNoDay))
+        return take_(rows_of(shard(), *late, *unsettled));
+    }
+    return fail("the ledger cannot be sure: days were closed while it was read");
+  }
+
+  const Layout& layout_;
+  const Question question_;
+  const AskSite& ask_;
+  const RowSink& take_;
+  std::vector<Row> ballots_;
+};
+
+}  // namespace
+
+bool states_what_is_due(const Row& row) {
+  return row.key.section() == Section::kStatements &&
+         to_entry_key(row.key).stream == statement_id(row.key.day(), 0);
+}
+
+bool states_what_is_unsettled(const Row& row) {
+  const uint32_t tag = mark_of(row.key).tag;
+  return row.key.section() == Section::kLosses && kFirstStatedTag <= tag && tag <= kLastStatedTag;
+}
+
+Unsettled stated_unsettled(std::span<const Row> rows, const Filter& filter) {
+  Unsettled unsettled;
+  for (const Row& row : rows) {
+    const Mark mark = mark_of(row.key);
+    const Day day = day_numbered(mark.number);
+    const auto car = static_cast<CarId>(mark.serial);
+    if (mark.tag - kUnsettled >= Unsettled::kKinds.size() || filter.car.value_or(car) != car) continue;
+    const auto kind = Unsettled::kKinds[mark.tag - kUnsettled];
+    if (kind == &Unsettled::archives || (filter.day_first <= day && day <= filter.day_last))
+      (unsettled.*kind)[day].insert(car);
+  }
+  return unsettled;
+}
+
+Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite& ask, const RowSink& take,
+                       size_t threads) {
+  std::mutex mutex;
+  const RowSink take_in_turn = [&](const std::vector<Row>& rows) {
+    const std::scoped_lock lock(mutex);
+    return take(rows);
+  };
+  return for_each_shard(filter, threads, [&](Shard shard) {
+    return ShardCopier(layout, {layout.fingerprint(), shard, filter}, ask, take_in_turn).run();
+  });
+}
+
+}  // namespace sidelink::ledger

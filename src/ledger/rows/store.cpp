@@ -1,0 +1,27 @@
+#include "ledger/rows/store.h"
+
+namespace sidelink::ledger {
+
+bool PageBuilder::add(const Row& row) {
+  if (listing_.level != Level::kEntry) return add(Summary{row.key, digest(row)});
+  constexpr size_t kEntryBytesUsual = 14;
+  page_.more = weight_ >= listing_.limit;
+  if (page_.more) return false;
+  page_.rows.push_back(row);
+  weight_ += 1 + row.payload.size() / kEntryBytesUsual;
+  return true;
+}
+
+bool PageBuilder::add(const Summary& part) {
+  std::vector<Summary>& summaries = page_.summaries;
+  if (summaries.empty() ||
+      std::memcmp(summaries.back().key.bytes.data(), part.key.bytes.data(), raw(listing_.level)) != 0) {
+    page_.more = summaries.size() == listing_.limit;
+    if (page_.more) return false;
+    summaries.push_back({branch(part.key, listing_.level).first, 0});
+  }
+  summaries.back().digest ^= part.digest;
+  return true;
+}
+
+}  // namespace sidelink::ledger

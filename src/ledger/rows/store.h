@@ -1,0 +1,109 @@
+// A relay's disk as the replica sees it: work is handed over, and its outcome collected later, so that
+// repairs never wait for it. Drivers only make a store and pass it to a RelayWithLedger.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "ledger/rows/closed_days.h"
+
+namespace sidelink::ledger {
+
+// Asks for the first `limit` branches of one level in a range; at Level::kEntry, for the rows themselves.
+struct Listing {
+  KeyRange range;
+  Level level = Level::kDay;
+  size_t limit = 0;
+};
+
+struct Page {
+  std::vector<Summary> summaries;              // above Level::kEntry
+  std::vector<Row> rows;                       // at Level::kEntry
+  bool more = false;                           // the limit cut it short
+  std::shared_ptr<const ClosedDays> closed{};  // of the shard, if any are; it does not travel
+  // How many closed days the store has swept, if it has finished: any entries left in those are late ones.
+  uint16_t days_swept = 0;
+};
+
+struct StoreJob {
+  enum class Kind : uint8_t {
+    kSave,  // merge `rows`, which are fresh and will change again, and sync
+    kCopy,  // the same for rows copied in bulk from another home
+    kList,  // read `listing`. One at Level::kDay sees every earlier job; deeper ones see at least what it saw
+    kRemember,  // keep `membership`
+    kKeep,      // put the rows of `outbox` in the relay's outbox, each in place of any with its key
+    kForget,    // take them out of it
+  };
+  Kind kind = Kind::kSave;
+  std::vector<Row> rows;
+  Listing listing;
+  Membership membership;
+  std::vector<Row> outbox;
+  std::optional<uint64_t> generation{};  // if given, a membership is not written to a later one's file
+};
+
+struct StoreOutcome {
+  bool ok = false;  // for a write: it is synced
+  Page page;
+};
+
+using RowVisitor = std::function<void(const Row&)>;
+
+// What queries read.
+class RowSource {
+ public:
+  virtual ~RowSource() = default;
+
+  // Visits, in key order, at least all that was synced in these ascending ranges. It blocks, and it is for
+  // queries: any thread may call it.
+  virtual Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const = 0;
+  // Likewise, a key in each day of one shard's range that has any entry.
+  virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
+};
+
+class Store : public RowSource {
+ public:
+  // Never blocks. Every job gets one outcome, in the order given.
+  virtual void submit(StoreJob job, Instant now) = 0;
+  virtual std::optional<StoreOutcome> poll(Instant now) = 0;
+  // When poll() will next have something, as far as the store knows.
+  virtual Instant next_wakeup() const = 0;
+
+  // Merges rows and syncs them, apart from the order of jobs. It blocks, and it is for queries: any thread
+  // may call it.
+  virtual Result<> save(std::vector<Row> rows) = 0;
+
+  // As it was when the file was last opened. It is empty while there is none to use.
+  virtual Membership membership() const = 0;
+  virtual std::vector<Row> take_outbox() = 0;  // as it was at the start; only once
+  // Rises when the store gives its file up, and when it opens one that may have changed behind its back. Any
+  // thread may read these three.
+  virtual uint64_t generation() const = 0;
+  virtual uint64_t commits() const = 0;           // that are synced in the file
+  virtual bool damaged() const { return false; }  // every job fails
+  virtual Result<> timely() const { return {}; }  // fails while the disk hangs
+  // Lets the store set a damaged file aside, and carry on empty.
+  virtual void replace_damaged_file() {}
+};
+
+// Builds the page that a listing asks for from rows given in key order.
+class PageBuilder {
+ public:
+  explicit PageBuilder(const Listing& listing) : listing_(listing) {}
+
+  // Each returns false once the page is full.
+  bool add(const Row& row);
+  bool add(const Summary& part);
+  Page take() { return std::move(page_); }
+
+ private:
+  Listing listing_;
+  Page page_;
+  size_t weight_ = 0;  // a row with a payload counts as the entries that would take its room
+};
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,173 @@
+#include "node/car/common/car_config.h"
+
+#include <spdlog/spdlog.h>
+
+#include "car/car.h"
+#include "node/io/socket_address.h"
+#include "node/service/unit_folder.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr uint16_t kHttpPort = 9741;
+constexpr std::string_view kGroup = "[ff02::5344]:7401";
+// For a camera on this computer whose delay is not declared. See journal/car-computer.md.
+constexpr double kCaptureDelayMs = 20;
+
+void read_direct(const TomlTable& table, CarConfig& config) {
+  config.direct.interface = table.text("interface", "");
+  config.radio_mbps = table.number("rate_mbps", config.radio_mbps, 1, 1000);
+  car::ChannelSettings& channel = config.policy.channel;
+  channel.rate_mbps = config.radio_mbps;
+  channel.share = table.number("channel_percent", channel.share * 100, 5, 100) / 100;
+  channel.turns = table.boolean("turns", channel.turns);
+  config.direct.voice_priority = channel.priority = table.boolean("priority", channel.priority);
+  config.policy.adaptive = table.boolean("adaptive", config.policy.adaptive);
+  config.policy.shared_clock = table.boolean("shared_clock", config.policy.shared_clock);
+  config.policy.direct_resend = table.boolean("resend", config.policy.direct_resend);
+  config.policy.resend_airtime_share =
+      table.number("resend_airtime_percent", config.policy.resend_airtime_share * 100, 0, 100) / 100;
+  if (table.has("peers")) {
+    if (table.has("group")) table.reject("group", "give either group or peers");
+    for (const std::string& text : table.texts("peers")) {
+      const Result<Address> peer = parse_address(text);
+      if (!peer) table.reject("peers", peer.error().message);
+      config.direct_to.push_back(peer.value_or(Address{}));
+    }
+    config.direct.bind = table.address("listen", Address{.port = parse_address(kGroup)->port});
+    return;
+  }
+  const Address group = optional_address(table, "group").value_or(*parse_address(kGroup));
+  if (!is_multicast(group)) table.reject("group", "is not a multicast address");
+  if (table.has("listen")) table.reject("listen", "goes with peers; with multicast the port is the group's");
+  if (config.direct.interface.empty())
+    table.reject("interface", "[direct] needs the radio's interface for multicast, or else a list of peers");
+  config.direct.group = group;
+  config.direct.bind.port = group.port;
+  config.direct_to = {group};
+}
+
+void read_cellular(const TomlTable& table, CarConfig& config) {
+  config.cellular.interface = table.text("interface", "");
+  config.cellular.interface_may_come = true;  // video must not wait for a modem
+  config.cellular.bind = table.address("listen", Address{});
+  config.policy.repair = table.boolean("repair", config.policy.repair);
+  config.policy.budget_share = table.number("budget_percent", config.policy.budget_share * 100, 1, 100) / 100;
+  config.policy.overhead_bytes = read_overhead_bytes(table);
+}
+
+media::PictureSize read_size(const TomlTable& table, media::PictureSize size) {
+  for (auto [key, value] : {std::pair{"width", &size.width}, std::pair{"height", &size.height}}) {
+    *value = static_cast<int>(table.integer(key, *value, 16, 4096));
+    if (*value % 2 != 0) table.reject(key, "must be even");
+  }
+  return size;
+}
+
+std::optional<Address> read_camera_host(const TomlTable& table) {
+  if (!table.has("rtp_from")) return std::nullopt;
+  const std::string text = table.text("rtp_from", "");
+  const Result<Address> host =
+      parse_address(text.find(':') == std::string::npos ? text + ":1" : "[" + text + "]:1");
+  if (!host || !is_destination(*host))
+    table.reject("rtp_from", "must be the camera's IP address, without a port");
+  return host.value_or(Address{});
+}
+
+VideoConfig read_video(const TomlTable& table) {
+  VideoConfig video{.source = table.text("source", ""),
+                    .rtp = optional_address(table, "rtp"),
+                    .rtp_from = read_camera_host(table),
+                    .sdp = table.path("sdp", ""),
+                    .rtcp = optional_address(table, "rtcp"),
+                    .reencode = table.boolean("reencode", true),
+                    .timing = {from_ms(table.number("capture_delay_ms", kCaptureDelayMs, 0, 40)),
+                               table.boolean("require_reports", true)},
+                    .autostart = table.boolean("autostart", false),
+                    .table = table};
+  if (video.source != "road" && video.source != kGeneratedSource &&
+      video.source.find("://") == std::string::npos)
+    video.source = table.path("source", "");
+  if (table.boolean("counted_timestamps", false))
+    spdlog::warn(
+        "counted_timestamps is ignored, since it showed stale frames: have the camera stamp each frame "
+        "with the time of its capture");
+  if (video.rtp && !video.source.empty()) table.reject("rtp", "give either source or rtp");
+  for (const char* key : {"rtp_from", "sdp", "rtcp", "reencode"})
+    if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
+  const bool remote = video.rtp ? !is_loopback(*video.rtp) : video.source.find("://") != std::string::npos;
+  if (remote && !table.has("capture_delay_ms"))
+    table.reject(
+        video.rtp ? "rtp" : "source",
+        "a network camera needs capture_delay_ms: the measured time from its sensor to its first packet");
+  if (video.autostart && !video.rtp && video.source.empty()) table.reject("autostart", "needs source or rtp");
+
+  if (table.has("horizon")) {
+    const std::vector<double> shares = table.numbers("horizon", 0, 1);
+    if (shares.size() == 2)
+      video.horizon = {shares[0], shares[1]};
+    else
+      table.reject("horizon", "needs two numbers: the shares of the picture to its left and above it");
+  }
+
+  media::EncoderSettings& encoder = video.encoder;
+  encoder.format.size = read_size(table, encoder.format.size);
+  encoder.format.fps = table.number("fps", encoder.format.fps, 10, 120);
+  encoder.bitrate_mbps = table.number("bitrate_mbps", encoder.bitrate_mbps, 0.1, 50);
+  if (video.source == kGeneratedSource) encoder.floor_share = 0.9;
+  encoder.floor_share = table.number("floor_percent", encoder.floor_share * 100, 0, 100) / 100;
+  if (table.has("floor_percent")) video.outside_floor_share = encoder.floor_share;
+  encoder.speed = static_cast<int>(table.integer("speed", encoder.speed, 4, 16));
+  return video;
+}
+
+OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>& earlier) {
+  OutputConfig output{.name = table.text("name", TomlTable::kRequired),
+                      .raw = writable_path(table, "raw", "RUNTIME_DIRECTORY"),
+                      .raw_size = read_size(table, {}),
+                      .rtp = optional_address(table, "rtp"),
+                      .sdp = writable_path(table, "sdp", "RUNTIME_DIRECTORY"),
+                      .table = table};
+  if (table.choice("codec", 0, {"vp8", "h264"}) == 1) output.codec = Codec::kH264;
+  if (!output.rtp && table.has("codec")) table.reject("codec", "goes with rtp");
+  if (table.is_text("watch")) {
+    table.choice("watch", 0, {"ahead"});
+    output.watch.emplace();
+  } else if (table.has("watch")) {
+    output.watch = {static_cast<CarId>(table.integer("watch", 0, 0, UINT32_MAX))};
+  }
+  if (output.rtp && !output.raw.empty()) table.reject("rtp", "give either raw or rtp");
+  if (!output.rtp && !output.sdp.empty()) table.reject("sdp", "goes with rtp");
+  if (earlier.size() == car::kWatchesMax)
+    table.reject("name", fmt::format("over {} outputs", car::kWatchesMax));
+  for (const OutputConfig& other : earlier) {
+    if (other.name == output.name) table.reject("name", "another output has this name");
+    if (output.watch && other.watch == output.watch) table.reject("watch", "another output watches this car");
+    if (!output.raw.empty() && other.raw == output.raw) table.reject("raw", "another output writes there");
+    if (output.rtp && other.rtp == output.rtp) table.reject("rtp", "another output sends there");
+  }
+  return output;
+}
+
+}  // namespace
+
+Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_by_default) {
+  const Result<TomlTable> file = TomlTable::load(path);
+  if (!file) return fail(file.error());
+  CarConfig config;
+  config.member =
+      read_member_config(*file, http_by_default ? std::optional(loopback_address(kHttpPort)) : std::nullopt);
+  if (file->has("site")) config.site = static_cast<SiteId>(file->integer("site", 0, 0, raw(kNoSite) - 1));
+  config.record = writable_path(*file, "record", "STATE_DIRECTORY");
+  config.gpsd = optional_address(*file, "gpsd");
+  config.keep_video_minutes = file->integer("keep_video_minutes", 0, 0, 60);
+  read_direct(file->table("direct"), config);
+  read_cellular(file->table("cellular"), config);
+  config.video = read_video(file->table("video"));
+  config.video.encoder.horizon_file = config.member.data / "horizon";
+  for (const TomlTable& table : file->tables("outputs"))
+    config.outputs.push_back(read_output(table, config.outputs));
+  return file->finish().map([&] { return config; });
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,104 @@
+#include "node/car/disk/disk_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/service/stored_renewal.h"
+
+namespace sidelink::node {
+namespace {
+
+// A killed car may lose its last second, and the write takes some of that.
+constexpr Duration kWriteEvery = 800ms;
+
+}  // namespace
+
+DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches,
+                       std::optional<StateFile> file, DriveRecorder* recorder, uint32_t revocations_known)
+    : loop_(loop),
+      car_(car),
+      watches_(watches),
+      file_(std::move(file)),
+      recorder_(recorder),
+      revocations_known_(revocations_known),
+      task_(loop, [this] { return cycle(); }) {
+  disk_.start();
+}
+
+DiskWriter::~DiskWriter() {
+  write();
+  disk_.finish();
+}
+
+void DiskWriter::await_file(std::future<Result<StateFile>> opening) {
+  disk_.loop().post([this, opening = std::make_shared<decltype(opening)>(std::move(opening)),
+                     job = overdue_.begin("opening the data folder on the disk")] {
+    Result<StateFile> opened = opening->get();
+    failing_ = !opened;
+    if (!opened) return spdlog::error("nothing can be kept: {}", opened.error().message);
+    file_ = std::move(*opened);
+    loop_.post([this, state = file_->state()] { take_in(state); });
+  });
+}
+
+Instant DiskWriter::cycle() {
+  if (!overdue_.busy()) write();
+  return system_now() + kWriteEvery;
+}
+
+Result<> DiskWriter::health() const { return failing_ ? fail("cannot write to the disk") : overdue_.check(); }
+
+void DiskWriter::store(const std::filesystem::path& folder, const wire::Credential& renewal,
+                       std::function<void()> stored) {
+  if (!taken_in_ || !overdue_.within(kWriteEvery)) return;
+  disk_.loop().post([this, folder, renewal, trust = car_.core().trust(), stored = std::move(stored),
+                     job = overdue_.begin("writing to the disk")] {
+    const Result<> outcome = store_renewal(folder, renewal, trust);
+    if (outcome) return loop_.post(stored);
+    if (failures_++ == 0) spdlog::error("cannot keep a renewed credential: {}", outcome.error().message);
+  });
+}
+
+void DiskWriter::take_in(const CarState& recovered) {
+  car_.change().restore(recovered.entries, recovered.revocations);
+  files_recovered_ = recovered.files_recovered;
+  taken_in_ = true;
+}
+
+// Once stopped they stay so, since a trace with a hole would mislead.
+Result<> DiskWriter::write_traces(const FileAdditions& traces) {
+  if (traces.empty() || traces_stopped_) return {};
+  const std::filesystem::path folder = traces.begin()->first.parent_path();
+  std::error_code unknown;
+  traces_stopped_ = !has_room_for_traces(std::filesystem::space(folder, unknown));
+  if (!traces_stopped_) return append_to_files(traces);
+  spdlog::warn("{}: its disk is nearly full, so no more of this drive is recorded", folder.string());
+  return {};
+}
+
+void DiskWriter::write() {
+  if (!taken_in_) return;
+  CarState state{.entries = car_.entries_to_store(), .files_recovered = files_recovered_};
+  for (uint32_t version = revocations_known_; auto record = car_.core().trust().revocations_after(version);
+       ++version)
+    state.revocations.push_back(std::move(*record));
+
+  FileAdditions traces;
+  if (recorder_ != nullptr) {
+    std::map<CarId, std::optional<StreamId>> watched;
+    for (const WatchStatus& watch : watches_.status()) watched[watch.car];
+    for (const car::HeardOffer& offer : car_.core().offers(car_.now()))
+      if (watched.contains(offer.car)) watched[offer.car] = offer.stream;
+    traces = recorder_->collect(watched);
+  }
+
+  disk_.loop().post([this, state = std::move(state), traces = std::move(traces),
+                     job = overdue_.begin("writing to the disk")] {
+    const Result<> outcome = file_->save(state).and_then([&] { return write_traces(traces); });
+    if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
+    failing_ = !outcome;
+    failures_ += outcome ? 0 : 1;
+    if (const std::optional<CarState> more = file_->recover()) loop_.post([this, more] { take_in(*more); });
+  });
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,267 @@
+#include "node/car/display/raw_output.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "base/background.h"
+#include "base/file.h"
+#include "media/display/display.h"
+#include "media/display/overlay.h"
+#include "node/car/display/raw_pipe.h"
+#include "node/car/display/renderer.h"
+#include "node/io/ask.h"
+#include "node/io/clock.h"
+#include "node/io/loop_thread.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr std::string_view kFrameMark = "FRAME\n";
+// No event says that a reader has come, or that it has emptied the pipe.
+constexpr Duration kReaderPoll = 50ms;
+constexpr Duration kRoadPoll = 1ms;
+constexpr Duration kLostViewPoll = 10ms;
+constexpr Duration kRefreshMax = 50ms;  // of a screen that paces its reader
+constexpr Duration kFarewellMax = 100ms;
+
+constexpr Duration kWakeTime = 500us;  // of a reader that is waiting
+
+// How long the reader may take to copy a picture out: as long as a quick one does, or as this one lately did.
+class ReadTime {
+ public:
+  explicit ReadTime(size_t bytes) : least_(500us + Duration(bytes / 1200)) {}
+
+  void note(Duration taken, Instant now) {
+    const Duration excess = std::min(taken - least_, kExcessMax);
+    wears_off_at_ = std::max(wears_off_at_.load(), now + excess * kWearsOffIn);
+  }
+  Duration at(Instant now) const {
+    return least_ + (std::max(wears_off_at_.load(), now) - now) / kWearsOffIn;
+  }
+
+ private:
+  static constexpr Duration kExcessMax = 4ms;  // more was a stall, and predicts nothing
+  static constexpr int kWearsOffIn = 2000;     // times the excess
+
+  Duration least_;
+  std::atomic<Instant> wears_off_at_ = kLongAgo;
+};
+
+// The pipe never holds bytes of two pictures, so what the reader has left there can be taken back. A picture
+// counts only once the reader has the whole of it.
+class RawOutput final : public Screen {
+ public:
+  RawOutput(std::filesystem::path path, media::PictureSize size)
+      : path_(std::move(path)), size_(size), task_(thread_.loop(), [this] { return cycle(); }) {
+    thread_.loop().post(run_promptly);
+    thread_.start();
+  }
+
+  // The reader is left with a lost view, and not a frozen road.
+  ~RawOutput() override {
+    thread_.loop().post([this] {
+      withdraw();
+      for (const Instant until = system_now() + kFarewellMax; pipe_ && system_now() < until;) {
+        cycle();
+        if (current_.pages ? !current_.is_road() && sent_ == bytes_ : lost_at_ != kLongAgo) break;
+        std::this_thread::sleep_for(kRoadPoll);
+      }
+      if (current_.is_road()) pipe_->take_back();
+    });
+    thread_.finish();
+  }
+
+  Takes takes() const override { return Takes::kPictures; }
+  Duration handover_time() const override { return kWakeTime + read_time_.at(system_now()); }
+  bool shows(Codec codec) const override { return is_vp8(codec); }
+
+  Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt& later) override {
+    if (picture == nullptr) return Delivery::kUndecoded;
+    if (!has_reader_) return Delivery::kNoPlayer;
+    std::shared_ptr<Pages> pages = ask_at_once(thread_.loop(), [this] { return std::move(spare_); });
+    pages = picture->size() == size_ ? filled(*picture, std::move(pages))
+                                     : filled(media::scaled_with_bars(*picture, size_), std::move(pages));
+    thread_.loop().dispatch([this, item = Item{std::move(pages), frame.deadline, later}]() mutable {
+      settle(next_, Delivery::kUnread);
+      next_ = std::move(item);
+      task_.wake();  // also if this throws
+      task_.wake(cycle());
+    });
+    return Delivery::kPending;
+  }
+
+  void blank() override {
+    ask_at_once(thread_.loop(), [this] {
+      withdraw();
+      task_.wake(cycle());
+    });
+  }
+
+  void annotate(const Notes& notes) override {
+    thread_.loop().post([this, reason = notes.lost_reason] {
+      if (std::exchange(lost_reason_, reason) == reason) return;
+      lost_view_.reset();
+      if (!reader_has_road_) lost_at_ = kLongAgo;
+      task_.wake();
+    });
+  }
+
+ private:
+  struct Item {
+    bool is_road() const { return deadline != kNever; }
+
+    std::shared_ptr<Pages> pages;  // null if there is no picture
+    Instant deadline = kNever;
+    Receipt receipt;
+    bool withdrawn = false;  // the view has been blanked since
+  };
+
+  std::shared_ptr<Pages> filled(const media::Picture& picture, std::shared_ptr<Pages> pages = {}) const {
+    if (!pages) pages = std::make_shared<Pages>(bytes_);
+    std::memcpy(pages->bytes().data(), kFrameMark.data(), kFrameMark.size());
+    std::memcpy(pages->bytes().data() + kFrameMark.size(), picture.bytes().data(), picture.bytes().size());
+    return pages;
+  }
+
+  static void settle(Item& item, Delivery delivery, Instant at = system_now()) {
+    if (const Item done = std::exchange(item, {}); done.receipt) done.receipt(delivery, at);
+  }
+
+  void withdraw() {
+    settle(next_, Delivery::kWithdrawn);
+    current_.withdrawn = current_.is_road();
+    lost_at_ = kLongAgo;
+  }
+
+  Instant cycle() {
+    if (current_.pages) review_current(system_now());
+    if (pipe_ && pipe_->reader_left()) disconnect(Delivery::kNoPlayer);
+    if (!pipe_) connect();
+    has_reader_ = pipe_ && !cut_short_;
+    if (!has_reader_) {
+      settle(next_, Delivery::kNoPlayer);
+      return system_now() + kReaderPoll;
+    }
+    choose_current();
+    if (current_.pages) sent_ += pipe_->write(current_.pages->bytes().subspan(sent_));
+    // Fresh pages are slow to get, so that is done between roads.
+    if (!current_.is_road() && !next_.pages && !spare_) spare_ = std::make_shared<Pages>(bytes_);
+
+    const Instant now = system_now();
+    if (current_.is_road() && now < begin_by(current_)) return std::min(now + kRoadPoll, begin_by(current_));
+    if (current_.is_road() || next_.pages) return now + kRoadPoll;
+    return current_.pages || now >= lost_at_ ? now + kLostViewPoll : lost_at_;
+  }
+
+  Instant begin_by(const Item& road) const { return road.deadline - read_time_.at(system_now()); }
+
+  // Nothing slow lies between this reading of the clock and a road's first byte.
+  void choose_current() {
+    const bool free = !current_.pages && pipe_->unread() == 0;
+    const Instant now = system_now();
+    if (next_.pages && now + kWakeTime > begin_by(next_))
+      settle(next_, free ? Delivery::kLate : Delivery::kUnread);
+    if (!free || (!next_.pages && now < lost_at_)) return;
+    // The pipe is empty for an instant between two roads, and a paced reader may come just then each time. So
+    // the first lost view after a road goes ahead of the next, and stays for one refresh.
+    const bool first_lost = now >= lost_at_ && lost_stays_until_ == kNever;
+    if (first_lost) lost_stays_until_ = now + kRefreshMax;
+    const bool road = next_.pages && !first_lost;
+    if (!road && !lost_view_) lost_view_ = filled(media::lost_view(size_, lost_reason_), std::move(spare_));
+    current_ = road ? std::exchange(next_, {}) : Item{lost_view_};
+    unread_at_ = untouched_at_ = now;
+  }
+
+  // A picture that the reader has not begun gives way to a newer one, and goes when it could no longer be
+  // read in time.
+  void review_current(Instant now) {
+    size_t read = sent_ - pipe_->unread();
+    const bool expired = current_.is_road() && now >= begin_by(current_);
+    const bool displaced = next_.pages && (current_.is_road() || now >= lost_stays_until_);
+    const bool gives_way = read <= kFrameMark.size() && (displaced || expired || current_.withdrawn);
+    const bool stalled =
+        current_.is_road() && now - media::kViewLostAfter > current_.deadline - kFrameDeadline;
+    if (read < bytes_ && (gives_way || stalled)) read = sent_ -= pipe_->take_back();
+
+    if (read == bytes_) {
+      if (!current_.withdrawn) lost_at_ = unread_at_ + media::kViewLostAfter;
+      reader_has_road_ = current_.is_road();
+      lost_stays_until_ = reader_has_road_ ? kNever : kLongAgo;
+      sent_ = 0;
+      settle(current_, Delivery::kTaken, unread_at_);
+    } else if (gives_way && read <= kFrameMark.size()) {
+      settle(current_, current_.withdrawn ? Delivery::kWithdrawn : Delivery::kUnread);
+    } else if (stalled) {
+      cut_short();
+    } else {
+      unread_at_ = now;
+      if (read <= kFrameMark.size())
+        untouched_at_ = now;
+      else if (current_.is_road())
+        read_time_.note(now - untouched_at_ + kRoadPoll / 2, now);
+    }
+  }
+
+  // Any bytes that completed this picture would put an old road on the screen. So the stream ends inside it.
+  void cut_short() {
+    spdlog::warn("{}: its reader stalled inside a picture, and must open the pipe again", path_.string());
+    if (pipe_->is_private()) return disconnect(Delivery::kUnread);
+    settle(current_, Delivery::kUnread);
+    cut_short_ =
+        true;  // A new stream in the same pipe could be taken for the rest, until this reader has gone.
+  }
+
+  void connect() {
+    Result<std::optional<RawPipe>> opened = RawPipe::open(path_, bytes_);
+    const std::string trouble = opened ? "" : opened.error().message;
+    if (std::exchange(trouble_, trouble) != trouble && !opened) spdlog::error("{}", trouble);
+    if (!opened || !*opened) return;
+    task_.watch_for_room((*opened)->descriptor());
+    pipe_ = std::move(*opened);
+    write_all(pipe_->descriptor(),
+              fmt::format("YUV4MPEG2 W{} H{} F30:1 Ip A1:1 C420jpeg\n", size_.width, size_.height));
+    lost_at_ = kLongAgo;
+  }
+
+  void disconnect(Delivery of_current) {
+    task_.unwatch(pipe_->descriptor());
+    pipe_.reset();
+    settle(current_, of_current);
+    sent_ = 0;
+    cut_short_ = false;
+    lost_stays_until_ = kLongAgo;
+  }
+
+  const std::filesystem::path path_;
+  const media::PictureSize size_;
+  const size_t bytes_ = kFrameMark.size() + media::Picture::bytes_in(size_);
+  ReadTime read_time_{bytes_};
+  std::shared_ptr<Pages> spare_;
+  std::shared_ptr<Pages> lost_view_;
+  std::optional<RawPipe> pipe_;
+  std::atomic<bool> has_reader_ = false;
+  bool cut_short_ = false;
+  bool reader_has_road_ = false;
+  std::string trouble_;
+  Item current_;
+  size_t sent_ = 0;       // of the current picture
+  Instant unread_at_;     // when the reader was last seen not to have all of it
+  Instant untouched_at_;  // and not to have begun it
+  Item next_;
+  Instant lost_at_ = kLongAgo;  // unless the reader has taken another picture by then, the view is lost
+  Instant lost_stays_until_ = kLongAgo;  // kNever while none has been offered since the reader's last road
+  std::string lost_reason_;
+  LoopThread thread_;
+  Task task_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Screen>> open_raw_output(const std::filesystem::path& pipe, media::PictureSize size) {
+  if (const Result<> made = RawPipe::make(pipe); !made) return fail(made.error());
+  std::error_code ignored;
+  return std::make_unique<RawOutput>(std::filesystem::canonical(pipe, ignored), size);
+}
+
+}  // namespace sidelink::node

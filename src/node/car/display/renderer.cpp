@@ -1,0 +1,53 @@
+#include "node/car/display/renderer.h"
+
+namespace sidelink::node {
+
+// Two streams may use the same numbers, so half a frame of one must not be taken for the other's.
+media::TileDecoder& Renderer::tiles_of(StreamId stream) {
+  if (std::exchange(stream_, stream) != stream) tiles_ = {};
+  return tiles_;
+}
+
+void Renderer::decode_piece(const ReceivedPiece& piece, bool encodes_again) {
+  // A piece that fails here is tried again with its whole frame, and the failure is reported then.
+  const Result<media::DecodedFrame> tile =
+      tiles_of(piece.stream).decode_piece(piece.number, piece.reference, piece.bytes);
+  if (tile && encodes_again) encoder_.prepare(*tile->picture, tile->window);
+}
+
+Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, std::string caption,
+                                               std::string warning) {
+  const media::Overlay overlay{marking_.of(frame.coverage, frame.deadline), std::move(caption),
+                               std::move(warning)};
+  if (frame.codec == Codec::kVp8) return render_plain(frame.bytes, overlay);
+  const auto draw = [&](const media::DecodedFrame& decoded) -> const media::Picture* {
+    media::draw_overlay(*decoded.picture, overlay);
+    return decoded.picture;
+  };
+  return tiles_of(frame.stream).decode(frame.number, frame.reference, frame.bytes).map(draw);
+}
+
+Result<const media::Picture*> Renderer::render_plain(ByteView frame, const media::Overlay& overlay) {
+  Result<const media::Picture*> picture = plain_.decode(frame);
+  if (!picture || overlay.empty()) return picture;
+  canvas_ = **picture;
+  media::draw_overlay(canvas_, overlay);
+  return &canvas_;
+}
+
+Result<ReceivedFrame> Renderer::encode_again(const ReceivedFrame& frame, const media::Picture& picture,
+                                             bool key_wanted) {
+  return encoder_.encode(picture, key_wanted).map([&](media::PlainVp8Frame plain) {
+    const FrameNumber before = std::exchange(encoded_last_, frame.number);
+    return ReceivedFrame{.sender = frame.sender,
+                         .stream = frame.stream,
+                         .codec = Codec::kVp8,
+                         .number = frame.number,
+                         .reference = plain.key ? std::nullopt : std::optional(before),
+                         .deadline = frame.deadline,
+                         .bytes = std::move(plain.bytes),
+                         .coverage = frame.coverage};
+  });
+}
+
+}  // namespace sidelink::node

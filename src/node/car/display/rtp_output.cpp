@@ -1,0 +1,168 @@
+#include "node/car/display/rtp_output.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
+
+#include <atomic>
+
+#include "base/background.h"
+#include "base/file.h"
+#include "base/hash.h"
+#include "media/rtp/rtp_output.h"
+#include "node/io/ask.h"
+#include "node/io/ask_disk.h"
+#include "node/io/clock.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr Duration kSendTime = 500us;  // from reading the clock until a frame's last packet has left
+
+// A player takes a new SSRC for a second stream and a new port for a clash, and may drop packets whose
+// numbers have gone back. So all three outlast a restart: in shared memory, since video must not wait for a
+// disk.
+class Numbering {
+ public:
+  struct Kept {
+    uint16_t port = 0;
+    uint16_t sequence = 0;
+  };
+
+  explicit Numbering(std::string_view output)
+      : name_(content_hash(bytes_of(output))),
+        memory_(shm_open(fmt::format("/sidelink-rtp-{:016x}", name_).c_str(), O_RDWR | O_CREAT, 0600)) {
+    if (!keep(kept()))
+      spdlog::warn(
+          "cannot keep an RTP output's numbers in /dev/shm, so its player may not outlast a restart: {}",
+          last_error());
+  }
+
+  uint32_t ssrc() const { return static_cast<uint32_t>(name_); }
+  Kept kept() const {
+    Kept kept;
+    return pread(memory_.get(), &kept, sizeof kept, 0) == sizeof kept ? kept : Kept{};
+  }
+  bool keep(Kept kept) const { return pwrite(memory_.get(), &kept, sizeof kept, 0) == sizeof kept; }
+
+ private:
+  uint64_t name_;
+  Descriptor memory_;
+};
+
+// Has a timer of its own, because the player must go on being told that the view is lost after a watch ends.
+class RtpScreen final : public Screen {
+ public:
+  RtpScreen(std::unique_ptr<UdpSocket> socket, const Address& player, Codec codec, Numbering numbering)
+      : socket_(std::move(socket)),
+        player_(player),
+        codec_(codec),
+        numbering_(std::move(numbering)),
+        output_(codec, numbering_.ssrc(), numbering_.kept().sequence),
+        timer_(thread_.loop(), [this] { return tick(system_now()); }) {
+    thread_.loop().post(run_promptly);
+    thread_.start();
+  }
+
+  ~RtpScreen() override {
+    thread_.finish();
+    output_.blank();  // no later picture will come
+    tick(system_now());
+  }
+
+  bool shows(Codec codec) const override { return codec_ == Codec::kVp8 ? is_vp8(codec) : codec == codec_; }
+  Takes takes() const override { return Takes::kBitstream; }
+  Duration handover_time() const override { return kSendTime; }
+  bool wants_regular_keys() const override { return true; }
+  Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt&) override {
+    if (pass(frame)) return refused_ ? Delivery::kNoPlayer : Delivery::kSent;
+    return system_now() + kSendTime > frame.deadline ? Delivery::kLate : Delivery::kUndecoded;
+  }
+  void skip(const ReceivedFrame& frame) override { pass(frame); }
+
+  void blank() override {
+    thread_.loop().dispatch([this] {
+      output_.blank();
+      timer_.wake(tick(system_now()));
+    });
+  }
+
+  bool needs_key() override {
+    return ask_at_once(thread_.loop(), [this] { return output_.needs_key(); });
+  }
+
+  void annotate(const Notes& notes) override {
+    thread_.loop().post([this, reason = notes.lost_reason] { output_.set_lost_reason(reason); });
+  }
+
+ private:
+  bool pass(const ReceivedFrame& frame) {
+    return ask_at_once(thread_.loop(), [&] {
+      const bool fresh = output_.on_frame(frame, system_now() + kSendTime).value_or(false);
+      transmit();
+      if (refused_) timer_.wake(output_.next_wakeup());
+      return fresh;
+    });
+  }
+
+  // A frame can only set a wake-up a whole kViewLostAfter ahead, so looking twice as often misses none.
+  Instant tick(Instant now) {
+    output_.tick(now);
+    transmit();
+    return std::min(output_.next_wakeup(), now + media::kViewLostAfter / 2);
+  }
+
+  void transmit() {
+    numbering_.keep({port_, output_.next_sequence()});
+    const auto datagrams = output_.take_datagrams();
+    if (datagrams.empty()) return;
+    for (const Bytes& datagram : datagrams) socket_->send(player_, datagram);
+    socket_->flush();
+    const bool refused = !socket_->unsent().empty();
+    if (refused) output_.note_unsent();
+    refused_ = refused;
+    const std::string trouble = refused ? socket_->send_error() : "";
+    if (std::exchange(said_, trouble) == trouble) return;
+    refused ? spdlog::warn("cannot send RTP to {}: {}", to_string(player_), trouble)
+            : spdlog::info("sending RTP to {}", to_string(player_));
+  }
+
+  std::unique_ptr<UdpSocket> socket_;
+  uint16_t port_ = socket_->local_address().port;
+  Address player_;
+  std::atomic<bool> refused_ = false;  // some of the last datagrams were
+  std::string said_;                   // why they were
+  Codec codec_;
+  Numbering numbering_;
+  media::RtpOutput output_;
+  LoopThread thread_;
+  Task timer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Screen>> open_rtp_output(const OutputConfig& config,
+                                                const std::filesystem::path& data) {
+  const auto resolve = [data] {
+    std::error_code ignored;
+    return std::filesystem::weakly_canonical(data, ignored);
+  };
+  Numbering numbering(ask_disk(resolve, data.lexically_normal()).string() + to_string(*config.rtp));
+  auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}});
+  if (!socket) socket = UdpSocket::open({});
+  if (!socket) return fail(socket.error());
+  if (!config.sdp.empty()) {
+    const std::string sdp = media::write_sdp(config.codec, ip_to_string(*config.rtp), config.rtp->port);
+    const std::string with_source = sdp + media::write_sdp_source(numbering.ssrc());
+    const auto write = [path = config.sdp, sdp, with_source] {
+      const Result<std::string> found = read_file(path);
+      const Result<> written = found == with_source ? Result<>() : write_file_atomically(path, with_source);
+      // The disk may be read-only, and a file that names no source will do.
+      return found == sdp ? Result<>() : written;
+    };
+    if (const Result<> written = ask_disk(write, Result<>()); !written) return fail(written.error());
+  }
+  return std::make_unique<RtpScreen>(std::move(*socket), *config.rtp, config.codec, std::move(numbering));
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,290 @@
+#include "node/car/display/view.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/io/ask.h"
+#include "node/io/busy.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr int kBacklogMax = 16;
+constexpr Duration kLookEvery = 40ms;
+constexpr Duration kExplainEvery = 1s;  // why a view is lost may change while it is
+// A key frame is slow to encode. So one that can wait follows a frame that came with this much time left,
+// since the next frame is then far off.
+constexpr Duration kTimeForKey = 20ms;
+
+}  // namespace
+
+View::View(Screen& screen, ViewCounters& counters, std::function<void()> on_key_wanted)
+    : screen_(screen),
+      counters_(counters),
+      on_key_wanted_(std::move(on_key_wanted)),
+      timer_(thread_.loop(), [this] { return watch_for_loss(); }) {
+  thread_.start();
+}
+
+View::~View() {
+  end_watch();
+  ask(thread_.loop(), [] {});  // so that the receipts which that brings are in before the end
+  {
+    const std::scoped_lock lock(letterbox_->mutex);
+    letterbox_->open = false;
+  }
+  thread_.finish();
+}
+
+void View::begin_watch() {
+  shown_at_ = system_now();
+  annotate({});
+  thread_.loop().post([this] {
+    watching_ = true;
+    broken_ = true;  // Another view may have had the stream's key frame.
+    absence_.clear();
+    missed_at_ = kLongAgo;
+    explained_at_ = system_now();
+    if (screen_.witness) screen_.witness->lost(kNothingShownYet);
+    timer_.wake();
+  });
+}
+
+void View::end_watch(Notes then) {
+  dropping_ = false;
+  thread_.loop().post([this, then = std::move(then)] {
+    screen_.annotate(notes_ = then);
+    display_ = {};
+    renderer_ = {};
+    broken_ = false;
+    plain_key_at_ = slow_until_ = kLongAgo;
+    keys_needed_ = 0;
+    const bool was_shown = !lost_.exchange(true);
+    ++blanks_;
+    if (was_shown || pending_ > 0) screen_.blank();
+    if (!std::exchange(watching_, false) && !was_shown) return;
+    absence_ = kWatchEnded;
+    record_loss();
+  });
+}
+
+void View::explain_absence(std::string reason) {
+  thread_.loop().post([this, reason = std::move(reason)] {
+    absence_ = reason;
+    record_loss();
+  });
+}
+
+// A piece that is dropped costs only time, because its frame brings it again.
+void View::offer(ReceivedPiece piece) {
+  const bool ours = piece.codec == Codec::kVp8Tiles;
+  if (!(ours ? renders(piece.codec) : screen_.wants_pieces()) || dropping_ || piece_backlog_ >= kBacklogMax)
+    return;
+  ++piece_backlog_;
+  thread_.loop().post([this, ours, piece = std::move(piece)] {
+    --piece_backlog_;
+    if (broken_ && piece.reference) return;
+    const Busy busy("decoding a picture");
+    if (display_.tick_before(decode_time_, system_now())) blank();
+    if (ours)
+      renderer_.decode_piece(piece, screen_.takes() == Screen::Takes::kBitstream);
+    else
+      screen_.decode_piece(piece);
+  });
+}
+
+void View::offer(ReceivedFrame frame, std::shared_ptr<FrameAccount> account) {
+  if (backlog_ >= kBacklogMax) {
+    note_missed(ViewTrouble::kUndecoded);
+    dropping_ = true;
+    return;
+  }
+  ++backlog_;
+  if (!frame.reference) ++keys_offered_;
+  thread_.loop().post([this, frame = std::move(frame), after_gap = std::exchange(dropping_, false),
+                       way = std::make_shared<Passage>(system_now(), std::move(account))]() mutable {
+    const Way passage =
+        std::move(way);  // The frame's account is closed with its delivery, and not with the batch.
+    broken_ = broken_ || after_gap;
+    const Instant missed_before = missed_at_;
+    try {
+      present(frame, passage);
+    } catch (const std::system_error& error) {
+      if (!broken_) spdlog::error("cannot show a picture: {}", error.what());
+      give_up();
+    }
+    if (passage->offered <= frame.deadline && missed_at_.load() != missed_before) {
+      const Instant now = system_now();
+      if (now - passage->offered > media::kDecodeAllowedMax) slow_.note(now);
+      if (slow_.lasts(now)) slow_until_ = now + kExplainAfter / 2;
+    }
+    --backlog_;
+    timer_.wake(watch_for_loss());
+  });
+}
+
+void View::refuse(std::string reason) {
+  thread_.loop().post([this, reason = std::move(reason)] {
+    if (!reason.empty()) screen_.refuse(reason);
+    absence_ = reason;
+    record_loss();
+  });
+}
+
+void View::annotate(Notes notes) {
+  thread_.loop().post([this, notes = std::move(notes)] {
+    const bool other_words = notes.lost_reason != notes_.lost_reason;
+    screen_.annotate(notes_ = notes);
+    if (other_words && watching_) record_loss();
+    if (lost_ && screen_.witness) screen_.witness->blanked(notes_.lost_reason);
+  });
+}
+
+// Plain VP8 goes to a decoder beyond the screen as it is, and tiles cannot.
+bool View::renders(Codec codec) const {
+  if (screen_.takes() == Screen::Takes::kPictures) return is_vp8(codec);
+  return screen_.takes() == Screen::Takes::kBitstream && codec == Codec::kVp8Tiles;
+}
+
+void View::present(const ReceivedFrame& frame, const Way& way) {
+  const Busy busy("showing a picture");
+  if (broken_ && frame.reference) return give_up();
+  broken_ = false;
+  if (!frame.reference) ++keys_presented_;
+  if (display_.tick_before(decode_time_, system_now())) blank();
+  // The screen's decoder then holds something other than the last frame that was encoded again here.
+  if (std::exchange(stream_, frame.stream) != frame.stream || !renders(frame.codec)) plain_key_at_ = kLongAgo;
+  if (!renders(frame.codec)) {
+    if (!screen_.decode(frame)) return give_up();
+    if (screen_.witness) screen_.witness->decoding(frame);
+    show_if_in_time(frame, nullptr, way);
+    if (screen_.needs_key()) want_key();
+    return;
+  }
+  const Result<const media::Picture*> picture =
+      renderer_.render(frame, screen_.wants_caption() ? notes_.caption : "", notes_.warning);
+  if (!picture) return give_up();
+  if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, way);
+  present_as_plain_vp8(frame, **picture, way);
+}
+
+// The screen's decoder builds on our frames and not on the sender's, so its key frames are made here.
+void View::present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, const Way& way) {
+  const Instant now = system_now();
+  if (now > frame.deadline) return note_missed(ViewTrouble::kLate);
+  const auto encode = [&](bool key_wanted) {
+    Result<ReceivedFrame> plain = renderer_.encode_again(frame, picture, key_wanted);
+    if (plain && !screen_.decode(*plain)) plain = fail("the screen's decoder failed");
+    if (plain && screen_.witness) screen_.witness->decoding(*plain);
+    if (!plain || !plain->reference) plain_key_at_ = plain ? now : kLongAgo;
+    return plain;
+  };
+  const Result<ReceivedFrame> plain = encode(plain_key_at_ == kLongAgo || screen_.needs_key());
+  if (!plain) return note_missed(ViewTrouble::kUndecoded);
+  show_if_in_time(*plain, nullptr, way);
+
+  // A regular key frame repeats the picture that has just gone, and is not shown, so it delays no picture.
+  const Duration key_gap = frame.deadline - now > kTimeForKey ? kRegularKeyGap / 2 : kRegularKeyGap;
+  if (!screen_.wants_regular_keys() || now - plain_key_at_ <= key_gap) return;
+  if (const Result<ReceivedFrame> key = encode(true)) screen_.skip(*key);
+}
+
+void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, const Way& way) {
+  const Instant now = system_now();
+  decode_time_ = now - way->offered + screen_.handover_time();
+  if (display_.admit(frame, now + screen_.handover_time()) != media::Showing::kShown) {
+    screen_.skip(frame);
+    return note_missed(ViewTrouble::kLate);
+  }
+  way->blanks_before = blanks_;
+  const Delivery delivery = screen_.show(frame, picture, receipt_for(way));
+  way->showing = {frame.sender, frame.coverage, notes_.caption, notes_.warning, nullptr, picture == nullptr};
+  if (screen_.witness && delivery <= Delivery::kPending)
+    way->showing.picture = screen_.witness->copy(picture);
+  if (delivery == Delivery::kPending)
+    ++pending_;
+  else
+    settle(*way, delivery, now);
+}
+
+Receipt View::receipt_for(const Way& way) {
+  return [this, way, letterbox = letterbox_](Delivery delivery, Instant at) {
+    const std::scoped_lock lock(letterbox->mutex);
+    if (!letterbox->open) return;
+    thread_.loop().post([this, way, delivery, at] {
+      --pending_;
+      settle(*way, delivery, at);
+      timer_.wake(watch_for_loss());
+    });
+  };
+}
+
+void View::settle(const Passage& passage, Delivery delivery, Instant at) {
+  if (delivery == Delivery::kLate) return note_missed(ViewTrouble::kLate);
+  if (delivery == Delivery::kUndecoded) return note_missed(ViewTrouble::kUndecoded);
+  if (delivery == Delivery::kNoPlayer) return note_missed(ViewTrouble::kNoPlayer);
+  if (delivery == Delivery::kUnread) return note_missed(ViewTrouble::kSlowPlayer);
+  if (delivery == Delivery::kWithdrawn) return;
+  if (passage.account) passage.account->note_shown();
+  ++counters_.shown;
+  if (!passage.showing.coverage.whole()) ++counters_.narrow;
+  if (screen_.witness) {
+    using enum Witness::Proof;
+    screen_.witness->shown(passage.showing, delivery == Delivery::kTaken  ? kTaken
+                                            : delivery == Delivery::kSent ? kSent
+                                                                          : kNoScreen);
+  }
+  if (passage.blanks_before != blanks_) return record_loss();  // The blank has followed it.
+  lost_ = false;
+  shown_at_ = at;
+  display_.note_shown(at);
+}
+
+void View::note_missed(ViewTrouble cause) {
+  ++(cause == ViewTrouble::kLate        ? counters_.late
+     : cause == ViewTrouble::kUndecoded ? counters_.undecoded
+                                        : counters_.untaken);
+  missed_for_ = cause;
+  missed_at_ = system_now();
+}
+
+void View::give_up() {
+  broken_ = true;
+  note_missed(ViewTrouble::kUndecoded);
+  want_key();
+}
+
+void View::want_key() {
+  keys_needed_ = keys_presented_ + 1;
+  on_key_wanted_();
+}
+
+void View::blank() {
+  if (lost_.exchange(true)) return;
+  ++counters_.lost;
+  ++blanks_;
+  const Busy busy("blanking a view");
+  screen_.blank();
+  record_loss();
+}
+
+void View::record_loss() {
+  if (!lost_ || !screen_.witness) return;
+  explained_at_ = system_now();
+  screen_.witness->blanked(notes_.lost_reason);
+  if (!absence_.empty()) return screen_.witness->lost(absence_);
+  if (missed_at_.load() > std::max(shown_at_.load(), explained_at_ - kExplainEvery))
+    return screen_.witness->lost(describe(missed_for_));
+  screen_.witness->lost(notes_.lost_reason.empty() ? "no whole frame arrives in time" : notes_.lost_reason);
+}
+
+Instant View::watch_for_loss() {
+  const Instant now = system_now();
+  if (display_.tick(now)) blank();
+  // A timer stands still while the machine is suspended, and the old picture must not outlast that for long.
+  if (!lost_) return std::min(display_.next_wakeup(), now + kLookEvery);
+  if (!watching_ || !screen_.witness) return kNever;
+  if (now >= explained_at_ + kExplainEvery) record_loss();
+  return explained_at_ + kExplainEvery;
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,200 @@
+#include "node/car/display/watches.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/car/display/notes.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr Duration kReviewEvery = 200ms;
+constexpr Duration kKeyFrameJourney = 200ms;  // from asking for one to showing it
+
+std::string what_it_needs(Codec codec) {
+  if (is_vp8(codec)) return "VP8, which needs a raw output, or an RTP output with codec = \"vp8\"";
+  if (codec == Codec::kH264) return "H.264, which needs an RTP output with codec = \"h264\"";
+  if (codec == Codec::kGenerated) return "generated frames, which can only be counted";
+  return fmt::format("{} from its own encoder, which needs the library and a decoder for it",
+                     kCodecNames.at(static_cast<size_t>(codec)));
+}
+
+}  // namespace
+
+Watches::Watches(EventLoop& loop, CarProcess& car)
+    : loop_(loop), car_(car), task_(loop, [this] { return review(); }) {}
+
+std::shared_ptr<Outlet> Watches::open(std::shared_ptr<Screen> screen) {
+  const auto ask_for_keys = [this] {
+    // A failure makes the car forget all that it has handed over. A key frame may be among that by now, and
+    // another view may still be building on it.
+    for (const auto& [sender, watch] : watches_) {
+      bool wanted = false;
+      bool flowing = false;
+      for (const auto& [as, viewing] : watch.viewings)
+        if (!watch.unfit(viewing)) (viewing.view->key_wanted() ? wanted : flowing) = true;
+      if (wanted)
+        flowing ? car_.change().ask_for_key_frame(sender) : car_.change().note_decode_failed(sender);
+    }
+  };
+  return std::make_shared<Outlet>(std::move(screen), counters_,
+                                  [this, ask_for_keys] { loop_.post(ask_for_keys); });
+}
+
+bool Watches::has(CarId sender, As as) const {
+  return watches_.contains(sender) && watches_.at(sender).viewings.contains(as);
+}
+
+Result<> Watches::add(CarId sender, As as, const std::shared_ptr<Outlet>& outlet) {
+  if (has(sender, as)) return fail("car {} is already being watched", raw(sender));
+  if (!watches_.contains(sender)) {
+    if (watches_.size() == car::kWatchesMax)
+      return fail("a car can watch at most {} others", car::kWatchesMax);
+    if (Result<> begun = car_.change().watch(sender, car_.now()); !begun) return begun;
+  }
+  watches_[sender].viewings.emplace(as, Viewing{outlet});
+  outlet->view.begin_watch();
+  follow_offers();
+  task_.wake();
+  return {};
+}
+
+std::shared_ptr<Outlet> Watches::remove(CarId sender, As as, Notes then) {
+  if (!has(sender, as)) return nullptr;
+  std::map<As, Viewing>& viewings = watches_.at(sender).viewings;
+  std::shared_ptr<Outlet> outlet = viewings.extract(as).mapped().outlet;
+  outlet->view.end_watch(std::move(then));
+  if (!viewings.empty()) return outlet;
+  watches_.erase(sender);
+  tell_outcomes();
+  car_.change().unwatch(sender, car_.now());
+  car_.troubles().watched.erase(sender);
+  return outlet;
+}
+
+std::optional<CarId> Watches::shown_on(const Outlet& outlet) const {
+  for (const auto& [sender, watch] : watches_)
+    for (const auto& [as, viewing] : watch.viewings)
+      if (viewing.outlet.get() == &outlet) return sender;
+  return std::nullopt;
+}
+
+void Watches::deliver(const ReceivedPiece& piece) {
+  const auto found = watches_.find(piece.sender);
+  if (found == watches_.end()) return;
+  for (const auto& [as, viewing] : found->second.viewings)
+    if (viewing.screen->shows(piece.codec)) viewing.view->offer(piece);
+}
+
+void Watches::deliver(ReceivedFrame frame) {
+  const CarId sender = frame.sender;
+  const auto found = watches_.find(sender);
+  if (found == watches_.end()) return;
+  Watch& watch = found->second;
+  watch.codec = frame.codec;
+  if (frame.codec == Codec::kVp8Tiles && media::is_partial(frame.bytes)) watch.partial_at = system_now();
+  if (!frame.reference) watch.key_at = frame.deadline;
+  // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
+  const bool key_due =
+      frame.codec != Codec::kVp8Tiles && frame.deadline - watch.key_at > kRegularKeyGap - kKeyFrameJourney;
+  auto account = std::make_shared<FrameAccount>(frame, outcomes_);
+  Duration spent{};  // Told a frame late, which saves this thread a wake-up for each.
+  for (auto& [as, viewing] : watch.viewings) {
+    if (watch.unfit(viewing)) continue;
+    viewing.coverage = frame.coverage;
+    viewing.frozen.note_frame(frame.coverage.still, frame.deadline);
+    annotate(sender, viewing);
+    if (key_due && viewing.screen->wants_regular_keys()) car_.change().ask_for_key_frame(sender);
+    spent = std::max(spent, viewing.view->decode_time());
+    viewing.view->offer(frame, account);
+  }
+  account.reset();
+  if (spent > 0us) car_.note_decode_time(sender, spent);
+  tell_outcomes();
+}
+
+void Watches::tell_outcomes() {
+  for (const FrameOutcome& outcome : outcomes_->take()) car_.note_outcome(outcome);
+}
+
+void Watches::set_whereabouts(CarId sender, std::optional<car::Whereabouts> ahead) {
+  if (has(sender, As::kAhead)) watches_.at(sender).viewings.at(As::kAhead).ahead = ahead;
+}
+
+WatchStatus Watches::status_of(CarId sender, const Watch& watch, const Viewing& viewing) const {
+  const car::WatchState state = car_.core().watch_state(sender).value_or(car::WatchState::kWaiting);
+  std::string refusal;
+  if (state == car::WatchState::kRefusedFull)
+    refusal = fmt::format("car {} already has {} receivers", raw(sender), kReceiversMax);
+  if (watch.unfit(viewing))
+    refusal = fmt::format("car {} sends {}", raw(sender), what_it_needs(*watch.codec));
+  const bool lost = viewing.view->lost();
+  return {sender,         state,
+          refusal,        lost,
+          viewing.screen, refusal.empty() ? viewing.reason : refusal,
+          viewing.ahead,  lost ? std::nullopt : std::optional(viewing.coverage)};
+}
+
+std::vector<WatchStatus> Watches::status() const {
+  std::vector<WatchStatus> all;
+  for (const auto& [sender, watch] : watches_)
+    for (const auto& [as, viewing] : watch.viewings) all.push_back(status_of(sender, watch, viewing));
+  return all;
+}
+
+Instant Watches::review() {
+  tell_outcomes();
+  follow_offers();
+  for (auto& [sender, watch] : watches_) {
+    ViewTrouble worst = ViewTrouble::kNone;
+    for (auto& [as, viewing] : watch.viewings) worst = std::max(worst, review(sender, watch, viewing));
+    car_.troubles().watched[sender].view = worst;
+  }
+  return watches_.empty() ? kNever : system_now() + kReviewEvery;
+}
+
+// Video that no screen can show is not worth one of its sender's places, or any repair.
+void Watches::follow_offers() {
+  const std::vector<car::HeardOffer> offers = car_.core().offers(car_.now());
+  for (auto& [sender, watch] : watches_) {
+    const auto offer = std::ranges::find(offers, sender, &car::HeardOffer::car);
+    if (offer != offers.end()) watch.codec = offer->codec;
+    if (offer == offers.end() && !watch.joined) watch.codec.reset();
+    const bool wanted = std::ranges::any_of(
+        watch.viewings, [&found = watch](const auto& each) { return !found.unfit(each.second); });
+    if (wanted == watch.joined) continue;
+    watch.joined = wanted && car_.change().watch(sender, car_.now());
+    if (!wanted) car_.change().unwatch(sender, car_.now());
+  }
+}
+
+void Watches::annotate(CarId sender, Viewing& viewing) {
+  const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
+  if (Notes notes = notes_for(sender, viewing.ahead, trouble, viewing.frozen.stands(trouble));
+      notes != viewing.notes)
+    viewing.view->annotate(viewing.notes = std::move(notes));
+}
+
+ViewTrouble Watches::review(CarId sender, const Watch& watch, Viewing& viewing) {
+  if (viewing.view->lost()) viewing.frozen = {};
+  annotate(sender, viewing);
+  const WatchStatus status = status_of(sender, watch, viewing);
+  const Instant now = system_now();
+  const car::Troubles::Watched& link = car_.troubles().watched[sender];
+  ViewTrouble trouble = diagnose_view(viewing.view->history(), link, now);
+  if (trouble != ViewTrouble::kNone && watch.unfit(viewing)) trouble = ViewTrouble::kOutput;
+  viewing.reason =
+      status.refusal.empty() ? explain_view(sender, status.state, trouble, link.senders(now)) : "";
+  if (now - watch.partial_at < kExplainAfter)
+    viewing.reason =
+        fmt::format("car {} runs 0.3.0, whose small frames leave part of the view out, so they are withheld",
+                    raw(sender));
+  if (const std::string down = car_.radio_down(); !down.empty()) viewing.reason = down;
+  if (!viewing.reason.empty() && viewing.logged.is_news(viewing.reason, now))
+    spdlog::warn("watching: {}", viewing.reason);
+  if (std::exchange(viewing.refusal, status.refusal) == status.refusal) return trouble;
+  if (!status.refusal.empty()) spdlog::warn("refused: {}", status.refusal);
+  viewing.view->refuse(status.refusal);
+  return trouble;
+}
+
+}  // namespace sidelink::node

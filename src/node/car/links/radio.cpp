@@ -1,0 +1,228 @@
+#include "node/car/links/radio.h"
+
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
+#include "base/frame.h"
+#include "node/io/cellular_fence.h"
+#include "node/io/clock.h"
+#include "node/io/routes.h"
+#include "wire/direct.h"
+#include "wire/packet.h"
+
+namespace sidelink::node {
+namespace {
+
+// As the kernel counts them, which is up to twice the payload: some 5 ms of a 24 Mbps radio.
+constexpr size_t kKernelBytesMax = 24 << 10;
+constexpr Duration kBusyPoll = 1ms;
+constexpr Duration kIdlePoll = 100ms;
+
+constexpr Duration kRateJudgedOver = 1s;
+constexpr Duration kBusyMin = kRateJudgedOver / 20;  // a shorter time says little about the rate
+constexpr double kRateMargin = 1.2;                  // for headers, feedback and uneven frames
+
+size_t video_bytes_in(ByteView datagram) {
+  constexpr size_t kWrapBytes = wire::kPacketHeaderBytes + wire::kTagBytes;
+  const std::optional<wire::DirectDatagram> parsed = wire::parse_direct(datagram);
+  return parsed && parsed->kind == wire::Kind::kVideo ? std::max(parsed->body.size(), kWrapBytes) - kWrapBytes
+                                                      : 0;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& options,
+                                           const std::vector<Address>& destinations, double stream_mbps) {
+  std::vector<Lane> lanes(std::max<size_t>(destinations.size(), 1));
+  UdpOptions own = options;
+  for (size_t place = 0; place < lanes.size(); ++place) {
+    Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
+    if (!socket) return fail(socket.error());
+    lanes[place].socket = std::move(*socket);
+    if (place < destinations.size()) note_radio_peer(lanes[place].to = destinations[place]);
+    own.bind.port = 0;  // only the first listens
+  }
+  return std::unique_ptr<Radio>(new Radio(loop, std::move(lanes), stream_mbps));
+}
+
+Radio::Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps)
+    : lanes_(std::move(lanes)),
+      stream_mbps_(stream_mbps),
+      judged_at_(system_now()),
+      task_(loop, [this] { return pump(); }) {
+  find_itself();
+}
+
+void Radio::send(const Address& to, ByteView bytes, Instant send_by) {
+  const auto lane = std::ranges::find(lanes_, to, &Lane::to);
+  SIDELINK_ASSERT(lane != lanes_.end());
+  if (wire::is_request(bytes)) {
+    lane->socket->send_urgent(to, bytes);
+    return lane->socket->flush();
+  }
+  lane->waiting.push_back(
+      {Bytes(bytes.begin(), bytes.end()), std::min(send_by, system_now() + kFrameDeadline)});
+  lane->waiting_bytes += bytes.size();
+}
+
+Instant Radio::pump() {
+  const Instant now = system_now();
+  for (Lane& lane : lanes_) pump(lane, now);
+  if (now - judged_at_ >= kRateJudgedOver) {
+    judged_at_ = now;
+    find_itself();
+    judge_link();
+    judge_rate();
+  }
+  const bool busy = std::ranges::any_of(lanes_, [](const Lane& lane) { return lane.busy_at != kNever; });
+  return now + (busy ? kBusyPoll : kIdlePoll);
+}
+
+void Radio::pump(Lane& lane, Instant now) {
+  // Asking binds the socket again if the interface has been reset.
+  const bool up = lane.socket->is_up();
+  absl::InlinedVector<size_t, 32> video_bytes;  // of each datagram since the last flush
+  size_t in_kernel = lane.socket->queued_bytes();
+  if (in_kernel > 0 && lane.busy_at != kNever) lane.busy_for += now - lane.busy_at;
+  while (!lane.waiting.empty() && (in_kernel < kKernelBytesMax || lane.waiting.front().send_by < now)) {
+    const Waiting& next = lane.waiting.front();
+    if (next.send_by < now) {
+      ++expired_;
+      lane.unaired_bytes += video_bytes_in(next.bytes);
+    } else {
+      lane.socket->send(lane.to, next.bytes);
+      video_bytes.push_back(video_bytes_in(next.bytes));
+      lane.sent_bytes += next.bytes.size();
+      in_kernel += next.bytes.size();
+    }
+    lane.waiting_bytes -= next.bytes.size();
+    lane.waiting.pop_front();
+    if (in_kernel < kKernelBytesMax && !lane.waiting.empty()) continue;
+    lane.socket->flush();
+    const std::span<const size_t> unsent = lane.socket->unsent();
+    for (size_t place = 0; place < video_bytes.size(); ++place) {
+      lane.dead = !up || std::ranges::binary_search(unsent, place);
+      if (lane.dead) lane.unaired_bytes += video_bytes[place];
+    }
+    video_bytes.clear();
+    in_kernel = lane.socket->queued_bytes();
+  }
+  lane.busy_at = in_kernel > 0 ? now : kNever;
+}
+
+// A convoy may share one list of peers. The radio's address can come and go, so this is asked again and
+// again.
+void Radio::find_itself() {
+  if (lanes_.size() < 2) return;
+  const Address own = listener().local_address();
+  Result<Routes> routes = Routes::open();
+  for (Lane& lane : lanes_) {
+    if (lane.to.port != own.port || is_destination(own)) {
+      lane.itself = lane.to == own;
+    } else if (routes) {
+      const std::optional<Routes::Way> way = routes->way_to(lane.to);
+      lane.itself = way && way->local;
+    }
+  }
+}
+
+// A lane whose datagrams never meet the radio is always empty, which says nothing while there is another.
+bool Radio::speaks_for_radio(const Lane& lane) const {
+  const auto remoteness = [](const Lane& each) { return std::pair(each.itself, each.dead); };
+  return remoteness(lane) == remoteness(*std::ranges::min_element(lanes_, {}, remoteness));
+}
+
+// A car that only listens sends nothing that could fail.
+Result<> Radio::reach_a_peer() const {
+  Result<> outcome;
+  if (!listener().interface().empty()) return outcome;
+  for (const Lane& lane : lanes_) {
+    if (!is_destination(lane.to) || lane.itself) continue;
+    outcome = way_off_cellular(lane.to, lane.socket->local_address()).map([](unsigned) {});
+    if (outcome) break;
+  }
+  return outcome;
+}
+
+// Why nothing has left since the last call, if something was to.
+std::optional<std::string> Radio::take_refusal() {
+  std::optional<std::string> refusal;
+  bool sent = false;
+  for (Lane& lane : lanes_) {
+    const PortCounters now = lane.socket->counters();
+    const PortCounters before = std::exchange(lane.judged, now);
+    if (lane.itself) continue;
+    sent |= now.datagrams_out > before.datagrams_out;
+    if (now.send_errors > before.send_errors) refusal = lane.socket->send_error();
+  }
+  return sent ? std::nullopt : refusal;
+}
+
+void Radio::judge_link() {
+  // A driver that restarts may forget the group, and the socket still says that it is a member.
+  if (listener().counters().datagrams_in == lanes_.front().judged.datagrams_in) listener().join_again();
+  const std::optional<std::string> refusal = take_refusal();
+  std::string cause;
+  if (!has_carrier(listener().interface()))
+    cause = "is missing or has no carrier";
+  else if (!listener().bind_error().empty())
+    cause = "cannot be used: " + listener().bind_error();
+  else if (const Result<> reached = reach_a_peer(); !reached)
+    cause = "reaches no peer: " + reached.error().message;
+  else if (refusal)
+    cause = "cannot send: " + *refusal;
+  if (!cause.empty()) {
+    const std::string& name = listener().interface();
+    cause = fmt::format("the direct link is down: {} {}", name.empty() ? "the radio" : name, cause);
+  }
+  if (std::exchange(down_, cause) == cause) return;
+  cause.empty() ? spdlog::info("the radio is back") : spdlog::warn("{}", cause);
+}
+
+// A peer that is absent holds up only its own lane, so the best lane speaks for the radio.
+void Radio::judge_rate() {
+  double best_mbps = 0;
+  for (Lane& lane : lanes_) {
+    const Duration busy = std::exchange(lane.busy_for, 0us);
+    const double bits = 8.0 * static_cast<double>(std::exchange(lane.sent_bytes, 0));
+    if (speaks_for_radio(lane))
+      best_mbps = std::max(best_mbps, busy < kBusyMin ? INFINITY : bits / 1e6 / to_seconds(busy));
+  }
+  const bool was_slow = !slow_.empty();
+  slow_.clear();
+  if (best_mbps < kRateMargin * stream_mbps_) {
+    slow_ = fmt::format(
+        "the radio is too slow: it carries {:.1f} Mbps, and the stream needs {:.1f}. The channel is crowded, "
+        "or "
+        "multicast goes at the lowest rate",
+        best_mbps, kRateMargin * stream_mbps_);
+    if (!was_slow) spdlog::warn("{}", slow_);
+  } else if (was_slow) {
+    spdlog::info("the radio keeps up again");
+  }
+}
+
+size_t Radio::queued_bytes() const {
+  size_t least = SIZE_MAX;
+  for (const Lane& lane : lanes_)
+    if (speaks_for_radio(lane)) least = std::min(least, lane.waiting_bytes + lane.socket->queued_bytes());
+  return least;
+}
+
+// Video counts once, however many peers it is sent to, so the best lane speaks for the radio.
+Port::Unaired Radio::take_unaired() {
+  Unaired all{SIZE_MAX, true};
+  for (Lane& lane : lanes_) {
+    const size_t unaired = std::exchange(lane.unaired_bytes, 0);
+    if (speaks_for_radio(lane)) all = {std::min(all.video_bytes, unaired), all.dead && lane.dead};
+  }
+  return all;
+}
+
+PortCounters Radio::counters() const {
+  PortCounters all{.expired = expired_};
+  for (const Lane& lane : lanes_) all += lane.socket->counters();
+  return all;
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,75 @@
+// Frames that the car's own encoder makes. It is told before each what to refer to and how large to make it.
+#pragma once
+
+#include "media/codec/settings.h"
+#include "node/car/source/feed.h"
+#include "node/car/source/horizon_memory.h"
+
+namespace sidelink::node {
+
+struct OwnEncoder {
+  Codec codec = Codec::kOther;
+  bool chained = false;
+  bool narrows = false;  // it can make a smaller frame by softening it. If not, it is never asked for one
+};
+
+// As SidelinkAdvice in the library's header, which explains each.
+struct Advice {
+  bool watched = false;
+  bool key_wanted = true;
+  uint64_t safe = 0;
+  size_t bytes = 0;
+  bool small = false;
+};
+
+class EncodedFeed final : public Feed {
+ public:
+  // Of the settings it takes the usual rate, the frame rate and the floor.
+  static Result<std::unique_ptr<Feed>> open(EventLoop& loop, CarProcess& car, const OwnEncoder& encoder,
+                                            const media::EncoderSettings& settings);
+
+  Advice advise(Instant capture);
+  // The sharp part of the picture that was last advised on: the band, if that share is under 1. The pixels
+  // are needed only while no horizon has been given.
+  Result<Coverage> advise_coverage(media::PictureSize size, const media::Picture* picture, double share_max);
+  Result<> declare(const Coverage& coverage);  // of the frame whose last piece is sent next
+  // A frame, or with `more` a piece of one.
+  Result<> send(ByteView bytes, Instant capture, uint32_t reference_distance, bool more);
+
+ private:
+  struct Begun {
+    Instant capture;
+    uint32_t reference_distance = 0;
+    size_t bytes = 0;
+    size_t pieces = 0;
+  };
+
+  EncodedFeed(EventLoop& loop, CarProcess& car, const SourceInfo& source,
+              const media::EncoderSettings& settings)
+      : Feed(loop),
+        chained_(source.chained),
+        usual_bytes_(static_cast<size_t>(source.fixed_bytes_per_s / settings.format.fps)),
+        memory_(settings.horizon_file, finder_),
+        stream_(loop, car, *this, source) {}
+
+  Result<> check_start(Instant capture, uint32_t reference_distance) const;
+
+  const bool chained_;
+  const size_t usual_bytes_;
+  uint64_t sent_ = 0;             // frames
+  std::optional<Advice> advice_;  // for the next frame, until that is sent
+  Narrowing cause_ = Narrowing::kNone;
+  bool full_frames_only_ = false;
+  Narrowing reduced_for_ = Narrowing::kNone;
+  Instant advised_for_;            // the capture of the next frame
+  Instant reduced_at_ = kLongAgo;  // that of the last one that had to be reduced
+  std::optional<Coverage> declared_;
+  std::optional<Begun> begun_;  // a frame whose last piece is still to come
+  media::HorizonFinder finder_;
+  HorizonMemory memory_;
+  Instant capture_last_ = kLongAgo;
+  Instant key_last_ = kLongAgo;
+  StreamHandle stream_;
+};
+
+}  // namespace sidelink::node

@@ -1,0 +1,62 @@
+// Uncompressed pictures on their way through our encoder. Each piece is sent while the next is being made.
+#pragma once
+
+#include "media/codec/encoding_pace.h"
+#include "media/codec/tile_encoder.h"
+#include "media/picture/still_detector.h"
+#include "node/car/source/feed.h"
+#include "node/car/source/horizon_memory.h"
+
+namespace sidelink::node {
+
+class PictureStream {
+ public:
+  static Result<std::unique_ptr<PictureStream>> open(EventLoop& loop, CarProcess& car, Feed& feed,
+                                                     const media::EncoderSettings& settings);
+
+  Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows = {});
+  // The same for a camera's picture, which is withheld if the camera has frozen, and marked if it may have.
+  Result<> send_live(const media::Picture& picture, Instant capture, bool was_compressed,
+                     const media::RowWaiter& await_rows = {});
+  void withhold(Diagnosis cause) { stream_.withhold(std::move(cause)); }
+
+ private:
+  PictureStream(EventLoop& loop, CarProcess& car, Feed& feed, std::unique_ptr<media::TileEncoder> encoder,
+                const media::EncoderSettings& settings);
+
+  void limit_floor(media::PictureSize size);
+  std::string_view why_frozen(const media::Picture& picture, Instant capture, bool was_compressed);
+
+  Feed& feed_;
+  std::unique_ptr<media::TileEncoder> encoder_;
+  const media::EncoderSettings settings_;
+  double floor_bytes_per_s_;  // that the stream counts on
+  const Duration frame_gap_;
+  media::EncodingPace pace_;
+  HorizonMemory horizon_memory_;
+  media::RepeatDetector repeats_;
+  media::StillDetector stillness_;
+  FreezeJudge freeze_judge_;
+  bool doubtful_ = false;  // frames say that their camera may have frozen
+  int slow_frames_ = 0;    // in a row, that took longer than the camera leaves between pictures
+  Instant free_at_;        // when the last picture was done with
+  bool empty_ = false;     // the last picture that was encoded
+  StreamHandle stream_;
+};
+
+// Pictures that the car's own software hands over.
+class PictureFeed final : public Feed {
+ public:
+  using Feed::Feed;
+  static Result<std::unique_ptr<Feed>> open(EventLoop& loop, CarProcess& car,
+                                            const media::EncoderSettings& settings);
+
+  Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows);
+
+ private:
+  media::PictureSize most_;
+  media::Picture shrunk_;
+  std::unique_ptr<PictureStream> stream_;
+};
+
+}  // namespace sidelink::node
