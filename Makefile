@@ -1,7 +1,7 @@
 # The front door. Each target installs the Debian packages that it lacks, and leaves the rest to CMake.
 
 JOBS ?= $(shell nproc)
-LAST_RELEASE := 6900bc2
+LAST_RELEASE := dfdec98e
 
 # The tests check the metrics and the alert rules with promtool, and take positions from gpsd.
 TEST_TOOLS := build/tools/prometheus build/tools/gpsd
