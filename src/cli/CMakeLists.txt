@@ -9,6 +9,7 @@ target_link_libraries(sidelink PRIVATE
   sidelink_car_node
   sidelink_relay_node
   sidelink_wire
+  sidelink_fleet
   sidelink_report
   sidelink_sim
   sidelink_run

@@ -1,5 +1,6 @@
 // `sidelink enrol`: keys for more cars or operators. Relays need not be told.
 #include "cli/member_templates.h"
+#include "fleet/enrolment.h"
 
 namespace sidelink::cli {
 namespace {
@@ -11,22 +12,6 @@ struct Options {
   std::string radio;
   int days = 0;
 };
-
-// New keys would leave the old ones in force, with nothing to show for them.
-Result<> check_replaceable(FleetFolder& folder, wire::Role role, uint32_t id) {
-  const std::filesystem::path path = folder.key_path(role, id);
-  std::vector<wire::Credential> known;
-  if (const wire::Listed* listed = folder.credentials().find(role, id)) known.push_back(listed->credential);
-  if (std::error_code error; std::filesystem::exists(path, error)) {
-    const Result<wire::Identity> identity = wire::load_identity(path);
-    if (!identity) return fail(identity.error());
-    known.push_back(identity->credential);
-  }
-  if (std::ranges::none_of(known, [&](const auto& each) { return folder.fleet().trust().once_issued(each); }))
-    return {};
-  return fail("{} {} is already enrolled; renew it, or revoke it first to give it new keys", name_of(role),
-              id);
-}
 
 Result<int> run(const Options& options) {
   const wire::Role role = wire::role_named(options.role).value();
@@ -44,7 +29,7 @@ Result<int> run(const Options& options) {
               [&] { return options.radio.empty() ? Result<>() : write_car_config(*folder, options.radio); })
           .and_then([&] { return folder->save_credentials(); });
   if (!done) return fail(done.error());
-  if (ids->size() <= kListedMax) {
+  if (ids->size() <= fleet::kListedMax) {
     for (const uint32_t id : *ids) fmt::print("{}\n", folder->key_path(role, id).string());
   } else {
     fmt::print("Wrote {} key files, from {} to {}\n", ids->size(),

@@ -126,7 +126,7 @@ Action define(CLI::App& app) {
                  "(default: one for each address, or 3)")
       ->type_name("FILE|N");
   app.add_option("--cars", options->cars, "Cars to enrol, numbered from 1")
-      ->check(CLI::Range(size_t{0}, kMembersAtOnceMax))
+      ->check(CLI::Range(size_t{0}, fleet::kMembersAtOnceMax))
       ->capture_default_str();
   app.add_option(
          "--addresses", options->addresses,

@@ -1,6 +1,6 @@
 // `sidelink keygen`: a member makes its own keys, and prints the public half for the operator to sign.
 #include "cli/command.h"
-#include "cli/folder_change.h"
+#include "fleet/folder_change.h"
 #include "wire/city_file.h"
 #include "wire/credential_list.h"
 #include "wire/renewal.h"
@@ -16,7 +16,7 @@ struct Options {
 
 // Keys that are already there are kept, so that a request that went astray can be printed again.
 Result<wire::Identity> keys_in(const std::filesystem::path& file, wire::Role role, uint32_t id) {
-  const Result<Descriptor> lock = lock_folder(file.has_parent_path() ? file.parent_path() : ".");
+  const Result<Descriptor> lock = fleet::lock_folder(file.has_parent_path() ? file.parent_path() : ".");
   if (!lock) return fail(lock.error());
   if (std::error_code error; std::filesystem::exists(file, error)) return wire::load_identity(file);
   SystemEntropy entropy;

@@ -1,7 +1,7 @@
 // The config files that the key commands write beside new members' keys.
 #pragma once
 
-#include "cli/fleet_folder.h"
+#include "cli/fleet_options.h"
 
 namespace sidelink::cli {
 

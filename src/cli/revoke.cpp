@@ -1,5 +1,5 @@
 // `sidelink revoke`: voids members' keys, by a signed record in the city file.
-#include "cli/fleet_folder.h"
+#include "cli/fleet_options.h"
 
 namespace sidelink::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/csv.h"
 #include "base/number.h"
-#include "cli/fleet_folder.h"
+#include "cli/fleet_options.h"
 #include "wire/neighbours.h"
 
 namespace sidelink::cli {

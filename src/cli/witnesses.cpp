@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cli/folder_change.h"
+#include "fleet/folder_change.h"
 #include "ledger/billing/statement.h"
 #include "ledger/service/query_client.h"
 #include "ledger/sqlite/archives.h"
@@ -83,7 +83,7 @@ std::string EarlierBills::warning() const {
 void EarlierBills::note_as_sure() const {
   if (path_.empty()) return;
   const Result<> saved =
-      lock_folder(path_.parent_path()).and_then([&](const Descriptor&) { return seen_.save(path_); });
+      fleet::lock_folder(path_.parent_path()).and_then([&](const Descriptor&) { return seen_.save(path_); });
   if (!saved)
     fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
                saved.error().message);

@@ -1,4 +1,4 @@
-#include "cli/fleet_folder.h"
+#include "fleet/fleet_folder.h"
 
 #include <fmt/format.h>
 
@@ -11,7 +11,7 @@
 #include "ledger/homes/layout.h"
 #include "wire/renewal.h"
 
-namespace sidelink::cli {
+namespace sidelink::fleet {
 namespace {
 
 constexpr const char* kCityName = "city.toml";
@@ -319,51 +319,4 @@ std::string name_members(const std::vector<wire::Credential>& members) {
       members.size() > kListedMax ? fmt::format(" and {} more", members.size() - kListedMax) : "");
 }
 
-void add_fleet_option(CLI::App& options, std::filesystem::path& path) {
-  path = ".";
-  options.add_option("--fleet", path, "The folder that `sidelink init` made (default: this one)")
-      ->type_name("DIR");
-}
-
-void add_days_option(CLI::App& options, int& days) {
-  days = kValidDays;
-  options.add_option("--days", days, "How long credentials last")
-      ->check(CLI::Range(1, 3650))
-      ->capture_default_str();
-}
-
-void add_ids_option(CLI::App& options, std::vector<std::string>& ids) {
-  options.add_option("ids", ids, "Numbers, or ranges such as 10-20")->required();
-}
-
-Result<std::vector<uint32_t>> parse_ids(const std::vector<std::string>& words) {
-  std::set<uint32_t> ids;
-  for (const std::string_view word : words) {
-    const size_t dash = word.find('-');
-    const std::optional<uint32_t> first = parse_number<uint32_t>(word.substr(0, dash));
-    const std::optional<uint32_t> last =
-        dash == std::string_view::npos ? first : parse_number<uint32_t>(word.substr(dash + 1));
-    if (!first || !last || *last < *first)
-      return fail("'{}' is not a number from 0 to {}, or a range such as 10-20", word, UINT32_MAX);
-    for (uint64_t id = *first; id <= *last; ++id) {
-      ids.insert(static_cast<uint32_t>(id));
-      if (ids.size() > kMembersAtOnceMax) return fail("one command takes at most {} ids", kMembersAtOnceMax);
-    }
-  }
-  return std::vector(ids.begin(), ids.end());
-}
-
-Result<Address> parse_site_address(const std::string& text) {
-  Result<Address> address = parse_address(text);
-  if (address && !is_destination(*address)) return fail("'{}' is not an address that cars can send to", text);
-  return address;
-}
-
-Result<wire::Position> parse_position(const std::vector<double>& degrees) {
-  if (degrees.size() == 2 && std::abs(degrees[0]) <= 89 && std::abs(degrees[1]) <= 180)
-    return wire::Position{degrees[0], degrees[1]};
-  return fail(
-      "--position takes a latitude from -89 to 89 and a longitude from -180 to 180, as in 59.33,18.06");
-}
-
-}  // namespace sidelink::cli
+}  // namespace sidelink::fleet

@@ -9,7 +9,7 @@
 #include "base/descriptor.h"
 #include "base/result.h"
 
-namespace sidelink::cli {
+namespace sidelink::fleet {
 
 // Waits until no other process has it.
 Result<Descriptor> lock_folder(const std::filesystem::path& path);
@@ -40,4 +40,4 @@ class FolderChange {
   Descriptor lock_;
 };
 
-}  // namespace sidelink::cli
+}  // namespace sidelink::fleet

@@ -1,4 +1,4 @@
-#include "cli/folder_change.h"
+#include "fleet/folder_change.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -9,7 +9,7 @@
 
 #include "base/file.h"
 
-namespace sidelink::cli {
+namespace sidelink::fleet {
 namespace {
 
 constexpr const char* kDraftName = ".change-draft";
@@ -100,4 +100,4 @@ Result<> FolderChange::move_into_place() const {
   return {};
 }
 
-}  // namespace sidelink::cli
+}  // namespace sidelink::fleet

@@ -8,12 +8,11 @@
 #include <string>
 #include <vector>
 
-#include "cli/command.h"
-#include "cli/folder_change.h"
+#include "fleet/folder_change.h"
 #include "wire/city_file.h"
 #include "wire/credential_list.h"
 
-namespace sidelink::cli {
+namespace sidelink::fleet {
 
 inline constexpr int kValidDays = 90;
 inline constexpr size_t kMembersAtOnceMax = 100'000;
@@ -98,16 +97,4 @@ bool is_key_file_name(const std::string& name);
 // Such as "car 3, car 7 and 12 more".
 std::string name_members(const std::vector<wire::Credential>& members);
 
-// Options that several key commands have.
-void add_fleet_option(CLI::App& options, std::filesystem::path& path);
-void add_days_option(CLI::App& options, int& days);
-void add_ids_option(CLI::App& options, std::vector<std::string>& ids);
-
-// Numbers and ranges such as "7" and "10-20", ascending and without repeats.
-Result<std::vector<uint32_t>> parse_ids(const std::vector<std::string>& words);
-
-// An address that others can send to.
-Result<Address> parse_site_address(const std::string& text);
-Result<wire::Position> parse_position(const std::vector<double>& degrees);
-
-}  // namespace sidelink::cli
+}  // namespace sidelink::fleet

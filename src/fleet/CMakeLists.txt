@@ -1,0 +1,1 @@
+sidelink_library(fleet sidelink_wire sidelink_ledger)

@@ -1,0 +1,17 @@
+// A later expiry for the same keys, in a key file or in the list of credentials.
+#pragma once
+
+#include "fleet/fleet_folder.h"
+
+namespace sidelink::fleet {
+
+Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path, int days);
+Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days);
+
+// A file in the fleet's folder changes together with the list. Any other is written only after the list,
+// since a member whose credential outlasts the listed one would be offered no renewal. If that fails, `made`
+// says why.
+Result<> save_renewed(FleetFolder& folder, const std::vector<std::filesystem::path>& paths,
+                      std::vector<Result<wire::Identity>>& made);
+
+}  // namespace sidelink::fleet
