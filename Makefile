@@ -73,7 +73,7 @@ format:  ## Format all C++
 	@packages/install lint
 	git ls-files -z '*.cpp' '*.h' | xargs -0 clang-format -i
 
-package: build/$(PACKAGED)/build.ninja  ## Build a .deb in build/package; ARCH=arm64 builds it for that
+package: build/$(PACKAGED)/build.ninja  ## Build the .deb files in build/package; ARCH=arm64 builds them for that
 	@packages/install build package
 	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api
 	cpack --config build/$(PACKAGED)/CPackConfig.cmake

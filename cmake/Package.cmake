@@ -1,7 +1,8 @@
-# What is installed, and the Debian package that holds it.
+# What is installed, and the Debian packages that hold it: sidelink, and sidelink-lab.
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME product)
 install(TARGETS sidelink)
 install(PROGRAMS packaging/sidelink-play TYPE BIN)
 install(TARGETS sidelink_api EXPORT sidelink INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
@@ -24,14 +25,24 @@ install(FILES LICENSE TYPE DOC RENAME copyright)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
 include(cmake/Notices.cmake)
-install(DIRECTORY examples scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/sidelink)
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/sidelink)
+
+install(TARGETS sidelink-lab COMPONENT lab)
+install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/sidelink COMPONENT lab)
+install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR}-lab RENAME copyright COMPONENT lab)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/build/package)
 set(CPACK_PACKAGE_CONTACT "The sidelink authors")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Live video between cars, with its losses repaired over cellular")
-set(CPACK_PACKAGE_DESCRIPTION
-    "The car and relay programs, the ledger commands, the lab, and a C and C++ library\nfor a car's own software.")
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_NAME sidelink)
+set(CPACK_DEBIAN_PRODUCT_DESCRIPTION
+    "The car and relay programs, the ledger commands, and a C and C++ library\nfor a car's own software.")
+set(CPACK_DEBIAN_LAB_DESCRIPTION "The simulator, the runner of real processes, the checker and the demo.")
+set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "sidelink (= ${PROJECT_VERSION})")
+set(CPACK_DEBIAN_LAB_PACKAGE_REPLACES "sidelink (<= 0.5.0)")  # which held the scenarios
+set(CPACK_DEBIAN_LAB_PACKAGE_RECOMMENDS ffmpeg)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
@@ -42,12 +53,12 @@ if(CMAKE_CROSSCOMPILING)
 else()
   set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 endif()
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, procps")  # the units reload with /bin/kill
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS "adduser, procps")  # the units reload with /bin/kill
 # Only video files and unusual cameras need ffmpeg, and only sidelink-play needs the rest. apt would install a
 # recommended package on every relay too.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "ffmpeg, python3-gi, gir1.2-gstreamer-1.0, gstreamer1.0-plugins-bad, gstreamer1.0-libav")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_SUGGESTS "ffmpeg, python3-gi, gir1.2-gstreamer-1.0, gstreamer1.0-plugins-bad, gstreamer1.0-libav")
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 foreach(script postinst prerm postrm triggers)
-  list(APPEND CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/${script})
+  list(APPEND CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/${script})
 endforeach()
 include(CPack)

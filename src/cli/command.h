@@ -21,6 +21,8 @@ struct Command {
   const char* summary;
   const char* example;
   Action (*define)(CLI::App& options);  // adds the subcommand's options, and returns what it does
+  // In place of `define`, for a subcommand of another program: becomes that program, or says why it cannot.
+  Error (*hand_over)(char** argv) = nullptr;
 };
 
 std::vector<Command>& commands();

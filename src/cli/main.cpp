@@ -14,6 +14,11 @@ std::vector<Command>& commands() {
 
 namespace {
 
+int refuse(const Error& error) {
+  fmt::print(stderr, "sidelink: {}\n", error.message);
+  return kExitBadInput;
+}
+
 int run(int argc, char** argv) {
   CLI::App app("Live video between cars on the direct radio, with only its losses repaired over cellular.",
                "sidelink");
@@ -24,6 +29,10 @@ int run(int argc, char** argv) {
   std::map<const CLI::App*, Action> actions;
   for (const Command& command : commands()) {
     CLI::App* options = app.add_subcommand(command.name, command.summary);
+    if (command.hand_over) {
+      if (argc > 1 && options->check_name(argv[1])) return refuse(command.hand_over(argv));
+      continue;
+    }
     options->footer(fmt::format("Example:\n  {}", command.example));
     actions[options] = command.define(*options);
   }
@@ -34,14 +43,12 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kExitOk : kExitBadInput;
   }
-  if (app.get_subcommands().empty()) {
+  if (app.get_subcommands().empty() || !actions.contains(app.get_subcommands().front())) {
     fmt::print(stderr, "{}", app.help());
     return kExitBadInput;
   }
   const Result<int> outcome = actions.at(app.get_subcommands().front())();
-  if (outcome) return *outcome;
-  fmt::print(stderr, "sidelink: {}\n", outcome.error().message);
-  return kExitBadInput;
+  return outcome ? *outcome : refuse(outcome.error());
 }
 
 }  // namespace

@@ -5,10 +5,10 @@
 #include <map>
 
 #include "cli/command.h"
-#include "lab/pictures/movie_writer.h"
 #include "media/decoding/jpeg_decoder.h"
 #include "media/display/display.h"
 #include "media/display/overlay.h"
+#include "media/sources/movie_writer.h"
 #include "node/record/driver_record.h"
 #include "node/record/picture_entry.h"
 
@@ -153,7 +153,7 @@ class Film {
   }
 
   const absl::Duration held_for_ = absl::FromChrono(media::kViewLostAfter);
-  lab::MovieWriter writer_;
+  media::MovieWriter writer_;
   Span span_;
   Timelines timelines_;
   const node::Timeline* timeline_ = nullptr;

@@ -1,17 +1,16 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "lab/pictures/movie_writer.h"
 #include "lab/pictures/side_by_side.h"
 #include "media/codec/jpeg.h"
 #include "media/display/overlay.h"
 #include "media/scratch.h"
+#include "media/sources/movie_writer.h"
 #include "media/sources/picture_source.h"
 
 namespace sidelink::media {
 namespace {
 
-using lab::MovieWriter;
 using lab::side_by_side;
 using media::to_jpeg;
 using testing::AllOf;

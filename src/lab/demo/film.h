@@ -7,8 +7,8 @@
 
 #include "lab/demo/comparison.h"
 #include "lab/demo/live_page.h"
-#include "lab/pictures/movie_writer.h"
 #include "lab/run/picture_tap.h"
+#include "media/sources/movie_writer.h"
 
 namespace sidelink::lab::demo {
 
@@ -39,7 +39,7 @@ class Film {
   std::condition_variable_any queued_;
   std::deque<std::shared_ptr<const media::Picture>> queue_;
 
-  MovieWriter movie_;
+  media::MovieWriter movie_;
   Result<> written_;
   std::jthread writer_;
   std::jthread follower_;

@@ -1,6 +1,7 @@
 // `sidelink demo`: one convoy and three relays on real processes, with a live page and a video.
 #include "base/file.h"
-#include "cli/real_time.h"
+#include "cli/lab.h"
+#include "lab/cli/real_time.h"
 #include "lab/demo/director.h"
 #include "lab/demo/film.h"
 #include "lab/demo/ledger_view.h"
@@ -77,9 +78,7 @@ Action define(CLI::App& options) {
   return [settings] { return demo(*settings); };
 }
 
-const Registration kRegistration(
-    {"demo", "Run three relays and a convoy of four, with a live page and a side-by-side video",
-     "sidelink demo --clip drive.mp4", define});
+const Registration kRegistration({"demo", kDemoSummary, "sidelink demo --clip drive.mp4", define});
 
 }  // namespace
 }  // namespace sidelink::cli

@@ -8,10 +8,8 @@
 #include "media/picture/picture.h"
 
 namespace sidelink::media {
-class Ffmpeg;
-}  // namespace sidelink::media
 
-namespace sidelink::lab {
+class Ffmpeg;
 
 class MovieWriter {
  public:
@@ -20,7 +18,7 @@ class MovieWriter {
 
   // The first picture sets the size. Blocks while ffmpeg is behind, so keep it off a thread that has
   // deadlines.
-  Result<> write(const media::Picture& picture);
+  Result<> write(const Picture& picture);
 
   // The file is whole once this has succeeded.
   Result<> finish();
@@ -30,8 +28,8 @@ class MovieWriter {
 
   std::filesystem::path path_;
   double fps_;
-  media::PictureSize size_;
-  std::unique_ptr<media::Ffmpeg> ffmpeg_;
+  PictureSize size_;
+  std::unique_ptr<Ffmpeg> ffmpeg_;
 };
 
-}  // namespace sidelink::lab
+}  // namespace sidelink::media

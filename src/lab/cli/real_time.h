@@ -2,7 +2,7 @@
 // ending.
 #pragma once
 
-#include "cli/scenario_options.h"
+#include "lab/cli/scenario_options.h"
 #include "lab/run/supervisor.h"
 
 namespace sidelink::cli {

@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/command.h"
+#include "cli/lab.h"
 #include "lab/record/listing.h"
 #include "lab/report/report.h"
 
@@ -41,8 +42,7 @@ Action define(CLI::App& app) {
   return [options] { return check(*options); };
 }
 
-const Registration kCheck({"check", "Judge a run's records again, and rewrite summary.json and report.html",
-                           "sidelink check out/street", define});
+const Registration kCheck({"check", kCheckSummary, "sidelink check out/street", define});
 
 }  // namespace
 }  // namespace sidelink::cli

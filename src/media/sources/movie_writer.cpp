@@ -1,18 +1,18 @@
-#include "lab/pictures/movie_writer.h"
+#include "media/sources/movie_writer.h"
 
 #include "media/sources/ffmpeg.h"
 
-namespace sidelink::lab {
+namespace sidelink::media {
 
 MovieWriter::MovieWriter(std::filesystem::path path, double fps) : path_(std::move(path)), fps_(fps) {}
 
 MovieWriter::~MovieWriter() = default;
 
-Result<> MovieWriter::write(const media::Picture& picture) {
+Result<> MovieWriter::write(const Picture& picture) {
   if (!ffmpeg_) {
     size_ = picture.size();
     // clang-format off
-    Result<std::unique_ptr<media::Ffmpeg>> started = media::Ffmpeg::start({
+    Result<std::unique_ptr<Ffmpeg>> started = Ffmpeg::start({
         "-f", "rawvideo", "-pixel_format", "yuv420p", "-framerate", fmt::format("{}", fps_),
         "-video_size", fmt::format("{}x{}", size_.width, size_.height), "-i", "pipe:0",
         "-c:v", "libx264", "-preset", "superfast", "-crf", "25", "-threads", "2",
@@ -37,4 +37,4 @@ Error MovieWriter::named(const Error& error) const {
   return {fmt::format("{}: cannot write the video: {}", path_.string(), error.message)};
 }
 
-}  // namespace sidelink::lab
+}  // namespace sidelink::media

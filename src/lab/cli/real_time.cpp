@@ -1,9 +1,9 @@
-#include "cli/real_time.h"
+#include "lab/cli/real_time.h"
 
 #include <csignal>
 
 #include "base/file.h"
-#include "cli/progress_line.h"
+#include "lab/cli/progress_line.h"
 #include "lab/report/report.h"
 #include "node/io/signals.h"
 

@@ -1,5 +1,6 @@
 // `sidelink role`: the parts of a run, each started on its own, for a run on several machines.
-#include "cli/real_time.h"
+#include "cli/lab.h"
+#include "lab/cli/real_time.h"
 #include "lab/world/run_records.h"
 
 namespace sidelink::cli {
@@ -124,7 +125,7 @@ Action define(CLI::App& options) {
 }
 
 const Registration kRegistration(
-    {"role", "Run one part of a scenario, for a run on several machines (docs/development/lab.md)",
+    {"role", kRoleSummary,
      "start=$(($(date +%s) + 10)) relays=127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402\n"
      "  sidelink role relays scenarios/street.toml --out out/a --relays $relays --start $start --sites 0,1,2 "
      "&\n"

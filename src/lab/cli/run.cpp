@@ -1,5 +1,6 @@
 // `sidelink run`: one scenario on real processes, sockets and disks, in real time.
-#include "cli/real_time.h"
+#include "cli/lab.h"
+#include "lab/cli/real_time.h"
 
 namespace sidelink::cli {
 namespace {
@@ -22,9 +23,8 @@ Action define(CLI::App& options) {
   return [arguments] { return run(*arguments); };
 }
 
-const Registration kRegistration({"run",
-                                  "Run a scenario on real processes in real time, and check every promise",
-                                  "sidelink run scenarios/street.toml --out out/street", define});
+const Registration kRegistration({"run", kRunSummary, "sidelink run scenarios/street.toml --out out/street",
+                                  define});
 
 }  // namespace
 }  // namespace sidelink::cli

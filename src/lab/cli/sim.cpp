@@ -1,7 +1,8 @@
 // `sidelink sim`: one scenario in virtual time, or the fault search.
 #include "base/file.h"
-#include "cli/progress_line.h"
-#include "cli/scenario_options.h"
+#include "cli/lab.h"
+#include "lab/cli/progress_line.h"
+#include "lab/cli/scenario_options.h"
 #include "lab/report/report.h"
 #include "lab/sim/search.h"
 #include "lab/sim/simulate.h"
@@ -100,7 +101,7 @@ Action define(CLI::App& options) {
   };
 }
 
-const Registration kRegistration({"sim", "Run a scenario in virtual time, and check every promise",
+const Registration kRegistration({"sim", kSimSummary,
                                   "sidelink sim scenarios/street.toml --out out/street\n"
                                   "  sidelink sim --search 300 --out out/search",
                                   define});
