@@ -33,7 +33,7 @@ run_arm64_units = $(EMULATE_ARM64) build/arm64/media_tests --gtest_brief=1 --gte
 run_arm64_stream = cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
   SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 
-.PHONY: all demo test test-arm64 arm64-programs earlier test-upgrade sanitize races races-programs test-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
+.PHONY: all demo test test-arm64 arm64-programs earlier test-upgrade sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -48,10 +48,12 @@ test: all $(TEST_TOOLS)  ## Run the tests
 	cmake --build --preset release -j $(JOBS)
 	$(call run_tests,release)
 
-sanitize: build/sanitize/build.ninja $(TEST_TOOLS)  ## Run the tests under ASan and UBSan
+sanitize: sanitize-programs  ## Run the tests under ASan and UBSan
+	$(call run_tests,sanitize)
+
+sanitize-programs: build/sanitize/build.ninja $(TEST_TOOLS)
 	@packages/install build test
 	cmake --build --preset sanitize -j $(JOBS)
-	$(call run_tests,sanitize)
 
 races: races-programs  ## Run what has threads under ThreadSanitizer
 	JOBS=$(JOBS) .ci/races
@@ -59,11 +61,6 @@ races: races-programs  ## Run what has threads under ThreadSanitizer
 races-programs: build/races/build.ninja
 	@packages/install build test
 	cmake --build build/races -j $(JOBS) --target $(THREADED)
-
-test-programs: all build/sanitize/build.ninja $(TEST_TOOLS)  ## Build what `test` and `sanitize` need, and run nothing
-	@packages/install test
-	cmake --build --preset release -j $(JOBS)
-	cmake --build --preset sanitize -j $(JOBS)
 
 lint: benchmarks  ## Check the format and lint of all C++, Python, JavaScript and shell
 	@packages/install lint
@@ -87,7 +84,8 @@ arm64-programs: build/arm64/build.ninja
 	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS) media_tests
 
 earlier: build/earlier  ## Build the last release from the history, after which `make test` also upgrades a fleet of it
-	$(MAKE) -C build/earlier
+	CMAKE_CXX_COMPILER_LAUNCHER=$$(command -v ccache) CCACHE_BASEDIR=$(CURDIR)/build/earlier CCACHE_NOHASHDIR=1 \
+	  $(MAKE) -C build/earlier
 
 test-upgrade: all earlier  ## Upgrade a running fleet of the last release, one member at a time, as root
 	@packages/install test
