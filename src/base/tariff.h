@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "base/address.h"
 
@@ -36,17 +37,34 @@ struct Tariff {
 struct Bearer {
   bool routed = true;       // false only while the other family has a route, and this one has none
   bool translated = false;  // IPv4 leaves the car as IPv6
-  size_t mtu_up = 0;
-  size_t mtu_down = 0;
 
   friend bool operator==(const Bearer&, const Bearer&) = default;
+};
+
+// As in a Tariff.
+struct PathMtu {
+  size_t up = 0;
+  size_t down = 0;
+
+  friend bool operator==(const PathMtu&, const PathMtu&) = default;
 };
 
 struct Bearers {
   Bearer ipv4;
   Bearer ipv6;
+  std::map<std::array<uint8_t, 16>, PathMtu> narrow_paths;  // by their relays' IP addresses
 
   const Bearer& to(const Address& relay) const { return is_ipv4(relay) ? ipv4 : ipv6; }
+  PathMtu mtu_to(const Address& relay) const {
+    const auto found = narrow_paths.find(relay.ip);
+    return found == narrow_paths.end() ? PathMtu{} : found->second;
+  }
+  size_t mtu_up_min() const {
+    size_t least = 0;
+    for (const auto& [relay, mtu] : narrow_paths)
+      if (mtu.up != 0 && (least == 0 || mtu.up < least)) least = mtu.up;
+    return least;
+  }
 
   friend bool operator==(const Bearers&, const Bearers&) = default;
 };

@@ -138,12 +138,6 @@ void Accounts::submit_report(const Payer& payer, const wire::Credential& held, u
     if (routine && accounts_.size() > kAccountsBusy && now - reported.submitted < kReportGapBusy) return;
     reported.submitted = now;
   }
-  // The car has seen the fragments of downlinks that were sent before it could tell of them.
-  for (const wire::ReportEntry& entry : report.entries) {
-    if (entry.side != Side::kRelay || entry.writer != WriterId{payer.handshake}) continue;
-    if (const auto ours = accounts_.find(key_of(payer, entry.stream)); ours != accounts_.end())
-      ours->second.down = std::max(ours->second.down, entry.down);
-  }
   if (tickets_.size() >= kTicketsMax) return context_.counters.add(Counter::kReportsShed);
 
   Submission& submission =

@@ -112,6 +112,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   if (heartbeat.report) {
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
+    sessions.count_fragments(session, *heartbeat.report, moment.now);
     accounts.submit_report(session.payer(), session.credential, datagram.counter, *heartbeat.report,
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived,
                             !closing_echo && heartbeat.report->entries.size() == 1},

@@ -158,14 +158,31 @@ void Sessions::seal_and_send(Session& session, Send send) {
   context_.send(std::move(send));
 }
 
-Charge Sessions::charge(const Session& session, size_t datagram_bytes) const {
-  return {session.payer(), on_day(session.stream, session.day),
-          context_.tariff(session.address, session.tariff).billed(datagram_bytes)};
+Charge Sessions::charge(Session& session, size_t datagram_bytes) const {
+  const size_t bytes = context_.tariff(session.address, session.tariff).billed(datagram_bytes);
+  session.uncounted_bytes += bytes;
+  return {session.payer(), on_day(session.stream, session.day), bytes};
 }
 
 void Sessions::note_left(Charge charge, Instant now) {
-  if (!sessions_.contains(charge.payer.id)) charge.payer.id = 0;
+  if (Session* session = find(charge.payer.id))
+    session->uncounted_bytes -= charge.bytes;
+  else
+    charge.payer.id = 0;
   accounts_.count_sent(charge, now);
+}
+
+// Downlinks that were cut up before their car could tell of it were charged too few headers. Those are what
+// the car's copy of our count has beyond all that we have charged, whether or not that has been counted yet.
+void Sessions::count_fragments(const Session& session, const wire::UsageReport& report, Instant now) {
+  if (session.tariff.mtu == 0) return;
+  const Payer payer = session.payer();
+  for (const wire::ReportEntry& entry : report.entries) {
+    if (entry.side != Side::kRelay || entry.writer != WriterId{payer.handshake}) continue;
+    const uint64_t charged = accounts_.down_count(payer, entry.stream) + session.uncounted_bytes;
+    if (charged > 0 && entry.down > charged)
+      accounts_.count_sent({payer, entry.stream, entry.down - charged}, now);
+  }
 }
 
 Session* Sessions::find(uint32_t id) {

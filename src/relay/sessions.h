@@ -51,7 +51,8 @@ struct Session {
   StreamId stream{};
   std::optional<wire::Channel> channel;  // a seat has none until its first try
   Address address;
-  Tariff tariff{0};  // as its car has said
+  Tariff tariff{0};              // as its car has said
+  uint64_t uncounted_bytes = 0;  // of its downlinks that are not known to have left
   Instant last_heard;
   Day day{};            // which its downlinks name
   bool routed = false;  // it is proved, and has neither been closed nor given way to a newer session
@@ -105,8 +106,9 @@ class Sessions {
   void send(Session& session, const wire::DownMessage& message, Send send);
   void send_repair(Session& session, ByteView packet, Send send, Instant now);
   // For a datagram of that size to that car, on the day that its downlinks name.
-  Charge charge(const Session& session, size_t datagram_bytes) const;
+  Charge charge(Session& session, size_t datagram_bytes) const;
   void note_left(Charge charge, Instant now);
+  void count_fragments(const Session& session, const wire::UsageReport& report, Instant now);
 
   Session* find(uint32_t id);
   Session* route(StreamId stream, CarId sender, CarId car) const;  // the one that the car's downlinks go to

@@ -126,8 +126,10 @@ TEST_F(Billing, AStreamHasRepairsOnceTheViewerWhoseHeadersMadeItThinHasLeft) {
 TEST_F(Billing, FragmentsAreUnderTheCapAndRaiseNoLeastRate) {
   for (const double mbps : {0.55, 12.0}) {
     trip.emplace(stream_of(mbps, 2));
-    for (const CarId car : {kSender, kNear, kFar})
-      trip->car(car).set_bearers({.ipv4 = {.mtu_up = 300, .mtu_down = 300}});
+    Bearers narrow;
+    for (const SiteId site : {SiteId{0}, SiteId{1}, SiteId{2}})
+      narrow.narrow_paths[Street::address_of(site).ip] = {300, 300};
+    for (const CarId car : {kSender, kNear, kFar}) trip->car(car).set_bearers(narrow);
     trip->tariff.mtu = 300;
     trip->loses = [](const wire::PacketHeader& header) { return header.index < 2; };
     trip->run(25s);

@@ -58,18 +58,19 @@ struct Context {
   }
 
   // For the ledger: exactly what the car is billed for a datagram to or from that site.
-  Tariff tariff_up(SiteId site) const { return tariff(site, &Bearer::mtu_up); }
-  Tariff tariff_down(SiteId site) const { return tariff(site, &Bearer::mtu_down); }
-  Tariff tariff(SiteId site, size_t Bearer::*mtu) const {
+  Tariff tariff_up(SiteId site) const { return tariff(site, &PathMtu::up); }
+  Tariff tariff_down(SiteId site) const { return tariff(site, &PathMtu::down); }
+  Tariff tariff(SiteId site, size_t PathMtu::*mtu) const {
     const wire::Site* known = config.city ? config.city->find(site) : nullptr;
     if (known == nullptr) return Tariff::of(false, policy().overhead_bytes);
     const Bearer& bearer = bearers.to(known->address);
-    return Tariff::of(!is_ipv4(known->address) || bearer.translated, policy().overhead_bytes, bearer.*mtu);
+    return Tariff::of(!is_ipv4(known->address) || bearer.translated, policy().overhead_bytes,
+                      bearers.mtu_to(known->address).*mtu);
   }
 
   // For the budget: the most that a datagram of that allowance's stream costs, to us or to a peer.
   Prices prices(const Allowance& stream) const {
-    return {std::max(own_header_bytes, stream.peers_header_bytes), bearers.ipv4.mtu_up};
+    return {std::max(own_header_bytes, stream.peers_header_bytes), bearers.mtu_up_min()};
   }
 };
 

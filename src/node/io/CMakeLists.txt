@@ -1,1 +1,1 @@
-sidelink_library(io sidelink_base absl::flat_hash_map Threads::Threads)
+sidelink_library(io sidelink_base absl::flat_hash_map absl::flat_hash_set Threads::Threads)

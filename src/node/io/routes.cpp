@@ -123,6 +123,11 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
       std::memcpy(&gateway.v4.sin_addr, &answer.attributes[at + sizeof attribute], sizeof(in_addr));
       route.ipv4_gateway = from_socket_address(gateway);
     }
+    if (attribute.rta_type == RTA_GATEWAY || attribute.rta_type == RTA_VIA) {
+      const size_t before = sizeof attribute + (attribute.rta_type == RTA_VIA ? sizeof(sa_family_t) : 0);
+      const ByteView ip = ByteView(answer.attributes).subspan(at, attribute.rta_len).subspan(before);
+      route.gateway_ip.assign(ip.begin(), ip.end());
+    }
     if (attribute.rta_type == RTA_OIF)
       std::memcpy(&route.interface, &answer.attributes[at + sizeof attribute], sizeof route.interface);
   }
@@ -156,6 +161,17 @@ std::optional<Address> Routes::gateway_of(unsigned interface) {
   return route ? route->ipv4_gateway : std::nullopt;
 }
 
+Hop Hop::of(unsigned interface, ByteView ip) {
+  Hop hop{interface, loopback_address(0).ip};
+  if (ip.size() <= hop.ip.size()) std::ranges::copy_backward(ip, hop.ip.end());
+  return hop;
+}
+
+Hop Routes::hop_to(const Address& to, const Address& from, unsigned interface) {
+  const Route route = find(to, from, interface, 0).value_or(Route{.interface = interface});
+  return Hop::of(route.interface, route.gateway_ip.empty() ? ip_of(to) : route.gateway_ip);
+}
+
 std::optional<Routes::Source> Routes::source_for(const Address& to, const Address& from,
                                                  const std::string& interface) {
   const int family = is_ipv4(to) ? AF_INET : AF_INET6;
@@ -170,6 +186,7 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   // An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
   // say whether there is a route.
   if (!find(to, from, device.ifr_ifindex, RTM_F_FIB_MATCH)) return {};
+  if (!has_carrier(probe, hop_to(to, from, device.ifr_ifindex).interface)) return {};
 
   SocketAddress name{};
   socklen_t length = sizeof name;
@@ -215,6 +232,13 @@ bool has_carrier(const std::string& interface) {
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq device{};
   return ask_about(probe, interface, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_RUNNING) != 0;
+}
+
+bool has_carrier(const Descriptor& any_socket, unsigned interface) {
+  ifreq device{};
+  device.ifr_ifindex = static_cast<int>(interface);
+  return ioctl(any_socket.get(), SIOCGIFNAME, &device) == 0 &&
+         ioctl(any_socket.get(), SIOCGIFFLAGS, &device) == 0 && (device.ifr_flags & IFF_RUNNING) != 0;
 }
 
 std::string main_name_of(const std::string& interface) {

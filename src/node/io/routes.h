@@ -8,10 +8,24 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/result.h"
 
 namespace sidelink::node {
+
+// The neighbour to which the kernel hands a datagram: a gateway, or the destination itself.
+struct Hop {
+  unsigned interface = 0;        // 0 if it is not known
+  std::array<uint8_t, 16> ip{};  // as in an Address
+
+  static Hop of(unsigned interface, ByteView ip);  // of 4 or 16 bytes
+  friend bool operator==(const Hop&, const Hop&) = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const Hop& hop) {
+    return Hash::combine(std::move(hash), hop.interface, hop.ip);
+  }
+};
 
 class Routes {
  public:
@@ -22,7 +36,7 @@ class Routes {
     size_t mtu = 0;  // of the route; 0 if it is not known
   };
   // Where a socket that is bound to `from` and `interface` would send there from. Either may be left open.
-  // Nothing if there is no such route, or no address to go with it.
+  // Nothing if there is no such route, or no address or carrier to go with it.
   std::optional<Source> source_for(const Address& to, const Address& from, const std::string& interface);
 
   struct Way {
@@ -38,6 +52,8 @@ class Routes {
   std::optional<Way> way_to(const Address& to, const Address& from = {});
   // The router by which that interface leads to the Internet's IPv4 addresses.
   std::optional<Address> gateway_of(unsigned interface);
+  // For a socket that is bound to `from` and `interface`. Either may be left open.
+  Hop hop_to(const Address& to, const Address& from, unsigned interface);
 
  private:
   struct Route {
@@ -45,6 +61,7 @@ class Routes {
     unsigned interface = 0;
     bool gateway = false;
     std::optional<Address> ipv4_gateway;
+    Bytes gateway_ip;
   };
 
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
@@ -73,6 +90,7 @@ void ask_for_hardware_address(const Address& neighbour, unsigned interface);
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
 bool has_carrier(const std::string& interface);
+bool has_carrier(const Descriptor& any_socket, unsigned interface);
 
 // An interface may also be given by an alternative name. Its addresses are listed only under this one.
 std::string main_name_of(const std::string& interface);

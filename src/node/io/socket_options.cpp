@@ -54,7 +54,17 @@ void tune(const Descriptor& socket, const UdpOptions& options) {
   // UdpSocket::allow_fragments(). But a billed one must not be lost just to find out that its path is narrow.
   set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, int{options.billed ? IP_PMTUDISC_DONT : IP_PMTUDISC_DO});
   if (options.billed) set_option(socket, IPPROTO_IP, IP_RECVFRAGSIZE, 1);
+  // Without these, a send that a full queue drops succeeds.
+  if (options.counted) set_option(socket, IPPROTO_IP, IP_RECVERR, 1);
+  if (options.counted) set_option(socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
   if (options.offload) set_option(socket, SOL_UDP, UDP_GRO, 1);
+}
+
+bool can_segment(const Descriptor& socket) { return set_option(socket, SOL_UDP, UDP_SEGMENT, 0); }
+
+void discard_errors(const Descriptor& socket) {
+  std::array<mmsghdr, 64> errors{};
+  recvmmsg(socket.get(), errors.data(), errors.size(), MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
 }
 
 Descriptor open_socket(int family) {

@@ -25,4 +25,10 @@ void leave_group(const Descriptor& socket, const Address& group, unsigned interf
 // Buffers, timestamps and offload. They only help, so a kernel that refuses one is no error.
 void tune(const Descriptor& socket, const UdpOptions& options);
 
+// A kernel before 4.18 cannot, and would send a run of datagrams as a single long one.
+bool can_segment(const Descriptor& socket);
+
+// A socket that is `counted` keeps the ICMP errors that come for it, which take room and wake its reader.
+void discard_errors(const Descriptor& socket);
+
 }  // namespace sidelink::node

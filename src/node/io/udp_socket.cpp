@@ -33,6 +33,8 @@ constexpr Duration kUnreachableMax = 500ms;
 constexpr Duration kStall = 1ms;
 constexpr Duration kWayKeptFor = 100ms;
 constexpr size_t kWaysMax = 64;
+// An ICMP error for any earlier datagram fails a counted socket's next call, which then does nothing.
+constexpr int kTriesMax = 4;
 // Class selector 6, which old and new kernels alike give to a Wi-Fi radio as voice traffic.
 constexpr int kVoiceClass = 0xc0;
 
@@ -179,6 +181,7 @@ struct UdpSocket::Messages {
   std::array<iovec, kSendBatch> vectors;
   std::array<SocketAddress, kSendBatch> names;
   std::array<Control, kSendBatch> controls;
+  std::array<Address, kSendBatch> sources;
   std::array<size_t, kSendBatch + 1> starts;  // in the queue
 };
 
@@ -194,7 +197,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::adopt(Descriptor socket, const Udp
   return adopted->take(std::move(socket)).map([&] { return std::move(adopted); });
 }
 
-UdpSocket::UdpSocket(UdpOptions options) : options_(std::move(options)), segment_(options_.offload) {
+UdpSocket::UdpSocket(UdpOptions options) : options_(std::move(options)) {
   slewed_ = StampReader(wall_offset_, {}).slewed();
 }
 
@@ -231,11 +234,13 @@ Result<> UdpSocket::take(Descriptor socket) {
   if (getsockname(socket.get(), &name.any, &length) != 0)
     return fail("descriptor {} is not a socket: {}", socket.get(), last_error());
   if (readable_ && !readable_->add(socket.get())) return fail("cannot watch a UDP socket: {}", last_error());
-  // A kernel that has no stamps at all must not cost a car its video. What it takes then counts as sent.
-  const bool stamped = options_.billed && Departures::begin_numbering(socket);
-  if (options_.billed && !stamped && errno != ENOPROTOOPT)
-    return fail("the kernel will not say which datagrams it sends: {}", last_error());
-  if (stamped && !departures_) departures_.emplace(!interface().empty());
+  if (options_.counted && !outflow_) {
+    Result<Routes> routes = Routes::open();
+    Result<Neighbours> neighbours = Neighbours::open();
+    if (!routes || !neighbours) return fail(routes ? neighbours.error() : routes.error());
+    outflow_.emplace(std::move(*routes), std::move(*neighbours));
+  }
+  segment_ = options_.offload && can_segment(socket);
   socket_ = std::move(socket);
   family_ = name.any.sa_family;
   local_ = from_socket_address(name);
@@ -254,11 +259,13 @@ Address UdpSocket::local_address() const { return local_; }
 Batch UdpSocket::receive() {
   thread_local ReceiveSpace space;
   space.arrivals.clear();
-  const int count = recvmmsg(socket_.get(), space.messages.data(), kReceiveBatch, MSG_DONTWAIT, nullptr);
-  if (count <= 0) {
-    if (departures_) departures_->read_stamps(socket_);  // they wake the loop too
-    return {};
+  int count = -1;
+  for (int tries = 0, error = 0; count < 0 && error != EAGAIN && tries < kTriesMax; ++tries) {
+    count = recvmmsg(socket_.get(), space.messages.data(), kReceiveBatch, MSG_DONTWAIT, nullptr);
+    error = errno;
+    if (count < 0 && outflow_) discard_errors(socket_);
   }
+  if (count <= 0) return {};
 
   const StampReader stamps(wall_offset_, slewed_);
   stamps_suspect_ = stamps_suspect_ || !stamps.steady();
@@ -269,7 +276,6 @@ Batch UdpSocket::receive() {
     ByteView rest = ByteView((*space.slots)[i]).first(space.messages[i].msg_len);
     if (reply_addresses_ && extra.to) reply_addresses_->note(from, *extra.to);
     counters_.kernel_drops = std::max<uint64_t>(counters_.kernel_drops, extra.drops);
-    if (departures_) departures_->note_drops(extra.drops);
     counters_.bytes_in += rest.size();
     const size_t step = extra.segment_bytes > 0 ? extra.segment_bytes : rest.size();
     while (!rest.empty()) {
@@ -301,25 +307,27 @@ void UdpSocket::send_urgent(const Address& to, ByteView bytes) {
 
 bool UdpSocket::send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) {
   send(to, bytes, send_by);
-  if (departures_) queued_.back().ticket = ticket;
-  return departures_.has_value();
+  if (outflow_) queued_.back().ticket = ticket;
+  return outflow_.has_value();
 }
 
 void UdpSocket::take_fates(std::vector<Fate>& out) {
-  if (!departures_) return;
-  departures_->review(socket_, [this] { return has_carrier(interface()); });
-  departures_->take_fates(out);
+  if (!outflow_) return;
+  if (outflow_->holds_any()) outflow_->review(socket_, queued_bytes());
+  outflow_->take_fates(out);
 }
 
 void UdpSocket::flush() {
   unsent_.clear();
+  queue_was_full_ = false;
+  if (outflow_) outflow_->read_news();
   for (size_t next = 0; next < queued_.size();) next = send_some(next);
   queued_.clear();
   queued_bytes_.clear();
 }
 
-// How many queued datagrams can go as one: same address and size, but for a shorter last one. A run has
-// only one stamp, though a queue may drop part of it, so a datagram with a ticket goes alone.
+// How many queued datagrams can go as one: same address and size, but for a shorter last one. A queue may
+// drop part of a run without an error, so a datagram with a ticket goes alone.
 size_t UdpSocket::run_length(size_t first, Instant now) const {
   const Queued& head = queued_[first];
   size_t length = 1;
@@ -351,9 +359,9 @@ bool UdpSocket::may_go(const Queued& queued, Instant now) {
     return false;
   }
   const Result<unsigned>& way = way_to(queued.to, now);
-  if (way) return true;
+  if (way && (!outflow_ || outflow_->has_room_for(queued.to))) return true;
   ++counters_.send_errors;
-  send_error_ = way.error().message;
+  send_error_ = way ? "the next hop does not answer" : way.error().message;
   return false;
 }
 
@@ -383,8 +391,8 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
   if (length > 1) add_item(header, control, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
-  if (head.ticket) add_item(header, control, SOL_SOCKET, SO_TIMESTAMPING, departures_->stamps_wanted(now));
   const std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
+  batch.sources[place] = {source.value_or(local_).ip, local_.port};
   if (const unsigned way = *way_to(head.to, now); source || way != 0)
     add_origin(header, control, source.value_or(local_), way, own_family);
 }
@@ -406,16 +414,14 @@ size_t UdpSocket::send_some(size_t first) {
     compose(batch, count++, now);
   } while (count < kSendBatch && batch.starts[count] < queued_.size() && joins(queued_[batch.starts[count]]));
 
-  const int sent = sendmmsg(socket.get(), batch.messages.data(), count, MSG_DONTWAIT);
+  const int sent = hand_over(socket, batch, count);
   const int error = errno;
   for (int i = 0; i < sent; ++i) {
     counters_.bytes_out += batch.vectors[i].iov_len;
-    if (const Queued& each = queued_[batch.starts[i]]; each.ticket)
-      departures_->note_sent(*each.ticket, each.to, now);
-  }
-  if (const size_t failed = std::max(sent, 0); failed < count && queued_[batch.starts[failed]].ticket) {
-    departures_->read_stamps(socket_);
-    if (Departures::begin_numbering(socket_)) departures_->note_renumbered();
+    const Queued& each = queued_[batch.starts[i]];
+    if (outflow_)
+      outflow_->note_taken({each.ticket, each.to, batch.vectors[i].iov_len, now, interface_index_},
+                           batch.sources[i]);
   }
   if (sent > 0) {
     if (const Instant done = options_.on_stall ? system_now() : now; done - now > kStall)
@@ -426,6 +432,7 @@ size_t UdpSocket::send_some(size_t first) {
   const size_t end = batch.starts[1];
   if (mend(queued_[first], end - first, error)) return first;
   send_error_ = error == EADDRNOTAVAIL ? "it has no address" : std::generic_category().message(error);
+  queue_was_full_ = queue_was_full_ || error == ENOBUFS;
   if (means_no_network(error)) {
     unreachable_ = queued_[first].to;
     unreachable_since_ = now;
@@ -434,6 +441,17 @@ size_t UdpSocket::send_some(size_t first) {
   for (size_t i = first; i < end; ++i) unsent_.push_back(i);
   counters_.send_errors += end - first;
   return end;
+}
+
+// As sendmmsg(), but that an error is the first datagram's own.
+int UdpSocket::hand_over(const Descriptor& socket, Messages& batch, size_t count) {
+  for (int tries = 1;; ++tries) {
+    const int sent = sendmmsg(socket.get(), batch.messages.data(), count, MSG_DONTWAIT);
+    if (!outflow_ || std::cmp_equal(sent, count) || (sent < 0 && (errno == ENOBUFS || tries == kTriesMax)))
+      return sent;
+    discard_errors(socket);
+    if (sent > 0) return sent;
+  }
 }
 
 // Gives true if it has changed something, so that a run which the kernel refused is worth sending again.
@@ -484,14 +502,10 @@ bool UdpSocket::attach() {
   if (interface().empty()) return true;
   const unsigned index = if_nametoindex(interface().c_str());
   if (index == 0 || (socket_ && index == interface_index_)) return index != 0;
-  if (departures_) {
-    departures_->read_stamps(socket_);
-    departures_->note_socket_closed();
-  }
+  if (outflow_) outflow_->note_socket_closed();
   socket_ = Descriptor();
   other_family_ = Descriptor();
   options_.address_may_come = true;
-  segment_ = options_.offload;
   const Result<> bound = bind();
   bind_error_ = bound ? "" : bound.error().message;
   return bound && interface_index_ != 0;

@@ -11,8 +11,8 @@
 
 #include "base/descriptor.h"
 #include "base/result.h"
-#include "node/io/departures.h"
 #include "node/io/descriptor_set.h"
+#include "node/io/outflow.h"
 #include "node/io/port.h"
 #include "node/io/reply_addresses.h"
 
@@ -26,7 +26,8 @@ struct UdpOptions {
   bool interface_may_come = false;  // a missing interface is no error: the port is down until it appears
   bool address_may_come = false;    // nor is an address that this machine does not have yet
   bool ipv6_only = false;           // with a `bind` of all zeros
-  bool billed = false;              // it may use cellular, and can tell which of its datagrams left
+  bool billed = false;              // it may use cellular
+  bool counted = false;             // it tells which of its datagrams left
   bool offload = true;
   bool voice_priority = false;  // for what send_urgent() sends
   // If it listens on every address, each peer is answered from the one that it wrote to. If it listens in one
@@ -62,9 +63,10 @@ class UdpSocket final : public Port {
   const std::string& send_error() const { return send_error_; }  // why a send last failed
   const std::string& bind_error() const {
     return bind_error_;
-  }  // why it cannot use an interface that is there
-  const std::optional<Departures>& departures() const { return departures_; }  // if billed and stamped
-  void join_again();  // its multicast group, if it has one
+  }                                                        // why it cannot use an interface that is there
+  bool queue_was_full() const { return queue_was_full_; }  // for one that the last flush() did not send
+  const std::optional<Outflow>& outflow() const { return outflow_; }  // if it is counted
+  void join_again();                                                  // its multicast group, if it has one
   void move_to(const std::string& interface);
 
  private:
@@ -91,6 +93,7 @@ class UdpSocket final : public Port {
   const Descriptor& socket_for(const Address& to);
   void compose(Messages& batch, size_t place, Instant now);
   size_t send_some(size_t first);
+  int hand_over(const Descriptor& socket, Messages& batch, size_t count);
   bool mend(const Queued& refused, size_t run, int error);
   bool allow_fragments();
   bool attach();
@@ -104,9 +107,10 @@ class UdpSocket final : public Port {
   Address local_;
   unsigned interface_index_ = 0;  // as it was when the socket was bound to it
   std::optional<ReplyAddresses> reply_addresses_;
-  std::optional<Departures> departures_;
+  std::optional<Outflow> outflow_;
   std::map<std::array<uint8_t, 16>, Way> ways_;  // as the cellular fence gave them
-  bool segment_;
+  bool segment_ = false;
+  bool queue_was_full_ = false;
   bool fragments_allowed_ = false;
   Bytes queued_bytes_;
   std::vector<Queued> queued_;

@@ -102,6 +102,7 @@ Result<> RelayService::start_core() {
                                  .interface = config_.interface,
                                  .buffer_bytes = RelayProcess::kSocketBufferBytes,
                                  .billed = true,
+                                 .counted = true,
                                  .serves = true});
   if (!socket) {
     const bool no_interface = !config_.interface.empty() && if_nametoindex(config_.interface.c_str()) == 0;

@@ -19,13 +19,11 @@ constexpr size_t kRelaysTriedAtOnce = 4;
 size_t narrow_mtu(size_t mtu) { return mtu < wire::kDatagramBytesMax + kIpv4HeaderBytes ? mtu : 0; }
 
 // Only what arrives shows where the carrier cuts downlinks up. A fragment may be up to 7 bytes under the MTU.
-void learn_mtu(Bearer& bearer, const Arrival& arrival) {
+size_t mtu_after(size_t known, const Arrival& arrival) {
   const size_t longest =
       arrival.fragment_bytes > 0 ? arrival.fragment_bytes : arrival.bytes.size() + kIpv4HeaderBytes;
-  if (arrival.fragment_bytes > 0 && (bearer.mtu_down == 0 || longest + 8 <= bearer.mtu_down))
-    bearer.mtu_down = longest;
-  else if (bearer.mtu_down > 0)
-    bearer.mtu_down = narrow_mtu(std::max(bearer.mtu_down, longest));
+  if (arrival.fragment_bytes > 0 && (known == 0 || longest + 8 <= known)) return longest;
+  return known == 0 ? 0 : narrow_mtu(std::max(known, longest));
 }
 
 }  // namespace
@@ -38,7 +36,7 @@ Result<std::unique_ptr<Modem>> Modem::open(const UdpOptions& options, const std:
   for (const bool ipv6 : {false, true}) {
     if (!any && ipv6 == is_ipv4(options.bind)) continue;
     UdpOptions own = options;
-    own.billed = true;
+    own.billed = own.counted = true;
     own.ipv6_only = ipv6;
     if (any && !ipv6) own.bind.ip[10] = own.bind.ip[11] = 0xff;
     Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
@@ -73,7 +71,8 @@ Batch Modem::receive() {
     const Batch batch = family.socket ? family.socket->receive() : Batch{};
     if (batch.arrivals.empty()) continue;
     for (const Arrival& arrival : batch.arrivals)
-      if (std::ranges::count(family.relays, arrival.from) > 0) learn_mtu(family.bearer, arrival);
+      if (std::ranges::count(family.relays, arrival.from) > 0)
+        set_mtu(arrival.from, &PathMtu::down, mtu_after(bearers().mtu_to(arrival.from).down, arrival));
     return {batch.arrivals, batch.drained && turn + 1 == families_.size()};
   }
   return {};
@@ -84,8 +83,7 @@ bool Modem::send_billed(const Address& to, ByteView bytes, Instant send_by, uint
   look_at_network();
   Family& family = families_[is_ipv4(to) ? 0 : 1];
   // The kernel may be waiting only for that relay's address, so each other still gets one try.
-  const auto waits = [&](const std::optional<Departures>& each) { return each && each->holds_for(to); };
-  if (!up_ || !family.up || (stuck_ && waits(family.socket->departures())) ||
+  if (!up_ || !family.up || (stuck_ && family.socket->outflow()->holds_for(to)) ||
       !reaches(family, to, family.socket->interface())) {
     refused_.push_back(queued_++);
     return true;
@@ -107,10 +105,21 @@ void Modem::flush() {
   queued_ = 0;
 }
 
+// A backlog leaves at once when the uplink recovers, and would break the cap of that moment's windows.
 void Modem::take_fates(std::vector<Fate>& out) {
-  for (Family& family : families_)
-    if (family.socket) family.socket->take_fates(out);
-  look_at_queue(system_now());
+  const size_t before = out.size();
+  Instant oldest = kNever;
+  for (const Family& family : families_) {
+    if (!family.socket) continue;
+    family.socket->take_fates(out);
+    oldest = std::min(oldest, family.socket->outflow()->oldest_held());
+  }
+  const Instant now = system_now();
+  if (oldest < now - kStuckAfter)
+    stuck_until_ = now + kStuckForgottenAfter;
+  else if (std::ranges::any_of(std::span(out).subspan(before), &Fate::left))
+    stuck_until_ = kLongAgo;
+  stuck_ = now < stuck_until_;
 }
 
 PortCounters Modem::counters() const {
@@ -120,24 +129,8 @@ PortCounters Modem::counters() const {
   return all;
 }
 
-void Modem::look_at_queue(Instant now) {
-  uint64_t left = 0;
-  bool holds = false;
-  Instant oldest = kNever;
-  for (const Family& family : families_) {
-    if (!family.socket) continue;
-    const std::optional<Departures>& departures = family.socket->departures();
-    if (!departures) continue;
-    left += departures->left();
-    holds = holds || departures->holds_any();
-    oldest = std::min(oldest, departures->oldest_held());
-  }
-  if (std::exchange(left_, left) != left || now - held_last_ > (stuck_ ? kStuckForgottenAfter : kStuckAfter))
-    held_since_ = kNever;
-  if (holds) held_since_ = std::min(held_since_, held_last_ = now);
-  // A backlog leaves at once when the uplink recovers, and would break the cap of that moment's windows.
-  const bool backlog = oldest < now - kStuckAfter;
-  stuck_ = backlog || (held_since_ != kNever && held_last_ - held_since_ > kStuckAfter);
+void Modem::set_mtu(const Address& relay, size_t PathMtu::*way, size_t mtu) {
+  if (mtu != 0 || narrow_paths_.contains(relay.ip)) narrow_paths_[relay.ip].*way = mtu;
 }
 
 bool Modem::is_up() {
@@ -176,7 +169,7 @@ std::string Modem::find_trouble() {
   for (const Family& family : families_)
     if (family.reached && !family.socket->bind_error().empty()) return family.socket->bind_error();
   return interface_.empty()
-             ? "there is no route to any relay"
+             ? "there is no route to any relay, or its interface has no carrier"
              : fmt::format("interface \"{}\" has no address, or no route to any relay", interface_);
 }
 
@@ -206,7 +199,7 @@ bool Modem::reaches(Family& family, const Address& relay, const std::string& int
   if (!source) return false;
   family.reached = relay;
   family.bearer.translated = is_translator_address(source->address);
-  family.bearer.mtu_up = narrow_mtu(source->mtu);
+  set_mtu(relay, &PathMtu::up, narrow_mtu(source->mtu));
   return true;
 }
 

@@ -28,7 +28,7 @@ class Modem final : public Port {
   void flush() override;
   std::span<const size_t> unsent() const override { return unsent_; }
   void take_fates(std::vector<Fate>& out) override;
-  Bearers bearers() const override { return {ipv4().bearer, families_[1].bearer}; }
+  Bearers bearers() const override { return {ipv4().bearer, families_[1].bearer, narrow_paths_}; }
   bool is_up() override;
   void look_at_network() override;
   PortCounters counters() const override;
@@ -50,7 +50,7 @@ class Modem final : public Port {
   Modem(const UdpOptions& options, Routes routes);
   Family& ipv4() { return families_[0]; }
   const Family& ipv4() const { return families_[0]; }
-  void look_at_queue(Instant now);
+  void set_mtu(const Address& relay, size_t PathMtu::*way, size_t mtu);
   std::string find_trouble();
   bool find_route(Family& family, const std::string& interface);
   bool find_translated_route();
@@ -68,9 +68,8 @@ class Modem final : public Port {
   std::vector<size_t> unsent_;
   uint64_t refused_in_all_ = 0;
   bool service_ = true;
-  uint64_t left_ = 0;            // datagrams, as of the last look
-  Instant held_since_ = kNever;  // the kernel has held some since then, and none has left
-  Instant held_last_ = kLongAgo;
+  decltype(Bearers::narrow_paths) narrow_paths_;
+  Instant stuck_until_ = kLongAgo;
   bool stuck_ = false;
   bool up_ = true;
   std::string trouble_;

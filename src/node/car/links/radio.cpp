@@ -1,6 +1,5 @@
 #include "node/car/links/radio.h"
 
-#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include "base/frame.h"
@@ -35,6 +34,7 @@ Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& op
                                            const std::vector<Address>& destinations, double stream_mbps) {
   std::vector<Lane> lanes(std::max<size_t>(destinations.size(), 1));
   UdpOptions own = options;
+  own.counted = true;
   for (size_t place = 0; place < lanes.size(); ++place) {
     Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
     if (!socket) return fail(socket.error());
@@ -79,35 +79,44 @@ Instant Radio::pump() {
 }
 
 void Radio::pump(Lane& lane, Instant now) {
-  // Asking binds the socket again if the interface has been reset.
-  const bool up = lane.socket->is_up();
-  absl::InlinedVector<size_t, 32> video_bytes;  // of each datagram since the last flush
+  lane.socket->is_up();  // asking binds the socket again if the interface has been reset
   size_t in_kernel = lane.socket->queued_bytes();
   if (in_kernel > 0 && lane.busy_at != kNever) lane.busy_for += now - lane.busy_at;
-  while (!lane.waiting.empty() && (in_kernel < kKernelBytesMax || lane.waiting.front().send_by < now)) {
+  for (; !lane.waiting.empty(); lane.waiting.pop_front()) {
     const Waiting& next = lane.waiting.front();
     if (next.send_by < now) {
       ++expired_;
       lane.unaired_bytes += video_bytes_in(next.bytes);
-    } else {
-      lane.socket->send(lane.to, next.bytes);
-      video_bytes.push_back(video_bytes_in(next.bytes));
-      lane.sent_bytes += next.bytes.size();
+    } else if (in_kernel < kKernelBytesMax && hand_over(lane, next.bytes)) {
       in_kernel += next.bytes.size();
+      if (in_kernel >= kKernelBytesMax || lane.waiting.size() == 1) in_kernel = lane.socket->queued_bytes();
+    } else {
+      break;
     }
     lane.waiting_bytes -= next.bytes.size();
-    lane.waiting.pop_front();
-    if (in_kernel < kKernelBytesMax && !lane.waiting.empty()) continue;
-    lane.socket->flush();
-    const std::span<const size_t> unsent = lane.socket->unsent();
-    for (size_t place = 0; place < video_bytes.size(); ++place) {
-      lane.dead = !up || std::ranges::binary_search(unsent, place);
-      if (lane.dead) lane.unaired_bytes += video_bytes[place];
-    }
-    video_bytes.clear();
-    in_kernel = lane.socket->queued_bytes();
   }
   lane.busy_at = in_kernel > 0 ? now : kNever;
+  lane.socket->take_fates(fates_);
+  for (const Fate& fate : fates_) lane.unaired_bytes += fate.left ? 0 : fate.ticket;
+  fates_.clear();
+}
+
+// Gives false if the datagram should wait, because our own fill the kernel's queue. Each goes by itself, so
+// that none overtakes one that waits. Its ticket is the number of its bytes of video.
+bool Radio::hand_over(Lane& lane, ByteView datagram) {
+  UdpSocket& socket = *lane.socket;
+  const size_t video_bytes = video_bytes_in(datagram);
+  socket.send_billed(lane.to, datagram, kNever, video_bytes);
+  socket.flush();
+  if (socket.queue_was_full() && socket.queued_bytes() > 0) {
+    ++put_off_;
+    return false;
+  }
+  const bool refused = !socket.unsent().empty();
+  lane.dead = !socket.is_up() || (refused && !socket.queue_was_full());
+  lane.unaired_bytes += refused ? video_bytes : 0;
+  lane.sent_bytes += datagram.size();
+  return true;
 }
 
 // A convoy may share one list of peers. The radio's address can come and go, so this is asked again and
@@ -222,6 +231,7 @@ Port::Unaired Radio::take_unaired() {
 PortCounters Radio::counters() const {
   PortCounters all{.expired = expired_};
   for (const Lane& lane : lanes_) all += lane.socket->counters();
+  all.send_errors -= put_off_;
   return all;
 }
 

@@ -1,5 +1,6 @@
 // The direct radio. Nothing can be taken back from the kernel, so it gets only a few milliseconds' worth at a
-// time. The rest waits here, and is dropped once it is too old to be of use. Requests pass what waits.
+// time. The rest waits here, and is dropped once it is too old to be of use. So does what the kernel's queue
+// has no room for. Requests pass what waits.
 //
 // Its task runs every millisecond while anything waits, and otherwise often enough to find a radio that was
 // reset.
@@ -56,6 +57,7 @@ class Radio final : public Port {
   UdpSocket& listener() const { return *lanes_.front().socket; }
   Instant pump();
   void pump(Lane& lane, Instant now);
+  bool hand_over(Lane& lane, ByteView datagram);
   void find_itself();
   bool speaks_for_radio(const Lane& lane) const;
   Result<> reach_a_peer() const;
@@ -66,6 +68,8 @@ class Radio final : public Port {
   std::vector<Lane> lanes_;
   double stream_mbps_;
   uint64_t expired_ = 0;
+  uint64_t put_off_ = 0;  // sends that found the queue full, and were to be tried again
+  std::vector<Fate> fates_;
   Instant judged_at_;
   std::string down_;
   std::string slow_;
