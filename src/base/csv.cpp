@@ -178,6 +178,13 @@ Result<CsvFile> CsvFile::start(CsvFile file, std::string_view heading) {
   file.separator_ = scanner->separator();
   file.taken_ = file.text_.size() - scanner->bytes_left();
   file.line_ = scanner->line();
+  for (Scanner above(file.text_, file.separator_); above.line() < file.header_.line && !above.finished();) {
+    CsvRow title;
+    above.read(title);
+    drop_empty_fields(title);
+    if (!title.fields.empty() && title.fields != std::vector<std::string>{"sep="})
+      file.titles_.push_back(title);
+  }
   return file;
 }
 
@@ -190,7 +197,8 @@ Result<> CsvFile::fill(size_t bytes) {
   });
 }
 
-Result<> CsvFile::for_each_row(const std::function<Result<>(const CsvRow&)>& visit) {
+Result<> CsvFile::for_each_row(const std::function<Result<>(const CsvRow&)>& visit,
+                               const std::function<bool(const CsvRow&)>& skips) {
   const size_t width = header().size();
   for (CsvRow row;;) {
     if (Result<> filled = fill(kRowBytesMax); !filled || taken_ == text_.size()) return filled;
@@ -202,7 +210,7 @@ Result<> CsvFile::for_each_row(const std::function<Result<>(const CsvRow&)>& vis
       return fail("{}:{}: the row is over {} bytes", name_, row.line, kRowBytesMax);
     line_ = scanner.line();
     drop_empty_fields(row);
-    if (row.fields.empty()) continue;
+    if (row.fields.empty() || (skips && skips(row))) continue;
     if (row.fields.size() > width)
       return fail("{}:{}: {} fields, but the header has {}", name_, row.line, row.fields.size(), width);
     row.fields.resize(width);

@@ -32,9 +32,12 @@ class CsvFile {
   static Result<CsvFile> parse(std::string_view text, std::string name, std::string_view heading);
 
   const std::vector<std::string>& header() const { return header_.fields; }
+  const std::vector<CsvRow>& titles() const { return titles_; }  // above the header, and of any width
   char separator() const { return separator_; }
-  // Visits the rows that have not been read yet, up to the first error.
-  Result<> for_each_row(const std::function<Result<>(const CsvRow&)>& visit);
+  // Visits the rows that have not been read yet, up to the first error. One that `skips` takes may have any
+  // width.
+  Result<> for_each_row(const std::function<Result<>(const CsvRow&)>& visit,
+                        const std::function<bool(const CsvRow&)>& skips = {});
 
   Result<size_t> column(std::string_view name) const;  // whatever its case; a space stands for '_'
   bool has_column(std::string_view name) const;        // once or more
@@ -56,6 +59,7 @@ class CsvFile {
   size_t taken_ = 0;  // of text_
   size_t line_ = 1;
   char separator_ = ',';
+  std::vector<CsvRow> titles_;
   CsvRow header_;
 };
 

@@ -73,6 +73,10 @@ LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& shared) {
   app->add_option("--date-column", options.columns.date,
                   "The carrier's column of dates, by which rows outside the period are left out; or none. "
                   "A file with other columns needs it");
+  app->add_option("--skip", options.columns.skip,
+                  "Leave out the carrier's rows that have this cell, in which * stands for any text; repeat "
+                  "it for more")
+      ->allow_extra_args(false);
   add_choice(*app, "--date-order", options.columns.date_order, "How 01/02/2027 is read, in both files",
              {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}});
   add_choice(*app, "--decimal-mark", options.columns.decimal_mark,

@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "support/known_bug.h"
-
 namespace sidelink::ledger {
 namespace {
 
@@ -133,23 +131,58 @@ TEST(Reconcile, NoRowIsAddedUnaskedUnderAHeadingThatMayBeOfAnotherPeriod) {
   EXPECT_EQ(used("month,sim,bytes\n2026-11,,\n,a,5\n", kUndated), "5");
 }
 
-TEST(KnownBugOfReconcile, AMonthsNameThatCannotBeReadPassesForAnUnusedSim) {
-  const std::string outcome = used("sim,bytes\nFebruar,\na,5\n");
-  known_bug([&] { EXPECT_THAT(outcome, HasSubstr("--date-column none")); });
+TEST(Reconcile, TextAnywhereThatMayDateUndatedRecordsIsAnErrorUntilItIsSkipped) {
+  const std::vector<std::string> lines{"sim,bytes", "a,5", "a,6"};
+  for (const std::string row :
+       {"Februar,", "2026-11 Total,11", "Total-Nov,11", "Usage for November 2026", "11月", "202611,"}) {
+    for (size_t place = 0; place <= lines.size(); ++place) {
+      std::vector<std::string> all = lines;
+      all.insert(all.begin() + static_cast<ptrdiff_t>(place), row);
+      const std::string file = fmt::format("{}", fmt::join(all, "\n"));
+      const std::string name = row.substr(0, row.find(','));
+      EXPECT_THAT(used(file), AllOf(HasSubstr(fmt::format("f.csv:{}: ", place + 1)),
+                                    HasSubstr("--skip '" + name + "'"), HasSubstr("--date-column none")));
+      EXPECT_EQ(used(file, {.skip = {name}}), "11") << file;
+      EXPECT_EQ(used(file, kUndated), "11") << file;
+    }
+  }
 }
 
-TEST(KnownBugOfReconcile, ATotalThatNamesAnotherMonthIsPassedOver) {
-  const std::string outcome = used("month,sim,bytes\n2026-11 Total,,5\n,a,5\n");
-  known_bug([&] { EXPECT_THAT(outcome, HasSubstr("--date-column none")); });
+TEST(Reconcile, AMonthsNameThatCannotBeReadIsNoUnusedSim) {
+  EXPECT_THAT(used("sim,bytes\nFebruar,\na,5\n"), HasSubstr("--date-column none"));
 }
 
-TEST(Reconcile, HeadingsOfThePeriodTotalsAndFootersNeedNoOption) {
+TEST(Reconcile, ATotalThatNamesAnotherMonthIsNotPassedOver) {
+  EXPECT_THAT(used("month,sim,bytes\n2026-11 Total,,5\n,a,5\n"), HasSubstr("--date-column none"));
+}
+
+TEST(Reconcile, AnAmountThatIsNoSimsAndNoTotalIsAnErrorUntilItIsSkipped) {
+  const std::string sims = "car,sim\n1," + kIccid;
+  const std::string file = "sim,bytes\nFebruar,5\n" + kIccid + ",5\n+46701234567,1\n";
+  EXPECT_THAT(usage_in(file, kUndated, sims).error().message,
+              HasSubstr("f.csv:2: sim: 'Februar' is not a SIM"));
+  CarrierUsage usage =
+      usage_in(file + "Thank you, and, again, thanks\n", {.skip = {"feb*", "Thank you"}}, sims).value();
+  EXPECT_EQ(usage.by_car[CarId{1}].bytes, 5);
+  EXPECT_EQ(usage.without_car.size(), 1);
+  EXPECT_EQ(used("sim,kind,bytes\na,data,5\na,Subtotal,5\n", {.date = "none", .skip = {"Subtotal"}}), "5");
+}
+
+TEST(Reconcile, DatedRecordsNeedNoOptionUnderAnyTitleOrFooter) {
+  EXPECT_EQ(used("sep=;\nAcme Mobile\nPrinted;2027-04-02\n\nsim;day;bytes\na;2027-03-02;5\nsim;day;bytes\n"
+                 "a;2027-03-03;6\na Total;;11\nTotal for account 7;;11\nPrices exclude VAT\n"),
+            "11");
+}
+
+TEST(Reconcile, HeadingsOfThePeriodAndTotalsNeedNoOption) {
   const std::string file =
-      "month,sim,bytes\nMar 2027,,\n,a,20261105\nMar 2027 Total,,20261105\n,unused,\n,a,1\nPrices exclude "
-      "VAT,,\n";
+      "sep=,\nMarch 2027\nmonth,sim,bytes\nMar 2027,,\n,a,20261105\nMar 2027 Total,,20261105\n,a,1\n"
+      ",a Total,20261106\nGrand total:,,20261106\n";
   EXPECT_EQ(used(file), "20261106");
-  EXPECT_THAT(used(file + "2027-04-02,Invoice date,\n"), HasSubstr("--date-column none"));
-  EXPECT_EQ(used(file + "2027-04-02,Invoice date,\n", kUndated), "20261106");
+  for (const std::string footer : {"2027-04-02,Invoice date,", ",unused,", "Prices exclude VAT,,"}) {
+    EXPECT_THAT(used(file + footer), HasSubstr("--date-column none"));
+    EXPECT_EQ(used(file + footer, kUndated), "20261106");
+  }
   EXPECT_EQ(used("day,sim,bytes\n2026-11,,\n2026-11-02,a,5\n2027-03-02,a,6\n", {.date = "day"}), "6");
 }
 
@@ -224,8 +257,8 @@ TEST(Reconcile, AnAmountThatCouldBeThousandsNeedsAnotherCellToSettleIt) {
 
 TEST(Reconcile, TotalsHeadersAndFootersAreLeftOutAndCreditsSubtracted) {
   EXPECT_EQ(
-      used(
-          "note,sim,bytes\n,a,500\nSubtotal,,500\nnote,sim,bytes\n,a,(30)\n,Grand total:,470\nEnd of report"),
+      used("note,sim,bytes\n,a,500\nSubtotal,,500\nnote,sim,bytes\n,a,(30)\n,Grand total:,470\nEnd of report",
+           {.skip = {"End of report"}}),
       "470");
   EXPECT_EQ(used("sim,bytes\na,-5\n"), "-5");
   EXPECT_THAT(used("sim,bytes\n,5\n"), HasSubstr("f.csv:2: sim: it is empty"));

@@ -1,6 +1,7 @@
 #include "ledger/billing/carrier_file.h"
 
 #include <absl/strings/ascii.h>
+#include <fnmatch.h>
 
 #include <cmath>
 
@@ -13,8 +14,13 @@ namespace {
 
 constexpr size_t kDatesRemembered = 100'000;
 constexpr Period kAllTime{Filter{}.day_first, Filter{}.day_last};
-constexpr const char* kHeadingAdvice =
-    "date each row and give --date-column, or give --date-column none if all rows are of the period";
+constexpr ptrdiff_t kSimDigitsMin = 9;  // which is more than a date has
+
+// An ICCID, an IMSI or a telephone number.
+bool is_sims_number(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  return std::ssize(text) >= kSimDigitsMin && std::ranges::all_of(text, absl::ascii_isdigit);
+}
 
 // A file's amounts are added up under each decimal mark, since the cell that shows which it has may be the
 // last.
@@ -28,7 +34,11 @@ struct Reading {
 class Reader {
  public:
   Reader(const CsvFile& file, const CarrierColumns& columns, const SimMap& sims, const Period& period)
-      : file_(file), columns_(columns), sims_(sims), period_(period) {
+      : file_(file),
+        columns_(columns),
+        sims_(sims),
+        period_(period),
+        sims_have_names_(!std::ranges::all_of(sims, is_sims_number, &SimMap::value_type::first)) {
     for (const DecimalMark mark : {DecimalMark::kPoint, DecimalMark::kComma}) {
       if (columns.decimal_mark == mark || columns.decimal_mark == DecimalMark::kUnknown)
         readings_.push_back({mark});
@@ -52,13 +62,38 @@ class Reader {
     return {};
   }
 
+  bool skips(const CsvRow& row) {
+    const auto matches = [](const std::string& cell, const std::string& name) {
+      return !cell.empty() && (cell == name || fnmatch(name.c_str(), cell.c_str(), FNM_CASEFOLD) == 0);
+    };
+    const bool named = std::ranges::find_first_of(row.fields, columns_.skip, matches) != row.fields.end();
+    const bool skipped = named || row.fields == file_.header();
+    rows_of_totals_ += skipped ? 1 : 0;
+    return skipped;
+  }
+
+  Result<> take_titles() {
+    for (CsvRow title : file_.titles()) {
+      if (skips(title)) continue;
+      title.fields.resize(std::max(title.fields.size(), file_.header().size()));
+      if (is_known_sim(title.fields[sim_column_]) && has_usage(title))
+        return fail(file_.error(title, sim_column_, "this record is above the header"));
+      note_text(title);
+    }
+    return {};
+  }
+
   Result<> take(const CsvRow& row) {
-    if (!is_record(row)) {
-      ++rows_of_totals_;
-      return check_heading(row);
+    if (!is_known_sim(row.fields[sim_column_]) && (!has_usage(row) || is_total(row))) {
+      note_text(row);
+      return {};
     }
     const Result<std::string> sim = read_sim(file_, row, sim_column_);
     if (!sim) return fail(sim.error());
+    if (!sims_have_names_ && !is_sims_number(*sim))
+      return fail(file_.error(row, sim_column_,
+                              fmt::format("'{0}' is not a SIM; give --skip '{0}' to leave this row out",
+                                          row.fields[sim_column_])));
     const Result<Period> days = days_of(row);
     if (!days) return fail(days.error());
     if (!overlap(period_, *days)) {
@@ -71,6 +106,7 @@ class Reader {
   }
 
   Result<CarrierUsage> finish() {
+    if (some_undated_ && unread_text_) return fail(*unread_text_);
     if (doubt_ && std::ranges::count(readings_, true, &Reading::possible) != 1) return fail(*doubt_);
     Reading& reading = readings_.front().possible ? readings_.front() : readings_.back();
     if (const Result<> single = reading.subtotals.check_none(); !single) return fail(single.error());
@@ -81,16 +117,42 @@ class Reader {
   }
 
  private:
-  enum class RowKind : uint8_t { kRecord, kHeading };
+  bool is_known_sim(const std::string& text) const {
+    if (sims_.contains(text)) return true;
+    const Result<std::string> sim = read_sim(file_, {.fields = {text}}, 0);
+    return sim && find_sim(sims_, *sim) != sims_.end();
+  }
 
-  bool is_record(const CsvRow& row) const {
+  bool has_usage(const CsvRow& row) const {
+    return std::ranges::any_of(usage_columns_, [&](size_t column) { return !row.fields[column].empty(); });
+  }
+
+  bool is_total(const CsvRow& row) const {
     const std::string& sim = row.fields[sim_column_];
-    if (sims_.contains(sim)) return true;
-    if (sim.empty() ? std::ranges::any_of(row.fields, says_total) : says_total(sim)) return false;
-    const bool no_usage =
-        std::ranges::all_of(usage_columns_, [&](size_t column) { return row.fields[column].empty(); });
-    const bool text = sim.empty() || absl::ascii_isalpha(sim[0]);
-    return row.fields != file_.header() && !(no_usage && text);
+    return sim.empty() ? std::ranges::any_of(row.fields, says_total) : says_total(sim);
+  }
+
+  // A title, a heading, a total's label or a footer may name the month of records that have no date, in any
+  // language. It is harmless only if it can be read, and is of the period.
+  void note_text(const CsvRow& row) {
+    ++rows_of_totals_;
+    for (size_t column = 0; column < row.fields.size() && !unread_text_; ++column) {
+      const bool amount = std::ranges::count(usage_columns_, column) != 0 && is_total(row);
+      const std::string text = besides_total(row.fields[column]);
+      if (amount || text.empty() || is_known_sim(text) || is_in_period(text)) continue;
+      unread_text_ = file_.error(
+          row, std::min(column, file_.header().size() - 1),
+          fmt::format(
+              "nothing says whether '{0}' dates the rows that have no date; give --skip '{0}' if it does "
+              "not, or --date-column none if all rows are of the period",
+              row.fields[column]));
+    }
+  }
+
+  bool is_in_period(const std::string& text) {
+    const std::vector<Period>& read = dates_in(text);
+    return !read.empty() &&
+           std::ranges::all_of(read, [&](const Period& days) { return covers(period_, days); });
   }
 
   const std::vector<Period>& dates_in(const std::string& text) {
@@ -108,47 +170,27 @@ class Reader {
   // Any cell may date its row, in a form that cannot be told from a number or a name. Which one does is for
   // the user to say, unless it could make no difference.
   Result<> check_other_cells(const CsvRow& row) {
-    if (unread_heading_) return fail(*unread_heading_);
-    const Result<std::optional<size_t>> unread = check_dates(row, RowKind::kRecord);
-    if (!unread) return fail(unread.error());
-    if (!*unread) return {};
-    return fail(
-        file_.error(row, **unread,
-                    fmt::format("nothing says whether '{}' dates this row; give --date-column with the "
-                                "column that does, or --date-column none if all rows are of the period",
-                                row.fields[**unread])));
-  }
-
-  // A row that is no record may date the records beneath it. If none follows, its text was only a footer.
-  Result<> check_heading(const CsvRow& row) {
-    return check_dates(row, RowKind::kHeading).map([&](std::optional<size_t> unread) {
-      if (!unread || row.fields == file_.header() || std::ranges::any_of(row.fields, says_total)) return;
-      unread_heading_ = file_.error(row, *unread,
-                                    fmt::format("nothing says whether '{}' dates the rows beneath it; {}",
-                                                row.fields[*unread], kHeadingAdvice));
-    });
-  }
-
-  // Refuses a date outside the period, and gives the first column whose cell is no date, besides the SIM's.
-  Result<std::optional<size_t>> check_dates(const CsvRow& row, RowKind kind) {
-    std::optional<size_t> unread;
-    if (!columns_.date.empty() || covers(period_, kAllTime)) return unread;
+    if (!columns_.date.empty() || covers(period_, kAllTime)) return {};
+    bool dated = false;
     for (size_t column = 0; column < row.fields.size(); ++column) {
       const std::string& text = row.fields[column];
-      if (text.empty() || std::ranges::count(usage_columns_, column) != 0) continue;
-      if (column == sim_column_ && kind == RowKind::kRecord) continue;
-      const std::vector<Period>& read = dates_in(text);
-      if (read.empty() && !unread && column != sim_column_) unread = column;
-      if (std::ranges::all_of(read, [&](const Period& days) { return covers(period_, days); })) continue;
-      const std::string advice =
-          kind == RowKind::kHeading
-              ? kHeadingAdvice
-              : fmt::format(
-                    "give --date-column '{}' to leave such rows out, or --date-column none to add them all",
-                    file_.header()[column]);
-      return fail(file_.error(row, column, fmt::format("'{}' may be outside the period; {}", text, advice)));
+      if (text.empty() || column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
+      if (dates_in(text).empty())
+        return fail(
+            file_.error(row, column,
+                        fmt::format("nothing says whether '{}' dates this row; give --date-column with the "
+                                    "column that does, or --date-column none if all rows are of the period",
+                                    text)));
+      if (!is_in_period(text))
+        return fail(file_.error(
+            row, column,
+            fmt::format("'{}' may be outside the period; give --date-column '{}' to leave such rows "
+                        "out, or --date-column none to add them all",
+                        text, file_.header()[column])));
+      dated = true;
     }
-    return unread;
+    some_undated_ = some_undated_ || !dated;
+    return {};
   }
 
   Result<std::optional<CarId>> car_of(const CsvRow& row, const std::string& sim, const Period& days) const {
@@ -205,13 +247,15 @@ class Reader {
   const CarrierColumns& columns_;
   const SimMap& sims_;
   Period period_;
+  bool sims_have_names_;  // so any text may be one
   size_t sim_column_ = 0;
   std::vector<size_t> usage_columns_;
   std::optional<size_t> date_column_;
   absl::flat_hash_map<std::string, std::vector<Period>> dates_;
   std::vector<Reading> readings_;
   std::optional<Error> doubt_;  // of the first cell that could be thousands or a fraction
-  std::optional<Error> unread_heading_;
+  std::optional<Error> unread_text_;
+  bool some_undated_ = false;
   size_t rows_of_totals_ = 0;
   size_t rows_outside_period_ = 0;
 };
@@ -222,7 +266,11 @@ Result<CarrierUsage> read_carrier_usage(CsvFile& file, const CarrierColumns& col
                                         const Period& period) {
   Reader reader(file, columns, sims, period);
   return reader.find_columns()
-      .and_then([&] { return file.for_each_row([&](const CsvRow& row) { return reader.take(row); }); })
+      .and_then([&] { return reader.take_titles(); })
+      .and_then([&] {
+        return file.for_each_row([&](const CsvRow& row) { return reader.take(row); },
+                                 [&](const CsvRow& row) { return reader.skips(row); });
+      })
       .and_then([&] { return reader.finish(); });
 }
 

@@ -1,4 +1,7 @@
 // A carrier's statement of each SIM's usage, added up by car. It knows nothing of the ledger.
+//
+// A row is a record, or says nothing that could change the sums, or is skipped by name. Any other is an
+// error.
 #pragma once
 
 #include <map>
@@ -16,6 +19,8 @@ struct CarrierColumns {
   std::string date;
   DateOrder date_order = DateOrder::kUnknown;
   DecimalMark decimal_mark = DecimalMark::kUnknown;
+  std::vector<std::string>
+      skip;  // a row is left out if a cell is one of these, in which * stands for any text
 };
 
 struct Usage {
@@ -27,7 +32,7 @@ struct CarrierUsage {
   absl::flat_hash_map<CarId, Usage> by_car;
   std::map<std::string, Usage> without_car;
   size_t rows_outside_period = 0;
-  size_t rows_of_totals = 0;  // and repeated headers, and footers
+  size_t rows_of_totals = 0;  // or of text, or skipped by name
 };
 
 Result<CarrierUsage> read_carrier_usage(CsvFile& file, const CarrierColumns& columns, const SimMap& sims,

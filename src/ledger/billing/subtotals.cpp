@@ -1,6 +1,7 @@
 #include "ledger/billing/subtotals.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -9,14 +10,33 @@
 #include <numeric>
 
 namespace sidelink::ledger {
+namespace {
+
+std::vector<std::string> words_of(const std::string& cell) {
+  return absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :()*"), absl::SkipEmpty());
+}
+
+bool is_total(const std::string& word) {
+  static constexpr std::array kWords{"total",  "totals", "subtotal",    "sum",
+                                     "summe",  "summa",  "totalt",      "totale",
+                                     "totaal", "gesamt", "gesamtsumme", "zwischensumme"};
+  const std::vector<std::string> parts = absl::StrSplit(word, '-');
+  return std::ranges::find_first_of(parts, kWords) != parts.end();
+}
+
+}  // namespace
 
 bool says_total(const std::string& cell) {
-  static constexpr std::array kWords{"total",  "totals", "subtotal", "sum",    "summe",        "summa",
-                                     "totalt", "totale", "totaal",   "gesamt", "zwischensumme"};
-  if (std::ranges::none_of(cell, absl::ascii_isalpha)) return false;
-  const std::vector<std::string> words =
-      absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :-(*"));
-  return std::ranges::find_first_of(words, kWords) != words.end();
+  return std::ranges::any_of(cell, absl::ascii_isalpha) && std::ranges::any_of(words_of(cell), is_total);
+}
+
+std::string besides_total(const std::string& cell) {
+  if (!says_total(cell)) return cell;
+  std::vector<std::string> words = words_of(cell);
+  std::erase_if(words, [](const std::string& word) {
+    return word == "grand" || word == "sub-total" || (word.find('-') == std::string::npos && is_total(word));
+  });
+  return absl::StrJoin(words, " ");
 }
 
 TotalCells total_cells_of(const CsvRow& row) {
@@ -33,9 +53,9 @@ void Subtotals::add(const CsvFile& file, const CsvRow& row, TotalCells totals, c
   sums.bytes.at(std::min(totals.count, sums.bytes.size() - 1)) += bytes;
   if (totals.count <= sums.totals_max) return;
   sums.totals_max = totals.count;
-  sums.error =
-      file.error(row, totals.last_column,
-                 "this SIM has both records and a total of them; take one kind of row out of the file");
+  sums.error = file.error(
+      row, totals.last_column,
+      "this SIM has both records and a total of them; give --skip with the words that mark a total");
 }
 
 Result<> Subtotals::check_none() const {

@@ -10,6 +10,7 @@
 namespace sidelink::ledger {
 
 bool says_total(const std::string& cell);
+std::string besides_total(const std::string& cell);  // "Mar 2027" for "Grand total (Mar 2027)"
 
 // The cells of a row that say so.
 struct TotalCells {
