@@ -1,9 +1,14 @@
 #include "node/io/udp_socket.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <netinet/in.h>
+#include <netinet/udp.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
@@ -166,67 +171,29 @@ TEST(UdpSocket, RejoinsItsGroupHoweverOftenTheRadioIsReset) {
   }).join();
 }
 
-// Runs in a network namespace that holds nothing else. The queue drops long datagrams before the driver's
-// stamp.
-void expect_fates_by_stamps() {
-  if (std::system(
-          "ip link add modem up type veth peer name cell && ip link set cell up &&"
-          "ip address add 10.0.0.2/24 dev modem && ip neigh add 10.0.0.1 lladdr 2:0:0:0:0:1 dev modem &&"
-          "tc qdisc add dev modem root tbf rate 100mbit burst 1000 limit 100k") != 0)
-    GTEST_SKIP() << "cannot make an interface";
-  const auto socket = UdpSocket::open({.interface = "modem", .billed = true}).value();
-  for (int tries = 0; tries < 2000 && !socket->is_up(); ++tries) std::this_thread::sleep_for(5ms);
-  uint64_t ticket = 0;
-  const auto leaves = [&](size_t bytes) {
-    socket->send_billed(*parse_address("10.0.0.1:9"), Bytes(bytes), kNever, ++ticket);
-    socket->flush();
-    std::vector<Fate> fates;
-    for (int tries = 0; tries < 2000 && (socket->take_fates(fates), fates.empty()); ++tries)
-      std::this_thread::sleep_for(5ms);
-    EXPECT_EQ(fates.at(0).ticket, ticket);
-    return fates.at(0).left;
-  };
-  EXPECT_TRUE(leaves(1200)) << "as far as is known, this driver gives no stamps";
-  EXPECT_TRUE(leaves(100));
-  EXPECT_FALSE(leaves(1200));
-  const auto send = [&](size_t bytes) {
-    socket->send_billed(*parse_address("10.0.0.1:9"), Bytes(bytes), kNever, ++ticket);
-    socket->flush();
-    return ticket;
-  };
-  constexpr size_t kRefused = 70'000;
-  send(kRefused);
-  EXPECT_EQ(socket->unsent().size(), 1);
-  EXPECT_TRUE(leaves(100)) << "a send that fails must not put the stamps out of step";
-
-  // Each dropped one shares its number with the one after the next failure.
-  std::map<uint64_t, bool> left;
-  const auto await_fate = [&](uint64_t awaited) {
-    for (int tries = 0; tries < 2000 && !left.contains(awaited); ++tries) {
-      std::vector<Fate> fates;
-      socket->take_fates(fates);
-      for (const Fate& fate : fates) left[fate.ticket] = fate.left;
-      std::this_thread::sleep_for(5ms);
-    }
-    return left.at(awaited);
-  };
-  for (const bool overtaken : {true, false}) {
-    send(kRefused);
-    if (overtaken) send(100);
-    const uint64_t dropped = send(1200);
-    send(kRefused);
-    std::this_thread::sleep_for(1ms);
-    if (overtaken) send(100);
-    const uint64_t gone = send(100);
-    EXPECT_FALSE(await_fate(dropped));
-    EXPECT_EQ(await_fate(gone), overtaken) << "in doubt, only the other end's count bills it";
-  }
+// From now on, the kernel tells this thread that it knows no option of UDP's.
+bool hide_udp_options() {
+  std::array<sock_filter, 6> steps{{BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_setsockopt, 0, 3),
+                                    BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, args[1])),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SOL_UDP, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOPROTOOPT),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
 }
 
-TEST(UdpSocket, TellsWhichBilledDatagramsLeft) {
-  std::jthread([] {
-    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "cannot make a network namespace";
-    expect_fates_by_stamps();
+TEST(UdpSocket, GivesNoRunToAKernelThatCannotCutIt) {
+  const auto receiver = open_on(loopback_address(0));
+  std::jthread([&] {
+    if (!hide_udp_options()) GTEST_SKIP() << "cannot filter system calls";
+    const auto sender = open_on(loopback_address(0));
+    for (int i = 0; i < 3; ++i) sender->send(receiver->local_address(), Bytes(100));
+    sender->flush();
+    pollfd readable{receiver->descriptor(), POLLIN, 0};
+    ASSERT_EQ(poll(&readable, 1, 10'000), 1);
+    EXPECT_EQ(recv(receiver->descriptor(), nullptr, 0, MSG_TRUNC), 100) << "loopback delivers a run whole";
   }).join();
 }
 

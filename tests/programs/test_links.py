@@ -45,6 +45,28 @@ class Links(NamespaceTest):
         receiver.await_more("frames_shown_total", 30)
         until("it is well", lambda: not sender.api("GET", "status")["streaming"]["trouble"])
 
+    def test_a_radio_with_a_short_queue_loses_no_video_to_it(self) -> None:
+        sender, receiver = self.pair(ipv6=True)
+        self.shell(sender.prefix, "tc qdisc add dev radio0 root tbf rate 24mbit burst 1600 limit 9000")
+        self.assertLess(self.video_counted_over_aired(sender), 1.05)
+        receiver.await_more("frames_shown_total", 30)
+
+    def test_video_that_the_radios_queue_never_takes_is_not_counted(self) -> None:
+        sender, _ = self.pair(ipv6=True)
+        self.shell(sender.prefix, "tc qdisc add dev radio0 root tbf rate 24mbit burst 1000 limit 9000")
+        self.assertLess(self.video_counted_over_aired(sender), 1.05)
+
+    def video_counted_over_aired(self, sender: Member) -> float:
+        """The count may be a frame ahead, since a drop is taken off the frame after it."""
+
+        def aired() -> int:
+            link = json.loads(self.shell(sender.prefix, "ip -s -j link show radio0"))[0]
+            return int(link["stats64"]["tx"]["bytes"])
+
+        before = aired(), sender.metric("stream_bytes_total")
+        sender.await_more("frames_sent_total", 30)
+        return (sender.metric("stream_bytes_total") - before[1] - 16_667) / (aired() - before[0])
+
     def pair_of_peers(self, also: str) -> tuple[Member, Member]:
         self.build_city(ipv6=False)
         hosts = [self.host(f"car{number}") for number in (1, 2)]

@@ -1,6 +1,7 @@
 // Real cars and relays together: the ledger's count of downlinks that never reached their car.
 #include "relay/accounts.h"
 
+#include "relay/sessions.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -140,6 +141,43 @@ TEST(Accounts, CountAnAttachThatNothingFollowsAndNoReplayOfIt) {
   }
   const LedgerEntry& entry = context.output.submissions.back().entries.at(0);
   EXPECT_EQ(std::tuple(entry.key.side, entry.up, entry.down), std::tuple(Side::kRelay, 200, 100));
+}
+
+TEST(Accounts, CountEachDownlinkOnceHoweverReportsAndTheKernelsWordAreOrdered) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SeededEntropy entropy(seed);
+    relay::Context context{.entropy = entropy};
+    relay::Accounts accounts(context);
+    relay::Sessions sessions(context, accounts);
+    const Tariff real{kIpv4HeaderBytes, seed % 2 * 576};
+    Instant now{};
+    relay::Session& session = *sessions.add(
+        {.car = CarId{1}, .stream = StreamId{4}, .address = loopback_address(1), .name = 7}, now);
+    const StreamId stream = on_day(session.stream, session.day);
+    std::vector<relay::Charge> held;
+    uint64_t carried = 0;
+    const auto report = [&] {
+      session.tariff = real;
+      const wire::UsageReport copy{
+          .entries = {{stream, context.config.site, WriterId{7}, 0, carried, {}, Side::kRelay}}};
+      sessions.count_fragments(session, copy, now);
+      accounts.submit_report(session.payer(), {}, 0, copy, {}, now);
+    };
+    const auto let_go = [&] {
+      for (const relay::Charge& charge : std::exchange(held, {})) sessions.note_left(charge, now);
+    };
+    for (int step = 0; step < 30; ++step) {
+      const size_t bytes = 1 + entropy.next() % 1200;
+      held.push_back(sessions.charge(session, bytes));
+      carried += real.billed(bytes);
+      if (entropy.next() % 4 == 0) report();
+      if (entropy.next() % 4 == 0) let_go();
+      ASSERT_LE(accounts.down_count(session.payer(), stream), carried) << seed;
+    }
+    report();
+    let_go();
+    ASSERT_EQ(accounts.down_count(session.payer(), stream), carried) << seed;
+  }
 }
 
 TEST(Accounts, GoOnFromTheirTotalsAfterALongSilenceAndGoWithTheirSession) {

@@ -1,0 +1,192 @@
+// Which datagrams a counted socket says have left, against what the far end of its cable received.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <sched.h>
+
+#include <set>
+#include <thread>
+
+#include "base/random.h"
+#include "node/car/links/modem.h"
+#include "support/known_bug.h"
+
+namespace sidelink::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+void shell(const std::string& script) { ASSERT_EQ(std::system(script.c_str()), 0) << script; }
+
+bool await(const std::function<bool()>& done) {
+  for (int tries = 0; tries < 5000 && !done(); ++tries) std::this_thread::sleep_for(2ms);
+  return done();
+}
+
+// The test's thread moves to a network namespace of its own. A cable joins `modem` to `cell`, which is in
+// another, and is the gateway to the relays' addresses. The parameter says whether they are IPv6.
+class Outflows : public testing::TestWithParam<bool> {
+ protected:
+  static Descriptor this_namespace() { return Descriptor(::open("/proc/thread-self/ns/net", O_RDONLY)); }
+
+  void SetUp() override {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "cannot make a network namespace";
+    far_ = this_namespace();
+    relay_ = UdpSocket::open({.bind = {.port = 9}, .billed = true}).value();
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    if (std::system(
+            fmt::format(
+                "ip link add modem type veth peer name cell address 2:0:0:0:0:1 netns /proc/self/fd/{}",
+                far_.get())
+                .c_str()) != 0)
+      GTEST_SKIP() << "cannot make an interface";
+    far("ip link set cell up && for a in 10.0.0.1/24 10.9.0.1 10.9.0.2; do ip address add $a dev cell; done "
+        "&&"
+        "for a in fd00::1/64 fd09::1; do ip address add $a dev cell nodad; done");
+    shell(
+        "ip link set lo up && ip link set modem up && ip address add 10.0.0.2/24 dev modem &&"
+        "ip address add fd00::2/64 dev modem nodad && ip route add default via 10.0.0.1 &&"
+        "ip route add default via fd00::1");
+    const auto bound = UdpSocket::open({.interface = "modem"}).value();
+    ASSERT_TRUE(await([&] { return bound->is_up(); }));
+    socket_ = UdpSocket::open({.billed = true, .counted = true}).value();
+    send(100);
+    ASSERT_THAT(settled(), ElementsAre(1));
+  }
+  void TearDown() override { setns(home_.get(), CLONE_NEWNET); }
+
+  void far(const std::string& script) const {
+    shell(fmt::format("nsenter --net=/proc/self/fd/{} sh -c '{}'", far_.get(), script));
+  }
+
+  void send(size_t bytes) { send(bytes, to_); }
+  void send(size_t bytes, const Address& to) {
+    ++sent_;
+    socket_->send_billed(to, Bytes(bytes, sent_), kNever, sent_);
+    socket_->flush();
+    refused_ += socket_->unsent().size();
+    socket_->take_fates(fates_);
+  }
+
+  // Those that are said to have left, once each has a fate.
+  std::multiset<uint64_t> settled() {
+    EXPECT_TRUE(await([&] { return socket_->take_fates(fates_), fates_.size() + refused_ == sent_; }));
+    std::multiset<uint64_t> left;
+    for (const Fate& fate : fates_)
+      if (fate.left) left.insert(fate.ticket);
+    return left;
+  }
+
+  void expect_those_that_left_to_arrive() {
+    const std::multiset<uint64_t> left = settled();
+    std::multiset<uint64_t> arrived;
+    await([&] {
+      for (const Arrival& arrival : relay_->receive().arrivals) arrived.insert(arrival.bytes[0]);
+      return arrived.size() >= left.size();
+    });
+    EXPECT_EQ(left, arrived);
+    EXPECT_LT(left.size(), sent_) << "none was dropped";
+  }
+
+  Descriptor home_ = this_namespace();
+  Descriptor far_;
+  Address to_ = *parse_address(GetParam() ? "[fd09::1]:9" : "10.9.0.1:9");
+  std::unique_ptr<UdpSocket> relay_;
+  std::unique_ptr<UdpSocket> socket_;
+  uint8_t sent_ = 0;
+  size_t refused_ = 0;
+  std::vector<Fate> fates_;
+};
+
+TEST_P(Outflows, LeaveOutWhatAQueueRefuses) {
+  shell("tc qdisc add dev modem root tbf rate 1mbit burst 1000 limit 4000");
+  SeededEntropy entropy(GetParam() ? 1 : 2);
+  for (int i = 0; i < 200; ++i) send(entropy.next() % 20 == 0 ? 70'000 : 1 + entropy.next() % 1200);
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LeaveOutWhatIsQueuedOrSentWhenTheCarrierGoes) {
+  shell("tc qdisc add dev modem root tbf rate 8bit burst 1000 limit 100k");
+  for (int i = 0; i < 10; ++i) send(400);
+  far("ip link set cell down");
+  ASSERT_TRUE(await([] { return !has_carrier("modem"); }));
+  for (int i = 0; i < 10; ++i) send(400);
+  shell("ip neigh flush dev modem");
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LeaveOutWhatALinkWithoutNeighboursDropsForWantOfACarrier) {
+  shell("tc qdisc add dev modem root pfifo && ip link set modem arp off");
+  far("ip link set cell down");
+  ASSERT_TRUE(await([] { return !has_carrier("modem"); }));
+  send(400);
+  expect_those_that_left_to_arrive();
+  EXPECT_FALSE(Modem::open({}, {to_}).value()->is_up());
+}
+
+TEST_P(Outflows, CountWhatWaitedForAGatewayOnlyIfThatAnswers) {
+  far("ip address flush dev cell to 10.0.0.1; ip address flush dev cell to fd00::1");
+  shell("ip neigh flush dev modem");
+  for (int i = 0; i < 5; ++i) send(400);
+  shell("ip neigh flush dev modem");
+  for (int i = 0; i < 200; ++i) send(1200);  // which is more than the kernel would keep
+  shell("for a in 10.0.0.1 fd00::1; do ip neigh replace $a lladdr 2:0:0:0:0:1 dev modem; done");
+  expect_those_that_left_to_arrive();
+  EXPECT_GT(settled().size(), 10);
+}
+
+TEST_P(Outflows, AreNotHeldUpByADeadNeighbour) {
+  send(100, *parse_address(GetParam() ? "[fd00::7]:9" : "10.0.0.7:9"));
+  send(100);
+  ASSERT_EQ(fates_.size(), 2);
+  EXPECT_TRUE(fates_[1].ticket == 3 && fates_[1].left);
+}
+
+TEST_P(Outflows, LoseNothingToAnotherPeersIcmpErrors) {
+  for (int i = 0; i < 5; ++i) {
+    send(100, {to_.ip, 10});
+    send(100);
+  }
+  send(100, {to_.ip, 10});
+  EXPECT_EQ(settled().size(), sent_);
+  EXPECT_THAT(socket_->receive().arrivals, IsEmpty());
+  pollfd readable{socket_->descriptor(), POLLIN, 0};
+  EXPECT_EQ(poll(&readable, 1, 0), 0) << "its reader would never sleep";
+}
+
+INSTANTIATE_TEST_SUITE_P(Families, Outflows, testing::Bool());
+
+using Ipv4Outflows = Outflows;
+
+TEST_P(Ipv4Outflows, ANarrowPathToOneRelaySaysNothingOfAnother) {
+  const Address wide = *parse_address("10.9.0.2:9");
+  shell("ip route add 10.9.0.1 via 10.0.0.1 mtu 700");
+  far("ip route add 10.0.0.2 dev cell src 10.9.0.1 mtu 580");
+  const auto modem = Modem::open({.bind = {.port = 9}, .interface = "modem"}, {to_, wide}).value();
+  for (const Address& relay : {to_, wide}) modem->send(relay, Bytes(100), kNever);
+  relay_->send(*parse_address("10.0.0.2:9"), Bytes(1200));
+  relay_->flush();
+  size_t arrivals = 0;
+  ASSERT_TRUE(await([&] { return (arrivals += modem->receive().arrivals.size()) > 0; }));
+  EXPECT_EQ(modem->bearers().mtu_to(to_), (PathMtu{700, 580}));
+  EXPECT_EQ(modem->bearers().mtu_to(wide), PathMtu{});
+}
+
+INSTANTIATE_TEST_SUITE_P(Family, Ipv4Outflows, testing::Values(false));
+
+using KnownBugOfOutflows = Outflows;
+
+TEST_P(KnownBugOfOutflows, WhatAQueueDropsAfterTakingItIsCounted) {
+  shell(
+      "tc qdisc add dev modem root handle 1: tbf rate 16kbit burst 500 limit 100k &&"
+      "tc qdisc add dev modem parent 1: pfifo_head_drop limit 1");
+  for (int i = 0; i < 100; ++i) send(400);
+  const size_t left = settled().size();
+  known_bug([&] { EXPECT_LT(left, sent_); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Family, KnownBugOfOutflows, testing::Values(false));
+
+}  // namespace
+}  // namespace sidelink::node
