@@ -1,5 +1,7 @@
 # Datagrams that never left were billed
 
+[Counting on evidence](../counting-on-evidence.md) has replaced this fix in whole or in part.
+
 **Found by** a model that tested from outside (crowd-5).
 
 **How it showed.** A modem that answered no ARP was billed 650 bytes a second.

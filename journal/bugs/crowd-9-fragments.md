@@ -1,5 +1,7 @@
 # IP fragments were not counted
 
+[Counting on evidence](../counting-on-evidence.md) has replaced this fix in whole or in part.
+
 **Found by** a model that tested from outside (crowd-9).
 
 **How it showed.** Bills were 1.35% short at an MTU of 1,200, and 2.9% at 576.

@@ -1,5 +1,7 @@
 # A car would not start on a kernel without transmit stamps
 
+[Counting on evidence](../counting-on-evidence.md) has replaced this fix in whole or in part.
+
 **Found by** CI, after the mends of crowd-5 and crowd-6.
 
 **How it showed.** Under ARM64 emulation, both ends of `arm64_stream` exited with "the kernel will not say which datagrams it sends".

@@ -1,5 +1,7 @@
 # A relay still billed a few datagrams that its queue had dropped
 
+[Counting on evidence](../counting-on-evidence.md) has replaced this fix in whole or in part.
+
 **Found by** a test that failed now and then in CI, after the mend of road-10.
 
 **How it showed.** `test_what_the_queue_of_a_relay_drops_is_not_billed` failed once, by one datagram of a repair's size. Under load it failed in 10 of 224 runs, always by

@@ -1,5 +1,7 @@
 # `reconcile` added the rows under another month's heading
 
+[One rule for rows that are no records](../rows-that-are-no-records.md) has since mended all of this.
+
 **Found by** a model that tested from outside, as slate-4. Release 0.4.0 has it.
 
 **How it showed.** The carrier's file had a heading row `2026-11,,` with undated rows beneath it, as a pivot table's export has. It agreed with January's bill, and the command exited 0.

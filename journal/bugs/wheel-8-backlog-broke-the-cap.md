@@ -1,5 +1,7 @@
 # A backlog behind a slow uplink broke the cap
 
+[Counting on evidence](../counting-on-evidence.md) has replaced this fix in whole or in part.
+
 **Found by** a model that tested from outside, as wheel-8.
 
 **How it showed.** An uplink fell to 8 kbit/s for 50 s, and the search for a relay sent faster than that. When it recovered, 100 kB left at once, and

@@ -38,7 +38,8 @@ class Reader {
         columns_(columns),
         sims_(sims),
         period_(period),
-        sims_have_names_(!std::ranges::all_of(sims, is_sims_number, &SimMap::value_type::first)) {
+        sims_have_names_(sims.empty() ||
+                         !std::ranges::all_of(sims, is_sims_number, &SimMap::value_type::first)) {
     for (const DecimalMark mark : {DecimalMark::kPoint, DecimalMark::kComma}) {
       if (columns.decimal_mark == mark || columns.decimal_mark == DecimalMark::kUnknown)
         readings_.push_back({mark});

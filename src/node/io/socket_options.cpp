@@ -63,7 +63,9 @@ void tune(const Descriptor& socket, const UdpOptions& options) {
 bool can_segment(const Descriptor& socket) { return set_option(socket, SOL_UDP, UDP_SEGMENT, 0); }
 
 void discard_errors(const Descriptor& socket) {
-  std::array<mmsghdr, 64> errors{};
+  iovec nothing{};  // QEMU passes on no call without one
+  std::array<mmsghdr, 64> errors;
+  errors.fill({.msg_hdr = {.msg_iov = &nothing, .msg_iovlen = 1}});
   recvmmsg(socket.get(), errors.data(), errors.size(), MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
 }
 
