@@ -205,6 +205,9 @@ typedef struct SidelinkFrameDetails {
 
 // Call it from the callback that was given the frame. The details are valid only during that callback.
 bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* details);
+// Call it from on_show if you do not show the frame, as when its deadline passed while you copied it. It then
+// does not count as shown: in the driver's record, the status, or the timer for a lost view.
+bool sidelink_drop_frame(const SidelinkFrame* frame);
 
 // The callbacks come one at a time, on a thread that serves only this viewer, and must be quick. Any may be
 // NULL. For each frame, on_decode comes if the frame is for your decoder; then the clock is read, and either
@@ -256,6 +259,14 @@ enum { SIDELINK_AHEAD = -1 };
 // of sidelink's own encoder, comes as one piece.
 bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const SidelinkViewer* viewer,
                            SidelinkPieceHandler on_piece);
+
+// A display in another process than the car's. It needs no vehicle, only the path of an output's `raw` pipe,
+// and reads that output's pictures from shared memory. The viewer gets on_show, with an image, and
+// on_view_lost, which comes by this process's own timer even if the car hangs. While the car cannot be
+// reached, on_refused says why, and the display keeps trying.
+typedef struct SidelinkDisplay SidelinkDisplay;
+SidelinkDisplay* sidelink_open_display(const char* raw_path, const SidelinkViewer* viewer);
+void sidelink_close_display(SidelinkDisplay* display);  // No callback follows. NULL is allowed.
 
 // ---- Status
 

@@ -124,6 +124,23 @@ class CInterface : public testing::Test {
   uint8_t sent_ = 0;
 };
 
+TEST_F(CInterface, AFrameThatTheViewerDropsDoesNotCountAsShown) {
+  static std::atomic<bool> dropping;
+  dropping = true;
+  SidelinkViewer viewer = decoder_.viewer(1 << SIDELINK_CODEC_AV1);
+  viewer.on_show = [](void* user, const SidelinkFrame* frame) {
+    EXPECT_TRUE(!dropping || sidelink_drop_frame(frame));
+    ++static_cast<Decoder*>(user)->shown;
+  };
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_) && sidelink_watch(receiver_, 1, &viewer));
+  ASSERT_TRUE(stream_until([&] { return decoder_.shown >= 5; }));
+  EXPECT_TRUE(status_of(receiver_).watches[0].view_lost);
+  dropping = false;
+  EXPECT_TRUE(stream_until([&] { return !status_of(receiver_).watches[0].view_lost; }));
+  const SidelinkFrame other{};
+  EXPECT_THAT(refusal(sidelink_drop_frame(&other)), HasSubstr("only in the callback"));
+}
+
 TEST_F(CInterface, MayBeCalledFromSeveralThreadsWhileVideoFlows) {
   std::vector<uint8_t> pixels(320 * 180 * 3 / 2);
   for (size_t at = 0; at < pixels.size(); ++at) pixels[at] = static_cast<uint8_t>(at % 320 * (at / 2560) / 8);

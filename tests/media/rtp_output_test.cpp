@@ -63,6 +63,45 @@ TEST_F(RtpOutputTest, UnitsOfEverySizeAroundAPacketArriveExactly) {
   }
 }
 
+TEST_F(RtpOutputTest, NoTimestampIsLaterThanItsDeadlineEvenJustAfterALostView) {
+  for (FrameNumber n = 0; n < 500; n += 10) {
+    const Duration age = n * 100us;
+    output.blank();
+    output.tick(Instant{n * 33ms + age});
+    ASSERT_EQ(played().size(), 1U);
+    EXPECT_EQ(timestamp % 4, 1U);
+    ASSERT_TRUE(offer(n, unit(0x65), age));
+    played();
+    EXPECT_EQ(timestamp, 90 * (n * 33 + 50));
+  }
+}
+
+TEST_F(RtpOutputTest, ATimestampSaysThatItsFrameIsUnverified) {
+  const ReceivedFrame frame{.codec = Codec::kH264,
+                            .deadline = Instant{50ms},
+                            .bytes = annex_b(unit(0x65)),
+                            .coverage = {.still = true}};
+  ASSERT_TRUE(output.on_frame(frame, {}).value());
+  played();
+  EXPECT_EQ(timestamp, 90U * 50 - 2);
+}
+
+TEST_F(RtpOutputTest, TellsTheTimeOnlyForAWholeQuestionAboutItself) {
+  const Bytes question{0x80, 204, 0, 6, 0, 0, 0, 1, 'T', 'I', 'M', 'E', 1, 2,
+                       3,    4,   5, 6, 7, 8, 0, 0, 0,   0,   0,   0,   0, 0};
+  Bytes answer = question;
+  answer[0] = 0x81;
+  answer[23] = 7;
+  answer[27] = 91;  // rounded up
+  EXPECT_EQ(output.tell_time(question, 7, Instant{1ms}), answer);
+  for (size_t place = 0; place < question.size(); ++place) {
+    Bytes altered = question;
+    altered[place] ^= 1;
+    EXPECT_EQ(output.tell_time(altered, 7, {}).has_value(), place >= 12);
+    EXPECT_FALSE(output.tell_time(ByteView(question).first(place), 7, {}));
+  }
+}
+
 TEST_F(RtpOutputTest, ALateReferenceNeverGoesOutAndAKeyFrameIsAskedForAtOnce) {
   offer(0, unit(0x65));
   played();

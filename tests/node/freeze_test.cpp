@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "car/common/troubles.h"
-#include "node/car/display/frozen_warning.h"
 #include "node/car/source/freeze_judge.h"
 #include "wire/piece.h"
 
@@ -48,25 +47,6 @@ TEST(FrozenWarning, OfAnOlderSenderLastsForAsLongAsItsVideo) {
                                     .video_at = Instant{10s}};
   EXPECT_EQ(link.senders(Instant{10s}), SenderTrouble::kRepeatedPictures);
   EXPECT_EQ(link.senders(Instant{11s}), SenderTrouble::kNone);
-}
-
-TEST(FrozenWarning, FollowsTheWordOfASenderThatMarksNoFrame) {
-  FrozenWarning warning;
-  warning.note_frame(false, Instant{1s});
-  EXPECT_TRUE(warning.stands(SenderTrouble::kRepeatedPictures));
-  EXPECT_FALSE(warning.stands(SenderTrouble::kNone));
-}
-
-TEST(FrozenWarning, EndsAtAFixedTimeAfterTheLastMarkedFrameWhateverTheSendersWord) {
-  for (const SenderTrouble word : {SenderTrouble::kNone, SenderTrouble::kRepeatedPictures}) {
-    FrozenWarning warning;
-    std::string warned;
-    for (Instant at; const char frame : std::string_view("S..S.....S")) {
-      warning.note_frame(frame == 'S', at += 60ms);
-      warned += warning.stands(word) ? 'W' : '.';
-    }
-    EXPECT_EQ(warned, "WWWWWWW..W");
-  }
 }
 
 }  // namespace

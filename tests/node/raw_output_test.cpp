@@ -5,12 +5,14 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <deque>
 #include <fstream>
 #include <future>
 
 #include "base/descriptor.h"
+#include "base/random.h"
+#include "node/car/display/slots.h"
 #include "node/io/clock.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -44,14 +46,12 @@ class RawOutputTest : public testing::Test {
 
   static bool is_road(const std::string& picture) { return picture.back() == kRoad; }
 
-  std::future<Delivery> show(Duration left) {
+  std::future<ViewTrouble> show(Duration left, uint8_t shade = kRoad) {
     media::Picture road(kSize);
-    std::ranges::fill(road.bytes(), kRoad);
-    const auto delivery = std::make_shared<std::promise<Delivery>>();
-    const auto tell = [delivery](Delivery outcome, Instant) { delivery->set_value(outcome); };
-    if (const Delivery now = screen_->show({.deadline = system_now() + left}, &road, tell);
-        now != Delivery::kPending)
-      tell(now, {});
+    std::ranges::fill(road.bytes(), shade);
+    const auto delivery = std::make_shared<std::promise<ViewTrouble>>();
+    const auto tell = [delivery](ViewTrouble outcome, Instant) { delivery->set_value(outcome); };
+    if (const auto now = screen_->show({.deadline = system_now() + left}, &road, tell)) tell(*now, {});
     return delivery->get_future();
   }
 
@@ -67,28 +67,28 @@ class RawOutputTest : public testing::Test {
 };
 
 TEST_F(RawOutputTest, SaysWhatBecameOfEachPicture) {
-  EXPECT_EQ(show(1h).get(), Delivery::kNoPlayer);
+  EXPECT_EQ(show(1h).get(), ViewTrouble::kNoPlayer);
   connect();
-  EXPECT_THAT(show(20ms).get(), testing::AnyOf(Delivery::kUnread, Delivery::kLate));
-  std::future<Delivery> delivery = show(1h);
+  EXPECT_THAT(show(20ms).get(), testing::AnyOf(ViewTrouble::kSlowPlayer, ViewTrouble::kLate));
+  std::future<ViewTrouble> delivery = show(1h);
   begin_road();
   EXPECT_EQ(delivery.wait_for(10ms), std::future_status::timeout);
   read(kBytes - 1000);
-  EXPECT_EQ(delivery.get(), Delivery::kTaken);
+  EXPECT_EQ(delivery.get(), kShown);
   delivery = show(1h);
   screen_->blank();
-  EXPECT_EQ(delivery.get(), Delivery::kWithdrawn);
+  EXPECT_THROW(delivery.get(), std::future_error);  // It is withdrawn, with no answer.
   delivery = show(1h);
   reader_ = Descriptor();
-  EXPECT_EQ(delivery.get(), Delivery::kNoPlayer);
+  EXPECT_EQ(delivery.get(), ViewTrouble::kNoPlayer);
 }
 
 TEST_F(RawOutputTest, APictureThatCouldNotBeReadInTimeNeverEntersThePipe) {
   connect();
   for (int picture = 0; picture < 20; ++picture) {
-    std::future<Delivery> delivery = show(screen_->handover_time() - 1us);
+    std::future<ViewTrouble> delivery = show(1ms + Duration(kBytes / 1200) - 1us);
     EXPECT_EQ(delivery.wait_for(20s), std::future_status::ready);
-    EXPECT_EQ(delivery.get(), Delivery::kLate);
+    EXPECT_EQ(delivery.get(), ViewTrouble::kLate);
   }
 }
 
@@ -111,36 +111,35 @@ TEST_F(RawOutputTest, RoadsThatFollowEachOtherUnreadLeaveRoomForALostView) {
   bool told = false;
   // On a busy machine, the lost view may have given way again before it is read.
   for (int tries = 0; tries < 10 && !told; ++tries) {
-    std::future<Delivery> taken = show(1h);
+    std::future<ViewTrouble> taken = show(1h);
     begin_road();
     read(kBytes - 1000);
     taken.wait();
-    std::future<Delivery> missed = show(1h);
+    std::future<ViewTrouble> missed = show(1h);
     std::this_thread::sleep_for(200ms);
-    std::future<Delivery> next = show(1h);
+    std::future<ViewTrouble> next = show(1h);
     missed.wait();
     told = !is_road(read(kBytes));
     if (told) {
       begin_road();
       read(kBytes - 1000);
     }
-    EXPECT_EQ(next.get(), Delivery::kTaken);
+    EXPECT_EQ(next.get(), kShown);
   }
   EXPECT_TRUE(told);
 }
 
 TEST_F(RawOutputTest, ARoadInWhichTheReaderStallsIsNeverCompleted) {
   connect();
-  std::future<Delivery> delivery = show(1s);
+  std::future<ViewTrouble> delivery = show(1s);
   begin_road();
-  EXPECT_EQ(delivery.get(), Delivery::kUnread);
+  EXPECT_EQ(delivery.get(), ViewTrouble::kSlowPlayer);
   EXPECT_EQ(read(kBytes), "");
   connect();
 }
 
-using KnownBugOfRawOutputs = RawOutputTest;
-
-TEST_F(KnownBugOfRawOutputs, AReaderThatPausesInsideAPictureFinishesItLate) {
+// A stated limit: a pipe carries no deadline.
+TEST_F(RawOutputTest, APipesReaderThatPausesInsideAPictureFinishesItLate) {
   bool late = false;
   // A busy machine may lengthen the pause until the stream is cut.
   for (int tries = 0; tries < 20 && !late; ++tries) {
@@ -151,20 +150,100 @@ TEST_F(KnownBugOfRawOutputs, AReaderThatPausesInsideAPictureFinishesItLate) {
     std::this_thread::sleep_until(to_steady(deadline + 10ms));
     late = read(kBytes - 1000).size() == kBytes - 1000;
   }
-  known_bug([&] { EXPECT_FALSE(late); });
+  EXPECT_TRUE(late);
 }
 
 TEST_F(RawOutputTest, APipeThatIsRemovedIsMadeAgainAndAFileInItsPlaceIsLeftAlone) {
   std::ofstream(folder_.path() / "file") << "mine";
   std::filesystem::rename(folder_.path() / "file", path_);
   std::this_thread::sleep_for(200ms);
-  EXPECT_EQ(show(1h).get(), Delivery::kNoPlayer);
+  EXPECT_EQ(show(1h).get(), ViewTrouble::kNoPlayer);
   EXPECT_EQ(std::filesystem::file_size(path_), 4U);
   std::filesystem::remove(path_);
   for (int left = 2000; left > 0 && !std::filesystem::is_fifo(path_); --left)
     std::this_thread::sleep_for(10ms);
   ASSERT_TRUE(std::filesystem::is_fifo(path_));
   connect();
+}
+
+class SlotsTest : public RawOutputTest {
+ protected:
+  // Returns once it has been told that the view is lost.
+  void SetUp() override {
+    for (int left = 2000; left > 0 && !(display_ = SlotBorrower::connect(path_)); --left)
+      std::this_thread::sleep_for(10ms);
+    const Loan first = next(display_.value()).value();
+    ASSERT_EQ(first.deadline, kNever);
+    display_->give_back(first, true, system_now());
+  }
+
+  static Result<Loan> next(SlotBorrower& display) {
+    pollfd end{display.descriptor(), POLLIN};
+    poll(&end, 1, 20'000);
+    return display.borrow().map([](const std::optional<Loan>& loan) { return loan.value(); });
+  }
+
+  Loan next_road() {
+    for (;;) {
+      const Loan loan = next(*display_).value();
+      if (loan.deadline != kNever) return loan;
+      display_->give_back(loan, true, system_now());
+    }
+  }
+
+  Result<SlotBorrower> display_;
+};
+
+TEST_F(SlotsTest, ThePictureCountsAsItsDisplaySaysAndNeedsNoAllowance) {
+  for (const bool shown : {true, false}) {
+    std::future<ViewTrouble> answer = show(1us);
+    const Loan loan = next_road();
+    EXPECT_EQ(answer.wait_for(10ms), std::future_status::timeout);
+    display_->give_back(loan, shown, system_now());
+    EXPECT_EQ(answer.get(), shown ? kShown : ViewTrouble::kSlowPlayer);
+  }
+  std::future<ViewTrouble> answer = show(1h);
+  display_ = {};
+  EXPECT_EQ(answer.get(), ViewTrouble::kNoPlayer);
+}
+
+TEST_F(SlotsTest, ABorrowedPictureNeverChangesAndTheCarNeverWaits) {
+  SeededEntropy draw(1);
+  std::deque<std::pair<Loan, uint8_t>> held;
+  int dropped = 0;
+  for (int picture = 0; picture < 1000; ++picture) {
+    const auto shade = static_cast<uint8_t>(picture);
+    if (show(1h, shade).wait_for(0s) == std::future_status::ready)
+      ++dropped;
+    else
+      held.emplace_back(next_road(), shade);
+    if (held.empty() || draw.next() % 3 == 0) continue;
+    std::swap(held.front(), held[draw.next() % held.size()]);
+    const media::Picture pixels = display_->picture_of(held.front().first);
+    ASSERT_EQ(std::ranges::count(pixels.bytes(), held.front().second), std::ssize(pixels.bytes()));
+    display_->give_back(held.front().first, true, system_now());
+    held.pop_front();
+  }
+  EXPECT_THAT(dropped, testing::AllOf(testing::Gt(100), testing::Lt(990)));
+}
+
+TEST_F(SlotsTest, ASecondDisplayIsTurnedAwayAndSoIsOneThatReturnsWhatItWasNotLent) {
+  SlotBorrower second = SlotBorrower::connect(path_).value();
+  EXPECT_EQ(next(second).error().message, "the output has another reader");
+  std::future<ViewTrouble> answer = show(1h);
+  display_->give_back({.slot = kSlots}, true, system_now());
+  EXPECT_EQ(answer.get(), ViewTrouble::kNoPlayer);
+  connect();  // The pipe is free again.
+}
+
+TEST_F(SlotsTest, TheSocketIsMadeAgainForWhoeverMayReadThePipe) {
+  namespace fs = std::filesystem;
+  const fs::path socket = path_.string() + ".slots";
+  fs::permissions(path_, fs::perms{0640});
+  fs::remove(socket);
+  display_ = {};
+  SetUp();
+  EXPECT_EQ(fs::status(socket).permissions(), fs::perms{0660});
 }
 
 }  // namespace

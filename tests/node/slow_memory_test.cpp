@@ -41,7 +41,7 @@ TEST(SlowMemory, ALostViewWaitsForNone) {
 
   std::atomic<int> taken = 0;
   // After the second road, the output may get the memory for a third, and has to draw its lost view anew.
-  const auto receipt = [&](Delivery, Instant) {
+  const auto receipt = [&](ViewTrouble, Instant) {
     if (taken == 1) {
       pictures_left = 1;
       screen->annotate({.lost_reason = "CAMERA SEES NOTHING"});
@@ -53,8 +53,7 @@ TEST(SlowMemory, ALostViewWaitsForNone) {
   int shown = 0;
   for (const Instant until = system_now() + 20s; !told && system_now() < until; poll(&end, 1, 10)) {
     const int before = taken;
-    if (before == shown && shown < 2 &&
-        screen->show({.deadline = system_now() + 1h}, &road, receipt) == Delivery::kPending)
+    if (before == shown && shown < 2 && !screen->show({.deadline = system_now() + 1h}, &road, receipt))
       ++shown;
     told = read(reader.get(), block.data(), block.size()) > 0 && before == 2;
   }

@@ -17,11 +17,12 @@ using ::testing::ElementsAre;
 using ::testing::Key;
 
 struct NotingScreen : Screen {
-  Takes takes() const override { return Takes::kPictures; }
-  Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt&) override {
+  NotingScreen() : Screen({Takes::kPictures}) {}
+  std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
+                                  const Receipt&) override {
     stuck.wait(true);
     seen.push_back(fmt::format("show {}", frame.number));
-    return Delivery::kTaken;
+    return kShown;
   }
   void skip(const ReceivedFrame& frame) override { seen.push_back(fmt::format("skip {}", frame.number)); }
   void blank() override {
@@ -75,19 +76,6 @@ TEST(View, TheBlankThatEndsAWatchAlreadySaysWhatFollows) {
   EXPECT_THAT(screen.seen, ElementsAre("show 1", "blank NO CAMERA AHEAD"));
 }
 
-TEST(View, CountsTheTimeThatAScreenTakesToHandAPictureOver) {
-  struct SlowScreen : NotingScreen {
-    Duration handover_time() const override { return 2h; }
-  } screen;
-  ViewCounters counters;
-  {
-    View view(screen, counters, [] {});
-    view.offer(frame(1, {}, 1h));
-    view.offer(frame(2, 1, 3h));
-  }
-  EXPECT_THAT(screen.seen, ElementsAre("skip 1", "show 2"));
-}
-
 TEST(View, AKeyFrameOfferedSinceAnswersTheNeedForOne) {
   NotingScreen screen;
   ViewCounters counters;
@@ -129,20 +117,20 @@ TEST(View, AStuckScreenCostsFramesAndNotMemory) {
 
 // Keeps what it is shown, and decodes it first if it takes a bitstream.
 struct KeepingScreen : Screen {
-  explicit KeepingScreen(Takes kind) : taken(kind) {}
-  Takes takes() const override { return taken; }
+  explicit KeepingScreen(Takes kind, bool regular_keys = false)
+      : Screen({.takes = kind, .regular_keys = regular_keys}) {}
   bool decode(const ReceivedFrame& frame) override {
     if (!frame.reference) keys.insert(frame.number);
     decoded = frame.number == fails_at ? nullptr : decoder.decode(frame.bytes).value_or(nullptr);
     return decoded != nullptr;
   }
-  Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt&) override {
+  std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture* picture,
+                                  const Receipt&) override {
     shown[frame.number] = picture != nullptr ? *picture : *decoded;
-    return Delivery::kTaken;
+    return kShown;
   }
   void blank() override {}
 
-  Takes taken;
   FrameNumber fails_at = 2;
   std::set<FrameNumber> keys;
   media::Vp8Decoder decoder;
@@ -254,9 +242,10 @@ TEST(View, AScreensDecoderGetsAKeyFrameWhenOurEncoderComesBackAfterAnother) {
 
 TEST(View, OnlyWhatTheReaderTookCountsAsShown) {
   struct Pipe : NotingScreen {
-    Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt& later) override {
-      later(frame.number == 2 ? Delivery::kTaken : Delivery::kUnread, system_now());
-      return Delivery::kPending;
+    std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
+                                    const Receipt& later) override {
+      later(frame.number == 2 ? kShown : ViewTrouble::kSlowPlayer, system_now());
+      return std::nullopt;
     }
   } pipe;
   ViewCounters counters;
@@ -275,9 +264,9 @@ TEST(View, OnlyWhatTheReaderTookCountsAsShown) {
 
 TEST(View, ARegularKeyFrameFollowsItsPictureAndIsNotShown) {
   struct Player : KeepingScreen {
-    Player() : KeepingScreen(Takes::kBitstream) { fails_at = 99; }
-    bool wants_regular_keys() const override { return true; }
-    Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt& later) override {
+    Player() : KeepingScreen(Takes::kBitstream, true) { fails_at = 99; }
+    std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture* picture,
+                                    const Receipt& later) override {
       given += frame.reference ? '.' : 'K';
       if (frame.number == 0) std::this_thread::sleep_for(kRegularKeyGap / 2 + 1ms);
       return KeepingScreen::show(frame, picture, later);
@@ -304,13 +293,23 @@ TEST(ViewHealth, NamesARadioThatHoldsVideoBackThoughSomeFramesAreShown) {
   }
 }
 
+TEST(UnverifiedLabel, EndsAtAFixedTimeAfterTheLastMarkedFrame) {
+  UnverifiedLabel label;
+  std::string warned;
+  for (Instant at; const char frame : std::string_view(".S..S.....S")) {
+    label.note_frame(frame == 'S', at += 60ms);
+    warned += label.stands ? 'W' : '.';
+  }
+  EXPECT_EQ(warned, ".WWWWWWW..W");
+}
+
 TEST(Notes, NameTheCarAheadAndWhatADriverMustKnow) {
   EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kNone), Notes{});
   EXPECT_EQ(notes_for(CarId{17}, car::Whereabouts{41.6}, SenderTrouble::kNone).caption, "CAR 17, 42 m AHEAD");
   EXPECT_EQ(notes_for(CarId{17}, {{9, car::Whereabouts::Turn::kLeft}}, SenderTrouble::kYielding).warning,
             "THIS CAR HAS TURNED LEFT. CHANNEL FULL: THIS VIEW IS ABOUT TO END");
   EXPECT_EQ(notes_for(CarId{17}, {{9, car::Whereabouts::Turn::kRight}}, SenderTrouble::kRadio, true).warning,
-            "CAMERA MAY BE FROZEN. THIS CAR HAS TURNED RIGHT");
+            "UNVERIFIED: CAMERA MAY BE FROZEN. THIS CAR HAS TURNED RIGHT");
   EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kChannelFull), (Notes{.lost_reason = "CHANNEL FULL"}));
   EXPECT_THAT(notes_for(CarId{17}, {}, SenderTrouble::kYielding).warning, testing::HasSubstr("ABOUT TO END"));
 }

@@ -62,6 +62,13 @@ extern "C" int sendmmsg(int socket, mmsghdr* messages, unsigned count, int flags
   if (first[0] == 0x80 && (first[1] & 0x7f) == 96) stall();  // RTP
   return after_hang<decltype(sendmmsg)>("nothing", "sendmmsg")(socket, messages, count, flags);
 }
+extern "C" ssize_t sendmsg(int socket, const msghdr* message, int flags) {
+  int type = 0;
+  socklen_t size = sizeof type;
+  if (getsockopt(socket, SOL_SOCKET, SO_TYPE, &type, &size) == 0 && type == SOCK_SEQPACKET)
+    stall();  // a slot
+  return after_hang<decltype(sendmsg)>("nothing", "sendmsg")(socket, message, flags);
+}
 extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
   return after_hang<decltype(getaddrinfo)>("names", "getaddrinfo")(host, port, hints, found);
 }

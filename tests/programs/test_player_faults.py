@@ -46,15 +46,21 @@ class PlayerFaults(CameraTest):
         wanted = len(self.roads) + count
         until("the road is shown", lambda: len(self.roads) >= wanted)
 
-    def start_by_proxy(self, codec: str) -> None:
+    def start_by_proxy(self, codec: str, behind_s: float = 0) -> None:
         """The player is behind a forwarder, which loses, alters and holds packets as it is told."""
         proxy = self.proxy = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         proxy.bind(("127.0.0.1", 0))
         port, self.player_port = proxy.getsockname()[1], free_port()
         self.host, self.flipped, self.losing = "127.0.0.1", 0, False
         self.held_s, self.clock_back_s = 0.0, 0
+        self.unverified, self.one_way, self.car_address = False, False, ("", 0)
         output = f'rtp = "127.0.0.1:{port}"\nsdp = "ahead.sdp"\ncodec = "{codec}"'
         self.start_rtp(Camera(shoot()), f"reencode = {str(codec == 'vp8').lower()}", output)
+        if behind_s:
+            self.sender.stop()
+            config = self.sender.config
+            config.write_text(config.read_text().replace("delay_ms = 0", f"delay_ms = {1000 * behind_s}"))
+            self.sender.start()
         described = (self.folder / "ahead.sdp").read_text()
         (self.folder / "far.sdp").write_text(described.replace(f"video {port}", f"video {self.player_port}"))
 
@@ -62,10 +68,18 @@ class PlayerFaults(CameraTest):
 
         def forward() -> None:
             try:
-                while packet := bytearray(proxy.recv(2000)):
+                while True:
+                    datagram, source = proxy.recvfrom(2000)
+                    if source[1] == self.player_port:
+                        if not self.one_way:
+                            proxy.sendto(datagram, self.car_address)
+                        continue
+                    self.car_address, packet = source, bytearray(datagram)
+                    clock = slice(4, 8) if packet[0] == 0x80 else slice(24, 28)  # in a frame, or in an answer
                     packet[11] ^= self.flipped
-                    stamp = int.from_bytes(packet[4:8], "big") - self.clock_back_s * 90_000
-                    packet[4:8] = (stamp % 2**32).to_bytes(4, "big")
+                    stamp = int.from_bytes(packet[clock], "big") - self.clock_back_s * 90_000
+                    stamp -= 2 * (self.unverified and packet[0] == 0x80 and stamp % 4 == 0)
+                    packet[clock] = (stamp % 2**32).to_bytes(4, "big")
                     if not (self.losing and is_key(packet)):
                         link.put((time.monotonic(), packet))
             except OSError:
@@ -143,6 +157,24 @@ class PlayerFaults(CameraTest):
         self.assertEqual(len(self.roads), roads)
         self.held_s = 0
         self.await_roads()
+
+    def test_a_link_is_granted_no_time_of_its_own_and_must_carry_the_question(self) -> None:
+        self.start_by_proxy("h264", behind_s=0.02)
+        self.held_s = 0.035
+        self.expect_only_blanks()
+        self.held_s = 0
+        self.await_roads()
+        self.one_way = True
+        time.sleep(2)
+        self.expect_only_blanks()
+        self.one_way = False
+        self.await_roads()
+
+    def test_it_labels_unverified_video_that_the_car_has_passed_through(self) -> None:
+        self.start_by_proxy("h264")
+        self.unverified = True
+        until("the strip is amber", lambda: self.roads[-1][0][WIDTH * HEIGHT * 5 // 4] == 168)
+        self.assertEqual(set(self.roads[-1][0][:12 * WIDTH]), {16, 178})
 
     def test_video_resumes_after_the_cars_computer_has_restarted(self) -> None:
         self.start_by_proxy("vp8")

@@ -11,6 +11,8 @@ namespace sidelink::media {
 
 // The view must be blank 200 ms after its last frame, and a busy computer can wake 15 ms late to draw it.
 inline constexpr Duration kViewLostAfter = 184ms;
+// A timer stands still while the machine is suspended, and the old picture must not outlast that for long.
+inline constexpr Duration kLookEvery = 40ms;
 inline constexpr std::string_view kViewLostText = "VIEW LOST";
 inline constexpr Duration kDecodeAllowedMax = 20ms;  // a longer decode was a stall, and predicts nothing
 

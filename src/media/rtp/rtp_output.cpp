@@ -13,6 +13,14 @@ constexpr Duration kLostViewEvery = 50ms;
 constexpr uint8_t kVp8First = 0x10;
 constexpr uint8_t kVp8ShowFrame = 0x10;  // in a frame's first byte (RFC 6386, 9.1)
 
+// A question and its answer are each one RTCP APP packet of 28 bytes (RFC 3550, 6.7), of subtype 0 and 1.
+// After the output's SSRC and the name come 8 bytes of the player's choice, the run, and the RTP clock.
+constexpr uint32_t kQuestion = 0x80cc0006;
+constexpr uint32_t kAnswer = 0x81cc0006;
+constexpr uint32_t kTimeName = 0x54494d45;  // "TIME"
+
+int64_t ticks_of(Instant at) { return std::chrono::floor<RtpTicks>(at.time_since_epoch()).count(); }
+
 std::string_view name_of(Codec codec) {
   return codec == Codec::kH264 ? "H264" : codec == Codec::kVp8 ? "VP8" : "generated";
 }
@@ -43,13 +51,29 @@ Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
                 name_of(frame.codec), name_of(codec_));
   if (!chain_.admit(frame)) return false;
   lost_view_if_unsent_ = next_wakeup();
-  if (display_.offer(frame, now) != Showing::kShown) {
+  const Content content = frame.coverage.still ? Content::kUnverifiedRoad : Content::kRoad;
+  if (next_stamp(frame.deadline, content) > ticks_of(frame.deadline) ||
+      display_.offer(frame, now) != Showing::kShown) {
     pass_late(frame, now);
     return false;
   }
-  send(frame.bytes, frame.deadline);
+  send(frame.bytes, frame.deadline, content);
   lost_view_at_ = kNever;
   return true;
+}
+
+std::optional<Bytes> RtpOutput::tell_time(ByteView question, uint32_t run, Instant now) const {
+  ByteReader in(question);
+  for (const uint32_t word : {kQuestion, ssrc_, kTimeName})
+    if (in.get<uint32_t>() != word) return std::nullopt;
+  if (in.remaining() != 16) return std::nullopt;
+  Bytes answer;
+  ByteWriter out(answer);
+  for (const uint32_t word : {kAnswer, ssrc_, kTimeName}) out.put(word);
+  out.put(in.get<uint64_t>());
+  out.put(run);
+  out.put(static_cast<uint32_t>(ticks_of(now) + 1));
+  return answer;
 }
 
 void RtpOutput::note_unsent() {
@@ -64,7 +88,7 @@ void RtpOutput::pass_late(const ReceivedFrame& frame, Instant now) {
   } else if (!frame.bytes.empty()) {
     Bytes hidden = frame.bytes;
     hidden[0] &= ~kVp8ShowFrame;
-    send(hidden, frame.deadline);
+    send(hidden, frame.deadline, Content::kRoad);
     // The lost view stays on the screen, and repeating it now would undo this frame.
     if (lost_view_at_ != kNever) lost_view_at_ = now + kLostViewEvery;
   }
@@ -72,13 +96,19 @@ void RtpOutput::pass_late(const ReceivedFrame& frame, Instant now) {
 
 void RtpOutput::tick(Instant now) {
   if (!display_.tick(now) && now < lost_view_at_) return;
-  send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, lost_reason_), now + kFrameDeadline / 2);
+  send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, lost_reason_), now, Content::kLostView);
   lost_view_if_unsent_ = lost_view_at_ = now + kLostViewEvery;
   chain_.note_broken();
 }
 
-void RtpOutput::send(ByteView frame, Instant stamp) {
-  stamp_ = std::max(stamp, stamp_ + 1ms);
+// Timestamps must rise.
+int64_t RtpOutput::next_stamp(Instant at, Content content) const {
+  const int64_t least = std::max(ticks_of(at) - 3, stamp_ + 1);
+  return least + (static_cast<int>(content) + 4 - least % 4) % 4;
+}
+
+void RtpOutput::send(ByteView frame, Instant at, Content content) {
+  stamp_ = next_stamp(at, content);
   if (codec_ == Codec::kH264)
     send_h264(frame);
   else
@@ -117,11 +147,10 @@ void RtpOutput::send_pieces(ByteView bytes, bool ends_frame, const Bytes& header
 }
 
 void RtpOutput::send_packet(ByteView payload, bool marker) {
-  const auto ticks = std::chrono::round<RtpTicks>(stamp_.time_since_epoch());
   datagrams_.push_back(write_rtp({.marker = marker,
                                   .payload_type = kPayloadType,
                                   .sequence = sequence_++,
-                                  .timestamp = static_cast<uint32_t>(ticks.count()),
+                                  .timestamp = static_cast<uint32_t>(stamp_),
                                   .ssrc = ssrc_,
                                   .payload = payload}));
 }

@@ -1,6 +1,9 @@
 // Received frames as RTP for a player such as ffplay or GStreamer: H.264 (RFC 6184) or VP8 (RFC 7741). It has
 // no sockets or clock. A player shows whatever it decodes and freezes when nothing comes, so a late
 // frame is hidden or withheld, and this covers a lost view with a picture that says so.
+//
+// A frame that is to be shown has a timestamp no later than its deadline, so a player that asks the time can
+// check that itself.
 #pragma once
 
 #include <string>
@@ -35,6 +38,10 @@ class RtpOutput {
   // before.
   void note_unsent();
 
+  // The answer, if the datagram is a player's question. `run` must differ whenever the clock may have been
+  // restarted.
+  std::optional<Bytes> tell_time(ByteView question, uint32_t run, Instant now) const;
+
   void blank() { lost_view_at_ = kLongAgo; }  // at the next tick
   void tick(Instant now);
   Instant next_wakeup() const { return std::min(display_.next_wakeup(), lost_view_at_); }
@@ -49,8 +56,12 @@ class RtpOutput {
   void set_lost_reason(std::string reason) { lost_reason_ = std::move(reason); }
 
  private:
+  // The last two bits of a timestamp say this, since every player ignores them.
+  enum class Content : uint8_t { kRoad, kLostView, kUnverifiedRoad };
+
   void pass_late(const ReceivedFrame& frame, Instant now);
-  void send(ByteView frame, Instant stamp);
+  int64_t next_stamp(Instant at, Content content) const;
+  void send(ByteView frame, Instant at, Content content);
   void send_h264(ByteView frame);
   void send_pieces(ByteView bytes, bool ends_frame, const Bytes& header, uint8_t flag_first,
                    uint8_t flag_last);
@@ -66,7 +77,7 @@ class RtpOutput {
   std::string lost_reason_;
 
   uint16_t sequence_;
-  Instant stamp_ = kLongAgo;
+  int64_t stamp_ = -1;  // the last, in ticks
   std::vector<Bytes> datagrams_;
 };
 

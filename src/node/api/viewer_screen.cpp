@@ -10,13 +10,28 @@ namespace {
 struct Calling {
   const SidelinkFrame* frame = nullptr;
   SidelinkFrameDetails details{};
+  bool dropped = false;
 };
 thread_local Calling calling;
 
 // H.264 that is passed through is cut wherever its packets happened to end, so no piece can be decoded alone.
 bool pieces_stand_alone(Codec codec) { return codec != Codec::kH264; }
 
+bool decodes(const SidelinkViewer& viewer, Codec codec) {
+  return codec != Codec::kGenerated && (viewer.codecs >> codec_of(codec) & 1) != 0;
+}
+
 }  // namespace
+
+ViewerScreen::ViewerScreen(const SidelinkViewer& viewer, SidelinkPieceHandler on_piece)
+    : Screen({.takes = decodes(viewer, Codec::kVp8) ? Takes::kBitstream : Takes::kPictures,
+              .codecs = (viewer.codecs | node::kAnyVp8) & ~node::bit_of(Codec::kGenerated),
+              .proof =
+                  viewer.on_show != nullptr ? node::Witness::Proof::kTaken : node::Witness::Proof::kNoScreen,
+              .caption = false,  // The car's software draws its own.
+              .pieces = on_piece != nullptr}),
+      viewer_(viewer),
+      on_piece_(on_piece) {}
 
 Result<SidelinkFrameDetails> ViewerScreen::details_of(const SidelinkFrame* frame) {
   if (frame != calling.frame)
@@ -24,10 +39,10 @@ Result<SidelinkFrameDetails> ViewerScreen::details_of(const SidelinkFrame* frame
   return calling.details;
 }
 
-bool ViewerScreen::shows(Codec codec) const { return node::is_vp8(codec) || decodes(codec); }
-
-bool ViewerScreen::decodes(Codec codec) const {
-  return codec != Codec::kGenerated && (viewer_.codecs >> codec_of(codec) & 1) != 0;
+Result<> ViewerScreen::drop(const SidelinkFrame* frame) {
+  if (frame != calling.frame) return fail("a frame can be dropped only in the callback that was given it");
+  calling.dropped = true;
+  return {};
 }
 
 template <typename Callback>
@@ -41,8 +56,8 @@ auto ViewerScreen::call(Callback callback, const ReceivedFrame& frame, const med
                           .key = !frame.reference,
                           .image = picture != nullptr ? &image : nullptr,
                           .deadline_ns = nanoseconds_of(node::to_steady(frame.deadline))};
-  calling = {&out, {raw(frame.sender), plain_coverage(frame.coverage), warning_.c_str()}};
-  const absl::Cleanup forget = [] { calling = {}; };
+  calling = {&out, {raw(frame.sender), plain_coverage(frame.coverage), notes_.warning.c_str()}};
+  const absl::Cleanup forget = [] { calling.frame = nullptr; };
   return callback(viewer_.user, &out);
 }
 
@@ -62,11 +77,12 @@ void ViewerScreen::give_piece(const Frame& frame, size_t index, ByteView bytes) 
 }
 
 void ViewerScreen::decode_piece(const ReceivedPiece& piece) {
-  if (decodes(piece.codec) && pieces_stand_alone(piece.codec)) give_piece(piece, piece.index, piece.bytes);
+  if (decodes(viewer_, piece.codec) && pieces_stand_alone(piece.codec))
+    give_piece(piece, piece.index, piece.bytes);
 }
 
 bool ViewerScreen::decode(const ReceivedFrame& frame) {
-  if (wants_pieces()) {
+  if (traits.pieces) {
     const ByteView bytes = frame.bytes;
     const std::span ends(frame.piece_ends.data(),
                          pieces_stand_alone(frame.codec) ? frame.piece_ends.size() : 0);
@@ -77,11 +93,11 @@ bool ViewerScreen::decode(const ReceivedFrame& frame) {
   return viewer_.on_decode == nullptr || call(viewer_.on_decode, frame);
 }
 
-node::Delivery ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture,
-                                  const node::Receipt& /*later*/) {
-  if (viewer_.on_show == nullptr) return node::Delivery::kCounted;
+std::optional<ViewTrouble> ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture,
+                                              const node::Receipt& /*later*/) {
+  if (viewer_.on_show == nullptr) return node::kShown;
   call(viewer_.on_show, frame, picture);
-  return node::Delivery::kTaken;
+  return calling.dropped ? ViewTrouble::kSlowPlayer : node::kShown;
 }
 
 void ViewerScreen::skip(const ReceivedFrame& frame) {
@@ -92,8 +108,9 @@ void ViewerScreen::blank() {
   if (viewer_.on_view_lost != nullptr) viewer_.on_view_lost(viewer_.user);
 }
 
-void ViewerScreen::refuse(const std::string& reason) {
-  if (viewer_.on_refused != nullptr) viewer_.on_refused(viewer_.user, reason.c_str());
+void ViewerScreen::annotate(const node::Notes& notes) {
+  const bool refused = std::exchange(notes_, notes).refusal != notes.refusal && !notes.refusal.empty();
+  if (refused && viewer_.on_refused != nullptr) viewer_.on_refused(viewer_.user, notes.refusal.c_str());
 }
 
 }  // namespace sidelink::api

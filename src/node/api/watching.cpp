@@ -50,6 +50,10 @@ bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const Sidelink
   });
 }
 
+bool sidelink_drop_frame(const SidelinkFrame* frame) {
+  return attempt({frame}, [&] { return ViewerScreen::drop(frame); });
+}
+
 bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* details) {
   return attempt({frame, details}, [&] {
     return ViewerScreen::details_of(frame).map([&](const SidelinkFrameDetails& found) { *details = found; });

@@ -38,20 +38,10 @@ constexpr Duration kThreadsWait = 2800ms;
 constexpr Duration kClosingPoll = 10ms;
 constexpr Duration kFeedEndWait = 800ms;
 
-// An output with nowhere to go, for a car that only measures or records.
-class NoScreen final : public Screen {
- public:
-  Takes takes() const override { return Takes::kNothing; }
-  Delivery show(const ReceivedFrame&, const media::Picture*, const Receipt&) override {
-    return Delivery::kCounted;
-  }
-  void blank() override {}
-};
-
 Result<std::unique_ptr<Screen>> open_output(const OutputConfig& config, const std::filesystem::path& data) {
   if (config.rtp) return open_rtp_output(config, data);
   if (!config.raw.empty()) return open_raw_output(config.raw, config.raw_size);
-  return std::make_unique<NoScreen>();
+  return std::make_unique<Screen>();
 }
 
 std::vector<Address> relay_addresses(const wire::City& city) {

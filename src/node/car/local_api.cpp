@@ -33,7 +33,7 @@ const char* text_of(Codec codec) { return kCodecNames.at(static_cast<size_t>(cod
 Json json_of(const std::optional<Coverage>& coverage) {
   if (!coverage) return {};
   const auto [x, y, width, height] = coverage->window;
-  Json covers{{"share", coverage->share()}, {"window", {}}, {"reason", {}}};
+  Json covers{{"share", coverage->share()}, {"window", {}}, {"reason", {}}, {"unverified", coverage->still}};
   if (coverage->whole()) return covers;
   covers["window"] = {{"x", x}, {"y", y}, {"width", width}, {"height", height}};
   covers["reason"] = text_or_null(std::string(describe(coverage->cause)));

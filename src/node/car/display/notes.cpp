@@ -7,16 +7,16 @@
 namespace sidelink::node {
 namespace {
 
-constexpr std::string_view kMayBeFrozen = "CAMERA MAY BE FROZEN";
+constexpr std::string_view kUnverified = "UNVERIFIED: CAMERA MAY BE FROZEN";
 
 std::string caption_for(CarId sender, const std::optional<car::Whereabouts>& ahead) {
   return ahead ? fmt::format("CAR {}, {:.0f} m AHEAD", raw(sender), ahead->metres) : "";
 }
 
 // No warning hides another.
-std::string warning_for(SenderTrouble trouble, bool frozen, car::Whereabouts::Turn turn) {
+std::string warning_for(SenderTrouble trouble, bool unverified, car::Whereabouts::Turn turn) {
   std::vector<std::string_view> all;
-  if (frozen) all.push_back(kMayBeFrozen);
+  if (unverified) all.push_back(kUnverified);
   if (turn == car::Whereabouts::Turn::kLeft) all.emplace_back("THIS CAR HAS TURNED LEFT");
   if (turn == car::Whereabouts::Turn::kRight) all.emplace_back("THIS CAR HAS TURNED RIGHT");
   if (trouble == SenderTrouble::kYielding) all.emplace_back("CHANNEL FULL: THIS VIEW IS ABOUT TO END");
@@ -28,7 +28,7 @@ std::string lost_reason_for(SenderTrouble trouble) {
     case SenderTrouble::kNone:
       return "";
     case SenderTrouble::kRepeatedPictures:
-      return std::string(kMayBeFrozen);
+      return std::string(kUnverified);
     case SenderTrouble::kFrozenCamera:
       return "CAMERA FROZEN";
     case SenderTrouble::kEmptyPicture:
@@ -45,8 +45,9 @@ std::string lost_reason_for(SenderTrouble trouble) {
 
 }  // namespace
 
-Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble, bool frozen) {
-  return {caption_for(sender, ahead), warning_for(trouble, frozen, ahead.value_or(car::Whereabouts{}).turn),
+Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble, bool unverified) {
+  return {caption_for(sender, ahead),
+          warning_for(trouble, unverified, ahead.value_or(car::Whereabouts{}).turn),
           lost_reason_for(trouble)};
 }
 

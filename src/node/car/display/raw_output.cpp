@@ -9,7 +9,7 @@
 #include "media/display/display.h"
 #include "media/display/overlay.h"
 #include "node/car/display/raw_pipe.h"
-#include "node/car/display/renderer.h"
+#include "node/car/display/slots.h"
 #include "node/io/ask.h"
 #include "node/io/clock.h"
 #include "node/io/loop_thread.h"
@@ -27,7 +27,8 @@ constexpr Duration kFarewellMax = 100ms;
 
 constexpr Duration kWakeTime = 500us;  // of a reader that is waiting
 
-// How long the reader may take to copy a picture out: as long as a quick one does, or as this one lately did.
+// A pipe's reader cannot see a deadline, so it is left the time to copy a picture out: as long as a quick one
+// takes, or as this one lately did. A display needs no such allowance.
 class ReadTime {
  public:
   explicit ReadTime(size_t bytes) : least_(500us + Duration(bytes / 1200)) {}
@@ -53,7 +54,10 @@ class ReadTime {
 class RawOutput final : public Screen {
  public:
   RawOutput(std::filesystem::path path, media::PictureSize size)
-      : path_(std::move(path)), size_(size), task_(thread_.loop(), [this] { return cycle(); }) {
+      : Screen({Takes::kPictures, kAnyVp8, Witness::Proof::kTaken}),
+        path_(std::move(path)),
+        size_(size),
+        task_(thread_.loop(), [this] { return cycle(); }) {
     thread_.loop().post(run_promptly);
     thread_.start();
   }
@@ -62,6 +66,7 @@ class RawOutput final : public Screen {
   ~RawOutput() override {
     thread_.loop().post([this] {
       withdraw();
+      if (lender_.has_display()) cycle();
       for (const Instant until = system_now() + kFarewellMax; pipe_ && system_now() < until;) {
         cycle();
         if (current_.pages ? !current_.is_road() && sent_ == bytes_ : lost_at_ != kLongAgo) break;
@@ -72,23 +77,31 @@ class RawOutput final : public Screen {
     thread_.finish();
   }
 
-  Takes takes() const override { return Takes::kPictures; }
-  Duration handover_time() const override { return kWakeTime + read_time_.at(system_now()); }
-  bool shows(Codec codec) const override { return is_vp8(codec); }
-
-  Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt& later) override {
-    if (picture == nullptr) return Delivery::kUndecoded;
-    if (!has_reader_) return Delivery::kNoPlayer;
-    std::shared_ptr<Pages> pages = ask_at_once(thread_.loop(), [this] { return std::move(spare_); });
-    pages = picture->size() == size_ ? filled(*picture, std::move(pages))
-                                     : filled(media::scaled_with_bars(*picture, size_), std::move(pages));
-    thread_.loop().dispatch([this, item = Item{std::move(pages), frame.deadline, later}]() mutable {
-      settle(next_, Delivery::kUnread);
-      next_ = std::move(item);
-      task_.wake();  // also if this throws
-      task_.wake(cycle());
+  std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture* picture,
+                                  const Receipt& later) override {
+    if (picture == nullptr) return ViewTrouble::kUndecoded;
+    if (!has_reader_) return ViewTrouble::kNoPlayer;
+    media::Picture scaled;
+    if (picture->size() != size_) picture = &(scaled = media::scaled_with_bars(*picture, size_));
+    std::shared_ptr<Pages> pages;
+    const bool lent = ask_at_once(thread_.loop(), [&] {
+      pages = std::move(spare_);
+      if (!lender_.has_display()) return false;
+      Loan loan{.deadline = frame.deadline, .sender = frame.sender, .coverage = frame.coverage};
+      notes_.warning.copy(loan.warning.data(), loan.warning.size() - 1);
+      lender_.lend(*picture, loan, later);
+      lost_at_ = system_now() + media::kViewLostAfter;
+      return reader_has_road_ = true;
     });
-    return Delivery::kPending;
+    if (lent) return std::nullopt;
+    thread_.loop().dispatch(
+        [this, item = Item{filled(*picture, std::move(pages)), frame.deadline, later}]() mutable {
+          settle(next_, ViewTrouble::kSlowPlayer);
+          next_ = std::move(item);
+          task_.wake();  // also if this throws
+          task_.wake(cycle());
+        });
+    return std::nullopt;
   }
 
   void blank() override {
@@ -99,8 +112,8 @@ class RawOutput final : public Screen {
   }
 
   void annotate(const Notes& notes) override {
-    thread_.loop().post([this, reason = notes.lost_reason] {
-      if (std::exchange(lost_reason_, reason) == reason) return;
+    thread_.loop().post([this, notes] {
+      if (std::exchange(notes_, notes).lost_reason == notes.lost_reason) return;
       lost_view_.reset();
       if (!reader_has_road_) lost_at_ = kLongAgo;
       task_.wake();
@@ -124,23 +137,25 @@ class RawOutput final : public Screen {
     return pages;
   }
 
-  static void settle(Item& item, Delivery delivery, Instant at = system_now()) {
-    if (const Item done = std::exchange(item, {}); done.receipt) done.receipt(delivery, at);
+  static void settle(Item& item, ViewTrouble answer, Instant at = system_now()) {
+    if (const Item done = std::exchange(item, {}); done.receipt) done.receipt(answer, at);
   }
 
   void withdraw() {
-    settle(next_, Delivery::kWithdrawn);
+    next_ = {};
     current_.withdrawn = current_.is_road();
     lost_at_ = kLongAgo;
   }
 
   Instant cycle() {
     if (current_.pages) review_current(system_now());
-    if (pipe_ && pipe_->reader_left()) disconnect(Delivery::kNoPlayer);
+    if (pipe_ && pipe_->reader_left()) disconnect(ViewTrouble::kNoPlayer);
+    if (lender_.serve(task_, !pipe_)) lost_at_ = kLongAgo;
+    if (lender_.has_display()) return serve_display();
     if (!pipe_) connect();
     has_reader_ = pipe_ && !cut_short_;
     if (!has_reader_) {
-      settle(next_, Delivery::kNoPlayer);
+      settle(next_, ViewTrouble::kNoPlayer);
       return system_now() + kReaderPoll;
     }
     choose_current();
@@ -154,6 +169,16 @@ class RawOutput final : public Screen {
     return current_.pages || now >= lost_at_ ? now + kLostViewPoll : lost_at_;
   }
 
+  // The lost view is repeated so often that the display's own timer does not hide its reason.
+  Instant serve_display() {
+    has_reader_ = true;
+    if (system_now() < lost_at_) return lost_at_;
+    lender_.lend(media::lost_view(size_, notes_.lost_reason), {.deadline = kNever},
+                 [](ViewTrouble, Instant) {});
+    reader_has_road_ = false;
+    return lost_at_ = system_now() + media::kViewLostAfter / 2;
+  }
+
   Instant begin_by(const Item& road) const { return road.deadline - read_time_.at(system_now()); }
 
   // Nothing slow lies between this reading of the clock and a road's first byte.
@@ -161,14 +186,15 @@ class RawOutput final : public Screen {
     const bool free = !current_.pages && pipe_->unread() == 0;
     const Instant now = system_now();
     if (next_.pages && now + kWakeTime > begin_by(next_))
-      settle(next_, free ? Delivery::kLate : Delivery::kUnread);
+      settle(next_, free ? ViewTrouble::kLate : ViewTrouble::kSlowPlayer);
     if (!free || (!next_.pages && now < lost_at_)) return;
     // The pipe is empty for an instant between two roads, and a paced reader may come just then each time. So
     // the first lost view after a road goes ahead of the next, and stays for one refresh.
     const bool first_lost = now >= lost_at_ && lost_stays_until_ == kNever;
     if (first_lost) lost_stays_until_ = now + kRefreshMax;
     const bool road = next_.pages && !first_lost;
-    if (!road && !lost_view_) lost_view_ = filled(media::lost_view(size_, lost_reason_), std::move(spare_));
+    if (!road && !lost_view_)
+      lost_view_ = filled(media::lost_view(size_, notes_.lost_reason), std::move(spare_));
     current_ = road ? std::exchange(next_, {}) : Item{lost_view_};
     unread_at_ = untouched_at_ = now;
   }
@@ -189,9 +215,10 @@ class RawOutput final : public Screen {
       reader_has_road_ = current_.is_road();
       lost_stays_until_ = reader_has_road_ ? kNever : kLongAgo;
       sent_ = 0;
-      settle(current_, Delivery::kTaken, unread_at_);
+      settle(current_, kShown, unread_at_);
     } else if (gives_way && read <= kFrameMark.size()) {
-      settle(current_, current_.withdrawn ? Delivery::kWithdrawn : Delivery::kUnread);
+      if (current_.withdrawn) current_ = {};
+      settle(current_, ViewTrouble::kSlowPlayer);
     } else if (stalled) {
       cut_short();
     } else {
@@ -206,16 +233,17 @@ class RawOutput final : public Screen {
   // Any bytes that completed this picture would put an old road on the screen. So the stream ends inside it.
   void cut_short() {
     spdlog::warn("{}: its reader stalled inside a picture, and must open the pipe again", path_.string());
-    if (pipe_->is_private()) return disconnect(Delivery::kUnread);
-    settle(current_, Delivery::kUnread);
+    if (pipe_->is_private()) return disconnect(ViewTrouble::kSlowPlayer);
+    settle(current_, ViewTrouble::kSlowPlayer);
     cut_short_ =
         true;  // A new stream in the same pipe could be taken for the rest, until this reader has gone.
   }
 
   void connect() {
     Result<std::optional<RawPipe>> opened = RawPipe::open(path_, bytes_);
-    const std::string trouble = opened ? "" : opened.error().message;
-    if (std::exchange(trouble_, trouble) != trouble && !opened) spdlog::error("{}", trouble);
+    const Result<> ready = opened ? lender_.listen(task_) : fail(opened.error());
+    const std::string trouble = ready ? "" : ready.error().message;
+    if (std::exchange(trouble_, trouble) != trouble && !ready) spdlog::error("{}", trouble);
     if (!opened || !*opened) return;
     task_.watch_for_room((*opened)->descriptor());
     pipe_ = std::move(*opened);
@@ -224,7 +252,7 @@ class RawOutput final : public Screen {
     lost_at_ = kLongAgo;
   }
 
-  void disconnect(Delivery of_current) {
+  void disconnect(ViewTrouble of_current) {
     task_.unwatch(pipe_->descriptor());
     pipe_.reset();
     settle(current_, of_current);
@@ -251,7 +279,8 @@ class RawOutput final : public Screen {
   Item next_;
   Instant lost_at_ = kLongAgo;  // unless the reader has taken another picture by then, the view is lost
   Instant lost_stays_until_ = kLongAgo;  // kNever while none has been offered since the reader's last road
-  std::string lost_reason_;
+  Notes notes_;
+  SlotLender lender_{path_, size_};
   LoopThread thread_;
   Task task_;
 };

@@ -1,6 +1,6 @@
-// A screen that is a named pipe of YUV4MPEG2 pictures. Readers may come and go, one at a time. A slow one
-// loses pictures, is given no stale one, and never holds up the decoder. While the view is lost, the pictures
-// say so.
+// A screen of decoded pictures, for one reader at a time: a display that borrows them from shared memory and
+// checks their deadlines itself, or any player that reads YUV4MPEG2 from a named pipe. A slow reader loses
+// pictures, and never holds up the decoder. While the view is lost, the pictures say so.
 #pragma once
 
 #include <filesystem>

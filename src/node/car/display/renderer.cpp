@@ -39,6 +39,8 @@ Result<ReceivedFrame> Renderer::encode_again(const ReceivedFrame& frame, const m
                                              bool key_wanted) {
   return encoder_.encode(picture, key_wanted).map([&](media::PlainVp8Frame plain) {
     const FrameNumber before = std::exchange(encoded_last_, frame.number);
+    Coverage coverage = frame.coverage;
+    coverage.still = false;  // Its label is in the picture by now.
     return ReceivedFrame{.sender = frame.sender,
                          .stream = frame.stream,
                          .codec = Codec::kVp8,
@@ -46,7 +48,7 @@ Result<ReceivedFrame> Renderer::encode_again(const ReceivedFrame& frame, const m
                          .reference = plain.key ? std::nullopt : std::optional(before),
                          .deadline = frame.deadline,
                          .bytes = std::move(plain.bytes),
-                         .coverage = frame.coverage};
+                         .coverage = coverage};
   });
 }
 

@@ -9,6 +9,7 @@
 #include "base/background.h"
 #include "base/file.h"
 #include "base/hash.h"
+#include "base/random.h"
 #include "media/rtp/rtp_output.h"
 #include "node/io/ask.h"
 #include "node/io/ask_disk.h"
@@ -54,12 +55,19 @@ class Numbering {
 class RtpScreen final : public Screen {
  public:
   RtpScreen(std::unique_ptr<UdpSocket> socket, const Address& player, Codec codec, Numbering numbering)
-      : socket_(std::move(socket)),
+      : Screen({.takes = Takes::kBitstream,
+                .codecs = codec == Codec::kVp8 ? kAnyVp8 : bit_of(codec),
+                .proof = Witness::Proof::kSent,
+                .regular_keys = true}),
+        socket_(std::move(socket)),
         player_(player),
-        codec_(codec),
         numbering_(std::move(numbering)),
         output_(codec, numbering_.ssrc(), numbering_.kept().sequence),
-        timer_(thread_.loop(), [this] { return tick(system_now()); }) {
+        timer_(thread_.loop(), [this] {
+          answer_player();
+          return tick(system_now());
+        }) {
+    timer_.watch(socket_->descriptor());
     thread_.loop().post(run_promptly);
     thread_.start();
   }
@@ -70,13 +78,10 @@ class RtpScreen final : public Screen {
     tick(system_now());
   }
 
-  bool shows(Codec codec) const override { return codec_ == Codec::kVp8 ? is_vp8(codec) : codec == codec_; }
-  Takes takes() const override { return Takes::kBitstream; }
-  Duration handover_time() const override { return kSendTime; }
-  bool wants_regular_keys() const override { return true; }
-  Delivery show(const ReceivedFrame& frame, const media::Picture*, const Receipt&) override {
-    if (pass(frame)) return refused_ ? Delivery::kNoPlayer : Delivery::kSent;
-    return system_now() + kSendTime > frame.deadline ? Delivery::kLate : Delivery::kUndecoded;
+  std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
+                                  const Receipt&) override {
+    if (pass(frame)) return refused_ ? ViewTrouble::kNoPlayer : kShown;
+    return system_now() + kSendTime > frame.deadline ? ViewTrouble::kLate : ViewTrouble::kUndecoded;
   }
   void skip(const ReceivedFrame& frame) override { pass(frame); }
 
@@ -87,15 +92,19 @@ class RtpScreen final : public Screen {
     });
   }
 
-  bool needs_key() override {
-    return ask_at_once(thread_.loop(), [this] { return output_.needs_key(); });
-  }
-
   void annotate(const Notes& notes) override {
     thread_.loop().post([this, reason = notes.lost_reason] { output_.set_lost_reason(reason); });
   }
 
  private:
+  // Answers go where the video goes, so a stranger who asks learns nothing.
+  void answer_player() {
+    for (const Arrival& question : socket_->receive().arrivals)
+      if (const auto answer = output_.tell_time(question.bytes, run_, system_now()))
+        socket_->send(player_, *answer);
+    socket_->flush();
+  }
+
   bool pass(const ReceivedFrame& frame) {
     return ask_at_once(thread_.loop(), [&] {
       const bool fresh = output_.on_frame(frame, system_now() + kSendTime).value_or(false);
@@ -114,12 +123,14 @@ class RtpScreen final : public Screen {
 
   void transmit() {
     numbering_.keep({port_, output_.next_sequence()});
+    needs_key = output_.needs_key();
     const auto datagrams = output_.take_datagrams();
     if (datagrams.empty()) return;
     for (const Bytes& datagram : datagrams) socket_->send(player_, datagram);
     socket_->flush();
     const bool refused = !socket_->unsent().empty();
     if (refused) output_.note_unsent();
+    needs_key = output_.needs_key();
     refused_ = refused;
     const std::string trouble = refused ? socket_->send_error() : "";
     if (std::exchange(said_, trouble) == trouble) return;
@@ -132,7 +143,7 @@ class RtpScreen final : public Screen {
   Address player_;
   std::atomic<bool> refused_ = false;  // some of the last datagrams were
   std::string said_;                   // why they were
-  Codec codec_;
+  const uint32_t run_ = static_cast<uint32_t>(SystemEntropy().next());
   Numbering numbering_;
   media::RtpOutput output_;
   LoopThread thread_;

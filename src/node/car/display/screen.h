@@ -1,4 +1,4 @@
-// What a view shows on: a pipe, an RTP player, or the car's own software.
+// What a view shows on: a raw output, an RTP player, or the car's own software.
 #pragma once
 
 #include <functional>
@@ -6,7 +6,8 @@
 #include <string>
 
 #include "base/frame.h"
-#include "media/picture/picture.h"
+#include "base/trouble.h"
+#include "node/record/driver_record.h"
 
 namespace sidelink::node {
 
@@ -17,56 +18,57 @@ struct Notes {
   std::string caption;      // whose camera it is, and how far ahead
   std::string warning;      // for as long as frames are shown
   std::string lost_reason;  // for when they are not
+  std::string refusal;      // why there will be no video
 
   bool operator==(const Notes&) const = default;
 };
 
-// What became of a frame that a screen was asked to show. The timer for a lost view, the status, the driver's
-// record and the ledger all follow from this.
-enum class Delivery : uint8_t {
-  kTaken,    // its reader has the whole picture
-  kSent,     // to a player that cannot say whether it got it
-  kCounted,  // by an output with no screen
-  kPending,  // a receipt will tell
-  kLate,
-  kUndecoded,  // a decoder beyond the screen could not be given the frame
-  kNoPlayer,
-  kUnread,    // the reader did not take it in time
-  kWithdrawn  // the view was blanked first
-};
-// Called once, on any thread, and in the order of the frames that are taken. It must not wait.
-using Receipt = std::function<void(Delivery, Instant at)>;
+// A screen answers that a frame was shown, or else why it was not. The timer for a lost view, the status, the
+// driver's record and the ledger all follow from that.
+inline constexpr ViewTrouble kShown = ViewTrouble::kNone;
+// For an answer that comes later. It is called at most once, on any thread, and must not wait.
+using Receipt = std::function<void(ViewTrouble, Instant at)>;
 
-// Those calls that are not const come from the view's thread.
+constexpr uint32_t bit_of(Codec codec) { return 1U << static_cast<unsigned>(codec); }
+inline constexpr uint32_t kAnyVp8 = bit_of(Codec::kVp8) | bit_of(Codec::kVp8Tiles);
+
+// The virtual calls come from the view's thread.
 class Screen {
  public:
-  // What it is given of a sender's VP8.
   enum class Takes : uint8_t { kNothing, kPictures, kBitstream };
+  struct Traits {
+    Takes takes = Takes::kNothing;  // of a sender's VP8
+    uint32_t codecs = ~0U;          // that it can show
+    Witness::Proof proof = Witness::Proof::kNoScreen;
+    bool caption = true;        // is drawn into its pictures
+    bool pieces = false;        // are given to its decoder
+    bool regular_keys = false;  // Its decoder may start at any time, and cannot ask for a key frame.
+  };
 
+  Screen() : Screen(Traits{}) {}  // one that only counts frames
+  explicit Screen(Traits own) : traits(own) {}
   virtual ~Screen() = default;
 
-  virtual bool shows(Codec /*codec*/) const { return true; }
-  virtual Takes takes() const = 0;
-  virtual bool wants_caption() const { return true; }  // drawn into its pictures
-  // From show() until its reader has the picture. That counts toward the deadline.
-  virtual Duration handover_time() const { return {}; }
-  virtual bool wants_pieces() const { return false; }
-  // A decoder beyond the screen may start at any time, and cannot ask for a key frame.
-  virtual bool wants_regular_keys() const { return false; }
+  bool shows(Codec codec) const { return (traits.codecs & bit_of(codec)) != 0; }
+  Takes takes() const { return traits.takes; }
 
-  // These two are for a screen with a decoder of its own, which is given every frame before the clock is
-  // read. False if it failed.
+  // A screen with a decoder of its own is given every frame before the clock is read, and then either shows
+  // or skips it. False if the decoder failed.
   virtual void decode_piece(const ReceivedPiece& /*piece*/) {}
   virtual bool decode(const ReceivedFrame& /*frame*/) { return true; }
-  // `picture` is set if the screen takes pictures and the frame is VP8. `later` is only for kPending.
-  virtual Delivery show(const ReceivedFrame& frame, const media::Picture* picture, const Receipt& later) = 0;
   virtual void skip(const ReceivedFrame& /*late*/) {}
-  virtual void blank() = 0;
-  virtual bool needs_key() { return false; }  // a decoder beyond the screen has nothing to build on
-  virtual void annotate(const Notes& /*notes*/) {}
-  virtual void refuse(const std::string& /*reason*/) {}
 
-  std::shared_ptr<class Witness> witness;  // of what it shows, for the driver's record; may be null
+  // `picture` is set if the screen takes pictures and the frame is VP8. With no answer, the receipt tells.
+  virtual std::optional<ViewTrouble> show(const ReceivedFrame& /*frame*/, const media::Picture* /*picture*/,
+                                          const Receipt& /*later*/) {
+    return kShown;
+  }
+  virtual void blank() {}
+  virtual void annotate(const Notes& /*notes*/) {}
+
+  const Traits traits;
+  std::atomic<bool> needs_key = false;  // A decoder beyond the screen has nothing to build on.
+  std::shared_ptr<Witness> witness;     // of what it shows, for the driver's record; may be null
 };
 
 }  // namespace sidelink::node

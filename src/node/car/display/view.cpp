@@ -9,7 +9,6 @@ namespace sidelink::node {
 namespace {
 
 constexpr int kBacklogMax = 16;
-constexpr Duration kLookEvery = 40ms;
 constexpr Duration kExplainEvery = 1s;  // why a view is lost may change while it is
 // A key frame is slow to encode. So one that can wait follows a frame that came with this much time left,
 // since the next frame is then far off.
@@ -60,7 +59,7 @@ void View::end_watch(Notes then) {
     keys_needed_ = 0;
     const bool was_shown = !lost_.exchange(true);
     ++blanks_;
-    if (was_shown || pending_ > 0) screen_.blank();
+    if (std::exchange(given_, false)) screen_.blank();
     if (!std::exchange(watching_, false) && !was_shown) return;
     absence_ = kWatchEnded;
     record_loss();
@@ -77,7 +76,7 @@ void View::explain_absence(std::string reason) {
 // A piece that is dropped costs only time, because its frame brings it again.
 void View::offer(ReceivedPiece piece) {
   const bool ours = piece.codec == Codec::kVp8Tiles;
-  if (!(ours ? renders(piece.codec) : screen_.wants_pieces()) || dropping_ || piece_backlog_ >= kBacklogMax)
+  if (!(ours ? renders(piece.codec) : screen_.traits.pieces) || dropping_ || piece_backlog_ >= kBacklogMax)
     return;
   ++piece_backlog_;
   thread_.loop().post([this, ours, piece = std::move(piece)] {
@@ -122,17 +121,9 @@ void View::offer(ReceivedFrame frame, std::shared_ptr<FrameAccount> account) {
   });
 }
 
-void View::refuse(std::string reason) {
-  thread_.loop().post([this, reason = std::move(reason)] {
-    if (!reason.empty()) screen_.refuse(reason);
-    absence_ = reason;
-    record_loss();
-  });
-}
-
 void View::annotate(Notes notes) {
   thread_.loop().post([this, notes = std::move(notes)] {
-    const bool other_words = notes.lost_reason != notes_.lost_reason;
+    const bool other_words = notes.lost_reason != notes_.lost_reason || notes.refusal != notes_.refusal;
     screen_.annotate(notes_ = notes);
     if (other_words && watching_) record_loss();
     if (lost_ && screen_.witness) screen_.witness->blanked(notes_.lost_reason);
@@ -157,11 +148,11 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
     if (!screen_.decode(frame)) return give_up();
     if (screen_.witness) screen_.witness->decoding(frame);
     show_if_in_time(frame, nullptr, way);
-    if (screen_.needs_key()) want_key();
+    if (screen_.needs_key) want_key();
     return;
   }
   const Result<const media::Picture*> picture =
-      renderer_.render(frame, screen_.wants_caption() ? notes_.caption : "", notes_.warning);
+      renderer_.render(frame, screen_.traits.caption ? notes_.caption : "", notes_.warning);
   if (!picture) return give_up();
   if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, way);
   present_as_plain_vp8(frame, **picture, way);
@@ -178,61 +169,49 @@ void View::present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture
     if (!plain || !plain->reference) plain_key_at_ = plain ? now : kLongAgo;
     return plain;
   };
-  const Result<ReceivedFrame> plain = encode(plain_key_at_ == kLongAgo || screen_.needs_key());
+  const Result<ReceivedFrame> plain = encode(plain_key_at_ == kLongAgo || screen_.needs_key);
   if (!plain) return note_missed(ViewTrouble::kUndecoded);
   show_if_in_time(*plain, nullptr, way);
 
   // A regular key frame repeats the picture that has just gone, and is not shown, so it delays no picture.
   const Duration key_gap = frame.deadline - now > kTimeForKey ? kRegularKeyGap / 2 : kRegularKeyGap;
-  if (!screen_.wants_regular_keys() || now - plain_key_at_ <= key_gap) return;
+  if (!screen_.traits.regular_keys || now - plain_key_at_ <= key_gap) return;
   if (const Result<ReceivedFrame> key = encode(true)) screen_.skip(*key);
 }
 
 void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, const Way& way) {
   const Instant now = system_now();
-  decode_time_ = now - way->offered + screen_.handover_time();
-  if (display_.admit(frame, now + screen_.handover_time()) != media::Showing::kShown) {
+  decode_time_ = now - way->offered;
+  if (display_.admit(frame, now) != media::Showing::kShown) {
     screen_.skip(frame);
     return note_missed(ViewTrouble::kLate);
   }
   way->blanks_before = blanks_;
-  const Delivery delivery = screen_.show(frame, picture, receipt_for(way));
+  given_ = true;
+  const std::optional<ViewTrouble> answer = screen_.show(frame, picture, receipt_for(way));
   way->showing = {frame.sender, frame.coverage, notes_.caption, notes_.warning, nullptr, picture == nullptr};
-  if (screen_.witness && delivery <= Delivery::kPending)
+  if (screen_.witness && answer.value_or(kShown) == kShown)
     way->showing.picture = screen_.witness->copy(picture);
-  if (delivery == Delivery::kPending)
-    ++pending_;
-  else
-    settle(*way, delivery, now);
+  if (answer) settle(*way, *answer, now);
 }
 
 Receipt View::receipt_for(const Way& way) {
-  return [this, way, letterbox = letterbox_](Delivery delivery, Instant at) {
+  return [this, way, letterbox = letterbox_](ViewTrouble answer, Instant at) {
     const std::scoped_lock lock(letterbox->mutex);
     if (!letterbox->open) return;
-    thread_.loop().post([this, way, delivery, at] {
-      --pending_;
-      settle(*way, delivery, at);
+    thread_.loop().post([this, way, answer, at] {
+      settle(*way, answer, at);
       timer_.wake(watch_for_loss());
     });
   };
 }
 
-void View::settle(const Passage& passage, Delivery delivery, Instant at) {
-  if (delivery == Delivery::kLate) return note_missed(ViewTrouble::kLate);
-  if (delivery == Delivery::kUndecoded) return note_missed(ViewTrouble::kUndecoded);
-  if (delivery == Delivery::kNoPlayer) return note_missed(ViewTrouble::kNoPlayer);
-  if (delivery == Delivery::kUnread) return note_missed(ViewTrouble::kSlowPlayer);
-  if (delivery == Delivery::kWithdrawn) return;
+void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
+  if (answer != kShown) return note_missed(answer);
   if (passage.account) passage.account->note_shown();
   ++counters_.shown;
   if (!passage.showing.coverage.whole()) ++counters_.narrow;
-  if (screen_.witness) {
-    using enum Witness::Proof;
-    screen_.witness->shown(passage.showing, delivery == Delivery::kTaken  ? kTaken
-                                            : delivery == Delivery::kSent ? kSent
-                                                                          : kNoScreen);
-  }
+  if (screen_.witness) screen_.witness->shown(passage.showing, screen_.traits.proof);
   if (passage.blanks_before != blanks_) return record_loss();  // The blank has followed it.
   lost_ = false;
   shown_at_ = at;
@@ -262,6 +241,7 @@ void View::blank() {
   if (lost_.exchange(true)) return;
   ++counters_.lost;
   ++blanks_;
+  given_ = false;
   const Busy busy("blanking a view");
   screen_.blank();
   record_loss();
@@ -272,6 +252,7 @@ void View::record_loss() {
   explained_at_ = system_now();
   screen_.witness->blanked(notes_.lost_reason);
   if (!absence_.empty()) return screen_.witness->lost(absence_);
+  if (!notes_.refusal.empty()) return screen_.witness->lost(notes_.refusal);
   if (missed_at_.load() > std::max(shown_at_.load(), explained_at_ - kExplainEvery))
     return screen_.witness->lost(describe(missed_for_));
   screen_.witness->lost(notes_.lost_reason.empty() ? "no whole frame arrives in time" : notes_.lost_reason);
@@ -280,8 +261,7 @@ void View::record_loss() {
 Instant View::watch_for_loss() {
   const Instant now = system_now();
   if (display_.tick(now)) blank();
-  // A timer stands still while the machine is suspended, and the old picture must not outlast that for long.
-  if (!lost_) return std::min(display_.next_wakeup(), now + kLookEvery);
+  if (!lost_) return std::min(display_.next_wakeup(), now + media::kLookEvery);
   if (!watching_ || !screen_.witness) return kNever;
   if (now >= explained_at_ + kExplainEvery) record_loss();
   return explained_at_ + kExplainEvery;

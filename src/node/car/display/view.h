@@ -78,7 +78,6 @@ class View {
   void offer(ReceivedPiece piece);
   void offer(ReceivedFrame frame, std::shared_ptr<FrameAccount> account = {});
   void annotate(Notes notes);
-  void refuse(std::string reason);  // an empty one ends the refusal
   // A view outlasts its watches. Between two it is blank, and the driver's record may be told why.
   void begin_watch();
   void end_watch(Notes then = {});
@@ -92,7 +91,7 @@ class View {
   }
 
   bool lost() const { return lost_; }
-  Duration decode_time() const { return decode_time_; }  // from offer() to its reader, for the last frame
+  Duration decode_time() const { return decode_time_; }  // from offer() to its screen, for the last frame
 
  private:
   // A frame on its way through the view.
@@ -114,7 +113,7 @@ class View {
   void present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, const Way& way);
   void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, const Way& way);
   Receipt receipt_for(const Way& way);
-  void settle(const Passage& passage, Delivery delivery, Instant at);
+  void settle(const Passage& passage, ViewTrouble answer, Instant at);
   void note_missed(ViewTrouble cause);
   void give_up();
   void want_key();
@@ -132,7 +131,7 @@ class View {
   std::string absence_;  // why there is no video, if the view has been told
   Instant explained_at_ = kLongAgo;
   uint64_t blanks_ = 0;
-  int pending_ = 0;                  // frames whose receipts have not come
+  bool given_ = false;               // The screen has had a frame since it was last blanked.
   Instant plain_key_at_ = kLongAgo;  // of the frames encoded again; long ago if the screen needs one
   media::Display display_;
   bool broken_ = false;        // a frame was not decoded, so only one that stands alone can follow

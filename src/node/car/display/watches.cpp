@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/car/display/notes.h"
-
 namespace sidelink::node {
 namespace {
 
@@ -91,7 +89,6 @@ void Watches::deliver(ReceivedFrame frame) {
   if (found == watches_.end()) return;
   Watch& watch = found->second;
   watch.codec = frame.codec;
-  if (frame.codec == Codec::kVp8Tiles && media::is_partial(frame.bytes)) watch.partial_at = system_now();
   if (!frame.reference) watch.key_at = frame.deadline;
   // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
   const bool key_due =
@@ -101,9 +98,9 @@ void Watches::deliver(ReceivedFrame frame) {
   for (auto& [as, viewing] : watch.viewings) {
     if (watch.unfit(viewing)) continue;
     viewing.coverage = frame.coverage;
-    viewing.frozen.note_frame(frame.coverage.still, frame.deadline);
+    viewing.unverified.note_frame(frame.coverage.still, frame.deadline);
     annotate(sender, viewing);
-    if (key_due && viewing.screen->wants_regular_keys()) car_.change().ask_for_key_frame(sender);
+    if (key_due && viewing.screen->traits.regular_keys) car_.change().ask_for_key_frame(sender);
     spent = std::max(spent, viewing.view->decode_time());
     viewing.view->offer(frame, account);
   }
@@ -169,31 +166,25 @@ void Watches::follow_offers() {
 
 void Watches::annotate(CarId sender, Viewing& viewing) {
   const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
-  if (Notes notes = notes_for(sender, viewing.ahead, trouble, viewing.frozen.stands(trouble));
-      notes != viewing.notes)
-    viewing.view->annotate(viewing.notes = std::move(notes));
+  Notes notes = notes_for(sender, viewing.ahead, trouble, viewing.unverified.stands);
+  notes.refusal = viewing.refusal;
+  if (notes != viewing.notes) viewing.view->annotate(viewing.notes = std::move(notes));
 }
 
 ViewTrouble Watches::review(CarId sender, const Watch& watch, Viewing& viewing) {
-  if (viewing.view->lost()) viewing.frozen = {};
-  annotate(sender, viewing);
   const WatchStatus status = status_of(sender, watch, viewing);
+  if (std::exchange(viewing.refusal, status.refusal) != status.refusal && !status.refusal.empty())
+    spdlog::warn("refused: {}", status.refusal);
+  annotate(sender, viewing);
   const Instant now = system_now();
   const car::Troubles::Watched& link = car_.troubles().watched[sender];
   ViewTrouble trouble = diagnose_view(viewing.view->history(), link, now);
   if (trouble != ViewTrouble::kNone && watch.unfit(viewing)) trouble = ViewTrouble::kOutput;
   viewing.reason =
       status.refusal.empty() ? explain_view(sender, status.state, trouble, link.senders(now)) : "";
-  if (now - watch.partial_at < kExplainAfter)
-    viewing.reason =
-        fmt::format("car {} runs 0.3.0, whose small frames leave part of the view out, so they are withheld",
-                    raw(sender));
   if (const std::string down = car_.radio_down(); !down.empty()) viewing.reason = down;
   if (!viewing.reason.empty() && viewing.logged.is_news(viewing.reason, now))
     spdlog::warn("watching: {}", viewing.reason);
-  if (std::exchange(viewing.refusal, status.refusal) == status.refusal) return trouble;
-  if (!status.refusal.empty()) spdlog::warn("refused: {}", status.refusal);
-  viewing.view->refuse(status.refusal);
   return trouble;
 }
 

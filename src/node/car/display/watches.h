@@ -5,7 +5,7 @@
 
 #include "car/ahead/car_ahead.h"
 #include "node/car/common/car_process.h"
-#include "node/car/display/frozen_warning.h"
+#include "node/car/display/notes.h"
 #include "node/car/display/view.h"
 
 namespace sidelink::node {
@@ -60,14 +60,13 @@ class Watches {
     RepeatFilter logged;
     std::optional<car::Whereabouts> ahead;
     Coverage coverage;
-    FrozenWarning frozen;
+    UnverifiedLabel unverified;
     Notes notes;
   };
   struct Watch {
     bool unfit(const Viewing& viewing) const { return codec && !viewing.screen->shows(*codec); }
 
     std::map<As, Viewing> viewings;
-    Instant partial_at = kLongAgo;  // when a frame last left part of the view out
     std::optional<Codec> codec;
     bool joined = true;  // The core watches. It does not while no screen could show the video.
     Instant key_at = kLongAgo;
