@@ -35,23 +35,45 @@ std::vector<uint8_t> sample_of(const Film& film, const uint8_t* picture) {
   return sample;
 }
 
-Display::Display(const Film& film, const std::filesystem::path& pipe, const lab::run::Cores& cores)
-    : thread_([this, &film, pipe, cores](const std::stop_token& stop) {
-        lab::run::keep_to(cores);
-        const Descriptor reading(open(pipe.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-        std::vector<uint8_t> picture(film.bytes());
-        if (!reading || !skip_line(reading.get(), stop)) return;
-        while (skip_line(reading.get(), stop)) {
-          const Instant begun = true_now();
-          if (!fill(reading.get(), picture, stop)) return;
-          const Instant now = true_now();
-          if (const std::optional<int> told = film.tick_told(picture.data()))
-            sightings_.push_back({begun, now, *told, sample_of(film, picture.data())});
-        }
+Display::Display(const Film& film, const std::filesystem::path& pipe, bool slots,
+                 const lab::run::Cores& cores)
+    : film_(film), picture_(film.bytes()), thread_([=, this](const std::stop_token& stop) {
+        lab::run::keep_to(cores);  // as the library's thread then does
+        if (!slots) return read_pipe(pipe, stop);
+        const SidelinkViewer viewer{.user = this, .on_show = [](void* user, const SidelinkFrame* frame) {
+                                      static_cast<Display*>(user)->take(*frame);
+                                    }};
+        slots_.reset(sidelink_open_display(pipe.c_str(), &viewer));
       }) {}
+
+void Display::read_pipe(const std::filesystem::path& pipe, const std::stop_token& stop) {
+  const Descriptor reading(open(pipe.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!reading || !skip_line(reading.get(), stop)) return;
+  while (skip_line(reading.get(), stop)) {
+    const Instant begun = true_now();
+    if (!fill(reading.get(), picture_, stop)) return;
+    note(begun, true_now());
+  }
+}
+
+// As a real display does, it copies the picture before it reads the clock.
+void Display::take(const SidelinkFrame& frame) {
+  std::copy_n(frame.image->i420, picture_.size(), picture_.begin());
+  const Instant now = true_now();
+  if (now.time_since_epoch() > std::chrono::nanoseconds(frame.deadline_ns))
+    sidelink_drop_frame(&frame);
+  else
+    note(now, now);
+}
+
+void Display::note(Instant begun, Instant at) {
+  if (const std::optional<int> told = film_.tick_told(picture_.data()))
+    sightings_.push_back({begun, at, *told, sample_of(film_, picture_.data())});
+}
 
 const std::vector<Sighting>& Display::finish() {
   thread_ = {};
+  slots_.reset();
   return sightings_;
 }
 

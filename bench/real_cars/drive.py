@@ -3,22 +3,25 @@
 
 Each car has cores of its own. Its camera is a mock V4L2 device that plays a real clip, its links are the
 simulator's, its relays are real, and its raw output is timed from outside. Pictures are scored after the run.
-With readout_ms in the scenario, the sender gives its pictures to this build's library row by row. With
+With readout_ms in the scenario, the sender gives its pictures to the program's library row by row. With
 shared_clock_ms, the cars' kernel seems to be synchronised that well.
 
 It needs an idle machine, `make benchmarks`, ffmpeg, and the right to make a network namespace. With
---program it measures another build, such as an earlier release.
+--program it measures another build, such as an earlier release. A build that has no shared memory for its
+displays is read through its pipe. The folder of a run that fails is kept, with its logs and records.
 """
 
 import argparse
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
 import tomllib
+import urllib.request
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -70,6 +73,21 @@ class Totals:
 
     def missed(self, prefix: str = "") -> float:
         return 100 - 100 * self.sums[f"{prefix}shown"] / self.sums[f"{prefix}due"]
+
+    def causes(self) -> str:
+        """Only the first is the street's count. The cars also count the few frames that follow the run."""
+        def frames(name: str) -> float:
+            return self.sums[f"car_frames_{name}"]
+
+        unheard = frames("due") - frames("received") - frames("incomplete") - frames("withheld")
+        causes = {"never sent": self.sums["unsent"], "never heard": unheard,
+                  "not whole in time": frames("incomplete"), "no reference": frames("withheld"),
+                  "not decoded": frames("undecoded"), "decoded late": frames("late"),
+                  "not taken by the display": frames("untaken")}
+        refusals = [f"{name.removeprefix('car_refused_')} {count:.0f}" for name, count in self.sums.items()
+                    if name.startswith("car_refused_") and count]
+        return (", ".join(f"{name} {100 * count / self.sums['due']:.2f}" for name, count in causes.items())
+                + f"; requests refused: {', '.join(refusals) or 'none'}")
 
     def line(self) -> str:
         cellular = 100 * self.sums["billed_bytes"] / max(self.sums["frame_bytes"], 1)
@@ -123,9 +141,10 @@ class Fleet:
 
     def __init__(self, drive: Drive, stack: ExitStack, cores: Iterator[int]) -> None:
         self.drive, self.stack, self.cores = drive, stack, cores
-        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=drive.folder)))
+        self.folder = Path(tempfile.mkdtemp(prefix=f"cars-{drive.seed}-{drive.adaptive}-", dir=drive.folder))
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.cars = 0
+        self.hosts: dict[int, list[str]] = defaultdict(list)  # by convoy
 
     def start(self, name: str, command: list[Any], cores: list[int], **environment: str) -> None:
         log = self.stack.enter_context((self.folder / f"{name}.log").open("w"))
@@ -139,6 +158,24 @@ class Fleet:
         for name, process in self.running.items():
             if process.poll() is not None:
                 sys.exit(f"{name} has ended:\n{(self.folder / f'{name}.log').read_text()}")
+
+    def counters(self, convoy: int) -> dict[str, list[float]]:
+        """The sums over its cars. It waits for them to answer."""
+        sums: dict[str, list[float]] = defaultdict(lambda: [0, 1])
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for _ in range(100):
+            try:
+                pages = [opener.open(f"http://{host}:9800/metrics", timeout=5).read().decode()
+                         for host in self.hosts[convoy]]
+                break
+            except OSError:
+                time.sleep(0.1)
+                self.check()
+        else:
+            sys.exit(f"a car of convoy {convoy} does not answer")
+        for name, count in re.findall(r"(?m)^sidelink_car_(\w+)_total (\S+)$", "".join(pages)):
+            sums[f"car_{name}"][0] += float(count)
+        return sums
 
     def start_city(self, cars: int, cores: list[int]) -> None:
         program = self.drive.options.program
@@ -159,12 +196,14 @@ class Fleet:
             cores = [next(self.cores) for _ in range(drive.options.cores[min(position, 1)])]
             config = self.folder / f"{name}.toml"
             host = f"127.1.{index}.{position + 1}"
+            self.hosts[index].append(host)
             config.write_text(car_config(drive, self.cars, host, site, group, sender))
             command = [drive.options.program, "car", config]
             if position == 0 and "readout_ms" in video:
                 command = [BUILD / "row_car", config, str(round(video["readout_ms"] * 1e6))]
             self.start(name, command, cores, LD_PRELOAD=str(BUILD / "film_camera.so"), FILM=drive.film,
                        FILM_PHASE_NS=str(phase_ns), FILM_DELAY_NS=str(round(video["capture_ms"] * 1e6)),
+                       LD_LIBRARY_PATH=str(drive.options.program.parent),
                        CLOCK_ERROR_US=str(round(group.get("shared_clock_ms", 16e3) * 1e3)))
             if position > 0:
                 displays.append({"pipe": str(self.folder / f"{name}.y4m"), "cores": cores})
@@ -184,23 +223,30 @@ def run_real(drive: Drive) -> Any:
         fleet.start_city(cars, free[:relay_cores])
         started = [fleet.start_convoy(index, rank % SITES, group, index * INTERVAL_NS // len(convoys))
                    for index, (rank, group) in enumerate(convoys)]
+        for index, convoy in enumerate(started):
+            fleet.counters(index)
+            time.sleep(0.2)  # An output makes its socket on a thread of its own.
+            for display in convoy["displays"]:
+                display["slots"] = not drive.options.pipe and Path(display["pipe"] + ".slots").exists()
         orders = json.dumps({"scenario": str(drive.scenario), "seed": drive.seed, "film": drive.film,
                              "core": street_core, "convoys": started})
-        pipes = [Path(display["pipe"]) for convoy in started for display in convoy["displays"]]
-        while not all(pipe.exists() for pipe in pipes):
-            time.sleep(0.1)
-            fleet.check()
         street = subprocess.run([BUILD / "real_street", orders], check=True, stdout=subprocess.PIPE)
+        (fleet.folder / "scores.json").write_bytes(street.stdout)
         fleet.check()
-    return json.loads(street.stdout)
+        result = json.loads(street.stdout)
+        for index, scores in enumerate(result["convoys"]):
+            scores.update(fleet.counters(index))
+            if "shown" not in scores:
+                sys.exit(f"convoy {index} showed no frame")
+    return {**result, "read_from": "shared memory" if started[0]["displays"][0]["slots"] else "the pipe"}
 
 
 def run_simulated(drive: Drive) -> Any:
-    out = drive.folder / "sim"
+    out = drive.folder / f"sim-{drive.seed}-{drive.adaptive}"
     resend = "on" if drive.options.direct_resend else "off"
     subprocess.run([drive.options.program, "sim", drive.scenario, "--out", out, f"--seed={drive.seed}",
                     f"--adaptive={drive.adaptive}", f"--direct-resend={resend}"],
-                   check=True, capture_output=True)
+                   check=True, stdout=subprocess.DEVNULL)
     return json.loads((out / "summary.json").read_text())
 
 
@@ -225,10 +271,15 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
                 if group["count"] > 0:
                     total.add({f"sim_{key}": [figures["frames"][key], 1] for key in ("due", "shown")})
     for name, total in totals.items():
-        print(f"{name}: {total.line()}")
+        print(f"{name}: {total.line()}\n  missed, in points: {total.causes()}")
     print(f"the emulator was {lateness:.3f} ms late at p99, in the worst run")
     if lateness > 0.1:
         print("that is over 0.1 ms: the machine was not idle, and these figures are too high")
+    print(f"{options.program}, read from {real['read_from']}:")
+    for name, total in totals.items():
+        print(f"{name}: missed {total.missed():.2f}% (sim {total.missed('sim_'):.2f})")
+    shown, due = (sum(total.sums[key] for total in totals.values()) for key in ("shown", "due"))
+    print(f"all: missed {100 - 100 * shown / due:.2f}%")
 
 
 def main() -> int:
@@ -238,6 +289,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, nargs="+", default=[7001])
     parser.add_argument("--adaptive", choices=["off", "on"], nargs="+", default=["off", "on"])
     parser.add_argument("--direct-resend", action="store_true", help="resend on the direct link first")
+    parser.add_argument("--pipe", action="store_true", help="read the pipe, as another maker's player does")
     parser.add_argument("--convoys", type=int, nargs=2, default=[3, 1], help="in each of its two groups")
     parser.add_argument("--cores", type=int, nargs=2, default=[4, 2], metavar=("SENDER", "RECEIVER"))
     parser.add_argument("--size", type=int, nargs=2, default=[1280, 720], metavar=("WIDTH", "HEIGHT"))
@@ -252,8 +304,14 @@ def main() -> int:
     if not options.isolated:
         prefix = namespace_prefix() or sys.exit("cannot make a network namespace, which the fixed ports need")
         return subprocess.call([*prefix, sys.executable, "-B", *sys.argv, "--isolated"])
-    with tempfile.TemporaryDirectory() as folder:
-        measure(options, Path(folder))
+    folder = Path(tempfile.mkdtemp(prefix="real-cars-"))
+    try:
+        measure(options, folder)
+    except BaseException:
+        (folder / "film").unlink(missing_ok=True)
+        print(f"the run failed, and its records are kept in {folder}", file=sys.stderr)
+        raise
+    shutil.rmtree(folder)
     return 0
 
 

@@ -1,6 +1,7 @@
 // What the benchmark's cameras see, and when. Tick k is captured at k intervals of the monotonic clock, plus
 // the camera's phase. The clip plays forward and backward in turn, since a real drive has no cuts. Each
-// picture bears its tick in a strip of eight blocks at the horizon, where even the smallest frame shows it.
+// picture has fresh noise, as a sensor's has, or the car would rightly take the film for a loop.
+// It bears its tick in a strip of eight blocks at the horizon, where even the smallest frame shows it.
 #pragma once
 
 #include <fcntl.h>
@@ -13,9 +14,11 @@
 #include <cstdlib>
 #include <ctime>
 #include <optional>
+#include <random>
 #include <span>
 #include <sstream>
 #include <string>
+#include <vector>
 
 namespace sidelink::bench {
 
@@ -54,6 +57,9 @@ class Film {
     }
     close(file);
     pictures_ = {static_cast<const uint8_t*>(first), size};
+    std::mt19937 draw;
+    noise_.resize(kNoisePlaces + width);
+    for (uint8_t& each : noise_) each = draw() % 3;
   }
 
   size_t bytes() const { return static_cast<size_t>(width) * height * 3 / 2; }
@@ -62,6 +68,12 @@ class Film {
     const size_t last = pictures_.size() / bytes() - 1;
     const size_t place = static_cast<size_t>(tick) % (2 * last);
     std::copy_n(&pictures_[std::min(place, 2 * last - place) * bytes()], bytes(), picture);
+    std::mt19937 draw(tick);
+    for (size_t y = 0, columns = width; y < static_cast<size_t>(height); ++y) {
+      const uint8_t* noise = &noise_[draw() % kNoisePlaces];
+      uint8_t* row = picture + y * columns;
+      for (size_t x = 0; x < columns; ++x) row[x] = std::clamp<uint8_t>(row[x], 1, 254) + noise[x] - 1;
+    }
     // A Gray code, so that the encoder has only one block to change, between a bright block and a dark one.
     const int64_t told = tick % kTicksTold;
     const int64_t bits = (told ^ told >> 1) << 1 | 1;
@@ -93,9 +105,11 @@ class Film {
   static constexpr uint8_t kBright = 200;
   static constexpr uint8_t kDark = 70;
   static constexpr int kErrorMax = 45;
+  static constexpr size_t kNoisePlaces = 1 << 16;
 
   size_t strip_ = 0;  // its first pixel
   std::span<const uint8_t> pictures_;
+  std::vector<uint8_t> noise_;  // Each row takes its own from a random place in this.
 };
 
 // A camera process's film and timing, from its environment.

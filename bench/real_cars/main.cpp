@@ -23,7 +23,8 @@ Result<nlohmann::json> measure(const nlohmann::json& orders) {
     convoys.emplace_back(*scenario, convoys.size(), Instant{Duration(first_ns / 1000)});
     displays.emplace_back();
     for (const nlohmann::json& display : convoy.at("displays"))
-      displays.back().emplace_back(film, display.at("pipe").get<std::string>(), display.at("cores"));
+      displays.back().emplace_back(film, display.at("pipe").get<std::string>(), display.at("slots"),
+                                   display.at("cores"));
   }
   const auto links = Links::open(*scenario, convoys);
   if (!links) return fail(links.error());

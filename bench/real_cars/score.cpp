@@ -57,6 +57,8 @@ nlohmann::json score(const Convoy& convoy, std::deque<Display>& displays, const 
   std::vector<uint8_t> original(film.bytes());
   for (size_t receiver = 0; receiver < displays.size(); ++receiver) {
     sums.add("due", static_cast<double>(convoy.frame_count()));
+    for (int64_t frame = 0; frame < convoy.frame_count(); ++frame)
+      if (!convoy.passages.contains(frame)) sums.add("unsent");
     int64_t last = -1;
     for (const Sighting& sighting : displays[receiver].finish()) {
       const RunTime shown = sighting.begun - convoy.zero;
