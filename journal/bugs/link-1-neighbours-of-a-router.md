@@ -1,5 +1,7 @@
 # The fence cut off neighbours on the modem's Ethernet
 
+Its rule has been replaced by [named links](../named-links.md).
+
 **Found by** a model that tested from outside (link-1).
 
 **How it showed.** A display and gpsd on the same subnet as a cellular router got nothing, where 0.4.0 sent 397 packets. The RTP output said nothing

@@ -1,5 +1,7 @@
 # Video still crossed cellular by a VPN, the modem's subnet, or its other name
 
+Its rule has been replaced by [named links](../named-links.md).
+
 **Found by** a model that tested from outside, as wheel-1.
 
 **How it showed.** With `peers` and the radio down, 2.5 to 2.9 MB of video crossed the modem in 5 s, unbilled, while the car said that it was ready.

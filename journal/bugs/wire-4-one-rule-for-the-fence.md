@@ -1,5 +1,7 @@
 # The fence let video through for a link that was never up, and was misled by new names
 
+Its rule has been replaced by [named links](../named-links.md).
+
 **Found by** models that tested from outside, as wheel-1, wire-4, port-2 and port-5. [The mend of lens-2](lens-2-same-subnet.md) had caused port-2.
 
 **How it showed.** A display whose link had been down since the start was sought on the subnet of the modem, or of a bridged VPN. A modem that came back from a

@@ -28,6 +28,7 @@ Result<int> run(const std::string& path) try {
   };
   const auto reload = [&] { car ? car->reload_in_background() : void(reload_wanted = true); };
   const node::Signals signals(loop, {{SIGTERM, stop}, {SIGINT, stop}, {SIGHUP, reload}});
+  node::log_in_background();
   // No car can start without its config and keys, but it can be stopped while their disk hangs.
   auto opening =
       run_detached([path] { return node::load_car_config(path, true).and_then(node::CarService::open); });

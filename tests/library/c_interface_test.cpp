@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <sidelink/sidelink.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -283,6 +284,10 @@ TEST_F(CInterface, SaysWhichCarIsAheadAndHowFarFromFixesWithNoHeading) {
   const SidelinkLocation fix{.fix_ns = sidelink_now_ns()};
   EXPECT_THAT(refusal(sidelink_set_fix(sender_, &fix, -1)), HasSubstr("accuracy must be"));
 }
+
+const std::shared_ptr<spdlog::logger> kLoggerAtStart = spdlog::default_logger();
+
+TEST_F(CInterface, LeavesTheProgramsLogAlone) { EXPECT_EQ(spdlog::default_logger(), kLoggerAtStart); }
 
 TEST_F(CInterface, DropsACarThatTurnsOffAtOnceIfItsVideoIsPassedThrough) {
   ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_));

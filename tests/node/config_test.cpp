@@ -68,6 +68,8 @@ TEST(CarConfig, NamesTheLineAndTheCause) {
       {radio + "[video]\nsource = 'rtsp://camera/main'\n", "needs capture_delay_ms"},
       {radio + "[video]\nrtp = '0.0.0.0:5004'\n", "needs capture_delay_ms"},
       {radio + "[video]\nautostart = true\n", "needs source or rtp"},
+      {"gpsd_interface = 'eth0'\n" + radio, "goes with gpsd"},
+      {radio + "[video]\nrtp = '[ff02::7]:5004'\ncapture_delay_ms = 5\n", "wider than one link"},
       {radio + "[cellular]\nbudget_percnt = 4\n", "budget_percnt"},
       {radio + "[[outputs]]\nname = 'a'\n[[outputs]]\nname = 'a'\n", "car.toml:9: "}};
   for (const auto& [text, cause] : cases) {

@@ -4,7 +4,6 @@ import json
 import time
 
 from fleet import GENERATED, Member, until, watching
-from known_bug import known_bug
 from namespaces import NamespaceTest
 
 MODEM = '[cellular]\ninterface = "modem0"\n'
@@ -148,9 +147,8 @@ class Fence(NamespaceTest):
     def test_nor_is_it_if_it_has_no_link_at_all(self) -> None:
         self.city()
         self.shell(self.hub, "ip route add 10.55.0.0/16 dev air; " + ANSWER_FOR_OTHERS)
-        self.shell(self.hub, "nft insert rule inet carrier door ip ttl 1 udp length 8 drop")  # as a router
         car = self.display_without_a_link("ip route add 10.55.0.0/16 dev modem0")
-        until("it says why", lambda: "whose gateway answers for it" in car.log.read_text())
+        self.assertIn("[[outputs]] interface", car.api("GET", "status")["output_trouble"])
         self.assertEqual(self.strays(), 0)
 
     def test_nor_is_it_sought_in_a_bridge_that_hides_a_vpn(self) -> None:
@@ -159,11 +157,18 @@ class Fence(NamespaceTest):
                                     "ip address add 10.55.0.1/24 dev screen0")
         self.assertEqual(self.strays(), 0)
 
-    def test_known_bug_a_display_without_a_link_is_sought_on_a_bridged_vpns_subnet(self) -> None:
+    def test_a_display_without_a_link_is_not_sought_on_a_bridged_vpns_subnet(self) -> None:
         self.city()
         self.display_without_a_link(BRIDGED_VPN)
-        with known_bug():
-            self.assertEqual(self.strays(), 0)
+        self.assertEqual(self.strays(), 0)
+
+    def test_nor_is_it_sought_by_a_second_modem(self) -> None:
+        self.city()
+        car = self.display_without_a_link("ip route del default; ip route add default via 10.53.2.1 metric 9")
+        self.routed(car.prefix, "modem1", "cell9", 9)
+        car.await_more("frames_received_total", 30)
+        self.assertEqual(self.strays(), 0)
+        self.assertIn('"modem1"', car.api("GET", "status")["output_trouble"])
 
     def test_nor_is_it_sought_by_a_modem_that_returns_under_another_name(self) -> None:
         self.city()
@@ -180,12 +185,12 @@ class Fence(NamespaceTest):
         self.shell(sender.prefix, "ip -4 address flush dev radio0; ip route add 10.54.0.0/16 dev modem0")
         self.shell(self.hub, "ip neigh add 10.53.1.2 dev cell1 lladdr 2:0:0:0:0:1")  # so that it never asks
         sender.start()
-        until("it says why", lambda: "whose gateway answers for it" in sender.call("GET", "/ready")[1])
+        until("it says why", lambda: "[direct] interface" in sender.call("GET", "/ready")[1])
 
-    def test_known_bug_a_display_beside_a_modem_without_a_gateway_is_lost_after_a_depot(self) -> None:
+    def test_a_display_beside_a_modem_without_a_gateway_is_served_after_a_depot(self) -> None:
         self.city()
         self.car(1, ROAD)
-        car = self.parked_car(2, watching(1) + 'rtp = "10.53.2.1:5004"\n')
+        car = self.parked_car(2, watching(1) + 'rtp = "10.53.2.1:5004"\ninterface = "modem0"\n')
         self.shell(car.prefix, "ip route replace default dev modem0")
         car.start()
         until("it has had pictures", lambda: self.strays() > 20_000)
@@ -194,8 +199,7 @@ class Fence(NamespaceTest):
             car.await_more("frames_received_total", 15)
         before = self.strays()
         car.await_more("frames_received_total", 30)
-        with known_bug():
-            self.assertGreater(self.strays(), before)
+        self.assertGreater(self.strays(), before)
 
     def test_a_radio_that_returns_under_another_name_is_used(self) -> None:
         self.city()
@@ -225,7 +229,9 @@ class Fence(NamespaceTest):
 
         self.car(1, ROAD)
         radio = '[direct]\ninterface = "radio0"\ngroup = "239.53.0.1:7401"\n'
-        viewer = self.member("car", 2, radio + watching(1) + 'rtp = "10.53.2.9:5004"\n', car).start()
+        self.shell(car, "ip link property add dev modem0 altname cabin")
+        output = watching(1) + 'rtp = "10.53.2.9:5004"\ninterface = "cabin"\n'
+        viewer = self.member("car", 2, radio + output, car).start()
         until("it has had pictures", lambda: received() > 20_000)
         for script in scripts:
             self.shell(car, script)
@@ -279,13 +285,13 @@ class Fence(NamespaceTest):
     def test_a_display_on_the_ethernet_that_leads_to_the_modem_is_served(self) -> None:
         self.city()
         self.car(1, ROAD)
-        self.car(2, watching(1) + 'rtp = "10.53.2.1:5004"\n')
+        self.car(2, watching(1) + 'rtp = "10.53.2.1:5004"\ninterface = "modem0"\n')
         until("the router's own port has had pictures", lambda: self.strays() > 20_000)
 
     def test_it_is_served_although_another_default_route_covered_it_for_a_while(self) -> None:
         self.city()
         self.car(1, ROAD)
-        car = self.parked_car(2, watching(1) + 'rtp = "10.53.2.1:5004"\n')
+        car = self.parked_car(2, watching(1) + 'rtp = "10.53.2.1:5004"\ninterface = "modem0"\n')
         self.shell(car.prefix, "ip link set modem0 down; ip route add default via 10.54.0.9 metric 9")
         car.start().await_more("frames_received_total", 30)
         self.shell(car.prefix, "ip link set modem0 up")
@@ -315,5 +321,7 @@ class Fence(NamespaceTest):
         car.await_more("frames_received_total", 30)
         car.await_more("frames_untaken_total", 30)
         self.assertEqual(self.strays(), 0)
-        for address in ("10.55.0.2", "10.55.0.3", "10.55.0.4"):
-            self.assertIn(f"the only route to {address} is over cellular", car.log.read_text())
+        status = car.api("GET", "status")
+        self.assertRegex(status["streaming"]["trouble"], r"10.55.0.2 .* over cellular.*\[video] interface")
+        self.assertRegex(status["output_trouble"], r"10.55.0.3 .* over cellular.*outputs]] interface")
+        self.assertRegex(status["gpsd_trouble"], r"10.55.0.4 .* over cellular.*gpsd_interface")

@@ -133,6 +133,25 @@ class Links(NamespaceTest):
         self.shell(car.prefix, "ip address del fd53:2::2/64 dev modem0")
         self.check_modem_goes_and_returns(car, "no address", bearer)
 
+    def test_of_two_translators_only_one_that_is_named_is_used(self) -> None:
+        self.build_city(ipv6=False)
+        self.car(1, GENERATED)
+        car = self.parked_car(2, watching(1))
+        self.cable(car.prefix, "v4-depot", "nowhere")
+        self.cable(car.prefix, "clat", "cellclat")
+        self.shell(self.hub, "ip address add 192.0.0.2/29 dev cellclat")
+        self.shell(
+            car.prefix,
+            """ip -4 address flush dev modem0; ip address add fd53:2::2/64 dev modem0
+            ip address add 192.0.0.5/32 dev v4-depot; ip route add default dev v4-depot
+            ip address add 192.0.0.1/29 dev clat; ip route add default via 192.0.0.2 metric 9""",
+        )
+        car.start()
+        until("it names the key", lambda: "[cellular] translator" in car.call("GET", "/v1/status")[1])
+        car.stop()
+        car.config.write_text(car.config.read_text().replace("[cellular]", '[cellular]\ntranslator = "clat"'))
+        car.start().await_more("frames_repaired_total", 1)
+
     def test_a_translated_car_counts_the_headers_of_ipv6(self) -> None:
         self.build_city(ipv6=False)
         self.car(1, GENERATED)

@@ -13,6 +13,12 @@ from scripted_camera import Camera, shoot
 from test_cameras import CameraTest
 
 STRANGER = 54321
+SPACE = f"sidelink-{os.getpid()}-cameras"
+NEAR = f"camera{os.getpid()}"
+CABLE = f"""ip link add {NEAR} type veth peer name far netns {SPACE}
+    ip address add 10.54.0.1/24 dev {NEAR}; ip link set {NEAR} up
+    for host in 0.2 0.3 1.2; do ip -n {SPACE} address add 10.54.$host/24 dev far; done
+    ip -n {SPACE} link set far up; ip -n {SPACE} route add 239.0.0.0/8 dev far"""
 
 
 @unittest.skipUnless(can_make_namespaces(), "other users and other hosts need root and iproute2")
@@ -81,34 +87,43 @@ class Strangers(CameraTest):
         self.film_from(udp)
         self.open_screen().await_more(20)
 
-    def test_a_host_that_is_not_named_must_be_alone_on_a_private_link(self) -> None:
-        space = f"sidelink-{os.getpid()}-cameras"
-        subprocess.check_call(["ip", "netns", "add", space])
-        self.addCleanup(subprocess.call, ["ip", "netns", "delete", space])
-        near = f"camera{os.getpid()}"
-        script = f"""ip link add {near} type veth peer name far netns {space}
-            ip address add 10.54.0.1/24 dev {near}; ip link set {near} up
-            for host in 0.2 0.3 1.2; do ip -n {space} address add 10.54.$host/24 dev far; done
-            ip -n {space} link set far up; ip route add 10.54.1.0/24 via 10.54.0.2"""
-        subprocess.check_call(["sh", "-ec", script])
+    def make_room_for_cameras(self) -> None:
+        subprocess.check_call(["ip", "netns", "add", SPACE])
+        self.addCleanup(subprocess.call, ["ip", "netns", "delete", SPACE])
+        self.addCleanup(subprocess.call, ["ip", "link", "delete", NEAR])
 
-        def film_at(host: str) -> Camera:
-            ours, theirs = socket.socketpair()
-            with ours, theirs:
-                hand_over = (
-                    f"from socket import *; udp = socket(type=SOCK_DGRAM); udp.bind(('{host}', 0));"
-                    "send_fds(socket(fileno=0), [b' '], [udp.fileno()])"
-                )
-                command = ["ip", "netns", "exec", space, "python3", "-c", hand_over]
-                subprocess.check_call(command, stdin=theirs.fileno())
-                return self.film_from(socket.socket(fileno=socket.recv_fds(ours, 1, 1)[1][0]), "10.54.0.1")
+    def film_at(self, host: str, to: str = "10.54.0.1") -> Camera:
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            hand_over = (
+                f"from socket import *; udp = socket(type=SOCK_DGRAM); udp.bind(('{host}', 0));"
+                "send_fds(socket(fileno=0), [b' '], [udp.fileno()])"
+            )
+            command = ["ip", "netns", "exec", SPACE, "python3", "-c", hand_over]
+            subprocess.check_call(command, stdin=theirs.fileno())
+            return self.film_from(socket.socket(fileno=socket.recv_fds(ours, 1, 1)[1][0]), to)
 
-        self.start_cars(f'rtp = "10.54.0.1:{self.port}"')
-        self.expect_ignored(film_at("10.54.1.2"), "not on a private link")
-        film_at("10.54.0.2")
+    def test_a_multicast_camera_is_joined_though_its_link_comes_late_and_is_reset(self) -> None:
+        self.make_room_for_cameras()
+        self.start_cars(f'rtp = "239.1.1.1:{self.port}"\nrtp_from = "10.54.0.2"')
+        until("it says why", lambda: "cannot join the multicast group" in self.sender.log.read_text())
+        subprocess.check_call(["sh", "-ec", CABLE])
+        self.film_at("10.54.0.2", "239.1.1.1")
         screen = self.open_screen()
         screen.await_more(20)
-        rival = film_at("10.54.0.3")
+        subprocess.check_call(["sh", "-ec", f"ip link delete {NEAR}; {CABLE}"])
+        screen.await_more(20)
+
+    def test_a_host_that_is_not_named_must_be_alone_on_a_private_link(self) -> None:
+        self.make_room_for_cameras()
+        subprocess.check_call(["sh", "-ec", CABLE + "; ip route add 10.54.1.0/24 via 10.54.0.2"])
+        links = f'interface = "{NEAR}"\n[cellular]\ninterface = "wwan0"'
+        self.start_cars(f'rtp = "10.54.0.1:{self.port}"\n{links}')
+        self.expect_ignored(self.film_at("10.54.1.2"), "not on a private link")
+        self.film_at("10.54.0.2")
+        screen = self.open_screen()
+        screen.await_more(20)
+        rival = self.film_at("10.54.0.3")
         until("the view is lost", lambda: self.receiver.api("GET", "status")["watching"][0]["view_lost"])
         rival.close()
         screen.await_more(20)

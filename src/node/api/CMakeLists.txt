@@ -10,3 +10,6 @@ target_include_directories(sidelink_api PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_link_libraries(sidelink_api PRIVATE sidelink_car_node)
 target_link_options(sidelink_api PRIVATE -Wl,--exclude-libs,ALL)
+# See own_log.cpp. The symbol is spdlog::default_logger_raw().
+target_link_options(sidelink_api PRIVATE -Wl,--wrap=_ZN6spdlog18default_logger_rawEv)
+target_sources(sidelink_api PRIVATE own_log.cpp)

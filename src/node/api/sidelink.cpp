@@ -50,6 +50,7 @@ int64_t sidelink_now_ns() { return nanoseconds_of(std::chrono::steady_clock::now
 SidelinkVehicle* sidelink_open(const char* config_path) {
   SidelinkVehicle* vehicle = nullptr;
   attempt({config_path}, [&] {
+    spdlog::default_logger_raw();  // The log's thread starts here, where a failure can be reported.
     return node::load_car_config(config_path, false)
         .and_then(node::CarService::open)
         .map([&](node::CarService::Handle service) { vehicle = new SidelinkVehicle{std::move(service)}; });

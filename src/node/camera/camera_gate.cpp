@@ -4,6 +4,7 @@
 
 #include "media/rtp/rtcp.h"
 #include "media/rtp/rtp.h"
+#include "node/io/cellular_fence.h"
 #include "node/io/routes.h"
 #include "node/io/socket_address.h"
 
@@ -20,8 +21,10 @@ CameraGate::Locator CameraGate::locator(OwnUsers users, std::string radio, std::
              const Address& from, const Address& to) -> Result<Place> {
     const auto here = [&] { return users.own(Transport::kUdp, from, to).map([] { return Place::kHere; }); };
     if (is_loopback(from)) return here();
+    const Result<unsigned> link = way_off_cellular(from, to);
+    if (!link) return fail(link.error());
     Result<Routes> routes = Routes::open();
-    const std::optional<Routes::Way> way = routes ? routes->way_to(from) : std::nullopt;
+    const std::optional<Routes::Way> way = routes ? routes->way_to(from, to, *link) : std::nullopt;
     if (way && way->local) return here();
     // A link-local address may be on any link.
     if (!way || !way->neighbour || way->name == radio || is_link_local(from)) return Place::kFar;

@@ -2,7 +2,9 @@
 // by where they come from:
 //
 // - A sender on this computer must be the car's own software.
-// - Another host must be the one that the config names, or else the only one that sends, on a private link.
+// - Another host must be within the cellular fence. It must be the one that the config names, or else the
+// only
+//   one that sends, on a private link.
 //
 // Where no host is named, the first that sends RTP stays the camera for as long as the car runs.
 #pragma once

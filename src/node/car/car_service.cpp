@@ -15,7 +15,6 @@
 #include "node/io/ask.h"
 #include "node/io/ask_disk.h"
 #include "node/io/busy.h"
-#include "node/service/log.h"
 #include "node/service/monitoring.h"
 
 namespace sidelink::node {
@@ -59,7 +58,6 @@ CarService::CarService(CarConfig config, MemberFiles member_files)
       choice_(own_, config_.site) {}
 
 Result<CarService::Handle> CarService::open(CarConfig config) {
-  log_in_background();
   const auto add_learnt = [&](wire::Trust& trust) {
     const auto read = [data = config.member.data] { return stored_revocations(data); };
     for (const Bytes& record : ask_disk(read, std::vector<Bytes>())) trust.apply_revocations(record);
@@ -97,7 +95,7 @@ Result<> CarService::open_links() {
   auto direct =
       Radio::open(network_.loop(), config_.direct, config_.direct_to, config_.video.encoder.bitrate_mbps);
   if (!direct) return blame(config_.member.file, "direct", direct.error());
-  auto cellular = Modem::open(config_.cellular, relay_addresses(*member_files_.city));
+  auto cellular = Modem::open(config_.cellular, relay_addresses(*member_files_.city), config_.translator);
   if (!cellular) return blame(config_.member.file, "cellular", cellular.error());
   direct_ = std::move(*direct);
   cellular_ = std::move(*cellular);
@@ -315,6 +313,13 @@ void CarService::set_service(bool available) {
     cellular_->set_service(available);
     process_->wake();
   });
+}
+
+std::string CarService::output_trouble() const {
+  for (const OutputConfig& output : config_.outputs)
+    if (const Result<unsigned> way = output.rtp ? way_off_cellular(*output.rtp) : 0; !way)
+      return fmt::format("nothing is sent to the output \"{}\": {}", output.name, way.error().message);
+  return "";
 }
 
 Result<> CarService::set_fix(const car::Fix& fix) {

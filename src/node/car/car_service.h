@@ -74,6 +74,7 @@ class CarService {
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
   void set_service(bool available);               // as the car's software knows it from the modem
   Result<> set_fix(const car::Fix& fix);
+  std::string output_trouble() const;  // why an RTP output has no link. It asks the kernel, and not the loop
 
   Result<> set_horizon(std::optional<media::Horizon> horizon);  // none: find it from the pictures
   // A source that has neither opened nor failed within `patience` is tried for as long as it is wanted.
@@ -122,6 +123,7 @@ class CarService {
   Metrics metrics();
 
   const CarConfig config_;
+  const CellularFence fence_{config_.cellular.interface, config_.devices};
   const CarId own_;
   const Clock clock_;
   const OwnUsers own_users_;

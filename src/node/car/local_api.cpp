@@ -115,6 +115,7 @@ HttpReply status(CarService& service) {
                 {"entries_held", now.entries_held},
                 {"clock_trouble", text_or_null(now.clock_trouble)},
                 {"disk_trouble", text_or_null(now.disk_trouble)},
+                {"output_trouble", text_or_null(service.output_trouble())},
                 {"gpsd_trouble", text_or_null(now.gpsd_trouble)},
                 {"channel", json_of(now.channel)},
                 {"streaming", streaming},

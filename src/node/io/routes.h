@@ -1,11 +1,11 @@
-// Asks the kernel where datagrams would go. But for one function, nothing is sent.
+// Asks the kernel where datagrams would go. Nothing is sent.
 #pragma once
 
 #include <linux/rtnetlink.h>
+#include <netinet/in.h>
 
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/address.h"
 #include "base/bytes.h"
@@ -42,50 +42,33 @@ class Routes {
   struct Way {
     unsigned interface = 0;
     std::string name;
-    int prefix_bits = 0;      // of the route
-    bool local = false;       // the address is this machine's
-    bool tunnel = false;      // the interface may carry it over any other
-    bool neighbour = false;   // the address is on an Ethernet of this machine's, with no gateway between
-    bool translator = false;  // it is that of 464XLAT
+    bool local = false;      // the address is this machine's
+    bool gateway = false;    // a router lies between
+    bool neighbour = false;  // the address is on an Ethernet of this machine's, with no gateway between
   };
-  // The way that a socket would take which is bound to `from`, and to no interface. `from` may be left open.
-  std::optional<Way> way_to(const Address& to, const Address& from = {});
-  // The router by which that interface leads to the Internet's IPv4 addresses.
-  std::optional<Address> gateway_of(unsigned interface);
   // For a socket that is bound to `from` and `interface`. Either may be left open.
   Hop hop_to(const Address& to, const Address& from, unsigned interface);
+  // The way that a socket would take which is bound to `from` and `interface`. Either may be left open.
+  std::optional<Way> way_to(const Address& to, const Address& from = {}, unsigned interface = 0,
+                            uint8_t protocol = IPPROTO_UDP);
 
  private:
   struct Route {
     rtmsg header;
     unsigned interface = 0;
     bool gateway = false;
-    std::optional<Address> ipv4_gateway;
     Bytes gateway_ip;
   };
 
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
-  std::optional<Route> find(const Address& to, const Address& from, unsigned interface, unsigned flags);
+  std::optional<Route> find(const Address& to, const Address& from, unsigned interface, unsigned flags,
+                            uint8_t protocol = IPPROTO_UDP);
 
   Descriptor netlink_;
 };
 
-// An interface's address, whose subnet covers another.
-struct Subnet {
-  std::string interface;
-  Address own;
-  int prefix_bits = 0;
-  bool up = false;
-};
-std::vector<Subnet> subnets_covering(const Address& address);
-
-// Of an IPv4 neighbour that has answered ARP.
-using HardwareAddress = std::array<char, 6>;
-std::optional<HardwareAddress> hardware_address_of(const Address& neighbour, const std::string& interface);
-
-// Makes the kernel ask for that. Without a capability it takes a datagram, which is empty, is for the discard
-// port, and may pass no router.
-void ask_for_hardware_address(const Address& neighbour, unsigned interface);
+// Whether this machine has the address. That it can be bound proves nothing, since a machine may allow any.
+bool is_local(const Address& address);
 
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
@@ -97,7 +80,5 @@ std::string main_name_of(const std::string& interface);
 
 // 464XLAT carries IPv4 over an IPv6 bearer. Its translator has an address in 192.0.0.0/29 (RFC 7335).
 bool is_translator_address(const Address& address);
-std::optional<std::string> find_translator_interface();
-bool has_global_ipv6_address(const std::string& interface);
 
 }  // namespace sidelink::node

@@ -10,14 +10,6 @@ bool bind_to_interface(const Descriptor& socket, const std::string& name) {
   return name.empty() || setsockopt(socket.get(), SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size()) == 0;
 }
 
-bool is_local(const Address& address) {
-  const int family = is_ipv4(address) ? AF_INET : AF_INET6;
-  const Descriptor probe = open_socket(family);
-  SocketAddress name{};
-  return bind(probe.get(), &name.any, to_socket_address({address.ip}, family, name)) == 0 ||
-         errno != EADDRNOTAVAIL;
-}
-
 bool join_group(const Descriptor& socket, const Address& group, unsigned interface) {
   SocketAddress name{};
   to_socket_address(group, AF_INET, name);

@@ -15,8 +15,6 @@ bool set_option(const Descriptor& socket, int level, int name, const T& value) {
 Descriptor open_socket(int family);
 bool bind_to_interface(const Descriptor& socket, const std::string& name);  // an empty name binds to none
 
-bool is_local(const Address& address);  // this machine has it
-
 // One hop only, and not looped back: a car does not listen to itself.
 bool join_group(const Descriptor& socket, const Address& group, unsigned interface);
 

@@ -168,6 +168,10 @@ void add_origin(msghdr& header, Control& control, const Address& source, unsigne
     add_item(header, control, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{name.v6.sin6_addr, interface});
 }
 
+Address any_like(const Address& address) {
+  return is_ipv4(address) ? from_socket_address({.v4 = {.sin_family = AF_INET}}) : Address{};
+}
+
 bool means_no_network(int error) {
   return error == ENETUNREACH || error == ENETDOWN || error == ENODEV || error == ENXIO ||
          error == EADDRNOTAVAIL || error == EHOSTUNREACH;
@@ -220,6 +224,7 @@ Result<> UdpSocket::bind() {
     return fail("cannot bind to interface \"{}\": {}", interface(), last_error());
   tune(socket, options_);
   if (options_.address_may_come) set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
+  if (is_multicast(local)) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);  // other programs may listen too
   SocketAddress name{};
   if (::bind(socket.get(), &name.any, to_socket_address(local, family, name)) != 0)
     return fail("cannot listen on UDP {}: {}", to_string(local), last_error());
@@ -394,7 +399,8 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
   const std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
   batch.sources[place] = {source.value_or(local_).ip, local_.port};
   if (const unsigned way = *way_to(head.to, now); source || way != 0)
-    add_origin(header, control, source.value_or(local_), way, own_family);
+    add_origin(header, control, source.value_or(is_multicast(local_) ? any_like(local_) : local_), way,
+               own_family);
 }
 
 // One system call's worth, from queued_[first] on. Returns where the next should begin.

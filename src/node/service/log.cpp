@@ -67,14 +67,15 @@ void exit_past_hung_threads() {
   std::_Exit(EXIT_SUCCESS);
 }
 
-void log_in_background() {
+std::shared_ptr<spdlog::logger> background_logger() {
   static std::once_flag once;
   std::call_once(once, [] {
-    if (!spdlog::default_logger()->name().empty()) return;
     std::thread([kept = the_sink()] { kept->run(); }).detach();
-    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", the_sink()));
     std::atexit(await_log);
   });
+  return std::make_shared<spdlog::logger>("", the_sink());
 }
+
+void log_in_background() { spdlog::set_default_logger(background_logger()); }
 
 }  // namespace sidelink::node

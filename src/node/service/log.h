@@ -2,9 +2,15 @@
 // leaves costs only lines, and the log says how many.
 #pragma once
 
+#include <spdlog/fwd.h>
+
+#include <memory>
+
 namespace sidelink::node {
 
-// Only the first call acts. A program that has given spdlog a default logger of its own keeps that.
+std::shared_ptr<spdlog::logger> background_logger();
+
+// Makes that spdlog's default logger. It is for our own programs, before they start a thread that logs.
 void log_in_background();
 
 // Gives the log a moment to be written, and exits with 0. A thread that is left behind may wake, so the

@@ -9,6 +9,7 @@
 namespace sidelink::node {
 namespace {
 
+constexpr int kLinkScope = 2;  // of an IPv6 multicast address
 constexpr uint16_t kHttpPort = 9741;
 constexpr std::string_view kGroup = "[ff02::5344]:7401";
 // For a camera on this computer whose delay is not declared. See journal/car-computer.md.
@@ -33,6 +34,7 @@ void read_direct(const TomlTable& table, CarConfig& config) {
       const Result<Address> peer = parse_address(text);
       if (!peer) table.reject("peers", peer.error().message);
       config.direct_to.push_back(peer.value_or(Address{}));
+      config.devices.push_back({config.direct_to.back(), config.direct.interface, "[direct] interface"});
     }
     config.direct.bind = table.address("listen", Address{.port = parse_address(kGroup)->port});
     return;
@@ -49,6 +51,8 @@ void read_direct(const TomlTable& table, CarConfig& config) {
 
 void read_cellular(const TomlTable& table, CarConfig& config) {
   config.cellular.interface = table.text("interface", "");
+  config.translator = table.text("translator", "");
+  if (table.has("translator") && !table.has("interface")) table.reject("translator", "goes with interface");
   config.cellular.interface_may_come = true;  // video must not wait for a modem
   config.cellular.bind = table.address("listen", Address{});
   config.policy.repair = table.boolean("repair", config.policy.repair);
@@ -76,6 +80,7 @@ std::optional<Address> read_camera_host(const TomlTable& table) {
 
 VideoConfig read_video(const TomlTable& table) {
   VideoConfig video{.source = table.text("source", ""),
+                    .interface = table.text("interface", ""),
                     .rtp = optional_address(table, "rtp"),
                     .rtp_from = read_camera_host(table),
                     .sdp = table.path("sdp", ""),
@@ -93,6 +98,8 @@ VideoConfig read_video(const TomlTable& table) {
         "counted_timestamps is ignored, since it showed stale frames: have the camera stamp each frame "
         "with the time of its capture");
   if (video.rtp && !video.source.empty()) table.reject("rtp", "give either source or rtp");
+  if (video.rtp && video.rtp->ip[0] == 0xff && (video.rtp->ip[1] & 0xf) <= kLinkScope)
+    table.reject("rtp", "an IPv6 multicast group must be wider than one link, as those in ff15::/16 are");
   for (const char* key : {"rtp_from", "sdp", "rtcp", "reencode"})
     if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
   const bool remote = video.rtp ? !is_loopback(*video.rtp) : video.source.find("://") != std::string::npos;
@@ -149,6 +156,15 @@ OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>
   return output;
 }
 
+void read_device(const TomlTable& table, const std::string& address_key, const std::string& link_key,
+                 const std::string& heading, CarConfig& config) {
+  const Device device{optional_address(table, address_key), table.text(link_key, ""), heading + link_key};
+  if (device.address)
+    config.devices.push_back(device);
+  else if (table.has(link_key))
+    table.reject(link_key, "goes with " + address_key);
+}
+
 }  // namespace
 
 Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_by_default) {
@@ -165,8 +181,13 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   read_cellular(file->table("cellular"), config);
   config.video = read_video(file->table("video"));
   config.video.encoder.horizon_file = config.member.data / "horizon";
-  for (const TomlTable& table : file->tables("outputs"))
+  for (const TomlTable& table : file->tables("outputs")) {
     config.outputs.push_back(read_output(table, config.outputs));
+    read_device(table, "rtp", "interface", "[[outputs]] ", config);
+  }
+  read_device(*file, "gpsd", "gpsd_interface", "", config);
+  // A camera's address may be known only once it is looked up, or sends.
+  config.devices.push_back({std::nullopt, config.video.interface, "[video] interface"});
   return file->finish().map([&] { return config; });
 }
 

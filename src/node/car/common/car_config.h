@@ -5,6 +5,7 @@
 #include "media/codec/layout.h"
 #include "media/codec/settings.h"
 #include "media/rtp/capture_clock.h"
+#include "node/io/cellular_fence.h"
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"
 
@@ -13,6 +14,7 @@ namespace sidelink::node {
 struct VideoConfig {
   // A camera, a file, "road" or kGeneratedSource. Empty if `rtp` is set, or the car only watches.
   std::string source;
+  std::string interface;            // a network camera's link, if it is named
   std::optional<Address> rtp;       // where a camera's own encoder sends
   std::optional<Address> rtp_from;  // the only host that may; its port means nothing
   std::filesystem::path sdp;        // the encoder's, if its parameter sets are only there
@@ -66,6 +68,8 @@ struct CarConfig {
   std::vector<Address> direct_to;
   double radio_mbps = 24;
   UdpOptions cellular;
+  std::string translator;       // the modem's, if it is named
+  std::vector<Device> devices;  // all that the car talks to, but for relays
   car::Policy policy;
   VideoConfig video;
   std::vector<OutputConfig> outputs;

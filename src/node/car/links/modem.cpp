@@ -1,8 +1,10 @@
 #include "node/car/links/modem.h"
 
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include "node/io/clock.h"
+#include "node/io/links.h"
 #include "wire/format.h"
 
 namespace sidelink::node {
@@ -28,10 +30,12 @@ size_t mtu_after(size_t known, const Arrival& arrival) {
 
 }  // namespace
 
-Result<std::unique_ptr<Modem>> Modem::open(const UdpOptions& options, const std::vector<Address>& relays) {
+Result<std::unique_ptr<Modem>> Modem::open(const UdpOptions& options, const std::vector<Address>& relays,
+                                           const std::string& translator) {
   Result<Routes> routes = Routes::open();
   if (!routes) return fail(routes.error());
   std::unique_ptr<Modem> modem(new Modem(options, std::move(*routes)));
+  modem->translator_ = translator;
   const bool any = options.bind.ip == Address{}.ip;
   for (const bool ipv6 : {false, true}) {
     if (!any && ipv6 == is_ipv4(options.bind)) continue;
@@ -52,13 +56,9 @@ Result<std::unique_ptr<Modem>> Modem::open(const UdpOptions& options, const std:
 }
 
 Modem::Modem(const UdpOptions& options, Routes routes)
-    : interface_(options.interface),
-      bound_to_(options.bind),
-      fence_(interface_),
-      routes_(std::move(routes)) {}
+    : interface_(options.interface), bound_to_(options.bind), routes_(std::move(routes)) {}
 
 void Modem::set_relays(const std::vector<Address>& relays) {
-  fence_.set_relays(relays);
   for (Family& family : families_) family.relays.clear();
   for (const Address& relay : relays) families_[is_ipv4(relay) ? 0 : 1].relays.push_back(relay);
   looked_at_ = kLongAgo;
@@ -168,6 +168,7 @@ std::string Modem::find_trouble() {
   }
   for (const Family& family : families_)
     if (family.reached && !family.socket->bind_error().empty()) return family.socket->bind_error();
+  if (!translator_doubt_.empty()) return translator_doubt_;
   return interface_.empty()
              ? "there is no route to any relay, or its interface has no carrier"
              : fmt::format("interface \"{}\" has no address, or no route to any relay", interface_);
@@ -188,14 +189,22 @@ bool Modem::find_route(Family& family, const std::string& interface) {
 // An IPv6 bearer carries IPv4 through a translator, which has an interface of its own. That keeps its address
 // and route when the bearer behind it has lost its own.
 bool Modem::find_translated_route() {
+  translator_doubt_.clear();
   if (interface_.empty() || ipv4().relays.empty()) return false;
-  const std::optional<std::string> translator = find_translator_interface();
-  return translator && has_global_ipv6_address(interface_) && find_route(ipv4(), *translator);
+  const unsigned modem = if_nametoindex(interface_.c_str());
+  const Result<Links> links = Links::read();
+  if (!links || !links->has_ipv6_address(modem)) return false;
+  if (!translator_.empty()) return find_route(ipv4(), translator_);
+  const Result<std::optional<std::string>> translator = links->translator_of(modem);
+  if (!translator)
+    translator_doubt_ = translator.error().message + ": name the modem's in [cellular] translator";
+  return translator && *translator && find_route(ipv4(), **translator);
 }
 
 bool Modem::reaches(Family& family, const Address& relay, const std::string& interface) {
   if (family.reached == relay) return true;
-  const std::optional<Routes::Source> source = routes_.source_for(relay, bound_to_, interface);
+  const Address from{bound_to_.ip, family.socket->local_address().port};
+  const std::optional<Routes::Source> source = routes_.source_for(relay, from, interface);
   if (!source) return false;
   family.reached = relay;
   family.bearer.translated = is_translator_address(source->address);

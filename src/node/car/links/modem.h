@@ -3,7 +3,6 @@
 // there is no service. Each family of addresses has its own socket, since IPv4 may go by a translator.
 #pragma once
 
-#include "node/io/cellular_fence.h"
 #include "node/io/routes.h"
 #include "node/io/udp_socket.h"
 
@@ -11,7 +10,9 @@ namespace sidelink::node {
 
 class Modem final : public Port {
  public:
-  static Result<std::unique_ptr<Modem>> open(const UdpOptions& options, const std::vector<Address>& relays);
+  // `translator` is the interface of its 464XLAT translator, if the config names one.
+  static Result<std::unique_ptr<Modem>> open(const UdpOptions& options, const std::vector<Address>& relays,
+                                             const std::string& translator = "");
 
   void set_relays(const std::vector<Address>& relays);
   void set_service(bool available) {
@@ -58,7 +59,8 @@ class Modem final : public Port {
 
   std::string interface_;
   Address bound_to_;
-  CellularFence fence_;
+  std::string translator_;
+  std::string translator_doubt_;  // why none was used at the last look, though there is one
   Routes routes_;
   DescriptorSet readable_;
   std::array<Family, 2> families_;  // IPv4 and IPv6

@@ -39,7 +39,7 @@ Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& op
     Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
     if (!socket) return fail(socket.error());
     lanes[place].socket = std::move(*socket);
-    if (place < destinations.size()) note_radio_peer(lanes[place].to = destinations[place]);
+    if (place < destinations.size()) lanes[place].to = destinations[place];
     own.bind.port = 0;  // only the first listens
   }
   return std::unique_ptr<Radio>(new Radio(loop, std::move(lanes), stream_mbps));

@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "media/rtp/recognition.h"
 #include "media/rtp/rtp_input.h"
+#include "node/camera/camera_group.h"
 #include "node/camera/rtp_camera.h"
 #include "node/car/source/stillness_check.h"
 #include "node/car/source/thread_feed.h"
@@ -31,10 +32,11 @@ std::optional<RtcpPort> open_report_port(const Address& rtp, const std::optional
 // The socket that the encoder sends to. It stops giving packets when they turn out to be of another codec.
 class RtpPort final : public RtpTransport {
  public:
-  RtpPort(Feed& feed, CameraGate& gate, std::unique_ptr<UdpSocket> socket, std::optional<Address> rtcp,
-          CameraCodec codec)
+  RtpPort(Feed& feed, CameraGate& gate, CameraGroup group, std::unique_ptr<UdpSocket> socket,
+          std::optional<Address> rtcp, CameraCodec codec)
       : feed_(feed),
         gate_(gate),
+        group_(std::move(group)),
         socket_(std::move(socket)),
         reports_(open_report_port(socket_->local_address(), rtcp)),
         rtcp_(rtcp),
@@ -47,6 +49,7 @@ class RtpPort final : public RtpTransport {
   Result<Batch> receive() override {
     if (std::exchange(changed_, false)) return Batch{kept_arrivals_, false};
     const Instant now = system_now();
+    const Result<>& joined = group_.attend(now);
     const Batch batch = socket_->receive();
     feed_.set_counters(socket_->counters());
     accepted_.clear();
@@ -79,7 +82,7 @@ class RtpPort final : public RtpTransport {
       return fail("the camera has changed to {}", name_of(codec_));
     }
     if (now - heard_ > kSilence) {
-      const std::string refusal = gate_.trouble(now);
+      const std::string refusal = joined ? gate_.trouble(now) : joined.error().message;
       feed_.note_problem(refusal.empty() ? fmt::format("no RTP is arriving at {}", to_string(local_))
                                          : refusal);
     }
@@ -136,6 +139,7 @@ class RtpPort final : public RtpTransport {
 
   Feed& feed_;
   CameraGate& gate_;
+  CameraGroup group_;
   std::unique_ptr<UdpSocket> socket_;
   Address local_ = socket_->local_address();
   std::optional<RtcpPort> reports_;
@@ -305,7 +309,8 @@ Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, c
   auto feed = std::make_unique<ThreadFeed>(loop, config);
   feed->start(
       RtpStep{loop, car, *feed, video, *described,
-              std::make_shared<RtpPort>(*feed, gate, std::move(*socket), video.rtcp, described->codec)});
+              std::make_shared<RtpPort>(*feed, gate, CameraGroup(*video.rtp, video.rtp_from, video.interface),
+                                        std::move(*socket), video.rtcp, described->codec)});
   return feed;
 }
 
