@@ -73,6 +73,8 @@ class Member:
     def send(self, number: int) -> None:
         assert self.process
         self.process.send_signal(number)
+        if number == signal.SIGSTOP:  # other threads run on until the one that takes the signal has a core
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def stop(self, number: int = signal.SIGTERM) -> int:
         assert self.process
