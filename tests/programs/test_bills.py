@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 from fleet import GENERATED, Member, until, watching
 from namespaces import NamespaceTest
@@ -27,9 +28,10 @@ class BillsTest(NamespaceTest):
         sender.start()
         receiver.start().await_more("frames_repaired_total", 3)
 
-    def check_bills(self, *cars: Member, translated: bool = False) -> None:
+    def check_bills(self, *cars: Member, translated: bool = False, settle_s: float = 0) -> None:
         for car in reversed(cars):
             self.assertEqual(car.stop(), 0)
+        time.sleep(settle_s)  # for a bill that could be right, and then grow
         for number, car in enumerate(cars, 1):
             carried = 0
             for host in (self.hub, car.prefix):
@@ -115,6 +117,32 @@ class Families(BillsTest):
         self.shell(self.hub, "ip link set cell1 mtu 576; ip link set cell2 mtu 576")
         self.drive(*cars)
         self.check_bills(*cars)
+
+
+class Drivers(BillsTest):
+    def test_a_bill_is_exact_with_a_dead_neighbour_and_a_driver_that_stamps_nothing(self) -> None:
+        """The relays share a LAN of macvlans, and the third machine is not on it."""
+        self.build_hub(ipv6=False)
+        self.shell(
+            self.hub,
+            """ip link add wire up type veth peer name far; ip link set far up
+            ip link add lan link wire up type macvlan mode bridge; ip address add 10.53.100.1/24 dev lan""",
+        )
+        hosts = [self.host(f"relay{site}") for site in range(3)]
+        for site, host in enumerate(hosts):
+            self.shell(self.hub, f"ip link add eth0 netns {host[-1]} link wire type macvlan mode bridge")
+            self.shell(
+                host,
+                f"""ip link set eth0 up; ip address add 10.53.100.{10 + site}/24 dev eth0
+                ip route add default via 10.53.100.1""",
+            )
+        self.found_city(2, [f"10.53.100.{10 + site}:7400" for site in range(3)])
+        self.start_relays(hosts)
+        self.shell(hosts[2], "ip link delete eth0")
+        self.shell(hosts[1], "ip neigh flush to 10.53.100.12")
+        cars = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        self.drive(*cars)
+        self.check_bills(*cars, settle_s=4)
 
 
 class NeverLeft(BillsTest):
