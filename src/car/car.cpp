@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "car/dealings.h"
 #include "car/receiving/watch.h"
 #include "car/sending/piece_order.h"
 #include "car/sending/sender.h"
@@ -28,7 +29,8 @@ struct Car::Parts {
   Instant ticked_at;
   Instant radio_dead_since = kNever;
   // This is empty when the credentials in use must be checked again.
-  std::optional<uint32_t> trust_version_enforced;
+  std::optional<size_t> trust_version_enforced;
+  Instant dealings_reviewed_at = kLongAgo;
 
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {
@@ -141,8 +143,12 @@ struct Car::Parts {
   void on_direct(ByteView datagram, Instant arrived, Instant now);
 
   void enforce_trust(Instant now) {
-    if (trust_version_enforced == context.trust.revocation_version()) return;
-    trust_version_enforced = context.trust.revocation_version();
+    if (now - dealings_reviewed_at >= kTryGap) {
+      dealings_reviewed_at = now;
+      review_dealings(context, sender, watches, offers, link, now);
+    }
+    if (trust_version_enforced == context.trust.record_count()) return;
+    trust_version_enforced = context.trust.record_count();
     offers.drop_invalid();
     link.sessions().drop_untrusted();
     if (sender) sender->drop_invalid(now);

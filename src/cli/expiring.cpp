@@ -16,7 +16,8 @@ struct Options : LedgerOptions {
 const char* need_of(const ExpiringCar& car, WallTime now, WallTime until) {
   if (car.is_void) return car.renewal > now ? "file" : "renewal";
   if (car.renewal.value_or(car.expiry) <= until) return "renewal";
-  return now > car.expiry + wire::kExpiryGrace ? "file" : "drive";
+  if (now > car.expiry + wire::kExpiryGrace) return "file";
+  return car.key_unknown ? "unknown" : "drive";
 }
 
 Sheet sheet_of(const std::vector<ExpiringCar>& cars, WallTime now, WallTime until) {

@@ -35,7 +35,7 @@ Result<wire::Credential> answer(const FleetFolder& folder, const Request& reques
     return fail("{}: {}", who, fresh.error().message);
   const wire::Listed* listed = folder.credentials().find(asked.role, asked.id);
   if (listed == nullptr || trust.revoked(asked.role, asked.id, listed->credential.serial)) {
-    asked.serial = folder.fleet().serial();
+    asked.serial = trust.serial_min(asked.role, asked.id);
     return folder.fleet().renew(asked, expiry_after(options.days));
   }
   const wire::Credential& held = listed->credential;

@@ -4,6 +4,7 @@
 
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "base/file.h"
 #include "base/number.h"
@@ -19,6 +20,7 @@ constexpr const char* kFleetKeyName = "fleet.key";
 constexpr const char* kKnownKeysName = "known-keys.csv";
 // Release 0.4.0 leaves a new fleet key here if it is interrupted after the city file has announced it.
 constexpr const char* kNextFleetKeyName = "fleet.next.key";
+constexpr std::chrono::seconds kSerialWaitMax{3};  // further ahead, it is the clock that was wrong
 
 Result<> adopt_next_key(const std::filesystem::path& folder) {
   if (rename((folder / kNextFleetKeyName).c_str(), (folder / kFleetKeyName).c_str()) == 0) return {};
@@ -161,6 +163,7 @@ Result<> FleetFolder::list_key_files() {
 }
 
 Result<> FleetFolder::save_credentials() {
+  wait_for_serials();
   credentials_.set_records(fleet_.trust().records_to_newest_key());
   std::vector<wire::Listed> known;
   known.reserve(revoked_keys_.size() + credentials_.members().size());
@@ -194,6 +197,12 @@ Result<wire::Identity> FleetFolder::write_new_keys(wire::Role role, uint32_t id,
   SystemEntropy entropy;
   wire::Identity identity = fleet_.issue(role, id, entropy, expiry_after(days));
   identity.previous_exchange = previous;
+  if (role == wire::Role::kRelay) {
+    // The end of a rotation revokes all lower serials.
+    wire::Credential& made = identity.credential;
+    made.serial = std::max(made.serial, serial_max(role, id)) + (previous ? 1 : 0);
+    made = fleet_.renew(made, made.expiry);
+  }
   return write_key_file(identity).map([&] { return identity; });
 }
 
@@ -220,7 +229,6 @@ Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& id
 }
 
 Result<> FleetFolder::issue(wire::Site& site, int days, const std::optional<wire::ExchangeKeys>& previous) {
-  advance_serial_past(wire::Role::kRelay, raw(site.id), previous ? 1 : 0);  // a rotation will revoke those
   return issue(wire::Role::kRelay, raw(site.id), days, previous).map([&](const wire::Identity& identity) {
     site.key = identity.credential.exchange_key;
     site.key_serial = identity.credential.serial;
@@ -241,23 +249,34 @@ Result<> FleetFolder::check_ours(const wire::Credential& credential,
               source.string(), wire::kCredentialListName);
 }
 
-// A revocation voids the serials up to the chain's length, and new keys get that length. A member's keys have
-// a higher serial if the city file has gone back since they were made.
-void FleetFolder::advance_serial_past(wire::Role role, uint32_t id, uint32_t beyond) {
+// Of the member's keys that this folder has a trace of.
+uint32_t FleetFolder::serial_max(wire::Role role, uint32_t id) const {
+  uint32_t most = 0;
   const auto pass = [&](const wire::Credential& held) {
-    if (held.serial + beyond <= fleet_.serial() || !fleet_.trust().once_issued(held)) return;
-    while (fleet_.serial() < held.serial + beyond) fleet_.advance_serial();
+    if (held.serial > most && fleet_.trust().once_issued(held)) most = held.serial;
   };
   if (const wire::Listed* listed = credentials_.find(role, id)) pass(listed->credential);
   if (const Result<wire::Identity> file = wire::load_identity(key_path(role, id))) pass(file->credential);
+  return most;
 }
 
+// The clock covers the keys that the folder has never seen, and the folder covers a clock that has gone back.
 void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
+  WallTime now = expiry_after(0);
   for (const uint32_t id : ids) {
     if (const wire::Listed* listed = credentials_.find(role, id)) note_revoked(*listed);
-    advance_serial_past(role, id, 0);
+    now = std::max(now, WallTime(std::chrono::seconds(serial_max(role, id))));
   }
-  fleet_.revoke(role, ids);
+  fleet_.revoke(role, ids, now);
+}
+
+// Keys that follow a revocation at once have a serial just ahead of the clock, and must not leave before it.
+void FleetFolder::wait_for_serials() const {
+  const WallTime now = expiry_after(0);
+  for (const auto& [member, line] : credentials_.members()) {
+    const WallTime due{std::chrono::seconds(line.credential.serial)};
+    if (now < due && due <= now + kSerialWaitMax) std::this_thread::sleep_until(due);
+  }
 }
 
 std::vector<wire::Credential> FleetFolder::revoked_keys(wire::Role role, uint32_t id) const {
@@ -277,8 +296,8 @@ Result<> FleetFolder::save() {
   if (city_.sites.size() != saved_city_.sites.size()) {
     if (Result<> taken = check_relays_take(saved_city_, city_); !taken) return taken;
   }
-  const bool key_is_new =
-      city_.trust.keys().empty() || city_.trust.keys().back().key != fleet_.keys().public_key;
+  const bool key_is_new = !city_.trust.is_newest(fleet_.keys().public_key);
+  fleet_.repeat_contested();
   city_.trust = fleet_.trust();
   ++city_.version;
   return (key_is_new ? wire::save_fleet(draft_of(kFleetKeyName), fleet_) : Result<>())

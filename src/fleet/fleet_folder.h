@@ -19,7 +19,7 @@ inline constexpr size_t kMembersAtOnceMax = 100'000;
 inline constexpr size_t kListedMax = 20;      // for more members, a command prints a summary
 inline constexpr size_t kKeyFilesAtOnce = 8;  // each is synced, and a disk commits them together
 
-// Locked for as long as it lives, because two commands at once would fork the chain of records.
+// Locked for as long as it lives, because two commands at once would undo each other's changes.
 class FleetFolder {
  public:
   static Result<FleetFolder> create(const std::filesystem::path& path);  // it must be new or empty
@@ -71,7 +71,8 @@ class FleetFolder {
   Result<> list_key_files();
   void remember(const wire::Listed& line);
   void note_revoked(const wire::Listed& listed);
-  void advance_serial_past(wire::Role role, uint32_t id, uint32_t beyond);
+  uint32_t serial_max(wire::Role role, uint32_t id) const;
+  void wait_for_serials() const;
   Result<wire::Identity> write_new_keys(wire::Role role, uint32_t id, int days,
                                         const std::optional<wire::ExchangeKeys>& previous) const;
 

@@ -109,6 +109,7 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
   if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
+  if (heartbeat.concerns) sessions.note_concerns(session, *heartbeat.concerns, datagram.counter);
   if (heartbeat.report) {
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
@@ -130,9 +131,11 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   }
   if (!heartbeat.reply_wanted) return true;
 
+  const wire::Trust& trust = context.config.city->trust;
   std::optional<Bytes> record;
   if (heartbeat.revocations_after)
-    record = context.config.city->trust.revocations_after(*heartbeat.revocations_after);
+    record = session.concerns ? trust.news_for(*session.concerns)
+                              : trust.revocations_after(*heartbeat.revocations_after);
   // A renewal may be signed by a fleet key that only a record announces, so the records go first.
   Bytes renewal;
   if (heartbeat.revocations_after && !record)

@@ -111,8 +111,10 @@ wire::Reply Sessions::status(const Session& session, Instant now) const {
   wire::Reply reply{
       .unfit = context_.draining || context_.backlog.starved(now) ||
                !context_.config.city->trust.still_valid(context_.config.identity.credential, context_.wall),
-      .more_revocations = context_.config.city->trust.revocation_version() > session.revocation_version ||
-                          session.renewal_waits,
+      .more_revocations =
+          session.renewal_waits ||
+          (session.concerns ? session.record_waits
+                            : context_.config.city->trust.revocation_version() > session.revocation_version),
       .echo = session.echo,
       .held = now - session.echo_arrived};
   if (!session.is_seat()) reply.status = {wire::stamp(now), context_.room(now)};
@@ -240,8 +242,17 @@ void Sessions::review_renewals() {
 
 void Sessions::end_invalid() {
   for (const auto& [due, id] : rounds_) {
-    if (const Session* session = find(id)) end_if_invalid(*session);
+    Session* session = find(id);
+    if (session != nullptr && !end_if_invalid(*session) && session->concerns)
+      session->record_waits = context_.config.city->trust.news_for(*session->concerns).has_value();
   }
+}
+
+void Sessions::note_concerns(Session& session, const wire::Concerns& concerns, uint32_t counter) const {
+  if (counter < session.concerns_counter) return;
+  session.concerns = concerns;
+  session.concerns_counter = counter;
+  session.record_waits = context_.config.city->trust.news_for(concerns).has_value();
 }
 
 void Sessions::end_under_withdrawn_keys() {

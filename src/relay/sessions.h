@@ -63,6 +63,7 @@ struct Session {
   Instant echo_arrived;
   std::optional<wire::ReportNumber> saved_report;
   uint32_t revocation_version = 0;
+  bool record_waits = false;  // that bears on its concerns
   bool refused_late = false;
   bool renewal_waits = false;
 
@@ -76,7 +77,9 @@ struct Session {
   uint32_t attach_number = 0;
   AttachPace attach_pace;
   wire::Credential credential;
-  wire::PublicKey relay_key{};  // from which its channel's keys came
+  wire::PublicKey relay_key{};             // from which its channel's keys came
+  std::optional<wire::Concerns> concerns;  // a car of 0.5.0 tells none, and wants every record
+  uint32_t concerns_counter = 0;
 
   bool is_seat() const { return car != sender; }
   Payer payer() const { return {car, id, name, writer}; }
@@ -122,7 +125,8 @@ class Sessions {
 
   void close(Session& session);  // its car has left the stream, but may yet be sent a receipt
   void erase(uint32_t id);
-  void end_invalid();
+  void end_invalid();  // and sees which of the others a new record concerns
+  void note_concerns(Session& session, const wire::Concerns& concerns, uint32_t counter) const;
   void end_under_withdrawn_keys();  // whoever has a relay's key can pass for any car under it
   void review_renewals();           // after the list of credentials has changed
   void tick(Instant now);

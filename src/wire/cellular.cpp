@@ -16,7 +16,7 @@ static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes
 constexpr Duration kSpanUnit = 8ms;
 
 // Going up, an option asks for something. Coming down, the option of the same type brings it.
-enum class Option : uint8_t { kRevocations = 1, kRenewal = 2, kTariff = 3 };
+enum class Option : uint8_t { kRevocations = 1, kRenewal = 2, kTariff = 3, kConcerns = 8 };
 
 bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
 bool names_site(Kind kind) { return kind == Kind::kAttach || is_downlink(kind); }
@@ -238,6 +238,10 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
       heartbeat.tariff = get_tariff(held);
       if (!held.ok()) in.reject();
     }
+    if (type == Option::kConcerns) {
+      heartbeat.concerns = get_concerns(held);
+      if (!held.ok()) in.reject();
+    }
     if (type != Option::kRevocations) return;
     heartbeat.revocations_after = held.get<uint32_t>();
     heartbeat.expiry_held = get_wall_time(held);
@@ -262,6 +266,12 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
     value.put(*heartbeat.revocations_after);
     put_wall_time(value, heartbeat.expiry_held);
     put_option(out, Option::kRevocations, held);
+  }
+  if (heartbeat.concerns) {
+    Bytes concerns;
+    ByteWriter value(concerns);
+    put_concerns(value, *heartbeat.concerns);
+    put_option(out, Option::kConcerns, concerns);
   }
   if (heartbeat.tariff) {
     Bytes tariff;

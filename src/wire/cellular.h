@@ -45,13 +45,15 @@ inline constexpr size_t kDownlinkWrapBytes = 26;
 struct Heartbeat {
   bool reply_wanted = false;  // and paid for. A sender's reply brings the probes that the relay holds
   bool closing = false;       // the car leaves the stream, and the reply waits until the report is saved
-  std::optional<uint32_t> revocations_after;  // asks for the next record, and has paid for it
+  std::optional<uint32_t> revocations_after;  // asks for a record, and has paid for it
   std::optional<UsageReport> report;
   WallTime expiry_held{};       // with `revocations_after`: of the best credential that the car has
   bool receipt_wanted = false;  // a reply once the report is saved, as with `closing`; and paid for
   // What the car is billed for a downlink, until the relay is known to have it. Only the car can tell of a
   // translator or of fragments, and only the relay counts the downlinks that are lost.
   std::optional<Tariff> tariff;
+  // The relay keeps them for the session, and from then on tells only of the records that bear on them.
+  std::optional<Concerns> concerns;
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.
@@ -124,7 +126,7 @@ struct Reply {
   };
 
   bool unfit = false;             // it is about to stop, or keeps falling behind: another relay is better
-  bool more_revocations = false;  // than the car last said that it has; or a renewal waits for it
+  bool more_revocations = false;  // a record or a renewal waits for the car
   bool strangers = false;  // it lacks an invited car's credential, or until this attach lacked the sender's
   uint16_t echo = 0;       // the low bits of the counter of the car's newest heartbeat
   Duration held{};         // since that arrived, rounded down, and at most kHeldMax

@@ -50,7 +50,9 @@ Result<TomlTable> load_secret_file(const std::filesystem::path& path) {
 Trust read_trust(const TomlTable& fleet) {
   Trust trust(FleetKey{0, read_bytes(fleet, "root_key")});
   for (const std::string& record : fleet.texts("records")) {
-    if (trust.apply_revocations(from_base64(record))) continue;
+    if (trust.apply_revocations(from_base64(record)) &&
+        trust.revocation_version() == trust.last_record_number())
+      continue;
     fleet.reject("records", fmt::format("record {} is out of order, damaged or not this fleet's",
                                         trust.revocation_version() + 1));
     break;
@@ -134,8 +136,7 @@ Result<> save_city(const std::filesystem::path& path, const City& city) {
       kFormat, city.version,
       city.homes_per_domain ? fmt::format("homes_per_domain = {}\n", *city.homes_per_domain) : "",
       to_base64(city.trust.root().key));
-  for (uint32_t version = 0; const auto record = city.trust.revocations_after(version); ++version)
-    text += fmt::format("  \"{}\",\n", to_base64(*record));
+  for (const Bytes& record : city.trust.records()) text += fmt::format("  \"{}\",\n", to_base64(record));
   text += "]\n";
   for (const Site& site : city.sites) text += format_site(site);
   return write_file_atomically(path, text);
@@ -144,8 +145,7 @@ Result<> save_city(const std::filesystem::path& path, const City& city) {
 uint64_t digest_of(const City& city) {
   std::string text = fmt::format("{} {} {}", city.version, city.homes_per_domain.value_or(0),
                                  to_base64(city.trust.root().key));
-  for (uint32_t version = 0; const auto record = city.trust.revocations_after(version); ++version)
-    text += to_base64(*record);
+  for (const Bytes& record : city.trust.records()) text += to_base64(record);
   for (Site site : city.sites) {
     site.query = site.address;
     text += format_site(site);
@@ -190,7 +190,7 @@ Result<Fleet> load_fleet(const std::filesystem::path& path, const Trust& trust) 
   const Result<TomlTable> file = load_secret_file(path);
   if (!file) return fail(file.error());
   const SigningKeys keys = SigningKeys::from_secret(read_bytes(*file, "fleet_secret"));
-  if (trust.keys().empty() || trust.keys().back().key != keys.public_key)
+  if (!trust.is_newest(keys.public_key))
     file->reject("fleet_secret", "is not the newest fleet key of the city file");
   return file->finish().map([&] { return Fleet(keys, trust); });
 }

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "wire/concerns.h"
 #include "wire/keys.h"
 
 namespace sidelink::wire {
@@ -24,7 +25,7 @@ inline constexpr std::chrono::hours kExpiryGrace{24};
 struct Credential {
   Role role = Role::kCar;
   uint32_t id = 0;      // a CarId, a SiteId or an operator's number
-  uint32_t serial = 0;  // the revocation version when it was issued: only later records can void it
+  uint32_t serial = 0;  // tells the member's sets of keys apart: a revocation voids those below some serial
   WallTime expiry{};
   uint8_t issuer = 0;  // which of the fleet's keys signed it
   PublicKey exchange_key{};
@@ -66,8 +67,11 @@ struct FleetKey {
   friend bool operator==(const FleetKey&, const FleetKey&) = default;
 };
 
-// The fleet's public keys and its revocations. Both change only through a numbered chain of fleet-signed
-// records, so anyone may pass them on. Copies are cheap and independent; const calls are thread-safe.
+class RecordSet;
+
+// The fleet's public keys and its revocations. Both change only through fleet-signed records, which each
+// stand alone. A relay has them all, and a car those that it needs. Copies are cheap and independent; const
+// calls are thread-safe.
 class Trust {
  public:
   Trust();  // trusts no one
@@ -83,6 +87,7 @@ class Trust {
   // As accepts() without the signature, for a credential that was accepted earlier. It is cheap.
   bool still_valid(const Credential& credential, WallTime now) const;
   bool revoked(Role role, uint32_t id, uint32_t serial) const;
+  uint32_t serial_min(Role role, uint32_t id) const;  // the least that is not revoked
   uint32_t times_revoked(Role role, uint32_t id) const;
 
   // The genuine credentials that accepts() has refused only for their age, in all copies together.
@@ -92,27 +97,42 @@ class Trust {
   };
   Expired expired() const;
 
-  // How many records have been applied.
-  uint32_t revocation_version() const;
-  // The record that takes a Trust from `version` to the next, of at most kRevocationBytesMax.
-  std::optional<Bytes> revocations_after(uint32_t version) const;
-  // True if the record was genuine and the next in order. Live sessions then need still_valid() again.
-  bool apply_revocations(ByteView record);
+  // A fleet key that has a successor may have been stolen. So what it signed is believed only from a file or
+  // a relay, where it may come from a fleet's folder that was put back from a backup.
+  enum class Bearer : uint8_t { kKnown, kAnyone };
+  // True if the record was genuine and new. Live sessions then need still_valid() again.
+  bool apply_revocations(ByteView record, Bearer bearer = Bearer::kKnown);
   // Applies the records that `other` has and this lacks, as when a city file is reloaded.
   void catch_up_with(const Trust& other);
-  bool extends(const Trust& other) const;  // its chain begins with all of the other's
-  // It extends the other, or has forked, and would leave nobody on either chain short of a revocation.
-  bool may_replace(const Trust& other) const;
-  std::vector<Bytes> records_to_newest_key() const;
+  bool extends(const Trust& other) const;  // it is the same fleet's, and has nothing to catch up with
 
-  const FleetKey& root() const;               // where the chain starts; it may since have been retired
-  const std::vector<FleetKey>& keys() const;  // those in force, oldest first
+  size_t record_count() const;
+  // Each gives them in an order in which they can be applied.
+  std::vector<Bytes> records(const Trust& beyond = {}) const;
+  std::vector<Bytes> key_records() const;
+
+  Concerns concerns(std::span<const Concerns::Member> dealings) const;
+  std::optional<Bytes> news_for(const Concerns& concerns, Bearer bearer = Bearer::kKnown) const;
+
+  // Members of 0.5.0 take one record of each number, in order, and these serve them.
+  uint32_t last_record_number() const;
+  uint32_t revocation_version() const;  // no number up to this one is missing
+  std::optional<Bytes> revocations_after(uint32_t version) const;
+  std::vector<Bytes> records_to_newest_key() const;
+  // The revocations that such a member may have missed, since another record has their number.
+  std::vector<Bytes> contested_revocations() const;
+  void drop_repeated();  // those, once later records say the same
+
+  const FleetKey& root() const;                // the first key; it may since have been retired
+  const std::vector<FleetKey>& keys() const;   // those in force, oldest first
+  bool is_newest(const PublicKey& key) const;  // there are several if the key was rotated in two folders
 
  private:
-  struct State;
   class Verified;
 
-  std::shared_ptr<State> state_;  // copied before a change, if it is shared
+  RecordSet& changed();
+
+  std::shared_ptr<RecordSet> records_;  // copied before a change, if it is shared
   std::shared_ptr<Verified> verified_;
 };
 

@@ -3,7 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
-#include <map>
+#include <set>
 
 #include "base/csv.h"
 #include "base/number.h"
@@ -39,14 +39,14 @@ std::string encode(const Listed& listed) {
 
 struct Lines {
   std::vector<Listed> listed;
-  std::map<uint32_t, Bytes> records;  // by version, since a spreadsheet may have sorted the lines
+  std::set<Bytes> records;  // by number, since a spreadsheet may have sorted the lines
 };
 
 // A record that is damaged is left for Trust to refuse.
 void take_records(const std::string& cell, Lines& lines) {
   for (const auto word : absl::StrSplit(cell, ' ', absl::SkipEmpty())) {
     if (std::string bytes; absl::Base64Unescape(word, &bytes))
-      lines.records.try_emplace(ByteReader(bytes_of(bytes)).get<uint32_t>(), bytes.begin(), bytes.end());
+      lines.records.emplace(bytes.begin(), bytes.end());
   }
 }
 
@@ -102,10 +102,7 @@ Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
   return read_lines(path).map([](const Lines& lines) {
     CredentialList list;
     for (const Listed& listed : lines.listed) list.add(listed);
-    std::vector<Bytes> records;
-    records.reserve(lines.records.size());
-    for (const auto& [version, record] : lines.records) records.push_back(record);
-    list.set_records(std::move(records));
+    list.set_records({lines.records.begin(), lines.records.end()});
     return list;
   });
 }

@@ -1,6 +1,6 @@
 // What the fleet's key signs: shared by Fleet, which writes it, and Trust, which reads it.
 //
-// A revocation record is: u32 version, u8 kind, the kind's body, and a signature by the newest fleet key.
+// A record is: u32 number, u8 kind, the kind's body, and a signature by the newest fleet key.
 #pragma once
 
 #include "wire/credential.h"
@@ -13,7 +13,21 @@ enum class RecordKind : uint8_t {
   kRetireOldKeys,  // no body: only the newest key stays in force
 };
 
+inline constexpr size_t kRecordBytesMin = 5 + sizeof(Signature);
 inline constexpr size_t kRevokedIdsMax = (kRevocationBytesMax - 10 - sizeof(Signature)) / sizeof(uint32_t);
+
+struct Revocation {
+  Role role{};
+  uint32_t serial_min = 0;
+  std::vector<uint32_t> ids;
+};
+
+// Of a record that has at least kRecordBytesMin.
+uint32_t record_number(ByteView record);
+RecordKind record_kind(ByteView record);
+ByteView record_body(ByteView record);
+uint32_t record_fingerprint(ByteView record);
+Revocation revocation_in(ByteView record);
 
 // Each starts with a label of its own, so that one cannot pass for the other.
 Bytes signed_part(const Credential& credential);

@@ -1,52 +1,23 @@
-// Trust: the judge of credentials, and the chain of records that changes its mind.
-#include <absl/container/flat_hash_map.h>
+// Trust: the judge of credentials, and of who may bring the records that change its mind.
 #include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 
 #include "wire/credential.h"
-#include "wire/credential_record.h"
+#include "wire/record_set.h"
 
 namespace sidelink::wire {
+namespace {
 
-struct Trust::State {
-  struct Revoked {
-    uint32_t serial_min = 0;
-    uint32_t times = 0;
-  };
+// It has the number of one of the set's own records, and later ones have repeated both.
+bool is_needless(const Bytes& record, const RecordSet& set) {
+  const auto rivals = set.numbered(record_number(record));
+  return !rivals.empty() && set.superseded(record) && std::ranges::all_of(rivals, [&](const auto* rival) {
+    return record_kind(rival->first) != RecordKind::kRevoke || set.superseded(rival->first);
+  });
+}
 
-  FleetKey root;
-  std::vector<FleetKey> keys;
-  std::vector<FleetKey> retired;
-  std::vector<Bytes> records;
-  size_t records_to_newest_key = 0;
-  absl::flat_hash_map<std::pair<Role, uint32_t>, Revoked> revoked;
-
-  const FleetKey* key(uint8_t number) const {
-    const auto found = std::ranges::find(keys, number, &FleetKey::number);
-    return found == keys.end() ? nullptr : &*found;
-  }
-
-  // A kind from a later release changes nothing but still counts, so that the records after it get through.
-  void apply(RecordKind kind, ByteReader& body) {
-    if (kind == RecordKind::kRevoke) {
-      const auto role = body.get<Role>();
-      const auto serial = body.get<uint32_t>();
-      while (body.remaining() >= sizeof(uint32_t)) {
-        Revoked& member = revoked[{role, body.get<uint32_t>()}];
-        member = {std::max(member.serial_min, serial), member.times + 1};
-      }
-    } else if (kind == RecordKind::kAddKey) {
-      const FleetKey next{static_cast<uint8_t>(keys.back().number + 1), body.get_array<sizeof(PublicKey)>()};
-      std::erase_if(keys, [&](const FleetKey& old) { return old.number == next.number; });  // numbers wrap
-      keys.push_back(next);
-      records_to_newest_key = records.size() + 1;
-    } else if (kind == RecordKind::kRetireOldKeys) {
-      retired.insert(retired.end(), keys.begin(), keys.end() - 1);
-      keys.erase(keys.begin(), keys.end() - 1);
-    }
-  }
-};
+}  // namespace
 
 // Digests of the credentials whose signature was good. Only the fleet can add to it.
 class Trust::Verified {
@@ -80,21 +51,25 @@ class Trust::Verified {
   Expired expired_;
 };
 
-Trust::Trust() : state_(std::make_shared<State>()), verified_(std::make_shared<Verified>()) {}
+Trust::Trust() : records_(std::make_shared<RecordSet>()), verified_(std::make_shared<Verified>()) {}
 
-Trust::Trust(const FleetKey& root) : Trust() {
-  state_->root = root;
-  state_->keys = {root};
-}
+Trust::Trust(const FleetKey& root) : Trust() { *records_ = RecordSet(root); }
 
 bool Trust::accepts(const Credential& credential, WallTime now) const {
   if (!still_valid(credential, std::min(now, credential.expiry))) return false;
-  const PublicKey& issuer = state_->key(credential.issuer)->key;
   const Bytes message = signed_part(credential);
-  const Digest digest = sha256(sha256(issuer, credential.signature), message);
-  if (!verified_->contains(digest)) {
-    if (!verify(issuer, message, credential.signature)) return false;
-    verified_->add(digest);
+  const auto digest = [&](const FleetKey& key) {
+    return sha256(sha256(key.key, credential.signature), message);
+  };
+  const auto remembered = [&](const FleetKey& key) {
+    return key.number == credential.issuer && verified_->contains(digest(key));
+  };
+  if (std::ranges::none_of(keys(), remembered)) {
+    const auto issuer = std::ranges::find_if(keys(), [&](const FleetKey& key) {
+      return key.number == credential.issuer && verify(key.key, message, credential.signature);
+    });
+    if (issuer == keys().end()) return false;
+    verified_->add(digest(*issuer));
   }
   if (still_valid(credential, now)) return true;
   verified_->note_expired(credential);
@@ -106,83 +81,157 @@ bool Trust::once_issued(const Credential& credential) const {
     return old.number == credential.issuer && verify(old.key, signed_part(credential), credential.signature);
   };
   return issued(credential) || (!revoked(credential.role, credential.id, credential.serial) &&
-                                std::ranges::any_of(state_->retired, signed_it));
+                                std::ranges::any_of(records_->keys(), signed_it, &RecordSet::Key::key));
 }
 
 Trust::Expired Trust::expired() const { return verified_->expired(); }
 
 bool Trust::still_valid(const Credential& credential, WallTime now) const {
-  return now <= credential.expiry + kExpiryGrace && state_->key(credential.issuer) != nullptr &&
+  return now <= credential.expiry + kExpiryGrace &&
+         std::ranges::count(keys(), credential.issuer, &FleetKey::number) > 0 &&
          !revoked(credential.role, credential.id, credential.serial);
 }
 
-bool Trust::revoked(Role role, uint32_t id, uint32_t serial) const {
-  const auto found = state_->revoked.find(std::pair(role, id));
-  return found != state_->revoked.end() && serial < found->second.serial_min;
+bool Trust::revoked(Role role, uint32_t id, uint32_t serial) const { return serial < serial_min(role, id); }
+
+uint32_t Trust::serial_min(Role role, uint32_t id) const {
+  const RecordSet::Revoked* found = records_->revoked(role, id);
+  return found == nullptr ? 0 : found->serial_min;
 }
 
 uint32_t Trust::times_revoked(Role role, uint32_t id) const {
-  const auto found = state_->revoked.find(std::pair(role, id));
-  return found == state_->revoked.end() ? 0 : found->second.times;
+  const RecordSet::Revoked* found = records_->revoked(role, id);
+  return found == nullptr ? 0 : found->times;
 }
 
-uint32_t Trust::revocation_version() const { return static_cast<uint32_t>(state_->records.size()); }
-
-std::optional<Bytes> Trust::revocations_after(uint32_t version) const {
-  if (version >= revocation_version()) return std::nullopt;
-  return state_->records[version];
+RecordSet& Trust::changed() {
+  if (records_.use_count() > 1) records_ = std::make_shared<RecordSet>(*records_);
+  return *records_;
 }
 
-bool Trust::apply_revocations(ByteView record) {
-  if (state_->keys.empty() || record.size() < sizeof(Signature) || record.size() > kRevocationBytesMax)
+bool Trust::apply_revocations(ByteView record, Bearer bearer) {
+  const Bytes bytes(record.begin(), record.end());
+  if (records_->all().contains(bytes)) return false;
+  const std::optional<uint32_t> generation = records_->generation_that_signed(record);
+  if (!generation || (bearer == Bearer::kAnyone && generation != records_->keys().back().generation))
     return false;
-  const ByteView content = record.first(record.size() - sizeof(Signature));
-  ByteReader in(content);
-  const auto version = in.get<uint32_t>();
-  const auto kind = in.get<RecordKind>();
-  if (!in.ok() || version != revocation_version() + 1) return false;
-  // Only the newest key may extend the chain, so a rotation takes that power from a stolen key at once.
-  const auto signature = ByteReader(record.last(sizeof(Signature))).get_array<sizeof(Signature)>();
-  if (!verify(state_->keys.back().key, signed_part_of_record(content), signature)) return false;
-
-  if (state_.use_count() > 1) state_ = std::make_shared<State>(*state_);
-  state_->apply(kind, in);
-  state_->records.emplace_back(record.begin(), record.end());
+  changed().add(bytes, *generation);
   return true;
 }
 
 void Trust::catch_up_with(const Trust& other) {
-  while (const auto record = other.revocations_after(revocation_version())) {
-    if (!apply_revocations(*record)) return;
+  if (keys().empty() || root() != other.root() || records_ == other.records_) return;
+  for (const auto& [record, generation] : other.records_->all()) {
+    if (!records_->all().contains(record) && !is_needless(record, *records_))
+      changed().add(record, generation);
   }
 }
 
 bool Trust::extends(const Trust& other) const {
-  const std::vector<Bytes>& theirs = other.state_->records;
-  return root() == other.root() && std::ranges::mismatch(theirs, state_->records).in1 == theirs.end();
+  Trust both = *this;
+  both.catch_up_with(other);
+  return root() == other.root() && both.record_count() == record_count();
 }
 
-// Cars that have followed the other chain take only the records after its end.
-bool Trust::may_replace(const Trust& other) const {
-  const auto voids_all = [](const Trust& one, const Trust& of) {
-    return one.keys() == of.keys() && std::ranges::all_of(of.state_->revoked, [&](const auto& entry) {
-             return one.revoked(entry.first.first, entry.first.second, entry.second.serial_min - 1);
-           });
+size_t Trust::record_count() const { return records_->all().size(); }
+
+std::vector<Bytes> Trust::records(const Trust& beyond) const {
+  std::vector<Bytes> found;
+  for (const auto& [record, generation] : records_->all()) {
+    if (!beyond.records_->all().contains(record)) found.push_back(record);
+  }
+  return found;
+}
+
+std::vector<Bytes> Trust::key_records() const {
+  std::vector<Bytes> found;
+  for (const auto& [record, generation] : records_->of_keys()) found.push_back(record);
+  return found;
+}
+
+Concerns Trust::concerns(std::span<const Concerns::Member> dealings) const {
+  Concerns concerns;
+  for (const Concerns::Member& each : dealings) {
+    if (concerns.members.size() < Concerns::kMembersMax && !revoked(each.role, each.id, each.serial) &&
+        std::ranges::count(concerns.members, each) == 0)
+      concerns.members.push_back(each);
+  }
+  size_t left = records_->of_keys().size();
+  for (const auto& [record, generation] : records_->of_keys()) {
+    if (left-- > Concerns::kKeyRecordsMax)
+      concerns.key_records_after = record_number(record);
+    else
+      concerns.key_records.push_back(record_fingerprint(record));
+  }
+  return concerns;
+}
+
+// Keys go first, since a revocation may be signed by one that the car lacks.
+std::optional<Bytes> Trust::news_for(const Concerns& concerns, Bearer bearer) const {
+  for (const auto& [record, generation] : records_->of_keys()) {
+    if (record_number(record) > concerns.key_records_after &&
+        std::ranges::count(concerns.key_records, record_fingerprint(record)) == 0)
+      return record;
+  }
+  for (const auto& [role, id, serial] : concerns.members) {
+    if (!revoked(role, id, serial)) continue;
+    const RecordSet::Revoked& member = *records_->revoked(role, id);
+    for (const auto* each : records_->numbered(member.number)) {
+      if (record_fingerprint(each->first) == member.fingerprint &&
+          (bearer == Bearer::kKnown || each->second == records_->keys().back().generation))
+        return each->first;
+    }
+  }
+  return {};
+}
+
+uint32_t Trust::last_record_number() const {
+  return records_->all().empty() ? 0 : record_number(records_->all().rbegin()->first);
+}
+
+uint32_t Trust::revocation_version() const { return records_->gapless_until(); }
+
+// Of several with that number, the one that leads on to the newest key.
+std::optional<Bytes> Trust::revocations_after(uint32_t version) const {
+  const auto found = records_->numbered(version + 1);
+  if (found.empty()) return {};
+  const auto rank = [](const auto* each) {
+    return std::pair(each->second, record_kind(each->first) != RecordKind::kRevoke);
   };
-  if (extends(other)) return true;
-  Trust of_its_cars = other;
-  of_its_cars.catch_up_with(*this);
-  return root() == other.root() && revocation_version() >= other.revocation_version() &&
-         voids_all(*this, other) && voids_all(of_its_cars, *this);
+  return std::ranges::max(found, {}, rank)->first;
 }
 
 std::vector<Bytes> Trust::records_to_newest_key() const {
-  const auto wanted = std::span(state_->records).first(state_->records_to_newest_key);
-  return {wanted.begin(), wanted.end()};
+  std::vector<Bytes> wanted = records();
+  const auto adds_key = [](const Bytes& record) { return record_kind(record) == RecordKind::kAddKey; };
+  wanted.erase(std::find_if(wanted.rbegin(), wanted.rend(), adds_key).base(), wanted.end());
+  return wanted;
 }
 
-const FleetKey& Trust::root() const { return state_->root; }
+std::vector<Bytes> Trust::contested_revocations() const {
+  std::vector<Bytes> found = records();
+  std::erase_if(found, [&](const Bytes& record) {
+    return record_kind(record) != RecordKind::kRevoke ||
+           records_->numbered(record_number(record)).size() == 1 || records_->superseded(record);
+  });
+  return found;
+}
 
-const std::vector<FleetKey>& Trust::keys() const { return state_->keys; }
+void Trust::drop_repeated() {
+  const auto kept = std::make_shared<RecordSet>(root());
+  for (const auto& [record, generation] : records_->all()) {
+    if (record == revocations_after(record_number(record) - 1) || !is_needless(record, *records_))
+      kept->add(record, generation);
+  }
+  records_ = kept;
+}
+
+const FleetKey& Trust::root() const { return records_->root(); }
+
+const std::vector<FleetKey>& Trust::keys() const { return records_->keys_in_force(); }
+
+bool Trust::is_newest(const PublicKey& key) const {
+  return !keys().empty() && std::ranges::count(keys(), FleetKey{keys().back().number, key}) > 0;
+}
 
 }  // namespace sidelink::wire

@@ -10,12 +10,12 @@ Fleet::Fleet(Entropy& entropy)
     : keys_(SigningKeys::generate(entropy)), trust_(FleetKey{0, keys_.public_key}) {}
 
 Fleet::Fleet(const SigningKeys& keys, Trust trust) : keys_(keys), trust_(std::move(trust)) {
-  SIDELINK_ASSERT(!trust_.keys().empty() && trust_.keys().back().key == keys_.public_key);
+  SIDELINK_ASSERT(trust_.is_newest(keys_.public_key));
 }
 
 Identity Fleet::issue(Role role, uint32_t id, Entropy& entropy, WallTime expiry) const {
   Identity identity = make_keys(role, id, entropy);
-  identity.credential.serial = serial();
+  identity.credential.serial = trust_.serial_min(role, id);
   identity.credential = renew(identity.credential, expiry);
   return identity;
 }
@@ -27,7 +27,12 @@ Credential Fleet::renew(Credential credential, WallTime expiry) const {
   return credential;
 }
 
-void Fleet::revoke(Role role, std::span<const uint32_t> ids) { revoke_before(serial() + 1, role, ids); }
+// Releases up to 0.5.0 took the number of the last record for a serial.
+void Fleet::revoke(Role role, std::span<const uint32_t> ids, WallTime now) {
+  int64_t serial = std::max<int64_t>(now.time_since_epoch() / 1s, trust_.last_record_number());
+  for (const uint32_t id : ids) serial = std::max<int64_t>(serial, trust_.serial_min(role, id));
+  revoke_before(static_cast<uint32_t>(std::min<int64_t>(serial + 1, UINT32_MAX)), role, ids);
+}
 
 void Fleet::revoke_before(uint32_t serial_min, Role role, std::span<const uint32_t> ids) {
   for (size_t first = 0; first < ids.size(); first += kRevokedIdsMax) {
@@ -40,7 +45,12 @@ void Fleet::revoke_before(uint32_t serial_min, Role role, std::span<const uint32
   }
 }
 
-void Fleet::advance_serial() { publish(RecordKind::kRevoke, {}); }
+void Fleet::repeat_contested() {
+  if (trust_.record_count() == trust_.last_record_number()) return;
+  for (const Bytes& record : trust_.contested_revocations())
+    publish(RecordKind::kRevoke, record_body(record));
+  trust_.drop_repeated();
+}
 
 void Fleet::rotate_key(Entropy& entropy) {
   const SigningKeys next = SigningKeys::generate(entropy);
@@ -53,7 +63,7 @@ void Fleet::retire_old_keys() { publish(RecordKind::kRetireOldKeys, {}); }
 void Fleet::publish(RecordKind kind, ByteView body) {
   Bytes record;
   ByteWriter out(record);
-  out.put(trust_.revocation_version() + 1);
+  out.put(trust_.last_record_number() + 1);
   out.put(kind);
   out.put_bytes(body);
   out.put_bytes(keys_.sign(signed_part_of_record(record)));

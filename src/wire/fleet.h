@@ -17,20 +17,24 @@ class Fleet {
   explicit Fleet(Entropy& entropy);             // a new fleet
   Fleet(const SigningKeys& keys, Trust trust);  // the keys must be the newest of `trust`
 
-  // Safe from many threads at once, each with its own entropy.
+  // The serial is the least that is not revoked, so a revocation that this fleet has not seen voids these
+  // keys too. Safe from many threads at once, each with its own entropy.
   Identity issue(Role role, uint32_t id, Entropy& entropy, WallTime expiry = kExpiryMax) const;
   // The same holder and keys, under the newest fleet key and with a new expiry. What was revoked stays so.
   Credential renew(Credential credential, WallTime expiry) const;
 
-  // Voids all that has been issued to these holders so far. What is issued to them afterwards is good.
-  void revoke(Role role, std::span<const uint32_t> ids);
-  void revoke(Role role, uint32_t id) { revoke(role, std::span(&id, 1)); }
+  // Voids all that has been issued to these holders so far. What is issued to them afterwards is good. No
+  // serial is ahead of the Unix time at which it was issued, so with `now` it also voids keys that this fleet
+  // has not seen.
+  void revoke(Role role, std::span<const uint32_t> ids, WallTime now = {});
+  void revoke(Role role, uint32_t id, WallTime now = {}) { revoke(role, std::span(&id, 1), now); }
 
   // For replacing a holder's keys without a gap: issue the new ones under a higher serial, and once they are
   // in use void those before it.
-  uint32_t serial() const { return trust_.revocation_version(); }  // of what is issued now
-  void advance_serial();
   void revoke_before(uint32_t serial_min, Role role, std::span<const uint32_t> ids);
+
+  // After two histories have merged, gives each revocation a number of its own, for members of 0.5.0.
+  void repeat_contested();
 
   // Signs with a new key from now on. The older ones stay in force until they are retired.
   void rotate_key(Entropy& entropy);

@@ -140,6 +140,7 @@ Bytes encode(const Welcome& welcome) {
   out.put(welcome.overhead_bytes);
   put_wall_time(out, welcome.wall);
   for (const FrameTag& tag : welcome.tags) out.put_bytes(tag);
+  if (welcome.inquiry_share) out.put(static_cast<uint32_t>(std::min(*welcome.inquiry_share, 1.0) * 1e6));
   return payload;
 }
 
@@ -156,6 +157,8 @@ std::optional<Welcome> parse_welcome(ByteView payload) {
   welcome.wall = get_wall_time(in);
   while (in.remaining() >= kTagBytes && welcome.tags.size() < kWelcomeTagsMax)
     welcome.tags.push_back(in.get_array<kTagBytes>());
+  if (!welcome.repairs && in.remaining() >= sizeof(uint32_t))
+    welcome.inquiry_share = in.get<uint32_t>() / 1e6;
   if (!in.ok() || raw(welcome.codec) >= kCodecNames.size()) return {};
   return welcome;
 }

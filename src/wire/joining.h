@@ -66,6 +66,9 @@ struct Welcome {
   WallTime wall{};
   uint8_t overhead_bytes = 0;
   std::vector<FrameTag> tags;  // for the newest frames, which went out before the receiver was known
+  // Without repairs: the share of the video that each car may spend to hear of revocations. 0.5.0 does not
+  // say.
+  std::optional<double> inquiry_share;
 };
 Bytes encode(const Welcome& welcome);
 std::optional<Welcome> parse_welcome(ByteView payload);

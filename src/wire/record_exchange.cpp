@@ -1,43 +1,90 @@
 #include "wire/record_exchange.h"
 
 #include "wire/direct.h"
+#include "wire/fields.h"
 
 namespace sidelink::wire {
 namespace {
 
 // However many offers a car hears, and even if they are another fleet's and lead nowhere.
-constexpr Duration kBeginGap = 500ms;
+constexpr Duration kAnyCloseGap = 500ms;
+constexpr Duration kEachCloseGap = 2s;
+constexpr Duration kOtherGap = 5s;
+
+// In place of a version, with a record that answers concerns.
+constexpr uint32_t kUnordered = UINT32_MAX;
 
 }  // namespace
 
-std::optional<Bytes> RecordExchange::begin(const Trust& trust, StreamId stream, CarId peer,
-                                           uint32_t peer_version, Instant now) {
-  if (peer_version == trust.revocation_version() || now - last_begun_ < kBeginGap) return std::nullopt;
-  last_begun_ = now;
-  return message(trust, stream, peer, peer_version);
+std::optional<Bytes> RecordExchange::begin(StreamId stream, CarId peer, bool close, Instant now) {
+  Instant& begun = close ? close_begun_ : other_begun_;
+  if (now - begun < (close ? kAnyCloseGap : kOtherGap)) return {};
+  if (close) {
+    if (close_.contains(peer) && now - close_.at(peer).begun < kEachCloseGap) return {};
+    close_[peer].begun = now;
+    std::erase_if(close_, [&](const auto& each) { return now - each.second.begun > 2 * kOtherGap; });
+  }
+  begun = now;
+  return question(stream, peer, true);
 }
 
-std::optional<Bytes> RecordExchange::on_datagram(Trust& trust, ByteView datagram) const {
+// Each round must bring a new record, so the exchange ends.
+std::optional<Bytes> RecordExchange::on_datagram(ByteView datagram) {
   const std::optional<DirectDatagram> parsed = parse_direct(datagram);
-  if (!parsed || datagram.size() != kRecordsDatagramBytes || parsed->receiver != self_) return std::nullopt;
+  if (!parsed || datagram.size() != kRecordsDatagramBytes || parsed->receiver != self_) return {};
   ByteReader in(parsed->body);
   const auto peer = in.get<CarId>();
   const auto peer_version = in.get<uint32_t>();
   const ByteView record = in.get_bytes(in.get<uint8_t>());
-  // Each round must apply a record, so the exchange ends.
-  if (!in.ok() || (!record.empty() && !trust.apply_revocations(record))) return std::nullopt;
-  if (peer_version == trust.revocation_version()) return std::nullopt;
-  return message(trust, parsed->stream, peer, peer_version);
+  bool asks = false;
+  bool ask_back = false;
+  if (record.empty()) get_flags(in, asks, ask_back);
+  const Concerns concerns = asks ? get_concerns(in) : Concerns{};
+  if (!in.ok()) return {};
+  if (asks) return on_question(parsed->stream, peer, concerns, ask_back);
+  if (!record.empty() && !trust_.apply_revocations(record, Trust::Bearer::kAnyone)) return {};
+  if (!record.empty() && peer_version == kUnordered) return question(parsed->stream, peer, true);
+  const uint32_t version = trust_.revocation_version();
+  if (peer_version == version) return {};
+  return message(parsed->stream, peer, version, trust_.revocations_after(peer_version).value_or(Bytes()));
 }
 
-Bytes RecordExchange::message(const Trust& trust, StreamId stream, CarId peer, uint32_t peer_version) const {
-  const Bytes record = trust.revocations_after(peer_version).value_or(Bytes());
+std::optional<Bytes> RecordExchange::on_question(StreamId stream, CarId peer, const Concerns& concerns,
+                                                 bool ask_back) {
+  if (const auto close = close_.find(peer); close != close_.end()) {
+    Members& cars = close->second.cars_named = concerns.members;
+    std::erase_if(cars, [&](const auto& each) { return each.role != Role::kCar || CarId{each.id} == peer; });
+    cars.resize(std::min(cars.size(), kReceiversMax));
+  }
+  if (const std::optional<Bytes> news = trust_.news_for(concerns, Trust::Bearer::kAnyone))
+    return message(stream, peer, kUnordered, *news);
+  return ask_back ? std::optional(question(stream, peer, false)) : std::nullopt;
+}
+
+RecordExchange::Members RecordExchange::cars_named_by(CarId close_peer) const {
+  return close_.contains(close_peer) ? close_.at(close_peer).cars_named : Members{};
+}
+
+Bytes RecordExchange::question(StreamId stream, CarId peer, bool ask_back) const {
+  for (Concerns concerns = trust_.concerns(dealings_);; concerns.members.pop_back()) {
+    Bytes rest;
+    ByteWriter out(rest);
+    put_flags(out, true, ask_back);
+    put_concerns(out, concerns);
+    if (rest.size() <= kRevocationBytesMax)
+      return message(stream, peer, trust_.revocation_version(), {}, rest);
+  }
+}
+
+Bytes RecordExchange::message(StreamId stream, CarId peer, uint32_t version, ByteView record,
+                              ByteView rest) const {
   Bytes datagram = begin_direct(Kind::kRecords, stream, peer);
   ByteWriter out(datagram);
   out.put(self_);
-  out.put(trust.revocation_version());
+  out.put(version);
   out.put(static_cast<uint8_t>(record.size()));
   out.put_bytes(record);
+  out.put_bytes(rest);
   datagram.resize(kRecordsDatagramBytes);
   return datagram;
 }

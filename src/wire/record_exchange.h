@@ -1,9 +1,13 @@
-// Two cars bring each other's revocation records up to date over the free direct link.
+// Two cars tell each other, over the free direct link, the records that bear on the other's concerns.
 //
 // Relays also pass records on, but a car attaches only for a stream, and a car that has missed a new fleet
 // key could never join one. Records prove themselves, so the exchange needs no keys. Every datagram has one
 // size and gets at most one answer, so a forged one multiplies nothing.
+//
+// A car of 0.5.0 has no concerns, and gives and takes every record in the order of their numbers.
 #pragma once
+
+#include <map>
 
 #include "base/ids.h"
 #include "wire/credential.h"
@@ -14,18 +18,35 @@ inline constexpr size_t kRecordsDatagramBytes = 22 + kRevocationBytesMax;
 
 class RecordExchange {
  public:
-  explicit RecordExchange(CarId self) : self_(self) {}
+  using Members = std::vector<Concerns::Member>;
 
-  // Each gives the datagram to send, if there is one. An exchange that a loss cuts short is begun again.
-  std::optional<Bytes> begin(const Trust& trust, StreamId stream, CarId peer, uint32_t peer_version,
-                             Instant now);
-  std::optional<Bytes> on_datagram(Trust& trust, ByteView datagram) const;
+  // `dealings` are the members that this car deals with, those that matter most first.
+  RecordExchange(CarId self, Trust& trust, const Members& dealings)
+      : self_(self), trust_(trust), dealings_(dealings) {}
+
+  // Each gives the datagram to send, if there is one. An exchange that a loss cuts short is begun again, and
+  // sooner with a car that is `close`: one that we watch, or whose fleet key we lack.
+  std::optional<Bytes> begin(StreamId stream, CarId peer, bool close, Instant now);
+  std::optional<Bytes> on_datagram(ByteView datagram);
+
+  Members cars_named_by(CarId close_peer) const;  // the first few, on its own unproved word
 
  private:
-  Bytes message(const Trust& trust, StreamId stream, CarId peer, uint32_t peer_version) const;
+  struct Close {
+    Instant begun;
+    Members cars_named;
+  };
+
+  std::optional<Bytes> on_question(StreamId stream, CarId peer, const Concerns& concerns, bool ask_back);
+  Bytes message(StreamId stream, CarId peer, uint32_t version, ByteView record, ByteView rest = {}) const;
+  Bytes question(StreamId stream, CarId peer, bool ask_back) const;
 
   CarId self_;
-  Instant last_begun_ = kLongAgo;
+  Trust& trust_;
+  const Members& dealings_;
+  std::map<CarId, Close> close_;
+  Instant close_begun_ = kLongAgo;
+  Instant other_begun_ = kLongAgo;
 };
 
 }  // namespace sidelink::wire

@@ -381,16 +381,16 @@ TEST_F(Failover, AStreamAtTheLeastRateFindsTheOnlyRelayLeftWheneverTheOthersDie)
   }
 }
 
-TEST_F(Failover, AStreamUnderTheLeastRateSendsNothingOverCellularAndBothEndsSaySo) {
+TEST_F(Failover, AStreamUnderTheLeastRateOnlyAsksForRevocationsAndBothEndsSaySo) {
   trip.emplace(stream_of(0.49, 28));
-  size_t cellular = 0;
+  std::vector<Kind> uplinks;
   trip->drops = [&](const Datagram& datagram) {
-    cellular += wire::is_uplink(datagram.kind()) ? 1 : 0;
+    if (wire::is_uplink(datagram.kind())) uplinks.push_back(datagram.kind());
     return false;
   };
   trip->run(3s);
   EXPECT_GT(trip->frames_shown(kNear), 80U);
-  EXPECT_EQ(cellular, 0U);
+  EXPECT_THAT(uplinks, ElementsAre(Kind::kAttach, Kind::kAttach, Kind::kAttach));
   for (const CarId car : {kSender, kNear, kFar})
     EXPECT_EQ(trip->car(car).path_state(), car::PathState::kThin);
 }

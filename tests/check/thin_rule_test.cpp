@@ -36,7 +36,20 @@ TEST(ThinRule, BothEndsMustSaySo) {
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
 }
 
-TEST(ThinRule, NothingMayBeSpent) {
+TEST(ThinRule, CarsMayAskForRevocationsButOnlySeldomAndUnderTheCap) {
+  const auto asking = [](Duration gap, uint32_t bytes, CellularKind kind = CellularKind::kHandshake) {
+    Drive drive = drive_at(0.25);
+    for (Duration when = 3s; when < 20s; when += gap)
+      drive.send(at(when), kReceiver, Direction::kUp, kind, bytes);
+    return drive.broken();
+  };
+  EXPECT_THAT(asking(2s, 200), testing::IsEmpty());
+  EXPECT_THAT(asking(1s, 200), only(kThinSpent));
+  EXPECT_THAT(asking(5s, 200, CellularKind::kHeartbeat), only(kThinSpent));
+  EXPECT_THAT(asking(5s, 20'000), testing::Not(testing::IsEmpty()));
+}
+
+TEST(ThinRule, NothingElseMayBeSpent) {
   Drive drive = drive_at(0.25);
   drive.spend(at(5s), 60);
   EXPECT_THAT(drive.broken(), only(kThinSpent));

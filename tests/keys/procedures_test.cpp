@@ -7,7 +7,6 @@
 #include "keys/key_commands.h"
 #include "ledger/query/standings.h"
 #include "node/service/stored_renewal.h"
-#include "support/known_bug.h"
 #include "wire/renewal.h"
 
 namespace sidelink::wire {
@@ -30,7 +29,7 @@ struct Procedures : KeyCommands {
     const ledger::Standings standings{{CarId{seen.id}, {CarId{seen.id}, seen.serial, seen.expiry}}};
     std::set<uint32_t> cars;
     for (const ledger::ExpiringCar& car : ledger::expiring_cars(list(), standings, city().trust, {}))
-      cars.insert(raw(car.car));
+      if (car.is_void) cars.insert(raw(car.car));
     return cars;
   }
 
@@ -125,15 +124,16 @@ TEST_F(Procedures, AListFromASitesDroppedAdditionDoesNotDisplaceItsKeys) {
 TEST_F(Procedures, ARelayWhoseFinishedRotationWasDroppedIsToldToBeRevoked) {
   std::filesystem::copy(folder / "city.toml", folder / "kept");
   run({"rotate relay 2", "rotate relay 2 --finish"});
-  const Trust of_others = city().trust;
+  Trust of_others = city().trust;
+  const Credential dropped = member("relay-2").credential;
   std::filesystem::rename(folder / "kept", folder / "city.toml");
-  run({"revoke car 7", "revoke car 8", "revoke car 9"});  // the longer chain, which is kept
-  run({"revoke car 7-9"});
   EXPECT_THAT(error_of("rotate relay 2"), HasSubstr("sidelink revoke relay 2"));
 
   run({"revoke relay 2", "rotate relay 2"});
   EXPECT_EQ(list().find(Role::kRelay, 2)->credential.exchange_key, city().sites[2].key);
-  EXPECT_TRUE(city().trust.may_replace(of_others));
+  of_others.catch_up_with(city().trust);
+  EXPECT_TRUE(of_others.issued(member("relay-2").credential));
+  EXPECT_FALSE(of_others.issued(dropped));
 }
 
 TEST_F(Procedures, KeysThatWereRevokedLongAgoAreNeverSignedAgain) {
@@ -371,9 +371,7 @@ TEST_F(Procedures, ACarThatCameThroughAnEarlierReleasesRotationIsNotCalledVoid) 
   EXPECT_EQ(void_cars(member("car-1").credential).count(1), 0);
 }
 
-using KnownBugOfProcedures = Procedures;
-
-TEST_F(KnownBugOfProcedures, KeysThatAFolderFromABackupNeverSawOutliveTheirRevocation) {
+TEST_F(Procedures, ARevocationVoidsKeysThatAFolderFromABackupNeverSaw) {
   make_own_keys("backup", 17);
   const std::array names{"city.toml", "credentials.csv", "known-keys.csv"};
   for (const char* name : names) hand("backup", name);
@@ -381,14 +379,41 @@ TEST_F(KnownBugOfProcedures, KeysThatAFolderFromABackupNeverSawOutliveTheirRevoc
   const Credential stolen = list().find(Role::kCar, 17)->credential;
   for (const char* name : names) std::filesystem::rename(folder / "backup" / name, folder / name);
   run({"revoke car 17"});
-  known_bug([&] { EXPECT_FALSE(city().trust.issued(stolen)); });
+  EXPECT_FALSE(city().trust.issued(stolen));
 }
 
-TEST_F(KnownBugOfProcedures, ACarThatMissedARotationWhichAnEarlierReleaseFinishedIsNotCalledVoid) {
+TEST_F(Procedures, SoItDoesIfThoseKeysFollowedTheMembersOwnRevocations) {
+  make_own_keys("backup", 17);
+  const std::array names{"city.toml", "credentials.csv", "known-keys.csv"};
+  for (const char* name : names) hand("backup", name);
+  run({"revoke car 17", "revoke car 17", "sign backup.csv --new-keys 17"});
+  const Credential stolen = list().find(Role::kCar, 17)->credential;
+  for (const char* name : names) std::filesystem::rename(folder / "backup" / name, folder / name);
+  run({"revoke car 17"});
+  EXPECT_FALSE(city().trust.issued(stolen));
+}
+
+TEST_F(Procedures, AFolderFromABackupThatSignsRevokedKeysAgainBringsNoneBack) {
+  make_own_keys("backup", 17);
+  const std::array names{"city.toml", "credentials.csv", "known-keys.csv"};
+  for (const char* name : names) hand("backup", name);
+  run({"sign backup.csv", "revoke car 17"});
+  const Trust of_relays = city().trust;
+  for (const char* name : names) std::filesystem::rename(folder / "backup" / name, folder / name);
+  run({"revoke car 7", "revoke car 8", "sign backup.csv"});
+  EXPECT_FALSE(of_relays.issued(list().find(Role::kCar, 17)->credential));
+}
+
+TEST_F(Procedures, ACarThatMissedARotationWhichAnEarlierReleaseFinishedIsCalledUnknown) {
   run({"rotate fleet", "renew --days 100", "rotate fleet --finish"});
   list_as_an_earlier_release_did();
   run({"renew --days 130"});
-  known_bug([&] { EXPECT_EQ(void_cars(member("car-1").credential).count(1), 1); });
+  const Credential held = member("car-1").credential;
+  ledger::Standings standings{{CarId{1}, {CarId{1}, held.serial, held.expiry}}};
+  const auto first = [&] { return ledger::expiring_cars(list(), standings, city().trust, {}).at(0); };
+  EXPECT_TRUE(first().car == CarId{1} && first().key_unknown);
+  standings.at(CarId{1}).by_later_key = {1, held.expiry};
+  EXPECT_NE(first().car, CarId{1}) << "a relay has seen it use the new key";
 }
 
 TEST_F(Procedures, AKeyFileBehindALinkThatCannotBeWrittenHoldsUpNoOther) {

@@ -70,6 +70,19 @@ TEST(StateFile, ClearsAwayTheDraftsOfKilledWrites) {
   EXPECT_THAT(left, testing::UnorderedElementsAre("lock", "state.backup"));
 }
 
+TEST(StateFile, ManyRecordsAreWrittenOnceAndATornLineSpoilsNone) {
+  const ScratchFolder folder;
+  CarState state{some_state().entries};
+  for (uint8_t round = 0; round < 2; ++round) {
+    for (uint8_t i = 0; i < 100; ++i) state.revocations.emplace_back(190, 100 * round + i);
+    ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(state));
+    EXPECT_LT(std::filesystem::file_size(folder / "state"), 190);
+    ASSERT_TRUE(write_file_atomically(folder / "revocations", *read_file(folder / "revocations") + "A"));
+  }
+  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), state);
+  EXPECT_EQ(stored_revocations(folder.path()), state.revocations);
+}
+
 TEST(StateFile, RefusesASecondUserAndAnotherCarsBytes) {
   const ScratchFolder folder;
   {

@@ -93,6 +93,31 @@ class RollingUpgrade(FleetTest):
         print(f"billed {self.billed()} bytes of {self.metered()}")
         self.assertAlmostEqual(self.billed(), self.metered(), delta=self.metered() / 1000)
 
+    def expect_revocation_to_hold(self, relays_run: str, cars_run: str) -> None:
+        def thief_sees_nothing() -> bool:
+            before = thief.metric("frames_received_total")
+            honest.await_more("frames_received_total", 30)
+            return thief.metric("frames_received_total") == before
+
+        self.relays = [self.member("relay", site) for site in range(3)]
+        cars = [self.loopback_car(1, VIDEO), *(self.loopback_car(car, watching(1)) for car in (2, 4))]
+        for member in self.relays + cars:
+            member.program = [cars_run if member in cars else relays_run]
+            member.start()
+        _, honest, thief = cars
+        thief.await_more("frames_received_total", 15)
+        self.sidelink("revoke", "car", "100-700")
+        self.sidelink("revoke", "car", "4")
+        for relay in self.relays:
+            relay.reload()
+        until("the revoked car has no video", thief_sees_nothing)
+
+    def test_earlier_cars_learn_of_a_revocation_from_our_relays(self) -> None:
+        self.expect_revocation_to_hold(relays_run=str(SIDELINK), cars_run=EARLIER)
+
+    def test_our_cars_learn_of_a_revocation_from_earlier_relays(self) -> None:
+        self.expect_revocation_to_hold(relays_run=EARLIER, cars_run=str(SIDELINK))
+
     def test_relays_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
         cars = self.start_earlier_fleet()
         self.upgrade_relays(cars)

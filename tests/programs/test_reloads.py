@@ -53,16 +53,29 @@ class Reloads(FleetTest):
         until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
         self.sidelink("status")
 
-    def test_a_relay_leaves_a_forked_chain_only_for_one_that_has_all_its_revocations(self) -> None:
+    def test_a_revocation_that_is_made_in_an_older_copy_holds_at_once_and_undoes_none(self) -> None:
+        def assert_both_are_out() -> None:
+            self.sidelink("ledger", "--city", "stale.toml")
+            for key in "operator-2.key", "operator-3.key":
+                self.sidelink("ledger", "--city", "stale.toml", "--identity", key, expect=1)
+
         self.start_relays()
-        self.sidelink("revoke", "car", "1")
-        self.relays[0].reload()
+        self.sidelink("enrol", "operator", "2-3")
+        self.sidelink("revoke", "operator", "2")
+        self.deliver()
         self.city.write_text(self.first_city)
-        # Cars on the relay's chain take only later records, so car 2 must be revoked in one of those too.
-        for car, outcome in ("2", "not reloaded"), ("1", "not reloaded"), ("2", "reloaded"):
-            self.relays[0].stop()
-            self.sidelink("revoke", "car", car)
-            self.relays[0].start().reload(outcome)
+        self.sidelink("revoke", "operator", "3")
+        self.deliver("not reloaded")
+        assert_both_are_out()
+        for relay in self.relays:
+            relay.stop()
+            until("it is ready again", relay.start().ready)
+        self.assertIn("a newer city file than yours", self.sidelink("status", expect=1))
+        shutil.copy(self.folder / "data/relay-0/city-in-use.toml", self.city)
+        self.sidelink("revoke", "operator", "3")
+        self.deliver()
+        self.sidelink("status")
+        assert_both_are_out()
 
     def test_a_reload_that_is_refused_still_brings_its_revocations(self) -> None:
         self.start_relays()

@@ -236,7 +236,7 @@ TEST_F(Member, ARevokedSenderLosesItsReceiversAtTheirNextAttach) {
   street.publish();
   street.car(kNear).set_site(SiteId{1}, street.now());
   street.run(2s);
-  EXPECT_EQ(street.car(kNear).trust().revocation_version(), 2);
+  EXPECT_TRUE(street.car(kNear).trust().revoked(Role::kCar, raw(kSender), 0));
   EXPECT_EQ(shown_in_two_seconds(kNear), 0);
   EXPECT_TRUE(street.car(kNear).offers(street.now()).empty());
 }
@@ -260,9 +260,7 @@ TEST_F(Member, ARevokedReceiverCannotReadOnOnceTheSenderKnows) {
   street.fleet.revoke(Role::kCar, std::array{raw(thief), raw(kFar)});
   street.publish();
   street.car(kSender).set_site(SiteId{1}, street.now());
-  const auto sender_knows = [&] {
-    return street.car(kSender).trust().revocation_version() == street.fleet.trust().revocation_version();
-  };
+  const auto sender_knows = [&] { return street.car(kSender).trust().revoked(Role::kCar, raw(thief), 0); };
   for (int waited_ms = 0; waited_ms < 2000 && !sender_knows(); ++waited_ms) street.run(1ms);
   ASSERT_TRUE(sender_knows());
   street.on_showing = [known = street.now()](const Showing& showing) {
@@ -316,7 +314,6 @@ TEST_F(Member, AnExpiredCarIsShutOutUntilItIsRenewed) {
 }
 
 TEST_F(Member, CarsWithAStaleCityKeepTheirRepairsThroughARelayKeyRotation) {
-  street.fleet.advance_serial();
   for (wire::Site& site : street.city.sites) {
     wire::Identity next = issue(Role::kRelay, raw(site.id));
     next.previous_exchange = street.relay_identities[raw(site.id)].exchange_keys();
@@ -367,7 +364,7 @@ TEST_F(Member, ACarThatSleptThroughAFleetKeyRotationCanWatchAndBeWatched) {
       if (id != sleeper) street.car(id).set_city(std::make_shared<wire::City>(street.city), street.now());
     }
     street.run(2s);
-    EXPECT_EQ(street.car(sleeper).trust().revocation_version(), 41);
+    EXPECT_EQ(street.car(sleeper).trust().keys(), street.fleet.trust().keys());
     EXPECT_GT(shown_in_two_seconds(kNear), 45);
   }
 }

@@ -1,7 +1,6 @@
 // A viewer learns that its sender is revoked, and takes its renewal, with no help from that sender.
 #include <numeric>
 
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -77,6 +76,15 @@ TEST_P(ViewersOf, ARevokedSenderAskAnotherRelayIfTheirOwnIsDown) {
   EXPECT_EQ(viewers_with_video(), 0);
 }
 
+TEST_P(ViewersOf, AnySenderLoseItsVideoOnceTheyAreRevoked) {
+  set_out(GetParam());
+  trip->run(3s);
+  trip->fleet.revoke(wire::Role::kCar, raw(kFar));
+  trip->publish();
+  trip->run(GetParam().repairs ? 3s : 16s);
+  EXPECT_EQ(viewers_with_video(), 2);
+}
+
 TEST_P(ViewersOf, AnHonestSenderKeepItsVideoAndTakeTheirRenewals) {
   set_out(GetParam());
   const auto list = std::make_shared<wire::CredentialList>();
@@ -96,14 +104,79 @@ INSTANTIATE_TEST_SUITE_P(Streams, ViewersOf,
                          testing::Values(Stream{16'500, 0.9}, Stream{2100, 0.4}, Stream{2100, 0.25},
                                          Stream{16'500, 0.9, false}, Stream{2100, 0.25, false}));
 
-// A thin stream must spend nothing, so its viewers ask no relay.
-using KnownBugOfViewers = Viewers;
-TEST_F(KnownBugOfViewers, ARevokedSenderOfAThinStreamIsDropped) {
+TEST_F(Viewers, ARevokedSenderOfAThinStreamIsDropped) {
   set_out({1500, 0.9});
   revoke_sender();
   ASSERT_EQ(viewers_with_video(), kViewers.size());
+  trip->run(4s);
+  EXPECT_EQ(viewers_with_video(), 0);
+}
+
+TEST_F(Viewers, SoIsOneOfTheThinnestStreamsThatCanPayForAQuestion) {
+  for (const Stream& stream : {Stream{420, 0.9}, Stream{650, 0.25}, Stream{650, 0.25, false}}) {
+    set_out(stream);
+    revoke_sender();
+    trip->run(11s);
+    EXPECT_EQ(viewers_with_video(), 0) << stream;
+    EXPECT_THAT(trip->violations(), IsEmpty()) << stream;
+  }
+}
+
+TEST_F(Viewers, AThinStreamsSenderLearnsByItselfThatAllOfThemAreRevoked) {
+  set_out({1500, 0.25});
+  trip->fleet.revoke(wire::Role::kCar, std::array{2U, 3U, 4U});
+  trip->publish();
+  ASSERT_EQ(viewers_with_video(), kViewers.size());
+  trip->run(6s);
+  EXPECT_EQ(viewers_with_video(), 0);
+}
+
+TEST_F(Viewers, QuestionsKeepToTheCapAtAnyRateAndFloorThoughTheSourceFallsToIt) {
+  SeededEntropy dice(1);
+  for (int trial = 0; trial < 12; ++trial) {
+    const Stream stream{200 + dice.next() % 1800, static_cast<double>(10 + dice.next() % 80) / 100};
+    set_out(stream);
+    trip->fleet.revoke(wire::Role::kCar, 100);
+    trip->publish();
+    trip->run(20s + dice.next() % 5000 * 1ms);
+    trip->camera.bytes = [=](FrameNumber) {
+      return 2 + static_cast<size_t>(static_cast<double>(stream.frame_bytes) * stream.floor_share);
+    };
+    trip->run(20s);
+    EXPECT_THAT(trip->violations(), IsEmpty()) << stream;
+  }
+}
+
+// Ten seconds of this stream earn less than one question for each of its cars.
+TEST_F(Viewers, WhereTheCapPaysForNoQuestionNoneIsAsked) {
+  set_out({400, 0.25});
+  revoke_sender();
   trip->run(20s);
-  known_bug([&] { EXPECT_EQ(viewers_with_video(), 0); });
+  EXPECT_EQ(viewers_with_video(), kViewers.size());
+}
+
+TEST_F(Viewers, TheFleetsHistoryCostsThemNothing) {
+  const auto bytes_after = [&](size_t sold) {
+    set_out({16'500, 0.9});
+    std::vector<uint32_t> ids(sold);
+    std::iota(ids.begin(), ids.end(), 100);
+    trip->fleet.revoke(wire::Role::kCar, ids);
+    trip->fleet.revoke(wire::Role::kCar, raw(kFar));
+    trip->publish();
+    size_t bytes = 0;
+    const auto meter = trip->after_delivery;
+    trip->after_delivery = [&](const Datagram& each) {
+      meter(each);
+      bytes += each.bytes.size();
+    };
+    trip->run(2s);
+    EXPECT_EQ(viewers_with_video(), 2);
+    EXPECT_EQ(trip->car(kSender).trust().record_count(), 1);
+    EXPECT_EQ(trip->car(kNear).trust().record_count(), 0);
+    trip->after_delivery = meter;
+    return bytes;
+  };
+  EXPECT_EQ(bytes_after(1), bytes_after(80'000));
 }
 
 TEST(Inquiries, ViewersKeepToTheLowerCapOfASenderWithoutRepairs) {

@@ -3,7 +3,6 @@
 #include <numeric>
 #include <thread>
 
-#include "support/known_bug.h"
 #include "wire/fleet.h"
 
 namespace sidelink::wire {
@@ -62,73 +61,12 @@ TEST_F(Credentials, RevocationHitsOnlyThatHoldersEarlierKeys) {
   EXPECT_FALSE(stale.still_valid(stolen, kNow));
 }
 
-// An operator has revoked car 3, and then cars 9, 10 and 11 in an older copy of the city file.
-struct ForkedChain : Credentials {
-  ForkedChain() {
-    fleet.revoke(Role::kCar, 3);
-    for (const uint32_t id : {9, 10, 11}) longer.revoke(Role::kCar, id);
-  }
-
-  Credential car_3 = issue(3);
-  Credential car_11 = issue(11);
-  Fleet longer{fleet.keys(), fleet.trust()};
-};
-
-TEST_F(ForkedChain, OneRecordAfterTheEndOfTheLongerMendsItForEveryRelayAndCar) {
-  const std::array chains{fleet.trust(), longer.trust()};
-  longer.revoke(Role::kCar, std::array{3U, 9U, 10U, 11U});
-  for (Trust held : chains) {
-    EXPECT_TRUE(longer.trust().may_replace(held));
-    held.catch_up_with(longer.trust());
-    EXPECT_FALSE(held.accepts(car_3, kNow));
-    EXPECT_FALSE(held.accepts(car_11, kNow));
-    EXPECT_TRUE(held.accepts(issue(5), kNow));
-  }
-}
-
-TEST_F(ForkedChain, ARelayRefusesOneRecordAfterTheEndOfTheShorterSinceItsCarsWouldNeverTakeIt) {
-  fleet.revoke(Role::kCar, std::array{9U, 10U, 11U});
-  EXPECT_FALSE(fleet.trust().may_replace(longer.trust()));
-  Trust of_a_car = longer.trust();
-  of_a_car.catch_up_with(fleet.trust());
-  EXPECT_TRUE(of_a_car.accepts(car_3, kNow));
-}
-
-TEST_F(ForkedChain, AFinishedRotationOfARelaysKeyIsRepeatedByAnother) {
-  const auto rotate = [&] {
-    longer.advance_serial();
-    longer.revoke_before(longer.serial(), Role::kRelay, std::array{2U});
-  };
-  rotate();
-  while (fleet.serial() < longer.serial()) fleet.advance_serial();
-  longer.revoke(Role::kCar, std::array{3U, 9U, 10U, 11U});
-  EXPECT_FALSE(longer.trust().may_replace(fleet.trust()));
-  rotate();
-  EXPECT_TRUE(longer.trust().may_replace(fleet.trust()));
-}
-
-using KnownBugOfForks = ForkedChain;
-
-// Every relay has the first chain, as after the one with the other has lost its disk, so none objects.
-TEST_F(KnownBugOfForks, ACarThatFollowedAnotherChainMissesARevocation) {
-  Trust of_a_car = longer.trust();
-  for (const uint32_t id : {9, 10, 11}) fleet.revoke(Role::kCar, id);
-  of_a_car.catch_up_with(fleet.trust());
-  ASSERT_EQ(of_a_car.revocation_version(), fleet.trust().revocation_version());
-  known_bug([&] { EXPECT_FALSE(of_a_car.accepts(car_3, kNow)); });
-}
-
-TEST_F(KnownBugOfForks, RepeatedRevocationsDoNotMendOneThatHasANewFleetKey) {
-  longer.rotate_key(entropy);
-  longer.revoke(Role::kCar, std::array{3U, 9U, 10U, 11U});
-  known_bug([&] { EXPECT_TRUE(longer.trust().may_replace(fleet.trust())); });
-}
-
-TEST_F(Credentials, RecordsAreSmallAndApplyOnlyWholeOnceAndInOrder) {
+TEST_F(Credentials, RecordsAreSmallAndApplyOnlyWholeAndOnceInAnyOrder) {
   std::vector<uint32_t> ids(100);
   std::iota(ids.begin(), ids.end(), 0);
   fleet.revoke(Role::kCar, ids);
-  EXPECT_FALSE(stale.apply_revocations(fleet.trust().revocations_after(1).value()));
+  EXPECT_TRUE(stale.apply_revocations(fleet.trust().revocations_after(1).value()));
+  EXPECT_EQ(stale.revocation_version(), 0);
   const Bytes first = fleet.trust().revocations_after(0).value();
   EXPECT_LE(first.size(), kRevocationBytesMax);
   for (size_t i = 0; i < first.size(); ++i) {
@@ -156,7 +94,7 @@ TEST_F(Credentials, AFleetKeyRotationOverlapsUntilTheOldKeyIsRetired) {
 
   old_key.revoke(Role::kCar, 1);
   old_key.revoke(Role::kCar, 5);
-  EXPECT_FALSE(stale.apply_revocations(old_key.trust().revocations_after(1).value()));
+  EXPECT_FALSE(stale.apply_revocations(old_key.trust().revocations_after(1).value(), Trust::Bearer::kAnyone));
 
   fleet.retire_old_keys();
   stale.catch_up_with(fleet.trust());

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "wire/direct.h"
 #include "wire/fleet.h"
 
 namespace sidelink::wire {
@@ -9,47 +10,90 @@ namespace {
 
 struct Exchange : testing::Test {
   Exchange() {
-    for (uint32_t id = 0; id < 5; ++id) fleet.revoke(Role::kCar, id);
+    for (uint32_t id = 0; id < 50; ++id) fleet.revoke(Role::kCar, id);
     trusts[1] = fleet.trust();
   }
 
   // How many datagrams pass before both fall silent.
-  int talk(size_t first, Instant now = {}) {
+  int talk(size_t first, Instant now = {}, bool close = true) {
     const size_t other = 1 - first;
-    std::optional<Bytes> datagram =
-        cars[first].begin(trusts[first], {}, CarId(other), trusts[other].revocation_version(), now);
+    std::optional<Bytes> datagram = cars[first].begin({}, CarId(other), close, now);
     int count = 0;
     for (size_t to = other; datagram && count < 100; to = 1 - to, ++count) {
       EXPECT_EQ(datagram->size(), kRecordsDatagramBytes);
-      EXPECT_FALSE(RecordExchange(CarId{7}).on_datagram(trusts[to], *datagram));
-      datagram = cars[to].on_datagram(trusts[to], *datagram);
+      EXPECT_FALSE(RecordExchange(CarId{7}, trusts[to], dealings).on_datagram(*datagram));
+      datagram = cars[to].on_datagram(*datagram);
     }
     return count;
+  }
+
+  // As a car of 0.5.0 writes it.
+  static Bytes by_numbers(CarId to, CarId from, uint32_t version, const Bytes& record = {}) {
+    Bytes datagram = begin_direct(Kind::kRecords, {}, to);
+    ByteWriter out(datagram);
+    out.put(from);
+    out.put(version);
+    out.put(static_cast<uint8_t>(record.size()));
+    out.put_bytes(record);
+    datagram.resize(kRecordsDatagramBytes);
+    return datagram;
   }
 
   SeededEntropy entropy{1};
   Fleet fleet{entropy};
   std::array<Trust, 2> trusts{fleet.trust(), Trust()};
-  std::array<RecordExchange, 2> cars{RecordExchange(CarId{0}), RecordExchange(CarId{1})};
+  RecordExchange::Members dealings{{Role::kCar, 20}, {Role::kCar, 40}, {Role::kCar, 60}};
+  std::array<RecordExchange, 2> cars{RecordExchange(CarId{0}, trusts[0], dealings),
+                                     RecordExchange(CarId{1}, trusts[1], dealings)};
 };
 
 TEST_F(Exchange, TheCarThatIsBehindCanBeginIt) {
-  EXPECT_EQ(talk(0), 10);
-  EXPECT_EQ(trusts[0].revocation_version(), 5);
-  EXPECT_EQ(talk(1), 0);
+  EXPECT_EQ(talk(0), 6);
+  EXPECT_EQ(trusts[0].record_count(), 2);
+  EXPECT_TRUE(trusts[0].revoked(Role::kCar, 20, 0) && trusts[0].revoked(Role::kCar, 40, 0));
+  EXPECT_EQ(talk(1), 2);
 }
 
 TEST_F(Exchange, TheCarThatIsAheadCanBeginIt) {
-  EXPECT_EQ(talk(1), 9);
-  EXPECT_EQ(trusts[0].revocation_version(), 5);
+  EXPECT_EQ(talk(1), 7);
+  EXPECT_EQ(trusts[0].record_count(), 2);
+}
+
+TEST_F(Exchange, ConcernsThatDoNotFitAreLeftOffTheEnd) {
+  for (uint32_t id = 0; id < 100; ++id) dealings.push_back({Role::kCar, UINT32_MAX - id, UINT32_MAX});
+  EXPECT_EQ(talk(0), 6);
 }
 
 TEST_F(Exchange, WithAnotherFleetItEndsAtOnceAndIsSeldomTried) {
   trusts[0] = Fleet(entropy).trust();
   EXPECT_EQ(talk(0), 2);
-  EXPECT_EQ(talk(0, Instant{400ms}), 0);
-  EXPECT_EQ(talk(0, Instant{600ms}), 2);
-  EXPECT_EQ(trusts[0].revocation_version(), 0);
+  EXPECT_FALSE(cars[0].begin({}, CarId{5}, true, Instant{400ms}));
+  EXPECT_EQ(talk(0, Instant{1900ms}), 0);
+  EXPECT_EQ(talk(0, Instant{2s}), 2);
+  EXPECT_EQ(talk(0, Instant{3s}, false), 2);
+  EXPECT_EQ(talk(0, Instant{7s}, false), 0);
+  EXPECT_EQ(trusts[0].record_count(), 0);
+}
+
+TEST_F(Exchange, WhoeverHasAnOldFleetKeyCanNeitherRevokeNorAddAKey) {
+  Fleet thief = fleet;
+  fleet.rotate_key(entropy);
+  trusts[0] = fleet.trust();
+  thief.revoke(Role::kCar, 60);
+  for (const Instant now : {Instant{}, Instant{5s}}) {
+    trusts[1] = thief.trust();
+    talk(0, now);
+    EXPECT_TRUE(fleet.trust().extends(trusts[0]));
+    thief.rotate_key(entropy);
+  }
+}
+
+TEST_F(Exchange, ACarOfTheLastReleaseGivesAndTakesRecordsByTheirNumbers) {
+  const CarId old{9};
+  const Bytes first = fleet.trust().revocations_after(0).value();
+  EXPECT_EQ(cars[1].on_datagram(by_numbers(CarId{1}, old, 0)), by_numbers(old, CarId{1}, 50, first));
+  EXPECT_FALSE(cars[1].on_datagram(by_numbers(CarId{1}, old, 50)));
+  EXPECT_EQ(cars[0].on_datagram(by_numbers(CarId{0}, old, 50, first)), by_numbers(old, CarId{0}, 1));
 }
 
 }  // namespace

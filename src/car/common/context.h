@@ -22,6 +22,9 @@ struct Context {
   WriterId writer{};
   std::optional<wire::SharedTime> shared_time;  // as the driver last said
   wire::Trust trust;
+  std::vector<wire::Concerns::Member> dealings;  // whose revocation the car must hear of
+  uint32_t dealings_version = 0;                 // grows when they gain a member
+  bool relays_have_records = false;
   std::optional<wire::Credential> renewal;  // from a relay. It waits here until the driver has stored it
   std::optional<Pose> pose;
   size_t radio_queue_bytes = 0;  // as the driver last said
@@ -39,6 +42,7 @@ struct Context {
   SharedChannel channel{config.policy.channel, raw(writer)};
 
   CarId id() const { return CarId{config.identity.credential.id}; }
+  bool fleet_has_records() const { return relays_have_records || trust.record_count() > 0; }
   const Policy& policy() const { return config.policy; }
   SenderTrouble own_trouble() const {
     // While frames are shown, nothing hides the warning that they may be frozen.

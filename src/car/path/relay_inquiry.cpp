@@ -1,5 +1,7 @@
 #include "car/path/relay_inquiry.h"
 
+#include "car/path/upkeep.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -7,29 +9,51 @@ constexpr Duration kSilenceMax = kFailoverMax + 500ms;
 constexpr Duration kInquiryGap = 5s;
 constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that nothing has followed
 
+constexpr double kUsualFloorShare = 0.25;
+
+// A question with a usual list of concerns, and a reply with a record.
+int64_t question_bytes(const Prices& prices) {
+  return static_cast<int64_t>(2 * message_bytes(prices) + wire::kRevocationOptionBytesMax) + 80;
+}
+
 }  // namespace
 
-void RelayInquiry::begin(const wire::Welcome& welcome, Instant now) {
-  if (!context_.policy().repair || welcome.thin || welcome.thin_and_off) return;
-  funds_ = welcome.repairs ? Funds::kLent : Funds::kEarned;
-  if (funds_ == Funds::kEarned) link_.enter(stream_);
+// A sender of 0.5.0 names no share, and is taken to have our cap.
+void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now) {
+  if (!welcome.repairs)
+    return begin_without_path(
+        welcome.inquiry_share.value_or(inquiry_share(context_.policy().budget_share, kUsualFloorShare)), now);
+  if (!context_.policy().repair) return;
+  purse_.reset();
+  lent_ = &lent;
+  due_ = now + kSilenceMax;
+}
+
+void RelayInquiry::begin_without_path(double share, Instant now) {
+  if (!context_.policy().repair || purse_) return;
+  purse_.emplace(share);
+  link_.enter(stream_);
   due_ = now + kSilenceMax;
 }
 
 // The relay has counted both ways of each exchange, so there is no last report.
 void RelayInquiry::end(Instant now) {
   Credit nothing;
-  if (std::exchange(funds_, Funds::kNone) == Funds::kEarned) link_.leave({{}, nothing}, now);
+  if (purse_) link_.leave({{}, nothing}, now);
+  purse_.reset();
+  lent_ = nullptr;
 }
 
-// All receivers together take at most half of the cap, and hold little.
 void RelayInquiry::on_video(size_t bytes, Instant arrived) {
   video_at_ = arrived;
-  if (funds_ != Funds::kEarned) return;
-  if (earned_.available(arrived) < kCreditKept / 2)
-    earned_bytes_ += static_cast<uint64_t>(context_.policy().budget_share * static_cast<double>(bytes) /
-                                           (2 * kReceiversMax));
-  earned_.renew(earned_bytes_, arrived);
+  if (purse_) purse_->on_video(bytes, arrived);
+}
+
+// An attach costs less than a question.
+int64_t RelayInquiry::spent_lately_max(Instant now) const {
+  if (!purse_) return 0;
+  return std::min(purse_->earned(now),
+                  InquiryPurse::kWindow / kInquiryGap * 2 * question_bytes(context_.prices(*purse_)));
 }
 
 void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
@@ -37,22 +61,23 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   const bool own = delivery.place.sender == context_.id();
   due_ = delivery.arrived + (own ? kInquiryGap : kSilenceMax);
   if (!own) return;
-  earned_.note_answered(delivery.asked);
   unanswered_ = 0;
   answered_by_ = delivery.place.site;
   answered_at_ = delivery.arrived;
 }
 
 void RelayInquiry::tick(Instant now) {
-  if (funds_ == Funds::kNone || now - video_at_ > kBlindAfter || !link_.online()) return;
-  Credit& credit = funds_ == Funds::kLent ? lent_ : earned_;
+  if ((!purse_ && lent_ == nullptr) || now - video_at_ > kBlindAfter || !link_.online()) return;
+  Allowance& funds = purse_ ? static_cast<Allowance&>(*purse_) : *lent_;
   if (now - answered_at_ < kSessionLasts)
-    link_.fetch_revocations({{answered_by_, stream_, context_.id()}, credit}, now);
+    link_.fetch_revocations({{answered_by_, stream_, context_.id()}, funds}, now, purse_.has_value());
   if (now < due_) return;
   const std::vector<SiteId> sites = link_.candidates(stream_);
+  // Credit is soon lent again, but a purse may not fill before the session is over.
+  const int64_t kept = purse_ ? question_bytes(context_.prices(funds)) : 0;
   if (sites.empty()) {
     due_ = now + kInquiryGap;
-  } else if (link_.attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, credit}, now)) {
+  } else if (link_.attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, funds, kept}, now)) {
     ++unanswered_;
     due_ = now + kFailoverMax;
   } else {

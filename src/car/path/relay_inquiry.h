@@ -1,10 +1,11 @@
-// A receiver's own way to the fleet's records. They ride on the repair path, which its sender opens, so a
-// sender that has been revoked could keep the news from its receivers for as long as it liked.
+// A car's own way to the fleet's records. They ride on the repair path, but a stream may have none, and a
+// sender that has been revoked cannot open one.
 //
-// A receiver that gets video, and has had no word from any relay for longer than a failover takes, therefore
-// attaches by itself as a sender would. The relay's answer says whether it has records that the car lacks.
+// A car whose video flows, and that has had no word from any relay for longer than a failover takes,
+// therefore attaches by itself as a sender would, and asks about the members that it deals with.
 #pragma once
 
+#include "car/path/inquiry_purse.h"
 #include "car/path/relay_link.h"
 #include "wire/joining.h"
 
@@ -12,30 +13,26 @@ namespace sidelink::car {
 
 class RelayInquiry {
  public:
-  RelayInquiry(Context& context, RelayLink& link, StreamId stream, Credit& lent)
-      : context_(context), link_(link), stream_(stream), lent_(lent) {}
+  RelayInquiry(Context& context, RelayLink& link, StreamId stream)
+      : context_(context), link_(link), stream_(stream) {}
 
-  void begin(const wire::Welcome& welcome, Instant now);
+  // Neither does anything at a car whose own repairs are off.
+  void begin(const wire::Welcome& welcome, Credit& lent, Instant now);  // as a receiver
+  void begin_without_path(double share, Instant now);                   // see inquiry_share()
   void end(Instant now);
 
   void on_video(size_t bytes, Instant arrived);
   void on_cellular(const RelayLink::Delivery& delivery);
   void tick(Instant now);  // it needs no wake-up, since it acts only while video comes
 
- private:
-  enum class Funds : uint8_t {
-    kNone,  // this car's repairs are off, or the stream is thin and must spend nothing
-    kLent,
-    kEarned,  // the sender's repairs are off, so nobody else spends what the video earns
-  };
+  int64_t spent_lately_max(Instant now) const;  // by any one car of a stream without a path
 
+ private:
   Context& context_;
   RelayLink& link_;
   const StreamId stream_;
-  Credit& lent_;
-  Funds funds_ = Funds::kNone;
-  Credit earned_;
-  uint64_t earned_bytes_ = 0;
+  Credit* lent_ = nullptr;             // in a stream that has a path
+  std::optional<InquiryPurse> purse_;  // in one that has none
   Instant video_at_ = kLongAgo;
   Instant due_ = kNever;
   size_t unanswered_ = 0;

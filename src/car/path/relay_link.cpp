@@ -185,14 +185,25 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   return true;
 }
 
-void RelayLink::fetch_revocations(const Route& route, Instant now) {
+void RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_question) {
   const RelaySession* session = sessions_.find(route.place);
-  const uint32_t version = context_.trust.revocation_version();
-  if (session == nullptr || !session->more_revocations) return;
-  if (fetched_.first == version && now - fetched_.second < kRepeatGap) return;
-  const WallTime expiry = context_.renewal.value_or(context_.config.identity.credential).expiry;
-  if (post(route, {{.reply_wanted = true, .revocations_after = version, .expiry_held = expiry}}, now))
-    fetched_ = {version, now};
+  if (session == nullptr) return;
+  const wire::Trust& trust = context_.trust;
+  if (session->more_revocations) context_.relays_have_records = true;
+  const RelaySession::Question& last = session->question;
+  const bool told = last.answered && last.dealings_version == context_.dealings_version;
+  if (!context_.fleet_has_records() || (told && !session->more_revocations)) return;
+  const bool fruitless = !last.answered || last.records_held == trust.record_count();
+  if (fruitless && now - last.sent < kRepeatGap) return;
+
+  wire::UpMessage message{{.reply_wanted = true, .concerns = trust.concerns(context_.dealings)}};
+  RelaySession::Question question{.sent = now, .dealings_version = context_.dealings_version};
+  if (in_one_question || (session->more_revocations && last.sent != kLongAgo)) {
+    message.heartbeat.revocations_after = trust.revocation_version();
+    message.heartbeat.expiry_held = context_.renewal.value_or(context_.config.identity.credential).expiry;
+    question.records_held = trust.record_count();
+  }
+  if (send(route, message, 0, now)) sessions_.note_asked(route.place, question);
 }
 
 void RelayLink::enter(StreamId stream) {

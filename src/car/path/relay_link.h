@@ -41,9 +41,9 @@ class RelayLink {
   // For a path that has just come back, whose next message is a round away.
   void report_if_overdue(const Route& route, Instant now);
 
-  // Asks for the relay's next revocation record, or else this car's renewal, if it has one and none was just
-  // asked for.
-  void fetch_revocations(const Route& route, Instant now);
+  // Tells the relay whom this car deals with, unless it knows, and fetches a record or a renewal that waits.
+  // A session's first question pays for none, unless the car may be unable to afford a second.
+  void fetch_revocations(const Route& route, Instant now, bool in_one_question = false);
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
   void enter(StreamId stream);
@@ -84,7 +84,6 @@ class RelayLink {
   Instant unseated_since_ = kLongAgo;  // the first try without a seat since the last report
   Instant reported_at_ = kLongAgo;
   std::optional<WriterId> awaited_in_;  // the session of the last report, until an acknowledgement has come
-  std::pair<uint32_t, Instant> fetched_{0, kLongAgo};  // the revocation version that was last asked from
 };
 
 }  // namespace sidelink::car

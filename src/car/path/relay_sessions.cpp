@@ -219,6 +219,8 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery, uint64_t 
   delivery.asked = echoed->at;
   session.answered = std::max(session.answered, echoed->at);
   session.tariff = echoed->tariff;
+  if (echoed->at == session.question.sent && echoed->number == session.question.counter)
+    session.question.answered = true;
   // Receivers pay for their feedback, and for the whole of a downlink that they hurried on.
   if (std::ranges::none_of(delivery.message.probes, &wire::Probe::urgent)) {
     for (const wire::Probe& probe : delivery.message.probes) billed -= probe.feedback.size();

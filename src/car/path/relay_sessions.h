@@ -35,6 +35,15 @@ struct RelaySession {
   bool more_revocations = false;
   Tariff tariff;             // of our downlinks, as the relay is known to have it
   bool owes_report = false;  // earlier uplinks to this relay went unanswered, and it has had no report since
+
+  // The last message that told the relay our concerns.
+  struct Question {
+    Instant sent = kLongAgo;
+    uint32_t counter = 0;
+    uint32_t dealings_version = 0;
+    std::optional<size_t> records_held;  // if it paid for one more
+    bool answered = false;
+  } question;
 };
 
 class RelaySessions {
@@ -55,6 +64,9 @@ class RelaySessions {
   RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
   bool trusts(SiteId site) const;
+  bool has_met(SiteId site) const {
+    return std::ranges::any_of(sessions_, [&](const RelaySession& each) { return each.place.site == site; });
+  }
   void drop_untrusted();
 
   // The first gives the datagram, so that it can be paid for before the second sends it.
@@ -71,7 +83,11 @@ class RelaySessions {
   std::optional<Tariff> tariff_to_tell(const StreamAt& place, bool trying) const;  // none if the relay has it
 
   void note_tried() { sent_.back().trying = true; }  // what has just been sent was a try
-  void note_reply_paid(size_t bytes) { sent_.back().reply_paid = bytes; }  // for the last message
+  void note_reply_paid(size_t bytes) { sent_.back().reply_paid = bytes; }    // for the last message
+  void note_asked(const StreamAt& place, RelaySession::Question question) {  // by the last message
+    question.counter = sent_.back().number;
+    std::ranges::find(sessions_, place, &RelaySession::place)->question = question;
+  }
   void note_reported(const StreamAt& place) {
     std::ranges::find(sessions_, place, &RelaySession::place)->owes_report = false;
   }

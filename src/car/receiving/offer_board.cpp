@@ -38,7 +38,7 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived, st
     if (std::ranges::equal(datagram, entry.datagram) && arrived - entry.first_heard <= kRepeatMax) {
       entry.last_heard = arrived;
       note_heard(entry);
-      compare_records(*offer, arrived);
+      compare_records(*offer, std::ranges::count(watched, car) != 0, arrived);
       return car;
     }
     if (only_refreshes(*offer, entry.offer) && offer->number > entry.offer.number &&
@@ -63,12 +63,11 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived, st
       !context_.trust.accepts(offer->credential, context_.wall) || !wire::is_signed(*offer, datagram)) {
     context_.counters.add(Counter::kUnauthentic);
     // It may be genuine, under a fleet key that we have yet to hear of.
-    if (offer->credential.issuer != context_.trust.keys().back().number &&
-        offer->revocation_version > context_.trust.revocation_version())
-      compare_records(*offer, arrived);
+    if (offer->credential.issuer != context_.trust.keys().back().number && wire::is_signed(*offer, datagram))
+      compare_records(*offer, true, arrived);
     return {};
   }
-  compare_records(*offer, arrived);
+  compare_records(*offer, std::ranges::count(watched, car) != 0, arrived);
 
   std::vector<Run> earlier_runs;
   if (known != entries_.end()) {
@@ -104,10 +103,11 @@ void OfferBoard::note_heard(const Entry& entry) {
                               entry.last_heard);
 }
 
-void OfferBoard::compare_records(const wire::Offer& offer, Instant now) {
-  send(exchange_.begin(context_.trust, offer.stream, CarId{offer.credential.id}, offer.revocation_version,
-                       now),
-       now);
+// A fleet that has no records spends no airtime on them.
+void OfferBoard::compare_records(const wire::Offer& offer, bool close, Instant now) {
+  if (offer.revocation_version > 0 || offer.credential.issuer != context_.trust.root().number ||
+      context_.fleet_has_records())
+    send(exchange_.begin(offer.stream, CarId{offer.credential.id}, close, now), now);
 }
 
 void OfferBoard::send(const std::optional<Bytes>& datagram, Instant now) {

@@ -23,17 +23,17 @@ class OfferBoard {
     std::vector<Run> earlier_runs;
   };
 
-  explicit OfferBoard(Context& context) : context_(context), exchange_(context.id()) {}
+  explicit OfferBoard(Context& context)
+      : context_(context), exchange_(context.id(), context.trust, context.dealings) {}
 
   // The car that made it, if the offer is genuine and current. Among many cars, not every offer that only
   // brings a new position is checked and taken in, unless its car is one of those `watched`. The car of
   // a stream that is `live` has not restarted, so no other run of it is believed.
   std::optional<CarId> on_offer(ByteView datagram, Instant arrived, std::span<const CarId> watched = {},
                                 std::span<const StreamId> live = {});
-  void on_records(ByteView datagram, Instant now) {
-    send(exchange_.on_datagram(context_.trust, datagram), now);
-  }
+  void on_records(ByteView datagram, Instant now) { send(exchange_.on_datagram(datagram), now); }
 
+  const wire::RecordExchange& exchange() const { return exchange_; }
   const Entry* find(CarId car) const;
   std::vector<HeardOffer> list(Instant now) const;
   void drop_invalid();
@@ -41,7 +41,7 @@ class OfferBoard {
  private:
   Duration check_gap(Instant now);
   void note_heard(const Entry& entry);
-  void compare_records(const wire::Offer& offer, Instant now);
+  void compare_records(const wire::Offer& offer, bool close, Instant now);
   void send(const std::optional<Bytes>& datagram, Instant now);
 
   Context& context_;

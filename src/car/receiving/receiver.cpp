@@ -39,7 +39,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       key_(welcome.stream_key),
       clock_(welcome.timing.clock),
       path_(context, link, stream, sender, credit_),
-      inquiry_(context, link, stream, credit_),
+      inquiry_(context, link, stream),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
                  clock_),
       frame_clock_(welcome.timing.newest, welcome.timing.capture),
@@ -51,7 +51,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       feedback_at_(now) {
   take_credit(welcome, now);
   path_.begin(welcome, now);
-  inquiry_.begin(welcome, now);
+  inquiry_.begin(welcome, credit_, now);
 }
 
 void Receiver::take_credit(const wire::Welcome& welcome, Instant now) {
@@ -164,7 +164,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   // Credit shows that the stream can now pay for a path, as when a car with long headers has left it.
   if (path_.thin() && notice->credit > 0) {
     path_.begin({.repairs = true}, now);
-    inquiry_.begin({.repairs = true}, now);
+    inquiry_.begin({.repairs = true}, credit_, now);
   }
   if (notice->ended) over_at_ = std::min(over_at_, arrived + kFrameDeadline);
   last_notice_ = notice->rejoin ? kLongAgo : arrived;

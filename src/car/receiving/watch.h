@@ -25,6 +25,7 @@ class Watch {
   void drop_invalid(Instant now);
 
   CarId sender() const { return sender_; }
+  const wire::Credential& credential() const { return credential_; }  // of the sender, if there is a receiver
   Receiver* receiver() const { return receiver_.get(); }
   WatchState state() const;
   bool is_live(Instant now) const;  // its sender has just sent something new under the keys of this watch

@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kPendingMax = 8;
 
 // Once more cars than this have been given the stream's key, it is changed, so that they can be forgotten.
-constexpr size_t kKeyHoldersMax = 256;
+constexpr size_t kKeyHoldersMax = 32;  // the car asks its relay about each
 
 constexpr size_t kJoinsRemembered = 256;
 constexpr Duration kPendingLife = 6s;

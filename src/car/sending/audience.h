@@ -86,6 +86,7 @@ class Audience {
   void leave(CarId car, Instant now);
   void remove_all(Instant now);
   void expire(Instant now);
+  const std::vector<wire::Credential>& key_holders() const { return key_holders_; }
   bool has_invalid() const;  // someone who was given the key has since been revoked, or has expired
 
   bool empty() const { return watchers_.empty() && pending_.empty() && applicants_.empty(); }

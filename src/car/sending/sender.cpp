@@ -44,7 +44,8 @@ Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
       source_(source),
       stream_(make_stream_id({}, context.entropy.next())),
       budget_(context.policy().budget_share, source.floor_bytes_per_s),
-      path_(context, link, stream_, budget_, source.full_bytes_per_s()) {}
+      path_(context, link, stream_, budget_, source.full_bytes_per_s()),
+      inquiry_(context, link, stream_) {}
 
 bool Sender::continues(Instant capture) const {
   return !stopped_ &&
@@ -168,6 +169,7 @@ void Sender::earn(size_t bytes, Instant now) {
   const size_t unaired = std::min(bytes, unaired_bytes_);
   unaired_bytes_ -= unaired;
   context_.counters.add(Counter::kStreamBytes, bytes - unaired);
+  inquiry_.on_video(bytes - unaired, now);
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
 }
 
@@ -342,8 +344,18 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
 
 void Sender::answer_joins(Instant now) {
   const wire::Notice::Timing timing{.newest = newest_, .capture = wire::stamp(newest_capture_)};
+  if (watched() && path_.thin() && path_.affordable()) {
+    budget_.spend(static_cast<int64_t>(kReceiversMax + 1) * inquiry_.spent_lately_max(now));
+    inquiry_.end(now);
+  }
   if (watched()) path_.begin(now);
-  audience_.answer_joins({.codec = source_.codec, .timing = timing}, packetizer_, now);
+  const double floor_share = source_.floor_bytes_per_s / std::max(source_.full_bytes_per_s(), 1.0);
+  const double share = inquiry_share(context_.policy().budget_share, std::min(floor_share, 1.0));
+  if (path_.thin()) inquiry_.begin_without_path(share, now);
+  audience_.answer_joins({.codec = source_.codec,
+                          .timing = timing,
+                          .inquiry_share = path_.repairs() ? std::nullopt : std::optional(share)},
+                         packetizer_, now);
 }
 
 void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Instant now) {
@@ -352,6 +364,7 @@ void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Ins
 
 void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   budget_.note_answered(delivery.asked);
+  inquiry_.on_cellular(delivery);
   if (delivery.place.stream != stream_ || delivery.place.sender != context_.id() || !path_.repairs()) return;
   overpaid_ += delivery.overpaid;
   update_path(now);
@@ -523,6 +536,7 @@ void Sender::end(Instant now) {
       path_.tell({.car = watcher.car, .notice = seal(watcher, {.ended = true}, false, now)}, now);
   }
   path_.end(now);
+  inquiry_.end(now);
 }
 
 void Sender::drop_invalid(Instant now) {
@@ -545,6 +559,7 @@ void Sender::tick(Instant now) {
     }
   }
   path_.tick(now);
+  inquiry_.tick(now);
   if (std::exchange(summons_told_, path_.summons_count()) == path_.summons_count()) return;
   for (Watcher* watcher : audience_.welcomed(now)) {
     const std::optional<SenderPath::Summons> summons = path_.summons(watcher->car, now);

@@ -6,6 +6,7 @@
 // Offers and upkeep ride on the frames.
 #pragma once
 
+#include "car/path/relay_inquiry.h"
 #include "car/sending/granter.h"
 
 namespace sidelink::car {
@@ -45,6 +46,7 @@ class Sender {
   // As near to the bill as the sender can tell. It can fall for a moment.
   int64_t cellular_spent() const { return budget_.spent() - overpaid_; }
   bool below_floor() const { return budget_.below_floor(); }
+  const Audience& audience() const { return audience_; }
 
  private:
   void advertise(Instant now);
@@ -83,6 +85,7 @@ class Sender {
   Packetizer packetizer_{context_.entropy};
   Budget budget_;
   SenderPath path_;
+  RelayInquiry inquiry_;  // while the stream is thin
   Audience audience_{context_, stream_, budget_, path_};
   Granter granter_{context_, stream_, source_, budget_, path_, audience_};
 

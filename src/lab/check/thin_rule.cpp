@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <map>
+
 #include "lab/record/least_rate.h"
 
 namespace sidelink::lab::check {
@@ -11,6 +13,20 @@ bool said_thin(const Convoy& convoy, CarId car, Instant from, Instant until) {
   return std::ranges::any_of(convoy.all<record::SaidThin>(), [&](const record::SaidThin& said) {
     return said.car == car && from <= said.at && said.at <= until;
   });
+}
+
+// A run's fleet has no records, so a handshake tells a car all that there is. It may try the next relay as
+// often as a stream may fail over.
+void check_spending(const Stream& stream, const std::string& what, Findings& findings) {
+  constexpr Duration kQuestionGapMin = 2s;
+  const int64_t questions_max = (stream.frames.back().deadline() - stream.first_capture()) / kQuestionGapMin;
+  std::map<std::pair<CarId, record::Direction>, int64_t> handshakes;
+  for (const record::MeteredDatagram* each : stream.cellular) {
+    if (each->kind != record::CellularKind::kHandshake ||
+        ++handshakes[{each->car, each->direction}] > questions_max)
+      return findings.violate(kThinSpent, each->at,
+                              what + ", and yet it used cellular for more than to hear of revocations");
+  }
 }
 
 }  // namespace
@@ -28,8 +44,7 @@ void check_thin(const Convoy& convoy, const Stream& stream, Findings& findings) 
       record::least_bytes_per_s_max(convoy.group().overhead_bytes, convoy.run().budget_share))
     return findings.violate(kNotSoThin, at, what + ", which can pay for a repair path");
   findings.set_aside(kTooThin, at, what + ", which cannot pay for a repair path");
-  if (!stream.cellular.empty())
-    findings.violate(kThinSpent, stream.cellular.front()->at, what + ", and yet it used cellular");
+  check_spending(stream, what, findings);
   for (const Viewing& viewing : stream.viewings) {
     if (viewing.first_shown != kNever &&
         !said_thin(convoy, viewing.receiver, viewing.from, viewing.first_shown))

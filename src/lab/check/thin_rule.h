@@ -1,5 +1,5 @@
-// Promise 5's least rate: a stream that is too thin to pay for a repair path has none, spends nothing, and
-// says so at both ends. One that does not say so is judged like any other.
+// Promise 5's least rate: a stream that is too thin to pay for a repair path has none, spends only to hear of
+// revocations, and says so at both ends. One that does not say so is judged like any other.
 #pragma once
 
 #include "lab/check/rules.h"

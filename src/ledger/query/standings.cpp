@@ -47,10 +47,16 @@ std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const S
     const bool rotating = trust.keys().size() > 1;
     car.is_void = listed_is_void ||
                   (!has_newest_key && car.expiry <= (rotating ? listed.void_expiry : listed.old_key_expiry));
+    // Release 0.4.0 kept no dates of its rotations, so only the listed credential itself is known to be good.
+    const bool seen_good =
+        later != nullptr && std::ranges::count(trust.keys(), later->issuer, &wire::FleetKey::number) > 0;
+    car.key_unknown = !car.is_void && !seen_good && trust.keys().front() != trust.root() &&
+                      (rotating ? listed.void_expiry : listed.old_key_expiry) == WallTime{} &&
+                      car.expiry < listed.credential.expiry;
   }
   std::vector<ExpiringCar> expiring;
   for (const auto& [id, car] : cars) {
-    if (car.is_void || car.expiry <= until) expiring.push_back(car);
+    if (car.is_void || car.key_unknown || car.expiry <= until) expiring.push_back(car);
   }
   std::ranges::stable_sort(expiring, {}, &ExpiringCar::expiry);
   return expiring;

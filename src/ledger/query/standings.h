@@ -21,10 +21,12 @@ struct ExpiringCar {
   WallTime expiry{};                // of the credential that it holds
   std::optional<WallTime> renewal;  // the expiry of one that waits for it
   std::optional<CarStanding> standing;
-  bool is_void = false;  // the fleet key that signed what it holds has been retired
+  bool is_void = false;      // the fleet key that signed what it holds has been retired
+  bool key_unknown = false;  // a fleet key has been retired, and nothing shows which one signed what it holds
 };
 
-// The cars, listed or seen, that are not revoked, and hold no good credential that lasts beyond `until`.
+// The cars, listed or seen, that are not revoked, and are not known to hold a good credential that lasts
+// beyond `until`.
 std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const Standings& standings,
                                        const wire::Trust& trust, WallTime until);
 

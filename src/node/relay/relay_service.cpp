@@ -319,7 +319,7 @@ RelayStatus RelayService::status() const {
           .cars_counted = counted_cars_,
           .city_version = member_files_.city->version,
           .city_digest = fmt::format("{:016x}", wire::digest_of(*member_files_.city)),
-          .city_records = member_files_.city->trust.revocation_version(),
+          .city_records = static_cast<uint32_t>(member_files_.city->trust.record_count()),
           .reload_error = reloaded_ ? "" : reloaded_.error().message,
           .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
           .time_s = clock_.wall().time_since_epoch() / 1s,

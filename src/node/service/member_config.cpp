@@ -115,10 +115,10 @@ void restore_kept_records(const MemberConfig& config, wire::Trust& trust) {
   if (std::error_code error; !std::filesystem::exists(kept_city_path(config), error)) return;
   const Result<wire::City> kept = wire::load_city(kept_city_path(config));
   if (!kept) return spdlog::warn("{}; it is passed over", kept.error().message);
-  if (kept->trust.root() != trust.root() || trust.may_replace(kept->trust)) return;
+  if (kept->trust.root() != trust.root() || trust.extends(kept->trust)) return;
   spdlog::error("{} lacks revocations of {}, which stay in force", config.city.string(),
                 kept_city_path(config).string());
-  trust = kept->trust;
+  trust.catch_up_with(kept->trust);
 }
 
 }  // namespace
@@ -158,7 +158,7 @@ std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& confi
                                                        const wire::City& running) {
   auto city = std::make_shared<wire::City>(running);
   const Result<wire::City> on_disk = wire::load_city(config.city);
-  if (on_disk && on_disk->trust.extends(running.trust)) city->trust = on_disk->trust;
+  if (on_disk) city->trust.catch_up_with(on_disk->trust);
   return city;
 }
 
@@ -219,9 +219,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                   running->city->version);
     if (role == wire::Role::kRelay && !city->trust.extends(running->city->trust))
       return fail(
-          "{}: lacks revocations that are in force, so it was made from an older copy; start again from {}. "
-          "If the "
-          "relays' copies differ, docs/security.md has the steps",
+          "{}: lacks revocations that are in force, so it was made from an older copy. Only its own "
+          "revocations are taken; start again from {}",
           config.city.string(), kept_city_path(config).string());
     city->trust.catch_up_with(running->city->trust);
   } else if (role == wire::Role::kRelay) {
@@ -234,7 +233,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   }
   const wire::Listed* listed = list->find(role, credential.id);
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
-  const uint32_t revocations_given = city->trust.revocation_version();
+  const wire::Trust revocations_given = city->trust;
   if (add_learnt && (is_from_unknown_key(credential, city->trust) ||
                      (listed != nullptr && is_from_unknown_key(listed->credential, city->trust))))
     add_learnt(city->trust);

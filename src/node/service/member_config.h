@@ -33,8 +33,7 @@ struct MemberFiles {
   wire::Identity identity;
   std::shared_ptr<const wire::CredentialList> credentials;  // a car keeps none
   LateRenewal late_renewal;  // if it is under way or has failed. A reload takes in one that has succeeded
-  uint32_t revocations_given =
-      0;  // the version before the stored renewal's records, which may fail to be read
+  wire::Trust revocations_given;  // without the records from the data folder, which may fail to be read
 };
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default);

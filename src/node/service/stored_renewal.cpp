@@ -19,9 +19,9 @@ Result<> store_renewal(const std::filesystem::path& data, const wire::Credential
   ByteWriter out(bytes);
   out.put(kFormat);
   wire::put_credential(out, renewed);
-  for (uint32_t version = 0; const auto record = trust.revocations_after(version); ++version) {
-    out.put_varint(record->size());
-    out.put_bytes(*record);
+  for (const Bytes& record : trust.key_records()) {
+    out.put_varint(record.size());
+    out.put_bytes(record);
   }
   return write_file_atomically(data / kName, std::string(bytes.begin(), bytes.end()));
 }

@@ -9,7 +9,7 @@
 
 namespace sidelink::node {
 
-// It stores the fleet's records too, because the renewal may be signed by a key that only they announce.
+// It stores the fleet's later keys too, because the renewal may be signed by one.
 Result<> store_renewal(const std::filesystem::path& data, const wire::Credential& renewed,
                        const wire::Trust& trust);
 

@@ -1,6 +1,7 @@
 """All five promises for viewers that come and go, and the least rate from both sides."""
 
 from bisect import bisect_right
+from collections import Counter
 from functools import partial
 from math import inf
 
@@ -19,8 +20,14 @@ _JOINING = 1.5
 
 def _check_thin(scene: Rejoins, stream: Stream, verdict: Verdict) -> None:
     traffic, thin = scene.books.traffic, stream.mbps < LEAST_MBPS
+    # This fleet has no records, so a handshake tells a car all that there is to hear of revocations.
+    handshakes: Counter[tuple[int, int]] = Counter()
     for sent in (sent for sent in traffic.up + traffic.down if thin and sent.car in stream.cars):
-        verdict.fail("budget.thin_stream_spent", sent.at, f"car {sent.car}")
+        kind = sent.message.kind
+        handshakes[sent.car, kind] += 1
+        most = (sent.at - traffic.aired[0].at) / LIMIT
+        if kind not in (wire.ATTACH, wire.ATTACHED) or handshakes[sent.car, kind] > most:
+            verdict.fail("budget.thin_stream_spent", sent.at, f"car {sent.car}")
     for car in stream.cars:
         if (scene.paths[car] == "thin") != thin:
             verdict.fail("failover.least_rate", scene.stop,

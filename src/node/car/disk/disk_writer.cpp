@@ -13,13 +13,13 @@ constexpr Duration kWriteEvery = 800ms;
 }  // namespace
 
 DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches,
-                       std::optional<StateFile> file, DriveRecorder* recorder, uint32_t revocations_known)
+                       std::optional<StateFile> file, DriveRecorder* recorder, wire::Trust given)
     : loop_(loop),
       car_(car),
       watches_(watches),
       file_(std::move(file)),
       recorder_(recorder),
-      revocations_known_(revocations_known),
+      given_(std::move(given)),
       task_(loop, [this] { return cycle(); }) {
   disk_.start();
 }
@@ -77,10 +77,11 @@ Result<> DiskWriter::write_traces(const FileAdditions& traces) {
 
 void DiskWriter::write() {
   if (!taken_in_) return;
-  CarState state{.entries = car_.entries_to_store(), .files_recovered = files_recovered_};
-  for (uint32_t version = revocations_known_; auto record = car_.core().trust().revocations_after(version);
-       ++version)
-    state.revocations.push_back(std::move(*record));
+  const wire::Trust& trust = car_.core().trust();
+  if (std::exchange(record_count_, trust.record_count()) != trust.record_count())
+    learnt_ = trust.records(given_);
+  CarState state{
+      .entries = car_.entries_to_store(), .revocations = learnt_, .files_recovered = files_recovered_};
 
   FileAdditions traces;
   if (recorder_ != nullptr) {

@@ -16,9 +16,9 @@ namespace sidelink::node {
 
 class DiskWriter {
  public:
-  // `recorder` may be null. `revocations_known` is the city file's revocation version.
+  // `recorder` may be null. `given` has the records of the city file, which need no keeping.
   DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches, std::optional<StateFile> file,
-             DriveRecorder* recorder, uint32_t revocations_known);
+             DriveRecorder* recorder, wire::Trust given);
 
   // Writes once more and waits for it. The loop must have stopped.
   ~DiskWriter();
@@ -48,7 +48,9 @@ class DiskWriter {
   std::optional<StateFile> file_;  // the disk thread's
   bool traces_stopped_ = false;    // likewise
   DriveRecorder* recorder_;
-  uint32_t revocations_known_;
+  wire::Trust given_;
+  size_t record_count_ = 0;  // of the car, when `learnt_` was made
+  std::vector<Bytes> learnt_;
   bool taken_in_ = file_.has_value();
   size_t files_recovered_ = file_ ? file_->state().files_recovered : 0;
   Overdue overdue_;

@@ -113,7 +113,8 @@ void set_aside(const std::filesystem::path& path, const std::filesystem::path& p
 }  // namespace
 
 std::vector<Bytes> stored_revocations(const std::filesystem::path& folder) {
-  return read_state(folder / kName, std::nullopt).value_or(Reading{kUnreadable}).state.revocations;
+  return RecordLog(folder).with(
+      read_state(folder / kName, std::nullopt).value_or(Reading{kUnreadable}).state.revocations);
 }
 
 Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car) {
@@ -146,6 +147,8 @@ Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car
     std::ranges::copy(more->revocations, std::back_inserter(file.state_.revocations));
     file.state_.files_recovered = more->files_recovered;
   }
+  file.log_ = RecordLog(folder);
+  file.state_.revocations = file.log_.with(file.state_.revocations);
   return file;
 }
 
@@ -185,6 +188,7 @@ Result<> StateFile::take_over() {
 
 Result<> StateFile::save(CarState state) {
   if (Result<> ours = saved_ ? Result<>() : take_over(); !ours) return ours;
+  state.revocations = log_.take_over(std::move(state.revocations));
   if (state == saved_) return {};
   if (Result<> written = write_file_atomically(path_, encode(state)); !written) return written;
   for (size_t place = saved_->files_recovered; place < state.files_recovered; ++place) {

@@ -10,6 +10,7 @@
 #include "base/descriptor.h"
 #include "base/ledger_entry.h"
 #include "base/result.h"
+#include "node/car/disk/record_log.h"
 
 namespace sidelink::node {
 
@@ -44,6 +45,7 @@ class StateFile {
   std::filesystem::path path_;
   CarId car_{};
   Descriptor lock_;
+  RecordLog log_;
   CarState state_;
   std::optional<CarState> saved_;  // none while the file at `path_` is not ours to replace
   std::vector<std::filesystem::path> unread_;

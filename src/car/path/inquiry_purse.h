@@ -1,0 +1,60 @@
+// What pays for a car's questions about revocations in a stream without a repair path, where nobody lends
+// credit.
+#pragma once
+
+#include "base/frame.h"
+#include "car/common/allowance.h"
+
+namespace sidelink::car {
+
+// The share of its video that each car of such a stream may spend. At worst all four have saved up at 110% of
+// the nominal rate, the source falls to its floor, and new receivers take the seats and earn anew.
+constexpr double inquiry_share(double budget_share, double floor_share) {
+  return budget_share * floor_share / (1.1 * (kReceiversMax + 1) + floor_share * (kReceiversMax + 1));
+}
+
+// It spends no more in any 10 s than its share of the video that the car has had in them.
+class InquiryPurse final : public Allowance {
+ public:
+  static constexpr Duration kWindow = 10s;
+
+  explicit InquiryPurse(double share) : share_(share) {}
+
+  void on_video(size_t bytes, Instant now) {
+    while (!steps_.empty() && now - steps_.front().began > kWindow + kSpentLate) steps_.pop_front();
+    if (steps_.empty() || now - steps_.back().began >= kStep) steps_.push_back({now});
+    steps_.back().video += bytes;
+  }
+
+  int64_t earned(Instant now) const {
+    size_t video = 0;
+    for (const Step& step : steps_) video += now - step.began <= kWindow ? step.video : 0;
+    return static_cast<int64_t>(share_ * static_cast<double>(video));
+  }
+
+  int64_t available(Instant now) const override {
+    int64_t left = earned(now);
+    for (const Step& step : steps_) left -= step.spent;
+    return left;
+  }
+  void spend(int64_t bytes) override { steps_.back().spent += bytes; }
+  void lend(int64_t bytes) override { spend(bytes); }
+  void settle(int64_t /*bytes*/) override {}
+
+ private:
+  static constexpr Duration kStep = 100ms;
+  static constexpr Duration kSpentLate = 1s;  // after its step began, as the downlink that it paid for is
+
+  struct Step {
+    Instant began;
+    size_t video = 0;
+    int64_t spent = 0;
+  };
+
+  int64_t awaited_max(Instant /*now*/) const override { return 0; }
+
+  double share_;
+  std::deque<Step> steps_;
+};
+
+}  // namespace sidelink::car

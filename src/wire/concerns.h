@@ -1,0 +1,33 @@
+// What a car needs to hear of: the revocation of any member that it deals with, and changes of the fleet's
+// key. Whoever holds records picks those that bear on it, so the fleet's history costs the car nothing.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace sidelink::wire {
+
+enum class Role : uint8_t;
+
+struct Concerns {
+  // One set of a member's keys.
+  struct Member {
+    Role role{};
+    uint32_t id = 0;
+    uint32_t serial = 0;
+
+    friend bool operator==(const Member&, const Member&) = default;
+  };
+  static constexpr size_t kMembersMax = 80;
+  static constexpr size_t kKeyRecordsMax = 8;
+
+  std::vector<Member> members;
+  std::vector<uint32_t> key_records;  // the fingerprints of the newest that the car has
+  uint32_t key_records_after = 0;     // it needs none up to this number
+};
+
+void put_concerns(ByteWriter& out, const Concerns& concerns);
+Concerns get_concerns(ByteReader& in);  // check the reader's ok() afterwards
+
+}  // namespace sidelink::wire

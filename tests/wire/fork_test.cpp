@@ -1,0 +1,156 @@
+// Folders that have parted sign different records under one number, and none of those may hide another.
+#include <gtest/gtest.h>
+
+#include "wire/fleet.h"
+
+namespace sidelink::wire {
+namespace {
+
+constexpr WallTime kNow{1'800'000'000s};
+
+// As a car does, which deals with that member. Gives how many records it took.
+int ask(Trust& car, const Trust& relay, const Credential& member) {
+  const std::array dealings{Concerns::Member{member.role, member.id, member.serial}};
+  int taken = 0;
+  for (; const auto news = relay.news_for(car.concerns(dealings)); ++taken) {
+    if (car.apply_revocations(*news)) continue;
+    ADD_FAILURE() << "the relay offers a record that the car cannot take";
+    break;
+  }
+  return taken;
+}
+
+Trust merged(Trust one, const Trust& other) {
+  one.catch_up_with(other);
+  return one;
+}
+
+// An operator has revoked car 3, and then cars 9, 10 and 11 in an older copy of the city file.
+struct Fork : testing::Test {
+  Fork() {
+    fleet.revoke(Role::kCar, 3, kNow);
+    for (const uint32_t id : {9, 10, 11}) longer.revoke(Role::kCar, id, kNow + 1s);
+  }
+
+  SeededEntropy entropy{1};
+  Fleet fleet{entropy};
+  Credential car_3 = fleet.issue(Role::kCar, 3, entropy).credential;
+  Credential car_9 = fleet.issue(Role::kCar, 9, entropy).credential;
+  Fleet longer = fleet;
+};
+
+TEST_F(Fork, ACarThatFollowedAnotherChainMissesNoRevocation) {
+  Trust car = longer.trust();
+  for (const uint32_t id : {9, 10}) fleet.revoke(Role::kCar, id, kNow + 2s);
+  ASSERT_EQ(car.revocation_version(), fleet.trust().revocation_version());
+  EXPECT_FALSE(merged(car, fleet.trust()).accepts(car_3, kNow));
+  EXPECT_EQ(ask(car, fleet.trust(), car_3), 1);
+  EXPECT_FALSE(car.accepts(car_3, kNow));
+}
+
+TEST_F(Fork, ANewFleetKeyInOneHidesNothingOfEither) {
+  longer.rotate_key(entropy);
+  const Credential car_5 = longer.issue(Role::kCar, 5, entropy).credential;
+  longer.revoke(Role::kCar, 5, kNow + 2s);
+  for (const Trust& relay : {merged(fleet.trust(), longer.trust()), merged(longer.trust(), fleet.trust())}) {
+    for (Trust car : {fleet.trust(), longer.trust()}) {
+      for (const Credential& stolen : {car_3, car_5, car_9}) {
+        ask(car, relay, stolen);
+        EXPECT_TRUE(car.revoked(Role::kCar, stolen.id, stolen.serial));
+      }
+      EXPECT_TRUE(car.accepts(longer.issue(Role::kCar, 5, entropy).credential, kNow));
+    }
+  }
+}
+
+TEST_F(Fork, TwoNewFleetKeysBothServeUntilTheNextRotationEnds) {
+  fleet.rotate_key(entropy);
+  longer.rotate_key(entropy);
+  const Credential ours = fleet.issue(Role::kCar, 5, entropy).credential;
+  const Credential theirs = longer.issue(Role::kCar, 6, entropy).credential;
+  Fleet both(fleet.keys(), merged(fleet.trust(), longer.trust()));
+  EXPECT_TRUE(both.trust().issued(ours) && both.trust().issued(theirs));
+  both.rotate_key(entropy);
+  both.retire_old_keys();
+  EXPECT_FALSE(both.trust().issued(ours) || both.trust().issued(theirs));
+}
+
+TEST_F(Fork, KeysFromAFolderThatMissedTheirMembersRevocationAreVoid) {
+  EXPECT_FALSE(fleet.trust().issued(longer.issue(Role::kCar, 3, entropy).credential));
+}
+
+TEST_F(Fork, OnceTheFolderHasBothACarThatGoesByNumbersLearnsAll) {
+  const Trust relay = merged(fleet.trust(), longer.trust());
+  Fleet both(fleet.keys(), relay);
+  both.repeat_contested();
+  EXPECT_EQ(both.trust().record_count(), both.trust().revocation_version()) << "0.5.0 can read the file";
+  EXPECT_TRUE(both.trust().extends(relay));
+  for (Trust car : {fleet.trust(), longer.trust()}) {
+    while (const auto next = both.trust().revocations_after(car.revocation_version()))
+      ASSERT_TRUE(car.apply_revocations(*next));
+    EXPECT_FALSE(car.issued(car_3) || car.issued(car_9));
+  }
+}
+
+TEST_F(Fork, AFileThatRepeatsOnlyOneSideStillLacksSomething) {
+  fleet.revoke(Role::kCar, std::array{9U, 10U, 11U}, kNow + 2s);
+  EXPECT_FALSE(fleet.trust().extends(longer.trust()));
+}
+
+TEST(Forks, AnyHistoriesMergeInAnyOrderAndACarOnAnyOfThemLearnsWhatItNeeds) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededEntropy entropy(seed);
+    std::vector folders{Fleet(entropy)};
+    std::vector<Credential> issued, stolen;
+    for (WallTime now = kNow; now < kNow + 80s; now += 2s) {
+      Fleet& folder = folders[entropy.next() % folders.size()];
+      const auto id = static_cast<uint32_t>(entropy.next() % 4);
+      const uint64_t deed = entropy.next() % 20;
+      if (deed < 8) {
+        issued.push_back(folder.issue(Role::kCar, id, entropy).credential);
+      } else if (deed < 15) {
+        folder.revoke(Role::kCar, id, now);
+        std::ranges::copy_if(issued, std::back_inserter(stolen),
+                             [&](const auto& each) { return each.id == id; });
+      } else if (deed < 17) {
+        deed == 15 ? folder.rotate_key(entropy) : folder.retire_old_keys();
+      } else {
+        folders.push_back(folder);
+      }
+    }
+    Trust relay = folders.front().trust(), other = folders.back().trust();
+    for (size_t i = 0; i < folders.size(); ++i) {
+      relay = merged(folders[i].trust(), relay);
+      other.catch_up_with(folders[folders.size() - 1 - i].trust());
+    }
+    EXPECT_EQ(relay.keys(), other.keys());
+    Trust read_back(relay.root());
+    for (const Bytes& record : relay.records()) ASSERT_TRUE(read_back.apply_revocations(record));
+    for (const Fleet& folder : folders) {
+      Trust car = folder.trust();
+      for (const Credential& each : stolen) {
+        ask(car, read_back, each);
+        EXPECT_TRUE(car.revoked(Role::kCar, each.id, each.serial) &&
+                    other.revoked(Role::kCar, each.id, each.serial));
+        EXPECT_EQ(car.keys(), relay.keys());
+      }
+    }
+  }
+}
+
+TEST(Concerns, ACarLearnsOfMoreRotationsThanItsQuestionCanName) {
+  SeededEntropy entropy(1);
+  Fleet fleet(entropy);
+  Trust car = fleet.trust();
+  for (size_t i = 0; i < Concerns::kKeyRecordsMax; ++i) {
+    fleet.rotate_key(entropy);
+    fleet.revoke(Role::kCar, 100);
+    fleet.retire_old_keys();
+  }
+  EXPECT_EQ(ask(car, fleet.trust(), {}), 2 * Concerns::kKeyRecordsMax);
+  EXPECT_EQ(car.keys(), fleet.trust().keys());
+}
+
+}  // namespace
+}  // namespace sidelink::wire
