@@ -10,50 +10,17 @@
 #include <cstring>
 #include <functional>
 
+#include "node/io/netlink.h"
 #include "node/io/routes.h"
 #include "node/io/socket_address.h"
 
 namespace sidelink::node {
 namespace {
 
+using namespace netlink;
+
 constexpr size_t kDumpBlockBytes = 32 << 10;  // the most that the kernel gives at once
 constexpr int kIpv6Bits = 128;
-
-template <typename T>
-T head_of(ByteView bytes) {
-  T head{};
-  if (bytes.size() >= sizeof head) std::memcpy(&head, bytes.data(), sizeof head);
-  return head;
-}
-
-ByteView after(ByteView bytes, size_t length) {
-  return bytes.subspan(std::min<size_t>(NLMSG_ALIGN(length), bytes.size()));
-}
-
-// Messages, attributes and a route's next hops each begin with a head that has their length.
-template <typename Head, typename Length>
-std::vector<std::pair<Head, ByteView>> split(ByteView bytes, Length Head::*length) {
-  std::vector<std::pair<Head, ByteView>> parts;
-  for (;;) {
-    const auto head = head_of<Head>(bytes);
-    if (head.*length < sizeof head || head.*length > bytes.size()) return parts;
-    parts.emplace_back(head, bytes.first(head.*length).subspan(sizeof head));
-    bytes = after(bytes, head.*length);
-  }
-}
-
-template <typename Head>
-struct Message {
-  explicit Message(ByteView bytes) : head(head_of<Head>(bytes)) {
-    for (const auto& [attribute, value] : split(after(bytes, sizeof head), &rtattr::rta_len))
-      attributes[attribute.rta_type & NLA_TYPE_MASK] = value;
-  }
-  bool has(int type) const { return attributes.contains(type); }
-  ByteView operator[](int type) const { return has(type) ? attributes.at(type) : ByteView(); }
-
-  Head head;
-  std::map<int, ByteView> attributes;
-};
 
 std::string text_in(ByteView value) { return {value.begin(), std::ranges::find(value, 0)}; }
 
@@ -63,12 +30,7 @@ Address address_in(ByteView value, int family) {
 }
 
 bool dump(const Descriptor& netlink, uint16_t table, const std::function<void(ByteView)>& take) {
-  struct Question {
-    nlmsghdr header;
-    ifinfomsg of_all_families;
-  };
-  const Question question{{sizeof(Question), table, NLM_F_REQUEST | NLM_F_DUMP}};
-  if (send(netlink.get(), &question, sizeof question, 0) <= 0) return false;
+  if (!ask_for_all(netlink, table)) return false;
   for (Bytes block(kDumpBlockBytes);;) {
     const ssize_t count = recv(netlink.get(), block.data(), block.size(), 0);
     if (count <= 0) return false;

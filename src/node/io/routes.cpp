@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/bytes.h"
+#include "node/io/netlink.h"
 #include "node/io/socket_address.h"
 
 namespace sidelink::node {
@@ -59,30 +60,15 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
   for (const auto& [type, port] : {std::pair(RTA_SPORT, from.port), std::pair(RTA_DPORT, to.port)})
     question.add(type, std::array{static_cast<uint8_t>(port >> 8), static_cast<uint8_t>(port)});
   // The answer is ready when send() returns.
-  struct {
-    nlmsghdr header;
-    rtmsg route;
-    std::array<uint8_t, 1024> attributes;
-  } answer{};
-  if (::send(netlink_.get(), &question, question.header.nlmsg_len, 0) <= 0 ||
-      recv(netlink_.get(), &answer, sizeof answer, 0) <= 0 || answer.header.nlmsg_type != RTM_NEWROUTE)
-    return {};
-  Route route{answer.route};
-  rtattr attribute{};
-  for (size_t at = 0; at + RTA_SPACE(sizeof route.interface) <= answer.attributes.size();
-       at += RTA_ALIGN(attribute.rta_len)) {
-    std::memcpy(&attribute, &answer.attributes[at], sizeof attribute);
-    if (attribute.rta_len < sizeof attribute) break;
-    for (const int type : {RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH}) route.gateway |= attribute.rta_type == type;
-    if (attribute.rta_type == RTA_GATEWAY || attribute.rta_type == RTA_VIA) {
-      const size_t before = sizeof attribute + (attribute.rta_type == RTA_VIA ? sizeof(sa_family_t) : 0);
-      const ByteView ip = ByteView(answer.attributes).subspan(at, attribute.rta_len).subspan(before);
-      route.gateway_ip.assign(ip.begin(), ip.end());
-    }
-    if (attribute.rta_type == RTA_OIF)
-      std::memcpy(&route.interface, &answer.attributes[at + sizeof attribute], sizeof route.interface);
-  }
-  return route;
+  std::array<uint8_t, 2048> bytes;
+  if (::send(netlink_.get(), &question, question.header.nlmsg_len, 0) <= 0) return {};
+  const ssize_t size = recv(netlink_.get(), bytes.data(), bytes.size(), 0);
+  if (size <= 0 || netlink::head_of<nlmsghdr>(bytes).nlmsg_type != RTM_NEWROUTE) return {};
+  const netlink::Message<rtmsg> answer(netlink::after(ByteView(bytes).first(size), sizeof(nlmsghdr)));
+  const ByteView gateway =
+      answer.has(RTA_VIA) ? answer[RTA_VIA].subspan(sizeof(sa_family_t)) : answer[RTA_GATEWAY];
+  return Route{answer.head, netlink::head_of<unsigned>(answer[RTA_OIF]),
+               !gateway.empty() || answer.has(RTA_MULTIPATH), Bytes(gateway.begin(), gateway.end())};
 }
 
 // Only the table's entry shows that there is a route, and only the resolved route has one interface.
