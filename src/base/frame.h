@@ -72,7 +72,6 @@ struct ReferenceState {
   size_t bytes_wanted = 0;
   bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
   Narrowing cause = Narrowing::kNone;  // why it is
-  bool full_frames_only = false;       // a receiver of 0.3.0 is watching, which cannot show a reduced frame
   bool whole_wanted =
       false;  // as soon as it fits: the last frames may have been reduced for one receiver's sake
   double least_bytes_per_s = 0;  // that small frames must keep on average, to pay for a repair path

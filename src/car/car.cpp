@@ -318,6 +318,8 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
       offers.on_records(datagram, now);
       return enforce_trust(now);
     case wire::Kind::kJoin:
+      if (ours && offers.is_outdated(parsed->receiver, now))
+        return context.counters.add(Counter::kOldVersion);
       if (ours) sender->on_join(*parsed, arrived, now);
       return;
     case wire::Kind::kFeedback:

@@ -36,12 +36,15 @@ struct Relay::Parts {
   Admission admission{context, accounts, sessions, forwarder};
   Lookahead lookahead{sessions, accounts};
   std::vector<Address> old_version_senders;
+  absl::flat_hash_map<CarId, WriterId> outdated_runs;  // that have reported a release before kOldestServed
 
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {}
 
   void set_city(const wire::City& city, const wire::Trust& trust);
   bool on_uplink(const Address& from, ByteView datagram, Moment moment);
+  bool is_outdated(const Session& session) const;
+  void refuse_outdated(const Address& from);
   bool would_shed(const wire::CellularDatagram& datagram) const;
   bool shed(const wire::CellularDatagram& datagram);
   bool is_stale(Moment moment);
@@ -74,11 +77,27 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
     context.counters.add(is_probe ? Counter::kUnseated : Counter::kUnauthentic);
     return true;
   }
+  if (is_outdated(*session)) {
+    refuse_outdated(from);
+    return true;
+  }
   if (parsed->kind == wire::Kind::kUpload)
     return is_stale(moment) || forwarder.on_upload(*session, parsed->body, moment);
   if (parsed->kind == wire::Kind::kRelease)
     return is_stale(moment) || forwarder.on_release(*session, parsed->body, moment);
   return on_message(*session, *parsed, moment);
+}
+
+bool Relay::Parts::is_outdated(const Session& session) const {
+  const auto found = outdated_runs.find(session.car);
+  return found != outdated_runs.end() && found->second == session.writer;
+}
+
+void Relay::Parts::refuse_outdated(const Address& from) {
+  if (old_version_senders.size() < kOldVersionSendersMax &&
+      std::ranges::count(old_version_senders, from) == 0)
+    old_version_senders.push_back(from);
+  context.counters.add(Counter::kOldVersion);
 }
 
 bool Relay::Parts::is_stale(Moment moment) {
@@ -111,6 +130,8 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
   if (heartbeat.concerns) sessions.note_concerns(session, *heartbeat.concerns, datagram.counter);
   if (heartbeat.report) {
+    if (const auto& standing = heartbeat.report->standing; standing && standing->version < kOldestServed)
+      outdated_runs[session.car] = session.writer;
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
     sessions.count_fragments(session, *heartbeat.report, moment.now);
@@ -187,12 +208,7 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
   parts_->context.backlog.observe(now - arrived, now);
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
   if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
-  if (wire::is_old_version(datagram)) {
-    std::vector<Address>& senders = parts_->old_version_senders;
-    if (senders.size() < kOldVersionSendersMax && std::ranges::find(senders, from) == senders.end())
-      senders.push_back(from);
-    return parts_->context.counters.add(Counter::kOldVersion);
-  }
+  if (wire::is_old_version(datagram)) return parts_->refuse_outdated(from);
   if (!parts_->on_uplink(from, datagram, {arrived, now})) parts_->context.counters.add(Counter::kMalformed);
 }
 

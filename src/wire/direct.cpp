@@ -165,12 +165,9 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   bool has_summons = false;
   bool second = false;
   bool third = false;
-  bool recalls = false;
-  get_flags(in, has_summons, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third,
-            recalls);
+  get_flags(in, has_summons, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third);
   notice.receivers = third ? 3 : second ? 2 : 1;
   notice.credit = in.get_varint();
-  if (recalls) notice.credit_kept = in.get_varint();
   notice.site = in.get<SiteId>();
   if (has_summons) notice.summons = in.get<uint8_t>();
   if (has_timing) notice.timing = get_timing(in);
@@ -185,9 +182,8 @@ std::optional<Notice> parse_notice(ByteView sealed) {
 void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.counter);
   put_flags(out, notice.summons.has_value(), notice.ended, notice.large_refused, notice.timing.has_value(),
-            notice.rejoin, notice.receivers > 1, notice.receivers > 2, notice.credit_kept.has_value());
+            notice.rejoin, notice.receivers > 1, notice.receivers > 2);
   out.put_varint(notice.credit);
-  if (notice.credit_kept) out.put_varint(*notice.credit_kept);
   out.put(notice.site);
   if (notice.summons) out.put(*notice.summons);
   if (notice.timing) put_timing(out, *notice.timing);

@@ -93,13 +93,12 @@ struct Notice {
   };
 
   uint32_t counter = 0;
-  uint64_t credit = 0;                  // what the receiver may spend in all
-  std::optional<uint64_t> credit_kept;  // it should hand back what it holds beyond this
-  std::optional<uint8_t> summons;       // the sender wants a try at `site`: one for each new number
-  bool ended = false;                   // the stream is over
-  bool rejoin = false;                  // the stream has a new key
-  bool large_refused = false;           // no large request would be granted now, so none is worth paying for
-  SiteId site = kNoSite;  // the relay that the receiver should be at; none while the sender searches
+  uint64_t credit = 0;             // what the receiver may spend in all
+  std::optional<uint8_t> summons;  // the sender wants a try at `site`: one for each new number
+  bool ended = false;              // the stream is over
+  bool rejoin = false;             // the stream has a new key
+  bool large_refused = false;      // no large request would be granted now, so none is worth paying for
+  SiteId site = kNoSite;           // the relay that the receiver should be at; none while the sender searches
   uint8_t receivers = 0;
   std::optional<Timing> timing;
   SenderTrouble trouble{};  // only on the direct link

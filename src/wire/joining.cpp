@@ -53,7 +53,7 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   out.put(offer.writer);
   out.put(offer.number);
   out.put(offer.codec);
-  put_flags(out, offer.full, offer.pose.has_value(), !offer.claim.breaks_longer);
+  put_flags(out, offer.full, offer.pose.has_value(), !offer.outdated);
   if (offer.pose) {
     put_pose(out, *offer.pose);
   } else {
@@ -73,15 +73,15 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   ByteReader in(parsed->body);
   Offer offer{parsed->stream, in.get<WriterId>(), in.get<uint32_t>(), in.get<Codec>()};
   bool has_pose = false;
-  bool breaks_briefly = false;
-  get_flags(in, offer.full, has_pose, breaks_briefly);
+  bool since_0_5 = false;
+  get_flags(in, offer.full, has_pose, since_0_5);
   const Pose pose = get_pose(in);
   if (has_pose) offer.pose = pose;
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
   offer.trouble = in.get<SenderTrouble>();
   offer.claim = get_claim(in);
-  offer.claim.breaks_longer = !breaks_briefly;
+  offer.outdated = !since_0_5;
   if (in.remaining() < sizeof(Signature) || raw(offer.codec) >= kCodecNames.size()) return {};
   return offer;
 }
@@ -98,14 +98,16 @@ Bytes encode(const Join& join) {
   put_wall_time(out, join.wall);
   out.put(join.overhead_bytes);
   out.put(join.writer);
-  put_flags(out, join.shows_reduced, join.withdrawn);
+  if (!join.outdated) put_flags(out, /*since_0_4=*/true, join.withdrawn, /*since_0_6=*/true);
   return payload;
 }
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
-  Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>(), false};
-  if (in.remaining() > 0) get_flags(in, join.shows_reduced, join.withdrawn);
+  Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>()};
+  bool since_0_4 = false;
+  if (in.remaining() > 0) get_flags(in, since_0_4, join.withdrawn);
+  join.outdated = !since_0_4;
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 

@@ -19,6 +19,7 @@ struct Offer {
   Credential credential;
   SenderTrouble trouble{};
   Claim claim;
+  bool outdated = false;  // its car runs a release before 0.5.0, and is neither watched nor let in
 };
 Bytes sign_offer(const Offer& offer, const Identity& identity);
 std::optional<Offer> parse_offer(ByteView datagram);
@@ -38,8 +39,8 @@ struct Join {
   WallTime wall{};             // each end keeps the other's clock, as a check on its own date
   uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
   WriterId writer{};           // its run, by which relays derive the key of its probes
-  bool shows_reduced = true;   // frames with halved tiles. A join of 0.3.0 ends before this
-  bool withdrawn = false;      // it no longer waits to watch. Release 0.4.0 takes this for one more join
+  bool withdrawn = false;      // it no longer waits to watch
+  bool outdated = false;       // it has no flags, as those of every release that we serve do
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);
@@ -57,7 +58,7 @@ struct Welcome {
   bool full = false;          // a refusal: nothing else means anything
   bool repairs = true;        // the sender has them switched on
   bool thin = false;          // it would, but the stream is too thin to pay for a repair path
-  bool thin_and_off = false;  // it would be too thin, but repairs are off anyway. Release 0.4.0 never says so
+  bool thin_and_off = false;  // it would be too thin, but repairs are off anyway
   Codec codec = Codec::kGenerated;
   Key stream_key{};
   Key tag_key{};

@@ -7,8 +7,7 @@ namespace {
 
 static_assert(kReceiversMax <= 3 && kPiecesMax <= 256 && kFrameBytesMax < 1 << 21);
 
-// In the byte of the cause. To 0.4.0 that is then a cause which it does not know, and does not name.
-constexpr uint8_t kStill = 0x80;
+constexpr uint8_t kStill = 0x80;  // in the byte of the cause
 
 void put_coverage(ByteWriter& out, const Coverage& coverage) {
   const Window& window = coverage.window;

@@ -37,9 +37,6 @@ struct Claim {
   Need need;
   uint64_t neighbours = 0;  // the bits of the streams that its car knows to be on the air in its range
   Duration latency{};  // from socket to socket on an idle channel, in units of 0.05 ms; 0 if not measured
-  // Its car keeps a place through a break of a whole second, as releases up to 0.4.0 do. It is among the
-  // offer's flags.
-  bool breaks_longer = false;
 };
 constexpr uint64_t bit_of(StreamId stream) { return uint64_t{1} << raw(stream) % 64; }
 void put_claim(ByteWriter& out, const Claim& claim);

@@ -17,6 +17,9 @@ constexpr int kHasClock = 0x80;
 constexpr int kOwnClockWrong = 0x40;
 constexpr int kHasStanding = 0x20;
 
+// An entry of 0.3.0 with this flag has more fields, which must not be read as the next entry's totals.
+constexpr int kRetiredEntryFlag = 0x40;
+
 // The frames missed travel in place of those shown, because they are fewer.
 Video swap_shown_and_missed(Video video) {
   video.shown = video.due - video.shown;
@@ -53,9 +56,8 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
   bool has_day = false;
   bool has_video = false;
   bool is_relays = false;
-  bool untallied = false;
-  bool has_other_legs = false;
-  get_flags(in, has_stream, has_writer, has_day, has_video, is_relays, untallied, has_other_legs);
+  if ((ByteReader(in).get<uint8_t>() & kRetiredEntryFlag) != 0) in.reject();
+  get_flags(in, has_stream, has_writer, has_day, has_video, is_relays);
   if (has_stream) stream = in.get<StreamId>();
   if (has_day) stream = on_day(stream, Day{std::chrono::days{in.get<uint16_t>()}});
   ReportEntry entry{.stream = stream, .site = in.get<SiteId>()};
@@ -63,8 +65,6 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
   entry.up = get_total(in);
   entry.down = get_total(in);
   if (has_video) entry.video = get_reported_video(in);
-  // Cars of release 0.3.0 send two more totals, and `untallied`, which nothing needs now.
-  for (int i = 0; has_other_legs && !untallied && !is_relays && i < 2; ++i) get_total(in);
   if (is_relays) {
     entry.side = Side::kRelay;
     if (!has_writer || entry.up > 0 || entry.video != Video{}) in.reject();

@@ -34,7 +34,7 @@ struct ReportEntry {
 inline constexpr size_t kReportEntriesMax = 16;
 
 using ReportNumber = uint16_t;
-inline constexpr ReportNumber kReportNumbers = 0x8000;  // cars of release 0.3.0 take the 16th bit for a flag
+inline constexpr ReportNumber kReportNumbers = 0x8000;  // relays of 0.5.0 refuse a higher one
 
 // What a car has found by comparing its clock with its peer's and its relay's.
 struct ClockCheck {

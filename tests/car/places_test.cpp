@@ -77,27 +77,6 @@ TEST_F(Sharing, AStreamThatFallsSilentKeepsItsPlaceThroughAFadeButNotForASecond)
   EXPECT_EQ(channel.standing(), Standing::kSending);
 }
 
-TEST_F(Sharing, AStreamOfAnEarlierReleaseIsLeftItsPlaceForAsLongAsItWouldTakeItBack) {
-  const auto others = [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); };
-  const wire::Claim earlier{.standing = Standing::kSending, .need = kUsualNeed, .breaks_longer = true};
-  for (const bool announced : {false, true}) {
-    run(2s, [&] {
-      others();
-      channel.note_offer(CarId{kPlaces}, StreamId{kPlaces}, earlier, now, now);
-    });
-    Bytes notice;
-    ByteWriter out(notice);
-    wire::put_notice(out, {.ended = true});
-    out.put_bytes(std::array<uint8_t, wire::kTagBytes>{});
-    if (announced)
-      channel.overhear({.kind = wire::Kind::kNotice, .stream = StreamId{kPlaces}, .body = notice}, now);
-    run(1s, others);
-    EXPECT_EQ(channel.standing(), Standing::kWaiting) << announced;
-  }
-  run(200ms, others);
-  EXPECT_EQ(channel.standing(), Standing::kSending);
-}
-
 TEST_F(Sharing, AStreamThatABurstHidesKeepsItsPlaceWhileOtherCarsHearIt) {
   const auto others = [&] { hear_offers(1, kPlaces - 1, Standing::kSending, 5s); };
   const auto overhear_report = [&](Duration ago) {

@@ -124,15 +124,13 @@ TEST_F(RadioRange, ASlowJoinAfterALongSilenceKeepsAGoodClockBound) {
   EXPECT_EQ(missed_after_a_join_of(46ms), 0);
 }
 
-// To its sender, that is just how a receiver looks whose clock has stood still for 46 ms.
-TEST_F(KnownBugOfRange, ARunOfEquallySlowFeedbacksSpoilsAGoodClockBound) {
+TEST_F(RadioRange, ARunOfEquallySlowFeedbacksKeepsAGoodClockBound) {
   begin();
   trip->extra_delay = [](const Datagram& datagram) {
     return datagram.kind() == Kind::kFeedback && Street::car_at(datagram.from) == kFar ? 46ms : 0ms;
   };
   EXPECT_EQ(trip->run_counting_missed(700ms), 0);
-  const size_t missed = trip->run_counting_missed(2s);
-  known_bug([&] { EXPECT_EQ(missed, 0); });
+  EXPECT_EQ(trip->run_counting_missed(2s), 0);
 }
 
 TEST_F(RadioRange, AStreamPaysForItsLastRepairsIfAViewerThatIsOutOfRangeMayStillWantIt) {

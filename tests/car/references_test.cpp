@@ -129,13 +129,23 @@ TEST_F(References, TheLimitsHoldForASourceThatHoldsItsReducedPictureForTwoSecond
 TEST_F(References, TheLimitsHoldForASourceThatTakesSomeFramesToRecover) { expect_limits_kept_with_a_tail(3); }
 
 TEST_F(References, TheLimitsHoldBesideAReceiverThatLosesNothingButWhoseFeedbackIsLate) {
-  for (const Duration lag : {250ms, 600ms}) {
+  for (const Duration lag : {300ms, 600ms}) {
     start(0);
     trip->extra_delay = [=](const Datagram& datagram) {
       return datagram.path == Datagram::Path::kDirect && Street::car_at(datagram.from) == kFar ? lag : 0us;
     };
     expect_limits_kept(0);
   }
+}
+
+TEST_F(References, FeedbackThatIsAQuarterOfASecondLateCostsNoKeyFrameAndNoFrame) {
+  trip->extra_delay = [](const Datagram& datagram) {
+    return datagram.path == Datagram::Path::kDirect && Street::car_at(datagram.from) == kFar ? 250ms : 0ms;
+  };
+  const FrameNumber first = trip->run_to_next_frame();
+  EXPECT_EQ(count(4000, [](const ReferenceState& state) { return state.small || needs_key(state); }), 0);
+  // After that the drift that is allowed for has used up the time to spare.
+  EXPECT_THAT(trip->missed(kFar, first, first + 1818), IsEmpty());
 }
 
 TEST_F(References, TheLimitsHoldBesideAReceiverThatIsHeardOnlyOverCellularOrNotAtAll) {

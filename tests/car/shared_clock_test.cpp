@@ -10,7 +10,10 @@ using enum car::SharedClockState;
 
 class SharedClock : public testing::Test {
  protected:
-  SharedClock() { trip.machine(kNear).clock_offset = 1234567us; }
+  explicit SharedClock(Duration delay_min = kDirectDelay)
+      : trip({.step = 50us, .policy = {.shared_clock = true, .radio_delay_min = delay_min}}) {
+    trip.machine(kNear).clock_offset = 1234567us;
+  }
 
   // Says how late kNear's deadlines were at the worst. `lie` is how far its wall clock is behind.
   Duration drive(Duration span, Duration lie = {}, bool sender_synchronised = true,
@@ -35,7 +38,7 @@ class SharedClock : public testing::Test {
 
   car::SharedClockState state() { return trip.car(kNear).shared_clock_state(); }
 
-  Trip trip{{.step = 50us, .policy = {.shared_clock = true}}};
+  Trip trip;
 };
 
 TEST_F(SharedClock, WinsBackTheRadiosDelayAndIsNeverLate) {
@@ -83,20 +86,23 @@ TEST_F(SharedClock, NoLieMakesAFrameLateByTheRadiosLeastDelayEvenIfTheRadioHolds
 }
 
 struct SharedClockScene : SharedClock {
+  explicit SharedClockScene(Duration delay_min) : SharedClock(delay_min) {}
   using SharedClock::drive;
   using SharedClock::trip;
   void TestBody() override {}
 };
 
-TEST(KnownBug, ALyingClockOnAQuickRadioThatHoldsAllNoticesAlikeStaysWithinItsLeastDelay) {
-  constexpr Duration kLeastDelay = 300us;
-  SharedClockScene scene;
-  scene.trip.extra_delay = [&](const Datagram& datagram) {
-    if (!wire::parse_direct(datagram.bytes)) return Duration{};
-    return (wire::kind_of(datagram.bytes) == Kind::kNotice ? 4ms : kLeastDelay) - kDirectDelay;
-  };
-  const Duration late = scene.drive(6s, 2ms);
-  known_bug([&] { EXPECT_LE(late, kLeastDelay); });
+TEST(LyingClock, OnAQuickRadioThatHoldsAllNoticesAlikeStaysWithinItsLeastDelayDeclaredOrNot) {
+  for (const Duration least : {100us, 300us, 700us}) {
+    for (const Duration declared : {car::Policy{}.radio_delay_min, least}) {
+      SharedClockScene scene(declared);
+      scene.trip.extra_delay = [&](const Datagram& datagram) {
+        if (!wire::parse_direct(datagram.bytes)) return Duration{};
+        return (wire::kind_of(datagram.bytes) == Kind::kNotice ? 4ms : least) - kDirectDelay;
+      };
+      EXPECT_LE(scene.drive(6s, 2ms), least) << declared.count();
+    }
+  }
 }
 
 // As a virtual machine is, with every clock that it could read.

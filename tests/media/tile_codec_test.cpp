@@ -97,9 +97,7 @@ TEST(TileCodec, AWrongReferenceWouldShowInThePixelsAndAMissingOneIsRefused) {
 TEST(TileCodec, AFrameThatLeavesPartOfTheViewOutGivesNoPicture) {
   const SentFrame frame = TiledStream(kSmall).encode(road_picture(0));
   TileDecoder decoder;
-  EXPECT_TRUE(is_partial(frame.pieces.front().bytes));
   EXPECT_FALSE(decoder.decode(0, {}, frame.pieces.front().bytes));
-  EXPECT_FALSE(is_partial(frame.bytes));
   EXPECT_TRUE(decoder.decode(1, {}, frame.bytes));
 }
 

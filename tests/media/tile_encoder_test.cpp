@@ -247,19 +247,6 @@ TEST(TileEncoder, ShrinksAtOnceAndComesBackWithNoKeyFrameAndNoHugeOne) {
   }
 }
 
-TEST(TileEncoder, AReceiverOfTheLastReleaseGetsOnlyFullFramesWhateverIsAsked) {
-  const auto pictures = road(kSmall);
-  TiledStream stream(kSmall);
-  stream.full_frames_only = true;
-  stream.area_max = 0.1;
-  for (int n = 0; n < 10; ++n) {
-    const SentFrame frame = send(stream, *pictures->read().value(), n % 2 * 100);
-    EXPECT_TRUE(frame.encoded.coverage.whole());
-    const std::vector<TilePiece> pieces = read_pieces(frame.bytes).value();
-    for (const TilePiece& piece : pieces) EXPECT_EQ(piece.tile.halvings, 0);
-  }
-}
-
 TEST(TileEncoder, APictureThatIsTooHardIsReducedOrLargerButNeverCoarser) {
   SeededEntropy entropy(1);
   const auto pictures = road(kSmall);

@@ -31,7 +31,6 @@ class TiledStream {
     request.receivers.bytes_wanted = small_bytes;
     request.receivers.small = small_bytes != 0;
     request.receivers.cause = small_bytes != 0 ? Narrowing::kLoss : Narrowing::kNone;
-    request.receivers.full_frames_only = full_frames_only;
     request.receivers.whole_wanted = whole_wanted;
     request.receivers.least_bytes_per_s = least_bytes_per_s;
     SentFrame sent;
@@ -65,7 +64,6 @@ class TiledStream {
   std::optional<Horizon> horizon;
   double area_max = 1;
   RowWaiter await_rows;
-  bool full_frames_only = false;
   bool whole_wanted = false;
   double least_bytes_per_s = 0;
 

@@ -80,6 +80,10 @@ struct Crowd : testing::Test {
         {.reply_wanted = true},
         {{.car = CarId{receiver.credential.id},
           .credential = with_credential ? std::optional(receiver.credential) : std::nullopt}}};
+    return post(sender, message);
+  }
+
+  std::optional<wire::Reply> post(Sender& sender, const wire::UpMessage& message) {
     Bytes datagram = wire::begin_cellular(
         {message.kind(), sender.stream, kNoSite, {}, sender.channel.counter(), day_of(kWall)});
     ByteWriter out(datagram);
@@ -108,6 +112,16 @@ struct Crowd : testing::Test {
   Relay relay{
       {.site = kSite, .identity = identity, .city = city(), .cars_max = cars_max}, entropy, kWall, now};
 };
+
+TEST_F(Crowd, ACarThatReportsAReleaseBeforeTheOldestServedIsNamedAndGetsNoMoreReplies) {
+  for (const Version version : {kOldestServed, Version{0x000400}}) {
+    Sender sender = attach(car(raw(version)));
+    const wire::UsageReport report{.entries = {{sender.stream}}, .standing = CarStanding{.version = version}};
+    EXPECT_TRUE(post(sender, {{.reply_wanted = true, .report = report}}));
+    EXPECT_EQ(post(sender, {{.reply_wanted = true}}).has_value(), version == kOldestServed);
+    EXPECT_EQ(relay.take_old_version_senders().empty(), version == kOldestServed);
+  }
+}
 
 TEST_F(Crowd, StrangersAreLetInOneAtATimeAndAKnownCarPassesThem) {
   const Identity known = car(100);

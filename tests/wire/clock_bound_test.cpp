@@ -43,24 +43,11 @@ TEST(ClockBound, IsNeverLateAndSeldomMuchEarlyUnderAnyDriftOffsetAndDelays) {
   }
 }
 
-TEST(ClockBound, GivesUpASampleThatASlewHasLeftLateButNotForAFullChannel) {
-  ClockBound bound;
-  const auto hear = [&](Duration at, Duration delay, Duration slewed) {
-    bound.observe_steady({Stamp{} + (at - slewed), Stamp{} + (at + delay)});
-  };
-  hear(0s, 1ms, 0ms);
-  for (Duration at = 100ms; at < 2s; at += 100ms) hear(at, 5ms + at % 300ms / 10, 0ms);
-  EXPECT_EQ(bound.best()->sent, Stamp{});
-  for (Duration at = 2s; at < 5s; at += 100ms) hear(at, 1ms, 250ms);
-  EXPECT_NEAR(to_ms(bound.to_peer(Stamp{} + 5s) - (Stamp{} + 4750ms)), -1, 0.2);
-}
-
-// Each sample is much like the one before, but a slew would have left them all alike.
 TEST(ClockBound, KeepsItsSampleWhileAQueueDrains) {
   ClockBound bound;
-  bound.observe_steady({Stamp{}, Stamp{} + 1ms});
+  bound.observe({Stamp{}, Stamp{} + 1ms});
   for (Duration at = 1s, delay = 90ms; delay > 10ms; at += 33ms, delay -= 2ms) {
-    bound.observe_steady({Stamp{} + at, Stamp{} + (at + delay)});
+    bound.observe({Stamp{} + at, Stamp{} + (at + delay)});
     ASSERT_EQ(bound.best()->sent, Stamp{}) << to_ms(delay);
   }
 }

@@ -198,14 +198,13 @@ TEST(Layout, Notice) {
                 parse_notice, hex("00000007 32 00 ffff") + tag());
   const Notice full{.counter = 7,
                     .credit = 300,
-                    .credit_kept = 9,
                     .summons = 4,
                     .large_refused = true,
                     .site = kSite,
                     .receivers = 3,
                     .timing = Notice::Timing{{kSent, kLater}, kFrame, Stamp{5}}};
   expect_layout(full, tagged(put_notice), parse_notice,
-                hex("00000007 ed ac02 09 0e0f 04 21222324 31323334 41424344 00000005") + tag());
+                hex("00000007 6d ac02 0e0f 04 21222324 31323334 41424344 00000005") + tag());
 }
 
 TEST(Layout, HandshakePayloads) {
@@ -224,8 +223,9 @@ TEST(Layout, HandshakePayloads) {
                         .wall = WallTime{7s},
                         .tags = {{0x77}}};
   expect_layout(Join{5, WallTime{7s}, 48, kWriter}, write, parse_join,
-                hex("00000005 00000007 30 1112131415161718 01"), 17);
-  EXPECT_FALSE(parse_join(hex("00000005 00000007 30 1112131415161718"))->shows_reduced);
+                hex("00000005 00000007 30 1112131415161718 05"), 17);
+  EXPECT_FALSE(parse_join(hex("00000005 00000007 30 1112131415161718 01"))->outdated);  // as 0.5.0 has it
+  EXPECT_TRUE(parse_join(hex("00000005 00000007 30 1112131415161718"))->outdated);
   expect_layout(welcome, write, parse_welcome,
                 hex("03 02 99000000000000000000000000000000 88000000000000000000000000000000 "
                     "21222324 31323334 41424344 00000005 ac02 00 00000007 770000000000000000000000"),
@@ -249,9 +249,9 @@ TEST(Layout, Offer) {
   EXPECT_EQ(golden.size(), 43 + 142 + 19 + 64);
 
   constexpr size_t kFlagsAt = 22;
-  EXPECT_FALSE(parse_offer(golden).value().claim.breaks_longer);
+  EXPECT_FALSE(parse_offer(golden).value().outdated);
   golden.at(kFlagsAt) = 0x03;  // as release 0.4.0 has them
-  EXPECT_TRUE(parse_offer(golden).value().claim.breaks_longer);
+  EXPECT_TRUE(parse_offer(golden).value().outdated);
 
   const Offer standing{.pose = Pose{1, -1}};
   EXPECT_EQ(parse_offer(sign_offer(standing, identity)).value().pose.value().heading, std::nullopt);

@@ -95,7 +95,6 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
   neighbour.standing = claim.standing;
   neighbour.need = claim.need;
   neighbour.neighbours = claim.neighbours;
-  neighbour.unused_max = claim.breaks_longer ? kUnusedMaxOfOld : kUnusedMax;
   neighbour.offered_at = arrived;
   if (neighbour.has_place()) forget_stranger(stream);
 }
@@ -126,7 +125,7 @@ bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant
 void Neighbours::note_ended(StreamId stream, CarId told, Instant arrived) {
   Neighbour* neighbour = find(stream);
   if (neighbour == nullptr) return;
-  if (last_news(*neighbour) > neighbour->ended_at) neighbour->kept_until = arrived + neighbour->unused_max;
+  if (last_news(*neighbour) > neighbour->ended_at) neighbour->kept_until = arrived + kUnusedMax;
   if (neighbour->car == told) neighbour->kept_until = arrived;
   neighbour->ended_at = arrived;
 }
@@ -208,7 +207,7 @@ int Neighbours::count_strangers(Instant now) const {
 }
 
 bool Neighbours::is_silent(const Neighbour& neighbour, Instant now) const {
-  return now - std::max(last_news(neighbour), neighbour.rumoured_at) >= neighbour.unused_max && !is_deaf(now);
+  return now - std::max(last_news(neighbour), neighbour.rumoured_at) >= kUnusedMax && !is_deaf(now);
 }
 
 // Several streams that were heard well fell silent together, and nothing has been heard since.

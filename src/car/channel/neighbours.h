@@ -30,7 +30,6 @@ inline constexpr Duration kForeseenFor = 5s;
 // A stream keeps its place through a break, or a silence, for this long. A sender that dies announces
 // nothing, and within a second no car may still call its place taken.
 inline constexpr Duration kUnusedMax = 600ms;
-inline constexpr Duration kUnusedMaxOfOld = 1s;  // see wire::Claim::breaks_longer
 
 struct Neighbour {
   StreamId stream{};
@@ -46,7 +45,6 @@ struct Neighbour {
   Instant reported_at = kLongAgo;
   Instant rumoured_at = kLongAgo;  // when any car that we overhear last heard it
   Instant ended_at = kLongAgo;
-  Duration unused_max = kUnusedMax;
   Instant kept_until = kLongAgo;  // its place, after that end
   Duration overheard_every = 1s;  // smoothed: a distant stream is decoded only now and then
 

@@ -101,11 +101,9 @@ class Credit final : public Allowance {
   }
   int64_t spent() const { return spent_; }  // the sender takes the rest to be still held
 
-  // Hands back what it holds beyond `kept`. False if there is none.
-  bool hand_back(int64_t kept) {
-    const int64_t excess = std::max<int64_t>(granted_ - spent_ - lent_ - returned_ - kept, 0);
-    returned_ += excess;
-    return excess > 0;
+  // Hands back what it holds beyond `kept`.
+  void hand_back(int64_t kept) {
+    returned_ += std::max<int64_t>(granted_ - spent_ - lent_ - returned_ - kept, 0);
   }
   int64_t returned() const { return returned_; }
 

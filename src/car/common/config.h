@@ -25,6 +25,9 @@ struct Policy {
   // about half a point of missed frames. It is off because a clock that lies can then make a frame late, by
   // less than that delay. Turn it on where GNSS keeps the clocks. See journal/shared-clock.md.
   bool shared_clock = false;
+  // No datagram crosses the radio sooner. Messages can only show that the least delay is shorter than they
+  // took, so it must be declared. The default is less than any radio's preamble and headers take.
+  Duration radio_delay_min = 50us;
   double budget_share = 0.08;
   size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram; see Tariff::of()
   ChannelSettings channel;
@@ -54,6 +57,7 @@ enum class WatchState : uint8_t {
   kWatching,
   kChannelFull,  // its stream waits for a place on the radio channel
   kRefusedFull,  // it already has three receivers, and is asked again until one leaves
+  kOutdated,     // it runs a release before 0.5.0
 };
 
 struct RoundTripSample {

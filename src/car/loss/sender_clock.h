@@ -1,9 +1,8 @@
 // What a receiver knows of its sender's clock, by which it sets deadlines. The sender bounds the two clocks
 // by the receiver's quickest message, and tells it the bound in its notices.
 //
-// A sender of release 0.3.0 may have its clock slewed, and then goes on telling a bound that is late. Only a
-// new join makes it start again. So one is asked for when a packet seems to arrive before its frame was
-// captured, and when the sender's bound has stood for longer than a true one does.
+// The tightest bound is kept, however slow later messages are. Only a packet that seems to arrive before its
+// frame was captured ends it, since that proves that a clock has stopped or jumped.
 #pragma once
 
 #include "car/loss/shared_clock.h"
@@ -12,14 +11,13 @@ namespace sidelink::car {
 
 class SenderClock {
  public:
-  explicit SenderClock(wire::ClockSample welcomed) { bound_.reset(welcomed); }
+  explicit SenderClock(wire::ClockSample welcomed, Duration radio_delay_min = {})
+      : radio_delay_min_(radio_delay_min) {
+    bound_.reset(welcomed);
+  }
 
-  // A join may have been slow. So unless the earlier bound was in doubt, it stays for as long as the sender
-  // would have kept it against slower messages.
-  void on_rejoin(wire::ClockSample welcomed, Instant now);
-
-  // Of the newest notice. It is `calm` if it came on the direct link, and the channel is not crowded.
-  void on_notice(wire::ClockSample sample, bool calm, Instant arrived);
+  void on_rejoin(wire::ClockSample welcomed);
+  void on_notice(wire::ClockSample sample);
   void on_packet(wire::Stamp capture, Instant arrived);
 
   void on_shared_time(const std::optional<wire::SharedTime>& theirs,
@@ -33,16 +31,12 @@ class SenderClock {
   Duration gain(wire::Stamp theirs) const { return refuted_ ? 0us : shared_.gain(theirs, bound_); }
   SharedClockState shared_state() const { return shared_.state(); }
 
-  bool wants_join() const;
+  bool wants_join() const { return refuted_; }  // only that makes the sender start its bound again
 
  private:
-  void take(wire::ClockSample sample, Instant now);
-
   wire::ClockBound bound_;
-  wire::ClockSample earlier_;  // the bound before the last join
-  Instant earlier_until_ = kLongAgo;
-  SharedClock shared_;
-  int repeats_ = 0;       // calm notices in a row that told the same old bound
+  Duration radio_delay_min_;
+  SharedClock shared_{radio_delay_min_};
   bool refuted_ = false;  // every frame is then taken to be late
 };
 

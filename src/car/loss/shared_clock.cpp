@@ -21,7 +21,8 @@ void SharedClock::note_round_trip(Duration round_trip) {
   round_trips_.insert(std::ranges::upper_bound(round_trips_, round_trip), round_trip);
   if (round_trips_.size() < kRoundTripsKept) return;
   round_trips_.resize(kRoundTripsKept);
-  gain_max_ = std::clamp(round_trips_.front() - round_trips_.back() / 2, 0us, wire::kSharedErrorMax);
+  gain_max_ = std::clamp(round_trips_.front() - round_trips_.back() / 2, 0us,
+                         std::min(2 * radio_delay_min_, wire::kSharedErrorMax));
 }
 
 void SharedClock::on_notice(const std::optional<wire::SharedTime>& theirs,

@@ -119,6 +119,11 @@ const OfferBoard::Entry* OfferBoard::find(CarId car) const {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+bool OfferBoard::is_outdated(CarId car, Instant now) const {
+  const Entry* entry = find(car);
+  return entry != nullptr && entry->offer.outdated && now - entry->last_heard <= kListedFor;
+}
+
 std::vector<HeardOffer> OfferBoard::list(Instant now) const {
   std::vector<HeardOffer> offers;
   for (const auto& [car, entry] : entries_) {

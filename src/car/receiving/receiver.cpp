@@ -37,7 +37,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       acknowledges_(is_acknowledged(welcome.codec)),
       channel_(keys),
       key_(welcome.stream_key),
-      clock_(welcome.timing.clock),
+      clock_(welcome.timing.clock, context.policy().radio_delay_min),
       path_(context, link, stream, sender, credit_),
       inquiry_(context, link, stream),
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
@@ -65,7 +65,7 @@ void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welco
   channel_ = wire::Channel(keys);
   key_ = wire::Sealer(welcome.stream_key);
   take_credit(welcome, now);
-  clock_.on_rejoin(welcome.timing.clock, now);
+  clock_.on_rejoin(welcome.timing.clock);
   joined_at_ = last_direct_ = last_notice_ = feedback_at_ = wakeup_ = now;
 }
 
@@ -173,8 +173,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
     watched->sender = {notice->trouble, arrived};
   if (direct && notice->counter == channel_.newest()) path_.on_direct_notice(*notice, now);
   if (notice->timing) {
-    if (notice->counter == channel_.newest())
-      clock_.on_notice(notice->timing->clock, direct && !context_.channel.is_crowded(now), arrived);
+    if (notice->counter == channel_.newest()) clock_.on_notice(notice->timing->clock);
     if (direct) clock_.on_shared_time(notice->shared_time, context_.shared_time_at(arrived), arrived);
     // On the direct link a notice follows the frames that it counts, so a frame that it does not count and
     // that is overdue was never captured.
@@ -188,9 +187,6 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
     }
   }
   if (notice->counter != channel_.newest()) return;
-  if (notice->credit_kept &&
-      credit_.hand_back(static_cast<int64_t>(std::min<uint64_t>(*notice->credit_kept, INT32_MAX))))
-    feedback_at_ = now;
   large_refused_ = notice->large_refused;
   refusal_ = notice->refusal;
   if (direct) sender_trouble_ = notice->trouble;

@@ -40,6 +40,7 @@ void Watch::note_offer() {
 bool Watch::is_live(Instant now) const { return receiver_ && now - receiver_->last_in_range() < kLiveFor; }
 
 WatchState Watch::state() const {
+  if (outdated_) return WatchState::kOutdated;
   if (channel_full_) return WatchState::kChannelFull;
   if (refused_at_ != kLongAgo) return WatchState::kRefusedFull;
   if (receiver_) return WatchState::kWatching;
@@ -157,8 +158,9 @@ Instant Watch::keep_joining(Instant now) {
   const OfferBoard::Entry* entry = offers_.find(sender_);
   // Frames may be whole again long before the next offer comes, so the old one serves a viewer that is back.
   const bool back = entry != nullptr && entry->offer.stream == lost_ && now - lost_heard_at_ < kLiveFor;
-  const bool offered =
-      entry != nullptr && (back || now - entry->last_heard < kOfferLife) && entry->offer.stream != ended_;
+  const bool heard = entry != nullptr && (back || now - entry->last_heard < kOfferLife);
+  outdated_ = heard && entry->offer.outdated;
+  const bool offered = heard && !outdated_ && entry->offer.stream != ended_;
   const bool settled = offered && receiver_ && receiver_->stream() == entry->offer.stream &&
                        entry->last_heard - receiver_->last_notice() < kForgottenAfter;
   const bool waits = offered && entry->offer.claim.standing == wire::Standing::kWaiting;
@@ -166,7 +168,7 @@ Instant Watch::keep_joining(Instant now) {
   if (!offered || settled) {
     join_.reset();
     if (!offered) refused_at_ = kLongAgo;
-    return kNever;
+    return outdated_ ? now + kOfferLife : kNever;
   }
   if (const Instant until = grace_until(*entry, now); now < until) return until;
   if (now < refused_at_ + kRefusedGap) return refused_at_ + kRefusedGap;
@@ -212,7 +214,7 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now, bool withdra
                      context_.channel.next_gap(now)});
   const Bytes payload =
       wire::encode(wire::Join{offer.number, context_.wall, static_cast<uint8_t>(context_.own_header_bytes),
-                              context_.writer, true, withdrawn});
+                              context_.writer, withdrawn});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

@@ -121,6 +121,11 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     context_.counters.add(Counter::kUnauthentic);
     return false;
   }
+  if (said->outdated) {
+    context_.counters.add(Counter::kOldVersion);
+    remember({name});
+    return false;
+  }
   std::erase_if(asked_, [&](const auto& each) { return now - each.second > kWantedFor; });
   if (said->withdrawn) {
     asked_.erase(join.receiver);
@@ -202,7 +207,6 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   watcher.credential = peer;
   watcher.writer = applicant.said.writer;
   watcher.header_bytes = applicant.said.overhead_bytes;
-  watcher.shows_reduced = applicant.said.shows_reduced;
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);
   budget_.lend(watcher.credit);

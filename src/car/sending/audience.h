@@ -34,7 +34,6 @@ struct Watcher {
   bool wants_notice = false;  // with its next answer
   wire::Credential credential;
   WriterId writer{};
-  bool shows_reduced = true;
   size_t header_bytes = 0;  // as it said on joining
 
   wire::Feedback state;  // the newest, without its requests

@@ -231,7 +231,6 @@ ReferenceState Sender::references(Instant capture) {
   state.least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy());
   narrow_to_fair_share(state, capture);
   if (!begun()) return state;
-  state.full_frames_only = !std::ranges::all_of(audience_.welcomed(capture), &Watcher::shows_reduced);
   // A frame that is usually no larger than the smallest must not be asked to shrink after a dropped picture.
   const bool may_shrink =
       source_.nominal_bytes_per_s * to_seconds(context_.channel.period()) > kSmallestFrameBytes;
@@ -399,8 +398,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   if (Watcher* loser = audience_.take_loser()) send_notice(*loser, {.rejoin = true}, now);
   if (watcher == nullptr) return;
   if (feedback->leaving) return audience_.leave(car, now);
-  const wire::ClockSample sample{feedback->sent, wire::stamp(arrived)};
-  direct ? watcher->clock.observe_steady(sample) : watcher->clock.observe(sample);
+  watcher->clock.observe({feedback->sent, wire::stamp(arrived)});
   const Instant sent = arrived - (watcher->clock.to_peer(wire::stamp(arrived)) - feedback->sent);
   if (watcher->welcomed < resumed_at_ && arrived > resumed_at_) budget_.release_savings();
   if (direct || shows_that_we_are_heard(*feedback))

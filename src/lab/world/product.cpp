@@ -109,6 +109,7 @@ car::Config Product::car_config(CarId car) const {
   config.policy.overhead_bytes = group.cellular.overhead_bytes;
   config.policy.adaptive = group.video.adapts();
   config.policy.shared_clock = group.shared_clock_ms > 0;
+  config.policy.radio_delay_min = from_ms(group.direct.delay_ms.low);
   config.policy.channel = channel_settings(group);
   return config;
 }

@@ -107,7 +107,6 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
   const double aim = leeway.aim * allowed * (usual_ ? 1 - debt_ / kFramesToRepay : 1);
   const double scale = std::clamp(size.width / kModelWidth, kScaleMin, kScaleMax);
   const double floor = floor_bytes_per_s(settings_, settings_.format.size) * to_seconds(span_);
-  const Grade softest = receivers.full_frames_only ? kFull : kSoftest;
   const double most = std::max({bytes_left(kSecondShareMax), floor, kSqueezedShare * wanted});
   return {
       .wanted = wanted,
@@ -116,10 +115,9 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
       .limit = std::min(leeway.limit * allowed, std::max(most, aim)),
       .floor = std::max(share * floor, strict ? std::min(floor, kStrictFloorShare * wanted) : 0),
       .strict = strict,
-      .finest = std::min(softest, share >= kFullShareMin ? kFull
-                                  : strict               ? kSoftest
-                                                         : kSoft),
-      .softest = softest,
+      .finest = share >= kFullShareMin ? kFull
+                : strict               ? kSoftest
+                                       : kSoft,
       .band_quantiser_max = quantiser_for_step(scale * kBandStepMax),
       .quantiser_max = quantiser_for_step(scale * std::lerp(kBandStepMax, kStepMax, share))};
 }

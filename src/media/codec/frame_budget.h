@@ -18,7 +18,6 @@ struct FrameBudget {
   double floor = 0;
   bool strict = false;  // every packet counts
   Grade finest = kFull;
-  Grade softest = kSoftest;
   // A frame is made larger rather than coarser than this.
   int band_quantiser_max = 0;
   int quantiser_max = 0;  // for the other tiles of a full frame

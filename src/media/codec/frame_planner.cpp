@@ -86,11 +86,11 @@ std::vector<TilePlan> FramePlanner::plan(const Scene& scene, const Limits& limit
     patience_ = kPatienceMin;
     if (cause_ != Narrowing::kSlowComputer) grade_ = budget.finest;
   }
-  grade_ = std::clamp(grade_, budget.finest, budget.softest);
+  grade_ = std::clamp(grade_, budget.finest, kSoftest);
 
-  const bool slow = limits.area_max < 1 && budget.softest != kFull &&
+  const bool slow = limits.area_max < 1 &&
                     scene.difficulty.of(scene.band).typical_bytes(0, true) > kFloorMargin * budget.floor;
-  const Grade fitting = slow ? budget.softest : finest_for_bytes(scene, budget);
+  const Grade fitting = slow ? kSoftest : finest_for_bytes(scene, budget);
   fitting_frames_ = fitting < grade_ ? fitting_frames_ + 1 : 0;
   if (fitting >= grade_ || fitting_frames_ >= patience_ || limits.impatient) {
     if (fitting < grade_ && !limits.impatient) patience_ = std::min(2 * patience_, kPatienceMax);
@@ -109,14 +109,14 @@ int FramePlanner::settle(std::span<const TilePlan> tiles, const FrameBudget& bud
 }
 
 Grade FramePlanner::finest_for_bytes(const Scene& scene, const FrameBudget& budget) const {
-  if (budget.finest == budget.softest) return grade_;
+  if (budget.finest == kSoftest) return grade_;
   const auto least_bytes = [&](int grade) {
     return bytes_of(tiles_of(static_cast<Grade>(grade), scene, budget), kQuantiserMax);
   };
   int grade = grade_;
   const double present = least_bytes(grade);
   if (present > budget.room) {
-    while (grade < budget.softest && least_bytes(grade) > budget.room) ++grade;
+    while (grade < kSoftest && least_bytes(grade) > budget.room) ++grade;
     return static_cast<Grade>(grade);
   }
   for (; grade > budget.finest; --grade) {

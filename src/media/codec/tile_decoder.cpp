@@ -32,11 +32,6 @@ double area_of_piece(ByteView piece) {
   return share;
 }
 
-bool is_partial(ByteView frame) {
-  const Result<std::vector<TilePiece>> pieces = read_pieces(frame);
-  return pieces && window_of(*pieces) != whole_of(pieces->front().picture);
-}
-
 struct TileDecoder::State {
   // A tile of the current frame that has been decoded, both into its future reference picture and into
   // `shown`.

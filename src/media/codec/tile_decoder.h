@@ -20,9 +20,6 @@ struct DecodedFrame {
 // The share of a whole picture's work that one piece or more take, or 0 if they cannot be read.
 double area_of_piece(ByteView piece);
 
-// A sender of 0.3.0 makes a frame small by leaving part of the view out. Such a frame is not decoded.
-bool is_partial(ByteView frame);
-
 class TileDecoder {
  public:
   TileDecoder();  // with two threads, if there are cores for them

@@ -72,7 +72,7 @@ struct TileEncoder::State {
     if (!empty) return fail(empty.error());
     if (*empty) return EncodedFrame{.empty = true};
     if (const double least = encoding.plan();
-        (tools.planner.grade() == budget.softest && budgeter.skips(least)) || !budgeter.has_room(budget))
+        (tools.planner.grade() == kSoftest && budgeter.skips(least)) || !budgeter.has_room(budget))
       return readout.await_all().map([] { return EncodedFrame{}; });
 
     const SourceFrame header{.number = number++, .reference = reference, .capture = request.capture};

@@ -1,6 +1,6 @@
 // The bytes of a frame of the built-in encoder: its pieces, one after another, each of which holds one tile.
 //
-//   varint   the picture's width in pixels, plus 8192 times the tile's halvings, which 0.3.0 so refuses
+//   varint   the picture's width in pixels, plus 8192 times the tile's halvings
 //   varint   the picture's height
 //   u8       the tile's left edge, and then its top edge, in macroblocks
 //   varint   the tile's width, and then its height, in pixels

@@ -25,6 +25,8 @@ void read_direct(const TomlTable& table, CarConfig& config) {
   config.direct.voice_priority = channel.priority = table.boolean("priority", channel.priority);
   config.policy.adaptive = table.boolean("adaptive", config.policy.adaptive);
   config.policy.shared_clock = table.boolean("shared_clock", config.policy.shared_clock);
+  config.policy.radio_delay_min =
+      from_ms(table.number("least_delay_ms", to_ms(config.policy.radio_delay_min), 0, to_ms(kFrameDeadline)));
   config.policy.direct_resend = table.boolean("resend", config.policy.direct_resend);
   config.policy.resend_airtime_share =
       table.number("resend_airtime_percent", config.policy.resend_airtime_share * 100, 0, 100) / 100;

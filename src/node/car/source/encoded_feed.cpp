@@ -30,7 +30,6 @@ Advice EncodedFeed::advise(Instant capture) {
   advised_for_ = capture;
   const std::optional<ReferenceState> state = stream_.references_if_watched(capture);
   Advice& advice = advice_.emplace(Advice{.watched = state.has_value(), .bytes = usual_bytes_});
-  full_frames_only_ = state && state->full_frames_only;
   // After such a gap a new stream begins, whose receivers hold nothing.
   if (!state || capture - capture_last_ > kCaptureGapMax) return advice;
 
@@ -60,8 +59,7 @@ Result<Coverage> EncodedFeed::advise_coverage(media::PictureSize size, const med
   if (reduced) reduced_for_ = advice_->small ? cause_ : Narrowing::kHardPicture;
   // The label is in the pixels, and must not flicker as sizes or an encoder's guesses waver.
   if (reduced) reduced_at_ = advised_for_;
-  if (full_frames_only_ || advised_for_ - reduced_at_ >= kReducedHold)
-    return media::coverage_of(media::whole_of(size), size, {});
+  if (advised_for_ - reduced_at_ >= kReducedHold) return media::coverage_of(media::whole_of(size), size, {});
   const media::HorizonRows rows = given ? media::HorizonRows{given->y, given->y} : finder_.rows();
   return media::coverage_of(media::band_of(size, rows), size, reduced_for_);
 }

@@ -59,7 +59,6 @@ class EncodedFeed final : public Feed {
   uint64_t sent_ = 0;             // frames
   std::optional<Advice> advice_;  // for the next frame, until that is sent
   Narrowing cause_ = Narrowing::kNone;
-  bool full_frames_only_ = false;
   Narrowing reduced_for_ = Narrowing::kNone;
   Instant advised_for_;            // the capture of the next frame
   Instant reduced_at_ = kLongAgo;  // that of the last one that had to be reduced

@@ -1,8 +1,7 @@
-// A car or a relay of release 0.3.0 sets its deadlines by a clock that a time daemon may slew. Its peers must
-// not go on believing what they knew of that clock.
+// A paused virtual machine's clock stands still, and may jump when it is resumed. Nobody may go on believing
+// what they knew of that clock.
 #include "base/random.h"
 #include "car/loss/sender_clock.h"
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -17,7 +16,7 @@ Duration lateness_since(const Trip& trip, Instant since) {
   return worst;
 }
 
-TEST(Slews, OfAnyPartySizeAndRateLeaveNoLateDeadlineAndNoLostRepair) {
+TEST(ClockJumps, OfAnyPartyEitherWayLeaveNoLateDeadlineAndNoLostRepair) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
     SeededEntropy draw(seed);
@@ -25,34 +24,17 @@ TEST(Slews, OfAnyPartySizeAndRateLeaveNoLateDeadlineAndNoLostRepair) {
     trip.run(4s);
     Machine& machine =
         seed % 3 == 0 ? trip.machine(SiteId{0}) : trip.machine(seed % 3 == 1 ? kSender : kNear);
-    const Duration step{(seed % 2 == 0 ? 1 : -1) * static_cast<int64_t>(2 + draw.next() % 82)};
+    trip.run_to_next_frame();
     const Instant began = trip.now();
-    for (uint64_t ms = 50 + draw.next() % 3000; ms > 0; --ms) {
-      trip.run(1ms);
-      machine.clock_offset += step;
-    }
+    machine.clock_offset += (seed % 2 == 0 ? 1ms : -1ms) * static_cast<int64_t>(10 + draw.next() % 240);
     trip.run(4s);
-    // Meanwhile a frame is late by no more than its quickest packet's journey, and the slew of one interval.
-    EXPECT_LT(lateness_since(trip, began), 12ms);
-    const Instant settled = trip.now();
     trip.loses = [](const wire::PacketHeader& header) { return header.frame % 10 == 0 && header.index == 0; };
     EXPECT_EQ(trip.run_counting_missed(2s), 0);
-    EXPECT_LE(lateness_since(trip, settled), 0us);
+    EXPECT_LE(lateness_since(trip, began), 0us);
   }
 }
 
-TEST(KnownBug, ASenderWhoseClockIsBeingSlewedGivesLateDeadlines) {
-  Trip trip;
-  trip.run(4s);
-  const Instant began = trip.now();
-  for (int ms = 0; ms < 1000; ++ms) {
-    trip.run(1ms);
-    trip.machine(kSender).clock_offset += 83us;
-  }
-  known_bug([&] { EXPECT_LE(lateness_since(trip, began), 0us); });
-}
-
-TEST(SenderClock, KeepsATighterBoundThroughAJoinForAMomentUnlessItWasRefuted) {
+TEST(SenderClock, KeepsATighterBoundThroughAJoinUnlessItWasRefuted) {
   const Instant start{1h};
   const wire::Stamp theirs = wire::Stamp{} + 7s;
   const wire::ClockSample slow{wire::stamp(start + 7s - 40ms), theirs};
@@ -61,35 +43,24 @@ TEST(SenderClock, KeepsATighterBoundThroughAJoinForAMomentUnlessItWasRefuted) {
   };
   car::SenderClock clock({wire::stamp(start), wire::Stamp{}});
   car::SenderClock refuted = clock;
-  clock.on_rejoin(slow, start + 7s);
-  clock.on_notice(slow, true, start + 7700ms);
+  clock.on_rejoin(slow);
+  clock.on_notice(slow);
   EXPECT_NEAR(looseness_ms(clock), 3.5, 0.1);
-  clock.on_notice(slow, true, start + 7900ms);
-  EXPECT_NEAR(looseness_ms(clock), 40, 0.1);
 
   refuted.on_packet(theirs, start + 6900ms);
-  refuted.on_rejoin({wire::stamp(start + 6800ms), theirs}, start + 6900ms);
+  refuted.on_rejoin({wire::stamp(start + 6800ms), theirs});
   EXPECT_NEAR(looseness_ms(refuted), 200, 0.1);
 }
 
-// A sender of 0.3.0 never gives up a bound by itself.
-TEST(SenderClock, AsksToJoinAgainWhenAnOldBoundStandsOrAPacketComesBeforeItsCapture) {
+TEST(SenderClock, AsksToJoinAgainWhenAPacketComesBeforeItsCapture) {
   const Instant start{1h};
   const wire::ClockSample sample{wire::stamp(start), wire::Stamp{}};
   car::SenderClock clock(sample);
-  Instant now = start;
-  for (; !clock.wants_join(); now += 200ms) {
-    ASSERT_LT(now, start + 6s);
-    clock.on_notice(sample, true, now);
-  }
-  EXPECT_GT(now, start + 4s);
-
-  clock = car::SenderClock(sample);
   const wire::Stamp capture = wire::Stamp{} + 1s;
   clock.on_packet(capture, start + 1001ms);
   EXPECT_FALSE(clock.wants_join());
   clock.on_packet(capture, start + 800ms);
-  clock.on_notice(sample, true, start + 810ms);
+  clock.on_notice(sample);
   EXPECT_TRUE(clock.wants_join());
   EXPECT_LT(clock.to_ours(capture + kFrameDeadline) - wire::stamp(start + 800ms), 0us);
 }
