@@ -6,7 +6,7 @@ set -uo pipefail
 seed=$1
 export SIDELINK=$PWD/build/release/sidelink
 out=$(mktemp -d -p "$PWD/build")
-trap 'rm -rf "$out"' EXIT
+trap 'if grep -qs "^exit " "$out"/*.log; then echo "The records are in $out"; else rm -rf "$out"; fi' EXIT
 
 # job NAME CORES COMMAND...: with a loopback of its own, so that no job takes a port that another has picked.
 job() {

@@ -10,7 +10,7 @@ minutes=$2
 sidelink=$(realpath "${SIDELINK:-$(dirname "$0")/../../build/release/sidelink}")
 mount -t tmpfs tmpfs /run
 folder=$(mktemp -d)
-trap 'rm -rf "$folder"' EXIT
+trap 'if (($? == 0)); then rm -rf "$folder"; else echo "The fleet is in $folder"; fi' EXIT
 "$sidelink" init "$folder" --sites 3 --cars 4 --addresses 10.53.0.100:7400 --radio radio0 > /dev/null
 cd "$folder"
 

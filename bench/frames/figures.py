@@ -10,12 +10,15 @@ import re
 import statistics
 import subprocess
 import sys
-import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from run_folder import run_folder  # noqa: E402
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -142,7 +145,8 @@ def crowded(variant: Variant, crowding: float) -> Variant:
 
 def run(arguments: argparse.Namespace, variant: Variant, seed: int, wrapper: Sequence[str] = (),
         threads: int = 1) -> Any:
-    with tempfile.TemporaryDirectory() as folder:
+    # A run that breaks a promise keeps its records, and still gives its figures.
+    with suppress(subprocess.CalledProcessError), run_folder() as folder:
         path = Path(folder) / variant.path.name
         path.write_text(variant.text())
         command = [
@@ -162,7 +166,9 @@ def run(arguments: argparse.Namespace, variant: Variant, seed: int, wrapper: Seq
             sys.exit(f"{variant.path.name}, seed {seed}: {done.stderr}")
         if done.returncode == 1:
             print(f"VIOLATION in {variant}, seed {seed}:\n{done.stdout}", file=sys.stderr)
-        return json.loads((Path(folder) / "out" / "summary.json").read_text())
+        summary = json.loads((Path(folder) / "out" / "summary.json").read_text())
+        done.check_returncode()
+    return summary
 
 
 def pick(summary: Any, key: str) -> float:

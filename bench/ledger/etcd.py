@@ -12,9 +12,12 @@ import multiprocessing
 import os
 import socket
 import subprocess
-import tempfile
+import sys
 import time
 from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from run_folder import run_folder  # noqa: E402
 
 MEMBERS = 5
 CLIENTS = 60  # one for each relay
@@ -91,7 +94,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=6667, help="updates a second; the city makes 80000")
     parser.add_argument("--seconds", type=float, default=15)
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+    with run_folder() as folder, contextlib.ExitStack() as stack:
         measure(folder, stack, arguments.rate, arguments.seconds)
 
 

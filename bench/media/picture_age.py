@@ -11,10 +11,12 @@ import re
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 from typing import IO
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from run_folder import run_folder  # noqa: E402
 
 ROOT = Path(__file__).resolve().parents[2]
 INTERVAL_NS = 33_333_333
@@ -125,7 +127,7 @@ def main() -> None:
         tc class add dev lo parent 1: classid 1:1 htb rate 24mbit burst 1300 cburst 1300 quantum 1300
         tc filter add dev lo parent 1: protocol ip u32 match ip dport 7402 0xffff flowid 1:1"""
     subprocess.run(["sh", "-ec", link], check=True)
-    with tempfile.TemporaryDirectory() as folder:
+    with run_folder() as folder:
         measure(options, Path(folder) / "fleet")
 
 

@@ -8,10 +8,13 @@ import argparse
 import json
 import statistics
 import subprocess
-import tempfile
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from run_folder import run_folder  # noqa: E402
 
 ROOT = Path(__file__).resolve().parents[2]
 # Dark, dull and full of sensor noise, at 1280 by 720.
@@ -35,7 +38,7 @@ COLUMNS = {
 
 
 def simulate(options: argparse.Namespace, scenario: Path, variant: str, seed: int) -> Any:
-    with tempfile.TemporaryDirectory() as out:
+    with run_folder() as out:
         command = [options.program, "sim", scenario, "--out", out, f"--seed={seed}", *VARIANTS[variant]]
         done = subprocess.run(command, capture_output=True, text=True)
         if done.returncode != 0:
@@ -54,7 +57,7 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=ROOT / "build/release/sidelink")
     options = parser.parse_args()
 
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(options.jobs) as pool:
+    with run_folder() as folder, ThreadPoolExecutor(options.jobs) as pool:
         clip = options.clip if options.clip == "road" else str(Path(options.clip).resolve())
         if options.night:
             day, clip = clip, f"{folder}/night.y4m"

@@ -13,7 +13,6 @@ import random
 import re
 import subprocess
 import sys
-import tempfile
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -24,6 +23,9 @@ from statistics import mean
 from typing import Any
 
 from hosts import Host
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from run_folder import run_folder  # noqa: E402
 
 FPS = 30
 PERIOD_MS = 1000 / FPS
@@ -231,7 +233,7 @@ def main() -> None:
         os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
     except PermissionError:
         print("A real-time priority is not allowed here, so other work on this machine will cost frames.")
-    with tempfile.TemporaryDirectory() as scratch:
+    with run_folder() as scratch:
         options.film = Path(scratch) / "film"
         develop(options.clip, options.film)
         seeds = range(options.seed, options.seed + options.runs)

@@ -12,7 +12,7 @@ import json
 import os
 import shutil
 import subprocess
-import tempfile
+import sys
 import threading
 import time
 import tomllib
@@ -23,6 +23,9 @@ from pathlib import Path
 from typing import Any
 
 from peer_report import CAP_DEFAULT, CAPS, MODES, Row, plot, table
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from run_folder import run_folder  # noqa: E402
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / "build/release"
@@ -113,7 +116,7 @@ def peer_figures(scenario: Path, convoys: range, system: str, tuning: Tuning, co
 
 def sidelink_figures(options: argparse.Namespace, scenario: Subject, conditions: Conditions) -> Row:
     def one_run(seed: int) -> Any:
-        with tempfile.TemporaryDirectory() as out:
+        with run_folder() as out:
             command = [str(BUILD / "sidelink"), options.engine, str(scenario.path), "--out", out]
             command += conditions.flags(seed) + OWN_FLAGS[conditions.mode].split()
             # A run that breaks a promise fails here, and gives no figure.

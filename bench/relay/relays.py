@@ -5,12 +5,16 @@ import os
 import re
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from run_folder import run_folder  # noqa: E402
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 LOAD = BUILD / "release/relay_load"
@@ -77,7 +81,7 @@ def start(kind: str, core: int, sidelink: Path, load: Path = LOAD) -> Iterator[R
     """A fresh relay of that kind. sidelink's comes with the other homes of its ledger, on other cores."""
     with ExitStack() as stack:
         # Not in /tmp, which may be in memory: the ledger's syncs must reach a disk.
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=BUILD)))
+        folder = Path(stack.enter_context(run_folder(BUILD)))
         ports = free_ports(SITES)
         if kind == "sidelink":
             commands = sidelink_commands(sidelink, folder, ports)
