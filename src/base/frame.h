@@ -75,6 +75,7 @@ struct ReferenceState {
   bool whole_wanted =
       false;  // as soon as it fits: the last frames may have been reduced for one receiver's sake
   double least_bytes_per_s = 0;  // that small frames must keep on average, to pay for a repair path
+  bool skip_wanted = false;      // the last frames have taken this one's time on a shared channel
 
   // The same bits, counted from a later frame, which may still wait for its turn on the air.
   uint64_t decoded_back_from(FrameNumber given) const {

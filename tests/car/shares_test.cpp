@@ -1,7 +1,6 @@
 // How large a stream's frames may be on a shared channel.
 #include "car/sending/budget.h"
 #include "car/sharing.h"
-#include "support/known_bug.h"
 
 namespace sidelink::car {
 namespace {
@@ -28,21 +27,42 @@ TEST_F(Sharing, StreamsThatOnlyOurReceiversOrNeighboursHearAreCounted) {
   EXPECT_NEAR(fair_mbps() / among_three, 3 / 3.6, 0.05);
 }
 
-TEST_F(KnownBugOfSharing, AStreamClaimsTheSizeThatItsSmallestFramesReallyHave) {
-  run(1s, [] {});
-  for (int frame = 0; frame < 300; ++frame, now += kPeriod) {
-    hear_offers(1, kPlaces - 1, Standing::kSending);
-    channel.note_picture(now, now);
-    std::vector<Bytes> out;
-    for (uint16_t index = 0; index < 6; ++index) {
-      ByteWriter packet(out.emplace_back(wire::begin_direct(wire::Kind::kVideo, kOwn)));
-      wire::put_packet_header(packet, {.index = index, .count = 6});
-      packet.put_bytes(Bytes(wire::kPayloadBytesMax + wire::kTagBytes));
+struct DetailedScene : Sharing {
+  // Of 300 pictures on a full channel, how many are sent.
+  int send_frames_of(uint16_t packets, bool skips) {
+    int sent = 0;
+    for (int frame = 0; frame < 300; ++frame, now += kPeriod) {
+      hear_offers(1, kPlaces - 1, Standing::kSending);
+      const double bytes = channel.fair_bytes_per_s(now).value() * to_seconds(channel.period());
+      if (!channel.allow(now, static_cast<size_t>(bytes)) && skips) continue;
+      channel.note_picture(now, now);
+      std::vector<Bytes> out;
+      for (uint16_t index = 0; index < packets; ++index) {
+        ByteWriter packet(out.emplace_back(wire::begin_direct(wire::Kind::kVideo, kOwn)));
+        wire::put_packet_header(packet, {.index = index, .count = packets});
+        packet.put_bytes(Bytes(wire::kPayloadBytesMax + wire::kTagBytes));
+      }
+      channel.pass(out, 0, now);
+      ++sent;
     }
-    channel.pass(out, 0, now);
+    return sent;
   }
+};
+
+TEST_F(DetailedScene, AStreamClaimsTheSizeThatItsSmallestFramesReallyHave) {
+  run(1s, [] {});
+  send_frames_of(6, false);
   ASSERT_LT(fair_mbps(), 1.2);
-  known_bug([&] { EXPECT_GT(channel.claim(now).need.load_least, 1.2 * kUsualNeed.load_least); });
+  EXPECT_GT(channel.claim(now).need.load_least, 1.2 * kUsualNeed.load_least);
+  send_frames_of(4, false);
+  EXPECT_NEAR(channel.claim(now).need.load_least, kUsualNeed.load_least, 0.005);
+}
+
+TEST_F(DetailedScene, AStreamThatSkipsPicturesKeepsToItsShareAndItsClaim) {
+  run(1s, [] {});
+  EXPECT_EQ(send_frames_of(4, true), 300);
+  EXPECT_NEAR(send_frames_of(6, true), 220, 20);
+  EXPECT_NEAR(channel.claim(now).need.load_least, kUsualNeed.load_least, 0.005);
 }
 
 TEST_F(Sharing, ForgedVideoDoesNotKeepAStreamCountedOnceItsOffersStop) {

@@ -1,6 +1,7 @@
 // The built-in encoder keeps its rate, its floor and its sharpness, and gives up detail when it must.
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <functional>
 #include <numeric>
 
@@ -96,7 +97,7 @@ Spending spending_with(const std::function<Duration(Duration)>& gap_at,
   }
   for (auto first = sent.begin(); first != sent.end(); ++first) {
     double bytes = 0;
-    for (auto each = first; each != sent.end() && each->first < first->first + 990ms; ++each)
+    for (auto each = first; each != sent.end() && each->first < first->first + 1s; ++each)
       bytes += static_cast<double>(each->second);
     spending.worst_second = std::max(spending.worst_second, bytes * 8e-6 / settings.bitrate_mbps);
     if (first->first > 1s)
@@ -161,14 +162,15 @@ TEST(TileEncoder, NorDoesASlowOneWithAHighFloor) {
   }
 }
 
-TEST(KnownBugOfRates, ASecondOvershootsAtACameraThatIsTooSlowToSkipAPicture) {
-  double worst = 0;
-  for (const Duration slow : {125ms, 150ms})
-    for (const Duration spell : {1s, 2s})
-      worst = std::max(worst, spending_with([&](Duration time) {
-                                return time / spell % 2 == 0 ? slow : 80ms;
-                              }).worst_second);
-  known_bug([&] { EXPECT_LE(worst, 1.1); });
+TEST(TileEncoder, NoSecondOvershootsAtACameraThatIsTooSlowToSkipAPicture) {
+  for (const Duration slow : {125ms, 150ms}) {
+    for (const Duration spell : {1s, 2s}) {
+      const Spending spending =
+          spending_with([&](Duration time) { return time / spell % 2 == 0 ? slow : 80ms; });
+      EXPECT_LE(spending.worst_second, 1.1);
+      EXPECT_LT(spending.longest_gap, 180ms) << "the view would be lost";
+    }
+  }
 }
 
 TEST(TileEncoder, NoSecondOfAStreamThatIsTooThinForItsPicturesOvershootsItsRate) {
@@ -193,7 +195,7 @@ TEST(TileEncoder, NoSecondOfAStreamThatIsTooThinForItsPicturesOvershootsItsRate)
 }
 
 // The grain is on odd rows, which the estimate of a picture's size does not sample.
-TEST(KnownBugOfRates, ASecondOvershootsWhenGrainThatTheEstimateMissesSetsIn) {
+TEST(TileEncoder, NoSecondOvershootsWhenGrainThatTheEstimateMissesSetsIn) {
   SeededEntropy entropy(1);
   const auto pictures = road(kSmall);
   TiledStream stream(kSmall);
@@ -209,8 +211,47 @@ TEST(KnownBugOfRates, ASecondOvershootsWhenGrainThatTheEstimateMissesSetsIn) {
     return static_cast<double>(std::reduce(sizes.begin() + first, sizes.begin() + first + 30)) /
            (30 * kSmallUsualBytes);
   };
-  EXPECT_LE(share_from(15), 1.1);
-  known_bug([&] { EXPECT_LE(share_from(18), 1.1); });
+  for (int first = 0; first <= 30; ++first) EXPECT_LE(share_from(first), 1.1) << first;
+}
+
+// Grain in the lower rows alone is met only after the frame's first tiles have left.
+TEST(TileEncoder, NoSecondOvershootsWhateverTheGrainAndTheCameraDoAndEveryFinishedFrameDecodes) {
+  int unfinished = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SeededEntropy entropy(seed);
+    const auto pictures = road(kSmall);
+    TiledStream stream(kSmall);
+    std::deque<std::pair<Duration, size_t>> second;
+    int noise = 0, top = 0;
+    for (Duration time{}; time < 6s;) {
+      if (entropy.next() % 12 == 0) {
+        stream.interval = 16ms + Duration(entropy.next() % (seed * 20'000));
+        noise = static_cast<int>(entropy.next() % 3 * 50);
+        top = static_cast<int>(entropy.next() % 150) | 1;
+      }
+      Picture picture = *pictures->read().value();
+      const Picture grainy = spoilt(picture, 1, noise, entropy);
+      for (int y = top; y < picture.height(); y += 2)
+        std::copy_n(grainy.row(0, y), picture.width(), picture.row(0, y));
+      const SentFrame frame = send(stream, picture);
+      if (!frame.pieces.empty()) stream.decode(frame);
+      unfinished += frame.pieces.empty() && !frame.bytes.empty() ? 1 : 0;
+      second.emplace_back(time += stream.interval, frame.bytes.size());
+      while (time - second.front().first >= 1s) second.pop_front();
+      double bytes = 0;
+      for (const auto& each : second) bytes += static_cast<double>(each.second);
+      ASSERT_LE(bytes * 8e-6, 1.1 * kSmall.bitrate_mbps) << seed;
+    }
+  }
+  EXPECT_GT(unfinished, 0);
+}
+
+TEST(TileEncoder, SkipsPicturesForAFullChannelButKeepsTheStreamGoing) {
+  const auto pictures = road(kSmall);
+  TiledStream stream(kSmall);
+  stream.skip_wanted = true;
+  for (int n = 0; n < 30; ++n)
+    EXPECT_EQ(send(stream, *pictures->read().value()).pieces.empty(), n % 5 != 0) << n;
 }
 
 TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {

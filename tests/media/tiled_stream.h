@@ -12,8 +12,8 @@ struct SentFrame {
   EncodedFrame encoded;
   FrameNumber number = 0;
   std::optional<FrameNumber> reference;
-  std::vector<SourceFrame> pieces;
-  Bytes bytes;  // all of those
+  std::vector<SourceFrame> pieces;  // none unless it was finished
+  Bytes bytes;                      // all that left the encoder
 };
 
 class TiledStream {
@@ -31,6 +31,7 @@ class TiledStream {
     request.receivers.bytes_wanted = small_bytes;
     request.receivers.small = small_bytes != 0;
     request.receivers.cause = small_bytes != 0 ? Narrowing::kLoss : Narrowing::kNone;
+    request.receivers.skip_wanted = skip_wanted;
     request.receivers.whole_wanted = whole_wanted;
     request.receivers.least_bytes_per_s = least_bytes_per_s;
     SentFrame sent;
@@ -44,7 +45,8 @@ class TiledStream {
                                   sent.pieces.push_back(std::move(piece));
                                 })
                        .value();
-    if (sent.encoded.bytes > 0) ++next_;
+    if (!sent.pieces.empty()) ++next_;
+    if (sent.encoded.bytes == 0) sent.pieces.clear();
     return sent;
   }
 
@@ -53,6 +55,7 @@ class TiledStream {
   }
 
   void acknowledge(const SentFrame& frame) {
+    if (frame.pieces.empty()) return;
     for (size_t receiver = 0; receiver < audience.size(); ++receiver)
       audience.deliver(receiver, frame.number, frame.reference);
   }
@@ -64,6 +67,7 @@ class TiledStream {
   std::optional<Horizon> horizon;
   double area_max = 1;
   RowWaiter await_rows;
+  bool skip_wanted = false;
   bool whole_wanted = false;
   double least_bytes_per_s = 0;
 

@@ -18,6 +18,13 @@ constexpr double kPeriodMemory = 256;
 constexpr double kSizeMemory = 128;
 constexpr double kExpectedSizeWeight = 8;
 
+// Frames are cut into packets, and so miss their time on the air by up to this share, which is let pass.
+constexpr double kExcessBorne = 0.1;
+constexpr double kExcessMemory = 32;  // pictures
+// In frames. Some may be saved for a key frame.
+constexpr double kArrearsMin = -2;
+constexpr double kArrearsMax = 4;
+
 bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
 }  // namespace
@@ -41,6 +48,8 @@ void OwnStream::note_piece(const SourceFrame& piece) {
 }
 
 void OwnStream::note_capture(Instant capture) {
+  if (capture <= last_capture_ && last_capture_ - capture < kCaptureGapMax)
+    return;  // it was held for its turn
   const Duration interval = capture - std::exchange(last_capture_, capture);
   if (interval < 1ms || interval > kCaptureGapMax) return;
   // One dropped picture must not pass for a new rate, but three odd intervals in a row do.
@@ -48,6 +57,22 @@ void OwnStream::note_capture(Instant capture) {
   const bool odd = std::abs(error_s) > period_s_ / 4;
   periods_seen_ = odd ? std::floor(periods_seen_ / 16) : std::min(periods_seen_ + 1, kPeriodMemory);
   if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
+}
+
+bool OwnStream::allow(Instant capture, size_t bytes) {
+  // A picture that is skipped for our share does not make the camera slower.
+  if (bytes > 0) note_capture(capture);
+  if (allowed_ > 0us && bytes > 0) {
+    const double excess = to_seconds(taken_) / to_seconds(allowed_) - 1;
+    arrears_ = std::clamp(arrears_ + excess - kExcessBorne, kArrearsMin, kArrearsMax);
+    excess_ += (excess - excess_) / kExcessMemory;
+  } else {
+    arrears_ = kArrearsMin;
+    excess_ = 0;
+  }
+  taken_ = 0us;
+  allowed_ = airtime_.of_frame(static_cast<double>(bytes));
+  return arrears_ < 1;
 }
 
 double OwnStream::least_frame_bytes() const {
@@ -59,6 +84,14 @@ double OwnStream::load_of(double frame_bytes) const {
 }
 
 wire::Need OwnStream::need() const {
+  wire::Need need = need_if_obedient();
+  if (arrears_ < kArrearsMax - 1 || excess_ <= kExcessBorne) return need;
+  const double taken = (1 + excess_) * to_seconds(allowed_) / period_s_ + kUpkeepLoad;
+  need.load_least = std::max(need.load_least, std::min(taken, need.load_most - kLoadStep));
+  return need;
+}
+
+wire::Need OwnStream::need_if_obedient() const {
   const double most = load_of((full_bytes_per_s_ > 0 ? full_bytes_per_s_ : usual_bytes_per_s_) * period_s_);
   // One whose usual frames are already the smallest still says that it narrows, so that it queues like any
   // other.
@@ -91,6 +124,7 @@ void OwnStream::mark(std::span<Bytes> datagrams, Instant ready, Instant now) {
     }
     const Duration airtime = airtime_.of_datagram(datagram.size());
     left -= airtime;
+    taken_ += airtime;
     turn_.end = std::max(turn_.end, now) + airtime;
     turn_.length = turn_.end - turn_.start;
     const Duration expected = header.more ? std::max(left + airtime, usual_length_ - turn_.length) : left;

@@ -18,9 +18,14 @@ class OwnStream {
   void expect_bytes_per_s(double rate);
   void note_piece(const SourceFrame& piece);
   void note_capture(Instant capture);
+  // That picture's share of the channel is so many bytes, or 0 if it has its full size. False if earlier
+  // frames have taken that share too, so that it should be skipped. If the source does not keep to its share
+  // even so, the stream claims what it really takes.
+  bool allow(Instant capture, size_t bytes);
 
   Duration period() const { return from_seconds(period_s_); }
   wire::Need need() const;
+  wire::Need need_if_obedient() const;
   // The rate at which it takes that load, or none if its full rate takes no more.
   std::optional<double> bytes_per_s_at(double load) const;
   Duration expected_length(const SourceFrame& first_piece) const;
@@ -50,6 +55,10 @@ class OwnStream {
   double usual_bytes_per_s_ = 0;
   double sizes_seen_ = 0;
   Duration usual_length_{};
+  Duration allowed_{};  // on the air, for the newest picture; 0 if it is not narrowed
+  Duration taken_{};    // since then
+  double arrears_ = 0;  // in such allowances
+  double excess_ = 0;   // the share by which frames lately exceeded them
 };
 
 }  // namespace sidelink::car

@@ -111,10 +111,13 @@ wire::Claim SharedChannel::claim(Instant now) const {
 }
 
 std::optional<double> SharedChannel::fair_bytes_per_s(Instant now) const {
+  // A source that takes more is still asked for its share, or nothing would show that it can keep to it
+  // again.
+  const wire::Need need = own_.need_if_obedient();
   // Anyone can start a rumour, so those count only as far as our own receivers report damage.
-  const double even = place_.fair_load(own_.need(), settings_.share, Hearsay::kSigned, now);
+  const double even = place_.fair_load(need, settings_.share, Hearsay::kSigned, now);
   const double repairing =
-      place_.fair_load(own_.need(), std::min(settings_.share, kRepairingShare), Hearsay::kAny, now);
+      place_.fair_load(need, std::min(settings_.share, kRepairingShare), Hearsay::kAny, now);
   const bool alone = neighbours_.count_on_air(now) + neighbours_.count_beyond(0, Hearsay::kAny, now) == 0;
   const double damage = (damaged_share_ - kDamageBorne) / (kDamageFull - kDamageBorne);
   return own_.bytes_per_s_at(std::lerp(even, repairing, alone ? 0 : std::clamp(damage, 0.0, 1.0)));

@@ -54,7 +54,8 @@ class SharedChannel {
   wire::Standing standing() const { return place_.standing(); }
   bool has_place() const { return place_.held(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
-  void note_damage(FrameNumber frame);                        // a receiver has asked for a part of it
+  bool allow(Instant capture, size_t bytes) { return own_.allow(capture, bytes); }
+  void note_damage(FrameNumber frame);  // a receiver has asked for a part of it
   // How much later a triggered camera should take its next picture, so that no frame waits. Negative: sooner.
   Duration capture_shift(Instant now) const;
   Duration period() const { return own_.period(); }

@@ -230,6 +230,7 @@ ReferenceState Sender::references(Instant capture) {
   ReferenceState state;
   state.least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy());
   narrow_to_fair_share(state, capture);
+  state.skip_wanted = !context_.channel.allow(capture, state.bytes_wanted);
   if (!begun()) return state;
   // A frame that is usually no larger than the smallest must not be asked to shrink after a dropped picture.
   const bool may_shrink =

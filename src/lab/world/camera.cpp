@@ -94,11 +94,13 @@ Result<> Camera::encode(const Footage::Order& order, RunTime in_memory) {
   Duration charge{};
   RunTime ready = in_memory;
   Result<> sent;
+  bool finished = false;
   const Result<> encoded = footage_->encode(order, [&](SourceFrame piece, double work, double rows) {
     frame.number = piece.number;
     frame.reference = piece.reference;
     frame.bytes += static_cast<uint32_t>(piece.bytes.size());
     coverage = piece.coverage;
+    finished = !piece.more;
     const Duration time = from_ms(work * context_.video.encode_ms);
     charge += time;
     ready = std::max(ready, in_memory + from_ms(rows * to_ms(context_.readout()))) + time;
@@ -110,7 +112,8 @@ Result<> Camera::encode(const Footage::Order& order, RunTime in_memory) {
   });
   if (!encoded || !sent) return encoded ? sent : encoded;
   if (frame.bytes == 0) return {};
-  pace_.learn(coverage.share(), context_.charges_codec() ? charge : context_.host.now() - began);
+  if (finished)
+    pace_.learn(coverage.share(), context_.charges_codec() ? charge : context_.host.now() - began);
 
   if (const ReferenceState& wanted = order.receivers; wanted.bytes_wanted != 0)
     context_.recorder.add(record::SizeAsked{
@@ -119,11 +122,16 @@ Result<> Camera::encode(const Footage::Order& order, RunTime in_memory) {
     const auto view = static_cast<uint32_t>(std::lround(coverage.share() * record::Narrowed::kWhole));
     context_.recorder.add(record::Narrowed{frame.at, car, frame.number, view, coverage.cause});
   }
+  // A frame that was left unfinished has no pixels, so no hash can match its own.
   if (context_.charges_codec()) {
-    return footage_->appraise().map([&](uint64_t hash) {
+    return (finished ? footage_->appraise() : Result<uint64_t>(0)).map([&](uint64_t hash) {
       frame.hash = hash;
       charged_[first].frame = frame;
     });
+  }
+  if (!finished) {
+    context_.recorder.add(frame);
+    return {};
   }
   unrecorded_ = frame;
   // A car that may be killed holds its video back until the frame is on record.

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "media/codec/quantiser.h"
-#include "media/display/display.h"
 
 namespace sidelink::media {
 namespace {
@@ -41,13 +40,12 @@ constexpr Leeway kUsual{1, 1.4, 1.7};
 constexpr double kFramesToRepay = 16;
 constexpr double kDebtMin = -1.5;
 constexpr double kDebtMax = 2.5;
+constexpr double kDebtSkippedFor = 0.5;
 constexpr double kBorrowingMax = 1.5;
-// No second may have a tenth too much, and a frame may be larger than was expected.
-constexpr double kSecondShareMax = 1.07;
-constexpr double kSqueezedSecondShareMax = 1.09;
-constexpr Duration kJitter = 10ms;         // a frame that is a second old but for this is out of the second
-constexpr double kEstimateErrorMax = 1.5;  // of the least bytes that a picture takes
-constexpr double kSqueezedShare = 0.5;     // of its size, which a frame may have even so
+constexpr double kSecondShareMax = 1.1;  // of the nominal rate
+// A frame leaves some of the second's bytes, since the next picture may come before any frame has aged out.
+constexpr double kCeilingShareAimed = 0.7;
+constexpr double kCeilingShareMax = 0.85;
 
 // A gap under this share of the usual one is no jitter. So many in a row are the camera's new rate.
 constexpr double kQuickShare = 0.7;
@@ -82,17 +80,12 @@ void Budgeter::follow(Duration gap) {
   span_ = quick ? least : interval_;
 }
 
-double Budgeter::bytes_left(double share) const {
-  double left = share * settings_.bitrate_mbps * 1e6 / 8;
-  for (const Sent& each : sent_) left -= each.bytes;
-  return left;
-}
-
 FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceState& receivers) {
   const Duration gap = capture - std::exchange(capture_last_, capture);
   follow(gap);
-  while (!sent_.empty() && capture - sent_.front().capture > 1s - std::min(span_ / 2, kJitter))
-    sent_.pop_front();
+  while (!sent_.empty() && capture - sent_.front().capture >= 1s) sent_.pop_front();
+  double ceiling = kSecondShareMax * settings_.bitrate_mbps * 1e6 / 8;
+  for (const Sent& each : sent_) ceiling -= each.bytes;
 
   usual_ = receivers.bytes_wanted == 0;
   const double wanted = usual_ ? usual_bytes() : static_cast<double>(receivers.bytes_wanted);
@@ -104,16 +97,18 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
           ? 0
           : std::min(kLeastMargin * receivers.least_bytes_per_s * to_seconds(span_), usual_bytes());
   const double allowed = std::max(wanted, least / leeway.aim);
-  const double aim = leeway.aim * allowed * (usual_ ? 1 - debt_ / kFramesToRepay : 1);
+  const double aim = leeway.aim * allowed * (usual_ ? 1 - std::min(debt_, kDebtMax) / kFramesToRepay : 1);
   const double scale = std::clamp(size.width / kModelWidth, kScaleMin, kScaleMax);
   const double floor = floor_bytes_per_s(settings_, settings_.format.size) * to_seconds(span_);
-  const double most = std::max({bytes_left(kSecondShareMax), floor, kSqueezedShare * wanted});
+  const double most = std::max(kCeilingShareAimed * ceiling, 1.0);
   return {
       .wanted = wanted,
       .aim = std::min(aim, most),
       .room = std::min(usual_ && debt_ > kBorrowingMax ? aim : leeway.room * allowed, std::max(most, aim)),
-      .limit = std::min(leeway.limit * allowed, std::max(most, aim)),
-      .floor = std::max(share * floor, strict ? std::min(floor, kStrictFloorShare * wanted) : 0),
+      .limit = std::min(leeway.limit * allowed, kCeilingShareMax * ceiling),
+      .ceiling = ceiling,
+      .floor = std::min(kCeilingShareMax * most,
+                        std::max(share * floor, strict ? std::min(floor, kStrictFloorShare * wanted) : 0)),
       .strict = strict,
       .finest = share >= kFullShareMin ? kFull
                 : strict               ? kSoftest
@@ -122,32 +117,23 @@ FrameBudget Budgeter::next(PictureSize size, Instant capture, const ReferenceSta
       .quantiser_max = quantiser_for_step(scale * std::lerp(kBandStepMax, kStepMax, share))};
 }
 
-bool Budgeter::has_room(const FrameBudget& budget) const {
-  if (sent_.empty() || budget.aim <= bytes_left(kSqueezedSecondShareMax)) return true;
-  return std::max(capture_last_ - sent_.back().capture, interval_) + interval_ > kViewLostAfter;
-}
-
-bool Budgeter::skips(double least_bytes) {
-  thin_ = least_bytes > usual_bytes();
-  if (!thin_) return false;
-  // A longer gap ends the stream, so only the limit on a second's bytes may cause one.
+bool Budgeter::skips(const ReferenceState& receivers) {
+  // A longer gap ends the stream, so only the ceiling may cause one.
   const bool due = sent_.empty() || capture_last_ - sent_.back().capture + 3 * interval_ / 2 > kCaptureGapMax;
-  if (kEstimateErrorMax * least_bytes <= bytes_left(kSecondShareMax) &&
-      (due || !usual_ || debt_ + arrears_ <= 0))
-    return false;
-  if (arrears_ >= 1)
-    --arrears_;
-  else
-    debt_ = std::max(debt_ + std::exchange(arrears_, 0) - 1, kDebtMin);
+  if (due || !(receivers.skip_wanted || (thin_ && debt_ > kDebtSkippedFor))) return false;
+  spend(0, kSoftest);
   return true;
 }
 
-void Budgeter::spend(size_t bytes) {
-  sent_.push_back({capture_last_, static_cast<double>(bytes)});
-  if (!usual_) return;
-  const double owed = debt_ + static_cast<double>(bytes) / usual_bytes() - 1;
-  debt_ = std::clamp(owed, kDebtMin, kDebtMax);
-  arrears_ = thin_ ? std::min(arrears_ + std::max(owed - kDebtMax, 0.0), settings_.format.fps) : 0;
+void Budgeter::spend(size_t bytes, Grade grade) {
+  const double frames = static_cast<double>(bytes) / usual_bytes();
+  if (bytes > 0) {
+    sent_.push_back({capture_last_, static_cast<double>(bytes)});
+    const bool oversize = grade == kSoftest && frames > 1;
+    thin_ = std::exchange(oversize_, oversize) && oversize;
+  }
+  if (usual_ || thin_)
+    debt_ = std::clamp(debt_ + frames - 1, kDebtMin, thin_ ? settings_.format.fps : kDebtMax);
 }
 
 }  // namespace sidelink::media

@@ -1,5 +1,5 @@
-// How many bytes the next frame should have, and how coarse it may be. It keeps the mean rate right although
-// single frames miss their size.
+// How many bytes the next frame should have and may have, and how coarse it may be. It keeps the mean rate
+// right although single frames miss their size, and goes only by the bytes that were really sent.
 #pragma once
 
 #include <deque>
@@ -13,8 +13,9 @@ namespace sidelink::media {
 struct FrameBudget {
   double wanted = 0;  // what was asked for, or else the usual size
   double aim = 0;
-  double room = 0;   // the frame takes a softer grade if it is expected to need more
-  double limit = 0;  // a tile is encoded again if the frame would have more
+  double room = 0;     // the frame takes a softer grade if it is expected to need more
+  double limit = 0;    // a tile is encoded again if the frame would have more
+  double ceiling = 0;  // what is left of the second's bytes. A frame that needs more is not sent
   double floor = 0;
   bool strict = false;  // every packet counts
   Grade finest = kFull;
@@ -32,15 +33,12 @@ class Budgeter {
   explicit Budgeter(const EncoderSettings& settings);
 
   FrameBudget next(PictureSize size, Instant capture, const ReferenceState& receivers);
-  void spend(size_t bytes);  // on the frame of the last budget
+  // On the frame of the last budget, even if it was not finished. It had that grade.
+  void spend(size_t bytes, Grade grade);
 
-  // Whether the stream is too thin for true pictures of that size, and has yet to make up for the last one or
-  // has no room for it in this second. The picture then counts as skipped.
-  bool skips(double least_bytes);
-
-  // Whether the second has room for the last budget's frame, which is squeezed only so far. There is always
-  // room for one without which the view would be lost.
-  bool has_room(const FrameBudget& budget) const;
+  // Whether the last budget's picture is left out, to make up for frames that could not be as small as was
+  // asked. That spreads the gaps, which the ceiling alone would gather at the end of each second.
+  bool skips(const ReferenceState& receivers);
 
   Duration interval() const { return interval_; }
 
@@ -52,7 +50,6 @@ class Budgeter {
 
   void follow(Duration gap);
   double usual_bytes() const;
-  double bytes_left(double share) const;  // of that share of the rate, in the last second
 
   EncoderSettings settings_;
   Duration interval_;  // between captures, smoothed, so that it follows the camera's rate but not its jitter
@@ -62,8 +59,8 @@ class Budgeter {
   std::deque<Sent> sent_;  // in the last second
   bool usual_ = false;     // the last budget was for a frame of the usual size
   double debt_ = 0;        // what those have had beyond it, in frames
-  bool thin_ = false;      // the last picture could not be true in that size
-  double arrears_ = 0;     // more debt, which only skipping can repay
+  bool oversize_ = false;  // the last frame was larger even at the softest grade
+  bool thin_ = false;      // and so was the one before, so it was not just a key frame
 };
 
 }  // namespace sidelink::media

@@ -79,13 +79,14 @@ Result<double> FrameEncoding::sharpest_key_bytes(double enough) {
   return bytes;
 }
 
-double FrameEncoding::plan() {
+Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceSink& sink) {
   tiles_ = tools_.planner.plan(scene_, limits_);
   planned_ = tools_.planner.settle(tiles_, limits_.budget);
-  return bytes_of(tiles_, kQuantiserMax);
-}
-
-Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceSink& sink) {
+  std::vector<double> expected;  // of the tiles up to each place
+  for (const TilePlan& tile : tiles_)
+    expected.push_back((expected.empty() ? 0 : expected.back()) + tile.bytes(planned_));
+  std::vector<SourceFrame> held;
+  const bool doubtful = std::exchange(tools_.unfinished, true);
   const bool reduced =
       std::ranges::any_of(tiles_, [](const TilePlan& each) { return each.tile.halvings > 0; });
   const Coverage coverage =
@@ -96,12 +97,21 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     if (!piece) return fail(piece.error());
     unreconstructed_[place % 2] = tiles_[place].tile;
     spent_ += static_cast<double>(piece->size());
-    SourceFrame frame = header;
+    if (spent_ > limits_.budget.ceiling) {
+      if (aside_.valid()) aside_.wait();
+      return pictures_.readout.await_all().map([] { return EncodedFrame{}; });
+    }
+    SourceFrame& frame = held.emplace_back(header);
     frame.bytes = std::move(*piece);
     frame.more = place + 1 < tiles_.size();
     frame.coverage = coverage;
-    sink(std::move(frame));
+    const bool on_course = spent_ * expected.back() <= limits_.budget.ceiling * expected[place];
+    if (frame.more && (doubtful || !on_course)) continue;
+    bytes_sent_ = static_cast<size_t>(spent_);
+    for (SourceFrame& each : held) sink(std::move(each));
+    held.clear();
   }
+  tools_.unfinished = false;
   reconstruct_sent_tile(0);
   reconstruct_sent_tile(1);
   return EncodedFrame{.coverage = coverage, .bytes = static_cast<size_t>(spent_)};

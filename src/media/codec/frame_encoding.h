@@ -1,6 +1,8 @@
 // The encoding of one frame: its tiles, two at a time if their rows have come, each tried again if the frame
-// would otherwise end over its limit or under its floor. A tile that has been handed over cannot be taken
-// back.
+// would otherwise end over its limit or under its floor.
+//
+// Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
+// frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave.
 #pragma once
 
 #include <array>
@@ -23,6 +25,9 @@ struct EncodingTools {
   std::array<Picture, 2> small_references;
   FramePlanner planner;
   std::unique_ptr<SideThread> side_thread;  // null if there is to be only one thread
+  // The last frame was not finished. So the next is held whole, or the beginnings of frames could use up
+  // every second.
+  bool unfinished = false;
 };
 
 class FrameEncoding {
@@ -41,11 +46,9 @@ class FrameEncoding {
   // The size of the whole picture's sharpest key frame. It stops encoding tiles once they have `enough`.
   Result<double> sharpest_key_bytes(double enough);
 
-  // Chooses the tiles, and gives the fewest bytes that they are expected to need.
-  double plan();
-
   // `header` has the number, reference and capture of every piece.
   Result<EncodedFrame> send(const SourceFrame& header, const PieceSink& sink);
+  size_t bytes_sent() const { return bytes_sent_; }  // also of a frame that was not finished
 
  private:
   struct Try {
@@ -71,6 +74,7 @@ class FrameEncoding {
   std::vector<TilePlan> tiles_;
   int planned_ = 0;  // the quantiser with which the tiles were expected to fit
   double spent_ = 0;
+  size_t bytes_sent_ = 0;
   // The bytes expected of the tiles whose rows have come: by the last picture, and by those rows.
   double guessed_ = 0;
   double measured_ = 0;

@@ -71,16 +71,15 @@ struct TileEncoder::State {
     const Result<bool> empty = is_empty(encoding, readout);
     if (!empty) return fail(empty.error());
     if (*empty) return EncodedFrame{.empty = true};
-    if (const double least = encoding.plan();
-        (tools.planner.grade() == kSoftest && budgeter.skips(least)) || !budgeter.has_room(budget))
-      return readout.await_all().map([] { return EncodedFrame{}; });
+    if (budgeter.skips(request.receivers)) return readout.await_all().map([] { return EncodedFrame{}; });
 
-    const SourceFrame header{.number = number++, .reference = reference, .capture = request.capture};
+    const SourceFrame header{.number = number, .reference = reference, .capture = request.capture};
     Result<EncodedFrame> frame = encoding.send(header, sink);
-    if (!frame) return frame;
+    budgeter.spend(encoding.bytes_sent(), tools.planner.grade());
+    if (encoding.bytes_sent() > 0) ++number;
+    if (!frame || frame->bytes == 0) return frame;
     references.keep(header.number, reference);
     reference_planner.sent(header.number, reference, request.capture);
-    budgeter.spend(frame->bytes);
     if (static_cast<double>(frame->bytes) < budget.floor) vouched_for = 0;
     return frame;
   }

@@ -31,7 +31,7 @@ struct EncodedFrame {
   // handed over, and no number was used.
   bool empty = false;
   Coverage coverage;
-  size_t bytes = 0;  // 0 also if the stream is too thin for every picture, and this one was skipped
+  size_t bytes = 0;  // 0 also if there was no room for it, so that it was skipped or left unfinished
 };
 
 // Gets a frame's pieces in order, on the caller's thread. All but the last have `more` set.
@@ -44,7 +44,8 @@ class TileEncoder {
 
   SourceInfo info() const;
 
-  // Numbers go up by one with each frame. An error can follow some of a frame's pieces.
+  // Numbers go up by one with each frame that is begun. It may lack its last pieces, with or without an
+  // error.
   Result<EncodedFrame> encode(const Picture& picture, const EncodeRequest& request, const PieceSink& sink);
 
   // It learns from each picture that is encoded with no horizon given. Give it the others too.

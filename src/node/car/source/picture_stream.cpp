@@ -83,6 +83,11 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
   if (empty_)
     withhold({SenderTrouble::kEmptyPicture,
               "withheld a picture that is too empty to show a road, as from a covered lens"});
+  else if (encoded->bytes == 0 && receivers->skip_wanted)
+    feed_.note_problem(
+        "the radio channel is too full for a true picture of this scene in every frame, so pictures are "
+        "skipped",
+        SenderTrouble::kNone);
   else if (encoded->bytes == 0)
     feed_.note_problem("bitrate_mbps is too low for a true picture in every frame, so pictures are skipped",
                        SenderTrouble::kNone);
