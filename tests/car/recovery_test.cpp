@@ -143,6 +143,33 @@ TEST_F(Recovery, NoRepairIsSentLateAsTheSendersSlowWayDownBecomesASlowWayUp) {
   EXPECT_GT(trip->repairs.size(), 50);
 }
 
+// A probe whose answer is held up is answered again, and either copy may reach the receiver first.
+TEST_F(Recovery, NoGrantRunsAheadOfTheRelaysClockWhileTheSendersLegJitters) {
+  size_t uploads = 0;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    trip.emplace(Plan{.seed = seed});
+    SeededEntropy draw(seed);
+    lose_a_packet_of_every(5);
+    trip->extra_delay = [&](const Datagram& datagram) {
+      if (datagram.kind() == Kind::kUpload) {
+        const wire::Grant grant =
+            wire::parse_upload(wire::parse_cellular(datagram.bytes).value().body).value().grant;
+        EXPECT_LE(grant.sent - wire::stamp(trip->now()), 0us) << seed;
+      }
+      if (goes_down(datagram, kSender)) return Duration(20ms);
+      return Duration(datagram.kind() == Kind::kAnswerUp && draw.next() % 2 == 0 ? draw.next() % 1'000'000
+                                                                                 : 0);
+    };
+    trip->drops = [&](const Datagram& datagram) {
+      return datagram.kind() == Kind::kProbeUp && draw.next() % 4 != 0;
+    };
+    trip->run(3s);
+    uploads += trip->sent[Kind::kUpload];
+    EXPECT_THAT(trip->violations(), IsEmpty()) << seed;
+  }
+  EXPECT_GT(uploads, 200);
+}
+
 // Repairs do not cross a receiver's uplink, but its tries come to each relay after the sender's first call.
 TEST_F(Recovery, AReceiverWithASlowUplinkFollowsItsStream) {
   for (const Duration slower : {45ms, 150ms}) {

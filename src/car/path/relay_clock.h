@@ -23,8 +23,9 @@ class RelayClock {
 
   void observe(wire::ClockSample reply) { bound_.observe(reply); }
 
-  // The reply was to a message that we sent at `asked`, and that the relay held for so long.
-  void observe_trip(Instant asked, bool of_answers, wire::ClockSample reply, Duration held) {
+  // The reply was to a message that we sent at `asked`, and that the relay held for so long. An attach
+  // has no `counter`.
+  void observe_trip(Instant asked, std::optional<uint32_t> counter, wire::ClockSample reply, Duration held) {
     if (bound_.is_refuted_by(wire::stamp(asked), reply.sent)) {
       bound_.reset(reply);
       uplinks_.clear();
@@ -32,7 +33,7 @@ class RelayClock {
     if (held >= wire::kHeldMax) return;
     uplinks_.push_back({asked, reply.sent + -held});
     while (asked - uplinks_.front().sent > kFailoverMax) uplinks_.pop_front();
-    if (of_answers && asked == timed_.sent && !timed_.at_relay) timed_.at_relay = uplinks_.back().arrived;
+    if (counter && counter == timed_.counter && !timed_.at_relay) timed_.at_relay = uplinks_.back().arrived;
     conclude();
   }
 
@@ -45,7 +46,9 @@ class RelayClock {
   }
 
   // That answer has just been sent, in a message that asks for a reply.
-  void time_answer(const wire::Answer& answer, Instant now) { timed_ = {answer.car, answer.echo, now}; }
+  void time_answer(const wire::Answer& answer, uint32_t counter) {
+    timed_ = {answer.car, answer.echo, counter};
+  }
   void note_arrival(CarId car, uint16_t number, Instant arrived) {
     if (car != timed_.car || number != timed_.number) return;
     timed_.at_receiver = arrived;
@@ -60,7 +63,7 @@ class RelayClock {
   struct Timed {
     CarId car{};
     std::optional<uint16_t> number;
-    Instant sent = kNever;
+    std::optional<uint32_t> counter;
     std::optional<wire::Stamp> at_relay;
     Instant at_receiver = kNever;
   };

@@ -227,7 +227,8 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery, uint64_t 
     if (echoed->reply_paid > billed) delivery.overpaid = static_cast<int64_t>(echoed->reply_paid - billed);
   }
   if (reply.status) {
-    session.clock.observe_trip(delivery.asked, echoed->kind == Kind::kAnswerUp,
+    session.clock.observe_trip(delivery.asked,
+                               echoed->kind == Kind::kAttach ? std::nullopt : std::optional(echoed->number),
                                {reply.status->sent, wire::stamp(delivery.arrived)}, reply.held);
   }
   sent_.erase(echoed);

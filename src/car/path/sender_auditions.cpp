@@ -107,7 +107,8 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
 
 void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
   auditions_.note_arrival(car, number, arrived);
-  if (session(relay_) != nullptr) link_.sessions().clock_at(place(relay_)).note_arrival(car, number, arrived);
+  if (session(relay_) != nullptr && timed_ == std::pair(car, number))
+    link_.sessions().clock_at(place(relay_)).note_arrival(car, number, arrived);
   if (!auditions_.open().empty()) wakeup_ = now;
 }
 

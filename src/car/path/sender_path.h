@@ -107,7 +107,6 @@ class SenderPath {
     Instant reminded = kLongAgo;
     Instant due = kLongAgo;  // a call from then on should find its next probe
     Instant answered = kLongAgo;
-    std::optional<uint32_t> answered_counter;
     std::optional<std::pair<uint32_t, Instant>> owed;  // an unanswered probe's counter, and when it was left
     bool trying = false;                               // its last probe was a try
     Grant oldest, newest;                              // of the repairs that it has not confirmed
@@ -192,6 +191,9 @@ class SenderPath {
   const double nominal_;
   RelaySearch search_{link_, stream_};
   std::map<CarId, Peer> peers_;
+  // A receiver cannot say which answer to a probe has come, so only a sole answer times the relay's clock.
+  std::map<WriterId, uint32_t> unanswered_from_;  // the counters of each receiver's run
+  std::optional<std::pair<CarId, uint16_t>> timed_;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
   Trouble trouble_ = Trouble::kSilent;
   bool astray_ = false;  // a receiver is ill served, whatever worse trouble there is

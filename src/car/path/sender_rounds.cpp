@@ -30,22 +30,30 @@ bool SenderPath::post_answers(SiteId site, const wire::Answers& answers, int64_t
   wire::UpMessage message;
   message.heartbeat.reply_wanted = reply_wanted;
   message.answers = answers;
-  return link_.post({place(site), budget_, kept}, message, now);
+  if (!link_.post({place(site), budget_, kept}, message, now)) return false;
+  const auto is_timed = [&](const wire::Answer& each) {
+    return each.echo && timed_ == std::pair(each.car, *each.echo);
+  };
+  if (std::ranges::any_of(answers, is_timed)) timed_.reset();
+  return true;
 }
 
 bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
-  // A probe that is answered again may have had the first answer, so that one is not timed.
   const auto timed = std::ranges::find_if(answers, [&](const wire::Answer& answer) {
     const Peer& peer = peers_.at(answer.car);
-    return session(relay_) != nullptr && peer.answered_counter != peer.owed->first &&
+    return session(relay_) != nullptr && peer.owed->first >= unanswered_from_[peer.news.writer] &&
            peer.news.lateness.answer < kFrameDeadline &&
            session(relay_)->clock.is_early_for(peer.news.lateness.answer);
   });
   if (!post_answers(relay_, answers, kept_from_rounds(), now, timed != answers.end())) return false;
-  if (timed != answers.end()) link_.sessions().clock_at(place(relay_)).time_answer(*timed, now);
+  if (timed != answers.end()) {
+    link_.sessions().clock_at(place(relay_)).time_answer(*timed, session(relay_)->channel.counter() - 1);
+    timed_ = {timed->car, *timed->echo};
+  }
   for (const wire::Answer& answer : answers) {
     Peer& peer = peers_.at(answer.car);
-    peer.answered_counter = std::exchange(peer.owed, std::nullopt)->first;
+    uint32_t& from = unanswered_from_[peer.news.writer];
+    from = std::max(from, std::exchange(peer.owed, std::nullopt)->first + 1);
     peer.answered = wakeup_ = now;
     peer.due = now + answer.probe_gap + gathering_time();
   }

@@ -188,10 +188,7 @@ void SenderPath::move_to(SiteId site, Duration took, Instant now) {
   search_.note_entered(site);
   for (auto& [car, peer] : peers_) {
     if (leaving && peer.news.blind) tell({.car = car, .elsewhere = site}, now);
-    peer = {.news = peer.news,
-            .seats = std::move(peer.seats),
-            .missed_since = now,
-            .answered_counter = peer.answered_counter};
+    peer = {.news = peer.news, .seats = std::move(peer.seats), .missed_since = now};
   }
   if (is_race(trouble_) || !link_.in_reach(link_.home(), serving_)) serving_ = site;
   relay_ = site;
