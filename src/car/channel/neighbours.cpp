@@ -210,6 +210,16 @@ bool Neighbours::is_silent(const Neighbour& neighbour, Instant now) const {
   return now - std::max(last_news(neighbour), neighbour.rumoured_at) >= kUnusedMax && !is_deaf(now);
 }
 
+Instant Neighbours::last_vacated(Instant now) const {
+  Instant last = kLongAgo;
+  for (const Neighbour& each : all_) {
+    if (each.keeps_place(now) && !is_silent(each, now)) continue;
+    const Instant sent = each.has_place() ? last_news(each) : std::max(each.overheard_at, each.reported_at);
+    last = std::max(last, std::max(sent, each.rumoured_at) + kUnusedMax);
+  }
+  return last;
+}
+
 // Several streams that were heard well fell silent together, and nothing has been heard since.
 bool Neighbours::is_deaf(Instant now) const {
   Instant newest = kLongAgo;

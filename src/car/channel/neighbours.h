@@ -85,6 +85,7 @@ class Neighbours {
   std::span<const Neighbour> all() const { return all_; }
   // For so long that its place is free. None is if we seem to have gone deaf.
   bool is_silent(const Neighbour& neighbour, Instant now) const;
+  Instant last_vacated(Instant now) const;  // the latest at which one of them may have left its place
   size_t count_on_air(Instant now) const;
   int count_strangers(Instant now) const;  // streams whose video is heard, but no offer of a place
   uint64_t bits_on_air(Instant now) const;

@@ -166,9 +166,11 @@ void Place::note_wanted(const wire::Need& need, Instant now) {
     cautious_since_ = std::min(cautious_since_, now);
     return;
   }
+  // Whoever still waits has had the room for longer than we have looked for it.
+  const Instant vacated = std::max({since_, listening_since_, neighbours_.last_vacated(now)});
   become(Standing::kWaiting, now);
   since_ = waiting_since;
-  review_wait(need, 0us, now);
+  review_wait(need, 0us, vacated, now);
   cautious_since_ = kNever;
 }
 
@@ -178,7 +180,7 @@ void Place::note_used(StreamId stream, Instant now) {
   waited_since_.reset();
 }
 
-void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant now) {
+void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant vacated, Instant now) {
   int places = places_free(need, now);
   room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
   if (places > 0 && now - room_since_ < kStrangersHeeded) places -= neighbours_.count_strangers(now);
@@ -190,7 +192,8 @@ void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant now
       if (each.waits(now)) room_since_ = kNever;  // The room was that stream's.
       return;
     }
-    if (now - each.offered_at >= kListTrusted && now - room_since_ >= kFirstRefusalUnheard) continue;
+    if (now - each.offered_at >= kListTrusted && now - std::min(room_since_, vacated) >= kFirstRefusalUnheard)
+      continue;
     if (each.waits(now) && is_older(each, now))
       ahead += has_waited_too_long(each.since, now) ? size_in_places(each, need) : 1;
   }
@@ -242,7 +245,7 @@ bool Place::must_make_way(const wire::Need& need, Instant now) {
 
 void Place::review(const wire::Need& need, Instant now) {
   if (standing_ == Standing::kWaiting) {
-    if (now - wanted_at_ <= kWantedFor) return review_wait(need, kRoomLasts, now);
+    if (now - wanted_at_ <= kWantedFor) return review_wait(need, kRoomLasts, kNever, now);
     const Instant waiting_since = since_;
     become(Standing::kIdle, now);
     lapsed_since_ = waiting_since;

@@ -48,7 +48,7 @@ class Place {
   bool is_overdue(Instant now) const;
   bool would_harm(const Neighbour& other, const wire::Need& need, Instant now) const;
   bool is_unsettled(const wire::Need& need, int places, Instant now) const;
-  void review_wait(const wire::Need& need, Duration room_lasts, Instant now);
+  void review_wait(const wire::Need& need, Duration room_lasts, Instant vacated, Instant now);
   int places_wanted_by(const Neighbour& waiting, const wire::Need& need, Instant now) const;
   bool goes_first(const Neighbour& yielding, bool overfull, Instant now) const;
   bool must_make_way(const wire::Need& need, Instant now);
