@@ -53,7 +53,8 @@ Action define(CLI::App& app) {
       ->capture_default_str();
   app.require_subcommand(0, 1);
   const std::vector<LedgerAction> actions{add_reconcile(app, *options), add_close(app, *options),
-                                          add_backup(app, *options), add_restore(app, *options)};
+                                          add_backup(app, *options), add_restore(app, *options),
+                                          add_doubt(app, *options)};
 
   // A filter that is meant for the bill would quietly make a backup or a comparison partial.
   for (const LedgerAction& action : actions)

@@ -2,6 +2,7 @@
 #include "cli/ledger_options.h"
 #include "ledger/query/sections.h"
 #include "ledger/query/silent_sites.h"
+#include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/restore.h"
 #include "wire/city_file.h"
@@ -19,13 +20,18 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   if (!client) return fail(client.error());
   SilentSites silent;
   const auto connect = [&] { return silent.asking_last(client->ask()); };
-  const Result<> sure = check_before_backup(client->layout(), connect(), witnesses_of(options.city), *filter);
+  const Witnesses witnesses = witnesses_of(options.city);
+  Witness witness(witnesses, client->layout(), *filter);
+  const Result<> sure = witness.vouch(connect()).and_then([&] {
+    return check_against_archives(client->layout(), *filter, witnesses.archives, connect(), kShardThreads);
+  });
   if (!sure && has_period(*filter)) return unsure(sure.error());
   Result<> read;
-  const Result<size_t> count = write_backup(
-      out,
-      [&](const RowSink& take) { return read = read_sections(client->layout(), *filter, connect(), take); },
-      *filter);
+  const auto copy = [&](const RowSink& take) {
+    read = read_sections(client->layout(), *filter, connect(), take);
+    return read.and_then([&] { return take(witness.unrecorded_losses()); });
+  };
+  const Result<size_t> count = write_backup(out, copy, *filter);
   if (!read) return unsure(read.error());
   if (!count) return fail(count.error());
   fmt::print("{}: {} rows\n", out, *count);

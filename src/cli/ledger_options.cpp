@@ -29,22 +29,18 @@ struct Source {
 Result<int> read_and_use(const Source& source, const Filter& filter, const Grouping& grouping,
                          const BillUse& use) {
   WholeBill bill{BillSpool(grouping)};
-  EarlierBills earlier(source.witnesses.bills_seen, filter);
-  const bool whole_shards = BillsSeen::covers_shards(filter);
-  Grouping finer = grouping;
-  if (whole_shards) finer.car = finer.day = true;
+  Witness witness(source.witnesses, source.layout, filter);
   Result<> kept;
   const auto keep = [&](const std::vector<BillLine>& lines) {
-    for (const BillLine& line : lines) {
-      if (whole_shards) earlier.add(line);
-    }
     return kept = kept.and_then([&] { return bill.lines.add(lines); });
   };
+  // Disks may go or return while the bill is read, so the stamps must be there both before and after.
   const auto read = [&] {
     const auto& [layout, ask, threads, is_file, witnesses, doubt] = source;
     Result<> done = check_against_archives(layout, filter, witnesses.archives, ask, threads);
-    if (done) done = read_bill_in_slices(layout, filter, finer, ask, keep, threads);
-    return done ? earlier.read(layout, ask, threads, whole_shards) : done;
+    if (done) done = witness.look(ask);
+    if (done) done = read_bill_in_slices(layout, filter, grouping, ask, keep, threads);
+    return done ? witness.look_and_stamp(ask) : done;
   };
   const Result<Doubts> doubts = read_with_doubts(source.layout, filter, source.ask, source.threads, read);
   if (!kept) return fail(kept.error());
@@ -52,11 +48,9 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
   bill.warning = source.doubt.empty() ? doubts->warning() : source.doubt;
-  if (bill.warning.empty()) bill.warning = earlier.warning();
-  if (bill.warning.empty()) {
-    earlier.note_as_sure();
-    return use(bill);
-  }
+  if (!doubts->endless && !witness.warning().empty())
+    bill.warning += (bill.warning.empty() ? "" : "; ") + witness.warning();
+  if (bill.warning.empty()) return use(bill);
   fmt::print(stderr, "sidelink: the ledger cannot be sure: {}\n", bill.warning);
   return use(bill).map([](int code) { return code == kExitOk ? kExitFailed : code; });
 }

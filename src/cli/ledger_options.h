@@ -30,6 +30,7 @@ LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& options);
 LedgerAction add_close(CLI::App& parent, LedgerOptions& options);
 LedgerAction add_backup(CLI::App& parent, LedgerOptions& options);
 LedgerAction add_restore(CLI::App& parent, LedgerOptions& options);
+LedgerAction add_doubt(CLI::App& parent, LedgerOptions& options);
 
 CLI::App* add_action(CLI::App& app, const char* name, const char* summary, const char* example);
 void add_city(CLI::App& app, LedgerOptions& options);

@@ -21,11 +21,11 @@ struct Options {
   double timeout_s = 3;
 };
 
-// Empty if it has the operator's. A relay of 0.4.0 gives only the version.
+// Empty if it has the operator's.
 std::string how_city_differs(const node::RelayStatus& status, const wire::City& city,
                              const std::string& digest) {
-  if (status.city_digest.empty() ? status.city_version == city.version : status.city_digest == digest)
-    return {};
+  if (status.city_digest == digest) return {};
+  if (status.city_digest.empty()) return "it runs a release before 0.5.0, which is refused; upgrade it";
   const char* how = "it has a different city file of the same version";
   if (status.city_version < city.version) how = "it has an older city file";
   if (status.city_version > city.version || status.city_records > city.trust.revocation_version())

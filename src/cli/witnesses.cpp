@@ -1,63 +1,19 @@
 #include "cli/witnesses.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "fleet/folder_change.h"
-#include "ledger/billing/statement.h"
-#include "ledger/service/query_client.h"
+#include "ledger/query/doubts.h"
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/folder.h"
-#include "node/io/clock.h"
 
 namespace sidelink::cli {
 
 using namespace ledger;
 
-namespace {
-
-constexpr int kTriesMax = 4;
-
-Day today() { return day_of(node::Clock().wall()); }
-
-std::string describe(const std::map<Day, uint64_t>& lacking, const std::filesystem::path& bills_seen) {
-  uint64_t total = 0;
-  for (const auto& [day, bytes] : lacking) total += bytes;
-  return fmt::format(
-      "the relays lack at least {} bytes that an earlier bill had, from {} on. Disks were lost or put back, "
-      "so restore a later backup. If there is none, or {} is another city's, move that file away",
-      total, to_string(lacking.begin()->first), bills_seen.string());
-}
-
-std::string describe_unread(const Error& error) {
-  return fmt::format("the earlier bills cannot be compared: {}. Mend that, or move the file away",
-                     error.message);
-}
-
-Result<> check_with_earlier_bills(const Layout& layout, const AskSite& ask,
-                                  const std::filesystem::path& bills_seen, const Filter& filter) {
-  const Result<BillsSeen> earlier = BillsSeen::load(bills_seen);
-  if (!earlier) return fail("the ledger cannot be sure: {}", describe_unread(earlier.error()));
-  const auto find = [&](Shard shard) {
-    Result<std::map<Day, uint64_t>> found;
-    // Another run may close these days while they are read.
-    for (int tries = 0; tries < kTriesMax && (tries == 0 || !found); ++tries)
-      found = earlier->find_shortfall(today(), layout, filter, shard, ask);
-    return found;
-  };
-  std::map<Day, uint64_t> lacking;
-  const auto keep = [&](const std::map<Day, uint64_t>& found) {
-    for (const auto& [day, bytes] : found) lacking[day] += bytes;
-  };
-  return gather_shards(filter, kShardThreads, find, keep).and_then([&] {
-    return lacking.empty() ? Result<>()
-                           : fail("the ledger cannot be sure: {}", describe(lacking, bills_seen));
-  });
-}
-
-}  // namespace
-
 Witnesses witnesses_of(const std::filesystem::path& city_file) {
-  constexpr const char* kName = "bills-seen.txt";
+  constexpr const char* kName = "stamps-seen";
   const std::filesystem::path folder = folder_of(city_file);
   if (std::error_code error; !std::filesystem::equivalent(folder, "/etc/sidelink", error))
     return {folder / "archive", folder / kName};
@@ -66,34 +22,82 @@ Witnesses witnesses_of(const std::filesystem::path& city_file) {
   return {archives, archives / kName};
 }
 
-Result<> EarlierBills::read(const Layout& layout, const AskSite& ask, size_t threads, bool added) {
-  if (path_.empty() || !earlier_) return {};
-  return (added ? Result<>() : seen_.read_totals(layout, filter_, ask, threads)).and_then([&] {
-    return seen_.read_details(*earlier_, today(), layout, filter_, ask, threads);
+Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
+    : path_(witnesses.stamps),
+      layout_(std::move(layout)),
+      filter_(std::move(filter)),
+      seen_(path_.empty() ? StampsSeen() : StampsSeen::load(path_)) {}
+
+Result<> Witness::visit(const AskSite& ask, Stamping stamping) {
+  if (path_.empty() || !seen_) return {};
+  std::mutex mutex;
+  return for_each_shard(filter_, kShardThreads, [&](Shard shard) {
+    return seen_->look(layout_, shard, ask).map([&](const StampsSeen::Look& look) {
+      const bool stamps = stamping >= (look.lost.rows().empty() ? Stamping::kWholeShards : Stamping::kAll);
+      const Result<> stamped = stamps ? seen_->stamp(layout_, look, ask) : Result<>();
+      const std::scoped_lock lock(mutex);
+      if (!stamped) stamped_ = stamped;
+      if (look.doubts(filter_.day_first, filter_.day_last)) lost_[shard] = look.lost;
+    });
   });
 }
 
-std::string EarlierBills::warning() const {
-  if (!earlier_) return describe_unread(earlier_.error());
-  const std::map<Day, uint64_t> lacking = seen_.shortfall(*earlier_, filter_);
-  return lacking.empty() ? "" : describe(lacking, path_);
+// Several commands may run at once.
+Result<> Witness::save() const {
+  return fleet::lock_folder(path_.parent_path())
+      .and_then([&](const Descriptor&) { return seen_->save(); })
+      .and_then([&] { return stamped_; });
 }
 
-// Several bills may be made at once. One that cannot be noted is right all the same.
-void EarlierBills::note_as_sure() const {
-  if (path_.empty()) return;
-  const Result<> saved =
-      fleet::lock_folder(path_.parent_path()).and_then([&](const Descriptor&) { return seen_.save(path_); });
-  if (!saved)
-    fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
-               saved.error().message);
-}
-
-Result<> check_before_backup(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
-                             const Filter& days) {
-  return check_with_earlier_bills(layout, ask, witnesses.bills_seen, days).and_then([&] {
-    return check_against_archives(layout, days, witnesses.archives, ask, kShardThreads);
+// A bill that leaves no stamp is right all the same.
+Result<> Witness::look_and_stamp(const AskSite& ask) {
+  if (path_.empty() || !seen_) return {};
+  if (access(path_.parent_path().c_str(), W_OK) != 0) {
+    const std::string cause = last_error();
+    stamped_ = fail("{}: {}", path_.parent_path().string(), cause);
+  }
+  return visit(ask, stamped_ ? Stamping::kWholeShards : Stamping::kNone).map([&] {
+    if (const Result<> saved = save(); !saved)
+      fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
+                 saved.error().message);
   });
+}
+
+std::string Witness::warning() const {
+  if (!seen_)
+    return fmt::format("the earlier bills cannot be compared: {}. Mend that, or move the file away",
+                       seen_.error().message);
+  if (lost_.empty()) return {};
+  return fmt::format(
+      "{} shards lack the stamps that an earlier bill had, so disks were lost or put back, and no backup has "
+      "what came after it. Bring those disks back if you can, or move {} away if it is another city's. {}",
+      lost_.size(), path_.string(), kNameTheLastDay);
+}
+
+Result<> Witness::vouch(const AskSite& ask) {
+  if (Result<> looked = look_and_stamp(ask); !looked) return looked;
+  for (auto shard = lost_.begin(); shard != lost_.end();) {
+    const Result<Losses> recorded = read_losses(layout_, shard->first, ask);
+    if (!recorded) return fail(recorded.error());
+    const std::set<Loss> made_up = recorded->made_up(layout_);
+    const auto is_endless = [&](const Loss& loss) {
+      return !made_up.contains(loss) && !recorded->last_day(loss);
+    };
+    shard = std::ranges::any_of(recorded->all(), is_endless) ? lost_.erase(shard) : std::next(shard);
+  }
+  return warning().empty() ? Result<>() : fail("the ledger cannot be sure: {}", warning());
+}
+
+std::vector<Row> Witness::unrecorded_losses() const {
+  std::vector<Row> rows;
+  for (const auto& [shard, lost] : lost_) std::ranges::copy(lost.rows(), std::back_inserter(rows));
+  return rows;
+}
+
+Result<> Witness::give_up_missing_stamps(const AskSite& ask) {
+  if (!seen_) return fail("{}", warning());
+  const Result<> visited = visit(ask, Stamping::kAll);
+  return save().and_then([&] { return visited; });
 }
 
 Result<> check_before_close(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
@@ -102,7 +106,7 @@ Result<> check_before_close(const Layout& layout, const AskSite& ask, const Witn
   return (std::filesystem::equivalent(archives, witnesses.archives, error)
               ? Result<>()
               : check_archives_restored(layout, witnesses.archives, ask, kShardThreads))
-      .and_then([&] { return check_with_earlier_bills(layout, ask, witnesses.bills_seen, days); });
+      .and_then([&] { return Witness(witnesses, layout, days).vouch(ask); });
 }
 
 }  // namespace sidelink::cli

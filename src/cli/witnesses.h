@@ -1,39 +1,49 @@
 // What this machine has seen of the ledger, and which no relay's disk can take with it.
 #pragma once
 
-#include "ledger/billing/bills_seen.h"
+#include "ledger/billing/stamps_seen.h"
 
 namespace sidelink::cli {
 
 struct Witnesses {
-  std::filesystem::path archives;    // their folder
-  std::filesystem::path bills_seen;  // see ledger/billing/bills_seen.h
+  std::filesystem::path archives;  // their folder
+  std::filesystem::path stamps;    // see ledger/billing/stamps_seen.h
 };
 Witnesses witnesses_of(const std::filesystem::path& city_file);
 
-// Compares one bill with those that this machine has seen. With no path, it has seen none and notes none.
-class EarlierBills {
+// One command's use of this machine's stamps, for the shards and days of a filter. With no path, it has none
+// and leaves none. The calls fail if the relays cannot be read.
+class Witness {
  public:
-  EarlierBills(std::filesystem::path path, const ledger::Filter& filter)
-      : path_(std::move(path)), filter_(filter), earlier_(ledger::BillsSeen::load(path_)) {}
+  Witness(const Witnesses& witnesses, ledger::Layout layout, ledger::Filter filter);
 
-  void add(const ledger::BillLine& line) { seen_.add(line); }
-  // `added`: add() has had the whole shards' bill, by car and day.
-  Result<> read(const ledger::Layout& layout, const ledger::AskSite& ask, size_t threads, bool added);
-  std::string warning() const;  // empty if they show no loss
-  void note_as_sure() const;
+  Result<> look(const ledger::AskSite& ask) { return visit(ask, Stamping::kNone); }
+  Result<> look_and_stamp(const ledger::AskSite& ask);
+  std::string warning() const;  // empty if no look has put those days in doubt
+
+  // Before a backup or a close, whose results outlast the warning. It stamps too, and fails if those days are
+  // in a doubt of which the ledger has no record.
+  Result<> vouch(const ledger::AskSite& ask);
+  std::vector<ledger::Row> unrecorded_losses() const;
+
+  // Records in the ledger each loss that it finds, for good.
+  Result<> give_up_missing_stamps(const ledger::AskSite& ask);
 
  private:
-  std::filesystem::path path_;
-  ledger::Filter filter_;
-  Result<ledger::BillsSeen> earlier_;
-  ledger::BillsSeen seen_;
+  enum class Stamping : uint8_t { kNone, kWholeShards, kAll };
+
+  Result<> visit(const ledger::AskSite& ask, Stamping stamping);
+  Result<> save() const;
+
+  const std::filesystem::path path_;
+  const ledger::Layout layout_;
+  const ledger::Filter filter_;
+  Result<ledger::StampsSeen> seen_;
+  std::map<ledger::Shard, ledger::Losses> lost_;  // as far as it touches those days
+  Result<> stamped_;
 };
 
-// A backup cannot carry the doubt of this machine's witnesses, and a statement stands for good. So these fail
-// if the witnesses show that the relays lack bytes of those days, or if that cannot be found out.
-Result<> check_before_backup(const ledger::Layout& layout, const ledger::AskSite& ask,
-                             const Witnesses& witnesses, const ledger::Filter& days);
+// Fails if the witnesses show that the relays lack bytes of those days, or if that cannot be found out.
 // `archives` is the folder that the close writes to, and checks by itself.
 Result<> check_before_close(const ledger::Layout& layout, const ledger::AskSite& ask,
                             const Witnesses& witnesses, const ledger::Filter& days,

@@ -24,10 +24,7 @@ const StoreJob kListAll{.kind = Kind::kList, .listing = {kEverything[0], Level::
 class Homes {
  public:
   // The sites that are `added` start with the others, on empty disks.
-  // One that is `old` greets as 0.4.0 does if it starts with a damaged outbox, or beside a file that was once
-  // set aside.
-  Homes(size_t count, size_t damaged, size_t added = 0, SiteId old = kNoSite)
-      : layout_(first_sites(count + added)), old_(old) {
+  Homes(size_t count, size_t damaged, size_t added = 0) : layout_(first_sites(count + added)) {
     for (size_t i = 0; i < count; ++i) {
       OpenStore store(folder(i));
       store.run({.kind = Kind::kCopy, .rows = rows});
@@ -37,8 +34,7 @@ class Homes {
                change_membership({.record = {.held = ~ShardSet()}}, Layout(first_sites(count))).value()});
     }
     for (size_t i = 0; i < damaged; ++i) flip_a_total(folder(i) / "ledger.db");
-    for (size_t i = 0; i < damaged && (added > 0 || old != kNoSite); ++i)
-      overwrite(folder(i) / "ledger.db", 0, "not a database");
+    for (size_t i = 0; i < damaged && added > 0; ++i) overwrite(folder(i) / "ledger.db", 0, "not a database");
     for (size_t i = 0; i < count + added; ++i)
       replicas.push_back(Replica::start(site(i), layout_, *stores.emplace_back(folder(i)), entropy_).value());
   }
@@ -54,7 +50,7 @@ class Homes {
       for (size_t i = 0; i < replicas.size(); ++i) {
         replicas[i]->tick(now);
         for (const Outgoing& message : replicas[i]->take_messages())
-          replicas[raw(message.to)]->receive(site(i), as_sent(site(i), message), now);
+          replicas[raw(message.to)]->receive(site(i), message.bytes, now);
         const auto answer = replicas[i]->answer(
             {.layout = layout_.fingerprint(), .shard = rows[0].key.shard(), .want = Question::Want::kRows});
         ASSERT_TRUE(!answer || (!answer->rows.empty() && answer->rows.front() == rows.front()));
@@ -63,20 +59,8 @@ class Homes {
   }
 
  private:
-  Bytes as_sent(SiteId from, const Outgoing& outgoing) const {
-    if (from != old_ && outgoing.to != old_) return outgoing.bytes;
-    Message message = decode(outgoing.bytes).value();
-    if (auto* hello = std::get_if<Hello>(&message.body)) {
-      hello->takes_more = false;
-      hello->disk_lost |= from == old_ && !hello->caught_up.all();
-      hello->filled |= from == old_;
-    }
-    return encode(message);
-  }
-
   const ScratchFolder folder_;
   const Layout layout_;
-  const SiteId old_;
   SeededEntropy entropy_{1};
 
  public:
@@ -102,18 +86,6 @@ TEST(Damage, TwoFilesAreRebuiltWhileASiteIsAdded) {
     return std::ranges::all_of(homes.replicas, [](const auto& each) { return each->status().ready(); });
   });
   EXPECT_TRUE(homes.set_aside(0) && homes.set_aside(1));
-}
-
-TEST(Damage, NoFileGoesOnTheWordOfAnOldRelayThatIsDamagedToo) {
-  Homes homes(3, 2, 0, site(1));
-  homes.run_until([&] { return homes.now >= Instant{8s}; });
-  EXPECT_FALSE(homes.set_aside(0));
-}
-
-TEST(Damage, AFileIsRebuiltThoughASoundOldRelayCallsItsDiskLost) {
-  Homes homes(3, 1, 0, site(1));
-  homes.run_until([&] { return homes.replicas[0]->status().ready(); });
-  EXPECT_TRUE(homes.set_aside(0));
 }
 
 // A home with a damaged file is such a source.
@@ -292,8 +264,9 @@ TEST(Damage, AFileThatWasSetAsideLongAgoSaysNothingOfThePresentOne) {
   OpenStore store(folder.path());
   SeededEntropy entropy(1);
   const auto replica = Replica::start(site(0), Layout(first_sites(3)), *store, entropy).value();
-  replica->tick({});
-  EXPECT_FALSE(std::get<Hello>(decode(replica->take_messages().at(0).bytes)->body).disk_lost);
+  replica->receive(site(1), encode(Message{0, Incarnation{1}, Hello{}}), {});
+  const Hello reply = std::get<Hello>(decode(replica->take_messages().at(0).bytes).value().body);
+  EXPECT_TRUE(reply.more.value().claim.held.all());
 }
 
 TEST(Damage, AFileThatIsPutBackOrDeletedUnderItsStoreAnswersNothingAndIsOpenedAsOneThatHoldsNothing) {

@@ -22,20 +22,6 @@ TEST_F(KnownBug, BytesSinceTheLastBackupAreMissedWithoutAWordWhenEveryDiskIsLost
   known_bug([&] { EXPECT_TRUE(total(0, 0).billed.up == 100 || !warning.empty()); });
 }
 
-TEST_F(KnownBug, ALossIsDatedTooEarlyIfEveryHomeRestartsWithASlowClock) {
-  city_.run_for(1s);
-  for (const size_t i : {3, 4}) cut_off(city_, site(i), true);
-  city_.wall = day(1);
-  save({count(1, Side::kCar, 100, 0)});
-  city_.wall = day(-3);
-  for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
-  for (const size_t i : {3, 4}) ASSERT_TRUE(city_.start(site(i)));
-  city_.links.clear();
-  city_.run_for(45s);
-  const Doubts doubts = read_doubts(layout_, {day(1), day(1), kCar}, city_.ask()).value();
-  known_bug([&] { EXPECT_FALSE(doubts.losses.empty()); });
-}
-
 TEST_F(KnownBug, TwoRelaysThatRestartOnFullDisksKeepAThirdFromCatchingUp) {
   for (const size_t i : {0, 1}) {
     ASSERT_TRUE(city_.start(site(i)));
@@ -56,7 +42,8 @@ TEST_F(KnownBug, AHomeThatCannotReadItsFileSlowsAnothersRestart) {
   city_.rewrite_hello = [&](SiteId from, SiteId to, Hello& hello) {
     if (to != site(2)) return;
     newest = std::max(newest, hello.known);
-    if (from == site(1)) hello = {.known = newest, .caught_up = hello.caught_up, .takes_more = false};
+    if (from == site(1))
+      hello = {.known = newest, .caught_up = hello.caught_up, .more = Hello::More{{~ShardSet()}}};
   };
   city_.run_for(5s);
   ASSERT_TRUE(city_.start(site(2)));

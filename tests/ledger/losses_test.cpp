@@ -1,4 +1,4 @@
-// Whether a loss past the cover is noticed and rightly dated, and whether its doubt ends for good.
+// Whether a loss past the cover is noticed, that no clock dates it, and whether its doubt ends for good.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "support/known_bug.h"
@@ -9,6 +9,17 @@ namespace {
 
 bool in_doubt(const ModelCity& city, const std::vector<SiteId>& sites, const Filter& filter = {.car = kCar}) {
   return !read_doubts(Layout(sites), filter, city.ask()).value().losses.empty();
+}
+
+// Every later day is in doubt too, until an operator has named that one.
+void expect_doubt_until_named(ModelCity& city, const std::vector<SiteId>& sites, int last) {
+  for (const int on : {last, last + 1, 999})
+    EXPECT_TRUE(in_doubt(city, sites, {day(on), day(on), kCar})) << on;
+  for (size_t shard = 0; shard < kShards; ++shard)
+    ASSERT_TRUE(name_last_day(Layout(sites), shard, day(last), {}, city.ask()));
+  city.run_for(15s);
+  EXPECT_TRUE(in_doubt(city, sites, {day(last), day(last), kCar}));
+  EXPECT_FALSE(in_doubt(city, sites, {day(last + 1), day(999)}));
 }
 
 void accept_loss(ModelCity& city, const std::vector<SiteId>& missing) {
@@ -53,7 +64,7 @@ TEST(LossDates, TwoWrongClocksOfFiveNeitherHideALossNorStretchIt) {
       city.nodes[id].replica->set_clock([&](Instant) { return WallTime{day(wrong_by)}; });
     city.run_for(45s);
     EXPECT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar}));
-    EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+    expect_doubt_until_named(city, first_sites(5), 0);
   }
 }
 
@@ -72,7 +83,7 @@ TEST(LossDates, ALossReachesTheDayOnWhichItsDisksWereLastSeenHoweverSlowTheClock
     ASSERT_TRUE(comes_up(city, 5s));
     for (int second = 0; second < 30; ++second, city.run_for(1s))
       ASSERT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar})) << second;
-    EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+    expect_doubt_until_named(city, first_sites(5), 0);
   }
 }
 
@@ -96,7 +107,7 @@ TEST(LossDates, ALossReachesADayThatBeganAfterItsDisksWereLastHeard) {
   ASSERT_TRUE(comes_up(city, 5s));
   for (int second = 0; second < 30; ++second, city.run_for(1s))
     ASSERT_TRUE(in_doubt(city, first_sites(5), {day(1), day(1), kCar})) << second;
-  EXPECT_FALSE(in_doubt(city, first_sites(5), {day(2), day(999), kCar}));
+  expect_doubt_until_named(city, first_sites(5), 1);
 }
 
 void set_clock(ModelCity& city, SiteId id, WallTime time) {
@@ -123,7 +134,7 @@ TEST(LossDates, OneSurvivorWithARightClockIsEnoughThoughItHasRestarted) {
     lose_a_day_among_slow_clocks(city, first_sites(slow));
     for (int second = 0; second < 30; ++second, city.run_for(1s))
       ASSERT_TRUE(in_doubt(city, first_sites(5), {day(1), day(1), kCar})) << second;
-    EXPECT_FALSE(in_doubt(city, first_sites(5), {day(2), day(999), kCar}));
+    expect_doubt_until_named(city, first_sites(5), 1);
   }
 }
 
@@ -159,7 +170,7 @@ TEST(LossDates, NorDoesOneThatSlipsBackOnceTheOthersAreRight) {
   EXPECT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar}));
 }
 
-TEST(KnownBugOfLossDates, ASurvivorThatStartsSlowAfterAPowerCutMovesALossBack) {
+TEST(LossDates, ASurvivorThatStartsSlowAfterAPowerCutMovesNoLossBack) {
   ModelCity city(5, 1);
   lose_a_day_and_set_the_clocks_right(city);
   city.wall = day(8);
@@ -171,10 +182,10 @@ TEST(KnownBugOfLossDates, ASurvivorThatStartsSlowAfterAPowerCutMovesALossBack) {
   city.run_for(10s);
   city.links.clear();
   city.run_for(60s);
-  known_bug([&] { EXPECT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar})); });
+  EXPECT_TRUE(in_doubt(city, first_sites(5), {day(5), day(5), kCar}));
 }
 
-TEST(KnownBugOfLossDates, AFastClockInABareMajorityDatesAnAcceptedLoss) {
+TEST(LossDates, AFastClockInABareMajorityStretchesNoAcceptedLoss) {
   ModelCity city(4, 1);
   ASSERT_TRUE(comes_up(city));
   set_clock(city, site(0), day(400));
@@ -186,10 +197,10 @@ TEST(KnownBugOfLossDates, AFastClockInABareMajorityDatesAnAcceptedLoss) {
   set_clock(city, site(0), city.wall + 1min);
   city.run_for(90s);
   EXPECT_TRUE(in_doubt(city, first_sites(4), {day(0), day(0), kCar}));
-  known_bug([&] { EXPECT_FALSE(in_doubt(city, first_sites(4), {day(30), day(30), kCar})); });
+  expect_doubt_until_named(city, first_sites(4), 0);
 }
 
-TEST(LossDates, ASurvivorsFastClockStretchesALossOnlyUntilItIsSetRight) {
+TEST(LossDates, ASurvivorsFastClockStretchesNoLoss) {
   ModelCity city(5, 1);
   ASSERT_TRUE(comes_up(city));
   set_clock(city, site(4), day(200));
@@ -200,7 +211,7 @@ TEST(LossDates, ASurvivorsFastClockStretchesALossOnlyUntilItIsSetRight) {
   set_clock(city, site(4), city.wall + 1min);
   city.run_for(60s);
   EXPECT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar}));
-  EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+  expect_doubt_until_named(city, first_sites(5), 0);
 }
 
 TEST(LossDates, AFastSurvivorThatIsSetRightOrRetiredStretchesNoLossOfAShardThatItHasLeft) {
@@ -219,11 +230,11 @@ TEST(LossDates, AFastSurvivorThatIsSetRightOrRetiredStretchesNoLossOfAShardThatI
     if (!retired) set_clock(city, site(4), city.wall);
     city.run_for(90s);
     EXPECT_TRUE(in_doubt(city, sites, {day(0), day(0)}));
-    EXPECT_FALSE(in_doubt(city, sites, {day(1), day(999)})) << retired;
+    expect_doubt_until_named(city, sites, 0);
   }
 }
 
-TEST(KnownBugOfLossDates, SlowClocksPrevailOnceTheSurvivorWithTheRightOneIsRetired) {
+TEST(LossDates, SlowClocksEndNoDoubtOnceTheSurvivorWithTheRightOneIsRetired) {
   ModelCity city(5, 1);
   lose_a_day_among_slow_clocks(city, first_sites(4));
   city.run_for(5s);
@@ -231,7 +242,7 @@ TEST(KnownBugOfLossDates, SlowClocksPrevailOnceTheSurvivorWithTheRightOneIsRetir
   give_file(city, first_sites(4));
   for (const SiteId id : first_sites(4)) set_clock(city, id, day(0) + 1h);
   city.run_for(60s);
-  known_bug([&] { EXPECT_TRUE(in_doubt(city, first_sites(4), {day(1), day(1), kCar})); });
+  EXPECT_TRUE(in_doubt(city, first_sites(4), {day(1), day(1), kCar}));
 }
 
 TEST(LossDates, ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss) {
@@ -243,7 +254,7 @@ TEST(LossDates, ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss) {
   for (const SiteId id : first_sites(3)) restart_empty(city, id);
   city.run_for(30s);
   EXPECT_TRUE(in_doubt(city, first_sites(5), {day(0), day(0), kCar}));
-  EXPECT_FALSE(in_doubt(city, first_sites(5), {day(1), day(999), kCar}));
+  expect_doubt_until_named(city, first_sites(5), 0);
 }
 
 // Its former shards still count its disk as lost, so nobody may take it for mended.

@@ -65,7 +65,7 @@ TEST(LostDisks, ADiskIsLostIfAnEarlierLifeWasSeenWithMore) {
 
 TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
   const Incarnation lost = incarnation_after({}, 500);
-  const Losses losses({accepted_row(0, SiteId{1}, kClockUnsetBefore, lost, 1)});
+  const Losses losses(accepted_rows(0, SiteId{1}, kClockUnsetBefore, lost, {1}));
   const SiteIncarnation back{SiteId{1}, incarnation_after(lost, 0)};
   EXPECT_EQ(losses.returns(back, std::array{lost}).size(), 1);
   for (const uint64_t other : {499, 501})
@@ -74,8 +74,7 @@ TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
 
 TEST(LostDisks, TheRecordIsReadAsItWasWritten) {
   DiskRecord record{SiteId{3}, ShardSet(5) << 200, Incarnation{7}, Incarnation{8}};
-  record.seen[SiteId{1}] = {{{Incarnation{4}, 5}, ShardSet(6)},
-                            {{Incarnation{1}, 2}, ShardSet(3), WallTime{9s}}};
+  record.seen[SiteId{1}] = {{{Incarnation{4}, 5}, ShardSet(6)}, {{Incarnation{1}, 2}, ShardSet(3)}};
   record.unwitnessed = {{{Incarnation{5}, 6}, Incarnation{7}, ShardSet(1)}};
   record.lives = {Incarnation{7}, Incarnation{8}};
   for (const DiskRecord& each : {record, DiskRecord{}})

@@ -4,7 +4,6 @@
 #include "ledger/query/late_entries.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/whole_reads.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -200,11 +199,24 @@ TEST_F(Version4, AnArchiveWithAdjustmentsIsNotBlamedForLackingTheDayBefore) {
   EXPECT_EQ(read_doubts(lone_layout(), {}, open_backup(archive).value())->warning(), "");
 }
 
-struct KnownBugOfVersion4 : Version4 {};
+TEST_F(Version4, AFileAnswersOnlyForTheDaysThatItHolds) {
+  const auto january = [](unsigned number) {
+    return Day{std::chrono::year{2027} / 1 / std::chrono::day{number}};
+  };
+  const auto answers = [&](const char* name, const Filter& filter) {
+    const auto bill = bill_from_backup(folder_ / name, filter, {});
+    EXPECT_THAT(bill ? "holds only" : bill.error().message, testing::HasSubstr("holds only"));
+    return bill.has_value();
+  };
+  for (const Filter& other : {Filter{january(7), january(7)}, Filter{january(8), january(9)},
+                              Filter{.day_first = january(7)}, Filter{.day_last = january(31)}})
+    EXPECT_FALSE(answers("archive.db", other));
+  EXPECT_TRUE(answers("archive.db", {january(8), january(8)}));
+  const Filter all = narrow_to_backup(folder_ / "archive.db", {}).value();
+  EXPECT_EQ(std::pair(all.day_first, all.day_last), std::pair(january(8), january(8)));
 
-TEST_F(KnownBugOfVersion4, AnArchiveAnswersForDaysThatItDoesNotHold) {
-  const Day other{std::chrono::year{2027} / 1 / 7};
-  known_bug([&] { EXPECT_FALSE(bill_from_backup(folder_ / "archive.db", {other, other}, {})); });
+  EXPECT_TRUE(answers("backup.db", {january(7), january(9)}));
+  for (const unsigned other : {6, 10}) EXPECT_FALSE(answers("backup.db", {january(other), january(other)}));
 }
 
 TEST_F(Version4, ARestoredArchiveGetsTheManifestsThatItLacks) {

@@ -41,6 +41,9 @@ class Restoring : public Closing {
   Doubts doubts(int first, int last) {
     return read_doubts(layout_, {day(first), day(last), kCar}, city_.ask()).value();
   }
+  void name_the_day(int last, std::optional<Day> instead_of = {}) {
+    ASSERT_TRUE(name_last_day(layout_, kShard, day(last), instead_of, city_.ask()).value());
+  }
   Connect connect() {
     return [this] {
       return [this](SiteId home, const Question& question) {
@@ -269,9 +272,23 @@ TEST_F(Restoring, ALossTouchesOnlyTheDaysThatWereOpenAndHadBegun) {
   city_.run_for(45s);
   city_.wall += 1s;
   close_now(-1);
+  name_the_day(0);
   for (const int on : {-2, -1, 1}) EXPECT_THAT(doubts(on, on).losses, Not(IsEmpty())) << on;
   for (const int on : {-3, 0, 2}) EXPECT_THAT(doubts(on, on).losses, IsEmpty()) << on;
   EXPECT_THAT(doubts(-3, 9).warning(), HasSubstr("(site 0, site 1, site 2)"));
+}
+
+TEST_F(Restoring, ALossIsNotHiddenThoughEveryHomeRestartsWithASlowClock) {
+  city_.run_for(1s);
+  for (const size_t i : {3, 4}) cut_off(city_, site(i), true);
+  city_.wall = day(1);
+  save({count(1, Side::kCar, 100, 0)});
+  city_.wall = day(-3);
+  for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
+  for (const size_t i : {3, 4}) ASSERT_TRUE(city_.start(site(i)));
+  city_.links.clear();
+  city_.run_for(45s);
+  EXPECT_THAT(doubts(1, 1).losses, Not(IsEmpty()));
 }
 
 TEST_F(Restoring, OneWrongClockNeitherHidesALossNorStretchesIt) {
@@ -284,6 +301,7 @@ TEST_F(Restoring, OneWrongClockNeitherHidesALossNorStretchesIt) {
     EXPECT_THAT(doubts(0, 0).losses, Not(IsEmpty()));
     city_.run_for(45s);
     EXPECT_THAT(doubts(0, 0).losses, Not(IsEmpty()));
+    name_the_day(0);
     EXPECT_THAT(doubts(1, 999).losses, IsEmpty());
   }
 }
@@ -340,11 +358,13 @@ TEST_F(Restoring, AnArchiveFromBeforeALossEndsTheDoubtAboutItsDay) {
   EXPECT_EQ(total(0, 0).billed.up, 50);
 }
 
-TEST_F(Restoring, ALossWithoutADateTouchesEveryDayUntilRelaysHaveDatedIt) {
+TEST_F(Restoring, ALossWithoutADateTouchesEveryDayUntilItsLastIsNamed) {
   const Row of_an_earlier_release{marked_key(kShard, Section::kLosses, {.number = 2}), 1};
   ASSERT_TRUE(write_rows(layout_, kShard, std::array{of_an_earlier_release}, city_.ask()));
   EXPECT_THAT(doubts(9, 9).losses, Not(IsEmpty()));
   city_.run_for(25s);
+  EXPECT_THAT(doubts(9, 9).warning(), HasSubstr("ledger doubt --until"));
+  name_the_day(0);
   EXPECT_THAT(doubts(9, 9).losses, IsEmpty());
   EXPECT_THAT(doubts(0, 0).warning(), HasSubstr("covers (site 2)"));
 }
@@ -380,6 +400,7 @@ TEST_F(Restoring, ACopyOfTheDayAfterOneThatWasClosedEarlyHasTheDoubtOfALoss) {
   for (const size_t i : {0, 1, 2}) restart_empty(city_, site(i));
   ASSERT_TRUE(comes_up(city_, 5s));
   city_.run_for(45s);
+  name_the_day(0);
   back_up("period.db", {day(1), day(5)});
   std::filesystem::create_directory(folder_ / "archive");
   ASSERT_TRUE(close_and_archive(layout_, day(1), day(5), folder_ / "archive/day.db", connect(), day(2)));
@@ -389,15 +410,30 @@ TEST_F(Restoring, ACopyOfTheDayAfterOneThatWasClosedEarlyHasTheDoubtOfALoss) {
   }
 }
 
-TEST_F(Restoring, NothingIsClosedUntilALossHasADate) {
+TEST_F(Restoring, ADayThatIsClosedAfterALossStaysInDoubtWhateverTheClosersClock) {
+  city_.wall = day(500);
+  close_now(0);
   ASSERT_TRUE(write_rows(layout_, kShard, std::array{emptied_row(kShard, site(2), 1)}, city_.ask()));
-  const auto close_day = [&] {
-    return close_and_archive(layout_, day(0), day(0), folder_ / "day.db", connect());
-  };
-  EXPECT_FALSE(close_day());
-  city_.run_for(45s);
-  EXPECT_TRUE(close_day());
-  EXPECT_LT(read_closed_days(layout_, kShard, city_.ask()).value().state(day(0)).manifest->made, day(1));
+  city_.wall = day(-500);
+  for (const int on : {1, 3}) close_now(on);
+  name_the_day(2);
+  for (const int on : {2, 4, 5}) close_now(on);
+  for (const int on : {1, 2}) EXPECT_THAT(doubts(on, on).losses, Not(IsEmpty())) << on;
+  for (const int on : {0, 3, 4, 5}) EXPECT_THAT(doubts(on, on).losses, IsEmpty()) << on;
+
+  name_the_day(4, day(2));
+  for (const int on : {3, 4}) EXPECT_THAT(doubts(on, on).losses, Not(IsEmpty())) << on;
+  EXPECT_THAT(doubts(5, 999).losses, IsEmpty());
+}
+
+TEST_F(Restoring, TheLastDayOfOneLossIsNotThatOfTheNext) {
+  for (const int on : {1, 5}) {
+    ASSERT_TRUE(write_rows(layout_, kShard, std::array{emptied_row(kShard, site(2), on)}, city_.ask()));
+    EXPECT_THAT(doubts(on + 1, 999).losses, testing::SizeIs(1));
+    name_the_day(on);
+    EXPECT_THAT(doubts(on, on).losses, testing::SizeIs(1));
+    EXPECT_THAT(doubts(on + 1, 999).losses, IsEmpty());
+  }
 }
 
 TEST_F(Restoring, ABackupThatOverlapsACloseHasThatDayOpen) {

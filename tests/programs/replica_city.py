@@ -76,7 +76,7 @@ class ReplicaCity(FleetTest):
         return subprocess.run([SIDELINK, "status"], cwd=self.folder, capture_output=True, text=True).stdout
 
     def await_sure(self, *only: str) -> None:
-        """Homes date a loss, and copy a returned disk, in rounds of 10 s."""
+        """Homes copy a returned disk in rounds of 10 s."""
         deadline = time.monotonic() + 150
         while subprocess.run([SIDELINK, "ledger", *only], cwd=self.folder, capture_output=True).returncode:
             self.assertLess(time.monotonic(), deadline)

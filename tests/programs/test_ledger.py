@@ -92,6 +92,8 @@ class LedgerTest(FleetTest):
         for site in range(3):
             self.sidelink("ledger", "restore", "backup.db", f"--site={site}", f"--data=data/relay-{site}")
         self.start_again()
+        self.assertIn("lack the stamps", self.sidelink("ledger", "--format=json", expect=1))
+        (self.folder / "stamps-seen").unlink()  # no car has driven since the backup
         self.assertEqual(self.bill(), bill)
 
     def test_reconcile_lists_the_sim_that_differs(self) -> None:

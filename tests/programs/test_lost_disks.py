@@ -41,3 +41,21 @@ class LostDisksTest(ReplicaCity):
         self.await_ready([relay.start() for relay in self.relays[:3]])
         bill = json.loads(self.sidelink("ledger", "--format", "json", expect=1))
         self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
+        today, tomorrow = (time.strftime("%F", time.gmtime(time.time() + ahead)) for ahead in (0, DAY_S))
+        self.sidelink("ledger", f"--day={tomorrow}", expect=1)
+        self.sidelink("ledger", "doubt", f"--until={today}")
+        self.sidelink("ledger", f"--day={tomorrow}")
+        self.sidelink("ledger", f"--day={today}", expect=1)
+        self.sidelink("ledger", "doubt", f"--until={tomorrow}", f"--instead-of={today}")
+        self.sidelink("ledger", f"--day={tomorrow}", expect=1)
+
+    def test_a_relay_is_not_ready_while_its_cars_bytes_cannot_be_saved(self) -> None:
+        self.found(5)
+        for relay in self.relays[2:]:
+            relay.stop(signal.SIGKILL)
+        self.start_cars()
+        until("it says so", lambda: "site 1: its cars' bytes cannot be saved" in self.status())
+        self.assertFalse(self.relays[1].ready())
+        for relay in self.relays[2:]:
+            relay.start()
+        self.await_ready(self.relays)

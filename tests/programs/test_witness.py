@@ -1,6 +1,7 @@
 """What the operator's commands say of losses that no relay can see or mend."""
 
 import fcntl
+import json
 import os
 import re
 import shutil
@@ -27,7 +28,7 @@ class WitnessTest(FleetTest):
             relay.start()
         until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
 
-    def test_a_bill_that_is_lower_than_one_seen_here_before_is_unsure_until_a_restore(self) -> None:
+    def test_a_bill_that_is_lower_than_one_seen_here_before_is_unsure_and_no_restore_ends_that(self) -> None:
         cars = [self.loopback_car(1, GENERATED).start(), self.loopback_car(2, watching(1)).start()]
         until("a car is billed", lambda: self.billed("--car", "1"))
         for car in cars:
@@ -46,12 +47,30 @@ class WitnessTest(FleetTest):
             relay.stop()
             self.sidelink("ledger", "restore", "backup.db", f"--site={site}", f"--data=data/relay-{site}")
         self.start_again()
+        self.assertGreaterEqual(self.lower_bound(), billed)
+
+    def lower_bound(self, *options: str) -> int:
+        return int(json.loads(self.sidelink("ledger", "--format=json", *options, expect=1))["total"]["bytes"])
+
+    def test_disks_that_return_end_the_doubt(self) -> None:
+        self.drive()
+        billed = self.billed()
+        for relay in self.relays:
+            relay.stop()
+        (self.folder / "data").rename(self.folder / "unmounted")
+        self.start_again()
+        self.assert_unsure()
+        for relay in self.relays:
+            relay.stop()
+        shutil.rmtree(self.folder / "data")
+        (self.folder / "unmounted").rename(self.folder / "data")
+        self.start_again()
         self.assertGreaterEqual(self.billed(), billed)
 
     def drive(self, until_billed_over: int = 0) -> None:
         """It asks from another folder, so the fleet's own has seen no bill."""
         shutil.copytree(self.folder, other := self.folder.with_name("other"), ignore=OWN, dirs_exist_ok=True)
-        (other / "bills-seen.txt").unlink(missing_ok=True)
+        (other / "stamps-seen").unlink(missing_ok=True)
         city = f"--city={other}/city.toml"
         before = [max(self.billed(city, f"--car={car}"), until_billed_over) for car in (1, 2)]
         cars = [self.loopback_car(1, GENERATED), self.loopback_car(2, watching(1))]
@@ -95,15 +114,18 @@ class WitnessTest(FleetTest):
         self.assert_unsure("--car=1")
 
     def test_a_later_day_hides_no_loss_from_any_bill(self) -> None:
-        self.go_to(TO_NOON)
+        day = self.go_to(TO_NOON)
         self.drive()
         self.billed()
         self.restore(lose_disks=True)
         later = self.go_to(TO_NOON + DAY_S)
         self.drive()
-        self.assertGreater(self.billed(f"--day={later}"), 0)
-        for only in ("--car=1", "--site=0"):
+        for only in ("--car=1", "--site=0", f"--day={later}"):
             self.assert_unsure(only)
+        self.sidelink("ledger", "doubt", f"--until={day}")
+        self.assertGreater(self.billed(f"--day={later}"), 0)
+        for only in ("--car=1", "--site=0", "--city=../other/city.toml"):
+            self.assertIn("disks were lost", self.sidelink("ledger", "--format=json", only, expect=1))
 
     def test_a_day_that_is_known_to_be_short_is_neither_closed_nor_backed_up_as_sure(self) -> None:
         day = self.go_to(TO_NOON)
@@ -113,21 +135,27 @@ class WitnessTest(FleetTest):
         billed = self.billed()
         self.sidelink("ledger", "backup", "later.db")
         self.restore("older.db", lose_disks=True)
-        self.go_to(TO_NOON + 3 * DAY_S)
+        today = self.go_to(TO_NOON + 3 * DAY_S)
         self.sidelink("ledger", "close", "--older-than=1", expect=1)
         self.sidelink("ledger", "backup", "day.db", f"--day={day}", expect=1)
         self.assertFalse((self.folder / "day.db").exists())
         self.sidelink("ledger", "backup", "all.db", expect=1)
         self.assertTrue((self.folder / "all.db").exists())
+        self.assertLess(self.lower_bound("--backup=all.db"), billed)
         self.restore("later.db")
+        self.sidelink("ledger", "close", "--older-than=1", expect=1)
+        for wrong in ("2099-01-01", day[:7], "1999-01-01"):
+            self.sidelink("ledger", "doubt", f"--until={wrong}", expect=2)
+        self.assertIn("In 256 shards", self.sidelink("ledger", "doubt", f"--until={day}"))
         self.sidelink("ledger", "close", "--older-than=1")
-        self.assertGreaterEqual(self.billed(f"--day={day}"), billed)
+        self.assertGreaterEqual(self.lower_bound(f"--day={day}"), billed)
+        self.sidelink("ledger", f"--day={today}")
 
     def test_the_citys_archives_are_heeded_by_a_backup_and_by_a_close_elsewhere(self) -> None:
         day = self.go_to(TO_NOON)
         self.drive()
         self.sidelink("ledger", "close", day, "--early")
-        (self.folder / "bills-seen.txt").unlink()
+        (self.folder / "stamps-seen").unlink()
         self.restore(lose_disks=True)
         self.sidelink("ledger", "backup", "day.db", f"--day={day}", expect=1)
         self.sidelink("ledger", "close", day, "--early", "--archive=elsewhere", expect=1)
@@ -150,7 +178,7 @@ class WitnessTest(FleetTest):
         day = self.go_to(TO_NOON)
         self.drive()
         self.billed()
-        (seen := self.folder / "bills-seen.txt").rename(kept := self.folder / "kept")
+        (seen := self.folder / "stamps-seen").rename(kept := self.folder / "kept")
         seen.mkdir()  # not even root can read it
         self.assertIn("cannot be compared", self.sidelink("ledger", "--format=json", expect=1))
         self.sidelink("ledger", "backup", "day.db", f"--day={day}", expect=1)
@@ -192,10 +220,10 @@ class WitnessTest(FleetTest):
                 waits = re.compile(rf"-> FLOCK +\S+ +WRITE {bill.pid} ")
                 locks = Path("/proc/locks")
                 until("it waits", lambda: bill.poll() is not None or waits.search(locks.read_text()))
-                self.assertFalse((self.folder / "bills-seen.txt").exists())
+                self.assertFalse((self.folder / "stamps-seen").exists())
             finally:
                 os.close(folder)
-        self.assertTrue((self.folder / "bills-seen.txt").exists())
+        self.assertTrue((self.folder / "stamps-seen").exists())
 
     def test_recover_refuses_to_leave_a_shard_without_a_majority(self) -> None:
         for relay in self.relays[1:]:

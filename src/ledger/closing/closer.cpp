@@ -3,6 +3,7 @@
 #include <set>
 
 #include "ledger/query/late_entries.h"
+#include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
 #include "ledger/query/packing.h"
 #include "ledger/query/read.h"
@@ -73,7 +74,16 @@ class Attempt {
       }
       if (!ready) return ready;
     }
-    return {};
+    return note_losses();
+  }
+
+  // After the entries were read, because a home records a loss before it answers for what is left.
+  Result<> note_losses() const {
+    std::vector<Day> days(proposals_.size());
+    std::ranges::transform(proposals_, days.begin(), &Proposal::day);
+    return read_losses(layout_, shard_, ask_).and_then([&](const Losses& losses) {
+      return write_rows(layout_, shard_, losses.still_open(days, known_), ask_);
+    });
   }
 
   // Two days that are closed at once could both take in the undated entries. Each closer writes its claim

@@ -14,8 +14,9 @@ bool is_late(const RowKey& entry, const ClosedDays& days) {
 void Sweeper::note_written(const RowKey& key) {
   const Shard shard = key.shard();
   if (key.section() == Section::kBallots) ballots_changed_.set(shard);
-  if (key.section() == Section::kEntries ? closed_[shard] && is_late(key, *closed_[shard])
-                                         : key.section() != Section::kStandings)
+  if (key.section() == Section::kEntries
+          ? closed_[shard] && is_late(key, *closed_[shard])
+          : key.section() != Section::kStandings && key.section() != Section::kLosses)
     due_.set(shard);
 }
 

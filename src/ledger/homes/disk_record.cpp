@@ -4,10 +4,11 @@ namespace sidelink::ledger {
 
 namespace {
 
-// The later time is not kept, or a clock that was once fast would stay so.
+// For each site, format 5 has room for two readings of its clock, which nothing uses.
+using Unused = uint64_t;
+
 Sighting joined(const Sighting& known, const Sighting& other) {
-  const bool newer = other.stamp >= known.stamp && other.time != WallTime{};
-  return {std::max(known.stamp, other.stamp), known.shards | other.shards, newer ? other.time : known.time};
+  return {std::max(known.stamp, other.stamp), known.shards | other.shards};
 }
 
 }  // namespace
@@ -31,7 +32,7 @@ Sighting Sightings::before(Incarnation life) const {
 }
 
 ShardSet Sightings::lost_by(Incarnation life, const Claim& claim) const {
-  const auto [reached, had, time] = before(life);
+  const auto [reached, had] = before(life);
   return claim.at_start < reached ? (had | claim.held) & ~claim.regained : had & ~claim.held;
 }
 
@@ -41,12 +42,6 @@ void put_stamp(ByteWriter& out, const Stamp& stamp) {
 }
 
 Stamp get_stamp(ByteReader& in) { return {in.get<Incarnation>(), in.get<uint64_t>()}; }
-
-void put_time(ByteWriter& out, WallTime time) {
-  out.put(static_cast<uint32_t>(time.time_since_epoch().count()));
-}
-
-WallTime get_time(ByteReader& in) { return WallTime{std::chrono::seconds(in.get<uint32_t>())}; }
 
 Bytes encode(const DiskRecord& record) {
   Bytes bytes;
@@ -65,9 +60,7 @@ Bytes encode(const DiskRecord& record) {
     }
   }
   out.put(kNoSite);
-  for (const auto& [site, sightings] : record.seen) {
-    for (const Sighting* sighting : {&sightings.newest, &sightings.earlier}) put_time(out, sighting->time);
-  }
+  for (size_t i = 0; i < record.seen.size(); ++i) out.put(Unused{});
   out.put(record.whole_since);
   for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
   for (const Start& start : record.unwitnessed) {
@@ -91,10 +84,7 @@ DiskRecord decode_disk_record(ByteReader in) {
     if (site == kNoSite) break;
     record.seen[site] = {{get_stamp(in), get_shards(in)}, {get_stamp(in), get_shards(in)}};
   }
-  for (auto& [site, sightings] : record.seen) {
-    for (Sighting* sighting : {&sightings.newest, &sightings.earlier})
-      sighting->time = in.remaining() > 0 ? get_time(in) : WallTime{};
-  }
+  for (size_t i = 0; i < record.seen.size(); ++i) in.get<Unused>();
   record.whole_since = in.remaining() > 0 ? in.get<Incarnation>() : record.held_since;
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
   while (in.remaining() >= sizeof(Stamp)) {

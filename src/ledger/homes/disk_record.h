@@ -9,7 +9,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/time.h"
 #include "ledger/homes/incarnation.h"
 #include "ledger/homes/shards.h"
 
@@ -34,7 +33,6 @@ struct Claim {
 struct Sighting {
   Stamp stamp;
   ShardSet shards;  // that had caught up
-  WallTime time{};  // by that site's clock, when it was last seen with this stamp
 
   friend bool operator==(const Sighting&, const Sighting&) = default;
 };
@@ -85,8 +83,6 @@ struct DiskRecord {
 
 void put_stamp(ByteWriter& out, const Stamp& stamp);
 Stamp get_stamp(ByteReader& in);
-void put_time(ByteWriter& out, WallTime time);
-WallTime get_time(ByteReader& in);
 Bytes encode(const DiskRecord& record);
 DiskRecord decode_disk_record(ByteReader in);
 

@@ -125,6 +125,7 @@ std::optional<Layout> Membership::previous_layout() const {
 void Membership::finish_change() {
   previous.clear();
   previous_homes.clear();
+  joined_from.reset();
 }
 
 Bytes encode_details(const Membership& membership) {
@@ -149,6 +150,23 @@ bool decode_details(ByteReader& in, Membership& membership) {
   return in.remaining() == 0;
 }
 
+void convert_old_record(Membership& membership, SiteId self) {
+  DiskRecord& record = membership.record;
+  if (record.held.none() || record.caught_up_in != Incarnation{} || membership.current.empty()) return;
+  // A site that is new in an unfinished change may have held nothing yet.
+  const Layout layout =
+      membership.previous_layout().value_or(Layout(membership.current, membership.current_homes));
+  // Nothing says how far the others had come, so only one that is emptied shows.
+  constexpr Stamp kLowest{Incarnation{1}};
+  for (const auto& [site, life] : membership.incarnations) {
+    if (site == self) {
+      record.caught_up_in = life;
+    } else {
+      record.seen[site].add({kLowest, layout.shards_of(site)});
+    }
+  }
+}
+
 Result<Membership> change_membership(const Membership& known, const Layout& next) {
   if (!next.crowded_domain().empty()) {
     return fail(
@@ -161,13 +179,14 @@ Result<Membership> change_membership(const Membership& known, const Layout& next
                             known.current_homes, known.incarnations, known.record};
   if (known.current.empty()) return changing;
   if (next.sites() == known.current && changing.current_homes == known.current_homes) return known;
-  if (!known.previous.empty() &&
-      (next.sites() != known.previous || changing.current_homes != known.previous_homes)) {
+  const std::optional<Layout> previous = known.previous_layout();
+  if (known.changing() && next.fingerprint() != (previous ? previous->fingerprint() : known.joined_from)) {
     const std::vector<SiteId> sites = difference(known.previous, known.current);
+    const std::string what = sites.empty() ? "failure domains" : "site " + list(sites);
     return fail(
         "the ledger is still moving entries for the change of {}; wait until every relay has caught up, "
         "or undo that change first",
-        sites.empty() ? "failure domains" : "site " + list(sites));
+        previous ? what : "sites");
   }
   const std::vector<SiteId> changed = difference(known.current, next.sites());
   if (changed.size() > 1) {

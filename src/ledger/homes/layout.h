@@ -59,7 +59,11 @@ struct Membership {
   std::vector<SiteId> previous_homes;
   std::vector<SiteIncarnation> incarnations;  // its own site's too, by site
   DiskRecord record;
+  // A disk that began during a change has no `previous`. This is that layout's fingerprint, as a peer gave
+  // it.
+  std::optional<uint64_t> joined_from{};
 
+  bool changing() const { return !previous.empty() || joined_from; }
   std::optional<Layout> previous_layout() const;
   void finish_change();
   friend bool operator==(const Membership&, const Membership&) = default;
@@ -69,6 +73,9 @@ struct Membership {
 Bytes encode_details(const Membership& membership);
 // Gives false if release 0.4.0 marked the file as one that had never caught up.
 bool decode_details(ByteReader& in, Membership& membership);
+
+// Formats 1 to 4 kept no record. This gives such a file the one that its sites and incarnations imply.
+void convert_old_record(Membership& membership, SiteId self);
 
 // The membership after taking `next` on, or why that is unsafe: sites change one at a time, and so do
 // the homes of any one shard, and a change

@@ -9,7 +9,8 @@ namespace sidelink::ledger {
 
 std::string Doubts::warning() const {
   std::vector<std::string> reasons;
-  if (!losses.empty()) reasons.push_back(describe(losses));
+  if (!losses.empty())
+    reasons.push_back(describe(losses) + (endless ? fmt::format(". {}", kNameTheLastDay) : ""));
   if (!unsettled.archives.empty()) reasons.push_back(describe(unsettled.archives));
   if (!unsettled.overbilled.empty())
     reasons.push_back(fmt::format(
@@ -64,9 +65,11 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last))
         ++shards_closed[each.day];
       for (const Loss& loss : losses.all()) {
-        if (!before[shard].made_up.contains(loss) &&
-            losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
-          doubts.losses.insert(loss);
+        if (before[shard].made_up.contains(loss) ||
+            !losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
+          continue;
+        doubts.losses.insert(loss);
+        doubts.endless |= !losses.last_day(loss);
       }
     });
   };
@@ -75,7 +78,7 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       .and_then([&] { return for_each_shard(filter, threads, read_after); })
       .map([&] {
         for (const auto& [day, shards] : shards_closed) {
-          if (!filter.only_shard() && shards < kShards && !doubts.half_closed) doubts.half_closed = day;
+          if (!filter.car && shards < kShards && !doubts.half_closed) doubts.half_closed = day;
         }
         return std::move(doubts);
       });

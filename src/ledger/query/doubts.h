@@ -6,8 +6,13 @@
 
 namespace sidelink::ledger {
 
+inline constexpr std::string_view kNameTheLastDay =
+    "Every open day is in doubt until you name the last one on which the lost disks can have been in use: "
+    "`sidelink ledger doubt --until DAY`";
+
 struct Doubts {
   std::set<Loss> losses;  // that may have touched the bill
+  bool endless = false;   // one of them has no last day yet
   Unsettled unsettled;
   std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
 

@@ -298,64 +298,6 @@ Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Questi
       .map([&] { return std::move(late); });
 }
 
-Result<> read_adjustments_after(const Layout& layout, Shard shard, Day day, const AskSite& ask,
-                                const std::function<void(const BillLine&)>& visit) {
-  const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
-  if (!days) return fail(days.error());
-  Question question{layout.fingerprint(), shard, {day + kOneDay}};
-  const Result<LateEntriesByCar> late = read_adjustments_due(layout, question, *days, ask);
-  if (!late) return fail(late.error());
-  for (const auto& [car, due] : *late) std::ranges::for_each(due.lines, visit);
-  question.filter.section = Section::kStatements;
-  question.filter.closed = days->statements(day + kOneDay, kNoDay);
-  if (question.filter.closed.empty()) return {};
-  return read_rows(layout, question, ask, [&](const std::vector<Row>& rows) {
-    for (const Row& row : rows) {
-      for (const BillLine& line : unpack_statement(row)) {
-        if (is_adjustment(line)) visit(line);
-      }
-    }
-    return Result<>{};
-  });
-}
-
-// In this order, an entry that is dropped meanwhile is among the details that are read.
-Result<uint64_t> read_undated_bytes(const Layout& layout, Shard shard, const AskSite& ask) {
-  std::vector<Row> entries;
-  for (const Filter& days :
-       {Filter{Day{}, kFirstPlausibleDay - kOneDay}, Filter{kLastPlausibleDay + kOneDay}}) {
-    if (Result<> read = read_rows(layout, {layout.fingerprint(), shard, days}, ask, append_to(entries));
-        !read)
-      return fail(read.error());
-  }
-  const auto take = [&](const std::vector<Row>& rows) {
-    for_each_branch(rows, Level::kCar, [&](std::span<const Row> packed) {
-      std::ranges::copy_if(unpack_entries(packed), std::back_inserter(entries),
-                           [](const Row& entry) { return !is_plausible(entry.key.day()); });
-    });
-    return Result<>{};
-  };
-  const auto read_statements = [&](const std::vector<StreamId>& ids) {
-    if (ids.empty()) return Result<>{};
-    const Filter details{.day_first = day_of(ids.front()),
-                         .day_last = day_of(ids.back()),
-                         .section = Section::kDetails,
-                         .closed = ids};
-    return read_rows(layout, {layout.fingerprint(), shard, details}, ask, take);
-  };
-  const auto read_details = [&](const ClosedDays& days) {
-    Result<> read = read_statements(days.statements({}, kNoDay));
-    for (const Proposal& rival : days.rivals())
-      read = read.and_then([&] { return read_statements({rival.id()}); });
-    return read;
-  };
-  return read_closed_days(layout, shard, ask).and_then(read_details).map([&] {
-    normalize(entries);
-    const std::vector<BillLine> total = lines_of(entries, {false, false, false, false});
-    return total.empty() ? 0 : total.front().billed.total();
-  });
-}
-
 void Unsettled::add(Unsettled&& more) {
   for (const auto kind : kKinds) {
     for (auto& [day, cars] : more.*kind) (this->*kind)[day].merge(cars);

@@ -24,12 +24,6 @@ Result<> read_undated_entries(const Layout& layout, const Question& question, co
 Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Question& question,
                                               const ClosedDays& days, const AskSite& ask);
 
-// The lines of every adjustment after that day, whether a statement has it or it is due.
-Result<> read_adjustments_after(const Layout& layout, Shard shard, Day day, const AskSite& ask,
-                                const std::function<void(const BillLine&)>& visit);
-// All the undated bytes of a shard, in whichever day they are billed or due.
-Result<uint64_t> read_undated_bytes(const Layout& layout, Shard shard, const AskSite& ask);
-
 using CarsByDay = std::map<Day, std::set<CarId>>;
 using ArchivesWanted = CarsByDay;  // the closed days whose archives late entries wait for
 

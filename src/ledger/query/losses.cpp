@@ -2,28 +2,46 @@
 
 #include <fmt/ranges.h>
 
+#include "ledger/query/read.h"
+
 namespace sidelink::ledger {
 namespace {
 
-// A row's mark has the site and the time, and one of these tags.
-constexpr uint32_t kAccepted =
-    0;  // `up` and `down` are the disks wanted, and the payload the life that was lost
-constexpr uint32_t kEmptied = 1;  // earlier releases used kAccepted for it, with no time
-constexpr uint32_t kMadeUp = 2;
-constexpr uint32_t kLastSeen = 3;  // `up` is the time
-constexpr uint32_t kReplaced = 4;  // the site came back without the shard
-constexpr uint32_t kOutside = 5;   // `up` and `down` say toward which of the disks wanted it does not count
-constexpr uint32_t kReach = kLastStatedTag;  // `up` is the first day that was open at its date
-constexpr uint32_t kDated = 2 << 16;  // plus the home. `up` is its time, and `down` a majority of the homes
-constexpr uint32_t kSurvived = 3 << 16;  // plus the home. `up` is its time negated, so that the earliest wins
-constexpr uint32_t kCopied = 1 << 16;    // plus the home. The site's own has the life that it is back in
+// A row's mark has the loss's site and its `when`, and one of these as its tag. Any other tag is passed over.
+enum class Fact : uint32_t {
+  kAccepted = 0,  // `up` and `down` are the disks wanted, and the payload the life that was lost
+  kEmptied = 1,   // format 4 used kAccepted for it, with no `when`
+  kMadeUp = 2,
+  kReplaced = 4,  // the site came back without the shard
+  kOutsider = 5,  // `up` among the present homes, and `down` among the earlier ones
+  kLastDay = 6,   // `up` is the day
 
-WallTime time_of(const Mark& mark) { return WallTime{std::chrono::seconds(mark.serial)}; }
+  // The low half of these tags names a home or a day. Format 5 also used the tags 3 and 3 << 16, for clocks.
+  kCopiedBy = 1 << 16,  // the site's own has the life that it is back in
+  kOldDate = 2 << 16,   // of format 5: `up` is that home's time, and `down` a majority of the homes
+  kStillOpen = 4 << 16,
+};
 
-Row row_of(Shard shard, SiteId site, WallTime when, uint32_t tag, uint64_t up, uint64_t down) {
-  const Mark mark{raw(site), static_cast<uint64_t>(when.time_since_epoch().count()), tag};
-  return {marked_key(shard, Section::kLosses, mark), up, down};
+constexpr uint32_t kSubjectBits = 0xffff;
+constexpr Day kDayOfStamps{kOneDay};
+
+Fact fact_of(const Row& row) {
+  const uint32_t tag = mark_of(row.key).tag;
+  return static_cast<Fact>(tag > kSubjectBits ? tag & ~kSubjectBits : tag);
 }
+
+// The loss that a row is about, if that was not accepted.
+Loss loss_of(const Row& row) {
+  const Mark mark = mark_of(row.key);
+  return {WallTime{std::chrono::seconds(mark.serial)}, SiteId{mark.number}};
+}
+
+RowKey key_of(Shard shard, const Loss& loss, Fact fact, uint16_t subject = 0) {
+  const auto serial = static_cast<uint64_t>(loss.when.time_since_epoch().count());
+  return marked_key(shard, Section::kLosses, {raw(loss.site), serial, raw(fact) + subject});
+}
+
+uint16_t number_of(Day day) { return static_cast<uint16_t>(day.time_since_epoch().count()); }
 
 // Of two copies of a row, the one with the later life wins.
 Row with_life(Row row, Incarnation life) {
@@ -33,203 +51,188 @@ Row with_life(Row row, Incarnation life) {
 
 Incarnation life_in(const Row& row) { return ByteReader(row.payload).get<Incarnation>(); }
 
-Row copied_row(const Row& accepted, SiteId home) {
-  const Mark mark = mark_of(accepted.key);
-  return row_of(accepted.key.shard(), SiteId{mark.number}, time_of(mark), kCopied + raw(home), 1, 0);
-}
-
-bool is_of_a_home(const Mark& mark, uint32_t tag) { return mark.tag >> 16 == tag >> 16; }
-
-constexpr uint64_t negated(uint64_t seconds) { return UINT32_MAX - seconds; }
-
-Row survived_row(Shard shard, const Mark& loss, SiteId home, WallTime time) {
-  return row_of(shard, SiteId{loss.number}, time_of(loss), kSurvived + raw(home),
-                negated(time.time_since_epoch().count()), 0);
-}
-
-WallTime survivors_time(const Row& row) { return WallTime{std::chrono::seconds(negated(row.up))}; }
-
-bool is_accepted(const Mark& mark) { return mark.tag == kAccepted && mark.serial != 0; }
-
-Mark mark_for(const Loss& loss) {
-  return {raw(loss.site), static_cast<uint64_t>(loss.when.time_since_epoch().count())};
-}
-
-bool is_about(const Mark& mark, const Loss& loss) {
-  return mark.number == raw(loss.site) && time_of(mark) == loss.when;
-}
-
-bool closed_before(WallTime date, const ClosedDays& days, Day day) {
-  return std::ranges::any_of(days.decided(day, day), [&](const Proposal& each) {
-    return each.manifest && each.manifest->made < date;
-  });
-}
-
-Day first_open_at(WallTime date, const ClosedDays& days, Day day) {
-  while (closed_before(date, days, day)) day += kOneDay;
-  return day;
-}
-
 }  // namespace
 
 Row emptied_row(Shard shard, SiteId site, uint64_t random) {
-  return row_of(shard, site, WallTime{std::chrono::seconds(1 + random % UINT32_MAX)}, kEmptied, 1, 0);
+  return {key_of(shard, {WallTime{std::chrono::seconds(1 + random % UINT32_MAX)}, site}, Fact::kEmptied), 1};
 }
 
-Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted,
-                 size_t earlier_wanted) {
-  return with_life(row_of(shard, site, when, kAccepted, disks_wanted, earlier_wanted), life);
+std::vector<Row> accepted_rows(Shard shard, SiteId site, WallTime when, Incarnation life, DisksWanted present,
+                               DisksWanted earlier) {
+  const Loss loss{when, site};
+  std::vector<Row> rows{
+      with_life({key_of(shard, loss, Fact::kAccepted), present.count, earlier.count}, life)};
+  if (present.outsider || earlier.outsider)
+    rows.push_back(
+        {key_of(shard, loss, Fact::kOutsider), present.outsider ? 1U : 0U, earlier.outsider ? 1U : 0U});
+  return rows;
 }
 
-Row outsider_row(const Row& accepted, bool of_present, bool of_earlier) {
-  const Mark mark = mark_of(accepted.key);
-  return row_of(accepted.key.shard(), SiteId{mark.number}, time_of(mark), kOutside, of_present ? 1 : 0,
-                of_earlier ? 1 : 0);
+RowKey stamp_key(Shard shard, uint32_t name) {
+  return car_day_key(shard, Section::kLosses, kDayOfStamps, CarId{name});
 }
 
-Row last_seen_row(const Row& loss, WallTime time) {
-  const Mark mark = mark_of(loss.key);
-  return row_of(loss.key.shard(), SiteId{mark.number}, time_of(mark), kLastSeen,
-                time.time_since_epoch().count(), 0);
-}
+bool is_stamp(const RowKey& key) { return key.section() == Section::kLosses && key.day() == kDayOfStamps; }
 
-Row survivor_row(const Row& loss, SiteId home, WallTime time) {
-  return survived_row(loss.key.shard(), mark_of(loss.key), home, time);
-}
-
-const Row* Losses::find(Mark mark, uint32_t tag) const {
-  mark.tag = tag;
-  const RowKey key = marked_key(rows_.front().key.shard(), Section::kLosses, mark);
-  const auto found = std::ranges::find(rows_, key, &Row::key);
-  return found == rows_.end() ? nullptr : &*found;
-}
-
-std::optional<WallTime> Losses::date_of(const Loss& loss) const {
-  // Release 0.4.0 took the operator's word for it.
-  if (loss.accepted && find(mark_for(loss), kAccepted)->payload.empty()) return loss.when;
-  std::vector<WallTime> times;
-  uint64_t majority = UINT64_MAX;
+Losses::Losses(std::vector<Row> rows) : rows_(std::move(rows)) {
+  normalize(rows_);  // which puts each loss before its facts
   for (const Row& row : rows_) {
-    const Mark mark = mark_of(row.key);
-    if (!is_of_a_home(mark, kDated) || !is_about(mark, loss)) continue;
-    times.emplace_back(std::chrono::seconds(row.up));
-    majority = std::clamp<uint64_t>(row.down, 1, majority);
+    Loss loss = loss_of(row);
+    if (fact_of(row) <= Fact::kEmptied) {
+      loss.accepted = fact_of(row) == Fact::kAccepted && loss.when != WallTime{};
+      facts_.try_emplace(loss);
+    } else {
+      loss.accepted = !facts_.contains(loss);
+    }
+    if (const auto found = facts_.find(loss); found != facts_.end()) found->second.read(loss, row);
   }
-  std::ranges::sort(times);
-  return times.size() < majority ? std::nullopt : std::optional(times[majority - 1]);
+}
+
+void Losses::Facts::read(const Loss& loss, const Row& row) {
+  const auto subject = static_cast<uint16_t>(mark_of(row.key).tag);
+  switch (fact_of(row)) {
+    case Fact::kAccepted:
+      present.count = row.up;
+      earlier.count = row.down;
+      life_lost = life_in(row);
+      if (loss.accepted && row.payload.empty()) old_closers_from = loss.when;  // format 4
+      break;
+    case Fact::kEmptied:
+      break;
+    case Fact::kMadeUp:
+      made_up = true;
+      break;
+    case Fact::kReplaced:
+      replaced = true;
+      break;
+    case Fact::kOutsider:
+      present.outsider = row.up != 0;
+      earlier.outsider = row.down != 0;
+      break;
+    case Fact::kLastDay:
+      last_day = Day{std::chrono::days(row.up)};
+      break;
+    case Fact::kCopiedBy:
+      copied_by.insert(SiteId{subject});
+      if (SiteId{subject} == loss.site) life_back = life_in(row);
+      break;
+    case Fact::kOldDate:
+      old_dates.emplace_back(std::chrono::seconds(row.up));
+      std::ranges::sort(old_dates);
+      if (row.down - 1 < old_dates.size())
+        old_closers_from = std::min(old_closers_from, old_dates[row.down - 1]);
+      break;
+    case Fact::kStillOpen:
+      still_open.insert(Day{std::chrono::days(subject)});
+      break;
+  }
+}
+
+// At the time of the loss. Without a manifest, a part of a statement could be missing and not show.
+Day Losses::Facts::first_open(const ClosedDays& days, Day from) const {
+  for (;; from += kOneDay) {
+    const std::optional<Manifest>& manifest = days.state(from).manifest;
+    if (!days.closed(from) || still_open.contains(from) || !manifest || manifest->made >= old_closers_from)
+      return from;
+  }
+}
+
+// Late entries that were lost had been due in the first day that was still open.
+Day Losses::Facts::reach(const ClosedDays& days) const {
+  return last_day ? first_open(days, *last_day) : Filter{}.day_last;
+}
+
+bool Losses::touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const {
+  const Facts& facts = facts_.at(loss);
+  return facts.first_open(days, first) <= std::min(last, facts.reach(days));
 }
 
 std::set<Loss> Losses::all() const {
   std::set<Loss> losses;
-  for (const Row& row : rows_) {
-    const Mark mark = mark_of(row.key);
-    if (mark.tag <= kEmptied) losses.insert({time_of(mark), SiteId{mark.number}, is_accepted(mark)});
-  }
+  for (const auto& [loss, facts] : facts_) losses.insert(loss);
   return losses;
 }
 
+// The sites that were done without together share their `when`.
 std::set<Loss> Losses::made_up(const Layout& layout) const {
-  struct Count {
+  const auto is_back = [&](const Facts& facts) {
+    const size_t copies = std::ranges::count_if(layout.homes(shard()),
+                                                [&](SiteId home) { return facts.copied_by.contains(home); });
+    // A lone site, as a backup is read, had no part in a loss that others accepted.
+    return copies >= std::max<size_t>(layout.majority(), 2);
+  };
+  const auto enough_are_back = [&](WallTime when, DisksWanted Facts::*among) {
     uint64_t wanted = 0;
     uint64_t back = 0;
+    for (const auto& [loss, facts] : facts_) {
+      if (!loss.accepted || loss.when != when) continue;
+      wanted = std::max(wanted, (facts.*among).count);
+      back += is_back(facts) && !(facts.*among).outsider ? 1 : 0;
+    }
+    return back >= wanted;
   };
-  std::map<WallTime, std::array<Count, 2>> counts;  // among the present homes, and the earlier ones
-  for (const Row& row : rows_) {
-    const Mark mark = mark_of(row.key);
-    if (!is_accepted(mark)) continue;
-    const size_t copies = std::ranges::count_if(layout.homes(row.key.shard()), [&](SiteId home) {
-      return find(mark, kCopied + raw(home)) != nullptr;
-    });
-    // A lone site, as a backup is read, had no part in a loss that others accepted.
-    const bool back = copies >= std::max<size_t>(layout.majority(), 2);
-    const Row* outside = find(mark, kOutside);
-    const auto add = [&](Count& count, uint64_t Row::*homes) {
-      count.wanted = std::max(count.wanted, row.*homes);
-      count.back += back && (outside == nullptr || outside->*homes == 0) ? 1 : 0;
-    };
-    auto& [present, earlier] = counts[time_of(mark)];
-    add(present, &Row::up);
-    add(earlier, &Row::down);
+  std::set<Loss> losses;
+  for (const auto& [loss, facts] : facts_) {
+    if (loss.accepted && (facts.made_up || (enough_are_back(loss.when, &Facts::present) &&
+                                            enough_are_back(loss.when, &Facts::earlier))))
+      losses.insert(loss);
   }
-  const auto lacks_disks = [](const Count& count) { return count.back < count.wanted; };
-  std::set<Loss> losses = all();
-  std::erase_if(losses, [&](const Loss& loss) {
-    return !loss.accepted ||
-           (std::ranges::any_of(counts[loss.when], lacks_disks) && find(mark_for(loss), kMadeUp) == nullptr);
-  });
   return losses;
-}
-
-std::vector<Row> Losses::verdicts(const Layout& layout) const {
-  std::vector<Row> rows;
-  for (const Loss& loss : made_up(layout)) {
-    if (find(mark_for(loss), kMadeUp) == nullptr)
-      rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kMadeUp, 1, 0));
-  }
-  return rows;
 }
 
 std::vector<Row> Losses::for_backup(const Losses& before, const Layout& layout,
                                     const ClosedDays& days) const {
   std::vector<Row> rows = before.verdicts(layout);
   std::ranges::copy_if(rows_, std::back_inserter(rows), [&](const Row& row) {
-    const Mark mark = mark_of(row.key);
-    const bool mends = mark.tag == kMadeUp || is_of_a_home(mark, kCopied);
+    const bool mends = fact_of(row) == Fact::kMadeUp || fact_of(row) == Fact::kCopiedBy;
     return !mends || std::ranges::count(before.rows_, row.key, &Row::key) > 0;
   });
-  for (const Loss& loss : all()) {
-    if (const std::optional<WallTime> date = date_of(loss))
-      rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kReach,
-                            reach_of(loss, *date, days).time_since_epoch().count(), 0));
+  for (const auto& [loss, facts] : facts_) {
+    if (facts.last_day) rows.push_back({key_of(shard(), loss, Fact::kLastDay), number_of(facts.reach(days))});
   }
   normalize(rows);
   return rows;
 }
 
-bool Losses::all_dated() const {
-  return std::ranges::all_of(all(), [&](const Loss& loss) { return date_of(loss).has_value(); });
-}
-
-// A date only ever falls.
-WallTime Losses::end() const {
-  WallTime end{};
-  for (const Loss& loss : all()) end = std::max(end, date_of(loss).value_or(kLastPlausibleDay) + 1s);
-  return end;
-}
-
-std::vector<Row> Losses::dates(SiteId home, WallTime now, size_t majority) const {
+std::vector<Row> Losses::still_open(std::span<const Day> open, const ClosedDays& days) const {
   std::vector<Row> rows;
-  for (const Loss& loss : all()) {
-    if (!is_plausible(day_of(now)) || find(mark_for(loss), kDated + raw(home)) != nullptr) continue;
-    rows.push_back(row_of(rows_.front().key.shard(), loss.site, loss.when, kDated + raw(home),
-                          now.time_since_epoch().count(), majority));
+  for (const auto& [loss, facts] : facts_) {
+    const Day reach = facts.reach(days);
+    for (const Day day : open) {
+      if (!facts.made_up && day <= reach)
+        rows.push_back({key_of(shard(), loss, Fact::kStillOpen, number_of(day)), 1});
+    }
   }
+  normalize(rows);
   return rows;
 }
 
-std::vector<Row> Losses::corrections(const std::function<WallTime(SiteId)>& clock_of,
-                                     WallTime reached) const {
+std::vector<Row> Losses::naming(Day last, std::optional<Day> instead_of, const ClosedDays& days) const {
   std::vector<Row> rows;
-  for (const Loss& loss : all()) {
-    const std::optional<WallTime> date = date_of(loss);
-    for (const Row& row : rows_) {
-      const Mark mark = mark_of(row.key);
-      if (!date || !is_of_a_home(mark, kSurvived) || !is_about(mark, loss)) continue;
-      const auto survivor = static_cast<SiteId>(mark.tag - kSurvived);
-      const WallTime now = clock_of(survivor);
-      // A clock that reads less than the majority's did has gone wrong, and has not been set right.
-      if (by_majority(loss, *date) <= now && std::max(now, reached) < survivors_time(row))
-        rows.push_back(survived_row(row.key.shard(), mark, survivor, now));
-    }
+  for (const auto& [loss, facts] : facts_) {
+    if (facts.made_up || facts.last_day != instead_of) continue;
+    rows.push_back({key_of(shard(), loss, Fact::kLastDay), number_of(last)});
+    // No closer has noted the days that were beyond its reach until now.
+    for (Day day = facts.reach(days) + kOneDay; day <= last; day += kOneDay)
+      rows.push_back({key_of(shard(), loss, Fact::kStillOpen, number_of(day)), 1});
+  }
+  normalize(rows);
+  return rows;
+}
+
+std::vector<Row> Losses::verdicts(const Layout& layout) const {
+  std::vector<Row> rows;
+  for (const Loss& loss : made_up(layout)) {
+    if (!facts_.at(loss).made_up) rows.push_back({key_of(shard(), loss, Fact::kMadeUp), 1});
   }
   return rows;
 }
 
 std::vector<Row> Losses::disclaimers(SiteId home) const {
   std::vector<Row> rows;
-  for (const Loss& loss : all()) {
-    if (loss.accepted && loss.site == home && find(mark_for(loss), kReplaced) == nullptr)
-      rows.push_back(row_of(rows_.front().key.shard(), home, loss.when, kReplaced, 1, 0));
+  for (const auto& [loss, facts] : facts_) {
+    if (loss.accepted && loss.site == home && !facts.replaced)
+      rows.push_back({key_of(shard(), loss, Fact::kReplaced), 1});
   }
   return rows;
 }
@@ -237,69 +240,42 @@ std::vector<Row> Losses::disclaimers(SiteId home) const {
 std::vector<Row> Losses::returns(const SiteIncarnation& home,
                                  std::span<const Incarnation> files_lives) const {
   std::vector<Row> rows;
-  for (const Row& row : rows_) {
-    const Mark mark = mark_of(row.key);
-    const Incarnation lost = life_in(row);
-    if (!is_accepted(mark) || mark.number != raw(home.site) || std::ranges::count(files_lives, lost) == 0 ||
-        find(mark, kReplaced) != nullptr)
-      continue;
-    const Row* said = find(mark, kCopied + raw(home.site));
-    if (said == nullptr || life_in(*said) < home.incarnation)
-      rows.push_back(with_life(copied_row(row, home.site), home.incarnation));
+  for (const auto& [loss, facts] : facts_) {
+    if (loss.accepted && loss.site == home.site && !facts.replaced && facts.life_back < home.incarnation &&
+        std::ranges::count(files_lives, facts.life_lost) > 0)
+      rows.push_back(
+          with_life({key_of(shard(), loss, Fact::kCopiedBy, raw(home.site)), 1}, home.incarnation));
   }
   return rows;
 }
 
 std::vector<Row> Losses::copies(SiteId home, const SiteIncarnation& source) const {
   std::vector<Row> rows;
-  for (const Row& row : rows_) {
-    const Mark mark = mark_of(row.key);
-    if (!is_accepted(mark) || mark.number != raw(source.site) || find(mark, kCopied + raw(home)) != nullptr)
-      continue;
-    const Row* back = find(mark, kCopied + raw(source.site));
-    if (back != nullptr && life_in(*back) == source.incarnation) rows.push_back(copied_row(row, home));
+  for (const auto& [loss, facts] : facts_) {
+    if (loss.site == source.site && facts.copied_by.contains(source.site) &&
+        facts.life_back == source.incarnation && !facts.copied_by.contains(home))
+      rows.push_back({key_of(shard(), loss, Fact::kCopiedBy, raw(home)), 1});
   }
   return rows;
 }
 
 std::vector<SiteId> Losses::to_copy(SiteId home) const {
   std::vector<SiteId> sites;
-  for (const Row& row : rows_) {
-    const Mark mark = mark_of(row.key);
-    if (is_accepted(mark) && find(mark, kCopied + raw(home)) == nullptr) sites.push_back(SiteId{mark.number});
+  for (const auto& [loss, facts] : facts_) {
+    if (loss.accepted && !facts.copied_by.contains(home)) sites.push_back(loss.site);
   }
   return sites;
-}
-
-WallTime Losses::by_majority(const Loss& loss, WallTime date) const {
-  const Row* seen = find(mark_for(loss), kLastSeen);
-  return seen == nullptr ? date : std::max(date, WallTime{std::chrono::seconds(seen->up)});
-}
-
-// Late entries that were lost had been due in the first day that was still open.
-Day Losses::reach_of(const Loss& loss, WallTime date, const ClosedDays& days) const {
-  date = by_majority(loss, date);
-  for (const Row& row : rows_) {
-    const Mark mark = mark_of(row.key);
-    if (is_of_a_home(mark, kSurvived) && is_about(mark, loss)) date = std::max(date, survivors_time(row));
-  }
-  return first_open_at(date, days, day_of(date));
-}
-
-bool Losses::touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const {
-  const std::optional<WallTime> date = date_of(loss);
-  if (!date) return true;
-  const Row* stated = find(mark_for(loss), kReach);
-  const Day reach = stated != nullptr ? Day{std::chrono::days(stated->up)} : reach_of(loss, *date, days);
-  return first_open_at(*date, days, first) <= std::min(last, reach);
 }
 
 std::string describe(const std::set<Loss>& losses) {
   std::set<std::string> accepted;
   std::set<uint16_t> emptied;
+  bool unstamped = false;
   for (const Loss& loss : losses) {
     if (loss.accepted) {
       accepted.insert(fmt::format("site {} on {}", raw(loss.site), to_string(day_of(loss.when))));
+    } else if (loss.site == kNoSite) {
+      unstamped = true;
     } else {
       emptied.insert(raw(loss.site));
     }
@@ -309,6 +285,7 @@ std::string describe(const std::set<Loss>& losses) {
   if (!emptied.empty())
     events.push_back(
         fmt::format("more disks were lost than the ledger covers (site {})", fmt::join(emptied, ", site ")));
+  if (unstamped) events.emplace_back("an operator's machine found that disks were lost or put back");
   return fmt::format("{}: bytes acknowledged before then are missing if only lost disks held them",
                      fmt::join(events, ", and "));
 }
@@ -316,6 +293,23 @@ std::string describe(const std::set<Loss>& losses) {
 Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask) {
   return read_marked_rows(layout, shard, Section::kLosses, ask).map([](std::vector<Row> rows) {
     return Losses(std::move(rows));
+  });
+}
+
+// Each home records a loss by itself, and may not have passed that on yet. So all are asked.
+Result<bool> name_last_day(const Layout& layout, Shard shard, Day last, std::optional<Day> instead_of,
+                           const AskSite& ask) {
+  Result<std::vector<Row>> known = read_marked_rows(layout, shard, Section::kLosses, ask);
+  if (!known) return fail(known.error());
+  const Question question{.layout = layout.fingerprint(),
+                          .shard = shard,
+                          .want = Question::Want::kRows,
+                          .car_days = {car_day_key(shard, Section::kLosses, {})}};
+  for (const SiteId home : layout.homes(shard))
+    std::ranges::copy(ask(home, question).value_or(Answer{}).rows, std::back_inserter(*known));
+  return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
+    const std::vector<Row> rows = Losses(std::move(*known)).naming(last, instead_of, days);
+    return write_rows(layout, shard, rows, ask).map([&] { return !rows.empty(); });
   });
 }
 

@@ -2,19 +2,10 @@
 // doubt.
 //
 // A home writes such rows before it answers for the shard again. They are then copied, backed up and restored
-// as entries are, and never dropped. A loss cannot have touched
+// as entries are, and never dropped. No clock dates a loss. It touches every day, except
 //
-//   a later day                        nothing had been acknowledged for it
-//   a day that was closed before it    its statement has a manifest, so a part that is missing shows
-//
-// Each home notes when it learnt of a loss, and its date is the time by which a majority had. Until it has a
-// date, a loss touches every day. New machines may all have slow clocks, so a loss also reaches
-//
-//   the time at which its disks were last seen, plus what has passed since for a home that has kept running
-//   the time of each home whose disk survived, when the loss was recorded
-//
-// So one survivor with a right clock is enough. One with a fast clock stretches the loss until it is set
-// right.
+//   one that was closed before it    a closer notes each loss that it knows, before its statement is accepted
+//   one after its last day in doubt  which only an operator names
 //
 // A loss that an operator accepted is made up once enough of the missing disks are back, and a majority
 // of the homes have each copied all that those hold. The first home to see that says so in a row, since the
@@ -28,12 +19,18 @@
 namespace sidelink::ledger {
 
 struct Loss {
-  WallTime
-      when{};     // by the operator's clock if it was accepted; otherwise a number that tells it from others
-  SiteId site{};  // whose disk was done without
+  // Tells it from the site's other losses, and dates nothing. It is random unless the loss was accepted.
+  WallTime when{};
+  SiteId site{};          // whose disk was done without; kNoSite if only a missing stamp showed the loss
   bool accepted = false;  // by an operator. Otherwise the site came back without what it had held
 
   friend auto operator<=>(const Loss&, const Loss&) = default;  // NOLINT(modernize-use-nullptr)
+};
+
+// What an accepted loss needs of the shard's present homes, or of those before an unfinished change.
+struct DisksWanted {
+  uint64_t count = 0;     // so many must be back for it to be within the cover
+  bool outsider = false;  // its site is not one of those homes
 };
 
 // Rows with tags from this one to the next are only for reading the backup that has them; see sections.h.
@@ -41,38 +38,35 @@ inline constexpr uint32_t kFirstStatedTag = 1 << 8;
 inline constexpr uint32_t kLastStatedTag = 2 * kFirstStatedTag - 1;
 
 Row emptied_row(Shard shard, SiteId site, uint64_t random);
-// `life` is the last in which the site is known to have caught up. The loss is within the cover again once
-// `disks_wanted` of the shard's homes are back, and `earlier_wanted` of those before an unfinished change.
-Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, size_t disks_wanted,
-                 size_t earlier_wanted = 0);
-Row outsider_row(const Row& accepted, bool of_present, bool of_earlier);  // its site is not among those homes
-// `loss` is an emptied or an accepted row.
-Row last_seen_row(const Row& loss, WallTime time);
-Row survivor_row(const Row& loss, SiteId home, WallTime time);
+// `life` is the last in which the site is known to have caught up.
+std::vector<Row> accepted_rows(Shard shard, SiteId site, WallTime when, Incarnation life, DisksWanted present,
+                               DisksWanted earlier = {});
 
-// One shard's rows of that section.
+// The stamps of ledger/billing/stamps_seen.h are in the same section, each in a branch of its own.
+RowKey stamp_key(Shard shard, uint32_t name);
+bool is_stamp(const RowKey& key);
+
+// One shard's losses.
 class Losses {
  public:
-  explicit Losses(std::vector<Row> rows = {}) : rows_(std::move(rows)) {}
+  explicit Losses(std::vector<Row> rows = {});
 
   std::set<Loss> all() const;
   std::set<Loss> made_up(const Layout& layout) const;
+  std::optional<Day> last_day(const Loss& loss) const { return facts_.at(loss).last_day; }
   bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const;
-  // No statement that is made with these losses known may be dated earlier.
-  WallTime end() const;
-  bool all_dated() const;
 
+  const std::vector<Row>& rows() const { return rows_; }
   // The rows for a backup whose other rows were read after `before`. It may lack the ballots of the days that
   // decide how far a loss reaches, and has no homes by which to tell whether one is made up.
   std::vector<Row> for_backup(const Losses& before, const Layout& layout, const ClosedDays& days) const;
 
-  const std::vector<Row>& rows() const { return rows_; }
+  // What an operator's commands have to add. The first says that these days were still open at each loss.
+  std::vector<Row> still_open(std::span<const Day> open, const ClosedDays& days) const;
+  // The last day in doubt, for the losses that have `instead_of` as theirs. It never moves back.
+  std::vector<Row> naming(Day last, std::optional<Day> instead_of, const ClosedDays& days) const;
 
-  // What a home has to add. The first gives its own time for each loss that lacks it.
-  std::vector<Row> dates(SiteId home, WallTime now, size_t majority) const;
-  // Of survivors' clocks that were fast. `clock_of` gives zero for one that this home cannot speak for.
-  // A time that most homes' clocks have `reached` is never corrected.
-  std::vector<Row> corrections(const std::function<WallTime(SiteId)>& clock_of, WallTime reached) const;
+  // What a home has to add.
   std::vector<Row> verdicts(const Layout& layout) const;  // that losses are made up, where no row says so yet
   // The home is about to hold the shard by a catch-up alone, so it is not the disk that was written off.
   std::vector<Row> disclaimers(SiteId home) const;
@@ -81,20 +75,42 @@ class Losses {
   std::vector<Row> returns(const SiteIncarnation& home, std::span<const Incarnation> files_lives) const;
   // The home has copied all that the source holds.
   std::vector<Row> copies(SiteId home, const SiteIncarnation& source) const;
-  std::vector<SiteId> to_copy(
-      SiteId home) const;  // the sites that were done without, and that it has not copied
+  // The sites that were done without, and that it has not copied.
+  std::vector<SiteId> to_copy(SiteId home) const;
 
  private:
-  const Row* find(Mark mark, uint32_t tag) const;
-  std::optional<WallTime> date_of(const Loss& loss) const;
-  WallTime by_majority(const Loss& loss, WallTime date) const;
-  Day reach_of(const Loss& loss, WallTime date, const ClosedDays& days) const;
+  // What the rows say of one loss.
+  struct Facts {
+    std::optional<Day> last_day;
+    std::set<Day> still_open;
+    // Closers before 0.6.0 noted no days. They gave their statements a later time than this instead.
+    WallTime old_closers_from = kLastPlausibleDay;
+    std::vector<WallTime> old_dates;
+
+    // The rest are of an accepted loss.
+    DisksWanted present, earlier;
+    Incarnation life_lost{};
+    Incarnation life_back{};
+    std::set<SiteId> copied_by;  // its own site is among them once it is back
+    bool replaced = false;
+    bool made_up = false;
+
+    void read(const Loss& loss, const Row& row);
+    Day first_open(const ClosedDays& days, Day from) const;
+    Day reach(const ClosedDays& days) const;
+  };
+
+  Shard shard() const { return rows_.front().key.shard(); }
 
   std::vector<Row> rows_;
+  std::map<Loss, Facts> facts_;
 };
 
 std::string describe(const std::set<Loss>& losses);
 
 Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask);
+// Records an operator's word, as Losses::naming() does, and says whether it concerned any loss.
+Result<bool> name_last_day(const Layout& layout, Shard shard, Day last, std::optional<Day> instead_of,
+                           const AskSite& ask);
 
 }  // namespace sidelink::ledger

@@ -214,7 +214,7 @@ Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows
 }
 
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
-  if (const std::optional<Shard> shard = filter.only_shard()) return work(*shard);
+  if (filter.car) return work(shard_of(*filter.car));
   return for_each_index(kShards, threads, [&](size_t shard) { return work(static_cast<Shard>(shard)); });
 }
 

@@ -29,9 +29,7 @@ struct Filter {
   CarId car_last{UINT32_MAX};
   // The asker's own: it reads a period's backup, which states the adjustments that were due.
   bool due_is_stated = false;
-  std::optional<Shard> shard{};  // the asker's own too: it reads no other
 
-  std::optional<Shard> only_shard() const { return car ? shard_of(*car) : shard; }
   bool sliced() const { return car_first != CarId{} || raw(car_last) != UINT32_MAX; }
 
   // A stream is filed under each day on which it ran, so the day in its id does not count.

@@ -15,16 +15,13 @@ Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
 }
 
 void Context::read_record() {
-  const Membership membership = store_.membership();
+  Membership membership = store_.membership();
+  convert_old_record(membership, self);
   const std::map<SiteId, Sightings> seen = std::move(record.seen);
   record = record_on_disk = membership.record;
   record.site = self;
   if (membership.current != layout.sites() || membership.current_homes != layout.moved_homes())
     record.moved.reset();
-  // A file of an earlier release holds its shards without saying since when.
-  const auto own = std::ranges::find(membership.incarnations, self, &SiteIncarnation::site);
-  if (record.held.any() && record.caught_up_in == Incarnation{} && own != membership.incarnations.end())
-    record.caught_up_in = record_on_disk.caught_up_in = own->incarnation;
   for (const auto& [site, sightings] : seen) {
     record.seen[site].add(sightings.earlier);
     record.seen[site].add(sightings.newest);

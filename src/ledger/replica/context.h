@@ -78,13 +78,14 @@ class Context {
   const SiteId self;
   Entropy& entropy;
   Layout layout;
+  std::optional<uint64_t> changing_from;  // see Hello
   Incarnation incarnation{};
   ShardSet caught_up;  // the shards for which this replica votes and answers
   DiskRecord record;
   DiskRecord record_on_disk;
   bool record_news = false;    // it is worth a write of its own
   bool record_failed = false;  // the last write of it did
-  std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // no vote depends on it
+  std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // only for its hellos
   Instant now = kLongAgo;
   Counters counters;
   std::vector<Outgoing> outbox;

@@ -29,25 +29,30 @@ void put(ByteWriter& out, std::span<const SiteIncarnation> lives) {
 
 SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
 
-constexpr uint8_t kDiskLost = 1;
-constexpr uint8_t kFilled = 2;
-constexpr uint8_t kKnewEarlierLife = 4;
-constexpr uint8_t kTakesMore = 8;
+// The lowest three of a hello's flags were for releases before 0.5.0.
+constexpr uint8_t kSinceLastRelease = 8;
 constexpr uint8_t kDeaf = 16;
 constexpr uint8_t kTold = 32;
+constexpr uint8_t kSinceOurRelease = 64;
+constexpr uint8_t kChanging = 128;
+
+// Release 0.5.0 expects readings of clocks in a testimony, and takes zero for none.
+using Unused = uint32_t;
 
 constexpr uint8_t kHasTestimony = 128;
 constexpr size_t kSightingsMax = 4 * kHomesMax;  // two for each home, now or before a change
-constexpr size_t kTestimonyBytesMax = 2 + sizeof(uint32_t) + kHomesMax * sizeof(SiteId) +
-                                      kSightingsMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(uint32_t));
+constexpr size_t kTestimonyBytesMax = 2 + sizeof(Unused) + kHomesMax * sizeof(SiteId) +
+                                      kSightingsMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(Unused));
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
   out.put(static_cast<uint8_t>(hello.watching));
   put_shards(out, hello.caught_up);
-  out.put(static_cast<uint8_t>((hello.disk_lost ? kDiskLost : 0) | (hello.filled ? kFilled : 0) |
-                               (hello.takes_more ? kTakesMore : 0) | (hello.deaf ? kDeaf : 0) |
-                               (hello.knew_earlier_life ? kKnewEarlierLife : 0) | (hello.told ? kTold : 0)));
+  out.put(static_cast<uint8_t>((hello.release >= Release::kLast ? kSinceLastRelease : 0) |
+                               (hello.release == Release::kOurs ? kSinceOurRelease : 0) |
+                               (hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
+                               (hello.changing_from ? kChanging : 0)));
+  if (hello.changing_from) out.put(*hello.changing_from);
   if (!hello.more) return;
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
@@ -66,10 +71,9 @@ void put(ByteWriter& out, const Hello& hello) {
 void get(ByteReader& in, Hello& hello) {
   hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0, get_shards(in)};
   const auto flags = in.get<uint8_t>();
-  hello.disk_lost = (flags & kDiskLost) != 0;
-  hello.filled = (flags & kFilled) != 0;
-  hello.takes_more = (flags & kTakesMore) != 0;
-  hello.knew_earlier_life = (flags & kKnewEarlierLife) != 0;
+  if ((flags & kSinceOurRelease) == 0)
+    hello.release = (flags & kSinceLastRelease) != 0 ? Release::kLast : Release::kTooOld;
+  if ((flags & kChanging) != 0) hello.changing_from = in.get<uint64_t>();
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
   if (in.remaining() == 0) return;
@@ -84,12 +88,12 @@ void put(ByteWriter& out, const Testimony& testimony) {
   out.put(static_cast<uint8_t>(testimony.previous_homes.size()));
   for (const SiteId site : testimony.previous_homes) out.put(site);
   out.put(static_cast<uint8_t>(testimony.sightings.size()));
-  for (const auto& [site, stamp, time] : testimony.sightings) {
+  for (const auto& [site, stamp] : testimony.sightings) {
     out.put(site);
     put_stamp(out, stamp);
-    put_time(out, time);
+    out.put(Unused{});
   }
-  put_time(out, testimony.reckoned);
+  out.put(Unused{});
 }
 
 void get(ByteReader& in, Testimony& testimony) {
@@ -97,10 +101,10 @@ void get(ByteReader& in, Testimony& testimony) {
     testimony.previous_homes.push_back(in.get<SiteId>());
   for (auto count = in.get<uint8_t>(); count > 0; --count) {
     const auto site = in.get<SiteId>();
-    const Stamp stamp = get_stamp(in);
-    testimony.sightings.emplace_back(site, stamp, get_time(in));
+    testimony.sightings.emplace_back(site, get_stamp(in));
+    in.get<Unused>();
   }
-  testimony.reckoned = get_time(in);
+  in.get<Unused>();
   if (testimony.previous_homes.size() > kHomesMax) in.reject();
 }
 

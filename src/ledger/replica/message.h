@@ -13,30 +13,28 @@ namespace sidelink::ledger {
 inline constexpr size_t kMessageBytesMax = 1180;
 inline constexpr size_t kPayloadBytesMax = kMessageBytesMax - 32;  // for rows, summaries or lives
 
+// The last release is 0.5.0. Any before it is refused.
+enum class Release : uint8_t { kTooOld, kLast, kOurs };
+
 struct Hello {
   Incarnation known{};    // the receiver's newest incarnation, as far as the sender knows
   bool watching = false;  // a receiver that does not greet the sender by itself is to reply
   ShardSet caught_up;
   bool deaf = false;  // the sender has not heard the receiver lately
-  // Release 0.4.0 takes no hello with more than this, and says only whether its disk was lost.
-  bool disk_lost = false;
-  // Release 0.4.0 says both if a disk that was new in this run has caught up, and a change has put it behind.
-  bool filled = true;
-  bool takes_more = true;
-  // The sender's disk had caught up, and knew an earlier life of the receiver. It stands in for the record
-  // that 0.4.0 did not keep.
-  bool knew_earlier_life = false;
   bool told = false;  // the sender has had the receiver's `last_heard`, and a restart would not undo that
+  Release release = Release::kOurs;
 
   struct More {
     Claim claim;
     uint64_t commits = 0;  // none until the disk knows of this life's catch-up
-    ShardSet begun;  // of the shards that the receiver has lost, those seen with a majority of their homes
-    WallTime time{};
+    ShardSet begun;   // of the shards that the receiver has lost, those seen with a majority of their homes
+    WallTime time{};  // for the relay, which compares clocks. The ledger makes nothing of it
     std::optional<Sighting> put_back_from{};  // of the receiver's earlier lives, if this one began with less
     Stamp last_heard{};                       // from an earlier life of the receiver itself
   };
-  std::optional<More> more{};
+  std::optional<More> more{};  // once the sender has heard the receiver
+  // The fingerprint of the sender's layout before a change that has not finished. 0.5.0 cannot read it.
+  std::optional<uint64_t> changing_from{};
 };
 
 struct WriteId {
@@ -67,11 +65,10 @@ struct ListRequest {
   Level level = Level::kDay;
 };
 
-// What the sender has seen of one shard. It is not sent to release 0.4.0.
+// What the sender has seen of one shard.
 struct Testimony {
   std::vector<SiteId> previous_homes;  // while a change is under way
-  std::vector<std::tuple<SiteId, Stamp, WallTime>> sightings;
-  WallTime reckoned{};  // see Roster::reckon_time()
+  std::vector<std::pair<SiteId, Stamp>> sightings;
 };
 
 struct ListReply {

@@ -111,9 +111,8 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   if (reply.former != kNoSite) pull.result.former = reply.former;
   if (reply.testimony) {
     pull.result.previous_homes = reply.testimony->previous_homes;
-    pull.result.reckoned = reply.testimony->reckoned;
-    for (const auto& [site, stamp, time] : reply.testimony->sightings)
-      context_.sight(site, {stamp, ShardSet().set(pull.result.shard), time});
+    for (const auto& [site, stamp] : reply.testimony->sightings)
+      context_.sight(site, {stamp, ShardSet().set(pull.result.shard)});
   }
 
   Page& page = reply.page;

@@ -20,7 +20,6 @@ struct PullResult {
   bool forgetful = false;                // the source could not store this incarnation
   bool skipped = false;                  // background repair left out entries of a closed day
   std::vector<SiteId> previous_homes{};  // as the source named them
-  WallTime reckoned{};                   // by the source
 };
 
 class Puller {

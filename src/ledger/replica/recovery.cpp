@@ -58,7 +58,7 @@ SiteId Recovery::former_home(Shard shard) const {
 }
 
 Testimony Recovery::testimony(Shard shard) const {
-  Testimony testimony{.reckoned = roster_.reckon_time(shard)};
+  Testimony testimony;
   if (previous_)
     testimony.previous_homes.assign(previous_->homes(shard).begin(), previous_->homes(shard).end());
   std::set<SiteId> sites(testimony.previous_homes.begin(), testimony.previous_homes.end());
@@ -66,14 +66,13 @@ Testimony Recovery::testimony(Shard shard) const {
   for (const SiteId site : sites) {
     const Sightings& seen = context_.sightings_of(site);
     for (const Sighting* sighting : {&seen.earlier, &seen.newest}) {
-      if (sighting->shards[shard]) testimony.sightings.emplace_back(site, sighting->stamp, sighting->time);
+      if (sighting->shards[shard]) testimony.sightings.emplace_back(site, sighting->stamp);
     }
   }
   return testimony;
 }
 
 void Recovery::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
-  roster_.note_answer({from, incarnation});
   puller_.on_reply(from, incarnation, std::move(reply));
 }
 
@@ -104,7 +103,6 @@ void Recovery::on_result(const PullResult& result) {
   // Even a pull that fails tells these, so a home with a damaged file learns them too.
   if (!result.previous_homes.empty()) progress.previous_homes = result.previous_homes;
   if (context_.layout.has(result.former)) progress.formers.insert(result.former);
-  progress.reckoned = std::max(progress.reckoned, result.reckoned);
   // A retry is left to the next plan, so that a full disk does not make the relay spin.
   if (!result.merged) return void(++progress.turn);
   progress.merged.insert(result.source);
@@ -207,37 +205,13 @@ LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) c
   });
   // From then on a newcomer's vote may have counted, so its empty disk counts like any other.
   if (!moved) add(before, progress.previous_homes);
-  // Release 0.4.0 names only the home that was displaced.
-  if (progress.previous_homes.empty()) add(now, progress.formers);
-  // Each disk that was emptied then counts for itself, as in 0.4.0. Every majority has one of those.
-  if (roster_.known_without_record() && !context_.record.held[shard]) {
-    count_empty_disks_as_lost(progress, now);
-    count_empty_disks_as_lost(progress, before);
-  }
   return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard));
-}
-
-// All but a newcomer's. Release 0.4.0 does not name that one, so any one is then taken for it.
-void Recovery::count_empty_disks_as_lost(const Progress& progress, std::vector<HomeDisk>& disks) const {
-  const std::vector<SiteId>& earlier = progress.previous_homes;
-  const auto is_newcomer = [&](SiteId site) {
-    return !earlier.empty() && std::ranges::count(earlier, site) == 0;
-  };
-  if (is_newcomer(context_.self)) return;
-  bool spare_one = progress.moving && earlier.empty();
-  for (HomeDisk& home : disks) {
-    // A site whose addition was undone may never have run.
-    if (home.disk == Disk::kEmpty && context_.layout.has(home.site) && !is_newcomer(home.site) &&
-        !std::exchange(spare_one, false))
-      home.disk = Disk::kLost;
-  }
 }
 
 bool Recovery::others_hold_everything() const {
   return std::ranges::none_of(shards_, [&](Shard shard) {
-    std::vector<SiteId> absent = without(sources_of(shard), [&](SiteId site) {
-      return roster_.reachable(site) && !roster_.may_be_damaged(site);
-    });
+    std::vector<SiteId> absent =
+        without(sources_of(shard), [&](SiteId site) { return roster_.reachable(site); });
     absent.push_back(context_.self);
     return lost_disks(shard, absent).majority;
   });
@@ -287,52 +261,20 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
     present = {std::max(present.count, unreached.size()), unreached};
   }
   std::vector<Row> rows;
-  std::vector<Row> outsiders;
   for (const SiteId site : absent) {
     if (!loss_accepted_ || !is_written_off(site) || present.count + earlier.count == 0) continue;
-    rows.push_back(accepted_row(shard, site, *loss_accepted_, last_life_with(site, shard), present.count,
-                                earlier.count));
-    const auto lacks_site = [&](const WantedBack& wanted) {
-      return wanted.count > 0 && std::ranges::count(wanted.of, site) == 0;
+    const auto among = [&](const WantedBack& wanted) {
+      return DisksWanted{wanted.count, wanted.count > 0 && std::ranges::count(wanted.of, site) == 0};
     };
-    if (lacks_site(present) || lacks_site(earlier))
-      outsiders.push_back(outsider_row(rows.back(), lacks_site(present), lacks_site(earlier)));
+    std::ranges::move(accepted_rows(shard, site, *loss_accepted_, last_life_with(site, shard), among(present),
+                                    among(earlier)),
+                      std::back_inserter(rows));
   }
   if (rows.empty() && lost.majority) {
     const uint64_t random = context_.entropy.next();
     for (const SiteId site : lost.emptied) rows.push_back(emptied_row(shard, site, random));
   }
-  // The lost disks may have worked on for long after they were last heard.
-  const WallTime seen = std::max(last_seen(shard, lost.emptied), progress_[shard].reckoned);
-  for (size_t i = 0, losses = rows.size(); i < losses; ++i) {
-    if (is_plausible(day_of(seen))) rows.push_back(last_seen_row(rows[i], seen));
-    for (const auto& [site, time] : survivors_clocks(shard))
-      rows.push_back(survivor_row(rows[i], site, time));
-  }
-  std::ranges::move(outsiders, std::back_inserter(rows));
   return rows;
-}
-
-std::map<SiteId, WallTime> Recovery::survivors_clocks(Shard shard) const {
-  std::map<SiteId, WallTime> clocks;
-  for (const SiteId site : context_.layout.homes(shard)) {
-    const WallTime time = roster_.clock_of(site);
-    const bool present = site == context_.self || progress_[shard].has_merged(site);
-    if (present && disk_of(site, shard) == Disk::kSound && is_plausible(day_of(time))) clocks[site] = time;
-  }
-  return clocks;
-}
-
-// The time that a majority of the homes' clocks had reached, each while its disk was still whole.
-WallTime Recovery::last_seen(Shard shard, const std::vector<SiteId>& emptied) const {
-  std::vector<WallTime> times;
-  for (const SiteId site : context_.layout.homes(shard)) {
-    const Sightings& seen = context_.sightings_of(site);
-    times.push_back(std::ranges::count(emptied, site) > 0 ? seen.before(life_of(site)).time
-                                                          : seen.newest.time);
-  }
-  std::ranges::sort(times, std::greater{});
-  return times[context_.layout.majority() - 1];
 }
 
 // Gives true once the shard may go on: it is within the cover, or the loss is on this disk.
@@ -407,8 +349,7 @@ void Recovery::advance(Shard shard) {
     return finish(shard);
   }
   auto source = std::ranges::find_if(sources, [&](SiteId site) {
-    return (!progress.vouched.contains(site) && roster_.caught_up(site, shard)) ||
-           (context_.damaged() && roster_.may_be_damaged(site));
+    return !progress.vouched.contains(site) && roster_.caught_up(site, shard);
   });
   if (source == sources.end() && worth_merging_in_any_state(shard, sources)) {
     source = std::ranges::find_if(
@@ -466,25 +407,13 @@ void Recovery::copy_from_returned(Shard shard, const std::vector<SiteId>& writte
   puller_.start(shard, back[progress.turn % back.size()]);
 }
 
-// A survivor that has left the shard cannot correct its own time there. The majority's stands in for a
-// retired one's.
-WallTime Recovery::clock_for(SiteId survivor, Shard shard) const {
-  if (!context_.layout.has(survivor)) return roster_.reckon_time(shard);
-  const bool displaced = !context_.layout.is_home(survivor, shard) && roster_.reachable(survivor);
-  return survivor == context_.self || displaced ? roster_.clock_of(survivor) : WallTime{};
-}
-
 // `copied` is a home from which all has just been merged.
 void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied) {
   const SiteIncarnation life{context_.self, context_.incarnation};
   context_.submit(list_losses(shard), [this, shard, copied, life](StoreOutcome& outcome) {
     if (outcome.page.rows.empty()) return;
     const Losses losses(std::move(outcome.page.rows));
-    const WallTime now = context_.wall(context_.now);
-    std::vector<Row> rows = losses.dates(context_.self, now, context_.layout.majority());
-    const auto clock_of = [&](SiteId site) { return clock_for(site, shard); };
-    std::ranges::move(losses.corrections(clock_of, roster_.reckon_time(shard)), std::back_inserter(rows));
-    std::ranges::move(losses.verdicts(context_.layout), std::back_inserter(rows));
+    std::vector<Row> rows = losses.verdicts(context_.layout);
     std::ranges::move(losses.returns(life, context_.record.lives), std::back_inserter(rows));
     if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
     if (!rows.empty()) context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);

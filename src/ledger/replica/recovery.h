@@ -78,7 +78,6 @@ class Recovery {
     std::map<SiteId, Incarnation> copied;  // written-off sites that are no homes now
     std::vector<SiteId> previous_homes;
     std::set<SiteId> formers;
-    WallTime reckoned{};         // the latest time that a source has reckoned
     SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
     bool moving = false;         // entries may have been written when the shard had fewer homes
     bool begun = false;          // the shard was known to have begun before any of `merged` was pulled
@@ -102,13 +101,9 @@ class Recovery {
   Claim claim_of(SiteId site, Shard shard) const;
   Disk disk_of(SiteId site, Shard shard) const;
   LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent) const;
-  void count_empty_disks_as_lost(const Progress& progress, std::vector<HomeDisk>& disks) const;
   bool is_held(Shard shard) const;
   std::vector<SiteId> wanted_to_begin(Shard shard) const;
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
-  WallTime last_seen(Shard shard, const std::vector<SiteId>& emptied) const;
-  std::map<SiteId, WallTime> survivors_clocks(Shard shard) const;
-  WallTime clock_for(SiteId survivor, Shard shard) const;
   bool disclaim_losses(Shard shard);
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);

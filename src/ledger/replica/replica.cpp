@@ -82,7 +82,9 @@ Result<> Replica::write_off(std::span<const SiteId> sites, std::optional<WallTim
 }
 
 void Replica::restart_recovery() {
-  recovery_.restart(membership_.previous_layout());
+  std::optional<Layout> previous = membership_.previous_layout();
+  context_.changing_from = previous ? std::optional(previous->fingerprint()) : std::nullopt;
+  recovery_.restart(std::move(previous));
   next_membership_check_ = kLongAgo;
   publish();
 }
@@ -123,6 +125,10 @@ void Replica::handle(SiteId from, Message message) {
   Body& body = message.body;
   if (const auto* hello = std::get_if<Hello>(&body)) {
     if (roster_.on_hello(from, message, *hello)) recovery_.plan_again();
+    if (hello->changing_from && message.layout == context_.layout.fingerprint())
+      join_change(*hello->changing_from);
+  } else if (roster_.too_old().contains(from)) {
+    ++context_.counters.messages_malformed;
   } else if (message.layout != context_.layout.fingerprint()) {
     ++context_.counters.messages_foreign;
   } else if (auto* write = std::get_if<Write>(&body)) {
@@ -137,6 +143,14 @@ void Replica::handle(SiteId from, Message message) {
     // incarnation.
     on_list_request(from, std::get<ListRequest>(body));
   }
+}
+
+// A new or emptied disk must refuse the next change for as long as the others do.
+void Replica::join_change(uint64_t from) {
+  if (membership_.changing() || has_finished_a_change_ || context_.record.whole_since != Incarnation{})
+    return;
+  membership_.joined_from = from;
+  context_.record_news = true;
 }
 
 // A home that is still catching up stores the write too, and only keeps its vote back.
@@ -181,7 +195,7 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
   reply.moving = !membership_.previous.empty();
   if (request.level == Level::kDay) {
     reply.lives = lives_of(context_.layout.homes(shard), membership_.incarnations);
-    if (roster_.takes_more(from)) reply.testimony = recovery_.testimony(shard);
+    reply.testimony = recovery_.testimony(shard);
   }
   context_.submit(
       {.kind = StoreJob::Kind::kList, .listing = {request.range, request.level, page_limit(request.level)}},
@@ -202,6 +216,7 @@ void Replica::take_new_file() {
   } else if (membership_.previous.empty()) {
     membership_.previous = known->previous;
     membership_.previous_homes = known->previous_homes;
+    if (known->joined_from) membership_.joined_from = known->joined_from;
   }
   for (const SiteIncarnation& life : remembered_.incarnations) roster_.learn(life);
   remembering_ = 0;
@@ -245,14 +260,19 @@ bool Replica::in_a_change() const { return !membership_.previous.empty() || reco
 
 void Replica::keep_membership() {
   next_membership_check_ = context_.now + kMembershipCheckInterval;
-  if (in_a_change() && context_.ready() && roster_.all_ready()) {
+  const auto changing = [&] { return in_a_change() || membership_.changing(); };
+  if (changing() && context_.ready() && roster_.all_ready()) {
     membership_.finish_change();
     recovery_.forget_previous_layout();
+    context_.changing_from.reset();
+    has_finished_a_change_ = true;
   }
-  if (in_a_change()) {
+  if (changing()) {
     roster_.watch_all();
   } else if (context_.ready()) {
     roster_.watch_only_fellow_homes();
+  }
+  if (!in_a_change() && context_.ready()) {
     forget_former_homes();
     note_as_whole();
   }
@@ -365,12 +385,13 @@ LedgerStatus Replica::status() const {
           .peers_reachable = static_cast<size_t>(
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
           .entries_waiting = acceptor_.entries_waiting(),
-          .moving = !membership_.previous.empty(),
+          .moving = membership_.changing(),
           .lost_in_change = in_a_change() && context_.record.held_since != context_.record.whole_since &&
                             !roster_.all_ready(),
           .missing = std::move(missing.sites),
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),
+          .too_old = {roster_.too_old().begin(), roster_.too_old().end()},
           .counters = context_.counters};
 }
 

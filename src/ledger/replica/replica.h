@@ -26,6 +26,7 @@ struct LedgerStatus {
   std::vector<SiteId> missing;  // the sites without which it cannot catch up
   bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
   size_t shards_without_majority = 0;  // too few of their homes are in reach
+  std::vector<SiteId> too_old;         // sites that it refuses, for a release before 0.5.0
   Counters counters;
 
   bool ready() const { return shards_caught_up == shards && !lost_in_change; }
@@ -43,9 +44,8 @@ class Replica {
   // accepted.
   Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted = {});
 
-  void set_clock(std::function<WallTime(Instant)> wall) {
-    context_.wall = std::move(wall);
-  }  // to date a loss, and to tell its peers
+  // It only carries the relays' times to each other.
+  void set_clock(std::function<WallTime(Instant)> wall) { context_.wall = std::move(wall); }
   std::map<SiteId, WallTime> take_peers_times() { return roster_.take_times(); }
 
   // Call tick() after any of these, after the store has said that it is ready, and at next_wakeup().
@@ -76,6 +76,7 @@ class Replica {
   Replica(SiteId self, const Layout& layout, Membership membership, Store& store, Entropy& entropy);
 
   void handle(SiteId from, Message message);
+  void join_change(uint64_t from);
   void on_write(SiteId from, Write write);
   void vote(SiteId to, WriteId id, ShardSet shards);
   void on_list_request(SiteId from, const ListRequest& request);
@@ -107,6 +108,7 @@ class Replica {
   Instant record_written_ = kLongAgo;
   size_t remembering_ = 0;  // writes of the membership that are under way
   bool saved_since_record_ = false;
+  bool has_finished_a_change_ = false;
   bool outcomes_left_ = false;
 
   mutable std::mutex standing_mutex_;

@@ -21,15 +21,18 @@ Roster::Roster(Context& context, std::span<const SiteIncarnation> remembered) : 
 }
 
 void Roster::greet_afresh(Instant from) {
+  ShardSet shards = context_.layout.shards_of(context_.self);
+  if (shards.none()) shards.set(raw(context_.self) % kShards);
   std::set<SiteId> fellows;
   for (size_t shard = 0; shard < kShards; ++shard) {
     const std::span<const SiteId> homes = context_.layout.homes(shard);
-    if (context_.layout.is_home(context_.self, shard)) fellows.insert(homes.begin(), homes.end());
+    if (shards[shard]) fellows.insert(homes.begin(), homes.end());
   }
   fellows.erase(context_.self);
   fellow_homes_.assign(fellows.begin(), fellows.end());
   for (auto& [site, peer] : peers_) peer.knows_us = false;
   reached_.clear();
+  too_old_.clear();
   news_ = true;
   silent_until_ = from;
   watches_.clear();
@@ -61,13 +64,18 @@ void Roster::learn(const SiteIncarnation& life) {
   if (life.site == context_.self) {
     named_as_ours_ = std::max(named_as_ours_, life.incarnation);
   } else if (Peer& peer = peers_[life.site]; life.incarnation > peer.incarnation) {
-    peer = {life.incarnation, peer.on_disk, peer.incarnation != Incarnation{}};
+    peer = {life.incarnation, peer.on_disk};
     news_ = true;
   }
 }
 
 bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
   if (!context_.layout.has(from) || from == context_.self) return false;
+  if (hello.release == Release::kTooOld) {
+    too_old_.insert(from);
+    return false;
+  }
+  too_old_.erase(from);
   learn({context_.self, hello.known});
   learn({from, message.incarnation});
   if (successor() || context_.now < silent_until_) return false;
@@ -75,73 +83,35 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
   Peer& peer = peers_[from];
   const bool was_reachable = reachable(from);
   const bool outdated = message.incarnation != peer.incarnation;
-  const bool knows_us =
-      hello.known == context_.incarnation && !hello.deaf && (hello.more || !hello.takes_more);
+  const bool knows_us = hello.known == context_.incarnation && !hello.deaf && hello.more;
   const bool reply = outdated || !knows_us || peer.layout != message.layout ||
                      context_.now - peer.heard >= kSilenceMax || (hello.watching && !watches_.contains(from));
-  peer.takes_more = hello.takes_more;
+  peer.release = hello.release;
   if (!outdated) {
     peer.knows_us = knows_us;
     peer.layout = message.layout;
     peer.caught_up = hello.caught_up;
     peer.heard = context_.now;
-    peer.said_lost = !hello.takes_more && hello.disk_lost;
-    note_disk(from, peer, hello);
+    if (const Stamp& heard = context_.sightings_of(from).heard; heard.life < peer.incarnation)
+      peer.last_heard = heard;
+    if (hello.more) note_disk(from, peer, *hello.more, hello.told);
   }
-  const bool newly_told = reachable(from) && reached_.insert(from).second && peer.takes_more;
+  const bool newly_told = reachable(from) && reached_.insert(from).second;
   if (reply || newly_told) greet(from);
   return !was_reachable && reachable(from);
 }
 
-void Roster::note_disk(SiteId site, Peer& peer, const Hello& hello) {
-  if (const Stamp& heard = context_.sightings_of(site).heard; heard.life < peer.incarnation)
-    peer.last_heard = heard;
-  known_without_record_ |= hello.knew_earlier_life;
-  if (hello.more) {
-    peer.claim = hello.more->claim;
-    if (peer.layout == context_.layout.fingerprint()) begun_ |= hello.more->begun;
-    if (hello.more->put_back_from) context_.sight(context_.self, *hello.more->put_back_from);
-    peer.time = times_[site] = hello.more->time;
-    context_.check_starts(hello.more->last_heard);
-    if (hello.more->commits > 0 && hello.caught_up.any()) note_progress(site, peer, hello);
-  } else if (!hello.takes_more) {
-    context_.sight(site, {{peer.incarnation}, hello.caught_up});
-    peer.claim = {hello.disk_lost && !hello.filled ? hello.caught_up : ~ShardSet(), {peer.incarnation}};
-  }
-}
-
-void Roster::note_progress(SiteId site, const Peer& peer, const Hello& hello) {
-  const Hello::More& more = *hello.more;
+void Roster::note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told) {
+  peer.claim = more.claim;
+  times_[site] = more.time;
+  if (peer.layout == context_.layout.fingerprint()) begun_ |= more.begun;
+  if (more.put_back_from) context_.sight(context_.self, *more.put_back_from);
+  context_.check_starts(more.last_heard);
+  if (more.commits == 0 || peer.caught_up.none()) return;
   const Stamp stamp{peer.incarnation, more.commits};
-  context_.sight(site, {stamp, peer.caught_up, more.time});
+  context_.sight(site, {stamp, peer.caught_up});
   // Until this life has been told what came before it, the next one may have to be.
-  if (Stamp& heard = context_.record.seen[site].heard; peer.knows_us && hello.told)
-    heard = std::max(heard, stamp);
-  auto& [newest, earlier] = readings_[site];
-  if (newest.life != peer.incarnation) earlier = std::exchange(newest, {});
-  newest = {peer.incarnation, newest.caught_up | peer.caught_up, more.time, context_.now};
-}
-
-WallTime Roster::reckon_time(Shard shard) const {
-  std::vector<WallTime> times;
-  for (const SiteId home : context_.layout.homes(shard)) {
-    WallTime& time = times.emplace_back(home == context_.self ? context_.wall(context_.now) : WallTime{});
-    const auto found = readings_.find(home);
-    if (found == readings_.end()) continue;
-    const auto held =
-        std::ranges::find_if(found->second, [&](const Reading& each) { return each.caught_up[shard]; });
-    if (held != found->second.end())
-      time = held->time + std::chrono::floor<std::chrono::seconds>(context_.now - held->at);
-  }
-  std::ranges::sort(times, std::greater{});
-  return std::max(times[context_.layout.majority() - 1], WallTime{});
-}
-
-WallTime Roster::clock_of(SiteId site) const {
-  if (site == context_.self) return context_.wall(context_.now);
-  const auto found = peers_.find(site);
-  if (found == peers_.end() || found->second.time == WallTime{}) return {};
-  return found->second.time + std::chrono::floor<std::chrono::seconds>(context_.now - found->second.heard);
+  if (Stamp& heard = context_.record.seen[site].heard; peer.knows_us && told) heard = std::max(heard, stamp);
 }
 
 // Only of shards that the site has lost: a new city's homes are seen with theirs while the last is still
@@ -167,19 +137,6 @@ std::optional<Sighting> Roster::put_back_from(SiteId site, const Peer& peer) con
   return began.life != Incarnation{} && began < earlier.stamp ? std::optional(earlier) : std::nullopt;
 }
 
-// A whole disk lacks the shards that a change has only now given it.
-bool Roster::disk_is_lost() const {
-  const ShardSet held = context_.claim().held;
-  return (context_.layout.shards_of(context_.self) & ~held).any() &&
-         (held.none() || context_.record.held_since != context_.record.whole_since);
-}
-
-bool Roster::knew_earlier_life(SiteId site, const Peer& peer) const {
-  const bool file_is_older = context_.record.held.any() && context_.record.held_since == Incarnation{};
-  return (file_is_older && peer.has_restarted) ||
-         (met(site) && !peer.takes_more && context_.sightings_of(site).before(peer.incarnation).shards.any());
-}
-
 void Roster::greet(SiteId site) {
   const Peer& peer = peers_[site];
   const auto watch = watches_.find(site);
@@ -187,17 +144,15 @@ void Roster::greet(SiteId site) {
               .watching = watch != watches_.end(),
               .caught_up = context_.caught_up,
               .deaf = context_.now - peer.heard >= kSilenceMax,
-              .disk_lost = disk_is_lost(),
-              .filled = !disk_is_lost(),
-              .knew_earlier_life = knew_earlier_life(site, peer),
               .told = reached_.contains(site) && context_.verdicts_on_disk()};
-  if (peer.takes_more)
+  if (peer.release)
     hello.more = {context_.claim(),
                   context_.commits(),
                   seen_begun(site, peer.incarnation),
                   context_.wall(context_.now),
                   put_back_from(site, peer),
                   peer.last_heard};
+  if (peer.release == Release::kOurs && !hello.deaf) hello.changing_from = context_.changing_from;
   context_.send(site, hello);
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
@@ -272,21 +227,6 @@ Claim Roster::claim_of(SiteId site) const {
   if (site == context_.self) return context_.claim();
   const auto found = peers_.find(site);
   return found == peers_.end() ? Claim{} : found->second.claim;
-}
-
-void Roster::note_answer(const SiteIncarnation& life) {
-  const auto found = peers_.find(life.site);
-  if (found != peers_.end() && found->second.incarnation == life.incarnation)
-    found->second.has_answered = true;
-}
-
-bool Roster::may_be_damaged(SiteId site) const {
-  return reachable(site) && peers_.at(site).said_lost && !peers_.at(site).has_answered;
-}
-
-bool Roster::takes_more(SiteId site) const {
-  const auto found = peers_.find(site);
-  return found != peers_.end() && found->second.takes_more;
 }
 
 std::vector<SiteId> Roster::never_reached() const {

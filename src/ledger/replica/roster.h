@@ -7,7 +7,8 @@
 // does.
 //
 // It greets the other homes of its own shards once a second. Their number does not grow with the city. Other
-// sites are greeted only for as long as they are asked for, and only reply.
+// sites are greeted only for as long as they are asked for, and only reply. A site with no shard greets the
+// homes of one all the same, so that it knows when it is cut off.
 #pragma once
 
 #include <map>
@@ -51,22 +52,11 @@ class Roster {
   bool said_behind(SiteId site, Shard shard) const;  // in its last hello
   bool caught_up(SiteId site, Shard shard) const;
   Claim claim_of(SiteId site) const;
-  // Release 0.4.0 can say the same of a damaged file as of a sound one. Only the sound one answers a pull.
-  void note_answer(const SiteIncarnation& life);
-  bool may_be_damaged(SiteId site) const;
-  bool takes_more(SiteId site) const;         // see Hello
-  std::vector<SiteId> never_reached() const;  // under this layout, in this replica's life
-  bool reached_all_fellow_homes() const;      // likewise
-  // The time that a majority of the shard's homes have reached by now, if each one's clock has run on since
-  // this process last heard it hold the shard.
-  WallTime reckon_time(Shard shard) const;
-  WallTime clock_of(SiteId site) const;  // now, or zero if its newest life has not said
-  bool begun(Shard shard) const {
-    return begun_[shard];
-  }  // a peer has seen this site and a majority of its homes with it
-  // A disk from 0.4.0, which cannot say what others held, had caught up and knew an earlier life of this
-  // site.
-  bool known_without_record() const { return known_without_record_; }
+  const std::set<SiteId>& too_old() const { return too_old_; }  // by their last hellos
+  std::vector<SiteId> never_reached() const;                    // under this layout, in this replica's life
+  bool reached_all_fellow_homes() const;                        // likewise
+  // A peer has seen this site and a majority of its homes with it.
+  bool begun(Shard shard) const { return begun_[shard]; }
   size_t shards_without_majority() const;  // of this replica's, counting only homes that it reaches
   bool all_ready() const;                  // every other site has caught up all of its shards
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
@@ -75,36 +65,22 @@ class Roster {
   struct Peer {
     Incarnation incarnation{};
     Incarnation on_disk{};
-    bool has_restarted = false;  // this process has known an earlier life
     bool knows_us = false;
     uint64_t layout = 0;
     ShardSet caught_up;
     Claim claim;
-    bool takes_more = false;
-    bool said_lost = false;  // as release 0.4.0
-    bool has_answered = false;
+    std::optional<Release> release{};  // once it has been heard
     Instant heard = kLongAgo;
     Stamp last_heard{};  // before this life
-    WallTime time{};     // in its last hello
-  };
-  // The last reading of one life's clock.
-  struct Reading {
-    Incarnation life{};
-    ShardSet caught_up{};
-    WallTime time{};
-    Instant at{};
   };
   struct Watch {
     Instant hello_due = kLongAgo;
     Duration retry{};
   };
 
-  void note_disk(SiteId site, Peer& peer, const Hello& hello);
-  void note_progress(SiteId site, const Peer& peer, const Hello& hello);
+  void note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
   std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
-  bool disk_is_lost() const;
-  bool knew_earlier_life(SiteId site, const Peer& peer) const;
   void greet(SiteId site);
 
   Context& context_;
@@ -113,11 +89,9 @@ class Roster {
   std::vector<SiteId> fellow_homes_;  // ascending
   std::set<SiteId> reached_;
   std::map<SiteId, WallTime> times_;
-  std::map<SiteId, std::array<Reading, 2>>
-      readings_;                 // of its last two lives that caught up, the newest first
+  std::set<SiteId> too_old_;
   ShardSet begun_;               // as peers have said
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
-  bool known_without_record_ = false;
   bool news_ = true;
   Instant silent_until_ = kLongAgo;
   Instant next_wake_ = kNever;

@@ -6,8 +6,8 @@
 namespace sidelink::ledger {
 
 // The paths carry the format's version.
-inline constexpr const char* kQuestionPath = "/v4/ledger";
-inline constexpr const char* kBatchPath = "/v4/ledger-batch";  // release 0.4.0 lacks it
+inline constexpr const char* kQuestionPath = "/v4/ledger";  // only commands of 0.5.0 use it
+inline constexpr const char* kBatchPath = "/v4/ledger-batch";
 inline constexpr const char* kStatusPath = "/v1/status";
 inline constexpr const char* kWriteOffPath = "/v3/write-off";
 inline constexpr const char* kBodyType = "application/octet-stream";

@@ -17,7 +17,6 @@ constexpr Duration kConnectTimeout = 3s;
 constexpr int kFailureStandsFor = 4;  // times as long as it took to come
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
-constexpr std::string_view kOtherRelease = "it runs another release of sidelink";
 
 }  // namespace
 
@@ -48,7 +47,8 @@ class QueryClient::Session {
       lane.next_try = ended + kFailureStandsFor * (ended - began);
       return fail(lane.failure);
     }
-    if (response->status == kNotFound) return fail("{}", kOtherRelease);
+    if (response->status == kNotFound)
+      return fail("it runs a release before 0.5.0, which is refused; upgrade it");
     if (response->status != kOk)
       return fail("{}", response->body.empty() ? response->reason : response->body);
     return std::move(response->body);
@@ -57,17 +57,14 @@ class QueryClient::Session {
   Result<std::string> ask(SiteId id, const Question& question) {
     const auto found = sites_.find(id);
     if (found == sites_.end()) return fail("it is not in the city file");
-    Lane& lane = found->second;
-    return lane.batcher.ask(
-        encode(question),
-        [&](std::span<const std::string_view> questions) { return send(id, lane, questions); },
+    return found->second.batcher.ask(
+        encode(question), [&](std::span<const std::string_view> questions) { return send(id, questions); },
         question.want == Question::Want::kWrite);
   }
 
  private:
   struct Lane {
     Batcher batcher;
-    bool takes_batches = true;
     std::mutex mutex;
     Admit admit;
     const char* refusal = nullptr;  // why the credential of whoever answers was not accepted
@@ -76,22 +73,13 @@ class QueryClient::Session {
     std::chrono::steady_clock::time_point next_try;
   };
 
-  std::vector<Result<std::string>> send(SiteId id, Lane& lane, std::span<const std::string_view> questions) {
-    const auto post = [&](const char* path, std::string_view body) {
-      return call(
-          id, [&](httplib::SSLClient& http) { return http.Post(path, body.data(), body.size(), kBodyType); });
-    };
-    if (questions.size() > 1 && lane.takes_batches) {
-      std::string batch;
-      for (const std::string_view question : questions) put_part(batch, std::string(question));
-      Result<std::vector<Result<std::string>>> parts = post(kBatchPath, batch).and_then(decode_parts);
-      if (parts) return std::move(*parts);
-      if (parts.error().message != kOtherRelease) return {questions.size(), fail(parts.error())};
-      lane.takes_batches = false;
-    }
-    std::vector<Result<std::string>> answers;
-    answers.push_back(post(kQuestionPath, questions.front()));
-    return answers;
+  std::vector<Result<std::string>> send(SiteId id, std::span<const std::string_view> questions) {
+    std::string batch;
+    for (const std::string_view question : questions) put_part(batch, std::string(question));
+    const auto post = [&](httplib::SSLClient& http) { return http.Post(kBatchPath, batch, kBodyType); };
+    Result<std::vector<Result<std::string>>> parts = call(id, post).and_then(decode_parts);
+    if (!parts) return {questions.size(), fail(parts.error())};
+    return std::move(*parts);
   }
 
   static const char* refusal_of(const wire::Credential& credential, SiteId id, const wire::Trust& trust) {

@@ -49,6 +49,44 @@ void remove_partial_files(const fs::path& path, bool of_live_runs_too) {
   }
 }
 
+// Says whether each end that the filter gives is within those days.
+Result<> check_within(const fs::path& backup, const Filter& filter, Day first, Day last) {
+  const auto is_held = [&](Day Filter::*end) {
+    return filter.*end == Filter().*end || (first <= filter.*end && filter.*end <= last);
+  };
+  if (is_held(&Filter::day_first) && is_held(&Filter::day_last)) return {};
+  if (last < first) return fail("{}: it holds no day", backup.string());
+  return fail("{}: it holds only the days from {} to {}", backup.string(), to_string(first), to_string(last));
+}
+
+Filter narrowed(Filter filter, Day first, Day last) {
+  filter.day_first = std::max(filter.day_first, first);
+  filter.day_last = std::min(filter.day_last, last);
+  return filter;
+}
+
+// Such a file does not say which period it is of, or whether it is of any.
+Result<Filter> narrow_to_old_backup(const fs::path& backup, LedgerFile& file, const Filter& filter) {
+  Day first = kLastPlausibleDay;
+  Day last = kFirstPlausibleDay;
+  const auto note = [&](Day day) {
+    if (is_plausible(day)) std::tie(first, last) = std::pair(std::min(first, day), std::max(last, day));
+  };
+  bool has_entries = false;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    for (const Row& ballot : file.list({ballots_of(shard), Level::kEntry, SIZE_MAX}).rows)
+      note(day_of_ballot(ballot));
+    for (const RowKey& key : file.days(branch(shard_range(shard).first, Level::kSection))) {
+      has_entries = true;
+      note(key.day());
+    }
+  }
+  // Entries may be due as adjustments after the last day, so an end that is open must stay so.
+  return check_within(backup, filter, first, last).map([&] {
+    return has_entries || last < first ? filter : narrowed(filter, first, last);
+  });
+}
+
 }  // namespace
 
 Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(const RowSink&)>& read,
@@ -77,15 +115,17 @@ Result<AskSite> open_backup(const fs::path& backup) {
 
 Result<Filter> narrow_to_backup(const fs::path& backup, Filter filter) {
   return on_file(backup, [&]() -> Result<Filter> {
-    const std::optional<std::pair<Day, Day>> period = LedgerFile(backup, Database::Access::kRead).period();
-    if (!period) return filter;
-    if (filter.day_first == Filter().day_first) filter.day_first = period->first;
-    if (filter.day_last == Filter().day_last) filter.day_last = period->second;
+    constexpr int kFirstVersionWithPeriods = 5;
+    LedgerFile file(backup, Database::Access::kRead);
+    const std::optional<std::pair<Day, Day>> period = file.period();
+    if (!period) {
+      const bool whole = file.version_found() >= kFirstVersionWithPeriods || file.is_a_relays();
+      return whole ? filter : narrow_to_old_backup(backup, file, filter);
+    }
     filter.due_is_stated = true;
-    if (std::ranges::is_sorted(std::array{period->first, filter.day_first, filter.day_last, period->second}))
-      return filter;
-    return fail("{}: it holds only the days from {} to {}", backup.string(), to_string(period->first),
-                to_string(period->second));
+    return check_within(backup, filter, period->first, period->second).map([&] {
+      return narrowed(filter, period->first, period->second);
+    });
   });
 }
 

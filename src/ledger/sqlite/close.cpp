@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "ledger/closing/closer.h"
-#include "ledger/query/losses.h"
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
 #include "ledger/sqlite/archives.h"
@@ -41,15 +40,10 @@ Result<> await_rival(const Layout& layout, Shard shard, std::span<const Day> day
 // takes its own attempt as the measure of how long that may need.
 Result<> close_shard(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask,
                      WallTime now) {
-  const Result<Losses> losses = read_losses(layout, shard, ask);
-  if (!losses) return fail(losses.error());
-  // Its statement could not be dated either, and every later loss would seem to be older.
-  if (!losses->all_dated())
-    return fail("the relays have yet to date a loss of disks, which takes under a minute");
   SystemEntropy entropy;
   for (int tries = 0; tries < kTriesMax; ++tries) {
     const auto began = std::chrono::steady_clock::now();
-    const Result<bool> closed = close_days(layout, shard, days, entropy, ask, std::max(now, losses->end()));
+    const Result<bool> closed = close_days(layout, shard, days, entropy, ask, now);
     if (!closed) return fail(closed.error());
     if (*closed) return {};
     const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);

@@ -42,7 +42,7 @@ void throw_damaged(const std::string& what) { throw DatabaseError(SQLITE_CORRUPT
 
 Database::Database() {
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open(":memory:", &opened);
+  const int code = sqlite3_open("", &opened);
   handle_.reset(opened);
   check(opened, code);
 }
@@ -68,6 +68,16 @@ Database::Database(const std::filesystem::path& path, Access access, const std::
   }
   sqlite3_busy_timeout(opened, kBusyTimeoutMs);
   if (access == Access::kReadAlone) execute("PRAGMA locking_mode = EXCLUSIVE");
+}
+
+Database Database::temporary_copy() const {
+  Database copy;
+  sqlite3_backup* copying = sqlite3_backup_init(copy.handle(), "main", handle(), "main");
+  if (copying == nullptr) check(copy.handle(), sqlite3_errcode(copy.handle()));
+  const int code = sqlite3_backup_step(copying, -1);
+  sqlite3_backup_finish(copying);
+  if (code != SQLITE_DONE) check(copy.handle(), code);
+  return copy;
 }
 
 void Database::execute(const char* sql) {

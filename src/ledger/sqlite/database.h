@@ -40,9 +40,10 @@ class Database {
     kWrite,
   };
 
-  Database();  // an empty one in memory
+  Database();  // an empty one, which is in memory while it is small and goes with this connection
   Database(const std::filesystem::path& path, Access access, const std::string& vfs);
 
+  Database temporary_copy() const;
   void execute(const char* sql);
   int64_t value_of(const char* sql);                                  // the first column of the first row
   void forget_pages() const { sqlite3_db_release_memory(handle()); }  // so that they are read again

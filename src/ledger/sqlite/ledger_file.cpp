@@ -9,15 +9,15 @@ namespace sidelink::ledger {
 namespace {
 
 // The rows of the table `membership`.
-enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod };
+enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod, kJoinedFrom };
 
 }  // namespace
 
 LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs)
     : database_(path, access, vfs),
-      version_(open_schema(database_, access)),
-      entries_(database_, RowTable::Holds::kEntries, version_),
-      closed_(database_, RowTable::Holds::kClosedDays, version_),
+      version_found_(open_schema(database_, access)),
+      entries_(database_, RowTable::Holds::kEntries),
+      closed_(database_, RowTable::Holds::kClosedDays),
       append_log_(database_, "INSERT INTO log VALUES (?, ?, ?)"),
       drop_log_(database_, "DELETE FROM log WHERE id < ?"),
       read_record_(database_, "SELECT * FROM membership WHERE id = ?"),
@@ -32,7 +32,7 @@ void LedgerFile::each_part(const KeyRange& range,
   for (size_t shard = range.first.shard(); shard <= range.last.shard(); ++shard) {
     const KeyRange all = shard_range(shard);
     if (!visit_part(entries_, branch(all.first, Level::kSection))) return;
-    if (version_ > 1 && !visit_part(closed_, {car_day_key(shard, Section::kBallots, {}), all.last})) return;
+    if (!visit_part(closed_, {car_day_key(shard, Section::kBallots, {}), all.last})) return;
   }
 }
 
@@ -80,7 +80,7 @@ std::vector<Row> LedgerFile::logged_rows(const KeyRange& range) {
   Statement(database_, "SELECT * FROM log WHERE id > ? ORDER BY id")
       .each(
           [&](const Statement& result) {
-            std::vector<Row> rows = logged_batch(result, version_, log_read_for_);
+            std::vector<Row> rows = logged_batch(result, log_read_for_);
             log_read_[result.number(0)] = std::move(rows);
             return true;
           },
@@ -156,16 +156,15 @@ void LedgerFile::append_log(uint64_t id, std::span<const Row> rows) {
 
 void LedgerFile::read_log(const std::function<void(uint64_t, std::span<const Row>)>& visit) {
   Statement(database_, "SELECT * FROM log ORDER BY id").each([&](const Statement& result) {
-    visit(result.number(0), logged_batch(result, version_));
+    visit(result.number(0), logged_batch(result));
     return true;
   });
 }
 
 std::vector<Row> LedgerFile::outbox() {
-  if (version_ == 1) return {};
   std::vector<Row> rows;
   Statement(database_, "SELECT * FROM outbox").each([&](const Statement& result) {
-    std::ranges::move(logged_batch(result, kFileVersion), std::back_inserter(rows));
+    std::ranges::move(logged_batch(result), std::back_inserter(rows));
     return true;
   });
   return rows;
@@ -214,6 +213,9 @@ Membership LedgerFile::membership() {
   read_record(kDetails, [&](ByteReader& in) { has_caught_up = decode_details(in, membership); });
   const bool has_record =
       read_record(kDiskRecord, [&](ByteReader& in) { membership.record = decode_disk_record(in); });
+  read_record(kJoinedFrom, [&](ByteReader& in) {
+    if (in.remaining() > 0) membership.joined_from = in.get<uint64_t>();
+  });
   // Formats 1 to 4 say only whether the whole file has caught up.
   if (!has_record && has_caught_up && !membership.current.empty()) membership.record.held.set();
   return membership;
@@ -228,6 +230,9 @@ void LedgerFile::set_membership(const Membership& membership) {
   write_record(kSites, bytes);
   write_record(kDetails, encode_details(membership));
   write_record(kDiskRecord, encode(membership.record));
+  bytes.clear();
+  if (membership.joined_from) out.put(*membership.joined_from);
+  write_record(kJoinedFrom, bytes);
 }
 
 uint64_t LedgerFile::commits() {

@@ -15,10 +15,11 @@ struct FileChanged : DatabaseError {
 // Every call may throw DatabaseError.
 class LedgerFile {
  public:
-  // Writing makes the file if it is missing, and brings an older one to the present format.
+  // Writing makes the file if it is missing. An older one is converted as it is opened.
   LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs = {});
 
   Database& database() { return database_; }
+  int version_found() const { return version_found_; }
 
   // Merges rows, which are in key order, into the tables.
   void merge(std::span<const Row> rows);
@@ -62,7 +63,7 @@ class LedgerFile {
   std::vector<Row> logged_rows(const KeyRange& range);
 
   Database database_;
-  int version_;
+  int version_found_;
   RowTable entries_, closed_;
   Statement append_log_, drop_log_, read_record_, write_record_;
   // A query asks several questions about one shard, so the log's batches are read only once for all of them.

@@ -26,9 +26,11 @@ Result<std::vector<Row>> missing_manifests(const Backup& source, Shard shard) {
   return weigh_statements(lone_layout(), shard, bare, ask).map([&](const std::vector<uint64_t>& weights) {
     std::vector<Row> rows;
     for (size_t i = 0; i < bare.size(); ++i) {
-      bare[i].manifest = {weights[i], losses->end()};
+      std::ranges::move(losses->still_open({&bare[i].day, 1}, *days), std::back_inserter(rows));
+      bare[i].manifest = {weights[i]};
       rows.push_back(ballot_row(shard, bare[i].statement, CloseStage::kDecided, bare[i]));
     }
+    normalize(rows);
     return rows;
   });
 }
@@ -53,7 +55,8 @@ Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& 
     return written;
   };
   const Result<> scanned = source.scan(std::array{shard_range(shard)}, [&](const Row& row) {
-    if (!states_what_is_due(row) && !states_what_is_unsettled(row)) rows.push_back(row);
+    // A relay's file has stamps, and a copy of it lacks what came after it as any backup does.
+    if (!states_what_is_due(row) && !states_what_is_unsettled(row) && !is_stamp(row.key)) rows.push_back(row);
     if (rows.size() == kRowsAtOnce) flush();
   });
   return scanned.and_then(flush).map([&] {
@@ -83,13 +86,50 @@ bool is_sound(const fs::path& path) {
   });
 }
 
-// It may be the only copy of what came after the backup. Each row has a checksum of its own.
-void salvage(const fs::path& damaged, LedgerFile& target) {
+uint64_t digest_of(std::span<const Row> rows) {
+  uint64_t all = 0;
+  for (const Row& row : rows) all ^= digest(row);
+  return all;
+}
+
+// Gives what cannot be read of a shard to `lost`, and its other rows to `take`. Says whether that was all.
+bool read_remains(LedgerFile& file, Shard shard, const std::function<void(const std::vector<Row>&)>& take,
+                  const std::function<void(const Summary&)>& lost) {
+  uint64_t unaccounted = 0;
+  Page cars;
+  const bool listed = survives([&] {
+    cars = file.list({shard_range(shard), Level::kCar, SIZE_MAX});
+    for (const Summary& day : file.list({shard_range(shard), Level::kDay, SIZE_MAX}).summaries)
+      unaccounted ^= day.digest;
+  });
+  for (const Summary& car : cars.summaries) {
+    unaccounted ^= car.digest;
+    std::vector<Row> rows;
+    survives([&] { rows = file.list({branch(car.key, Level::kCar), Level::kEntry, SIZE_MAX}).rows; });
+    if (digest_of(rows) != car.digest) lost(car);
+    if (!rows.empty()) take(rows);
+  }
+  return listed && unaccounted == 0;
+}
+
+// Says whether the backup had just that.
+bool refill(const Backup& backup, const Summary& car, LedgerFile& target) {
+  std::vector<Row> rows;
+  if (!backup.scan(std::array{branch(car.key, Level::kCar)}, [&](const Row& row) { rows.push_back(row); }) ||
+      digest_of(rows) != car.digest)
+    return false;
+  target.merge(rows);
+  return true;
+}
+
+// It may be the only copy of what came after the backup. Each row has a checksum of its own. A shard keeps
+// its stamps only if the digests prove that the backup has just what cannot be read.
+void salvage(const fs::path& damaged, const Backup& backup, LedgerFile& target) {
   std::optional<LedgerFile> file;
   if (!survives([&] { file.emplace(damaged, Database::Access::kRead); })) return;
   Transaction transaction(target.database());
   survives([&] { target.change_outbox({.kind = StoreJob::Kind::kKeep, .outbox = file->outbox()}); });
-  survives([&] {
+  const bool log_is_whole = survives([&] {
     file->read_log([&](uint64_t, std::span<const Row> logged) {
       std::vector<Row> rows(logged.begin(), logged.end());
       normalize(rows);
@@ -97,12 +137,13 @@ void salvage(const fs::path& damaged, LedgerFile& target) {
     });
   });
   for (size_t shard = 0; shard < kShards; ++shard) {
-    Page cars;
-    survives([&] { cars = file->list({shard_range(shard), Level::kCar, SIZE_MAX}); });
-    for (const Summary& car : cars.summaries)
-      survives([&] {
-        target.merge(file->list({branch(car.key, Level::kCar), Level::kEntry, SIZE_MAX}).rows);
-      });
+    std::vector<Row> stamps;
+    bool whole = log_is_whole;
+    const auto take = [&](const std::vector<Row>& rows) {
+      is_stamp(rows.front().key) ? stamps.push_back(rows.front()) : target.merge(rows);
+    };
+    const auto lost = [&](const Summary& car) { whole = whole && refill(backup, car, target); };
+    if (read_remains(*file, shard, take, lost) && whole) target.merge(stamps);
   }
   transaction.commit();
 }
@@ -131,7 +172,7 @@ Result<Restored> restore_backup(const fs::path& backup, const Layout& layout, Si
     Transaction transaction(target.database());
     target.set_membership(membership);
     transaction.commit();
-    if (restored.set_aside) salvage(*restored.set_aside, target);
+    if (restored.set_aside) salvage(*restored.set_aside, **source, target);
 
     for (size_t shard = 0; shard < kShards; ++shard) {
       if (!layout.is_home(site, shard)) continue;

@@ -21,15 +21,14 @@ RowTable::Digests::Digests(const Database& database, const std::string& table)
       drop_empty(database, "DELETE FROM " + table + " WHERE key = ? AND digest = 0"),
       select(database, "SELECT * FROM " + table + " WHERE key BETWEEN ? AND ? ORDER BY key") {}
 
-RowTable::RowTable(const Database& database, Holds holds, int version)
+RowTable::RowTable(const Database& database, Holds holds)
     : skipped_(holds == Holds::kEntries ? 1 : 0),
       name_(holds == Holds::kEntries ? "entries" : "closed"),
       insert_(database, "INSERT OR IGNORE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
       update_(database, "REPLACE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
       delete_(database, "DELETE FROM " + name_ + " WHERE key = ? AND up = ? AND down = ? AND checksum = ?"),
-      select_(database,
-              fmt::format("SELECT key, up, down, checksum, {} FROM {} WHERE key BETWEEN ? AND ? ORDER BY key",
-                          version == 1 ? "NULL" : "extra", name_)),
+      select_(database, "SELECT key, up, down, checksum, extra FROM " + name_ +
+                            " WHERE key BETWEEN ? AND ? ORDER BY key"),
       cars_(database, holds == Holds::kEntries ? "car_digests" : "closed_car_digests"),
       days_(database, holds == Holds::kEntries ? "day_digests" : "closed_day_digests") {}
 

@@ -12,7 +12,7 @@ class RowTable {
   enum class Holds : uint8_t { kEntries, kClosedDays };
   using Visitor = std::function<bool(Row&)>;
 
-  RowTable(const Database& database, Holds holds, int version);
+  RowTable(const Database& database, Holds holds);
 
   void merge(std::span<const Row> rows);
   void erase(std::span<const Row> rows);  // those that have not grown since they were read

@@ -28,7 +28,7 @@ constexpr const char* kAdditions = R"(
 )";
 
 // Its keys had no section, and its rows no video.
-std::vector<Row> get_rows_of_version_1(ByteReader& in) {
+std::vector<Row> get_rows_of_version_1(ByteReader in) {
   std::vector<Row> rows;
   std::array<uint8_t, kKeyBytes - 1> key{};
   while (in.remaining() > 0) {
@@ -43,7 +43,7 @@ std::vector<Row> get_rows_of_version_1(ByteReader& in) {
 void migrate_from_version_1(Database& database) {
   std::vector<Row> logged;
   Statement(database, "SELECT * FROM log").each([&](const Statement& result) {
-    std::ranges::move(logged_batch(result, 1), std::back_inserter(logged));
+    std::ranges::move(get_rows_of_version_1(checked_blob(result)), std::back_inserter(logged));
     return true;
   });
   Bytes batch;
@@ -123,11 +123,12 @@ int open_schema(Database& database, Database::Access access) {
   const int64_t version = database.value_of("PRAGMA user_version");
   check_version(version);
   if (writing) check_tables(database, version);
-  if (!writing || version == kFileVersion) return static_cast<int>(version);
+  if (version == kFileVersion || (!writing && version > 1)) return static_cast<int>(version);
+  if (!writing) database = database.temporary_copy();
   Transaction transaction(database);
   migrate(database, version);
   transaction.commit();
-  return kFileVersion;
+  return static_cast<int>(version);
 }
 
 uint64_t checksum(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
@@ -138,12 +139,9 @@ ByteReader checked_blob(const Statement& result) {
   return ByteReader(bytes);
 }
 
-std::vector<Row> logged_batch(const Statement& result, int version, const KeyRange& range) {
+std::vector<Row> logged_batch(const Statement& result, const KeyRange& range) {
   ByteReader in = checked_blob(result);
-  if (version > 1) return get_rows(in, range);
-  std::vector<Row> rows = get_rows_of_version_1(in);
-  std::erase_if(rows, [&](const Row& row) { return !range.holds(row.key); });
-  return rows;
+  return get_rows(in, range);
 }
 
 }  // namespace sidelink::ledger

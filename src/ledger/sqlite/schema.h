@@ -19,12 +19,13 @@ namespace sidelink::ledger {
 
 inline constexpr int kFileVersion = 5;
 
-// Gives the file's version. For writing, it first makes the tables or migrates them.
+// Brings the database to the present format, and gives the version that it had. A file that is only read
+// stays as it is, and `database` becomes a converted copy if need be.
 int open_schema(Database& database, Database::Access access);
 
 // The log, the outbox and the membership have the columns (id, bytes, checksum).
 uint64_t checksum(ByteView bytes);
 ByteReader checked_blob(const Statement& result);
-std::vector<Row> logged_batch(const Statement& result, int version, const KeyRange& range = all_keys());
+std::vector<Row> logged_batch(const Statement& result, const KeyRange& range = all_keys());
 
 }  // namespace sidelink::ledger

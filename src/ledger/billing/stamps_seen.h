@@ -1,0 +1,61 @@
+// Shows a loss that no relay can see, as when every disk was lost or put back at once.
+//
+// A stamp is a row that counts. An operator's machine raises its own in each shard that it has read, and
+// keeps the count. The row is as safe as an entry, and is in no backup. So if the relays have less of it,
+// more disks were lost than the ledger covers, whatever has been restored or billed since.
+//
+// A stamp is named for the machine and for the homes that were read. Raising it on other homes, which may
+// lack what an earlier bill showed, therefore hides nothing.
+//
+// The machine also keeps the statements that it has seen stand, since those were made before any later loss.
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/billing/old_sums.h"
+#include "ledger/query/losses.h"
+
+namespace sidelink::ledger {
+
+// Threads may work on different shards at once.
+class StampsSeen {
+ public:
+  // A file that is missing has seen nothing. One that is damaged or cannot be read is an error.
+  static Result<StampsSeen> load(const std::filesystem::path& path);
+  // Adds what has changed to the file as it is now. The caller keeps other writers out.
+  Result<> save() const;
+
+  // One shard, as the relays had it.
+  struct Look {
+    Shard shard = 0;
+    ClosedDays days;
+    Losses lost;  // what its missing stamps show. The ledger has no record of that
+    Row next_stamp;
+
+    bool doubts(Day first, Day last) const;
+  };
+  Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask) const;
+  // If the look shows a loss, this first records it in the ledger, for good.
+  Result<> stamp(const Layout& layout, const Look& look, const AskSite& ask);
+
+ private:
+  struct Seen {
+    std::map<uint32_t, uint64_t> stamps;  // by name
+    std::set<StreamId> statements;
+  };
+  struct Change {
+    Seen added;
+    std::map<uint32_t, uint64_t> given_up;  // stamps
+  };
+
+  Result<> read_file();
+
+  std::filesystem::path path_;
+  uint64_t random_ = 0;   // is drawn with the file
+  uint64_t machine_ = 0;  // and this differs too for a copy of the file elsewhere
+  std::vector<Seen> shards_ = std::vector<Seen>(kShards);
+  std::vector<Change> changes_ = std::vector<Change>(kShards);
+  OldSums old_sums_;
+};
+
+}  // namespace sidelink::ledger

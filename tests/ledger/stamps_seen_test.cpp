@@ -1,0 +1,243 @@
+// What a machine's stamps show once every disk is lost, and that they raise no doubt otherwise.
+#include "ledger/billing/stamps_seen.h"
+
+#include <fmt/ranges.h>
+
+#include <fstream>
+
+#include "base/file.h"
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+#include "ledger/open_store.h"
+#include "ledger/seeds.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::ledger {
+namespace {
+
+constexpr int kUndated = -20'000;
+
+class Stamps : public Closing {
+ protected:
+  using Disks = std::map<SiteId, MemoryDisk>;
+
+  // Whether that machine doubts the car's bill. It stamps the shard if no stamp is missing.
+  bool doubts(int first = 0, int last = 99, const char* machine = "ours") {
+    StampsSeen seen = StampsSeen::load(folder_ / machine).value();
+    const StampsSeen::Look look = seen.look(layout_, kShard, city_.ask()).value();
+    EXPECT_TRUE(!look.lost.rows().empty() || (seen.stamp(layout_, look, city_.ask()) && seen.save()));
+    return look.doubts(day(first), day(last)) ||
+           !read_doubts(layout_, {day(first), day(last), kCar}, city_.ask()).value().losses.empty();
+  }
+  void name_the_day(int last) {
+    StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+    ASSERT_TRUE(seen.stamp(layout_, seen.look(layout_, kShard, city_.ask()).value(), city_.ask()) &&
+                seen.save());
+    ASSERT_TRUE(name_last_day(layout_, kShard, day(last), {}, city_.ask()));
+  }
+  void close_now(int number) {
+    ASSERT_TRUE(close_days(layout_, kShard, std::array{day(number)}, city_.entropy, city_.ask()).value());
+  }
+  Disks snapshot() {
+    Disks disks;
+    for (const auto& [id, node] : city_.nodes) disks[id] = node.disk;
+    return disks;
+  }
+  void put_back(Disks disks) {
+    city_.acknowledged.clear();
+    for (const SiteId id : first_sites(5)) city_.stop(id);
+    city_.run_for(1s);
+    city_.links.clear();
+    for (auto& [id, node] : city_.nodes) node.disk = disks[id];
+    for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
+    ASSERT_TRUE(comes_up(city_, 10s));
+  }
+  // As release 0.5.0 wrote them.
+  void note_old_sums(const std::map<int, uint64_t>& by_day) {
+    std::string text =
+        "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
+    text += fmt::format("legs {} {} 12345 100\n", to_string(day(0)), kShard);
+    for (const auto& [on, bytes] : by_day) {
+      std::array<uint64_t, kShards> shards{};
+      shards[kShard] = bytes;
+      text += fmt::format("{} {}\n", to_string(day(on)), fmt::join(shards, " "));
+    }
+    std::ofstream(folder_ / "bills-seen.txt")
+        << fmt::format("sha256 {:02x}\n", fmt::join(wire::sha256(bytes_of(text)), "")) << text;
+  }
+  int draw(size_t bound) { return static_cast<int>(city_.entropy.next() % bound); }
+
+  const ScratchFolder folder_;
+};
+
+TEST_F(Stamps, NoNewBytesHideALoss) {
+  close_now(-1);
+  for (const int on : {0, -100, -1, kUndated}) {
+    const Disks older = snapshot();
+    save({count(on, Side::kCar, 70, 0)});
+    EXPECT_FALSE(doubts(-100));
+    const Disks whole = snapshot();
+    put_back(older);
+    save({count(on, Side::kCar, 70, 0, 1000)});
+    for (int bill = 0; bill < 3; ++bill) EXPECT_TRUE(doubts(-100)) << on;
+    put_back(whole);
+    EXPECT_FALSE(doubts(-100));
+  }
+}
+
+TEST_F(Stamps, BytesThatNoBillHadShownAreMissedThoughTheLastBackupIsRestored) {
+  save({count(0, Side::kCar, 50, 0)});
+  EXPECT_FALSE(doubts());
+  ASSERT_TRUE(write_backup(folder_ / "all.db", [&](const RowSink& take) {
+    return read_sections(layout_, {.car = kCar}, city_.ask(), take);
+  }));
+  save({count(0, Side::kCar, 100, 0)});
+  ASSERT_TRUE(restore_all(folder_ / "all.db", folder_ / "relay"));
+  decltype(MemoryDisk::totals) restored;
+  for (const Row& row : rows_in(*OpenStore(folder_ / "relay"))) restored[row.key] = row;
+  lose_every_disk_and_restore(city_, restored);
+  ASSERT_EQ(total(0, 0).billed.up, 50);
+  EXPECT_TRUE(doubts(0, 0));
+}
+
+TEST_F(Stamps, NeitherAnotherMachineNorACopyOfTheFileRaisesOurs) {
+  EXPECT_FALSE(doubts());
+  std::filesystem::copy(folder_ / "ours", folder_ / "copy");
+  const Disks older = snapshot();
+  EXPECT_FALSE(doubts());
+  put_back(older);
+  for (const char* machine : {"copy", "copy", "other", "other"}) EXPECT_FALSE(doubts(0, 99, machine));
+  EXPECT_TRUE(doubts());
+}
+
+// The bytes are on three homes. The second bill is of another day, and stamps a fourth.
+TEST_F(Stamps, OneOnOtherHomesHidesNothing) {
+  const auto home = [&](size_t turn) { return layout_.homes(kShard)[(kShard + turn) % 5]; };
+  city_.run_for(1s);
+  for (const size_t turn : {3, 4}) cut_off(city_, home(turn), true);
+  Disks disks = snapshot();
+  ASSERT_TRUE(saves(city_, home(0), {count(0, Side::kCar, 100, 0)}));
+  EXPECT_FALSE(doubts(0, 0));
+  city_.stop(home(0));
+  EXPECT_FALSE(doubts(1, 1));
+  disks[home(3)] = city_.nodes[home(3)].disk;
+  put_back(disks);
+  ASSERT_EQ(total(0, 0).billed.up, 0);
+  ASSERT_EQ(read_doubts(layout_, {.car = kCar}, city_.ask()).value().warning(), "");
+  EXPECT_TRUE(doubts(0, 0));
+}
+
+TEST_F(Stamps, OnlyADayThatWasSeenClosedIsSparedAndNamingTheLastDayTellsEveryMachine) {
+  close_now(0);
+  const Disks older = snapshot();
+  save({count(1, Side::kCar, 100, 0)});
+  EXPECT_FALSE(doubts());
+  put_back(older);
+  for (const int on : {1, 2, 3}) close_now(on);  // by a machine that knows of no loss
+  EXPECT_FALSE(doubts(0, 0));
+  for (const int on : {-1, 1, 3, 4, 999}) EXPECT_TRUE(doubts(on, on)) << on;
+  name_the_day(2);
+  for (const char* machine : {"ours", "other"}) {
+    for (const int on : {-1, 1, 2}) EXPECT_TRUE(doubts(on, on, machine)) << on;
+    for (const int on : {0, 3, 4, 999}) EXPECT_FALSE(doubts(on, on, machine)) << on;
+  }
+}
+
+TEST_F(Stamps, AFileWithAnyByteChangedOrItsEndCutOffIsRefused) {
+  close_now(0);
+  EXPECT_FALSE(doubts());
+  const std::string content = read_file(folder_ / "ours").value();
+  const auto loads = [&](const std::string& other) {
+    std::ofstream(folder_ / "other") << other;
+    return StampsSeen::load(folder_ / "other").has_value();
+  };
+  EXPECT_TRUE(loads(content));
+  for (size_t at = 0; at < content.size(); ++at) {
+    std::string changed = content;
+    changed[at] ^= 1;
+    ASSERT_FALSE(loads(changed)) << at;
+    ASSERT_FALSE(loads(content.substr(0, at))) << at;
+  }
+}
+
+TEST_F(Stamps, ADoubtOfTheLastReleasesSumsOutlastsTheUpgrade) {
+  save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 99, 0)});
+  close_now(0);
+  note_old_sums({{0, 10}, {1, 100}});
+  EXPECT_FALSE(doubts(0, 0));
+  EXPECT_TRUE(doubts(1, 1));
+  name_the_day(1);
+  EXPECT_TRUE(doubts(1, 1));
+  EXPECT_FALSE(doubts(2, 99));
+}
+
+TEST_F(Stamps, TakeOverFromSumsThatAgree) {
+  close_now(0);
+  save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 100, 0)});
+  note_old_sums({{0, 10}, {1, 100}});
+  EXPECT_FALSE(doubts());
+  std::ofstream(folder_ / "bills-seen.txt", std::ios::app) << "0";
+  EXPECT_FALSE(StampsSeen::load(folder_ / "other"));
+}
+
+TEST_F(Stamps, WithinTheCoverNothingRaisesADoubt) {
+  for_each_seed(3, [&](uint64_t seed) {
+    city_.entropy = SeededEntropy(seed);
+    std::filesystem::remove(folder_ / "ours");
+    put_back({});
+    for (uint64_t step = 1; step <= 60; ++step) {
+      const int on = draw(12);
+      const int choice = draw(12);
+      if (choice == 0) close_now(on);
+      if (choice > 4) save({count(choice < 7 ? kUndated : on, Side::kCar, step, 0, 1 + draw(3))});
+      const std::set<SiteId> down = choice > 2 ? std::set<SiteId>() : std::set{site(draw(5)), site(draw(5))};
+      for (const SiteId id : down) city_.stop(id);
+      ASSERT_FALSE(doubts()) << step;
+      for (const SiteId id : down) restart_empty(city_, id);
+      ASSERT_TRUE(comes_up(city_, 5s));
+    }
+  });
+}
+
+// Another machine closes days and reads bills, whatever ours knows.
+TEST_F(Stamps, WheneverEveryDiskIsPutBackNoSureBillIsLowerThanAnEarlierOne) {
+  for_each_seed(6, [&](uint64_t seed) {
+    city_.entropy = SeededEntropy(seed);
+    std::filesystem::remove(folder_ / "ours");
+    put_back({});
+    std::vector<Disks> copies(1);
+    std::map<int, uint64_t> shown;
+    for (int step = 0, today = 0; step < 60; today = ++step / 12) {
+      const int on = draw(today + 1);
+      const int choice = draw(14);
+      if (choice < 4) save({count(on, Side::kCar, 10, 0, 1 + step)});
+      if (choice == 4 && on < today) close_now(on);
+      if (choice == 5) copies.push_back(snapshot());
+      if (choice == 6) put_back(copies[draw(copies.size())]);
+      if (choice == 7) name_the_day(today);
+      if (choice == 8) doubts(on, on, "other");
+      if (choice < 9 || doubts(on, on)) continue;
+      const uint64_t billed = total(on, on).billed.up;
+      ASSERT_GE(billed, std::exchange(shown[on], billed)) << "day " << on << " in step " << step;
+    }
+  });
+}
+
+TEST(DamagedFiles, KeepTheirStampsOnlyIfTheBackupHasJustWhatCannotBeRead) {
+  const Row damaged = to_row(entry_of(1, 0x123456));
+  const Row stamp{stamp_key(damaged.key.shard(), 5), 1};
+  for (const bool same : {true, false}) {
+    const ScratchFolder folder;
+    const Row backed_up = same ? damaged : to_row(entry_of(1, 10));
+    ASSERT_TRUE(write_backup(folder / "all.db", [&](const RowSink& take) {
+      return take({backed_up, stamp});
+    }));
+    OpenStore(folder / "relay").run({.kind = StoreJob::Kind::kCopy, .rows = {damaged, stamp}});
+    flip_a_total(folder / "relay/ledger.db");
+    ASSERT_TRUE(restore_all(folder / "all.db", folder / "relay").value().set_aside);
+    EXPECT_EQ(std::ranges::count(rows_in(*OpenStore(folder / "relay")), stamp), same ? 1 : 0);
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::ledger

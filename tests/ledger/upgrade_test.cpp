@@ -1,0 +1,116 @@
+// Cities with relays, files and recorded losses of earlier releases.
+#include "ledger/city_steps.h"
+#include "ledger/closing_city.h"
+
+namespace sidelink::ledger {
+namespace {
+
+bool ends_in_doubt(ModelCity& city, size_t sites) {
+  EXPECT_TRUE(comes_up(city, 10s));
+  city.run_for(2s);
+  return !read_doubts(Layout(first_sites(sites)), {}, city.ask()).value().losses.empty();
+}
+
+TEST(OldRelays, OneFromBefore050IsNamedAndCountsForNothingUntilItIsUpgraded) {
+  ModelCity city(3, 1);
+  ASSERT_TRUE(comes_up(city));
+  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
+    if (from == site(1)) hello.release = Release::kTooOld;
+  };
+  city.run_for(3s);
+  const LedgerStatus status = city.nodes[site(0)].replica->status();
+  EXPECT_THAT(status.too_old, testing::ElementsAre(site(1)));
+  EXPECT_EQ(status.peers_reachable, 1);
+
+  cut_off(city, site(2), true);
+  EXPECT_FALSE(saves(city, site(0), {entry_of(1, 10)}));
+  city.links.clear();
+  for (const SiteId id : first_sites(2)) restart_empty(city, id);
+  city.run_for(10s);
+  EXPECT_FALSE(count_entries(city, first_sites(3)));
+
+  city.rewrite_hello = nullptr;
+  EXPECT_TRUE(ends_in_doubt(city, 3));
+  EXPECT_THAT(city.nodes[site(0)].replica->status().too_old, testing::IsEmpty());
+}
+
+TEST(OldRelays, OneOf050IsSentNothingThatItCannotRead) {
+  ModelCity city(3, 1);
+  std::set<SiteId> told_of_the_change;
+  city.rewrite_hello = [&](SiteId from, SiteId to, Hello& hello) {
+    if (from == site(1)) hello.release = Release::kLast;
+    if (hello.changing_from) told_of_the_change.insert(to);
+  };
+  ASSERT_TRUE(comes_up(city));
+  give_file(city, first_sites(4));
+  EXPECT_FALSE(ends_in_doubt(city, 4));
+  EXPECT_THAT(told_of_the_change, testing::ElementsAre(site(0), site(2), site(3)));
+}
+
+TEST(OldFiles, TooManyEmptyDisksAreALossThoughTheSurvivorsHaveJustBeenUpgraded) {
+  for (const auto& [sites, lost] : {std::pair<size_t, size_t>{3, 1}, {3, 2}, {5, 2}, {5, 3}}) {
+    ModelCity city(sites, 1);
+    ASSERT_FALSE(ends_in_doubt(city, sites));
+    for (const SiteId id : first_sites(lost)) restart_empty(city, id);
+    for (size_t i = lost; i < sites; ++i) restart_on_a_file_of_format_4(city, site(i));
+    EXPECT_EQ(ends_in_doubt(city, sites), 2 * lost > sites) << lost << " of " << sites;
+  }
+}
+
+TEST(OldFiles, ANewSiteIsNoThirdLostDisk) {
+  ModelCity city(5, 1);
+  ASSERT_FALSE(ends_in_doubt(city, 5));
+  for (const size_t i : {2, 3, 4}) restart_on_a_file_of_format_4(city, site(i));
+  give_file(city, first_sites(6));
+  for (const SiteId id : first_sites(2)) restart_empty(city, id);
+  EXPECT_FALSE(ends_in_doubt(city, 6));
+}
+
+TEST(OldFiles, ASiteThatNeverRanIsNoLostDiskWhenItsAdditionIsUndone) {
+  ModelCity city(5, 1);
+  ASSERT_FALSE(ends_in_doubt(city, 5));
+  for (const SiteId id : first_sites(5)) restart_on_a_file_of_format_4(city, id);
+  ASSERT_FALSE(ends_in_doubt(city, 5));
+  give_file(city, first_sites(6));
+  city.stop(site(5));
+  city.run_for(1s);
+  give_file(city, first_sites(5));
+  for (const SiteId id : first_sites(2)) restart_empty(city, id);
+  EXPECT_FALSE(ends_in_doubt(city, 5));
+}
+
+// Day 0 was closed before the loss, and day 1 after it. The relays' slow clocks dated it on day 1.
+TEST(OldLosses, SpareWhatWasClosedBeforeThemButTheirDatesEndNoDoubt) {
+  const WallTime dated = day(1) + 1h;
+  const uint64_t seconds = dated.time_since_epoch().count();
+  const auto row = [](uint64_t serial, uint32_t tag, uint64_t up, uint64_t down = 0) {
+    return Row{marked_key(kShard, Section::kLosses, {2, serial, tag}), up, down};
+  };
+  const std::vector<Row> of_format_4{row(seconds, 0, 1)};
+  const std::vector<Row> of_format_5{row(77, 1, 1),
+                                     row(77, 3, seconds),
+                                     row(77, kLastStatedTag, day(1).time_since_epoch().count()),
+                                     row(77, 2 << 16, seconds - 7200, 2),
+                                     row(77, (2 << 16) + 1, seconds, 2),
+                                     row(77, (2 << 16) + 2, seconds + 7200, 2),
+                                     row(77, 3 << 16, UINT32_MAX - seconds)};
+  const ClosedDays days(
+      std::array{ballot_row(kShard, 1, CloseStage::kDecided, {day(0), 1, Manifest{1, dated - 1s}}),
+                 ballot_row(kShard, 2, CloseStage::kDecided, {day(1), 2, Manifest{1, dated + 1s}})});
+  for (std::vector<Row> rows : {of_format_4, of_format_5}) {
+    const auto touched = [&] {
+      const Losses losses(rows);
+      std::vector<int> numbers{0, 1, 2, 3, 999};
+      std::erase_if(numbers,
+                    [&](int on) { return !losses.touches(*losses.all().begin(), days, day(on), day(on)); });
+      return numbers;
+    };
+    ASSERT_THAT(Losses(rows).all(), testing::SizeIs(1));
+    EXPECT_THAT(touched(), testing::ElementsAre(1, 2, 3, 999));
+    std::ranges::move(Losses(rows).naming(day(2), {}, days), std::back_inserter(rows));
+    EXPECT_THAT(touched(), testing::ElementsAre(1, 2));
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
