@@ -66,6 +66,10 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "A day that began {{ $value | humanizeDuration }} ago is not closed and archived"}
+      - alert: LedgerInDoubt
+        expr: max(sidelink_relay_ledger_shards_in_doubt) > 0
+        labels: {severity: warning}
+        annotations: {summary: "More disks were lost than the ledger covers, so no open day's bill is sure"}
       - alert: LedgerArchiveWanted
         expr: max by (day) (sidelink_relay_ledger_archive_wanted) > 0
         labels: {severity: warning}

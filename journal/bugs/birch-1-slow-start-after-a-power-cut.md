@@ -1,5 +1,7 @@
 # After a power cut, a survivor's slow clock still moves a loss back
 
+**Status.** Replaced by [losses without clocks](../losses-without-clocks.md).
+
 **Found by** a model that tested from outside, as birch-1. It is what the mend of [slate-5](slate-5-slow-start-moved-a-loss-back.md) left, and is open.
 
 **How it shows.** In slate-5's scene, all relays were killed before the slow start, and the survivor caught up first. The bills of 3 or 4 of 12 cars became sure and low.

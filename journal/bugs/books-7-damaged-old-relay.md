@@ -1,5 +1,7 @@
 # A damaged relay of 0.4.0 passed for sound
 
+**Status.** Replaced by [refusing old relays](../old-relays-and-new-disks.md).
+
 **Found by** a reading of the code, and shown on real processes. It came with [chest-5](chest-5-old-relay-lost-again.md).
 
 **How it showed.** Two of three relays started on damaged files. The upgraded one set its file aside, though too few others were sound, so a restore would no longer have saved its rows.

@@ -1,5 +1,7 @@
 # A bill for one car, site or stream was hardly checked against earlier bills, and never noted
 
+**Status.** Replaced by [stamps](../ledger-stamps.md).
+
 **Found by** a model that tested from outside, as desk-1 and desk-2.
 
 **How it showed.** After every disk was lost, `--car` gave a sure 2,551 bytes where it had given 4,008, as soon as any later day had been billed. On a

@@ -1,5 +1,7 @@
 # New bytes made up for lost ones
 
+**Status.** Replaced by [stamps](../ledger-stamps.md).
+
 **Found by** a model that tested from outside, as desk-6.
 
 **How it showed.** Every disk was lost in the course of a day, and the cars drove on. The bill exited 1, and later 0, without whole streams that it

@@ -1,5 +1,7 @@
 # Two slow clocks hid a loss
 
+**Status.** Replaced by [losses without clocks](../losses-without-clocks.md).
+
 **Found by** a model that tested from outside, as desk-9. It also pointed to the undated close.
 
 **How it showed.** Two new machines started three days slow. The loss was dated three days back for good, and today's bill was sure and 0.

@@ -1,5 +1,7 @@
 # A power cut during a change of sites makes sound disks of 0.4.0 pass for lost
 
+**Status.** Replaced by [refusing old relays](../old-relays-and-new-disks.md).
+
 **Found by** a model that tested from outside, as latch-9. It is open.
 
 **How it shows.** A half-upgraded city adds a site, and every relay loses power before the change has finished. Its relays of 0.4.0 were in the first run on their disks. A loss is recorded,

@@ -1,5 +1,7 @@
 # A fast clock dates a loss that a bare majority accepts
 
+**Status.** Replaced by [losses without clocks](../losses-without-clocks.md).
+
 **Found by** a model that tested from outside, as slate-2. It is open.
 
 **How it shows.** Three of four sites ran, one with a clock 400 days fast, and a loss was accepted without the fourth. Later days' bills exited 1, also after the clock was set right. No bill was falsely sure.

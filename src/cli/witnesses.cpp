@@ -79,11 +79,7 @@ Result<> Witness::vouch(const AskSite& ask) {
   for (auto shard = lost_.begin(); shard != lost_.end();) {
     const Result<Losses> recorded = read_losses(layout_, shard->first, ask);
     if (!recorded) return fail(recorded.error());
-    const std::set<Loss> made_up = recorded->made_up(layout_);
-    const auto is_endless = [&](const Loss& loss) {
-      return !made_up.contains(loss) && !recorded->last_day(loss);
-    };
-    shard = std::ranges::any_of(recorded->all(), is_endless) ? lost_.erase(shard) : std::next(shard);
+    shard = recorded->await_a_last_day(layout_) ? lost_.erase(shard) : std::next(shard);
   }
   return warning().empty() ? Result<>() : fail("the ledger cannot be sure: {}", warning());
 }
@@ -96,7 +92,7 @@ std::vector<Row> Witness::unrecorded_losses() const {
 
 Result<> Witness::give_up_missing_stamps(const AskSite& ask) {
   if (!seen_) return fail("{}", warning());
-  const Result<> visited = visit(ask, Stamping::kAll);
+  Result<> visited = visit(ask, Stamping::kAll);
   return save().and_then([&] { return visited; });
 }
 

@@ -43,6 +43,9 @@ class LostDisksTest(ReplicaCity):
         self.assertIn("lost than the ledger covers (site 0, site 1, site 2)", bill["warning"])
         today, tomorrow = (time.strftime("%F", time.gmtime(time.time() + ahead)) for ahead in (0, DAY_S))
         self.sidelink("ledger", f"--day={tomorrow}", expect=1)
+        self.relays[0].stop()  # it looks as it starts, and then every 15 s
+        self.await_ready([self.relays[0].start()])
+        until("it raises the alert", lambda: self.relays[0].metric("ledger_shards_in_doubt") == 256)
         self.sidelink("ledger", "doubt", f"--until={today}")
         self.sidelink("ledger", f"--day={tomorrow}")
         self.sidelink("ledger", f"--day={today}", expect=1)

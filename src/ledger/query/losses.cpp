@@ -180,6 +180,12 @@ std::set<Loss> Losses::made_up(const Layout& layout) const {
   return losses;
 }
 
+bool Losses::await_a_last_day(const Layout& layout) const {
+  const std::set<Loss> ended = made_up(layout);
+  return std::ranges::any_of(all(),
+                             [&](const Loss& loss) { return !ended.contains(loss) && !last_day(loss); });
+}
+
 std::vector<Row> Losses::for_backup(const Losses& before, const Layout& layout,
                                     const ClosedDays& days) const {
   std::vector<Row> rows = before.verdicts(layout);

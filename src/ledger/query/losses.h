@@ -54,6 +54,7 @@ class Losses {
   std::set<Loss> all() const;
   std::set<Loss> made_up(const Layout& layout) const;
   std::optional<Day> last_day(const Loss& loss) const { return facts_.at(loss).last_day; }
+  bool await_a_last_day(const Layout& layout) const;  // any that is not made up
   bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const;
 
   const std::vector<Row>& rows() const { return rows_; }

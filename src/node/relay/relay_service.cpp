@@ -4,6 +4,7 @@
 #include <net/if.h>
 
 #include "base/version.h"
+#include "ledger/query/losses.h"
 #include "ledger/query/read.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
@@ -27,6 +28,14 @@ std::vector<uint16_t> numbers_of(const std::vector<SiteId>& sites) {
   std::vector<uint16_t> numbers(sites.size());
   std::ranges::transform(sites, numbers.begin(), raw<SiteId>);
   return numbers;
+}
+
+Result<size_t> shards_in_doubt(const ledger::AskSite& own) {
+  const ledger::Layout lone = ledger::lone_layout();
+  size_t count = 0;
+  const auto read = [&](ledger::Shard shard) { return read_losses(lone, shard, own); };
+  const auto note = [&](const ledger::Losses& losses) { count += losses.await_a_last_day(lone) ? 1 : 0; };
+  return ledger::gather_shards({}, 1, read, note).map([&] { return count; });
 }
 
 void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
@@ -267,7 +276,8 @@ Instant RelayService::look_for_open_days() {
     const ledger::ShardSet shards = ledger::layout_of(*city).shards_of(site_);
     const auto day = ledger::oldest_open_day(*store_, shards);
     const auto archives = ledger::read_archives_wanted(ledger::lone_layout(), {}, ask_store(*store_, shards));
-    loop_.post([this, day, archives] {
+    loop_.post([this, day, archives, in_doubt = shards_in_doubt(ask_store(*store_, shards))] {
+      shards_in_doubt_ = in_doubt.value_or(shards_in_doubt_);
       oldest_open_day_ = day.value_or(std::nullopt);
       if (archives) alarms_.review(*archives);
     });
@@ -375,6 +385,8 @@ Metrics RelayService::metrics() const {
   if (alarms_.archives_wanted().empty()) out.gauge("ledger_archive_wanted", wanted, 0);
   for (const auto& [day, cars] : alarms_.archives_wanted())
     out.gauge("ledger_archive_wanted", wanted, cars.size(), {{"day", ledger::to_string(day)}});
+  out.gauge("ledger_shards_in_doubt", "Shards with a loss whose last day has yet to be named",
+            shards_in_doubt_);
   out.gauge("ledger_disk_stuck", "Whether a write to its disk has gone on for over 5 s", !store_->timely());
   add_ledger_metrics(out, process_->core().ledger_status());
   return out;

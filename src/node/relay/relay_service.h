@@ -78,6 +78,7 @@ class RelayService {
   LedgerAlarms alarms_;
   Task alarm_reviewer_;
   std::optional<std::chrono::sys_days> oldest_open_day_;
+  size_t shards_in_doubt_ = 0;
   Task open_day_seeker_;
   CarCensus census_;
   bool counted_cars_ = false;

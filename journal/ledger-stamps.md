@@ -1,0 +1,43 @@
+# Stamps are the witness
+
+**Decision.** The operator's machine raises a counting row in each shard that it reads, and keeps the count. No backup has those rows.
+This replaces the sums in `bills-seen.txt`.
+
+**Problem.** When every disk is lost or put back, only the operator's machine can know. It kept sums of bytes, and a sum is restored by any new
+bytes. So it came to keep sums by day, car, stream and leg, and to follow them through adjustments and days that were closed twice.
+That was 539 lines, and 60 more that only it used, and [desk-6](bugs/desk-6-new-bytes-hid-a-loss.md) was still open. Sums also say nothing of bytes
+that no bill had shown, so the usual disaster, a restore of last night's backup, gave a sure bill without today's bytes.
+
+| option | outcome |
+| --- | --- |
+| Finer sums | Only the sum of every entry cannot be hidden, and that is a second ledger. Even an entry grows. |
+| Keep each site's highest life and count of commits | An emptied city counts its lives from one again, and passes the old count after some restarts. |
+| Each run of a relay writes a stamp of its own every second | It needs a row for each run and shard, kept for good, and constant writes to idle shards. Relays of 0.5.0 would write none. |
+| The reader writes the stamp | Chosen. It is an ordinary row, so it is as safe as an entry, and relays of 0.5.0 keep it unchanged. |
+
+Only the last was built. Its price is one small synced write for each shard that a bill reads, and that a reading credential must be allowed that write.
+A bill whose stamp cannot be written is still sure, and says that later ones cannot be checked against it.
+
+## Ways in which a stamp could hide a loss
+
+- **Another machine raises it.** So its name has a random number from the file, the machine's id and the file's path. A copy of the file still checks
+  the stamps that it inherited, and raises only its own.
+- **It reaches a home that lacks the bytes.** A bill for another day may stamp a home that was cut off. So the name also has the set of homes that were
+  read, and a stamp is never written back by itself.
+- **A restore brings it back.** So no restore copies stamps. The exception is a relay's own damaged file, in shards where the digests prove that the
+  backup has exactly the rows that cannot be read.
+- **A day is closed after the loss, by a machine that knows of none.** So the file also keeps the statements that it has seen stand, at 2 kB a day,
+  and only those days are spared.
+
+The doubt stays on the machine until an operator names the last day. Recording it at once would tell the other machines sooner. But a file from
+another city would then spoil a sound ledger for good, and disks that were merely not mounted could no longer end the doubt by returning.
+
+## The old file
+
+Sums cannot become stamps. Ignoring them would turn a doubt of 0.5.0 into a sure bill at the upgrade, and refusing to run would break every timer.
+So a shard is compared with its daily sums until it has a first stamp. The finer sums are not read.
+
+## What is left
+
+Disks that are all put back to a moment after the last stamp are bit for bit those of a power cut at that moment. The same holds for a machine that
+has never read the ledger. Nothing but a further copy of the counts, such as the cars', could tell the two apart.
