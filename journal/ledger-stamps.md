@@ -24,6 +24,8 @@ A bill whose stamp cannot be written is still sure, and says that later ones can
   the stamps that it inherited, and raises only its own.
 - **It reaches a home that lacks the bytes.** A bill for another day may stamp a home that was cut off. So the name also has the set of homes that were
   read, and a stamp is never written back by itself.
+- **It counts from a lower number again.** We had missed this one, and the seeded search found it at its 16th fresh seed. Once a loss was named, the
+  next stamp went on from the relays' count. A copy from before the loss then passed for a later one, and gave a sure 0 for 50 bytes. The count now passes the file's too.
 - **A restore brings it back.** So no restore copies stamps. The exception is a relay's own damaged file, in shards where the digests prove that the
   backup has exactly the rows that cannot be read.
 - **A day is closed after the loss, by a machine that knows of none.** So the file also keeps the statements that it has seen stand, at 2 kB a day,
@@ -36,6 +38,11 @@ another city would then spoil a sound ledger for good, and disks that were merel
 
 Sums cannot become stamps. Ignoring them would turn a doubt of 0.5.0 into a sure bill at the upgrade, and refusing to run would break every timer.
 So a shard is compared with its daily sums until it has a first stamp. The finer sums are not read.
+
+## What it costs a restore
+
+A restore onto new disks no longer gives sure bills of the open days, even if no car drove after the backup. The relays, the backup and the machine's
+file are the same whether one did or not. An operator who knows that none did deletes the file.
 
 ## What is left
 

@@ -143,6 +143,17 @@ TEST_F(Stamps, OnlyADayThatWasSeenClosedIsSparedAndNamingTheLastDayTellsEveryMac
   }
 }
 
+TEST_F(Stamps, ACopyFromBeforeANamedLossDoesNotPassForOneFromAfterIt) {
+  EXPECT_FALSE(doubts());
+  const Disks older = snapshot();
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_FALSE(doubts());
+  put_back({});
+  name_the_day(0);
+  put_back(older);
+  EXPECT_TRUE(doubts(0, 0));
+}
+
 TEST_F(Stamps, AFileWithAnyByteChangedOrItsEndCutOffIsRefused) {
   close_now(0);
   EXPECT_FALSE(doubts());

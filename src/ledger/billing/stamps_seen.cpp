@@ -127,7 +127,9 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   if (!read) return fail(read.error());
   std::map<uint32_t, uint64_t> held;
   for (const Row& row : rows) held[name_of(row)] = row.up;
-  look.next_stamp.up = held[name_of(look.next_stamp)] + 1;
+  // It passes a count that was lost too, or a copy from before that loss would seem to have it.
+  const uint32_t next = name_of(look.next_stamp);
+  look.next_stamp.up = 1 + std::max(held[next], seen.stamps.contains(next) ? seen.stamps.at(next) : 0);
 
   if (std::ranges::any_of(seen.stamps, [&](const auto& stamp) { return held[stamp.first] < stamp.second; }))
     look.lost =
