@@ -29,7 +29,8 @@ A bill whose stamp cannot be written is still sure, and says that later ones can
 - **A restore brings it back.** So no restore copies stamps. The exception is a relay's own damaged file, in shards where the digests prove that the
   backup has exactly the rows that cannot be read.
 - **A day is closed after the loss, by a machine that knows of none.** So the file also keeps the statements that it has seen stand, at 2 kB a day,
-  and only those days are spared.
+  and only those days are spared. We first kept every such statement. Two of about 400 more seeds then lost the record of a first loss in a second one,
+  and a short statement became sure. Only statements that no loss touches are kept now.
 
 The doubt stays on the machine until an operator names the last day. Recording it at once would tell the other machines sooner. But a file from
 another city would then spoil a sound ledger for good, and disks that were merely not mounted could no longer end the doubt by returning.

@@ -85,7 +85,8 @@ Result<> StampsSeen::save() const {
   for (size_t shard = 0; shard < kShards; ++shard) {
     auto& [stamps, statements] = all.shards_[shard];
     const auto& [added, given_up] = changes_[shard];
-    for (const auto& [name, count] : given_up) stamps.erase(name);
+    for (const auto& [name, count] : given_up.stamps) stamps.erase(name);
+    for (const StreamId statement : given_up.statements) statements.erase(statement);
     for (const auto& [name, count] : added.stamps) stamps[name] = std::max(stamps[name], count);
     statements.insert(added.statements.begin(), added.statements.end());
     out.put_varint(stamps.size());
@@ -98,11 +99,6 @@ Result<> StampsSeen::save() const {
   }
   out.put_bytes(wire::sha256(bytes));
   return write_file_atomically(path_, std::string(bytes.begin(), bytes.end()));
-}
-
-bool StampsSeen::Look::doubts(Day first, Day last) const {
-  return std::ranges::any_of(lost.all(),
-                             [&](const Loss& loss) { return lost.touches(loss, days, first, last); });
 }
 
 // The days are read first, so that stamps which are still there vouch for their statements.
@@ -145,13 +141,17 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
 Result<> StampsSeen::stamp(const Layout& layout, const Look& look, const AskSite& ask) {
   std::vector<Row> rows = look.lost.rows();
   rows.push_back(look.next_stamp);
-  return write_rows(layout, look.shard, rows, ask).map([&] {
-    const std::vector<StreamId> statements = look.days.statements({}, kNoDay);
-    Change& change = changes_[look.shard];
-    change.added.stamps[name_of(look.next_stamp)] = look.next_stamp.up;
-    change.added.statements = {statements.begin(), statements.end()};
-    if (!look.lost.rows().empty()) change.given_up = shards_[look.shard].stamps;
+  const Result<Losses> losses = write_rows(layout, look.shard, rows, ask).and_then([&] {
+    return read_losses(layout, look.shard, ask);
   });
+  if (!losses) return fail(losses.error());
+  auto& [added, given_up] = changes_[look.shard];
+  added.stamps[name_of(look.next_stamp)] = look.next_stamp.up;
+  if (!look.lost.rows().empty()) given_up.stamps = shards_[look.shard].stamps;
+  // The record of a loss can be lost in its turn, and must not take its doubt with it.
+  for (const Proposal& each : look.days.standing({}, kNoDay))
+    (losses->touch(layout, look.days, each.day, each.day) ? given_up : added).statements.insert(each.id());
+  return {};
 }
 
 }  // namespace sidelink::ledger

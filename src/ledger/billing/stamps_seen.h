@@ -7,7 +7,7 @@
 // A stamp is named for the machine and for the homes that were read. Raising it on other homes, which may
 // lack what an earlier bill showed, therefore hides nothing.
 //
-// The machine also keeps the statements that it has seen stand, since those were made before any later loss.
+// The machine also keeps the statements that it has seen stand in no doubt, which no later loss can touch.
 #pragma once
 
 #include <filesystem>
@@ -32,7 +32,7 @@ class StampsSeen {
     Losses lost;  // what its missing stamps show. The ledger has no record of that
     Row next_stamp;
 
-    bool doubts(Day first, Day last) const;
+    bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
   Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask) const;
   // If the look shows a loss, this first records it in the ledger, for good.
@@ -45,7 +45,7 @@ class StampsSeen {
   };
   struct Change {
     Seen added;
-    std::map<uint32_t, uint64_t> given_up;  // stamps
+    Seen given_up;
   };
 
   Result<> read_file();

@@ -180,6 +180,12 @@ std::set<Loss> Losses::made_up(const Layout& layout) const {
   return losses;
 }
 
+bool Losses::touch(const Layout& layout, const ClosedDays& days, Day first, Day last) const {
+  return std::ranges::any_of(all(), [&](const Loss& loss) {
+    return touches(loss, days, first, last) && !made_up(layout).contains(loss);
+  });
+}
+
 bool Losses::await_a_last_day(const Layout& layout) const {
   const std::set<Loss> ended = made_up(layout);
   return std::ranges::any_of(all(),

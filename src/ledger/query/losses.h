@@ -54,8 +54,10 @@ class Losses {
   std::set<Loss> all() const;
   std::set<Loss> made_up(const Layout& layout) const;
   std::optional<Day> last_day(const Loss& loss) const { return facts_.at(loss).last_day; }
-  bool await_a_last_day(const Layout& layout) const;  // any that is not made up
   bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const;
+  // Whether any does that is not made up.
+  bool touch(const Layout& layout, const ClosedDays& days, Day first, Day last) const;
+  bool await_a_last_day(const Layout& layout) const;
 
   const std::vector<Row>& rows() const { return rows_; }
   // The rows for a backup whose other rows were read after `before`. It may lack the ballots of the days that
