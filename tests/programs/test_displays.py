@@ -48,6 +48,11 @@ class Displays(CameraTest):
         output = f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"'
         self.expect_no_late_picture_from_a_car_that_stalls(output, "ahead.sdp")
 
+    def test_a_sink_that_takes_no_pictures_ends_the_player_with_the_reason(self) -> None:
+        self.start(str(ROOT / "packaging/sidelink-play"), "ahead.y4m", "video/x-raw,framerate=7/1 ! fakesink")
+        self.assertEqual(self.display.wait(30), 1)
+        self.assertIn("sidelink-play: ", (self.folder / "display.txt").read_text())
+
     def test_the_librarys_display_blanks_by_itself_and_the_record_follows_it(self) -> None:
         said: list[bytes] = []
         lines = self.start(str(SIDELINK.with_name("example_display")), "ahead.y4m", "600")

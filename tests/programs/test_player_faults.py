@@ -28,7 +28,9 @@ class PlayerFaults(CameraTest):
     def play(self, sdp: str = "ahead.sdp") -> None:
         sink = f"video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink"
         command = [str(ROOT / "packaging/sidelink-play"), sdp, sink]
-        self.player = self.enterContext(subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE))
+        log = self.enterContext((self.folder / "player.txt").open("w"))
+        self.player = subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, stderr=log)
+        self.enterContext(self.player)
         self.addCleanup(self.player.kill)
         self.roads: list[tuple[bytes, float]] = []
         self.blanks = 0
@@ -162,10 +164,11 @@ class PlayerFaults(CameraTest):
         self.start_by_proxy("h264", behind_s=0.02)
         self.held_s = 0.035
         self.expect_only_blanks()
+        until("it says why", lambda: "by their deadlines" in (self.folder / "player.txt").read_text())
         self.held_s = 0
         self.await_roads()
         self.one_way = True
-        time.sleep(2)
+        until("it says why", lambda: "does not tell its time" in (self.folder / "player.txt").read_text())
         self.expect_only_blanks()
         self.one_way = False
         self.await_roads()
