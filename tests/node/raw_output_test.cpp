@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include <deque>
 #include <fstream>
@@ -136,6 +137,29 @@ TEST_F(RawOutputTest, ARoadInWhichTheReaderStallsIsNeverCompleted) {
   EXPECT_EQ(delivery.get(), ViewTrouble::kSlowPlayer);
   EXPECT_EQ(read(kBytes), "");
   connect();
+}
+
+TEST_F(RawOutputTest, APipesReaderKeepsItsPicturesInAShortageOfDescriptors) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers' own checks need descriptors";
+#endif
+  connect();
+  pollfd end{reader_.get(), POLLIN};
+  ASSERT_EQ(poll(&end, 1, 20'000), 1);  // a lost view, which it will be unable to take back
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{3, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  std::future<ViewTrouble> answer = show(1h);
+  answer.wait_for(50ms);
+  read(kBytes);
+  const std::string picture = read(kBytes);
+  const ViewTrouble unread = show(40ms).get();
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+  ASSERT_EQ(picture.size(), kBytes);
+  EXPECT_TRUE(is_road(picture));
+  EXPECT_EQ(answer.get(), kShown);
+  EXPECT_NE(unread, kShown);
 }
 
 // A stated limit: a pipe carries no deadline.

@@ -35,18 +35,16 @@ class ReadTime {
 
   void note(Duration taken, Instant now) {
     const Duration excess = std::min(taken - least_, kExcessMax);
-    wears_off_at_ = std::max(wears_off_at_.load(), now + excess * kWearsOffIn);
+    wears_off_at_ = std::max(wears_off_at_, now + excess * kWearsOffIn);
   }
-  Duration at(Instant now) const {
-    return least_ + (std::max(wears_off_at_.load(), now) - now) / kWearsOffIn;
-  }
+  Duration at(Instant now) const { return least_ + (std::max(wears_off_at_, now) - now) / kWearsOffIn; }
 
  private:
   static constexpr Duration kExcessMax = 4ms;  // more was a stall, and predicts nothing
   static constexpr int kWearsOffIn = 2000;     // times the excess
 
   Duration least_;
-  std::atomic<Instant> wears_off_at_ = kLongAgo;
+  Instant wears_off_at_ = kLongAgo;
 };
 
 // The pipe never holds bytes of two pictures, so what the reader has left there can be taken back. A picture
@@ -86,6 +84,7 @@ class RawOutput final : public Screen {
     std::shared_ptr<Pages> pages;
     const bool lent = ask_at_once(thread_.loop(), [&] {
       pages = std::move(spare_);
+      lender_.take_returns(task_);
       if (!lender_.has_display()) return false;
       Loan loan{.deadline = frame.deadline, .sender = frame.sender, .coverage = frame.coverage};
       notes_.warning.copy(loan.warning.data(), loan.warning.size() - 1);
@@ -208,7 +207,10 @@ class RawOutput final : public Screen {
     const bool gives_way = read <= kFrameMark.size() && (displaced || expired || current_.withdrawn);
     const bool stalled =
         current_.is_road() && now - media::kViewLostAfter > current_.deadline - kFrameDeadline;
-    if (read < bytes_ && (gives_way || stalled)) read = sent_ -= pipe_->take_back();
+    if (read < bytes_ && (gives_way || stalled)) {
+      sent_ -= pipe_->take_back();  // none, in a shortage of descriptors
+      read = sent_ - pipe_->unread();
+    }
 
     if (read == bytes_) {
       if (!current_.withdrawn) lost_at_ = unread_at_ + media::kViewLostAfter;
@@ -216,7 +218,7 @@ class RawOutput final : public Screen {
       lost_stays_until_ = reader_has_road_ ? kNever : kLongAgo;
       sent_ = 0;
       settle(current_, kShown, unread_at_);
-    } else if (gives_way && read <= kFrameMark.size()) {
+    } else if (gives_way && sent_ <= kFrameMark.size()) {
       if (current_.withdrawn) current_ = {};
       settle(current_, ViewTrouble::kSlowPlayer);
     } else if (stalled) {
@@ -235,8 +237,8 @@ class RawOutput final : public Screen {
     spdlog::warn("{}: its reader stalled inside a picture, and must open the pipe again", path_.string());
     if (pipe_->is_private()) return disconnect(ViewTrouble::kSlowPlayer);
     settle(current_, ViewTrouble::kSlowPlayer);
-    cut_short_ =
-        true;  // A new stream in the same pipe could be taken for the rest, until this reader has gone.
+    // A new stream in the same pipe could be taken for the rest, until this reader has gone.
+    cut_short_ = true;
   }
 
   void connect() {

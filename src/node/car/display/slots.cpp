@@ -74,9 +74,10 @@ Result<> SlotLender::listen(Task& task) {
 }
 
 bool SlotLender::serve(Task& task, bool output_is_free) {
-  if (display_) take_returns(task);
+  take_returns(task);
   Descriptor caller(accept4(listener_.get(), nullptr, nullptr, kPrompt));
-  require_call(caller || !listener_ || errno == EAGAIN, "cannot accept a display");
+  // In a shortage of descriptors, the present reader goes on, and listen() tries again once it has left.
+  if (!caller && listener_ && errno != EAGAIN) task.unwatch(std::exchange(listener_, Descriptor()).get());
   if (!caller || display_ || !output_is_free) return false;
   met_ = system_now();
   // Each display has memory of its own, which it cannot shrink under the car.
@@ -94,6 +95,7 @@ bool SlotLender::serve(Task& task, bool output_is_free) {
 }
 
 void SlotLender::take_returns(Task& task) {
+  if (!display_) return;
   for (LoanReturn back;;) {
     const ssize_t count = recv(display_.get(), &back, sizeof back, MSG_TRUNC);
     if (count < 0 && errno == EAGAIN) return;

@@ -45,10 +45,9 @@ class SlotLender {
   bool serve(Task& task, bool output_is_free);  // true if a display has just come
   bool has_display() const { return static_cast<bool>(display_); }
   void lend(const media::Picture& picture, Loan loan, const Receipt& receipt);
-
- private:
   void take_returns(Task& task);
 
+ private:
   std::filesystem::path pipe_;
   media::PictureSize size_;
   Descriptor listener_;
