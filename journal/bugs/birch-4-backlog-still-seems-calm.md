@@ -1,5 +1,7 @@
 # A backlog still seems calm while it gains back a slow key frame
 
+**Replaced by** [asking the time](../player-asks-the-time.md).
+
 **Found by** a model that tested from outside, as birch-4. It is what the mend of [fern-4](fern-4-slow-key-frame-in-a-backlog.md) left, and is open.
 
 **How it shows.** In 5 of 13 runs of fern-4's script, 3 to 10 pictures were about 2 s old. Once, on busy cores, 57 were.

@@ -1,5 +1,7 @@
 # A picture stayed in the pipe after its deadline
 
+**Replaced,** but for a pipe's reader, by [the display's own check](../display-checks-last.md).
+
 **Found by** a model that tested from outside. It is clients-5.
 
 **How it showed.** 6 of 231 pictures were begun up to 54 ms after capture. At 1920 by 1080 a waiting reader finished 66 of 347 late.

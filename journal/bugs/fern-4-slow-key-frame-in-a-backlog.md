@@ -1,5 +1,7 @@
 # A slow key frame after a loss ended the player's wait in a backlog
 
+**Replaced by** [asking the time](../player-asks-the-time.md).
+
 **Found by** a model that tested from outside, as fern-4, in the mend of [reed-2](reed-2-loss-in-a-backlog.md).
 
 **How it showed.** A player that had started in a draining backlog showed 2 to 5 pictures, about 2 s old, in 6 of 12 runs with loss.

@@ -1,5 +1,7 @@
 # The player showed a backlog as live after its link had stalled
 
+**Replaced by** [asking the time](../player-asks-the-time.md).
+
 **Found by** a model that tested from outside, as port-3.
 
 **How it showed.** The link to a display held RTP packets for 4 s, and then delivered them in order. `sidelink-play` showed 337 pictures that were 0.25 to 4 s old.

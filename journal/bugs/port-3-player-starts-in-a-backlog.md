@@ -1,5 +1,7 @@
 # A player that started inside a backlog showed it as live
 
+**Replaced by** [asking the time](../player-asks-the-time.md).
+
 **Found by** a model that tested from outside, as part of port-3. [The first fix](port-3-player-plays-a-backlog.md) had left it.
 
 **How it showed.** The link to a display held RTP packets for 4 s, and then delivered them at 1.5 times their pace. A player that started meanwhile showed 305 pictures

@@ -1,5 +1,7 @@
 # The player wore a standing delay away
 
+**Replaced by** [asking the time](../player-asks-the-time.md).
+
 **Found by** a model that tested from outside, as quill-2.
 
 **How it showed.** The link to a display became 120 ms slower, and stayed so. `sidelink-play` was blank for 141 s, and then showed every picture, 128 ms old, without a word.

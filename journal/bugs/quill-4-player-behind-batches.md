@@ -1,5 +1,7 @@
 # A player that started behind a link that delivers in batches showed nothing
 
+**Replaced by** [asking the time](../player-asks-the-time.md).
+
 **Found by** a model that tested from outside, as quill-4. Our mend of [frost-3](frost-3-pause-in-a-backlog.md) had caused it.
 
 **How it showed.** The link delivered what it held every 205 ms, as Wi-Fi's power saving does. The player showed nothing in 40 s, and did not say why.
