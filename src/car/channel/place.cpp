@@ -86,7 +86,7 @@ void Place::become(Standing standing, Instant now) {
   if (standing == Standing::kSending) waited_since_ = since_;
   standing_ = standing;
   since_ = used_at_ = now;
-  room_since_ = wanting_since_ = lapsed_since_ = kNever;
+  room_since_ = vacated_ = wanting_since_ = lapsed_since_ = kNever;
 }
 
 // Neighbours name our stream as soon as it claims a place, and for a while after it has ended.
@@ -170,7 +170,8 @@ void Place::note_wanted(const wire::Need& need, Instant now) {
   const Instant vacated = std::max({since_, listening_since_, neighbours_.last_vacated(now)});
   become(Standing::kWaiting, now);
   since_ = waiting_since;
-  review_wait(need, 0us, vacated, now);
+  vacated_ = vacated;
+  review_wait(need, 0us, now);
   cautious_since_ = kNever;
 }
 
@@ -180,9 +181,11 @@ void Place::note_used(StreamId stream, Instant now) {
   waited_since_.reset();
 }
 
-void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant vacated, Instant now) {
+void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant now) {
   int places = places_free(need, now);
   room_since_ = places > 0 ? std::min(room_since_, now) : kNever;
+  if (places <= 0) vacated_ = kNever;
+  const bool unclaimed = now - kFirstRefusalUnheard >= room_since_ || now - 2 * kRoomLasts >= vacated_;
   if (places > 0 && now - room_since_ < kStrangersHeeded) places -= neighbours_.count_strangers(now);
   // Streams that have waited for a while know their order, and need no caution.
   if (places <= 0 || (now - since_ < kFirstRefusal && is_unsettled(need, places, now))) return;
@@ -192,8 +195,7 @@ void Place::review_wait(const wire::Need& need, Duration room_lasts, Instant vac
       if (each.waits(now)) room_since_ = kNever;  // The room was that stream's.
       return;
     }
-    if (now - each.offered_at >= kListTrusted && now - std::min(room_since_, vacated) >= kFirstRefusalUnheard)
-      continue;
+    if (now - each.offered_at >= kListTrusted && unclaimed) continue;
     if (each.waits(now) && is_older(each, now))
       ahead += has_waited_too_long(each.since, now) ? size_in_places(each, need) : 1;
   }
@@ -245,7 +247,7 @@ bool Place::must_make_way(const wire::Need& need, Instant now) {
 
 void Place::review(const wire::Need& need, Instant now) {
   if (standing_ == Standing::kWaiting) {
-    if (now - wanted_at_ <= kWantedFor) return review_wait(need, kRoomLasts, kNever, now);
+    if (now - wanted_at_ <= kWantedFor) return review_wait(need, kRoomLasts, now);
     const Instant waiting_since = since_;
     become(Standing::kIdle, now);
     lapsed_since_ = waiting_since;

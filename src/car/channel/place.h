@@ -48,7 +48,7 @@ class Place {
   bool is_overdue(Instant now) const;
   bool would_harm(const Neighbour& other, const wire::Need& need, Instant now) const;
   bool is_unsettled(const wire::Need& need, int places, Instant now) const;
-  void review_wait(const wire::Need& need, Duration room_lasts, Instant vacated, Instant now);
+  void review_wait(const wire::Need& need, Duration room_lasts, Instant now);
   int places_wanted_by(const Neighbour& waiting, const wire::Need& need, Instant now) const;
   bool goes_first(const Neighbour& yielding, bool overfull, Instant now) const;
   bool must_make_way(const wire::Need& need, Instant now);
@@ -65,6 +65,7 @@ class Place {
   Instant wanted_at_ = kLongAgo;
   Instant used_at_ = kLongAgo;
   Instant cautious_since_ = kNever;  // it is wanted and has room, but has let others settle first
+  Instant vacated_ = kNever;         // the room that it found when it began to wait
   Instant room_since_ = kNever;
   Instant wanting_since_ = kNever;  // for more streams to yield than the older ones that do
   Instant listening_since_ = kLongAgo;
