@@ -3,7 +3,7 @@
 **Decision.** With `shared_clock`, a receiver adds to its deadlines what the two cars' wall clocks prove beyond the messages' own bound, less both
 kernels' error bounds. It never adds more than half the quickest round trip. The setting is off by default.
 
-**Status.** It stands.
+**Status.** It stands, with the further limit in the last section.
 
 **Problem.** The bound on the sender's clock is early by the quickest feedback's journey, 1.5 ms on the lab's radio, and a millisecond is worth 0.4
 points. Messages alone cannot do better, since they cannot show which way took the time. Cars with a V2X radio have GNSS time anyway.
@@ -49,3 +49,12 @@ That costs every car with a raw output up to 0.3 points, and a reader that the k
 
 That was the wrong cause, or not the only one. With the margin, [63 of 37,764](results-0.4.0.md) were still late in equipped cars, and 2 of 56,646 in the others. We have not
 found why. The benchmark does not say how late they were, and it has never run rows without the clock, or the clock without rows. Those are the next steps.
+
+## The least delay is declared (J17)
+
+A radio that takes 0.3 ms one way, and holds every notice for 4 ms, gives the same stamps as one that takes 2.15 ms each way. A lie of 2 ms then passes, where 0.3 is promised. No measurement
+can help, since a message shows only that the least delay is no longer than its own. So `least_delay_ms` declares it, and the gain is at most twice that. The messages' bound is early by that delay
+or more, which leaves a lie at most the same again. The default of 0.05 ms is safe on any radio and wins 0.1 ms, so an operator who wants the old gain must set it.
+
+We first let this replace the limit by round trips, keeping only half of the quickest. With notices that wait 2 to 22 ms, a lie then made frames 0.97 ms late on a radio of 1 ms, where none had been
+late. That is within the promise, but worse for nothing, so both limits apply. `LyingClock.OnAQuickRadioThatHoldsAllNoticesAlikeStaysWithinItsLeastDelayDeclaredOrNot` was the expected failure.

@@ -3,7 +3,7 @@
 **Decision.** Deadlines run on `CLOCK_MONOTONIC_RAW` plus the time suspended. Whatever the kernel or the car's software stamps on another clock is
 translated at the door. A bound on a peer's clock is given up once its samples contradict it.
 
-**Status.** It stands.
+**Status.** The clock stands. The allowances for peers of 0.3.0 are replaced by [refusing them](old-cars.md).
 
 **Problem.** We took `CLOCK_BOOTTIME` for a clock that only drifts. A time daemon slews it too, and chrony does so at up to 83,333 ppm, where our
 bounds allow for 500. A bound keeps its tightest sample, so after a correction of 250 ms it stayed 250 ms late, and took 500 s to wear off.

@@ -1,6 +1,8 @@
 # A peer of 0.3.0 whose clock is slewed makes frames late
 
-**Found by** our own trials of [slewed clocks](../slewed-clocks.md), as J7. It is open, and ends when the last car of 0.3.0 is upgraded.
+**Since replaced.** Such cars are now [refused](../old-cars.md).
+
+**Found by** our own trials of [slewed clocks](../slewed-clocks.md), as J7.
 
 **How it shows.** While a time daemon slews such a sender's clock, its frames are up to 12 ms late. Such a receiver shows stale frames for minutes.
 

@@ -1,5 +1,7 @@
 # A sender of 0.4.0 came back from a break to a place that had been given away
 
+**Since replaced.** Cars of 0.4.0 are now [refused](../old-cars.md), and this allowance is gone.
+
 **Found by** a model that read the fix of [J54](J54-killed-senders-place.md), which had caused it. We then reproduced it on real cars.
 
 **How it showed.** A sender of 0.4.0 held the one place, and was paused for 0.88 s. A waiting car began after 0.75 s, the old one went on, and the channel was overfull for 29 s.

@@ -1,5 +1,7 @@
 # A slow camera with a little jitter had pictures skipped, and lost its view
 
+**Since replaced.** A stream's rate and share are now held by [measured bytes](../measured-rates.md).
+
 **Found by** a model that tested from outside, as fern-2. Our mends of [axle-5](axle-5-overshoot-after-stalls.md) and [reed-4](reed-4-overshoot-at-a-slow-camera.md) had caused it.
 
 **How it showed.** With 15 ms of jitter, a camera at 8 pictures a second, or at 10 with a floor of 90%, lost its view 4 to 6 times in 40 s.

@@ -1,6 +1,8 @@
 # Hard scenes and direct resends take more air than they should
 
-**Found by** a model that tested from outside, as pictures-9, and by a model that read the journal, as J39. Both are open.
+**Since replaced.** A stream's rate and share are now held by [measured bytes](../measured-rates.md).
+
+**Found by** a model that tested from outside, as pictures-9, and by a model that read the journal, as J39. J39 is open.
 
 **pictures-9.** Three streams of a hard scene took 35% of the air where 28% was allowed, because each claims four packets a frame and needs six. There are two mends.
 

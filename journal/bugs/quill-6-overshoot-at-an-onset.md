@@ -1,6 +1,8 @@
 # A second has too many bytes when a scene suddenly gets hard
 
-**Found by** a model that tested from outside, as quill-6. It is open, and release 0.4.0 has it too.
+**Since replaced.** A stream's rate and share are now held by [measured bytes](../measured-rates.md).
+
+**Found by** a model that tested from outside, as quill-6.
 
 **How it shows.** Heavy grain set in at once on a highway clip at 2.5 Mbps, and one second had 116% of the rate, where 110% is promised. The cap is not affected.
 

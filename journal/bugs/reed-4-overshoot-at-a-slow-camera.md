@@ -1,5 +1,7 @@
 # A slow camera that changed its rate had too many bytes in a second
 
+**Since replaced.** A stream's rate and share are now held by [measured bytes](../measured-rates.md).
+
 **Found by** a model that tested from outside, as reed-4.
 
 **How it showed.** A camera that went between 10 and 15 pictures a second had 116% of its rate in one second.

@@ -1,5 +1,7 @@
 # A needless rejoin spoiled a good clock bound
 
+**Since replaced.** A bound is [no longer given up](../old-cars.md) for slow feedback.
+
 **Found by** a model, with the fault search, in seed 61000304.
 
 **How it showed.** A viewer woke from a pause of 4.5 s, and withheld a frame that was whole after 12.6 ms. That breaks `direct_video_interrupted`.
