@@ -44,6 +44,11 @@ typedef struct SidelinkLocation {
 bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* location);
 // The same with the fix's standard error in metres, which is otherwise judged from how the fixes scatter.
 bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy);
+// The same with the fix's time as the GNSS receiver gave it, in nanoseconds since 1970 or since any other
+// midnight UTC. Prefer this call: without that time, a fix that repeats the last is ignored, since its source
+// may have hung. `accuracy` is NAN if it is not known.
+bool sidelink_set_timed_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
+                            int64_t gnss_ns);
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
 // While the modem has no service, the car sends nothing over cellular. What a relay sends to it is still
 // billed.

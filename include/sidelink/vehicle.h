@@ -92,6 +92,10 @@ class Vehicle {
                     std::chrono::steady_clock::time_point fix);
   void set_location(const Location& location, double metres_per_second,
                     std::chrono::steady_clock::time_point fix, double accuracy_metres);
+  // Prefer this one: see sidelink_set_timed_fix().
+  void set_location(const Location& location, double metres_per_second,
+                    std::chrono::steady_clock::time_point fix, double accuracy_metres,
+                    std::chrono::nanoseconds gnss_time);
   void set_service(bool available);
 
   // Streams the config file's source.

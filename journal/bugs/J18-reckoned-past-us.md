@@ -1,5 +1,7 @@
 # A leader whose position had expired was replaced by a car further on
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** the made-up drives, as one kind of J18.
 
 **How it showed.** With positions alone and 2 m of noise, the leader lost its fixes, and 4 to 7 s later the car beyond it was shown. That happened in 20 of 400 seeds.

@@ -1,5 +1,7 @@
 # A car whose position source hangs while it stands is shown after it has left
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** reading the limits of 0.4.0, by a model. It is one case of K4, and is not fixed.
 
 **How it shows.** In a made-up drive, the leader's source hangs at a light. It is shown as ahead for as long as we wait, though it has left the road.

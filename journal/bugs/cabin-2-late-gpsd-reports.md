@@ -1,5 +1,7 @@
 # gpsd's late reports were taken for fresh
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside. It is cabin-2.
 
 **How it showed.** After a stall of 4 s, the car 25 m behind was shown as 75 m ahead.

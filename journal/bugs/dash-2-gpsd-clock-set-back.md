@@ -1,5 +1,7 @@
 # A receiver that set its clock back, or a lag that stood, put the car behind ahead
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside, as dash-2 and dash-4. Our mend of [cabin-2](cabin-2-late-gpsd-reports.md) had caused the first.
 
 **How it showed.** When gpsd's time stepped back by 1 s, the car 20 m behind was shown as 5 m ahead for 7.6 s. Reports that stayed 1.5 s late did the

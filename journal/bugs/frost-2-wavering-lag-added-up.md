@@ -1,5 +1,7 @@
 # A lag of gpsd's reports that wavered added up
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside, as frost-2. Our mend of [pane-3](pane-3-drift-on-a-standing-lag.md) had caused it.
 
 **How it showed.** With exact clocks, a lag of 0.3 s rose by 45 ms now and then, and came back in two steps. A car at 40 m was said to be at 43 m after four minutes.

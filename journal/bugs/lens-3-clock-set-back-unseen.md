@@ -1,5 +1,7 @@
 # A GNSS receiver that set its clock back at a standstill, or in a gap, had no position until the car restarted
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside, as lens-3. Our mend of [wire-1](wire-1-gpsd-dates-again.md) had caused it.
 
 **How it showed.** The receiver's time went back by 1 s while the car stood, or in a gap of 5 to 9 s. The car never had a position again.

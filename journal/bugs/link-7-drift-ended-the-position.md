@@ -1,5 +1,7 @@
 # After a receiver's clock was set back, ordinary drift ended the car's position
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested the mend of [lens-3](lens-3-clock-set-back-unseen.md) from outside, as link-7.
 
 **How it showed.** A receiver set its clock back by 1 s in a gap, and the car's own clock ran 900 ppm fast. After 241 s it had no position, until it restarted. At a usual 50 ppm that would take 67 minutes.

@@ -1,5 +1,7 @@
 # The computer's drift was added to the age of gpsd's fixes, without bound
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside, as pane-3. Our mend of [dash-2](dash-2-gpsd-clock-set-back.md) had caused it.
 
 **How it showed.** A receiver's reports came 0.3 s later from some moment on. After 1.4 s of drift, a car at 40 m was said to be at 60 m. A crystal that is 50 ppm fast does that in eight hours.

@@ -1,5 +1,7 @@
 # A car offered no position without saying so, and its follower looked past it
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside, as pane-9. Our mend of [lens-3](lens-3-clock-set-back-unseen.md) had caused it.
 
 **How it showed.** A car's reports came 0.9 s later from a stop at a light on. It offered no position for the rest of the drive, and its status and log said nothing. After 20 s its follower showed the car beyond it, with that car's true distance.

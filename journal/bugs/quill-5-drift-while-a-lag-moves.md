@@ -1,5 +1,7 @@
 # Drift is added to fixes' ages while gpsd's lag keeps moving
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside, as quill-5. Our mend of [frost-2](frost-2-wavering-lag-added-up.md) caused it. It is open.
 
 **How it showed.** A standing lag moved by 120 ms or more every 90 s, under a drift of 500 ppm. A car at 40 m was said to be at 43 m after eight minutes.

@@ -1,5 +1,7 @@
 # A step across a short loss of fix, or a lag between two reports of one fix, put the car behind ahead
 
+Its rule has been replaced by [GNSS time](../gnss-time.md).
+
 **Found by** a model that tested from outside, as wire-1 and wire-2. Our mend of [dash-2](dash-2-gpsd-clock-set-back.md) had caused both.
 
 **How it showed.** The car 20 m behind was shown as 5 to 20 m ahead, without end.

@@ -11,6 +11,20 @@ namespace sidelink {
 // Long enough to miss one fix of a receiver that gives one a second.
 inline constexpr Duration kPoseLife = 2500ms;
 
+// Two cars' ideas of the present may differ by this much. A receiver's clock errs by whole seconds.
+inline constexpr Duration kPresentsApartMax = 500ms;
+
+// UTC by a GNSS receiver. Only the time of day counts, since receivers get the week wrong or give no date.
+struct GnssTime {
+  Duration since_midnight;
+
+  // The shorter way round the clock.
+  friend Duration operator-(GnssTime later, GnssTime earlier) {
+    const Duration apart = later.since_midnight - earlier.since_midnight;
+    return apart - std::chrono::round<std::chrono::days>(apart);
+  }
+};
+
 struct Pose {
   double latitude = 0;  // degrees
   double longitude = 0;
@@ -19,9 +33,11 @@ struct Pose {
   Instant at;
   // The standard error, in metres on each axis, of the mean of one second's fixes.
   double accuracy = 1;
-  double heading_error = 2;  // the standard error, in degrees
-  // It may be from this much earlier, and the car that much further on. An offer cannot say so.
-  Duration age_doubt{};
+  double heading_error = 2;      // the standard error, in degrees
+  std::optional<GnssTime> time;  // of its fix. With the time since `at`, it is its car's idea of the present
+  // `at` cannot be vouched for, as when that idea has fallen back. Only another car's idea can tell whether
+  // fixes are held up, or their clock was corrected.
+  bool slipped = false;
 
   bool expired(Instant now) const { return now - at > kPoseLife; }
 
@@ -30,5 +46,15 @@ struct Pose {
     return heading ? moved(position(), direction_of(*heading) * (speed * to_seconds(now - at))) : position();
   }
 };
+
+// By how much another car's idea of the present is ahead of ours. It is zero unless both have one.
+inline Duration lead_of(const Pose& other, const Pose& own) {
+  return other.time && own.time ? (*other.time - *own.time) - (other.at - own.at) : 0us;
+}
+
+inline bool agree_on_the_present(const Pose& other, const Pose& own) {
+  if (!other.time || !own.time) return !other.slipped && !own.slipped;
+  return std::chrono::abs(lead_of(other, own)) <= kPresentsApartMax;
+}
 
 }  // namespace sidelink

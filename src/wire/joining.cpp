@@ -53,8 +53,10 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   out.put(offer.writer);
   out.put(offer.number);
   out.put(offer.codec);
-  put_flags(out, offer.full, offer.pose.has_value(), !offer.outdated);
-  if (offer.pose) {
+  // Cars of 0.5.0 know no GNSS time, so a pose that needs one is hidden from them.
+  const bool timed = offer.pose && offer.pose->time;
+  put_flags(out, offer.full, offer.pose && !offer.pose->slipped, !offer.outdated, timed);
+  if (offer.pose && (timed || !offer.pose->slipped)) {
     put_pose(out, *offer.pose);
   } else {
     out.put_bytes(std::array<uint8_t, kPoseBytes>{});
@@ -63,6 +65,7 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   put_credential(out, identity.credential);
   out.put(offer.trouble);
   put_claim(out, offer.claim);
+  if (timed) out.put(static_cast<uint32_t>(offer.pose->time->since_midnight / 1ms));
   out.put_bytes(identity.sign(datagram));
   return datagram;
 }
@@ -74,14 +77,17 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   Offer offer{parsed->stream, in.get<WriterId>(), in.get<uint32_t>(), in.get<Codec>()};
   bool has_pose = false;
   bool since_0_5 = false;
-  get_flags(in, offer.full, has_pose, since_0_5);
-  const Pose pose = get_pose(in);
-  if (has_pose) offer.pose = pose;
+  bool timed = false;
+  get_flags(in, offer.full, has_pose, since_0_5, timed);
+  Pose pose = get_pose(in);
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
   offer.trouble = in.get<SenderTrouble>();
   offer.claim = get_claim(in);
   offer.outdated = !since_0_5;
+  if (timed) pose.time = {in.get<uint32_t>() * 1ms};
+  pose.slipped = !has_pose;
+  if (has_pose || timed) offer.pose = pose;
   if (in.remaining() < sizeof(Signature) || raw(offer.codec) >= kCodecNames.size()) return {};
   return offer;
 }

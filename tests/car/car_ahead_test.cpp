@@ -8,7 +8,6 @@
 #include <random>
 
 #include "car/ahead/fixes.h"
-#include "support/known_bug.h"
 
 namespace sidelink::car {
 namespace {
@@ -18,6 +17,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr Instant kStart{1h};
+constexpr Duration kStartByGnss = 24h - 25s;  // so that each drive passes midnight
 constexpr Position kOrigin{59.3, 18.1};
 constexpr double kLane = 3.5;
 constexpr int kNone = 0;
@@ -50,12 +50,13 @@ struct Driver {
   Curve far;                   // metres along the road
   Curve left = steady(0);      // metres to the left of our lane
   bool goes_straight = false;  // where the road bends
-  Duration fixes_until = 1h;
+  Duration fixes_until = 24h;
   std::pair<Duration, Duration> unheard{};
-  Duration hangs_at = 1h;                 // Its source then repeats its last fix.
+  Duration hangs_at = 24h;                // Its source then repeats its last fix.
   Offset error;                           // of its fixes, which lasts
-  double late_s = 0;                      // Its fixes are that much older than they say,
-  Duration age_doubt{};                   // and say that they may be this much older.
+  Curve late_s = steady(0);               // Its fixes are that much older than they say.
+  Curve clock_s = steady(0);              // Its receiver's clock is ahead by that much.
+  bool gives_time = true;                 // if the receivers have one
   std::pair<Duration, Duration> holds{};  // Meanwhile it repeats its position, at 0.1 knots.
 };
 
@@ -68,6 +69,7 @@ struct Gnss {
   bool speed;
   bool accuracy;
   double stated_min = 0;
+  bool time = false;
 };
 
 constexpr std::array kReceivers{Gnss{"Exact", 200ms, 0, true, true, false},
@@ -76,6 +78,8 @@ constexpr std::array kReceivers{Gnss{"Exact", 200ms, 0, true, true, false},
                                 Gnss{"NoisyWithoutSaying", 200ms, 2, true, true, false},
                                 Gnss{"NoisyWithNoHeading", 200ms, 2, false, true, true},
                                 Gnss{"NoisyPositionsAlone", 200ms, 2, false, false, true}};
+constexpr std::array kTimedReceivers{Gnss{"Exact", 200ms, 0, true, true, false, 0, true},
+                                     Gnss{"NoisyAndSlow", 1s, 2, true, true, true, 0, true}};
 
 class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
  protected:
@@ -102,7 +106,9 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
     const Position at =
         moved(kOrigin, place + driver.error + Offset{normal(random), normal(random)} * gnss.noise);
     const double course = std::fmod(heading_of(velocity) + shaky * normal(random) + 360, 360);
-    Fix fix{.latitude = at.latitude, .longitude = at.longitude, .age = 100ms, .age_doubt = driver.age_doubt};
+    Fix fix{.latitude = at.latitude, .longitude = at.longitude, .age = 100ms};
+    if (gnss.time && driver.gives_time)
+      fix.time = kStartByGnss + from_seconds(seconds + driver.clock_s(seconds));
     if (gnss.heading) fix.heading = velocity.length() < 0.5 ? 0 : course;
     if (gnss.speed) fix.speed = std::abs(velocity.length() + 0.2 * shaky * normal(random));
     if (gnss.accuracy) fix.accuracy = std::max(gnss.noise, gnss.stated_min);
@@ -123,10 +129,12 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
       for (size_t car = 0; car < drivers.size(); ++car) {
         const Driver& driver = drivers[car];
         if ((time + car * 300ms) % gnss.gap == 0us && time < driver.fixes_until) {
-          if (time >= driver.holds.first && time < driver.holds.second)
+          if (time >= driver.holds.first && time < driver.holds.second) {
             given[car].speed = 0.0514;
-          else if (time < driver.hangs_at)
-            given[car] = fix_of(driver, seconds - 0.1 - driver.late_s);
+            if (given[car].time) *given[car].time += gnss.gap;
+          } else if (time < driver.hangs_at) {
+            given[car] = fix_of(driver, seconds - 0.1 - driver.late_s(seconds));
+          }
           EXPECT_TRUE(fixes[car].take(given[car], now));
         }
         if (car == 0 || (time >= driver.unheard.first && time < driver.unheard.second)) continue;
@@ -185,6 +193,7 @@ TEST_P(Road, ParkedCarsAreNotTaken) {
 }
 
 TEST_P(Road, TheLeaderIsKeptAtARedLight) {
+  gnss.time |= gnss.noise == 0;  // or its fixes would be those of a source that has hung
   EXPECT_THAT(drive({{stopping(0)}, {stopping(12)}, {stopping(-12)}}, 100s), ElementsAre(1));
 }
 
@@ -260,11 +269,12 @@ TEST_P(Road, WhenOurSourceHangsTheCarBehindIsNotTaken) {
   EXPECT_LT(changed_at[1], 33);
 }
 
-TEST_P(Road, FixesThatMayBeLateShowTheLeaderAndNeverTheCarBehind) {
-  const Driver prompt{.far = steady(0, 25), .age_doubt = 1s};
-  const Driver late{.far = steady(0, 25), .late_s = 1, .age_doubt = 1s};
-  EXPECT_THAT(drive({prompt, {steady(40, 25)}, {steady(-12, 25)}}, 40s), ElementsAre(1));
-  EXPECT_THAT(drive({late, {steady(40, 25)}, {steady(-12, 25)}}, 40s), testing::Each(testing::Ne(2)));
+TEST_P(Road, LateFixesShowTheLeaderOrNobodyAndNeverTheCarBehind) {
+  gnss.time = true;
+  const Driver slow{.far = steady(0, 25), .late_s = steady(0.45)};
+  const Driver late{.far = steady(0, 25), .late_s = steady(1)};
+  EXPECT_THAT(drive({slow, {steady(40, 25)}, {steady(-12, 25)}}, 40s), ElementsAre(1));
+  EXPECT_THAT(drive({late, {steady(40, 25)}, {steady(-12, 25)}}, 40s), IsEmpty());
 }
 
 TEST_P(Road, ALeaderWhoseSourceHangsIsNotReplacedByOneFurtherOn) {
@@ -280,7 +290,8 @@ TEST_P(Road, ALeaderIsNotShownOnAPositionSoOldThatItCouldHaveTurnedRound) {
 
 class ExactFixes : public Road {};
 class OneReceiver : public Road {};
-class KnownBug : public Road {};
+class Limit : public Road {};
+class GnssTimes : public Road {};
 
 TEST_P(ExactFixes, ASlowOvertakeKeepsTheView) {
   const Curve gaining = [](double seconds) { return 22 * seconds + std::max(0.0, seconds - 10); };
@@ -293,13 +304,13 @@ TEST_P(ExactFixes, ALeaderWhoseLastSpeedWasTooLowIsNotReplacedByOneFurtherOn) {
   EXPECT_THAT(drive({{speeding_up}, leader, {steady(120, 22)}}, 45s), ElementsAre(1, kNone));
 }
 
-TEST_P(ExactFixes, FixesThatMayBeLateNeverShowTheCarBehindAsWeSpeedUp) {
+TEST_P(GnssTimes, LateFixesNeverShowTheCarBehindAsWeSpeedUp) {
   const auto leaving = [](double start) {
     return [=](double seconds) {
       return stopping(start)(std::min(seconds, 40.0)) + 2 * std::pow(std::max(0.0, seconds - 50), 2);
     };
   };
-  const Driver late{.far = leaving(0), .late_s = 3, .age_doubt = 3s};
+  const Driver late{.far = leaving(0), .late_s = steady(3)};
   EXPECT_THAT(drive({late, {leaving(-7)}}, 58s), IsEmpty());
 }
 
@@ -308,36 +319,100 @@ TEST_P(ExactFixes, OfTwoCarsThatSeemAbreastInOurLaneNeitherIsShown) {
   EXPECT_THAT(drive({{steady(0, 20)}, {steady(40, 20)}, beside}, 30s), IsEmpty());
 }
 
-TEST_P(KnownBug, AnErrorThatLastsPicksTheNextLane) {
+// The two cars give the same fixes, so no rule could show only the first.
+TEST_P(Limit, AnErrorOfALaneThatLastsCannotBeSeen) {
+  const Driver ahead{steady(20, 20)};
   const Driver beside{.far = steady(20, 20), .left = steady(kLane), .error = {-kLane, 0}};
-  const std::vector<int> shown = drive({{steady(0, 20)}, beside}, 30s);
-  known_bug([&] { EXPECT_THAT(shown, IsEmpty()); });
+  EXPECT_NEAR(fix_of(ahead, 9).longitude, fix_of(beside, 9).longitude, 1e-9);
+  EXPECT_EQ(drive({{steady(0, 20)}, beside}, 30s), drive({{steady(0, 20)}, ahead}, 30s));
+  EXPECT_THAT(drive({{steady(0, 20)}, {.far = beside.far, .left = beside.left, .error = {-1.5, 0}}}, 300s),
+              IsEmpty());
 }
 
-TEST_P(KnownBug, ASourceThatHangsAtAStandstillKeepsACarThatHasLeft) {
+TEST_P(Limit, FixesThatScatterTwiceAsFarNeedFourTimesAsLongToFindTheLeader) {
+  gnss = kReceivers[2];
+  for (const auto& [noise, span] : {std::pair(1, 30s), std::pair(2, 120s)}) {
+    gnss.noise = noise;
+    for (uint64_t seed = 1; seed <= 400; ++seed) {
+      random.seed(seed);
+      EXPECT_FALSE(drive({{steady(0, 10)}, {steady(100, 10)}}, span).empty()) << noise << " m, seed " << seed;
+    }
+  }
+}
+
+TEST_P(Road, ACarWhoseSourceHangsAtAStandstillIsDropped) {
   const Driver leaving{.far = stopping(12), .left = shift(0, 80, 50, 10), .hangs_at = 45s};
-  const std::vector<int> shown = drive({{stopping(0)}, leaving}, 74s);
-  known_bug([&] { EXPECT_THAT(shown, ElementsAre(1, kNone)); });
+  ASSERT_THAT(drive({{stopping(0)}, leaving}, 74s), ElementsAre(1, kNone));
+  EXPECT_LT(changed_at[1], 51.1);
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
 
-TEST_P(KnownBug, ALeaderThatOffersNoPositionForLongIsLookedPast) {
+TEST_P(Road, ALeaderThatOffersNoPositionIsNotLookedPastWhileItIsHeard) {
   const Driver leader{.far = steady(22, 14), .fixes_until = 30s};
-  const std::vector<int> shown = drive({{steady(0, 14)}, leader, {steady(44, 14)}}, 70s);
-  known_bug([&] { EXPECT_THAT(shown, ElementsAre(1, kNone)); });
+  EXPECT_THAT(drive({{steady(0, 14)}, leader, {steady(44, 14)}}, 70s), ElementsAre(1, kNone));
+  EXPECT_THAT(drive({{stopping(0)}, {.far = stopping(15), .fixes_until = 30s}, {stopping(40)}}, 74s),
+              ElementsAre(1, kNone));
 }
 
-TEST_P(KnownBug, NoisyFixesNowAndThenMissTheLeader) {
-  gnss = kReceivers[2];
-  int missed = 0;
-  for (uint64_t seed = 1; seed <= 400; ++seed) {
-    random.seed(seed);
-    missed += drive({{steady(0, 10)}, {steady(100, 10)}}, 30s).empty();
+TEST_P(ExactFixes, ALeaderWithoutAPositionIsForgottenOnceItIsOutOfRange) {
+  const Driver leader{.far = steady(22, 14), .fixes_until = 30s, .unheard = {60s, 1h}};
+  EXPECT_THAT(drive({{steady(0, 14)}, leader, {steady(44, 14)}}, 70s), ElementsAre(1, kNone, 2));
+}
+
+TEST_P(GnssTimes, NoWaveringLagOrDriftMovesTheLeaderInEightHours) {
+  gnss.gap = 1s;
+  const Curve wavering = [](double seconds) {
+    return seconds < 5 ? 0 : 0.4 + std::array{0.0, 0.045, 0.02}.at(static_cast<size_t>(seconds / 200) % 3);
+  };
+  const Curve drift = steady(0, -50e-6);
+  const Driver ours{.far = steady(0, 25), .late_s = wavering, .clock_s = drift};
+  straight = 1e6;
+  EXPECT_THAT(drive({ours, {.far = steady(40, 25), .clock_s = drift}}, 8h), ElementsAre(1));
+  EXPECT_LT(distance_error, 0.5);
+}
+
+TEST_P(GnssTimes, AClockThatIsCorrectedBringsTheViewBack) {
+  for (const double error : {1, 2, 18, -3}) {
+    const Driver leader{.far = stopping(40), .clock_s = shift(error, 0, 50, 1e-3)};
+    changed_at.clear();
+    ASSERT_THAT(drive({{stopping(0)}, leader, {stopping(90)}}, 100s), ElementsAre(1)) << error;
+    EXPECT_NEAR(changed_at[0], 53, 3);
   }
-  known_bug([&] { EXPECT_EQ(missed, 0); });
+}
+
+// A car of 0.5.0 gives no time, and nor need a car's own software.
+TEST_P(GnssTimes, ACarWithoutThemIsShownOnlyWhileOursKeepUp) {
+  const Curve stall = [](double seconds) { return seconds < 40 ? std::clamp(seconds - 20, 0.0, 2.0) : 0; };
+  const Driver leader{.far = steady(40, 25), .gives_time = false};
+  const Driver behind{.far = steady(-12, 25), .gives_time = false};
+  EXPECT_THAT(drive({{.far = steady(0, 25), .late_s = stall}, leader, behind}, 60s),
+              ElementsAre(1, kNone, 1));
+  EXPECT_LT(distance_error, 1);
+}
+
+TEST_P(GnssTimes, WhateverIsWrongWithOneCarsTimeOnlyTheLeaderIsShownAndWhereItIs) {
+  const auto draw = [&](double least, double most) {
+    return std::uniform_real_distribution(least, most)(random);
+  };
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    random.seed(seed);
+    const double speed = draw(9, 35);
+    const double gap = draw(1, 2) * speed;
+    std::vector<Driver> drivers;
+    for (const double place : {0, 1, 2, -1})
+      drivers.push_back({.far = steady(place * gap, speed), .late_s = steady(draw(0, 0.4))});
+    Driver& faulty = drivers[seed / 3 % drivers.size()];
+    const double begins = draw(-20, 20);
+    if (seed % 3 == 1) faulty.late_s = shift(0, draw(0.5, 4), begins, 8);
+    if (seed % 3 == 2) faulty.clock_s = shift(0, std::round(draw(-4, 4)), begins, 1e-3);
+    const std::vector<int> shown = drive(drivers, 40s);
+    EXPECT_THAT(shown, testing::Each(AnyOf(1, kNone))) << seed;
+    EXPECT_TRUE(seed % 3 != 0 || shown.size() == 1) << seed;
+    EXPECT_LT(std::exchange(distance_error, 0), 1) << seed;
+  }
 }
 
 TEST_P(OneReceiver, AReceiverThatRepeatsATenthOfAKnotKeepsTheViewAtALight) {
-  gnss = {"Quiet", 1s, 0.1, true, true, true};
+  gnss = {"Quiet", 1s, 0.1, true, true, true, 0, true};
   const Driver holding{.far = stopping(12), .holds = {45s, 51s}};
   EXPECT_THAT(drive({{stopping(0)}, holding}, 74s), ElementsAre(1));
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): it does not see std::function free its target.
@@ -355,7 +430,8 @@ TEST_P(OneReceiver, NoNoiseReplacesALeaderThatHasLostItsFix) {
 
 INSTANTIATE_TEST_SUITE_P(Once, ExactFixes, testing::Values(std::tuple(kReceivers[0], 1)));
 INSTANTIATE_TEST_SUITE_P(Once, OneReceiver, testing::Values(std::tuple(kReceivers[0], 1)));
-INSTANTIATE_TEST_SUITE_P(Once, KnownBug, testing::Values(std::tuple(kReceivers[0], 1)));
+INSTANTIATE_TEST_SUITE_P(Once, Limit, testing::Values(std::tuple(kReceivers[0], 1)));
+INSTANTIATE_TEST_SUITE_P(Once, GnssTimes, testing::Values(std::tuple(kTimedReceivers[0], 1)));
 
 // It gives a fix a second, and states an error of 5 m, of which its fixes show little.
 class OrdinaryReceiver : public Road {};
@@ -423,11 +499,15 @@ TEST_P(Road, WithoutAFixOfOurOwnNothingIsShown) {
               ElementsAre(1, kNone));
 }
 
+std::string name_of(const testing::TestParamInfo<Road::ParamType>& each) {
+  return fmt::format("{}{}", std::get<0>(each.param).name, std::get<1>(each.param));
+}
+
 INSTANTIATE_TEST_SUITE_P(Receivers, Road,
                          testing::Combine(testing::ValuesIn(kReceivers), testing::Range<uint64_t>(1, 4)),
-                         [](const auto& each) {
-                           return fmt::format("{}{}", std::get<0>(each.param).name, std::get<1>(each.param));
-                         });
+                         name_of);
+INSTANTIATE_TEST_SUITE_P(TimedReceivers, Road,
+                         testing::Combine(testing::ValuesIn(kTimedReceivers), testing::Values(1)), name_of);
 
 }  // namespace
 }  // namespace sidelink::car

@@ -60,13 +60,16 @@ TEST_F(OnDemand, APositionKeepsItsTimeOnAnotherCarsClockAndExpires) {
   EXPECT_FALSE(offered());
 }
 
-// Other cars would take it to be behind the car that follows it.
-TEST_F(OnDemand, APositionThatMayBeLateIsNotOffered) {
+TEST_F(OnDemand, AnOfferCarriesItsCarsIdeaOfThePresent) {
   trip.emplace();
-  for (const Duration doubt : {0s, 1s}) {
-    trip->car(kSender).set_pose({.latitude = 59.3, .longitude = 18.1, .at = trip->now(), .age_doubt = doubt});
+  for (const bool slipped : {false, true}) {
+    const Pose pose{.at = trip->now(), .time = GnssTime{13h}, .slipped = slipped};
+    trip->car(kSender).set_pose(pose);
     trip->run(1500ms);
-    EXPECT_EQ(trip->car(kNear).offers(trip->now()).at(0).pose.has_value(), doubt == 0s);
+    const Pose heard = trip->car(kNear).offers(trip->now()).at(0).pose.value();
+    EXPECT_TRUE(heard.time);
+    EXPECT_LT(std::chrono::abs(lead_of(heard, pose)), 50ms);
+    EXPECT_EQ(agree_on_the_present(heard, {}), !slipped);
   }
 }
 

@@ -283,6 +283,8 @@ TEST_F(CInterface, SaysWhichCarIsAheadAndHowFarFromFixesWithNoHeading) {
 
   const SidelinkLocation fix{.fix_ns = sidelink_now_ns()};
   EXPECT_THAT(refusal(sidelink_set_fix(sender_, &fix, -1)), HasSubstr("accuracy must be"));
+  EXPECT_TRUE(sidelink_set_timed_fix(sender_, &fix, NAN, 1'000'000'000));
+  EXPECT_THAT(refusal(sidelink_set_timed_fix(sender_, &fix, 1, -1'000'000)), HasSubstr("time must"));
 }
 
 const std::shared_ptr<spdlog::logger> kLoggerAtStart = spdlog::default_logger();

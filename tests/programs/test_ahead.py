@@ -58,6 +58,20 @@ class Ahead(FleetTest):
         until("the picture is red", lambda: red_at(speed=20))
         self.assertIn("do not agree with its speed", ours.api("GET", "status")["ahead"]["reason"])
 
+    def test_a_standing_car_has_a_position_only_while_its_fixes_times_go_on(self) -> None:
+        self.found_city(2)
+        output = '[[outputs]]\nname = "dash"\nwatch = "ahead"\n'
+        ours = self.loopback_car(1, "[cellular]\nrepair = false\n" + output).start()
+
+        def reason(time_ms: float) -> Any:
+            fix = {"latitude": 0, "longitude": 0, "heading": 90, "speed": 0, "time_ms": time_ms}
+            return ours.api("PUT", "position", **fix)["ahead"]["reason"]
+
+        until("it says so", lambda: "may have hung" in reason(5000))
+        until("it has a position", lambda: "no car ahead" in reason(time.time() * 1000))
+        bad = '{"latitude":0,"longitude":0,"time_ms":-1}'
+        self.assertIn("time_ms must be", ours.call("PUT", "/v1/position", bad)[1])
+
     def test_the_leader_is_kept_at_a_red_light_where_fixes_lose_their_course(self) -> None:
         self.found_city(3)
         alone = "[cellular]\nrepair = false\n"

@@ -266,6 +266,18 @@ auto down(Kind kind) {
   return [=](ByteView body) { return parse_down_message({.kind = kind, .body = body}); };
 }
 
+// A car of 0.5.0 would take it to be behind the car that follows it.
+TEST(Layout, AnOfferWhosePositionMayBeLateLacksTheFlagThatOlderCarsRead) {
+  SeededEntropy entropy(1);
+  const Identity identity = Fleet(entropy).issue(Role::kCar, raw(kCar), entropy);
+  constexpr size_t kFlagsAt = 22;
+  for (const bool slipped : {false, true}) {
+    const Bytes offer = sign_offer({.pose = Pose{.time = GnssTime{258ms}, .slipped = slipped}}, identity);
+    EXPECT_EQ(offer.at(kFlagsAt) & 0x0a, slipped ? 0x08 : 0x0a);
+    EXPECT_EQ(Bytes(offer.end() - 68, offer.end() - 64), hex("00000102"));
+  }
+}
+
 TEST(Layout, Heartbeat) {
   expect_layout(Heartbeat{.closing = true}, write_heartbeat, read_heartbeat, hex("02 00"));
   const Heartbeat full{

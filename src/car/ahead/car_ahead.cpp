@@ -9,8 +9,7 @@ constexpr double kCarLength = 4.5;  // metres
 constexpr double kRange = 200;
 constexpr double kErrorMin = 0.7;  // Cars wander in their lanes, however exact their fixes are.
 
-constexpr double kBrakingMax = 8;     // metres a second, lost in each second
-constexpr double kSpeedingUpMax = 4;  // and gained
+constexpr double kBrakingMax = 8;  // metres a second, lost in each second
 
 // Under this speed, a lane is judged once for each so many metres, or so many standard errors if that is
 // more.
@@ -21,7 +20,6 @@ constexpr double kCrawlStepErrors = 4;
 // A pose that is older says little of the car's lane: it may have veered by this share of its way since.
 constexpr Duration kPoseAgeUsual = 1700ms;
 constexpr double kVeer = 0.5;
-constexpr double kSpeedDoubt = 6;  // metres a second, by which its speed may have been out or have changed
 
 // We are still overtaking for as long as the gap shrinks in each kOvertakeLookGap: by that share, or by so
 // many standard errors.
@@ -49,57 +47,62 @@ constexpr Duration kTurningRound = 6s;
 
 constexpr Duration kWithoutFixMax = 20s;
 
-// How much further than it is reckoned to be a car can have come, if its pose is as old as it may be.
-double unseen_way(const Pose& pose, Instant now) {
-  const double doubt = to_seconds(pose.age_doubt);
-  return doubt * (pose.speed + kSpeedingUpMax * (to_seconds(now - pose.at) + doubt / 2));
-}
-
-// Reckoned from an old position, a car seems to fall back past us if its speed was a little out.
-bool may_be_level(const Pose& pose, const Pose& own, Instant now) {
-  const double reckoned = offset_between(own.position_at(now), pose.position_at(now)).length();
-  return pose.expired(now) && reckoned < kSpeedDoubt * to_seconds(now - pose.at);
-}
-
 }  // namespace
 
-void CarAhead::listen(const std::vector<HeardOffer>& offers, Instant now) {
+void CarAhead::listen(const Pose& own, const std::vector<HeardOffer>& offers, Instant now) {
   for (const HeardOffer& offer : offers) {
     if (!offer.pose && !tracks_.contains(offer.car)) continue;
     Track& track = tracks_[offer.car];
     track.heard = now;
-    // Cars of 0.3.0 offer whatever their source gives.
-    const std::optional<Pose>& pose = offer.pose;
-    if (pose && track.fix_judge.believes(pose->position(), pose->speed, pose->accuracy, pose->at))
-      track.trail.extend(*pose);
+    if (offer.pose) track.trail.extend(*offer.pose);
+  }
+  for (auto& [car, track] : tracks_) {
+    const Pose& pose = track.trail.newest();
+    track.unplaced =
+        (track.unplaced || car == nearest_) &&
+        (pose.expired(now) || (!agree_on_the_present(pose, own) && track.judge.lane() != Lane::kOther));
   }
   std::erase_if(tracks_, [&](const auto& each) {
-    return now - each.second.heard > kUnheardMax || now - each.second.trail.newest().at > kWithoutFixMax;
+    const Track& track = each.second;
+    return now - track.heard > kUnheardMax ||
+           (!track.unplaced && now - track.trail.newest().at > kWithoutFixMax);
   });
 }
 
-void CarAhead::place(Track& track, const Pose& own, double heading, double seconds, Instant now) {
+void CarAhead::note_ahead(Track& track, const Lookout& us, const Placing& placing, const Position& at,
+                          Instant now) {
+  const Pose& pose = track.trail.newest();
+  track.turn = turn_between(us.heading, pose.heading.value_or(us.heading));
+  if (std::abs(placing.turn) > std::abs(track.turn)) track.turn = placing.turn;
+  track.aside = std::abs(placing.right);
+  if (std::abs(track.turn) <= kTurned) track.faced_our_way = now;
+  const double bearing = heading_of(offset_between(us.position, at));
+  const bool in_front = std::abs(turn_between(us.heading, bearing)) < kAbeam + 2 * us.heading_error;
+  const bool gone = std::abs(track.turn) > kTurnedRound + us.heading_error + pose.heading_error ||
+                    now - track.faced_our_way > kTurnedMax;
+  track.ahead = in_front && !gone ? std::optional(placing.ahead) : std::nullopt;
+}
+
+// Both cars are moved on to one GNSS time, which is our idea of the present, so no lag moves one against the
+// other. If the two ideas disagree, either the times or the ages are wrong. Such a car is never shown, but it
+// is in the way if either puts it there.
+void CarAhead::place(Track& track, const Pose& own, double seconds, Instant now) {
   const Pose& pose = track.trail.newest();
   track.error = std::max(kErrorMin, std::hypot(own.accuracy, pose.accuracy));
   const double unseen = pose.speed * std::max(0.0, to_seconds(now - pose.at - kPoseAgeUsual));
-  const Lookout us{own.position_at(now), heading, own.heading_error,
+  const Lookout us{own.position_at(now), own.heading.value_or(0), own.heading_error,
                    2 * kLaneWidth + 3 * track.error + kVeer * unseen};
-  const std::optional<Placing> placing = track.trail.place(us, now);
-  if (!placing || placing->ahead <= 0 || placing->ahead > kRange + kCarLength) {
-    track.ahead.reset();
-    track.judge = {};
+  const Instant by_time = now - lead_of(pose, own);
+  const Instant by_age = agree_on_the_present(pose, own) ? by_time : now;
+  for (const Instant when : {std::min(by_time, by_age), std::max(by_time, by_age)}) {
+    const std::optional<Placing> placing = track.trail.place(us, when);
+    if (!placing || placing->ahead <= 0 || placing->ahead > kRange + kCarLength) continue;
+    note_ahead(track, us, *placing, pose.position_at(when), now);
+    if (now - pose.at <= kPoseAgeUsual) judge_lane(track, own, us, *placing, seconds, when);
     return;
   }
-  track.turn = turn_between(heading, pose.heading.value_or(heading));
-  if (std::abs(placing->turn) > std::abs(track.turn)) track.turn = placing->turn;
-  track.aside = std::abs(placing->right);
-  if (std::abs(track.turn) <= kTurned) track.faced_our_way = now;
-  const double bearing = heading_of(offset_between(us.position, pose.position_at(now)));
-  const bool in_front = std::abs(turn_between(heading, bearing)) < kAbeam + 2 * own.heading_error;
-  const bool gone = std::abs(track.turn) > kTurnedRound + own.heading_error + pose.heading_error ||
-                    now - track.faced_our_way > kTurnedMax;
-  track.ahead = in_front && !gone ? std::optional(placing->ahead) : std::nullopt;
-  if (now - pose.at <= kPoseAgeUsual) judge_lane(track, own, us, *placing, seconds, now);
+  track.ahead.reset();
+  track.judge = {};
 }
 
 // While we stand, we are compared with one old mark of its trail, whose error no waiting averages out. So at
@@ -132,7 +135,10 @@ void CarAhead::watch_overtake(Instant now) {
 
 // A choice that has left our lane is kept while we overtake it. With rough fixes it may only seem to have
 // left, so then it is kept for a while, unless it is far aside or another car is in our lane.
-bool CarAhead::can_keep(const Track& track, Instant now) const {
+bool CarAhead::keeping(Instant now) const {
+  const auto chosen = choice_ ? tracks_.find(*choice_) : tracks_.end();
+  if (chosen == tracks_.end() || !chosen->second.ahead) return false;
+  const Track& track = chosen->second;
   if (!overtake_ || overtake_->gaining) return true;
   if (now - overtake_->began > kBenefitOfDoubt || track.aside > kLaneWidth + 2 * track.error) return false;
   return track.error > kLaneWidth / 2 && std::ranges::none_of(tracks_, [&](const auto& each) {
@@ -141,29 +147,34 @@ bool CarAhead::can_keep(const Track& track, Instant now) const {
          });
 }
 
-// The nearest car that may be in our lane decides: it is shown, or else none is. The present choice gets the
-// benefit of every doubt, and is kept on an old position for as long as it cannot have fallen behind
-// or turned round.
-std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own, Instant now) const {
-  const auto chosen = choice_ ? tracks_.find(*choice_) : tracks_.end();
-  const bool keeping = chosen != tracks_.end() && chosen->second.ahead && can_keep(chosen->second, now);
+std::optional<CarId> CarAhead::find_nearest(Instant now) const {
+  const bool keep = keeping(now);
   std::optional<std::pair<double, CarId>> nearest;
   for (const auto& [car, track] : tracks_) {
-    if (track.unplaced && !keeping) return {std::nullopt, Doubt::kPositionLost};
     if (!track.ahead) continue;
     const Lane lane = track.judge.lane();
-    const bool kept = keeping && car == choice_;
-    if (!kept && (lane == Lane::kOther || (keeping && lane == Lane::kUnknown) || *track.ahead > kRange))
+    const bool kept = keep && car == choice_;
+    if (!kept && (lane == Lane::kOther || (keep && lane == Lane::kUnknown) || *track.ahead > kRange))
       continue;
     const std::pair rank{*track.ahead - (kept ? kCarLength : 0), car};
     nearest = std::min(rank, nearest.value_or(rank));
   }
-  if (!nearest) return {std::nullopt, Doubt::kNobodyAhead};
+  return nearest ? std::optional(nearest->second) : std::nullopt;
+}
 
-  const auto [metres, car] = *nearest;
+// The nearest car that may be in our lane decides: it is shown, or else none is. The present choice gets the
+// benefit of every doubt, and is kept on an old position for as long as it cannot have fallen behind
+// or turned round.
+std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own, Instant now) const {
+  for (const auto& [car, track] : tracks_)
+    if (track.unplaced && !keeping(now))
+      return {std::nullopt, track.trail.newest().expired(now) ? Doubt::kPositionLost : Doubt::kPresent};
+  if (!nearest_) return {std::nullopt, Doubt::kNobodyAhead};
+
+  const CarId car = *nearest_;
   const Track& track = tracks_.at(car);
-  if (*track.ahead < unseen_way(own, now)) return {std::nullopt, Doubt::kOwnAge};
   const Pose& pose = track.trail.newest();
+  if (!agree_on_the_present(pose, own)) return {std::nullopt, Doubt::kPresent};
   // How far it is behind where we reckon it to be, if it braked as soon as it was last placed.
   const double age = to_seconds(now - pose.at);
   const double braking = std::min(age, pose.speed / kBrakingMax);
@@ -171,10 +182,10 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own
   if (pose.expired(now) && (car != choice_ || drift > track.ahead || now - pose.at > kTurningRound))
     return {std::nullopt, Doubt::kPositionLost};
   if (!pose.heading) return {std::nullopt, Doubt::kHeading};
-  if (car != choice_ && (track.judge.lane() != Lane::kOurs || metres < kCarLength))
+  if (car != choice_ && (track.judge.lane() != Lane::kOurs || track.ahead < kCarLength))
     return {std::nullopt, Doubt::kLane};
   // Two cars cannot be abreast in one lane, so the positions of one of them are off.
-  const auto is_abreast = [&, car = car](const auto& each) {
+  const auto is_abreast = [&](const auto& each) {
     const Track& other = each.second;
     return each.first != car && other.ahead && other.judge.lane() == Lane::kOurs &&
            !other.trail.newest().expired(now) && std::abs(*other.ahead - *track.ahead) < kCarLength / 2;
@@ -186,7 +197,7 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own
 
 void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOffer>& offers, Instant now) {
   const double seconds = to_seconds(std::min(now - std::exchange(updated_, now), kStepMax));
-  listen(offers, now);
+  listen(own.value_or(Pose{}), offers, now);
   const bool placed = own && !own->expired(now);
   if (!placed || !own->heading) {
     for (auto& [car, track] : tracks_) track.judge = {};
@@ -194,13 +205,9 @@ void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOff
     doubt_ = placed ? Doubt::kOwnHeading : Doubt::kOwnPosition;
     return;
   }
-  const double heading = *own->heading;
-  for (auto& [car, track] : tracks_) {
-    const bool was_in_the_way = track.unplaced || (track.ahead && track.judge.lane() != Lane::kOther);
-    place(track, *own, heading, seconds, now);
-    track.unplaced = was_in_the_way && !track.ahead && may_be_level(track.trail.newest(), *own, now);
-  }
+  for (auto& [car, track] : tracks_) place(track, *own, seconds, now);
   watch_overtake(now);
+  nearest_ = find_nearest(now);
   const auto [best, doubt] = judge(*own, now);
   if (std::exchange(favourite_, best) != best) favourite_since_ = now;
   // The view goes as soon as its car is not the one, and the next comes only once that is settled.
@@ -221,16 +228,18 @@ std::optional<Whereabouts> CarAhead::whereabouts() const {
 }
 
 std::string_view explain(CarAhead::Doubt doubt) {
-  return std::array{
-      "",
-      "this car has no current position",
-      "this car's direction is not known until it drives forward",
-      "no car ahead in our lane offers video with a position",
-      "the position of the nearest car ahead has expired",
-      "the direction of the nearest car ahead is not known until it drives forward",
-      "the positions do not yet show whether the nearest car ahead is in our lane",
-      "the car ahead has just changed",
-      "this car's fixes may be late, so it may have passed the nearest car: if they are not late, restart it"}
+  constexpr const char* kPresentsDisagree =
+      "this car and the nearest ahead disagree about the time: the fixes of one are over half a second late, "
+      "or its GNSS receiver's clock is wrong";
+  return std::array{"",
+                    "this car has no current position",
+                    "this car's direction is not known until it drives forward",
+                    "no car ahead in our lane offers video with a position",
+                    "the position of the nearest car ahead has expired",
+                    "the direction of the nearest car ahead is not known until it drives forward",
+                    "the positions do not yet show whether the nearest car ahead is in our lane",
+                    "the car ahead has just changed",
+                    kPresentsDisagree}
       .at(static_cast<size_t>(doubt));
 }
 

@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "car/ahead/fix_judge.h"
 #include "car/ahead/lane_judge.h"
 #include "car/ahead/trail.h"
 #include "car/common/config.h"
@@ -32,7 +31,7 @@ class CarAhead {
     kHeading,
     kLane,
     kSettling,
-    kOwnAge
+    kPresent
   };
 
   // Call it about ten times a second.
@@ -46,10 +45,9 @@ class CarAhead {
   struct Track {
     Trail trail;
     Instant heard;
-    FixJudge fix_judge;
     LaneJudge judge;
     std::optional<double> ahead;  // metres along the road; none unless it is ahead of us and in range
-    bool unplaced = false;        // it was ahead, and only a position that has expired says that it is not
+    bool unplaced = false;        // it was the nearest in our way when it could last be placed
     double error = 0;             // of the offset between the two cars, as in Pose::accuracy
     double turn = 0;              // degrees from our heading to the furthest that it has swung ahead of us
     double aside = 0;             // metres from us to its way
@@ -65,16 +63,20 @@ class CarAhead {
     bool gaining = true;
   };
 
-  void listen(const std::vector<HeardOffer>& offers, Instant now);
-  static void place(Track& track, const Pose& own, double heading, double seconds, Instant now);
+  void listen(const Pose& own, const std::vector<HeardOffer>& offers, Instant now);
+  static void note_ahead(Track& track, const Lookout& us, const Placing& placing, const Position& at,
+                         Instant now);
+  static void place(Track& track, const Pose& own, double seconds, Instant now);
   static void judge_lane(Track& track, const Pose& own, const Lookout& us, const Placing& placing,
                          double seconds, Instant now);
   void watch_overtake(Instant now);
-  bool can_keep(const Track& track, Instant now) const;
+  bool keeping(Instant now) const;
+  std::optional<CarId> find_nearest(Instant now) const;
   std::pair<std::optional<CarId>, Doubt> judge(const Pose& own, Instant now) const;
 
   std::map<CarId, Track> tracks_;
   Instant updated_ = kLongAgo;
+  std::optional<CarId> nearest_;  // that may be in our lane
   std::optional<CarId> choice_;
   std::optional<Overtake> overtake_;
   Doubt doubt_ = Doubt::kOwnPosition;

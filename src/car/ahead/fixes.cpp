@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kAccuracyMax = 10'000;
 constexpr Duration kAgeMax = 60s;
+constexpr int kChangesOfAReceiver = 2;
+constexpr int kDriftDivisor = 1000;  // No computer's clock gains more than one part in so many.
 
 constexpr double kErrorMin = 0.1;  // metres
 constexpr double kScatterMin = 1;  // A receiver that smooths its fixes is less exact than it looks.
@@ -34,8 +36,15 @@ Result<> check(const Fix& fix) {
   if (!within(fix.speed, kSpeedMax)) return fail("speed must be from 0 to {} metres a second", kSpeedMax);
   if (!within(fix.accuracy, kAccuracyMax)) return fail("accuracy must be from 0 to {} metres", kAccuracyMax);
   if (fix.age < 0us || fix.age > kAgeMax) return fail("the fix must be from 0 to {} ms old", kAgeMax / 1ms);
+  if (fix.time && *fix.time < 0us) return fail("the fix's time must not be negative");
   return {};
 }
+
+std::optional<GnssTime> time_of(const Fix& fix) {
+  return fix.time ? std::optional(GnssTime{*fix.time % 24h}) : std::nullopt;
+}
+
+Position position_of(const Fix& fix) { return {fix.latitude, fix.longitude}; }
 
 bool moves_clearly(const MotionFilter& filter) {
   return filter.velocity().length() > std::max(kMovingSpeed, kClearSpeed * filter.velocity_error());
@@ -72,11 +81,33 @@ void Fixes::Scatter::see(const Seen& fix) {
 
 double Fixes::Scatter::metres() const { return std::sqrt(variance_); }
 
+// Without a time, a source that has hung cannot be told from a receiver that holds still. But one that has
+// never given three places running, as on a bench, only states where the car is kept.
+bool Fixes::repeats(const Fix& fix) const {
+  if (!last_) return false;
+  if (fix.time) return fix.time == last_->time;
+  return changes_ == kChangesOfAReceiver && position_of(fix) == position_of(*last_) &&
+         fix.speed == last_->speed && fix.heading == last_->heading;
+}
+
+// Gives the fix's instant by the fixes' own times. No queue reorders fixes, so a time that goes back has been
+// corrected.
+Instant Fixes::advance_to(const Fix& fix, Instant at) {
+  const Fix last = std::exchange(last_, fix).value_or(fix);
+  const Duration waited = at - std::exchange(last_at_, at);
+  const Duration advance = fix.time && last.time ? *time_of(fix) - *time_of(last) : 0us;
+  const Duration drift = slip_ > kPresentsApartMax ? 0us : waited / kDriftDivisor;
+  slip_ = advance > 0us ? std::max(0us, slip_ + waited - advance - drift) : 0us;
+  if (changes_ < kChangesOfAReceiver) changes_ = position_of(fix) == position_of(last) ? 0 : changes_ + 1;
+  return last_seen_ += advance > 0us ? advance : waited;
+}
+
 // The filter starts afresh after a pause in the fixes, or a jump that no car could have made.
-MotionFilter& Fixes::track(const Seen& fix, double error, bool has_course) {
-  const bool paused = !filter_ || !newest_ || newest_->expired(fix.at);
+MotionFilter& Fixes::track(const Seen& fix, Instant at, double error, bool has_course) {
+  const Duration gap = fix.at - std::exchange(tracked_seen_, fix.at);
+  const bool paused = at - std::exchange(tracked_at_, at) > kPoseLife || !filter_;
   if (!paused) {
-    const double seconds = to_seconds(fix.at - newest_->at);
+    const double seconds = to_seconds(std::clamp(gap, 0us, kPoseLife));
     gap_seconds_ = std::lerp(gap_seconds_, seconds, 0.3);
     filter_->advance(seconds);
     if (filter_->surprise(fix.position, error) < kJump) {
@@ -91,8 +122,13 @@ MotionFilter& Fixes::track(const Seen& fix, double error, bool has_course) {
 
 Result<Pose> Fixes::take(const Fix& fix, Instant now) {
   if (const Result<> checked = check(fix); !checked) return fail(checked.error());
-  const Seen seen{{fix.latitude, fix.longitude}, now - fix.age};
-  if (newest_ && seen.at < newest_->at) return *newest_;
+  const Instant at = now - fix.age;
+  if (newest_ && at < newest_->at) return *newest_;
+  // A repeat makes the pose no younger. One without a time may still be a new fix, so the heading is kept.
+  const bool repeat = newest_ && repeats(fix);
+  if (repeat && newest_->expired(at)) disbelieved_at_ = now;
+  if (repeat && fix.time) return *newest_;
+  const Seen seen{position_of(fix), advance_to(fix, at)};
 
   double error = std::max(kScatterMin, scatter_.metres());
   if (fix.accuracy)
@@ -101,7 +137,7 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
     disbelieved_at_ = now;
     return *newest_;
   }
-  MotionFilter& filter = track(seen, error, fix.speed >= kMovingSpeed && fix.heading);
+  MotionFilter& filter = track(seen, at, error, fix.speed >= kMovingSpeed && fix.heading);
   scatter_.see(seen);
   if (fix.speed && *fix.speed < kMovingSpeed)
     filter.see_velocity({}, kSpeedError + *fix.speed);
@@ -122,10 +158,11 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
                               .longitude = filter.position().longitude,
                               .heading = facing ? std::optional(facing->heading) : std::nullopt,
                               .speed = fix.speed.value_or(seen_speed),
-                              .at = seen.at,
+                              .at = repeat ? newest_->at : at,
                               .accuracy = error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_)),
                               .heading_error = facing.value_or(Course{}).error,
-                              .age_doubt = fix.age_doubt});
+                              .time = time_of(fix),
+                              .slipped = fix.age_unknown || slip_ > kPresentsApartMax});
 }
 
 }  // namespace sidelink::car

@@ -19,7 +19,8 @@ struct Fix {
   std::optional<double> speed;     // metres a second
   std::optional<double> accuracy;  // the standard error on each axis, in metres
   Duration age{};
-  Duration age_doubt{};  // it may be older by this much
+  std::optional<Duration> time;  // the receiver's own, since any midnight UTC
+  bool age_unknown = false;      // and it has no time, so it is compared with no other car's
 };
 
 class Fixes {
@@ -32,7 +33,7 @@ class Fixes {
  private:
   struct Seen {
     Position position;
-    Instant at;
+    Instant at;  // by the fixes' own times, as far as they have any
   };
 
   // How far fixes stray from a smooth path.
@@ -48,8 +49,17 @@ class Fixes {
     int samples_ = 1;
   };
 
-  MotionFilter& track(const Seen& fix, double error, bool has_course);
+  bool repeats(const Fix& fix) const;
+  Instant advance_to(const Fix& fix, Instant at);
+  MotionFilter& track(const Seen& fix, Instant at, double error, bool has_course);
 
+  std::optional<Fix> last_;  // whether it was believed or not
+  Instant last_at_;
+  Instant last_seen_;
+  Instant tracked_at_;  // the same, of the last that was believed
+  Instant tracked_seen_;
+  Duration slip_{};  // how far the fixes' times have fallen behind our clock
+  int changes_ = 0;  // of position, in a row, until they have shown that a receiver is the source
   std::optional<MotionFilter> filter_;
   FixJudge judge_;
   Instant disbelieved_at_ = kLongAgo;

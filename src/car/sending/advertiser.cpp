@@ -21,7 +21,7 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   // A car that is alone has nobody to tell that it has begun, and those who wanted it have joined.
   const bool in_company = context_.channel.hears_offers(now);
   if (new_standing && in_company) quick_left_ = kFirstOffers;
-  const bool placed = context_.pose && !context_.pose->expired(now) && context_.pose->age_doubt == 0us;
+  const bool placed = context_.pose && !context_.pose->expired(now);
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
   const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place();
   const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;

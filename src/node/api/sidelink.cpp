@@ -73,6 +73,15 @@ bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location
   return attempt({vehicle, location}, [&] { return vehicle->service->set_fix(fix_of(*location, accuracy)); });
 }
 
+bool sidelink_set_timed_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
+                            int64_t gnss_ns) {
+  return attempt({vehicle, location}, [&] {
+    car::Fix fix = fix_of(*location, std::isnan(accuracy) ? std::nullopt : std::optional(accuracy));
+    fix.time = Duration(gnss_ns / 1000);
+    return vehicle->service->set_fix(fix);
+  });
+}
+
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site) {
   return attempt({vehicle}, [&] { return vehicle->service->set_site(SiteId{site}); });
 }

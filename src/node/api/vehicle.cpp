@@ -92,6 +92,12 @@ SidelinkVehicle* Vehicle::handle() { return state_->vehicle.get(); }
 void Vehicle::reload() { check(sidelink_reload(handle())); }
 void Vehicle::set_site(uint16_t site) { check(sidelink_set_site(handle(), site)); }
 
+void Vehicle::set_location(const Location& location, double metres_per_second, Clock::time_point fix,
+                           double accuracy_metres, std::chrono::nanoseconds gnss_time) {
+  const SidelinkLocation plain = plain_location(location, metres_per_second, fix);
+  check(sidelink_set_timed_fix(handle(), &plain, accuracy_metres, gnss_time.count()));
+}
+
 void Vehicle::set_service(bool available) { check(sidelink_set_service(handle(), available)); }
 void Vehicle::set_location(const Location& location) { set_location(location, -1, Clock::now()); }
 

@@ -84,7 +84,8 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
     if (const Result<> done = (*service.*step)(); !done) return fail(done.error());
   if (CarService* car = service.get(); car->config_.gpsd)
     car->gpsd_.emplace(
-        *car->config_.gpsd, std::bind_front(&CarService::set_fix, car), [car](std::string text) {
+        *car->config_.gpsd, car->config_.gpsd_device, std::bind_front(&CarService::set_fix, car),
+        [car](std::string text) {
           car->network_.loop().post([car, text = std::move(text)] { car->gpsd_trouble_ = text; });
         });
   service->driver_record_.start();
@@ -327,7 +328,7 @@ Result<> CarService::set_fix(const car::Fix& fix) {
     const bool was_disbelieved = fixes_.disbelieved(process_->now());
     return fixes_.take(fix, process_->now()).map([&](const Pose& pose) {
       if (!was_disbelieved && fixes_.disbelieved(process_->now()))
-        spdlog::warn("ignoring positions that repeat, or do not agree with their speed");
+        spdlog::warn("ignoring fixes that repeat with no new GNSS time, or do not agree with their speed");
       process_->change().set_pose(pose);
       choice_.move_to({fix.latitude, fix.longitude}, *member_files_.city);
       follow_site();
@@ -389,7 +390,14 @@ Result<> CarService::use_encoded(const std::function<Result<>(EncodedFeed&)>& us
 void CarService::stop_streaming() { feeds_->stop(kFeedEndWait); }
 
 std::vector<car::HeardOffer> CarService::offers() {
-  return ask(network_.loop(), [&] { return process_->core().offers(process_->now()); });
+  return ask(network_.loop(), [&] {
+    const Instant now = process_->now();
+    const Pose own = fixes_.newest() && !fixes_.newest()->expired(now) ? *fixes_.newest() : Pose{};
+    std::vector<car::HeardOffer> offers = process_->core().offers(now);
+    for (car::HeardOffer& offer : offers)
+      if (offer.pose && !agree_on_the_present(*offer.pose, own)) offer.pose.reset();
+    return offers;
+  });
 }
 
 Result<> CarService::watch(const Target& target, std::shared_ptr<Screen> screen) {

@@ -153,8 +153,9 @@ HttpReply put_site(CarService& service, const HttpRequest& request) {
 }
 
 HttpReply put_position(CarService& service, const HttpRequest& request) {
-  const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading",
-                                                     "speed",    "accuracy",  "age_ms"};
+  static constexpr double kTimeMsMax = 1e13;
+  const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading", "speed",
+                                                     "accuracy", "age_ms",    "time_ms"};
   const auto apply = [&](const Json& body) -> Result<> {
     for (const std::string_view key : keys) {
       const Json value = body.value(std::string(key), Json());
@@ -164,8 +165,14 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
     const auto given = [&](const char* key) {
       return body.value(key, Json()).is_null() ? std::nullopt : std::optional(body[key].get<double>());
     };
+    std::optional<Duration> time;
+    if (const std::optional<double> ms = given("time_ms")) {
+      if (*ms < 0 || *ms > kTimeMsMax) return fail("time_ms must be from 0 to {}", kTimeMsMax);
+      time = from_ms(*ms);
+    }
     return service.set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
-                            given("accuracy"), from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9))});
+                            given("accuracy"), from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9)),
+                            time});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
 }

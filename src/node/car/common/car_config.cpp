@@ -178,6 +178,8 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   if (file->has("site")) config.site = static_cast<SiteId>(file->integer("site", 0, 0, raw(kNoSite) - 1));
   config.record = writable_path(*file, "record", "STATE_DIRECTORY");
   config.gpsd = optional_address(*file, "gpsd");
+  config.gpsd_device = file->text("gpsd_device", "");
+  if (!config.gpsd && file->has("gpsd_device")) file->reject("gpsd_device", "goes with gpsd");
   config.keep_video_minutes = file->integer("keep_video_minutes", 0, 0, 60);
   read_direct(file->table("direct"), config);
   read_cellular(file->table("cellular"), config);

@@ -77,6 +77,7 @@ struct CarConfig {
   // grow for as long as the car drives. Set it on a test drive. See journal/processes.md.
   std::filesystem::path record;
   std::optional<Address> gpsd;
+  std::string gpsd_device;  // which of its receivers to follow, if that is named
   // The last minutes of what was shown are kept, so that an incident can be watched as the driver had it. It
   // is off because it records bystanders, and wears the disk. Turn it on where the law and the fleet's policy
   // allow that. See journal/driver-record.md.

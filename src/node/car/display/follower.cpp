@@ -49,7 +49,8 @@ FollowerStatus Follower::choose() {
   const std::optional<car::Whereabouts> where = ahead_.whereabouts();
   if (ahead_.doubt() == Doubt::kOwnPosition && fixes_.disbelieved(now))
     return nobody(Doubt::kOwnPosition,
-                  "this car's positions do not agree with its speed: their source may have hung");
+                  "this car's positions repeat with no new GNSS time, or do not agree with its speed: their "
+                  "source may have hung");
   if (!where) return nobody(ahead_.doubt(), explain(ahead_.doubt()));
   const auto offer = std::ranges::find(offers, ahead_.choice(), &car::HeardOffer::car);
   if (where->turn != car::Whereabouts::Turn::kNone && offer != offers.end() &&

@@ -21,10 +21,9 @@ constexpr size_t kLineBytesMax = 100'000;
 constexpr double kAxisBound = 1.96;
 constexpr double kRadiusBound = 2.45;
 
-constexpr double kBriskSpeed = 8;  // metres a second
-constexpr double kSteadyRatio = 1.25;
-constexpr double kStraight = 20;  // degrees
-constexpr Duration kDrivenMax = 12s;
+// Another receiver takes over once it states under this share of the error of the one that is followed.
+constexpr double kClearlyBetter = 0.7;
+constexpr size_t kReceiversMax = 16;
 
 std::optional<double> known(double value) {
   return std::isfinite(value) ? std::optional(value) : std::nullopt;
@@ -37,22 +36,11 @@ car::Fix fix_of(const gps_fix_t& fix) {
           by_axes ? by_axes : known(fix.eph / kRadiusBound)};
 }
 
-// Known only of a car that drove briskly and steadily.
-std::optional<Duration> time_driven(const car::Fix& from, const car::Fix& to) {
-  if (!from.speed) return std::nullopt;
-  const auto [slower, faster] = std::minmax({*from.speed, to.speed.value_or(*from.speed)});
-  const bool turned =
-      from.heading && to.heading && std::abs(turn_between(*from.heading, *to.heading)) > kStraight;
-  if (slower < kBriskSpeed || faster > kSteadyRatio * slower || turned) return std::nullopt;
-  const double metres = offset_between({from.latitude, from.longitude}, {to.latitude, to.longitude}).length();
-  const Duration time = from_seconds(2 * metres / (slower + faster));
-  return time < kDrivenMax ? std::optional(time) : std::nullopt;
-}
-
 }  // namespace
 
-Gpsd::Gpsd(const Address& address, Take take, Say say)
+Gpsd::Gpsd(const Address& address, std::string device, Take take, Say say)
     : address_(address),
+      named_(std::move(device)),
       take_(std::move(take)),
       say_(std::move(say)),
       gps_(std::make_unique<gps_data_t>()),
@@ -77,11 +65,7 @@ Instant Gpsd::cycle() {
   if (now - last_came_at_ > kHoldMax) hand_on(release(now), now);
   // One that has no receiver says nothing unasked, and nor does one that has gone.
   if (now - std::max(heard_at_, asked_at_) > kAskAfter && ask("?VERSION;\n")) asked_at_ = now;
-  if (heard_at_ - fixed_at_ > kPoseLife)
-    say(undated_
-            ? "gives fixes that are late, or whose clock was set back: if they are not late, restart the car"
-        : behind_ ? "gives its fixes too late"
-                  : "has no fix");
+  if (heard_at_ - fixed_at_ > kPoseLife) say(refusal_.empty() ? "has no fix" : refusal_);
   return now + kLookGap;
 }
 
@@ -124,35 +108,54 @@ bool Gpsd::read(Instant now) {
 }
 
 void Gpsd::hand_on(const std::optional<car::Fix>& fix, Instant now) {
-  if (fix) behind_ = fix->age >= kPoseLife;
-  if (!fix || behind_) return;
+  if (!fix) return;
   fixed_at_ = now;
   const Result<> taken = take_(*fix);
+  refusal_.clear();
   if (!taken) return say("gives a bad fix: " + taken.error().message);
-  say(fix->age_doubt > 0us ? "gives fixes that may be a second late, so the car offers no position: if their "
-                             "clock was only set back, restart the car"
-                           : "");
+  say(fix->time ? "" : "gives fixes without a time, which place no car ahead: have its receiver send RMC");
 }
 
 std::optional<car::Fix> Gpsd::parse(std::string line, Instant now) {
   heard_at_ = now;
   gps_->set = 0;
+  gps_->dev.path[0] = 0;
   gps_unpack(line.data(), gps_.get());
   if ((gps_->set & LATLON_SET) == 0 || gps_->fix.mode < MODE_2D) return std::nullopt;
   car::Fix fix = fix_of(gps_->fix);
   const timespec& time = gps_->fix.time;
-  if (time.tv_sec <= 0) return fix;
-  const Duration date = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-  if (ages_.is_repeat(date)) return complete_with(fix, now);
-  const std::optional<Duration> age = ages_.of(date, now, time_driven(std::exchange(last_, fix), fix));
-  const std::optional<ReportAges::Bounds> bounds = age ? ReportAges::Bounds{*age, 0us} : ages_.bounds();
-  undated_ = !bounds;
-  held_ = std::exchange(completed_, false) && bounds && !fix.heading;
-  if (!bounds) return std::nullopt;
-  last_.age = bounds->least;
-  last_.age_doubt = bounds->doubt;
+  if (!follows(gps_->dev.path, fix, now)) return std::nullopt;
+  fix.age_unknown = time.tv_sec <= 0;
+  if (fix.age_unknown) return fix;
+  fix.time = std::chrono::seconds(time.tv_sec) % 24h + Duration(time.tv_nsec / 1000);
+  if (fix.time == last_.time) return complete_with(fix, now);
+  last_ = fix;
   last_came_at_ = now;
+  held_ = std::exchange(completed_, false) && !fix.heading;
   return held_ ? std::nullopt : std::optional(last_);
+}
+
+// Two receivers err differently, so their fixes are never mixed.
+bool Gpsd::follows(const std::string& device, const car::Fix& fix, Instant now) {
+  if (!named_.empty()) {
+    if (device != named_)
+      refusal_ = fmt::format("has a fix from the receiver {}, but none from gpsd_device", device);
+    return device == named_;
+  }
+  std::erase_if(receivers_, [&](const auto& each) { return now - each.second.heard > kPoseLife; });
+  if (receivers_.size() == kReceiversMax && !receivers_.contains(device)) return false;
+  Receiver& receiver = receivers_[device];
+  receiver = {now, fix.accuracy ? fix.accuracy : receiver.error};
+  if (!receivers_.contains(followed_)) followed_ = device;
+  for (const auto& [name, other] : receivers_) {
+    if (name == device || (receiver.error && other.error)) continue;
+    refusal_ =
+        fmt::format("has the receivers {} and {}, which do not both state an error: name one in gpsd_device",
+                    std::min(name, device), std::max(name, device));
+    return false;
+  }
+  if (receiver.error < kClearlyBetter * receivers_.at(followed_).error.value_or(0)) followed_ = device;
+  return device == followed_;
 }
 
 // Once a sentence has been lost, gpsd reports every fix before its course has come, with a speed that it has

@@ -2,12 +2,12 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/address.h"
 #include "base/descriptor.h"
 #include "car/ahead/fixes.h"
-#include "node/car/position/report_ages.h"
 #include "node/io/loop_thread.h"
 
 struct gps_data_t;
@@ -21,22 +21,30 @@ class Gpsd {
   using Take = std::function<Result<>(const car::Fix&)>;
   using Say = std::function<void(std::string)>;
 
-  Gpsd(const Address& address, Take take, Say say);
+  // `device` is the receiver to follow, if the config names one.
+  Gpsd(const Address& address, std::string device, Take take, Say say);
   ~Gpsd();
 
  private:
+  struct Receiver {
+    Instant heard;
+    std::optional<double> error;  // as it last stated
+  };
+
   Instant cycle();
   Result<> connect();
   Instant hang_up(Instant now, const std::string& trouble = "does not answer");
   bool ask(std::string_view command) const;
   bool read(Instant now);
   std::optional<car::Fix> parse(std::string line, Instant now);
+  bool follows(const std::string& device, const car::Fix& fix, Instant now);
   std::optional<car::Fix> complete_with(const car::Fix& repeat, Instant now);
   std::optional<car::Fix> release(Instant now);
   void hand_on(const std::optional<car::Fix>& fix, Instant now);
   void say(const std::string& trouble);
 
   const Address address_;
+  const std::string named_;
   const Take take_;
   const Say say_;
   std::unique_ptr<gps_data_t> gps_;
@@ -46,13 +54,13 @@ class Gpsd {
   Instant heard_at_;  // its last whole line, or the start of connecting
   Instant asked_at_;
   Instant fixed_at_;
-  bool behind_ = false;   // its last fix was too old to use
-  bool undated_ = false;  // or its age was not known
-  car::Fix last_;         // that had a date of its own
+  std::string refusal_;                        // why the last report was of no use
+  std::map<std::string, Receiver> receivers_;  // that have a fix
+  std::string followed_;
+  car::Fix last_;  // that had a time of its own
   Instant last_came_at_;
   bool completed_ = false;  // a later report has added to it
   bool held_ = false;       // it waits for such a report
-  ReportAges ages_;
   std::optional<std::string> said_;
   LoopThread thread_;
   Task task_;
