@@ -5,7 +5,7 @@ sidelink_library(base fmt::fmt absl::flat_hash_map OpenSSL::Crypto Threads::Thre
 
 find_package(tomlplusplus REQUIRED)
 find_package(spdlog REQUIRED)
-target_link_libraries(sidelink_base PRIVATE tomlplusplus::tomlplusplus PkgConfig::xxhash spdlog::spdlog)
+target_link_libraries(sidelink_base PRIVATE absl::strings tomlplusplus::tomlplusplus PkgConfig::xxhash spdlog::spdlog)
 
 check_library_exists(xxhash XXH3_64bits_dispatch "" SIDELINK_XXH_DISPATCH)
 if(SIDELINK_XXH_DISPATCH)

@@ -1,5 +1,7 @@
 #include "base/toml_table.h"
 
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -104,6 +106,7 @@ struct UnknownKey {
 struct TomlTable::Document {
   std::filesystem::path path;
   std::filesystem::path folder;  // absolute, since a program may change its working folder, or lose it
+  std::string text;
   toml::table root;
   std::unordered_set<const toml::node*> used;
   std::map<const toml::table*, std::set<std::string>> absent;  // keys that were looked for
@@ -215,6 +218,7 @@ Result<TomlTable> TomlTable::parse(std::string_view text, const std::filesystem:
   if (const Result<> checked = check_key_lengths(text, name); !checked) return fail(checked.error());
   auto document = std::make_shared<Document>();
   document->path = name;
+  document->text = text;
   std::error_code unknown;
   document->folder = (std::filesystem::current_path(unknown) / name).parent_path();
   try {
@@ -223,6 +227,15 @@ Result<TomlTable> TomlTable::parse(std::string_view text, const std::filesystem:
     return fail("{}:{}: {}", name.string(), error.source().begin.line, error.description());
   }
   return TomlTable(std::make_shared<Place>(Place{document, &document->root, ""}));
+}
+
+std::optional<std::string> TomlTable::remark(std::string_view name) const {
+  const std::string opening = fmt::format("# {}:", name);
+  for (auto line : absl::StrSplit(place_->document->text, '\n')) {
+    line = absl::StripAsciiWhitespace(line);
+    if (absl::ConsumePrefix(&line, opening)) return std::string(absl::StripAsciiWhitespace(line));
+  }
+  return std::nullopt;
 }
 
 bool TomlTable::has(std::string_view key) const { return place_->peek(key) != nullptr; }

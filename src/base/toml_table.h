@@ -25,6 +25,9 @@ class TomlTable {
   static Result<TomlTable> load(const std::filesystem::path& path);
   static Result<TomlTable> parse(std::string_view text, const std::filesystem::path& name);
 
+  // The value in a comment line "# name: value". Releases that would refuse a new key pass over it.
+  std::optional<std::string> remark(std::string_view name) const;
+
   bool has(std::string_view key) const;
   bool is_list(std::string_view key) const;
   bool is_text(std::string_view key) const;

@@ -1,4 +1,4 @@
-// `sidelink enrol`: keys for more cars or operators. Relays need not be told.
+// `sidelink enrol`: keys for more cars, operators or readers. Relays need not be told.
 #include "cli/member_templates.h"
 #include "fleet/enrolment.h"
 
@@ -42,7 +42,7 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("role", options->role, "What to enrol; for a relay, see `sidelink site`")
       ->required()
-      ->check(CLI::IsMember({"car", "operator"}));
+      ->check(CLI::IsMember({"car", "operator", "reader"}));
   add_ids_option(app, options->ids);
   app.add_option("--radio", options->radio,
                  "Also write car.toml, if it is missing, with this direct-radio interface");
@@ -51,7 +51,7 @@ Action define(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const Registration kRegistration({"enrol", "Make keys for more cars or operators",
+const Registration kRegistration({"enrol", "Make keys for more cars, operators or readers",
                                   "sidelink enrol car 5-20 --radio wlan0 --fleet fleet", define});
 
 }  // namespace

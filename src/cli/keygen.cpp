@@ -20,7 +20,8 @@ Result<wire::Identity> keys_in(const std::filesystem::path& file, wire::Role rol
   if (!lock) return fail(lock.error());
   if (std::error_code error; std::filesystem::exists(file, error)) return wire::load_identity(file);
   SystemEntropy entropy;
-  const wire::Identity identity = wire::make_keys(role, id, entropy);
+  wire::Identity identity = wire::make_keys(role, id, entropy);
+  identity.needs_signed_city = true;
   return wire::save_identity(file, identity).map([&] { return identity; });
 }
 
@@ -39,7 +40,9 @@ Result<int> run(const Options& options) {
 
 Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("role", options->role, "Whose keys")->required()->check(CLI::IsMember({"car", "operator"}));
+  app.add_option("role", options->role, "Whose keys")
+      ->required()
+      ->check(CLI::IsMember({"car", "operator", "reader"}));
   app.add_option("id", options->id, "Its number")->required();
   app.add_option("file", options->file, "The key file to make. One that exists is kept")
       ->required()

@@ -136,7 +136,7 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
     return fail("name a day like 2027-01-05 or a month like 2027-01, or give --older-than");
   const Result<Period> period = options.older_than ? Period{} : parse_period(options.period);
   if (!period) return fail(period.error());
-  const Result<node::MemberFiles> member = load_operator(shared.city, shared.identity);
+  const Result<node::MemberFiles> member = load_writer(shared.city, shared.identity);
   if (!member) return fail(member.error());
   const QueryClient client(*member->city, member->identity);
   SilentSites silent;

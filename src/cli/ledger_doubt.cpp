@@ -1,5 +1,6 @@
 // sidelink ledger doubt: an operator's word on how far a loss past the cover reaches.
 #include "cli/ledger_options.h"
+#include "cli/operator_files.h"
 #include "ledger/query/silent_sites.h"
 #include "node/io/clock.h"
 
@@ -22,7 +23,8 @@ Result<Day> parse_day(const std::string& text) {
 }
 
 Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Day> instead_of) {
-  const Result<QueryClient> client = client_of(shared);
+  const Result<QueryClient> client =
+      load_writer(shared.city, shared.identity).and_then([&](const auto&) { return client_of(shared); });
   if (!client) return fail(client.error());
   const Layout layout = client->layout();
   SilentSites silent;

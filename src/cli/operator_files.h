@@ -1,6 +1,7 @@
 // The city file and the operator's identity, as the commands that query the relays need them.
 #pragma once
 
+#include "ledger/service/voucher.h"
 #include "node/io/clock.h"
 #include "node/service/member_config.h"
 
@@ -14,6 +15,15 @@ inline Result<node::MemberFiles> load_operator(const std::filesystem::path& city
                 city.string());
   return node::load_member_files({.city = city, .identity = identity}, wire::Role::kOperator,
                                  node::Clock().wall());
+}
+
+// For a command that changes the ledger.
+inline Result<node::MemberFiles> load_writer(const std::filesystem::path& city,
+                                             const std::filesystem::path& identity) {
+  Result<node::MemberFiles> member = load_operator(city, identity);
+  if (member && member->identity.credential.role == wire::Role::kReader)
+    return fail("{}: {}", identity.string(), ledger::kOnlyReads);
+  return member;
 }
 
 }  // namespace sidelink::cli

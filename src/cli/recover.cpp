@@ -54,7 +54,7 @@ int refuse_loss(const Options& options) {
 }
 
 Result<int> run(const Options& options) {
-  const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
+  const Result<node::MemberFiles> member = load_writer(options.city, options.identity);
   if (!member) return fail(member.error());
   const ledger::QueryClient client(*member->city, member->identity, kAnswerTimeout);
   std::vector<SiteId> sites(options.without.size());

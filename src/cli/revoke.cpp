@@ -28,7 +28,7 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("role", options->role, "Whose keys")
       ->required()
-      ->check(CLI::IsMember({"car", "relay", "operator"}));
+      ->check(CLI::IsMember({"car", "relay", "operator", "reader"}));
   add_ids_option(app, options->ids);
   add_fleet_option(app, options->folder);
   return [options] { return run(*options); };

@@ -15,8 +15,9 @@
 namespace sidelink::fleet {
 namespace {
 
+using wire::kFleetKeyName;
+
 constexpr const char* kCityName = "city.toml";
-constexpr const char* kFleetKeyName = "fleet.key";
 constexpr const char* kKnownKeysName = "known-keys.csv";
 // Release 0.4.0 leaves a new fleet key here if it is interrupted after the city file has announced it.
 constexpr const char* kNextFleetKeyName = "fleet.next.key";
@@ -197,6 +198,7 @@ Result<wire::Identity> FleetFolder::write_new_keys(wire::Role role, uint32_t id,
   SystemEntropy entropy;
   wire::Identity identity = fleet_.issue(role, id, entropy, expiry_after(days));
   identity.previous_exchange = previous;
+  identity.needs_signed_city = saved_city_.signature || saved_city_.version == 0;
   if (role == wire::Role::kRelay) {
     // The end of a rotation revokes all lower serials.
     wire::Credential& made = identity.credential;
@@ -300,9 +302,14 @@ Result<> FleetFolder::save() {
   fleet_.repeat_contested();
   city_.trust = fleet_.trust();
   ++city_.version;
-  return (key_is_new ? wire::save_fleet(draft_of(kFleetKeyName), fleet_) : Result<>())
-      .and_then([&] { return wire::save_city(draft_of(kCityName), city_); })
-      .and_then([&] { return save_credentials(); });
+  return (key_is_new ? wire::save_fleet(draft_of(kFleetKeyName), fleet_) : Result<>()).and_then([&] {
+    return sign_city();
+  });
+}
+
+Result<> FleetFolder::sign_city() {
+  wire::sign(city_, fleet_);
+  return wire::save_city(draft_of(kCityName), city_).and_then([&] { return save_credentials(); });
 }
 
 WallTime expiry_after(int days) {

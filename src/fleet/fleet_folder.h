@@ -56,6 +56,7 @@ class FleetFolder {
 
   // Writes the city's next version with the rest. It refuses a city that relays would refuse.
   Result<> save();
+  Result<> sign_city();         // writes it as it stands, with the rest
   Result<> save_credentials();  // with the rest, but for the city
 
  private:

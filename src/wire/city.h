@@ -36,6 +36,7 @@ struct City {
   Trust trust;
   // How many of a ledger shard's homes one failure domain may hold, if not the most that are no majority.
   std::optional<size_t> homes_per_domain;
+  std::optional<Signature> signature;  // as the file had it; see is_signed()
 
   const Site* find(SiteId id) const;
   SiteId nearest(const Position& position) const;  // kNoSite unless every site has a position

@@ -13,6 +13,8 @@ namespace {
 
 constexpr auto kRequired = TomlTable::kRequired;
 constexpr int kFormat = 1;
+constexpr const char* kSignatureRemark = "signature";
+constexpr const char* kCityRemark = "city-must-be-signed";
 constexpr int64_t kSiteIdMax = raw(kNoSite) - 1;
 
 std::string to_base64(ByteView bytes) { return absl::Base64Escape(std::string(bytes.begin(), bytes.end())); }
@@ -108,6 +110,20 @@ std::string format_site(const Site& site) {
       site.domain.empty() ? "" : fmt::format("domain = \"{}\"\n", site.domain));
 }
 
+// Signatures that have been delivered depend on every byte of this.
+std::string essence_of(const City& city) {
+  std::string text = fmt::format("{} {} {}", city.version, city.homes_per_domain.value_or(0),
+                                 to_base64(city.trust.root().key));
+  for (const Bytes& record : city.trust.records()) text += to_base64(record);
+  for (Site site : city.sites) {
+    site.query = site.address;
+    text += format_site(site);
+  }
+  return text;
+}
+
+std::string signed_part(const City& city) { return "sidelink city 1\n" + essence_of(city); }
+
 }  // namespace
 
 Result<City> load_city(const std::filesystem::path& path) {
@@ -118,6 +134,8 @@ Result<City> load_city(const std::filesystem::path& path) {
   city.version = static_cast<uint32_t>(file->integer("version", kRequired, 1, UINT32_MAX));
   if (file->has("homes_per_domain"))
     city.homes_per_domain = file->integer("homes_per_domain", kRequired, 1, 5);
+  if (const auto signature = file->remark(kSignatureRemark))
+    city.signature = ByteReader(from_base64(*signature)).get_array<sizeof(Signature)>();
   city.trust = read_trust(file->table("fleet"));
   const std::vector<TomlTable> tables = file->tables("sites");
   if (tables.empty() || tables.size() > kSitesMax)
@@ -130,10 +148,11 @@ Result<City> load_city(const std::filesystem::path& path) {
 
 Result<> save_city(const std::filesystem::path& path, const City& city) {
   std::string text = fmt::format(
-      "# A sidelink city. Every relay and car has a copy, and nothing in it is secret.\n"
+      "# A sidelink city. Every relay and car has a copy, and nothing in it is secret.\n{}"
       "format = {}\nversion = {}  # raise it with every change\n{}\n[fleet]\nroot_key = \"{}\"\n"
       "records = [  # signed revocations and fleet key changes, in order\n",
-      kFormat, city.version,
+      city.signature ? fmt::format("# {}: {}\n", kSignatureRemark, to_base64(*city.signature)) : "", kFormat,
+      city.version,
       city.homes_per_domain ? fmt::format("homes_per_domain = {}\n", *city.homes_per_domain) : "",
       to_base64(city.trust.root().key));
   for (const Bytes& record : city.trust.records()) text += fmt::format("  \"{}\",\n", to_base64(record));
@@ -142,15 +161,15 @@ Result<> save_city(const std::filesystem::path& path, const City& city) {
   return write_file_atomically(path, text);
 }
 
-uint64_t digest_of(const City& city) {
-  std::string text = fmt::format("{} {} {}", city.version, city.homes_per_domain.value_or(0),
-                                 to_base64(city.trust.root().key));
-  for (const Bytes& record : city.trust.records()) text += to_base64(record);
-  for (Site site : city.sites) {
-    site.query = site.address;
-    text += format_site(site);
-  }
-  return content_hash(bytes_of(text));
+uint64_t digest_of(const City& city) { return content_hash(bytes_of(essence_of(city))); }
+
+void sign(City& city, const Fleet& fleet) { city.signature = fleet.keys().sign(bytes_of(signed_part(city))); }
+
+bool is_signed(const City& city) {
+  return city.signature && std::ranges::any_of(city.trust.keys(), [&](const FleetKey& each) {
+           return city.trust.is_newest(each.key) &&
+                  verify(each.key, bytes_of(signed_part(city)), *city.signature);
+         });
 }
 
 Result<Identity> load_identity(const std::filesystem::path& path) {
@@ -167,6 +186,7 @@ Result<Identity> load_identity(const std::filesystem::path& path) {
     file->reject("signing_secret", "does not belong to the credential");
   if (file->has("previous_exchange_secret"))
     identity.previous_exchange = ExchangeKeys::from_secret(read_bytes(*file, "previous_exchange_secret"));
+  identity.needs_signed_city = file->remark(kCityRemark).value_or("no") != "no";
   return file->finish().map([&] { return identity; });
 }
 
@@ -183,6 +203,7 @@ Result<> save_identity(const std::filesystem::path& path, const Identity& identi
       kFormat, to_base64(bytes), to_base64(identity.exchange_secret), to_base64(identity.signing_secret));
   if (identity.previous_exchange)
     text += fmt::format("previous_exchange_secret = \"{}\"\n", to_base64(identity.previous_exchange->secret));
+  if (identity.needs_signed_city) text += fmt::format("# {}: yes\n", kCityRemark);
   return write_file_atomically(path, text, FileAccess::kOwnerOnly);
 }
 

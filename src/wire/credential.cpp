@@ -5,7 +5,7 @@
 namespace sidelink::wire {
 namespace {
 
-constexpr std::array<std::string_view, 3> kRoleNames{"car", "relay", "operator"};
+constexpr std::array<std::string_view, 4> kRoleNames{"car", "relay", "operator", "reader"};
 
 Bytes labelled(std::string_view label, ByteView content) {
   Bytes bytes(label.begin(), label.end());
@@ -45,7 +45,7 @@ Credential get_credential(ByteReader& in) {
   credential.expiry = WallTime(std::chrono::seconds(in.get<uint32_t>()));
   credential.issuer = in.get<uint8_t>();
   credential.signature = in.get_array<sizeof(Signature)>();
-  if (credential.role > Role::kOperator) in.reject();
+  if (credential.role > Role::kReader) in.reject();
   return credential;
 }
 

@@ -14,7 +14,8 @@
 
 namespace sidelink::wire {
 
-enum class Role : uint8_t { kCar, kRelay, kOperator };
+// A reader may ask the relays all that an operator may, and can change nothing.
+enum class Role : uint8_t { kCar, kRelay, kOperator, kReader };
 
 std::string_view name_of(Role role);
 std::optional<Role> role_named(std::string_view name);
@@ -48,6 +49,7 @@ struct Identity {
   SecretKey signing_secret{};
   // A relay's key from before a rotation, which cars with a stale city file still address.
   std::optional<ExchangeKeys> previous_exchange;
+  bool needs_signed_city = false;  // false for keys that were made before their fleet signed its city file
 
   ExchangeKeys exchange_keys() const { return {exchange_secret, credential.exchange_key}; }
   std::pair<PublicKey, std::optional<PublicKey>> exchange_public_keys() const {

@@ -19,6 +19,9 @@ constexpr const char* kColumn = "credential";
 constexpr const char* kOldKeyColumn = "old_key_expiry_s";
 constexpr const char* kVoidColumn = "void_expiry_s";
 constexpr const char* kRecordsColumn = "fleet_records";
+// Release 0.5.0 refuses a role that it does not know, but passes over a line that repeats the heading of
+// kColumn. So a reader's line does that, and has its credential here.
+constexpr const char* kReaderColumn = "of_reader";
 constexpr size_t kRecordsPerLine = 100;
 
 std::optional<Listed> decode(const std::string& text) {
@@ -55,12 +58,13 @@ Result<Lines> read_lines(const std::filesystem::path& path) {
   if (!file) return fail(file.error());
   const Result<size_t> found = file->column(kColumn);
   if (!found) return fail(found.error());
-  const size_t column = *found;
   const Result<size_t> old_key = file->column(kOldKeyColumn), voided = file->column(kVoidColumn),
-                       records = file->column(kRecordsColumn);
+                       records = file->column(kRecordsColumn), of_reader = file->column(kReaderColumn);
   Lines lines;
   const auto read = [&](const CsvRow& row) -> Result<> {
-    if (row.fields[column] == file->header()[column]) return {};
+    const auto is_heading = [&](size_t at) { return row.fields[at] == file->header()[at]; };
+    const size_t column = is_heading(*found) && of_reader ? *of_reader : *found;
+    if (is_heading(column)) return {};
     std::optional<Listed> listed = decode(row.fields[column]);
     if (!listed) return fail(file->error(row, column, "it is damaged or cut short"));
     if (old_key) listed->old_key_expiry += 1s * parse_number<uint32_t>(row.fields[*old_key]).value_or(0);
@@ -110,14 +114,18 @@ Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
 // If the records need more lines than there are, the last is repeated.
 std::string to_csv(std::span<const Listed> lines, std::span<const Bytes> records) {
   const bool rotated = !records.empty();
-  std::string text =
-      fmt::format("role,id,good_until,{}{}\n", kColumn,
-                  rotated ? fmt::format(",{},{},{}", kOldKeyColumn, kVoidColumn, kRecordsColumn) : "");
+  const auto is_reader = [](const Listed& line) { return line.credential.role == Role::kReader; };
+  const bool has_readers = std::ranges::any_of(lines, is_reader);
+  std::string text = fmt::format(
+      "role,id,good_until,{}{}{}\n", kColumn, has_readers ? fmt::format(",{}", kReaderColumn) : "",
+      rotated ? fmt::format(",{},{},{}", kOldKeyColumn, kVoidColumn, kRecordsColumn) : "");
   for (size_t i = 0; i < lines.size() || (!lines.empty() && !records.empty()); ++i) {
     const Listed& listed = lines[std::min(i, lines.size() - 1)];
     const Credential& credential = listed.credential;
     text += fmt::format("{},{},{},{}", name_of(credential.role), credential.id,
-                        credential.expiry == WallTime{} ? "" : date_of(credential.expiry), encode(listed));
+                        credential.expiry == WallTime{} ? "" : date_of(credential.expiry),
+                        is_reader(listed) ? kColumn : encode(listed));
+    if (has_readers) text += "," + (is_reader(listed) ? encode(listed) : "");
     if (rotated) {
       text += fmt::format(",{},{},", listed.old_key_expiry.time_since_epoch().count(),
                           listed.void_expiry.time_since_epoch().count());

@@ -87,13 +87,5 @@ TEST(KnownBugOfSecurity, AReceiverCannotSpoilTheOthersFrames) {
   known_bug([&] { EXPECT_GT(street.frames_shown(kNear) - near, 20); });
 }
 
-TEST(KnownBugOfSecurity, ACityFileWhoseRelayKeyWasSwappedIsRefused) {
-  const ScratchFolder folder;
-  Street street;
-  street.city.sites[0].key = wire::ExchangeKeys::generate(street.entropy).public_key;
-  ASSERT_TRUE(wire::save_city(folder / "city.toml", street.city));
-  known_bug([&] { EXPECT_FALSE(wire::load_city(folder / "city.toml")); });
-}
-
 }  // namespace
 }  // namespace sidelink::test

@@ -2,6 +2,7 @@
 
 #include <httplib.h>
 
+#include <atomic>
 #include <csignal>
 #include <mutex>
 
@@ -9,6 +10,7 @@
 #include "ledger/service/batcher.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
+#include "ledger/service/voucher.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -51,6 +53,7 @@ class QueryClient::Session {
       return fail("it runs a release before 0.5.0, which is refused; upgrade it");
     if (response->status != kOk)
       return fail("{}", response->body.empty() ? response->reason : response->body);
+    lane.has_answered = true;
     return std::move(response->body);
   }
 
@@ -62,10 +65,30 @@ class QueryClient::Session {
         question.want == Question::Want::kWrite);
   }
 
+  // A reader's way to write. The answer is the first, and so that of the oldest life that took a part.
+  Result<std::string> copy_to(SiteId id, const Question& write) {
+    std::optional<std::string> first;
+    Question part{.layout = write.layout, .shard = write.shard, .want = write.want};
+    for (std::span<const Row> left = write.rows; !left.empty();) {
+      const std::span<const Row> rows = left.first(std::min(left.size(), kCarDaysMax));
+      left = left.subspan(rows.size());
+      part.rows.assign(rows.begin(), rows.end());
+      const Result<std::vector<std::string>> vouchers = gather_vouchers(part);
+      if (!vouchers) return fail(vouchers.error());
+      for (const std::string& voucher : *vouchers) {
+        Result<std::string> answer = post_to(id, kVouchedPath, voucher);
+        if (!answer) return answer;
+        if (!first) first = std::move(*answer);
+      }
+    }
+    return first.value();
+  }
+
  private:
   struct Lane {
     Batcher batcher;
     std::mutex mutex;
+    std::atomic<bool> has_answered = false;
     Admit admit;
     const char* refusal = nullptr;  // why the credential of whoever answers was not accepted
     std::unique_ptr<httplib::SSLClient> http;
@@ -80,6 +103,36 @@ class QueryClient::Session {
     Result<std::vector<Result<std::string>>> parts = call(id, post).and_then(decode_parts);
     if (!parts) return {questions.size(), fail(parts.error())};
     return std::move(*parts);
+  }
+
+  Result<std::string> post_to(SiteId id, const char* path, const std::string& body) {
+    return call(id, [&](httplib::SSLClient& http) { return http.Post(path, body, kBodyType); });
+  }
+
+  // The rows came from homes that have answered, so no other is waited for.
+  Result<std::vector<std::string>> gather_vouchers(Question lacking) {
+    std::vector<std::string> vouchers;
+    std::map<RowKey, Row> vouched;
+    Error cause{kOnlyReads};
+    for (const SiteId home : layout_.homes(lacking.shard)) {
+      if (!sites_.at(home).has_answered) continue;
+      Result<std::string> voucher = post_to(home, kVouchPath, encode(lacking));
+      const Result<Question> write =
+          voucher.and_then([&](std::string_view body) { return open_voucher(body, client_.city_.trust); });
+      if (!write) {
+        cause = {fmt::format("site {} gave no copy of its rows: {}", raw(home), write.error().message)};
+        continue;
+      }
+      vouchers.push_back(std::move(*voucher));
+      for (const Row& row : write->rows) merge(vouched.try_emplace(row.key, row).first->second, row);
+      std::erase_if(lacking.rows, [&](const Row& row) {
+        if (!vouched.contains(row.key)) return false;
+        Row held = vouched.at(row.key);
+        return !merge(held, row);
+      });
+      if (lacking.rows.empty()) return vouchers;
+    }
+    return fail(cause);
   }
 
   static const char* refusal_of(const wire::Credential& credential, SiteId id, const wire::Trust& trust) {
@@ -114,6 +167,7 @@ class QueryClient::Session {
   }
 
   const QueryClient& client_;
+  const Layout layout_ = client_.layout();
   Certificate certificate_;
   std::map<SiteId, Lane> sites_;
 };
@@ -122,8 +176,11 @@ QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Dura
     : city_(std::move(city)), identity_(operator_identity), timeout_(timeout) {}
 
 AskSite QueryClient::ask() const {
-  return [session = std::make_shared<Session>(*this)](SiteId site, const Question& question) {
-    return session->ask(site, question).and_then(decode_answer);
+  return [session = std::make_shared<Session>(*this),
+          only_reads = identity_.credential.role == wire::Role::kReader](SiteId site,
+                                                                         const Question& question) {
+    const bool copies = only_reads && !is_open_to_readers(question);
+    return (copies ? session->copy_to(site, question) : session->ask(site, question)).and_then(decode_answer);
   };
 }
 

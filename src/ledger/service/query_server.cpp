@@ -8,6 +8,7 @@
 #include "http/server.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
+#include "ledger/service/voucher.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -29,6 +30,13 @@ constexpr int kUnavailable = 503;
 
 http::Response refuse(int status, const std::string& reason) { return {status, reason, "text/plain"}; }
 
+Result<Question> question_from(wire::Role asker, std::string_view body) {
+  Result<Question> question = decode_question(body);
+  if (question && asker != wire::Role::kOperator && !is_open_to_readers(*question))
+    return fail("{}", kOnlyReads);
+  return question;
+}
+
 }  // namespace
 
 struct QueryServer::State {
@@ -41,41 +49,56 @@ struct QueryServer::State {
     return 1;
   }
 
-  bool is_operator(const wire::Credential& credential) {
-    std::unique_lock lock(mutex);
-    const wire::Trust trust = options.trust;
-    lock.unlock();
-    return credential.role == wire::Role::kOperator && trust.accepts(credential, wall_time_now());
+  wire::Trust trust() {
+    const std::scoped_lock lock(mutex);
+    return options.trust;
+  }
+
+  wire::Identity identity() {
+    const std::scoped_lock lock(mutex);
+    return options.identity;
+  }
+
+  bool may_ask(const wire::Credential& credential) {
+    return (credential.role == wire::Role::kOperator || credential.role == wire::Role::kReader) &&
+           trust().accepts(credential, wall_time_now());
   }
 
   http::Response answer(const http::Request& request) {
     // A connection can outlive its credential.
     const auto credential = credential_in(request.certificate);
-    if (!credential || !is_operator(*credential))
-      return refuse(kForbidden, "the credential is no longer valid");
+    if (!credential || !may_ask(*credential)) return refuse(kForbidden, "the credential is no longer valid");
     if (request.method == "GET" && request.path == kStatusPath)
       return {.body = options.status ? options.status() : "{}"};
     if (request.method == "POST" && request.path == kWriteOffPath && options.write_off) {
+      if (credential->role != wire::Role::kOperator) return refuse(kForbidden, kOnlyReads);
       const Result<> done = decode_write_off(request.body).and_then(options.write_off);
       return done ? http::Response{} : refuse(kBadRequest, done.error().message);
     }
-    if (request.method == "POST" && request.path == kBatchPath) return answer_batch(request.body);
-    if (request.method != "POST" || request.path != kQuestionPath)
+    if (request.method == "POST" && request.path == kBatchPath)
+      return answer_batch(credential->role, request.body);
+    const bool vouching = request.path == kVouchPath;
+    const bool vouched = request.path == kVouchedPath;
+    if (request.method != "POST" || (request.path != kQuestionPath && !vouching && !vouched))
       return refuse(kNotFound, "there is no such path");
-    const Result<Question> question = decode_question(request.body);
+    const Result<Question> question = vouched    ? open_voucher(request.body, trust())
+                                      : vouching ? decode_question(request.body)
+                                                 : question_from(credential->role, request.body);
     if (!question) return refuse(kBadRequest, question.error().message);
-    Result<std::string> body = body_for(*question);
+    Result<std::string> body =
+        vouching ? make_voucher(*question, identity(), options.answer) : body_for(*question);
     if (!body) return refuse(kUnavailable, body.error().message);
     return {.body = std::move(*body), .type = kBodyType};
   }
 
-  http::Response answer_batch(std::string_view batch) const {
+  http::Response answer_batch(wire::Role asker, std::string_view batch) const {
     const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
     if (!parts) return refuse(kBadRequest, parts.error().message);
     // The writes go first and side by side, so that one sync carries them all.
     std::vector<std::future<Result<std::string>>> bodies;
     for (const Result<std::string>& part : std::span(*parts).first(std::min(parts->size(), kShardThreads))) {
-      Result<Question> question = part.and_then(decode_question);
+      Result<Question> question =
+          part.and_then([&](std::string_view body) { return question_from(asker, body); });
       const bool writes = question && question->want == Question::Want::kWrite;
       bodies.push_back(std::async(
           writes ? std::launch::async : std::launch::deferred, [this, question = std::move(question)] {
@@ -101,10 +124,10 @@ struct QueryServer::State {
     return body;
   }
 
-  std::mutex mutex;  // guards the trust and the certificate
+  std::mutex mutex;  // guards the trust, the identity and the certificate
   Options options;
   Certificate certificate;
-  const Admit admit = [this](const wire::Credential& credential) { return is_operator(credential); };
+  const Admit admit = [this](const wire::Credential& credential) { return may_ask(credential); };
   std::unique_ptr<http::Server> server;
 };
 
@@ -144,6 +167,7 @@ void QueryServer::set_trust(const wire::Trust& trust) {
 void QueryServer::set_identity(const wire::Identity& identity) {
   Certificate certificate(identity);
   const std::scoped_lock lock(state_->mutex);
+  state_->options.identity = identity;
   state_->certificate = std::move(certificate);
 }
 

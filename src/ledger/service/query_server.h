@@ -1,5 +1,5 @@
 // What a relay serves to operators: ledger questions, its status and the write-off of a site, over TLS on
-// threads of its own. Only a holder of an operator's credential gets in.
+// threads of its own. Only a holder of an operator's or a reader's credential gets in.
 #pragma once
 
 #include <memory>

@@ -108,6 +108,15 @@ LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& cr
   return {};
 }
 
+// The file beside the fleet's key is the original, and every other is a copy that someone may have altered.
+Result<> check_origin(const wire::City& city, const wire::Identity& identity, const MemberConfig& config) {
+  if (city.signature ? wire::is_signed(city) : !identity.needs_signed_city) return {};
+  if (wire::load_fleet(config.city.parent_path() / wire::kFleetKeyName, city.trust)) return {};
+  return fail("{}: {}. Run `sidelink sign-city` in the fleet's folder, and copy the file from there",
+              config.city.string(),
+              city.signature ? "it has been changed since it was signed" : "it is not signed");
+}
+
 std::filesystem::path kept_city_path(const MemberConfig& config) { return config.data / "city-in-use.toml"; }
 
 // A relay that is started with an older city file than it has had must not let revoked keys back in.
@@ -206,8 +215,10 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
 
   wire::Credential& credential = identity->credential;
   const std::string name = config.identity.string();
+  if (role == wire::Role::kOperator && credential.role == wire::Role::kReader) role = credential.role;
   if (credential.role != role)
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
+  if (const Result<> ours = check_origin(*city, *identity, config); !ours) return fail(ours.error());
   if (running != nullptr) {
     if (const uint32_t id = running->identity.credential.id; credential.id != id)
       return fail("{}: is for {} {}, and this is {} {}", name, name_of(role), credential.id, name_of(role),

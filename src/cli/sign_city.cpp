@@ -1,0 +1,26 @@
+// `sidelink sign-city`: vouches for a city file that was edited by hand, or made by an earlier release.
+#include "cli/fleet_options.h"
+
+namespace sidelink::cli {
+namespace {
+
+Result<int> run(const std::filesystem::path& path) {
+  Result<FleetFolder> folder = FleetFolder::open(path);
+  if (!folder) return fail(folder.error());
+  if (const Result<> saved = folder->sign_city(); !saved) return fail(saved.error());
+  fmt::print("Signed {} (version {}). It is ready to deliver.\n", folder->city_path().string(),
+             folder->city().version);
+  return kExitOk;
+}
+
+Action define(CLI::App& app) {
+  auto folder = std::make_shared<std::filesystem::path>();
+  add_fleet_option(app, *folder);
+  return [folder] { return run(*folder); };
+}
+
+const Registration kRegistration({"sign-city", "Sign the city file, after you have edited it",
+                                  "sidelink sign-city --fleet fleet", define});
+
+}  // namespace
+}  // namespace sidelink::cli
