@@ -83,6 +83,7 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
   tiles_ = tools_.planner.plan(scene_, limits_);
   planned_ = tools_.planner.settle(tiles_, limits_.budget);
   std::vector<double> expected;  // of the tiles up to each place
+  expected.reserve(tiles_.size());
   for (const TilePlan& tile : tiles_)
     expected.push_back((expected.empty() ? 0 : expected.back()) + tile.bytes(planned_));
   std::vector<SourceFrame> held;
