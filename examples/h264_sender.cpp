@@ -27,6 +27,7 @@ int main(int argc, char** argv) try {
     for (int i = 0; i < kWidth * kHeight; ++i)
       pixels[i] = ((i % kWidth + 3 * frame) ^ (i / kWidth + frame)) + frame / 127;
     std::this_thread::sleep_until(capture += std::chrono::microseconds(33'333));
+    car.set_sensor_count(capture, frame, 32);  // this program is the sensor
     const SidelinkAdvice advice = car.advise(capture);
     if (!advice.watched) continue;
     const sidelink::Image image{kWidth, kHeight, pixels};

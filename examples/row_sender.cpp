@@ -31,6 +31,7 @@ class Sensor {
     return rows_;
   }
 
+  uint16_t count() const { return static_cast<uint16_t>(frame_); }
   sidelink::Image image() const { return {kWidth, kHeight, pixels_}; }
 
  private:
@@ -49,6 +50,7 @@ int main(int argc, char** argv) try {
   Sensor sensor;
   for (int frame = 0; frame < frames; ++frame) {
     const Clock::time_point capture = sensor.await_capture();
+    car.set_sensor_count(capture, sensor.count(), 16);
     car.send_rows(sensor.image(), capture, [&](int rows) { return sensor.await_rows(rows); });
   }
   std::cout << "sent " << frames << " frames\n";

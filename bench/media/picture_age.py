@@ -75,7 +75,7 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
     rtp = 'rtp = "127.0.0.1:6004"\nsdp = "ahead.sdp"\ncodec = "vp8"'
     output = rtp if options.rtp else 'raw = "ahead.y4m"'
     tables = {
-        1: f'[video]\nsource = "/dev/full"\nautostart = true\n{size}',
+        1: f'[video]\nsource = "/dev/full"\ncapture_delay_ms = 20\nautostart = true\n{size}',
         2: f'[[outputs]]\nname = "ahead"\nwatch = 1\n{output}\n{size}',
     }
     camera = {"LD_PRELOAD": str(options.mock), "MOCK_CAMERA": f"NV12 {width} {height} {width} 0 {folder}"}

@@ -108,6 +108,13 @@ bool sidelink_set_horizon(SidelinkVehicle* vehicle, const SidelinkHorizon* horiz
 // What the last frame sent covers. It fails while nobody watches.
 bool sidelink_sent_coverage(SidelinkVehicle* vehicle, SidelinkCoverage* coverage);
 
+// Proves a picture live by the count of exposures that the sensor itself wrote into it, which wraps after 8
+// to 32 `bits`. Never give a count of your own or a driver's: those go on over a frozen picture. Call it
+// before you send the picture with that capture time, or ask for advice on it. A picture whose count is not
+// beyond all before it is withheld, so call sidelink_stop_streaming() when you reset the sensor. Without a
+// count, your pictures are judged by their pixels, and your encoder's frames are marked as unverified.
+bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uint32_t count, int bits);
+
 // Streams the config file's source. One that has neither opened nor failed in 10 s goes on being tried.
 bool sidelink_start_streaming(SidelinkVehicle* vehicle);
 // Or encodes your picture, on this thread, and streams it. The first call starts the stream.

@@ -98,6 +98,9 @@ class Vehicle {
                     std::chrono::nanoseconds gnss_time);
   void set_service(bool available);
 
+  // The evidence that the picture with that capture time is live: see sidelink_set_sensor_count().
+  void set_sensor_count(std::chrono::steady_clock::time_point capture, uint32_t count, int bits);
+
   // Streams the config file's source.
   void start_streaming();
   // Or encodes and streams the caller's pictures, of any even size from 16 to 4096. The first call starts the

@@ -201,6 +201,62 @@ TEST_F(CInterface, APictureThatHasFrozenIsWithheldUntilItChanges) {
   }
 }
 
+// Counts the frames that are shown with the mark, and without.
+struct Marks {
+  std::atomic<int> unverified = 0;
+  std::atomic<int> live = 0;
+
+  SidelinkViewer viewer() {
+    return {.user = this,
+            .codecs = 1 << SIDELINK_CODEC_AV1,
+            .on_show = [](void* user, const SidelinkFrame* frame) {
+              SidelinkFrameDetails details{};
+              EXPECT_TRUE(sidelink_frame_details(frame, &details));
+              auto& marks = *static_cast<Marks*>(user);
+              ++(std::string_view(details.warning).empty() ? marks.live : marks.unverified);
+            }};
+  }
+};
+
+TEST_F(CInterface, OnlyTheSensorsCountProvesAStillSceneOrAnEncodersFramesLive) {
+  std::vector<uint8_t> pixels(320 * 180 * 3 / 2);
+  for (size_t at = 0; at < pixels.size(); ++at) pixels[at] = static_cast<uint8_t>(at % 320 * (at / 2560) / 8);
+  const SidelinkImage image{320, 180, pixels.data(), pixels.size()};
+  Marks marks;
+  const SidelinkViewer viewer = marks.viewer();
+  for (const bool encodes : {false, true}) {
+    SCOPED_TRACE(encodes);
+    ASSERT_TRUE(!encodes || sidelink_start_encoded(sender_, &encoder_));
+    ASSERT_TRUE(sidelink_watch(receiver_, 1, &viewer));
+    uint32_t count = 250;
+    const auto film = [&](int pictures, std::optional<uint32_t> step, const std::atomic<int>& until) {
+      for (const int before = until; pictures-- > 0 && until < before + 10;
+           std::this_thread::sleep_for(33ms)) {
+        const int64_t capture = sidelink_now_ns();
+        EXPECT_TRUE(!step || sidelink_set_sensor_count(sender_, capture, (count += *step) % 256, 8));
+        ++pixels[pixels.size() / 3 + pictures];
+        EXPECT_TRUE(encodes ? sidelink_advise(sender_, capture, &advice_) &&
+                                  (!advice_.watched ||
+                                   sidelink_send_encoded(sender_, pixels.data(), 9000, capture, 0))
+                            : sidelink_send_image(sender_, &image, capture));
+      }
+    };
+    marks.live = marks.unverified = 0;
+    film(900, {}, marks.unverified);
+    EXPECT_GE(marks.unverified, 10);
+    EXPECT_EQ(marks.live, 0);
+    film(900, 1, marks.live);
+    EXPECT_GE(marks.live, 10);
+    film(3, 0, marks.live);
+    marks.live = marks.unverified = 0;
+    film(10, 0, marks.live);
+    EXPECT_EQ(marks.live + marks.unverified, 0);
+    EXPECT_THAT(status_of(sender_).source_trouble, HasSubstr("has frozen"));
+    ASSERT_TRUE(sidelink_stop_watching(receiver_, 1) && sidelink_stop_streaming(sender_));
+  }
+  EXPECT_THAT(refusal(sidelink_set_sensor_count(sender_, 0, 0, 4)), HasSubstr("8 to 32 bits"));
+}
+
 TEST_F(CInterface, AnOldBufferIsNotShownEvenTheFirstTime) {
   struct Screen {
     std::atomic<int> shown = 0;

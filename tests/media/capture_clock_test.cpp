@@ -337,8 +337,22 @@ TEST(CaptureClock, AJumpOfTheCamerasClockHidesNoLagAndLeavesNoneAfterTheNextRepo
       const auto all =
           ages(300, arrival, stamp, {}, {{arrival, [&](int n) { return arrival(n) + offset(n); }}});
       EXPECT_NEAR(least_from(all, 30), lag, 3) << jump;
-      EXPECT_NEAR(most_from(all, std::abs(jump) > 150 ? 100 : 165), lag, jump == -5 ? 5 : 3) << jump;
+      if (jump == -5) continue;  // the next test's
+      EXPECT_NEAR(most_from(all, std::abs(jump) > 150 ? 100 : 165), lag, 3) << jump;
     }
+}
+
+// Between two reports it is no more than a clock may drift, so they prove no slip.
+TEST(CaptureClock, AStepBackOf5MsIsTakenForALagAndIsThenWornAway) {
+  for (const double lag : {0, 80}) {
+    const auto arrival = [&](int n) { return nominal(n) + (n < 30 ? 0 : lag); };
+    const auto offset = [](int n) { return n < 100 ? 0 : -5; };
+    const auto all = ages(900, arrival, [&](int n) { return nominal(n) + offset(n); }, {},
+                          {{arrival, [&](int n) { return arrival(n) + offset(n); }}});
+    EXPECT_NEAR(most_from(all, 100), lag + 5, 0.1);
+    EXPECT_GE(least_from(all, 100), lag - 1);
+    EXPECT_LE(most_from(all, 220), lag + 3) << "4 s later";
+  }
 }
 
 TEST(CaptureClock, ALagThatBeginsAtAJumpIsALag) {

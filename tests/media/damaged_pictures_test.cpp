@@ -25,7 +25,10 @@ class EachForm : public testing::TestWithParam<Form> {
   }
 
   static Film film_with(const std::string& options) {
-    return shoot(GetParam().codec, GetParam().options + (":" + options), GetParam().filter);
+    // H.265 with both slices and SAO is refused.
+    const bool no_sao = GetParam().codec == CameraCodec::kH265 && options.find("slices") != std::string::npos;
+    return shoot(GetParam().codec, GetParam().options + ((no_sao ? ":sao=0:" : ":") + options),
+                 GetParam().filter);
   }
 
   // Frames from `first` to `end` are not shown, the last is, and all are as if there had been no damage.

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "media/picture/repeat_detector.h"
 
 namespace sidelink::media {
 namespace {
@@ -71,16 +70,6 @@ TEST(Overlay, SaysWhyAndKeepsItsWordsToTheEdges) {
   EXPECT_NE(labelled.row(0, 0)[0], before.row(0, 0)[0]);
   EXPECT_NE(labelled.row(0, 719)[0], before.row(0, 719)[0]);
   EXPECT_NE(pixel_hash(lost_view({256, 144}, "CHANNEL FULL")), pixel_hash(lost_view({256, 144})));
-}
-
-TEST(RepeatDetector, OnePictureFor200MsIsFrozenAndOneChangedBitIsNot) {
-  Picture picture({64, 48});
-  RepeatDetector detector;
-  EXPECT_FALSE(detector.frozen(picture, Instant{1s}));
-  EXPECT_FALSE(detector.frozen(picture, Instant{1199ms}));
-  EXPECT_TRUE(detector.frozen(picture, Instant{1200ms}));
-  *picture.row(2, 12) ^= 1;
-  EXPECT_FALSE(detector.frozen(picture, Instant{1233ms}));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 class EitherCodec : public testing::TestWithParam<CameraCodec> {
  protected:
-  // libde265 filters colour at the edges of slices a little otherwise than ffmpeg does.
+  // H.265 with both slices and SAO is refused.
   static Film sliced() {
     return shoot(GetParam(), GetParam() == CameraCodec::kH264 ? "slices=3" : "slices=3:sao=0");
   }
@@ -225,12 +225,34 @@ TEST(KnownBug, BytesThatAreAlteredInsideTheCameraAndStillDecodeAreShown) {
   known_bug([&] { EXPECT_EQ(wrong, 0); });
 }
 
-TEST(KnownBug, H265WithSlicesAndSaoHasSlightlyWrongColours) {
+TEST(RtpDecoder, H265WithSlicesAndSaoIsRefusedForItsWrongColours) {
   if (!decodes_h265()) GTEST_SKIP() << "built without libde265";
-  const Film film = shoot(CameraCodec::kH265, "slices=3");
-  const Outcome outcome = decode({CameraCodec::kH265}, send(film));
-  ASSERT_EQ(outcome.shown, all_but());
-  known_bug([&] { shown(outcome, film); });
+  const Outcome outcome = decode({CameraCodec::kH265}, send(shoot(CameraCodec::kH265, "slices=3")));
+  EXPECT_THAT(outcome.shown, IsEmpty());
+  EXPECT_THAT(outcome.problems,
+              testing::AllOf(testing::Not(IsEmpty()), testing::Each(HasSubstr("turn SAO off"))));
+}
+
+// Each is the start of a key frame's first packet, and then that of another packet.
+TEST(RtpDecoder, ACodecThatWeDoNotTakeIsRefusedUnderItsOwnName) {
+  const std::vector<std::tuple<std::string, uint8_t, Bytes, Bytes>> codecs{
+      {"VP8", 96, {0x10, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a}, {0x10, 0x31}},
+      {"VP8", 97, {0x90, 0x80, 0x80, 0, 0x50, 0x42, 0, 0x9d, 0x01, 0x2a}, {0x80, 0x80}},
+      {"VP9", 96, {0x08, 0x82, 0x49, 0x83, 0x42}, {0x4c, 0x86}},
+      {"AV1", 96, {0x28, 0x0b, 0x08, 0, 0}, {0x10, 0x30}},
+      {"MPEG-4 without its SDP", 96, {0, 0, 1, 0xb0}, {0x7c, 0x85}},
+      {"H.263", 96, {0x04, 0, 0x80, 0x02}, {0, 0}},
+      {"MPEG-TS", 33, {0x47}, {0x47}}};
+  for (const auto& [name, type, key, other] : codecs) {
+    std::vector<Sent> sent;
+    for (uint16_t n = 0; n < 20; ++n) {
+      Bytes payload = n == 0 ? key : other;
+      payload.resize(100, 0x55);
+      sent.push_back({n, Instant{n * 33ms}, write_rtp({true, type, n, n * 3000U, 7, payload})});
+    }
+    EXPECT_EQ(decode({}, sent).problems,
+              std::vector(20, "the video is " + name + ": set the camera to H.264, H.265 or MJPEG"));
+  }
 }
 
 TEST(KnownBug, H265WithIntraRefreshIsNeverJoined) {

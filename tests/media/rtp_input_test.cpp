@@ -1,4 +1,4 @@
-#include "media/rtp/rtp_input.h"
+#include "media/decoding/rtp_input.h"
 
 #include <gmock/gmock.h>
 
@@ -151,6 +151,39 @@ TEST(RtpInput, FramesAreWholeAndPromptWhateverTheMarkersAndSlices) {
 class EitherCoding : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(RtpInput, EitherCoding, testing::Values("cabac=0", "cabac=1"),
                          [](const auto& each) { return each.index == 0 ? "cavlc" : "cabac"; });
+
+TEST(BitReader, DropsEscapes) {
+  h264::BitReader in(Bytes{0xff, 0xff, 0, 0, 3, 0, 0, 3, 3, 0, 3, 0x80});
+  in.skip(8);
+  EXPECT_EQ(in.get(32), 0U);
+  EXPECT_EQ(in.get(24), 0x030003U);
+  EXPECT_TRUE(in.ok() && !in.has_more());
+}
+
+TEST_P(EitherCoding, EveryFormOfSliceIsPassed) {
+  for (const std::string options :
+       {"8x8dct=0:weightp=0", "qp=1:subme=9:psy=0:slices=3", "qp=12:ref=2:partitions=all:slice-max-mbs=7",
+        "qp=34:ref=5:weightp=2:cqm=jvt:slice-max-size=300", "qp=51:no-deblock=1:slice-max-mbs=17",
+        "cqm4=9,8,7,6,5,16,17,18,19,20,21,22,23,24,25,26:bframes=1:b-bias=-90:intra-refresh=1"}) {
+    const std::vector<Units> camera = encode_h264(options + ":" + GetParam());
+    const Outcome outcome = feed(H264Camera().send(camera));
+    EXPECT_EQ(outcome.frames.size(), camera.size()) << options;
+    EXPECT_THAT(outcome.problems, IsEmpty()) << options;
+  }
+}
+
+TEST(RtpInput, ACavlcSliceThatIsCutShortIsNotPassed) {
+  const std::vector<Units> whole = encode_h264("cabac=0:qp=36");
+  for (const size_t frame : {0, 1, 2}) {
+    const size_t length = whole[frame].back().size();
+    for (size_t size = length; size > 40; size -= size + 40 > length ? 1 : 37) {
+      std::vector<Units> camera(whole.begin(), whole.begin() + static_cast<ptrdiff_t>(frame) + 1);
+      camera[frame].back().resize(size);
+      EXPECT_EQ(feed(H264Camera().send(camera)).frames.size(), frame + (size == length ? 1 : 0))
+          << size << " of " << length;
+    }
+  }
+}
 
 TEST_P(EitherCoding, AChangeOfCodingDelaysNoFrame) {
   const std::vector<Units> own = encode_h264("slices=4:" + GetParam());

@@ -161,13 +161,11 @@ TEST_F(SendingProcess, TellsOfANeedForAKeyFrameWithoutWaitingForTheNextFrame) {
     ASSERT_TRUE(sender.send_frame(*camera_.next(clock_.time, {})));
     run(33ms);
   }
-  bool told = false;
-  sender.on_key_wanted([&] { told = true; });
   run(30ms);
-  EXPECT_FALSE(told);
+  EXPECT_FALSE(sender.key_wanted());
   receiver.note_decode_failed(CarId{1});
   run(3ms);
-  EXPECT_TRUE(told);
+  EXPECT_TRUE(sender.key_wanted());
 }
 
 TEST(CarProcess, NeverTakesItsOwnStallForLoss) {

@@ -4,7 +4,6 @@
 #include "node/car/common/car_config.h"
 #include "node/car/links/site_choice.h"
 #include "node/relay/relay_config.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -39,15 +38,11 @@ TEST(CarConfig, OnlyOurOwnEncoderIsCountedOnForTheHigherFloor) {
   EXPECT_DOUBLE_EQ(declared.outside_encoder().floor_share, 0.6);
 }
 
-TEST(CarConfig, ALocalCameraIsNeverTakenToHaveNoDelay) {
-  for (const std::string camera : {"source = '/dev/video0'", "rtp = '127.0.0.1:5004'", "rtp = '[::1]:5004'"})
-    EXPECT_EQ(car_with("[direct]\ninterface = 'ocb0'\n[video]\n" + camera).value().video.timing.delay_min,
-              20ms);
-}
-
-TEST(KnownBug, ALocalCameraWhoseDelayWasNeverMeasuredIsTakenToBePrompt) {
-  const Result<CarConfig> config = car_with("[direct]\ninterface = 'ocb0'\n[video]\nsource = '/dev/video0'");
-  known_bug([&] { EXPECT_FALSE(config); });
+TEST(CarConfig, ALocalCameraNeedsItsDelay) {
+  for (const std::string camera :
+       {"source = '/dev/video0'", "source = '/dev/null'", "rtp = '127.0.0.1:5004'", "rtp = '[::1]:5004'"})
+    EXPECT_THAT(car_with("[direct]\ninterface = 'ocb0'\n[video]\n" + camera).error().message,
+                HasSubstr("needs capture_delay_ms"));
 }
 
 TEST(CarConfig, ANetworkCameraNeedsItsDelayHoweverItsAddressIsSpelt) {
@@ -66,6 +61,9 @@ TEST(CarConfig, NamesTheLineAndTheCause) {
       {radio + "[video]\nwidth = 641\n", "car.toml:7: "},
       {radio + "[video]\nsource = 'road'\nrtp = '127.0.0.1:5004'\n", "either source or rtp"},
       {radio + "[video]\nsource = 'rtsp://camera/main'\n", "needs capture_delay_ms"},
+      {radio + "[video]\nsensor_count_bytes = [1.5]\n", "one to four offsets"},
+      {radio + "[video]\nrtp = '[::1]:5004'\ncapture_delay_ms = 5\ndirect_sensor = true\n",
+       "not for a network camera"},
       {radio + "[video]\nrtp = '0.0.0.0:5004'\n", "needs capture_delay_ms"},
       {radio + "[video]\nautostart = true\n", "needs source or rtp"},
       {"gpsd_interface = 'eth0'\n" + radio, "goes with gpsd"},

@@ -7,6 +7,7 @@
 // With FOLDER/wall the stamps are on the wall clock, and are not flagged as monotonic.
 // With FOLDER/ahead the stamps lie in the future, with slow it takes 1.5 ms to hand a buffer over, and with
 // stacked it insists on two fields, one above the other.
+// With FOLDER/noisy every row has fresh noise, and with counting bytes 2 and 0 hold a sensor's count.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/videodev2.h>
@@ -20,6 +21,7 @@
 #include <deque>
 #include <fstream>
 #include <map>
+#include <random>
 #include <sstream>
 #include <string>
 #include <utility>
@@ -118,6 +120,13 @@ struct Camera {
       for (uint32_t i = 0; i < std::max(planes, 1U); ++i)
         plane(i).copy(memory.at(buffer * kPlanesMax + i), plane(i).size());
     if (format == V4L2_PIX_FMT_MJPEG || is("noiseless")) return;
+    char* samples = memory.at(buffer * kPlanesMax);
+    if (is("counting")) {
+      samples[0] = static_cast<char>(sequence);
+      samples[2] = static_cast<char>(sequence >> 8);
+    }
+    for (size_t at = 0, end = is("noisy") ? size_t{stride} * height : 0; at < end; at += 7)
+      samples[at] = static_cast<char>(picture[at] ^ (noise() >> 8 & 1));
     const size_t middle = size_t{stride} * (height / 2);
     for (uint32_t bit = 0; bit < kNoiseBits; ++bit)
       memory.at(buffer * kPlanesMax)[middle + bit] =
@@ -221,6 +230,7 @@ struct Camera {
   long began_ns = now_ns();
   long next_ns = 0;
   uint32_t sequence = 0;
+  std::minstd_rand noise;  // NOLINT(cert-msc32-c,cert-msc51-cpp): any noise will do
   static inline int timer = -1;
   static inline int duplicate = -1;
 };

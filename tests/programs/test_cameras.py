@@ -16,6 +16,7 @@ WIDTH, HEIGHT = 256, 144  # of the picture that says that the view is lost, too
 PICTURE_BYTES = WIDTH * HEIGHT * 3 // 2
 RAW = f'raw = "ahead.y4m"\nwidth = {WIDTH}\nheight = {HEIGHT}'
 # At this rate no picture is too hard to show whole, so nothing blurs the bars that tell its age.
+UNMARKED = 24 * WIDTH  # the first sample below the warning that a looping or unreported camera gets
 VIDEO = "[video]\nautostart = true\nbitrate_mbps = 2\nfloor_percent = 0\ncapture_delay_ms = 0\n"
 
 
@@ -54,7 +55,7 @@ class Screen:
         return whole()
 
     def ages_ms(self, count: int, fps: float = 30) -> list[float]:
-        return [age_ms(number_of(picture[8 * WIDTH:]), at, fps) for picture, at in self.await_more(count)]
+        return [age_ms(number_of(picture[UNMARKED:]), at, fps) for picture, at in self.await_more(count)]
 
 
 class CameraTest(FleetTest):
@@ -240,7 +241,7 @@ class Rtp(CameraTest):
         screen = self.open_screen()
         with subprocess.Popen(["gst-launch-1.0", "-q", *pipeline.split()]) as jpeg:
             try:
-                self.assertGreater(min(screen.await_more(5)[-1][0][:WIDTH * HEIGHT]), 210)
+                self.assertGreater(min(screen.await_more(5)[-1][0][UNMARKED:WIDTH * HEIGHT]), 210)
             finally:
                 jpeg.kill()
         camera = Camera(shoot(options="-c:v libx265 -f hevc"))

@@ -2,13 +2,14 @@
 
 import subprocess
 import time
+from itertools import product
 
 from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
 from scripted_camera import CYCLE, Camera, shoot
 
 
 class DeadCamera(FleetTest):
-    def start(self, mode: str, scene: str, options: str, pictures: int = 1) -> None:
+    def start(self, mode: str, scene: str, options: str, pictures: int = 1, more: str = "") -> None:
         self.found_city(cars=2)
         take = f"ffmpeg -v error -f lavfi -i {scene} -frames:v {pictures} {options} -"
         film = subprocess.check_output(take.split())
@@ -17,7 +18,7 @@ class DeadCamera(FleetTest):
             (self.folder / (f"picture-{n}" if n else "picture")).write_bytes(film[n * size:(n + 1) * size])
         self.receiver = self.loopback_car(2, watching(1)).start()
         video = '[video]\nsource = "/dev/full"\nautostart = true\nbitrate_mbps = 1\ncapture_delay_ms = 0'
-        self.sender = self.loopback_car(1, video)
+        self.sender = self.loopback_car(1, f"{video}\n{more}")
         self.sender.prefix = [
             "env",
             f"LD_PRELOAD={SIDELINK.with_name('mock_camera.so')}",
@@ -34,6 +35,12 @@ class DeadCamera(FleetTest):
 
     def view_lost(self) -> bool:
         return bool(self.receiver.api("GET", "status")["watching"][0]["view_lost"])
+
+    def await_mark(self, unverified: bool) -> None:
+        def covers() -> dict[str, object]:
+            return self.receiver.api("GET", "status")["watching"][0]["covers"] or {}
+
+        until(f"unverified is {unverified}", lambda: covers().get("unverified") == unverified)
 
     def drive_until_withheld(self) -> None:
         began = time.monotonic()
@@ -65,13 +72,34 @@ class DeadCamera(FleetTest):
         self.expect_both_to_say("has frozen")
         until("the view is lost", self.view_lost)
 
-    def start_h264(self, reencode: bool, frozen: bool = True) -> Camera:
+    def test_a_still_scene_is_live_by_the_count_in_its_buffers_until_that_stands(self) -> None:
+        count = "sensor_count_bytes = [2, 0]"
+        self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo", more=count)
+        (self.folder / "counting").touch()
+        self.receiver.await_more("frames_shown_total", 20)
+        self.await_mark(False)
+        (self.folder / "counting").unlink()
+        self.expect_both_to_say("has frozen")
+        until("the view is lost", self.view_lost)
+
+    def test_a_drivers_count_and_a_few_changing_pixels_prove_nothing(self) -> None:
+        self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo",
+                   more="direct_sensor = true")
+        self.receiver.await_more("frames_shown_total", 20)
+        self.await_mark(True)
+        (self.folder / "noisy").touch()
+        self.await_mark(False)
+        (self.folder / "noisy").unlink()
+        self.drive_until_withheld()
+
+    def start_h264(self, reencode: bool, frozen: bool = True, more: str = "") -> Camera:
         """If its sensor has frozen, its encoder goes on refining the picture."""
         self.found_city(cars=2)
         port, camera = free_port(), Camera(shoot(frozen=frozen))
         self.addCleanup(camera.close)
         self.receiver = self.loopback_car(2, watching(1)).start()
         video = f'rtp = "127.0.0.1:{port}"\nreencode = {str(reencode).lower()}\ncapture_delay_ms = 0'
+        video += f"\n{more}"
         self.sender = self.loopback_car(1, f"[video]\nautostart = true\nbitrate_mbps = 0.5\n{video}").start()
         camera.send_to(port)
         return camera
@@ -88,6 +116,31 @@ class DeadCamera(FleetTest):
         self.start_h264(reencode=True, frozen=False)
         self.receiver.await_more("frames_shown_total", 2 * CYCLE)
         self.drive_until_withheld()
+
+    def test_a_loop_that_is_passed_through_is_marked_and_withheld_once_its_car_moves(self) -> None:
+        self.start_h264(reencode=False, frozen=False)
+        self.receiver.await_more("frames_shown_total", CYCLE)
+        self.await_mark(True)
+        self.drive_until_withheld()
+
+    def test_a_healthy_camera_whose_reports_are_not_required_is_marked(self) -> None:
+        self.found_city(cars=2)
+        self.receiver = self.loopback_car(2, watching(1)).start()
+        port = free_port()
+        camera = subprocess.Popen(
+            "ffmpeg -v error -re -f lavfi -i life=s=64x36:r=30:seed=1:rule=B2/S,scale=256:144,format=yuv420p"
+            f" -c:v libx264 -preset ultrafast -tune zerolatency -b:v 500k -g 10 -f rtp"
+            f" rtp://127.0.0.1:{port}?rtcpport={port}".split(),
+            stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+        self.addCleanup(camera.wait)
+        self.addCleanup(camera.kill)
+        video = f'[video]\nautostart = true\nrtp = "127.0.0.1:{port}"\ncapture_delay_ms = 0\n'
+        for reencode, required in product(("true", "false"), repeat=2):
+            keys = f"reencode = {reencode}\nrequire_reports = {required}"
+            sender = self.loopback_car(1, video + keys).start()
+            self.receiver.await_more("frames_shown_total", 20)
+            self.await_mark(required == "false")
+            sender.stop()
 
     def test_a_long_loop_of_uncompressed_pictures_is_warned_of_and_withheld_once_its_car_moves(self) -> None:
         self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo", pictures=100)

@@ -7,7 +7,7 @@ from typing import IO
 
 from fleet import SIDELINK, free_port, until
 from scripted_camera import Camera, age_ms, number_of, shoot
-from test_cameras import HEIGHT, RAW, WIDTH, CameraTest, Screen, is_narrow
+from test_cameras import HEIGHT, RAW, UNMARKED, WIDTH, CameraTest, Screen, is_narrow
 from test_players import ROOT
 
 STALLS = 10
@@ -37,7 +37,7 @@ class Displays(CameraTest):
             (self.folder / "stall").touch()
             until("it has stalled", lambda: not (self.folder / "stall").exists())
         screen.await_more(3)
-        ages = [age_ms(number_of(each[8 * WIDTH:]), at) for each, at in screen.seen if not is_narrow(each)]
+        ages = [age_ms(number_of(each[UNMARKED:]), at) for each, at in screen.seen if not is_narrow(each)]
         self.assertLess(max(ages), 100)
 
     def test_a_stall_of_the_car_makes_no_raw_picture_late_and_the_car_hears_of_it(self) -> None:

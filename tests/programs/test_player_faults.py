@@ -11,7 +11,7 @@ from typing import IO
 
 from fleet import SIDELINK, free_port, until, watching
 from scripted_camera import Camera, age_ms, number_of, shoot
-from test_cameras import HEIGHT, PICTURE_BYTES, WIDTH, CameraTest, is_narrow
+from test_cameras import HEIGHT, PICTURE_BYTES, UNMARKED, WIDTH, CameraTest, is_narrow
 from test_players import ROOT, is_lost
 
 
@@ -144,7 +144,7 @@ class PlayerFaults(CameraTest):
         self.player.send_signal(signal.SIGCONT)
         self.await_roads(30)
         whole = [each for each in self.roads[before:] if not is_narrow(each[0])]
-        ages = [age_ms(number_of(picture[8 * WIDTH:]), at) for picture, at in whole]
+        ages = [age_ms(number_of(picture[UNMARKED:]), at) for picture, at in whole]
         # The stall may have caught a picture inside the sink.
         self.assertLessEqual(sum(age > 400 for age in ages), 2, ages)
 

@@ -12,7 +12,7 @@ from typing import IO
 
 from fleet import free_port, until
 from scripted_camera import Camera, age_ms, number_of, shoot
-from test_cameras import HEIGHT, PICTURE_BYTES, RAW, WIDTH, CameraTest, is_narrow
+from test_cameras import HEIGHT, PICTURE_BYTES, RAW, UNMARKED, WIDTH, CameraTest, is_narrow
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -54,7 +54,7 @@ class Players(CameraTest):
 
             def ages() -> list[float]:
                 roads = [each for each in seen[before:] if not is_lost(each[0]) and not is_narrow(each[0])]
-                return [age_ms(number_of(picture[8 * WIDTH:]), at, 10) for picture, at in roads[3:]]
+                return [age_ms(number_of(picture[UNMARKED:]), at, 10) for picture, at in roads[3:]]
 
             until("the road is shown", lambda: len(ages()) >= 10)
             self.assertLess(statistics.median(ages()), 50)
@@ -114,7 +114,7 @@ class Readers(CameraTest):
         while len(ages) < 5:
             time.sleep(0.5)
             if not is_lost(picture := self.read(pipe)[6:]) and not is_narrow(picture):
-                ages.append(age_ms(number_of(picture[8 * WIDTH:]), time.monotonic()))
+                ages.append(age_ms(number_of(picture[UNMARKED:]), time.monotonic()))
         self.assertLess(statistics.median(ages), 55)
 
         while (begun := self.read(pipe, 1000))[6:] == begun[6:7] * 994:  # the lost view is plain at its top

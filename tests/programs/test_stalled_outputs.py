@@ -8,7 +8,7 @@ import time
 
 from fleet import until
 from scripted_camera import Camera, age_ms, number_of, shoot
-from test_cameras import RAW, WIDTH, CameraTest
+from test_cameras import RAW, UNMARKED, CameraTest
 
 STALLS = 20
 
@@ -27,7 +27,7 @@ class StalledOutputs(CameraTest):
             screen.await_more(3)
             (self.folder / "stall").touch()
             until("it has stalled", lambda: not (self.folder / "stall").exists())
-        self.assertGreaterEqual(max(age_ms(number_of(each[8 * WIDTH:]), at) for each, at in screen.seen), 100)
+        self.assertGreaterEqual(max(age_ms(number_of(each[UNMARKED:]), at) for each, at in screen.seen), 100)
 
     def test_limit_a_player_that_does_not_ask_the_time_gets_it_late(self) -> None:
         player = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))

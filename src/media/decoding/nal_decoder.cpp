@@ -9,6 +9,10 @@ namespace {
 
 // Decoders keep what they are given until a picture ends. This is a byte for each pixel of the largest.
 constexpr size_t kUnfinishedBytesMax = kCodedPixelsMax;
+// libde265's SAO filter looks a block's slice up by its colour's coordinates, which are half the true ones.
+constexpr std::string_view kSlicesWithSao =
+    "H.265 with several slices and SAO would be decoded with wrong colours: set the camera to one slice a "
+    "picture, turn SAO off, or use H.264";
 
 }  // namespace
 
@@ -85,6 +89,10 @@ Result<> NalDecoder::push_slice(ByteView unit, bool marked, const CaptureOf& cap
   const Result<SliceKind> kind = kind_of(unit);
   if (!kind) return broken(kind.error());
   if (kind->needless) return fail("{}", kNoBFrames);
+  if (!kind->first && form_.sao) {
+    refused_ = true;
+    return give_up(kSlicesWithSao);
+  }
   Result<> outcome;
   bool opens = false;
   uint32_t skipped = 0;
@@ -116,6 +124,7 @@ Result<> NalDecoder::begin_picture(const SliceKind& kind) {
   const bool opening = kind.key || !recovery_point.empty();
   const bool admitted = opening && sets_.admit_key_frame(kind.pps);
   if (!decoder_) {
+    if (!admitted && refused_) return fail("{}", kSlicesWithSao);
     if (!admitted) return fail("{}", opening ? kSetsLost : "waiting for a key frame");
     if (Result<> started = start_decoder(kind, recovery_point); !started) return started;
     recovering_ = kind.key ? 0 : *h264::parse_recovery_point(recovery_point);
@@ -153,6 +162,7 @@ Result<> NalDecoder::start_decoder(const SliceKind& kind, ByteView recovery_poin
   const std::optional<StreamForm> form = h265 ? h265::parse_form(sps_) : h264::parse_form(sps_);
   if (!form) return fail("its SPS is malformed");
   form_ = *form;
+  refused_ = false;
   const auto make = [&]() -> Result<std::unique_ptr<SliceDecoder>> {
     if (h265) return make_h265_decoder(form->signal, most_);
     if (key && h264::suits_openh264(*form)) return make_openh264_decoder(form->signal, most_);

@@ -58,6 +58,7 @@ class NalDecoder {
   std::set<uint32_t> sets_told_;  // to it, by the id of the PPS
   bool began_at_key_ = false;
   StreamForm form_;
+  bool refused_ = false;  // for its slices, since the last key frame
   h264::FrameChain chain_;
   bool inside_picture_ = false;
   size_t unfinished_bytes_ = 0;  // since the last whole picture

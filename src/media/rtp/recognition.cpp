@@ -71,6 +71,26 @@ std::optional<CameraCodec> recognise_codec(ByteView datagram) {
   return std::nullopt;
 }
 
+std::string_view name_other_codec(const RtpPacket& packet) {
+  constexpr uint8_t kFirstFixed = 31;  // RFC 3551
+  constexpr std::array kFixed{"H.261", "MPEG-1 or MPEG-2", "MPEG-TS", "H.263"};
+  if (const size_t fixed = packet.payload_type - kFirstFixed; fixed < kFixed.size()) return kFixed[fixed];
+  const ByteView bytes = packet.payload;
+  if (packet.payload_type < kFreePayloadTypeMin || bytes.size() < 10) return "";
+  // Payload headers vary in length, so the codec's own mark is sought just behind them.
+  const auto has = [&](std::array<uint8_t, 3> mark, size_t within) {
+    return !std::ranges::search(bytes.first(std::min(within, bytes.size())), mark).empty();
+  };
+  if ((bytes[0] & 0x17) == 0x10 && has({0x9d, 0x01, 0x2a}, 12)) return "VP8";
+  if ((bytes[0] & 0x48) == 0x08 && has({0x49, 0x83, 0x42}, 32)) return "VP9";
+  const uint8_t first_unit = bytes[bytes[0] >> 4 == 1 || bytes[0] >> 4 == 5 ? 1 : 2];
+  if ((bytes[0] & 0x8f) == 0x08 && bytes[1] != 0 && bytes[1] < 0x40 && (first_unit & 0xfd) == 0x08)
+    return "AV1";
+  if (bytes[0] == 0x04 && bytes[1] == 0 && bytes[2] >> 2 == 0x20) return "H.263";
+  if (bytes[0] == 0x47 && bytes.size() % 188 == 0) return "MPEG-TS";
+  return has({0, 0, 1}, 3) && bytes[3] >> 4 == 0xb ? "MPEG-4 without its SDP" : "";
+}
+
 bool begins_key_frame(CameraCodec codec, ByteView payload) {
   if (payload.size() < 5) return false;
   if (codec == CameraCodec::kH264) return begins_h264_key(payload);

@@ -23,6 +23,9 @@ void RtpSequence::on_datagram(ByteView datagram, Instant arrived) {
   if (!packet)
     return reader_.on_ignored(fmt::format("ignored a datagram of {} bytes that is not RTP", datagram.size()));
   tick(arrived);
+  if (is_other_codec(*packet, arrived))
+    return reader_.on_ignored(
+        fmt::format("the video is {}: set the camera to H.264, H.265 or MJPEG", other_->name));
   if (packet->ssrc != ssrc_ || packet->payload_type != payload_type_) {
     if (is_renamed(*packet))
       ssrc_ = packet->ssrc;
@@ -40,6 +43,16 @@ void RtpSequence::on_rtcp(ByteView datagram, Instant arrived) {
   if (!report || (ssrc_ && report->ssrc != ssrc_)) return;
   report_ = report;
   if (ssrc_) reader_.on_report(*report);
+}
+
+// Only key frames show it, so it is remembered. Video that is being read is never put to the test.
+bool RtpSequence::is_other_codec(const RtpPacket& packet, Instant arrived) {
+  if ((confirmed_ && arrived - heard_ <= kCaptureGapMax) || codec_ == CameraCodec::kMpeg4) return false;
+  if (const std::string_view name = name_other_codec(packet); !name.empty())
+    other_ = {packet.ssrc, packet.payload_type, name};
+  else if (begins_key_frame(codec_, packet.payload))
+    other_.reset();
+  return other_ && other_->ssrc == packet.ssrc && other_->payload_type == packet.payload_type;
 }
 
 // A new SSRC that carries on the numbering is the same stream, unless it was heard beside the old one.

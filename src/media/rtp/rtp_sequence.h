@@ -48,12 +48,19 @@ class RtpSequence {
   std::optional<Reception> reception() const;
 
  private:
+  struct OtherCodec {
+    uint32_t ssrc;
+    uint8_t payload_type;
+    std::string_view name;
+  };
+
   struct Held {
     Bytes datagram;
     Instant arrived;
   };
 
   void on_rtcp(ByteView datagram, Instant arrived);
+  bool is_other_codec(const RtpPacket& packet, Instant arrived);
   bool is_renamed(const RtpPacket& packet) const;
   bool takes_over(const RtpPacket& packet, Instant arrived) const;
   void adopt(const RtpPacket& packet, Instant arrived);
@@ -69,6 +76,7 @@ class RtpSequence {
 
   std::optional<uint32_t> ssrc_;
   uint8_t payload_type_ = 0;
+  std::optional<OtherCodec> other_;
   bool confirmed_ = false;
   Instant heard_ = kLongAgo;
   uint32_t timestamp_ = 0;  // that was heard then

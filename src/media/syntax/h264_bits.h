@@ -16,11 +16,6 @@ class BitReader {
  public:
   explicit BitReader(ByteView unit);
 
-  // Takes the same unit again, now that more of it has come. What was read must not have come within
-  // kLookAheadBits of the old end.
-  void extend(ByteView unit);
-  static constexpr size_t kLookAheadBits = 128;
-
   static constexpr int kPeekBits = 56;
 
   // At least the next kPeekBits, from the top.
@@ -36,8 +31,6 @@ class BitReader {
     loaded_ += (63 - held_) / 8;
     held_ |= kPeekBits;
   }
-
-  void align() { skip(static_cast<int>(held_ % 8)); }
 
   uint32_t get(int count) {  // from 1 to 32
     const uint64_t bits = peek();
@@ -65,13 +58,10 @@ class BitReader {
   void reject() { loaded_ = size_ + 2 * sizeof window_; }
   bool ok() const { return position() <= 8 * size_; }
 
-  // Whether the bit that ends every unit is still ahead, or is the very next.
-  bool has_more(size_t than = 0) const { return position() + than < stop_; }
-  bool finished() const { return position() == stop_; }
+  bool has_more() const { return position() < stop_; }  // before the bit that ends every unit
 
  private:
-  Bytes bytes_;       // and then a word of zeros
-  size_t taken_ = 1;  // bytes of the unit, its header and escapes included
+  Bytes bytes_;  // and then a word of zeros
   size_t size_ = 0;
   size_t stop_ = 0;
   size_t loaded_ = 0;  // bytes, into the window

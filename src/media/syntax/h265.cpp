@@ -101,7 +101,8 @@ std::optional<StreamForm> parse_form(ByteView sps) {
   in.skip_golombs(3 * (in.get_flag() ? sub_layers + 1 : 1));  // buffering
   in.skip_golombs(6);                                         // block sizes
   if (in.get_flag() && in.get_flag()) skip_scaling_lists(in);
-  in.skip(2);
+  in.skip(1);
+  form.sao = in.get_flag();
   if (in.get_flag()) {  // raw samples
     in.skip(8);
     in.skip_golombs(2);

@@ -27,6 +27,7 @@ struct StreamForm {
   bool plain = false;          // progressive 8-bit 4:2:0, and not lossless
   uint32_t count_modulus = 0;  // of the count in slice headers by which a missing frame shows
   VideoSignal signal;
+  bool sao = false;  // H.265's filter of that name may be used
 };
 
 inline constexpr uint64_t kCodedPixelsMax = 4096 * 4096ULL;

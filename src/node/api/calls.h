@@ -2,11 +2,13 @@
 // from the car service.
 #pragma once
 
+#include "node/api/sensor_counts.h"
 #include "node/car/car_service.h"
 #include "sidelink/sidelink.h"
 
 struct SidelinkVehicle {
   sidelink::node::CarService::Handle service;
+  sidelink::api::SensorCounts counts;
 };
 
 namespace sidelink::api {

@@ -78,6 +78,13 @@ bool sidelink_start_streaming(SidelinkVehicle* vehicle) {
   return attempt({vehicle}, [&] { return vehicle->service->start_streaming(); });
 }
 
+bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uint32_t count, int bits) {
+  return attempt({vehicle}, [&]() -> Result<> {
+    if (bits < 8 || bits > 32) return fail("a sensor's count has 8 to 32 bits, not {}", bits);
+    return capture_of(capture_ns).map([&](Instant) { vehicle->counts.add(count, bits, capture_ns); });
+  });
+}
+
 bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, int64_t capture_ns) {
   return sidelink_send_rows(vehicle, image, capture_ns, nullptr, nullptr);
 }
@@ -88,7 +95,7 @@ bool sidelink_send_rows(SidelinkVehicle* vehicle, const SidelinkImage* image, in
     const auto waiter = await_rows ? std::bind_front(await_rows, user) : std::function<int(int)>();
     return picture_of(*image).and_then([&](const media::Picture& picture) {
       return capture_of(capture_ns).and_then([&](Instant capture) {
-        return vehicle->service->send_picture(picture, capture, waiter);
+        return vehicle->service->send_picture(picture, capture, vehicle->counts.of(capture_ns), waiter);
       });
     });
   });
@@ -97,6 +104,7 @@ bool sidelink_send_rows(SidelinkVehicle* vehicle, const SidelinkImage* image, in
 bool sidelink_stop_streaming(SidelinkVehicle* vehicle) {
   return attempt({vehicle}, [&] {
     vehicle->service->stop_streaming();
+    vehicle->counts.begin_again();
     return Result<>();
   });
 }
@@ -120,7 +128,7 @@ bool sidelink_advise(SidelinkVehicle* vehicle, int64_t capture_ns, SidelinkAdvic
   return attempt({vehicle, advice}, [&] {
     return capture_of(capture_ns).and_then([&](Instant capture) {
       return vehicle->service->use_encoded([&](node::EncodedFeed& feed) {
-        const node::Advice given = feed.advise(capture);
+        const node::Advice given = feed.advise(capture, vehicle->counts.of(capture_ns));
         *advice = {given.watched, given.key_wanted, given.safe, given.bytes, given.small};
         return Result<>();
       });

@@ -115,6 +115,10 @@ void Vehicle::set_location(const Location& location, double metres_per_second, C
 void Vehicle::start_streaming() { check(sidelink_start_streaming(handle())); }
 void Vehicle::stop_streaming() { check(sidelink_stop_streaming(handle())); }
 
+void Vehicle::set_sensor_count(Clock::time_point capture, uint32_t count, int bits) {
+  check(sidelink_set_sensor_count(handle(), nanoseconds_of(capture), count, bits));
+}
+
 void Vehicle::send_image(const Image& image, Clock::time_point capture) {
   const SidelinkImage plain = plain_image(image);
   check(sidelink_send_image(handle(), &plain, nanoseconds_of(capture)));

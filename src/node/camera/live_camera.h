@@ -7,6 +7,7 @@
 #include <string>
 
 #include "media/decoding/slice_decoder.h"
+#include "media/picture/liveness.h"
 #include "media/rtp/capture_clock.h"
 #include "media/sources/picture_source.h"
 #include "node/io/port.h"
@@ -20,16 +21,28 @@ struct CameraMemory {
   Instant login_at = kLongAgo;               // before this, the camera is not asked again
 };
 
+// What the car's maker says of a local camera's sensor.
+struct SensorSettings {
+  // Fresh noise then counts as evidence of life, so a dark or still scene is live. It is off because an
+  // analogue link or a decoder makes fresh noise over a frozen picture. Turn it on if only digital wires lie
+  // between the sensor and us. See journal/liveness.md.
+  bool direct = false;
+  std::vector<size_t>
+      count_bytes;  // where in a V4L2 buffer the sensor writes its count, the highest byte first
+};
+
 struct CameraSettings {
   media::PictureFormat format;  // pictures are shrunk to fit its size
   media::CaptureTiming timing;
   std::stop_token stop;  // ends any wait
   std::shared_ptr<CameraMemory> memory = std::make_shared<CameraMemory>();
+  SensorSettings sensor;
 };
 
 struct Reading {
   std::optional<media::TimedPicture> picture;
   std::string problem;  // why pictures were withheld, if some were
+  media::Provenance from;
 };
 
 class LiveCamera {
@@ -44,9 +57,6 @@ class LiveCamera {
   // silence of kSilenceMax, the camera must be opened again.
   virtual Result<Reading> read() = 0;
 
-  // Whether its pictures were compressed on their way to us. Such a camera may repeat a picture exactly when
-  // nothing moves, whereas the noise of a working sensor makes every uncompressed picture differ.
-  virtual bool compresses() const = 0;
   virtual PortCounters counters() const { return {}; }
 };
 

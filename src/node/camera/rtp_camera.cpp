@@ -41,6 +41,7 @@ RtpCamera::RtpCamera(std::shared_ptr<RtpTransport> transport, const media::Video
                      const CameraSettings& settings)
     : transport_(std::move(transport)),
       memory_(settings.memory),
+      from_{.compressed = true, .dated = settings.timing.require_reports},
       decoder_(video, settings.timing, settings.format.size, static_cast<uint32_t>(SystemEntropy().next())),
       heard_(system_now() + kStartAllowance),
       report_at_(system_now() + kReportEvery) {
@@ -65,6 +66,7 @@ Result<Reading> RtpCamera::read() {
     for (const Arrival& arrival : batch->arrivals) {
       decoder_.on_datagram(arrival.bytes, arrival.at);
       if (!media::is_rtcp(arrival.bytes)) heard_ = now;
+      from_.bytes += arrival.bytes.size();
     }
     if (const Duration spent = system_now() - now; spent < kHung) decoding_ += spent;
     if (!batch->drained && now < until) continue;
@@ -76,7 +78,8 @@ Result<Reading> RtpCamera::read() {
       transport_->send_rtcp(decoder_.receiver_report(now));
     }
     if (const std::optional<Bytes> request = decoder_.take_key_request(now)) transport_->send_rtcp(*request);
-    Reading reading{decoder_.take_picture(), decoder_.take_problem()};
+    Reading reading{decoder_.take_picture(), decoder_.take_problem(), from_};
+    if (reading.picture) from_.bytes = 0;
     // Frames that wait for the decoder look like those of a camera that is behind.
     if (is_overworked() && !reading.problem.empty())
       reading.problem =

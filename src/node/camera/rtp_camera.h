@@ -44,13 +44,13 @@ class RtpCamera final : public LiveCamera {
 
   Result<Reading> read() override;
   PortCounters counters() const override { return transport_->counters(); }
-  bool compresses() const override { return true; }
 
  private:
   bool is_overworked();
 
   std::shared_ptr<RtpTransport> transport_;
   std::shared_ptr<CameraMemory> memory_;
+  media::Provenance from_;  // of the next picture
   media::RtpDecoder decoder_;
   Instant heard_;
   Instant report_at_;

@@ -5,6 +5,7 @@
 
 #include "media/decoding/jpeg_decoder.h"
 #include "media/decoding/nal_decoder.h"
+#include "media/picture/sensor_counter.h"
 #include "media/syntax/h264.h"
 #include "node/camera/v4l2_device.h"
 #include "node/io/busy.h"
@@ -31,11 +32,13 @@ class V4l2Camera final : public LiveCamera {
     if (format == V4L2_PIX_FMT_HEVC) nal_.emplace(media::CameraCodec::kH265, settings.format.size);
   }
 
-  bool compresses() const override { return nal_ || is_jpeg(); }
-
   Result<Reading> read() override {
     const Busy busy("reading the camera");
-    Reading reading;
+    Reading reading{.from = {.compressed = nal_ || is_jpeg(), .direct = settings_.sensor.direct}};
+    // A sensor that has been reset counts from zero.
+    if (system_now() - uncounted_since_ > kSilenceMax)
+      return fail("the camera has frozen: its sensor's count has not risen for {} s",
+                  to_seconds(kSilenceMax));
     if (!await_buffer()) return silence();
     for (int skipped = 0;; ++skipped) {
       const Instant asked = system_now();
@@ -44,6 +47,7 @@ class V4l2Camera final : public LiveCamera {
       if (!*next) return silence();
       const V4l2Buffer& buffer = **next;
       heard_ = system_now();
+      reading.from.bytes += buffer.memory[0].bytes.size();
       stamped_ = buffer.stamp.has_value();
       // A driver that made us wait for its sensor has nothing newer, whatever poll says. One slow call shows
       // nothing, since we may have been stalled inside it.
@@ -57,7 +61,11 @@ class V4l2Camera final : public LiveCamera {
           queued_up && skipped < kSkippedMax && wait_for(device_->descriptor(), POLLIN, heard_);
       if (!superseded) empty_at_ = heard_;
       if (nal_ || !superseded) {
-        const Result<std::optional<media::TimedPicture>> picture = convert(buffer, stamp);
+        const Result<std::optional<media::TimedPicture>> picture =
+            read_count(buffer, stamp).and_then([&](media::Count count) {
+              reading.from.count = count;
+              return convert(buffer, stamp);
+            });
         reading.picture = picture.value_or(std::nullopt);
         if (!picture) reading.problem = picture.error().message;
       }
@@ -88,6 +96,23 @@ class V4l2Camera final : public LiveCamera {
   Result<Reading> silence() const {
     if (system_now() - heard_ < kSilenceMax) return Reading{};
     return fail("the driver has given no picture for {} s", to_seconds(kSilenceMax));
+  }
+
+  Result<media::Count> read_count(const V4l2Buffer& buffer, Instant stamp) {
+    const std::vector<size_t>& places = settings_.sensor.count_bytes;
+    if (places.empty() || buffer.damaged) return media::Count::kNone;
+    if (nal_ || is_jpeg())
+      return fail("sensor_count_bytes needs uncompressed pictures, and this mode compresses");
+    const ByteView bytes = buffer.memory[0].bytes;
+    uint32_t count = 0;
+    for (const size_t at : places) {
+      if (at >= bytes.size())
+        return fail("sensor_count_bytes names byte {}, and a buffer has only {}", at, bytes.size());
+      count = count << 8 | bytes[at];
+    }
+    const media::Count verdict = counter_.judge(count, 8 * static_cast<int>(places.size()), stamp);
+    uncounted_since_ = verdict == media::Count::kOld ? std::min(uncounted_since_, heard_) : kNever;
+    return verdict;
   }
 
   Result<std::optional<media::TimedPicture>> convert(const V4l2Buffer& buffer, Instant stamp) {
@@ -125,6 +150,8 @@ class V4l2Camera final : public LiveCamera {
   media::PictureFitter fitter_;
   media::JpegDecoder jpeg_;
   std::optional<media::NalDecoder> nal_;  // it must be given every frame
+  media::SensorCounter counter_;
+  Instant uncounted_since_ = kNever;
   Bytes scratch_;
   uint32_t sequence_ = 0;
   media::FrameSpacing spacing_;

@@ -359,13 +359,14 @@ Result<> CarService::start_streaming(Duration patience) {
   return feeds_->start_configured(patience);
 }
 
-Result<> CarService::send_picture(const media::Picture& picture, Instant capture,
+Result<> CarService::send_picture(const media::Picture& picture, Instant capture, media::Count count,
                                   const media::RowWaiter& await_rows) {
   const auto open = [this] { return PictureFeed::open(network_.loop(), *process_, config_.video.encoder); };
   return feeds_->use_own(open, [&](Feed* feed) -> Result<> {
     auto* pictures = dynamic_cast<PictureFeed*>(feed);
     if (pictures == nullptr) return fail("another source is streaming; stop that first");
-    return pictures->send(picture, capture, await_rows);
+    return pictures->send(picture, capture, {.direct = config_.video.sensor.direct, .count = count},
+                          await_rows);
   });
 }
 

@@ -80,7 +80,7 @@ class CarService {
   // A source that has neither opened nor failed within `patience` is tried for as long as it is wanted.
   static constexpr Duration kOpeningPatience = 10s;
   Result<> start_streaming(Duration patience = kOpeningPatience);
-  Result<> send_picture(const media::Picture& picture, Instant capture,
+  Result<> send_picture(const media::Picture& picture, Instant capture, media::Count count,
                         const std::function<int(int)>& await_rows);
   Result<> start_encoded(const OwnEncoder& encoder);
   Result<> use_encoded(const std::function<Result<>(EncodedFeed&)>& use);

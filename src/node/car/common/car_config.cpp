@@ -12,8 +12,6 @@ namespace {
 constexpr int kLinkScope = 2;  // of an IPv6 multicast address
 constexpr uint16_t kHttpPort = 9741;
 constexpr std::string_view kGroup = "[ff02::5344]:7401";
-// For a camera on this computer whose delay is not declared. See journal/car-computer.md.
-constexpr double kCaptureDelayMs = 20;
 
 void read_direct(const TomlTable& table, CarConfig& config) {
   config.direct.interface = table.text("interface", "");
@@ -80,18 +78,30 @@ std::optional<Address> read_camera_host(const TomlTable& table) {
   return host.value_or(Address{});
 }
 
+SensorSettings read_sensor(const TomlTable& table) {
+  SensorSettings sensor{.direct = table.boolean("direct_sensor", false)};
+  if (!table.has("sensor_count_bytes")) return sensor;
+  const std::vector<double> places = table.numbers("sensor_count_bytes", 0, 1e8);
+  for (const double place : places) sensor.count_bytes.push_back(static_cast<size_t>(place));
+  if (places.empty() || places.size() > sizeof(uint32_t) || !std::ranges::equal(places, sensor.count_bytes))
+    table.reject("sensor_count_bytes",
+                 "needs one to four offsets into a buffer, that of the highest byte first");
+  return sensor;
+}
+
 VideoConfig read_video(const TomlTable& table) {
-  VideoConfig video{.source = table.text("source", ""),
-                    .interface = table.text("interface", ""),
-                    .rtp = optional_address(table, "rtp"),
-                    .rtp_from = read_camera_host(table),
-                    .sdp = table.path("sdp", ""),
-                    .rtcp = optional_address(table, "rtcp"),
-                    .reencode = table.boolean("reencode", true),
-                    .timing = {from_ms(table.number("capture_delay_ms", kCaptureDelayMs, 0, 40)),
-                               table.boolean("require_reports", true)},
-                    .autostart = table.boolean("autostart", false),
-                    .table = table};
+  VideoConfig video{
+      .source = table.text("source", ""),
+      .interface = table.text("interface", ""),
+      .rtp = optional_address(table, "rtp"),
+      .rtp_from = read_camera_host(table),
+      .sdp = table.path("sdp", ""),
+      .rtcp = optional_address(table, "rtcp"),
+      .reencode = table.boolean("reencode", true),
+      .timing = {from_ms(table.number("capture_delay_ms", 0, 0, 40)), table.boolean("require_reports", true)},
+      .sensor = read_sensor(table),
+      .autostart = table.boolean("autostart", false),
+      .table = table};
   if (video.source != "road" && video.source != kGeneratedSource &&
       video.source.find("://") == std::string::npos)
     video.source = table.path("source", "");
@@ -104,11 +114,13 @@ VideoConfig read_video(const TomlTable& table) {
     table.reject("rtp", "an IPv6 multicast group must be wider than one link, as those in ff15::/16 are");
   for (const char* key : {"rtp_from", "sdp", "rtcp", "reencode"})
     if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
-  const bool remote = video.rtp ? !is_loopback(*video.rtp) : video.source.find("://") != std::string::npos;
-  if (remote && !table.has("capture_delay_ms"))
-    table.reject(
-        video.rtp ? "rtp" : "source",
-        "a network camera needs capture_delay_ms: the measured time from its sensor to its first packet");
+  if ((video.rtp || is_live_camera(video.source)) && !table.has("capture_delay_ms"))
+    table.reject(video.rtp ? "rtp" : "source",
+                 "a camera needs capture_delay_ms: the measured time from its sensor to its driver's "
+                 "timestamp, or to its first packet");
+  for (const char* key : {"direct_sensor", "sensor_count_bytes"})
+    if ((video.rtp || video.source.find("://") != std::string::npos) && table.has(key))
+      table.reject(key, "is not for a network camera");
   if (video.autostart && !video.rtp && video.source.empty()) table.reject("autostart", "needs source or rtp");
 
   if (table.has("horizon")) {

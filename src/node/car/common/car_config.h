@@ -4,7 +4,7 @@
 #include "car/common/config.h"
 #include "media/codec/layout.h"
 #include "media/codec/settings.h"
-#include "media/rtp/capture_clock.h"
+#include "node/camera/live_camera.h"
 #include "node/io/cellular_fence.h"
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"
@@ -23,6 +23,7 @@ struct VideoConfig {
   // other. See journal/h264-cameras.md.
   bool reencode = true;
   media::CaptureTiming timing;  // of a live source
+  SensorSettings sensor;
   media::EncoderSettings encoder;
   double outside_floor_share =
       0.25;  // for a camera's or a car's own encoder, which we cannot hold to a floor

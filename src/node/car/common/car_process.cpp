@@ -112,7 +112,6 @@ Instant CarProcess::cycle() {
     for (ReceivedPiece& piece : pieces_) on_piece_(std::move(piece));
   frames_.clear();
   pieces_.clear();
-  if (on_key_wanted_ && key_wanted()) on_key_wanted_();
   links_.cellular.look_at_network();
   follow_modem();
 

@@ -50,8 +50,6 @@ class CarProcess {
   // The handler takes each piece that comes before its frame is whole, so that decoding can begin.
   void on_piece(std::function<void(ReceivedPiece)> handler) { on_piece_ = std::move(handler); }
 
-  // The handler is called after each turn of the loop in which a receiver needs a key frame. It may be empty.
-  void on_key_wanted(std::function<void()> handler) { on_key_wanted_ = std::move(handler); }
   bool key_wanted() const { return core_.key_wanted(now_); }
 
   bool radio_too_slow() const { return links_.direct_too_slow(); }
@@ -80,7 +78,6 @@ class CarProcess {
   std::shared_ptr<const wire::City> city_;
   FrameHandler on_frame_;
   std::function<void(ReceivedPiece)> on_piece_;
-  std::function<void()> on_key_wanted_;
   Instant now_;
   Instant shared_time_due_;
   Duration suspended_ = clock_.suspended();

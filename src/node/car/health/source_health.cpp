@@ -60,10 +60,12 @@ void SourceHealth::note_key_wanted(bool wanted, Instant now) {
 
 Diagnosis SourceHealth::diagnose(Instant now) {
   Diagnosis diagnosis = diagnose_source(now);
-  if (now - repeats_at_ > kCaptureGapMax) return diagnosis;
-  // This one is drawn on the receivers' pictures, so it goes before any other.
-  return {SenderTrouble::kRepeatedPictures,
-          "the camera repeats one picture: it has frozen, or it compresses a scene in which nothing moves"};
+  // Each frame bears the mark itself, so any other trouble goes first.
+  if (!diagnosis.text.empty() || now - repeats_at_ > kCaptureGapMax) return diagnosis;
+  return {
+      SenderTrouble::kRepeatedPictures,
+      "the camera repeats one picture or several, so they are marked as unverified: it has frozen, or too "
+      "little moves in its view"};
 }
 
 Diagnosis SourceHealth::diagnose_source(Instant now) {

@@ -40,7 +40,7 @@ class SourceHealth {
   // A frame or a piece of one. `encoding` is the time since its encoding began, or zero if it is passed
   // through.
   void note_frame(const SourceFrame& frame, Duration encoding, Instant now);
-  void note_repeats(Instant now) { repeats_at_ = now; }  // a still picture has been sent
+  void note_repeats(Instant now) { repeats_at_ = now; }  // a picture showed nothing new
   // Call it several times a second for an encoder that is not ours, which may not answer.
   void note_key_wanted(bool wanted, Instant now);
 

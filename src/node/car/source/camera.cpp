@@ -82,6 +82,9 @@ Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const
   const std::shared_ptr<PictureStream> stream = std::move(*opened);
   if (!is_live_camera(config.source)) return start_clip(feed, config.source, stream, opening.stop);
   if (Result<> sound = check_live_camera(config.source); !sound) return sound;
+  // A link to a device may have led nowhere when the config was read.
+  if (config.table && !config.table->has("capture_delay_ms"))
+    return fail("{} is a camera, which needs capture_delay_ms", config.source);
   LiveStep step(feed, config.source, stream, opening);
   if (Result<> reached = opening.must_reach ? step.open() : Result<>(); !reached) return reached;
   feed.start(std::move(step));

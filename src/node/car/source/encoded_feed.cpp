@@ -1,5 +1,7 @@
 #include "node/car/source/encoded_feed.h"
 
+#include <spdlog/spdlog.h>
+
 #include "media/sources/key_requests.h"
 
 namespace sidelink::node {
@@ -23,12 +25,17 @@ Result<std::unique_ptr<Feed>> EncodedFeed::open(EventLoop& loop, CarProcess& car
   return std::unique_ptr<Feed>(new EncodedFeed(loop, car, source, settings));
 }
 
-Advice EncodedFeed::advise(Instant capture) {
+Advice EncodedFeed::advise(Instant capture, media::Count count) {
   begun_.reset();
   declared_.reset();
   cause_ = Narrowing::kNone;
   advised_for_ = capture;
-  const std::optional<ReferenceState> state = stream_.references_if_watched(capture);
+  count_ = count;
+  if (count == media::Count::kNone && !std::exchange(warned_, true))
+    spdlog::warn("streaming: frames are marked as unverified unless sidelink_set_sensor_count() is called");
+  const bool withheld = count == media::Count::kOld && !stream_.admit(media::Life::kDead);
+  const std::optional<ReferenceState> state =
+      withheld ? std::nullopt : stream_.references_if_watched(capture);
   Advice& advice = advice_.emplace(Advice{.watched = state.has_value(), .bytes = usual_bytes_});
   // After such a gap a new stream begins, whose receivers hold nothing.
   if (!state || capture - capture_last_ > kCaptureGapMax) return advice;
@@ -79,6 +86,7 @@ Result<> EncodedFeed::check_start(Instant capture, uint32_t reference_distance) 
 
 Result<> EncodedFeed::send(ByteView bytes, Instant capture, uint32_t reference_distance, bool more) {
   if (!advice_) return fail("ask for advice before each frame");
+  if (count_ == media::Count::kOld) return fail("the sensor's count shows that this picture is an old one");
   Begun frame = begun_.value_or(Begun{capture, reference_distance});
   frame.bytes += bytes.size();
   if (frame.bytes == 0 || frame.bytes > kFrameBytesMax)
@@ -103,6 +111,7 @@ Result<> EncodedFeed::send(ByteView bytes, Instant capture, uint32_t reference_d
       .bytes = {bytes.begin(), bytes.end()},
       .more = more,
       .coverage = declared_.value_or(Coverage{})};
+  piece.coverage.still = count_ == media::Count::kNone;
   begun_ = frame;
   if (!more) advice_.reset();
   return stream_.send(std::move(piece));

@@ -28,7 +28,8 @@ class EncodedFeed final : public Feed {
   static Result<std::unique_ptr<Feed>> open(EventLoop& loop, CarProcess& car, const OwnEncoder& encoder,
                                             const media::EncoderSettings& settings);
 
-  Advice advise(Instant capture);
+  // We see no pixels, so only the sensor's count is evidence of life. With none, the frame is marked.
+  Advice advise(Instant capture, media::Count count);
   // The sharp part of the picture that was last advised on: the band, if that share is under 1. The pixels
   // are needed only while no horizon has been given.
   Result<Coverage> advise_coverage(media::PictureSize size, const media::Picture* picture, double share_max);
@@ -58,6 +59,8 @@ class EncodedFeed final : public Feed {
   const size_t usual_bytes_;
   uint64_t sent_ = 0;             // frames
   std::optional<Advice> advice_;  // for the next frame, until that is sent
+  media::Count count_ = media::Count::kNone;
+  bool warned_ = false;
   Narrowing cause_ = Narrowing::kNone;
   Narrowing reduced_for_ = Narrowing::kNone;
   Instant advised_for_;            // the capture of the next frame

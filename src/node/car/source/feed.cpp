@@ -25,10 +25,6 @@ void Feed::note_problem(std::string text, SenderTrouble trouble) {
   });
 }
 
-void Feed::note_repeats() {
-  loop_.post([state = state_] { state->health.note_repeats(system_now()); });
-}
-
 void Feed::warn_of_floor(std::string text) {
   spdlog::warn("streaming: {}", text);
   loop_.post([state = state_, text = std::move(text)] { state->floor_warning = text; });
@@ -106,8 +102,22 @@ void StreamHandle::withhold(Diagnosis cause) {
   });
 }
 
-bool StreamHandle::proves_frozen(FreezeJudge& judge) {
-  return ask_at_once(loop_, [&] { return judge.frozen(car_.core().pose(), car_.now()); });
+bool StreamHandle::admit(media::Life life) {
+  if (life == media::Life::kLive) {
+    freeze_judge_.note_movement();
+    return true;
+  }
+  const bool dead = life == media::Life::kDead;
+  const auto stands = [&] {
+    if (life != media::Life::kUnknown) state_.health.note_repeats(system_now());
+    return !freeze_judge_.frozen(car_.core().pose(), car_.now());
+  };
+  if (!dead && ask_at_once(loop_, stands)) return true;
+  withhold({SenderTrouble::kFrozenCamera,
+            dead ? "the camera has frozen, and is withheld: it gives pictures that it gave before"
+                 : "the camera has frozen, or its view is too dark or its bit rate too low to show "
+                   "otherwise, and is withheld: the car moves, and its picture shows nothing new"});
+  return false;
 }
 
 Result<> StreamHandle::send_on_loop(const SourceFrame& frame, Duration encoding) {
@@ -128,8 +138,8 @@ Instant StreamHandle::review() {
         "the video is under floor_percent of bitrate_mbps, as in the dark, so it gets no repairs";
   car::Troubles& troubles = car_.troubles();
   troubles.own = diagnosis.trouble;
-  // Nothing hides word of a camera that may have frozen.
-  if (troubles.own == SenderTrouble::kRepeatedPictures || troubles.own == SenderTrouble::kFrozenCamera) {
+  // Nothing hides word of a camera that has frozen.
+  if (troubles.own == SenderTrouble::kFrozenCamera) {
     state_.tell(diagnosis.text, now);
     return now + kReviewEvery;
   }

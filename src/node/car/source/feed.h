@@ -3,6 +3,7 @@
 #pragma once
 
 #include "media/codec/layout.h"
+#include "media/picture/liveness.h"
 #include "node/car/common/car_process.h"
 #include "node/car/health/source_health.h"
 #include "node/car/source/freeze_judge.h"
@@ -33,7 +34,6 @@ class Feed {
   const std::shared_ptr<SourceState>& state() const { return state_; }
 
   void note_problem(std::string text, SenderTrouble trouble = SenderTrouble::kCamera);
-  void note_repeats();  // nothing moves in the pictures that are being sent
   void warn_of_floor(std::string text);
   void set_counters(const PortCounters& counters);  // by whichever thread reads the camera
   std::optional<media::Horizon> horizon() const;    // off the loop's thread
@@ -61,7 +61,9 @@ class StreamHandle {
   Result<> send(Result<SourceFrame> frame);
   // For a picture that must not be shown. Offers go on, and tell the cars behind why.
   void withhold(Diagnosis cause);
-  bool proves_frozen(FreezeJudge& judge);  // whether the car's own movement does, of a still picture
+  // Whether a picture with that verdict may be shown. Without evidence of life, it may only while the car is
+  // not known to move, and must then be marked. If not, this withholds it.
+  bool admit(media::Life life);
 
   Result<> send_on_loop(const SourceFrame& frame, Duration encoding = {});
 
@@ -74,6 +76,7 @@ class StreamHandle {
   Feed& feed_;
   SourceState& state_ = *feed_.state();
   bool chained_;
+  FreezeJudge freeze_judge_;
   Instant encoding_since_ = kNever;
   Instant below_floor_since_ = kNever;
   Result<> objection_;       // the loop's

@@ -1,4 +1,4 @@
-// Whether a camera whose picture stands still has frozen. It has if its car moves. It has no clock.
+// Whether a camera that gives no evidence of life has frozen. It has if its car moves. It has no clock.
 #pragma once
 
 #include "base/pose.h"
@@ -10,7 +10,7 @@ class FreezeJudge {
  public:
   void note_movement() { *this = {}; }  // in the picture
 
-  // For each still picture.
+  // For each picture without evidence.
   bool frozen(const std::optional<Pose>& pose, Instant now) {
     if (!pose || pose->expired(now)) return proved_;
     if (pose->speed < car::kMovingSpeed) moving_since_ = kNever;

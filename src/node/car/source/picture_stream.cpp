@@ -1,5 +1,9 @@
 #include "node/car/source/picture_stream.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <future>
+
 #include "media/codec/frame_budget.h"
 #include "media/picture/raw_picture.h"
 #include "node/io/busy.h"
@@ -41,7 +45,8 @@ void PictureStream::limit_floor(media::PictureSize size) {
 }
 
 Result<> PictureStream::send(const media::Picture& picture, Instant capture,
-                             const media::RowWaiter& await_rows) {
+                             const media::RowWaiter& await_rows,
+                             const std::function<bool(Coverage&)>& finishes) {
   const Busy busy("encoding a picture");
   horizon_memory_.keep(system_now());
   limit_floor(picture.size());
@@ -72,7 +77,7 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
   }
   Result<> sent;
   const Result<media::EncodedFrame> encoded = encoder_->encode(picture, request, [&](SourceFrame piece) {
-    piece.coverage.still = doubtful_;
+    if (!piece.more && finishes && !finishes(piece.coverage)) return;
     if (Result<> outcome = stream_.send(std::move(piece)); !outcome) sent = std::move(outcome);
   });
   if (!encoded) return fail(encoded.error());
@@ -96,55 +101,50 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
   return sent;
 }
 
-// A picture is judged as soon as it is whole. One that comes row by row is on its way by then, unless its
-// camera is under suspicion. It is left unfinished if it fails, and such a frame is never shown.
-Result<> PictureStream::send_live(const media::Picture& picture, Instant capture, bool was_compressed,
-                                  const media::RowWaiter& await_rows) {
-  std::optional<std::string_view> why;
-  const auto frozen = [&] { return why && !why->empty(); };
-  const media::RowWaiter await_live_rows = [&](int wanted) {
+// A picture is judged beside the encoder, as soon as it is whole. Only its frame's last piece waits for the
+// verdict, and a frame that lacks it is never shown. After one has been withheld, the next is judged first,
+// so that a dead camera does not fill the air with such frames.
+Result<> PictureStream::send_live(const media::Picture& picture, Instant capture,
+                                  const media::Provenance& from, const media::RowWaiter& await_rows) {
+  std::shared_future<media::Life> life;  // whichever thread first waits for it works it out
+  const media::RowWaiter await_and_judge = [&](int wanted) {
     const int rows = await_rows ? await_rows(wanted) : wanted;
-    if (rows >= picture.height() && !why) why = why_frozen(picture, capture, was_compressed);
-    return frozen() ? 0 : rows;
+    if (rows < picture.height() || life.valid()) return rows;
+    life = std::async(std::launch::deferred, [&] { return liveness_.judge(picture, capture, from); });
+    judging_.offer([life] { life.wait(); });
+    return rows;
   };
-  if (!await_rows || repeats_.repeating() || stillness_.still()) await_live_rows(picture.height());
-  Result<> sent;
-  if (!frozen()) sent = send(picture, capture, await_rows ? await_live_rows : media::RowWaiter{});
-  if (!why && sent) await_live_rows(picture.height());  // nobody watched
-  if (frozen()) {
-    withhold({SenderTrouble::kFrozenCamera, fmt::format("the camera has frozen, and is withheld: {}", *why)});
-    return {};
-  }
-  if (doubtful_ && !empty_) feed_.note_repeats();
+  // The other thread must have done with the picture, however this ends.
+  const absl::Cleanup join = [&] {
+    if (life.valid()) life.wait();
+  };
+  bool decided = false;
+  const auto admitted = [&] {
+    if (life.valid() && !std::exchange(decided, true)) suspect_ = !stream_.admit(life.get());
+    return decided && !suspect_;
+  };
+  const auto finishes = [&](Coverage& coverage) {
+    if (!admitted()) return false;
+    coverage.still = life.get() != media::Life::kLive || !from.dated;
+    return true;
+  };
+  if (!await_rows || suspect_) await_and_judge(picture.height());
+  if (suspect_ && !admitted()) return {};
+  Result<> sent = send(picture, capture, await_rows ? await_and_judge : media::RowWaiter{}, finishes);
+  if (sent && !life.valid()) await_and_judge(picture.height());  // nobody watched
+  if (!empty_) admitted();
   return sent;
 }
 
-// Empty unless it has.
-std::string_view PictureStream::why_frozen(const media::Picture& picture, Instant capture,
-                                           bool was_compressed) {
-  constexpr std::string_view kRepeats = "it gives pictures that it gave before";
-  stillness_.see(picture, capture);
-  const bool repeats = repeats_.frozen(picture, capture);
-  const bool still = stillness_.still();
-  const bool old = repeats_.old();
-  // Only a sensor's noise tells a still scene from a frozen one. Compression removes it, and adds its own.
-  doubtful_ = was_compressed ? still : old || (still && !stillness_.noisy());
-  if (!still && !old) freeze_judge_.note_movement();
-  if (repeats && !was_compressed) return kRepeats;
-  // A recording that is played on purpose repeats itself too, but not in a car that drives.
-  if (!(still || old || stillness_.went_back()) || !stream_.proves_frozen(freeze_judge_)) return "";
-  return still ? "the car has moved, and its picture has not" : kRepeats;
-}
-
-Result<> PictureFeed::send(const media::Picture& picture, Instant capture,
+Result<> PictureFeed::send(const media::Picture& picture, Instant capture, const media::Provenance& from,
                            const media::RowWaiter& await_rows) {
   const media::PictureSize size = media::fit_size(picture.width(), picture.height(), 1, most_);
-  if (size == picture.size()) return stream_->send_live(picture, capture, false, await_rows);
+  if (size == picture.size()) return stream_->send_live(picture, capture, from, await_rows);
   if (await_rows && await_rows(picture.height()) < picture.height())
     return fail("the picture's last rows did not come");
   if (shrunk_.size() != size) shrunk_ = media::Picture(size);
   media::scale(picture, shrunk_);
-  return stream_->send_live(shrunk_, capture, false);
+  return stream_->send_live(shrunk_, capture, from);
 }
 
 Result<std::unique_ptr<Feed>> PictureFeed::open(EventLoop& loop, CarProcess& car,

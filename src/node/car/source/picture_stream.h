@@ -2,8 +2,8 @@
 #pragma once
 
 #include "media/codec/encoding_pace.h"
+#include "media/codec/side_thread.h"
 #include "media/codec/tile_encoder.h"
-#include "media/picture/still_detector.h"
 #include "node/car/source/feed.h"
 #include "node/car/source/horizon_memory.h"
 
@@ -14,9 +14,10 @@ class PictureStream {
   static Result<std::unique_ptr<PictureStream>> open(EventLoop& loop, CarProcess& car, Feed& feed,
                                                      const media::EncoderSettings& settings);
 
-  Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows = {});
-  // The same for a camera's picture, which is withheld if the camera has frozen, and marked if it may have.
-  Result<> send_live(const media::Picture& picture, Instant capture, bool was_compressed,
+  // For a clip or the drawn road, which nobody takes for a camera.
+  Result<> send(const media::Picture& picture, Instant capture) { return send(picture, capture, {}, {}); }
+  // For a camera's picture, which is withheld or marked unless there is evidence that it is live.
+  Result<> send_live(const media::Picture& picture, Instant capture, const media::Provenance& from,
                      const media::RowWaiter& await_rows = {});
   void withhold(Diagnosis cause) { stream_.withhold(std::move(cause)); }
 
@@ -25,7 +26,9 @@ class PictureStream {
                 const media::EncoderSettings& settings);
 
   void limit_floor(media::PictureSize size);
-  std::string_view why_frozen(const media::Picture& picture, Instant capture, bool was_compressed);
+  // `finishes` may mark the frame, and says whether its last piece may go.
+  Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows,
+                const std::function<bool(Coverage&)>& finishes);
 
   Feed& feed_;
   std::unique_ptr<media::TileEncoder> encoder_;
@@ -34,13 +37,12 @@ class PictureStream {
   const Duration frame_gap_;
   media::EncodingPace pace_;
   HorizonMemory horizon_memory_;
-  media::RepeatDetector repeats_;
-  media::StillDetector stillness_;
-  FreezeJudge freeze_judge_;
-  bool doubtful_ = false;  // frames say that their camera may have frozen
-  int slow_frames_ = 0;    // in a row, that took longer than the camera leaves between pictures
-  Instant free_at_;        // when the last picture was done with
-  bool empty_ = false;     // the last picture that was encoded
+  media::Liveness liveness_;
+  media::SideThread judging_;
+  bool suspect_ = false;  // the last picture was withheld for its verdict
+  int slow_frames_ = 0;   // in a row, that took longer than the camera leaves between pictures
+  Instant free_at_;       // when the last picture was done with
+  bool empty_ = false;    // the last picture that was encoded
   StreamHandle stream_;
 };
 
@@ -51,7 +53,8 @@ class PictureFeed final : public Feed {
   static Result<std::unique_ptr<Feed>> open(EventLoop& loop, CarProcess& car,
                                             const media::EncoderSettings& settings);
 
-  Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows);
+  Result<> send(const media::Picture& picture, Instant capture, const media::Provenance& from,
+                const media::RowWaiter& await_rows);
 
  private:
   media::PictureSize most_;

@@ -1,13 +1,13 @@
 #include "node/car/source/rtp_input.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "media/decoding/rtp_input.h"
 #include "media/rtp/recognition.h"
-#include "media/rtp/rtp_input.h"
 #include "node/camera/camera_group.h"
 #include "node/camera/rtp_camera.h"
-#include "node/car/source/stillness_check.h"
 #include "node/car/source/thread_feed.h"
 #include "node/io/ask.h"
 
@@ -19,6 +19,7 @@ using media::CameraCodec;
 constexpr size_t kSdpBytesMax = 1 << 16;
 constexpr Duration kSilence = 1s;
 constexpr Duration kReportGapMax = 10s;
+constexpr Duration kLookEvery = 4ms;  // for a receiver that wants a key frame
 
 // An encoder sends its reports to the port after an even one, unless it listens there itself.
 std::optional<RtcpPort> open_report_port(const Address& rtp, const std::optional<Address>& encoder_rtcp) {
@@ -159,7 +160,7 @@ class RtpPort final : public RtpTransport {
   std::vector<Arrival> kept_arrivals_;
 };
 
-// Has the port for as long as it lives.
+// H.264 that goes out as it came. A frame's last piece waits until its picture has been decoded and judged.
 class PassThrough {
  public:
   PassThrough(EventLoop& loop, CarProcess& car, Feed& feed, RtpPort& port,
@@ -168,87 +169,87 @@ class PassThrough {
         car_(car),
         feed_(feed),
         port_(port),
-        input_(settings),
-        stream_(loop, car, feed, input_.info()) {
-    ask(loop_, [this] {
-      task_.emplace(loop_, [this] { return cycle(); }).watch(port_.descriptor());
-      car_.on_key_wanted([this] { ask_for_key(system_now()); });
-    });
-  }
-
-  ~PassThrough() {
-    ask(loop_, [this] {
-      car_.on_key_wanted({});
-      task_.reset();
-    });
-  }
+        dated_(settings.timing.require_reports),
+        input_(with_judge(settings)),
+        stream_(loop, car, feed, input_.info()) {}
 
   // Until the codec changes, or a stop.
-  void wait(const std::stop_token& stop) { check_.run(stop); }
+  void run(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      Instant now = system_now();
+      const Result<Batch> batch = port_.receive();
+      if (!batch) return;
+      for (const Arrival& arrival : batch->arrivals) {
+        input_.on_datagram(arrival.bytes, arrival.at);
+        now = std::max(now, arrival.at);
+      }
+      send_frames();
+      if (batch->drained) input_.tick(now);
+      send_frames();
+      for (const Arrival& arrival : port_.receive_rtcp().arrivals)
+        if (media::is_rtcp(arrival.bytes)) input_.on_datagram(arrival.bytes, arrival.at);
+      ask_for_key(now);
+      for (std::string& problem : input_.take_problems()) feed_.note_problem(std::move(problem));
+      if (batch->drained)
+        wait_for(port_.descriptor(), POLLIN, std::min(input_.next_wakeup(), now + kLookEvery));
+    }
+  }
 
  private:
-  Instant cycle() {
-    Instant now = system_now();
-    const Result<Batch> batch = port_.receive();
-    if (!batch) return end();
-    for (const Arrival& arrival : batch->arrivals) {
-      input_.on_datagram(arrival.bytes, arrival.at);
-      now = std::max(now, arrival.at);
-    }
-    send_frames();
-    if (batch->drained) input_.tick(now);
-    send_frames();
-    for (const Arrival& arrival : port_.receive_rtcp().arrivals)
-      if (media::is_rtcp(arrival.bytes)) input_.on_datagram(arrival.bytes, arrival.at);
-    ask_for_key(now);
-    for (std::string& problem : input_.take_problems()) feed_.note_problem(std::move(problem));
-    return batch->drained ? std::min(input_.next_wakeup(), now + kSilence / 2) : kLongAgo;
+  media::RtpInputSettings with_judge(media::RtpInputSettings settings) {
+    settings.on_picture = [this](const media::TimedPicture& decoded, size_t bytes) {
+      verdicts_.push_back(
+          liveness_.judge(*decoded.picture, decoded.capture, {.compressed = true, .bytes = bytes}));
+    };
+    return settings;
   }
 
   void send_frames() {
     for (SourceFrame& piece : input_.take_frames()) {
-      check_.add(piece);
-      if (std::exchange(last_, piece.number) != piece.number) judge(piece);
+      if (std::exchange(last_, piece.number) != piece.number) {
+        held_ = held_ && (piece.reference || !passes_);
+        frames_held_ += held_ ? 1 : 0;
+      }
+      if (!piece.more) apply_verdict(piece);
       if (held_) continue;
       piece.number -= frames_held_;
       if (piece.reference) *piece.reference -= frames_held_;
-      if (const Result<> sent = stream_.send_on_loop(piece); !sent) feed_.note_problem(sent.error().message);
+      const Result<> sent = ask_at_once(loop_, [&] { return stream_.send_on_loop(piece); });
+      if (!sent) feed_.note_problem(sent.error().message);
     }
   }
 
-  // No warning can be drawn on this video, so a picture that may have frozen is withheld.
-  void judge(const SourceFrame& first_piece) {
-    held_ = check_.still() || (held_ && first_piece.reference);
-    if (!held_) return;
-    ++frames_held_;
-    stream_.withhold(
-        {SenderTrouble::kRepeatedPictures,
-         "the camera repeats one picture, and may have frozen, so it is withheld; with reencode = "
-         "true, a car that stands shows it under a warning"});
-  }
-
-  Instant end() {
-    task_->unwatch(port_.descriptor());
-    check_.end();
-    return kNever;
+  // An ordinary player cannot show the mark on this video, so a still picture is withheld in any car.
+  void apply_verdict(SourceFrame& last_piece) {
+    const media::Life life = verdicts_.front();
+    verdicts_.pop_front();
+    last_piece.coverage.still = life != media::Life::kLive || !dated_;
+    passes_ = stream_.admit(life) && life != media::Life::kStill;
+    held_ = held_ || !passes_;
+    if (life == media::Life::kStill || (held_ && passes_))
+      stream_.withhold(
+          {SenderTrouble::kRepeatedPictures,
+           "the camera repeats one picture, and may have frozen, so it is withheld; with reencode = "
+           "true, a car that stands shows it as unverified"});
   }
 
   void ask_for_key(Instant now) {
-    if (const std::optional<Bytes> request =
-            input_.take_key_request(held_ ? !check_.still() : car_.key_wanted(), now))
-      port_.send_rtcp(*request);
+    const bool wanted = held_ ? passes_ : ask_at_once(loop_, [this] { return car_.key_wanted(); });
+    if (const std::optional<Bytes> request = input_.take_key_request(wanted, now)) port_.send_rtcp(*request);
   }
 
   EventLoop& loop_;
   CarProcess& car_;
   Feed& feed_;
   RtpPort& port_;
+  const bool dated_;
+  media::Liveness liveness_;
+  std::deque<media::Life> verdicts_;  // on the last pieces that have yet to be taken
   media::RtpInput input_;
   StreamHandle stream_;
-  std::optional<Task> task_;
-  StillnessCheck check_;
   std::optional<FrameNumber> last_;  // of the last piece
-  bool held_ = false;                // frames are withheld, until the picture moves and a key frame comes
+  bool passes_ = true;               // the last picture could be shown
+  bool held_ = false;                // frames are withheld, until a picture passes and a key frame comes
   FrameNumber frames_held_ = 0;      // receivers would take a gap in the numbers for a loss
 };
 
@@ -264,7 +265,7 @@ struct RtpStep {
         .floor_bytes_per_s = config.outside_floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
         .nominal_bytes_per_s = config.encoder.bitrate_mbps * 1e6 / 8,
         .ssrc = static_cast<uint32_t>(SystemEntropy().next())};
-    PassThrough(loop, car, feed, *port, settings).wait(feed.settings().stop);
+    PassThrough(loop, car, feed, *port, settings).run(feed.settings().stop);
     return {};
   }
 

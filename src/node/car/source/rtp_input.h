@@ -1,5 +1,5 @@
-// RTP from the car's own encoder. H.264 is passed through, and since it is only repacked, that runs on the
-// loop. H.265, JPEG, and H.264 with `reencode` are decoded for our encoder, on a thread.
+// RTP from a camera's own encoder. It is decoded for our encoder, but for H.264 without `reencode`, which is
+// passed through.
 #pragma once
 
 #include "node/camera/camera_gate.h"

@@ -18,10 +18,9 @@ Result<> attempt(const ThreadFeed::Step& step) try { return step(); } catch (con
 ThreadFeed::ThreadFeed(EventLoop& loop, const CarConfig& config)
     : Feed(loop, {config.video.encoder.format.fps, config.radio_mbps}),
       settings_{config.video.encoder.format, config.video.timing, stop_.get_token()} {
-  const VideoConfig& video = config.video;
-  if ((video.rtp || is_live_camera(video.source)) && video.table && !video.table->has("capture_delay_ms"))
-    spdlog::warn("capture_delay_ms is not set, so the camera is taken to need {:.0f} ms: measure it",
-                 to_ms(video.timing.delay_min));
+  settings_.sensor = config.video.sensor;
+  if (!settings_.timing.require_reports)
+    spdlog::warn("with require_reports = false, a network camera's pictures are marked as unverified");
 }
 
 void ThreadFeed::start(Step step) {
@@ -62,7 +61,7 @@ Result<> ThreadFeed::forward(LiveCamera& camera, PictureStream& stream) {
           SenderTrouble::kTooOld);
   } else if (capture > capture_last_) {
     capture_last_ = capture;
-    const Result<> sent = stream.send_live(*picture, capture, camera.compresses());
+    const Result<> sent = stream.send_live(*picture, capture, reading->from);
     if (!sent) note_problem(sent.error().message);
   }
   return {};

@@ -3,20 +3,26 @@
 // A frame leaves in pieces while it is still arriving, and they may end at any byte. Its last piece, without
 // which no receiver shows it, comes out only if the frame is whole, and so is everything back to the key
 // frame before it. Every key frame carries the SPS and PPS, so that a receiver can join at any.
+//
+// Each slice is decoded, which shows where its picture ends. RFC 6184 forbids relying on the marker bit, and
+// waiting for the next frame would cost 33 of the 50 ms.
 #pragma once
 
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/frame.h"
+#include "media/decoding/slice_decoder.h"
 #include "media/rtp/capture_clock.h"
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/rtp_sequence.h"
 #include "media/rtp/sdp.h"
 #include "media/rtp/slice_stamps.h"
 #include "media/syntax/frame_chain.h"
-#include "media/syntax/frame_end_finder.h"
 #include "media/syntax/h264.h"
+#include "media/syntax/parameter_sets.h"
 
 namespace sidelink::media {
 
@@ -26,6 +32,8 @@ struct RtpInputSettings {
   double floor_bytes_per_s = 0.25 * 4e6 / 8;
   double nominal_bytes_per_s = 4e6 / 8;
   uint32_t ssrc = 1;  // ours, in key frame requests
+  // Is given each frame's picture and size, before its last piece comes out.
+  std::function<void(const TimedPicture&, size_t bytes)> on_picture;
 };
 
 class RtpInput : RtpSequence::Reader {
@@ -34,7 +42,7 @@ class RtpInput : RtpSequence::Reader {
   SourceInfo info() const;
 
   void on_datagram(ByteView datagram, Instant arrived);
-  // Proves the last slice, which takes up to 3 ms. Send what take_frames() gives before this as well as
+  // Decodes the last slice, which takes milliseconds. Send what take_frames() gives before this as well as
   // after, so that the radio is busy meanwhile.
   void tick(Instant now);
   Instant next_wakeup() const { return std::min(sequence_.next_wakeup(), prove_at_); }
@@ -81,6 +89,7 @@ class RtpInput : RtpSequence::Reader {
   Result<> continue_frame(ByteView start, const h264::SliceStart& slice);
   Result<h264::FrameCount> count_of(ByteView start, const h264::SliceStart& slice) const;
   void extend_slice(ByteView so_far);
+  Result<bool> decode_slice();
   void prove();
   void put_piece();
   bool fits(size_t frame_bytes);
@@ -95,7 +104,9 @@ class RtpInput : RtpSequence::Reader {
   ParameterSets sets_;
   h264::FrameChain chain_;
   SliceStamps slice_stamps_;
-  FrameEndFinder end_finder_;
+  std::unique_ptr<SliceDecoder> decoder_;  // none until a key frame
+  Bytes sps_;                              // that it was started with
+  std::set<uint32_t> sets_told_;           // to it, by the id of the PPS
   Instant now_ = kLongAgo;
 
   uint32_t timestamp_ = 0;

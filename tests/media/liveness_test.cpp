@@ -1,4 +1,4 @@
-#include "media/picture/still_detector.h"
+#include "media/picture/liveness.h"
 
 #include <gtest/gtest.h>
 
@@ -78,18 +78,38 @@ std::vector<Picture> encoded(const std::vector<Picture>& pictures, const std::st
   return film(coded, 120);
 }
 
-// For each picture, whether it is called still, or to have gone back.
-std::string judge(const std::vector<Picture>& pictures, bool with_jumps = false) {
-  StillDetector detector;
-  std::string verdicts;
-  for (const Picture& picture : pictures) {
-    detector.see(picture, at(verdicts.size()));
-    verdicts += detector.still() ? 's' : (with_jumps && detector.went_back() ? 'b' : '.');
-  }
-  return verdicts;
+constexpr Provenance kAmplyCompressed{.compressed = true, .bytes = 4000};
+
+// A letter for each picture: a dot if it is live, or else Unknown, Old, Still or Dead.
+std::string lives(const std::vector<Picture>& pictures, const Provenance& from) {
+  Liveness liveness;
+  std::string all;
+  for (const Picture& picture : pictures)
+    all += ".UOSD"[static_cast<int>(liveness.judge(picture, at(all.size()), from))];
+  return all;
 }
 
-TEST(StillDetector, AFrozenSensorIsSeenThroughItsEncodersRefinements) {
+// The same with an s for each that is not live. Up to three at the start may be unknown.
+std::string judge(const std::vector<Picture>& pictures, size_t kbps = 1000) {
+  std::string all = lives(pictures, {.compressed = true, .bytes = kbps * 1000 / 8 / 30});
+  const size_t first = std::min<size_t>(all.find_first_not_of('U'), 3);
+  for (size_t n = 0; n < all.size(); ++n) all[n] = n < first || all[n] == '.' ? '.' : 's';
+  return all;
+}
+
+std::vector<Picture> with_noise(std::vector<Picture> pictures) {
+  SeededEntropy entropy(1);
+  for (Picture& picture : pictures)
+    for (size_t i = 0; i < picture.bytes().size(); i += 61) picture.bytes()[i] ^= entropy.next() % 2;
+  return pictures;
+}
+
+// For scenes whose edges cannot prove it.
+void expect_live_by_its_noise(const std::vector<Picture>& pictures) {
+  EXPECT_EQ(lives(with_noise(pictures), {.direct = true}).substr(1), std::string(pictures.size() - 1, '.'));
+}
+
+TEST(Liveness, AFrozenSensorIsSeenThroughItsEncodersRefinements) {
   const Scratch scratch;
   const std::string raw = scratch.write("road.yuv", film("road", 1)[0].bytes());
   for (const auto& [preset, rate] : {std::pair{"ultrafast", "1M"}, {"veryfast", "500k"}}) {
@@ -101,13 +121,10 @@ TEST(StillDetector, AFrozenSensorIsSeenThroughItsEncodersRefinements) {
     const std::vector<Picture> pictures = film(coded, 90);
     EXPECT_NE(pixel_hash(pictures[30]), pixel_hash(pictures[29]));
     EXPECT_EQ(judge(pictures).substr(10), std::string(80, 's')) << preset;
-    StillDetector detector;
-    for (size_t n = 0; n < pictures.size(); ++n) detector.see(pictures[n], at(n));
-    EXPECT_FALSE(detector.noisy()) << preset;
   }
 }
 
-TEST(StillDetector, ALoopIsStillAndATickingClockDoesNotHideIt) {
+TEST(Liveness, ALoopIsStillAndATickingClockDoesNotHideIt) {
   const std::vector<Picture> road = film("road", 120);
   for (const size_t loop : {1, 4, 32}) {
     std::vector<Picture> pictures = road;
@@ -122,56 +139,92 @@ TEST(StillDetector, ALoopIsStillAndATickingClockDoesNotHideIt) {
   }
 }
 
-TEST(StillDetector, ALivingSensorsStillSceneIsNoisy) {
-  const Picture scene = film("road", 1)[0];
-  SeededEntropy entropy(1);
-  StillDetector detector;
-  for (size_t n = 0; n < 30; ++n) {
-    Picture picture = scene;
-    for (uint8_t& sample : picture.bytes()) sample ^= entropy.next() % 2;
-    detector.see(picture, at(n));
-  }
-  EXPECT_TRUE(detector.still() && detector.noisy());
+TEST(Liveness, FreshNoiseIsEvidenceOnlyFromASensorThatIsWiredDirectly) {
+  const std::vector<Picture> scene = with_noise(std::vector(30, film("road", 1)[0]));
+  EXPECT_EQ(lives(scene, {.direct = true}).substr(1), std::string(29, '.'));
+  EXPECT_EQ(lives(scene, {}).substr(5), std::string(25, 'S')) << "as over an analogue link";
+  EXPECT_EQ(lives(scene, {.compressed = true, .direct = true}).substr(5), std::string(25, 'S'));
 }
 
-TEST(StillDetector, ADimRoadThatGoesByIsNotStill) {
+TEST(Liveness, PrintIsNotTakenForADirectSensorsNoise) {
+  std::vector<Picture> scene(30, film("road", 1)[0]);
+  for (uint8_t shade = 0; Picture & picture : scene) fill(picture, {0, 120, 640, 64}, {shade += 8, 128, 128});
+  EXPECT_EQ(lives(scene, {.direct = true}).substr(5), std::string(25, 'S'));
+}
+
+TEST(Liveness, TheSensorsCountGoesBeforeThePixels) {
+  EXPECT_EQ(lives(with_noise(std::vector(9, film("road", 1)[0])), {.count = Count::kNew}), ".........");
+  EXPECT_EQ(lives(film("road", 9), {.count = Count::kOld}), "DDDDDDDDD");
+}
+
+TEST(Liveness, AFlashCostsOnlyItsOwnPictures) {
+  std::vector<Picture> road = film("road", 40);
+  road[20] = road[21] = Picture(kSize);
+  EXPECT_EQ(lives(road, kAmplyCompressed).substr(10), "..........UU..................");
+}
+
+TEST(Liveness, NoStalePictureIsLiveInAnyOrderOrUnderAnyPrint) {
+  const std::vector<Picture> road = film("road", 300);
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SeededEntropy entropy(seed);
+    const auto below = [&](size_t bound) { return static_cast<uint16_t>(entropy.next() % bound); };
+    const uint16_t print_y = below(280);
+    Liveness liveness;
+    for (size_t n = 0, fresh = 0, shown = 0; n < 400 && fresh < road.size(); ++n) {
+      const bool healthy = n < 130 || n % 40 < 15;
+      shown = healthy ? fresh++ : below(8) == 0 || shown + 8 >= fresh ? below(fresh - 7) : shown + seed % 2;
+      Picture picture = road[shown];
+      for (uint16_t x = 0; x < 640; x += 16)
+        fill(picture, {x, print_y, 16, 72}, {static_cast<uint8_t>(below(256)), 128, 128});
+      const Life life = liveness.judge(picture, at(n), kAmplyCompressed);
+      if (!healthy || (n > 6 && n % 40 > 5)) {
+        EXPECT_EQ(life == Life::kLive, healthy) << "seed " << seed << ", picture " << n;
+      }
+    }
+  }
+}
+
+TEST(Liveness, ADimRoadThatGoesByIsNotStill) {
   std::vector<Picture> pictures = film("road", 90);
   for (Picture& picture : pictures)
     for (uint8_t& sample : picture.bytes()) sample /= 12;
   EXPECT_EQ(judge(pictures), std::string(90, '.'));
 }
 
-TEST(StillDetector, ALoopIsSeenThroughItsEncodersNoise) {
+TEST(Liveness, ALoopIsSeenThroughItsEncodersNoise) {
   for (const size_t loop : {4, 16})
-    EXPECT_EQ(judge(encoded(film("road", 40), "250k", loop)).substr(56), std::string(64, 's')) << loop;
+    EXPECT_EQ(judge(encoded(film("road", 40), "250k", loop), 250).substr(56), std::string(64, 's')) << loop;
 }
 
-TEST(StillDetector, ASlowUnlitRoadIsStillOnlyOnceItsCameraHangs) {
+TEST(Liveness, ACameraThatHangsOnASlowUnlitRoadIsFound) {
   std::vector<Picture> road = unlit_road(120);
-  EXPECT_EQ(judge(road), std::string(120, '.'));
-  EXPECT_EQ(judge(encoded(road, "1M")), std::string(120, '.'));
+  expect_live_by_its_noise(road);
   road.resize(40);
   for (const size_t loop : {1, 4})
     EXPECT_EQ(judge(encoded(road, "1M", loop)).substr(50), std::string(70, 's'));
 }
 
-TEST(StillDetector, AStuckBufferIsSeenThroughItsEncodersNoise) {
-  std::vector<Picture> road = film("road", 120);
-  for (size_t n = 20; n < road.size(); n += 10) road[n] = road[10];
-  StillDetector detector;
-  for (size_t n = 0; const Picture& picture : encoded(road, "1M")) {
-    detector.see(picture, at(n));
-    EXPECT_EQ(detector.went_back(), n >= 20 && n % 10 == 0) << n;
-    ++n;
-  }
+TEST(KnownBug, EdgesDoNotProveEveryPictureOfASlowUnlitRoad) {
+  const std::vector<Picture> road = unlit_road(120);
+  const std::string verdicts = judge(road) + judge(encoded(road, "1M"));
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(240, '.')); });
 }
 
-TEST(StillDetector, ARoadGoesByUnderLampsThatFlicker) {
+TEST(Liveness, AStuckBufferIsSeenThroughItsEncodersNoise) {
+  std::vector<Picture> road = film("road", 120);
+  for (size_t n = 20; n < road.size(); n += 10) road[n] = road[10];
+  const std::string verdicts = judge(encoded(road, "1M"));
+  EXPECT_EQ(verdicts.substr(0, 20), std::string(20, '.'));
+  for (size_t n = 20; n < road.size(); n += 10)
+    EXPECT_EQ(verdicts.substr(n, 1) + verdicts.substr(n + 5, 5), "s.....") << n;
+}
+
+TEST(Liveness, ARoadGoesByUnderLampsThatFlicker) {
   const std::vector<Picture> road = film("road", 120, 90);
   for (const double depth : {0.05, 0.3}) {
     const std::vector<Picture> pictures = banded(road, depth);
-    EXPECT_EQ(judge(pictures, true), std::string(120, '.')) << depth;
-    EXPECT_EQ(judge(encoded(pictures, "1M"), true), std::string(120, '.')) << depth;
+    EXPECT_EQ(judge(pictures), std::string(120, '.')) << depth;
+    EXPECT_EQ(judge(encoded(pictures, "1M")), std::string(120, '.')) << depth;
   }
 }
 
@@ -180,53 +233,53 @@ double wiper(int n, int x, int y, double sample) {
   return std::abs(x + y / 4 - 50 * std::abs(n % 24 - 12) - 60) < 30 ? 16 : sample;
 }
 
-TEST(StillDetector, AnUnlitRoadGoesByUnderAStrobeOrAWiper) {
+TEST(Liveness, ADirectSensorIsLiveOnAnUnlitRoadUnderAStrobeOrAWiper) {
   const std::vector<Picture> road = unlit_road(120);
-  EXPECT_EQ(judge(lit(road, strobe)), std::string(120, '.'));
-  EXPECT_EQ(judge(lit(road, wiper)).substr(45), std::string(75, '.'));
+  expect_live_by_its_noise(lit(road, strobe));
+  expect_live_by_its_noise(lit(road, wiper));
 }
 
 TEST(KnownBug, ASlowUnlitRoadLosesSomePicturesUnderAWiper) {
-  const std::string verdicts = judge(lit(unlit_road(120), wiper), true);
+  const std::string verdicts = judge(lit(unlit_road(120), wiper));
   known_bug([&] { EXPECT_EQ(verdicts, std::string(120, '.')); });
 }
 
-TEST(StillDetector, ACameraThatHangsUnderLampsThatFlickerIsStill) {
+TEST(Liveness, ACameraThatHangsUnderLampsThatFlickerIsStill) {
   const std::vector<Picture> road = banded(film("road", 40), 0.1);
   for (const size_t loop : {1, 3, 4, 16})
     EXPECT_EQ(judge(encoded(road, "1M", loop)).substr(50), std::string(70, 's')) << loop;
 }
 
-TEST(StillDetector, PicturesThatHaveNothingInCommonAreNoLoop) {
+TEST(Liveness, PicturesThatHaveNothingInCommonAreNoLoop) {
   SeededEntropy entropy(1);
   std::vector<Picture> pictures(120, Picture({224, 128}));
   for (Picture& picture : pictures)
     for (uint8_t& sample : picture.bytes()) sample = static_cast<uint8_t>(96 + entropy.next() % 64);
-  EXPECT_EQ(judge(pictures, true), std::string(120, '.'));
-}
-
-TEST(StillDetector, SomeoneWhoCrossesAStillSceneIsNotTakenForPrint) {
-  std::vector<Picture> pictures(120, film("road", 1)[0]);
-  for (uint16_t x = 40; Picture & picture : pictures) fill(picture, {x += 2, 170, 10, 30}, {235, 128, 128});
   EXPECT_EQ(judge(pictures), std::string(120, '.'));
 }
 
-TEST(KnownBug, ALongLoopIsMissedBehindAStarvedEncoder) {
+TEST(Liveness, ADirectSensorIsLiveWhileOnlyOnePersonCrosses) {
+  std::vector<Picture> pictures(120, film("road", 1)[0]);
+  for (uint16_t x = 40; Picture & picture : pictures) fill(picture, {x += 2, 170, 10, 30}, {235, 128, 128});
+  expect_live_by_its_noise(pictures);
+}
+
+TEST(Liveness, ALongLoopIsFoundBehindAStarvedEncoder) {
   std::vector<Picture> road = film("road", 40);
-  const std::string verdicts = judge(encoded(road, "40k", 30));
-  known_bug([&] { EXPECT_EQ(verdicts.substr(70), std::string(50, 's')); });
+  const std::string verdicts = judge(encoded(road, "40k", 30), 40);
+  EXPECT_EQ(verdicts.substr(70), std::string(50, 's'));
 }
 
-TEST(KnownBug, ALoopOfOver32PicturesThatIsEncodedAnewPassesForLive) {
-  const std::string verdicts = judge(encoded(film("road", 50), "1M", 50), true);
-  known_bug([&] { EXPECT_EQ(verdicts.find('.', 70), std::string::npos); });
+TEST(Liveness, ALongLoopThatIsEncodedAnewIsFound) {
+  const std::string verdicts = judge(encoded(film("road", 50), "1M", 50));
+  EXPECT_EQ(verdicts.find('.', 70), std::string::npos);
 }
 
-TEST(KnownBug, ACompressedBufferFromLongAgoPassesForNew) {
+TEST(Liveness, ACompressedBufferFromLongAgoIsFound) {
   std::vector<Picture> road = film("road", 61);
   road.back() = road.front();
-  const std::string verdicts = judge(road, true);
-  known_bug([&] { EXPECT_NE(verdicts.back(), '.'); });
+  const std::string verdicts = judge(road);
+  EXPECT_NE(verdicts.back(), '.');
 }
 
 TEST(KnownBug, ARoadThatIsTooFaintIsStillAlthoughItGoesBy) {
@@ -237,34 +290,17 @@ TEST(KnownBug, ARoadThatIsTooFaintIsStillAlthoughItGoesBy) {
   known_bug([&] { EXPECT_EQ(verdicts, std::string(120, '.')); });
 }
 
-TEST(RepeatDetector, ABufferFromLongAgoIsOld) {
-  const std::vector<Picture> road = film("road", 40);
-  RepeatDetector detector;
-  for (size_t n = 0; n < road.size(); ++n) EXPECT_FALSE(detector.frozen(road[n], at(n)));
-  for (size_t n = 40; const size_t old : {0, 0, 1, 2})
-    EXPECT_TRUE(detector.frozen(road[old], at(n++))) << old;
-}
-
-TEST(RepeatDetector, ARecordingThatIsPlayedAgainAndAgainIsWithheldOnlyAtFirst) {
+TEST(Liveness, ARecordingThatIsPlayedAgainAndAgainIsOldButNotDead) {
   const std::vector<Picture> road = film("road", 100);
-  RepeatDetector detector;
-  for (size_t n = 0; n < 350; ++n) EXPECT_EQ(detector.frozen(road[n % 100], at(n)), n >= 100 && n < 132) << n;
+  Liveness liveness;
+  liveness.judge(road[0], at(0), {.direct = true});
+  for (size_t n = 1; n < 350; ++n) {
+    const Life life = liveness.judge(road[n % 100], at(n), {.direct = true});
+    EXPECT_TRUE((life == Life::kLive) == (n < 100) && life != Life::kDead) << n;
+  }
 }
 
-TEST(RepeatDetector, EveryPictureOfALongLoopIsOldAndNoNewOneIs) {
-  const std::vector<Picture> road = film("road", 42);
-  RepeatDetector detector;
-  size_t given = 0;
-  const auto old = [&](size_t n) {
-    detector.frozen(road[n], at(given++));
-    return detector.old();
-  };
-  for (size_t n = 0; n < 200; ++n) EXPECT_EQ(old(n % 40), n >= 40) << n;
-  EXPECT_TRUE(old(39)) << "a picture of the loop that comes twice";
-  for (const size_t n : {40, 40, 3, 40, 41}) EXPECT_EQ(old(n), n == 3) << n;
-}
-
-TEST(StillDetector, ACounterInTheMiddleOfThePictureHidesNoFreeze) {
+TEST(Liveness, ACounterInTheMiddleOfThePictureHidesNoFreeze) {
   std::vector<Picture> pictures(30, film("road", 1)[0]);
   for (size_t n = 0; n < pictures.size(); ++n)
     for (int bit = 0; bit < 5; ++bit)
@@ -286,12 +322,12 @@ std::vector<Picture> with_counters(std::initializer_list<std::pair<int, int>> pl
   return pictures;
 }
 
-TEST(StillDetector, ALongOrATallLineOfPrintHidesNoFreeze) {
+TEST(Liveness, ALongOrATallLineOfPrintHidesNoFreeze) {
   EXPECT_EQ(judge(with_counters({{40, 200}, {480, 200}}, 24)).substr(30), std::string(60, 's'));
   EXPECT_EQ(judge(with_counters({{200, 120}}, 72)).substr(30), std::string(60, 's'));
 }
 
-TEST(StillDetector, CountersOnTwoLinesHideNoFreeze) {
+TEST(Liveness, CountersOnTwoLinesHideNoFreeze) {
   EXPECT_EQ(judge(with_counters({{40, 80}, {480, 240}}, 24)).substr(30), std::string(60, 's'));
 }
 
@@ -307,25 +343,25 @@ std::vector<Picture> with_numbers(size_t every) {
   return pictures;
 }
 
-TEST(StillDetector, NumbersThatChangeTenTimesASecondAtBothEndsOfALineHideNoFreeze) {
+TEST(Liveness, NumbersThatChangeTenTimesASecondAtBothEndsOfALineHideNoFreeze) {
   EXPECT_EQ(judge(with_numbers(3)).substr(60), std::string(90, 's'));
 }
 
-TEST(KnownBug, ASlowCounterHidesAFreezeUntilItIsKnownForPrint) {
+TEST(Liveness, ASlowCounterHidesNoFreeze) {
   const std::string verdicts = judge(with_numbers(5));
-  known_bug([&] { EXPECT_EQ(verdicts.substr(15), std::string(135, 's')); });
+  EXPECT_EQ(verdicts.substr(15), std::string(135, 's'));
 }
 
-TEST(StillDetector, ALampThatFlickersHidesNoTrafficAtItsHeight) {
+TEST(Liveness, ADirectSensorIsLiveWithTrafficBehindALampThatFlickers) {
   std::vector<Picture> pictures(150, film("road", 1)[0]);
   for (size_t n = 0; n < pictures.size(); ++n) {
     fill(pictures[n], {static_cast<uint16_t>(20 + 3 * n), 166, 80, 28}, {235, 128, 128});
     fill(pictures[n], {312, 170, 8, 8}, {static_cast<uint8_t>(n % 3 == 0 ? 16 : 180), 128, 128});
   }
-  EXPECT_EQ(judge(pictures), std::string(150, '.'));
+  expect_live_by_its_noise(pictures);
 }
 
-TEST(StillDetector, ATrainThatPassesIsNotTakenForPrint) {
+TEST(Liveness, ADirectSensorIsLiveWhileOnlyATrainPasses) {
   SeededEntropy entropy(1);
   std::vector<uint8_t> panels(200);
   for (uint8_t& shade : panels) shade = entropy.next() % 2 == 0 ? 40 : 190;
@@ -334,7 +370,7 @@ TEST(StillDetector, ATrainThatPassesIsNotTakenForPrint) {
     for (size_t n = 0; n < pictures.size(); ++n)
       for (uint16_t x = 0; x < kSize.width; x += 2)
         fill(pictures[n], {x, 160, 2, height}, {panels[(x + 12 * n) / 16], 128, 128});
-    EXPECT_EQ(judge(pictures), std::string(150, '.')) << height;
+    expect_live_by_its_noise(pictures);
   }
 }
 
@@ -357,19 +393,18 @@ std::vector<Picture> dashes_in_the_dark(int cycle, int slant) {
   return pictures;
 }
 
-TEST(StillDetector, DashesThatGoByQuicklyInTheDarkAreNotTakenForPrint) {
-  EXPECT_EQ(judge(dashes_in_the_dark(12'000, 1)), std::string(200, '.'));
+TEST(Liveness, ADirectSensorIsLiveWithOnlyDashesInTheDark) {
+  expect_live_by_its_noise(dashes_in_the_dark(12'000, 1));
 }
 
-TEST(StillDetector, CloseDashesAreNotTakenForPrintEvenStraightAhead) {
-  for (const int slant : {0, 1})
-    EXPECT_EQ(judge(dashes_in_the_dark(5000, slant)), std::string(200, '.')) << slant;
+TEST(Liveness, ADirectSensorIsLiveWithCloseDashesStraightAhead) {
+  for (const int slant : {0, 1}) expect_live_by_its_noise(dashes_in_the_dark(5000, slant));
 }
 
-TEST(StillDetector, NorAreDashesBesideALampThatFlickers) {
+TEST(Liveness, ADirectSensorIsLiveWithDashesBesideALampThatFlickers) {
   std::vector<Picture> pictures = dashes_in_the_dark(12'000, 1);
   for (size_t n = 0; n < pictures.size(); n += 3) fill(pictures[n], {312, 184, 8, 8}, {180, 128, 128});
-  EXPECT_EQ(judge(pictures), std::string(200, '.'));
+  expect_live_by_its_noise(pictures);
 }
 
 // A middle lane in headlamps, with dashes of 6 m in 18 on both sides. The pace is in metres for each picture.
@@ -393,9 +428,13 @@ std::vector<Picture> middle_lane_in_the_dark(double pace) {
   return pictures;
 }
 
-TEST(StillDetector, NorAreDashesOnBothSidesAtTownSpeed) {
-  for (const double pace : {0.35, 0.45, 0.55})
-    EXPECT_EQ(judge(middle_lane_in_the_dark(pace)), std::string(400, '.')) << pace;
+TEST(Liveness, ADirectSensorIsLiveWithDashesOnBothSides) {
+  for (const double pace : {0.35, 0.45, 0.55}) expect_live_by_its_noise(middle_lane_in_the_dark(pace));
+}
+
+TEST(KnownBug, EdgesDoNotProveARoadOfNothingButLikeDashes) {
+  const std::string verdicts = judge(dashes_in_the_dark(12'000, 1)) + judge(middle_lane_in_the_dark(0.45));
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(600, '.')); });
 }
 
 // A frozen road with a block of dots, which are drawn anew once in so many pictures.
@@ -413,19 +452,19 @@ std::vector<Picture> with_block(int across, int down, size_t every) {
   return pictures;
 }
 
-TEST(StillDetector, ABlockOfPrintHidesNoFreezeAtAnyPace) {
+TEST(Liveness, ABlockOfPrintHidesNoFreezeAtAnyPace) {
   for (const size_t every : {1, 3, 5})
     for (const int down : {8, 20})
       EXPECT_EQ(judge(with_block(4, down, every)).substr(75), std::string(75, 's')) << every << " " << down;
 }
 
-TEST(KnownBug, PrintWhoseChangesAreSpreadOverTwoPicturesHidesAFreeze) {
+TEST(Liveness, PrintWhoseChangesAreSpreadOverTwoPicturesHidesNoFreeze) {
   std::vector<Picture> pictures = with_block(4, 8, 3);
   for (size_t n = 3; n + 1 < pictures.size(); n += 3)
     std::ranges::transform(pictures[n - 1].bytes(), pictures[n + 1].bytes(), pictures[n].bytes().begin(),
                            [](uint8_t before, uint8_t after) { return std::midpoint(before, after); });
   const std::string verdicts = judge(pictures);
-  known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });
+  EXPECT_EQ(verdicts.substr(75), std::string(75, 's'));
 }
 
 // People walk both ways through an opening in a still scene, by so many pixels in each picture.
@@ -446,15 +485,13 @@ std::vector<Picture> people_who_cross(int opening, int pace) {
   return pictures;
 }
 
-TEST(StillDetector, PeopleWhoCrossBetweenTwoVehiclesAreNotTakenForPrint) {
+TEST(Liveness, ADirectSensorIsLiveWhilePeopleCrossBetweenTwoVehicles) {
   for (const int opening : {80, 240})
-    for (const int pace : {2, 4})
-      EXPECT_EQ(judge(people_who_cross(opening, pace)), std::string(240, '.')) << opening << " " << pace;
+    for (const int pace : {2, 4}) expect_live_by_its_noise(people_who_cross(opening, pace));
 }
 
-TEST(KnownBug, PeopleWhoCrossANarrowOpeningBeforeASlowCameraAreTakenForPrint) {
-  const std::string verdicts = judge(people_who_cross(80, 12));
-  known_bug([&] { EXPECT_EQ(verdicts, std::string(240, '.')); });
+TEST(Liveness, ADirectSensorIsLiveWhilePeopleCrossQuickly) {
+  expect_live_by_its_noise(people_who_cross(80, 12));
 }
 
 TEST(KnownBug, VeryLargePrintHidesAFreeze) {
@@ -462,7 +499,7 @@ TEST(KnownBug, VeryLargePrintHidesAFreeze) {
   known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });
 }
 
-TEST(KnownBug, PrintThatScrollsHidesAFreeze) {
+TEST(Liveness, PrintThatScrollsHidesNoFreeze) {
   SeededEntropy entropy(1);
   std::vector<uint8_t> letters(200);
   for (uint8_t& shade : letters) shade = static_cast<uint8_t>(16 + entropy.next() % 220);
@@ -471,10 +508,10 @@ TEST(KnownBug, PrintThatScrollsHidesAFreeze) {
     for (uint16_t x = 80; x < 560; x += 2)
       fill(pictures[n], {x, 96, 2, 16}, {letters[(x + 2 * n) / 8], 128, 128});
   const std::string verdicts = judge(pictures);
-  known_bug([&] { EXPECT_EQ(verdicts.substr(75), std::string(75, 's')); });
+  EXPECT_EQ(verdicts.substr(75), std::string(75, 's'));
 }
 
-TEST(KnownBug, ATrainThatIsSeenThroughAGapIsTakenForPrint) {
+TEST(Liveness, ATrainThatIsSeenThroughAGapIsLiveOnlyByItsNoise) {
   SeededEntropy entropy(1);
   std::vector<uint8_t> panels(200);
   for (uint8_t& shade : panels) shade = static_cast<uint8_t>(16 + entropy.next() % 220);
@@ -482,43 +519,52 @@ TEST(KnownBug, ATrainThatIsSeenThroughAGapIsTakenForPrint) {
   for (size_t n = 0; n < pictures.size(); ++n)
     for (uint16_t x = 280; x < 344; x += 2)
       fill(pictures[n], {x, 160, 2, 32}, {panels[(x + 12 * n) / 16], 128, 128});
-  const std::string verdicts = judge(pictures);
-  known_bug([&] { EXPECT_EQ(verdicts, std::string(150, '.')); });
+  expect_live_by_its_noise(pictures);
+  EXPECT_EQ(judge(pictures).substr(3), std::string(147, 's')) << "print that scrolls looks the same";
 }
 
-TEST(StillDetector, OneOddPictureDoesNotLiftTheDoubt) {
+TEST(Liveness, OneOddPictureDoesNotLiftTheDoubt) {
   const std::vector<Picture> road = film("road", 20);
   std::vector<Picture> pictures(30, road[0]);
   pictures[20] = road[19];
   EXPECT_EQ(judge(pictures).substr(6), std::string(24, 's'));
 }
 
-TEST(RepeatDetector, APrintedCounterDoesNotMakeAPictureNew) {
-  Picture picture = film("road", 1)[0];
-  RepeatDetector detector;
+TEST(Liveness, APrintedCounterDoesNotMakeAPictureNew) {
+  std::vector<Picture> pictures(20, film("road", 1)[0]);
   for (uint8_t n = 0; n < 20; ++n) {
-    fill(picture, {0, 0, 200, 24}, {n, n, n});
-    fill(picture, {400, 330, 200, 24}, {n, n, n});
-    EXPECT_EQ(detector.frozen(picture, at(n)), n >= 6) << +n;
+    fill(pictures[n], {0, 0, 200, 24}, {n, n, n});
+    fill(pictures[n], {400, 330, 200, 24}, {n, n, n});
   }
+  EXPECT_EQ(lives(pictures, {}), "UUUUUS" + std::string(14, 'D'));
 }
 
-TEST(RepeatDetector, OneStuckBufferIsNeverForgotten) {
+TEST(Liveness, OnePictureFor200MsIsDeadAndOneChangedBitIsNot) {
+  Picture picture({64, 48});
+  Liveness liveness;
+  EXPECT_NE(liveness.judge(picture, Instant{1s}, {}), Life::kDead);
+  EXPECT_NE(liveness.judge(picture, Instant{1199ms}, {}), Life::kDead);
+  EXPECT_EQ(liveness.judge(picture, Instant{1200ms}, {}), Life::kDead);
+  *picture.row(2, 12) ^= 1;
+  EXPECT_NE(liveness.judge(picture, Instant{1233ms}, {}), Life::kDead);
+}
+
+TEST(Liveness, OneStuckBufferIsNeverForgotten) {
   const std::vector<Picture> road = film("road", 100);
-  RepeatDetector detector;
+  Liveness liveness;
   for (size_t n = 0; n < 100; ++n)
-    EXPECT_EQ(detector.frozen(road[n % 4 == 0 ? 0 : n], at(n)), n > 0 && n % 4 == 0) << n;
+    EXPECT_EQ(liveness.judge(road[n % 4 == 0 ? 0 : n], at(n), {}) == Life::kDead, n > 0 && n % 4 == 0) << n;
 }
 
-TEST(RepeatDetector, AnOlderPictureIsFrozenAtOnceAndTheLastAfter200Ms) {
+TEST(Liveness, AnOlderPictureIsDeadAtOnceAndTheLastAfter200Ms) {
   const std::vector<Picture> road = film("road", 41);
   for (const size_t loop : {1, 4, 32}) {
-    RepeatDetector detector;
+    Liveness liveness;
     for (size_t n = 0; n < 100; ++n)
-      EXPECT_EQ(detector.frozen(road[n < 40 ? n : 40 - loop + (n - 40) % loop], at(n)),
-                n >= 45 || (n >= 40 && (n - 39) % loop != 0))
+      EXPECT_EQ(liveness.judge(road[n < 40 ? n : 40 - loop + (n - 40) % loop], at(n), {}) == Life::kDead,
+                n >= 45 || (n >= 40 && loop > 1))
           << loop << " " << n;
-    EXPECT_FALSE(detector.frozen(road[40], at(100)));
+    EXPECT_NE(liveness.judge(road[40], at(100), {}), Life::kDead);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "media/rtp/rtp_input.h"
+#include "media/decoding/rtp_input.h"
 
 #include "media/sources/key_requests.h"
 
@@ -39,9 +39,6 @@ void RtpInput::on_datagram(ByteView datagram, Instant arrived) {
 void RtpInput::tick(Instant now) {
   sequence_.tick(now_ = now);
   if (now >= prove_at_) prove();
-  // A slice is read here, and not as each packet is taken, so that its pieces are on the radio meanwhile.
-  if (frame_.state == State::kArriving && slice_begun_ && depacketiser_.inside_unit())
-    end_finder_.read_ahead(ByteView(frame_.bytes).subspan(frame_.slice_at), sets_);
 }
 
 std::vector<SourceFrame> RtpInput::take_frames() {
@@ -106,7 +103,7 @@ void RtpInput::on_unit(ByteView unit) {
     prove();
     const ParameterSets::Change change = sets_.add(unit);
     if (change == ParameterSets::Change::kInvalid) return on_loss("an SPS or PPS is malformed");
-    if (change == ParameterSets::Change::kChanged) end_finder_.note_sets_changed();
+    if (change == ParameterSets::Change::kChanged) sets_told_.clear();
     prelude_.pps |= type == UnitType::kPps;
     // Some cameras repeat them before every slice, and ffmpeg's players would end the frame there.
     if (change == ParameterSets::Change::kNone && frame_.state == State::kArriving) return;
@@ -131,7 +128,6 @@ void RtpInput::begin_slice(ByteView start) {
     report(std::string(kBacklog));
   }
   prove();
-  end_finder_.note_unit_begins();
   if (!slice) return damage("a slice's header is malformed");
   Result<> sound;
   // Timestamps do not part frames, since some cameras give each slice its own.
@@ -226,10 +222,27 @@ void RtpInput::extend_slice(ByteView so_far) {
   ByteWriter(frame_.bytes).put_bytes(so_far.subspan(frame_.bytes.size() - frame_.slice_at));
 }
 
+// Whether its picture is now whole. The decoder would stumble over a garbled set that nothing names.
+Result<bool> RtpInput::decode_slice() {
+  if (!sets_.cover(frame_.slice.pps)) return fail("{}", kSetsLost);
+  const auto [sps, pps, vps] = sets_.named_by(frame_.slice.pps);
+  if (!decoder_ || !std::ranges::equal(sps, sps_)) {
+    decoder_ = make_openh264_decoder({}, {});
+    sps_.assign(sps.begin(), sps.end());
+    sets_told_.clear();
+    decoder_->add_unit(sps);
+  }
+  if (sets_told_.insert(frame_.slice.pps).second) decoder_->add_unit(pps);
+  return decoder_->decode(
+      {.unit = ByteView(frame_.bytes).subspan(frame_.slice_at), .capture = frame_.capture});
+}
+
 void RtpInput::prove() {
-  if (std::exchange(prove_at_, kNever) == kNever ||
-      !end_finder_.completes_picture(ByteView(frame_.bytes).subspan(frame_.slice_at), frame_.slice, sets_))
-    return;
+  if (std::exchange(prove_at_, kNever) == kNever) return;
+  const Result<bool> whole = decode_slice();
+  if (!whole) return damage(whole.error().message);
+  if (!*whole) return;
+  if (settings_.on_picture) settings_.on_picture(*decoder_->take(), frame_.bytes.size());
   frame_.state = State::kPassed;
   put_piece();
   if (frame_.reference) reference_ = number_;
@@ -267,6 +280,7 @@ void RtpInput::withhold() {
   frame_.state = State::kWithheld;
   prove_at_ = kNever;
   reference_.reset();
+  decoder_.reset();
 }
 
 void RtpInput::report(std::string problem) {

@@ -1,0 +1,1 @@
+sidelink_benchmark(liveness_judge sidelink_media)

@@ -1,0 +1,28 @@
+// For measure.py: reads I420 pictures, and prints a letter for each: Live, Unknown, Old, Still or Dead.
+//
+//   liveness_judge WIDTH HEIGHT FPS direct|uncompressed|BYTES_A_PICTURE [timed]
+#include <fmt/core.h>
+
+#include <cstdio>
+#include <string>
+
+#include "media/picture/liveness.h"
+
+int main(int count, char** words) try {
+  using namespace sidelink;
+  if (count < 5) throw std::runtime_error("run it through bench/liveness/measure.py");
+  media::Picture picture({std::stoi(words[1]), std::stoi(words[2])});
+  const std::string origin = words[4];
+  media::Provenance from{.direct = origin == "direct"};
+  if (!from.direct && origin != "uncompressed") from = {.compressed = true, .bytes = std::stoul(origin)};
+  media::Liveness liveness;
+  for (int n = 0; std::fread(picture.bytes().data(), picture.bytes().size(), 1, stdin) == 1; ++n) {
+    const auto began = std::chrono::steady_clock::now();
+    const media::Life life = liveness.judge(picture, Instant{from_seconds(n / std::stod(words[3]))}, from);
+    fmt::print("{}", "LUOSD"[static_cast<int>(life)]);
+    if (count > 5) fmt::print(" {} us\n", (std::chrono::steady_clock::now() - began) / 1us);
+  }
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}

@@ -1,0 +1,130 @@
+#include "media/picture/edges.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <vector>
+
+namespace sidelink::media {
+namespace {
+
+constexpr int kBandsOfPrint = 12;   // just over a quarter of the picture's height
+constexpr int kColumnsOfPrint = 8;  // for print that is taller
+constexpr float kFlatLevels = 0.25F;
+// A step is stored as 30 times the logarithm of one more than its height, in units of a grey level and 1.5
+// times the picture's contrast. The rest are in those stored units.
+constexpr float kScale = 30;
+constexpr float kContrastShare = 1.5F;
+constexpr double kErrorMax = 180;
+constexpr double kJumpShareMax = 0.72;  // an old picture itself gives 0.5, and the next about 1
+constexpr double kStarvedBits = 1.1;    // 1 Mbps at 720p
+constexpr double kLackHarmless = 0.55;
+constexpr size_t kSampleEvery = 11;
+
+// An encoder's errors are everywhere, and what moves stands out from them. So the mean change of all edges
+// shows how large an error may be, although ever less of it is error as it grows.
+double error_for(double mean_change) { return std::min({5 + 9 * mean_change, 16 + 2 * mean_change, 40.0}); }
+
+// The mean brightness of each, row by row.
+std::vector<float> cells_of(const Picture& picture, int across, int down) {
+  const auto range = [](int index, int count, int pixels) {
+    const int first = index * pixels / count;
+    return std::pair{first, std::max((index + 1) * pixels / count, first + 1)};
+  };
+  std::vector<float> cells;
+  std::vector<uint16_t> sums;
+  for (int y = 0; y < down; ++y) {
+    const auto [top, bottom] = range(y, down, picture.height());
+    sums.assign(picture.width(), 0);
+    for (int row = top; row < bottom; ++row)
+      std::transform(sums.begin(), sums.end(), picture.row(0, row), sums.begin(), std::plus{});
+    for (int x = 0; x < across; ++x) {
+      const auto [left, right] = range(x, across, picture.width());
+      cells.push_back(static_cast<float>(std::accumulate(sums.begin() + left, sums.begin() + right, 0)) /
+                      static_cast<float>((right - left) * (bottom - top)));
+    }
+  }
+  return cells;
+}
+
+}  // namespace
+
+Edges::Edges(const Picture& picture) {
+  const std::vector<float> cells = cells_of(picture, kColumns, kBands);
+  const auto step = [&](int band, int place) {
+    const bool down = place >= kColumns;
+    const int x = down ? place - kColumns : place, at = band * kColumns + x;
+    return (down ? band + 1 < kBands : x + 1 < kColumns) ? cells[at + (down ? kColumns : 1)] - cells[at] : 0;
+  };
+  std::array<float, kBands> contrasts{};
+  for (int band = 0; band < kBands; ++band)
+    for (int place = 0; place < 2 * kColumns; ++place) contrasts[band] += std::abs(step(band, place));
+  // That of the strongest band that need not be print.
+  const auto typical = contrasts.end() - kBandsOfPrint - 3;
+  std::ranges::nth_element(contrasts, typical);
+  unit_ = 1 + kContrastShare * *typical / (2 * kColumns);
+  print_ =
+      std::max(std::reduce(contrasts.begin(), contrasts.end()) / kBands - *typical, 0.0F) / (2 * kColumns);
+  for (int band = 0; band < kBands; ++band) {
+    for (int place = 0; place < 2 * kColumns; ++place) {
+      const float height = step(band, place);
+      const float stored = std::min(kScale * std::log(1 + std::abs(height) / unit_), 127.0F);
+      bands_[band][place] = static_cast<uint8_t>(128.5F + std::copysign(stored, height));
+      flat_ = flat_ && std::abs(height) < kFlatLevels;
+    }
+  }
+  for (size_t at = 0; uint8_t & each : sample_) {
+    each = bands_[at / sizeof(Band)][at % sizeof(Band)];
+    at += kSampleEvery;
+  }
+}
+
+int Edges::rough_distance(const Edges& other) const {
+  int sum = 0;
+  for (size_t i = 0; i < sample_.size(); ++i) sum += std::abs(sample_[i] - other.sample_[i]);
+  return sum;
+}
+
+bool Edges::differ(const Edges& other, double bits) const {
+  std::array<uint8_t, kBands> largest{};  // change in each band
+  Band columns{};                         // and in each column
+  int sum = 0;
+  for (int band = 0; band < kBands; ++band) {
+    uint8_t most = 0;
+    for (size_t i = 0; i < sizeof(Band); ++i) {
+      const uint8_t a = bands_[band][i], b = other.bands_[band][i];
+      const uint8_t change = std::max(a, b) - std::min(a, b);
+      most = std::max(most, change);
+      columns[i] = std::max(columns[i], change);
+      sum += change;
+    }
+    largest[band] = most;
+  }
+  // An encoder that is short of bits, or spends them on print, draws a dim road in blocks that come and go.
+  // One that is starved does so to any road.
+  const double lack = kStarvedBits / bits;
+  const double levels = std::max(lack - kLackHarmless, 0.0) + lack * print_;
+  const double usual = error_for(static_cast<double>(sum) / sizeof bands_);
+  const double error = std::min(usual * std::max(1 + levels / unit_, lack * lack), kErrorMax);
+  int across = 0;
+  for (int x = 0; x < kColumns; ++x) across += std::max(columns[x], columns[kColumns + x]) > error ? 1 : 0;
+  return across > kColumnsOfPrint &&
+         std::ranges::count_if(largest, [&](uint8_t change) { return change > error; }) > kBandsOfPrint;
+}
+
+// Steps downward are left out, since a rolling shutter turns a lamp's flicker into stripes that do come
+// again.
+bool Edges::jump_to(const Edges& old, const Edges& last) const {
+  int from_last = 0;
+  int from_blend = 0;
+  for (int band = 0; band < kBands; ++band) {
+    for (int i = 0; i < kColumns; ++i) {
+      const uint8_t own = bands_[band][i], before = last.bands_[band][i];
+      from_last += std::abs(own - before);
+      from_blend += std::abs(own - static_cast<uint8_t>((before + old.bands_[band][i] + 1) / 2));
+    }
+  }
+  return from_blend < kJumpShareMax * from_last;
+}
+
+}  // namespace sidelink::media

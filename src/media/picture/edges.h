@@ -1,0 +1,38 @@
+// A picture as the steps in brightness between coarse cells. Each step is measured against the picture's own
+// contrast, since an encoder's errors grow with that, and a strong one counts for less than its height. So a
+// dim road that goes by changes them as a bright one does, and an encoder or a change of light hardly does.
+#pragma once
+
+#include <array>
+
+#include "media/picture/picture.h"
+
+namespace sidelink::media {
+
+class Edges {
+ public:
+  static constexpr int kBands = 45;
+
+  explicit Edges(const Picture& picture);
+
+  bool flat() const { return flat_; }
+  int rough_distance(const Edges& other) const;  // which is quick, to find those that are worth comparing
+  // Whether edges have changed in more bands and columns than print fills, and by more than an encoder
+  // changes them. `bits` is what that was given for each pixel in a second.
+  bool differ(const Edges& other, double bits) const;
+  // Whether this is that old picture, or a blend of it and the last, rather than the next after the last. It
+  // holds however large the encoder's errors are, if the jump is larger.
+  bool jump_to(const Edges& old, const Edges& last) const;
+
+ private:
+  static constexpr int kColumns = 80;
+  using Band = std::array<uint8_t, size_t{2} * kColumns>;  // the steps to the right, and then those downward
+
+  bool flat_ = true;
+  float unit_ = 1;   // in grey levels
+  float print_ = 0;  // the contrast that its few strongest bands add
+  std::array<uint8_t, 640> sample_{};
+  std::array<Band, kBands> bands_{};
+};
+
+}  // namespace sidelink::media
