@@ -2,7 +2,7 @@
 
 **Decision.** Revocations and rotations are one signed chain of small records.
 
-**Status.** It stands.
+**Status.** Replaced by [revocations that stand alone](revocations-stand-alone.md). The records keep these bytes.
 
 ## The problem
 

@@ -16,3 +16,5 @@ the key file, as when a car made its own keys and the whole folder was put back 
 
 **Test.** `Procedures.ARevocationVoidsKeysThatWereMadeUnderACityFileThatWasThenDropped` and `Procedures.SoItDoesIfTheListsWentBackTooAndOnlyAKeyFileIsLeft` failed before.
 `KnownBugOfProcedures.KeysThatAFolderFromABackupNeverSawOutliveTheirRevocation` is expected to fail.
+
+**Since then.** [Revocations that stand alone](../revocations-stand-alone.md) have replaced this mend, and ended the bug.

@@ -13,3 +13,5 @@
 **Still open.** After a fork with a new fleet key, each car that followed the other chain needs the city file by hand.
 
 **Test.** `ForkedChain.AFinishedRotationOfARelaysKeyIsRepeatedByAnother` pins the first step. `KnownBugOfForks.RepeatedRevocationsDoNotMendOneThatHasANewFleetKey` is expected to fail.
+
+**Since then.** [Revocations that stand alone](../revocations-stand-alone.md) have replaced this mend, and ended the bug.

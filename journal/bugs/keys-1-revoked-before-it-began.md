@@ -32,3 +32,5 @@ each viewer would end the bug, and needs promise 5 to change.
 
 **Test.** The `ViewersOf` tests in `tests/security/revoked_sender_test.cpp`, for five kinds of stream, each under the meter's check of the cap. They
 were seen to fail without the fix.
+
+**Since then.** [The cars of a thin stream ask too](../thin-streams-ask.md).

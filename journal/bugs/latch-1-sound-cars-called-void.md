@@ -13,3 +13,5 @@ it hides the void cars among the sound ones.
 look the same, so both go unlisted, as they did in 0.4.0. The void one gets no service, and needs the list.
 
 **Test.** `Procedures.ACarThatCameThroughAnEarlierReleasesRotationIsNotCalledVoid` failed before. `KnownBugOfProcedures.ACarThatMissedARotationWhichAnEarlierReleaseFinishedIsNotCalledVoid` shows the rest.
+
+**Since then.** `expiring` lists both kinds of car as `unknown`, until a relay has seen the car use a key in force, or it holds the listed credential.

@@ -18,3 +18,5 @@ of records that mean something else, and would reach only cars that are given th
 restarted with the new city file. A car tells a relay only how many records it has, so telling the chains apart needs a change to the wire.
 
 **Test.** `ForkedChain.OneRecordAfterTheEndOfTheLongerMendsItForEveryRelayAndCar` pins the steps. `KnownBugOfForks.ACarThatFollowedAnotherChainMissesARevocation` is expected to fail.
+
+**Since then.** [Revocations that stand alone](../revocations-stand-alone.md) have replaced this mend, and ended the bug.

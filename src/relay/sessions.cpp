@@ -213,9 +213,13 @@ size_t Sessions::car_count() const {
   return std::unique(cars.begin(), cars.end()) - cars.begin();
 }
 
+// A car that only asks for revocations attaches too, but invites nobody.
 size_t Sessions::sender_count() const {
-  return std::ranges::count_if(
-      sessions_, [](const auto& entry) { return entry.second.routed && !entry.second.is_seat(); });
+  return std::ranges::count_if(sessions_, [&](const auto& entry) {
+    const Session& session = entry.second;
+    const auto invited = [&](const Member& each) { return each.sender == session.car && each.car != session.car; };
+    return session.routed && !session.is_seat() && std::ranges::any_of(members(session.stream), invited);
+  });
 }
 
 void Sessions::erase(uint32_t id) {

@@ -94,6 +94,18 @@ class Reloads(FleetTest):
 
         until("the viewer has no picture", has_lost_the_picture)
 
+    def test_the_viewer_of_a_thin_stream_drops_a_revoked_sender(self) -> None:
+        self.start_relays()
+        self.loopback_car(1, '[video]\nsource = "generated"\nbitrate_mbps = 0.3\nautostart = true\n',
+                          "site = 0").start()
+        viewer = self.loopback_car(2, watching(1), "site = 0").start()
+        until("the stream is thin", lambda: viewer.api("GET", "status")["path"] == "thin")
+        self.sidelink("revoke", "car", "1")
+        self.deliver()
+        until("it has left the stream", lambda: viewer.api("GET", "status")["path"] == "idle")
+        viewer.await_more("unauthentic_total", 2)
+        self.assertEqual(self.relays[0].metric("streams"), 0)
+
     def test_a_relay_whose_data_disk_hangs_takes_one_revocation_after_another(self) -> None:
         self.sidelink("enrol", "operator", "2")
         relay = self.relay_whose_disk_hangs()
