@@ -217,7 +217,9 @@ size_t Sessions::car_count() const {
 size_t Sessions::sender_count() const {
   return std::ranges::count_if(sessions_, [&](const auto& entry) {
     const Session& session = entry.second;
-    const auto invited = [&](const Member& each) { return each.sender == session.car && each.car != session.car; };
+    const auto invited = [&](const Member& each) {
+      return each.sender == session.car && each.car != session.car;
+    };
     return session.routed && !session.is_seat() && std::ranges::any_of(members(session.stream), invited);
   });
 }
