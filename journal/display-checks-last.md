@@ -24,14 +24,15 @@ So the pipe and the slots are two readers of one output, but not of one memory. 
 
 ## What it gained
 
-`bench/real_cars/drive.py`, with a highway clip, adaptive frames, seed 610001 and one receiver. Each is **one run of 899 frames**, with one core for each car, on a busy
-machine, so only the third column is a fair comparison. `sim` missed 2.0%.
+`bench/real_cars/drive.py`, with a highway clip, adaptive frames and one receiver, on seeds 610001 to 610003, the programs in turn. Each run has **only 899 frames**, with one
+core for each car on a busy machine. So only the last column is this change's own gain, which is 0.6 points on average.
 
 | program, and what is read | missed, % | of that, whole but too late for the output |
-| --- | ---: | ---: |
-| 0.5.0, the pipe | 6.12 | 1.89 |
+| --- | --- | --- |
+| 0.5.0, the pipe | 6.12, 4.78, 13.90 | 1.89, 0.44, 0.89 |
+| this change, shared memory | 4.34, 3.11, 11.79 | 0.66, 0.44, 0.33 |
 | this change, the pipe | 6.56 | 2.00 |
-| this change, shared memory | 4.34 | 0.66 |
+| `sim` | 2.00, 2.00, 10.56 | |
 
 `Screen` went from 14 virtual calls to 6. Its nine outcomes became "shown", or one of four troubles that the status already named. The pipe's allowance
 is no longer added to the decoding time that a receiver reports, and that was not measured alone.

@@ -15,7 +15,6 @@ import argparse
 import json
 import os
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -31,9 +30,10 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = ROOT / "build/release"
-sys.path.insert(0, str(ROOT / "tests"))
+sys.path[:0] = [str(ROOT / "tests"), str(ROOT / "bench")]
 
 from isolated import namespace_prefix  # noqa: E402
+from run_folder import run_folder  # noqa: E402
 
 INTERVAL_NS = 33_333_333
 SITES = 3
@@ -54,6 +54,10 @@ class Drive:
 
     def settings(self) -> Any:
         return tomllib.loads(self.scenario.read_text())
+
+    def if_known(self, key: str, value: object) -> list[str]:
+        """A line of a car's config, unless the program is of a release that lacks the key."""
+        return [f"{key} = {json.dumps(value)}"] if key.encode() in self.options.program.read_bytes() else []
 
 
 class Totals:
@@ -118,17 +122,18 @@ def develop(options: argparse.Namespace, clip: Path, path: Path, by_rows: bool) 
 def car_config(drive: Drive, number: int, host: str, site: int, group: Any, sender: int) -> str:
     width, height = drive.options.size
     video = drive.settings()["video"]
-    lines = ['city = "street.toml"', f'identity = "car-{number}.key"', f'data = "data/car-{number}"',
+    lines = ['city = "city.toml"', f'identity = "car-{number}.key"', f'data = "data/car-{number}"',
              f'http = "{host}:9800"', f"site = {site}"]
     lines += ["[direct]", f'listen = "{host}:7300"', 'peers = ["127.0.0.2:7300"]',
               f"adaptive = {json.dumps(drive.adaptive == 'on')}"]
     if drive.options.direct_resend:
         lines += ["resend = true"]
     if "shared_clock_ms" in group:
-        lines += ["shared_clock = true"]
+        lines += ["shared_clock = true", *drive.if_known("least_delay_ms", drive.options.least_delay_ms)]
     lines += ["[cellular]", f'listen = "{host}:7301"']
     if number == sender:
         lines += ["[video]", f"horizon = [0.5, {drive.options.horizon}]"]
+        lines += drive.if_known("direct_sensor", True)
         if "readout_ms" not in video:
             lines += ['source = "/dev/full"', "autostart = true", f"capture_delay_ms = {video['capture_ms']}"]
     else:
@@ -182,9 +187,12 @@ class Fleet:
         subprocess.run([program, "init", self.folder, f"--sites={SITES}", f"--cars={cars}",
                         "--addresses=127.0.0.1:7400"], check=True, stdout=subprocess.DEVNULL)
         city = (self.folder / "city.toml").read_text()
-        (self.folder / "street.toml").write_text(city.replace("127.0.0.1", "127.0.0.2"))
+        (self.folder / "relays.toml").write_text(city)
+        (self.folder / "city.toml").write_text(city.replace("127.0.0.1", "127.0.0.2"))
         for site in range(SITES):
-            self.start(f"relay-{site}", [program, "relay", f"relay-{site}.toml"], cores)
+            config = self.folder / f"relay-{site}.toml"
+            config.write_text(config.read_text().replace("city.toml", "relays.toml"))
+            self.start(f"relay-{site}", [program, "relay", config], cores)
 
     def start_convoy(self, index: int, site: int, group: Any, phase_ns: int) -> Any:
         """Gives the street its orders for this convoy."""
@@ -294,6 +302,7 @@ def main() -> int:
     parser.add_argument("--cores", type=int, nargs=2, default=[4, 2], metavar=("SENDER", "RECEIVER"))
     parser.add_argument("--size", type=int, nargs=2, default=[1280, 720], metavar=("WIDTH", "HEIGHT"))
     parser.add_argument("--horizon", type=float, default=0.57, help="its share of the clips' height")
+    parser.add_argument("--least-delay-ms", type=float, default=1.5, help="of the scenario's radio")
     parser.add_argument("--duration", type=float, default=60, help="seconds")
     parser.add_argument("--program", type=lambda text: Path(text).resolve(), default=BUILD / "sidelink")
     parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
@@ -304,14 +313,9 @@ def main() -> int:
     if not options.isolated:
         prefix = namespace_prefix() or sys.exit("cannot make a network namespace, which the fixed ports need")
         return subprocess.call([*prefix, sys.executable, "-B", *sys.argv, "--isolated"])
-    folder = Path(tempfile.mkdtemp(prefix="real-cars-"))
-    try:
-        measure(options, folder)
-    except BaseException:
-        (folder / "film").unlink(missing_ok=True)
-        print(f"the run failed, and its records are kept in {folder}", file=sys.stderr)
-        raise
-    shutil.rmtree(folder)
+    with run_folder() as folder, ExitStack() as stack:
+        stack.callback(Path(folder, "film").unlink, missing_ok=True)  # It is large, and can be made again.
+        measure(options, Path(folder))
     return 0
 
 
