@@ -13,14 +13,39 @@ struct Options : LedgerOptions {
   double budget_percent = 8;
 };
 
+// Nothing unless they are sure. The rest of the bill can do without them.
+std::optional<StreamCosts> read_stream_costs(LedgerOptions options, const Grouping& shown) {
+  options.car.reset();
+  options.lines_max = kStreamCostLinesMax;
+  StreamCosts costs(shown);
+  const auto add = [&](const BillLine& line) {
+    costs.add(line);
+    return Result<>();
+  };
+  const Result<int> code = with_bill(options, costs.grouping(), [&](WholeBill& bill) {
+    return bill.lines.for_each(add).map([] { return kExitOk; });
+  });
+  if (code && *code == kExitOk) {
+    costs.finish();
+    return costs;
+  }
+  fmt::print(stderr,
+             "sidelink: cars' cap_used_share is left empty, for want of a sure bill of all streams{}\n",
+             code ? "" : ": " + code.error().message);
+  return {};
+}
+
 Result<int> show_bill(const Options& options) {
   const auto by = [&](const char* field) { return std::ranges::count(options.by, field) > 0; };
   const Grouping grouping{by("car"), by("stream"), by("site"), by("day"), by("month")};
+  std::optional<StreamCosts> costs;
+  if (options.video && (grouping.car || options.car)) costs = read_stream_costs(options, grouping);
   const StatementForm form{
       .grouping = grouping,
       .price_per_gb = options.price,
       .budget_share = options.video ? std::optional(options.budget_percent / 100) : std::nullopt,
-      .one_car = options.car.has_value()};
+      .one_car = options.car ? std::optional(CarId{*options.car}) : std::nullopt,
+      .costs = costs ? &*costs : nullptr};
   return with_bill(options, grouping, [&](WholeBill& bill) {
     return print(bill, form, options.format).map([&] {
       if (const uint64_t legs = bill.lines.total().disputed; legs > 0 && !options.video)

@@ -70,7 +70,7 @@ Result<> flush_output() { return std::fflush(stdout) == 0 ? Result<>() : output_
 }  // namespace
 
 Result<Filter> filter_of(const LedgerOptions& options) {
-  Filter filter;
+  Filter filter{.lines_max = options.lines_max};
   for (const std::string* text : {&options.period, &options.from, &options.to}) {
     if (text->empty()) continue;
     const Result<Period> period = parse_period(*text);

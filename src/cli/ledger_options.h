@@ -19,6 +19,7 @@ struct LedgerOptions {
   std::string stream;
   std::optional<uint16_t> site;
   std::string format = "table";
+  uint64_t lines_max = UINT64_MAX;
 };
 
 // A subcommand, and what it does if it was given. `options` outlives both.

@@ -50,7 +50,9 @@ void put_standing(ByteWriter& out, const CarStanding& standing) {
   out.put_varint(raw(standing.version));
 }
 
-ReportEntry get_entry(ByteReader& in, StreamId stream) {
+}  // namespace
+
+ReportEntry get_report_entry(ByteReader& in, StreamId stream) {
   bool has_stream = false;
   bool has_writer = false;
   bool has_day = false;
@@ -72,7 +74,7 @@ ReportEntry get_entry(ByteReader& in, StreamId stream) {
   return entry;
 }
 
-void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
+void put_report_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   const bool has_stream = !same_stream(entry.stream, stream);
   const bool has_day = !has_stream && entry.stream != stream;
   put_flags(out, has_stream, entry.writer.has_value(), has_day, entry.video != Video{},
@@ -85,8 +87,6 @@ void put_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream) {
   out.put_varint(entry.down);
   if (entry.video != Video{}) put_video(out, swap_shown_and_missed(entry.video));
 }
-
-}  // namespace
 
 uint64_t get_total(ByteReader& in) {
   const uint64_t total = in.get_varint();
@@ -119,7 +119,7 @@ UsageReport get_usage_report(ByteReader& in, StreamId stream) {
   if ((count_and_flags & kHasClock) != 0)
     report.clock = {get_wall_time(in), (count_and_flags & kOwnClockWrong) != 0};
   if ((count_and_flags & kHasStanding) != 0) report.standing = get_standing(in);
-  for (int i = 0; i < count && in.ok(); ++i) report.entries.push_back(get_entry(in, stream));
+  for (int i = 0; i < count && in.ok(); ++i) report.entries.push_back(get_report_entry(in, stream));
   return report;
 }
 
@@ -129,7 +129,7 @@ void put_usage_report(ByteWriter& out, const UsageReport& report, StreamId strea
   out.put(static_cast<uint8_t>(report.entries.size() | flags | (report.standing ? kHasStanding : 0)));
   if (report.clock) put_wall_time(out, report.clock->agreed);
   if (report.standing) put_standing(out, *report.standing);
-  for (const ReportEntry& entry : report.entries) put_entry(out, entry, stream);
+  for (const ReportEntry& entry : report.entries) put_report_entry(out, entry, stream);
 }
 
 }  // namespace sidelink::wire

@@ -30,8 +30,15 @@ struct ReportEntry {
   uint64_t down = 0;
   Video video{};
   Side side = Side::kCar;  // a relay's count has a writer and `down`, and nothing else
+
+  LedgerEntry of(CarId car, WriterId run) const {
+    return {{car, stream, site, side, writer.value_or(run)}, up, down, video};
+  }
 };
 inline constexpr size_t kReportEntriesMax = 16;
+
+// Names the video of the streams that a car has had to count together.
+inline constexpr StreamId kManyStreams = make_stream_id(Day{}, UINT64_MAX);
 
 using ReportNumber = uint16_t;
 inline constexpr ReportNumber kReportNumbers = 0x8000;  // relays of 0.5.0 refuse a higher one
@@ -49,6 +56,8 @@ struct UsageReport {
   std::optional<CarStanding> standing{};  // only its serial, expiry and version travel
 };
 // `stream` is that of the datagram that carries the report, on that datagram's day.
+ReportEntry get_report_entry(ByteReader& in, StreamId stream);
+void put_report_entry(ByteWriter& out, const ReportEntry& entry, StreamId stream);
 UsageReport get_usage_report(ByteReader& in, StreamId stream);
 void put_usage_report(ByteWriter& out, const UsageReport& report, StreamId stream);
 

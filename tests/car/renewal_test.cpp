@@ -1,6 +1,6 @@
 // Renewed credentials reach cars in the middle of a stream, and cars tell the ledger how they are doing.
+#include "ledger/billing/stream_costs.h"
 #include "ledger/query/standings.h"
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -131,48 +131,32 @@ TEST_F(Reports, FramesWhoseRepairsWouldBeLateAreLaidToTheCell) {
   EXPECT_GT(video.missed_slow_cell, (video.due - video.shown) * 2 / 3);
 }
 
-struct IdleReports : Reports {
-  double counted_over_billed(Duration span, bool lossy = false) {
+struct CapUsed : Reports {
+  double counted_over_billed(Duration span, bool lossy = false, FrameNumber damaged = UINT32_MAX) {
     begin();
     trip->drops = [lossy, count = 0](const Datagram& datagram) mutable {
       return lossy && datagram.path == Datagram::Path::kToRelay && !wire::is_backhaul(datagram.kind()) &&
              ++count % 11 == 0;
     };
+    lose_a_packet_of_every(damaged);
     trip->run(span);
-    const ledger::Grouping all{false, false, false, false, false};
-    const ledger::BillLine total =
-        ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
-    return static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total());
+    ledger::StreamCosts costs({.stream = false, .site = false, .day = false});
+    uint64_t billed = 0;
+    const auto lines = ledger::read_bill(ledger::layout_of(trip->city), {}, costs.grouping(), ask()).value();
+    for (const ledger::BillLine& line : lines) {
+      costs.add(line);
+      billed += line.billed.total();
+    }
+    costs.finish();
+    return static_cast<double>(costs.total_of(kSender).value()) / static_cast<double>(billed);
   }
 };
 
-TEST_F(IdleReports, ASendersCountOfALongStreamsSpendIsTheBill) {
-  EXPECT_NEAR(counted_over_billed(150s), 1, 0.01);
-}
-
-using KnownBugOfReports = IdleReports;
-
-// The sender's count is up to a second older than the relay's.
-TEST_F(KnownBugOfReports, ASendersCountOfAnIdleStreamsSpendIsTheBill) {
-  const double ratio = counted_over_billed(20s);
-  known_bug([&] { EXPECT_NEAR(ratio, 1, 0.01); });
-}
-
-// It counts the downlinks that a lost uplink would have caused.
-TEST_F(KnownBugOfReports, ASendersCountIsTheBillThoughUplinksAreLost) {
-  const double ratio = counted_over_billed(100s, true);
-  known_bug([&] { EXPECT_LT(ratio, 1.01); });
-}
-
-TEST_F(Reports, ASendersCountOfItsStreamsSpendIsCloseToTheBill) {
-  begin();
-  lose_a_packet_of_every(2);
-  trip->run(20s);
-  const ledger::Grouping all{false, false, false, false, false};
-  const ledger::BillLine total =
-      ledger::read_bill(ledger::layout_of(trip->city), {}, all, ask()).value().at(0);
-  EXPECT_NEAR(static_cast<double>(total.video.stream_spend) / static_cast<double>(total.billed.total()), 1,
-              0.1);
+TEST_F(CapUsed, ByASenderIsItsStreamsBill) {
+  EXPECT_EQ(counted_over_billed(150s), 1);
+  EXPECT_EQ(counted_over_billed(20s), 1) << "in a short stream";
+  EXPECT_EQ(counted_over_billed(100s, true), 1) << "though uplinks are lost";
+  EXPECT_EQ(counted_over_billed(20s, false, 2), 1) << "with repairs";
 }
 
 }  // namespace

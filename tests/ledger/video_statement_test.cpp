@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "ledger/billing/statement.h"
+#include "ledger/query/bill.h"
 #include "ledger/whole_reads.h"
+#include "wire/usage.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -18,15 +20,46 @@ TEST(VideoStatement, GivesSharesAndCostsAndLeavesOutWhatHasNoBase) {
             "2,0,0,,0,0,300,,,,,,\n");
 }
 
-TEST(VideoStatement, ASendersShareOfTheCapIncludesItsReceiversBytes) {
-  const BillLine sender{
-      .car = CarId{1}, .billed = {3'700, 0}, .video = {.stream_bytes = 100'000, .stream_spend = 7'440}};
-  const BillLine receiver{.car = CarId{2}, .billed = {0, 3'700}};
-  const Sheet sheet = statement_of({sender, receiver}, {{true, false, false, false, false}, {}, 0.08});
-  const size_t column = std::ranges::find(sheet.columns, "cap_used_share") - sheet.columns.begin();
-  EXPECT_DOUBLE_EQ(std::get<Money>(sheet.rows[0][column]).amount, 0.93);
-  EXPECT_TRUE(std::holds_alternative<std::monostate>(sheet.rows[1][column]));
-  EXPECT_DOUBLE_EQ(std::get<Money>(sheet.total[column]).amount, 0.925);
+// Car 1 sends two streams to car 2, and watches one of car 3.
+struct CapShares : testing::Test {
+  // Of each line, and then of the total. An empty cell gives -1.
+  std::vector<double> shares(const Grouping& by, std::optional<CarId> one_car = {}) const {
+    StreamCosts costs(by);
+    for (const BillLine& line : lines_of(legs, costs.grouping())) costs.add(line);
+    costs.finish();
+    std::vector<BillLine> shown = legs;
+    std::erase_if(shown, [&](const BillLine& line) { return line.car != one_car.value_or(line.car); });
+    Sheet sheet = statement_of(lines_of(shown, by), {by, {}, 0.125, one_car, &costs});
+    const size_t column = std::ranges::find(sheet.columns, "cap_used_share") - sheet.columns.begin();
+    sheet.rows.push_back(sheet.total);
+    std::vector<double> all;
+    for (const std::vector<Cell>& row : sheet.rows) {
+      const Money* share = std::get_if<Money>(&row[column]);
+      all.push_back(share == nullptr ? -1 : share->amount);
+    }
+    return all;
+  }
+
+  std::vector<BillLine> legs{
+      {.car = CarId{1},
+       .stream = StreamId{1},
+       .billed = {500, 0},
+       .video = {.stream_bytes = 8000, .stream_spend = 9}},
+      {.car = CarId{1}, .stream = StreamId{2}, .billed = {125, 0}, .video = {.stream_bytes = 8000}},
+      {.car = CarId{1}, .stream = StreamId{3}, .billed = {0, 375}},
+      {.car = CarId{2}, .stream = StreamId{1}, .billed = {0, 250}},
+      {.car = CarId{2}, .stream = StreamId{2}, .billed = {0, 125}},
+      {.car = CarId{3}, .stream = StreamId{3}, .billed = {125, 0}, .video = {.stream_bytes = 16'000}}};
+};
+
+TEST_F(CapShares, OfASenderAreWhatAllCarsWereBilledForItsStreams) {
+  EXPECT_EQ(shares({true, false, false, false}), (std::vector{0.5, -1.0, 0.25, 0.375}));
+  EXPECT_EQ(shares({false, true, false, false}, CarId{1}), (std::vector{0.75, 0.25, -1.0, 0.5}));
+}
+
+TEST_F(CapShares, AreLeftOutForASenderThatHasCountedStreamsTogether) {
+  legs[1].stream = wire::kManyStreams;
+  EXPECT_EQ(shares({true, false, false, false}), (std::vector{-1.0, -1.0, 0.25, 0.375}));
 }
 
 TEST(VideoStatement, NamesTheCauseOfMostMissedFrames) {

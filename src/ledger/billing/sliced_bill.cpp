@@ -118,8 +118,12 @@ Result<> read_day_by_day(const Layout& layout, const Question& question, const A
 Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const Grouping& grouping,
                              const AskSite& ask, const LineSink& take, size_t threads, uint64_t slice_lines) {
   std::mutex mutex;
-  const auto take_in_turn = [&](const std::vector<BillLine>& lines) {
+  uint64_t taken = 0;
+  const auto take_in_turn = [&](const std::vector<BillLine>& lines) -> Result<> {
     const std::scoped_lock lock(mutex);
+    taken += lines.size();
+    if (taken > filter.lines_max)
+      return fail("that takes over {} lines; ask for a shorter period, or one site", filter.lines_max);
     return take(lines);
   };
   InFlight in_flight(kSlicesAtOnce * slice_lines);

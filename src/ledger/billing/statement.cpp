@@ -60,13 +60,18 @@ void add_main_cause(std::vector<Field>& fields, const Video& video, uint64_t mis
   fields.emplace_back("main_cause_share", frames == 0 ? Cell{} : ratio(static_cast<double>(frames), missed));
 }
 
-// The cap is on all of a stream's cars together. A line of one car has only that car's bytes, so there the
-// sender's count of the whole stream stands in for them.
 Cell cap_used(const BillLine& line, const StatementForm& form) {
-  const bool by_car = form.grouping.car || form.one_car;
-  if (by_car && line.video.stream_spend == 0 && line.billed.total() > 0) return {};  // as from release 0.2.0
-  const auto bytes = static_cast<double>(by_car ? line.video.stream_spend : line.billed.total());
-  return ratio(bytes / form.budget_share.value_or(1), line.video.stream_bytes);
+  const Grouping& by = form.grouping;
+  std::optional<uint64_t> bytes;
+  if (!by.car && !form.one_car) {
+    bytes = line.billed.total();
+  } else if (form.costs != nullptr) {
+    const CarId car = form.one_car.value_or(line.car);
+    bytes =
+        by.stream || by.site || by.day || by.month ? form.costs->of(car, line) : form.costs->total_of(car);
+  }
+  if (!bytes) return {};
+  return ratio(static_cast<double>(*bytes) / form.budget_share.value_or(1), line.video.stream_bytes);
 }
 
 void add_video_fields(std::vector<Field>& fields, const BillLine& line, const StatementForm& form) {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "ledger/billing/sheet.h"
-#include "ledger/query/query.h"
+#include "ledger/billing/stream_costs.h"
 
 namespace sidelink::ledger {
 
@@ -22,7 +22,8 @@ struct StatementForm {
   std::optional<double> price_per_gb;  // for 10^9 bytes. Without one there is no column for the cost
   // If given, it shows what viewers got for those bytes. This is the cap, as a share of stream bytes.
   std::optional<double> budget_share;
-  bool one_car = false;  // the bill leaves out the other cars of its streams
+  std::optional<CarId> one_car;        // the bill leaves out the other cars of its streams
+  const StreamCosts* costs = nullptr;  // without them, a line of one car has no share of the cap
 
   Sheet frame(const BillLine& total) const;  // the columns and the total, with no rows
   std::vector<Cell> row(const BillLine& line) const;

@@ -29,6 +29,7 @@ struct Filter {
   CarId car_last{UINT32_MAX};
   // The asker's own: it reads a period's backup, which states the adjustments that were due.
   bool due_is_stated = false;
+  uint64_t lines_max = UINT64_MAX;  // and this: it gives up a bill in slices that has more
 
   bool sliced() const { return car_first != CarId{} || raw(car_last) != UINT32_MAX; }
 
