@@ -6,6 +6,7 @@
 #include "car/receiving/watch.h"
 #include "car/sending/piece_order.h"
 #include "car/sending/sender.h"
+#include "car/usage/depositor.h"
 #include "car/usage/frame_counter.h"
 #include "car/usage/wait_counter.h"
 #include "wire/renewal.h"
@@ -17,6 +18,7 @@ struct Car::Parts {
   UsageLog usage{context};
   FrameCounter frames{context, usage};
   WaitCounter waits{usage};
+  Depositor depositor{context, usage};
   RelayLink link{context, usage};
   OfferBoard offers{context};
   std::optional<SourceInfo> source;
@@ -24,8 +26,6 @@ struct Car::Parts {
   std::optional<Sender> sender;
   std::list<Watch> watches;
   uint64_t stream_bytes_counted = 0;
-  // How much of the present stream's cellular spend has been counted for the ledger.
-  int64_t spend_counted = 0;
   Instant ticked_at;
   Instant radio_dead_since = kNever;
   // This is empty when the credentials in use must be checked again.
@@ -53,12 +53,8 @@ struct Car::Parts {
   // A frame that waited for its first receiver goes out later than it was given.
   void count_stream_bytes() {
     const uint64_t sent = context.counters[Counter::kStreamBytes];
-    if (sender && sent > stream_bytes_counted) {
-      const int64_t spend = std::max<int64_t>(sender->cellular_spent() - spend_counted, 0);
-      spend_counted += spend;
-      usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted,
-                                           .stream_spend = static_cast<uint64_t>(spend)});
-    }
+    if (sender && sent > stream_bytes_counted)
+      usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted});
     stream_bytes_counted = sent;
   }
 
@@ -66,7 +62,8 @@ struct Car::Parts {
     const size_t handed_before = context.output.frames.size();
     watch.tick(now);
     const Receiver* receiver = watch.receiver();
-    if (receiver != nullptr) waits.note_joined(watch.sender(), receiver->stream(), now);
+    if (receiver != nullptr)
+      waits.note_joined(watch.sender(), receiver->stream(), receiver->newest_frame(), receiver->ended(), now);
     if (receiver != nullptr && frames.wants_circumstances(watch.sender(), now))
       frames.note_circumstances(watch.sender(), receiver->circumstances(now), now);
     if (receiver != nullptr && !receiver->needed_a_repair()) frames.note_repairs_needless(watch.sender());
@@ -74,6 +71,15 @@ struct Car::Parts {
       frames.note_handed_over(frame, now);
     receiver != nullptr ? frames.note_newest(watch.sender(), receiver->stream(), receiver->newest_frame())
                         : frames.note_silent(watch.sender());
+  }
+
+  absl::InlinedVector<StreamId, 1 + kWatchesMax> streams() const {
+    absl::InlinedVector<StreamId, 1 + kWatchesMax> all;
+    if (sender && sender->begun()) all.push_back(sender->stream());
+    for (const Watch& watch : watches) {
+      if (watch.receiver() != nullptr) all.push_back(watch.receiver()->stream());
+    }
+    return all;
   }
 
   // The path that is doing worst, of all the car's streams.
@@ -89,7 +95,6 @@ struct Car::Parts {
   void end_stream(Instant now) {
     if (sender) sender->end(now);
     sender.reset();
-    spend_counted = 0;
   }
 
   Sender& open_stream() {
@@ -275,14 +280,13 @@ Result<> Car::watch(CarId sender, Instant now) {
   if (parts_->watches.size() == kWatchesMax) return fail("a car can watch at most {} others", kWatchesMax);
   parts_->watches.emplace_back(parts_->context, parts_->link, parts_->offers, sender);
   const OfferBoard::Entry* heard = parts_->offers.find(sender);
-  parts_->waits.note_asking(sender, heard != nullptr ? std::optional(heard->offer.stream) : std::nullopt,
-                            now);
+  parts_->waits.note_asking(sender, heard != nullptr ? &heard->offer : nullptr, now);
   return {};
 }
 
 void Car::unwatch(CarId sender, Instant now) {
   parts_->frames.forget(sender);
-  parts_->waits.forget(sender);
+  parts_->waits.forget(sender, now);
   if (Watch* watch = parts_->find_watch(sender)) {
     watch->stop(now);
     watch->withdraw(now);
@@ -317,6 +321,9 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
     case wire::Kind::kRecords:
       offers.on_records(datagram, now);
       return enforce_trust(now);
+    case wire::Kind::kDeposit:
+      if (std::ranges::count(streams(), parsed->stream) > 0) depositor.on_deposit(parsed->body, now);
+      return;
     case wire::Kind::kJoin:
       if (ours && offers.is_outdated(parsed->receiver, now))
         return context.counters.add(Counter::kOldVersion);
@@ -364,6 +371,8 @@ void Car::tick(Instant now) {
     if (parts.sender) parts.sender->tick(now);
     parts.count_stream_bytes();
     for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
+    // A stream without repairs expects no acknowledgement.
+    if (!parts.link.closed() && parts.depositor.due(now)) parts.depositor.send(parts.streams(), now);
   });
 }
 
@@ -420,6 +429,12 @@ void Car::restore(const std::vector<LedgerEntry>& entries, const std::vector<Byt
   parts_->usage.restore(entries);
   for (const Bytes& record : revocations) parts_->context.trust.apply_revocations(record);
 }
+
+std::optional<Bytes> Car::spares_to_store(bool last, Instant now) {
+  return parts_->usage.spares().to_store(last, now);
+}
+
+void Car::restore_spares(ByteView stored) { parts_->usage.spares().restore(stored); }
 
 bool Car::closed() const { return parts_->link.closed(); }
 std::optional<RoundTripSample> Car::last_round_trip() const {

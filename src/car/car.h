@@ -94,6 +94,9 @@ class Car {
   std::vector<LedgerEntry> entries_to_store();
   // More of those, and revocation records, from a file that could not be read at first.
   void restore(const std::vector<LedgerEntry>& entries, const std::vector<Bytes>& revocations);
+  // What else should outlast a restart: see usage/spare_copies.h. Nothing if it need not be stored again yet.
+  std::optional<Bytes> spares_to_store(bool last, Instant now);
+  void restore_spares(ByteView stored);
   bool closed() const;  // no stream is under way, and no closing report is still waiting for its answer
   std::optional<RoundTripSample> last_round_trip() const;  // to the relay
   // How far its wall clock is ahead of the time that other clocks agree on, once that is known.

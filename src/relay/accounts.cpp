@@ -55,8 +55,7 @@ Accounts::Account& Accounts::count(const Payer& payer, StreamId stream_on_day, u
   return account;
 }
 
-// What a car sends before it knows the date is counted by that car alone, since it may yet give it one. Only
-// an attach or a probe can be sent before it has heard our clock.
+// A car of release 0.5.0 may yet give an undated probe a day. A later one's is counted by carry_on().
 void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t bytes,
                               Instant now) {
   if (parsed.day == kNoDay && parsed.kind == wire::Kind::kProbeUp) return;
@@ -72,12 +71,16 @@ uint64_t Accounts::down_count(const Payer& payer, StreamId stream_on_day) const 
 // A replay has the same name, and so the same account, whose totals merge with any that were saved before.
 void Accounts::count_attach(const Payer& payer, StreamId stream_on_day, size_t bytes, uint64_t counted_before,
                             Instant now) {
-  // The car may yet give an undated attach a day, but not the bytes that it says it has counted as undated.
-  if (day_of(stream_on_day) == kNoDay) bytes = 0;
   if (counted_before + bytes == 0 || accounts_.contains(key_of(payer, stream_on_day))) return;
   Account& account = count(payer, stream_on_day, bytes, 0, now);
   account.cars_up = counted_before + bytes;
   account.cars_up_safe = bytes;
+}
+
+void Accounts::carry_on(const Payer& payer, const wire::CellularDatagram& uplink, uint64_t up, Instant now) {
+  Account& account = count(payer, uplink.stream_on_day(), 0, 0, now);
+  account.cars_up = std::max(account.cars_up, up);
+  account.reported_until = std::max(account.reported_until, uplink.counter + 1);
 }
 
 void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instant now) {
@@ -142,10 +145,8 @@ void Accounts::submit_report(const Payer& payer, const wire::Credential& held, u
 
   Submission& submission =
       context_.output.submissions.emplace_back(Submission{ticket_first_ + tickets_.size()});
-  for (const wire::ReportEntry& entry : report.entries) {
-    const EntryKey key{payer.car, entry.stream, entry.site, entry.side, entry.writer.value_or(payer.run)};
-    submission.entries.push_back({key, entry.up, entry.down, entry.video});
-  }
+  for (const wire::ReportEntry& entry : report.entries)
+    submission.entries.push_back(entry.of(payer.car, payer.run));
   if (std::optional<CarStanding> standing = report.standing) {
     standing->car = payer.car;
     standing->seen = std::chrono::floor<std::chrono::hours>(agreed_time(now));

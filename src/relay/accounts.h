@@ -55,6 +55,8 @@ class Accounts {
   // `counted_before` is the car's own count of the uplinks before it.
   void count_attach(const Payer& payer, StreamId stream_on_day, size_t bytes, uint64_t counted_before,
                     Instant now);
+  // The car says that it has sent `up` bytes on this leg, that uplink included.
+  void carry_on(const Payer& payer, const wire::CellularDatagram& uplink, uint64_t up, Instant now);
   void note_session_ended(uint32_t id);
 
   // `counter` is that of the datagram which brought it, and `held` the credential of its session.

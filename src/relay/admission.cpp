@@ -20,11 +20,6 @@ constexpr int kListedPerTick = 64;
 // for a failure.
 constexpr Duration kReplyWaitMax = 15ms;
 
-std::optional<wire::Probe> try_in(const wire::CellularDatagram& parsed) {
-  const std::optional<wire::UpMessage> message = wire::parse_up_message(parsed);
-  return message && message->probe->trying ? message->probe : std::nullopt;
-}
-
 }  // namespace
 
 void Admission::on_attach(const Uplink& uplink) {
@@ -32,8 +27,10 @@ void Admission::on_attach(const Uplink& uplink) {
   if (!parsed) return context_.counters.add(Counter::kMalformed);
   const bool ready = parsed->credential ? known_cars_.is_ready(*parsed->credential)
                                         : !known_cars_.lacks_secrets(parsed->car);
-  if (uplink.moment.now - uplink.moment.arrived > kWaitMax)
+  if (uplink.moment.now - uplink.moment.arrived > kWaitMax) {
+    count_unanswered(uplink, *parsed);
     return context_.counters.add(Counter::kAttachesShed);
+  }
   if (ready) return attach(uplink, *parsed);
   // A known car with another credential, as after a renewal, cannot be a forgery, and goes before strangers.
   const bool known = !answered_.contains(wire::attach_name(uplink.bytes)) &&
@@ -42,6 +39,34 @@ void Admission::on_attach(const Uplink& uplink) {
     return context_.counters.add(Counter::kAttachesShed);
   attaches_.insert(known ? attaches_.begin() + static_cast<ptrdiff_t>(known_attaches_++) : attaches_.end(),
                    {uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
+}
+
+uint64_t Admission::billed(const Uplink& uplink, const std::optional<Tariff>& said) const {
+  return uplink.bytes.size() + context_.tariff(uplink.from, said.value_or(Tariff{0})).header_bytes;
+}
+
+void Admission::count_unanswered(const Uplink& uplink, const wire::Attach& attach) {
+  if (attach.keeps_day && uplink.parsed.site == context_.config.site &&
+      known_cars_.sealed_by_known_keys(attach, uplink.bytes))
+    strays_.count(attach.car, attach.writer, uplink.parsed.stream_on_day(),
+                  attach.counted_up + billed(uplink, attach.tariff), uplink.moment.now);
+}
+
+void Admission::count_unseated(const Uplink& uplink, const wire::UpMessage& message) {
+  const std::optional<wire::Origin>& origin = message.origin;
+  if (!origin || !known_cars_.sealed_by_known_keys(uplink.parsed, *origin, uplink.bytes)) return;
+  const CarId car = uplink.parsed.car;
+  strays_.count(car, origin->writer, uplink.parsed.stream_on_day(),
+                origin->counted_up + billed(uplink, message.heartbeat.tariff), uplink.moment.now);
+  if (!message.heartbeat.report) return;
+  for (const wire::ReportEntry& entry : message.heartbeat.report->entries)
+    strays_.count(entry.of(car, origin->writer), uplink.moment.now);
+}
+
+void Admission::carry_on(const Session& seat, const Uplink& uplink, const wire::Origin& origin) {
+  const uint64_t up = origin.counted_up + billed(uplink, seat.tariff);
+  accounts_.carry_on(seat.payer(), uplink.parsed, up, uplink.moment.now);
+  strays_.note_seated(seat.car, seat.writer, uplink.parsed.stream_on_day(), up);
 }
 
 void Admission::drop_first_attach() {
@@ -74,10 +99,12 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const auto proof = fresh ? known_cars_.check(attach, uplink.bytes) : std::nullopt;
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
   const Tariff said = attach.tariff.value_or(Tariff{0});
+  // The answer names the attach's day, even if that is none, so that the answers to its replays merge.
+  const bool day_stands = attach.keeps_day || parsed.day != kNoDay;
+  const Day day = day_stands ? parsed.day : accounts_.day_for(parsed.day);
   const auto count = [&](const Payer& payer) {
     answered_.add(name, parsed.day != kNoDay);
-    accounts_.count_attach(payer, parsed.stream_on_day(),
-                           uplink.bytes.size() + context_.tariff(uplink.from, said).header_bytes,
+    accounts_.count_attach(payer, parsed.stream_on_day(), day_stands ? billed(uplink, said) : 0,
                            attach.counted_up, now);
   };
   // A network that has held a car's attaches delivers them all at once. The car waits for none of their
@@ -92,7 +119,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .stream = parsed.stream,
                                     .address = uplink.from,
                                     .tariff = said,
-                                    .day = accounts_.day_after_midnight(accounts_.day_for(parsed.day), now),
+                                    .day = accounts_.day_after_midnight(day, now),
                                     .name = name,
                                     .echo = static_cast<uint16_t>(attach.number),
                                     .echo_arrived = uplink.moment.arrived,
@@ -103,7 +130,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .credential = proof->credential,
                                     .relay_key = proof->secret.relay_key},
                                    now);
-  if (session == nullptr) return;
+  if (session == nullptr) return count_unanswered(uplink, attach);
   count(session->payer());
 
   session->renewal_waits = renewal_for(session->credential, context_) != nullptr;
@@ -192,18 +219,24 @@ bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
 
   for (const WaitingRoom::Try& each : waiting_room_.take(waiting.stream, invitation.car, now)) {
     const wire::CellularDatagram parsed = *wire::parse_cellular(each.bytes());
-    if (!open_with_new_keys(*seat, {each.from, each.bytes(), parsed, {each.arrived, now}})) continue;
+    const Uplink uplink{each.from, each.bytes(), parsed, {each.arrived, now}};
+    if (!open_with_new_keys(*seat, uplink)) continue;
+    const wire::UpMessage message = *wire::parse_up_message(parsed);
     seat->echo = static_cast<uint16_t>(parsed.counter);
     seat->echo_arrived = each.arrived;
-    seat->tariff = wire::parse_up_message(parsed)->heartbeat.tariff.value_or(seat->tariff);
-    forwarder_.on_probe(*seat, *try_in(parsed), {each.arrived, now});
+    seat->tariff = message.heartbeat.tariff.value_or(seat->tariff);
+    if (message.origin) carry_on(*seat, uplink, *message.origin);
+    forwarder_.on_probe(*seat, *message.probe, uplink.moment);
     break;
   }
   return true;
 }
 
 Session* Admission::on_unopened_probe(const Uplink& uplink) {
-  if (!try_in(uplink.parsed)) return nullptr;
+  const std::optional<wire::UpMessage> message = wire::parse_up_message(uplink.parsed);
+  if (!message) return nullptr;
+  count_unseated(uplink, *message);
+  if (!message->probe->trying) return nullptr;
   for (const Sessions::Member& member : sessions_.members(uplink.parsed.stream)) {
     Session& seat = *member.session;
     if (member.car != uplink.parsed.car || !seat.is_seat()) continue;

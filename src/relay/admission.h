@@ -8,14 +8,15 @@
 #include "relay/answered_attaches.h"
 #include "relay/forwarder.h"
 #include "relay/known_cars.h"
+#include "relay/strays.h"
 #include "relay/waiting_room.h"
 
 namespace sidelink::relay {
 
 class Admission {
  public:
-  Admission(Context& context, Accounts& accounts, Sessions& sessions, Forwarder& forwarder)
-      : context_(context), accounts_(accounts), sessions_(sessions), forwarder_(forwarder) {}
+  Admission(Context& context, Accounts& accounts, Strays& strays, Sessions& sessions, Forwarder& forwarder)
+      : context_(context), accounts_(accounts), strays_(strays), sessions_(sessions), forwarder_(forwarder) {}
 
   void on_attach(const Uplink& uplink);
 
@@ -23,8 +24,10 @@ class Admission {
   void on_invitations(const Session& sender, const wire::Invitations& invitations, Moment moment);
 
   // For a probe that no session could open. If it is a try for a seat, the seat gets new keys and is given
-  // back. Any other try waits for an invitation.
+  // back. Any other is counted if it proves itself, and a try waits for an invitation.
   Session* on_unopened_probe(const Uplink& uplink);
+  // For one that a seat has opened, and that has its car's count.
+  void carry_on(const Session& seat, const Uplink& uplink, const wire::Origin& origin);
 
   KnownCars& known_cars() { return known_cars_; }
   std::vector<uint64_t> take_undated_answered() { return answered_.take_undated(); }
@@ -61,6 +64,9 @@ class Admission {
   void reply(const OwedReply& owed, Instant now);
   AttachPace pace_of(const wire::Attach& attach, const Uplink& uplink);
   void attach(const Uplink& uplink, const wire::Attach& attach);
+  uint64_t billed(const Uplink& uplink, const std::optional<Tariff>& said) const;
+  void count_unanswered(const Uplink& uplink, const wire::Attach& attach);
+  void count_unseated(const Uplink& uplink, const wire::UpMessage& message);
   void drop_first_attach();
   void admit_next(Instant now);
   void invite_next(Instant now);
@@ -71,6 +77,7 @@ class Admission {
 
   Context& context_;
   Accounts& accounts_;
+  Strays& strays_;
   Sessions& sessions_;
   Forwarder& forwarder_;
   KnownCars known_cars_{context_};

@@ -50,12 +50,25 @@ bool KnownCars::is_ready(const wire::Credential& credential) const {
          context_.config.city->trust.still_valid(credential, context_.wall);
 }
 
+std::span<const KnownCars::Secret> KnownCars::ready_secrets(CarId id) const {
+  const auto known = cars_.find(id);
+  if (known == cars_.end() ||
+      !context_.config.city->trust.still_valid(known->second.credential, context_.wall))
+    return {};
+  return known->second.secrets;
+}
+
 bool KnownCars::sealed_by_known_keys(const wire::Attach& attach, ByteView datagram) const {
-  const auto known = cars_.find(attach.car);
-  return known != cars_.end() &&
-         context_.config.city->trust.still_valid(known->second.credential, context_.wall) &&
-         std::ranges::any_of(known->second.secrets,
+  return std::ranges::any_of(ready_secrets(attach.car),
                              [&](const Secret& secret) { return secret.shared.sealed_attach(datagram); });
+}
+
+bool KnownCars::sealed_by_known_keys(const wire::CellularDatagram& probe, const wire::Origin& origin,
+                                     ByteView datagram) const {
+  return std::ranges::any_of(ready_secrets(probe.car), [&](const Secret& secret) {
+    return wire::Sealer(secret.shared.probe_key({probe.stream, origin.sender, origin.writer}))
+        .open(datagram, datagram.size() - wire::kTagBytes, probe.counter, nullptr);
+  });
 }
 
 bool KnownCars::lacks_secrets(CarId id) const {

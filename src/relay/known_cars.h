@@ -42,6 +42,9 @@ class KnownCars {
   // Whether a known or listed car's keys sealed the attach, whichever credential it shows. It takes only
   // hashes.
   bool sealed_by_known_keys(const wire::Attach& attach, ByteView datagram) const;
+  // The same for a receiver's uplink.
+  bool sealed_by_known_keys(const wire::CellularDatagram& probe, const wire::Origin& origin,
+                            ByteView datagram) const;
   bool lacks_secrets(CarId id) const;  // as a known car does after a change of the relay's keys
   void prepare(const wire::Credential& listed);
 
@@ -49,6 +52,7 @@ class KnownCars {
   void forget_secrets();  // the relay's keys have changed
 
  private:
+  std::span<const Secret> ready_secrets(CarId id) const;
   Car* find_met(CarId id);
   std::optional<Car> checked(const wire::Credential& credential) const;
   bool accepts(const wire::Credential& credential) const;

@@ -30,10 +30,11 @@ std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram)
 struct Relay::Parts {
   Context context;
   Accounts accounts{context};
+  Strays strays{context};
   Backhaul backhaul{context};
   Sessions sessions{context, accounts};
   Forwarder forwarder{context, sessions};
-  Admission admission{context, accounts, sessions, forwarder};
+  Admission admission{context, accounts, strays, sessions, forwarder};
   Lookahead lookahead{sessions, accounts};
   std::vector<Address> old_version_senders;
   absl::flat_hash_map<CarId, WriterId> outdated_runs;  // that have reported a release before kOldestServed
@@ -48,7 +49,7 @@ struct Relay::Parts {
   bool would_shed(const wire::CellularDatagram& datagram) const;
   bool shed(const wire::CellularDatagram& datagram);
   bool is_stale(Moment moment);
-  bool on_message(Session& session, const wire::CellularDatagram& datagram, Moment moment);
+  bool on_message(Session& session, const Uplink& uplink);
 };
 
 // An older file must not bring a revoked key back.
@@ -85,7 +86,7 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
     return is_stale(moment) || forwarder.on_upload(*session, parsed->body, moment);
   if (parsed->kind == wire::Kind::kRelease)
     return is_stale(moment) || forwarder.on_release(*session, parsed->body, moment);
-  return on_message(*session, *parsed, moment);
+  return on_message(*session, uplink);
 }
 
 bool Relay::Parts::is_outdated(const Session& session) const {
@@ -120,7 +121,9 @@ bool Relay::Parts::shed(const wire::CellularDatagram& datagram) {
   return true;
 }
 
-bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& datagram, Moment moment) {
+bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
+  const wire::CellularDatagram& datagram = uplink.parsed;
+  const Moment moment = uplink.moment;
   const std::optional<wire::UpMessage> message = wire::parse_up_message(datagram);
   if (!message) return false;
   const wire::Heartbeat& heartbeat = message->heartbeat;
@@ -129,7 +132,9 @@ bool Relay::Parts::on_message(Session& session, const wire::CellularDatagram& da
   session.echo_arrived = moment.arrived;
   if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
   if (heartbeat.concerns) sessions.note_concerns(session, *heartbeat.concerns, datagram.counter);
-  if (heartbeat.report) {
+  if (message->origin && session.is_seat()) admission.carry_on(session, uplink, *message->origin);
+  // A car keeps a deposit until the report that went with it is acknowledged.
+  if (heartbeat.report && (heartbeat.deposit.empty() || strays.take_deposit(heartbeat.deposit, moment.now))) {
     if (const auto& standing = heartbeat.report->standing; standing && standing->version < kOldestServed)
       outdated_runs[session.car] = session.writer;
     const auto closing_echo =
@@ -219,11 +224,13 @@ void Relay::tick(Instant now) {
   parts_->backhaul.tick(behind, now);
   parts_->sessions.tick(now);
   parts_->accounts.tick(now);
+  parts_->strays.tick(now);
 }
 
 Instant Relay::next_wakeup() const {
   return std::min({parts_->admission.next_wakeup(), parts_->backhaul.next_wakeup(),
-                   parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup()});
+                   parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup(),
+                   parts_->strays.next_wakeup()});
 }
 
 Output& Relay::output() { return parts_->context.output; }
@@ -257,7 +264,7 @@ void Relay::drain(Instant /*now*/) { parts_->context.draining = true; }
 
 bool Relay::drained(Instant now) const {
   return parts_->context.draining && now - parts_->sessions.last_heard() > kDrainQuiet &&
-         parts_->accounts.unsaved_count() == 0;
+         parts_->accounts.unsaved_count() + parts_->strays.unsaved_count() == 0;
 }
 
 void Relay::note_peers_time(SiteId site, WallTime time, Instant now) {

@@ -14,7 +14,7 @@ namespace sidelink::relay {
 
 class WaitingRoom {
  public:
-  static constexpr size_t kTryBytesMax = 48;
+  static constexpr size_t kTryBytesMax = 72;
 
   struct Try {
     StreamId stream{};

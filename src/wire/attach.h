@@ -24,6 +24,8 @@ struct Attach {
   // them.
   uint64_t counted_up = 0;
   std::optional<Tariff> tariff;  // as in a heartbeat
+  // A car of release 0.5.0 does not say this. It may yet give an undated attach a day, so only it counts one.
+  bool keeps_day = true;
 };
 
 // The answer to an attach is a reply with a greeting and a status, which echoes the attach's number.

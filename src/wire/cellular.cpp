@@ -16,7 +16,14 @@ static_assert(kUplinkWrapBytes + grant_bytes(kReceiversMax) + kPacketHeaderBytes
 constexpr Duration kSpanUnit = 8ms;
 
 // Going up, an option asks for something. Coming down, the option of the same type brings it.
-enum class Option : uint8_t { kRevocations = 1, kRenewal = 2, kTariff = 3, kConcerns = 8 };
+enum class Option : uint8_t {
+  kRevocations = 1,
+  kRenewal = 2,
+  kTariff = 3,
+  kOrigin = 4,
+  kDeposit = 5,
+  kConcerns = 8
+};
 
 bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
 bool names_site(Kind kind) { return kind == Kind::kAttach || is_downlink(kind); }
@@ -128,7 +135,7 @@ Answer get_answer(ByteReader& in, bool up) {
   bool has_echo = false;
   bool is_elsewhere = false;
   bool has_notice = false;
-  get_flags(in, has_echo, is_elsewhere, has_notice, answer.greeted);
+  get_flags(in, has_echo, is_elsewhere, has_notice, answer.greeted, answer.origins_read);
   if (has_echo) {
     answer.echo = in.get<uint16_t>();
     answer.probe_gap = in.get<uint8_t>() * kSpanUnit;
@@ -140,8 +147,8 @@ Answer get_answer(ByteReader& in, bool up) {
 
 void put_answer(ByteWriter& out, const Answer& answer, bool up) {
   if (up) out.put(answer.car);
-  put_flags(out, answer.echo.has_value(), answer.elsewhere != kNoSite, !answer.notice.empty(),
-            answer.greeted);
+  put_flags(out, answer.echo.has_value(), answer.elsewhere != kNoSite, !answer.notice.empty(), answer.greeted,
+            !up);
   if (answer.echo) {
     out.put(*answer.echo);
     put_span(out, answer.probe_gap);
@@ -234,14 +241,12 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
     get_each(in, message.answers, 1, [&] { return get_answer(in, true); });
   get_options(in, [&](Option type, ByteView value) {
     ByteReader held(value);
-    if (type == Option::kTariff) {
-      heartbeat.tariff = get_tariff(held);
-      if (!held.ok()) in.reject();
-    }
-    if (type == Option::kConcerns) {
-      heartbeat.concerns = get_concerns(held);
-      if (!held.ok()) in.reject();
-    }
+    if (type == Option::kTariff) heartbeat.tariff = get_tariff(held);
+    if (type == Option::kOrigin)
+      message.origin = {CarId{get_small_varint(held)}, held.get<WriterId>(), get_total(held)};
+    if (type == Option::kDeposit) heartbeat.deposit = value;
+    if (type == Option::kConcerns) heartbeat.concerns = get_concerns(held);
+    if (!held.ok()) in.reject();
     if (type != Option::kRevocations) return;
     heartbeat.revocations_after = held.get<uint32_t>();
     heartbeat.expiry_held = get_wall_time(held);
@@ -279,6 +284,15 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
     put_tariff(value, *heartbeat.tariff);
     put_option(out, Option::kTariff, tariff);
   }
+  if (message.origin) {
+    Bytes origin;
+    ByteWriter value(origin);
+    value.put_varint(raw(message.origin->sender));
+    value.put(message.origin->writer);
+    value.put_varint(message.origin->counted_up);
+    put_option(out, Option::kOrigin, origin);
+  }
+  if (!heartbeat.deposit.empty()) put_option(out, Option::kDeposit, heartbeat.deposit);
 }
 
 std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) {

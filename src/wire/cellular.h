@@ -54,6 +54,14 @@ struct Heartbeat {
   std::optional<Tariff> tariff;
   // The relay keeps them for the session, and from then on tells only of the records that bear on them.
   std::optional<Concerns> concerns;
+  ByteView deposit;  // with a report: another car's, which this one has kept. See wire/deposit.h
+};
+
+// What a relay needs to check and count a receiver's uplink when it has no seat for it.
+struct Origin {
+  CarId sender{};
+  WriterId writer{};        // the receiver's run
+  uint64_t counted_up = 0;  // its count of its earlier uplinks on this leg
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.
@@ -98,6 +106,7 @@ struct Answer {
   SiteId elsewhere = kNoSite;    // the stream's relay, if it is another than this
   bool greeted = false;          // it pays for the relay's greeting, without which a try learns no key
   ByteView notice;               // sealed, or empty
+  bool origins_read = false;     // only coming down: the relay is of release 0.6.0 or later
 
   // It only measures the way. The receiver reports its arrival under `echo`, and stays where it is.
   bool is_sounding() const { return echo && elsewhere != kNoSite; }
@@ -167,6 +176,7 @@ struct UpMessage {
   Invitations invitations;  // in a kHeartbeat
   std::optional<Probe> probe;
   Answers answers;
+  std::optional<Origin> origin;  // with a try, or a receiver's last report
 
   Kind kind() const { return probe ? Kind::kProbeUp : answers.empty() ? Kind::kHeartbeat : Kind::kAnswerUp; }
 };

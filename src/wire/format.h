@@ -24,6 +24,7 @@ enum class Kind : uint8_t {
   kFeedback = 6,
   kNotice = 7,
   kRecords = 14,
+  kDeposit = 21,
   // Car to relay.
   kAttach = 8,
   kHeartbeat = 9,
@@ -57,7 +58,7 @@ constexpr bool is_old_version(ByteView datagram) {
 }
 
 constexpr bool is_direct(Kind kind) {
-  return (kind >= Kind::kOffer && kind <= Kind::kNotice) || kind == Kind::kRecords;
+  return (kind >= Kind::kOffer && kind <= Kind::kNotice) || kind == Kind::kRecords || kind == Kind::kDeposit;
 }
 constexpr bool is_uplink(Kind kind) { return kind >= Kind::kAttach && kind <= Kind::kAnswerUp; }
 constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <= Kind::kAnswerDown; }

@@ -22,7 +22,7 @@ struct Seats : TripTest {
   }
 };
 
-TEST_F(Seats, AReceiverSendsOnlyProbesAndATryAtADeadRelayCostsAboutSixtyBytes) {
+TEST_F(Seats, AReceiverSendsOnlyProbesAndATryAtADeadRelayCostsAboutSeventyFiveBytes) {
   begin();
   for (const SiteId site : {kFirst, kSecond}) trip->stop_relay(site);
   std::vector<size_t> sizes;
@@ -35,7 +35,7 @@ TEST_F(Seats, AReceiverSendsOnlyProbesAndATryAtADeadRelayCostsAboutSixtyBytes) {
   };
   trip->run(5s);
   ASSERT_GE(sizes.size(), 3);
-  EXPECT_THAT(sizes, testing::Each(testing::Le(64 - kIpv4HeaderBytes)));
+  EXPECT_THAT(sizes, testing::Each(testing::Le(76 - kIpv4HeaderBytes)));
 }
 
 TEST_F(Seats, ATryThatComesBeforeItsInvitationIsAnsweredAllTheSame) {

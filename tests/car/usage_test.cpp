@@ -60,11 +60,12 @@ struct Usage : testing::Test {
   Instant now{};
 };
 
-TEST_F(Usage, ACarWithAWrongClockGivesItsFirstBytesTheRelaysDate) {
+TEST_F(Usage, ACarWithAWrongClockLeavesItsFirstBytesUndatedAndThenTakesTheRelaysDate) {
   context.calendar.note_witness(kToday + 30s, now);
   send();
   attach(kToday + 30s);
-  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 100, 100)));
+  send();
+  EXPECT_THAT(filed(), ElementsAre(std::tuple(kToday, 100, 100), std::tuple(kNoDay, 100, 0)));
   EXPECT_EQ(context.calendar.error(), WallTime{20s} - (kToday + 30s));
 }
 
@@ -116,10 +117,13 @@ TEST_F(Usage, ShortReportsTellOfEveryLegsBytesBeforeTheyRepeatAnyOrTellOfVideo) 
   EXPECT_EQ(usage->news_count(leading, kSite, WriterId{8}), 2);
 }
 
-TEST_F(Usage, WhatWasDatedBeforeItWasEverStoredIsReportedAtOnce) {
+TEST_F(Usage, UndatedBytesAreReportedAtOnceAndFramesWaitForTheDate) {
   send();
+  usage->count_video(kStream, {.due = 3});
   attach(kToday + 1h);
-  EXPECT_GT(reported_up(), 100);
+  const std::vector<wire::ReportEntry> entries = usage->report(on_day(kStream, kToday), kSite, 0, 16).entries;
+  EXPECT_EQ(std::pair(day_of(entries.at(1).stream), entries.at(1).up), std::pair(kNoDay, uint64_t{100}));
+  EXPECT_EQ(std::pair(day_of(entries.at(2).stream), entries.at(2).video.due), std::pair(kToday, uint64_t{3}));
 }
 
 TEST_F(Usage, ADownlinkGoesUnderTheDayThatItsRelayNamed) {

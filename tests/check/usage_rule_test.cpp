@@ -309,6 +309,40 @@ TEST(DayRule, BytesMayBeUndatedOnlyUntilAReportOfTheCarsPresentRunIsAcknowledged
   }
 }
 
+TEST(DayRule, OfTheDownlinksOnlyTheAnswerToAnAttachMayBeUndated) {
+  for (const CellularKind kind : {CellularKind::kHandshake, CellularKind::kOther}) {
+    Drive drive;
+    drive.run.wall_at_start = Day{std::chrono::year{2030} / 1 / 1} + 1min;
+    drive.run.wrong_clocks = 1;
+    const uint64_t bytes = drive.send(at(2s), kSender, Direction::kDown, kind).bytes;
+    drive.add(LedgerAnswer{at(9s), kSender, at(9s), true, {{on_day(kStream, kNoDay), kHome, 0, bytes}}});
+    EXPECT_EQ(std::ranges::count(drive.broken(), "ledger.wrong_day"), kind == CellularKind::kOther ? 1 : 0);
+  }
+}
+
+TEST(VideoRule, FramesBeforeTheFirstOfferThatWasHeardAreOwed) {
+  Drive drive(20s);
+  drive.keep_back(0, 299);
+  const uint64_t sent = drive.all<Captured>().size() - 300;
+  drive.add(LedgerVideo{at(30s), kSender, sent, sent, 0, sent * 10'000});
+  drive.add(DirectMessage{at(0s), kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, kNever, true}}});
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));
+  drive.add(DirectMessage{at(9s), kSender, DirectKind::kOffer, kStream, {}, {{kReceiver, at(9002ms), true}}});
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+}
+
+TEST(VideoRule, AHaltedSenderMayAddOnlyTheFramesOfItsHalt) {
+  Drive drive(20s);
+  const uint64_t frames = drive.all<Captured>().size();
+  drive.add(CarFault{at(22s), kSender, CarTrouble::kKilled, at(40s)});
+  drive.add(Watching{at(25s), kReceiver, kSender, false});
+  const uint64_t most = frames + frames / 100 + 60 + static_cast<uint64_t>(3 * drive.run.groups[0].fps);
+  LedgerVideo& video = drive.add(LedgerVideo{at(30s), kSender, most, frames, 0, frames * 10'000});
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));
+  ++video.due;
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+}
+
 TEST(VideoRule, OnlyFramesFromBeforeTheStreamBeganMayBeLeftOut) {
   for (const FrameNumber first : {0, 1}) {
     Drive drive(20s);

@@ -6,6 +6,7 @@ import json
 import shutil
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from dates import DAY_S, shifted
@@ -69,6 +70,50 @@ class DatesTest(FleetTest):
         close = [*self.operator_prefix, str(SIDELINK), "ledger", "close", "--older-than", "1"]
         said = subprocess.run(close, cwd=self.folder, capture_output=True, text=True, check=True).stderr
         self.assertIn("`sidelink ledger --from 2027-04-09`", said)
+
+    def test_cars_refill_a_restored_ledger_a_day_later_and_add_nothing_to_a_closed_day(self) -> None:
+        noon = self.found_city_at_noon(datetime.date(2027, 3, 10))
+        data = self.folder / "data"
+
+        def first_day() -> int:
+            """Whether or not the bill is sure."""
+            words = [*self.operator_prefix, str(SIDELINK), "ledger", "--to", "2027-03-10", "--format", "csv"]
+            text = subprocess.run(words, cwd=self.folder, capture_output=True, text=True, check=False).stdout
+            return sum(int(row["bytes"]) for row in csv.DictReader(text.splitlines()))
+
+        def drive(days: int, done: Callable[[], object]) -> None:
+            cars = self.convoy(noon + days * DAY_S, noon + days * DAY_S)
+            until("the drive has done its work", done)
+            for car in reversed(cars):
+                car.stop()
+
+        def reported(frames: int) -> Callable[[], bool]:
+            goal = self.relays[0].metric("frames_shown_total") + frames
+            return lambda: self.relays[0].metric("frames_shown_total") > goal
+
+        self.start_relays([shifted(noon)] * 3)
+        self.sidelink("ledger", "backup", "all.db")
+        drive(0, reported(30))
+        billed = first_day()
+        self.assertGreater(billed, 0)
+        spares = {path: path.read_bytes() for path in (data / "car-1/spares", data / "car-2/spares")}
+        for site, relay in enumerate(self.relays):
+            relay.stop()
+            shutil.rmtree(data / f"relay-{site}")
+            self.sidelink("ledger", "restore", "all.db", "--site", str(site), "--data", f"data/relay-{site}")
+        self.operator_prefix = shifted(noon + 2 * DAY_S)
+        for relay in self.relays:
+            relay.prefix = self.operator_prefix
+            relay.start()
+        self.assertEqual(first_day(), 0)
+        drive(2, lambda: first_day() == billed)
+
+        for path, content in spares.items():
+            path.write_bytes(content)
+        self.sidelink("ledger", "close", "2027-03-10")
+        drive(2, reported(60))
+        self.assertEqual(first_day(), billed)
+        self.assertEqual({row["adjustment_bytes"] for row in self.bill("day")}, {"0"})
 
     def start_released_city(self, car_state: str) -> list[Member]:
         noon = self.found_city_at_noon(datetime.date(2027, 1, 20))

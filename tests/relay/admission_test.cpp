@@ -403,16 +403,78 @@ TEST_F(Crowd, AnAttachThatWasHeldPastMidnightIsAnsweredUnderTheDayOfOtherCarsClo
   EXPECT_EQ(day_of(take_sends().at(0).charge.value().stream), day_of(kWall));
 }
 
+// Uplinks of a listed car that has no session.
+struct StrayUplinks : Crowd {
+  StrayUplinks() { list({receiver.credential}); }
+
+  Bytes try_of(const Identity& from, uint32_t counter, uint64_t counted_up) const {
+    const wire::UpMessage message{.probe = {{.trying = wire::Probe::Try{}}},
+                                  .origin = {{CarId{1}, kRun, counted_up}}};
+    Bytes datagram =
+        wire::begin_cellular({message.kind(), StreamId{1}, kNoSite, CarId{2}, counter, day_of(kWall)});
+    ByteWriter out(datagram);
+    wire::put_message(out, {}, message);
+    wire::Sealer(secret_of(from).probe_key({StreamId{1}, CarId{1}, kRun}))
+        .seal(datagram, 0, datagram.size(), counter);
+    return datagram;
+  }
+
+  uint64_t billed_up() {
+    run(1s);
+    std::map<EntryKey, uint64_t> merged;
+    for (const Submission& submission : relay.output().submissions) {
+      for (const LedgerEntry& entry : submission.entries)
+        merged[entry.key] = std::max(merged[entry.key], entry.up);
+    }
+    uint64_t sum = 0;
+    for (const auto& [key, up] : merged) sum += up;
+    return sum;
+  }
+
+  static constexpr WriterId kRun{77};
+  Identity receiver = car(2);
+};
+
+TEST_F(StrayUplinks, ATryWithoutAnInvitationIsBilledWithThoseBeforeItAndItsReplaysAreNot) {
+  const Bytes first = try_of(receiver, 0, 0);
+  const Bytes later = try_of(receiver, 9, 700);
+  for (int replay = 0; replay < 3; ++replay) {
+    feed(later);
+    feed(first);
+    EXPECT_EQ(billed_up(), 700 + later.size() + kIpv4HeaderBytes);
+  }
+  EXPECT_THAT(take_sends(), testing::IsEmpty());
+}
+
+TEST_F(StrayUplinks, ATryThatIsForgedOrAlteredIsBilledToNobody) {
+  feed(try_of(car(3), 0, 700));
+  const Bytes genuine = try_of(receiver, 0, 700);
+  for (size_t bit = 0; bit < 8 * genuine.size(); ++bit) {
+    Bytes altered = genuine;
+    altered[bit / 8] ^= 1 << bit % 8;
+    feed(altered);
+  }
+  EXPECT_EQ(billed_up(), 0);
+}
+
+TEST_F(StrayUplinks, AnAttachThatIsTooOldToAnswerIsBilled) {
+  const Bytes stale = attach_of(receiver);
+  feed(stale, 1s);
+  EXPECT_EQ(billed_up(), stale.size() + kIpv4HeaderBytes);
+  EXPECT_THAT(take_sends(), testing::IsEmpty());
+}
+
 // One attach that names that day, at a relay that has just started and has heard those peers' clocks.
 struct LoneAttach : Crowd {
-  LoneAttach(Day day, WallTime wall, const std::vector<WallTime>& peers = {}, uint64_t counted_up = 0) {
+  LoneAttach(Day day, WallTime wall, const std::vector<WallTime>& peers = {}, uint64_t counted_up = 0,
+             bool keeps_day = true) {
     const Identity sender = fleet.issue(Role::kCar, 1, entropy, wall + 24h);
     relay.set_wall_time(wall);
     for (size_t i = 0; i < peers.size(); ++i)
       relay.note_peers_time(static_cast<SiteId>(50 + i), peers[i], now);
     datagram = secret_of(sender).write_attach(
         StreamId{1}, day, kSite,
-        {.car = CarId{1}, .credential = sender.credential, .counted_up = counted_up});
+        {.car = CarId{1}, .credential = sender.credential, .counted_up = counted_up, .keeps_day = keeps_day});
     feed(datagram);
     relay.tick(now);
     relay.note_left(take_sends().at(0).charge.value(), now);
@@ -440,8 +502,23 @@ TEST(HeldAttach, IsAnsweredUnderTheNewDayOnceTwoRelaysClocksAgreeOnIt) {
   EXPECT_FALSE(moves(wrong, {right}));
 }
 
+TEST(UndatedAttach, IsCountedAndAnsweredAsUndatedSoThatAReplayOnAnyDayMerges) {
+  const LoneAttach attach(kNoDay, kWall);
+  EXPECT_EQ(day_of(attach.entry.key.stream), kNoDay);
+  EXPECT_EQ(attach.entry.up, attach.datagram.size() + kIpv4HeaderBytes);
+  EXPECT_EQ(attach.entry.down, wire::kAttachedBytes + kIpv4HeaderBytes);
+}
+
+// That car may yet give it a day, under which it would be billed again.
+TEST(UndatedAttach, OfRelease050IsLeftToItsCar) {
+  const LoneAttach attach(kNoDay, kWall, {}, 0, false);
+  EXPECT_EQ(attach.first, attach.entry);
+  EXPECT_EQ(day_of(attach.entry.key.stream), day_of(kWall));
+  EXPECT_EQ(attach.entry.up, 0);
+}
+
 TEST(UndatedAttach, CarriesOnWhatItsCarHasCountedAsUndatedForGood) {
-  const LedgerEntry entry = LoneAttach(kNoDay, kWall, {}, 900).first;
+  const LedgerEntry entry = LoneAttach(kNoDay, kWall, {}, 900, false).first;
   EXPECT_EQ(std::tuple(day_of(entry.key.stream), entry.key.side, entry.up),
             std::tuple(kNoDay, Side::kCarriedOn, 900));
 }
@@ -467,11 +544,6 @@ TEST(UndatedAttach, IsNotAnsweredAgainByTheRelaysNextRun) {
 TEST(KnownBug, ARecordedAttachThatNeverArrivedIsBilledOneAnswer) {
   const LoneAttach replayed(kNoDay, kWall + 24h);
   known_bug([&] { EXPECT_EQ(replayed.entry.down, 0); });
-}
-
-TEST(KnownBug, OnlyItsCarCountsAnAttachWithoutADate) {
-  const LoneAttach attach(kNoDay, kWall);
-  known_bug([&] { EXPECT_GT(attach.entry.up, 0); });
 }
 
 TEST(KnownBug, ARelayThatKnowsNoOtherClockAnswersAnAttachHeldPastMidnightUnderTheDayBefore) {

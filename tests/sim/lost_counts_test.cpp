@@ -38,6 +38,66 @@ TEST(LostUplinks, AreBilledThoughTheirCarForgetsThemASecondAfterItsRelayIsBack) 
                    "ledger.incomplete", 30);
 }
 
+TEST(LostUplinks, ToDeadRelaysAreBilledThoughTheirCarForgetsThemBeforeOneIsBack) {
+  expect_no_breach(R"(
+    duration_s = 10
+    city.sites = 3
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
+              {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])",
+                   "ledger.incomplete", 10);
+}
+
+TEST(Tries, AreBilledThoughNoRelayHasSeatedTheirCarAndItForgetsThem) {
+  expect_no_breach(R"(
+    duration_s = 10
+    city.sites = 3
+    video.bitrate_mbps = 1
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 2},
+              {at_s = 2, do = "kill_car", convoy = 0, car = 0, for_s = 6},
+              {at_s = 6.5, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 6500}])",
+                   "ledger.incomplete", 10);
+}
+
+TEST(FramesDue, IncludeThoseThatAViewerNeverHeardOf) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 10
+    convoys = [{count = 1, receivers = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "blackout", site = 0, for_s = 5, level = 1}])"),
+                                                1);
+  const auto counted = judgement.summary["ledger"]["frames_due"].get<double>();
+  EXPECT_NEAR(counted, judgement.summary["frames"]["due"].get<double>(), 3);
+}
+
+TEST(FramesDue, IncludeThoseThatABlackoutHidUntilTheViewerLeft) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 10
+    convoys = [{count = 1, receivers = 1, cars = 2, sites = [0], session_s = [6, 6], idle_s = [1, 1]}]
+    events = [{at_s = 2, do = "blackout", site = 0, for_s = 4.5, level = 1},
+              {at_s = 2, do = "cell_outage", site = 0, for_s = 4.5}])"),
+                                                1);
+  EXPECT_NEAR(judgement.summary["ledger"]["frames_due"].get<double>(),
+              judgement.summary["frames"]["due"].get<double>(), 3);
+}
+
+TEST(UnacknowledgedBytes, AreBilledIfOneCarOfTheirStreamKeepsItsDisk) {
+  for (const int lost : {0, 1}) {
+    expect_no_breach(fmt::format(R"(
+      duration_s = 16
+      city.sites = 3
+      direct.burst_loss = 0
+      convoys = [{{count = 1, cars = 2, sites = [0]}}]
+      events = [{{at_s = 3, do = "kill", site = [1, 2], for_s = 6}},
+                {{at_s = 8, do = "kill", site = [0], for_s = 1, disk = "empty"}},
+                {{at_s = 8, do = "kill_car", convoy = 0, car = {}, for_s = 1, disk = "old", ms = 5000}},
+                {{at_s = 8.6, do = "kill_car", convoy = 0, car = {}, for_s = 1}}])",
+                                 lost, 1 - lost),
+                     "ledger.incomplete", 5);
+  }
+}
+
 // The saved losses come after the unsaved counts; before them; and after the last that a car hears of a run.
 INSTANTIATE_TEST_SUITE_P(, LostCounts,
                          testing::Values(

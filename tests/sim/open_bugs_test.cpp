@@ -29,17 +29,6 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
                       "ledger.incomplete");
 }
 
-TEST(KnownBug, FramesThatAViewerNeverHeardOfAreNotCountedAsDue) {
-  const check::Judgement judgement = judged_run(scenario_from(R"(
-    duration_s = 10
-    convoys = [{count = 1, receivers = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 0, do = "blackout", site = 0, for_s = 5, level = 1}])"),
-                                                1);
-  const auto counted = judgement.summary["ledger"]["frames_due"].get<double>();
-  ASSERT_GT(counted, 0);
-  known_bug([&] { EXPECT_GT(counted, 0.9 * judgement.summary["frames"]["due"].get<double>()); });
-}
-
 TEST(KnownBug, FramesOfAStreamThatAViewerWasPausedThroughAreNotCountedAsDue) {
   expect_known_breach(R"(
     duration_s = 12
@@ -47,29 +36,6 @@ TEST(KnownBug, FramesOfAStreamThatAViewerWasPausedThroughAreNotCountedAsDue) {
     convoys = [{count = 1, receivers = 1, cars = 2, sites = [0], session_s = [4, 4], idle_s = [1, 1]}]
     events = [{at_s = 4.5, do = "pause_car", convoy = 0, car = 1, for_s = 5}])",
                       "ledger.video_figures");
-}
-
-TEST(KnownBug, UplinksToDeadRelaysGoUnbilledIfTheirCarForgetsThemBeforeOneIsBack) {
-  expect_known_breach(R"(
-    duration_s = 10
-    city.sites = 3
-    convoys = [{count = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
-              {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])",
-                      "ledger.incomplete");
-}
-
-TEST(KnownBug, AReceiverThatNoRelayHasSeatedKeepsTheOnlyCountOfItsTries) {
-  expect_known_breach(R"(
-    duration_s = 10
-    city.sites = 3
-    video.bitrate_mbps = 1
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 2},
-              {at_s = 2, do = "kill_car", convoy = 0, car = 0, for_s = 6},
-              {at_s = 6.5, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 6500}])",
-                      "ledger.incomplete");
 }
 
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {

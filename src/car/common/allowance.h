@@ -10,7 +10,7 @@
 namespace sidelink::car {
 
 // Credit is the part of a stream's budget that its sender lends to one receiver, for that receiver's own
-// cellular messages. Requests for repairs leave this much of it, which is over thirty tries at a relay. The
+// cellular messages. Requests for repairs leave this much of it, which is some 27 tries at a relay. The
 // sum grows with the headers: see Prices::for_headers().
 inline constexpr int64_t kCreditKept = 2000;
 inline constexpr int64_t kCreditForRequests = 1800;  // what a receiver may hold beyond that

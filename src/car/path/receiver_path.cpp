@@ -12,6 +12,9 @@ using enum PathState;
 constexpr Duration kSearchGapMin = 400ms;
 constexpr Duration kSearchGapMax = 1250ms;
 
+// Fifteen tries take about two thirds of a full credit.
+constexpr Duration kSparingAfter = 15 * kTryGap;
+
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
 
@@ -157,7 +160,7 @@ Instant ReceiverPath::search(Instant now) {
   if (std::erase(sites, relay_) > 0) sites.insert(sites.begin() + (sites.empty() ? 0 : 1), relay_);
   if (named_ != relay_ && std::erase(sites, named_) > 0) sites.insert(sites.begin(), named_);
   // The last of the credit is for where the sender is likeliest to be, and must last until it lapses.
-  const bool sparing = now > overdue_at_ + kSearchGapMax && sites.size() > 2 &&
+  const bool sparing = now > overdue_at_ + kSparingAfter && sites.size() > 2 &&
                        credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
   if (sparing) sites = {relay_ == kNoSite ? sites.front() : relay_};
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });

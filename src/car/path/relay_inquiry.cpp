@@ -9,6 +9,9 @@ constexpr Duration kSilenceMax = kFailoverMax + 500ms;
 constexpr Duration kInquiryGap = 5s;
 constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that nothing has followed
 
+// Entries wait for a stream with repairs. A car that never has one reports those beyond this many.
+constexpr size_t kBacklogMax = 512;
+
 constexpr double kUsualFloorShare = 0.25;
 
 // A question with a usual list of concerns, and a reply with a record.
@@ -32,14 +35,11 @@ void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now
 void RelayInquiry::begin_without_path(double share, Instant now) {
   if (!context_.policy().repair || purse_) return;
   purse_.emplace(share);
-  link_.enter(stream_);
   due_ = now + kSilenceMax;
 }
 
 // The relay has counted both ways of each exchange, so there is no last report.
-void RelayInquiry::end(Instant now) {
-  Credit nothing;
-  if (purse_) link_.leave({{}, nothing}, now);
+void RelayInquiry::end() {
   purse_.reset();
   lent_ = nullptr;
 }
@@ -52,6 +52,7 @@ void RelayInquiry::on_video(size_t bytes, Instant arrived) {
 // An attach costs less than a question.
 int64_t RelayInquiry::spent_lately_max(Instant now) const {
   if (!purse_) return 0;
+  if (now - reported_at_ <= InquiryPurse::kWindow) return purse_->earned(now);
   return std::min(purse_->earned(now),
                   InquiryPurse::kWindow / kInquiryGap * 2 * question_bytes(context_.prices(*purse_)));
 }
@@ -63,14 +64,25 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   if (!own) return;
   unanswered_ = 0;
   answered_by_ = delivery.place.site;
-  answered_at_ = delivery.arrived;
+  if (delivery.kind == wire::Kind::kAttached || answered_at_ != kLongAgo) answered_at_ = delivery.arrived;
+}
+
+void RelayInquiry::use_session(Allowance& funds, Instant now) {
+  const RelayLink::Route route{{answered_by_, stream_, context_.id()}, funds};
+  link_.fetch_revocations(route, now, purse_.has_value());
+  const RelaySession* session = link_.sessions().find(route.place);
+  if (!purse_ || link_.entries_held() <= kBacklogMax || session == nullptr || session->more_revocations ||
+      (context_.fleet_has_records() && !session->question.answered))
+    return;
+  answered_at_ = kLongAgo;
+  reported_at_ = now;
+  link_.close({route.place, funds, question_bytes(context_.prices(funds))}, false, now);
 }
 
 void RelayInquiry::tick(Instant now) {
   if ((!purse_ && lent_ == nullptr) || now - video_at_ > kBlindAfter || !link_.online()) return;
   Allowance& funds = purse_ ? static_cast<Allowance&>(*purse_) : *lent_;
-  if (now - answered_at_ < kSessionLasts)
-    link_.fetch_revocations({{answered_by_, stream_, context_.id()}, funds}, now, purse_.has_value());
+  if (now - answered_at_ < kSessionLasts) use_session(funds, now);
   if (now < due_) return;
   const std::vector<SiteId> sites = link_.candidates(stream_);
   // Credit is soon lent again, but a purse may not fill before the session is over.

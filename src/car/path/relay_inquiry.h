@@ -19,7 +19,7 @@ class RelayInquiry {
   // Neither does anything at a car whose own repairs are off.
   void begin(const wire::Welcome& welcome, Credit& lent, Instant now);  // as a receiver
   void begin_without_path(double share, Instant now);                   // see inquiry_share()
-  void end(Instant now);
+  void end();
 
   void on_video(size_t bytes, Instant arrived);
   void on_cellular(const RelayLink::Delivery& delivery);
@@ -28,6 +28,8 @@ class RelayInquiry {
   int64_t spent_lately_max(Instant now) const;  // by any one car of a stream without a path
 
  private:
+  void use_session(Allowance& funds, Instant now);
+
   Context& context_;
   RelayLink& link_;
   const StreamId stream_;
@@ -38,6 +40,7 @@ class RelayInquiry {
   size_t unanswered_ = 0;
   SiteId answered_by_ = kNoSite;
   Instant answered_at_ = kLongAgo;
+  Instant reported_at_ = kLongAgo;
 };
 
 }  // namespace sidelink::car

@@ -11,27 +11,21 @@ constexpr Duration kReportGap = 2 * kRoundGap - kRepeatGap;
 constexpr size_t kShortReportEntries = 3;
 constexpr int kPartingReports = 2;
 constexpr Duration kPartingTime = 1200ms;  // in which a search comes back to every relay
+constexpr Duration kHandInGapStranded = 10s;
 constexpr Duration kSettleGap = 1ms;
 constexpr Duration kSettleWaitMax = 50ms;
 constexpr size_t kSmallBodyBytes = 32;  // a report of two or three entries
 
 constexpr size_t kProbeBytesMax = wire::kBareProbeBytesMax + wire::kTryBytesMax;
 
-// The most that the downlinks which a message brings its own car can be billed.
-size_t reply_bytes(const wire::UpMessage& message, const Prices& prices) {
+// The most that the downlinks which a message causes can be billed.
+size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
   const size_t reply = prices.billed_down(wire::kReplyBytesMax);
   size_t bytes = message.heartbeat.reply_wanted && !message.probe ? kReceiversMax * kProbeBytesMax : 0;
   if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
   if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
-  return bytes;
-}
-
-// The same for all the downlinks that it causes.
-size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
-  const size_t reply = prices.billed_down(wire::kReplyBytesMax);
-  size_t bytes = reply_bytes(message, prices);
   if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + kProbeBytesMax;
   if (message.probe && !message.probe->feedback.empty())
     bytes += wire::kSealedLengthBytes + message.probe->feedback.size();
@@ -81,20 +75,23 @@ bool RelayLink::attach(const Route& route, Instant now) {
 }
 
 // A search for a sender that has gone ends only with the credit, which leaves nothing for a last report. But
-// a relay counts only the tries of a car that it has seated. So near the end, tries at such a relay carry a
-// report, and none goes elsewhere that could not be reported any more. Gives true if it has dealt with the
-// try.
+// a relay counts only the tries of a car that it knows. So near the end, tries carry a report to a relay that
+// has answered one, and none goes elsewhere that could not be reported any more. Gives true if it has dealt
+// with the try.
 bool RelayLink::post_parting_try(const Route& route, wire::UpMessage& message, Instant now) {
   if (std::exchange(tried_last_, route.place) != route.place) parting_reports_owed_ = kPartingReports;
   const int64_t left = route.allowance.available(now + kPartingTime);
   if (left >= context_.prices(route.allowance).for_headers(kCreditKept) / 3) return false;
-  if (sessions_.find(route.place) == nullptr) return left == 0 && route.allowance.available(now) > 0;
-  if (parting_reports_owed_ == 0 || !send(route, message, wire::kReportEntriesMax, now)) return false;
+  const RelaySession* session = sessions_.find(route.place);
+  if (session == nullptr) return left == 0 && route.allowance.available(now) > 0;
+  if (!session->answered_try || parting_reports_owed_ == 0 ||
+      !send(route, message, wire::kReportEntriesMax, now))
+    return false;
   --parting_reports_owed_;
   return true;
 }
 
-// Until it is reported, only this car's disk has the count of a try at a relay that has not seated it. The
+// Until it is reported, only this car's disk has the count of a try that no relay could count. The
 // report waits until a failover would be over, and leaves half of the credit.
 bool RelayLink::post_try_with_report(Route route, wire::UpMessage& message, Instant now) {
   if (sessions_.find(route.place) == nullptr) {
@@ -106,6 +103,21 @@ bool RelayLink::post_try_with_report(Route route, wire::UpMessage& message, Inst
   return send(route, message, wire::kReportEntriesMax, now);
 }
 
+// Only to a relay that is answering. One that acknowledges nothing still saves what it has been given.
+bool RelayLink::hand_in_deposit(Route route, const wire::UpMessage& message, Instant now) {
+  const ByteView deposit = usage_.spares().orphan(now);
+  if (deposit.empty() || now - handed_in_at_ < (usage_.stranded() ? kHandInGapStranded : kReportGap) ||
+      now - sessions_.find(route.place)->last_heard > kReportGap)
+    return false;
+  wire::UpMessage carrier = message;
+  carrier.heartbeat.deposit = deposit;
+  carrier.heartbeat.receipt_wanted = true;
+  route.kept = std::max(route.kept, context_.prices(route.allowance).for_headers(kCreditKept) / 4);
+  if (!send(route, carrier, kShortReportEntries, now)) return false;
+  handed_in_at_ = now;
+  return true;
+}
+
 bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
   // An acknowledgement rides on the session's next downlink. A call's reply comes too soon for that, so a
@@ -113,6 +125,7 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   const bool is_try = message.probe && message.probe->trying;
   if (is_try && post_parting_try(route, message, now)) return true;
   if (is_try && post_try_with_report(route, message, now)) return true;
+  if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
   const Duration gap = is_call ? 2 * kReportGap : awaited_in_ ? kRepeatGap : kReportGap;
   const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
@@ -155,6 +168,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   wire::Heartbeat& heartbeat = message.heartbeat;
   heartbeat.report.reset();
   heartbeat.tariff = sessions_.tariff_to_tell(place, message.probe && message.probe->trying);
+  if (message.probe && (message.probe->trying || heartbeat.closing)) message.origin = sessions_.origin(place);
   const StreamId stream_on_day = on_day(place.stream, usage_.today());
   const size_t header_bytes = datagram->size();
   ByteWriter out(*datagram);
@@ -172,7 +186,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
                                  caused_bytes(message, context_.prices(route.allowance)), now, route.kept))
     return false;
   if (heartbeat.report) {
-    usage_.note_reported(*heartbeat.report, session->name);
+    usage_.note_reported(*heartbeat.report, session->name, heartbeat.deposit);
     sessions_.note_reported(place);
   }
   if (heartbeat.report && in_rhythm) {
@@ -180,9 +194,14 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
     awaited_in_ = session->name;
   }
   sessions_.send(place, std::move(*datagram), now);
-  sessions_.note_reply_paid(reply_bytes(message, context_.prices(route.allowance)));
   if (message.probe && message.probe->trying) sessions_.note_tried();
   return true;
+}
+
+void RelayLink::close(const Route& route, bool in_rhythm, Instant now) {
+  wire::UpMessage message{{.closing = true}};
+  size_t entries_max = wire::kReportEntriesMax;
+  while (entries_max > 0 && !send(route, message, entries_max, now, in_rhythm)) entries_max /= 2;
 }
 
 void RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_question) {
@@ -259,9 +278,7 @@ void RelayLink::tick(Instant now) {
     report.due = now + (online() ? kLastReportGap : kAnswerWait);
     // Its own relay has left it unanswered, and any other can save it as well.
     if (now - report.began >= kLastReportGap) report.place = sessions_.answered_last(report.place);
-    wire::UpMessage message{{.closing = true}};
-    size_t entries_max = wire::kReportEntriesMax;
-    while (entries_max > 0 && !send({report.place, report.fund}, message, entries_max, now)) entries_max /= 2;
+    close({report.place, report.fund}, true, now);
   }
 }
 

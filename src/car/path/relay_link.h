@@ -41,6 +41,10 @@ class RelayLink {
   // For a path that has just come back, whose next message is a round away.
   void report_if_overdue(const Route& route, Instant now);
 
+  // Ends a session with as long a report as can be paid for. One `in_rhythm` puts off the next routine one.
+  void close(const Route& route, bool in_rhythm, Instant now);
+  size_t entries_held() const { return usage_.held_count(); }
+
   // Tells the relay whom this car deals with, unless it knows, and fetches a record or a renewal that waits.
   // A session's first question pays for none, unless the car may be unable to afford a second.
   void fetch_revocations(const Route& route, Instant now, bool in_one_question = false);
@@ -68,6 +72,7 @@ class RelayLink {
 
   bool post_try_with_report(Route route, wire::UpMessage& message, Instant now);
   bool post_parting_try(const Route& route, wire::UpMessage& message, Instant now);
+  bool hand_in_deposit(Route route, const wire::UpMessage& message, Instant now);
   bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now,
             bool in_rhythm = true);
 
@@ -82,6 +87,7 @@ class RelayLink {
   StreamAt tried_last_;
   int parting_reports_owed_ = 0;
   Instant unseated_since_ = kLongAgo;  // the first try without a seat since the last report
+  Instant handed_in_at_ = kLongAgo;
   Instant reported_at_ = kLongAgo;
   std::optional<WriterId> awaited_in_;  // the session of the last report, until an acknowledgement has come
 };

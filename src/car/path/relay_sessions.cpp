@@ -58,6 +58,12 @@ std::optional<Tariff> RelaySessions::tariff_to_tell(const StreamAt& place, bool 
   return news_to_session || news_to_seat ? std::optional(tariff) : std::nullopt;
 }
 
+std::optional<wire::Origin> RelaySessions::origin(const StreamAt& place) const {
+  if (!origins_read_) return {};
+  return wire::Origin{place.sender, context_.writer,
+                      usage_.counted_up(on_day(place.stream, usage_.today()), place.site)};
+}
+
 void RelaySessions::send_attach(const StreamAt& place, Bytes datagram, Instant now) {
   const Sent sent{place, Kind::kAttach, ++attach_count_, wire::attach_name(datagram), now};
   transmit(sent, std::move(datagram), kNever);
@@ -199,13 +205,14 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
       usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
   Delivery delivery{parsed->kind, session->place, *message, parsed->body, arrived};
   delivery.header_bytes = billed - datagram.size();
-  if (parsed->kind != Kind::kRepair) take_in(*session, delivery, billed);
+  if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
   return delivery;
 }
 
-void RelaySessions::take_in(RelaySession& session, Delivery& delivery, uint64_t billed) {
+void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   const wire::Reply& reply = delivery.message.reply;
   session.more_revocations = reply.more_revocations;
+  if (delivery.message.answer) origins_read_ = delivery.message.answer->origins_read;
   if (reply.status) {
     session.room = reply.status->room;
     session.clock.observe({reply.status->sent, wire::stamp(delivery.arrived)});
@@ -218,14 +225,10 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery, uint64_t 
   if (echoed == sent_.end()) return;
   delivery.asked = echoed->at;
   session.answered = std::max(session.answered, echoed->at);
+  session.answered_try = echoed->trying;
   session.tariff = echoed->tariff;
   if (echoed->at == session.question.sent && echoed->number == session.question.counter)
     session.question.answered = true;
-  // Receivers pay for their feedback, and for the whole of a downlink that they hurried on.
-  if (std::ranges::none_of(delivery.message.probes, &wire::Probe::urgent)) {
-    for (const wire::Probe& probe : delivery.message.probes) billed -= probe.feedback.size();
-    if (echoed->reply_paid > billed) delivery.overpaid = static_cast<int64_t>(echoed->reply_paid - billed);
-  }
   if (reply.status) {
     session.clock.observe_trip(delivery.asked,
                                echoed->kind == Kind::kAttach ? std::nullopt : std::optional(echoed->number),

@@ -30,6 +30,7 @@ struct RelaySession {
   uint32_t attach_number = 0;
   Instant last_heard;
   Instant answered = kLongAgo;  // when the newest message that it has echoed was sent
+  bool answered_try = false;    // that message was a try
   RelayClock clock;
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
@@ -58,7 +59,6 @@ class RelaySessions {
     Instant asked = kLongAgo;            // when we sent the newest message that the relay had had by then
     std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
     size_t header_bytes = 0;             // what it was billed beyond its payload
-    int64_t overpaid = 0;                // what we paid ahead for this reply, beyond what it was billed
   };
 
   RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
@@ -82,8 +82,10 @@ class RelaySessions {
 
   std::optional<Tariff> tariff_to_tell(const StreamAt& place, bool trying) const;  // none if the relay has it
 
+  // None on relays of release 0.5.0, which would not keep so long a try until its invitation came.
+  std::optional<wire::Origin> origin(const StreamAt& place) const;
+
   void note_tried() { sent_.back().trying = true; }  // what has just been sent was a try
-  void note_reply_paid(size_t bytes) { sent_.back().reply_paid = bytes; }    // for the last message
   void note_asked(const StreamAt& place, RelaySession::Question question) {  // by the last message
     question.counter = sent_.back().number;
     std::ranges::find(sessions_, place, &RelaySession::place)->question = question;
@@ -116,7 +118,6 @@ class RelaySessions {
     Instant at;
     Tariff tariff;  // what a relay that has had it takes for ours
     bool trying = false;
-    size_t reply_paid = 0;
   };
 
   const std::optional<wire::PairSecret>& secret_for(SiteId site);
@@ -125,7 +126,7 @@ class RelaySessions {
   Tariff plain_tariff(SiteId site) const;
   void keep_unopened(const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived);
   void count_unopened(RelaySession& session);
-  void take_in(RelaySession& session, Delivery& delivery, uint64_t billed);
+  void take_in(RelaySession& session, Delivery& delivery);
   void transmit(Sent sent, Bytes datagram, Instant send_by);
 
   Context& context_;
@@ -135,6 +136,7 @@ class RelaySessions {
   std::deque<Sent> sent_;
   std::deque<Bytes> unopened_;        // downlinks whose greeting may yet come
   std::list<RelaySession> sessions_;  // newest first. A relay may still send in an older one
+  bool origins_read_ = true;          // by the relay that brought the last answer
   uint32_t attach_count_ = 0;
   uint32_t probe_counter_ = 0;  // one for all relays and streams, so that no key of this run meets it twice
 };

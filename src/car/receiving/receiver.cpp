@@ -391,7 +391,7 @@ void Receiver::leave(Instant now) {
     send_direct(farewell, now);
   }
   path_.end(now);
-  inquiry_.end(now);
+  inquiry_.end();
 }
 
 }  // namespace sidelink::car

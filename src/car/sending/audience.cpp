@@ -22,8 +22,8 @@ constexpr Duration kLeavingLease = 3s;
 // cap, so receivers get none for requests while they hold the stream's income of this long.
 constexpr Duration kAllCreditIncome = 700ms;
 
-// Credit that is held buys no repairs. At the least rate, this part of a window is twenty tries for each of
-// three receivers.
+// Credit that is held buys no repairs. At the least rate, this part of a window is seventeen tries for each
+// of three receivers.
 constexpr int64_t kHeldDivisor = 11;
 
 // With less, a receiver could never pay for a revocation or its renewal beside a round's probe.
@@ -32,7 +32,7 @@ constexpr int64_t kCreditForRecord = 650;
 // The most credit that may be lent, in all, to joins that have not yet been proved by a feedback.
 constexpr int64_t kCreditUnprovedMax = 2 * kReceiversMax * kCreditKept;
 
-constexpr int64_t kCreditAdvance = 150;
+constexpr int64_t kCreditAdvance = 175;
 
 // Each receiver may be lent this share of the stream's income for its requests.
 constexpr double kRequestShare = 0.16;

@@ -19,9 +19,6 @@ constexpr Duration kGapSlack = kCaptureGapMax / wire::ClockBound::kDriftDivisor;
 // A wish for a key frame that was sent before the last one could have arrived is already met.
 constexpr Duration kKeyFrameFlight = 55ms;
 
-// Its sender never sees an answer's downlink, whose counts and optional fields leave about this much unused.
-constexpr int64_t kAnswerOverpaidBytes = 7;
-
 // Of feedback that came over cellular. A probe's wants a notice whenever the direct link has brought none for
 // a round, and a request names single packets only if others have come.
 bool shows_that_we_are_heard(const wire::Feedback& feedback) {
@@ -346,7 +343,7 @@ void Sender::answer_joins(Instant now) {
   const wire::Notice::Timing timing{.newest = newest_, .capture = wire::stamp(newest_capture_)};
   if (watched() && path_.thin() && path_.affordable()) {
     budget_.spend(static_cast<int64_t>(kReceiversMax + 1) * inquiry_.spent_lately_max(now));
-    inquiry_.end(now);
+    inquiry_.end();
   }
   if (watched()) path_.begin(now);
   const double floor_share = source_.floor_bytes_per_s / std::max(source_.full_bytes_per_s(), 1.0);
@@ -366,7 +363,6 @@ void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   budget_.note_answered(delivery.asked);
   inquiry_.on_cellular(delivery);
   if (delivery.place.stream != stream_ || delivery.place.sender != context_.id() || !path_.repairs()) return;
-  overpaid_ += delivery.overpaid;
   update_path(now);
   path_.on_delivery(delivery, now);
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery.arrived, now);
@@ -443,7 +439,6 @@ void Sender::answer_probes(Instant now) {
   }
   if (!path_.send_answers(answers, now)) return;
   for (const wire::Answer& answer : answers) {
-    overpaid_ += kAnswerOverpaidBytes;
     watcher_of(answer).wants_notice = false;
     granter_.note_answer(watcher_of(answer), *answer.echo, now);
   }
@@ -535,7 +530,7 @@ void Sender::end(Instant now) {
       path_.tell({.car = watcher.car, .notice = seal(watcher, {.ended = true}, false, now)}, now);
   }
   path_.end(now);
-  inquiry_.end(now);
+  inquiry_.end();
 }
 
 void Sender::drop_invalid(Instant now) {

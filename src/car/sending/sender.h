@@ -43,8 +43,6 @@ class Sender {
   bool begun() const { return frame_count_ > 0; }
   bool watched() const { return !audience_.empty(); }
   size_t receiver_count() const { return audience_.watchers().size(); }
-  // As near to the bill as the sender can tell. It can fall for a moment.
-  int64_t cellular_spent() const { return budget_.spent() - overpaid_; }
   bool below_floor() const { return budget_.below_floor(); }
   const Audience& audience() const { return audience_; }
 
@@ -114,7 +112,6 @@ class Sender {
   Instant resumed_at_ = kLongAgo;     // after the last long break in sending
   Instant quiet_from_ = kNever;       // once nobody watches: when the last reports will be over
   Instant rejoins_until_ = kLongAgo;  // after a change of key, the stream waits for its receivers
-  int64_t overpaid_ = 0;  // downlinks are paid for at their largest, which the budget never gets back
 };
 
 }  // namespace sidelink::car

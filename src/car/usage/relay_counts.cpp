@@ -6,9 +6,22 @@ namespace {
 // Longer than the gaps between a relay's replies in a stream that is still there.
 constexpr Duration kGrowingFor = 3s;
 
+// A car that only asks about revocations has a new session every few seconds, and reports none of them.
+constexpr ptrdiff_t kCopiesOfLegMax = 4;
+
 }  // namespace
 
+// The smallest goes, since it can hide the least. The relay's count and the car's own both have its bytes.
+void RelayCounts::make_room_for(const EntryKey& key) {
+  const auto first = copies_.lower_bound({key.car, key.stream, key.site, key.side, WriterId{}});
+  const auto end = copies_.upper_bound({key.car, key.stream, key.site, key.side, WriterId{UINT64_MAX}});
+  if (std::distance(first, end) >= kCopiesOfLegMax)
+    copies_.erase(
+        std::ranges::min_element(first, end, {}, [](const auto& each) { return each.second.down; }));
+}
+
 void RelayCounts::note_received(const EntryKey& key, const Downlink& downlink, Instant now) {
+  if (!copies_.contains(key)) make_room_for(key);
   Copy& copy = copies_[key];
   copy.heard = now;
   if (downlink.counter < copy.told_until) return;

@@ -32,6 +32,7 @@ class RelayCounts {
                    Instant now) const;
   void note_saved(const EntryKey& key, uint64_t down);
 
+  size_t size() const { return copies_.size(); }
   void add_held(std::vector<LedgerEntry>& entries) const;
 
  private:
@@ -40,6 +41,8 @@ class RelayCounts {
     uint32_t told_until = 0;  // the counter of the first downlink that no reply has covered
     Instant heard = kLongAgo;
   };
+
+  void make_room_for(const EntryKey& key);
 
   std::map<EntryKey, Copy> copies_;
 };

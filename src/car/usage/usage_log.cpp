@@ -15,13 +15,19 @@ constexpr Duration kPruneGap = 1h;
 
 // A car that holds this many totals counts further streams' frames together, so that its state stays small.
 constexpr size_t kTotalsWithVideoMax = 4096;
-constexpr StreamId kManyStreams = make_stream_id(Day{}, UINT64_MAX);
 
 // A car's standing is reported this often, and also at once when it changes.
 constexpr Duration kStandingGap = 1h;
 
 // Another stream's leg that was used this recently is left to that stream's own reports.
 constexpr Duration kInUseFor = 1s;
+
+// Each is longer than a working path takes: a round, and a busy relay's time between two saves.
+constexpr Duration kUnansweredMax = 850ms;
+constexpr Duration kUnacknowledgedMax = 3s;
+
+// Yesterday's totals take a third of a report at most, and about 100 bytes.
+constexpr size_t kRetoldPerReportMax = 3;
 
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
@@ -64,7 +70,9 @@ void UsageLog::restore(const std::vector<LedgerEntry>& entries) {
 void UsageLog::advance(Instant now) {
   now_ = now;
   context_.calendar.update(context_.wall, now);
-  if (today() != kNoDay) date_as(today());
+  if (today() != kNoDay) file_waiting_video();
+  if (now - kUnansweredMax > unanswered_since_ || now - kUnacknowledgedMax > unacknowledged_since_)
+    stranded_ = true;
 }
 
 void UsageLog::note_relay_time(WallTime time) {
@@ -72,12 +80,9 @@ void UsageLog::note_relay_time(WallTime time) {
   advance(now_);
 }
 
-void UsageLog::date_as(Day day) {
-  if (undated_.empty()) return;
-  for (auto& [key, entry] : std::exchange(undated_, {})) {
-    entry.key.stream = on_day(key.stream, day);
-    file(entry);
-  }
+void UsageLog::file_waiting_video() {
+  for (const auto& [stream, video] : waiting_video_) file_video(stream, video);
+  waiting_video_.clear();
 }
 
 EntryKey UsageLog::key_of(StreamId stream_on_day, SiteId site) const {
@@ -85,7 +90,7 @@ EntryKey UsageLog::key_of(StreamId stream_on_day, SiteId site) const {
 }
 
 EntryKey UsageLog::key_of(const wire::ReportEntry& entry) const {
-  return {context_.id(), entry.stream, entry.site, entry.side, entry.writer.value_or(context_.writer)};
+  return entry.of(context_.id(), context_.writer).key;
 }
 
 void UsageLog::file(const LedgerEntry& entry) {
@@ -109,8 +114,7 @@ void UsageLog::put_away(std::map<EntryKey, Totals>::iterator totals) {
 
 void UsageLog::add(const LedgerEntry& entry) {
   context_.counters.add(Counter::kCellularBytes, entry.up + entry.down);
-  if (day_of(entry.key.stream) != kNoDay) return file(entry);
-  add_to(undated_.try_emplace(entry.key, LedgerEntry{entry.key}).first->second, entry);
+  file(entry);
 }
 
 Charge UsageLog::charge_for(SiteId site, ByteView datagram) {
@@ -121,7 +125,10 @@ Charge UsageLog::charge_for(SiteId site, ByteView datagram) {
 
 void UsageLog::settle(const Charge& charge, bool left) {
   --unsettled_;
-  if (left) add({.key = key_of(charge.stream, charge.site), .up = charge.bytes});
+  if (!left) return;
+  add({.key = key_of(charge.stream, charge.site), .up = charge.bytes});
+  unanswered_since_ = std::min(unanswered_since_, now_);
+  unacknowledged_since_ = std::min(unacknowledged_since_, now_);
 }
 
 uint64_t UsageLog::count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes,
@@ -129,6 +136,7 @@ uint64_t UsageLog::count_received(const wire::CellularDatagram& parsed, size_t d
   const uint64_t billed = context_.tariff_down(parsed.site).billed(datagram_bytes);
   const EntryKey key = key_of(parsed.stream_on_day(), parsed.site);
   add({.key = key, .down = billed});
+  unanswered_since_ = kNever;
   relay_counts_.note_received(relays(key, session), {parsed.counter, billed, relays_count}, now_);
   return billed;
 }
@@ -145,12 +153,17 @@ const UsageLog::Totals* UsageLog::find(const EntryKey& key) const {
 }
 
 void UsageLog::count_video(StreamId stream, const Video& video) {
+  if (today() != kNoDay) return file_video(stream, video);
+  waiting_video_[stream] += video;
+}
+
+void UsageLog::file_video(StreamId stream, const Video& video) {
   const auto last =
       std::ranges::find_if(reported_to_, [&](const auto& each) { return same_stream(each.first, stream); });
   const SiteId site = last == reported_to_.end() ? home_ : last->second;
   const EntryKey key = key_of(on_day(stream, today()), site);
   const bool own_leg = totals_.size() < kTotalsWithVideoMax || find(key) != nullptr;
-  add({.key = own_leg ? key : key_of(on_day(kManyStreams, today()), site), .video = video});
+  add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), site), .video = video});
 }
 
 wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {
@@ -194,18 +207,35 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
   return entries;
 }
 
+std::vector<wire::ReportEntry> UsageLog::newest_unsaved_bytes() const {
+  std::vector<wire::ReportEntry> entries;
+  for (const auto& [key, totals] : totals_) {
+    if (totals.up + totals.down > totals.bytes_saved)
+      entries.push_back(entry_of(key, {totals.up, totals.down}));
+  }
+  std::ranges::stable_sort(entries, std::greater{}, [&](const wire::ReportEntry& entry) {
+    return totals_.at(key_of(entry)).last_use;
+  });
+  relay_counts_.add_unsaved(entries, {}, now_);
+  entries.resize(std::min(entries.size(), wire::kReportEntriesMax));
+  return entries;
+}
+
 wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t carrier_bytes,
                                    size_t entries_max, std::optional<WriterId> staying_in) const {
   wire::UsageReport report{report_number_, unsaved(key_of(stream_on_day, site), entries_max, staying_in)};
   const bool new_site = std::ranges::count(reported_to_, std::pair(stream_on_day, site)) == 0;
-  if (const auto agreed = context_.calendar.agreed();
-      agreed && (new_site || report_number_ % kClockCheckEvery == 0))
+  const std::optional<WallTime> agreed = context_.calendar.agreed();
+  const size_t with_retold = report.entries.size() + std::min(entries_max / 3, kRetoldPerReportMax);
+  if (agreed && staying_in) spares_.add_due(report.entries, std::min(with_retold, entries_max), *agreed);
+  for (wire::ReportEntry& entry : report.entries) {
+    if (entry.writer == context_.writer) entry.writer.reset();
+  }
+  if (agreed && (new_site || report_number_ % kClockCheckEvery == 0))
     report.clock = {*agreed, std::chrono::abs(context_.wall - *agreed) > kClockWrongBeyond};
   const wire::Credential& own = context_.config.identity.credential;
   const CarStanding standing{.serial = own.serial, .expiry = own.expiry, .version = this_version()};
   if (standing != standing_saved_ || now_ - standing_saved_at_ > kStandingGap) report.standing = standing;
-  // A report does not count its own bytes while its datagram may still be given a day.
-  if (day_of(stream_on_day) == kNoDay) return report;
 
   wire::ReportEntry& first = report.entries.front();
   const uint64_t up_before = first.up;
@@ -220,11 +250,11 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   }
 }
 
-void UsageLog::note_reported(const wire::UsageReport& report, WriterId session) {
+void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, ByteView deposit) {
   report_number_ = (report_number_ + 1) % wire::kReportNumbers;
   if (report.entries.empty()) return;
   if (reports_.size() == kReportsKept) reports_.pop_front();
-  reports_.push_back(report);
+  reports_.push_back({report, Bytes(deposit.begin(), deposit.end())});
   for (const wire::ReportEntry& entry : report.entries) {
     const auto found = totals_.find(key_of(entry));
     if (found == totals_.end()) continue;
@@ -241,7 +271,12 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session) 
 void UsageLog::note_saved(wire::ReportNumber number) {
   const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
   if (report == reports_.end()) return;
+  stranded_ = false;
+  unacknowledged_since_ = kNever;
+  spares_.note_handed_in(report->deposit);
   for (const wire::ReportEntry& entry : report->entries) {
+    spares_.note_acknowledged(entry.of(context_.id(), context_.writer),
+                              context_.calendar.agreed().value_or(context_.wall));
     const EntryKey key = key_of(entry);
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
@@ -262,13 +297,14 @@ std::vector<LedgerEntry> UsageLog::held() const {
   for (const auto& [key, totals] : totals_) {
     if (sum_of(totals) > totals.saved) entries.push_back({key, totals.up, totals.down, totals.video});
   }
-  for (const auto& [key, entry] : undated_) entries.push_back(entry);
+  for (const auto& [stream, video] : waiting_video_)
+    entries.push_back({.key = key_of(on_day(stream, kNoDay), home_), .video = video});
   relay_counts_.add_held(entries);
   return entries;
 }
 
 std::vector<LedgerEntry> UsageLog::to_store() {
-  date_as(today());
+  file_waiting_video();
   return held();
 }
 

@@ -7,6 +7,7 @@
 
 #include "car/common/context.h"
 #include "car/usage/relay_counts.h"
+#include "car/usage/spare_copies.h"
 #include "wire/cellular.h"
 
 namespace sidelink::car {
@@ -43,7 +44,7 @@ class UsageLog {
   // How many legs besides that one have bytes that are unacknowledged, and that were not yet reported in that
   // session. They come first in its reports, since this car may have the only count of them.
   size_t news_count(StreamId stream_on_day, SiteId site, WriterId session) const;
-  void note_reported(const wire::UsageReport& report, WriterId session);
+  void note_reported(const wire::UsageReport& report, WriterId session, ByteView deposit = {});
   void note_saved(wire::ReportNumber number);
 
   // What the next uplink of that stream to that site would bring the car's count to, but for its own bytes.
@@ -52,6 +53,12 @@ class UsageLog {
   // Takes in what an earlier run stored. A second copy of an entry changes nothing.
   void restore(const std::vector<LedgerEntry>& entries);
 
+  // Relays have stopped answering or acknowledging, and have acknowledged nothing since.
+  bool stranded() const { return stranded_; }
+  std::vector<wire::ReportEntry> newest_unsaved_bytes() const;  // as many as a report holds
+  SpareCopies& spares() { return spares_; }
+
+  size_t held_count() const { return totals_.size() + relay_counts_.size(); }
   std::vector<LedgerEntry> held() const;
   // The same, once each has a key that will never change.
   std::vector<LedgerEntry> to_store();
@@ -68,9 +75,14 @@ class UsageLog {
     Instant last_use;
   };
 
+  struct Sent : wire::UsageReport {
+    Bytes deposit;
+  };
+
   void add(const LedgerEntry& entry);
   void file(const LedgerEntry& entry);
-  void date_as(Day day);
+  void file_video(StreamId stream, const Video& video);
+  void file_waiting_video();
   EntryKey key_of(StreamId stream_on_day, SiteId site) const;
   EntryKey key_of(const wire::ReportEntry& entry) const;
   const Totals* find(const EntryKey& key) const;
@@ -89,16 +101,20 @@ class UsageLog {
   // go on from here, and not from zero.
   std::map<EntryKey, Totals> saved_;
   Instant saved_pruned_at_ = kLongAgo;
-  // What was counted before the date was known. It waits for one until it has to be stored, and no longer,
-  // since a stored entry may come back from an old copy of the disk at any time.
-  std::map<EntryKey, LedgerEntry> undated_;
+  // Frames that were counted before the date was known. No datagram names their day, so they can wait for one
+  // until they have to be stored.
+  std::map<StreamId, Video> waiting_video_;
+  SpareCopies spares_{context_.id()};
   RelayCounts relay_counts_;
-  std::deque<wire::UsageReport> reports_;                // sent, and perhaps yet to be acknowledged
+  std::deque<Sent> reports_;                             // sent, and perhaps yet to be acknowledged
   std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first
   CarStanding standing_saved_;
   Instant standing_saved_at_ = kLongAgo;
   wire::ReportNumber report_number_ = 0;
   size_t unsettled_ = 0;
+  Instant unanswered_since_ = kNever;      // the first uplink since the last downlink
+  Instant unacknowledged_since_ = kNever;  // and since the last acknowledgement
+  bool stranded_ = false;
 };
 
 }  // namespace sidelink::car

@@ -1,5 +1,6 @@
-// Counts the frames that a car misses while it asks for a stream and has yet to join it, as when the stream
-// waits for a place on the channel. They have no numbers, so it goes by the time between the stream's offers.
+// Counts the frames that a car misses in the time that it has asked for video, and that no frame's number
+// accounts for: before it joins a stream, and after the last frame that it hears of. It goes by that time, at
+// the sender's frame rate. Only a sender that says it has no pictures, or is out of range, owes no frames.
 #pragma once
 
 #include "car/usage/usage_log.h"
@@ -11,22 +12,28 @@ class WaitCounter {
  public:
   explicit WaitCounter(UsageLog& usage) : usage_(usage) {}
 
-  // `offered` is the stream that the sender was last heard to offer.
-  void note_asking(CarId sender, std::optional<StreamId> offered, Instant now);
+  void note_asking(CarId sender, const wire::Offer* last_offer, Instant now);
   void note_offer(CarId sender, const wire::Offer& offer, Instant arrived);
-  void note_joined(CarId sender, StreamId stream, Instant now);  // from now on, its frames count by number
-  void forget(CarId sender) { waits_.erase(sender); }
+  // That stream's frames are counted by number, up to `newest`. `ended` is its sender's word.
+  void note_joined(CarId sender, StreamId stream, FrameNumber newest, bool ended, Instant now);
+  void forget(CarId sender, Instant now);
 
  private:
   struct Wait {
-    std::optional<StreamId> stream;
     Instant counted_until;
-    bool joined = false;
-    Duration period{};  // 0 if its camera may be giving no frames
+    StreamId stream{};                  // the last that was offered
+    Duration period{};                  // 0 if its camera may be giving no frames
+    std::optional<FrameNumber> newest;  // once it is joined
+    bool ended = false;
     MissCause cause{};
+    // A sender that has just started has yet to measure its frame rate, so the time before it did waits.
+    Duration before_start{};
+    Instant started{};
   };
 
+  static Duration owed(const Wait& wait, Instant until);
   void count_until(Wait& wait, Instant until);
+  void count(const Wait& wait, Duration time, MissCause cause);
 
   UsageLog& usage_;
   std::map<CarId, Wait> waits_;

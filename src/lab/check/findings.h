@@ -141,7 +141,8 @@ struct LedgerSums {
   // What the entries that cars hold would add to the ledger, and what killed cars forgot.
   uint64_t held_due = 0, held_shown = 0, held_rescued = 0, held_stream_bytes = 0;
   uint64_t joins_under_way = 0;        // viewings that began after their stream had
-  uint64_t frames_due_unheard_of = 0;  // by the meter: before a late join, and not between two offers heard
+  uint64_t frames_due_unheard_of = 0;  // by the meter: before a late join, and with no offer heard soon after
+  uint64_t frames_asked_in_vain = 0;   // time asked, in frames, for which a halt left none to be captured
   // As the cars reported them.
   uint64_t video_answers = 0;
   uint64_t frames_due = 0;
@@ -150,8 +151,8 @@ struct LedgerSums {
   uint64_t stream_bytes = 0;
   SIDELINK_FIELDS(metered_bytes, short_bytes, over_bytes, set_aside_bytes, answers, acknowledgements,
                   cars_unanswered, held_due, held_shown, held_rescued, held_stream_bytes, joins_under_way,
-                  frames_due_unheard_of, video_answers, frames_due, frames_shown, frames_rescued,
-                  stream_bytes)
+                  frames_due_unheard_of, frames_asked_in_vain, video_answers, frames_due, frames_shown,
+                  frames_rescued, stream_bytes)
 };
 
 // After one fault, over the streams that it affected.

@@ -24,15 +24,22 @@ constexpr double kFramesSlack = 60;  // for each convoy
 
 constexpr Duration kInRangeFor = 12s;  // after a sender was last heard
 
+constexpr Duration kJoinTakes = 1s;  // at most, with one reading of the clock
+
+Instant run_started(const Convoy& convoy, const MeteredDatagram& datagram) {
+  Instant started = kLongAgo;
+  for (const CarFault& fault : convoy.all<CarFault>()) {
+    if (fault.car == datagram.car && fault.trouble == CarTrouble::kKilled && fault.until <= datagram.at)
+      started = std::max(started, fault.until);
+  }
+  return started;
+}
+
 // A car whose clock differs from its peer's has no date until a relay has answered it. The first
 // acknowledgement of a report of its present run proves such an answer. It cannot read one that was meant for
 // an earlier run.
 bool may_be_undated(const Convoy& convoy, const MeteredDatagram& uplink) {
-  Instant started = kLongAgo;
-  for (const CarFault& fault : convoy.all<CarFault>()) {
-    if (fault.car == uplink.car && fault.trouble == CarTrouble::kKilled && fault.until <= uplink.at)
-      started = std::max(started, fault.until);
-  }
+  const Instant started = run_started(convoy, uplink);
   std::set<std::pair<SiteId, uint16_t>> reports;
   for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (datagram.car != uplink.car || !datagram.report || datagram.at < started) continue;
@@ -57,6 +64,27 @@ bool is_day_of(const RunInfo& run, Day day, Instant at, Duration slack) {
          day <= *run.wall_at_start + since + slack + skipped;
 }
 
+// When every clock steps between two cars' readings, they differ just as if one of them were wrong.
+bool first_joined_at_a_step(const Convoy& convoy, const MeteredDatagram& datagram) {
+  const RunInfo& run = convoy.run();
+  if (!run.weeks) return false;
+  const Instant started = run_started(convoy, datagram);
+  Instant first = datagram.at;
+  for (const MeteredDatagram& each : convoy.all<MeteredDatagram>()) {
+    if (each.car == datagram.car && each.direction == Direction::kUp && each.at >= started)
+      first = std::min(first, each.at);
+  }
+  const Duration stepping = first.time_since_epoch() - run.days_from;
+  return stepping >= run.day_every && stepping % run.day_every <= kJoinTakes;
+}
+
+// Of the downlinks, only the answer to an attach bears that attach's want of a date.
+bool may_bear_no_date(const Convoy& convoy, const MeteredDatagram& datagram) {
+  return (datagram.direction == Direction::kUp || datagram.kind == CellularKind::kHandshake) &&
+         (convoy.run().wrong_clocks > 0 || first_joined_at_a_step(convoy, datagram)) &&
+         may_be_undated(convoy, datagram);
+}
+
 // The most that can rightly be filed in that row, in one direction.
 uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, Direction direction) {
   const RunInfo& run = convoy.run();
@@ -66,9 +94,7 @@ uint64_t sent_on_its_day(const Convoy& convoy, CarId car, const LedgerRow& row, 
   for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
     if (datagram.car == car && datagram.relay == row.site && datagram.direction == direction &&
         datagram.stream && same_stream(*datagram.stream, row.stream) &&
-        (day == kNoDay
-             ? run.wrong_clocks > 0 && direction == Direction::kUp && may_be_undated(convoy, datagram)
-             : is_day_of(run, day, datagram.at, slack)))
+        (day == kNoDay ? may_bear_no_date(convoy, datagram) : is_day_of(run, day, datagram.at, slack)))
       bytes += datagram.bytes;
   }
   return bytes;
@@ -118,12 +144,42 @@ std::vector<const DirectMessage*> offers_heard(const Convoy& convoy, const Viewi
   return heard;
 }
 
-// A receiver that heard a stream offered before a frame and after it knows that the frame was due.
-bool is_between_offers(const Frame& frame, std::span<const DirectMessage* const> offers) {
+// When that car runs again, if it is paused at that moment.
+Instant running_from(const Convoy& convoy, CarId car, Instant at) {
+  for (const CarFault& fault : convoy.all<CarFault>()) {
+    if (fault.car == car && fault.trouble == CarTrouble::kPaused && in_force(fault, at)) at = fault.until;
+  }
+  return at;
+}
+
+// A receiver knows that a frame was due if it hears an offer after it, and soon enough after it asked or last
+// heard that stream offered.
+bool is_before_an_offer(const Frame& frame, Instant asked, std::span<const DirectMessage* const> offers) {
   const auto next = std::ranges::upper_bound(offers, frame.capture(), {}, &DirectMessage::at);
-  if (next == offers.begin() || next == offers.end()) return false;
+  if (next == offers.end()) return false;
+  if (next == offers.begin()) return asked <= frame.capture() && (*next)->at - asked < kInRangeFor;
   const DirectMessage& before = **std::prev(next);
   return before.stream == (*next)->stream && (*next)->at - before.at < kInRangeFor;
+}
+
+// A viewer counts the time that it has asked for. It cannot tell a sender that has halted from one that is
+// not heard, and while it is paused itself it cannot stop asking.
+uint64_t frames_asked_in_vain(const Convoy& convoy) {
+  std::map<std::pair<CarId, CarId>, Instant> asked;
+  Duration time{};
+  for (const Watching& watching : convoy.all<Watching>()) {
+    const Instant from = asked.try_emplace({watching.car, watching.sender}, watching.at).first->second;
+    if (watching.wanted) continue;
+    asked.erase({watching.car, watching.sender});
+    time +=
+        std::min(running_from(convoy, watching.car, watching.at), watching.at + kInRangeFor) - watching.at;
+    for (const CarFault& fault : convoy.all<CarFault>()) {
+      if (fault.car == watching.sender &&
+          (fault.trouble == CarTrouble::kKilled || fault.trouble == CarTrouble::kPaused))
+        time += std::clamp(std::min(fault.until, watching.at) - std::max(fault.at, from), 0us, kInRangeFor);
+    }
+  }
+  return static_cast<uint64_t>(to_seconds(time) * convoy.group().fps);
 }
 
 // A held entry is a running total, of which the ledger may have most already.
@@ -173,6 +229,7 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     findings.ledger.stream_bytes += video.stream_bytes;
   }
   add_held_video(convoy, findings.ledger);
+  findings.ledger.frames_asked_in_vain += frames_asked_in_vain(convoy);
   // No frame is sent until a receiver joins, and none can join while the sender's offers are lost, or
   // while it waits for a place on the channel. Nor can a stream begin with a frame that is late once it is
   // encoded. And on a bad link a receiver may be let in long after others. It must count all those frames,
@@ -184,8 +241,9 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
       findings.ledger.joins_under_way += &viewing.frames.front() != &stream.frames.front() ? 1 : 0;
       const Instant let_in = std::min(viewing.first_shown, first_feedback(convoy, viewing));
       const std::vector<const DirectMessage*> offers = offers_heard(convoy, viewing);
+      const Instant asked = running_from(convoy, viewing.receiver, viewing.from);
       findings.ledger.frames_due_unheard_of += std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
-        if (is_between_offers(frame, offers)) return false;
+        if (is_before_an_offer(frame, asked, offers)) return false;
         const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
         return (before && too_slow) ||
                ((before || frame.capture() < let_in) && !link_good(convoy, frame, viewing.receiver));
@@ -211,7 +269,8 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   // A burst can hide the whole start or end of a stream from a receiver. One that joins a stream under way
   // counts from the sender's newest frame, and the meter from the next that is captured.
   compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
-          meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due, ledger.joins_under_way);
+          meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due,
+          ledger.joins_under_way + ledger.frames_asked_in_vain);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown,
           ledger.joins_under_way);
   compare("frames rescued", ledger.frames_rescued, meter.frames.rescued, kRescuedSlackShare, 1,

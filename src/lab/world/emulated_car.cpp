@@ -32,6 +32,7 @@ void EmulatedCar::roll_back(RunTime now) {
       continue;
     }
     context_.options.held_entries = std::move(old->second.entries);
+    spares_ = std::move(old->second.spares);
     counts_lost_ = std::move(old->second.counts_lost);
     counts_lost_.push_back({recorded(old->second.stored), context_.plan.id, recorded(now)});
     old = old_states_.erase(old);
@@ -48,6 +49,7 @@ void EmulatedCar::start(RunTime due) {
   process_.emplace(clock_, node::CarLinks{radio_, {Address{}}, modem_}, std::move(config),
                    context_.options.entropy != nullptr ? *context_.options.entropy : seeded_,
                    [this](const ReceivedFrame& frame) { show(frame); });
+  if (!spares_.empty()) process_->change().restore_spares(spares_);
   process_->on_piece([this](const ReceivedPiece& piece) { screen_of(piece.sender).take(piece); });
 
   for (uint32_t sender = 0; sender < position_; ++sender) {
@@ -134,8 +136,10 @@ void EmulatedCar::run_camera() {
 void EmulatedCar::store_entries(RunTime now) {
   context_.options.held_entries = process_->entries_to_store();
   if (context_.options.store_entries) context_.options.store_entries(context_.options.held_entries);
+  if (std::optional<Bytes> spares = process_->spares_to_store(false)) spares_ = std::move(*spares);
   for (auto& [event, state] : old_states_) {
-    if (now <= event->at - from_ms(event->ms)) state = {context_.options.held_entries, now, counts_lost_};
+    if (now <= event->at - from_ms(event->ms))
+      state = {context_.options.held_entries, now, counts_lost_, spares_};
   }
   store_wake_ = now + kStoreEvery;
 }

@@ -39,6 +39,7 @@ class EmulatedCar final : public CarPort {
     std::vector<LedgerEntry> entries;
     RunTime stored{};
     std::vector<record::CountsLost> counts_lost;
+    Bytes spares;
   };
 
   EmulatedScreen& screen_of(CarId sender);
@@ -69,6 +70,7 @@ class EmulatedCar final : public CarPort {
   std::optional<Error> error_;
   std::map<const Event*, DiskCopy> old_states_;  // for each rollback that is still to come
   std::vector<record::CountsLost> counts_lost_;
+  Bytes spares_;  // as stored
 };
 
 }  // namespace sidelink::lab

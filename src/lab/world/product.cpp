@@ -11,6 +11,9 @@
 namespace sidelink::lab {
 namespace {
 
+// Each run of each relay checks the whole list, which would take a large city longer than its scenario does.
+constexpr uint32_t kListedCarsMax = 256;
+
 using Setting = std::variant<bool*, double*>;
 
 // What `--set` can change.
@@ -90,6 +93,13 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
       std::ranges::any_of(product.city_->sites, ipv6))
     return fail("relays on IPv6 need a scenario with cellular.overhead_bytes of {} or more",
                 kIpv6HeaderBytes);
+
+  if (scenario.car_count() <= kListedCarsMax) {
+    const auto list = std::make_shared<wire::CredentialList>();
+    for (uint32_t car = 1; car <= scenario.car_count(); ++car)
+      list->add(product.identity(wire::Role::kCar, car).credential);
+    product.relay_config_.credentials = list;
+  }
 
   const auto settings = settings_of(product.car_policy_, product.relay_config_);
   for (const std::string& text : scenario.policy.settings) {

@@ -37,6 +37,7 @@ class CarProcess {
 
   // For telling the core anything else, with now() as the time. The loop then acts on the outcome.
   car::Car& change();
+  std::optional<Bytes> spares_to_store(bool last) { return core_.spares_to_store(last, now()); }
   std::vector<LedgerEntry> entries_to_store() { return core_.entries_to_store(); }
   Instant now();
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/car/disk/spares_file.h"
 #include "node/service/stored_renewal.h"
 
 namespace sidelink::node {
@@ -25,7 +26,7 @@ DiskWriter::DiskWriter(EventLoop& loop, CarProcess& car, const Watches& watches,
 }
 
 DiskWriter::~DiskWriter() {
-  write();
+  write(true);
   disk_.finish();
 }
 
@@ -75,7 +76,20 @@ Result<> DiskWriter::write_traces(const FileAdditions& traces) {
   return {};
 }
 
-void DiskWriter::write() {
+Result<> DiskWriter::keep_spares(std::optional<Bytes> spares) {
+  if (const std::optional<Bytes> stored = spares_read_ ? std::nullopt : read_spares(file_->folder())) {
+    spares_read_ = true;
+    loop_.post([this, stored] {
+      car_.change().restore_spares(*stored);
+      spares_taken_in_ = true;
+    });
+  }
+  if (spares) spares_unwritten_ = std::move(spares);
+  if (!spares_unwritten_) return {};
+  return write_spares(file_->folder(), *spares_unwritten_).map([&] { spares_unwritten_.reset(); });
+}
+
+void DiskWriter::write(bool last) {
   if (!taken_in_) return;
   const wire::Trust& trust = car_.core().trust();
   if (std::exchange(record_count_, trust.record_count()) != trust.record_count())
@@ -92,9 +106,14 @@ void DiskWriter::write() {
     traces = recorder_->collect(watched);
   }
 
-  disk_.loop().post([this, state = std::move(state), traces = std::move(traces),
+  std::optional<Bytes> spares;
+  if (spares_taken_in_) spares = car_.spares_to_store(last);
+
+  disk_.loop().post([this, state = std::move(state), traces = std::move(traces), spares = std::move(spares),
                      job = overdue_.begin("writing to the disk")] {
-    const Result<> outcome = file_->save(state).and_then([&] { return write_traces(traces); });
+    const Result<> outcome = file_->save(state).and_then([&] { return keep_spares(spares); }).and_then([&] {
+      return write_traces(traces);
+    });
     if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
     failing_ = !outcome;
     failures_ += outcome ? 0 : 1;

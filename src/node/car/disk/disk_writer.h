@@ -38,15 +38,19 @@ class DiskWriter {
 
  private:
   Instant cycle();
-  void write();
+  void write(bool last = false);
+  Result<> keep_spares(std::optional<Bytes> spares);
   Result<> write_traces(const FileAdditions& traces);
   void take_in(const CarState& recovered);
 
   EventLoop& loop_;
   CarProcess& car_;
   const Watches& watches_;
-  std::optional<StateFile> file_;  // the disk thread's
-  bool traces_stopped_ = false;    // likewise
+  std::optional<StateFile> file_;          // the disk thread's
+  bool traces_stopped_ = false;            // likewise
+  bool spares_read_ = false;               // likewise
+  std::optional<Bytes> spares_unwritten_;  // likewise
+  bool spares_taken_in_ = false;
   DriveRecorder* recorder_;
   wire::Trust given_;
   size_t record_count_ = 0;  // of the car, when `learnt_` was made

@@ -32,6 +32,7 @@ class StateFile {
   // whole, is set aside. One that cannot be read is kept under another name until it can.
   static Result<StateFile> open(const std::filesystem::path& folder, CarId car);
 
+  std::filesystem::path folder() const { return path_.parent_path(); }
   const CarState& state() const { return state_; }  // as it was found. An entry may be there twice
   Result<> save(CarState state);                    // writes only if it differs
 

@@ -1,0 +1,49 @@
+#include "relay/strays.h"
+
+#include "wire/deposit.h"
+
+namespace sidelink::relay {
+namespace {
+
+// Long enough for the invitation that usually follows a try. It also bounds what replays cost the ledger.
+constexpr Duration kSaveAfter = 200ms;
+constexpr size_t kWaitingMax = 16'384;
+
+}  // namespace
+
+void Strays::count(CarId car, WriterId run, StreamId stream_on_day, uint64_t up, Instant now) {
+  count({{car, stream_on_day, context_.config.site, Side::kCarriedOn, run}, up}, now);
+}
+
+void Strays::count(const LedgerEntry& reported, Instant now) {
+  if (order_.size() >= kWaitingMax) return context_.counters.add(Counter::kReportsShed);
+  const auto [found, is_new] = waiting_.try_emplace(reported.key, reported);
+  if (is_new) order_.emplace_back(now + kSaveAfter, reported.key);
+  if (reported.up + reported.down > found->second.up + found->second.down) found->second = reported;
+}
+
+void Strays::note_seated(CarId car, WriterId run, StreamId stream_on_day, uint64_t up) {
+  const auto found = waiting_.find(EntryKey{car, stream_on_day, context_.config.site, Side::kCarriedOn, run});
+  if (found != waiting_.end() && found->second.up <= up) waiting_.erase(found);
+}
+
+bool Strays::take_deposit(ByteView bytes, Instant now) {
+  if (now - checked_at_ < 2 * kBusyGap) return false;
+  checked_at_ = now;
+  const auto deposit = wire::check_deposit(bytes, context_.config.city->trust, context_.wall);
+  if (!deposit) {
+    context_.counters.add(Counter::kUnauthentic);
+    return true;
+  }
+  for (const wire::ReportEntry& entry : deposit->entries) count(entry.of(deposit->car, deposit->writer), now);
+  return true;
+}
+
+void Strays::tick(Instant now) {
+  for (; now >= next_wakeup(); order_.pop_front()) {
+    if (const auto due = waiting_.extract(order_.front().second))
+      context_.output.submissions.emplace_back().entries.push_back(due.mapped());
+  }
+}
+
+}  // namespace sidelink::relay

@@ -1,0 +1,134 @@
+// What a car keeps in case the ledger or another car forgets it.
+#include "car/usage/spare_copies.h"
+
+#include "support/trip_test.h"
+
+namespace sidelink::test {
+namespace {
+
+using car::SpareCopies;
+
+std::vector<LedgerEntry> due(const SpareCopies& spares, WallTime time) {
+  std::vector<wire::ReportEntry> entries;
+  spares.add_due(entries, SIZE_MAX, time);
+  std::vector<LedgerEntry> named(entries.size());
+  std::ranges::transform(entries, named.begin(), [](const auto& each) { return each.of(kSender, {}); });
+  return named;
+}
+
+LedgerEntry total(uint64_t stream, uint64_t up) {
+  return {{kSender, StreamId{stream}, {}, Side::kCar, WriterId{4}}, up};
+}
+
+TEST(SpareCopies, EachFinalTotalIsToldOnceMoreAndNoSoonerThanADayLaterAcrossRestarts) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SeededEntropy dice(seed);
+    SpareCopies spares(kSender);
+    Bytes disk;
+    std::map<EntryKey, std::pair<uint64_t, WallTime>> owed;
+    WallTime time = kStart;
+    for (uint64_t step = 1; step <= 400; ++step, time += std::chrono::hours(dice.next() % 3)) {
+      if (const LedgerEntry grown = total(dice.next() % 40, step); step < 300) {
+        spares.note_acknowledged(grown, time);
+        owed[grown.key] = {step, time};
+      }
+      for (const LedgerEntry& entry : due(spares, time)) {
+        ASSERT_EQ(entry.up, owed.at(entry.key).first);
+        ASSERT_GE(time - owed.at(entry.key).second, 24h);
+        if (dice.next() % 2 == 0) continue;  // that report is lost
+        spares.note_acknowledged(entry, time);
+        owed.erase(entry.key);
+      }
+      if (dice.next() % 10 != 0) continue;
+      disk = spares.to_store(true, {}).value_or(disk);
+      spares = SpareCopies(kSender);
+      spares.restore(disk);
+    }
+    EXPECT_TRUE(owed.empty()) << "seed " << seed;
+  }
+}
+
+TEST(SpareCopies, AreBoundedAndNeverPassToAnotherCar) {
+  SpareCopies spares(kSender);
+  for (uint64_t stream = 0; stream < car::kTotalsKeptMax + 10; ++stream)
+    spares.note_acknowledged(total(stream, 1), kStart + std::chrono::seconds(stream));
+  const std::vector<LedgerEntry> kept = due(spares, kStart + 48h);
+  ASSERT_EQ(kept.size(), car::kTotalsKeptMax);
+  EXPECT_EQ(kept.front(), total(10, 1));
+  SpareCopies other(kNear);
+  other.restore(spares.to_store(true, {}).value());
+  EXPECT_THAT(due(other, kStart + 48h), IsEmpty());
+}
+
+struct Spares : TripTest {
+  static Plan plan() {
+    Plan plan = Trip::plan();
+    plan.step = 1ms;
+    return plan;
+  }
+};
+
+TEST_F(Spares, NoneIsDepositedWhileRelaysWorkOrHandedInAfterAnOutageThatEveryCarOutlives) {
+  begin(plan());
+  size_t handed_in = 0;
+  bool outage = false;
+  trip->drops = [&](const Datagram& datagram) {
+    if (wire::carries_heartbeat(datagram.kind()))
+      handed_in += wire::parse_up_message(*wire::parse_cellular(datagram.bytes))->heartbeat.deposit.size();
+    return outage && wire::is_uplink(datagram.kind());
+  };
+  trip->run(10s);
+  EXPECT_EQ(trip->sent[Kind::kDeposit], 0);
+  outage = true;
+  trip->run(3s);
+  outage = false;
+  trip->run(5s);
+  const size_t deposits = trip->sent[Kind::kDeposit];
+  EXPECT_GT(deposits, 0);
+  trip->run(5s);
+  EXPECT_EQ(trip->sent[Kind::kDeposit], deposits);
+  EXPECT_EQ(handed_in, 0);
+}
+
+TEST_F(Spares, ADepositThatIsAlteredOrNotACarsOfTheFleetIsRefused) {
+  trip.emplace();
+  const wire::Deposit deposit{kNear, WriterId{5}, 1, {{StreamId{7}, SiteId{1}, {}, 900}}};
+  const auto check = [&](const Bytes& bytes) { return wire::check_deposit(bytes, trip->city.trust, kStart); };
+  const Bytes genuine = wire::sign_deposit(deposit, trip->car_identities.at(kSender));
+  EXPECT_EQ(check(genuine).value().car, kSender) << "a car speaks only for itself";
+  EXPECT_EQ(check(genuine).value().entries.at(0).up, 900);
+  for (size_t place = 0; place < genuine.size(); ++place) {
+    Bytes altered = genuine;
+    altered[place] ^= 1;
+    EXPECT_FALSE(check(altered)) << place;
+    altered.resize(place);
+    EXPECT_FALSE(check(altered)) << place;
+  }
+  EXPECT_FALSE(check(wire::sign_deposit(deposit, trip->relay_identities.at(0))));
+  EXPECT_FALSE(check(
+      wire::sign_deposit(deposit, wire::Fleet(trip->entropy).issue(wire::Role::kCar, 1, trip->entropy))));
+}
+
+TEST_F(Spares, AViewerOfASenderWithoutRepairsPilesUpNoEntriesAndStopsAtOnce) {
+  trip.emplace(plan());
+  trip->start_car(trip->car_identities.at(kSender), car::Policy{.repair = false});
+  trip->run(120s);
+  ASSERT_GT(trip->sent[Kind::kAttach], 20);
+  EXPECT_LE(trip->car(kNear).held_entries().size(), 5);
+  EXPECT_EQ(trip->sent[Kind::kDeposit], 0);
+  trip->car(kNear).unwatch(kSender, trip->now());
+  EXPECT_TRUE(trip->car(kNear).closed());
+}
+
+TEST_F(Spares, ACarThatNeverHasRepairsReportsALongBacklog) {
+  trip.emplace(plan());
+  trip->start_car(trip->car_identities.at(kSender), car::Policy{.repair = false});
+  for (uint64_t stream = 1; stream <= 560; ++stream)
+    trip->car(kNear).restore(
+        {{{kNear, make_stream_id(day_of(kStart), stream << 16), {}, Side::kCar, WriterId{4}}, 208}}, {});
+  trip->run(60s);
+  EXPECT_LE(trip->car(kNear).held_entries().size(), 515);
+}
+
+}  // namespace
+}  // namespace sidelink::test
