@@ -33,7 +33,10 @@ A bill whose stamp cannot be written is still sure, and says that later ones can
   and a short statement became sure. Only statements that no loss touches are kept now.
 
 The doubt stays on the machine until an operator names the last day. Recording it at once would tell the other machines sooner. But a file from
-another city would then spoil a sound ledger for good, and disks that were merely not mounted could no longer end the doubt by returning.
+another city would then spoil a sound ledger for good.
+
+At first the doubt ended when the stamps were back. But one old disk among new ones brings them back, and putting all the old disks back loses what the
+new ones took. So a machine remembers that it has missed a stamp, unless the relays have their own record of the loss, which counts the disks that return.
 
 ## The old file
 
@@ -48,4 +51,4 @@ file are the same whether one did or not. An operator who knows that none did de
 ## What is left
 
 Disks that are all put back to a moment after the last stamp are bit for bit those of a power cut at that moment. The same holds for a machine that
-has never read the ledger. Nothing but a further copy of the counts, such as the cars', could tell the two apart.
+has never read the ledger, or that next reads it only after an old disk has brought the stamps back. Nothing but a further copy of the counts, such as the cars', could tell the two apart.

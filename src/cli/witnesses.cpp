@@ -33,8 +33,9 @@ Result<> Witness::visit(const AskSite& ask, Stamping stamping) {
   std::mutex mutex;
   return for_each_shard(filter_, kShardThreads, [&](Shard shard) {
     return seen_->look(layout_, shard, ask).map([&](const StampsSeen::Look& look) {
-      const bool stamps = stamping >= (look.lost.rows().empty() ? Stamping::kWholeShards : Stamping::kAll);
-      const Result<> stamped = stamps ? seen_->stamp(layout_, look, ask) : Result<>();
+      Result<> stamped;
+      if (stamping == Stamping::kWholeShards) stamped = seen_->note(layout_, look, ask);
+      if (stamping == Stamping::kAll) stamped = seen_->stamp(layout_, look, ask);
       const std::scoped_lock lock(mutex);
       if (!stamped) stamped_ = stamped;
       if (look.doubts(filter_.day_first, filter_.day_last)) lost_[shard] = look.lost;

@@ -10,6 +10,7 @@
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
 #include "ledger/seeds.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -25,7 +26,7 @@ class Stamps : public Closing {
   bool doubts(int first = 0, int last = 99, const char* machine = "ours") {
     StampsSeen seen = StampsSeen::load(folder_ / machine).value();
     const StampsSeen::Look look = seen.look(layout_, kShard, city_.ask()).value();
-    EXPECT_TRUE(!look.lost.rows().empty() || (seen.stamp(layout_, look, city_.ask()) && seen.save()));
+    EXPECT_TRUE(seen.note(layout_, look, city_.ask()) && seen.save());
     return look.doubts(day(first), day(last)) ||
            !read_doubts(layout_, {day(first), day(last), kCar}, city_.ask()).value().losses.empty();
   }
@@ -76,12 +77,10 @@ TEST_F(Stamps, NoNewBytesHideALoss) {
     const Disks older = snapshot();
     save({count(on, Side::kCar, 70, 0)});
     EXPECT_FALSE(doubts(-100));
-    const Disks whole = snapshot();
     put_back(older);
     save({count(on, Side::kCar, 70, 0, 1000)});
     for (int bill = 0; bill < 3; ++bill) EXPECT_TRUE(doubts(-100)) << on;
-    put_back(whole);
-    EXPECT_FALSE(doubts(-100));
+    std::filesystem::remove(folder_ / "ours");
   }
 }
 
@@ -98,6 +97,34 @@ TEST_F(Stamps, BytesThatNoBillHadShownAreMissedThoughTheLastBackupIsRestored) {
   lose_every_disk_and_restore(city_, restored);
   ASSERT_EQ(total(0, 0).billed.up, 50);
   EXPECT_TRUE(doubts(0, 0));
+}
+
+TEST_F(Stamps, OneOldDiskThatBringsThemBackEndsNoDoubt) {
+  EXPECT_FALSE(doubts());
+  city_.run_for(45s);
+  const MemoryDisk survivor = city_.nodes[site(4)].disk;
+  city_.stop(site(4));
+  save({count(0, Side::kCar, 100, 0)});
+  put_back({});
+  EXPECT_TRUE(doubts());
+  put_back(snapshot());
+  Disks mixed = snapshot();
+  mixed[site(4)] = survivor;
+  put_back(mixed);
+  city_.run_for(45s);
+  ASSERT_EQ(read_doubts(layout_, {.car = kCar}, city_.ask()).value().warning(), "");
+  EXPECT_TRUE(doubts());
+}
+
+struct KnownBugOfStamps : Stamps {};
+
+TEST_F(KnownBugOfStamps, DisksThatAreAllPutBackToAfterTheLastStampShowNoLoss) {
+  EXPECT_FALSE(doubts());
+  const Disks older = snapshot();
+  save({count(0, Side::kCar, 100, 0)});
+  put_back(older);
+  const bool doubted = doubts();
+  known_bug([&] { EXPECT_TRUE(doubted); });
 }
 
 TEST_F(Stamps, NeitherAnotherMachineNorACopyOfTheFileRaisesOurs) {

@@ -52,7 +52,7 @@ class WitnessTest(FleetTest):
     def lower_bound(self, *options: str) -> int:
         return int(json.loads(self.sidelink("ledger", "--format=json", *options, expect=1))["total"]["bytes"])
 
-    def test_disks_that_return_end_the_doubt(self) -> None:
+    def test_old_disks_that_return_lack_what_the_new_ones_took(self) -> None:
         self.drive()
         billed = self.billed()
         for relay in self.relays:
@@ -65,7 +65,7 @@ class WitnessTest(FleetTest):
         shutil.rmtree(self.folder / "data")
         (self.folder / "unmounted").rename(self.folder / "data")
         self.start_again()
-        self.assertGreaterEqual(self.billed(), billed)
+        self.assertGreaterEqual(self.lower_bound(), billed)
 
     def drive(self, until_billed_over: int = 0) -> None:
         """It asks from another folder, so the fleet's own has seen no bill."""

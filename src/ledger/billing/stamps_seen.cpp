@@ -138,6 +138,15 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   });
 }
 
+// One old disk would bring the stamps back, and only the relays' own record can tell whether that is enough.
+Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite& ask) {
+  if (look.lost.rows().empty()) return stamp(layout, look, ask);
+  return read_losses(layout, look.shard, ask).map([&](const Losses& recorded) {
+    constexpr uint32_t kNeverWritten = 0;
+    if (!recorded.await_a_last_day(layout)) changes_[look.shard].added.stamps[kNeverWritten] = 1;
+  });
+}
+
 Result<> StampsSeen::stamp(const Layout& layout, const Look& look, const AskSite& ask) {
   std::vector<Row> rows = look.lost.rows();
   rows.push_back(look.next_stamp);

@@ -35,7 +35,9 @@ class StampsSeen {
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
   Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask) const;
-  // If the look shows a loss, this first records it in the ledger, for good.
+  // Stamps the shard, or else remembers the loss that the look shows.
+  Result<> note(const Layout& layout, const Look& look, const AskSite& ask);
+  // If the look shows a loss, this records it in the ledger too, for good.
   Result<> stamp(const Layout& layout, const Look& look, const AskSite& ask);
 
  private:
