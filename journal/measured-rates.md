@@ -24,3 +24,11 @@ The three real cars of pictures-9 now take 26.5% of the air.
 
 A skipped picture still counts toward the stream's period. Otherwise the period would grow, the claim would fall, and another stream would be let in. A skipped picture is never due, so
 the share of missed frames does not show this cost.
+
+**Measured in `sim`,** with the [refusal of old cars](old-cars.md) and against 0.5.0.
+
+| run | missed with 0.5.0 | missed now |
+| --- | ---: | ---: |
+| `busy-street.toml`, 16 seeds of 30 s; the difference has a standard error of 0.04 | 9.90% | 9.93% |
+| the drawn road through our encoder, one seed of 10 s | 123 of 1,800 | 123 of 1,800 |
+| spells of heavy grain in the lowest rows at 0.6 Mbps, the worst case for the gate, likewise | 51 of 1,182 | 78 of 1,164 |
