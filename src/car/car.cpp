@@ -371,8 +371,7 @@ void Car::tick(Instant now) {
     if (parts.sender) parts.sender->tick(now);
     parts.count_stream_bytes();
     for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
-    // A stream without repairs expects no acknowledgement.
-    if (!parts.link.closed() && parts.depositor.due(now)) parts.depositor.send(parts.streams(), now);
+    if (parts.depositor.due(now)) parts.depositor.send(parts.streams(), now);
   });
 }
 

@@ -98,6 +98,10 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const bool stranger = known_cars_.find(attach.car) == nullptr;
   const auto proof = fresh ? known_cars_.check(attach, uplink.bytes) : std::nullopt;
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
+  for (const wire::ReportEntry& entry : attach.counts)
+    strays_.count(entry.of(attach.car, attach.writer), now);
+  if (!attach.deposit.empty() && !strays_.take_deposit(attach.deposit, now))
+    return count_unanswered(uplink, attach);  // so that its car keeps the deposit
   const Tariff said = attach.tariff.value_or(Tariff{0});
   // The answer names the attach's day, even if that is none, so that the answers to its replays merge.
   const bool day_stands = attach.keeps_day || parsed.day != kNoDay;

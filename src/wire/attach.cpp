@@ -18,10 +18,15 @@ std::optional<Attach> parse_attach(ByteView body) {
   bool has_credential = false;
   bool has_count = false;
   bool has_tariff = false;
-  get_flags(in, has_credential, has_count, has_tariff, attach.keeps_day);
+  bool has_counts = false;
+  get_flags(in, has_credential, has_count, has_tariff, attach.keeps_day, has_counts);
   if (has_credential) attach.credential = get_credential(in);
   if (has_count) attach.counted_up = get_total(in);
   if (has_tariff) attach.tariff = get_tariff(in);
+  if (has_counts) {
+    attach.counts = get_usage_report(in, {}).entries;
+    attach.deposit = in.get_bytes(in.get_varint());
+  }
   if (!in.ok()) return {};
   return attach;
 }
@@ -31,11 +36,16 @@ void put_attach(ByteWriter& out, const Attach& attach) {
   out.put(attach.writer);
   out.put_varint(attach.number);
   out.put_varint(attach.revocation_version);
+  const bool has_counts = !attach.counts.empty() || !attach.deposit.empty();
   put_flags(out, attach.credential.has_value(), attach.counted_up > 0, attach.tariff.has_value(),
-            attach.keeps_day);
+            attach.keeps_day, has_counts);
   if (attach.credential) put_credential(out, *attach.credential);
   if (attach.counted_up > 0) out.put_varint(attach.counted_up);
   if (attach.tariff) put_tariff(out, *attach.tariff);
+  if (!has_counts) return;
+  put_usage_report(out, {.entries = attach.counts}, {});
+  out.put_varint(attach.deposit.size());
+  out.put_bytes(attach.deposit);
 }
 
 std::optional<PairSecret> PairSecret::agree(const ExchangeKeys& ours, const PublicKey& theirs) {

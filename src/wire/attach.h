@@ -26,6 +26,10 @@ struct Attach {
   std::optional<Tariff> tariff;  // as in a heartbeat
   // A car of release 0.5.0 does not say this. It may yet give an undated attach a day, so only it counts one.
   bool keeps_day = true;
+  // A stream without repairs has no reports. So after a fault its attaches have the counts that may be
+  // nowhere else, and another car's deposit. They are saved, but not acknowledged.
+  std::vector<ReportEntry> counts;
+  ByteView deposit;
 };
 
 // The answer to an attach is a reply with a greeting and a status, which echoes the attach's number.

@@ -82,6 +82,27 @@ TEST(FramesDue, IncludeThoseThatABlackoutHidUntilTheViewerLeft) {
               judgement.summary["frames"]["due"].get<double>(), 3);
 }
 
+TEST(FramesDue, IncludeThoseOfASendersStall) {
+  expect_no_breach(R"(
+    duration_s = 10
+    direct.burst_loss = 0
+    convoys = [{count = 1, receivers = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 3, do = "pause_car", convoy = 0, car = 0, for_s = 4}])",
+                   "ledger.video_figures", 5);
+}
+
+TEST(LostUplinks, OfAThinStreamAreBilledThoughTheirCarForgetsThem) {
+  expect_all_to_pass(scenario_from(R"(
+    duration_s = 20
+    city.sites = 3
+    video.bitrate_mbps = 0.25
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
+              {at_s = 4.3, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 4300}])"),
+                     5);
+}
+
 TEST(UnacknowledgedBytes, AreBilledIfOneCarOfTheirStreamKeepsItsDisk) {
   for (const int lost : {0, 1}) {
     expect_no_breach(fmt::format(R"(

@@ -29,6 +29,17 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
                       "ledger.incomplete");
 }
 
+TEST(KnownBug, BytesGoUnbilledIfTheirCarAndLoneRelayLoseThemBeforeTheyAreDeposited) {
+  expect_known_breach(R"(
+    duration_s = 12
+    city.sites = 3
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 6.2, do = "kill", site = [1, 2], for_s = 3},
+              {at_s = 8, do = "kill", site = [0], for_s = 1, disk = "empty"},
+              {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4000}])",
+                      "ledger.incomplete", 10);
+}
+
 TEST(KnownBug, FramesOfAStreamThatAViewerWasPausedThroughAreNotCountedAsDue) {
   expect_known_breach(R"(
     duration_s = 12

@@ -12,6 +12,8 @@ constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that no
 // Entries wait for a stream with repairs. A car that never has one reports those beyond this many.
 constexpr size_t kBacklogMax = 512;
 
+constexpr size_t kCountsInAttachMax = 6;
+
 constexpr double kUsualFloorShare = 0.25;
 
 // A question with a usual list of concerns, and a reply with a record.
@@ -62,17 +64,35 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   const bool own = delivery.place.sender == context_.id();
   due_ = delivery.arrived + (own ? kInquiryGap : kSilenceMax);
   if (!own) return;
+  if (purse_ && delivery.kind == wire::Kind::kAttached) link_.usage().note_taken(std::exchange(deposit_, {}));
   unanswered_ = 0;
   answered_by_ = delivery.place.site;
   if (delivery.kind == wire::Kind::kAttached || answered_at_ != kLongAgo) answered_at_ = delivery.arrived;
+}
+
+// The question does not wait until the counts can be paid for too.
+bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
+  UsageLog& usage = link_.usage();
+  const ByteView deposit = usage.spares().orphan(now);
+  if (purse_ && (usage.stranded() || !deposit.empty())) {
+    std::vector<wire::ReportEntry> counts = usage.newest_unsaved_bytes();
+    counts.resize(usage.stranded() ? std::min(counts.size(), kCountsInAttachMax) : 0);
+    if (link_.attach(route, now, std::move(counts), deposit)) {
+      deposit_.assign(deposit.begin(), deposit.end());
+      reported_at_ = now;
+      return true;
+    }
+  }
+  deposit_.clear();
+  return link_.attach(route, now);
 }
 
 void RelayInquiry::use_session(Allowance& funds, Instant now) {
   const RelayLink::Route route{{answered_by_, stream_, context_.id()}, funds};
   link_.fetch_revocations(route, now, purse_.has_value());
   const RelaySession* session = link_.sessions().find(route.place);
-  if (!purse_ || link_.entries_held() <= kBacklogMax || session == nullptr || session->more_revocations ||
-      (context_.fleet_has_records() && !session->question.answered))
+  if (!purse_ || link_.usage().held_count() <= kBacklogMax || session == nullptr ||
+      session->more_revocations || (context_.fleet_has_records() && !session->question.answered))
     return;
   answered_at_ = kLongAgo;
   reported_at_ = now;
@@ -89,7 +109,7 @@ void RelayInquiry::tick(Instant now) {
   const int64_t kept = purse_ ? question_bytes(context_.prices(funds)) : 0;
   if (sites.empty()) {
     due_ = now + kInquiryGap;
-  } else if (link_.attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, funds, kept}, now)) {
+  } else if (attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, funds, kept}, now)) {
     ++unanswered_;
     due_ = now + kFailoverMax;
   } else {

@@ -28,6 +28,7 @@ class RelayInquiry {
   int64_t spent_lately_max(Instant now) const;  // by any one car of a stream without a path
 
  private:
+  bool attach(const RelayLink::Route& route, Instant now);
   void use_session(Allowance& funds, Instant now);
 
   Context& context_;
@@ -41,6 +42,7 @@ class RelayInquiry {
   SiteId answered_by_ = kNoSite;
   Instant answered_at_ = kLongAgo;
   Instant reported_at_ = kLongAgo;
+  Bytes deposit_;  // that the last attach had
 };
 
 }  // namespace sidelink::car

@@ -63,11 +63,13 @@ std::vector<SiteId> RelayLink::candidates(StreamId stream) const {
   return sites;
 }
 
-bool RelayLink::attach(const Route& route, Instant now) {
-  std::optional<Bytes> datagram = sessions_.write_attach(route.place);
+bool RelayLink::attach(const Route& route, Instant now, std::vector<wire::ReportEntry> counts,
+                       ByteView deposit) {
+  std::optional<Bytes> datagram = sessions_.write_attach(route.place, std::move(counts), deposit);
   if (!datagram || !online()) return true;
   const SiteId site = route.place.site;
-  if (!route.allowance.try_spend(context_.tariff_up(site).billed(datagram->size()),
+  if (datagram->size() > wire::kDatagramBytesMax ||
+      !route.allowance.try_spend(context_.tariff_up(site).billed(datagram->size()),
                                  context_.tariff_down(site).billed(wire::kAttachedBytes), now, route.kept))
     return false;
   sessions_.send_attach(route.place, std::move(*datagram), now);

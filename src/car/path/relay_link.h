@@ -35,7 +35,8 @@ class RelayLink {
   std::vector<SiteId> candidates(StreamId stream) const;
 
   // Each is false if it could not be paid for.
-  bool attach(const Route& route, Instant now);
+  bool attach(const Route& route, Instant now, std::vector<wire::ReportEntry> counts = {},
+              ByteView deposit = {});
   bool post(const Route& route, wire::UpMessage message, Instant now);
 
   // For a path that has just come back, whose next message is a round away.
@@ -43,7 +44,6 @@ class RelayLink {
 
   // Ends a session with as long a report as can be paid for. One `in_rhythm` puts off the next routine one.
   void close(const Route& route, bool in_rhythm, Instant now);
-  size_t entries_held() const { return usage_.held_count(); }
 
   // Tells the relay whom this car deals with, unless it knows, and fetches a record or a renewal that waits.
   // A session's first question pays for none, unless the car may be unable to afford a second.
@@ -59,6 +59,7 @@ class RelayLink {
   void tick(Instant now);
   Instant next_wakeup() const;
 
+  UsageLog& usage() { return usage_; }
   RelaySessions& sessions() { return sessions_; }
   const RelaySessions& sessions() const { return sessions_; }
 

@@ -32,7 +32,8 @@ const std::optional<wire::PairSecret>& RelaySessions::secret_for(SiteId site) {
   return relay.secret;
 }
 
-std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place) {
+std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place, std::vector<wire::ReportEntry> counts,
+                                                 ByteView deposit) {
   const auto& secret = secret_for(place.site);
   if (!secret) return {};
   const Tariff tariff = context_.tariff_down(place.site);
@@ -40,7 +41,8 @@ std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place) {
                               {context_.id(), context_.writer, attach_count_ + 1,
                                context_.trust.revocation_version(), context_.config.identity.credential,
                                usage_.counted_up(on_day(place.stream, usage_.today()), place.site),
-                               tariff == plain_tariff(place.site) ? std::nullopt : std::optional(tariff)});
+                               tariff == plain_tariff(place.site) ? std::nullopt : std::optional(tariff),
+                               true, std::move(counts), deposit});
 }
 
 // What a relay takes it to be until it is told.

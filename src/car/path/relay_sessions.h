@@ -70,7 +70,8 @@ class RelaySessions {
   void drop_untrusted();
 
   // The first gives the datagram, so that it can be paid for before the second sends it.
-  std::optional<Bytes> write_attach(const StreamAt& place);
+  std::optional<Bytes> write_attach(const StreamAt& place, std::vector<wire::ReportEntry> counts,
+                                    ByteView deposit);
   void send_attach(const StreamAt& place, Bytes datagram, Instant now);
 
   // The same stream, at the relay that has answered its latest message.

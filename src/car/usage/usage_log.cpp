@@ -268,12 +268,16 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
   reported_to_.emplace_front(first.stream, first.site);
 }
 
+void UsageLog::note_taken(ByteView deposit) {
+  stranded_ = false;
+  unacknowledged_since_ = kNever;
+  spares_.note_handed_in(deposit);
+}
+
 void UsageLog::note_saved(wire::ReportNumber number) {
   const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
   if (report == reports_.end()) return;
-  stranded_ = false;
-  unacknowledged_since_ = kNever;
-  spares_.note_handed_in(report->deposit);
+  note_taken(report->deposit);
   for (const wire::ReportEntry& entry : report->entries) {
     spares_.note_acknowledged(entry.of(context_.id(), context_.writer),
                               context_.calendar.agreed().value_or(context_.wall));

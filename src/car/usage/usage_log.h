@@ -53,9 +53,10 @@ class UsageLog {
   // Takes in what an earlier run stored. A second copy of an entry changes nothing.
   void restore(const std::vector<LedgerEntry>& entries);
 
-  // Relays have stopped answering or acknowledging, and have acknowledged nothing since.
+  // Relays have stopped answering or acknowledging, and have taken nothing since.
   bool stranded() const { return stranded_; }
   std::vector<wire::ReportEntry> newest_unsaved_bytes() const;  // as many as a report holds
+  void note_taken(ByteView deposit);  // a relay has our counts, and that deposit if there was one
   SpareCopies& spares() { return spares_; }
 
   size_t held_count() const { return totals_.size() + relay_counts_.size(); }

@@ -42,6 +42,8 @@ void WaitCounter::note_joined(CarId sender, StreamId stream, FrameNumber newest,
   if (wait.stream != stream) return;
   if (!wait.newest) count_until(wait, now - kFrameDeadline);
   if (std::exchange(wait.newest, newest) != newest) wait.counted_until = now;
+  // A sender that has stalled says so only afterwards.
+  if (ended && now - wait.counted_until > 2 * kCaptureGapMax) count_until(wait, now);
   wait.ended = ended;
 }
 
