@@ -1,5 +1,7 @@
 # H.264 over RTP, passed through
 
+The CAVLC walk and the parse-only decoder were replaced by a whole decode: see [live only on evidence](liveness.md).
+
 **Decision.** H.264 is passed through by our own RTP code, which proves each frame whole.
 
 **Status.** It stands in part. [A later entry](h264-cameras.md) chooses the default for cameras that give H.264.

@@ -1,5 +1,7 @@
 # A local camera whose delay is not declared is taken to need 20 ms
 
+The choice made here was replaced: see [refused or marked](../camera-refusals.md).
+
 **Found by** our own reading of the limits of 0.4.0, as J14. It is open.
 
 **How it shows.** A V4L2 camera, or RTP on loopback, has no `capture_delay_ms`, and takes over 20 ms. Its frames are older than they seem, by the difference. The log warns of that at each start.

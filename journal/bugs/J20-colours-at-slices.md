@@ -1,5 +1,7 @@
 # H.265 with several slices and SAO has slightly wrong colours
 
+The choice made here was replaced: see [refused or marked](../camera-refusals.md).
+
 **Found by** our own comparison of [decoders](../cameras.md), as J20. It is open.
 
 **How it shows.** Colour differs from ffmpeg's by up to 15 levels in 1.5% of samples. Brightness is exact.

@@ -1,5 +1,7 @@
 # A frozen camera that compresses was shown for ever
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** ourselves: the journal or the manual already named it as a limit, and the list of known bugs has it as J9.
 
 **How it showed.** It had only a strip, and passed-through video had not even that.

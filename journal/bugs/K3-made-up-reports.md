@@ -1,5 +1,7 @@
 # A server that makes up its reports hides its camera's lag
 
+The choice made here was replaced: see [refused or marked](../camera-refusals.md).
+
 **Found by** the project's check from outside, in its scene `lags`. It is what is left of K3, whose other parts [are mended](K3-lags-without-evidence.md). No fix can exist.
 
 **How it shows.** A server forwards a camera that lags, and makes its sender reports from the frames as they reach it. Stale frames are shown, without bound. The same goes for a camera with no reports and `require_reports = false`.

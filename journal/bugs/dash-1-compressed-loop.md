@@ -1,5 +1,7 @@
 # A compressing camera that looped its old buffers was shown as live
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as dash-1. The mend of [glass-1](glass-1-dark-road-called-frozen.md) had caused it.
 
 **How it showed.** At 1 Mbps, 300 of 300 pictures of a loop of four were shown, with no warning, while the car drove.

@@ -1,5 +1,7 @@
 # An old buffer that came only now and then was shown every time
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as dash-6.
 
 **How it showed.** One picture in 40 was 270 ms old. All 12 were shown, and the car said nothing.

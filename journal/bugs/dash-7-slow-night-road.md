@@ -1,5 +1,7 @@
 # A healthy camera on an unlit road at town speed was withheld as frozen
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as dash-7. The mend of [glass-1](glass-1-dark-road-called-frozen.md) held only at highway speed.
 
 **How it showed.** 69 of 300 uncompressed pictures were shown, and 0 of 300 over H.264. Release 0.4.0 showed all.

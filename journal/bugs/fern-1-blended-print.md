@@ -1,5 +1,7 @@
 # Print that changes over two pictures hides a freeze
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as fern-1. Our mend of [reed-1](reed-1-people-taken-for-print.md) caused it, and it is open. Release 0.4.0 shows such a road too.
 
 **How it shows.** A frozen camera printed two counters outside the margins, and was interlaced, or converted from 25 to 30 pictures a second. All 480 frozen frames were shown as live.

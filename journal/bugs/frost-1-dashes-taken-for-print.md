@@ -1,5 +1,7 @@
 # On an unlit road at speed, the dashes were taken for print
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as frost-1. Our mend of [pane-1](pane-1-one-lamp-hid-the-traffic.md) had caused it.
 
 **How it showed.** On a drawn road at 27 m/s, where only bright dashes moved, about 90 of 420 frames were shown. Before that mend, and with 0.4.0, all were.

@@ -1,5 +1,7 @@
 # A healthy camera on an unlit road was withheld as frozen
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested the first fixes from outside, as glass-1. Our fix of pictures-10 had caused it.
 
 **How it showed.** 25 of 300 pictures were shown while the car drove.

@@ -1,5 +1,7 @@
 # A starved encoder's refinements passed for movement
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested the first fixes from outside, as glass-7.
 
 **How it showed.** A frozen road was shown for a quarter of most seconds.

@@ -1,5 +1,7 @@
 # A healthy camera under lamps that flicker was withheld as frozen
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as lens-1. The mend of [dash-1](dash-1-compressed-loop.md) had caused it.
 
 **How it showed.** With bands of 5% from lamps that flicker at 100 Hz painted over a real clip, 0 of 150 pictures were shown, where 0.4.0 shows 149. At night a strobe left 58, and a

@@ -1,5 +1,7 @@
 # A frozen camera that printed a long line came back as live
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested the mend of [glass-4](glass-4-raw-camera-with-a-counter.md) from outside, as link-8.
 
 **How it showed.** The camera printed its time and its frame number on one line. The freeze was noticed, but the old road came back for 90 to 135 frames in 12 s.

@@ -1,5 +1,7 @@
 # A loop of over 32 pictures was taken for a recording, and shown as live
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that read the mend of [dash-6](dash-6-occasional-old-buffer.md). Only the manual had said so. We call it loop-1.
 
 **How it showed.** A camera that gave its last two seconds again and again was shown without a warning, while its car drove.

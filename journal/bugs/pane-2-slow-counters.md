@@ -1,5 +1,7 @@
 # Two counters that ticked ten times a second hid a freeze
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested the mend of [link-8](link-8-a-line-of-print.md) from outside, as pane-2.
 
 **How it showed.** A frozen camera printed its clock at one end of a line and its position at the other. The old road came back for about 200 of the next 450 frames.

@@ -1,5 +1,7 @@
 # A block of print passed for dashes, and close dashes for print
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as quill-1, quill-3 and quill-7. Our mend of [frost-1](frost-1-dashes-taken-for-print.md) had caused the first, and left the others.
 
 **How it showed.** A frozen camera that printed three lines, or one large number, was shown as live for about 180 of 720 frames. A healthy one on an unlit road lost up to 343 of 350 frames if its dashes came

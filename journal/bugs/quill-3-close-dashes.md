@@ -1,5 +1,7 @@
 # Dashes that came close together were taken for print
 
+The detector that this describes was replaced: see [live only on evidence](../liveness.md).
+
 **Found by** a model that tested from outside, as quill-3. Release 0.4.0 does not have it.
 
 **How it showed.** On a drawn, unlit road at 119 km/h and 25 pictures a second, 7 of 350 frames were shown.

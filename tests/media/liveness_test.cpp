@@ -523,6 +523,29 @@ TEST(Liveness, ATrainThatIsSeenThroughAGapIsLiveOnlyByItsNoise) {
   EXPECT_EQ(judge(pictures).substr(3), std::string(147, 's')) << "print that scrolls looks the same";
 }
 
+TEST(KnownBug, ABlendOfTwoOldPicturesPassesForNew) {
+  std::vector<Picture> road = film("road", 150);
+  for (size_t n = 0; n < 60; ++n) {
+    Picture blend(kSize);
+    std::ranges::transform(road[n * n % 139].bytes(), road[(n + 1) * (n + 1) % 139].bytes(),
+                           blend.bytes().begin(),
+                           [](uint8_t one, uint8_t other) { return std::midpoint(one, other); });
+    road.push_back(blend);
+  }
+  const std::string verdicts = judge(road);
+  known_bug([&] { EXPECT_EQ(verdicts.substr(150), std::string(60, 's')); });
+}
+
+TEST(KnownBug, ALoopThatIsLongerThanTheMemoryPassesForLive) {
+  const std::vector<Picture> road = film("road", 30);
+  std::vector<Picture> pictures(3600, Picture({16, 16}));
+  pictures.insert(pictures.begin(), road.begin(), road.end());
+  pictures.push_back(with_noise({road[10]})[0]);
+  pictures.push_back(with_noise({road[11]})[0]);
+  const std::string verdicts = judge(pictures);
+  known_bug([&] { EXPECT_EQ(verdicts.back(), 's'); });
+}
+
 TEST(Liveness, OneOddPictureDoesNotLiftTheDoubt) {
   const std::vector<Picture> road = film("road", 20);
   std::vector<Picture> pictures(30, road[0]);

@@ -85,7 +85,14 @@ int Edges::rough_distance(const Edges& other) const {
   return sum;
 }
 
-bool Edges::differ(const Edges& other, double bits) const {
+double Edges::distance(const Edges& other) const {
+  int sum = 0;
+  for (int band = 0; band < kBands; ++band)
+    for (int i = 0; i < kColumns; ++i) sum += std::abs(bands_[band][i] - other.bands_[band][i]);
+  return static_cast<double>(sum) / (kBands * kColumns);
+}
+
+bool Edges::differ(const Edges& other, double bits, double margin) const {
   std::array<uint8_t, kBands> largest{};  // change in each band
   Band columns{};                         // and in each column
   int sum = 0;
@@ -104,7 +111,7 @@ bool Edges::differ(const Edges& other, double bits) const {
   // One that is starved does so to any road.
   const double lack = kStarvedBits / bits;
   const double levels = std::max(lack - kLackHarmless, 0.0) + lack * print_;
-  const double usual = error_for(static_cast<double>(sum) / sizeof bands_);
+  const double usual = margin * error_for(static_cast<double>(sum) / sizeof bands_);
   const double error = std::min(usual * std::max(1 + levels / unit_, lack * lack), kErrorMax);
   int across = 0;
   for (int x = 0; x < kColumns; ++x) across += std::max(columns[x], columns[kColumns + x]) > error ? 1 : 0;
@@ -112,8 +119,6 @@ bool Edges::differ(const Edges& other, double bits) const {
          std::ranges::count_if(largest, [&](uint8_t change) { return change > error; }) > kBandsOfPrint;
 }
 
-// Steps downward are left out, since a rolling shutter turns a lamp's flicker into stripes that do come
-// again.
 bool Edges::jump_to(const Edges& old, const Edges& last) const {
   int from_last = 0;
   int from_blend = 0;

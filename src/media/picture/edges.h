@@ -17,9 +17,12 @@ class Edges {
 
   bool flat() const { return flat_; }
   int rough_distance(const Edges& other) const;  // which is quick, to find those that are worth comparing
+  // The mean change. Steps downward are left out, here and in jump_to(), since a rolling shutter turns a
+  // lamp's flicker into stripes that do come again.
+  double distance(const Edges& other) const;
   // Whether edges have changed in more bands and columns than print fills, and by more than an encoder
   // changes them. `bits` is what that was given for each pixel in a second.
-  bool differ(const Edges& other, double bits) const;
+  bool differ(const Edges& other, double bits, double margin = 1) const;
   // Whether this is that old picture, or a blend of it and the last, rather than the next after the last. It
   // holds however large the encoder's errors are, if the jump is larger.
   bool jump_to(const Edges& old, const Edges& last) const;

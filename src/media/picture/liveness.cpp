@@ -13,6 +13,15 @@ constexpr size_t kBuffersMax = 32;       // of a V4L2 driver
 constexpr Duration kRepeatsMax = 200ms;  // a camera that gives no evidence for this long has failed
 constexpr Duration kNewWithin = 160ms;   // less, since some cameras blend each picture with the last
 constexpr int kDoubtedAfterJump = 4;
+// A busy scene overloads an encoder, whose errors can then pass for change. So there a picture must differ by
+// a margin from any old one that is nearer to it than that of a moment ago is.
+struct Wariness {
+  double busy_change_per_bit;
+  double nearer_share;
+};
+constexpr Wariness kUsual{3, 0.82};
+constexpr Wariness kInDoubt{1.5, 0.95};  // so that a loop that has been noticed is not lost again
+constexpr double kBusyMargin = 1.4;
 
 }  // namespace
 
@@ -81,6 +90,9 @@ Life Liveness::judge_edges(double bits) {
     ++back;
   }
   if (nearest.empty()) return now.edges.differ(seen_.back().edges, bits) ? Life::kLive : Life::kUnknown;
+  const double moved = now.edges.distance(seen_[nearest[0].second].edges);
+  const Wariness wary = doubted_ > 0 ? kInDoubt : kUsual;
+  const bool busy = moved > wary.busy_change_per_bit * bits;
   if (nearest.size() > kComparedMax) {
     std::ranges::nth_element(nearest, nearest.begin() + kComparedMax);
     nearest.resize(kComparedMax);
@@ -90,7 +102,9 @@ Life Liveness::judge_edges(double bits) {
   for (const auto& [distance, back] : nearest) {
     const Edges& old = seen_[back].edges;
     if (!now.edges.differ(old, bits)) life = std::max(life, back <= kBuffersMax ? Life::kStill : Life::kOld);
-    jumped = jumped || now.edges.jump_to(old, seen_[1].edges);
+    jumped = jumped || now.edges.jump_to(old, seen_[1].edges) ||
+             (busy && now.edges.distance(old) < wary.nearer_share * moved &&
+              !now.edges.differ(old, bits, kBusyMargin));
   }
   doubted_ = jumped ? kDoubtedAfterJump : std::max(doubted_ - 1, 0);
   // One odd picture does not end a stillness that has lasted.

@@ -113,6 +113,10 @@ bool StreamHandle::admit(media::Life life) {
     return !freeze_judge_.frozen(car_.core().pose(), car_.now());
   };
   if (!dead && ask_at_once(loop_, stands)) return true;
+  if (life == media::Life::kUnknown) {
+    withhold({SenderTrouble::kCamera, "withheld a picture that is too early or too plain to be proved live"});
+    return false;
+  }
   withhold({SenderTrouble::kFrozenCamera,
             dead ? "the camera has frozen, and is withheld: it gives pictures that it gave before"
                  : "the camera has frozen, or its view is too dark or its bit rate too low to show "

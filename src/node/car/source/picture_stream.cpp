@@ -129,7 +129,7 @@ Result<> PictureStream::send_live(const media::Picture& picture, Instant capture
     return true;
   };
   if (!await_rows || suspect_) await_and_judge(picture.height());
-  if (suspect_ && !admitted()) return {};
+  if (suspect_ && life.valid() && !admitted()) return {};
   Result<> sent = send(picture, capture, await_rows ? await_and_judge : media::RowWaiter{}, finishes);
   if (sent && !life.valid()) await_and_judge(picture.height());  // nobody watched
   if (!empty_) admitted();
