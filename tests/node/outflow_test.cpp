@@ -60,6 +60,20 @@ class Outflows : public testing::TestWithParam<bool> {
     shell(fmt::format("nsenter --net=/proc/self/fd/{} sh -c '{}'", far_.get(), script));
   }
 
+  static bool queue_behind(const std::string& bucket, const std::string& queue) {
+    shell("tc qdisc add dev modem root handle 1: tbf limit 100k " + bucket);
+    return std::system(("tc qdisc add dev modem parent 1: " + queue).c_str()) == 0;
+  }
+
+  // In bursts, at up to 2 Mbps.
+  void overload() {
+    SeededEntropy entropy(GetParam() ? 3 : 4);
+    while (sent_ < 250) {
+      send(1 + entropy.next() % 1200);
+      if (entropy.next() % 4 == 0) std::this_thread::sleep_for(10ms);
+    }
+  }
+
   void send(size_t bytes) { send(bytes, to_); }
   void send(size_t bytes, const Address& to) {
     ++sent_;
@@ -104,6 +118,36 @@ TEST_P(Outflows, LeaveOutWhatAQueueRefuses) {
   SeededEntropy entropy(GetParam() ? 1 : 2);
   for (int i = 0; i < 200; ++i) send(entropy.next() % 20 == 0 ? 70'000 : 1 + entropy.next() % 1200);
   expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LoseNothingToAQueueThatDropsItsOldest) {
+  // The kernel sends a few of its own.
+  ASSERT_TRUE(queue_behind("rate 300kbit burst 1500", "pfifo_head_drop limit 6"));
+  overload();
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LoseNothingToCodel) {
+  if (!queue_behind("rate 300kbit burst 1500", "fq_codel")) GTEST_SKIP() << "this kernel has no fq_codel";
+  overload();
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, SendWhatTheyKeptBackWholeAndInOrder) {
+  ASSERT_TRUE(queue_behind("rate 10mbit burst 1500", "pfifo_head_drop limit 6"));
+  std::vector<Bytes> expected{Bytes(100, 1)}, arrived;
+  while (sent_ < 16) {
+    ++sent_;
+    socket_->send_billed(to_, expected.emplace_back(sent_ % 3 * 500 + 1, sent_), kNever, sent_);
+  }
+  socket_->flush();
+  EXPECT_EQ(settled().size(), sent_);
+  await([&] {
+    for (const Arrival& each : relay_->receive().arrivals)
+      arrived.emplace_back(each.bytes.begin(), each.bytes.end());
+    return arrived.size() >= sent_;
+  });
+  EXPECT_EQ(arrived, expected);
 }
 
 TEST_P(Outflows, LeaveOutWhatIsQueuedOrSentWhenTheCarrierGoes) {
@@ -177,11 +221,15 @@ INSTANTIATE_TEST_SUITE_P(Family, Ipv4Outflows, testing::Values(false));
 
 using KnownBugOfOutflows = Outflows;
 
-TEST_P(KnownBugOfOutflows, WhatAQueueDropsAfterTakingItIsCounted) {
+TEST_P(KnownBugOfOutflows, WhatAnotherProgramPushesOutOfAQueueIsCounted) {
   shell(
-      "tc qdisc add dev modem root handle 1: tbf rate 16kbit burst 500 limit 100k &&"
-      "tc qdisc add dev modem parent 1: pfifo_head_drop limit 1");
-  for (int i = 0; i < 100; ++i) send(400);
+      "tc qdisc add dev modem root handle 1: htb default 1 &&"
+      "tc class add dev modem classid 1:1 htb rate 800bit burst 1000 quantum 1500 &&"
+      "tc qdisc add dev modem parent 1:1 pfifo_head_drop limit 1");
+  for (int i = 0; i < 2; ++i) send(1200);
+  const auto other = UdpSocket::open({.billed = true}).value();
+  other->send({to_.ip, 10}, Bytes(100));
+  other->flush();
   const size_t left = settled().size();
   known_bug([&] { EXPECT_LT(left, sent_); });
 }

@@ -172,6 +172,21 @@ class NeverLeft(BillsTest):
         receiver.await_more("frames_repaired_total", 3)
         self.check_bills(sender, receiver)
 
+    def test_bills_are_exact_behind_slow_queues_that_drop_their_oldest(self) -> None:
+        sender, receiver = self.pair()
+        for member, link in ((self.relays[1], "eth0"), (sender, "modem0")):
+            self.shell(
+                member.prefix,
+                f"""tc qdisc add dev {link} root handle 1: htb default 1
+                tc class add dev {link} classid 1:1 htb rate 1gbit burst 100k
+                tc qdisc add dev {link} parent 1:1 pfifo_head_drop limit 3
+                tc class change dev {link} classid 1:1 htb rate 40kbit""",
+            )
+            sender.await_more("frames_sent_total", 90)
+            self.shell(member.prefix, f"tc class change dev {link} classid 1:1 htb rate 1gbit")
+            receiver.await_more("frames_repaired_total", 3)
+        self.check_bills(sender, receiver)
+
     def test_nor_is_it_after_that_relay_has_once_been_flooded(self) -> None:
         self.build_city(ipv6=False)
         relay = self.relays[1]

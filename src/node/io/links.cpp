@@ -19,26 +19,11 @@ namespace {
 
 using namespace netlink;
 
-constexpr size_t kDumpBlockBytes = 32 << 10;  // the most that the kernel gives at once
 constexpr int kIpv6Bits = 128;
-
-std::string text_in(ByteView value) { return {value.begin(), std::ranges::find(value, 0)}; }
 
 Address address_in(ByteView value, int family) {
   if (family == AF_INET) return from_socket_address({.v4 = {AF_INET, 0, head_of<in_addr>(value)}});
   return from_socket_address({.v6 = {AF_INET6, 0, 0, head_of<in6_addr>(value)}});
-}
-
-bool dump(const Descriptor& netlink, uint16_t table, const std::function<void(ByteView)>& take) {
-  if (!ask_for_all(netlink, table)) return false;
-  for (Bytes block(kDumpBlockBytes);;) {
-    const ssize_t count = recv(netlink.get(), block.data(), block.size(), 0);
-    if (count <= 0) return false;
-    for (const auto& [header, body] : split(ByteView(block).first(count), &nlmsghdr::nlmsg_len)) {
-      if (header.nlmsg_type < NLMSG_MIN_TYPE) return header.nlmsg_type == NLMSG_DONE;
-      take(body);
-    }
-  }
 }
 
 // Modems and tethered phones on USB look like any other Ethernet.
@@ -71,7 +56,7 @@ bool Links::Link::holds(const Prefix& prefix) const {
 }
 
 Result<Links> Links::read() {
-  const Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const Descriptor netlink = netlink::open();
   Links links;
   if (netlink && dump(netlink, RTM_GETLINK, std::bind_front(&Links::add_link, &links)) &&
       dump(netlink, RTM_GETADDR, std::bind_front(&Links::add_address, &links)) &&

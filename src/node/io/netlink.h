@@ -1,9 +1,10 @@
-// Reads the messages in which the kernel tells of its links, routes and neighbours.
+// Reads the messages in which the kernel tells of its links, routes, neighbours and queues.
 #pragma once
 
 #include <linux/rtnetlink.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
 #include <map>
 
@@ -18,6 +19,8 @@ T head_of(ByteView bytes) {
   if (bytes.size() >= sizeof head) std::memcpy(&head, bytes.data(), sizeof head);
   return head;
 }
+
+inline std::string text_in(ByteView value) { return {value.begin(), std::ranges::find(value, 0)}; }
 
 inline ByteView after(ByteView bytes, size_t length) {
   return bytes.subspan(std::min<size_t>(NLMSG_ALIGN(length), bytes.size()));
@@ -48,13 +51,31 @@ struct Message {
   std::map<int, ByteView> attributes;
 };
 
+inline Descriptor open() {
+  return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+}
+
 inline bool ask_for_all(const Descriptor& socket, uint16_t table) {
   struct Question {
     nlmsghdr header;
-    ifinfomsg of_all_families;
+    tcmsg of_all_families;
   };
-  const Question question{{sizeof(Question), table, NLM_F_REQUEST | NLM_F_DUMP}};
-  return send(socket.get(), &question, sizeof question, 0) > 0;
+  const uint32_t length = NLMSG_LENGTH(table == RTM_GETQDISC ? sizeof(tcmsg) : sizeof(ifinfomsg));
+  const Question question{{length, table, NLM_F_REQUEST | NLM_F_DUMP}};
+  return send(socket.get(), &question, length, 0) > 0;
+}
+
+// Gives `take` each message of a table.
+bool dump(const Descriptor& socket, uint16_t table, const auto& take) {
+  if (!ask_for_all(socket, table)) return false;
+  for (std::array<uint8_t, 32 << 10> block;;) {  // the most that the kernel gives at once
+    const ssize_t count = recv(socket.get(), block.data(), block.size(), 0);
+    if (count <= 0) return false;
+    for (const auto& [header, body] : split(ByteView(block).first(count), &nlmsghdr::nlmsg_len)) {
+      if (header.nlmsg_type < NLMSG_MIN_TYPE) return header.nlmsg_type == NLMSG_DONE;
+      take(body);
+    }
+  }
 }
 
 }  // namespace sidelink::node::netlink

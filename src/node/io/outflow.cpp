@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/io/clock.h"
+#include "node/io/netlink.h"
 
 namespace sidelink::node {
 namespace {
@@ -17,23 +18,50 @@ constexpr Duration kAskGap = 20ms;
 
 }  // namespace
 
+Result<Outflow> Outflow::open() {
+  Descriptor news = netlink::open();
+  const sockaddr_nl name{.nl_family = AF_NETLINK,
+                         .nl_groups = RTMGRP_NEIGH | RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE |
+                                      RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1)};
+  if (!news || bind(news.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
+    return fail("cannot ask the kernel about its neighbours: {}", last_error());
+  return Routes::open().map([&](Routes routes) { return Outflow(std::move(routes), std::move(news)); });
+}
+
 void Outflow::read_news() {
-  const Neighbours::News news = neighbours_.take_news();
-  if (news.routes_changed) {
+  for (std::array<uint8_t, 8192> block;;) {
+    const ssize_t size = recv(news_.get(), block.data(), block.size(), 0);
+    bool stale = size < 0 && errno == ENOBUFS;  // some news was missed
+    if (size <= 0 && !stale) return;
+    while (stale && !waiting_.empty()) end_wait(waiting_.begin()->first, false);
+    for (const auto& [header, body] :
+         netlink::split(ByteView(block).first(stale ? 0 : size), &nlmsghdr::nlmsg_len)) {
+      if (header.nlmsg_type == RTM_NEWNEIGH || header.nlmsg_type == RTM_DELNEIGH)
+        note_neighbour(body, header.nlmsg_type == RTM_DELNEIGH);
+      else
+        stale |= header.nlmsg_type >= RTM_BASE;
+    }
+    if (!stale) continue;
     hops_.clear();
     clear_.clear();
   }
-  for (const auto& [hop, state] : news.neighbours) {
-    if (state != Neighbours::State::kAsked) end_wait(hop, state == Neighbours::State::kGivenUp);
-    const bool ours = state != Neighbours::State::kKnown && clear_.erase(hop) > 0;
-    if (ours && state == Neighbours::State::kAsked) waiting_.try_emplace(hop);
-  }
-  while (news.some_missed && !waiting_.empty()) end_wait(waiting_.begin()->first, false);
+}
+
+void Outflow::note_neighbour(ByteView message, bool deleted) {
+  const netlink::Message<ndmsg> entry(message);
+  if (entry.head.ndm_family == AF_BRIDGE) return;
+  const Hop hop = Hop::of(entry.head.ndm_ifindex, entry[NDA_DST]);
+  const bool given_up = deleted || entry.head.ndm_state == NUD_FAILED;
+  if (given_up) clear_.erase(hop);
+  if (given_up || entry.head.ndm_state != NUD_INCOMPLETE)
+    end_wait(hop, given_up);
+  else if (clear_.erase(hop) > 0)
+    waiting_.try_emplace(hop);
 }
 
 void Outflow::ask_about_neighbours(Instant now) {
   asked_at_ = now;
-  neighbours_.ask();
+  netlink::ask_for_all(news_, RTM_GETNEIGH);
   read_news();
 }
 
@@ -48,18 +76,24 @@ void Outflow::end_wait(const Hop& hop, bool dropped) {
   }
 }
 
-bool Outflow::has_room_for(const Address& to) const {
-  const auto hop = waiting_.empty() ? hops_.end() : hops_.find(to.ip);
-  const auto waiting = hop == hops_.end() ? waiting_.end() : waiting_.find(hop->second);
-  return waiting == waiting_.end() || waiting->second.size() < kWaitingMax;
+Hop Outflow::hop_to(const Address& to, const Address& from, unsigned interface) {
+  if (hops_.size() == kHopsMax) hops_.clear();
+  const auto [known, is_new] = hops_.try_emplace(to.ip);
+  if (is_new) known->second = routes_.hop_to(to, from, interface);
+  return known->second;
 }
 
-void Outflow::note_taken(Datagram datagram, const Address& from) {
-  if (hops_.size() == kHopsMax) hops_.clear();
-  const auto [known, is_new] = hops_.try_emplace(datagram.to.ip);
-  if (is_new) known->second = routes_.hop_to(datagram.to, from, datagram.interface);
-  const Hop hop = known->second;
-  datagram.interface = hop.interface;
+bool Outflow::would_drop(const Hop& hop) const {
+  return waiting_.contains(hop) && waiting_.at(hop).size() >= kWaitingMax;
+}
+
+size_t Outflow::room(const Hop& hop, Instant now) {
+  return links_[hop.interface].room(hop.interface, queue_.size(), now);
+}
+
+void Outflow::note_taken(const Datagram& datagram) {
+  const Hop& hop = datagram.hop;
+  links_[hop.interface].note_taken();
   if (!waiting_.contains(hop) && clear_.insert(hop).second) ask_about_neighbours(datagram.sent);
   if (const auto waiting = waiting_.find(hop); waiting != waiting_.end())
     waiting->second.push_back(datagram);
@@ -81,9 +115,9 @@ void Outflow::review(const Descriptor& socket, size_t held_bytes) {
   unsigned carrying = 0;  // the last interface that was found to have a carrier
   for (; queue_bytes_ + queue_.size() * kOverheadBytesMin > held_bytes; queue_.pop_front()) {
     const Datagram& oldest = queue_.front();
-    const bool left =
-        oldest.interface == 0 || oldest.interface == carrying || has_carrier(socket, oldest.interface);
-    if (left) carrying = oldest.interface;
+    const unsigned link = oldest.hop.interface;
+    const bool left = link == 0 || link == carrying || has_carrier(socket, link);
+    if (left) carrying = link;
     queue_bytes_ -= oldest.bytes;
     settle(oldest, left);
   }

@@ -4,7 +4,7 @@
 // - Its link has no carrier when the kernel lets go of it.
 // - It waited for its next hop's hardware address, and the kernel gave that neighbour up.
 //
-// A full queue is not among them, because it refuses the send itself.
+// A full queue is not among them, because it refuses the send itself, or LinkQueue keeps it from filling.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,8 +12,9 @@
 
 #include <deque>
 
-#include "node/io/neighbours.h"
+#include "node/io/link_queue.h"
 #include "node/io/port.h"
+#include "node/io/routes.h"
 
 namespace sidelink::node {
 
@@ -24,16 +25,18 @@ class Outflow {
     Address to;
     size_t bytes = 0;
     Instant sent;
-    unsigned interface = 0;  // which it is bound to, or 0 for that of its route
+    Hop hop;
   };
 
-  Outflow(Routes routes, Neighbours neighbours)
-      : routes_(std::move(routes)), neighbours_(std::move(neighbours)) {}
+  static Result<Outflow> open();
 
   void read_news();  // before each send, so that nothing older is laid to its datagrams
-  bool has_room_for(const Address& to) const;
-  void note_taken(Datagram datagram, const Address& from);
+  Hop hop_to(const Address& to, const Address& from, unsigned interface);
+  bool would_drop(const Hop& hop) const;     // because so much waits for its address
+  size_t room(const Hop& hop, Instant now);  // in its link's queue
+  void note_taken(const Datagram& datagram);
   void note_socket_closed();
+  void settle(const Datagram& datagram, bool left);
   // `held_bytes` is what the kernel now holds of the socket's, with its own overhead.
   void review(const Descriptor& socket, size_t held_bytes);
   void take_fates(std::vector<Fate>& out);
@@ -43,12 +46,15 @@ class Outflow {
   Instant oldest_held() const;  // when that was sent, or kNever. It is one that nothing has overtaken
 
  private:
+  Outflow(Routes routes, Descriptor news) : routes_(std::move(routes)), news_(std::move(news)) {}
+
+  void note_neighbour(ByteView message, bool deleted);
   void ask_about_neighbours(Instant now);
   void end_wait(const Hop& hop, bool dropped);
-  void settle(const Datagram& datagram, bool left);
 
   Routes routes_;
-  Neighbours neighbours_;
+  Descriptor news_;  // of neighbours, links, routes and rules
+  absl::flat_hash_map<unsigned, LinkQueue> links_;
   absl::flat_hash_map<std::array<uint8_t, 16>, Hop> hops_;  // by destination
   absl::flat_hash_set<Hop> clear_;                          // the kernel makes nothing wait for these
   absl::flat_hash_map<Hop, std::vector<Datagram>> waiting_;

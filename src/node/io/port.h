@@ -70,6 +70,9 @@ class Port {
 
   // What has been flushed, and still waits for its turn on the link.
   virtual size_t queued_bytes() const { return 0; }
+  // Whether some of that goes only if take_fates() is called, which is then due every kKeptPoll.
+  virtual bool keeps_back() const { return false; }
+  static constexpr Duration kKeptPoll = 500us;
 
   virtual void take_fates(std::vector<Fate>& /*out*/) {}  // appends those that have become known
   // What a radio knows that it did not send.

@@ -41,7 +41,7 @@ bool ask_about(const Descriptor& socket, const std::string& interface, unsigned 
 }  // namespace
 
 Result<Routes> Routes::open() {
-  Descriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  Descriptor netlink = netlink::open();
   if (!netlink) return fail("cannot ask the kernel for routes: {}", last_error());
   return Routes(std::move(netlink));
 }

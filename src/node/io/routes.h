@@ -46,9 +46,8 @@ class Routes {
     bool gateway = false;    // a router lies between
     bool neighbour = false;  // the address is on an Ethernet of this machine's, with no gateway between
   };
-  // For a socket that is bound to `from` and `interface`. Either may be left open.
+  // Both are for a socket that is bound to `from` and `interface`. Either may be left open.
   Hop hop_to(const Address& to, const Address& from, unsigned interface);
-  // The way that a socket would take which is bound to `from` and `interface`. Either may be left open.
   std::optional<Way> way_to(const Address& to, const Address& from = {}, unsigned interface = 0,
                             uint8_t protocol = IPPROTO_UDP);
 

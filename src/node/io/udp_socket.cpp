@@ -33,6 +33,8 @@ constexpr Duration kUnreachableMax = 500ms;
 constexpr Duration kStall = 1ms;
 constexpr Duration kWayKeptFor = 100ms;
 constexpr size_t kWaysMax = 64;
+constexpr size_t kKeptMax = 1000;
+constexpr Duration kKeptFor = 250ms;
 // An ICMP error for any earlier datagram fails a counted socket's next call, which then does nothing.
 constexpr int kTriesMax = 4;
 // Class selector 6, which old and new kernels alike give to a Wi-Fi radio as voice traffic.
@@ -172,6 +174,11 @@ Address any_like(const Address& address) {
   return is_ipv4(address) ? from_socket_address({.v4 = {.sin_family = AF_INET}}) : Address{};
 }
 
+size_t bytes_in_kernel(const Descriptor& socket) {
+  int bytes = 0;
+  return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 ? bytes : 0;
+}
+
 bool means_no_network(int error) {
   return error == ENETUNREACH || error == ENETDOWN || error == ENODEV || error == ENXIO ||
          error == EADDRNOTAVAIL || error == EHOSTUNREACH;
@@ -185,7 +192,6 @@ struct UdpSocket::Messages {
   std::array<iovec, kSendBatch> vectors;
   std::array<SocketAddress, kSendBatch> names;
   std::array<Control, kSendBatch> controls;
-  std::array<Address, kSendBatch> sources;
   std::array<size_t, kSendBatch + 1> starts;  // in the queue
 };
 
@@ -240,10 +246,9 @@ Result<> UdpSocket::take(Descriptor socket) {
     return fail("descriptor {} is not a socket: {}", socket.get(), last_error());
   if (readable_ && !readable_->add(socket.get())) return fail("cannot watch a UDP socket: {}", last_error());
   if (options_.counted && !outflow_) {
-    Result<Routes> routes = Routes::open();
-    Result<Neighbours> neighbours = Neighbours::open();
-    if (!routes || !neighbours) return fail(routes ? neighbours.error() : routes.error());
-    outflow_.emplace(std::move(*routes), std::move(*neighbours));
+    Result<Outflow> outflow = Outflow::open();
+    if (!outflow) return fail(outflow.error());
+    outflow_ = std::move(*outflow);
   }
   segment_ = options_.offload && can_segment(socket);
   socket_ = std::move(socket);
@@ -318,17 +323,54 @@ bool UdpSocket::send_billed(const Address& to, ByteView bytes, Instant send_by, 
 
 void UdpSocket::take_fates(std::vector<Fate>& out) {
   if (!outflow_) return;
-  if (outflow_->holds_any()) outflow_->review(socket_, queued_bytes());
+  if (outflow_->holds_any()) outflow_->review(socket_, bytes_in_kernel(socket_));
+  if (kept_ > 0 && kept_ == queued_.size()) send_queued();
   outflow_->take_fates(out);
 }
 
 void UdpSocket::flush() {
   unsent_.clear();
   queue_was_full_ = false;
+  send_queued();
+}
+
+void UdpSocket::send_queued() {
   if (outflow_) outflow_->read_news();
-  for (size_t next = 0; next < queued_.size();) next = send_some(next);
-  queued_.clear();
-  queued_bytes_.clear();
+  flushed_at_ = system_now();
+  size_t kept = 0;
+  uint32_t kept_bytes = 0;
+  for (size_t next = 0; next < queued_.size();) {
+    const bool has_room = room_for(queued_[next]) > 0;
+    const Instant now = system_now();
+    if (!has_room && kept == kKeptMax) queued_[next].send_by = kLongAgo;
+    if (!may_go(queued_[next], now)) {
+      give_up(next++);
+    } else if (has_room) {
+      next = send_some(next, now);
+    } else {
+      Queued& each = queued_[kept++] = queued_[next++];
+      if (each.offset != kept_bytes)
+        std::copy_n(queued_bytes_.begin() + each.offset, each.size, queued_bytes_.begin() + kept_bytes);
+      each.offset = std::exchange(kept_bytes, kept_bytes + each.size);
+      each.send_by = std::min(each.send_by, now + kKeptFor);
+    }
+  }
+  queued_.resize(kept_ = kept);
+  queued_bytes_.resize(kept_bytes);
+}
+
+size_t UdpSocket::room_for(Queued& queued) {
+  if (!outflow_) return SIZE_MAX;
+  const Address from = reply_addresses_ ? reply_addresses_->find(queued.to).value_or(local_) : local_;
+  queued.hop = outflow_->hop_to(queued.to, {from.ip, local_.port}, interface_index_);
+  return outflow_->room(queued.hop, flushed_at_);
+}
+
+void UdpSocket::give_up(size_t place) {
+  if (place >= kept_)
+    unsent_.push_back(place - kept_);
+  else
+    outflow_->settle({queued_[place].ticket}, false);
 }
 
 // How many queued datagrams can go as one: same address and size, but for a shorter last one. A queue may
@@ -364,7 +406,7 @@ bool UdpSocket::may_go(const Queued& queued, Instant now) {
     return false;
   }
   const Result<unsigned>& way = way_to(queued.to, now);
-  if (way && (!outflow_ || outflow_->has_room_for(queued.to))) return true;
+  if (way && (!outflow_ || !outflow_->would_drop(queued.hop))) return true;
   ++counters_.send_errors;
   send_error_ = way ? "the next hop does not answer" : way.error().message;
   return false;
@@ -397,25 +439,21 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
   const std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
-  batch.sources[place] = {source.value_or(local_).ip, local_.port};
   if (const unsigned way = *way_to(head.to, now); source || way != 0)
     add_origin(header, control, source.value_or(is_multicast(local_) ? any_like(local_) : local_), way,
                own_family);
 }
 
 // One system call's worth, from queued_[first] on. Returns where the next should begin.
-size_t UdpSocket::send_some(size_t first) {
-  const Instant now = system_now();
-  for (; first < queued_.size() && !may_go(queued_[first], now); ++first) unsent_.push_back(first);
-  if (first == queued_.size()) return first;
-
+size_t UdpSocket::send_some(size_t first, Instant now) {
   const Descriptor& socket = socket_for(queued_[first].to);
-  const auto joins = [&](const Queued& next) {
-    return next.send_by >= now && way_to(next.to, now) && &socket_for(next.to) == &socket;
+  size_t count = 0;
+  const auto joins = [&](Queued& next) {
+    return next.send_by >= now && way_to(next.to, now) && &socket_for(next.to) == &socket &&
+           count < room_for(next);
   };
   Messages batch;
   batch.starts[0] = first;
-  size_t count = 0;
   do {
     compose(batch, count++, now);
   } while (count < kSendBatch && batch.starts[count] < queued_.size() && joins(queued_[batch.starts[count]]));
@@ -425,9 +463,7 @@ size_t UdpSocket::send_some(size_t first) {
   for (int i = 0; i < sent; ++i) {
     counters_.bytes_out += batch.vectors[i].iov_len;
     const Queued& each = queued_[batch.starts[i]];
-    if (outflow_)
-      outflow_->note_taken({each.ticket, each.to, batch.vectors[i].iov_len, now, interface_index_},
-                           batch.sources[i]);
+    if (outflow_) outflow_->note_taken({each.ticket, each.to, batch.vectors[i].iov_len, now, each.hop});
   }
   if (sent > 0) {
     if (const Instant done = options_.on_stall ? system_now() : now; done - now > kStall)
@@ -438,13 +474,13 @@ size_t UdpSocket::send_some(size_t first) {
   const size_t end = batch.starts[1];
   if (mend(queued_[first], end - first, error)) return first;
   send_error_ = error == EADDRNOTAVAIL ? "it has no address" : std::generic_category().message(error);
-  queue_was_full_ = queue_was_full_ || error == ENOBUFS;
+  queue_was_full_ = queue_was_full_ || (error == ENOBUFS && end > kept_);
   if (means_no_network(error)) {
     unreachable_ = queued_[first].to;
     unreachable_since_ = now;
     up_ = false;
   }
-  for (size_t i = first; i < end; ++i) unsent_.push_back(i);
+  for (size_t i = first; i < end; ++i) give_up(i);
   counters_.send_errors += end - first;
   return end;
 }
@@ -528,8 +564,7 @@ void UdpSocket::move_to(const std::string& interface) {
 }
 
 size_t UdpSocket::queued_bytes() const {
-  int bytes = 0;
-  return ioctl(socket_.get(), SIOCOUTQ, &bytes) == 0 ? bytes : 0;
+  return bytes_in_kernel(socket_) + (kept_ > 0 ? queued_bytes_.size() : 0);
 }
 
 }  // namespace sidelink::node

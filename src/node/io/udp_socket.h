@@ -1,5 +1,7 @@
 // A non-blocking UDP socket that moves datagrams in batches, over IPv4 or IPv6. Runs of equal-sized datagrams
 // to one address are handed to the kernel as one (GSO), and may come back as one (GRO); callers see neither.
+//
+// A counted socket keeps back what its link's queue has no room for, until a later flush() or take_fates().
 #pragma once
 
 #include <functional>
@@ -56,6 +58,7 @@ class UdpSocket final : public Port {
   void take_fates(std::vector<Fate>& out) override;
   std::span<const size_t> unsent() const override { return unsent_; }
   size_t queued_bytes() const override;  // as the kernel counts them, with its own overhead
+  bool keeps_back() const override { return kept_ > 0; }
   bool is_up() override;
   PortCounters counters() const override { return counters_; }
 
@@ -77,6 +80,7 @@ class UdpSocket final : public Port {
     uint32_t size;
     bool voice = false;
     std::optional<uint64_t> ticket;
+    Hop hop;  // if the socket is counted
   };
   struct Way {
     Result<unsigned> interface;
@@ -92,7 +96,10 @@ class UdpSocket final : public Port {
   const Result<unsigned>& way_to(const Address& to, Instant now);
   const Descriptor& socket_for(const Address& to);
   void compose(Messages& batch, size_t place, Instant now);
-  size_t send_some(size_t first);
+  size_t room_for(Queued& queued);
+  void send_queued();
+  void give_up(size_t place);
+  size_t send_some(size_t first, Instant now);
   int hand_over(const Descriptor& socket, Messages& batch, size_t count);
   bool mend(const Queued& refused, size_t run, int error);
   bool allow_fragments();
@@ -114,6 +121,8 @@ class UdpSocket final : public Port {
   bool fragments_allowed_ = false;
   Bytes queued_bytes_;
   std::vector<Queued> queued_;
+  size_t kept_ = 0;  // how many of the first in that queue were kept back
+  Instant flushed_at_;
   std::vector<size_t> unsent_;
   std::string send_error_;
   std::string bind_error_;

@@ -57,7 +57,9 @@ auto RelayProcess::settler() {
 
 // Asking binds the port again if its interface has been made anew.
 Instant RelayProcess::follow_port() {
-  return port_.is_up() && !tickets_.any_open() ? kNever : now_ + kPortPoll;
+  const bool idle = port_.is_up() && !tickets_.any_open();
+  if (port_.keeps_back()) return now_ + Port::kKeptPoll;
+  return idle ? kNever : now_ + kPortPoll;
 }
 
 Instant RelayProcess::cycle() {

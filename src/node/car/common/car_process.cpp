@@ -116,8 +116,9 @@ Instant CarProcess::cycle() {
   follow_modem();
 
   if (!drained) return kLongAgo;
+  const Duration idle = modem_up_ && !tickets_.any_open() ? kIdleMax : kModemPoll;
   return clock_.deadline_to_system(
-      std::min(core_.next_wakeup(), now_ + (modem_up_ && !tickets_.any_open() ? kIdleMax : kModemPoll)));
+      std::min(core_.next_wakeup(), now_ + (links_.cellular.keeps_back() ? Port::kKeptPoll : idle)));
 }
 
 bool CarProcess::drain(Port& port, Input input) {

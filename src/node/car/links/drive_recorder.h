@@ -26,6 +26,7 @@ class TappedPort final : public Port {
   void flush() override { inner_.flush(); }
   std::span<const size_t> unsent() const override { return inner_.unsent(); }
   size_t queued_bytes() const override { return inner_.queued_bytes(); }
+  bool keeps_back() const override { return inner_.keeps_back(); }
   void take_fates(std::vector<Fate>& out) override { inner_.take_fates(out); }
   Unaired take_unaired() override { return inner_.take_unaired(); }
   Bearers bearers() const override { return inner_.bearers(); }

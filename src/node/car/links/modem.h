@@ -29,6 +29,10 @@ class Modem final : public Port {
   void flush() override;
   std::span<const size_t> unsent() const override { return unsent_; }
   void take_fates(std::vector<Fate>& out) override;
+  bool keeps_back() const override {
+    return std::ranges::any_of(families_,
+                               [](const Family& each) { return each.socket && each.socket->keeps_back(); });
+  }
   Bearers bearers() const override { return {ipv4().bearer, families_[1].bearer, narrow_paths_}; }
   bool is_up() override;
   void look_at_network() override;
