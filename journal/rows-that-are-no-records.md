@@ -23,3 +23,8 @@ something that is neither a SIM nor a total is an error too.
 ## What it costs
 
 A file of undated records under a title, or above `End of report`, now needs `--skip` or `--date-column none` when a period is given.
+
+## What a second look found
+
+Of 27 shapes of export that a second model wrote, six gave a wrong sum without a word. A record whose SIM was left blank was taken for a total if its plan or account had "Total" in its name.
+Such words now mark no total if the record before has them too. A SIM's summary was added to its detail if it was dated by the month, or labelled `SIM_TOTAL` or `Subtotals`. Those now meet the check for subtotals.

@@ -54,6 +54,21 @@ TEST(Reconcile, ListsEachKindOfDifferenceAndAllowsForRounding) {
   EXPECT_EQ(reconcile(lines, sims_in(sims).value(), usage, {1000, 0.1}).cars_agreeing, 2);
 }
 
+TEST(Reconcile, ARecordWithoutItsSimIsNoTotalForItsPlansName) {
+  const std::string first = "sim,plan,bytes\na,IoT Total,3\n";
+  EXPECT_THAT(used(first + ",IoT Total,4", kUndated), HasSubstr("f.csv:3: sim: it is empty"));
+  EXPECT_EQ(used(first + ",Total usage,3", kUndated), "3");
+}
+
+TEST(Reconcile, ASummaryIsNotAddedToItsDetail) {
+  const std::string days = "sim,day,bytes\na,2027-03,7\nDetail\na,2027-03-01,3\na,2027-03-02,4";
+  EXPECT_THAT(used(days), HasSubstr("f.csv:2: day: this SIM has both"));
+  EXPECT_THAT(used(days, {.date = "day"}), HasSubstr("this SIM has both"));
+  EXPECT_EQ(used(days, {.skip = {"2027-03"}}), "7");
+  for (const std::string label : {"SIM_TOTAL", "Subtotals"})
+    EXPECT_THAT(used("sim,bytes,type\na,7,DETAIL\na,7," + label, kUndated), HasSubstr("this SIM has both"));
+}
+
 TEST(Reconcile, AnIccidMatchesHoweverItIsWritten) {
   for (const std::string& written :
        {"=\"" + kIccid + "\"", "\"=\"\"" + kIccid + "\"\"\"", "'" + kIccid, kIccid + "F",

@@ -95,6 +95,7 @@ class Reader {
       return fail(file_.error(row, sim_column_,
                               fmt::format("'{0}' is not a SIM; give --skip '{0}' to leave this row out",
                                           row.fields[sim_column_])));
+    last_record_ = row.fields;
     const Result<Period> days = days_of(row);
     if (!days) return fail(days.error());
     if (!overlap(period_, *days)) {
@@ -128,9 +129,28 @@ class Reader {
     return std::ranges::any_of(usage_columns_, [&](size_t column) { return !row.fields[column].empty(); });
   }
 
+  // A record's SIM may be left out where it repeats, and its plan or account may have "Total" in its name.
   bool is_total(const CsvRow& row) const {
-    const std::string& sim = row.fields[sim_column_];
-    return sim.empty() ? std::ranges::any_of(row.fields, says_total) : says_total(sim);
+    if (const std::string& sim = row.fields[sim_column_]; !sim.empty()) return says_total(sim);
+    return std::ranges::any_of(row.fields, [&](const std::string& cell) {
+      return says_total(cell) && (besides_total(cell).empty() || std::ranges::count(last_record_, cell) == 0);
+    });
+  }
+
+  // A whole month marks a total as well as the word does.
+  TotalCells marks_of_total(const CsvRow& row) {
+    TotalCells totals = total_cells_of(row);
+    for (size_t column = 0; column < row.fields.size(); ++column) {
+      if (columns_.date.empty() ? !is_other_cell(row, column) : column != date_column_) continue;
+      const std::vector<Period>& read = dates_in(row.fields[column]);
+      if (read.size() == 1 && read[0].first != read[0].last) totals = {totals.count + 1, column};
+    }
+    return totals;
+  }
+
+  bool is_other_cell(const CsvRow& row, size_t column) const {
+    return !row.fields[column].empty() && column != sim_column_ &&
+           std::ranges::count(usage_columns_, column) == 0;
   }
 
   // A title, a heading, a total's label or a footer may name the month of records that have no date, in any
@@ -175,7 +195,7 @@ class Reader {
     bool dated = false;
     for (size_t column = 0; column < row.fields.size(); ++column) {
       const std::string& text = row.fields[column];
-      if (text.empty() || column == sim_column_ || std::ranges::count(usage_columns_, column) != 0) continue;
+      if (!is_other_cell(row, column)) continue;
       if (dates_in(text).empty())
         return fail(
             file_.error(row, column,
@@ -211,7 +231,7 @@ class Reader {
   }
 
   Result<> add(const CsvRow& row, const std::string& sim, std::optional<CarId> car) {
-    const TotalCells totals = total_cells_of(row);
+    const TotalCells totals = marks_of_total(row);
     for (Reading& reading : readings_) {
       Usage& sum = car ? reading.usage.by_car[*car] : reading.usage.without_car[sim];
       ++sum.records;
@@ -254,6 +274,7 @@ class Reader {
   std::optional<size_t> date_column_;
   absl::flat_hash_map<std::string, std::vector<Period>> dates_;
   std::vector<Reading> readings_;
+  std::vector<std::string> last_record_;
   std::optional<Error> doubt_;  // of the first cell that could be thousands or a fraction
   std::optional<Error> unread_text_;
   bool some_undated_ = false;

@@ -13,13 +13,13 @@ namespace sidelink::ledger {
 namespace {
 
 std::vector<std::string> words_of(const std::string& cell) {
-  return absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :()*"), absl::SkipEmpty());
+  return absl::StrSplit(absl::AsciiStrToLower(cell), absl::ByAnyChar(" :()*_"), absl::SkipEmpty());
 }
 
 bool is_total(const std::string& word) {
-  static constexpr std::array kWords{"total",  "totals", "subtotal",    "sum",
-                                     "summe",  "summa",  "totalt",      "totale",
-                                     "totaal", "gesamt", "gesamtsumme", "zwischensumme"};
+  static constexpr std::array kWords{"total",  "totals",      "subtotal",     "subtotals", "sum",
+                                     "summe",  "summa",       "totalt",       "totale",    "totaal",
+                                     "gesamt", "gesamtsumme", "zwischensumme"};
   const std::vector<std::string> parts = absl::StrSplit(word, '-');
   return std::ranges::find_first_of(parts, kWords) != parts.end();
 }
@@ -53,9 +53,9 @@ void Subtotals::add(const CsvFile& file, const CsvRow& row, TotalCells totals, c
   sums.bytes.at(std::min(totals.count, sums.bytes.size() - 1)) += bytes;
   if (totals.count <= sums.totals_max) return;
   sums.totals_max = totals.count;
-  sums.error = file.error(
-      row, totals.last_column,
-      "this SIM has both records and a total of them; give --skip with the words that mark a total");
+  sums.error = file.error(row, totals.last_column,
+                          "this SIM has both records and a total of them; give --skip with the words or the "
+                          "month that mark a total");
 }
 
 Result<> Subtotals::check_none() const {
