@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "base/frame.h"
 #include "lab/record/archive.h"
 #include "lab/record/run_info.h"
 #include "lab/run/cores.h"
@@ -43,6 +44,15 @@ double frames_in_stalls(const std::filesystem::path& out) {
     }
   }
   return 30 * to_seconds(total);
+}
+
+// Whether the first convoy's camera was held up for so long that its stream ended.
+bool stream_was_broken(const std::filesystem::path& out) {
+  using namespace lab::record;
+  const ConvoyRecords records = Archive::open(out).value().read_convoy(0).value();
+  const auto& frames = records.all<Captured>();
+  const auto apart = [](Instant one, Instant next) { return next - one > kCaptureGapMax; };
+  return std::ranges::adjacent_find(frames, apart, &Captured::at) != frames.end();
 }
 
 struct RunCommand : testing::Test {
@@ -100,9 +110,12 @@ convoys = [{ count = 1, handoff_every_s = [2, 3], clock_offset_ms = [-500, 500] 
   expect_exit("run s.toml --out out", 0);
   EXPECT_GT(figure("out/summary.json", "/frames/rescued"), 0);
   EXPECT_GT(figure("out/summary.json", "/relay/datagrams"), 0);
-  EXPECT_GT(figure("out/counters.json", "/car.handoffs"), 0);
+  // A new stream begins at its car's own site, and so may have no move to make.
+  EXPECT_TRUE(figure("out/counters.json", "/car.handoffs") > 0 || stream_was_broken(folder / "out"));
 
   expect_exit("sim s.toml --out simulated", 0);
+  EXPECT_GT(figure("simulated/counters.json", "/car.handoffs"), 0);
+  EXPECT_FALSE(stream_was_broken(folder / "simulated"));
   const double due = figure("simulated/summary.json", "/frames/due");
   const double skipped = due - figure("out/summary.json", "/frames/due");
   EXPECT_GE(skipped, 0);
