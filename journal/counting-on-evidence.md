@@ -39,7 +39,7 @@ go. So a busy socket needs no empty queue. Modem, relay and radio all use `Outfl
 ## What it costs
 
 - **A queue that drops what it has already taken is no longer seen.** `fq_codel` does so under lasting overload, and 0.5.0 saw that if the driver stamped.
-  The queue's counter of drops does not say whose they were. `KnownBugOfOutflows.WhatAQueueDropsAfterTakingItIsCounted` is the expected failure.
+  [Such a queue is now left too little to drop](queues-that-drop-late.md).
 - The kernel may take a second to act on a lost carrier, and the driver takes datagrams meanwhile. We take those to be the 78 bytes.
 - An ICMP error fails the socket's next call, so calls are tried again and the errors are discarded.
 - The radio sends each datagram by itself, since a queue can drop part of a segmented run without an error.

@@ -133,6 +133,19 @@ TEST_P(Outflows, LoseNothingToCodel) {
   expect_those_that_left_to_arrive();
 }
 
+TEST_P(Outflows, LoseNothingToCodelBesideAnUpload) {
+  if (!queue_behind("rate 300kbit burst 1500", "fq_codel")) GTEST_SKIP() << "this kernel has no fq_codel";
+  const auto other = UdpSocket::open({.billed = true, .offload = false}).value();
+  const std::jthread upload([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
+      other->send({to_.ip, 10}, Bytes(1200));
+      other->flush();
+    }
+  });
+  overload();
+  expect_those_that_left_to_arrive();
+}
+
 TEST_P(Outflows, SendWhatTheyKeptBackWholeAndInOrder) {
   ASSERT_TRUE(queue_behind("rate 10mbit burst 1500", "pfifo_head_drop limit 6"));
   std::vector<Bytes> expected{Bytes(100, 1)}, arrived;
