@@ -42,3 +42,11 @@ The check for USB reads the driver's bus, and has not been tried on such hardwar
 
 The library replaced spdlog's default logger unless that had a name, and so took its host's log (networks-6). Writing into the host's logger would let its disk hold up video.
 A logger of our own at each of 78 calls would hold only until someone wrote `spdlog::warn` again. So the linker redirects the library's one way to the default logger.
+
+## What a second look found
+
+A model that had not written the rule sent datagrams through 32 networks. Two kinds left by the modem although the link was named.
+
+- **A firewall's mark.** The kernel routes a marked datagram again, and then forgets the interface that `IP_PKTINFO` gave. Only a bound socket holds, so those that carry video now bind
+  themselves to the fence's link. Refusing wherever a rule has a mark would have stopped sound cars. A camera's RTCP reports can still be rerouted so.
+- **A bridge or macvlan of the modem.** Only the modem's own interface was held to its subnet. Now any link on its wire is. A VLAN is not, since it may lead to another router.

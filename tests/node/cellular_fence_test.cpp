@@ -90,6 +90,15 @@ TEST(CellularFence, ANamedLinkIsTheOnlyOneUsedAndNeverBeyondWhatMayBeTheModem) {
               });
 }
 
+TEST(CellularFence, NorBeyondALinkThatIsBuiltOnTheModem) {
+  for (const std::string made : {"ip link add name lan up type bridge; ip link set modem master lan;",
+                                 "ip link add link modem name lan up type macvlan;"})
+    in_car_with(made + "ip address add 10.2.0.2/24 dev lan; ip route add default via 10.2.0.1", [] {
+      EXPECT_EQ(link_to("10.2.0.3", "lan"), "lan");
+      EXPECT_THAT(link_to("10.7.0.3", "lan"), HasSubstr("is the modem"));
+    });
+}
+
 TEST(Routes, FollowRulesByProtocolAndPort) {
   in_car_with(
       "ip route del default; ip route add default via 10.1.0.1 table 7;"

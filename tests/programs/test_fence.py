@@ -201,6 +201,24 @@ class Fence(NamespaceTest):
         car.await_more("frames_received_total", 30)
         self.assertGreater(self.strays(), before)
 
+    def test_a_firewalls_mark_takes_no_video_to_the_modem(self) -> None:
+        self.city()
+        receiver = self.peer(2, MODEM + watching(1) + 'rtp = "10.54.0.1:5004"\ninterface = "radio0"\n')
+        host = self.host("car1")
+        self.plug_in(host, 1)
+        peers = '[direct]\npeers = ["10.54.0.2:7401", "10.54.0.3:7401"]\n'
+        sender = self.member("car", 1, peers + MODEM + ROAD, host)
+        for number, car in enumerate((sender, receiver), 1):
+            self.shell(
+                car.prefix,
+                f"""ip route add default via 10.53.{number}.1 table 7; ip rule add fwmark 1 table 7
+                nft 'add table ip steer; add chain ip steer out {{ type route hook output priority 0; }}'
+                nft add rule ip steer out meta l4proto udp meta mark set 1""",
+            )
+            car.start()
+        receiver.await_more("frames_received_total", 30)
+        self.assertEqual(self.strays(), 0)
+
     def test_a_radio_that_returns_under_another_name_is_used(self) -> None:
         self.city()
         sender, receiver = self.peer(1, MODEM + GENERATED).start(), self.peer(2, MODEM + watching(1)).start()

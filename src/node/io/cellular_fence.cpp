@@ -52,9 +52,9 @@ std::optional<Orders> orders_for(const Address& to) {
 
 // The modem may be a router on the car's Ethernet, beside the device. What lies beyond it is cellular.
 Result<> check_named(const Routes::Way& way, const Address& to, const Orders& orders) {
-  const bool modem = std::ranges::count(orders.modems, way.interface) > 0;
-  if (!modem && !orders.modems.empty()) return {};
   return Links::read().and_then([&](const Links& links) -> Result<> {
+    const bool modem = links.has_modem(way.interface, orders.modems);
+    if (!modem && !orders.modems.empty()) return {};
     if (is_multicast(to) || (!way.gateway && links.is_on(way.interface, to))) return {};
     return fail("{} lies beyond the subnet of \"{}\", which {}", ip_to_string(to), way.name,
                 modem ? "is the modem: correct " + orders.device.key

@@ -37,6 +37,11 @@ bool is_on_usb(const std::string& interface) {
          std::string_view(info.bus_info).starts_with("usb");
 }
 
+// The kernel and udev begin the name of a modem so.
+bool is_modem(unsigned link, const std::string& name, const std::vector<unsigned>& modems) {
+  return std::ranges::count(modems, link) > 0 || name.starts_with("ww");
+}
+
 bool is_public_ipv6(const Address& address) { return address.ip[0] >> 5 == 1; }
 
 }  // namespace
@@ -100,9 +105,7 @@ void Links::add_route(ByteView message) {
 Result<> Links::check_plain(unsigned index, const std::vector<unsigned>& modems) const {
   if (!links_.contains(index)) return fail("what carries it cannot be seen");
   const Link& link = links_.at(index);
-  // The kernel and udev begin the name of a modem so.
-  if (std::ranges::count(modems, index) > 0 || link.name.starts_with("ww"))
-    return fail("\"{}\" is a modem", link.name);
+  if (is_modem(index, link.name, modems)) return fail("\"{}\" is a modem", link.name);
   if (link.kind == "vlan" || link.kind == "macvlan") return check_plain(link.parent, modems);
   if (link.kind == "bridge" || link.kind == "bond") {
     for (const auto& [port, each] : links_)
@@ -138,6 +141,16 @@ Result<std::optional<std::string>> Links::translator_of(unsigned modem) const {
   }
   if (translator && rival) return fail(R"("{}" may translate IPv4 for "{}")", *translator, *rival);
   return translator;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the kernel stacks links at most eight deep.
+bool Links::has_modem(unsigned link, const std::vector<unsigned>& modems) const {
+  if (!links_.contains(link)) return false;
+  const Link& upper = links_.at(link);
+  const unsigned parent = upper.kind == "macvlan" || upper.kind == "ipvlan" ? upper.parent : 0;
+  for (const auto& [index, each] : links_)
+    if ((index == parent || each.master == link) && has_modem(index, modems)) return true;
+  return is_modem(link, upper.name, modems);
 }
 
 bool Links::is_on(unsigned link, const Address& address) const {

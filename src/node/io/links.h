@@ -24,6 +24,8 @@ class Links {
   // its IPv6. Nothing if there is none, and an error if that cannot be told.
   Result<std::optional<std::string>> translator_of(unsigned modem) const;
 
+  bool has_modem(unsigned link,
+                 const std::vector<unsigned>& modems) const;  // it is one, or shares one's wire
   bool is_on(unsigned link, const Address& address) const;  // its subnets cover it, or it never leaves a link
   bool has_ipv6_address(unsigned link) const;               // other than a link-local one
 

@@ -197,7 +197,7 @@ struct UdpSocket::Messages {
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const UdpOptions& options) {
   std::unique_ptr<UdpSocket> socket(new UdpSocket(options));
-  if (!options.interface.empty()) socket->readable_.emplace();
+  if (!options.interface.empty() || options.one_peer) socket->readable_.emplace();
   return socket->bind().map([&] { return std::move(socket); });
 }
 
@@ -392,10 +392,18 @@ size_t UdpSocket::run_length(size_t first, Instant now) const {
 
 const Result<unsigned>& UdpSocket::way_to(const Address& to, Instant now) {
   static const Result<unsigned> kAny = 0;
-  if (options_.billed || !interface().empty() || is_loopback(to)) return kAny;
+  if (options_.billed || (!interface().empty() && !options_.one_peer) || is_loopback(to)) return kAny;
   if (ways_.size() > kWaysMax) ways_.clear();
   Way& way = ways_[to.ip];
-  if (now - way.found >= kWayKeptFor) way = {way_off_cellular(to, local_), now};
+  if (now - way.found < kWayKeptFor) return way.interface;
+  way = {way_off_cellular(to, local_), now};
+  std::array<char, IF_NAMESIZE> name{};
+  if (options_.one_peer && way.interface && if_indextoname(*way.interface, name.data()) != nullptr) {
+    options_.interface = name.data();
+    options_.bind.port = local_.port;
+    if (interface_index_ == 0 && bind_to_interface(socket_, interface())) interface_index_ = *way.interface;
+    if (!attach()) way.interface = fail("cannot use \"{}\": {}", interface(), bind_error_);
+  }
   return way.interface;
 }
 

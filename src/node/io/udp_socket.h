@@ -30,6 +30,9 @@ struct UdpOptions {
   bool ipv6_only = false;           // with a `bind` of all zeros
   bool billed = false;              // it may use cellular
   bool counted = false;             // it tells which of its datagrams left
+  // It has one peer, and binds itself to the link that the cellular fence gives for that. Nothing else keeps
+  // a firewall's mark from rerouting its datagrams.
+  bool one_peer = false;
   bool offload = true;
   bool voice_priority = false;  // for what send_urgent() sends
   // If it listens on every address, each peer is answered from the one that it wrote to. If it listens in one

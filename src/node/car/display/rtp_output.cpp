@@ -159,8 +159,8 @@ Result<std::unique_ptr<Screen>> open_rtp_output(const OutputConfig& config,
     return std::filesystem::weakly_canonical(data, ignored);
   };
   Numbering numbering(ask_disk(resolve, data.lexically_normal()).string() + to_string(*config.rtp));
-  auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}});
-  if (!socket) socket = UdpSocket::open({});
+  auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}, .one_peer = true});
+  if (!socket) socket = UdpSocket::open({.one_peer = true});
   if (!socket) return fail(socket.error());
   if (!config.sdp.empty()) {
     const std::string sdp = media::write_sdp(config.codec, ip_to_string(*config.rtp), config.rtp->port);

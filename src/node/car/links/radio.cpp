@@ -35,6 +35,14 @@ Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& op
   std::vector<Lane> lanes(std::max<size_t>(destinations.size(), 1));
   UdpOptions own = options;
   own.counted = true;
+  own.one_peer =
+      options.interface.empty() && !options.group && !std::ranges::all_of(destinations, is_loopback);
+  Result<std::unique_ptr<UdpSocket>> listener;
+  if (own.one_peer && lanes.size() > 1) {
+    listener = UdpSocket::open(options);
+    if (!listener) return fail(listener.error());
+    own.bind.port = 0;
+  }
   for (size_t place = 0; place < lanes.size(); ++place) {
     Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
     if (!socket) return fail(socket.error());
@@ -42,11 +50,15 @@ Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& op
     if (place < destinations.size()) lanes[place].to = destinations[place];
     own.bind.port = 0;  // only the first listens
   }
-  return std::unique_ptr<Radio>(new Radio(loop, std::move(lanes), stream_mbps));
+  return std::unique_ptr<Radio>(
+      new Radio(loop, options.interface, std::move(*listener), std::move(lanes), stream_mbps));
 }
 
-Radio::Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps)
-    : lanes_(std::move(lanes)),
+Radio::Radio(EventLoop& loop, std::string interface, std::unique_ptr<UdpSocket> listener,
+             std::vector<Lane> lanes, double stream_mbps)
+    : interface_(std::move(interface)),
+      listener_(std::move(listener)),
+      lanes_(std::move(lanes)),
       stream_mbps_(stream_mbps),
       judged_at_(system_now()),
       task_(loop, [this] { return pump(); }) {
@@ -144,7 +156,7 @@ bool Radio::speaks_for_radio(const Lane& lane) const {
 // A car that only listens sends nothing that could fail.
 Result<> Radio::reach_a_peer() const {
   Result<> outcome;
-  if (!listener().interface().empty()) return outcome;
+  if (!interface_.empty()) return outcome;
   for (const Lane& lane : lanes_) {
     if (!is_destination(lane.to) || lane.itself) continue;
     outcome = way_off_cellular(lane.to, lane.socket->local_address()).map([](unsigned) {});
@@ -172,7 +184,7 @@ void Radio::judge_link() {
   if (listener().counters().datagrams_in == lanes_.front().judged.datagrams_in) listener().join_again();
   const std::optional<std::string> refusal = take_refusal();
   std::string cause;
-  if (!has_carrier(listener().interface()))
+  if (!has_carrier(interface_))
     cause = "is missing or has no carrier";
   else if (!listener().bind_error().empty())
     cause = "cannot be used: " + listener().bind_error();
@@ -181,8 +193,8 @@ void Radio::judge_link() {
   else if (refusal)
     cause = "cannot send: " + *refusal;
   if (!cause.empty()) {
-    const std::string& name = listener().interface();
-    cause = fmt::format("the direct link is down: {} {}", name.empty() ? "the radio" : name, cause);
+    cause =
+        fmt::format("the direct link is down: {} {}", interface_.empty() ? "the radio" : interface_, cause);
   }
   if (std::exchange(down_, cause) == cause) return;
   cause.empty() ? spdlog::info("the radio is back") : spdlog::warn("{}", cause);
@@ -231,6 +243,7 @@ Port::Unaired Radio::take_unaired() {
 PortCounters Radio::counters() const {
   PortCounters all{.expired = expired_};
   for (const Lane& lane : lanes_) all += lane.socket->counters();
+  if (listener_) all += listener_->counters();
   all.send_errors -= put_off_;
   return all;
 }

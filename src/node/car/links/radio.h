@@ -53,8 +53,9 @@ class Radio final : public Port {
     bool itself = false;  // it leads back to this car, and so never meets the radio
   };
 
-  Radio(EventLoop& loop, std::vector<Lane> lanes, double stream_mbps);
-  UdpSocket& listener() const { return *lanes_.front().socket; }
+  Radio(EventLoop& loop, std::string interface, std::unique_ptr<UdpSocket> listener, std::vector<Lane> lanes,
+        double stream_mbps);
+  UdpSocket& listener() const { return listener_ ? *listener_ : *lanes_.front().socket; }
   Instant pump();
   void pump(Lane& lane, Instant now);
   bool hand_over(Lane& lane, ByteView datagram);
@@ -65,6 +66,8 @@ class Radio final : public Port {
   void judge_link();
   void judge_rate();
 
+  std::string interface_;                // if the config names one
+  std::unique_ptr<UdpSocket> listener_;  // if peers may be on several links; otherwise the first lane listens
   std::vector<Lane> lanes_;
   double stream_mbps_;
   uint64_t expired_ = 0;
