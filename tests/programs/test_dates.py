@@ -96,24 +96,29 @@ class DatesTest(FleetTest):
         drive(0, reported(30))
         billed = first_day()
         self.assertGreater(billed, 0)
-        spares = {path: path.read_bytes() for path in (data / "car-1/spares", data / "car-2/spares")}
-        for site, relay in enumerate(self.relays):
-            relay.stop()
-            shutil.rmtree(data / f"relay-{site}")
-            self.sidelink("ledger", "restore", "all.db", "--site", str(site), "--data", f"data/relay-{site}")
+        kept = {path: path.read_bytes() for path in (*data.glob("*/spares"), *data.glob("*/state"))}
         self.operator_prefix = shifted(noon + 2 * DAY_S)
         for relay in self.relays:
+            relay.stop()
             relay.prefix = self.operator_prefix
-            relay.start()
-        self.assertEqual(first_day(), 0)
-        drive(2, lambda: first_day() == billed)
-
-        for path, content in spares.items():
-            path.write_bytes(content)
+            until("the relay is ready", relay.start().ready)
         self.sidelink("ledger", "close", "2027-03-10")
         drive(2, reported(60))
         self.assertEqual(first_day(), billed)
         self.assertEqual({row["adjustment_bytes"] for row in self.bill("day")}, {"0"})
+
+        # Now as if every disk had been lost before that close and that drive.
+        shutil.rmtree(self.folder / "archive")
+        for path, content in kept.items():
+            path.write_bytes(content)
+        for site, relay in enumerate(self.relays):
+            relay.stop()
+            shutil.rmtree(data / f"relay-{site}")
+            self.sidelink("ledger", "restore", "all.db", "--site", str(site), "--data", f"data/relay-{site}")
+        for relay in self.relays:
+            relay.start()
+        self.assertEqual(first_day(), 0)
+        drive(2, lambda: first_day() == billed)
 
     def start_released_city(self, car_state: str) -> list[Member]:
         noon = self.found_city_at_noon(datetime.date(2027, 1, 20))

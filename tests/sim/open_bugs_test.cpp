@@ -40,6 +40,19 @@ TEST(KnownBug, BytesGoUnbilledIfTheirCarAndLoneRelayLoseThemBeforeTheyAreDeposit
                       "ledger.incomplete", 10);
 }
 
+TEST(KnownBug, AThinStreamsLostAttachGoesUnbilledIfItsCarsForgetItBeforeTheirNextQuestion) {
+  expect_known_breach(R"(
+    duration_s = 12
+    city.sites = 3
+    video.bitrate_mbps = 0.25
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
+              {at_s = 4.3, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4300},
+              {at_s = 4.3, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 4300}])",
+                      "ledger.incomplete", 5);
+}
+
 TEST(KnownBug, FramesOfAStreamThatAViewerWasPausedThroughAreNotCountedAsDue) {
   expect_known_breach(R"(
     duration_s = 12
