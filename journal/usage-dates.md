@@ -1,5 +1,7 @@
 # Whose clock dates a byte
 
+**Replaced in part** by [second-counts.md](second-counts.md).
+
 **Decision.** Bytes belong to the day on which they were sent. Whoever sends a datagram decides its day, and names it in
 the header. A relay takes the time from its own clock unless its cars outvote it, and cars follow their relay. Built in 6a24323, and made proof against any
 number of wrong clocks in 13e8462.

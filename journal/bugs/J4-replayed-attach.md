@@ -1,5 +1,7 @@
 # A recorded attach added to a car's bill on each day of its replay
 
+**Replaced in part** by [second-counts.md](../second-counts.md).
+
 **Found by** a model that read the journal and the manual for what they left open. It is J4.
 
 **How it showed.** A relay that had restarted answered a recorded attach without a date, and billed the answer, of 73 bytes, under each new day.

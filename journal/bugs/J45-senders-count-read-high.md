@@ -1,5 +1,7 @@
 # A sender's count of its stream's spending read high
 
+**Replaced** by [measured-figures.md](../measured-figures.md).
+
 **Found by** a model that read the documents. It is J45.
 
 **How it showed.** For an idle stream of 150 s, the `cap_used_share` on the sender's line was 11% over the share that its bill gave.

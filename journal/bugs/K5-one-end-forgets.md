@@ -1,5 +1,7 @@
 # A bill was short when one end forgot and the other had no keys
 
+**Replaced in part** by [second-counts.md](../second-counts.md).
+
 **Found by** [the last fault search of 0.4.0](../search-0.4.0.md), and shown on real processes by a model that tested from outside. It is K5.
 
 **How it showed.** A relay restarted in a burst, the sender then lost its disk, and 14 to 20 kB of delivered uplinks were never billed.

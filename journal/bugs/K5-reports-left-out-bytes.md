@@ -1,5 +1,7 @@
 # Reports left out the bytes that only their car had counted
 
+**Replaced in part** by [second-counts.md](../second-counts.md).
+
 **Found by** the fault search, in which about 4 seeds of 1,000 broke `ledger.incomplete`. We read the datagrams of sixteen, and in each a car went back to an older disk. It is part of
 [K5](K5-one-end-forgets.md).
 

@@ -1,5 +1,7 @@
 # A sender's count of its spending reads high in a lossy cell
 
+**Replaced** by [measured-figures.md](../measured-figures.md).
+
 **Found by** a model that tested from outside, as axle-6. It is open, and is left from [J45](J45-senders-count-read-high.md). Bills are not affected.
 
 **How it shows.** In a cell that lost 10% of datagrams, `cap_used_share` read 5.4 to 6.5% high. Release 0.4.0 reads 14% high.

@@ -1,5 +1,7 @@
 # Delivered bytes go unbilled when every count of them is lost
 
+**Replaced in part** by [second-counts.md](../second-counts.md).
+
 **Found by** the fault search, once the checker no longer left delivered bytes aside ([J47](J47-delivered-bytes-left-aside.md)). It is checker-2, and has no fix.
 
 **How it shows.** A stream's cars go back to older disks, and their relay loses its own while no other relay can be reached. The bill lacks those seconds.

@@ -1,5 +1,7 @@
 # A clock that stepped during a join leaves a probe undated
 
+**Replaced in part** by [second-counts.md](../second-counts.md).
+
 **Found by** a model, with the fault search, as seed 88300814. It is search-4, and is open.
 
 **How it showed.** A receiver's first probe, of 60 bytes, was billed as undated although no clock was wrong, which breaks `wrong_day`. Totals were right.
