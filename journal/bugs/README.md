@@ -501,3 +501,5 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [After one lost sentence, no fix from gpsd had a heading again](gpsd-1-second-report.md)
 - [A healthy camera under lamps that flicker was withheld as frozen](lens-1-flickering-light.md)
 - [What recordings, forgers and altered members can still do](bugs-left-in-security.md)
+- [A probe that was answered twice let a late repair through](seed-503-two-answers-one-number.md)
+- [A silent waiter held a free place](silent-waiter-held-a-free-place.md)
