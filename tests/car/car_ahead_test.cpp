@@ -8,6 +8,7 @@
 #include <random>
 
 #include "car/ahead/fixes.h"
+#include "support/known_bug.h"
 
 namespace sidelink::car {
 namespace {
@@ -290,6 +291,7 @@ TEST_P(Road, ALeaderIsNotShownOnAPositionSoOldThatItCouldHaveTurnedRound) {
 
 class ExactFixes : public Road {};
 class OneReceiver : public Road {};
+class KnownBug : public Road {};
 class Limit : public Road {};
 class GnssTimes : public Road {};
 
@@ -338,6 +340,48 @@ TEST_P(Limit, FixesThatScatterTwiceAsFarNeedFourTimesAsLongToFindTheLeader) {
       EXPECT_FALSE(drive({{steady(0, 10)}, {steady(100, 10)}}, span).empty()) << noise << " m, seed " << seed;
     }
   }
+}
+
+// The scatter itself accounts for about one miss in 700.
+TEST_P(KnownBug, NoisyFixesNowAndThenMissTheLeader) {
+  gnss = kReceivers[2];
+  int missed = 0;
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    random.seed(seed);
+    missed += drive({{steady(0, 10)}, {steady(100, 10)}}, 30s).empty();
+  }
+  known_bug([&] { EXPECT_EQ(missed, 0); });
+}
+
+// Without their times, the two cars give the same fixes.
+TEST_P(Limit, AnUntimedReceiverThatHoldsStillIsDroppedLikeOneThatHasHung) {
+  const Driver waiting{stopping(12)};
+  EXPECT_EQ(fix_of(waiting, 45).latitude, fix_of(waiting, 70).latitude);
+  for (const Driver& leader : {waiting, Driver{.far = waiting.far, .hangs_at = 45s}})
+    EXPECT_THAT(drive({{stopping(0)}, leader}, 74s), ElementsAre(1, kNone));
+}
+
+TEST(KnownBugOfFixes, AnUntimedSourceThatHangsFromItsStartIsBelievedForGood) {
+  Fixes fixes;
+  for (Duration time{}; time <= 1h; time += 1s)
+    ASSERT_TRUE(fixes.take({.heading = 90, .speed = 0}, kStart + time));
+  known_bug([&] { EXPECT_TRUE(fixes.newest().value().expired(kStart + 1h)); });
+}
+
+TEST_P(KnownBug, ASteadyLagShowsTheCarBehindIfThatGivesNoTime) {
+  gnss.time = true;
+  const Driver late{.far = steady(0, 25), .late_s = steady(1)};
+  const std::vector<int> shown = drive({late, {.far = steady(-12, 25), .gives_time = false}}, 40s);
+  known_bug([&] { EXPECT_THAT(shown, IsEmpty()); });
+}
+
+TEST(KnownBugOfFixes, AClockThatIsSetBackInAGapHidesCarsThatGiveNoTimeForGood) {
+  Fixes fixes;
+  ASSERT_TRUE(fixes.take({.time = 1h}, kStart));
+  ASSERT_TRUE(agree_on_the_present(fixes.newest().value(), {}));
+  for (Duration time = 7s; time < 1h; time += 1s)
+    ASSERT_TRUE(fixes.take({.time = 1h + time - 2s}, kStart + time));
+  known_bug([&] { EXPECT_TRUE(agree_on_the_present(fixes.newest().value(), {})); });
 }
 
 TEST_P(Road, ACarWhoseSourceHangsAtAStandstillIsDropped) {
@@ -430,6 +474,7 @@ TEST_P(OneReceiver, NoNoiseReplacesALeaderThatHasLostItsFix) {
 
 INSTANTIATE_TEST_SUITE_P(Once, ExactFixes, testing::Values(std::tuple(kReceivers[0], 1)));
 INSTANTIATE_TEST_SUITE_P(Once, OneReceiver, testing::Values(std::tuple(kReceivers[0], 1)));
+INSTANTIATE_TEST_SUITE_P(Once, KnownBug, testing::Values(std::tuple(kReceivers[0], 1)));
 INSTANTIATE_TEST_SUITE_P(Once, Limit, testing::Values(std::tuple(kReceivers[0], 1)));
 INSTANTIATE_TEST_SUITE_P(Once, GnssTimes, testing::Values(std::tuple(kTimedReceivers[0], 1)));
 

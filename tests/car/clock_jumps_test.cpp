@@ -2,6 +2,7 @@
 // what they knew of that clock.
 #include "base/random.h"
 #include "car/loss/sender_clock.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -32,6 +33,44 @@ TEST(ClockJumps, OfAnyPartyEitherWayLeaveNoLateDeadlineAndNoLostRepair) {
     EXPECT_EQ(trip.run_counting_missed(2s), 0);
     EXPECT_LE(lateness_since(trip, began), 0us);
   }
+}
+
+// No time daemon slews our clock, but a virtual machine may catch up by degrees.
+TEST(Slews, OfAnyPartySizeAndRateLeaveNoLateDeadlineAndNoLostRepair) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededEntropy draw(seed);
+    Trip trip;
+    trip.run(4s);
+    Machine& machine =
+        seed % 3 == 0 ? trip.machine(SiteId{0}) : trip.machine(seed % 3 == 1 ? kSender : kNear);
+    const Duration step{(seed % 2 == 0 ? 1 : -1) * static_cast<int64_t>(2 + draw.next() % 82)};
+    const Instant began = trip.now();
+    for (uint64_t ms = 50 + draw.next() % 3000; ms > 0; --ms) {
+      trip.run(1ms);
+      machine.clock_offset += step;
+    }
+    trip.run(4s);
+    // Meanwhile a frame is late by no more than its quickest packet's journey, and the slew of one interval.
+    EXPECT_LT(lateness_since(trip, began), 12ms);
+    const Instant settled = trip.now();
+    trip.loses = [](const wire::PacketHeader& header) { return header.frame % 10 == 0 && header.index == 0; };
+    EXPECT_EQ(trip.run_counting_missed(2s), 0);
+    EXPECT_LE(lateness_since(trip, settled), 0us);
+  }
+}
+
+// No packet comes before its capture, so only drift wears the late bound out.
+TEST(KnownBug, APauseThatIsShorterThanAFramesJourneyLeavesLateDeadlinesForSeconds) {
+  Trip trip;
+  trip.extra_delay = [](const Datagram& datagram) { return datagram.kind() == Kind::kVideo ? 15ms : 0ms; };
+  trip.run(4s);
+  ASSERT_LE(lateness_since(trip, {}), 0us);
+  trip.machine(kNear).clock_offset -= 10ms;
+  trip.run(4s);
+  const Instant settled = trip.now();
+  trip.run(2s);
+  known_bug([&] { EXPECT_LE(to_ms(lateness_since(trip, settled)), 0); });
 }
 
 TEST(SenderClock, KeepsATighterBoundThroughAJoinUnlessItWasRefuted) {

@@ -127,6 +127,22 @@ TEST_F(KnownBugOfStamps, DisksThatAreAllPutBackToAfterTheLastStampShowNoLoss) {
   known_bug([&] { EXPECT_TRUE(doubted); });
 }
 
+TEST_F(KnownBugOfStamps, OneOldDiskThatReturnsBeforeAnyBillHidesALoss) {
+  EXPECT_FALSE(doubts());
+  city_.run_for(45s);
+  const MemoryDisk survivor = city_.nodes[site(4)].disk;
+  city_.stop(site(4));
+  save({count(0, Side::kCar, 100, 0)});
+  put_back({});
+  Disks mixed = snapshot();
+  mixed[site(4)] = survivor;
+  put_back(mixed);
+  city_.run_for(45s);
+  ASSERT_EQ(total(0, 0).billed.up, 0);
+  const bool doubted = doubts();
+  known_bug([&] { EXPECT_TRUE(doubted); });
+}
+
 TEST_F(Stamps, NeitherAnotherMachineNorACopyOfTheFileRaisesOurs) {
   EXPECT_FALSE(doubts());
   std::filesystem::copy(folder_ / "ours", folder_ / "copy");

@@ -210,12 +210,21 @@ TEST(KnownBug, EdgesDoNotProveEveryPictureOfASlowUnlitRoad) {
   known_bug([&] { EXPECT_EQ(verdicts, std::string(240, '.')); });
 }
 
-TEST(Liveness, AStuckBufferIsSeenThroughItsEncodersNoise) {
+std::string verdicts_with_a_stuck_buffer() {
   std::vector<Picture> road = film("road", 120);
   for (size_t n = 20; n < road.size(); n += 10) road[n] = road[10];
-  const std::string verdicts = judge(encoded(road, "1M"));
+  return judge(encoded(road, "1M"));
+}
+
+TEST(KnownBug, AStuckBufferCostsTheHealthyPicturesAfterIt) {
+  const std::string verdicts = verdicts_with_a_stuck_buffer();
+  known_bug([&] { EXPECT_EQ(std::ranges::count(verdicts, 's'), 10); });
+}
+
+TEST(Liveness, AStuckBufferIsSeenThroughItsEncodersNoise) {
+  const std::string verdicts = verdicts_with_a_stuck_buffer();
   EXPECT_EQ(verdicts.substr(0, 20), std::string(20, '.'));
-  for (size_t n = 20; n < road.size(); n += 10)
+  for (size_t n = 20; n < verdicts.size(); n += 10)
     EXPECT_EQ(verdicts.substr(n, 1) + verdicts.substr(n + 5, 5), "s.....") << n;
 }
 
@@ -237,6 +246,11 @@ TEST(Liveness, ADirectSensorIsLiveOnAnUnlitRoadUnderAStrobeOrAWiper) {
   const std::vector<Picture> road = unlit_road(120);
   expect_live_by_its_noise(lit(road, strobe));
   expect_live_by_its_noise(lit(road, wiper));
+}
+
+TEST(KnownBug, ASlowUnlitRoadLosesItsPicturesUnderAStrobe) {
+  const std::string verdicts = judge(lit(unlit_road(120), strobe));
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(120, '.')); });
 }
 
 TEST(KnownBug, ASlowUnlitRoadLosesSomePicturesUnderAWiper) {

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "media/h264_camera.h"
 #include "media/rtp/sdp.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -176,12 +177,22 @@ TEST(RtpInput, ACavlcSliceThatIsCutShortIsNotPassed) {
   const std::vector<Units> whole = encode_h264("cabac=0:qp=36");
   for (const size_t frame : {0, 1, 2}) {
     const size_t length = whole[frame].back().size();
-    for (size_t size = length; size > 40; size -= size + 40 > length ? 1 : 37) {
+    for (size_t size = length; size > 0; --size) {
       std::vector<Units> camera(whole.begin(), whole.begin() + static_cast<ptrdiff_t>(frame) + 1);
       camera[frame].back().resize(size);
       EXPECT_EQ(feed(H264Camera().send(camera)).frames.size(), frame + (size == length ? 1 : 0))
           << size << " of " << length;
     }
+  }
+}
+
+TEST(KnownBug, ACavlcSliceThatRunsOnIsPassed) {
+  const std::vector<Units> whole = encode_h264("cabac=0:qp=36");
+  for (const size_t frame : {0, 1, 2}) {
+    std::vector<Units> camera(whole.begin(), whole.begin() + static_cast<ptrdiff_t>(frame) + 1);
+    camera[frame].back().push_back(0x80);
+    const size_t passed = feed(H264Camera().send(camera)).frames.size();
+    known_bug([&] { EXPECT_EQ(passed, frame); });
   }
 }
 

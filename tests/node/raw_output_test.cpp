@@ -14,6 +14,7 @@
 #include "base/random.h"
 #include "node/car/display/slots.h"
 #include "node/io/clock.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -162,8 +163,9 @@ TEST_F(RawOutputTest, APipesReaderKeepsItsPicturesInAShortageOfDescriptors) {
   EXPECT_NE(unread, kShown);
 }
 
-// A stated limit: a pipe carries no deadline.
-TEST_F(RawOutputTest, APipesReaderThatPausesInsideAPictureFinishesItLate) {
+using KnownBugOfRawOutputs = RawOutputTest;
+
+TEST_F(KnownBugOfRawOutputs, AReaderThatPausesInsideAPictureFinishesItLate) {
   bool late = false;
   // A busy machine may lengthen the pause until the stream is cut.
   for (int tries = 0; tries < 20 && !late; ++tries) {
@@ -174,7 +176,7 @@ TEST_F(RawOutputTest, APipesReaderThatPausesInsideAPictureFinishesItLate) {
     std::this_thread::sleep_until(to_steady(deadline + 10ms));
     late = read(kBytes - 1000).size() == kBytes - 1000;
   }
-  EXPECT_TRUE(late);
+  known_bug([&] { EXPECT_FALSE(late); });
 }
 
 TEST_F(RawOutputTest, APipeThatIsRemovedIsMadeAgainAndAFileInItsPlaceIsLeftAlone) {

@@ -4,6 +4,7 @@ import json
 import time
 
 from fleet import GENERATED, Member, until, watching
+from known_bug import known_bug
 from namespaces import NamespaceTest
 
 
@@ -132,6 +133,22 @@ class Links(NamespaceTest):
         car.await_more("frames_repaired_total", 3)
         self.shell(car.prefix, "ip address del fd53:2::2/64 dev modem0")
         self.check_modem_goes_and_returns(car, "no address", bearer)
+
+    def test_known_bug_a_modem_that_is_routed_by_a_firewalls_mark_is_not_used(self) -> None:
+        self.build_city(ipv6=False)
+        self.car(1, GENERATED)
+        car = self.parked_car(2, watching(1))
+        self.shell(
+            car.prefix,
+            """ip route replace default dev radio0; ip route add default via 10.53.2.1 table 7
+            ip rule add fwmark 7 table 7; nft add table ip marks
+            nft add chain ip marks out '{ type route hook output priority -150; }'
+            nft add rule ip marks out udp dport 7400 meta mark set 7""",
+        )
+        car.start().await_more("frames_received_total", 30)
+        trouble = car.api("GET", "status")["modem_trouble"]
+        with known_bug():
+            self.assertIsNone(trouble)
 
     def test_of_two_translators_only_one_that_is_named_is_used(self) -> None:
         self.build_city(ipv6=False)

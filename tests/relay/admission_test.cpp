@@ -446,6 +446,16 @@ TEST_F(StrayUplinks, ATryWithoutAnInvitationIsBilledWithThoseBeforeItAndItsRepla
   EXPECT_THAT(take_sends(), testing::IsEmpty());
 }
 
+using KnownBugOfStrayUplinks = StrayUplinks;
+
+TEST_F(KnownBugOfStrayUplinks, OnlyItsCarCountsATryAtARelayThatHasNeitherMetNorListedIt) {
+  list({});
+  receiver = car(2);
+  feed(try_of(receiver, 9, 700));
+  const uint64_t billed = billed_up();
+  known_bug([&] { EXPECT_GT(billed, 0); });
+}
+
 TEST_F(StrayUplinks, ATryThatIsForgedOrAlteredIsBilledToNobody) {
   feed(try_of(car(3), 0, 700));
   const Bytes genuine = try_of(receiver, 0, 700);

@@ -1,6 +1,7 @@
 // Folders that have parted sign different records under one number, and none of those may hide another.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "wire/fleet.h"
 
 namespace sidelink::wire {
@@ -137,6 +138,34 @@ TEST(Forks, AnyHistoriesMergeInAnyOrderAndACarOnAnyOfThemLearnsWhatItNeeds) {
       }
     }
   }
+}
+
+// The thief's records reach a member in a city file, or from a relay.
+TEST(KnownBugOfForks, ARetiredFleetKeyCanStillRevokeAndAddAKey) {
+  SeededEntropy entropy(1);
+  Fleet fleet(entropy);
+  Fleet thief = fleet;
+  fleet.rotate_key(entropy);
+  fleet.retire_old_keys();
+  const Credential honest = fleet.issue(Role::kCar, 1, entropy).credential;
+  thief.revoke(Role::kCar, 1, kNow);
+  thief.rotate_key(entropy);
+  const Credential forged = thief.issue(Role::kOperator, 9, entropy).credential;
+  Trust member = fleet.trust();
+  ASSERT_TRUE(member.issued(honest) && !member.issued(forged));
+  for (const Bytes& record : thief.trust().records()) member.apply_revocations(record);
+  known_bug([&] { EXPECT_TRUE(member.issued(honest)); });
+  known_bug([&] { EXPECT_FALSE(member.issued(forged)); });
+}
+
+TEST(KnownBugOfForks, AnOldFolderWithASlowClockMissesKeysThatFollowedARevocation) {
+  SeededEntropy entropy(1);
+  Fleet fleet(entropy);
+  Fleet backup = fleet;
+  fleet.revoke(Role::kCar, 1, kNow);
+  const Credential stolen = fleet.issue(Role::kCar, 1, entropy).credential;
+  backup.revoke(Role::kCar, 1, kNow - 1h);
+  known_bug([&] { EXPECT_FALSE(merged(fleet.trust(), backup.trust()).issued(stolen)); });
 }
 
 TEST(Concerns, ACarLearnsOfMoreRotationsThanItsQuestionCanName) {

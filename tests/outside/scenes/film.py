@@ -1,8 +1,8 @@
 """What the camera of the pictures scene films, and how a picture on a screen is held against it.
 
-The film has three reels: a road into which road users are painted, that road's first picture frozen, and a
-covered lens. Every picture bears its number, in a label beside the horizon, and on the near road a fine
-grating, which only full resolution keeps.
+The film has three kinds of reel: a road into which road users are painted, the first road's first picture
+frozen, and a covered lens. Every picture bears its number, in a label beside the horizon, and on the near
+road a fine grating, which only full resolution keeps.
 """
 
 import re
@@ -35,9 +35,10 @@ _CAR_STAYS, _CAR_RETURNS = 20, 32
 _STRIP_HEIGHT = 96
 _BLOCKS = [(x, y) for y in range(_STRIP_HEIGHT + 12, HEIGHT - 20, 32) for x in range(36, WIDTH - 40, 48)]
 _GRATING_X, _GRATING_Y, _GRATING_SIDE = 608, 656, 16
-# Foliage that drifts past above a plain road, and a sensor's noise.
-_DRAWN = (f"color=gray:s=96x54:r={FPS},format=yuv420p,noise=c0s=80:c0f=u,scale=512x288,"
-          f"noise=c0s=60:c0f=u,scale={WIDTH}x{HEIGHT},"
+_FIRST_SEED = 123457  # ffmpeg's own
+# Foliage that drifts past above a plain road, and a sensor's noise. Each seed gives other foliage.
+_DRAWN = (f"color=gray:s=96x54:r={FPS},format=yuv420p,noise=c0s=80:c0f=u:all_seed={{seed}},scale=512x288,"
+          f"noise=c0s=60:c0f=u:all_seed={{seed}},scale={WIDTH}x{HEIGHT},"
           "scroll=h=0.0023,lutyuv=u=112:v=118,drawbox=y=0:h=200:c=0xa8c0d8:t=fill,"
           f"drawbox=y={HORIZON_Y + 14}:h=400:c=0x505050@0.85:t=fill,noise=c0s=5:c0f=t")
 
@@ -160,22 +161,26 @@ def pictures(source: IO[bytes]) -> Iterator[bytes]:
         yield picture
 
 
-def _reels(clip: Path | None) -> Iterator[bytes | bytearray]:
-    source = (["-stream_loop", "-1", "-i", str(clip), "-vf", f"scale={WIDTH}x{HEIGHT}"] if clip
-              else ["-f", "lavfi", "-i", _DRAWN])
-    road = subprocess.run(["ffmpeg", "-v", "error", *source, "-frames:v", str(REEL), *RAW, "-"],
-                          stdout=subprocess.PIPE, check=True).stdout
-    for number in range(REEL):
-        yield _painted(road[number * PICTURE_BYTES:(number + 1) * PICTURE_BYTES], number)
-    yield from [_painted(road[:PICTURE_BYTES], 0)] * REEL
-    for number in range(REEL):
-        picture = bytearray(b"\x10" * (WIDTH * HEIGHT) + b"\x80" * (WIDTH * HEIGHT // 2))
-        _paint_label(picture, number)
-        yield picture
+def _reel(kind: int, take: int, clip: Path | None) -> Iterator[bytes | bytearray]:
+    """Each take of the drawn road is new, since one that came again would be a loop."""
+    if kind == COVERED:
+        for number in range(REEL):
+            picture = bytearray(b"\x10" * (WIDTH * HEIGHT) + b"\x80" * (WIDTH * HEIGHT // 2))
+            _paint_label(picture, number)
+            yield picture
+    elif kind == FROZEN:
+        yield from [next(_reel(ROAD, 0, clip))] * REEL
+    else:
+        source = (["-stream_loop", "-1", "-i", str(clip), "-vf", f"scale={WIDTH}x{HEIGHT}"] if clip
+                  else ["-f", "lavfi", "-i", _DRAWN.format(seed=_FIRST_SEED + take)])
+        road = subprocess.run(["ffmpeg", "-v", "error", *source, "-frames:v", str(REEL), *RAW, "-"],
+                              stdout=subprocess.PIPE, check=True).stdout
+        for number in range(REEL):
+            yield _painted(road[number * PICTURE_BYTES:(number + 1) * PICTURE_BYTES], number)
 
 
-def truth_of(picture: bytes, number: int, units: list[bytes]) -> Truth:
-    cars = _far_cars(number) if number < REEL else ()
+def truth_of(picture: bytes, number: int, units: list[bytes], kind: int = ROAD) -> Truth:
+    cars = _far_cars(number) if kind == ROAD else ()
     blocks = [Box(x, y, 8, 8) for x, y in _BLOCKS]
     return Truth(units, read_label(picture),
                  [(level_of(picture, block), level_of(picture, block.grown(8))) for block in blocks],
@@ -189,16 +194,18 @@ def decoded(path: Path, *options: str) -> Iterator[bytes]:
         yield from pictures(decoder.stdout)
 
 
-def shoot(path: Path, clip: Path | None) -> list[Truth]:
+def shoot(path: Path, reels: list[int], clip: Path | None) -> list[Truth]:
     """The reels, one after another, each beginning with its only key frame."""
     command = ["ffmpeg", "-v", "error", *RAW, "-s", f"{WIDTH}x{HEIGHT}", "-r", str(FPS), "-i", "-", "-c:v",
                "libx264", "-preset", "ultrafast", "-qp", "20", "-x264-params",
                f"keyint={REEL}:scenecut=0:aud=1:repeat-headers=1", "-f", "h264", str(path)]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as encoder:
         assert encoder.stdin
-        encoder.stdin.writelines(_reels(clip))
+        for take, kind in enumerate(reels):
+            encoder.stdin.writelines(_reel(kind, take, clip))
     frames = [re.split(b"\0?\0\0\1", frame)[1:] for frame in path.read_bytes().split(b"\0\0\0\1\x09")[1:]]
-    return [truth_of(picture, number, frames[number]) for number, picture in enumerate(decoded(path))]
+    return [truth_of(picture, number, frames[number], reels[number // REEL])
+            for number, picture in enumerate(decoded(path))]
 
 
 def _chroma(picture: bytes, x: int, y: int) -> tuple[int, int]:

@@ -45,6 +45,7 @@ class Pictures:
     """Picture n was captured n / FPS after `start`, from the reel `reels[n // REEL]`.
 
     `second_digests` has the number and the digest of each picture of the second raw viewer's.
+    With `replays`, every road is the same stretch of a clip.
     """
 
     start: float
@@ -54,6 +55,7 @@ class Pictures:
     second_digests: list[tuple[int, bytes]]
     statuses: list[Status]
     bad_exits: list[str]
+    replays: bool
 
 
 def _digest(picture: bytes) -> bytes:
@@ -69,9 +71,8 @@ def _digest(picture: bytes) -> bytes:
 class _Showing:
     """The camera, and the reading of screens against it. It is handed to other processes."""
 
-    def __init__(self, truths: list[Truth], reels: list[int], clock: Clock, start: float,
-                 folder: Path) -> None:
-        self._truths = [truths[reel * REEL + n] for reel in reels for n in range(REEL)]
+    def __init__(self, truths: list[Truth], clock: Clock, start: float, folder: Path) -> None:
+        self._truths = truths
         self._clock, self._start, self._folder = clock, start, folder
         self.stop = start + len(self._truths) / FPS
 
@@ -173,7 +174,7 @@ def _burst_loss(reels: list[int], at: float, listener: int) -> float:
 def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = None) -> Pictures:
     reels, draw = [ROAD] * (20 if long else 5) + [FROZEN, ROAD, COVERED, ROAD], random.Random(seed)
     folder.mkdir(parents=True, exist_ok=True)
-    truths, pipe = film.shoot(folder / "camera.h264", clip), folder / "screen.y4m"
+    truths, pipe = film.shoot(folder / "camera.h264", reels, clip), folder / "screen.y4m"
     second_pipe = folder / "second-screen.y4m"
     with founded(program, folder, 3, [CONVOY]) as town:
         town.set_up_car(SENDER, 0, f'[video]\nrtp = "{HOST}:{video.CAMERA_PORT}"\nreencode = true\n'
@@ -185,7 +186,7 @@ def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = N
         town.set_up_car(RTP_VIEWER, 0, output + f'rtp = "{town.add_display(RTP_VIEWER)}"\ncodec = "vp8"\n')
         town.start_cars(CONVOY)
         start = town.clock.now() + 2
-        showing = _Showing(truths, reels, town.clock, start, folder)
+        showing = _Showing(truths, town.clock, start, folder)
         town.links.radio_loses = lambda _, listener: draw.random() < _burst_loss(
             reels, town.clock.now() - start, listener)
         with ProcessPoolExecutor(4, get_context("fork")) as pool, town.in_real_time():
@@ -196,4 +197,5 @@ def run(program: str, folder: Path, seed: int, long: bool, clip: Path | None = N
             statuses = town.poll_until(showing.stop)
             camera.result()
             screens = {RAW_VIEWER: raw.result(), RTP_VIEWER: rtp.result()}
-    return Pictures(start, reels, town.links.traffic, screens, second.result(), statuses, town.bad_exits())
+    return Pictures(start, reels, town.links.traffic, screens, second.result(), statuses, town.bad_exits(),
+                    replays=clip is not None)

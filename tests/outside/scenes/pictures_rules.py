@@ -54,7 +54,7 @@ def _check_picture(scene: Pictures, car: int, shown: Shown, verdict: Verdict) ->
         verdict.fail("pictures.not_the_cameras", shown.at, f"{case}: {look.blocks_wrong:.0%} of its blocks")
     if reel == COVERED and shown.number % REEL > _BLANK_AFTER * FPS:
         verdict.fail("pictures.empty_picture_shown", shown.at, case)
-    replayed = reel == ROAD and shown.number >= REEL  # every road after the first is the same film again
+    replayed = scene.replays and reel == ROAD and shown.number >= REEL
     if settled and look.warned != (reel == FROZEN or replayed):
         verdict.fail("pictures.false_warning" if look.warned else "pictures.frozen_without_warning", shown.at,
                      case)
