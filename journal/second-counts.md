@@ -49,7 +49,7 @@ told again changed nothing in the closed day.
 **Streams without repairs.** Their viewers kept a copy of the relay's count for each question, 720 an hour. A report after each question mended
 that, but a thin stream may spend only what it needs to hear of revocations. So a car keeps four copies for each leg, and reports only past 512
 entries. Once thin streams asked too, six of 1,500 seeds were short by such handshakes. Attaches that carry counts after a fault mend three.
-In 772000176, 772000871 and 772001297 a thin sender's one lost attach is still missing at the end of the run.
+Two more showed that no timer wakes a thin sender, so it seldom asked a relay or deposited. It now does both as it sends. Seed 772001297 is still short.
 
 ## What it costs, and what failed
 

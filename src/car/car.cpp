@@ -115,6 +115,8 @@ struct Car::Parts {
     usage.advance(now);
     open_stream().send_piece(piece, index, now);
     count_stream_bytes();
+    // No timer wakes a thin sender.
+    if (sender->path().thin() && depositor.due(now)) depositor.send(streams(), now);
   }
 
   // Sends the pieces that were held back for their turn on the channel, once it has come.

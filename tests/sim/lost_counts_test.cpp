@@ -106,6 +106,20 @@ TEST(LostUplinks, OfAThinStreamAreBilledThoughTheirCarForgetsThem) {
   }
 }
 
+TEST(LostUplinks, OfAThinSenderAreBilledThoughNoTimerWakesIt) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 20
+    city.sites = 3
+    video.bitrate_mbps = 0.25
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
+              {at_s = 4.3, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4300}])"));
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  EXPECT_EQ(judgement.summary["ledger"]["set_aside_bytes"], 0) << judgement.verdict;
+  EXPECT_GT(judgement.summary["cellular"]["bytes"], 6 * 280) << "both cars ask every 5 s";
+}
+
 TEST(UnacknowledgedBytes, AreBilledIfOneCarOfTheirStreamKeepsItsDisk) {
   for (const int lost : {0, 1}) {
     expect_no_breach(fmt::format(R"(
