@@ -405,8 +405,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Repairs are bought that are likelier to be late than not](J40-unlikely-repairs.md)
 - [A sender's count of its stream's spending read high](J45-senders-count-read-high.md)
 - [A relay's memory seemed to grow under a long flood](J27-memory-under-a-flood.md)
-- [What 3,000 fresh seeds still break](search-after-0.4.0.md)
-- [What the fixes since 0.4.0 cost together](costs-0.5.0.md)
+- [What 3,000 fresh seeds still break](../search-after-0.4.0.md)
+- [What the fixes since 0.4.0 cost together](../costs-0.5.0.md)
 - [The checker owed a thin stream fewer rescues than before](replaced-room-for-a-rescue.md)
 - [A swamped road shows nothing](K9-what-is-left.md)
 - [An altered or recorded join was acted on](replaced-1-altered-joins.md)
@@ -500,6 +500,6 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Drift is added to fixes' ages while gpsd's lag keeps moving](quill-5-drift-while-a-lag-moves.md)
 - [After one lost sentence, no fix from gpsd had a heading again](gpsd-1-second-report.md)
 - [A healthy camera under lamps that flicker was withheld as frozen](lens-1-flickering-light.md)
-- [What recordings, forgers and altered members can still do](bugs-left-in-security.md)
+- [What recordings, forgers and altered members can still do](../bugs-left-in-security.md)
 - [A probe that was answered twice let a late repair through](seed-503-two-answers-one-number.md)
 - [A silent waiter held a free place](silent-waiter-held-a-free-place.md)
