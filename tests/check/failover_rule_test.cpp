@@ -29,6 +29,21 @@ TEST(FailoverRule, ARoundTripIsDueWithinTwoSecondsOfEachKindOfFault) {
   }
 }
 
+TEST(FailoverRule, TheVerdictSaysWhatTheSlowestRecoveryLeavesOut) {
+  Drive drive = drive_with(kKill);
+  drive.fault({at(2s), kNeighbour, SiteTrouble::kKilled, at(6s)});
+  drive.round_trip(at(6280ms));
+  EXPECT_THAT(drive.judge().verdict, testing::ContainsRegex("took 300 ms. That leaves out .* was 4300 ms"));
+
+  Drive one = drive_with(kKill);
+  one.round_trip(at(2280ms));
+  EXPECT_THAT(one.judge().verdict, testing::HasSubstr("took 300 ms.\n"));
+
+  Drive for_good(6s);
+  for (const SiteId site : {kHome, kNeighbour}) for_good.fault({at(2s), site, SiteTrouble::kKilled, kNever});
+  EXPECT_THAT(for_good.judge().verdict, testing::ContainsRegex("No recovery was completed.* was 40.. ms"));
+}
+
 TEST(FailoverRule, ARoundTripThatBeganBeforeTheFaultProvesNothing) {
   Drive drive = drive_with(kKill);
   drive.round_trip(at(1999ms));

@@ -56,6 +56,35 @@ TEST(Figures, OnlyGapsOfOverHalfASecondAreFrozenTime) {
   EXPECT_EQ(drive.judge().summary["frames"]["frozen_share"], 0.25);
 }
 
+// Of a viewing of 25 s, in which no frame is shown for `gap` after each of those frames.
+double smooth_share(std::initializer_list<FrameNumber> frames, Duration gap) {
+  Drive drive(26s);
+  drive.add(Watching{at(25s), kReceiver, kSender, false});
+  for (const FrameNumber last : frames) {
+    for (FrameNumber frame = last + 1; frame <= last + 4; ++frame) drive.withhold(frame);
+    drive.show(last + 4, 12ms + gap - 4 * kInterval);
+  }
+  const Json summary = drive.judge().summary;
+  EXPECT_EQ(summary["groups"][0]["frames"]["smooth_views_share"], summary["frames"]["smooth_views_share"]);
+  return summary["frames"]["smooth_views_share"];
+}
+
+TEST(Figures, OnlyAGapOfOver183MsSpoilsItsSpan) {
+  EXPECT_EQ(smooth_share({50}, 183ms), 1);
+  EXPECT_EQ(smooth_share({50}, 184ms), 0.6);
+  EXPECT_EQ(smooth_share({50, 100}, 184ms), 0.6);
+}
+
+TEST(Figures, AGapAcrossTwoSpansSpoilsBoth) { EXPECT_EQ(smooth_share({248}, 184ms), 0.2); }
+
+TEST(Figures, AShortLastSpanCountsByItsLength) { EXPECT_EQ(smooth_share({550}, 184ms), 0.8); }
+
+TEST(Figures, AViewingWithNoFrameIsNotSmooth) {
+  Drive drive(25s);
+  drive.all<Shown>().clear();
+  EXPECT_EQ(drive.judge().summary["frames"]["smooth_views_share"], 0);
+}
+
 TEST(Figures, AJoinInABurstIsLeftOutOfTheQuietFigure) {
   Drive drive;
   for (FrameNumber frame = 0; frame < 10; ++frame) drive.lose(frame);

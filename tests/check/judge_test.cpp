@@ -140,10 +140,11 @@ TEST(Report, ABrowserWithNoNetworkDrawsEveryChartAndUsersTextStaysText) {
             judgement.summary);
 
   const std::string page = render_in_browser(folder.path());
-  for (const char* expected : {R"(<body data-charts="7">)", R"(class="broken">1 promise broken<)",
-                               R"(<h1 id="name">&lt;/script&gt;&lt;i&gt;{{library}}</h1>)",
-                               "<small>At 0.292 s, convoy 0 car 1", "Missed 1 of 101 frames (0.99%)",
-                               "<td>The loss was not noticed in time to ask for a repair</td><td>1</td>"})
+  for (const char* expected :
+       {R"(<body data-charts="7">)", R"(class="broken">1 promise broken<)",
+        R"(<h1 id="name">&lt;/script&gt;&lt;i&gt;{{library}}</h1>)",
+        "<small>At 0.292 s, car 11 (convoy 0, position 1)", "Missed 1 of 101 frames (0.99%)",
+        "<td>The loss was not noticed in time to ask for a repair</td><td>1</td>"})
     EXPECT_NE(page.find(expected), std::string::npos) << expected;
 }
 

@@ -357,8 +357,8 @@ const CarFault* Convoy::halt_of(CarId car, Instant from, Instant until) const {
 
 std::string Convoy::name_of(CarId car) const {
   const auto& cars = info().cars;
-  return fmt::format("convoy {} car {} (id {})", number_, std::ranges::find(cars, car) - cars.begin(),
-                     raw(car));
+  return fmt::format("car {} (convoy {}, position {})", raw(car), number_,
+                     std::ranges::find(cars, car) - cars.begin());
 }
 
 }  // namespace sidelink::lab::check

@@ -151,7 +151,7 @@ class Convoy {
   // The first fault of the car's that overlaps the span and stops it running, or null.
   const record::CarFault* halt_of(CarId car, Instant from, Instant until) const;
 
-  // As "convoy 3 car 1 (id 13)", numbered as in the scenario.
+  // As "car 14 (convoy 3, position 1)": its number in the ledger, and then its place in the scenario.
   std::string name_of(CarId car) const;
 
  private:

@@ -57,6 +57,7 @@ struct FrameSums {
   uint64_t viewing_us = 0;
   uint64_t frozen_us = 0;
   uint64_t blank_us = 0;
+  uint64_t smooth_us = 0;               // in spans of a viewing that had no freeze
   uint64_t small = 0;                   // shown, and under half the nominal size by choice
   uint64_t reduced = 0;                 // shown, with part of the picture at less than full resolution
   uint64_t view_parts = 0;              // that shown frames covered; a whole one has Narrowed::kWhole
@@ -75,10 +76,10 @@ struct FrameSums {
   uint64_t missed_with_foresight = 0;  // this and the next are the ceiling's
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
-  SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, small, reduced,
-                  view_parts, shrunk_without_trouble, softened_s, softened_share, picture_scores, ages,
-                  stages_whole, stages_repaired, first, first_outside_bursts, causes_in_burst,
-                  causes_outside_bursts, missed_by_packets_lost, missed_with_foresight,
+  SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, smooth_us,
+                  small, reduced, view_parts, shrunk_without_trouble, softened_s, softened_share,
+                  picture_scores, ages, stages_whole, stages_repaired, first, first_outside_bursts,
+                  causes_in_burst, causes_outside_bursts, missed_by_packets_lost, missed_with_foresight,
                   missed_with_foresight_no_window, receivers)
 };
 
@@ -164,11 +165,12 @@ struct RescueCount {
 
 struct FailoverSums {
   ExactHistogram times;
+  Peak whole_wait_ms;             // with the time that the promise excuses
   uint64_t moves_with_fault = 0;  // a car took up a relay other than its site's
   uint64_t moves_without_fault = 0;
   uint64_t first_attaches = 0;                 // of those without a fault: the car had no relay to leave
   std::map<std::string, RescueCount> rescues;  // by fault
-  SIDELINK_FIELDS(times, moves_with_fault, moves_without_fault, first_attaches, rescues)
+  SIDELINK_FIELDS(times, whole_wait_ms, moves_with_fault, moves_without_fault, first_attaches, rescues)
 };
 
 struct RelaySums {

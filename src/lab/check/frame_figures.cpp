@@ -7,6 +7,8 @@ namespace sidelink::lab::check {
 namespace {
 
 constexpr Duration kFrozenAfter = 500ms;
+constexpr Duration kSmoothGapMax = 183ms;  // a frame's time at 30 a second, and 150 ms: WebRTC's freeze
+constexpr Duration kSmoothSpan = 10s;
 
 const char* size_of_loss(const Frame& frame, const FrameAtReceiver& delivery) {
   const size_t lost = delivery.missing_at(frame.deadline()).size();
@@ -33,8 +35,12 @@ void count_shown(const Frame& frame, const FrameAtReceiver& delivery, FrameSums&
 
 void measure_waits(const Viewing& viewing, FrameSums& figures) {
   Instant last_shown = viewing.from;
+  std::set<int64_t> spoilt_spans;
+  const auto span_of = [&](Instant at) { return (at - viewing.from) / kSmoothSpan; };
   const auto end_gap = [&](Instant at) {
     if (at - last_shown > kFrozenAfter) figures.frozen_us += (at - last_shown).count();
+    if (at - last_shown > kSmoothGapMax)
+      for (int64_t span = span_of(last_shown); span <= span_of(at - 1us); ++span) spoilt_spans.insert(span);
     last_shown = std::max(last_shown, at);
   };
   bool burst_before_first = false;
@@ -44,7 +50,11 @@ void measure_waits(const Viewing& viewing, FrameSums& figures) {
     burst_before_first |= frame.capture() < viewing.first_shown && delivery.in_burst();
   }
   end_gap(viewing.until);
-  figures.viewing_us += (viewing.until - viewing.from).count();
+  const Duration watched = viewing.until - viewing.from;
+  Duration smooth = watched;
+  for (const int64_t span : spoilt_spans) smooth -= std::min(kSmoothSpan, watched - span * kSmoothSpan);
+  figures.viewing_us += watched.count();
+  figures.smooth_us += smooth.count();
 
   // A receiver that never got a frame waited at least as long as it watched.
   const Duration wait = (viewing.first_shown == kNever ? viewing.until : viewing.first_shown) - viewing.from;

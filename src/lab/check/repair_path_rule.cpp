@@ -71,6 +71,7 @@ Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant fro
                                                                          : path.first_round_trip(from);
   const Interval wait{from, std::min(restored, viewing.until)};
   if (from >= wait.until) return restored;
+  findings.failover.whole_wait_ms.raise(to_ms(wait.until - from));
 
   Duration waited = path.longest_existence(wait);
   if (waited > kFailoverWithin) {

@@ -64,6 +64,7 @@ Json describe(const FrameSums& frames) {
           {"missed_share", share_of(frames.due - frames.shown, frames.due)},
           {"rescued", frames.rescued},
           {"resent", frames.resent},
+          {"smooth_views_share", share_of(frames.smooth_us, frames.viewing_us)},
           {"frozen_share", share_of(frames.frozen_us, frames.viewing_us)},
           {"blank_share", share_of(frames.blank_us, frames.viewing_us)},
           {"small_share", share_of(frames.small, frames.shown)},
@@ -166,6 +167,7 @@ Json describe(const record::RunInfo& run) {
           {"seed", run.seed},
           {"duration_s", to_seconds(run.duration)},
           {"cars", cars},
+          {"convoys", run.convoys.size()},
           {"sites", run.neighbours.size()},
           {"budget_share", run.budget_share},
           {"repair", run.repair},
@@ -186,13 +188,10 @@ Json describe(const FailoverSums& failover) {
   Json rescues = Json::object();
   for (const auto& [fault, count] : failover.rescues)
     rescues[fault] = {{"repairable", count.repairable}, {"rescued", count.rescued}};
-  return {{"recoveries", failover.times.total()},
-          {"ms_p50", failover.times.quantile_ms(0.5)},
-          {"ms_p99", failover.times.quantile_ms(0.99)},
-          {"with_fault", failover.moves_with_fault},
-          {"without_fault", failover.moves_without_fault},
-          {"first_attaches", failover.first_attaches},
-          {"rescues", rescues}};
+  return {{"recoveries", failover.times.total()},       {"ms_p50", failover.times.quantile_ms(0.5)},
+          {"ms_p99", failover.times.quantile_ms(0.99)}, {"whole_wait_ms_max", failover.whole_wait_ms.value},
+          {"with_fault", failover.moves_with_fault},    {"without_fault", failover.moves_without_fault},
+          {"first_attaches", failover.first_attaches},  {"rescues", rescues}};
 }
 
 Json describe_busiest(const std::map<SiteId, RelaySums>& relays) {

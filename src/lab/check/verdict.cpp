@@ -49,6 +49,21 @@ std::string list_cases(const Json& cases, const std::string& promise, const char
   return out;
 }
 
+std::string describe_recoveries(const Json& summary) {
+  const double slowest = number(summary["failover_ms_max"]);
+  const double whole = number(summary["failovers"]["whole_wait_ms_max"]);
+  if (whole == 0) return "No relay that was in use failed.";
+  std::string out = summary["failovers"]["recoveries"] == 0
+                        ? "No recovery was completed."
+                        : fmt::format("The slowest recovery took {:.0f} ms.", slowest);
+  if (whole >= slowest + 1)
+    out += fmt::format(
+        " That leaves out time with no working relay in reach, cases set aside, and cars that stopped "
+        "watching first. With those, the longest wait for repairs was {:.0f} ms.",
+        whole);
+  return out;
+}
+
 // The figures that show a promise to have held. Beside a broken one they would mislead, so it has only its
 // cases.
 std::string evidence(const Json& summary, const std::string& promise) {
@@ -58,13 +73,15 @@ std::string evidence(const Json& summary, const std::string& promise) {
     return fmt::format("The oldest of the {} shown was {:.1f} ms old.", count(summary["frames"]["shown"]),
                        number(summary["frames"]["age_ms"]["max"]));
   if (promise == "once")
-    return fmt::format("A slow packet can be taken for a lost one, which cost {} of repair bytes.",
+    return fmt::format("A slow packet can be taken for a lost one: {} of repair bytes were not needed.",
                        percent(cellular["spurious_share"]));
   if (promise == "late_sent") {
     const Json batches = summary["late_sent_excused"].size();
     return fmt::format(
-               "Some waste is normal, as delays cannot be foreseen: {} of repair bytes saved no frame.",
-               percent(cellular["late_share"])) +
+               "Delays cannot be foreseen: {} of repair bytes were needed, but saved no frame. With those "
+               "not needed, {} were wasted.",
+               percent(cellular["late_share"]),
+               percent(number(cellular["late_share"]) + number(cellular["spurious_share"]))) +
            (batches == 0 ? ""
                          : fmt::format(" A process was frozen as it sent {}, which the promise allows.",
                                        counted(batches, "time")));
@@ -79,8 +96,7 @@ std::string evidence(const Json& summary, const std::string& promise) {
            (unanswered == 0 ? ""
                             : fmt::format(" It could not be sure about {}.", counted(unanswered, "car")));
   }
-  if (summary["failovers"]["recoveries"] == 0) return "No relay that was in use failed.";
-  return fmt::format("The slowest recovery took {:.0f} ms.", number(summary["failover_ms_max"]));
+  return describe_recoveries(summary);
 }
 
 }  // namespace
