@@ -14,6 +14,19 @@ from selenium.webdriver.common.by import By
 # The colour at a point of a view's sky.
 SKY = "return [...document.querySelector(arguments[0]).getContext('2d').getImageData(320, 8, 1, 1).data]"
 
+# Where the buttons are, and how far they reach below the first picture: in calm, and amid faults.
+PLACES = """
+return [[], ["direct link loses 5%", "direct link loses 90%", "handoff", "relay 0 is killed"]].map((news) => {
+  showNews(news);
+  const view = {missed: 2000 * news.length, lost: false};
+  showViews({frames: 9000, direct: view, repaired: view}, true);
+  byId("warning").hidden = news.length === 0;
+  const boxes = buttons.map((button) => button.getBoundingClientRect());
+  return {buttons: boxes.map((box) => [box.x, box.y + scrollY]),
+          reach: boxes.at(-1).bottom - byId("camera").getBoundingClientRect().top};
+});
+"""
+
 
 class DemoTest(DemoRig):
     def test_ends_by_itself_and_leaves_the_video(self) -> None:
@@ -55,6 +68,10 @@ class DemoTest(DemoRig):
         for view in ("camera", "direct", "repaired"):
             until(f"{view} shows the sky", lambda: colour(view)[2] > 150)
         until("the ledger is shown", lambda: "Car 4" in text("ledger"))
+        for width in self.widths():
+            calm, troubled = browser.execute_script(PLACES)
+            self.assertEqual(calm, troubled, width)
+            self.assertLess(calm["reach"], 560, width)
         until("the tour is over, which only watching allows", lambda: self.figures()["now_s"] > 19)
 
         browser.find_element(By.ID, "handoff").click()
@@ -64,6 +81,8 @@ class DemoTest(DemoRig):
         until("the relay is down", lambda: "the convoy's site\n● down" in text("relays").replace(" ●", "\n●"))
         browser.find_element(By.ID, "burst").click()
         until("the direct view is lost", shows_lost)
+        named = {fault["what"] for fault in self.figures()["faults"]}
+        self.assertLess({"direct link loses 5%", "direct link loses 90%", "relay 2 is killed"}, named)
         until("the chart has begun to scroll", lambda: self.figures()["now_s"] > 33)
         ticks = browser.execute_script("return chart.scales.x.ticks.map((tick) => tick.label)")
         self.assertEqual(ticks, ["10 s", "20 s", "30 s"])
@@ -98,7 +117,7 @@ class DemoTest(DemoRig):
         faults = browser.execute_script("return charts.faults")
         caused = {fault["what"] for fault in faults if fault["at_s"] > 19}
         self.assertEqual(caused, {"kill", "direct link loses 90%"})
-        self.assertEqual(text("fault-list").count("loses 90%, for receiver"), 2)
+        self.assertEqual(text("fault-list").count("direct link loses 90%, for car 2 "), 2)
         self.assertIn("handed off", text("fault-list"))
 
     def test_a_hidden_tab_keeps_it_going(self) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 
 from browser import BrowserTest
 from fleet import SIDELINK
+from selenium.webdriver.common.by import By
 
 FAULTS = """
 duration_s = 12
@@ -26,7 +27,7 @@ class Report(BrowserTest):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         (self.folder / "faults.toml").write_text(FAULTS)
-        self.open_browser()
+        self.open_browser().set_window_size(1280, 720)
 
     def show(self, *words: str, expect: int = 0) -> None:
         done = subprocess.run([SIDELINK, *words], cwd=self.folder, capture_output=True, text=True)
@@ -39,8 +40,8 @@ class Report(BrowserTest):
         self.assertEqual(self.text("verdict"), "Every promise held")
         listed = self.text("fault-list").splitlines()
         self.assertEqual(listed[:4], [
-            "2.0 to 6.0 s: the direct link loses 5%, for receiver 2 at every site.",
-            "3.0 to 5.0 s: the direct link loses 90%, for receiver 2 at every site.",
+            "2.0 to 6.0 s: the direct link loses 5%, for car 3 at every site.",
+            "3.0 to 5.0 s: the direct link loses 90%, for car 3 at every site.",
             "7.0 to 9.0 s: the relay is killed, at site 1. Its disk is lost.",
             "10.0 to 11.0 s: the relay is cut off, at site 2. Nothing passes from it to cars."])
         self.assertRegex(listed[4], r"^Cars were handed off to another site \d+ times")
@@ -48,12 +49,20 @@ class Report(BrowserTest):
             "return Chart.getChart('faults').data.datasets.map((set) => set.data.map((bar) => bar.y))")
         self.assertEqual([len(bars) for bars in rows[:3]], [1, 1, 1])
         self.assertEqual(len({bars[0] for bars in rows}), 5)
+        sentences = "#promises th, #promises td:last-child, :is(#reasons, #groups) td:first-child"
+        for width in self.widths():
+            cells = self.browser.find_elements(By.CSS_SELECTOR, sentences)
+            self.assertGreaterEqual(min(cell.size["width"] for cell in cells), 150, width)
 
     def test_misses_are_blamed_on_the_cost_the_time_or_the_lack_of_repair(self) -> None:
         (self.folder / "street.toml").write_text("duration_s = 20\nconvoys = [{ count = 10 }]\n")
         self.show("sim", "street.toml", "--out", "out")
         self.assertIn("A repair would have cost too much ", self.text("reasons"))
         self.assertIn("A repair would have come too late", self.text("reasons"))
+        summary = json.loads((self.folder / "out/summary.json").read_text())
+        smooth = float(self.tile("Smooth views")[0].rstrip("%")) / 100
+        self.assertAlmostEqual(smooth, summary["frames"]["smooth_views_share"], delta=0.0051)
+        self.assertIn(f"not needed, {self.text('groups').split()[-1]} were wasted", self.text("promises"))
         self.show("sim", "street.toml", "--out", "out", "--repair", "off")
         self.assertIn("cellular repair was off", self.text("reasons").splitlines()[1])
         self.assertNotIn("a repair", self.text("reasons").lower())

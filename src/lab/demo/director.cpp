@@ -72,8 +72,8 @@ Instant Director::cycle() {
 }
 
 Result<> Director::press(const std::string& button) {
-  if (button == "jam") return black_out(button.c_str(), kJamLasts, kJamLevel);
-  if (button == "burst") return black_out("collision burst", kBurstLasts, kBurstLevel);
+  if (button == "jam") return black_out(kJamLasts, kJamLevel);
+  if (button == "burst") return black_out(kBurstLasts, kBurstLevel);
   if (button == "handoff") return hand_off();
   if (button == "kill") return kill_relay();
   if (button == "finish") return finish();
@@ -87,13 +87,13 @@ Result<> Director::finish() {
 
 // Blacks out the link of the car that is shown. It does so at every site, because the convoy may be between
 // two.
-Result<> Director::black_out(const char* what, Duration span, double level) {
+Result<> Director::black_out(Duration span, double level) {
   for (uint32_t site = 0; site < scenario_.city.sites; ++site)
     if (Result<> begun =
             run_.black_out(static_cast<SiteId>(site), span, level, raw(kReceiverShown) - raw(kSender));
         !begun)
       return begun;
-  note(what, span);
+  note(fmt::format("direct link loses {:.0f}%", 100 * level), span);
   return {};
 }
 
@@ -113,10 +113,11 @@ Result<> Director::kill_relay() {
       });
   if (victim.state != run::RelayState::kRunning) return fail("no relay is running");
   return run_.kill_relay(victim.site, kDeathLasts).map([&] {
-    note(fmt::format("relay {} killed", raw(victim.site)), kDeathLasts);
+    note(fmt::format("relay {} is killed", raw(victim.site)), kDeathLasts);
   });
 }
 
+// `what` is in the words of the report.
 void Director::note(std::string what, Duration span) {
   const RunTime now = run_.progress().now.value_or(0s);
   append(faults_, {{"what", std::move(what)}, {"at_s", to_seconds(now)}, {"until_s", to_seconds(now + span)}},

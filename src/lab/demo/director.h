@@ -25,7 +25,7 @@ class Director {
   Instant cycle();
   Result<> press(const std::string& button);
   Result<> finish();
-  Result<> black_out(const char* what, Duration span, double level);
+  Result<> black_out(Duration span, double level);
   Result<> hand_off();
   Result<> kill_relay();
   void note(std::string what, Duration span);

@@ -201,7 +201,7 @@ async function showVerdict({ passed, text, files, report: reportPath }, views) {
   byId("result").hidden = false;
   byId("result").querySelector("pre").textContent = text;
   byId("rates").textContent = views
-    ? `The verdict counts all three cars that watched. The views below count only the one on which the jams and bursts fell, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)}.`
+    ? `The verdict counts all three cars that watched. The views below count only the one on which the bursts fell, car 2, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)}.`
     : "";
   byId("files").textContent = files;
   window.scrollTo(0, 0);
@@ -217,8 +217,7 @@ function showRun({ run, views, ledger }, ended) {
   if (!live) refusal.until = 0;
   showNews([...new Set(run.faults.filter((fault) => live && run.now_s < fault.until_s).map((fault) => fault.what))]);
   byId("warning").hidden = !live || run.lag_ms <= 1;
-  byId("warning").textContent =
-    `This machine is too busy: the emulator is often ${run.lag_ms.toFixed(1)} ms late, so more frames are missed than should be.`;
+  byId("warning").title = `The emulator is often ${run.lag_ms.toFixed(1)} ms late.`;
   if (ended) return;
   if (!live) showPhase("Finishing: the verdict takes about 10 s", "THE CAMERA HAS STOPPED");
   else if (finishing) showFinishing();

@@ -4,9 +4,10 @@
 
 const { summary, charts } = JSON.parse(document.getElementById("data").textContent);
 const { run, frames: video, cellular } = summary;
-const axisWidth = 120; // the same for every timeline, so that they line up
+const axisWidth = window.innerWidth < 600 ? 72 : 120; // the same for every timeline, so that they line up
 
 const words = (name) => name.replaceAll("_", " ");
+const capitalised = (text) => text[0].toUpperCase() + text.slice(1);
 const row = (tag, cells) => element("tr", cells.map((cell) => element(tag, cell)));
 const faultWords = {
   kill: "the relay is killed",
@@ -78,6 +79,7 @@ function showTiles() {
     ["Frames missed", percent(video.missed_share), `${count(video.due - video.shown)} of ${count(video.due)}`],
     ["Frames saved", count(video.rescued), `by repairs${resends}; the direct link alone would have missed ${percent(video.ceiling.direct_only_missed_share)}`],
     ["Time blank", percent(video.blank_share), "a view blanks after 200 ms"],
+    ["Smooth views", percent(video.smooth_views_share, 0), "of spans of 10 s had no gap of over 183 ms"],
     ...(run.adaptive ? [
       ["Reduced pictures", percent(video.reduced_share), `of those shown; on average ${percent(video.view_share, 0)} of the picture was at full resolution`],
       ["Small frames", percent(video.small_share), "of those shown had under half the usual bytes"],
@@ -111,13 +113,13 @@ function showPromises() {
 function showReasons() {
   const missed = video.due - video.shown;
   byId("reason-note").textContent = missed
-    ? "Each frame is put down to the first thing that went wrong. A burst is a spell of heavy loss on the direct link."
+    ? "Each frame is put down to the first thing that went wrong. A burst is a spell of extra loss on the direct link."
     : "None was.";
   if (!missed) return;
   byId("reasons").append(
     row("th", ["Reason", "Frames", "Of all missed", "In a burst"]),
     ...charts.reasons.map((reason) => row("td", [
-      reason.words[0].toUpperCase() + reason.words.slice(1), count(reason.frames), percent(reason.frames / missed, 0), count(reason.in_burst),
+      capitalised(reason.words), count(reason.frames), percent(reason.frames / missed, 0), count(reason.in_burst),
     ])),
   );
 }
@@ -129,7 +131,8 @@ function showGroups() {
     "Missed": (group) => percent(group.frames.missed_share),
     "Missed by the worst 1% of cars": (group) => percent(group.frames.worst_missed_share),
     "Saved by a repair": (group) => count(group.frames.rescued),
-    "Time with no picture": (group) => percent(group.frames.blank_share),
+    "Time blank": (group) => percent(group.frames.blank_share),
+    "Smooth views": (group) => percent(group.frames.smooth_views_share, 0),
     "Mbps": (group) => group.video.mbps_mean.toFixed(2),
     "Reduced pictures": (group) => percent(group.frames.reduced_share, 0),
     "Picture at full resolution": (group) => percent(group.frames.view_share, 0),
@@ -141,6 +144,7 @@ function showGroups() {
     row("th", Object.keys(columns)),
     ...summary.groups.map((group, number) => row("td", Object.values(columns).map((cell) => cell(group, number)))),
   );
+  for (const cell of byId("groups").querySelectorAll("td")) cell.dataset.label = Object.keys(columns)[cell.cellIndex];
 }
 
 const faultEnd = (fault) => Math.max(fault.until_s ?? run.duration_s, fault.at_s + run.duration_s / 400);
@@ -212,6 +216,9 @@ function gatherFaults() {
 
 const faultName = ({ what }) => faultWords[what] ?? `the ${words(what)}`;
 
+// Cars are numbered from 1, as in the ledger, and positions in a convoy from 0.
+const carsAt = (position) => (run.convoys === 1 ? `car ${position + 1}` : `position ${position}`);
+
 function faultPlace({ sites, where }) {
   if (sites.length === 0) return where.replace(/ \(.*/, "");
   if (sites.length === 1) return `site ${sites[0]}`;
@@ -222,7 +229,7 @@ function faultPlace({ sites, where }) {
 function listFaults(faults, handoffs) {
   const sentences = faults.slice(0, faultsListedMax).map((fault) => {
     const span = fault.until_s === null ? `From ${fault.at_s.toFixed(1)} s on` : `${fault.at_s.toFixed(1)} to ${fault.until_s.toFixed(1)} s`;
-    const whom = fault.receiver ? `for receiver ${fault.receiver} ` : "";
+    const whom = fault.receiver ? `for ${carsAt(fault.receiver)} ${run.convoys === 1 ? "" : "of each convoy "}` : "";
     return `${span}: ${faultName(fault)}, ${whom}${fault.sites.length > 0 ? "at" : "in"} ${faultPlace(fault)}. ${fault.how}`;
   });
   if (faults.length > faultsListedMax) sentences.push(`The chart shows ${counted(faults.length - faultsListedMax, "later fault")} too.`);
@@ -235,7 +242,7 @@ function faultRows(faults) {
   const rows = [];
   const clash = (one, other) => one.what !== other.what && one.at_s < faultEnd(other) && other.at_s < faultEnd(one);
   for (const fault of faults) {
-    const place = fault.receiver ? `receiver ${fault.receiver}` : faultPlace(fault);
+    const place = fault.receiver ? carsAt(fault.receiver) : faultPlace(fault);
     const row = rows.find((each) => each.place === place && !each.faults.some((other) => clash(fault, other)));
     if (row) row.faults.push(fault);
     else rows.push({ place, faults: [fault] });
@@ -265,7 +272,8 @@ function drawFaults() {
   const figure = byId("faults").parentElement;
   figure.hidden = rows.length === 0;
   if (figure.hidden) return;
-  figure.style.height = `${70 + 26 * rows.length + 22 * Math.floor(datasets.length / 5)}px`;
+  const legendsToARow = Math.max(1, Math.floor(figure.clientWidth / 200));
+  figure.style.height = `${70 + 26 * rows.length + 22 * Math.floor(datasets.length / legendsToARow)}px`;
   new Chart("faults", {
     type: "bar",
     data: { labels: rows.map((_, y) => `${y}`), datasets },
@@ -279,15 +287,16 @@ function drawFaults() {
 }
 
 function drawBars(id, labels, datasets) {
-  byId(id).parentElement.style.height = `${Math.max(250, 70 + 20 * labels.length)}px`;
+  byId(id).parentElement.style.height = `${Math.max(250, 70 + 32 * labels.length)}px`;
+  const inLines = (label) => label.match(/\S.{0,17}(?= |$)|\S+/g);
   new Chart(id, {
     type: "bar",
-    data: { labels, datasets },
+    data: { labels: labels.map(inLines), datasets },
     options: {
       indexAxis: "y",
       maxBarThickness: 28,
       scales: { x: shareAxis(), y: { grid: { display: false }, ticks: { autoSkip: false } } },
-      plugins: { legend: { display: false } },
+      plugins: { legend: { display: false }, tooltip: { callbacks: { title: ([item]) => labels[item.dataIndex] } } },
     },
   });
 }
@@ -330,7 +339,7 @@ function drawStages() {
   byId("stage-note").textContent = rows.map(([name, stages]) => `A frame that ${name} took ${total(stages)} ms on average.`).join(" ");
   const used = Object.entries(stageLooks).filter(([stage]) => rows.some(([, stages]) => stages[stage] > 0));
   byId("stage-table").append(
-    row("th", ["Stage", ...rows.map(([name]) => `A frame that ${name}`)]),
+    row("th", ["Stage", ...rows.map(([name]) => capitalised(name))]),
     ...used.map(([stage, [label]]) => row("td", [label, ...rows.map(([, stages]) => (stage in stages ? `${stages[stage].toFixed(1)} ms` : ""))])),
   );
   const datasets = used.map(([stage, [label, backgroundColor]]) => ({ label, backgroundColor, data: rows.map(([, stages]) => stages[stage] ?? 0) }));
