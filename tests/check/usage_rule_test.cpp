@@ -320,6 +320,19 @@ TEST(DayRule, OfTheDownlinksOnlyTheAnswerToAnAttachMayBeUndated) {
   }
 }
 
+TEST(DayRule, RightClocksLeaveBytesUndatedOnlyIfTheyWereSteppedJustBeforeTheCarsFirstUplink) {
+  for (const Duration first : {500ms, 4900ms, 5900ms, 6100ms}) {
+    Drive drive(20s);
+    drive.run.wall_at_start = Day{std::chrono::year{2030} / 1 / 1} + 1min;
+    drive.run.weeks = true;
+    drive.run.day_every = 5s;
+    for (const Duration when : {first, Duration(10500ms)}) drive.spend(at(when), 1000);
+    drive.add(LedgerAnswer{at(29s), kSender, at(29s), true, {{on_day(kStream, kNoDay), kHome, 1000, 0}}});
+    EXPECT_EQ(std::ranges::count(drive.broken(), "ledger.wrong_day"), first == 5900ms ? 0 : 1)
+        << to_ms(first);
+  }
+}
+
 TEST(VideoRule, FramesBeforeTheFirstOfferThatWasHeardAreOwed) {
   Drive drive(20s);
   drive.keep_back(0, 299);
