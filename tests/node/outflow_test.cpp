@@ -234,6 +234,16 @@ INSTANTIATE_TEST_SUITE_P(Family, Ipv4Outflows, testing::Values(false));
 
 using KnownBugOfOutflows = Outflows;
 
+TEST_P(KnownBugOfOutflows, AFragmentThatLeftIsNotCountedIfTheQueueRefusesALaterOne) {
+  shell("ip link set modem mtu 576 && tc qdisc add dev modem root tbf rate 10kbit burst 700 limit 600");
+  send(1200);
+  ASSERT_TRUE(await([] {
+    return std::system("tc -s qdisc show dev modem | grep -qE 'Sent ([5-9]|[0-9]{2})[0-9]{2} '") == 0;
+  }));
+  const size_t left = settled().size();
+  known_bug([&] { EXPECT_EQ(left, sent_); });
+}
+
 TEST_P(KnownBugOfOutflows, WhatAnotherProgramPushesOutOfAQueueIsCounted) {
   shell(
       "tc qdisc add dev modem root handle 1: htb default 1 &&"

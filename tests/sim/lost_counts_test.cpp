@@ -92,17 +92,20 @@ TEST(FramesDue, IncludeThoseOfASendersStall) {
 }
 
 TEST(LostUplinks, OfAThinStreamAreBilledThoughTheirCarForgetsThem) {
-  const Scenario scenario = scenario_from(R"(
-    duration_s = 20
-    city.sites = 3
-    video.bitrate_mbps = 0.25
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 1, cars = 3, sites = [0]}]
-    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
-              {at_s = 4.3, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 4300}])");
-  for (const check::Judgement& judgement : judged_seeds(scenario, 5)) {
-    EXPECT_TRUE(judgement.passed) << judgement.verdict;
-    EXPECT_EQ(judgement.summary["ledger"]["set_aside_bytes"], 0) << judgement.verdict;
+  for (const int cars : {2, 3}) {
+    const Scenario scenario = scenario_from(fmt::format(R"(
+      duration_s = 20
+      city.sites = 3
+      video.bitrate_mbps = 0.25
+      direct = {{fade_loss = 0, burst_loss = 0}}
+      convoys = [{{count = 1, cars = {}, sites = [0]}}]
+      events = [{{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3}},
+                {{at_s = 4.3, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 4300}}])",
+                                                        cars));
+    for (const check::Judgement& judgement : judged_seeds(scenario, 5)) {
+      EXPECT_TRUE(judgement.passed) << judgement.verdict;
+      EXPECT_EQ(judgement.summary["ledger"]["set_aside_bytes"], 0) << judgement.verdict;
+    }
   }
 }
 
