@@ -23,16 +23,25 @@ Result<Day> parse_day(const std::string& text) {
 }
 
 Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Day> instead_of) {
-  const Result<QueryClient> client =
-      load_writer(shared.city, shared.identity).and_then([&](const auto&) { return client_of(shared); });
+  const auto member =
+      instead_of ? load_writer(shared.city, shared.identity) : load_operator(shared.city, shared.identity);
+  const Result<QueryClient> client = member.and_then([&](const auto&) { return client_of(shared); });
   if (!client) return fail(client.error());
   const Layout layout = client->layout();
   SilentSites silent;
   const AskSite ask = silent.asking_last(client->ask());
+  Witness witness(witnesses_of(shared.city), layout, {});
+  if (member->identity.credential.role == wire::Role::kReader) {
+    if (const Result<> followed = witness.follow_the_operator(last, ask); !followed)
+      return unsure(followed.error());
+    fmt::print(
+        "A reader's key records nothing. This machine now doubts only the days that the ledger does.\n");
+    return kExitOk;
+  }
   size_t shards = 0;
   const auto name = [&](Shard shard) { return name_last_day(layout, shard, last, instead_of, ask); };
   Result<> done;
-  if (!instead_of) done = Witness(witnesses_of(shared.city), layout, {}).give_up_missing_stamps(ask);
+  if (!instead_of) done = witness.give_up_missing_stamps(ask);
   if (done) done = gather_shards({}, kShardThreads, name, [&](bool named) { shards += named ? 1 : 0; });
   if (!done) return unsure({done.error().message + ". Run the command again"});
   if (shards == 0 && instead_of) return fail("no loss has {} as its last day", to_string(*instead_of));

@@ -28,14 +28,12 @@ Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
       filter_(std::move(filter)),
       seen_(path_.empty() ? StampsSeen() : StampsSeen::load(path_)) {}
 
-Result<> Witness::visit(const AskSite& ask, Stamping stamping) {
+Result<> Witness::visit(const AskSite& ask, const Stamping& stamping) {
   if (path_.empty() || !seen_) return {};
   std::mutex mutex;
   return for_each_shard(filter_, kShardThreads, [&](Shard shard) {
     return seen_->look(layout_, shard, ask).map([&](const StampsSeen::Look& look) {
-      Result<> stamped;
-      if (stamping == Stamping::kWholeShards) stamped = seen_->note(layout_, look, ask);
-      if (stamping == Stamping::kAll) stamped = seen_->stamp(layout_, look, ask);
+      const Result<> stamped = stamping ? stamping(look) : Result<>();
       const std::scoped_lock lock(mutex);
       if (!stamped) stamped_ = stamped;
       if (look.doubts(filter_.day_first, filter_.day_last)) lost_[shard] = look.lost;
@@ -57,7 +55,8 @@ Result<> Witness::look_and_stamp(const AskSite& ask) {
     const std::string cause = last_error();
     stamped_ = fail("{}: {}", path_.parent_path().string(), cause);
   }
-  return visit(ask, stamped_ ? Stamping::kWholeShards : Stamping::kNone).map([&] {
+  const Stamping note = [&](const StampsSeen::Look& look) { return seen_->note(layout_, look, ask); };
+  return visit(ask, stamped_ ? note : nullptr).map([&] {
     if (const Result<> saved = save(); !saved)
       fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
                  saved.error().message);
@@ -92,8 +91,18 @@ std::vector<Row> Witness::unrecorded_losses() const {
 }
 
 Result<> Witness::give_up_missing_stamps(const AskSite& ask) {
+  return stamp_every_shard(ask,
+                           [&](const StampsSeen::Look& look) { return seen_->stamp(layout_, look, ask); });
+}
+
+Result<> Witness::follow_the_operator(Day last, const AskSite& ask) {
+  return stamp_every_shard(
+      ask, [&](const StampsSeen::Look& look) { return seen_->stamp_once_named(layout_, look, last, ask); });
+}
+
+Result<> Witness::stamp_every_shard(const AskSite& ask, const Stamping& stamping) {
   if (!seen_) return fail("{}", warning());
-  Result<> visited = visit(ask, Stamping::kAll);
+  Result<> visited = visit(ask, stamping);
   return save().and_then([&] { return visited; });
 }
 

@@ -17,7 +17,7 @@ class Witness {
  public:
   Witness(const Witnesses& witnesses, ledger::Layout layout, ledger::Filter filter);
 
-  Result<> look(const ledger::AskSite& ask) { return visit(ask, Stamping::kNone); }
+  Result<> look(const ledger::AskSite& ask) { return visit(ask, nullptr); }
   Result<> look_and_stamp(const ledger::AskSite& ask);
   std::string warning() const;  // empty if no look has put those days in doubt
 
@@ -28,11 +28,14 @@ class Witness {
 
   // Records in the ledger each loss that it finds, for good.
   Result<> give_up_missing_stamps(const ledger::AskSite& ask);
+  // The same for a reader's key, once an operator has recorded those losses and named that day.
+  Result<> follow_the_operator(Day last, const ledger::AskSite& ask);
 
  private:
-  enum class Stamping : uint8_t { kNone, kWholeShards, kAll };
+  using Stamping = std::function<Result<>(const ledger::StampsSeen::Look&)>;
 
-  Result<> visit(const ledger::AskSite& ask, Stamping stamping);
+  Result<> visit(const ledger::AskSite& ask, const Stamping& stamping);
+  Result<> stamp_every_shard(const ledger::AskSite& ask, const Stamping& stamping);
   Result<> save() const;
 
   const std::filesystem::path path_;

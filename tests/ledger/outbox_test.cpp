@@ -132,7 +132,7 @@ TEST_F(OutboxTest, ALongOutageCostsNoMoreAsItGoesOnAndLosesNothing) {
   EXPECT_LT(bytes_for(10), 3 * usual);
   cut = false;
   run(20s);
-  EXPECT_EQ(relays[1].disk.totals.size(), count);
+  EXPECT_EQ(relays[1].disk.totals.size(), count + kShards);  // each has a row for its beginning
   EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
 }
 

@@ -297,7 +297,7 @@ TEST(Replica, AnEmptyDiskFetchesEachRowOnceAndAKeptDiskNone) {
   const auto copied = [&] { return city.nodes[site(1)].replica->status().counters.rows_copied; };
   restart_empty(city, site(1));
   ASSERT_TRUE(comes_up(city));
-  EXPECT_EQ(copied(), entries.size());
+  EXPECT_EQ(copied(), entries.size() + kShards);  // each has a row for its beginning
   ASSERT_TRUE(city.start(site(1)).has_value());
   ASSERT_TRUE(comes_up(city));
   EXPECT_EQ(copied(), 0);

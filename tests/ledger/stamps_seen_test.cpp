@@ -127,7 +127,7 @@ TEST_F(KnownBugOfStamps, DisksThatAreAllPutBackToAfterTheLastStampShowNoLoss) {
   known_bug([&] { EXPECT_TRUE(doubted); });
 }
 
-TEST_F(KnownBugOfStamps, OneOldDiskThatReturnsBeforeAnyBillHidesALoss) {
+TEST_F(Stamps, OneOldDiskThatReturnsBeforeAnyBillHidesNoLoss) {
   EXPECT_FALSE(doubts());
   city_.run_for(45s);
   const MemoryDisk survivor = city_.nodes[site(4)].disk;
@@ -139,8 +139,7 @@ TEST_F(KnownBugOfStamps, OneOldDiskThatReturnsBeforeAnyBillHidesALoss) {
   put_back(mixed);
   city_.run_for(45s);
   ASSERT_EQ(total(0, 0).billed.up, 0);
-  const bool doubted = doubts();
-  known_bug([&] { EXPECT_TRUE(doubted); });
+  EXPECT_TRUE(doubts());
 }
 
 TEST_F(Stamps, NeitherAnotherMachineNorACopyOfTheFileRaisesOurs) {
@@ -168,6 +167,77 @@ TEST_F(Stamps, OneOnOtherHomesHidesNothing) {
   ASSERT_EQ(total(0, 0).billed.up, 0);
   ASSERT_EQ(read_doubts(layout_, {.car = kCar}, city_.ask()).value().warning(), "");
   EXPECT_TRUE(doubts(0, 0));
+}
+
+TEST_F(Stamps, OneIsWrittenOnlyToTheHomesThatItIsNamedFor) {
+  const auto home = [&](size_t turn) { return layout_.homes(kShard)[(kShard + turn) % 5]; };
+  StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+  const StampsSeen::Look look = seen.look(layout_, kShard, city_.ask()).value();
+  city_.stop(home(0));
+  EXPECT_TRUE(seen.note(layout_, look, city_.ask()));
+  EXPECT_FALSE(city_.nodes[home(3)].disk.totals.contains(look.next_stamp.key));
+}
+
+TEST_F(Stamps, ACityThatBeganAnewIsNoticedThoughOldDisksReturnBeforeAnyBill) {
+  for (const int on : {0, 1, 2, 3}) {
+    EXPECT_FALSE(doubts(on));
+    city_.run_for(45s);
+    const Disks old = snapshot();
+    const std::set<SiteId> survivors{site(4), site(4 - on % 2)};
+    for (const SiteId id : survivors) city_.stop(id);
+    save({count(on, Side::kCar, 100, 0)});
+    put_back({});
+    for (int start = 0; start < 4 * on; ++start) put_back(snapshot());  // the new lives pass the old
+    Disks mixed = snapshot();
+    for (const SiteId id : survivors) mixed[id] = old.at(id);
+    put_back(mixed);
+    ASSERT_EQ(total(on, on).billed.up, 0);
+    EXPECT_TRUE(doubts(on, on)) << on;
+    name_the_day(on);
+  }
+}
+
+TEST_F(KnownBugOfStamps, ANewerDiskThatJoinsDisksThatWereAllPutBackHidesTheLoss) {
+  const Disks older = snapshot();
+  EXPECT_FALSE(doubts());
+  city_.run_for(45s);
+  const MemoryDisk survivor = city_.nodes[site(4)].disk;
+  city_.stop(site(4));
+  save({count(0, Side::kCar, 100, 0)});
+  put_back(older);
+  Disks mixed = snapshot();
+  mixed[site(4)] = survivor;
+  put_back(mixed);
+  ASSERT_EQ(total(0, 0).billed.up, 0);
+  const bool doubted = doubts();
+  known_bug([&] { EXPECT_TRUE(doubted); });
+}
+
+// The last home gets rows only by pulling them, while more are saved and stamped.
+TEST_F(Stamps, NoPullLeavesOneAheadOfTheBytesThatItStandsFor) {
+  const auto home = [&](size_t turn) { return layout_.homes(kShard)[(kShard + turn) % 5]; };
+  city_.links[{home(0), home(4)}].cut = true;
+  for (const size_t turn : {1, 2, 3}) city_.links[{home(turn), home(4)}].delay = 20ms;
+  city_.loss_percent = 5;
+  uint64_t stamps = 0;
+  const auto copied = [&] {
+    uint64_t stamp = 0;
+    uint64_t bytes = 0;
+    for (const auto& [key, row] : city_.nodes[home(4)].disk.totals) {
+      if (key.section() == Section::kEntries) bytes = row.up;
+      if (key.shard() == kShard && is_stamp(key) && row.up > 1) stamp = row.up;
+    }
+    EXPECT_GE(bytes, stamp);
+    return stamp == stamps || HasFailure();
+  };
+  while (stamps < 400 && !HasFailure()) {
+    ASSERT_TRUE(saves(city_, home(0), {count(0, Side::kCar, ++stamps, 0)}, 5s));
+    ASSERT_EQ(total(0, 0).billed.up, stamps);
+    ASSERT_FALSE(doubts());
+    if (stamps % 100 == 0) restart_empty(city_, home(4));
+    city_.run_until(copied, 20ms);
+  }
+  EXPECT_TRUE(city_.run_until(copied, 60s));
 }
 
 TEST_F(Stamps, OnlyADayThatWasSeenClosedIsSparedAndNamingTheLastDayTellsEveryMachine) {

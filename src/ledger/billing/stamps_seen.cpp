@@ -8,7 +8,8 @@
 namespace sidelink::ledger {
 namespace {
 
-// After it come the random number, each shard's stamps and statements, and the SHA-256 of all that.
+// After it come the random number, each shard's stamps, statements and beginnings, and the SHA-256 of all
+// that.
 constexpr std::string_view kHeading = "sidelink stamps 1\n";
 constexpr size_t kChecksumBytes = 32;
 
@@ -32,6 +33,29 @@ Losses new_loss(Shard shard, const ClosedDays& days,
   std::vector<Row> rows = Losses({loss}).still_open(open, days);
   rows.push_back(loss);
   return Losses(std::move(rows));
+}
+
+template <typename Id>
+void put_set(ByteWriter& out, const std::set<Id>& ids) {
+  out.put_varint(ids.size());
+  for (const Id id : ids) out.put(id);
+}
+
+template <typename Id>
+void get_set(ByteReader& in, std::set<Id>& ids) {
+  for (uint64_t left = in.get_varint(); left > 0 && in.ok(); --left) ids.insert(ids.end(), in.get<Id>());
+}
+
+void add_beginnings(std::set<uint64_t>& ids, const std::vector<Row>& rows) {
+  for (const Row& row : rows) {
+    if (is_beginning(row.key)) ids.insert(mark_of(row.key).serial);
+  }
+}
+
+// A home may not have passed its own on yet, as when the others are of release 0.5.0 and wrote none.
+void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout, Shard shard,
+                                  const AskSite& ask) {
+  add_beginnings(ids, read_from_every_home(layout, stamp_key(shard, kBeginnings), ask));
 }
 
 }  // namespace
@@ -65,8 +89,8 @@ Result<> StampsSeen::read_file() {
       const auto name = in.get<uint32_t>();
       shard.stamps[name] = in.get_varint();
     }
-    for (uint64_t left = in.get_varint(); left > 0 && in.ok(); --left)
-      shard.statements.insert(shard.statements.end(), in.get<StreamId>());
+    get_set(in, shard.statements);
+    get_set(in, shard.beginnings);
   }
   return in.finished() ? Result<>() : fail("{}: it is damaged", path_.string());
 }
@@ -83,19 +107,20 @@ Result<> StampsSeen::save() const {
   out.put_bytes(bytes_of(kHeading));
   out.put(all.random_);
   for (size_t shard = 0; shard < kShards; ++shard) {
-    auto& [stamps, statements] = all.shards_[shard];
+    auto& [stamps, statements, beginnings] = all.shards_[shard];
     const auto& [added, given_up] = changes_[shard];
     for (const auto& [name, count] : given_up.stamps) stamps.erase(name);
     for (const StreamId statement : given_up.statements) statements.erase(statement);
     for (const auto& [name, count] : added.stamps) stamps[name] = std::max(stamps[name], count);
     statements.insert(added.statements.begin(), added.statements.end());
+    beginnings.insert(added.beginnings.begin(), added.beginnings.end());
     out.put_varint(stamps.size());
     for (const auto& [name, count] : stamps) {
       out.put(name);
       out.put_varint(count);
     }
-    out.put_varint(statements.size());
-    for (const StreamId statement : statements) out.put(statement);
+    put_set(out, statements);
+    put_set(out, beginnings);
   }
   out.put_bytes(wire::sha256(bytes));
   return write_file_atomically(path_, std::string(bytes.begin(), bytes.end()));
@@ -103,17 +128,19 @@ Result<> StampsSeen::save() const {
 
 // The days are read first, so that stamps which are still there vouch for their statements.
 Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask) const {
-  uint64_t name = machine_;
+  std::set<SiteId> homes;
   Result<ClosedDays> days = read_closed_days(layout, shard, [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
-    if (answer && question.want != Question::Want::kWrite) name += mix(raw(home));
+    if (answer && question.want != Question::Want::kWrite) homes.insert(home);
     return answer;
   });
   if (!days) return fail(days.error());
-  Look look{shard, std::move(*days), Losses(), {stamp_key(shard, static_cast<uint32_t>(mix(name)))}};
+  uint64_t name = machine_;
+  for (const SiteId home : homes) name += mix(raw(home));
+  Look look{shard, std::move(*days), Losses(), {stamp_key(shard, static_cast<uint32_t>(mix(name)))}, homes};
 
   const Seen& seen = shards_[shard];
-  std::set<RowKey> keys{look.next_stamp.key};
+  std::set<RowKey> keys{look.next_stamp.key, stamp_key(shard, kBeginnings)};
   for (const auto& [known, count] : seen.stamps) keys.insert(stamp_key(shard, known));
   std::vector<Row> rows;
   std::vector<Row> not_written_back;  // a stamp must not reach a home ahead of what it stands for
@@ -127,7 +154,10 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   const uint32_t next = name_of(look.next_stamp);
   look.next_stamp.up = 1 + std::max(held[next], seen.stamps.contains(next) ? seen.stamps.at(next) : 0);
 
-  if (std::ranges::any_of(seen.stamps, [&](const auto& stamp) { return held[stamp.first] < stamp.second; }))
+  add_beginnings(look.beginnings, rows);
+  const bool began_anew = !seen.stamps.empty() && !std::ranges::includes(seen.beginnings, look.beginnings);
+  if (began_anew ||
+      std::ranges::any_of(seen.stamps, [&](const auto& stamp) { return held[stamp.first] < stamp.second; }))
     look.lost =
         new_loss(shard, look.days, [&](StreamId statement) { return seen.statements.contains(statement); });
   if (!seen.stamps.empty()) return look;
@@ -148,15 +178,52 @@ Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite&
 }
 
 Result<> StampsSeen::stamp(const Layout& layout, const Look& look, const AskSite& ask) {
-  std::vector<Row> rows = look.lost.rows();
-  rows.push_back(look.next_stamp);
-  const Result<Losses> losses = write_rows(layout, look.shard, rows, ask).and_then([&] {
-    return read_losses(layout, look.shard, ask);
+  return raise(layout, look, look.lost.rows(), ask);
+}
+
+Result<> StampsSeen::stamp_once_named(const Layout& layout, const Look& look, Day last, const AskSite& ask) {
+  return read_losses(layout, look.shard, ask).and_then([&](const Losses& recorded) -> Result<> {
+    if (look.lost.rows().empty() || recorded.named_as_far_as(layout, last))
+      return raise(layout, look, {}, ask);
+    return fail(
+        "no operator has named {} or a later day for the loss that this machine has seen. If theirs "
+        "shows "
+        "none, give an operator's key here, with --identity",
+        to_string(last));
   });
+}
+
+// Where a home that was read takes no write, as on a full disk, the others get a stamp of another name.
+Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::vector<Row>& with,
+                           const AskSite& ask) {
+  std::vector<Row> rows = with;
+  rows.push_back(look.next_stamp);
+  std::set<SiteId> failed;
+  Result<> written =
+      write_rows(layout, look.shard, rows, [&](SiteId home, const Question& question) -> Result<Answer> {
+        if (!look.homes.contains(home)) return fail("it was not read");
+        Result<Answer> answer = ask(home, question);
+        if (!answer) failed.insert(home);
+        return answer;
+      });
+  if (!written) {
+    const AskSite ask_others = [&](SiteId home, const Question& question) {
+      return failed.contains(home) ? Result<Answer>(fail("it took no write")) : ask(home, question);
+    };
+    Result<Look> again = this->look(layout, look.shard, ask_others);
+    if (failed.empty() || !again || (look.lost.rows().empty() && !again->lost.rows().empty())) return written;
+    again->lost = look.lost;
+    again->days = look.days;
+    return raise(layout, *again, with, ask_others);
+  }
+  const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());
   auto& [added, given_up] = changes_[look.shard];
   added.stamps[name_of(look.next_stamp)] = look.next_stamp.up;
   if (!look.lost.rows().empty()) given_up.stamps = shards_[look.shard].stamps;
+  added.beginnings = look.beginnings;
+  if (!look.lost.rows().empty() || shards_[look.shard].stamps.empty())
+    add_beginnings_of_every_home(added.beginnings, layout, look.shard, ask);
   // The record of a loss can be lost in its turn, and must not take its doubt with it.
   for (const Proposal& each : look.days.standing({}, kNoDay))
     (losses->touch(layout, look.days, each.day, each.day) ? given_up : added).statements.insert(each.id());

@@ -7,6 +7,9 @@
 // A stamp is named for the machine and for the homes that were read. Raising it on other homes, which may
 // lack what an earlier bill showed, therefore hides nothing.
 //
+// An old disk can bring stamps back to homes that began without them. So those write a row as they begin, and
+// one that the machine has not seen before shows a loss too.
+//
 // The machine also keeps the statements that it has seen stand in no doubt, which no later loss can touch.
 #pragma once
 
@@ -31,6 +34,8 @@ class StampsSeen {
     ClosedDays days;
     Losses lost;  // what its missing stamps show. The ledger has no record of that
     Row next_stamp;
+    std::set<SiteId> homes;  // that were read
+    std::set<uint64_t> beginnings{};
 
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
@@ -39,11 +44,14 @@ class StampsSeen {
   Result<> note(const Layout& layout, const Look& look, const AskSite& ask);
   // If the look shows a loss, this records it in the ledger too, for good.
   Result<> stamp(const Layout& layout, const Look& look, const AskSite& ask);
+  // For a key that cannot record that loss. It fails unless an operator has named `last`, or a later day.
+  Result<> stamp_once_named(const Layout& layout, const Look& look, Day last, const AskSite& ask);
 
  private:
   struct Seen {
     std::map<uint32_t, uint64_t> stamps;  // by name
     std::set<StreamId> statements;
+    std::set<uint64_t> beginnings;
   };
   struct Change {
     Seen added;
@@ -51,6 +59,7 @@ class StampsSeen {
   };
 
   Result<> read_file();
+  Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask);
 
   std::filesystem::path path_;
   uint64_t random_ = 0;   // is drawn with the file

@@ -74,6 +74,17 @@ RowKey stamp_key(Shard shard, uint32_t name) {
 
 bool is_stamp(const RowKey& key) { return key.section() == Section::kLosses && key.day() == kDayOfStamps; }
 
+RowKey beginning_key(Shard shard, uint64_t id) {
+  RowKey key = stamp_key(shard, kBeginnings);
+  const uint64_t serial = htobe64(id);
+  std::memcpy(&key.bytes[kKeyBytes - sizeof serial], &serial, sizeof serial);
+  return key;
+}
+
+bool is_beginning(const RowKey& key) {
+  return branch(key, Level::kCar).first == stamp_key(key.shard(), kBeginnings);
+}
+
 Losses::Losses(std::vector<Row> rows) : rows_(std::move(rows)) {
   normalize(rows_);  // which puts each loss before its facts
   for (const Row& row : rows_) {
@@ -192,6 +203,12 @@ bool Losses::await_a_last_day(const Layout& layout) const {
                              [&](const Loss& loss) { return !ended.contains(loss) && !last_day(loss); });
 }
 
+bool Losses::named_as_far_as(const Layout& layout, Day last) const {
+  const std::set<Loss> ended = made_up(layout);
+  return std::ranges::any_of(
+      all(), [&](const Loss& loss) { return !ended.contains(loss) && last_day(loss) >= last; });
+}
+
 std::vector<Row> Losses::for_backup(const Losses& before, const Layout& layout,
                                     const ClosedDays& days) const {
   std::vector<Row> rows = before.verdicts(layout);
@@ -302,6 +319,17 @@ std::string describe(const std::set<Loss>& losses) {
                      fmt::join(events, ", and "));
 }
 
+std::vector<Row> read_from_every_home(const Layout& layout, const RowKey& car_day, const AskSite& ask) {
+  const Question question{.layout = layout.fingerprint(),
+                          .shard = car_day.shard(),
+                          .want = Question::Want::kRows,
+                          .car_days = {car_day}};
+  std::vector<Row> rows;
+  for (const SiteId home : layout.homes(question.shard))
+    std::ranges::copy(ask(home, question).value_or(Answer{}).rows, std::back_inserter(rows));
+  return rows;
+}
+
 Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask) {
   return read_marked_rows(layout, shard, Section::kLosses, ask).map([](std::vector<Row> rows) {
     return Losses(std::move(rows));
@@ -313,12 +341,8 @@ Result<bool> name_last_day(const Layout& layout, Shard shard, Day last, std::opt
                            const AskSite& ask) {
   Result<std::vector<Row>> known = read_marked_rows(layout, shard, Section::kLosses, ask);
   if (!known) return fail(known.error());
-  const Question question{.layout = layout.fingerprint(),
-                          .shard = shard,
-                          .want = Question::Want::kRows,
-                          .car_days = {car_day_key(shard, Section::kLosses, {})}};
-  for (const SiteId home : layout.homes(shard))
-    std::ranges::copy(ask(home, question).value_or(Answer{}).rows, std::back_inserter(*known));
+  std::ranges::move(read_from_every_home(layout, car_day_key(shard, Section::kLosses, {}), ask),
+                    std::back_inserter(*known));
   return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
     const std::vector<Row> rows = Losses(std::move(*known)).naming(last, instead_of, days);
     return write_rows(layout, shard, rows, ask).map([&] { return !rows.empty(); });

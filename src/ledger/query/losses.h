@@ -45,6 +45,10 @@ std::vector<Row> accepted_rows(Shard shard, SiteId site, WallTime when, Incarnat
 // The stamps of ledger/billing/stamps_seen.h are in the same section, each in a branch of its own.
 RowKey stamp_key(Shard shard, uint32_t name);
 bool is_stamp(const RowKey& key);
+// Homes write the stamps with this name: one for each time that the shard began with no disk that held it.
+inline constexpr uint32_t kBeginnings = 1;
+RowKey beginning_key(Shard shard, uint64_t id);
+bool is_beginning(const RowKey& key);
 
 // One shard's losses.
 class Losses {
@@ -58,6 +62,7 @@ class Losses {
   // Whether any does that is not made up.
   bool touch(const Layout& layout, const ClosedDays& days, Day first, Day last) const;
   bool await_a_last_day(const Layout& layout) const;
+  bool named_as_far_as(const Layout& layout, Day last) const;  // by one that is not made up
 
   const std::vector<Row>& rows() const { return rows_; }
   // The rows for a backup whose other rows were read after `before`. It may lack the ballots of the days that
@@ -111,6 +116,8 @@ class Losses {
 
 std::string describe(const std::set<Loss>& losses);
 
+// One car's day, as each home that answers has it. Nothing is written back.
+std::vector<Row> read_from_every_home(const Layout& layout, const RowKey& car_day, const AskSite& ask);
 Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask);
 // Records an operator's word, as Losses::naming() does, and says whether it concerned any loss.
 Result<bool> name_last_day(const Layout& layout, Shard shard, Day last, std::optional<Day> instead_of,

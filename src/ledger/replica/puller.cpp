@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/query/losses.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -30,9 +32,9 @@ bool dropped_here(const RowKey& day, const Page& ours, const Page& theirs) {
 
 }  // namespace
 
-void Puller::start(Shard shard, SiteId source) {
+void Puller::start(Shard shard, SiteId source, std::optional<RowKey> beginning) {
   const uint64_t id = id_next_++;
-  pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}, 1};
+  pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}, 1, beginning};
   sources_[source].steps.push_front({id, shard_range(shard), Level::kDay});
 }
 
@@ -133,8 +135,16 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
               [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });
     }
   }
-  if (!rows.empty()) run_job(step.pull, {.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
+  store(step.pull, std::move(rows));
   finish_one(step.pull);
+}
+
+void Puller::store(uint64_t pull, std::vector<Row> rows) {
+  const auto waits = [](const Row& row) { return is_stamp(row.key) && !is_beginning(row.key); };
+  if (Pull& state = pulls_.at(pull); !state.second_walk)
+    std::ranges::copy_if(rows, std::back_inserter(state.stamps), waits);
+  std::erase_if(rows, waits);
+  if (!rows.empty()) run_job(pull, {.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
 }
 
 void Puller::run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next) {
@@ -159,6 +169,12 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
     const bool present = own != ours.summaries.end() && own->key == summary.key;
     const bool follows = std::exchange(fetching, false);
     if (present && own->digest == summary.digest) continue;
+    if (const std::optional<RowKey>& known = pulls_.at(step.pull).beginning;
+        known && summary.digest == digest({*known, 1}) && !context_.record.held[known->shard()] &&
+        !context_.record_on_disk.held[known->shard()]) {
+      context_.beginnings.insert(*known);
+      continue;
+    }
     if (step.level == Level::kDay && context_.caught_up[summary.key.shard()] &&
         dropped_here(summary.key, ours, theirs)) {
       pulls_.at(step.pull).result.skipped = true;
@@ -179,9 +195,15 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
 
 void Puller::finish_one(uint64_t pull) {
   const auto found = pulls_.find(pull);
-  if (--found->second.unfinished > 0) return;
-  found->second.result.merged = true;
-  results_.push_back(found->second.result);
+  Pull& state = found->second;
+  if (--state.unfinished > 0) return;
+  if (!state.stamps.empty() && !state.result.skipped) {
+    if (!std::exchange(state.second_walk, true)) return add_step({pull, shard_range(state.result.shard)});
+    normalize(state.stamps);
+    return run_job(pull, {.kind = StoreJob::Kind::kCopy, .rows = std::exchange(state.stamps, {})}, nullptr);
+  }
+  state.result.merged = true;
+  results_.push_back(state.result);
   pulls_.erase(found);
 }
 

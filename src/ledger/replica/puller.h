@@ -1,6 +1,9 @@
 // Copies what another home has of a shard and this one lacks. It walks the tree of keys from the days down,
 // leaves out each branch whose digests agree, and fetches whole each branch that is missing here. The other
 // home keeps no state: one request gets one reply, and an unanswered request is repeated.
+//
+// A stamp stands for all that its home had when it was written. So stamps are stored only after a second
+// walk, which began once they had been read.
 #pragma once
 
 #include <map>
@@ -27,7 +30,8 @@ class Puller {
   Puller(Context& context, const Roster& roster)
       : context_(context), roster_(roster), id_next_(context.entropy.next()) {}
 
-  void start(Shard shard, SiteId source);  // a reachable one
+  // The source is reachable. An empty disk knows `beginning` by its digest, and need not fetch it.
+  void start(Shard shard, SiteId source, std::optional<RowKey> beginning = {});
   void cancel_all();
   void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
   void tick();
@@ -39,6 +43,9 @@ class Puller {
   struct Pull {
     PullResult result;
     size_t unfinished = 0;  // steps and store jobs
+    std::optional<RowKey> beginning{};
+    std::vector<Row> stamps{};
+    bool second_walk = false;
   };
   struct Step {
     uint64_t pull = 0;
@@ -64,6 +71,7 @@ class Puller {
   void send(uint64_t id, Request& request);
   void check_requests();
   void run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next);
+  void store(uint64_t pull, std::vector<Row> rows);
   void descend(const Step& step, const Page& theirs, const Page& ours);
   void finish_one(uint64_t pull);
   void abandon(uint64_t pull);

@@ -277,13 +277,25 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
   return rows;
 }
 
+// Homes that begin a shard together write the same row, and any later one has copied it.
+RowKey Recovery::beginning(Shard shard) const {
+  uint64_t id = 0;
+  for (const SiteId home : context_.layout.homes(shard)) id += mix(raw(life_of(home)));
+  return beginning_key(shard, id);
+}
+
 // Gives true once the shard may go on: it is within the cover, or the loss is on this disk.
 bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   Progress& progress = progress_[shard];
   if (progress.loss_recorded || progress.vouched.size() >= context_.layout.majority()) return true;
   if (progress.recording_loss) return false;
   StoreJob job{.kind = StoreJob::Kind::kCopy, .rows = loss_rows(shard, sources)};
-  if (job.rows.empty()) return true;
+  if (job.rows.empty()) {
+    const auto holds = [&](SiteId site) { return disk_of(site, shard) == Disk::kSound; };
+    if (!holds(context_.self) && std::ranges::none_of(sources, holds))
+      context_.beginnings.insert(beginning(shard));
+    return true;
+  }
   normalize(job.rows);
   progress.recording_loss = true;
   context_.submit(std::move(job), [&progress](const StoreOutcome& outcome) {
@@ -358,7 +370,7 @@ void Recovery::advance(Shard shard) {
   if (source == sources.end()) return;
   progress.claims[*source] = roster_.claim_of(*source);
   progress.pulling = true;
-  puller_.start(shard, *source);
+  puller_.start(shard, *source, beginning(shard));
 }
 
 // Gives true once this disk has said that it makes up for no accepted loss that its catch-up has brought.

@@ -104,6 +104,7 @@ class Recovery {
   bool is_held(Shard shard) const;
   std::vector<SiteId> wanted_to_begin(Shard shard) const;
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
+  RowKey beginning(Shard shard) const;
   bool disclaim_losses(Shard shard);
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);

@@ -327,11 +327,15 @@ void Replica::remember() {
   context_.record_news = saved_since_record_ = false;
   record_written_ = context_.now;
   ++remembering_;
-  context_.submit({.kind = StoreJob::Kind::kRemember, .membership = membership_},
-                  [this, written = membership_](const StoreOutcome& outcome) {
+  std::vector<Row> rows;
+  rows.reserve(context_.beginnings.size());
+  for (const RowKey& key : context_.beginnings) rows.push_back({key, 1});
+  context_.submit({.kind = StoreJob::Kind::kRemember, .rows = rows, .membership = membership_},
+                  [this, rows, written = membership_](const StoreOutcome& outcome) {
                     --remembering_;
                     context_.record_failed = !outcome.ok;
                     if (!outcome.ok) return;
+                    for (const Row& row : rows) context_.beginnings.erase(row.key);
                     remembered_ = written;
                     context_.record_on_disk = written.record;
                     roster_.note_on_disk(written.incarnations);

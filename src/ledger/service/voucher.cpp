@@ -53,8 +53,9 @@ Result<Question> open_voucher(std::string_view voucher, const wire::Trust& trust
 }
 
 bool is_open_to_readers(const Question& question) {
-  return std::ranges::all_of(question.rows,
-                             [](const Row& row) { return is_stamp(row.key) && row.payload.empty(); });
+  return std::ranges::all_of(question.rows, [](const Row& row) {
+    return is_stamp(row.key) && !is_beginning(row.key) && row.payload.empty();
+  });
 }
 
 }  // namespace sidelink::ledger

@@ -140,7 +140,8 @@ void salvage(const fs::path& damaged, const Backup& backup, LedgerFile& target) 
     std::vector<Row> stamps;
     bool whole = log_is_whole;
     const auto take = [&](const std::vector<Row>& rows) {
-      is_stamp(rows.front().key) ? stamps.push_back(rows.front()) : target.merge(rows);
+      if (!is_stamp(rows.front().key)) return target.merge(rows);
+      stamps.insert(stamps.end(), rows.begin(), rows.end());
     };
     const auto lost = [&](const Summary& car) { whole = whole && refill(backup, car, target); };
     if (read_remains(*file, shard, take, lost) && whole) target.merge(stamps);
