@@ -38,6 +38,27 @@ another city would then spoil a sound ledger for good.
 At first the doubt ended when the stamps were back. But one old disk among new ones brings them back, and putting all the old disks back loses what the
 new ones took. So a machine remembers that it has missed a stamp, unless the relays have their own record of the loss, which counts the disks that return.
 
+## What a second engineer found
+
+Each has a test that was seen to fail.
+
+- **One old disk brought the stamps back to a city that had begun anew,** before any command had missed them. The bill was a sure 0 for 100 bytes.
+  Homes that begin a shard which no disk holds now write a row, named by their lives, and a machine doubts a shard with one that it has not seen.
+- **A pull left a stamp ahead of its entries:** stamp 102 beside no bytes at all. Storing stamps last is not enough, since the source may take an entry and
+  then a stamp while it is walked. So a pull that met new stamps walks once more, and then stores them. Other pulls cost what they did.
+- **A stamp went to a home that it was not named for,** when one that had been read took no write. The others now get a stamp of another name.
+
+| way to notice a new beginning | outcome |
+| --- | --- |
+| Pulls never copy stamps | On paper. Disks that are replaced one by one would lose them, and a read of the old disk still finds them. |
+| The old disk sees lives that the new ones never had | On paper. A disk that was properly refilled has not had them either. |
+| One row with a random number and its complement | On paper. After two beginnings, a third lies between them one time in three. |
+| A row for each beginning, in a write of its own | A new city of three to six missed its 100 ms. Even without waiting for that write, five sites took 150 ms against 90. |
+| The same row, in the write of the disk's record | Chosen. A slower home knows it by its digest and does not fetch it, and the 100 ms hold. |
+
+A reader's key cannot record a loss, so its machine stayed in doubt until its file was deleted. It could have followed any named loss by itself, but disks that
+are put back may bring an older naming with them. So a person repeats `ledger doubt` there, which only checks that an operator has named that day.
+
 ## The old file
 
 Sums cannot become stamps. Ignoring them would turn a doubt of 0.5.0 into a sure bill at the upgrade, and refusing to run would break every timer.
@@ -51,4 +72,7 @@ file are the same whether one did or not. An operator who knows that none did de
 ## What is left
 
 Disks that are all put back to a moment after the last stamp are bit for bit those of a power cut at that moment. The same holds for a machine that
-has never read the ledger, or that next reads it only after an old disk has brought the stamps back. Nothing but a further copy of the counts, such as the cars', could tell the two apart.
+has never read the ledger. Nothing but a further copy of the counts, such as the cars', could tell the two apart.
+
+One case is a bug. Every disk is put back to before the stamp, the city runs, and a newer disk joins at a second cold start, all before any command looks.
+Those disks held their shards, so they wrote no beginning. It needs a row for every cold start, which is rule 10 of [ledger-epochs.md](ledger-epochs.md).
