@@ -62,6 +62,11 @@ which made 11% of that set's day. No other held-out day clip lost a picture at 2
 A direct sensor lost none, but its noise was drawn, so a real one needs checking. Our only unlit road was tuned on, and lost 7%. Drawn unlit roads and bare dashes,
 which 0.5.0 showed, now need a count or direct noise.
 
+## A count that begins again
+
+A V4L2 camera whose count has failed is opened again, and any count then seems new. So a loop under fresh noise was live for one pass after each opening. A failed count now
+waits for the pixels to show life. That alone left a reset sensor's still scene marked for good, so 4 s of rising counts also do there. A longer loop of a still scene can pass that way.
+
 ## Cost
 
 A verdict takes 0.9 ms at 720p, and 1.7 ms with a full memory, on a busy machine. Only the 96 remembered pictures that look most alike are compared in full. It runs beside the

@@ -157,6 +157,21 @@ TEST(Liveness, TheSensorsCountGoesBeforeThePixels) {
   EXPECT_EQ(lives(film("road", 9), {.count = Count::kOld}), "DDDDDDDDD");
 }
 
+// A camera whose count has stood is opened again, and any count then seems new.
+TEST(Liveness, AfterAFreezeTheCountProvesNothingUntilThePixelsHave) {
+  const std::vector<Picture> road = film("road", 20);
+  const std::vector<Picture> frozen = with_noise(std::vector(130, road[0]));
+  Liveness liveness;
+  Instant now{};
+  const auto judge = [&](const Picture& picture, Count count) {
+    return liveness.judge(picture, now += 33ms, {.count = count});
+  };
+  for (int n = 0; n < 100; ++n) judge(frozen[n], n < 10 ? Count::kNew : Count::kOld);
+  for (int n = 100; n < 120; ++n) ASSERT_NE(judge(frozen[n], Count::kNew), Life::kLive);
+  for (const Picture& picture : road) judge(picture, Count::kNew);
+  for (int n = 120; n < 130; ++n) ASSERT_EQ(judge(frozen[n], Count::kNew), Life::kLive);
+}
+
 TEST(Liveness, AFlashCostsOnlyItsOwnPictures) {
   std::vector<Picture> road = film("road", 40);
   road[20] = road[21] = Picture(kSize);
@@ -557,6 +572,14 @@ TEST(KnownBug, ALoopThatIsLongerThanTheMemoryPassesForLive) {
   pictures.push_back(with_noise({road[10]})[0]);
   pictures.push_back(with_noise({road[11]})[0]);
   const std::string verdicts = judge(pictures);
+  known_bug([&] { EXPECT_EQ(verdicts.back(), 's'); });
+}
+
+// Each call of judge() is one run of the car's program.
+TEST(KnownBug, ALoopPassesForLiveOnceMoreAfterItsCarRestarts) {
+  const std::vector<Picture> road = film("road", 30);
+  judge(road);
+  const std::string verdicts = judge(with_noise(road));
   known_bug([&] { EXPECT_EQ(verdicts.back(), 's'); });
 }
 

@@ -7,11 +7,13 @@
 namespace sidelink::media {
 namespace {
 
-constexpr size_t kSeenMax = 3600;        // two minutes at 30 a second, in 29 MB
-constexpr size_t kComparedMax = 96;      // in full, of those that look most alike
-constexpr size_t kBuffersMax = 32;       // of a V4L2 driver
-constexpr Duration kRepeatsMax = 200ms;  // a camera that gives no evidence for this long has failed
-constexpr Duration kNewWithin = 160ms;   // less, since some cameras blend each picture with the last
+constexpr size_t kSeenMax = 3600;          // two minutes at 30 a second, in 29 MB
+constexpr size_t kComparedMax = 96;        // in full, of those that look most alike
+constexpr size_t kBuffersMax = 32;         // of a V4L2 driver
+constexpr Duration kRepeatsMax = 200ms;    // a camera that gives no evidence for this long has failed
+constexpr Duration kNewWithin = 160ms;     // less, since some cameras blend each picture with the last
+constexpr Duration kCountFailsAfter = 2s;  // which is before a camera is opened again, and counts afresh
+constexpr Duration kCountMendsAfter = 4s;
 constexpr int kDoubtedAfterJump = 4;
 // A busy scene overloads an encoder, whose errors can then pass for change. So there a picture must differ by
 // a margin from any old one that is nearer to it than that of a moment ago is.
@@ -25,8 +27,20 @@ constexpr double kBusyMargin = 1.4;
 
 }  // namespace
 
-Life Liveness::judge(const Picture& picture, Instant capture, const Provenance& from) {
+Life Liveness::judge(const Picture& picture, Instant capture, Provenance from) {
+  uncounted_since_ = from.count == Count::kOld ? std::min(uncounted_since_, capture) : kNever;
+  counted_since_ = from.count == Count::kNew ? std::min(counted_since_, capture) : kNever;
+  count_failed_ = count_failed_ || uncounted_since_ < capture - kCountFailsAfter;
+  if (count_failed_ && from.count == Count::kNew) from.count = Count::kNone;
   remember(picture, capture, from.bytes);
+  const Life life = judge_newest(capture, from);
+  // In a still scene, all that can tell a sensor that was reset from a loop is that its count keeps rising.
+  if (life == Life::kLive || (life == Life::kStill && counted_since_ < capture - kCountMendsAfter))
+    count_failed_ = false;
+  return life;
+}
+
+Life Liveness::judge_newest(Instant capture, const Provenance& from) {
   const uint64_t hash = seen_[0].hash;
   const bool changed = seen_.size() == 1 || hash != seen_[1].hash;
   const bool replayed = changed && hashes_.contains(hash);

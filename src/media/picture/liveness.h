@@ -35,7 +35,7 @@ enum class Life : uint8_t {
 class Liveness {
  public:
   // Give it every picture.
-  Life judge(const Picture& picture, Instant capture, const Provenance& from);
+  Life judge(const Picture& picture, Instant capture, Provenance from);
 
  private:
   struct Seen {
@@ -46,10 +46,14 @@ class Liveness {
   };
 
   void remember(const Picture& picture, Instant capture, size_t bytes);
+  Life judge_newest(Instant capture, const Provenance& from);
   bool has_fresh_noise() const;
   Life judge_edges(double bits);
 
-  std::deque<Seen> seen_;  // the newest first
+  Instant uncounted_since_ = kNever;
+  Instant counted_since_ = kNever;
+  bool count_failed_ = false;  // so it proves nothing for now
+  std::deque<Seen> seen_;      // the newest first
   RecentSet<std::multiset<uint64_t>> hashes_{size_t{1}
                                              << 17};  // an hour's; a hash table would stall as it grew
   Instant changed_at_;  // when a picture last had other bytes than the one before
