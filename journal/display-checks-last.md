@@ -49,6 +49,9 @@ is no longer added to the decoding time that a receiver reports, and that was no
 
 - **A stall after the last check** (K1, K2). Two runs that differ only by a stall between the reading of the clock and the handing over are alike until then, so the program hands over in both.
 - **A reader that does not check** (clients-5). One that pauses just after its last byte looks to the writer like one that does not.
+  One that pauses just before it already holds the road. The writer can only give a byte, and the road is shown late, or never give one, and an older road stands for good.
+  The pause cannot be foreseen, since both readers were alike until then. A habit can be: a reader that paused 60 ms inside every picture used to get every road late.
+  Two pauses within a second now add the shorter to its allowance, so it gets lost views until it stops.
 - **A player with no timer** (J10). A dead process sends nothing. A second process could cover a killed car, but not a hung computer or a cut cable.
 
 The [requirements](../docs/requirements.md#the-display) state all three.

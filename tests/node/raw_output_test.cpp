@@ -163,6 +163,29 @@ TEST_F(RawOutputTest, APipesReaderKeepsItsPicturesInAShortageOfDescriptors) {
   EXPECT_NE(unread, kShown);
 }
 
+TEST_F(RawOutputTest, AReaderThatKeepsPausingInsidePicturesGetsNoRoadsUntilItStops) {
+  connect();
+  int late = 0;
+  for (int picture = 0; picture < 10; ++picture) {
+    show(30ms);
+    std::this_thread::sleep_for(5ms);
+    const bool road = is_road(read(1000));
+    std::this_thread::sleep_for(60ms);
+    if (read(kBytes - 1000).empty())
+      connect();  // A busy machine has lengthened the pause until the stream was cut.
+    else if (road)
+      ++late;
+  }
+  EXPECT_LE(late, 2);
+  bool road = false;
+  for (int left = 100; left > 0 && !road; --left) {
+    show(30ms);
+    std::this_thread::sleep_for(5ms);
+    road = is_road(read(kBytes));
+  }
+  EXPECT_TRUE(road);
+}
+
 using KnownBugOfRawOutputs = RawOutputTest;
 
 TEST_F(KnownBugOfRawOutputs, AReaderThatPausesInsideAPictureFinishesItLate) {

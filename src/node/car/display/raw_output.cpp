@@ -37,14 +37,28 @@ class ReadTime {
     const Duration excess = std::min(taken - least_, kExcessMax);
     wears_off_at_ = std::max(wears_off_at_, now + excess * kWearsOffIn);
   }
-  Duration at(Instant now) const { return least_ + (std::max(wears_off_at_, now) - now) / kWearsOffIn; }
+  // Inside any picture. One was a stall, and predicts nothing, but two are a habit.
+  void note_pause(Duration pause, Instant now) {
+    if (pause <= kExcessMax) return;
+    habit_ = now < habit_until_ ? std::min(pause, last_pause_) : 0us;
+    last_pause_ = pause;
+    habit_until_ = now + kHabitLasts;
+  }
+  Duration at(Instant now) const {
+    const Duration excess = (std::max(wears_off_at_, now) - now) / kWearsOffIn;
+    return least_ + std::max(excess, now < habit_until_ ? habit_ : 0us);
+  }
 
  private:
-  static constexpr Duration kExcessMax = 4ms;  // more was a stall, and predicts nothing
-  static constexpr int kWearsOffIn = 2000;     // times the excess
+  static constexpr Duration kExcessMax = 4ms;
+  static constexpr Duration kHabitLasts = 1s;
+  static constexpr int kWearsOffIn = 2000;  // times the excess
 
   Duration least_;
   Instant wears_off_at_ = kLongAgo;
+  Duration last_pause_{};
+  Duration habit_{};
+  Instant habit_until_ = kLongAgo;
 };
 
 // The pipe never holds bytes of two pictures, so what the reader has left there can be taken back. A picture
@@ -126,7 +140,8 @@ class RawOutput final : public Screen {
     std::shared_ptr<Pages> pages;  // null if there is no picture
     Instant deadline = kNever;
     Receipt receipt;
-    bool withdrawn = false;  // the view has been blanked since
+    bool withdrawn = false;     // the view has been blanked since
+    Instant begun_at = kNever;  // when the reader was first seen inside it
   };
 
   std::shared_ptr<Pages> filled(const media::Picture& picture, std::shared_ptr<Pages> pages = {}) const {
@@ -217,6 +232,7 @@ class RawOutput final : public Screen {
       reader_has_road_ = current_.is_road();
       lost_stays_until_ = reader_has_road_ ? kNever : kLongAgo;
       sent_ = 0;
+      if (current_.begun_at != kNever) read_time_.note_pause(unread_at_ - current_.begun_at, now);
       settle(current_, kShown, unread_at_);
     } else if (gives_way && sent_ <= kFrameMark.size()) {
       if (current_.withdrawn) current_ = {};
@@ -225,6 +241,7 @@ class RawOutput final : public Screen {
       cut_short();
     } else {
       unread_at_ = now;
+      if (read > kFrameMark.size()) current_.begun_at = std::min(current_.begun_at, now);
       if (read <= kFrameMark.size())
         untouched_at_ = now;
       else if (current_.is_road())
