@@ -10,18 +10,22 @@ namespace {
 
 struct Screen {
   H264Decoder decoder;
+  std::string warning;
   int shown = 0;
   int undecoded = 0;
 };
 
 bool decode(void* user, const SidelinkFrame* frame) {
   auto& screen = *static_cast<Screen*>(user);
+  if (SidelinkFrameDetails details{}; sidelink_frame_details(frame, &details))
+    screen.warning = details.warning;
   const bool decoded = screen.decoder.decode({frame->bytes, frame->size});
   screen.undecoded += decoded ? 0 : 1;
   return decoded;
 }
 
-// A real screen would now take decoder.i420(), and drop it if it could not be up by frame->deadline_ns.
+// A real screen would now take decoder.i420(), draw the warning on it, and drop it if it could not be up by
+// frame->deadline_ns.
 void show(void* user, const SidelinkFrame* /*frame*/) { ++static_cast<Screen*>(user)->shown; }
 
 }  // namespace

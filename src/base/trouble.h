@@ -49,7 +49,8 @@ enum class ViewTrouble : uint8_t {
   kHeld,
   kSlowDecoder,
   kNoPlayer,
-  kSlowPlayer
+  kSlowPlayer,
+  kUnlabelled
 };
 
 constexpr std::string_view describe(SenderTrouble trouble) {
@@ -106,6 +107,9 @@ constexpr std::string_view describe(ViewTrouble trouble) {
       return "no player reads the output";
     case ViewTrouble::kSlowPlayer:
       return "the player does not take the pictures in time";
+    case ViewTrouble::kUnlabelled:
+      return "the video is unverified, and its player is not known to label it so: use sidelink-play, or "
+             "reencode = true in the sender";
   }
   return "it has a trouble that this version does not know";
 }

@@ -267,6 +267,10 @@ Result<> Car::send_frame(const SourceFrame& frame, Instant now) {
   return {};
 }
 
+bool Car::mark_would_be_lost(Instant now) {
+  return parts_->sender && parts_->sender->mark_would_be_lost(now);
+}
+
 bool Car::watched() const { return parts_->sender && (parts_->sender->begun() || parts_->sender->watched()); }
 
 void Car::skip_frame(Instant now) {

@@ -52,6 +52,8 @@ class Car {
   // While nobody watches, a picture need not be encoded. Call skip_frame() for it instead, so that offers go
   // on.
   bool watched() const;
+  // A car of 0.5.0 gives H.264 to its player with no word that it is unverified.
+  bool mark_would_be_lost(Instant now);
   void skip_frame(Instant now);
 
   // Follows that car through all its streams, until unwatch().

@@ -41,6 +41,7 @@ struct Join {
   WriterId writer{};           // its run, by which relays derive the key of its probes
   bool withdrawn = false;      // it no longer waits to watch
   bool outdated = false;       // it has no flags, as those of every release that we serve do
+  bool since_0_6 = true;
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);

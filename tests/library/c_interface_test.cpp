@@ -17,6 +17,7 @@
 
 #include "base/descriptor.h"
 #include "base/time.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink {
@@ -255,6 +256,48 @@ TEST_F(CInterface, OnlyTheSensorsCountProvesAStillSceneOrAnEncodersFramesLive) {
     ASSERT_TRUE(sidelink_stop_watching(receiver_, 1) && sidelink_stop_streaming(sender_));
   }
   EXPECT_THAT(refusal(sidelink_set_sensor_count(sender_, 0, 0, 4)), HasSubstr("8 to 32 bits"));
+}
+
+// Its encoder gives no count, so every frame is unverified.
+class OwnDecoder : public CInterface {
+ protected:
+  void watch(SidelinkCodec codec) {
+    const SidelinkEncoder encoder{.codec = codec, .chained = true};
+    const SidelinkViewer viewer{
+        .user = this,
+        .codecs = 1U << codec,
+        .on_decode =
+            [](void* user, const SidelinkFrame* frame) {
+              auto& test = *static_cast<OwnDecoder*>(user);
+              ++test.decoded_;
+              SidelinkFrameDetails details{};
+              return !test.reads_details_ || sidelink_frame_details(frame, &details);
+            },
+        .on_show = [](void* user, const SidelinkFrame*) { ++static_cast<OwnDecoder*>(user)->shown_; }};
+    ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder) && sidelink_watch(receiver_, 1, &viewer));
+    ASSERT_TRUE(stream_until([&] { return decoded_ > 10; }));
+  }
+  void stop() { ASSERT_TRUE(sidelink_stop_watching(receiver_, 1)); }
+
+  std::atomic<bool> reads_details_ = false;
+  std::atomic<int> decoded_ = 0;
+  std::atomic<int> shown_ = 0;
+};
+
+TEST_F(OwnDecoder, ShowsUnverifiedH264OnlyOnceItReadsTheWarning) {
+  watch(SIDELINK_CODEC_H264);
+  EXPECT_EQ(shown_, 0);
+  reads_details_ = true;
+  EXPECT_TRUE(stream_until([&] { return shown_ > 5; }));
+  stop();
+}
+
+using KnownBugOfOwnDecoders = OwnDecoder;
+
+TEST_F(KnownBugOfOwnDecoders, OneThatReadsNoWarningShowsAnOwnEncodersUnverifiedFrames) {
+  watch(SIDELINK_CODEC_AV1);
+  known_bug([&] { EXPECT_EQ(shown_, 0); });
+  stop();
 }
 
 TEST_F(CInterface, AnOldBufferIsNotShownEvenTheFirstTime) {

@@ -81,9 +81,29 @@ TEST_F(RtpOutputTest, ATimestampSaysThatItsFrameIsUnverified) {
                             .deadline = Instant{50ms},
                             .bytes = annex_b(unit(0x65)),
                             .coverage = {.still = true}};
+  output.note_labelling_player({});
   ASSERT_TRUE(output.on_frame(frame, {}).value());
   played();
   EXPECT_EQ(timestamp, 90U * 50 - 2);
+}
+
+TEST_F(RtpOutputTest, UnverifiedFramesGoOutOnlyWhileALabellingPlayerAsks) {
+  const auto sent_of = [&](FrameNumber from, FrameNumber to) {
+    for (FrameNumber n = from; n < to; ++n) {
+      const ReceivedFrame frame{.codec = Codec::kH264,
+                                .number = n,
+                                .deadline = Instant{n * 33ms + 50ms},
+                                .bytes = annex_b(unit(0x65)),
+                                .coverage = {.still = true}};
+      EXPECT_TRUE(output.on_frame(frame, Instant{n * 33ms}).has_value());
+    }
+    return played().size();
+  };
+  EXPECT_EQ(sent_of(0, 100), 0U);
+  output.note_labelling_player(Instant{100 * 33ms});
+  EXPECT_EQ(sent_of(100, 200), 25U);
+  output.note_labelling_player(Instant{200 * 33ms});
+  EXPECT_EQ(sent_of(300, 400), 8U);  // after a stall of the car's
 }
 
 TEST_F(RtpOutputTest, TellsTheTimeOnlyForAWholeQuestionAboutItself) {

@@ -32,6 +32,7 @@ _SENDER_REPORT, _SECONDS_FROM_1900 = 200, 2_208_988_800
 # The declared delay must be no less than the true one, and the send call takes a moment.
 _SEND_ALLOWANCE = 0.0002
 _CREEP = 0.1
+_ANSWER = 204
 
 
 def _digest(units: list[bytes]) -> str:
@@ -194,9 +195,12 @@ class Display(ABC):
         self._units: list[bytearray] = []
         self._began = self._latest = 0.0
         self._picture = b""
+        self._question_due = -math.inf
 
     def read(self) -> None:
-        for at, packet, _ in read_stamped(self._source, self._clock):
+        for at, packet, car in read_stamped(self._source, self._clock):
+            if packet[1] == _ANSWER:
+                continue
             # As in a player, a new timestamp or source ends a picture whose last packet never came.
             if self._units and packet[4:12] != self._picture:
                 self._finish(self._latest)
@@ -206,6 +210,10 @@ class Display(ABC):
             self._unpack(packet[12:])
             if packet[1] & 0x80:
                 self._finish(at)
+            # The car sends unverified video that it cannot draw on only to a player that asks the time.
+            if at >= self._question_due:
+                self._question_due = at + 0.2
+                self._source.sendto(bytes.fromhex("80cc0006") + packet[8:12] + b"TIME" + bytes(16), car)
 
     def close(self) -> None:
         """Logs whatever had to wait until the run was over."""

@@ -11,6 +11,7 @@ import time
 import unittest
 
 from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
+from scripted_camera import Camera, shoot
 
 EARLIER = os.environ["SIDELINK_EARLIER"]
 VIDEO = '[video]\nsource = "road"\nwidth = 640\nheight = 360\nbitrate_mbps = 1.5\nautostart = true\n'
@@ -117,6 +118,21 @@ class RollingUpgrade(FleetTest):
 
     def test_our_cars_learn_of_a_revocation_from_earlier_relays(self) -> None:
         self.expect_revocation_to_hold(relays_run=EARLIER, cars_run=str(SIDELINK))
+
+    def test_an_earlier_car_gets_no_unverified_video_that_it_could_not_label(self) -> None:
+        port, camera = free_port(), Camera(shoot())
+        self.addCleanup(camera.close)
+        video = f'[video]\nautostart = true\nrtp = "127.0.0.1:{port}"\ncapture_delay_ms = 0\n'
+        sender = self.loopback_car(1, video + "reencode = false\nrequire_reports = false").start()
+        camera.send_to(port)
+        viewer = self.loopback_car(2, watching(1))
+        viewer.program = [EARLIER]
+        viewer.start()
+        until("the sender says why", lambda: "a car of 0.5.0" in sender.log.read_text())
+        until("the viewer says why", lambda: "may have frozen" in viewer.call("GET", "/v1/status")[1])
+        self.assertEqual(viewer.metric("frames_shown_total"), 0)
+        self.upgrade(viewer)
+        viewer.await_more("frames_shown_total", 10)
 
     def test_relays_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
         cars = self.start_earlier_fleet()

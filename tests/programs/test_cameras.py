@@ -10,6 +10,7 @@ import time
 from typing import IO
 
 from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
+from labelling import ask_the_time
 from scripted_camera import Camera, RtspCamera, age_ms, number_of, shoot
 
 WIDTH, HEIGHT = 256, 144  # of the picture that says that the view is lost, too
@@ -251,9 +252,11 @@ class Rtp(CameraTest):
         self.assertIn("H.265", self.sender.log.read_text())
 
     def test_an_encoder_that_stays_behind_is_withheld_and_both_ends_say_why(self) -> None:
+        player = free_port()
         camera = self.start_rtp(
-            Camera(shoot()), "reencode = false", f'rtp = "127.0.0.1:{free_port()}"\ncodec = "h264"'
+            Camera(shoot()), "reencode = false", f'rtp = "127.0.0.1:{player}"\ncodec = "h264"'
         )
+        ask_the_time(self, player)
         self.receiver.await_more("frames_shown_total", 10)
         camera.behind_s = 0.08
         self.expect_trouble("ms old when they arrive")

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import IO
 
 from fleet import PATIENCE_S, FleetTest, Member, free_port, until
+from labelling import ask_the_time
 
 # The size of the picture that says that the view is lost, so that no player has to rescale.
 WIDTH, HEIGHT = 256, 144
@@ -124,6 +125,7 @@ class Rtp(FleetTest):
     def expect_clip_then_lost_view(self, camera: str, player: str) -> None:
         places = self.make_clip()
         self.start_receiver()
+        ask_the_time(self, self.output)
         if camera == "gstreamer":
             self.start_sender("require_reports = false")
         source = self.launch(CAMERAS[camera])
@@ -170,7 +172,9 @@ class Rtp(FleetTest):
         self.launch(CAMERA_WITH_KEYS_ONLY_ON_REQUEST)
         arrived = 'datagrams_total{link="camera",direction="in"}'
         until("its first key frame has gone by", lambda: sender.metric(arrived) > 50)
-        self.start_receiver().await_more("frames_shown_total", RUN_FRAMES)
+        receiver = self.start_receiver()
+        ask_the_time(self, self.output)
+        receiver.await_more("frames_shown_total", RUN_FRAMES)
 
     def start_encoder(self) -> Member:
         road = f'source = "road"\nwidth = {WIDTH}\nheight = {HEIGHT}\nbitrate_mbps = 0.5'

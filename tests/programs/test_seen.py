@@ -1,12 +1,14 @@
 """The driver's record of a drive with a blackout in it, read back with `sidelink seen`."""
 
 import itertools
+import re
 import signal
 import subprocess
 import time
 from datetime import datetime, timedelta
 
 from fleet import SIDELINK, FleetTest, Member, free_port, until
+from labelling import ask_the_time
 
 ALONE = "[cellular]\nrepair = false\n"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
@@ -35,6 +37,8 @@ class Seen(FleetTest):
         viewer = self.loopback_car(2, f'{ALONE}[[outputs]]\nname = "dash"\nwatch = 1\n{output}', keys).start()
         if "raw" in output:
             self.start_player()
+        if passed_through := re.search(r':(\d+)"\ncodec = "h264"', output):
+            ask_the_time(self, int(passed_through[1]))
         viewer.await_more("frames_shown_total", 45)
         sender.send(signal.SIGSTOP)
         time.sleep(1.5)

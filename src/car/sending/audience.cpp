@@ -72,6 +72,12 @@ std::vector<Watcher*> Audience::welcomed(Instant now) {
   return all;
 }
 
+bool Audience::has_car_before_0_6(Instant now) {
+  expire(now);
+  return !std::ranges::all_of(welcomed(now), &Watcher::since_0_6) ||
+         !std::ranges::all_of(applicants_, &wire::Join::since_0_6, &Applicant::said);
+}
+
 std::vector<CarId> Audience::recipients(Instant now) {
   std::vector<CarId> cars;
   cars.reserve(kReceiversMax);
@@ -206,6 +212,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived, arrived};
   watcher.credential = peer;
   watcher.writer = applicant.said.writer;
+  watcher.since_0_6 = applicant.said.since_0_6;
   watcher.header_bytes = applicant.said.overhead_bytes;
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);

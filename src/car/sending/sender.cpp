@@ -334,6 +334,7 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
   // A welcome vouches only for finished frames, so it waits for one that is being encoded.
   if (outlet_ != Outlet::kNone) return;
   if (begun()) return answer_joins(now);
+  if (!held_.empty() && held_.back().coverage.still && mark_would_be_lost(now)) held_.clear();
   // Other streams must hear of this one before its first frame, which will then have a turn.
   if (context_.channel.hears_offers(now)) return advertiser_.advertise(audience_.vacancy(now), now);
   if (!held_.empty() && wanted(held_.back(), now) && now < held_.back().capture + kFrameDeadline / 2)

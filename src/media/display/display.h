@@ -14,6 +14,7 @@ inline constexpr Duration kViewLostAfter = 184ms;
 // A timer stands still while the machine is suspended, and the old picture must not outlast that for long.
 inline constexpr Duration kLookEvery = 40ms;
 inline constexpr std::string_view kViewLostText = "VIEW LOST";
+inline constexpr std::string_view kUnverifiedText = "UNVERIFIED: CAMERA MAY BE FROZEN";
 inline constexpr Duration kDecodeAllowedMax = 20ms;  // a longer decode was a stall, and predicts nothing
 
 enum class Showing : uint8_t { kShown, kLate, kOutOfOrder };

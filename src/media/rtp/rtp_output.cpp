@@ -49,10 +49,12 @@ Result<bool> RtpOutput::on_frame(const ReceivedFrame& frame, Instant now) {
   if (frame.codec != codec_)
     return fail("car {} sends {} frames, but this output's SDP says {}", raw(frame.sender),
                 name_of(frame.codec), name_of(codec_));
+  const bool unlabelled = would_lack_label(frame, now);
+  if (unlabelled) unlabelled_at_ = now;
   if (!chain_.admit(frame)) return false;
   lost_view_if_unsent_ = next_wakeup();
   const Content content = frame.coverage.still ? Content::kUnverifiedRoad : Content::kRoad;
-  if (next_stamp(frame.deadline, content) > ticks_of(frame.deadline) ||
+  if (unlabelled || next_stamp(frame.deadline, content) > ticks_of(frame.deadline) ||
       display_.offer(frame, now) != Showing::kShown) {
     pass_late(frame, now);
     return false;
@@ -96,7 +98,9 @@ void RtpOutput::pass_late(const ReceivedFrame& frame, Instant now) {
 
 void RtpOutput::tick(Instant now) {
   if (!display_.tick(now) && now < lost_view_at_) return;
-  send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, lost_reason_), now, Content::kLostView);
+  const bool unlabelled = lost_reason_.empty() && now < unlabelled_at_ + kViewLostAfter;
+  const std::string reason = unlabelled ? std::string(kUnverifiedText) : lost_reason_;
+  send(lost_view_frame(codec_, lost_view_odd_ = !lost_view_odd_, reason), now, Content::kLostView);
   lost_view_if_unsent_ = lost_view_at_ = now + kLostViewEvery;
   chain_.note_broken();
 }
@@ -109,6 +113,7 @@ int64_t RtpOutput::next_stamp(Instant at, Content content) const {
 
 void RtpOutput::send(ByteView frame, Instant at, Content content) {
   stamp_ = next_stamp(at, content);
+  labels_frames_ = std::max(labels_frames_ - 1, 0);
   if (codec_ == Codec::kH264)
     send_h264(frame);
   else

@@ -3,7 +3,7 @@
 // frame is hidden or withheld, and this covers a lost view with a picture that says so.
 //
 // A frame that is to be shown has a timestamp no later than its deadline, so a player that asks the time can
-// check that itself.
+// check that itself. Such a player also labels unverified frames, which no other is sent.
 #pragma once
 
 #include <string>
@@ -42,6 +42,15 @@ class RtpOutput {
   // restarted.
   std::optional<Bytes> tell_time(ByteView question, uint32_t run, Instant now) const;
 
+  // The output's only player has just asked the time.
+  void note_labelling_player(Instant now) {
+    labels_until_ = now + kQuestionLife;
+    labels_frames_ = kQuestionLifeFrames;
+  }
+  bool would_lack_label(const ReceivedFrame& frame, Instant now) const {
+    return frame.coverage.still && now > labels_until_ && labels_frames_ == 0;
+  }
+
   void blank() { lost_view_at_ = kLongAgo; }  // at the next tick
   void tick(Instant now);
   Instant next_wakeup() const { return std::min(display_.next_wakeup(), lost_view_at_); }
@@ -56,6 +65,10 @@ class RtpOutput {
   void set_lost_reason(std::string reason) { lost_reason_ = std::move(reason); }
 
  private:
+  // A player asks only while it is sent something, so a stall of ours must not end its word.
+  static constexpr Duration kQuestionLife = 800ms;
+  static constexpr int kQuestionLifeFrames = 8;
+
   // The last two bits of a timestamp say this, since every player ignores them.
   enum class Content : uint8_t { kRoad, kLostView, kUnverifiedRoad };
 
@@ -75,6 +88,9 @@ class RtpOutput {
   Instant lost_view_if_unsent_ = kLongAgo;
   bool lost_view_odd_ = false;
   std::string lost_reason_;
+  Instant labels_until_ = kLongAgo;
+  int labels_frames_ = 0;
+  Instant unlabelled_at_ = kLongAgo;  // when a frame was last withheld for that
 
   uint16_t sequence_;
   int64_t stamp_ = -1;  // the last, in ticks

@@ -10,6 +10,7 @@ namespace {
 struct Calling {
   const SidelinkFrame* frame = nullptr;
   SidelinkFrameDetails details{};
+  bool* reads_details = nullptr;
   bool dropped = false;
 };
 thread_local Calling calling;
@@ -36,6 +37,7 @@ ViewerScreen::ViewerScreen(const SidelinkViewer& viewer, SidelinkPieceHandler on
 Result<SidelinkFrameDetails> ViewerScreen::details_of(const SidelinkFrame* frame) {
   if (frame != calling.frame)
     return fail("a frame's details can be read only in the callback that was given it");
+  *calling.reads_details = true;
   return calling.details;
 }
 
@@ -56,7 +58,8 @@ auto ViewerScreen::call(Callback callback, const ReceivedFrame& frame, const med
                           .key = !frame.reference,
                           .image = picture != nullptr ? &image : nullptr,
                           .deadline_ns = nanoseconds_of(node::to_steady(frame.deadline))};
-  calling = {&out, {raw(frame.sender), plain_coverage(frame.coverage), notes_.warning.c_str()}};
+  calling = {
+      &out, {raw(frame.sender), plain_coverage(frame.coverage), notes_.warning.c_str()}, &reads_details_};
   const absl::Cleanup forget = [] { calling.frame = nullptr; };
   return callback(viewer_.user, &out);
 }
@@ -96,6 +99,10 @@ bool ViewerScreen::decode(const ReceivedFrame& frame) {
 std::optional<ViewTrouble> ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture,
                                               const node::Receipt& /*later*/) {
   if (viewer_.on_show == nullptr) return node::kShown;
+  if (frame.codec == Codec::kH264 && frame.coverage.still && !reads_details_) {
+    skip(frame);
+    return ViewTrouble::kUnlabelled;
+  }
   call(viewer_.on_show, frame, picture);
   return calling.dropped ? ViewTrouble::kSlowPlayer : node::kShown;
 }

@@ -35,6 +35,7 @@ class ViewerScreen final : public node::Screen {
   SidelinkViewer viewer_;
   SidelinkPieceHandler on_piece_;
   node::Notes notes_;
+  bool reads_details_ = false;              // and so can know of a warning that is not drawn
   std::pair<StreamId, FrameNumber> begun_;  // the frame that the last piece was of
   std::bitset<kPiecesMax> given_;           // which of its pieces the decoder has had
 };

@@ -2,12 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "media/display/display.h"
 #include "media/display/overlay.h"
 
 namespace sidelink::node {
 namespace {
-
-constexpr std::string_view kUnverified = "UNVERIFIED: CAMERA MAY BE FROZEN";
 
 std::string caption_for(CarId sender, const std::optional<car::Whereabouts>& ahead) {
   return ahead ? fmt::format("CAR {}, {:.0f} m AHEAD", raw(sender), ahead->metres) : "";
@@ -16,7 +15,7 @@ std::string caption_for(CarId sender, const std::optional<car::Whereabouts>& ahe
 // No warning hides another.
 std::string warning_for(SenderTrouble trouble, bool unverified, car::Whereabouts::Turn turn) {
   std::vector<std::string_view> all;
-  if (unverified) all.push_back(kUnverified);
+  if (unverified) all.push_back(media::kUnverifiedText);
   if (turn == car::Whereabouts::Turn::kLeft) all.emplace_back("THIS CAR HAS TURNED LEFT");
   if (turn == car::Whereabouts::Turn::kRight) all.emplace_back("THIS CAR HAS TURNED RIGHT");
   if (trouble == SenderTrouble::kYielding) all.emplace_back("CHANNEL FULL: THIS VIEW IS ABOUT TO END");
@@ -28,7 +27,7 @@ std::string lost_reason_for(SenderTrouble trouble) {
     case SenderTrouble::kNone:
       return "";
     case SenderTrouble::kRepeatedPictures:
-      return std::string(kUnverified);
+      return std::string(media::kUnverifiedText);
     case SenderTrouble::kFrozenCamera:
       return "CAMERA FROZEN";
     case SenderTrouble::kEmptyPicture:

@@ -4,8 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
-#include <atomic>
-
 #include "base/background.h"
 #include "base/file.h"
 #include "base/hash.h"
@@ -14,6 +12,7 @@
 #include "node/io/ask.h"
 #include "node/io/ask_disk.h"
 #include "node/io/clock.h"
+#include "node/io/socket_address.h"
 
 namespace sidelink::node {
 namespace {
@@ -80,8 +79,7 @@ class RtpScreen final : public Screen {
 
   std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
                                   const Receipt&) override {
-    if (pass(frame)) return refused_ ? ViewTrouble::kNoPlayer : kShown;
-    return system_now() + kSendTime > frame.deadline ? ViewTrouble::kLate : ViewTrouble::kUndecoded;
+    return pass(frame);
   }
   void skip(const ReceivedFrame& frame) override { pass(frame); }
 
@@ -100,17 +98,23 @@ class RtpScreen final : public Screen {
   // Answers go where the video goes, so a stranger who asks learns nothing.
   void answer_player() {
     for (const Arrival& question : socket_->receive().arrivals)
-      if (const auto answer = output_.tell_time(question.bytes, run_, system_now()))
+      if (const auto answer = output_.tell_time(question.bytes, run_, system_now())) {
         socket_->send(player_, *answer);
+        // In a group, one player cannot speak for the others.
+        if (!is_multicast(player_)) output_.note_labelling_player(question.at);
+      }
     socket_->flush();
   }
 
-  bool pass(const ReceivedFrame& frame) {
+  ViewTrouble pass(const ReceivedFrame& frame) {
     return ask_at_once(thread_.loop(), [&] {
-      const bool fresh = output_.on_frame(frame, system_now() + kSendTime).value_or(false);
+      const Instant now = system_now() + kSendTime;
+      const bool fresh = output_.on_frame(frame, now).value_or(false);
       transmit();
       if (refused_) timer_.wake(output_.next_wakeup());
-      return fresh;
+      if (fresh) return refused_ ? ViewTrouble::kNoPlayer : kShown;
+      if (output_.would_lack_label(frame, now)) return ViewTrouble::kUnlabelled;
+      return now > frame.deadline ? ViewTrouble::kLate : ViewTrouble::kUndecoded;
     });
   }
 
@@ -141,8 +145,8 @@ class RtpScreen final : public Screen {
   std::unique_ptr<UdpSocket> socket_;
   uint16_t port_ = socket_->local_address().port;
   Address player_;
-  std::atomic<bool> refused_ = false;  // some of the last datagrams were
-  std::string said_;                   // why they were
+  bool refused_ = false;  // some of the last datagrams were
+  std::string said_;      // why they were
   const uint32_t run_ = static_cast<uint32_t>(SystemEntropy().next());
   Numbering numbering_;
   media::RtpOutput output_;

@@ -1,0 +1,29 @@
+# Video that cannot be labelled is withheld
+
+**Decision.** Unverified video on which no car can draw goes only to a display that is known to label it.
+
+**Status.** It stands.
+
+## The problem
+
+Passed-through H.264 bore its mark only in an RTP timestamp, the library's `warning` and the status. So another maker's player, a program that reads no warning,
+and any player behind a car of 0.5.0 showed a standing car's looping camera as live.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| The receiver decodes, draws and encodes again | Not built. Every player would keep its video, but it needs an H.264 encoder in each receiver, and `reencode = true` does that work once. |
+| The sender withholds all such video | Not built. It is the shortest, but `sidelink-play` would lose a view that it can label. |
+| A setting that says that the player labels | Not built. The manual's own command would show nothing by default, and the setting outlasts a change of player. |
+| **Go by what the display does** | Chosen. A player asks the time, a program reads a frame's details, and a car's join names its release. |
+| A form of the mark that 0.5.0 takes for malformed | Not built. It would spare the other receivers, but the old car could not tell its driver why. |
+
+A question holds for 0.8 s and for eight frames, whichever is longer. A player asks only while it is sent something, so time alone would end its word at each stall of the car's.
+
+## What is left
+
+- A player that takes over the port within that time gets those frames unlabelled.
+- A program that reads the details and ignores the warning cannot be told from one that draws it.
+- An own encoder's frames in other codecs still reach a program that reads no warning. With no sensor's count every such frame is unverified, so withholding
+  them would end all video for programs that follow 0.5.0's manual. `KnownBugOfOwnDecoders` shows it.
