@@ -31,6 +31,7 @@ class Broadcast:
     def could_hold(self, video_bytes: int, receivers_max: int) -> bool:
         """A header shows only the first piece that begins in its packet, so one more may be hidden."""
         least, most = _PIECE_HEADER_BYTES
+        video_bytes += _COVERAGE_BYTES  # Our camera's flat grey is unverified, which every frame must say.
         return any(pieces * least <= self.payload_bytes - video_bytes - pieces * tags * wire.TAG_BYTES
                    <= pieces * most
                    for pieces in (self.pieces_seen, self.pieces_seen + 1)
