@@ -1,6 +1,6 @@
 # Review of the rules and tests that changed since 0.5.0
 
-**Covered.** Every change to a checker rule, test, promise or CI step from dfdec98e to 958a4ef2. The reviewer is a model that wrote none of that code, and went by the
+**Covered.** Every change to a checker rule, test, promise or CI step from dfdec98e to 8e596735. The reviewer is a model that wrote none of that code, and went by the
 diff. No file in `scenarios` changed, nor did the ledger's random models.
 
 **Method.** Where a check had gone, the old one was run on the new code. If it held, it came back. If it failed, it became an expected failure. That found more than reading did.
@@ -36,7 +36,7 @@ The first three scenes were run on 0.5.0, where they hold. The last two were pas
 | A pipe's reader that pauses inside a picture | Its stream could be cut at the deadline, so this is a choice. It is an expected failure again. |
 
 Eight remainders that were known only by reading now have expected failures: three of fixes without a time, an old folder with a slow clock, an old disk that returns
-before any bill, a try at a relay without the list, a fragment before a refused one, and a modem that is routed by a firewall's mark.
+before any bill, a try at a relay without the list, a fragment before a refused one, and a modem that is routed by a firewall's mark. The old disk has since been mended (0549d924).
 
 ## Accepted
 
@@ -61,6 +61,8 @@ before any bill, a try at a relay without the list, a fragment before a refused 
 | A real run's handoff | It is excused only by a recorded gap in capture, and its simulated twin must always hand off. |
 | `SharedClock`, `TileEncoder` and `DetailedScene` | As strict, or stricter. |
 | Tests of peers from before 0.5.0 | Gone with their code. The refusals are tested with made-up messages. |
+| Players of passed-through video, in the programs' tests and the outside check | They now ask the time, since their cameras are unverified, and a frame's size has the mark's 13 bytes. No limit moved. These tests no longer show such video reaching a player that does not ask. |
+| Rows that a replica holds or copies | Still exact, with one more for each shard's beginning. |
 | The verdict, the report and the demo | New words and figures. No clause changed. |
 | `.ci/run` and `.ci/lint` | No step is dropped, and small machines no longer lint only recent commits. |
 
