@@ -23,7 +23,7 @@ LedgerEntry total(uint64_t stream, uint64_t up) {
 TEST(SpareCopies, EachFinalTotalIsToldOnceMoreAndNoSoonerThanADayLaterAcrossRestarts) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SeededEntropy dice(seed);
-    SpareCopies spares(kSender);
+    SpareCopies spares(kSender, {});
     Bytes disk;
     std::map<EntryKey, std::pair<uint64_t, WallTime>> owed;
     WallTime time = kStart;
@@ -41,23 +41,25 @@ TEST(SpareCopies, EachFinalTotalIsToldOnceMoreAndNoSoonerThanADayLaterAcrossRest
       }
       if (dice.next() % 10 != 0) continue;
       disk = spares.to_store(true, {}).value_or(disk);
-      spares = SpareCopies(kSender);
+      spares = SpareCopies(kSender, {});
       spares.restore(disk);
     }
     EXPECT_TRUE(owed.empty()) << "seed " << seed;
   }
 }
 
-TEST(SpareCopies, AreBoundedAndNeverPassToAnotherCar) {
-  SpareCopies spares(kSender);
+TEST(SpareCopies, AreBoundedAndNeverPassToAnotherCarOrFleet) {
+  SpareCopies spares(kSender, {});
   for (uint64_t stream = 0; stream < car::kTotalsKeptMax + 10; ++stream)
     spares.note_acknowledged(total(stream, 1), kStart + std::chrono::seconds(stream));
   const std::vector<LedgerEntry> kept = due(spares, kStart + 48h);
   ASSERT_EQ(kept.size(), car::kTotalsKeptMax);
   EXPECT_EQ(kept.front(), total(10, 1));
-  SpareCopies other(kNear);
-  other.restore(spares.to_store(true, {}).value());
-  EXPECT_THAT(due(other, kStart + 48h), IsEmpty());
+  const Bytes stored = spares.to_store(true, {}).value();
+  for (SpareCopies other : {SpareCopies(kNear, {}), SpareCopies(kSender, {1})}) {
+    other.restore(stored);
+    EXPECT_THAT(due(other, kStart + 48h), IsEmpty());
+  }
 }
 
 struct Spares : TripTest {

@@ -91,6 +91,7 @@ std::optional<Bytes> SpareCopies::to_store(bool last, Instant now) {
   ByteWriter out(bytes);
   out.put(kFormat);
   out.put(car_);
+  out.put_bytes(fleet_root_);
   out.put_varint(totals_.size());
   for (const auto& [key, total] : totals_) {
     wire::put_wall_time(out, total.acknowledged);
@@ -107,10 +108,13 @@ std::optional<Bytes> SpareCopies::to_store(bool last, Instant now) {
   return bytes;
 }
 
-// Another car's totals, as on a disk that has changed cars, would be billed to this one.
+// Another car's totals, as on a disk that has changed cars, would be billed to this one. Those of a trial
+// fleet would be billed again in the real one.
 void SpareCopies::restore(ByteView stored) {
   ByteReader in(stored);
-  if (in.get<uint8_t>() != kFormat || in.get<CarId>() != car_) return;
+  if (in.get<uint8_t>() != kFormat || in.get<CarId>() != car_ ||
+      in.get_array<sizeof(fleet_root_)>() != fleet_root_)
+    return;
   for (uint64_t count = in.get_varint(); count > 0 && in.ok(); --count) {
     const WallTime time = wire::get_wall_time(in);
     const wire::ReportEntry entry = wire::get_report_entry(in, {});

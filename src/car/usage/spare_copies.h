@@ -20,7 +20,7 @@ inline constexpr Duration kDepositGap = 400ms;
 
 class SpareCopies {
  public:
-  explicit SpareCopies(CarId car) : car_(car) {}
+  SpareCopies(CarId car, const wire::PublicKey& fleet_root) : car_(car), fleet_root_(fleet_root) {}
 
   // One that was due, and has not grown, has now been told twice and is forgotten.
   void note_acknowledged(const LedgerEntry& entry, WallTime time);
@@ -49,6 +49,7 @@ class SpareCopies {
   void keep(std::pair<CarId, WriterId> run, Kept kept);
 
   CarId car_;
+  wire::PublicKey fleet_root_;
   std::map<EntryKey, Total> totals_;
   std::map<std::pair<CarId, WriterId>, Kept> deposits_;
   bool totals_changed_ = false;

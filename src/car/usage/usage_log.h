@@ -105,7 +105,7 @@ class UsageLog {
   // Frames that were counted before the date was known. No datagram names their day, so they can wait for one
   // until they have to be stored.
   std::map<StreamId, Video> waiting_video_;
-  SpareCopies spares_{context_.id()};
+  SpareCopies spares_{context_.id(), context_.trust.root().key};
   RelayCounts relay_counts_;
   std::deque<Sent> reports_;                             // sent, and perhaps yet to be acknowledged
   std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first
