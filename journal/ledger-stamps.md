@@ -74,5 +74,7 @@ file are the same whether one did or not. An operator who knows that none did de
 Disks that are all put back to a moment after the last stamp are bit for bit those of a power cut at that moment. The same holds for a machine that
 has never read the ledger. Nothing but a further copy of the counts, such as the cars', could tell the two apart.
 
-One case is a bug. Every disk is put back to before the stamp, the city runs, and a newer disk joins at a second cold start, all before any command looks.
+Two cases are bugs. A missing stamp puts only its own shard in doubt, though other shards were on the same disks. That shows when the last bill was one car's.
+
+In the other, every disk is put back to before the stamp, the city runs, and a newer disk joins at a second cold start, all before any command looks.
 Those disks held their shards, so they wrote no beginning. It needs a row for every cold start, which is rule 10 of [ledger-epochs.md](ledger-epochs.md).

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from dates import DAY_S, shifted
 from fleet import GENERATED, SIDELINK, FleetTest, until, watching
+from known_bug import known_bug
 
 OWN = shutil.ignore_patterns("data", "archive", "*.db")
 TO_NOON = DAY_S * 3 / 2 - time.time() % DAY_S  # of tomorrow, so that no test meets midnight
@@ -103,6 +104,23 @@ class WitnessTest(FleetTest):
     def assert_unsure(self, *options: str) -> None:
         answer = self.sidelink("ledger", "--format=json", *options, expect=1)
         self.assertIn("that an earlier bill had", answer)
+
+    def test_known_bug_a_missing_stamp_puts_only_its_own_shard_in_doubt(self) -> None:
+        self.billed()
+        for relay in self.relays:
+            relay.stop()
+        shutil.copytree(self.folder / "data", older := self.folder.with_name("older"))
+        self.start_again()
+        self.drive()
+        self.billed("--car=1")
+        for relay in self.relays:
+            relay.stop()
+        shutil.rmtree(self.folder / "data")
+        older.rename(self.folder / "data")
+        self.start_again()
+        self.assert_unsure()
+        with known_bug():
+            self.assert_unsure("--car=2")
 
     def test_one_cars_bill_is_noted_and_new_bytes_do_not_make_up_for_it(self) -> None:
         self.go_to(TO_NOON)
