@@ -16,8 +16,8 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Ledger
 
-- **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [second counts](second-counts.md); [measured figures](measured-figures.md); [the outbox](usage-outbox.md); [whose clock dates a byte](usage-dates.md).
-- **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [old relays and new disks](old-relays-and-new-disks.md).
+- **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [queues that drop late](queues-that-drop-late.md); [second counts](second-counts.md); [measured figures](measured-figures.md); [the outbox](usage-outbox.md); [whose clock dates a byte](usage-dates.md).
+- **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs, modelled and not yet built](ledger-epochs.md); [old relays and new disks](old-relays-and-new-disks.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
 - **The store:** [a log inside SQLite](ledger-store.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
 - **Bills:** [closing a day](ledger-closing.md); [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
@@ -29,9 +29,9 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Video
 
-- **Cameras:** [the way in](cameras.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md).
+- **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md).
 - **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
-- **Displays:** [the display checks last](display-checks-last.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
+- **Displays:** [the display checks last](display-checks-last.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md).
 
 ## Processes

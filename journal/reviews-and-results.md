@@ -27,6 +27,8 @@
 - [The third review of the tests that changed since 0.4.0](review-of-replaced-tests-3.md)
 - [The fourth review of the tests that changed since 0.4.0](review-of-replaced-tests-4.md)
 - [The fifth review of the tests that changed since 0.4.0](review-of-replaced-tests-5.md)
+- [The review of what changed since 0.5.0](review-0.6.0.md)
+- [A run without handoffs](a-run-without-handoffs.md)
 
 ## Results and studies
 

@@ -74,3 +74,9 @@ We had hoped that it would go with the re-dating, but that only made it show mor
 agrees with its old time. The right day is the old one if only its own clock went wrong, and the new one if both stepped, or if its own was put right.
 It cannot tell these apart without waiting, and repairs never wait for a date. So undated is the only answer that is never wrong, and the checker
 now allows it in the second after a step. Seed 660003800 passes for that reason alone.
+
+## Another fleet's totals
+
+The check from outside moved two cars from a trial fleet to a new one, with their data folders. A day later they retold the trial's totals, and the
+new ledger billed 90,141 bytes for 3,299. The file now names the fleet's root key. The first fix passed its unit test and still failed on real
+processes, because a car's parts were made before its context had the fleet's keys. The context is now whole first, and a test goes through a whole car.

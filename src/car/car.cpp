@@ -32,9 +32,14 @@ struct Car::Parts {
   std::optional<size_t> trust_version_enforced;
   Instant dealings_reviewed_at = kLongAgo;
 
+  // It is whole before any part that reads it is made.
+  static Context context_of(Config config, Entropy& entropy, WallTime wall) {
+    const wire::Trust trust = config.city->trust;
+    return {std::move(config), entropy, wall, WriterId{entropy.next()}, std::nullopt, trust};
+  }
+
   Parts(Config config, Entropy& entropy, WallTime wall)
-      : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {
-    context.trust = context.config.city->trust;
+      : context(context_of(std::move(config), entropy, wall)) {
     review_headers();
   }
 

@@ -70,6 +70,14 @@ struct Spares : TripTest {
   }
 };
 
+TEST_F(Spares, ACarStoresThemUnderItsOwnFleetsKey) {
+  begin(plan());
+  trip->run(10s);
+  SpareCopies read(kSender, trip->city.trust.root().key);
+  read.restore(trip->car(kSender).spares_to_store(true, {}).value());
+  EXPECT_FALSE(due(read, kStart + 48h).empty());
+}
+
 TEST_F(Spares, NoneIsDepositedWhileRelaysWorkOrHandedInAfterAnOutageThatEveryCarOutlives) {
   begin(plan());
   size_t handed_in = 0;
