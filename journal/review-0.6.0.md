@@ -70,3 +70,8 @@ before any bill, a try at a relay without the list, a fragment before a refused 
 
 All 20 patches apply and compile. The search caught 12 of its 13 from seed 1, ten of them within 50 seeds. `ledger-superseded-vote` took 118, and
 `ledger-woken-process` 403. It missed `relay-count-not-carried-on` in 400 seeds, as it has [since 0.4.0](review-0.4.0.md). `tests/ledger/planted.sh` was not run.
+
+## A second reader, up to 5c910ed6
+
+Another model read this review's own changes and the later ones, and ran nothing. It found one test that is looser: a recorded gap in capture
+excuses a real run from having any handoff. It should demand one in an unbroken stretch. Seven statements of the documents claimed too much, and were corrected.
