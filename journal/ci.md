@@ -62,3 +62,20 @@ nothing, and lists the test as not checked.
 Once each picture was judged before it was sent, the instrumented detector made the row example's frames 100 to 200 ms old, and its test
 failed in 3 of 7 runs. We first blamed the machine's load. The detector's one file is no longer instrumented for races, as the codec is not, and 117 of 120 frames are
 shown. A race on the detector's own state would now go unseen; one thread at a time uses it.
+
+## Caches, and where the time goes
+
+**Problem.** A run of 0.5.0 took 45 minutes on 32 cores. One build costs 52 minutes of CPU, and CI makes five. The aim was 20 minutes with warm caches.
+
+| change | its own gain |
+| --- | --- |
+| ccache, with paths relative to the checkout | the release build of a fresh clone fell from 117 s to 26 s, benchmarks included |
+| clang-tidy's passes are kept under a digest of each source, its headers and its flags | a source that has not changed costs nothing. With 430 of 741 changed, lint took 231 s |
+| the four other builds run side by side | 61 s together when warm; we did not time them one after another |
+| the longest tests start first | the sanitized pass took 463 s for 7,567 s of work, because a test of 329 s began late. That test is now its floor |
+
+We guessed that the real-time tests could share cores, since most use a fifth of the four that they hold. We did not try it: two of them failed
+when the machine was merely busy. One flooded a car before SIGSTOP had reached all its threads, and the rig now waits for the stop. The other is
+[a run without handoffs](a-run-without-handoffs.md). The two real-time passes are therefore most of what is left.
+
+Three tests of billing failed by exactly 256 bytes once each shard had a row for its beginning. Their rig summed every row on a disk but the standings. It now sums only entries, as a bill does.

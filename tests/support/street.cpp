@@ -272,7 +272,7 @@ void Street::transmit(Datagram datagram) {
 Outcome Street::outcome() const {
   Outcome outcome = outcome_;
   for (const auto& [key, totals] : relays_[0].disk.totals) {
-    if (key.section() == ledger::Section::kStandings) continue;  // those count no bytes
+    if (key.section() != ledger::Section::kEntries) continue;  // the others count no bytes
     const EntryKey entry = ledger::to_entry_key(key);
     auto& [up, down] = outcome.ledger[{entry.car, entry.site, entry.side}];
     up += totals.up;
