@@ -47,3 +47,5 @@
 - [What the fixes of 0.5.0 cost](costs-0.5.0.md)
 - [The fault search after 0.4.0](search-after-0.4.0.md)
 - [Bugs left in security](bugs-left-in-security.md)
+- [What the fixes since 0.5.0 cost](costs-0.6.0.md)
+- [The check from outside, for 0.6.0](outside-check-0.6.0.md)
