@@ -41,7 +41,7 @@ Result<wire::Credential> answer(const FleetFolder& folder, const Request& reques
   const wire::Credential& held = listed->credential;
   if (!wire::same_keys(asked, held))
     return fail("{} is already enrolled with other keys; revoke it first", who);
-  const bool good = held.issuer == trust.keys().back().number && held.expiry > expiry_after(0);
+  const bool good = held.issuer == trust.newest_issuer() && held.expiry > expiry_after(0);
   return good ? held : renewed(folder.fleet(), held, options.days);
 }
 

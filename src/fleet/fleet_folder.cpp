@@ -96,8 +96,7 @@ Result<> FleetFolder::load_credentials() {
     const bool undated = list.records().empty() && fleet_.trust().keys().size() > 1;
     for (auto [member, line] : list.members()) {
       const wire::Credential& held = line.credential;
-      if (undated && held.issuer == fleet_.trust().keys().back().number)
-        line.old_key_expiry = held.expiry - 1s;
+      if (undated && held.issuer == fleet_.trust().newest_issuer()) line.old_key_expiry = held.expiry - 1s;
       const wire::Listed* known = credentials_.find(held.role, held.id);
       if ((known != nullptr && known->credential == held) || fleet_.trust().once_issued(held) ||
           fleet_.trust().revoked(held.role, held.id, held.serial))

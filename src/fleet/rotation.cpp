@@ -12,7 +12,7 @@ Result<> check_all_renewed(const FleetFolder& folder) {
   std::vector<wire::Credential> left;
   for (const auto& [member, listed] : folder.credentials().members()) {
     const wire::Credential& held = listed.credential;
-    if (held.issuer != trust.keys().back().number && !trust.revoked(held.role, held.id, held.serial))
+    if (held.issuer != trust.newest_issuer() && !trust.revoked(held.role, held.id, held.serial))
       left.push_back(held);
   }
   if (left.empty()) return {};

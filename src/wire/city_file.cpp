@@ -165,10 +165,9 @@ uint64_t digest_of(const City& city) { return content_hash(bytes_of(essence_of(c
 
 void sign(City& city, const Fleet& fleet) { city.signature = fleet.keys().sign(bytes_of(signed_part(city))); }
 
-bool is_signed(const City& city) {
-  return city.signature && std::ranges::any_of(city.trust.keys(), [&](const FleetKey& each) {
-           return city.trust.is_newest(each.key) &&
-                  verify(each.key, bytes_of(signed_part(city)), *city.signature);
+bool is_signed(const City& city, const Trust& judge) {
+  return city.signature && std::ranges::any_of(judge.keys(), [&](const FleetKey& each) {
+           return judge.is_newest(each.key) && verify(each.key, bytes_of(signed_part(city)), *city.signature);
          });
 }
 

@@ -15,7 +15,7 @@ Result<> save_city(const std::filesystem::path& path, const City& city);
 uint64_t digest_of(const City& city);
 // The signature covers what the digest does. Only the city's newest fleet key can make it.
 void sign(City& city, const Fleet& fleet);
-bool is_signed(const City& city);
+bool is_signed(const City& city, const Trust& judge);  // by a key that is the newest to `judge`
 
 // An identity file holds secrets, so it is written with mode 600, and refused if everyone can read it.
 Result<Identity> load_identity(const std::filesystem::path& path);

@@ -107,10 +107,11 @@ class Trust {
   // Applies the records that `other` has and this lacks, as when a city file is reloaded.
   void catch_up_with(const Trust& other);
   bool extends(const Trust& other) const;  // it is the same fleet's, and has nothing to catch up with
+  bool doubts(const Trust& other) const;   // `other` has news from a key that this knows to be retired
 
   size_t record_count() const;
   // Each gives them in an order in which they can be applied.
-  std::vector<Bytes> records(const Trust& beyond = {}) const;
+  std::vector<Bytes> records(const Trust& beyond = {}) const;  // changes of keys are never left out
   std::vector<Bytes> key_records() const;
 
   Concerns concerns(std::span<const Concerns::Member> dealings) const;
@@ -125,8 +126,9 @@ class Trust {
   std::vector<Bytes> contested_revocations() const;
   void drop_repeated();  // those, once later records say the same
 
-  const FleetKey& root() const;                // the first key; it may since have been retired
-  const std::vector<FleetKey>& keys() const;   // those in force, oldest first
+  const FleetKey& root() const;               // the first key; it may since have been retired
+  const std::vector<FleetKey>& keys() const;  // in force, oldest first; none if two have retired each other
+  uint8_t newest_issuer() const;
   bool is_newest(const PublicKey& key) const;  // there are several if the key was rotated in two folders
 
  private:

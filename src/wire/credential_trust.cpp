@@ -112,18 +112,16 @@ RecordSet& Trust::changed() {
 bool Trust::apply_revocations(ByteView record, Bearer bearer) {
   const Bytes bytes(record.begin(), record.end());
   if (records_->all().contains(bytes)) return false;
-  const std::optional<uint32_t> generation = records_->generation_that_signed(record);
-  if (!generation || (bearer == Bearer::kAnyone && generation != records_->keys().back().generation))
-    return false;
-  changed().add(bytes, *generation);
+  const std::optional<RecordSet::Key> signer = records_->signer_of(record);
+  if (!signer || (bearer == Bearer::kAnyone && !is_newest(signer->key.key))) return false;
+  changed().add(bytes, *signer);
   return true;
 }
 
 void Trust::catch_up_with(const Trust& other) {
-  if (keys().empty() || root() != other.root() || records_ == other.records_) return;
-  for (const auto& [record, generation] : other.records_->all()) {
-    if (!records_->all().contains(record) && !is_needless(record, *records_))
-      changed().add(record, generation);
+  if (root() != other.root() || records_ == other.records_) return;
+  for (const auto& [record, signer] : other.records_->all()) {
+    if (!records_->all().contains(record) && !is_needless(record, *records_)) changed().add(record, signer);
   }
 }
 
@@ -133,19 +131,29 @@ bool Trust::extends(const Trust& other) const {
   return root() == other.root() && both.record_count() == record_count();
 }
 
+bool Trust::doubts(const Trust& other) const {
+  return root() == other.root() && std::ranges::any_of(other.records_->all(), [&](const auto& each) {
+           const auto& [record, signer] = each;
+           return std::ranges::count(records_->keys(), signer.key, &RecordSet::Key::key) >
+                      std::ranges::count(keys(), signer.key) &&
+                  !records_->all().contains(record) && !is_needless(record, *records_);
+         });
+}
+
 size_t Trust::record_count() const { return records_->all().size(); }
 
 std::vector<Bytes> Trust::records(const Trust& beyond) const {
   std::vector<Bytes> found;
-  for (const auto& [record, generation] : records_->all()) {
-    if (!beyond.records_->all().contains(record)) found.push_back(record);
+  for (const auto& [record, signer] : records_->all()) {
+    if (!beyond.records_->all().contains(record) || records_->of_keys().contains(record))
+      found.push_back(record);
   }
   return found;
 }
 
 std::vector<Bytes> Trust::key_records() const {
   std::vector<Bytes> found;
-  for (const auto& [record, generation] : records_->of_keys()) found.push_back(record);
+  for (const auto& [record, signer] : records_->of_keys()) found.push_back(record);
   return found;
 }
 
@@ -157,7 +165,7 @@ Concerns Trust::concerns(std::span<const Concerns::Member> dealings) const {
       concerns.members.push_back(each);
   }
   size_t left = records_->of_keys().size();
-  for (const auto& [record, generation] : records_->of_keys()) {
+  for (const auto& [record, signer] : records_->of_keys()) {
     if (left-- > Concerns::kKeyRecordsMax)
       concerns.key_records_after = record_number(record);
     else
@@ -168,7 +176,7 @@ Concerns Trust::concerns(std::span<const Concerns::Member> dealings) const {
 
 // Keys go first, since a revocation may be signed by one that the car lacks.
 std::optional<Bytes> Trust::news_for(const Concerns& concerns, Bearer bearer) const {
-  for (const auto& [record, generation] : records_->of_keys()) {
+  for (const auto& [record, signer] : records_->of_keys()) {
     if (record_number(record) > concerns.key_records_after &&
         std::ranges::count(concerns.key_records, record_fingerprint(record)) == 0)
       return record;
@@ -178,7 +186,7 @@ std::optional<Bytes> Trust::news_for(const Concerns& concerns, Bearer bearer) co
     const RecordSet::Revoked& member = *records_->revoked(role, id);
     for (const auto* each : records_->numbered(member.number)) {
       if (record_fingerprint(each->first) == member.fingerprint &&
-          (bearer == Bearer::kKnown || each->second == records_->keys().back().generation))
+          (bearer == Bearer::kKnown || is_newest(each->second.key.key)))
         return each->first;
     }
   }
@@ -196,7 +204,7 @@ std::optional<Bytes> Trust::revocations_after(uint32_t version) const {
   const auto found = records_->numbered(version + 1);
   if (found.empty()) return {};
   const auto rank = [](const auto* each) {
-    return std::pair(each->second, record_kind(each->first) != RecordKind::kRevoke);
+    return std::pair(each->second.generation, record_kind(each->first) != RecordKind::kRevoke);
   };
   return std::ranges::max(found, {}, rank)->first;
 }
@@ -219,9 +227,9 @@ std::vector<Bytes> Trust::contested_revocations() const {
 
 void Trust::drop_repeated() {
   const auto kept = std::make_shared<RecordSet>(root());
-  for (const auto& [record, generation] : records_->all()) {
+  for (const auto& [record, signer] : records_->all()) {
     if (record == revocations_after(record_number(record) - 1) || !is_needless(record, *records_))
-      kept->add(record, generation);
+      kept->add(record, signer);
   }
   records_ = kept;
 }
@@ -230,8 +238,10 @@ const FleetKey& Trust::root() const { return records_->root(); }
 
 const std::vector<FleetKey>& Trust::keys() const { return records_->keys_in_force(); }
 
+uint8_t Trust::newest_issuer() const { return keys().empty() ? 0 : keys().back().number; }
+
 bool Trust::is_newest(const PublicKey& key) const {
-  return !keys().empty() && std::ranges::count(keys(), FleetKey{keys().back().number, key}) > 0;
+  return std::ranges::count(keys(), FleetKey{newest_issuer(), key}) > 0;
 }
 
 }  // namespace sidelink::wire

@@ -22,7 +22,7 @@ Identity Fleet::issue(Role role, uint32_t id, Entropy& entropy, WallTime expiry)
 
 Credential Fleet::renew(Credential credential, WallTime expiry) const {
   credential.expiry = std::clamp(expiry, WallTime{}, kExpiryMax);
-  credential.issuer = trust_.keys().back().number;
+  credential.issuer = trust_.newest_issuer();
   credential.signature = keys_.sign(signed_part(credential));
   return credential;
 }

@@ -15,6 +15,7 @@ class RecordSet {
     FleetKey key;
     uint32_t generation = 0;  // two folders that each rotate one key give two keys of the next generation
     uint32_t added_by = 0;    // the record's number
+    PublicKey parent{};
   };
   struct Revoked {
     uint32_t serial_min = 0;
@@ -22,15 +23,15 @@ class RecordSet {
     uint32_t number = 0;  // of the last record that says so
     uint32_t fingerprint = 0;
   };
-  // With the generation that signed each. A record begins with its number, so a key comes before what it
+  // With the key that signed each. A record begins with its number, so a key comes before what it
   // signed.
-  using Records = absl::btree_map<Bytes, uint32_t>;
+  using Records = absl::btree_map<Bytes, Key>;
 
   RecordSet() = default;
   explicit RecordSet(const FleetKey& root) : root_(root), keys_{{root}}, in_force_{root} {}
 
-  std::optional<uint32_t> generation_that_signed(ByteView record) const;
-  void add(const Bytes& record, uint32_t generation);
+  std::optional<Key> signer_of(ByteView record) const;
+  void add(const Bytes& record, const Key& signer);
 
   const Records& all() const { return all_; }
   const Records& of_keys() const { return of_keys_; }
@@ -46,12 +47,12 @@ class RecordSet {
   bool superseded(const Bytes& record) const;
 
  private:
-  void add_key(const Bytes& record, uint32_t generation);
+  void add_key(const Bytes& record, const Key& parent);
+  void find_keys_in_force();
 
   FleetKey root_;
   std::vector<Key> keys_;
   std::vector<FleetKey> in_force_;
-  uint32_t generation_min_ = 0;
   Records all_;
   Records of_keys_;
   uint32_t gapless_until_ = 0;

@@ -85,9 +85,9 @@ TEST_F(SignedCity, AFleetKeyThatHasASuccessorCannotSign) {
   const Fleet old = load_fleet(folder / "fleet.key", city().trust).value();
   ASSERT_EQ(error_of("rotate fleet"), "");
   City rotated = city();
-  EXPECT_TRUE(is_signed(rotated));
+  EXPECT_TRUE(is_signed(rotated, rotated.trust));
   sign(rotated, old);
-  EXPECT_FALSE(is_signed(rotated));
+  EXPECT_FALSE(is_signed(rotated, rotated.trust));
 }
 
 TEST_F(SignedCity, AFleetThatHasNeverSignedGoesOnUntilItDoes) {

@@ -1,7 +1,6 @@
 // Folders that have parted sign different records under one number, and none of those may hide another.
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "wire/fleet.h"
 
 namespace sidelink::wire {
@@ -140,32 +139,64 @@ TEST(Forks, AnyHistoriesMergeInAnyOrderAndACarOnAnyOfThemLearnsWhatItNeeds) {
   }
 }
 
-// The thief's records reach a member in a city file, or from a relay.
-TEST(KnownBugOfForks, ARetiredFleetKeyCanStillRevokeAndAddAKey) {
-  SeededEntropy entropy(1);
-  Fleet fleet(entropy);
+// A thief has the fleet's first key, which the operator has retired.
+struct Theft : testing::Test {
+  Theft() {
+    fleet.rotate_key(entropy);
+    fleet.retire_old_keys();
+    honest = fleet.issue(Role::kCar, 1, entropy).credential;
+  }
+
+  std::array<Trust, 2> in_either_order() const {
+    return {merged(fleet.trust(), thief.trust()), merged(thief.trust(), fleet.trust())};
+  }
+
+  SeededEntropy entropy{1};
+  Fleet fleet{entropy};
   Fleet thief = fleet;
-  fleet.rotate_key(entropy);
-  fleet.retire_old_keys();
-  const Credential honest = fleet.issue(Role::kCar, 1, entropy).credential;
-  thief.revoke(Role::kCar, 1, kNow);
-  thief.rotate_key(entropy);
-  const Credential forged = thief.issue(Role::kOperator, 9, entropy).credential;
-  Trust member = fleet.trust();
-  ASSERT_TRUE(member.issued(honest) && !member.issued(forged));
-  for (const Bytes& record : thief.trust().records()) member.apply_revocations(record);
-  known_bug([&] { EXPECT_TRUE(member.issued(honest)); });
-  known_bug([&] { EXPECT_FALSE(member.issued(forged)); });
+  Credential honest;
+};
+
+TEST_F(Theft, NoKeyThatARetiredOneAddsComesIntoForce) {
+  for (int generation = 1; generation <= 3; ++generation) {
+    thief.rotate_key(entropy);
+    const Credential forged = thief.issue(Role::kOperator, 9, entropy).credential;
+    for (const Trust& member : in_either_order())
+      EXPECT_TRUE(member.issued(honest) && !member.issued(forged));
+  }
 }
 
-TEST(KnownBugOfForks, AnOldFolderWithASlowClockMissesKeysThatFollowedARevocation) {
+TEST_F(Theft, AMemberThatIsToldOfTwoKeysWhichRetireEachOtherBelievesNeither) {
+  thief.rotate_key(entropy);
+  thief.retire_old_keys();
+  const Credential forged = thief.issue(Role::kOperator, 9, entropy).credential;
+  for (const Trust& member : in_either_order()) EXPECT_FALSE(member.issued(honest) || member.issued(forged));
+}
+
+TEST_F(Theft, ACarStoresTheRetirementEvenIfItsCityFileHasIt) {
+  Trust car = thief.trust();
+  for (const Bytes& record : fleet.trust().records(fleet.trust())) car.apply_revocations(record);
+  EXPECT_EQ(car.keys(), fleet.trust().keys());
+}
+
+// The operator may have signed the same bytes in another folder, before the rotation.
+TEST_F(Theft, LimitACarBelievesARetiredKeysRevocationFromItsRelay) {
+  thief.revoke(Role::kCar, 1, kNow);
+  Trust car = fleet.trust();
+  EXPECT_FALSE(car.apply_revocations(thief.trust().records().back(), Trust::Bearer::kAnyone));
+  EXPECT_EQ(ask(car, thief.trust(), honest), 1);
+  EXPECT_FALSE(car.issued(honest));
+}
+
+TEST(Limit, AnOldFolderWithASlowClockMissesKeysThatFollowedARevocation) {
   SeededEntropy entropy(1);
   Fleet fleet(entropy);
   Fleet backup = fleet;
   fleet.revoke(Role::kCar, 1, kNow);
   const Credential stolen = fleet.issue(Role::kCar, 1, entropy).credential;
   backup.revoke(Role::kCar, 1, kNow - 1h);
-  known_bug([&] { EXPECT_FALSE(merged(fleet.trust(), backup.trust()).issued(stolen)); });
+  EXPECT_TRUE(merged(fleet.trust(), backup.trust()).issued(stolen));
+  EXPECT_FALSE(backup.trust().extends(fleet.trust())) << "so every relay tells the operator to start again";
 }
 
 TEST(Concerns, ACarLearnsOfMoreRotationsThanItsQuestionCanName) {

@@ -63,7 +63,7 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived, st
       !context_.trust.accepts(offer->credential, context_.wall) || !wire::is_signed(*offer, datagram)) {
     context_.counters.add(Counter::kUnauthentic);
     // It may be genuine, under a fleet key that we have yet to hear of.
-    if (offer->credential.issuer != context_.trust.keys().back().number && wire::is_signed(*offer, datagram))
+    if (offer->credential.issuer != context_.trust.newest_issuer() && wire::is_signed(*offer, datagram))
       compare_records(*offer, true, arrived);
     return {};
   }

@@ -41,7 +41,7 @@ std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const S
     ExpiringCar& car = cars.try_emplace(id, ExpiringCar{id, listed.first_expiry}).first->second;
     const bool listed_is_void = !trust.still_valid(listed.credential, listed.credential.expiry);
     const auto* later = car.standing && car.standing->by_later_key ? &*car.standing->by_later_key : nullptr;
-    const bool has_newest_key = later != nullptr && later->issuer == trust.keys().back().number;
+    const bool has_newest_key = later != nullptr && later->issuer == trust.newest_issuer();
     if (has_newest_key && car.expiry <= listed.old_key_expiry) car.expiry = later->expiry;
     if (listed.credential.expiry > car.expiry && !listed_is_void) car.renewal = listed.credential.expiry;
     const bool rotating = trust.keys().size() > 1;

@@ -46,7 +46,7 @@ void warn_if_foreign(const wire::CredentialList& list, const wire::Trust& trust,
 }
 
 bool is_from_unknown_key(const wire::Credential& credential, const wire::Trust& trust) {
-  return credential.issuer > trust.keys().back().number;
+  return credential.issuer > trust.newest_issuer();
 }
 
 Result<> check_credential(const wire::Credential& credential, const wire::Listed* listed,
@@ -110,24 +110,38 @@ LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& cr
 
 // The file beside the fleet's key is the original, and every other is a copy that someone may have altered.
 Result<> check_origin(const wire::City& city, const wire::Identity& identity, const MemberConfig& config) {
-  if (city.signature ? wire::is_signed(city) : !identity.needs_signed_city) return {};
+  if (city.signature ? wire::is_signed(city, city.trust) : !identity.needs_signed_city) return {};
   if (wire::load_fleet(config.city.parent_path() / wire::kFleetKeyName, city.trust)) return {};
   return fail("{}: {}. Run `sidelink sign-city` in the fleet's folder, and copy the file from there",
               config.city.string(),
               city.signature ? "it has been changed since it was signed" : "it is not signed");
 }
 
+// A relay passes its records on to every car, so a retired key's are believed only if one in force vouches.
+Result<> check_signers(const wire::City& city, wire::Trust known, const MemberConfig& config) {
+  if (!known.doubts(city.trust)) return {};
+  known.catch_up_with(city.trust);
+  if (wire::is_signed(city, known)) return {};
+  return fail(
+      "{}: has new records that a retired fleet key has signed, so none is taken. Make it again in the "
+      "folder that has the newest {}",
+      config.city.string(), wire::kFleetKeyName);
+}
+
 std::filesystem::path kept_city_path(const MemberConfig& config) { return config.data / "city-in-use.toml"; }
 
 // A relay that is started with an older city file than it has had must not let revoked keys back in.
-void restore_kept_records(const MemberConfig& config, wire::Trust& trust) {
-  if (std::error_code error; !std::filesystem::exists(kept_city_path(config), error)) return;
+Result<> restore_kept_records(const MemberConfig& config, wire::City& city) {
+  if (std::error_code error; !std::filesystem::exists(kept_city_path(config), error)) return {};
   const Result<wire::City> kept = wire::load_city(kept_city_path(config));
-  if (!kept) return spdlog::warn("{}; it is passed over", kept.error().message);
-  if (kept->trust.root() != trust.root() || trust.extends(kept->trust)) return;
-  spdlog::error("{} lacks revocations of {}, which stay in force", config.city.string(),
-                kept_city_path(config).string());
-  trust.catch_up_with(kept->trust);
+  if (!kept) spdlog::warn("{}; it is passed over", kept.error().message);
+  if (!kept || kept->trust.root() != city.trust.root()) return {};
+  return check_signers(city, kept->trust, config).map([&] {
+    if (city.trust.extends(kept->trust)) return;
+    spdlog::error("{} lacks revocations of {}, which stay in force", config.city.string(),
+                  kept_city_path(config).string());
+    city.trust.catch_up_with(kept->trust);
+  });
 }
 
 }  // namespace
@@ -167,7 +181,7 @@ std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& confi
                                                        const wire::City& running) {
   auto city = std::make_shared<wire::City>(running);
   const Result<wire::City> on_disk = wire::load_city(config.city);
-  if (on_disk) city->trust.catch_up_with(on_disk->trust);
+  if (on_disk && check_signers(*on_disk, running.trust, config)) city->trust.catch_up_with(on_disk->trust);
   return city;
 }
 
@@ -225,17 +239,22 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                   id);
     if (city->trust.root() != running->city->trust.root())
       return fail("{}: is another fleet's city", config.city.string());
+    if (role == wire::Role::kRelay) {
+      if (const Result<> good = check_signers(*city, running->city->trust, config); !good)
+        return fail(good.error());
+    }
     if (city->version < running->city->version)
       return fail("{}: version {} is older than the one in use, {}", config.city.string(), city->version,
                   running->city->version);
     if (role == wire::Role::kRelay && !city->trust.extends(running->city->trust))
       return fail(
           "{}: lacks revocations that are in force, so it was made from an older copy. Only its own "
-          "revocations are taken; start again from {}",
+          "revocations are taken; start again from {}, and repeat those there",
           config.city.string(), kept_city_path(config).string());
     city->trust.catch_up_with(running->city->trust);
   } else if (role == wire::Role::kRelay) {
-    restore_kept_records(config, city->trust);
+    if (const Result<> restored = restore_kept_records(config, *city); !restored)
+      return fail(restored.error());
   }
   Result<wire::CredentialList> list = load_list(config);
   if (!list) return fail(list.error());
