@@ -41,6 +41,8 @@ The code that counts grew by about 100 lines, though `Neighbours` was folded int
 
 ## What stays wrong
 
+[Stamps as evidence](stamps-as-evidence.md) replaces this section.
+
 Another program can still push our one datagram out of a shared head-drop queue, and replacing a queue discards what it holds. With a driver that stamps nothing, and no
 privilege to capture, a run in which ours is dropped looks like one in which another of the same size is. With stamps it could be told, so this is no proved limit.
 `KnownBugOfOutflows.WhatAnotherProgramPushesOutOfAQueueIsCounted` is the expected failure. By reading, the rule also lapses while a socket waits for any neighbour's

@@ -8,8 +8,9 @@
 #include <thread>
 
 #include "base/random.h"
+#include "car/common/config.h"
 #include "node/car/links/modem.h"
-#include "support/known_bug.h"
+#include "node/io/tickets.h"
 
 namespace sidelink::node {
 namespace {
@@ -63,6 +64,17 @@ class Outflows : public testing::TestWithParam<bool> {
   static bool queue_behind(const std::string& bucket, const std::string& queue) {
     shell("tc qdisc add dev modem root handle 1: tbf limit 100k " + bucket);
     return std::system(("tc qdisc add dev modem parent 1: " + queue).c_str()) == 0;
+  }
+
+  void push_one_out() {
+    shell(
+        "tc qdisc add dev modem root handle 1: htb default 1 &&"
+        "tc class add dev modem classid 1:1 htb rate 800bit burst 1000 quantum 1500 &&"
+        "tc qdisc add dev modem parent 1:1 pfifo_head_drop limit 1");
+    for (int i = 0; i < 2; ++i) send(1200);
+    const auto other = UdpSocket::open({.billed = true}).value();
+    other->send({to_.ip, 10}, Bytes(100));
+    other->flush();
   }
 
   // In bursts, at up to 2 Mbps.
@@ -182,6 +194,27 @@ TEST_P(Outflows, LeaveOutWhatALinkWithoutNeighboursDropsForWantOfACarrier) {
   EXPECT_FALSE(Modem::open({}, {to_}).value()->is_up());
 }
 
+// The kernel acts on such news once a second, and the fixture has just given it some.
+TEST_P(Outflows, LeaveOutWhatADriverTakesBeforeTheKernelActsOnALostCarrier) {
+  shell("tc qdisc add dev modem root pfifo");
+  send(400);
+  far("ip link set cell down");
+  send(400);
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfAQueue) {
+  push_one_out();
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LeaveOutWhatAQueueHeldWhenItWasReplaced) {
+  shell("tc qdisc add dev modem root tbf rate 8bit burst 1000 limit 100k");
+  for (int i = 0; i < 10; ++i) send(400);
+  const std::jthread meanwhile([] { shell("tc qdisc replace dev modem root pfifo"); });
+  expect_those_that_left_to_arrive();
+}
+
 TEST_P(Outflows, CountWhatWaitedForAGatewayOnlyIfThatAnswers) {
   far("ip address flush dev cell to 10.0.0.1; ip address flush dev cell to fd00::1");
   shell("ip neigh flush dev modem");
@@ -230,34 +263,40 @@ TEST_P(Ipv4Outflows, ANarrowPathToOneRelaySaysNothingOfAnother) {
   EXPECT_EQ(modem->bearers().mtu_to(wide), PathMtu{});
 }
 
-INSTANTIATE_TEST_SUITE_P(Family, Ipv4Outflows, testing::Values(false));
-
-using KnownBugOfOutflows = Outflows;
-
-TEST_P(KnownBugOfOutflows, AFragmentThatLeftIsNotCountedIfTheQueueRefusesALaterOne) {
-  shell("ip link set modem mtu 576 && tc qdisc add dev modem root tbf rate 10kbit burst 700 limit 600");
-  send(1200);
-  ASSERT_TRUE(await([] {
-    return std::system("tc -s qdisc show dev modem | grep -qE 'Sent ([5-9]|[0-9]{2})[0-9]{2} '") == 0;
-  }));
-  const size_t left = settled().size();
-  known_bug([&] { EXPECT_EQ(left, sent_); });
+TEST_P(Ipv4Outflows, CountTheFragmentsThatAQueueTookBeforeItRefusedOne) {
+  shell("ip link set modem mtu 576");
+  Tickets<car::Charge> tickets(*socket_);
+  for (const auto& [burst, fragments] : {std::pair(700, 2), std::pair(1300, 3)}) {
+    for (const size_t header_bytes : {28, 48}) {
+      shell(fmt::format("tc qdisc add dev modem root tbf rate 50kbit burst {} limit 600", burst));
+      uint64_t billed = 0;
+      const auto bill = [&](const car::Charge& charge, bool left) { billed += left ? charge.bytes : 0; };
+      tickets.send(to_, Bytes(2000), kNever, car::Charge{.bytes = Tariff{header_bytes, 576}.billed(2000)});
+      tickets.flush(bill);
+      ASSERT_TRUE(await([&] { return tickets.follow(bill), !tickets.any_open(); }));
+      EXPECT_EQ(billed, fragments * (552 + header_bytes - 8));
+      const std::string carried =
+          fmt::format("tc -s qdisc show dev modem | grep -q 'Sent {} '", fragments * (552 + 20 + 14));
+      ASSERT_TRUE(await([&] { return std::system(carried.c_str()) == 0; }));
+      shell("tc qdisc del dev modem root");
+    }
+  }
 }
 
-TEST_P(KnownBugOfOutflows, WhatAnotherProgramPushesOutOfAQueueIsCounted) {
+// The first datagram leaves by a link whose driver stamps nothing.
+TEST_P(Ipv4Outflows, LimitWhatIsPushedOutOfAQueueIsBilledIfTheDriverOmitsStamps) {
   shell(
-      "tc qdisc add dev modem root handle 1: htb default 1 &&"
-      "tc class add dev modem classid 1:1 htb rate 800bit burst 1000 quantum 1500 &&"
-      "tc qdisc add dev modem parent 1:1 pfifo_head_drop limit 1");
-  for (int i = 0; i < 2; ++i) send(1200);
-  const auto other = UdpSocket::open({.billed = true}).value();
-  other->send({to_.ip, 10}, Bytes(100));
-  other->flush();
-  const size_t left = settled().size();
-  known_bug([&] { EXPECT_LT(left, sent_); });
+      "ip link add mute up type bridge && tc qdisc add dev modem root pfifo && tc qdisc add dev modem clsact "
+      "&&"
+      "tc filter add dev modem egress u32 match u32 0 0 action mirred egress redirect dev mute");
+  send(100);
+  ASSERT_EQ(settled().size(), sent_);
+  shell("tc qdisc del dev modem clsact && tc qdisc del dev modem root");
+  push_one_out();
+  EXPECT_EQ(settled().size(), sent_);
 }
 
-INSTANTIATE_TEST_SUITE_P(Family, KnownBugOfOutflows, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(Family, Ipv4Outflows, testing::Values(false));
 
 }  // namespace
 }  // namespace sidelink::node

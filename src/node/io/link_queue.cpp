@@ -2,52 +2,72 @@
 
 #include <linux/pkt_sched.h>
 
-#include <optional>
 #include <utility>
 
 #include "node/io/netlink.h"
+#include "node/io/routes.h"
 
 namespace sidelink::node {
 namespace {
 
 constexpr Duration kStandingMax = 2ms;
 constexpr Duration kRateOver = 20ms;
-constexpr Duration kReadingKeptFor = 100ms;
+constexpr Duration kOmissionKeptFor = 60s;
 // These drop a datagram only as it is sent, and the send then fails.
 constexpr std::array kRefusingKinds{"noqueue", "pfifo", "bfifo", "pfifo_fast", "fq",   "mq",
                                     "mqprio",  "prio",  "tbf",   "htb",        "netem"};
 
-// Nothing if no part of the interface's queue drops what it has taken.
-std::optional<tc_stats> read_queue(unsigned interface) {
-  tc_stats whole{};
-  bool drops_late = false;
-  netlink::dump(netlink::open(), RTM_GETQDISC, [&](ByteView message) {
-    const auto head = netlink::head_of<tcmsg>(message);
-    if (std::cmp_not_equal(head.tcm_ifindex, interface) || head.tcm_parent == TC_H_INGRESS) return;
-    const netlink::Message<tcmsg> part(message);
-    if (head.tcm_parent == TC_H_ROOT) whole = netlink::head_of<tc_stats>(part[TCA_STATS]);
-    drops_late |= std::ranges::count(kRefusingKinds, netlink::text_in(part[TCA_KIND])) == 0;
-  });
-  return drops_late ? std::optional(whole) : std::nullopt;
-}
-
 }  // namespace
 
-size_t LinkQueue::room(unsigned interface, size_t held, Instant now) {
-  if (full_ ? now == read_at_ : room_ > 0 && now < read_at_ + kReadingKeptFor) return room_;
-  if (held == 0) return 1;
-  room_ = SIZE_MAX;
-  if (const std::optional<tc_stats> queue = read_queue(interface)) {
-    if (now >= measured_at_ + kRateOver) {
-      const uint32_t sent = queue->packets - std::exchange(sent_, queue->packets);
-      share_ = std::max<size_t>(1, sent * kStandingMax / (now - std::exchange(measured_at_, now)));
-    }
-    // The kernel also holds what the driver has taken, and the queue also holds what others have sent.
-    room_ = share_ - std::min<size_t>({share_, held, queue->qlen});
+// A VLAN or a modem's channel has no queue of its own, and uses its parent's.
+size_t LinkQueue::read(Instant now) {
+  tc_stats whole{};
+  uint32_t late_drops = 0;
+  exists_ = drops_late_ = false;
+  for (unsigned link = interface_; link != 0; link = exists_ ? 0 : state_of(link).parent) {
+    lowest_ = link;
+    netlink::dump(netlink::open(), RTM_GETQDISC, [&](ByteView message) {
+      const auto head = netlink::head_of<tcmsg>(message);
+      if (std::cmp_not_equal(head.tcm_ifindex, link) || head.tcm_parent == TC_H_INGRESS) return;
+      const netlink::Message<tcmsg> part(message);
+      const std::string kind = netlink::text_in(part[TCA_KIND]);
+      const auto counts = netlink::head_of<tc_stats>(part[TCA_STATS]);
+      if (head.tcm_parent == TC_H_ROOT) whole = counts;
+      exists_ |= kind != "noqueue";
+      if (std::ranges::count(kRefusingKinds, kind) > 0) return;
+      drops_late_ = true;
+      late_drops += counts.drops;
+    });
   }
+  if (std::exchange(late_drops_, late_drops) != late_drops) dropped_by_ = std::max(dropped_by_, now);
+  if (now >= measured_at_ + kRateOver) {
+    const uint32_t sent = whole.packets - std::exchange(sent_, whole.packets);
+    share_ = std::max<size_t>(1, sent * kStandingMax / (now - std::exchange(measured_at_, now)));
+  }
+  return whole.qlen;
+}
+
+size_t LinkQueue::room(size_t held, Instant now) {
+  if (full_ ? now == read_at_ : room_ > 0) return room_;
+  // The kernel also holds what the driver has taken, and the queue also holds what others have sent.
+  held = std::min(held, read(read_at_ = now));
+  room_ = drops_late_ ? share_ - std::min(share_, held) : SIZE_MAX;
   full_ = room_ == 0;
-  read_at_ = now;
   return room_;
+}
+
+void LinkQueue::note_changed(unsigned interface, Instant now) {
+  if (interface != 0 && interface != interface_ && interface != lowest_) return;
+  dropped_by_ = now;
+  room_ = 0;
+}
+
+bool LinkQueue::stamps_all(Instant now) const { return now >= unstamped_at_ + kOmissionKeptFor; }
+
+bool LinkQueue::explains_missing_stamp(Instant sent, Instant now) {
+  if (stamps_all(now) && dropped_by_ > sent) return true;
+  unstamped_at_ = now;
+  return false;
 }
 
 }  // namespace sidelink::node

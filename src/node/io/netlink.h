@@ -55,6 +55,14 @@ inline Descriptor open() {
   return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
 }
 
+// The answer's body, which is empty for an error. `question` begins a whole message.
+inline ByteView ask(const Descriptor& socket, const nlmsghdr& question, std::span<uint8_t> space) {
+  if (send(socket.get(), &question, question.nlmsg_len, 0) <= 0) return {};
+  const ssize_t size = recv(socket.get(), space.data(), space.size(), 0);  // it is ready when send() returns
+  if (size <= 0 || head_of<nlmsghdr>(space).nlmsg_type < NLMSG_MIN_TYPE) return {};
+  return after(space.first(size), sizeof question);
+}
+
 inline bool ask_for_all(const Descriptor& socket, uint16_t table) {
   struct Question {
     nlmsghdr header;

@@ -1,5 +1,7 @@
 #include "node/io/outflow.h"
 
+#include <linux/sock_diag.h>
+
 #include <algorithm>
 
 #include "node/io/clock.h"
@@ -12,37 +14,51 @@ namespace {
 constexpr size_t kOverheadBytesMin = 576;
 // It keeps 208 kB for a neighbour that it waits for, and drops the oldest beyond that without a word.
 constexpr size_t kWaitingMax = 48;
-constexpr size_t kHopsMax = 100'000;
+constexpr size_t kExitsMax = 100'000;
+// A route's MTU changes without news. A relay has too many to ask again, and is sent no such changes.
+constexpr size_t kExitsAskedAgainMax = 64;
+// A busy socket's queue is never empty. No datagram waits this long while later ones pass it.
+constexpr Duration kOvertakenMax = 2s;
 // An answer can be overtaken by news, so a wait is confirmed this often.
 constexpr Duration kAskGap = 20ms;
+constexpr std::array<uint16_t, 6> kLinkNews{RTM_NEWLINK,  RTM_DELLINK,   RTM_NEWQDISC,
+                                            RTM_DELQDISC, RTM_NEWTCLASS, RTM_DELTCLASS};
 
 }  // namespace
 
 Result<Outflow> Outflow::open() {
   Descriptor news = netlink::open();
   const sockaddr_nl name{.nl_family = AF_NETLINK,
-                         .nl_groups = RTMGRP_NEIGH | RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE |
-                                      RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1)};
+                         .nl_groups = RTMGRP_NEIGH | RTMGRP_LINK | RTMGRP_TC | RTMGRP_IPV4_ROUTE |
+                                      RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1)};
   if (!news || bind(news.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
     return fail("cannot ask the kernel about its neighbours: {}", last_error());
   return Routes::open().map([&](Routes routes) { return Outflow(std::move(routes), std::move(news)); });
 }
 
 void Outflow::read_news() {
+  const auto note_changed = [&](unsigned interface) {
+    for (auto& [index, link] : links_) link.note_changed(interface, system_now());
+  };
   for (std::array<uint8_t, 8192> block;;) {
     const ssize_t size = recv(news_.get(), block.data(), block.size(), 0);
     bool stale = size < 0 && errno == ENOBUFS;  // some news was missed
     if (size <= 0 && !stale) return;
     while (stale && !waiting_.empty()) end_wait(waiting_.begin()->first, false);
+    if (stale) note_changed(0);
     for (const auto& [header, body] :
          netlink::split(ByteView(block).first(stale ? 0 : size), &nlmsghdr::nlmsg_len)) {
       if (header.nlmsg_type == RTM_NEWNEIGH || header.nlmsg_type == RTM_DELNEIGH)
         note_neighbour(body, header.nlmsg_type == RTM_DELNEIGH);
       else
         stale |= header.nlmsg_type >= RTM_BASE;
+      // News of links and of queues have the interface in the same place.
+      if (std::ranges::count(kLinkNews, header.nlmsg_type) > 0)
+        note_changed(netlink::head_of<ifinfomsg>(body).ifi_index);
     }
     if (!stale) continue;
-    hops_.clear();
+    exits_.clear();
+    mtus_.clear();
     clear_.clear();
   }
 }
@@ -76,24 +92,29 @@ void Outflow::end_wait(const Hop& hop, bool dropped) {
   }
 }
 
-Hop Outflow::hop_to(const Address& to, const Address& from, unsigned interface) {
-  if (hops_.size() == kHopsMax) hops_.clear();
-  const auto [known, is_new] = hops_.try_emplace(to.ip);
-  if (is_new) known->second = routes_.hop_to(to, from, interface);
-  return known->second;
+Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface, Instant now) {
+  if (exits_.size() == kExitsMax || (exits_.size() <= kExitsAskedAgainMax && now > exits_since_ + kAskGap)) {
+    exits_.clear();
+    exits_since_ = now;
+  }
+  const auto [known, is_new] = exits_.try_emplace(to.ip);
+  Exit& exit = known->second;
+  if (!is_new) return exit;
+  exit = routes_.exit_to(to, from, interface);
+  if (!mtus_.contains(exit.hop.interface)) mtus_[exit.hop.interface] = state_of(exit.hop.interface).mtu;
+  if (exit.mtu == 0) exit.mtu = mtus_[exit.hop.interface];
+  return exit;
 }
 
 bool Outflow::would_drop(const Hop& hop) const {
   return waiting_.contains(hop) && waiting_.at(hop).size() >= kWaitingMax;
 }
 
-size_t Outflow::room(const Hop& hop, Instant now) {
-  return links_[hop.interface].room(hop.interface, queue_.size(), now);
-}
+size_t Outflow::room(const Hop& hop, Instant now) { return link(hop).room(queue_.size(), now); }
 
 void Outflow::note_taken(const Datagram& datagram) {
   const Hop& hop = datagram.hop;
-  links_[hop.interface].note_taken();
+  link(hop).note_taken();
   if (!waiting_.contains(hop) && clear_.insert(hop).second) ask_about_neighbours(datagram.sent);
   if (const auto waiting = waiting_.find(hop); waiting != waiting_.end())
     waiting->second.push_back(datagram);
@@ -106,26 +127,81 @@ void Outflow::note_socket_closed() {
   while (!waiting_.empty()) end_wait(waiting_.begin()->first, true);
   for (const Datagram& datagram : std::exchange(queue_, {})) settle(datagram, false);
   queue_bytes_ = 0;
-  hops_.clear();
+  exits_.clear();
+}
+
+void Outflow::read_errors(const Descriptor& socket) {
+  constexpr int kBatch = 32;
+  std::array<decltype(stamps_)::value_type, kBatch> packets;
+  std::array<iovec, kBatch> vectors;
+  std::array<mmsghdr, kBatch> errors;
+  for (int count = kBatch; count == kBatch;) {
+    for (size_t i = 0; i < kBatch; ++i) {
+      vectors[i] = {packets[i].data(), packets[i].size()};
+      errors[i] = {.msg_hdr = {.msg_iov = &vectors[i], .msg_iovlen = 1}};
+    }
+    count = recvmmsg(socket.get(), errors.data(), kBatch, MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
+    for (int i = 0; i < count && stamps_.size() < kExitsMax; ++i)
+      std::copy_n(packets[i].begin(), std::min<size_t>(errors[i].msg_len, packets[i].size()),
+                  stamps_.emplace_back().begin());
+  }
+}
+
+// An ICMP error quotes a datagram without its headers, so it matches none.
+void Outflow::match_stamps() {
+  for (const auto& stamp : stamps_) {
+    const ByteView packet = ByteView(stamp).subspan(kIpv4HeaderBytes);
+    const auto claims = [&](Datagram& each) {
+      return !each.stamped && !each.head.empty() &&
+             (each.stamped =
+                  memmem(packet.data(), packet.size(), each.head.data(), each.head.size()) != nullptr);
+    };
+    if (std::ranges::any_of(queue_, claims)) continue;
+    for (auto& [hop, waiting] : waiting_)
+      if (std::ranges::any_of(waiting, claims)) break;
+  }
+  stamps_.clear();
+}
+
+// The bytes say only that some datagram has gone. A queue may reorder, so where a stamp is due, the oldest is
+// given time to get one. What waits for a neighbour is among those bytes, which then say nothing.
+bool Outflow::is_gone(const Datagram& oldest, size_t held_bytes, Instant now) {
+  const bool some_gone = queue_bytes_ + queue_.size() * kOverheadBytesMin > held_bytes || !waiting_.empty();
+  const bool stamp_due = !oldest.head.empty() && !oldest.stamped && link(oldest.hop).stamps_all(now);
+  return some_gone && (!stamp_due || held_bytes == 0 || now - oldest.sent > kOvertakenMax);
 }
 
 void Outflow::review(const Descriptor& socket, size_t held_bytes) {
-  // What waits for a neighbour is among those bytes, which then say nothing of the other datagrams.
-  if (!waiting_.empty()) held_bytes = 0;
-  unsigned carrying = 0;  // the last interface that was found to have a carrier
-  for (; queue_bytes_ + queue_.size() * kOverheadBytesMin > held_bytes; queue_.pop_front()) {
+  const Instant now = system_now();
+  if (std::ranges::any_of(queue_, [](const Datagram& each) { return !each.head.empty(); })) {
+    read_errors(socket);
+    std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+    socklen_t size = sizeof memory;
+    getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+    if (std::exchange(overflows_, memory[SK_MEMINFO_DROPS]) != memory[SK_MEMINFO_DROPS]) overflowed_by_ = now;
+  }
+  match_stamps();
+  std::optional<unsigned> asked, read;  // the last links whose carrier and queue were looked at
+  for (bool carries = false; !queue_.empty() && is_gone(queue_.front(), held_bytes, now);
+       queue_.pop_front()) {
     const Datagram& oldest = queue_.front();
-    const unsigned link = oldest.hop.interface;
-    const bool left = link == 0 || link == carrying || has_carrier(socket, link);
-    if (left) carrying = link;
+    const unsigned interface = oldest.hop.interface;
+    const bool unstamped = !oldest.head.empty() && !oldest.stamped && oldest.sent > overflowed_by_;
+    if (unstamped && link(oldest.hop).stamps_all(now) && std::exchange(read, interface) != interface) {
+      link(oldest.hop).read(now);  // which waits for a change that is under way
+      const size_t before = queue_.size();
+      read_news();
+      if (queue_.size() > before) break;  // the bytes are out of date
+    }
+    if (std::exchange(asked, interface) != interface) carries = state_of(interface).carries;
     queue_bytes_ -= oldest.bytes;
-    settle(oldest, left);
+    settle(oldest, carries && !(unstamped && link(oldest.hop).explains_missing_stamp(oldest.sent, now)));
   }
   if (!waiting_.empty() && system_now() - asked_at_ >= kAskGap) ask_about_neighbours(system_now());
 }
 
 void Outflow::settle(const Datagram& datagram, bool left) {
-  if (datagram.ticket) fates_.push_back({*datagram.ticket, left});
+  if (datagram.ticket) fates_.push_back({*datagram.ticket, left, datagram.part});
   if (left) newest_left_ = std::max(newest_left_, datagram.sent);
 }
 
@@ -141,7 +217,11 @@ bool Outflow::holds_for(const Address& to) const {
 }
 
 Instant Outflow::oldest_held() const {
-  Instant oldest = queue_.empty() ? kNever : queue_.front().sent;
+  // One that lacks its stamp while later ones have theirs was dropped, or overtaken.
+  auto held = queue_.begin();
+  if (held != queue_.end() && !held->stamped)
+    held = std::find_if(queue_.rbegin(), queue_.rend(), [](const auto& each) { return each.stamped; }).base();
+  Instant oldest = held == queue_.end() ? kNever : held->sent;
   for (const auto& [hop, waiting] : waiting_) {
     for (const Datagram& datagram : waiting)
       if (datagram.sent >= newest_left_) oldest = std::min(oldest, datagram.sent);

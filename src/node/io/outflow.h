@@ -1,14 +1,14 @@
-// Says once, of each datagram that the kernel took from a socket, whether it left the machine. No driver is
-// asked, and a datagram has left unless the kernel shows that it dropped it, in one of two ways:
+// Says once, of each datagram that the kernel took from a socket, whether it left the machine. It has left
+// unless the kernel shows that it dropped it, in one of three ways:
 //
 // - Its link has no carrier when the kernel lets go of it.
 // - It waited for its next hop's hardware address, and the kernel gave that neighbour up.
-//
-// A full queue is not among them, because it refuses the send itself, or LinkQueue keeps it from filling.
+// - Its link's queue dropped something, and a driver that stamps all that it is given did not stamp this.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 
@@ -20,18 +20,25 @@ namespace sidelink::node {
 
 class Outflow {
  public:
+  static constexpr size_t kHeadBytes = 40;  // which the smallest first fragment still has
+
   struct Datagram {
     std::optional<uint64_t> ticket;  // one without takes room in the same queues, and has no fate
     Address to;
     size_t bytes = 0;
     Instant sent;
     Hop hop;
+    std::optional<Fate::Part> part;
+    absl::InlinedVector<uint8_t, kHeadBytes> head;  // by which its stamp is known, if one was asked for
+    bool stamped = false;
   };
 
   static Result<Outflow> open();
 
   void read_news();  // before each send, so that nothing older is laid to its datagrams
-  Hop hop_to(const Address& to, const Address& from, unsigned interface);
+  void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit stamps
+  Exit exit_to(const Address& to, const Address& from, unsigned interface, Instant now);
+  bool wants_stamp(const Hop& hop) { return link(hop).exists(); }
   bool would_drop(const Hop& hop) const;     // because so much waits for its address
   size_t room(const Hop& hop, Instant now);  // in its link's queue
   void note_taken(const Datagram& datagram);
@@ -48,6 +55,9 @@ class Outflow {
  private:
   Outflow(Routes routes, Descriptor news) : routes_(std::move(routes)), news_(std::move(news)) {}
 
+  LinkQueue& link(const Hop& hop) { return links_.try_emplace(hop.interface, hop.interface).first->second; }
+  void match_stamps();
+  bool is_gone(const Datagram& oldest, size_t held_bytes, Instant now);
   void note_neighbour(ByteView message, bool deleted);
   void ask_about_neighbours(Instant now);
   void end_wait(const Hop& hop, bool dropped);
@@ -55,11 +65,16 @@ class Outflow {
   Routes routes_;
   Descriptor news_;  // of neighbours, links, routes and rules
   absl::flat_hash_map<unsigned, LinkQueue> links_;
-  absl::flat_hash_map<std::array<uint8_t, 16>, Hop> hops_;  // by destination
-  absl::flat_hash_set<Hop> clear_;                          // the kernel makes nothing wait for these
+  absl::flat_hash_map<std::array<uint8_t, 16>, Exit> exits_;  // by destination
+  Instant exits_since_ = kLongAgo;
+  absl::flat_hash_map<unsigned, size_t> mtus_;
+  absl::flat_hash_set<Hop> clear_;  // the kernel makes nothing wait for these
   absl::flat_hash_map<Hop, std::vector<Datagram>> waiting_;
   std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
   size_t queue_bytes_ = 0;
+  std::vector<std::array<uint8_t, 192>> stamps_;  // each has the beginning of its packet
+  uint32_t overflows_ = 0;                        // of the socket's buffer, which lose stamps too
+  Instant overflowed_by_ = kLongAgo;
   std::vector<Fate> fates_;
   Instant asked_at_ = kLongAgo;
   Instant newest_left_ = kLongAgo;  // when that was sent

@@ -2,6 +2,7 @@
 // drop or count datagrams, or stand in for it altogether. All instants here are on the system clock.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -28,6 +29,22 @@ struct Batch {
 struct Fate {
   uint64_t ticket = 0;
   bool left = false;  // the machine; else the kernel dropped it
+  // If a queue took only its first fragments: how many, of how many, and their bytes and all, after IP
+  // headers.
+  struct Part {
+    uint32_t fragments = 0;
+    uint32_t fragments_in_all = 0;
+    uint32_t bytes = 0;
+    uint32_t bytes_in_all = 0;
+
+    // Each fragment has an equal share of the headers that the whole was to be billed for.
+    uint64_t share_of(uint64_t whole) const {
+      const uint64_t headers = whole - std::min<uint64_t>(whole, bytes_in_all);
+      return std::min(whole, bytes + fragments * std::max<uint64_t>(kIpBytes, headers / fragments_in_all));
+    }
+    static constexpr uint32_t kIpBytes = 20;
+  };
+  std::optional<Part> part;
 };
 
 struct PortCounters {

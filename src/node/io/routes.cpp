@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <fstream>
+#include <sstream>
 
 #include "base/bytes.h"
 #include "node/io/netlink.h"
@@ -12,6 +14,8 @@
 
 namespace sidelink::node {
 namespace {
+
+constexpr unsigned kLoopback = 1;
 
 struct RouteQuestion {
   nlmsghdr header;
@@ -38,6 +42,13 @@ bool ask_about(const Descriptor& socket, const std::string& interface, unsigned 
   return ioctl(socket.get(), question, &answer) == 0;
 }
 
+bool is_running(const Descriptor& any_socket, unsigned interface) {
+  ifreq device{};
+  device.ifr_ifindex = static_cast<int>(interface);
+  return ioctl(any_socket.get(), SIOCGIFNAME, &device) == 0 &&
+         ioctl(any_socket.get(), SIOCGIFFLAGS, &device) == 0 && (device.ifr_flags & IFF_RUNNING) != 0;
+}
+
 }  // namespace
 
 Result<Routes> Routes::open() {
@@ -59,16 +70,17 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
   question.add(RTA_IP_PROTO, {&protocol, 1});
   for (const auto& [type, port] : {std::pair(RTA_SPORT, from.port), std::pair(RTA_DPORT, to.port)})
     question.add(type, std::array{static_cast<uint8_t>(port >> 8), static_cast<uint8_t>(port)});
-  // The answer is ready when send() returns.
   std::array<uint8_t, 2048> bytes;
-  if (::send(netlink_.get(), &question, question.header.nlmsg_len, 0) <= 0) return {};
-  const ssize_t size = recv(netlink_.get(), bytes.data(), bytes.size(), 0);
-  if (size <= 0 || netlink::head_of<nlmsghdr>(bytes).nlmsg_type != RTM_NEWROUTE) return {};
-  const netlink::Message<rtmsg> answer(netlink::after(ByteView(bytes).first(size), sizeof(nlmsghdr)));
+  const ByteView said = netlink::ask(netlink_, question.header, bytes);
+  if (said.empty()) return {};
+  const netlink::Message<rtmsg> answer(said);
   const ByteView gateway =
       answer.has(RTA_VIA) ? answer[RTA_VIA].subspan(sizeof(sa_family_t)) : answer[RTA_GATEWAY];
+  size_t mtu = 0;
+  for (const auto& [metric, value] : netlink::split(answer[RTA_METRICS], &rtattr::rta_len))
+    if (metric.rta_type == RTAX_MTU) mtu = netlink::head_of<uint32_t>(value);
   return Route{answer.head, netlink::head_of<unsigned>(answer[RTA_OIF]),
-               !gateway.empty() || answer.has(RTA_MULTIPATH), Bytes(gateway.begin(), gateway.end())};
+               !gateway.empty() || answer.has(RTA_MULTIPATH), Bytes(gateway.begin(), gateway.end()), mtu};
 }
 
 // Only the table's entry shows that there is a route, and only the resolved route has one interface.
@@ -94,9 +106,9 @@ Hop Hop::of(unsigned interface, ByteView ip) {
   return hop;
 }
 
-Hop Routes::hop_to(const Address& to, const Address& from, unsigned interface) {
+Exit Routes::exit_to(const Address& to, const Address& from, unsigned interface) {
   const Route route = find(to, from, interface, 0).value_or(Route{.interface = interface});
-  return Hop::of(route.interface, route.gateway_ip.empty() ? ip_of(to) : route.gateway_ip);
+  return {Hop::of(route.interface, route.gateway_ip.empty() ? ip_of(to) : route.gateway_ip), route.mtu};
 }
 
 std::optional<Routes::Source> Routes::source_for(const Address& to, const Address& from,
@@ -113,7 +125,7 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   // An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
   // say whether there is a route.
   if (!find(to, from, device.ifr_ifindex, RTM_F_FIB_MATCH)) return {};
-  if (!has_carrier(probe, hop_to(to, from, device.ifr_ifindex).interface)) return {};
+  if (!is_running(probe, exit_to(to, from, device.ifr_ifindex).hop.interface)) return {};
 
   SocketAddress name{};
   socklen_t length = sizeof name;
@@ -139,11 +151,29 @@ bool has_carrier(const std::string& interface) {
   return ask_about(probe, interface, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_RUNNING) != 0;
 }
 
-bool has_carrier(const Descriptor& any_socket, unsigned interface) {
-  ifreq device{};
-  device.ifr_ifindex = static_cast<int>(interface);
-  return ioctl(any_socket.get(), SIOCGIFNAME, &device) == 0 &&
-         ioctl(any_socket.get(), SIOCGIFFLAGS, &device) == 0 && (device.ifr_flags & IFF_RUNNING) != 0;
+LinkState state_of(unsigned interface) {
+  if (interface <= kLoopback) return {.carries = true};
+  const struct {
+    nlmsghdr header;
+    ifinfomsg link;
+  } question{{sizeof question, RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = static_cast<int>(interface)}};
+  std::array<uint8_t, 16 << 10> bytes;
+  const netlink::Message<ifinfomsg> said(netlink::ask(netlink::open(), question.header, bytes));
+  const bool stacked = !said.has(IFLA_LINK_NETNSID) &&
+                       netlink::text_in(netlink::after(said[IFLA_LINKINFO], sizeof(rtattr))) != "veth";
+  return {(said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
+          netlink::head_of<uint32_t>(said[IFLA_MTU]),
+          stacked ? netlink::head_of<unsigned>(said[IFLA_LINK]) : 0};
+}
+
+uint64_t fragments_taken() {
+  std::ifstream table("/proc/thread-self/net/snmp");
+  std::string heading;
+  std::getline(table, heading);
+  std::istringstream names(heading);
+  for (std::string name, count; names >> name && table >> count;)
+    if (name == "FragCreates") return std::strtoull(count.c_str(), nullptr, 10);
+  return 0;
 }
 
 std::string main_name_of(const std::string& interface) {

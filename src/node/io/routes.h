@@ -27,6 +27,11 @@ struct Hop {
   }
 };
 
+struct Exit {
+  Hop hop;
+  size_t mtu = 0;  // 0 if the route has none of its own
+};
+
 class Routes {
  public:
   static Result<Routes> open();
@@ -47,7 +52,7 @@ class Routes {
     bool neighbour = false;  // the address is on an Ethernet of this machine's, with no gateway between
   };
   // Both are for a socket that is bound to `from` and `interface`. Either may be left open.
-  Hop hop_to(const Address& to, const Address& from, unsigned interface);
+  Exit exit_to(const Address& to, const Address& from, unsigned interface);
   std::optional<Way> way_to(const Address& to, const Address& from = {}, unsigned interface = 0,
                             uint8_t protocol = IPPROTO_UDP);
 
@@ -57,6 +62,7 @@ class Routes {
     unsigned interface = 0;
     bool gateway = false;
     Bytes gateway_ip;
+    size_t mtu = 0;
   };
 
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
@@ -69,10 +75,19 @@ class Routes {
 // Whether this machine has the address. That it can be bound proves nothing, since a machine may allow any.
 bool is_local(const Address& address);
 
+struct LinkState {
+  bool carries = false;  // by its driver's word, on which the kernel may take a second to act
+  size_t mtu = 0;
+  unsigned parent = 0;  // the link of this machine's that it sends through
+};
+LinkState state_of(unsigned interface);
+
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
 bool has_carrier(const std::string& interface);
-bool has_carrier(const Descriptor& any_socket, unsigned interface);
+
+// How many IPv4 fragments the machine's links have taken, of any program's.
+uint64_t fragments_taken();
 
 // An interface may also be given by an alternative name. Its addresses are listed only under this one.
 std::string main_name_of(const std::string& interface);

@@ -54,13 +54,6 @@ void tune(const Descriptor& socket, const UdpOptions& options) {
 
 bool can_segment(const Descriptor& socket) { return set_option(socket, SOL_UDP, UDP_SEGMENT, 0); }
 
-void discard_errors(const Descriptor& socket) {
-  iovec nothing{};  // QEMU passes on no call without one
-  std::array<mmsghdr, 64> errors;
-  errors.fill({.msg_hdr = {.msg_iov = &nothing, .msg_iovlen = 1}});
-  recvmmsg(socket.get(), errors.data(), errors.size(), MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
-}
-
 Descriptor open_socket(int family) {
   Descriptor socket(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket && family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);

@@ -26,7 +26,4 @@ void tune(const Descriptor& socket, const UdpOptions& options);
 // A kernel before 4.18 cannot, and would send a run of datagrams as a single long one.
 bool can_segment(const Descriptor& socket);
 
-// A socket that is `counted` keeps the ICMP errors that come for it, which take room and wake its reader.
-void discard_errors(const Descriptor& socket);
-
 }  // namespace sidelink::node

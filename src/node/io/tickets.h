@@ -11,7 +11,7 @@
 
 namespace sidelink::node {
 
-// A `Charge` is what its owner needs in order to count a datagram.
+// A `Charge` is what its owner needs in order to count a datagram, and has its `bytes`.
 template <typename Charge>
 class Tickets {
  public:
@@ -41,8 +41,12 @@ class Tickets {
   }
   void follow(const auto& settle) {
     port_.take_fates(fates_);
-    for (const Fate& fate : fates_)
-      if (const auto ticket = open_.extract(fate.ticket)) settle(ticket.mapped(), fate.left);
+    for (const Fate& fate : fates_) {
+      const auto ticket = open_.extract(fate.ticket);
+      if (!ticket) continue;
+      if (fate.part) ticket.mapped().bytes = fate.part->share_of(ticket.mapped().bytes);
+      settle(ticket.mapped(), fate.left);
+    }
     fates_.clear();
   }
 

@@ -1,5 +1,6 @@
 #include "node/io/udp_socket.h"
 
+#include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/udp.h>
@@ -8,6 +9,7 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <mutex>
 
 #include "base/system_call.h"
 #include "node/io/cellular_fence.h"
@@ -192,6 +194,7 @@ struct UdpSocket::Messages {
   std::array<iovec, kSendBatch> vectors;
   std::array<SocketAddress, kSendBatch> names;
   std::array<Control, kSendBatch> controls;
+  std::array<bool, kSendBatch> stamped;
   std::array<size_t, kSendBatch + 1> starts;  // in the queue
 };
 
@@ -273,7 +276,7 @@ Batch UdpSocket::receive() {
   for (int tries = 0, error = 0; count < 0 && error != EAGAIN && tries < kTriesMax; ++tries) {
     count = recvmmsg(socket_.get(), space.messages.data(), kReceiveBatch, MSG_DONTWAIT, nullptr);
     error = errno;
-    if (count < 0 && outflow_) discard_errors(socket_);
+    if (count < 0 && outflow_) outflow_->read_errors(socket_);
   }
   if (count <= 0) return {};
 
@@ -362,8 +365,8 @@ void UdpSocket::send_queued() {
 size_t UdpSocket::room_for(Queued& queued) {
   if (!outflow_) return SIZE_MAX;
   const Address from = reply_addresses_ ? reply_addresses_->find(queued.to).value_or(local_) : local_;
-  queued.hop = outflow_->hop_to(queued.to, {from.ip, local_.port}, interface_index_);
-  return outflow_->room(queued.hop, flushed_at_);
+  queued.exit = outflow_->exit_to(queued.to, {from.ip, local_.port}, interface_index_, flushed_at_);
+  return outflow_->room(queued.exit.hop, flushed_at_);
 }
 
 void UdpSocket::give_up(size_t place) {
@@ -414,7 +417,7 @@ bool UdpSocket::may_go(const Queued& queued, Instant now) {
     return false;
   }
   const Result<unsigned>& way = way_to(queued.to, now);
-  if (way && (!outflow_ || !outflow_->would_drop(queued.hop))) return true;
+  if (way && (!outflow_ || !outflow_->would_drop(queued.exit.hop))) return true;
   ++counters_.send_errors;
   send_error_ = way ? "the next hop does not answer" : way.error().message;
   return false;
@@ -444,6 +447,10 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
             &batch.vectors[place], 1};
   Control& control = batch.controls[place];
   if (length > 1) add_item(header, control, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
+  batch.stamped[place] =
+      head.ticket && &socket_for(head.to) == &socket_ && outflow_->wants_stamp(head.exit.hop);
+  if (batch.stamped[place])
+    add_item(header, control, SOL_SOCKET, SO_TIMESTAMPING, int{SOF_TIMESTAMPING_TX_SOFTWARE});
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
   const std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
@@ -452,13 +459,21 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
                own_family);
 }
 
+std::optional<Fate::Part> UdpSocket::Queued::first_fragments(uint64_t count) const {
+  const auto step = static_cast<uint32_t>((exit.mtu - Fate::Part::kIpBytes) / 8 * 8);
+  const auto bytes = static_cast<uint32_t>(size + kIpv4HeaderBytes - Fate::Part::kIpBytes);
+  const uint32_t all = (bytes + step - 1) / step;
+  const auto taken = static_cast<uint32_t>(std::min<uint64_t>(count, all - 1));
+  return taken > 0 ? std::optional(Fate::Part{taken, all, taken * step, bytes}) : std::nullopt;
+}
+
 // One system call's worth, from queued_[first] on. Returns where the next should begin.
 size_t UdpSocket::send_some(size_t first, Instant now) {
   const Descriptor& socket = socket_for(queued_[first].to);
   size_t count = 0;
   const auto joins = [&](Queued& next) {
     return next.send_by >= now && way_to(next.to, now) && &socket_for(next.to) == &socket &&
-           count < room_for(next);
+           count < room_for(next) && !next.is_cut_up() && !queued_[first].is_cut_up();
   };
   Messages batch;
   batch.starts[0] = first;
@@ -466,12 +481,27 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
     compose(batch, count++, now);
   } while (count < kSendBatch && batch.starts[count] < queued_.size() && joins(queued_[batch.starts[count]]));
 
-  const int sent = hand_over(socket, batch, count);
+  // A send fails at the first fragment that a queue refuses, and only the machine's count tells which that
+  // was.
+  static std::mutex cutting;
+  std::unique_lock cut(cutting, std::defer_lock);
+  if (options_.billed && queued_[first].is_cut_up()) cut.lock();
+  const uint64_t fragments_before = cut ? fragments_taken() : 0;
+  int sent = hand_over(socket, batch, count);
   const int error = errno;
+  const auto part =
+      cut && sent < 0 ? queued_[first].first_fragments(fragments_taken() - fragments_before) : std::nullopt;
+  if (part) sent = 1;
   for (int i = 0; i < sent; ++i) {
     counters_.bytes_out += batch.vectors[i].iov_len;
     const Queued& each = queued_[batch.starts[i]];
-    if (outflow_) outflow_->note_taken({each.ticket, each.to, batch.vectors[i].iov_len, now, each.hop});
+    const ByteView head =
+        ByteView(queued_bytes_)
+            .subspan(each.offset, batch.stamped[i] ? std::min<size_t>(each.size, Outflow::kHeadBytes) : 0);
+    const size_t bytes = part ? part->bytes : batch.vectors[i].iov_len;
+    if (outflow_)
+      outflow_->note_taken(
+          {each.ticket, each.to, bytes, now, each.exit.hop, part, {head.begin(), head.end()}});
   }
   if (sent > 0) {
     if (const Instant done = options_.on_stall ? system_now() : now; done - now > kStall)
@@ -499,7 +529,7 @@ int UdpSocket::hand_over(const Descriptor& socket, Messages& batch, size_t count
     const int sent = sendmmsg(socket.get(), batch.messages.data(), count, MSG_DONTWAIT);
     if (!outflow_ || std::cmp_equal(sent, count) || (sent < 0 && (errno == ENOBUFS || tries == kTriesMax)))
       return sent;
-    discard_errors(socket);
+    outflow_->read_errors(socket);
     if (sent > 0) return sent;
   }
 }

@@ -83,7 +83,12 @@ class UdpSocket final : public Port {
     uint32_t size;
     bool voice = false;
     std::optional<uint64_t> ticket;
-    Hop hop;  // if the socket is counted
+    Exit exit;  // if the socket is counted
+
+    bool is_cut_up() const {
+      return exit.mtu >= kMtuMin && size + kIpv4HeaderBytes > exit.mtu && is_ipv4(to);
+    }
+    std::optional<Fate::Part> first_fragments(uint64_t count) const;
   };
   struct Way {
     Result<unsigned> interface;
