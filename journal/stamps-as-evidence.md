@@ -17,7 +17,7 @@ Three wrong bills were left. Each test compares what a socket says has left with
 
 - **Drops.** A link with a queue is asked for transmit stamps again. 0.5.0 read every missing stamp as a drop. Now it is one only if the queue has dropped something or been
   changed since the send, the socket's buffer has not overflowed, and the driver has omitted no stamp for a minute. A stamp is known by the packet's first bytes. The kernel's numbers
-  slip when a send fails, which took much of `Departures` to undo. A link with no queue of its own is judged by its parent's.
+  slip when a send fails, which took much of `Departures` to undo. A link with no queue of its own is judged by those of its parent or its ports.
 - **The carrier.** `IFF_RUNNING` follows the driver by up to a second, and netlink's `IFLA_CARRIER` is the driver's own bit.
 - **Fragments.** A datagram that will be cut up is sent alone, between two readings of the machine's `FragCreates`. The kernel raises that for each fragment that a queue takes.
 
@@ -34,9 +34,9 @@ Three wrong bills were left. Each test compares what a socket says has left with
 
 ## What it costs, and what stays
 
-The code that counts grew from 1,019 lines to 1,186. Each review of a link other than the loopback asks netlink one question, under the kernel's lock for all links.
+The code that counts grew from 1,019 lines to about 1,190. Each review of a link other than the loopback asks netlink one question, under the kernel's lock for all links.
 
 With a driver that omits stamps, take two runs in which a shared queue holds our datagram and another of its size. It drops ours in one run, and the other in the second, where the carrier then loses ours.
 Every count that a process without `CAP_NET_RAW` can read is the same, and the true bills differ. So that is a [requirement](../docs/requirements.md#what-software-cannot-see).
 
-A bond or a bridge has several links below it, whose queues are not read. No real modem, no parent link and no `fq_codel` was tried with the stamps.
+No real modem, VLAN, bond or `fq_codel` was tried with the stamps.

@@ -208,6 +208,17 @@ TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfAQueue) {
   expect_those_that_left_to_arrive();
 }
 
+TEST_P(Outflows, LeaveOutWhatIsPushedOutOfTheQueueOfAPort) {
+  shell(
+      "ip link add both up type bridge mcast_snooping 0 && ip address flush dev modem && ip link set modem "
+      "master both &&"
+      "for a in 10.0.0.2/24 fd00::2/64; do ip address add $a dev both nodad; done &&"
+      "for a in 10.0.0.1 fd00::1; do ip neigh add $a lladdr 2:0:0:0:0:1 dev both; ip route replace default "
+      "via $a dev both; done");
+  push_one_out();
+  expect_those_that_left_to_arrive();
+}
+
 TEST_P(Outflows, LeaveOutWhatAQueueHeldWhenItWasReplaced) {
   shell("tc qdisc add dev modem root tbf rate 8bit burst 1000 limit 100k");
   for (int i = 0; i < 10; ++i) send(400);

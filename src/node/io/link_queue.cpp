@@ -4,8 +4,8 @@
 
 #include <utility>
 
+#include "node/io/links.h"
 #include "node/io/netlink.h"
-#include "node/io/routes.h"
 
 namespace sidelink::node {
 namespace {
@@ -19,26 +19,27 @@ constexpr std::array kRefusingKinds{"noqueue", "pfifo", "bfifo", "pfifo_fast", "
 
 }  // namespace
 
-// A VLAN or a modem's channel has no queue of its own, and uses its parent's.
+// A VLAN, a bond or a modem's channel uses the queues of the links below it.
 size_t LinkQueue::read(Instant now) {
+  if (below_.empty()) below_ = Links::read().value_or(Links()).below(interface_);
   tc_stats whole{};
   uint32_t late_drops = 0;
   exists_ = drops_late_ = false;
-  for (unsigned link = interface_; link != 0; link = exists_ ? 0 : state_of(link).parent) {
-    lowest_ = link;
-    netlink::dump(netlink::open(), RTM_GETQDISC, [&](ByteView message) {
-      const auto head = netlink::head_of<tcmsg>(message);
-      if (std::cmp_not_equal(head.tcm_ifindex, link) || head.tcm_parent == TC_H_INGRESS) return;
-      const netlink::Message<tcmsg> part(message);
-      const std::string kind = netlink::text_in(part[TCA_KIND]);
-      const auto counts = netlink::head_of<tc_stats>(part[TCA_STATS]);
-      if (head.tcm_parent == TC_H_ROOT) whole = counts;
-      exists_ |= kind != "noqueue";
-      if (std::ranges::count(kRefusingKinds, kind) > 0) return;
-      drops_late_ = true;
-      late_drops += counts.drops;
-    });
-  }
+  netlink::dump(netlink::open(), RTM_GETQDISC, [&](ByteView message) {
+    const auto head = netlink::head_of<tcmsg>(message);
+    if (!below_.contains(head.tcm_ifindex) || head.tcm_parent == TC_H_INGRESS) return;
+    const netlink::Message<tcmsg> part(message);
+    const std::string kind = netlink::text_in(part[TCA_KIND]);
+    const auto counts = netlink::head_of<tc_stats>(part[TCA_STATS]);
+    if (head.tcm_parent == TC_H_ROOT) {
+      whole.packets += counts.packets;
+      whole.qlen += counts.qlen;
+    }
+    exists_ |= kind != "noqueue";
+    if (std::ranges::count(kRefusingKinds, kind) > 0) return;
+    drops_late_ = true;
+    late_drops += counts.drops;
+  });
   if (std::exchange(late_drops_, late_drops) != late_drops) dropped_by_ = std::max(dropped_by_, now);
   if (now >= measured_at_ + kRateOver) {
     const uint32_t sent = whole.packets - std::exchange(sent_, whole.packets);
@@ -57,7 +58,8 @@ size_t LinkQueue::room(size_t held, Instant now) {
 }
 
 void LinkQueue::note_changed(unsigned interface, Instant now) {
-  if (interface != 0 && interface != interface_ && interface != lowest_) return;
+  if (interface != 0 && !below_.empty() && !below_.contains(interface)) return;
+  below_.clear();
   dropped_by_ = now;
   room_ = 0;
 }

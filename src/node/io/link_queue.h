@@ -3,6 +3,8 @@
 // it sends in 2 ms, or else one datagram.
 #pragma once
 
+#include <set>
+
 #include "base/time.h"
 
 namespace sidelink::node {
@@ -26,7 +28,7 @@ class LinkQueue {
 
  private:
   unsigned interface_;
-  unsigned lowest_ = 0;  // of the links that it sends through
+  std::set<unsigned> below_;
   bool exists_ = false;
   bool drops_late_ = false;
   size_t room_ = 0;

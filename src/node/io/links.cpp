@@ -144,6 +144,17 @@ Result<std::optional<std::string>> Links::translator_of(unsigned modem) const {
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): the kernel stacks links at most eight deep.
+std::set<unsigned> Links::below(unsigned link) const {
+  std::set<unsigned> found{link};
+  for (size_t before = 0; std::exchange(before, found.size()) < found.size();) {
+    for (const auto& [index, each] : links_) {
+      if (each.master != 0 && found.contains(each.master)) found.insert(index);
+      if (each.parent != 0 && each.kind != "veth" && found.contains(index)) found.insert(each.parent);
+    }
+  }
+  return found;
+}
+
 bool Links::has_modem(unsigned link, const std::vector<unsigned>& modems) const {
   if (!links_.contains(link)) return false;
   const Link& upper = links_.at(link);

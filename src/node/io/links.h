@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ class Links {
   // its IPv6. Nothing if there is none, and an error if that cannot be told.
   Result<std::optional<std::string>> translator_of(unsigned modem) const;
 
+  std::set<unsigned> below(unsigned link) const;  // itself, and the parents and ports that it sends through
   bool has_modem(unsigned link,
                  const std::vector<unsigned>& modems) const;  // it is one, or shares one's wire
   bool is_on(unsigned link, const Address& address) const;  // its subnets cover it, or it never leaves a link

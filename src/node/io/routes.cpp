@@ -159,11 +159,8 @@ LinkState state_of(unsigned interface) {
   } question{{sizeof question, RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = static_cast<int>(interface)}};
   std::array<uint8_t, 16 << 10> bytes;
   const netlink::Message<ifinfomsg> said(netlink::ask(netlink::open(), question.header, bytes));
-  const bool stacked = !said.has(IFLA_LINK_NETNSID) &&
-                       netlink::text_in(netlink::after(said[IFLA_LINKINFO], sizeof(rtattr))) != "veth";
   return {(said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
-          netlink::head_of<uint32_t>(said[IFLA_MTU]),
-          stacked ? netlink::head_of<unsigned>(said[IFLA_LINK]) : 0};
+          netlink::head_of<uint32_t>(said[IFLA_MTU])};
 }
 
 uint64_t fragments_taken() {

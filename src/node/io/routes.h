@@ -78,7 +78,6 @@ bool is_local(const Address& address);
 struct LinkState {
   bool carries = false;  // by its driver's word, on which the kernel may take a second to act
   size_t mtu = 0;
-  unsigned parent = 0;  // the link of this machine's that it sends through
 };
 LinkState state_of(unsigned interface);
 
