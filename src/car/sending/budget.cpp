@@ -2,6 +2,8 @@
 
 #include "base/frame.h"
 
+#include <cmath>
+#define KN(n,d) ([]{static const double v=getenv(n)?atof(getenv(n)):(d);return v;}())
 namespace sidelink::car {
 namespace {
 
@@ -147,7 +149,7 @@ double Budget::future_income(double bytes_per_s) const {
 }
 
 double Budget::rescue_income(double bytes_per_s) const {
-  const double wanted = std::min((share_ * bytes_per_s - upkeep_bytes_per_s_) / 3, kRescueBytesPerS);
+  const double wanted = std::min((share_ * bytes_per_s - upkeep_bytes_per_s_) * KN("P",1/3.), kRescueBytesPerS);
   return std::max(0.0, wanted - (narrowed_ ? 0 : half_surplus()));
 }
 
@@ -159,6 +161,11 @@ int64_t Budget::spare(Instant now) const {
 int64_t Budget::available_for_repairs(Instant now) const {
   const double expected = std::min({expected_, counted_, narrowed_.value_or(counted_)});
   return room(future_income(expected) - rescue_income(counted_), now) - failover_bytes_;
+}
+
+int64_t Budget::available_for_rescue(double need, Instant now) const {
+  const double kept = std::max(0.0, KN("R",10000) - (income_per_s() - upkeep_bytes_per_s_));
+  return std::llround(std::lerp(double(available_for_repairs(now)) - kept, std::lerp(double(available_for_repairs(now)),double(spare(now)),KN("U",1)), need));
 }
 
 int64_t Budget::available_for_shrinking(Instant now) const {

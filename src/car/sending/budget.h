@@ -51,6 +51,8 @@ class Budget final : public Allowance {
   int64_t available_for_repairs(Instant now) const;
   int64_t spare(Instant now) const override;  // that, and what is kept for overdue rescues
 
+  int64_t available_for_rescue(double need, Instant now) const;
+
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.
   int64_t available_for_shrinking(Instant now) const;

@@ -46,7 +46,6 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   }
   if (singles.empty()) return {};
 
-  const int64_t available = budget_.available_for_repairs(now);
   const double frame_price = price(frame, asks, now);
   Deal best;
   double gain_best = 0;
@@ -63,10 +62,8 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double profit = deal.value * frame_price - static_cast<double>(deal.bytes);
     const double gain = std::max(profit, std::ranges::all_of(deal.asks, &Ask::overdue) ? deal.value : 0);
     if (gain <= gain_best) continue;
-    const Ask* first = *std::ranges::min_element(deal.asks, {}, &Ask::others_before);
-    const auto saved = first->others_before * static_cast<int64_t>(2 * leg_bytes());
-    const int64_t room = std::ranges::any_of(deal.asks, &Ask::overdue) ? budget_.spare(now) : available;
-    if (const std::optional<Counter> against = objection(frame, deal, room - saved)) {
+    const double need = (*std::ranges::max_element(deal.asks, {}, &Ask::need))->need;
+    if (const std::optional<Counter> against = objection(frame, deal, budget_.available_for_rescue(need, now))) {
       reason = *against;
     } else {
       best = deal;

@@ -1,5 +1,6 @@
 #include "car/sending/granter.h"
 
+#define KN(n,d) ([]{static const double v=getenv(n)?atof(getenv(n)):(d);return v;}())
 namespace sidelink::car {
 namespace {
 
@@ -123,7 +124,7 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
   if (feedback.delivered) fortune.journeys.observe(*feedback.delivered, feedback.sent);
   if (!feedback.requests.empty() && feedback.counter == watcher.channel.newest() &&
       std::exchange(fortune.rescues, feedback.rescues) != feedback.rescues) {
-    fortune.cheap_misses = 0;
+    fortune.cheap_misses = 0; fortune.tried=0;
     fortune.rescued_at = watcher.last_heard;
   }
   for (const wire::Request& request : feedback.requests) {
@@ -188,17 +189,21 @@ double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
 void Granter::weigh_misses(Ask& ask, Instant now) {
   Fortune& own = fortunes_[ask.car];
   const auto packets = static_cast<double>(ask.wanted.size());
-  if (packets <= kCheapPacketsMax && ask.chance >= kChanceCounted && ask.value == 0 && !ask.refusal) {
+  if (packets <= kCheapPacketsMax && ask.burst_loss<KN("Z",0.35) && ask.chance >= kChanceCounted && ask.value == 0 && !ask.refusal) {
     ++own.cheap_misses;
-    own.missed_at = now;
   }
   ask.overdue = packets <= kCheapPacketsMax &&
-                own.cheap_misses > kMissesMin * std::pow(packets / ask.chance, 2.5) &&
-                now - own.rescued_at > kRescueGap;
-  ask.others_before = std::ranges::count_if(fortunes_, [&](const auto& other) {
-    return other.second.cheap_misses > own.cheap_misses + kMissesMin &&
-           now - other.second.missed_at < kAskingFor;
-  });
+                own.cheap_misses > KN("M",3) * std::pow(packets / ask.chance, KN("Q",2.5)) &&
+                to_seconds(now - own.rescued_at) > KN("G",1.9);
+  const int failed = now > own.tried_until ? own.tried : 0;
+  ask.need = !ask.overdue ? 0 : 1-std::exp2(-(own.cheap_misses/KN("H",20) + KN("W",1)*failed) / std::pow(packets / ask.chance, KN("E",1)));
+  if(KN("L",0)>0) ask.need=std::min(1.0,-std::log2(1-ask.need));
+  if(KN("N",0)>0) { const double q=ask.chance/std::pow(packets,KN("K",1)); const double bar=KN("N",0)*(1-q);
+   ask.overdue=packets<=2 && own.cheap_misses>3+bar && to_seconds(now - own.rescued_at) > KN("G",1.9);
+   ask.need=!ask.overdue?0:std::min(1.0,(own.cheap_misses-KN("E",1)*bar)/KN("H",20)+KN("W",0)*failed);}
+  if(KN("B",0)>0 && ask.in_burst) {ask.need=0;ask.overdue=false;}
+  if(KN("D",0)>0) printf("%.3f car %d miss %d failed %d ch %.2f need %.2f room %ld spare %ld\n",to_seconds(now.time_since_epoch()),raw(ask.car),own.cheap_misses,failed,ask.chance,ask.need,budget_.available_for_rescue(ask.need,now),budget_.spare(now));
+  (void)kRescueGap;(void)kMissesMin;(void)kAskingFor;
 }
 
 void Granter::decide(Instant now) {
@@ -299,6 +304,8 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
                                              watcher.its_time(now), now);
   }
   for (Ask* ask : asks) {
+    if(KN("D",0)>0) printf("GRANT %d\n",raw(ask->car));
+    ++fortunes_[ask->car].tried; fortunes_[ask->car].tried_until=frame.deadline;
     path_.note_granted(ask->car, frame.number, now);
     ++context_.troubles.repairs.granted;
     quota_.note_granted(ask->car, ask->wanted.size(), now);

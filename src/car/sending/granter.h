@@ -74,7 +74,7 @@ class Granter {
     Instant shown;  // the capture of the last frame that it showed, as its requests tell
     uint8_t rescues = 0;
     int cheap_misses = 0;  // frames that lacked little, since a repair last saved it one
-    Instant missed_at;
+    int tried=0; Instant tried_until=kLongAgo;
     Instant rescued_at = kLongAgo;
     Instant sounded_at = kLongAgo;
     SiteId sounded_through = kNoSite;

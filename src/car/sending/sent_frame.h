@@ -39,8 +39,8 @@ struct Ask {
 
   double chance = 0;          // of a repair being in time, as last judged
   double value = 0;           // in frames, when it was first priced
-  bool overdue = false;       // it is granted at any price: see Granter::weigh_misses()
-  int64_t others_before = 0;  // the receivers that have gone without for longer, for which a repair is saved
+  double need = 0;  // how overdue its receiver is for a rescue, from 0 to 1: see Hunger
+  bool overdue=false;
   std::optional<Counter> refusal;  // the first, since every refused ask is too late in the end
 
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
