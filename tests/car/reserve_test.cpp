@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "car/sending/budget.h"
+#include "car/sending/hunger.h"
 
 namespace sidelink::test {
 namespace {
@@ -13,6 +14,36 @@ TEST(Reserve, OrdinaryRepairsLeaveOneForAReceiverThatIsOverdue) {
   for (int frame = 0; frame < 600; ++frame, now += 33ms) budget.on_frame(now, 2'060, now);
   budget.spend(budget.available_for_repairs(now));
   EXPECT_GE(budget.spare(now), 2500);
+}
+
+TEST(Reserve, TheHungrierAReceiverIsTheMoreOfItItMayHave) {
+  car::Budget budget(0.08, 56'000);
+  budget.set_upkeep(1600, 1700);
+  Instant now{1h};
+  for (int frame = 0; frame < 900; ++frame, now += 33ms) {
+    budget.on_frame(now, 2'060, now);
+    budget.spend(std::max<int64_t>(0, budget.available_for_rescue(0, now)));
+    if (frame < 90) continue;
+    ASSERT_GE(budget.available_for_rescue(1, now), 2500) << frame;
+    ASSERT_LT(budget.available_for_rescue(0.5, now), budget.available_for_rescue(0.9, now));
+    ASSERT_EQ(budget.available_for_rescue(1, now), budget.spare(now));
+  }
+}
+
+TEST(Hunger, GrowsWithCheapMissesOutsideHeavyBurstsAndEndsWithARescue) {
+  const Instant now{1h};
+  car::Hunger hunger;
+  for (int frame = 0; frame < 100; ++frame) {
+    hunger.note_miss(2, 1, 0.9);
+    hunger.note_miss(3, 1, 0);
+  }
+  EXPECT_EQ(hunger.for_repair(1, 1, now), 0);
+  for (int frame = 0; frame < 14; ++frame) hunger.note_miss(1, 1, 0);
+  EXPECT_EQ(hunger.for_repair(1, 1, now), 0.5);
+  EXPECT_EQ(hunger.for_repair(2, 1, now), 0);
+  EXPECT_EQ(hunger.for_repair(1, 0.5, now), 0);
+  hunger.note_rescue(now);
+  EXPECT_EQ(hunger.for_repair(1, 1, now + 1min), 0);
 }
 
 }  // namespace

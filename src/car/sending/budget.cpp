@@ -1,9 +1,9 @@
 #include "car/sending/budget.h"
 
+#include <cmath>
+
 #include "base/frame.h"
 
-#include <cmath>
-#define KN(n,d) ([]{static const double v=getenv(n)?atof(getenv(n)):(d);return v;}())
 namespace sidelink::car {
 namespace {
 
@@ -14,9 +14,13 @@ constexpr int64_t kInFlightBytes = 1200;
 // it was over.
 constexpr int64_t kNarrowingKeptBytes = 4000;
 
-// Windows keep a third of their free income for receivers that are overdue for a rescue, up to this: one
-// packet for each of three, every 2.5 s. Else they are spent early, and none follows.
+// Windows keep this much of their free income for receivers that are overdue for a rescue, up to one packet
+// for each of three every 2.5 s. Else they are spent early, and none follows for seconds.
+constexpr double kRescueShare = 2.0 / 3;
 constexpr double kRescueBytesPerS = 3000;
+
+// A rescue that fails must soon be tried again. So this much is always at hand, or is earned within a second.
+constexpr double kRetryBytes = 6000;
 
 // The least rate in the range that passes the test, near enough. Higher rates pass if it does.
 template <typename Test>
@@ -149,7 +153,7 @@ double Budget::future_income(double bytes_per_s) const {
 }
 
 double Budget::rescue_income(double bytes_per_s) const {
-  const double wanted = std::min((share_ * bytes_per_s - upkeep_bytes_per_s_) * KN("P",1/3.), kRescueBytesPerS);
+  const double wanted = std::min((share_ * bytes_per_s - upkeep_bytes_per_s_) * kRescueShare, kRescueBytesPerS);
   return std::max(0.0, wanted - (narrowed_ ? 0 : half_surplus()));
 }
 
@@ -163,9 +167,10 @@ int64_t Budget::available_for_repairs(Instant now) const {
   return room(future_income(expected) - rescue_income(counted_), now) - failover_bytes_;
 }
 
-int64_t Budget::available_for_rescue(double need, Instant now) const {
-  const double kept = std::max(0.0, KN("R",10000) - (income_per_s() - upkeep_bytes_per_s_));
-  return std::llround(std::lerp(double(available_for_repairs(now)) - kept, std::lerp(double(available_for_repairs(now)),double(spare(now)),KN("U",1)), need));
+int64_t Budget::available_for_rescue(double hunger, Instant now) const {
+  const double for_retries = std::max(0.0, kRetryBytes - (income_per_s() - upkeep_bytes_per_s_));
+  const double least = static_cast<double>(available_for_repairs(now)) - for_retries;
+  return static_cast<int64_t>(hunger > 0 ? std::lerp(least, static_cast<double>(spare(now)), hunger) : least);
 }
 
 int64_t Budget::available_for_shrinking(Instant now) const {

@@ -50,8 +50,8 @@ class Budget final : public Allowance {
   // For repairs: less, so that upkeep and a failover can always be paid for.
   int64_t available_for_repairs(Instant now) const;
   int64_t spare(Instant now) const override;  // that, and what is kept for overdue rescues
-
-  int64_t available_for_rescue(double need, Instant now) const;
+  // For one frame's repair: all of spare() at a `hunger` of 1, and none of the reserves at 0.
+  int64_t available_for_rescue(double hunger, Instant now) const;
 
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
   // the open windows counted on, so it uses up their room, but it takes nothing from what has been earned.

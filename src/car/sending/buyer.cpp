@@ -46,6 +46,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   }
   if (singles.empty()) return {};
 
+  const int64_t available = budget_.available_for_rescue(0, now);
   const double frame_price = price(frame, asks, now);
   Deal best;
   double gain_best = 0;
@@ -62,8 +63,9 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double profit = deal.value * frame_price - static_cast<double>(deal.bytes);
     const double gain = std::max(profit, std::ranges::all_of(deal.asks, &Ask::overdue) ? deal.value : 0);
     if (gain <= gain_best) continue;
-    const double need = (*std::ranges::max_element(deal.asks, {}, &Ask::need))->need;
-    if (const std::optional<Counter> against = objection(frame, deal, budget_.available_for_rescue(need, now))) {
+    const double hunger = (*std::ranges::max_element(deal.asks, {}, &Ask::hunger))->hunger;
+    const int64_t room = hunger > 0 ? budget_.available_for_rescue(hunger, now) : available;
+    if (const std::optional<Counter> against = objection(frame, deal, room)) {
       reason = *against;
     } else {
       best = deal;

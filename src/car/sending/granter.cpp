@@ -1,6 +1,5 @@
 #include "car/sending/granter.h"
 
-#define KN(n,d) ([]{static const double v=getenv(n)?atof(getenv(n)):(d);return v;}())
 namespace sidelink::car {
 namespace {
 
@@ -9,15 +8,6 @@ constexpr Duration kFirstPacketSeen = 6ms;
 
 // A receiver that has not been heard for this long cannot ask for a repair either.
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
-
-// Near the least rate the market's price is too low for any repair. So a receiver that has gone so long
-// without a rescue may have a cheap one at any price: the dearer and the less likely, the more it must have
-// missed. A repair is also saved for each receiver that has missed clearly more, and is still asking.
-constexpr Duration kRescueGap = 1900ms;
-constexpr double kCheapPacketsMax = 2;
-constexpr double kChanceCounted = 0.25;
-constexpr int kMissesMin = 3;
-constexpr Duration kAskingFor = 1s;
 
 constexpr Duration kSoundingGap = 2 * kRoundGap;
 
@@ -123,10 +113,8 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
   if (fortune.journeys.is_new_repair(feedback.repaired)) ++context_.troubles.repairs.came;
   if (feedback.delivered) fortune.journeys.observe(*feedback.delivered, feedback.sent);
   if (!feedback.requests.empty() && feedback.counter == watcher.channel.newest() &&
-      std::exchange(fortune.rescues, feedback.rescues) != feedback.rescues) {
-    fortune.cheap_misses = 0; fortune.tried=0;
-    fortune.rescued_at = watcher.last_heard;
-  }
+      std::exchange(fortune.rescues, feedback.rescues) != feedback.rescues)
+    fortune.hunger.note_rescue(watcher.last_heard);
   for (const wire::Request& request : feedback.requests) {
     const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
     if (frame == frames_.end()) continue;
@@ -187,23 +175,9 @@ double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
 }
 
 void Granter::weigh_misses(Ask& ask, Instant now) {
-  Fortune& own = fortunes_[ask.car];
-  const auto packets = static_cast<double>(ask.wanted.size());
-  if (packets <= kCheapPacketsMax && ask.burst_loss<KN("Z",0.35) && ask.chance >= kChanceCounted && ask.value == 0 && !ask.refusal) {
-    ++own.cheap_misses;
-  }
-  ask.overdue = packets <= kCheapPacketsMax &&
-                own.cheap_misses > KN("M",3) * std::pow(packets / ask.chance, KN("Q",2.5)) &&
-                to_seconds(now - own.rescued_at) > KN("G",1.9);
-  const int failed = now > own.tried_until ? own.tried : 0;
-  ask.need = !ask.overdue ? 0 : 1-std::exp2(-(own.cheap_misses/KN("H",20) + KN("W",1)*failed) / std::pow(packets / ask.chance, KN("E",1)));
-  if(KN("L",0)>0) ask.need=std::min(1.0,-std::log2(1-ask.need));
-  if(KN("N",0)>0) { const double q=ask.chance/std::pow(packets,KN("K",1)); const double bar=KN("N",0)*(1-q);
-   ask.overdue=packets<=2 && own.cheap_misses>3+bar && to_seconds(now - own.rescued_at) > KN("G",1.9);
-   ask.need=!ask.overdue?0:std::min(1.0,(own.cheap_misses-KN("E",1)*bar)/KN("H",20)+KN("W",0)*failed);}
-  if(KN("B",0)>0 && ask.in_burst) {ask.need=0;ask.overdue=false;}
-  if(KN("D",0)>0) printf("%.3f car %d miss %d failed %d ch %.2f need %.2f room %ld spare %ld\n",to_seconds(now.time_since_epoch()),raw(ask.car),own.cheap_misses,failed,ask.chance,ask.need,budget_.available_for_rescue(ask.need,now),budget_.spare(now));
-  (void)kRescueGap;(void)kMissesMin;(void)kAskingFor;
+  Hunger& hunger = fortunes_[ask.car].hunger;
+  if (ask.value == 0 && !ask.refusal) hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss);
+  ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance, now);
 }
 
 void Granter::decide(Instant now) {
@@ -304,8 +278,6 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
                                              watcher.its_time(now), now);
   }
   for (Ask* ask : asks) {
-    if(KN("D",0)>0) printf("GRANT %d\n",raw(ask->car));
-    ++fortunes_[ask->car].tried; fortunes_[ask->car].tried_until=frame.deadline;
     path_.note_granted(ask->car, frame.number, now);
     ++context_.troubles.repairs.granted;
     quota_.note_granted(ask->car, ask->wanted.size(), now);

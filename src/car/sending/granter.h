@@ -8,6 +8,7 @@
 #include "car/sending/audience.h"
 #include "car/sending/buyer.h"
 #include "car/sending/frame_sizer.h"
+#include "car/sending/hunger.h"
 #include "car/sending/journey_history.h"
 #include "car/sending/recent_refusals.h"
 #include "car/sending/repair_quota.h"
@@ -73,9 +74,7 @@ class Granter {
     JourneyHistory journeys;
     Instant shown;  // the capture of the last frame that it showed, as its requests tell
     uint8_t rescues = 0;
-    int cheap_misses = 0;  // frames that lacked little, since a repair last saved it one
-    int tried=0; Instant tried_until=kLongAgo;
-    Instant rescued_at = kLongAgo;
+    Hunger hunger;
     Instant sounded_at = kLongAgo;
     SiteId sounded_through = kNoSite;
   };

@@ -39,10 +39,10 @@ struct Ask {
 
   double chance = 0;          // of a repair being in time, as last judged
   double value = 0;           // in frames, when it was first priced
-  double need = 0;  // how overdue its receiver is for a rescue, from 0 to 1: see Hunger
-  bool overdue=false;
+  double hunger = 0;  // as Hunger gives it
   std::optional<Counter> refusal;  // the first, since every refused ask is too late in the end
 
+  bool overdue() const { return hunger > 0; }  // it is granted at any price
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
 
   // Counted once, however often the receiver asks again.

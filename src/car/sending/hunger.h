@@ -1,0 +1,49 @@
+// How overdue one receiver is for a rescue. It knows nothing of the budget.
+//
+// A narrow stream can pay for about one repair a second, and the market's price is then too low for any. So a
+// receiver that has missed enough cheap frames since its last rescue may have one at any price. The more it
+// has missed, the deeper it may reach into the budget's reserve, which serves the hungriest first.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace sidelink::car {
+
+class Hunger {
+ public:
+  void note_rescue(Instant now) {
+    misses_ = 0;
+    rescued_at_ = now;
+  }
+
+  // A heavy burst takes every frame, and would put its receiver before the others for seconds.
+  void note_miss(size_t packets, double chance, double burst_loss) {
+    if (packets <= kCheapPacketsMax && chance >= kChanceCounted && burst_loss < kHeavyLoss) ++misses_;
+  }
+
+  // From 0, if that repair must go by the market, to 1. The dearer it is, and the less likely to be in time,
+  // the more must have been missed first.
+  double for_repair(size_t packets, double chance, Instant now) const {
+    const double yield = chance / static_cast<double>(packets);
+    const bool overdue =
+        packets <= kCheapPacketsMax && misses_ * yield * yield > kMissesMin && now - rescued_at_ > kRescueGap;
+    return overdue ? std::min(misses_ / kMissesFull, 1.0) : 0;
+  }
+
+ private:
+  // Promise 5 owes a rescue within 2 s and twenty more chances.
+  static constexpr Duration kRescueGap = 1900ms;
+  static constexpr double kMissesMin = 8;
+  static constexpr double kMissesFull = 28;
+
+  static constexpr size_t kCheapPacketsMax = 2;
+  static constexpr double kChanceCounted = 0.25;
+  static constexpr double kHeavyLoss = 0.5;
+
+  double misses_ = 0;
+  Instant rescued_at_ = kLongAgo;
+};
+
+}  // namespace sidelink::car
