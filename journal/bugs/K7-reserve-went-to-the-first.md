@@ -1,5 +1,7 @@
 # A thin stream's reserve went to whoever asked first
 
+**Since replaced** by [one rule of hunger](../narrow-rescues.md).
+
 **Found by** a model, with the simulator, while it traced what was [left of K7](K7-needless-repairs.md). It is open.
 
 **How it showed.** In 150 runs of four streams of 0.5 Mbps, with fades of 10 to 20% for 25 s, 56 runs had a receiver whose rescues stopped. Repairs came in bunches, with droughts of 2 to 3 s between.

@@ -15,8 +15,10 @@ constexpr int64_t kInFlightBytes = 1200;
 constexpr int64_t kNarrowingKeptBytes = 4000;
 
 // Windows keep this much of their free income for receivers that are overdue for a rescue, up to one packet
-// for each of three every 2.5 s. Else they are spent early, and none follows for seconds.
+// for each of three every 2.5 s. Else they are spent early, and none follows for seconds. Narrowing
+// waits only for a smaller share, since other streams need the air.
 constexpr double kRescueShare = 2.0 / 3;
+constexpr double kRescueShareNarrowing = 1.0 / 3;
 constexpr double kRescueBytesPerS = 3000;
 
 // A rescue that fails must soon be tried again. So this much is always at hand, or is earned within a second.
@@ -86,8 +88,8 @@ std::optional<double> Budget::narrow_to(std::optional<double> bytes_per_s, Insta
   const double wanted = std::min(floor_, bytes_per_s.value_or(floor_));
   const auto keeps_cap = [&](double rate) { return room_in_windows(share_ * rate, now) >= 0; };
   const auto keeps_upkeep = [&](double rate) {
-    return room_in_windows(share_ * rate - upkeep_bytes_per_s_ - rescue_income(rate), now) >=
-           failover_bytes_ + kNarrowingKeptBytes;
+    const double kept = upkeep_bytes_per_s_ + rescue_income(rate, kRescueShareNarrowing);
+    return room_in_windows(share_ * rate - kept, now) >= failover_bytes_ + kNarrowingKeptBytes;
   };
   if (!bytes_per_s || marks_.empty() || wanted >= counted_) {
     counted_ = wanted;
@@ -152,8 +154,8 @@ double Budget::future_income(double bytes_per_s) const {
   return share_ * bytes_per_s - std::max(0.0, upkeep_bytes_per_s_ - half_surplus());
 }
 
-double Budget::rescue_income(double bytes_per_s) const {
-  const double wanted = std::min((share_ * bytes_per_s - upkeep_bytes_per_s_) * kRescueShare, kRescueBytesPerS);
+double Budget::rescue_income(double bytes_per_s, double part) const {
+  const double wanted = std::min((share_ * bytes_per_s - upkeep_bytes_per_s_) * part, kRescueBytesPerS);
   return std::max(0.0, wanted - (narrowed_ ? 0 : half_surplus()));
 }
 
@@ -164,7 +166,7 @@ int64_t Budget::spare(Instant now) const {
 
 int64_t Budget::available_for_repairs(Instant now) const {
   const double expected = std::min({expected_, counted_, narrowed_.value_or(counted_)});
-  return room(future_income(expected) - rescue_income(counted_), now) - failover_bytes_;
+  return room(future_income(expected) - rescue_income(counted_, kRescueShare), now) - failover_bytes_;
 }
 
 int64_t Budget::available_for_rescue(double hunger, Instant now) const {
@@ -174,7 +176,8 @@ int64_t Budget::available_for_rescue(double hunger, Instant now) const {
 }
 
 int64_t Budget::available_for_shrinking(Instant now) const {
-  return room_in_windows(future_income(counted_) - rescue_income(counted_), now) - failover_bytes_;
+  return room_in_windows(future_income(counted_) - rescue_income(counted_, kRescueShare), now) -
+         failover_bytes_;
 }
 
 int64_t Budget::available_within(Duration horizon, Instant now) const {

@@ -98,7 +98,7 @@ class Budget final : public Allowance {
   int64_t room_in_life() const { return earned() - 1 - spent_ - lent_ - frozen_; }
   double half_surplus() const;
   double future_income(double bytes_per_s) const;
-  double rescue_income(double bytes_per_s) const;
+  double rescue_income(double bytes_per_s, double part) const;
   int64_t room(double future_bytes_per_s, Instant now) const;
 
   double share_;

@@ -37,9 +37,9 @@ struct Ask {
   Duration decode_time{};
   Duration since_shown{};
 
-  double chance = 0;          // of a repair being in time, as last judged
-  double value = 0;           // in frames, when it was first priced
-  double hunger = 0;  // as Hunger gives it
+  double chance = 0;               // of a repair being in time, as last judged
+  double value = 0;                // in frames, when it was first priced
+  double hunger = 0;               // as Hunger gives it
   std::optional<Counter> refusal;  // the first, since every refused ask is too late in the end
 
   bool overdue() const { return hunger > 0; }  // it is granted at any price
