@@ -3,7 +3,7 @@
 **Decision.** A fix and its offer carry the receiver's time of day. Two cars are compared at one such time, and a car is shown only while both cars' ideas of the present
 agree within half a second.
 
-**Status.** It stands. It replaces `ReportAges`, from [cabin-2](bugs/cabin-2-late-gpsd-reports.md) to [quill-5](bugs/quill-5-drift-while-a-lag-moves.md).
+**Status.** It stands, but the bench's exemption has [gone, and other clocks now show a steady lag](viewers-evidence.md). It replaces `ReportAges`, from [cabin-2](bugs/cabin-2-late-gpsd-reports.md) to [quill-5](bugs/quill-5-drift-while-a-lag-moves.md).
 
 ## The problem
 

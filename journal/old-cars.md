@@ -26,6 +26,7 @@ On `real-street.toml`, seeds 7101 and 7102 of 30 s missed 15,225 and 15,085 fram
 
 **What it costs.** A viewer whose clock stands still for less than a packet's journey is not found out. Its deadlines are that much late until drift has worn the bound out, which takes
 2 s for each millisecond, where the guard took 1.6 s in all. A clock that runs through every pause was already a requirement (J15).
+Notices have [since been stamped](viewers-evidence.md), which finds such a pause.
 
 **Wrong guess.** We took a test of late feedback for one of references. At 250 ms it had passed only because the spoilt bound made the viewer give up its frames.
 That viewer now keeps its picture, and needs no key frame.

@@ -66,9 +66,11 @@ struct Car::Parts {
   void tick_watch(Watch& watch, Instant now) {
     const size_t handed_before = context.output.frames.size();
     watch.tick(now);
+    waits.note_tick(watch.sender(), watch.next_wakeup(), now);
     const Receiver* receiver = watch.receiver();
     if (receiver != nullptr)
-      waits.note_joined(watch.sender(), receiver->stream(), receiver->newest_frame(), receiver->ended(), now);
+      waits.note_joined(watch.sender(), receiver->stream(), receiver->newest_frame(), receiver->ended(),
+                        receiver->last_heard(), now);
     if (receiver != nullptr && frames.wants_circumstances(watch.sender(), now))
       frames.note_circumstances(watch.sender(), receiver->circumstances(now), now);
     if (receiver != nullptr && !receiver->needed_a_repair()) frames.note_repairs_needless(watch.sender());
@@ -149,7 +151,13 @@ struct Car::Parts {
     Watch* watch = car ? find_watch(*car) : nullptr;
     if (watch == nullptr) return;
     watch->note_offer();
-    waits.note_offer(*car, offers.find(*car)->offer, arrived);
+    const wire::Offer& offer = offers.find(*car)->offer;
+    // After a pause, a stream's last frames and the next stream's offer may be read with no tick between.
+    if (const Receiver* old = watch->receiver(); old != nullptr && old->stream() != offer.stream) {
+      waits.note_joined(*car, old->stream(), old->newest_frame(), old->ended(), old->last_heard(), arrived);
+      frames.note_newest(*car, old->stream(), old->newest_frame());
+    }
+    waits.note_offer(*car, offer, arrived);
   }
 
   void on_direct(ByteView datagram, Instant arrived, Instant now);
@@ -293,6 +301,10 @@ Result<> Car::watch(CarId sender, Instant now) {
   const OfferBoard::Entry* heard = parts_->offers.find(sender);
   parts_->waits.note_asking(sender, heard != nullptr ? &heard->offer : nullptr, now);
   return {};
+}
+
+void Car::note_asked_earlier(CarId sender, Duration by) {
+  if (parts_->find_watch(sender) != nullptr) parts_->waits.note_asked_earlier(sender, by);
 }
 
 void Car::unwatch(CarId sender, Instant now) {

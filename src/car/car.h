@@ -58,6 +58,7 @@ class Car {
 
   // Follows that car through all its streams, until unwatch().
   Result<> watch(CarId sender, Instant now);
+  void note_asked_earlier(CarId sender, Duration by);  // than the watch() just made, so more frames were due
   void unwatch(CarId sender, Instant now);
   void note_decode_time(CarId sender, Duration spent);  // repairs must leave this much time
   void note_outcome(const FrameOutcome& outcome);       // of each frame that was handed over

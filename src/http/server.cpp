@@ -1,6 +1,7 @@
 #include "http/server.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/v6_only.hpp>
@@ -122,6 +123,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     write(shared_.options.refuse(status, reason), false, false);
   }
 
+  Duration time_unread() {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+    return std::chrono::milliseconds(info.tcpi_last_data_recv);
+  }
+
   void hand_over() {
     if (shared_.stopping) return;
     answering_ = true;
@@ -135,7 +143,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                     std::move(message.body()),
                     peer_,
                     local_,
-                    tls_ ? SSL_get0_peer_certificate(tls_->native_handle()) : nullptr};
+                    tls_ ? SSL_get0_peer_certificate(tls_->native_handle()) : nullptr,
+                    time_unread()};
     asio::post(shared_.answering, [self = shared_from_this(), request = std::move(request), head,
                                    keep_alive = message.keep_alive(),
                                    work = asio::make_work_guard(shared_.network)]() mutable {

@@ -28,6 +28,7 @@ struct Request {
   Address peer;
   Address local;                      // that the peer connected to
   const X509* certificate = nullptr;  // the client's
+  Duration waited{};                  // unread in the socket, as while this process was paused
 };
 
 struct Response {

@@ -173,8 +173,9 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   if (has_timing) notice.timing = get_timing(in);
   if (in.remaining() > 0) notice.trouble = in.get<SenderTrouble>();
   if (in.remaining() > 0) notice.refusal = in.get<MissCause>();
-  if (in.remaining() > 0)
-    notice.shared_time = {in.get<Stamp>(), in.get<Stamp>(), in.get<uint8_t>() * kClockUnit};
+  if (in.remaining() > 0) notice.sent = in.get<Stamp>();
+  if (notice.sent && in.remaining() > 0)
+    notice.shared_time = {*notice.sent, in.get<Stamp>(), in.get<uint8_t>() * kClockUnit};
   if (!in.ok()) return {};
   return notice;
 }
@@ -187,11 +188,12 @@ void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.site);
   if (notice.summons) out.put(*notice.summons);
   if (notice.timing) put_timing(out, *notice.timing);
-  const bool has_refusal = notice.refusal != MissCause::kNone || notice.shared_time;
+  const std::optional<Stamp> sent = notice.shared_time ? notice.shared_time->own : notice.sent;
+  const bool has_refusal = notice.refusal != MissCause::kNone || sent;
   if (has_refusal || notice.trouble != SenderTrouble::kNone) out.put(notice.trouble);
   if (has_refusal) out.put(notice.refusal);
+  if (sent) out.put(*sent);
   if (!notice.shared_time) return;
-  out.put(notice.shared_time->own);
   out.put(notice.shared_time->wall);
   put_span(out, notice.shared_time->error, kClockUnit);
 }

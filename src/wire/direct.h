@@ -104,6 +104,8 @@ struct Notice {
   SenderTrouble trouble{};  // only on the direct link
   MissCause refusal{};      // why a repair for this receiver was refused in the last second, if one was
   std::optional<SharedTime> shared_time;  // only on the direct link
+  // The same. A shared time begins with it, and a car of 0.5.0 takes it in no other way.
+  std::optional<Stamp> sent;
 };
 std::optional<Notice> parse_notice(ByteView sealed);
 void put_notice(ByteWriter& out, const Notice& notice);

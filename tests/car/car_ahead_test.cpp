@@ -361,18 +361,48 @@ TEST_P(Limit, AnUntimedReceiverThatHoldsStillIsDroppedLikeOneThatHasHung) {
     EXPECT_THAT(drive({{stopping(0)}, leader}, 74s), ElementsAre(1, kNone));
 }
 
-TEST(KnownBugOfFixes, AnUntimedSourceThatHangsFromItsStartIsBelievedForGood) {
+TEST(UntimedFixes, OfASourceThatHangsFromItsStartExpire) {
   Fixes fixes;
   for (Duration time{}; time <= 1h; time += 1s)
     ASSERT_TRUE(fixes.take({.heading = 90, .speed = 0}, kStart + time));
-  known_bug([&] { EXPECT_TRUE(fixes.newest().value().expired(kStart + 1h)); });
+  EXPECT_TRUE(fixes.newest().value().expired(kStart + kPoseLife + 1ms));
+  EXPECT_TRUE(fixes.disbelieved(kStart + 1h));
 }
 
-TEST_P(KnownBug, ASteadyLagShowsTheCarBehindIfThatGivesNoTime) {
+// In the second drive our fixes are prompt, we are 25 m further back, and the day is a second younger.
+TEST_P(Limit, ASteadyLagThatNoOtherClockShowsIsTakenForAPlaceFurtherBack) {
   gnss.time = true;
+  const Driver other{.far = steady(-12, 25), .gives_time = false};
   const Driver late{.far = steady(0, 25), .late_s = steady(1)};
-  const std::vector<int> shown = drive({late, {.far = steady(-12, 25), .gives_time = false}}, 40s);
-  known_bug([&] { EXPECT_THAT(shown, IsEmpty()); });
+  const Driver prompt{.far = steady(-25, 25), .clock_s = steady(-1)};
+  EXPECT_EQ(fix_of(late, 8).latitude, fix_of(prompt, 9).latitude);
+  EXPECT_EQ(fix_of(late, 8).time, fix_of(prompt, 9).time);
+  EXPECT_THAT(drive({prompt, other}, 40s), ElementsAre(1));
+  EXPECT_THAT(drive({late, other}, 40s), ElementsAre(1));
+}
+
+TEST_P(GnssTimes, ALagThatAnyCarHasShownHidesCarsWithoutThemUntilAnotherAgreesWithUs) {
+  const Driver behind{.far = steady(-12, 25), .gives_time = false};
+  Driver oncoming{.far = steady(100, -25), .left = steady(kLane), .unheard = {5s, 1h}};
+  EXPECT_THAT(drive({{.far = steady(0, 25), .late_s = steady(1)}, behind, oncoming}, 40s), IsEmpty());
+
+  const Driver leader{.far = steady(40, 25), .gives_time = false};
+  const Driver next{.far = steady(1100, -25), .left = steady(kLane), .unheard = {0s, 20s}};
+  oncoming.clock_s = steady(1);
+  changed_at.clear();
+  ASSERT_THAT(drive({{steady(0, 25)}, leader, oncoming, next}, 40s), ElementsAre(1));
+  EXPECT_NEAR(changed_at[0], 21, 1);
+}
+
+TEST(TimedFixes, ThatASynchronisedClockShowsToBeLateAreComparedWithNoUntimedCar) {
+  const auto is_compared = [](Duration behind, Duration age) {
+    const GnssTime present{(24h - 100ms + behind) % 24h};
+    return agree_on_the_present({}, Fixes().take({.age = age, .time = 24h - 100ms}, kStart, present).value());
+  };
+  EXPECT_FALSE(is_compared(1s, 0s));
+  EXPECT_TRUE(is_compared(1s, 600ms));
+  EXPECT_TRUE(is_compared(400ms, 0s));
+  EXPECT_TRUE(is_compared(1h, 0s)) << "a recorded drive";
 }
 
 TEST(KnownBugOfFixes, AClockThatIsSetBackInAGapHidesCarsThatGiveNoTimeForGood) {

@@ -2,7 +2,6 @@
 // what they knew of that clock.
 #include "base/random.h"
 #include "car/loss/sender_clock.h"
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -60,8 +59,8 @@ TEST(Slews, OfAnyPartySizeAndRateLeaveNoLateDeadlineAndNoLostRepair) {
   }
 }
 
-// No packet comes before its capture, so only drift wears the late bound out.
-TEST(KnownBug, APauseThatIsShorterThanAFramesJourneyLeavesLateDeadlinesForSeconds) {
+// No packet comes before its capture, but a notice comes before it was sent.
+TEST(ClockJumps, APauseThatIsShorterThanAFramesJourneyLeavesNoLateDeadline) {
   Trip trip;
   trip.extra_delay = [](const Datagram& datagram) { return datagram.kind() == Kind::kVideo ? 15ms : 0ms; };
   trip.run(4s);
@@ -70,7 +69,56 @@ TEST(KnownBug, APauseThatIsShorterThanAFramesJourneyLeavesLateDeadlinesForSecond
   trip.run(4s);
   const Instant settled = trip.now();
   trip.run(2s);
-  known_bug([&] { EXPECT_LE(to_ms(lateness_since(trip, settled)), 0); });
+  EXPECT_LE(to_ms(lateness_since(trip, settled)), 0);
+}
+
+// Frames take 30 ms more than usual, so that they give no pause away.
+void slow_down(Trip& trip, Duration notices = {}) {
+  trip.extra_delay = [=](const Datagram& datagram) -> Duration {
+    if (datagram.kind() == Kind::kVideo) return 30ms;
+    return datagram.kind() == Kind::kNotice ? notices : 0us;
+  };
+}
+
+TEST(ClockJumps, ThatAreLongerThanARoundTripAreFoundByTheNextNotice) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    SeededEntropy draw(seed);
+    Trip trip;
+    slow_down(trip);
+    trip.run(2s + 1ms * static_cast<int64_t>(draw.next() % 200));
+    const Duration jump{static_cast<int64_t>(3000 + draw.next() % 25'000)};
+    trip.machine(seed % 2 == 0 ? kNear : kSender).clock_offset += seed % 2 == 0 ? -jump : jump;
+    trip.run(250ms);
+    const Instant found = trip.now();
+    trip.run(250ms);
+    EXPECT_EQ(trip.run_counting_missed(1s), 0);
+    EXPECT_LE(to_ms(lateness_since(trip, found)), 0);
+  }
+}
+
+// Every stamp and arrival reads the same as if notices had become that much quicker, and feedback slower.
+TEST(ClockLimit, APauseWithinARoundTripMakesDeadlinesLateByLessThanANoticesWay) {
+  Trip trip;
+  slow_down(trip, 5ms);
+  trip.run(4s);
+  trip.machine(kNear).clock_offset -= 5ms;
+  trip.run(10s);
+  EXPECT_GT(lateness_since(trip, {}), 0us);
+  EXPECT_LT(lateness_since(trip, {}), 5ms);
+  const Instant worn_out = trip.now();
+  trip.run(1s);
+  EXPECT_LE(lateness_since(trip, worn_out), 0us);
+}
+
+// Its notices have no time, but it gives a bound up after 1.6 s, and then tells of fresh feedback.
+TEST(SenderClock, AFreshSampleOfASenderOfTheLastReleaseRefutesALateBound) {
+  const Instant start{1h};
+  car::SenderClock clock({wire::stamp(start), wire::Stamp{} + 1ms});
+  clock.on_notice({wire::stamp(start + 2s), wire::Stamp{} + 2011ms}, start + 2012ms);
+  EXPECT_FALSE(clock.wants_join()) << "that feedback was only slow";
+  clock.on_notice({wire::stamp(start + 3s), wire::Stamp{} + 3011ms}, start + 3002ms);
+  EXPECT_TRUE(clock.wants_join());
 }
 
 TEST(SenderClock, KeepsATighterBoundThroughAJoinUnlessItWasRefuted) {
@@ -83,10 +131,10 @@ TEST(SenderClock, KeepsATighterBoundThroughAJoinUnlessItWasRefuted) {
   car::SenderClock clock({wire::stamp(start), wire::Stamp{}});
   car::SenderClock refuted = clock;
   clock.on_rejoin(slow);
-  clock.on_notice(slow);
+  clock.on_notice(slow, start + 7s);
   EXPECT_NEAR(looseness_ms(clock), 3.5, 0.1);
 
-  refuted.on_packet(theirs, start + 6900ms);
+  refuted.on_stamp(theirs, start + 6900ms);
   refuted.on_rejoin({wire::stamp(start + 6800ms), theirs});
   EXPECT_NEAR(looseness_ms(refuted), 200, 0.1);
 }
@@ -96,10 +144,10 @@ TEST(SenderClock, AsksToJoinAgainWhenAPacketComesBeforeItsCapture) {
   const wire::ClockSample sample{wire::stamp(start), wire::Stamp{}};
   car::SenderClock clock(sample);
   const wire::Stamp capture = wire::Stamp{} + 1s;
-  clock.on_packet(capture, start + 1001ms);
+  clock.on_stamp(capture, start + 1001ms);
   EXPECT_FALSE(clock.wants_join());
-  clock.on_packet(capture, start + 800ms);
-  clock.on_notice(sample);
+  clock.on_stamp(capture, start + 800ms);
+  clock.on_notice(sample, start + 800ms);
   EXPECT_TRUE(clock.wants_join());
   EXPECT_LT(clock.to_ours(capture + kFrameDeadline) - wire::stamp(start + 800ms), 0us);
 }

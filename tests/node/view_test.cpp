@@ -240,6 +240,25 @@ TEST(View, AScreensDecoderGetsAKeyFrameWhenOurEncoderComesBackAfterAnother) {
   EXPECT_THAT(player.keys, ElementsAre(0, 1, 2));
 }
 
+TEST(View, APictureThatTheReaderFinishedLateCountsAsMissed) {
+  struct Pipe : NotingScreen {
+    std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
+                                    const Receipt& later) override {
+      later(kShown, frame.deadline + 1us);
+      return std::nullopt;
+    }
+  } pipe;
+  ViewCounters counters;
+  const auto outcomes = std::make_shared<Outcomes>();
+  {
+    View view(pipe, counters, [] {});
+    view.offer(frame(1, {}, 1h), std::make_shared<FrameAccount>(frame(1, {}, 1h), outcomes));
+  }
+  EXPECT_EQ(counters.shown, 0U);
+  EXPECT_EQ(counters.late, 1U);
+  EXPECT_FALSE(outcomes->take().at(0).shown);
+}
+
 TEST(View, OnlyWhatTheReaderTookCountsAsShown) {
   struct Pipe : NotingScreen {
     std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,

@@ -15,7 +15,8 @@ class Ahead(FleetTest):
 
         def showing(metres_east: list[float], car: int) -> bool:
             for member, metres in zip(cars, metres_east):
-                member.api("PUT", "position", latitude=0, longitude=metres / 111_320, heading=90, speed=0)
+                fix = {"latitude": 0, "longitude": metres / 111_320, "heading": 90, "speed": 0}
+                member.api("PUT", "position", time_ms=time.time() * 1000, **fix)
             watching: list[Any] = ours.api("GET", "status")["watching"]
             return [(each["car"], each["view_lost"]) for each in watching] == [(car, False)]
 
@@ -49,7 +50,8 @@ class Ahead(FleetTest):
         pipe.readline()
 
         def red_at(speed: float) -> bool:
-            ours.api("PUT", "position", latitude=0, longitude=0, heading=90, speed=speed)
+            fix = {"latitude": 0, "longitude": 0, "heading": 90, "speed": speed}
+            ours.api("PUT", "position", time_ms=time.time() * 1000, **fix)
             pipe.readline()
             return pipe.read(320 * 180 * 3 // 2)[-1] > 140
 

@@ -1,5 +1,6 @@
 """Several outputs and several viewers of one car, and the end of a program that watches."""
 
+import json
 import select
 import signal
 import socket
@@ -34,6 +35,24 @@ class Watches(FleetTest):
         driver.start()
         self.addCleanup(driver.join)
         self.addCleanup(ended.set)
+
+    def test_frames_are_due_from_when_a_paused_car_is_asked_to_watch(self) -> None:
+        self.found_city(2)
+        self.start_relays()
+        self.loopback_car(1, GENERATED).start()
+        ours = self.loopback_car(2, '[[outputs]]\nname = "dash"\n').start()
+        until("car 1 is listed", lambda: ours.api("GET", "offers"))
+        ours.send(signal.SIGSTOP)
+        threading.Timer(2, ours.send, [signal.SIGCONT]).start()
+        ours.api("PUT", "watching/1")
+        ours.await_more("frames_shown_total", 30)
+        ours.api("DELETE", "watching/1")
+
+        def missed() -> int:
+            rows = json.loads(self.sidelink("ledger", "--video", "--by", "car", "--format", "json"))["rows"]
+            return sum(row["frames_missed"] for row in rows)
+
+        until("the pause counts as missed frames", lambda: missed() >= 45)
 
     def test_the_car_ahead_may_also_be_watched_by_its_number(self) -> None:
         self.found_city(3)

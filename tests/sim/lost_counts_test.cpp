@@ -82,6 +82,44 @@ TEST(FramesDue, IncludeThoseThatABlackoutHidUntilTheViewerLeft) {
               judgement.summary["frames"]["due"].get<double>(), 3);
 }
 
+// By the ledger, and by the meter.
+std::pair<double, double> frames_due(const std::string& sessions, const std::string& events, int seconds) {
+  const check::Judgement judgement = judged_run(scenario_from(fmt::format(R"(
+    duration_s = {}
+    direct = {{fade_loss = 0, burst_loss = 0}}
+    convoys = [{{count = 1, receivers = 1, cars = 2, sites = [0], {}}}]
+    events = [{}])",
+                                                                          seconds, sessions, events)),
+                                                1);
+  return {judgement.summary["ledger"]["frames_due"], judgement.summary["frames"]["due"]};
+}
+
+std::string pause_of(int car, int seconds) {
+  return fmt::format(R"({{at_s = 4.5, do = "pause_car", convoy = 0, car = {}, for_s = {}}},)", car, seconds);
+}
+
+TEST(FramesDue, IncludeThoseOfAViewersOwnPauseHoweverLong) {
+  for (const int seconds : {5, 13, 16, 25, 40}) {
+    const auto [counted, due] =
+        frames_due("session_s = [60, 60], idle_s = [1, 1]", pause_of(1, seconds), seconds + 8);
+    EXPECT_NEAR(counted, due, 15) << seconds;
+  }
+}
+
+TEST(FramesDue, AreNoneWhileBothCarsSleep) {
+  EXPECT_LT(frames_due("session_s = [60, 60], idle_s = [1, 1]", pause_of(0, 40) + pause_of(1, 40), 48).first,
+            30 * 9);
+}
+
+// The program is not running when it would ask, nor when it would stop asking.
+TEST(DueLimit, AWishThatBeginsAndEndsInAPauseIsLikeNoWish) {
+  const auto wished = frames_due("session_s = [4, 4], idle_s = [1, 1]", pause_of(1, 5), 12);
+  const auto unwished = frames_due("session_s = [4, 4], idle_s = [6, 6]", pause_of(1, 5), 12);
+  EXPECT_EQ(wished.first, unwished.first);
+  EXPECT_NEAR(unwished.first, unwished.second, 3);
+  EXPECT_NEAR(wished.second, unwished.second + 120, 3);
+}
+
 TEST(FramesDue, IncludeThoseOfASendersStall) {
   expect_no_breach(R"(
     duration_s = 10

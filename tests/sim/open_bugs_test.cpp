@@ -53,15 +53,6 @@ TEST(KnownBug, AThinStreamsLostAttachGoesUnbilledIfItsCarsForgetItBeforeTheirNex
                       "ledger.incomplete", 5);
 }
 
-TEST(KnownBug, FramesOfAStreamThatAViewerWasPausedThroughAreNotCountedAsDue) {
-  expect_known_breach(R"(
-    duration_s = 12
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 1, receivers = 1, cars = 2, sites = [0], session_s = [4, 4], idle_s = [1, 1]}]
-    events = [{at_s = 4.5, do = "pause_car", convoy = 0, car = 1, for_s = 5}])",
-                      "ledger.video_figures");
-}
-
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
   expect_known_breach(R"(
     duration_s = 6

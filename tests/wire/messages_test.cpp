@@ -205,6 +205,10 @@ TEST(Layout, Notice) {
                     .timing = Notice::Timing{{kSent, kLater}, kFrame, Stamp{5}}};
   expect_layout(full, tagged(put_notice), parse_notice,
                 hex("00000007 6d ac02 0e0f 04 21222324 31323334 41424344 00000005") + tag());
+  const auto stamped = hex("00000007 00 00 ffff 00 00 21222324") + tag();
+  EXPECT_EQ(tagged(put_notice)(Notice{.counter = 7, .sent = kSent}), stamped);
+  EXPECT_EQ(parse_notice(stamped).value().sent, kSent);
+  EXPECT_FALSE(parse_notice(stamped).value().shared_time);
 }
 
 TEST(Layout, HandshakePayloads) {

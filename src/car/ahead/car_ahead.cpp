@@ -195,10 +195,22 @@ std::pair<std::optional<CarId>, CarAhead::Doubt> CarAhead::judge(const Pose& own
   return {car, Doubt::kNone};
 }
 
-void CarAhead::update(const std::optional<Pose>& own, const std::vector<HeardOffer>& offers, Instant now) {
+// Any car's time can show that our fixes are late, wherever it is. That stands until others are heard.
+void CarAhead::compare_presents(const Pose& own, const std::vector<HeardOffer>& offers) {
+  std::optional<Duration> lead;
+  for (const HeardOffer& offer : offers)
+    if (offer.pose && offer.pose->time) lead = std::max(lead, std::optional(lead_of(*offer.pose, own)));
+  if (lead >= -kPresentsApartMax || !own.time) seen_late_ = lead > kPresentsApartMax;
+}
+
+void CarAhead::update(std::optional<Pose> own, const std::vector<HeardOffer>& offers, Instant now) {
   const double seconds = to_seconds(std::min(now - std::exchange(updated_, now), kStepMax));
-  listen(own.value_or(Pose{}), offers, now);
   const bool placed = own && !own->expired(now);
+  if (placed) {
+    compare_presents(*own, offers);
+    own->slipped = own->slipped || seen_late_;
+  }
+  listen(own.value_or(Pose{}), offers, now);
   if (!placed || !own->heading) {
     for (auto& [car, track] : tracks_) track.judge = {};
     choice_ = favourite_ = std::nullopt;

@@ -35,7 +35,7 @@ class CarAhead {
   };
 
   // Call it about ten times a second.
-  void update(const std::optional<Pose>& own, const std::vector<HeardOffer>& offers, Instant now);
+  void update(std::optional<Pose> own, const std::vector<HeardOffer>& offers, Instant now);
 
   std::optional<CarId> choice() const { return choice_; }
   std::optional<Whereabouts> whereabouts() const;  // of the choice
@@ -63,6 +63,7 @@ class CarAhead {
     bool gaining = true;
   };
 
+  void compare_presents(const Pose& own, const std::vector<HeardOffer>& offers);
   void listen(const Pose& own, const std::vector<HeardOffer>& offers, Instant now);
   static void note_ahead(Track& track, const Lookout& us, const Placing& placing, const Position& at,
                          Instant now);
@@ -76,6 +77,7 @@ class CarAhead {
 
   std::map<CarId, Track> tracks_;
   Instant updated_ = kLongAgo;
+  bool seen_late_ = false;        // our fixes, by another car's time
   std::optional<CarId> nearest_;  // that may be in our lane
   std::optional<CarId> choice_;
   std::optional<Overtake> overtake_;

@@ -7,7 +7,6 @@ namespace {
 
 constexpr double kAccuracyMax = 10'000;
 constexpr Duration kAgeMax = 60s;
-constexpr int kChangesOfAReceiver = 2;
 constexpr int kDriftDivisor = 1000;  // No computer's clock gains more than one part in so many.
 
 constexpr double kErrorMin = 0.1;  // metres
@@ -42,6 +41,12 @@ Result<> check(const Fix& fix) {
 
 std::optional<GnssTime> time_of(const Fix& fix) {
   return fix.time ? std::optional(GnssTime{*fix.time % 24h}) : std::nullopt;
+}
+
+// Beyond the greatest age, one of the two clocks is wrong, or the drive is a recording.
+bool lags(const Fix& fix, std::optional<GnssTime> present_min) {
+  const Duration lag = fix.time && present_min ? *present_min - *time_of(fix) - fix.age : 0us;
+  return lag > kPresentsApartMax && lag <= kAgeMax;
 }
 
 Position position_of(const Fix& fix) { return {fix.latitude, fix.longitude}; }
@@ -81,13 +86,12 @@ void Fixes::Scatter::see(const Seen& fix) {
 
 double Fixes::Scatter::metres() const { return std::sqrt(variance_); }
 
-// Without a time, a source that has hung cannot be told from a receiver that holds still. But one that has
-// never given three places running, as on a bench, only states where the car is kept.
+// Without a time, a source that has hung cannot be told from a receiver that holds still.
 bool Fixes::repeats(const Fix& fix) const {
   if (!last_) return false;
   if (fix.time) return fix.time == last_->time;
-  return changes_ == kChangesOfAReceiver && position_of(fix) == position_of(*last_) &&
-         fix.speed == last_->speed && fix.heading == last_->heading;
+  return position_of(fix) == position_of(*last_) && fix.speed == last_->speed &&
+         fix.heading == last_->heading;
 }
 
 // Gives the fix's instant by the fixes' own times. No queue reorders fixes, so a time that goes back has been
@@ -98,7 +102,6 @@ Instant Fixes::advance_to(const Fix& fix, Instant at) {
   const Duration advance = fix.time && last.time ? *time_of(fix) - *time_of(last) : 0us;
   const Duration drift = slip_ > kPresentsApartMax ? 0us : waited / kDriftDivisor;
   slip_ = advance > 0us ? std::max(0us, slip_ + waited - advance - drift) : 0us;
-  if (changes_ < kChangesOfAReceiver) changes_ = position_of(fix) == position_of(last) ? 0 : changes_ + 1;
   return last_seen_ += advance > 0us ? advance : waited;
 }
 
@@ -120,7 +123,7 @@ MotionFilter& Fixes::track(const Seen& fix, Instant at, double error, bool has_c
   return filter_.emplace(fix.position, error);
 }
 
-Result<Pose> Fixes::take(const Fix& fix, Instant now) {
+Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> present_min) {
   if (const Result<> checked = check(fix); !checked) return fail(checked.error());
   const Instant at = now - fix.age;
   if (newest_ && at < newest_->at) return *newest_;
@@ -154,15 +157,16 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now) {
         {filter.position(), seen.position, gap_seconds_, error, scatter_.metres(), fix.heading, crept});
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
   const std::optional<Course> facing = facing_.course();
-  return newest_.emplace(Pose{.latitude = filter.position().latitude,
-                              .longitude = filter.position().longitude,
-                              .heading = facing ? std::optional(facing->heading) : std::nullopt,
-                              .speed = fix.speed.value_or(seen_speed),
-                              .at = repeat ? newest_->at : at,
-                              .accuracy = error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_)),
-                              .heading_error = facing.value_or(Course{}).error,
-                              .time = time_of(fix),
-                              .slipped = fix.age_unknown || slip_ > kPresentsApartMax});
+  return newest_.emplace(
+      Pose{.latitude = filter.position().latitude,
+           .longitude = filter.position().longitude,
+           .heading = facing ? std::optional(facing->heading) : std::nullopt,
+           .speed = fix.speed.value_or(seen_speed),
+           .at = repeat ? newest_->at : at,
+           .accuracy = error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_)),
+           .heading_error = facing.value_or(Course{}).error,
+           .time = time_of(fix),
+           .slipped = fix.age_unknown || slip_ > kPresentsApartMax || lags(fix, present_min)});
 }
 
 }  // namespace sidelink::car

@@ -25,8 +25,9 @@ struct Fix {
 
 class Fixes {
  public:
-  // A fix that is older than the newest, or that cannot be believed, changes nothing.
-  Result<Pose> take(const Fix& fix, Instant now);
+  // A fix that is older than the newest, or that cannot be believed, changes nothing. By a synchronised
+  // clock, if the computer has one, it is now `present_min` or later.
+  Result<Pose> take(const Fix& fix, Instant now, std::optional<GnssTime> present_min = {});
   const std::optional<Pose>& newest() const { return newest_; }
   bool disbelieved(Instant now) const { return now - disbelieved_at_ < kPoseLife; }
 
@@ -59,7 +60,6 @@ class Fixes {
   Instant tracked_at_;  // the same, of the last that was believed
   Instant tracked_seen_;
   Duration slip_{};  // how far the fixes' times have fallen behind our clock
-  int changes_ = 0;  // of position, in a row, until they have shown that a receiver is the source
   std::optional<MotionFilter> filter_;
   FixJudge judge_;
   Instant disbelieved_at_ = kLongAgo;

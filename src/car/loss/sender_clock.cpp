@@ -4,7 +4,8 @@
 
 namespace sidelink::car {
 
-void SenderClock::on_notice(wire::ClockSample sample) {
+void SenderClock::on_notice(wire::ClockSample sample, Instant arrived) {
+  if (!refuted_) on_stamp(sample.arrived, arrived);
   if (!refuted_) bound_.observe(sample);
 }
 
@@ -13,9 +14,9 @@ void SenderClock::on_rejoin(wire::ClockSample welcomed) {
   bound_.observe(welcomed);
 }
 
-void SenderClock::on_packet(wire::Stamp capture, Instant arrived) {
-  refuted_ = refuted_ || bound_.is_refuted_by(capture, wire::stamp(arrived));
-  if (refuted_) bound_.reset({wire::stamp(arrived - kFrameDeadline - 1ms), capture});
+void SenderClock::on_stamp(wire::Stamp theirs, Instant arrived) {
+  refuted_ = refuted_ || bound_.is_refuted_by(theirs, wire::stamp(arrived));
+  if (refuted_) bound_.reset({wire::stamp(arrived - kFrameDeadline - 1ms), theirs});
 }
 
 }  // namespace sidelink::car

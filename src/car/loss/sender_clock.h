@@ -1,8 +1,9 @@
 // What a receiver knows of its sender's clock, by which it sets deadlines. The sender bounds the two clocks
 // by the receiver's quickest message, and tells it the bound in its notices.
 //
-// The tightest bound is kept, however slow later messages are. Only a packet that seems to arrive before its
-// frame was captured ends it, since that proves that a clock has stopped or jumped.
+// The tightest bound is kept, however slow later messages are. Only a message that seems to arrive before
+// one of its own stamps ends it, since that proves that a clock has stopped or jumped. Notices say when they
+// were sent, so they show any pause that is longer than a round trip.
 #pragma once
 
 #include "car/loss/shared_clock.h"
@@ -17,8 +18,8 @@ class SenderClock {
   }
 
   void on_rejoin(wire::ClockSample welcomed);
-  void on_notice(wire::ClockSample sample);
-  void on_packet(wire::Stamp capture, Instant arrived);
+  void on_notice(wire::ClockSample sample, Instant arrived);
+  void on_stamp(wire::Stamp theirs, Instant arrived);  // the sender's clock had read that by then
 
   void on_shared_time(const std::optional<wire::SharedTime>& theirs,
                       const std::optional<wire::SharedTime>& ours, Instant arrived) {

@@ -45,6 +45,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       frame_clock_(welcome.timing.newest, welcome.timing.capture),
       newest_repaired_(welcome.timing.newest - 2),
       joined_at_(now),
+      last_heard_(now),
       last_direct_(now),
       last_notice_(now),
       last_direct_notice_(now),
@@ -102,7 +103,8 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   const bool late_original = outcome == Assembler::Outcome::kUnwanted && kind == wire::Kind::kVideo &&
                              detector_.awaits(*header) && is_genuine(*header, packet, key_);
   if (outcome != Assembler::Outcome::kNew && !late_original) return;
-  clock_.on_packet(header->capture, arrived);
+  clock_.on_stamp(header->capture, arrived);
+  last_heard_ = std::max(last_heard_, arrived);
   if (frame_clock_.observe_capture(header->frame, header->capture))
     assembler_.forget_guesses_after(header->frame);
   if (kind != wire::Kind::kRepair) last_direct_ = arrived;
@@ -172,8 +174,12 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   if (Troubles::Watched* watched = context_.troubles.find(sender_); watched && direct)
     watched->sender = {notice->trouble, arrived};
   if (direct && notice->counter == channel_.newest()) path_.on_direct_notice(*notice, now);
+  last_heard_ = std::max(last_heard_, arrived);
+  // An arrival's stamp errs early, which on a quick link could pass for a pause.
+  const Instant had_by = std::max(arrived, now);
+  if (direct && notice->sent) clock_.on_stamp(*notice->sent, had_by);
   if (notice->timing) {
-    if (notice->counter == channel_.newest()) clock_.on_notice(notice->timing->clock);
+    if (notice->counter == channel_.newest()) clock_.on_notice(notice->timing->clock, had_by);
     if (direct) clock_.on_shared_time(notice->shared_time, context_.shared_time_at(arrived), arrived);
     // On the direct link a notice follows the frames that it counts, so a frame that it does not count and
     // that is overdue was never captured.

@@ -45,6 +45,7 @@ class Receiver {
   bool ended() const { return over_at_ != kNever; }
   Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
   Instant last_in_range() const { return last_direct_; }
+  Instant last_heard() const { return last_heard_; }  // on either link
   // Long ago if it must join again.
   Instant last_notice() const { return clock_.wants_join() ? kLongAgo : last_notice_; }
 
@@ -93,6 +94,7 @@ class Receiver {
   uint64_t delivered_told_ = 0;
   Duration decode_time_{};
   Instant joined_at_;
+  Instant last_heard_;
   Instant last_direct_;
   Instant last_notice_;
   Instant last_direct_notice_;

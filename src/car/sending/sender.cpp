@@ -450,6 +450,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (!notice.ended) audience_.renew_credit(watcher, now);
   notice.counter = watcher.channel.counter();
   if (direct) notice.trouble = context_.own_trouble();
+  if (direct && watcher.since_0_6) notice.sent = wire::stamp(now);
   if (direct) notice.shared_time = context_.shared_time_at(now);
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;

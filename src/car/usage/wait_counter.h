@@ -13,9 +13,12 @@ class WaitCounter {
   explicit WaitCounter(UsageLog& usage) : usage_(usage) {}
 
   void note_asking(CarId sender, const wire::Offer* last_offer, Instant now);
+  void note_asked_earlier(CarId sender, Duration by);
   void note_offer(CarId sender, const wire::Offer& offer, Instant arrived);
-  // That stream's frames are counted by number, up to `newest`. `ended` is its sender's word.
-  void note_joined(CarId sender, StreamId stream, FrameNumber newest, bool ended, Instant now);
+  // That stream's frames are counted by number, up to `newest`. `ended` is its sender's word. Both were
+  // `heard` long before now, if we have been paused.
+  void note_joined(CarId sender, StreamId stream, FrameNumber newest, bool ended, Instant heard, Instant now);
+  void note_tick(CarId sender, Instant next_due, Instant now);  // one that is overdue shows a pause
   void forget(CarId sender, Instant now);
 
  private:
@@ -29,8 +32,14 @@ class WaitCounter {
     // A sender that has just started has yet to measure its frame rate, so the time before it did waits.
     Duration before_start{};
     Instant started{};
+    Duration excused{};  // of the silence since `counted_until`, because we were not listening
+    WriterId run{};      // of the last offer
+    uint32_t number = 0;
+    Instant tick_due = kNever;
+    Instant resumed = kLongAgo;
   };
 
+  static void note_running(Wait& wait, Instant now);
   static Duration owed(const Wait& wait, Instant until);
   void count_until(Wait& wait, Instant until);
   void count(const Wait& wait, Duration time, MissCause cause);

@@ -20,6 +20,13 @@
 namespace sidelink::node {
 namespace {
 
+std::optional<GnssTime> present_min(const Clock& clock) {
+  const std::optional<wire::SharedTime> vouched = clock.shared_time();
+  if (!vouched) return std::nullopt;
+  const auto wall = std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  return GnssTime{(wall - vouched->error) % 24h};
+}
+
 void log_change(car::SharedClockState& logged, car::SharedClockState state) {
   using enum car::SharedClockState;
   if (state < kUsed || state == kProving || std::exchange(logged, state) == state) return;
@@ -326,7 +333,7 @@ std::string CarService::output_trouble() const {
 Result<> CarService::set_fix(const car::Fix& fix) {
   return ask(network_.loop(), [&] {
     const bool was_disbelieved = fixes_.disbelieved(process_->now());
-    return fixes_.take(fix, process_->now()).map([&](const Pose& pose) {
+    return fixes_.take(fix, process_->now(), present_min(clock_)).map([&](const Pose& pose) {
       if (!was_disbelieved && fixes_.disbelieved(process_->now()))
         spdlog::warn("ignoring fixes that repeat with no new GNSS time, or do not agree with their speed");
       process_->change().set_pose(pose);
@@ -410,7 +417,7 @@ Result<> CarService::watch(const Target& target, std::shared_ptr<Screen> screen)
   return ask(network_.loop(), [&] { return show(target, outlet); });
 }
 
-Result<> CarService::watch(const Target& target, const std::optional<std::string>& output) {
+Result<> CarService::watch(const Target& target, const std::optional<std::string>& output, Instant asked) {
   if (target.car == own_) return fail("a car cannot watch itself");
   return ask(network_.loop(), [&]() -> Result<> {
     for (const auto& [name, outlet] : outputs_) {
@@ -423,7 +430,9 @@ Result<> CarService::watch(const Target& target, const std::optional<std::string
       if (output ? name != *output : shown.has_value()) continue;
       if (Result<> free = check_unwatched(target); !free) return free;
       if (shown) stop_showing(*shown);
+      const bool is_new = target.car && !process_->core().watch_state(*target.car);
       Result<> switched = show(target, outlet);
+      if (is_new) process_->change().note_asked_earlier(*target.car, system_now() - asked);
       if (!switched && shown) std::ignore = show(*shown, outlet);  // too many cars are watched
       return switched;
     }

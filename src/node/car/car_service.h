@@ -89,7 +89,8 @@ class CarService {
   std::vector<car::HeardOffer> offers();
   Result<> watch(const Target& target, std::shared_ptr<Screen> screen);
   // An output that is named drops what it was showing. None: the first that is free.
-  Result<> watch(const Target& target, const std::optional<std::string>& output);
+  Result<> watch(const Target& target, const std::optional<std::string>& output,
+                 Instant asked = system_now());
   bool unwatch(const Target& target);
   void await_viewers(const std::optional<Target>& target);  // that other threads are ending. None: all
 

@@ -214,7 +214,7 @@ HttpReply put_watching(CarService& service, const HttpRequest& request) {
     if (!(*body)["output"].is_string()) return error_reply(kBadRequest, "output must be an output's name");
     output = (*body)["output"].get<std::string>();
   }
-  return answer(service, service.watch(*car, output), kConflict);
+  return answer(service, service.watch(*car, output, system_now() - request.waited), kConflict);
 }
 
 HttpReply delete_watching(CarService& service, const HttpRequest& request) {

@@ -28,7 +28,8 @@ HttpReply dispatch(const Routes& routes, const http::Request& request) {
     std::smatch match;
     if (name_of(route.method) != request.method || !std::regex_match(request.path, match, pattern)) continue;
     if (route.local_only && !is_local(request)) return error_reply(403, "this is served only on loopback");
-    return route.handle({match.size() > 1 ? match[1].str() : "", request.body, request.peer, request.local});
+    return route.handle(
+        {match.size() > 1 ? match[1].str() : "", request.body, request.peer, request.local, request.waited});
   }
   return error_reply(404, fmt::format("there is no {} {}", request.method, request.path));
 }

@@ -15,6 +15,7 @@ struct HttpRequest {
   std::string body;
   Address peer;
   Address local;
+  Duration waited{};  // unread
 };
 
 using HttpReply = http::Response;

@@ -187,6 +187,7 @@ void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* pic
     return note_missed(ViewTrouble::kLate);
   }
   way->blanks_before = blanks_;
+  way->deadline = frame.deadline;
   given_ = true;
   const std::optional<ViewTrouble> answer = screen_.show(frame, picture, receipt_for(way));
   way->showing = {frame.sender, frame.coverage, notes_.caption, notes_.warning, nullptr, picture == nullptr};
@@ -208,9 +209,14 @@ Receipt View::receipt_for(const Way& way) {
 
 void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
   if (answer != kShown) return note_missed(answer);
-  if (passage.account) passage.account->note_shown();
-  ++counters_.shown;
-  if (!passage.showing.coverage.whole()) ++counters_.narrow;
+  // A pipe's reader can finish a picture late. It is missed, but it is on the screen, and so in the record.
+  if (at > passage.deadline) {
+    note_missed(ViewTrouble::kLate);
+  } else {
+    if (passage.account) passage.account->note_shown();
+    ++counters_.shown;
+    if (!passage.showing.coverage.whole()) ++counters_.narrow;
+  }
   if (screen_.witness) screen_.witness->shown(passage.showing, screen_.traits.proof);
   if (passage.blanks_before != blanks_) return record_loss();  // The blank has followed it.
   lost_ = false;

@@ -100,6 +100,7 @@ class View {
     std::shared_ptr<FrameAccount> account;
     Witness::Showing showing;
     uint64_t blanks_before = 0;
+    Instant deadline = kNever;
   };
   using Way = std::shared_ptr<Passage>;
   // For receipts, which may outlast the view.
