@@ -31,8 +31,8 @@ Between epochs:
 Past the cover:
 
 9. **A stamp never reaches a disk ahead of what it stands for.** It is written only to the homes that were read, pulled last, and never restored. This is built.
-10. **Each cold start writes down the stamps that it found.** A machine doubts a shard if a start that it has not seen lacked its stamp. Today only a start on
-    new disks writes a row.
+10. **Each cold start writes down the stamps that it found.** A machine doubts a shard if a start that it has not seen lacked its stamp. This is built;
+    [ledger-stamps.md](ledger-stamps.md) says how it avoids needless doubts.
 
 ## What was searched
 

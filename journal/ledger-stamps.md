@@ -74,7 +74,42 @@ file are the same whether one did or not. An operator who knows that none did de
 Disks that are all put back to a moment after the last stamp are bit for bit those of a power cut at that moment. The same holds for a machine that
 has never read the ledger. Nothing but a further copy of the counts, such as the cars', could tell the two apart.
 
-Two cases are bugs. A missing stamp puts only its own shard in doubt, though other shards were on the same disks. That shows when the last bill was one car's.
+## A newer disk hid a loss
 
-In the other, every disk is put back to before the stamp, the city runs, and a newer disk joins at a second cold start, all before any command looks.
-Those disks held their shards, so they wrote no beginning. It needs a row for every cold start, which is rule 10 of [ledger-epochs.md](ledger-epochs.md).
+Every disk was put back to before the stamp, the city ran, and a newer disk joined at a second cold start. Those disks held their shards, so they wrote no
+beginning. Now each home that goes on without a majority's word writes a row with the stamps that it found. This is rule 10 of [ledger-epochs.md](ledger-epochs.md).
+
+As written there, the rule raises needless doubts: a start from before the stamp lacks it too, and its row may spread late. So a start counts only if its home is one
+of those that took the stamp. The machine has read those homes' earlier starts, and any majority that goes on without the stamp has one of them. A home that restarts
+between the look and the write does not count as having taken it.
+
+| option | outcome |
+| --- | --- |
+| One counter for all starts that found the same stamps | On paper. A copy from between two power cuts counts to the same number again. |
+| Excuse a start by the lives that the stamp's homes named | On paper. It fails once that home has restarted again. |
+| A row in a write of its own | Five and six sites missed their 300 ms after a power cut. |
+| The row in the write of the disk's record | They still did: the slower homes walked down to the quicker ones' rows, and synced each. |
+| The same, and fetched starts go with the record too | Chosen. The limits hold unchanged. |
+
+The rows do grow, and without a clock they must: a start has to differ from any number of others that began from the same copy. One is at most 530 bytes for
+each 37 stamps, for each home and shard. A relay that restarts beside a sound majority writes none.
+
+A needless doubt is still possible. A home's start must reach only homes that are not read, that home must then lose its disk, and no home that is read
+may have started with the same lives. A full disk writes no row.
+
+## A missing stamp doubted only its own shard
+
+If the relays have recorded no loss for a shard that lacks a stamp, their silence about the other shards means nothing. So every shard is then in doubt. If they
+have, the doubt stays with that shard, or three lost disks among 600 would spoil every car's bill.
+
+| how one car's bill learns of it | outcome |
+| --- | --- |
+| It looks at every shard, or stamps every shard | On paper. It would call all 600 relays, and wait for each that is paused. |
+| It also looks at the eight shards stamped last, if that was after its own | Chosen. Each of those looked at the ones before it, and after a bill of the whole fleet there are none. |
+
+With copies from different moments, one car's bill can miss an older stamp that the fleet's bill finds. It also passes over a shard that does not answer.
+
+## A link to the city file
+
+Following the link alone would have been a new bug, since links are often turned to a new folder with each release. So there are stamps beside each link and
+beside the file, and a command heeds all of them.

@@ -22,9 +22,8 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   const auto connect = [&] { return silent.asking_last(client->ask()); };
   const Witnesses witnesses = witnesses_of(options.city);
   Witness witness(witnesses, client->layout(), *filter);
-  const Result<> sure = witness.vouch(connect()).and_then([&] {
-    return check_against_archives(client->layout(), *filter, witnesses.archives, connect(), kShardThreads);
-  });
+  const Result<> sure = witness.vouch(connect()).and_then(
+      [&] { return witnesses.check_archives(client->layout(), *filter, connect()); });
   if (!sure && has_period(*filter)) return unsure(sure.error());
   Result<> read;
   const auto copy = [&](const RowSink& take) {

@@ -37,7 +37,7 @@ Result<int> read_and_use(const Source& source, const Filter& filter, const Group
   // Disks may go or return while the bill is read, so the stamps must be there both before and after.
   const auto read = [&] {
     const auto& [layout, ask, threads, is_file, witnesses, doubt] = source;
-    Result<> done = check_against_archives(layout, filter, witnesses.archives, ask, threads);
+    Result<> done = witnesses.check_archives(layout, filter, ask);
     if (done) done = witness.look(ask);
     if (done) done = read_bill_in_slices(layout, filter, grouping, ask, keep, threads);
     return done ? witness.look_and_stamp(ask) : done;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/parallel.h"
 #include "fleet/folder_change.h"
 #include "ledger/query/doubts.h"
 #include "ledger/sqlite/archives.h"
@@ -12,107 +13,192 @@ namespace sidelink::cli {
 
 using namespace ledger;
 
-Witnesses witnesses_of(const std::filesystem::path& city_file) {
-  constexpr const char* kName = "stamps-seen";
-  const std::filesystem::path folder = folder_of(city_file);
-  if (std::error_code error; !std::filesystem::equivalent(folder, "/etc/sidelink", error))
-    return {folder / "archive", folder / kName};
-  const std::filesystem::path archives =
-      "/var/lib/sidelink/archive";  // all that the package's timer can write
-  return {archives, archives / kName};
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<> can_write_beside(const fs::path& file) {
+  if (access(file.parent_path().c_str(), W_OK) == 0) return {};
+  const std::string cause = last_error();
+  return fail("{}: {}", file.parent_path().string(), cause);
 }
 
-Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
-    : path_(witnesses.stamps),
-      layout_(std::move(layout)),
-      filter_(std::move(filter)),
-      seen_(path_.empty() ? StampsSeen() : StampsSeen::load(path_)) {}
+// Whether the shards that were stamped after this one show a loss that concerns it too.
+bool later_stamps_are_missing(StampsSeen& seen, const Layout& layout, Shard shard, const AskSite& ask) {
+  const std::vector<Shard> later = seen.stamped_after(shard);
+  std::atomic<bool> missing = false;
+  std::atomic<bool> unread = false;
+  std::ignore = for_each_index(later.size(), kShardThreads, [&](size_t index) {
+    const Result<StampsSeen::Look> look = seen.look(layout, later[index], ask);
+    if (!look) unread = true;
+    if (look && look->unnoticed) missing = true;
+    return Result<>();
+  });
+  if (unread) seen.keep_turn(shard);
+  return missing;
+}
 
-Result<> Witness::visit(const AskSite& ask, const Stamping& stamping) {
-  if (path_.empty() || !seen_) return {};
-  std::mutex mutex;
-  return for_each_shard(filter_, kShardThreads, [&](Shard shard) {
-    return seen_->look(layout_, shard, ask).map([&](const StampsSeen::Look& look) {
-      const Result<> stamped = stamping ? stamping(look) : Result<>();
-      const std::scoped_lock lock(mutex);
-      if (!stamped) stamped_ = stamped;
-      if (look.doubts(filter_.day_first, filter_.day_last)) lost_[shard] = look.lost;
-    });
+}  // namespace
+
+Witnesses witnesses_of(const fs::path& city_file) {
+  constexpr int kLinksMax = 40;
+  const fs::path of_the_package = "/var/lib/sidelink/archive";  // all that its timer can write
+  Witnesses all;
+  fs::path path = city_file;
+  std::error_code error;
+  for (int links = 0; links <= kLinksMax && !error; ++links) {
+    const fs::path folder = fs::weakly_canonical(folder_of(path), error);
+    const bool packaged = fs::equivalent(folder, "/etc/sidelink", error);
+    const fs::path stamps = (packaged ? of_the_package : folder) / "stamps-seen";
+    if (std::ranges::count(all.stamps, stamps) == 0) {
+      all.stamps.push_back(stamps);
+      all.archives.push_back(packaged ? of_the_package : folder / "archive");
+    }
+    path = folder / fs::read_symlink(path, error);
+  }
+  return all;
+}
+
+Result<> Witnesses::check_archives(const Layout& layout, const Filter& filter, const AskSite& ask) const {
+  return for_each_index(archives.size(), 1, [&](size_t index) {
+    return check_against_archives(layout, filter, archives[index], ask, kShardThreads);
   });
 }
 
-// Several commands may run at once.
-Result<> Witness::save() const {
-  return fleet::lock_folder(path_.parent_path())
-      .and_then([&](const Descriptor&) { return seen_->save(); })
-      .and_then([&] { return stamped_; });
+Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
+    : layout_(std::move(layout)), filter_(std::move(filter)) {
+  for (const fs::path& path : witnesses.stamps) files_.push_back({path, StampsSeen::load(path)});
+}
+
+// No shard is stamped until all have been looked at, since one can put the others in doubt.
+Result<Witness::Looks> Witness::look(File& file, const AskSite& ask) const {
+  Looks looks;
+  if (!file.seen) return looks;
+  const auto look_at_all = [&] {
+    looks.clear();
+    return gather_shards(
+        filter_, kShardThreads, [&](Shard shard) { return file.seen->look(layout_, shard, ask); },
+        [&](StampsSeen::Look& look) { looks.push_back(std::move(look)); });
+  };
+  Result<> looked = look_at_all();
+  if (looked &&
+      (std::ranges::any_of(looks, &StampsSeen::Look::unnoticed) ||
+       (filter_.car && later_stamps_are_missing(*file.seen, layout_, shard_of(*filter_.car), ask)))) {
+    file.seen->doubt_every_shard();
+    looked = look_at_all();
+  }
+  for (const StampsSeen::Look& look : looks) {
+    if (look.doubts(filter_.day_first, filter_.day_last)) file.lost[look.shard] = look.lost;
+  }
+  return looked.map([&] { return std::move(looks); });
+}
+
+Result<> Witness::look(const AskSite& ask) {
+  for (File& file : files_) {
+    if (const Result<Looks> looks = look(file, ask); !looks) return fail(looks.error());
+  }
+  return {};
+}
+
+// It stamps as many as it can. Several commands may run at once.
+Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping) {
+  if (Result<> writable = can_write_beside(file.path); !writable || !file.seen) return writable;
+  std::vector<Result<>> stamped(looks.size());
+  std::ignore = for_each_index(looks.size(), kShardThreads, [&](size_t index) {
+    stamped[index] = stamping(*file.seen, looks[index]);
+    return Result<>();
+  });
+  Result<> all = fleet::lock_folder(file.path.parent_path()).and_then([&](const Descriptor&) {
+    return file.seen->save();
+  });
+  for (const Result<>& each : stamped) all = all ? each : all;
+  return all;
 }
 
 // A bill that leaves no stamp is right all the same.
 Result<> Witness::look_and_stamp(const AskSite& ask) {
-  if (path_.empty() || !seen_) return {};
-  if (access(path_.parent_path().c_str(), W_OK) != 0) {
-    const std::string cause = last_error();
-    stamped_ = fail("{}: {}", path_.parent_path().string(), cause);
+  std::vector<Error> errors;
+  for (File& file : files_) {
+    const Result<Looks> looks = look(file, ask);
+    if (!looks) return fail(looks.error());
+    const Result<> stamped = stamp(file, *looks, [&](StampsSeen& seen, const StampsSeen::Look& look) {
+      return seen.note(layout_, look, ask);
+    });
+    if (!stamped) errors.push_back(stamped.error());
   }
-  const Stamping note = [&](const StampsSeen::Look& look) { return seen_->note(layout_, look, ask); };
-  return visit(ask, stamped_ ? note : nullptr).map([&] {
-    if (const Result<> saved = save(); !saved)
-      fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
-                 saved.error().message);
-  });
+  if (!errors.empty() && errors.size() == files_.size())
+    fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
+               errors.front().message);
+  return {};
 }
 
 std::string Witness::warning() const {
-  if (!seen_)
-    return fmt::format("the earlier bills cannot be compared: {}. Mend that, or move the file away",
-                       seen_.error().message);
-  if (lost_.empty()) return {};
-  return fmt::format(
-      "{} shards lack the stamps that an earlier bill had, so disks were lost or put back, and no backup has "
-      "what came after it. Bring those disks back if you can, or move {} away if it is another city's. {}",
-      lost_.size(), path_.string(), kNameTheLastDay);
+  for (const auto& [path, seen, lost] : files_) {
+    if (!seen)
+      return fmt::format("the earlier bills cannot be compared: {}. Mend that, or move the file away",
+                         seen.error().message);
+    if (!lost.empty())
+      return fmt::format(
+          "the relays lack the stamps that an earlier bill had, so disks were lost or put back, and no "
+          "backup "
+          "has what came after it. That puts {} shards in doubt. Bring those disks back if you can, or move "
+          "{} away if it is another city's. {}",
+          lost.size(), path.string(), kNameTheLastDay);
+  }
+  return {};
 }
 
 Result<> Witness::vouch(const AskSite& ask) {
   if (Result<> looked = look_and_stamp(ask); !looked) return looked;
-  for (auto shard = lost_.begin(); shard != lost_.end();) {
-    const Result<Losses> recorded = read_losses(layout_, shard->first, ask);
-    if (!recorded) return fail(recorded.error());
-    shard = recorded->await_a_last_day(layout_) ? lost_.erase(shard) : std::next(shard);
+  for (auto& [path, seen, lost] : files_) {
+    for (auto shard = lost.begin(); shard != lost.end();) {
+      const Result<Losses> recorded = read_losses(layout_, shard->first, ask);
+      if (!recorded) return fail(recorded.error());
+      shard = recorded->await_a_last_day(layout_) ? lost.erase(shard) : std::next(shard);
+    }
   }
   return warning().empty() ? Result<>() : fail("the ledger cannot be sure: {}", warning());
 }
 
 std::vector<Row> Witness::unrecorded_losses() const {
   std::vector<Row> rows;
-  for (const auto& [shard, lost] : lost_) std::ranges::copy(lost.rows(), std::back_inserter(rows));
+  for (const File& file : files_) {
+    for (const auto& [shard, lost] : file.lost) std::ranges::copy(lost.rows(), std::back_inserter(rows));
+  }
+  normalize(rows);
   return rows;
 }
 
 Result<> Witness::give_up_missing_stamps(const AskSite& ask) {
-  return stamp_every_shard(ask,
-                           [&](const StampsSeen::Look& look) { return seen_->stamp(layout_, look, ask); });
+  return stamp_every_shard(
+      ask, [&](StampsSeen& seen, const StampsSeen::Look& look) { return seen.stamp(layout_, look, ask); });
 }
 
 Result<> Witness::follow_the_operator(Day last, const AskSite& ask) {
-  return stamp_every_shard(
-      ask, [&](const StampsSeen::Look& look) { return seen_->stamp_once_named(layout_, look, last, ask); });
+  return stamp_every_shard(ask, [&](StampsSeen& seen, const StampsSeen::Look& look) {
+    return seen.stamp_once_named(layout_, look, last, ask);
+  });
 }
 
 Result<> Witness::stamp_every_shard(const AskSite& ask, const Stamping& stamping) {
-  if (!seen_) return fail("{}", warning());
-  Result<> visited = visit(ask, stamping);
-  return save().and_then([&] { return visited; });
+  for (File& file : files_) {
+    if (!file.seen) return fail("{}", warning());
+    const Result<Looks> looks = look(file, ask);
+    if (!looks) return fail(looks.error());
+    if (file.lost.empty() && !can_write_beside(file.path)) continue;
+    if (Result<> stamped = stamp(file, *looks, stamping); !stamped) return stamped;
+  }
+  return {};
 }
 
 Result<> check_before_close(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
-                            const Filter& days, const std::filesystem::path& archives) {
-  std::error_code error;
-  return (std::filesystem::equivalent(archives, witnesses.archives, error)
-              ? Result<>()
-              : check_archives_restored(layout, witnesses.archives, ask, kShardThreads))
-      .and_then([&] { return Witness(witnesses, layout, days).vouch(ask); });
+                            const Filter& days, const fs::path& archives) {
+  for (const fs::path& folder : witnesses.archives) {
+    if (std::error_code error; fs::equivalent(archives, folder, error)) continue;
+    if (Result<> restored = check_archives_restored(layout, folder, ask, kShardThreads); !restored)
+      return restored;
+  }
+  return Witness(witnesses, layout, days).vouch(ask);
 }
 
 }  // namespace sidelink::cli

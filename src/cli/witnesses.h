@@ -5,19 +5,25 @@
 
 namespace sidelink::cli {
 
+// A city file that is reached through links has these beside each link, and beside the file itself. Either
+// may be what the next command names.
 struct Witnesses {
-  std::filesystem::path archives;  // their folder
-  std::filesystem::path stamps;    // see ledger/billing/stamps_seen.h
+  std::vector<std::filesystem::path> archives;  // their folders
+  std::vector<std::filesystem::path> stamps;    // see ledger/billing/stamps_seen.h
+
+  // Fails if the relays lack a statement of those days that is in an archive.
+  Result<> check_archives(const ledger::Layout& layout, const ledger::Filter& filter,
+                          const ledger::AskSite& ask) const;
 };
 Witnesses witnesses_of(const std::filesystem::path& city_file);
 
-// One command's use of this machine's stamps, for the shards and days of a filter. With no path, it has none
-// and leaves none. The calls fail if the relays cannot be read.
+// One command's use of this machine's stamps, for the shards and days of a filter. The calls fail if the
+// relays cannot be read.
 class Witness {
  public:
   Witness(const Witnesses& witnesses, ledger::Layout layout, ledger::Filter filter);
 
-  Result<> look(const ledger::AskSite& ask) { return visit(ask, nullptr); }
+  Result<> look(const ledger::AskSite& ask);
   Result<> look_and_stamp(const ledger::AskSite& ask);
   std::string warning() const;  // empty if no look has put those days in doubt
 
@@ -32,18 +38,21 @@ class Witness {
   Result<> follow_the_operator(Day last, const ledger::AskSite& ask);
 
  private:
-  using Stamping = std::function<Result<>(const ledger::StampsSeen::Look&)>;
+  struct File {
+    std::filesystem::path path;
+    Result<ledger::StampsSeen> seen;
+    std::map<ledger::Shard, ledger::Losses> lost{};  // as far as it touches those days
+  };
+  using Looks = std::vector<ledger::StampsSeen::Look>;
+  using Stamping = std::function<Result<>(ledger::StampsSeen&, const ledger::StampsSeen::Look&)>;
 
-  Result<> visit(const ledger::AskSite& ask, const Stamping& stamping);
+  Result<Looks> look(File& file, const ledger::AskSite& ask) const;
+  static Result<> stamp(File& file, const Looks& looks, const Stamping& stamping);
   Result<> stamp_every_shard(const ledger::AskSite& ask, const Stamping& stamping);
-  Result<> save() const;
 
-  const std::filesystem::path path_;
   const ledger::Layout layout_;
   const ledger::Filter filter_;
-  Result<ledger::StampsSeen> seen_;
-  std::map<ledger::Shard, ledger::Losses> lost_;  // as far as it touches those days
-  Result<> stamped_;
+  std::vector<File> files_;
 };
 
 // Fails if the witnesses show that the relays lack bytes of those days, or if that cannot be found out.

@@ -8,6 +8,7 @@
 
 #include "lab/disk/faulty_disk.h"
 #include "ledger/open_store.h"
+#include "ledger/rows/stamps.h"
 #include "ledger/sqlite/backup.h"
 #include "ledger/sqlite/database.h"
 #include "support/scratch_folder.h"
@@ -75,7 +76,9 @@ TEST(Damage, AFlippedBitIsNeverAnsweredAndTheFileIsRebuiltFromTheOthers) {
     Homes homes(count, damaged);
     for (size_t i = 0; i < damaged; ++i) {
       homes.run_until([&] { return homes.set_aside(i) && homes.replicas[i]->status().ready(); });
-      EXPECT_EQ(rows_in(*homes.stores[i]), homes.rows);
+      std::vector<Row> rows = rows_in(*homes.stores[i]);
+      std::erase_if(rows, [](const Row& row) { return is_beginning(row.key); });
+      EXPECT_EQ(rows, homes.rows);
     }
   }
 }

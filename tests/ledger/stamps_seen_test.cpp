@@ -197,7 +197,7 @@ TEST_F(Stamps, ACityThatBeganAnewIsNoticedThoughOldDisksReturnBeforeAnyBill) {
   }
 }
 
-TEST_F(KnownBugOfStamps, ANewerDiskThatJoinsDisksThatWereAllPutBackHidesTheLoss) {
+TEST_F(Stamps, ANewerDiskThatJoinsDisksThatWereAllPutBackHidesNoLoss) {
   const Disks older = snapshot();
   EXPECT_FALSE(doubts());
   city_.run_for(45s);
@@ -209,8 +209,74 @@ TEST_F(KnownBugOfStamps, ANewerDiskThatJoinsDisksThatWereAllPutBackHidesTheLoss)
   mixed[site(4)] = survivor;
   put_back(mixed);
   ASSERT_EQ(total(0, 0).billed.up, 0);
-  const bool doubted = doubts();
-  known_bug([&] { EXPECT_TRUE(doubted); });
+  EXPECT_TRUE(doubts());
+}
+
+// The copies have an earlier count of the stamp, and power cuts before and after leave starts that found it.
+TEST_F(Stamps, WhicheverNewerDisksJoinAndHoweverOftenAllRestartNoLossIsHidden) {
+  for_each_seed(6, [&](uint64_t seed) {
+    city_.entropy = SeededEntropy(seed);
+    std::filesystem::remove(folder_ / "ours");
+    const auto cut_power = [&] {
+      for (int left = draw(3); left > 0; --left) put_back(snapshot());
+    };
+    put_back({});
+    EXPECT_FALSE(doubts());
+    cut_power();
+    const Disks older = snapshot();
+    cut_power();
+    EXPECT_FALSE(doubts());
+    const Disks newer = snapshot();
+    save({count(0, Side::kCar, 100, 0)});
+    put_back(older);
+    cut_power();
+    Disks mixed = snapshot();
+    for (const SiteId id : {site(draw(5)), site(draw(5))}) mixed[id] = newer.at(id);
+    put_back(mixed);
+    EXPECT_TRUE(doubts());
+  });
+}
+
+TEST_F(Stamps, NoPowerCutWithinTheCoverRaisesADoubtThoughItsRowsSpreadLate) {
+  for_each_seed(2, [&](uint64_t seed) {
+    city_.entropy = SeededEntropy(seed);
+    for (int step = 0; step < 12; ++step) {
+      for (const SiteId id : first_sites(5)) city_.stop(id);
+      if (draw(2) == 0) city_.nodes[site(draw(5))].disk = {};
+      for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
+      city_.run_for(1ms * draw(150));  // some have started, and the others now start over
+      const SiteId again = site(draw(5));
+      city_.stop(again);
+      ASSERT_TRUE(city_.start(again) && comes_up(city_, 10s));
+      const std::set down{site(draw(5)), site(draw(5))};
+      for (const SiteId id : down) city_.stop(id);
+      ASSERT_FALSE(doubts()) << step;
+      for (const SiteId id : down) ASSERT_TRUE(city_.start(id));
+      ASSERT_TRUE(comes_up(city_, 10s));
+      ASSERT_FALSE(doubts()) << step;
+    }
+    std::filesystem::remove(folder_ / "ours");
+    put_back({});
+  });
+}
+
+TEST(ColdStarts, EachRowSpeaksOnlyForItsOwnStamps) {
+  std::vector<Row> stamps;
+  for (uint32_t name = 10; name < 4000; name += 10) stamps.push_back({stamp_key(7, name), name});
+  const std::vector<Row> rows = start_rows(beginning_key(7, 99), site(3), stamps);
+  ASSERT_GT(rows.size(), 2);
+  for (const Row& row : rows) {
+    EXPECT_LE(row.payload.size(), kRowPayloadBytesMax);
+    EXPECT_TRUE(is_beginning(row.key) && ColdStart(row).id == 99 && ColdStart(row).home == site(3));
+  }
+  const auto lacking = [&](uint32_t name, uint64_t count) {
+    return std::ranges::count_if(rows, [&](const Row& row) { return ColdStart(row).lacked(name, count); });
+  };
+  for (uint32_t name = 10; name < 4000; name += 10) {
+    EXPECT_EQ(lacking(name, name), 0);
+    EXPECT_EQ(lacking(name, name + 1), 1);
+    EXPECT_EQ(lacking(name + 1, 1), 1);
+  }
 }
 
 // The last home gets rows only by pulling them, while more are saved and stamped.

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from dates import DAY_S, shifted
 from fleet import GENERATED, SIDELINK, FleetTest, until, watching
-from known_bug import known_bug
 
 OWN = shutil.ignore_patterns("data", "archive", "*.db")
 TO_NOON = DAY_S * 3 / 2 - time.time() % DAY_S  # of tomorrow, so that no test meets midnight
@@ -105,7 +104,7 @@ class WitnessTest(FleetTest):
         answer = self.sidelink("ledger", "--format=json", *options, expect=1)
         self.assertIn("that an earlier bill had", answer)
 
-    def test_known_bug_a_missing_stamp_puts_only_its_own_shard_in_doubt(self) -> None:
+    def test_a_missing_stamp_puts_every_shard_in_doubt(self) -> None:
         self.billed()
         for relay in self.relays:
             relay.stop()
@@ -118,9 +117,28 @@ class WitnessTest(FleetTest):
         shutil.rmtree(self.folder / "data")
         older.rename(self.folder / "data")
         self.start_again()
-        self.assert_unsure()
-        with known_bug():
+        shutil.copy(seen := self.folder / "stamps-seen", unaware := self.folder / "unaware")
+        for first in ("--by=car", "--car=1", "--car=2"):
+            shutil.copy(unaware, seen)
+            self.assert_unsure(first)
             self.assert_unsure("--car=2")
+        today = time.strftime("%Y-%m-%d", time.gmtime())
+        self.assertIn("In 256 shards", self.sidelink("ledger", "doubt", f"--until={today}"))
+
+    def test_stamps_are_found_whichever_link_leads_to_the_city_file_and_wherever_it_leads_next(self) -> None:
+        for name in ("used", "new", "moved"):
+            (self.folder / name).mkdir()
+        for name in ("used", "new"):
+            (self.folder / name / "city.toml").symlink_to("../city.toml")
+        self.billed("--city=used/city.toml")
+        self.restore(lose_disks=True)
+        self.assert_unsure("--city=new/city.toml")
+        self.assert_unsure()
+        for file in self.folder.glob("city.toml*"):
+            shutil.copy(file, self.folder / "moved")
+        (self.folder / "used/city.toml").unlink()
+        (self.folder / "used/city.toml").symlink_to("../moved/city.toml")
+        self.assert_unsure("--city=used/city.toml")
 
     def test_one_cars_bill_is_noted_and_new_bytes_do_not_make_up_for_it(self) -> None:
         self.go_to(TO_NOON)

@@ -8,12 +8,21 @@
 namespace sidelink::ledger {
 namespace {
 
-// After it come the random number, each shard's stamps, statements and beginnings, and the SHA-256 of all
-// that.
-constexpr std::string_view kHeading = "sidelink stamps 1\n";
+// After it come the random number, what was seen of each shard, and the SHA-256 of all that.
+constexpr std::string_view kHeading = "sidelink stamps 2\n";
+constexpr std::string_view kHeadingOfFormat1 = "sidelink stamps 1\n";
 constexpr size_t kChecksumBytes = 32;
 
-uint32_t name_of(const Row& stamp) { return raw(to_entry_key(stamp.key).car); }
+constexpr uint32_t kNeverWritten = 0;  // a stamp of this name keeps its shard in doubt
+
+uint64_t id_of(const Loss& loss) {
+  return mix(static_cast<uint64_t>(loss.when.time_since_epoch().count()) << 16 | raw(loss.site));
+}
+
+Incarnation life_of(SiteId home, const Answer& answer) {
+  const auto own = std::ranges::find(answer.lives, home, &SiteIncarnation::site);
+  return own == answer.lives.end() ? Incarnation{} : own->incarnation;
+}
 
 uint64_t hash_of_place(const std::filesystem::path& path) {
   std::error_code error;
@@ -79,18 +88,22 @@ Result<> StampsSeen::read_file() {
   if (!content) return fail(content.error());
   const ByteView all = bytes_of(*content);
   const ByteView body = all.first(all.size() - std::min(all.size(), kChecksumBytes));
-  if (!content->starts_with(kHeading) || !std::ranges::equal(wire::sha256(body), all.subspan(body.size())))
+  const bool current = content->starts_with(kHeading);
+  if (!(current || content->starts_with(kHeadingOfFormat1)) ||
+      !std::ranges::equal(wire::sha256(body), all.subspan(body.size())))
     return fail("{}: it is damaged", path_.string());
   ByteReader in(body);
   in.get_bytes(kHeading.size());
   random_ = in.get<uint64_t>();
   for (Seen& shard : shards_) {
     for (uint64_t left = in.get_varint(); left > 0 && in.ok(); --left) {
-      const auto name = in.get<uint32_t>();
-      shard.stamps[name] = in.get_varint();
+      Count& stamp = shard.stamps[in.get<uint32_t>()];
+      stamp.count = in.get_varint();
+      if (current) get_set(in, stamp.homes);
     }
     get_set(in, shard.statements);
-    get_set(in, shard.beginnings);
+    get_set(in, shard.events);
+    if (current) shard.turn = in.get_varint();
   }
   return in.finished() ? Result<>() : fail("{}: it is damaged", path_.string());
 }
@@ -106,24 +119,37 @@ Result<> StampsSeen::save() const {
   ByteWriter out(bytes);
   out.put_bytes(bytes_of(kHeading));
   out.put(all.random_);
+  const uint64_t this_turn = 1 + std::ranges::max_element(all.shards_, {}, &Seen::turn)->turn;
   for (size_t shard = 0; shard < kShards; ++shard) {
-    auto& [stamps, statements, beginnings] = all.shards_[shard];
-    const auto& [added, given_up] = changes_[shard];
-    for (const auto& [name, count] : given_up.stamps) stamps.erase(name);
+    auto& [stamps, statements, events, turn] = all.shards_[shard];
+    const auto& [added, given_up, keeps_turn] = changes_[shard];
+    for (const auto& [name, stamp] : given_up.stamps) stamps.erase(name);
     for (const StreamId statement : given_up.statements) statements.erase(statement);
-    for (const auto& [name, count] : added.stamps) stamps[name] = std::max(stamps[name], count);
+    for (const auto& [name, stamp] : added.stamps) {
+      if (stamp.count > stamps[name].count) stamps[name] = stamp;
+      if (!keeps_turn) turn = this_turn;
+    }
     statements.insert(added.statements.begin(), added.statements.end());
-    beginnings.insert(added.beginnings.begin(), added.beginnings.end());
+    events.insert(added.events.begin(), added.events.end());
     out.put_varint(stamps.size());
-    for (const auto& [name, count] : stamps) {
+    for (const auto& [name, stamp] : stamps) {
       out.put(name);
-      out.put_varint(count);
+      out.put_varint(stamp.count);
+      put_set(out, stamp.homes);
     }
     put_set(out, statements);
-    put_set(out, beginnings);
+    put_set(out, events);
+    out.put_varint(turn);
   }
   out.put_bytes(wire::sha256(bytes));
   return write_file_atomically(path_, std::string(bytes.begin(), bytes.end()));
+}
+
+bool StampsSeen::shows_a_loss(const Seen& seen, const ColdStart& start) {
+  return !seen.events.contains(start.id) && std::ranges::any_of(seen.stamps, [&](const auto& named) {
+    const auto& [count, homes] = named.second;
+    return (!start.home || homes.empty() || homes.contains(*start.home)) && start.lacked(named.first, count);
+  });
 }
 
 // The days are read first, so that stamps which are still there vouch for their statements.
@@ -137,29 +163,43 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   if (!days) return fail(days.error());
   uint64_t name = machine_;
   for (const SiteId home : homes) name += mix(raw(home));
-  Look look{shard, std::move(*days), Losses(), {stamp_key(shard, static_cast<uint32_t>(mix(name)))}, homes};
+  Look look{shard, std::move(*days), Losses(), {stamp_key(shard, static_cast<uint32_t>(mix(name)))}};
 
   const Seen& seen = shards_[shard];
   std::set<RowKey> keys{look.next_stamp.key, stamp_key(shard, kBeginnings)};
   for (const auto& [known, count] : seen.stamps) keys.insert(stamp_key(shard, known));
   std::vector<Row> rows;
   std::vector<Row> not_written_back;  // a stamp must not reach a home ahead of what it stands for
+  const AskSite ask_and_note = [&](SiteId home, const Question& question) {
+    Result<Answer> answer = ask(home, question);
+    if (answer && homes.contains(home) && std::ranges::any_of(question.car_days, is_beginning))
+      look.homes[home] = life_of(home, *answer);
+    return answer;
+  };
   const Result<> read =
-      merge_rows(layout, {layout.fingerprint(), shard}, std::vector(keys.begin(), keys.end()), ask,
+      merge_rows(layout, {layout.fingerprint(), shard}, std::vector(keys.begin(), keys.end()), ask_and_note,
                  append_to(rows), &not_written_back);
   if (!read) return fail(read.error());
   std::map<uint32_t, uint64_t> held;
-  for (const Row& row : rows) held[name_of(row)] = row.up;
+  for (const Row& row : rows) held[stamp_name(row.key)] = row.up;
   // It passes a count that was lost too, or a copy from before that loss would seem to have it.
-  const uint32_t next = name_of(look.next_stamp);
-  look.next_stamp.up = 1 + std::max(held[next], seen.stamps.contains(next) ? seen.stamps.at(next) : 0);
+  const uint32_t next = stamp_name(look.next_stamp.key);
+  look.next_stamp.up = 1 + std::max(held[next], seen.stamps.contains(next) ? seen.stamps.at(next).count : 0);
 
-  add_beginnings(look.beginnings, rows);
-  const bool began_anew = !seen.stamps.empty() && !std::ranges::includes(seen.beginnings, look.beginnings);
-  if (began_anew ||
-      std::ranges::any_of(seen.stamps, [&](const auto& stamp) { return held[stamp.first] < stamp.second; }))
+  add_beginnings(look.events, rows);
+  const auto went_on = [&](const Row& row) {
+    return is_beginning(row.key) && shows_a_loss(seen, ColdStart(row));
+  };
+  const auto is_missing = [&](const auto& stamp) { return held[stamp.first] < stamp.second.count; };
+  if (std::ranges::any_of(rows, went_on) || std::ranges::any_of(seen.stamps, is_missing)) {
     look.lost =
         new_loss(shard, look.days, [&](StreamId statement) { return seen.statements.contains(statement); });
+    return read_losses(layout, shard, ask).map([&](const Losses& recorded) {
+      look.unnoticed = std::ranges::all_of(
+          recorded.all(), [&](const Loss& loss) { return seen.events.contains(id_of(loss)); });
+      return std::move(look);
+    });
+  }
   if (!seen.stamps.empty()) return look;
   return old_sums_.first_short_day(layout, shard, look.days, ask).map([&](std::optional<Day> day) {
     if (day)
@@ -168,12 +208,28 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   });
 }
 
+// Each of them was checked against those before it in its turn.
+std::vector<Shard> StampsSeen::stamped_after(Shard shard) const {
+  constexpr size_t kShardsMax = 8;
+  std::vector<Shard> later;
+  for (size_t other = 0; other < kShards; ++other) {
+    if (shards_[other].turn > shards_[shard].turn) later.push_back(static_cast<Shard>(other));
+  }
+  std::ranges::stable_sort(later, std::greater{}, [&](Shard other) { return shards_[other].turn; });
+  later.resize(std::min(later.size(), kShardsMax));
+  return later;
+}
+
+void StampsSeen::doubt_every_shard() {
+  for (size_t shard = 0; shard < kShards; ++shard)
+    shards_[shard].stamps[kNeverWritten] = changes_[shard].added.stamps[kNeverWritten] = {1};
+}
+
 // One old disk would bring the stamps back, and only the relays' own record can tell whether that is enough.
 Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite& ask) {
   if (look.lost.rows().empty()) return stamp(layout, look, ask);
   return read_losses(layout, look.shard, ask).map([&](const Losses& recorded) {
-    constexpr uint32_t kNeverWritten = 0;
-    if (!recorded.await_a_last_day(layout)) changes_[look.shard].added.stamps[kNeverWritten] = 1;
+    if (!recorded.await_a_last_day(layout)) changes_[look.shard].added.stamps[kNeverWritten] = {1};
   });
 }
 
@@ -199,11 +255,14 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   std::vector<Row> rows = with;
   rows.push_back(look.next_stamp);
   std::set<SiteId> failed;
+  std::set<SiteId> took_it;
   Result<> written =
       write_rows(layout, look.shard, rows, [&](SiteId home, const Question& question) -> Result<Answer> {
         if (!look.homes.contains(home)) return fail("it was not read");
         Result<Answer> answer = ask(home, question);
-        if (!answer) failed.insert(home);
+        // The look has not seen the start of a home that has restarted since.
+        if (answer && life_of(home, *answer) != look.homes.at(home)) answer = fail("it has restarted");
+        (answer ? took_it : failed).insert(home);
         return answer;
       });
   if (!written) {
@@ -218,12 +277,18 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   }
   const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());
-  auto& [added, given_up] = changes_[look.shard];
-  added.stamps[name_of(look.next_stamp)] = look.next_stamp.up;
+  auto& [added, given_up, keeps_turn] = changes_[look.shard];
+  added.stamps.erase(kNeverWritten);
+  added.stamps[stamp_name(look.next_stamp.key)] = {look.next_stamp.up, took_it};
   if (!look.lost.rows().empty()) given_up.stamps = shards_[look.shard].stamps;
-  added.beginnings = look.beginnings;
+  added.events = look.events;
+  // Stamps come and go while the disks of an accepted loss are being copied.
+  const std::set<Loss> made_up = losses->made_up(layout);
+  for (const Loss& loss : losses->all()) {
+    if (!loss.accepted || made_up.contains(loss) || losses->last_day(loss)) added.events.insert(id_of(loss));
+  }
   if (!look.lost.rows().empty() || shards_[look.shard].stamps.empty())
-    add_beginnings_of_every_home(added.beginnings, layout, look.shard, ask);
+    add_beginnings_of_every_home(added.events, layout, look.shard, ask);
   // The record of a loss can be lost in its turn, and must not take its doubt with it.
   for (const Proposal& each : look.days.standing({}, kNoDay))
     (losses->touch(layout, look.days, each.day, each.day) ? given_up : added).statements.insert(each.id());

@@ -7,8 +7,10 @@
 // A stamp is named for the machine and for the homes that were read. Raising it on other homes, which may
 // lack what an earlier bill showed, therefore hides nothing.
 //
-// An old disk can bring stamps back to homes that began without them. So those write a row as they begin, and
-// one that the machine has not seen before shows a loss too.
+// An old disk can bring stamps back to homes that went on without them. So those write down what they found
+// (rows/stamps.h). The machine has seen every earlier start of the homes that took its stamp, and any
+// majority has one of those homes. So a new start of theirs that lacked the stamp shows a loss, as does any
+// new beginning.
 //
 // The machine also keeps the statements that it has seen stand in no doubt, which no later loss can touch.
 #pragma once
@@ -34,12 +36,20 @@ class StampsSeen {
     ClosedDays days;
     Losses lost;  // what its missing stamps show. The ledger has no record of that
     Row next_stamp;
-    std::set<SiteId> homes;  // that were read
-    std::set<uint64_t> beginnings{};
+    std::map<SiteId, Incarnation> homes{};  // that were read
+    std::set<uint64_t> events{};
+    // The relays have noticed nothing here, so their silence about other shards means nothing either.
+    bool unnoticed = false;
 
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
   Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask) const;
+  // A few shards that were stamped after this one. Disks that were put back in between show only there.
+  std::vector<Shard> stamped_after(Shard shard) const;
+  // One of those could not be read, so this shard's next stamp does not stand for theirs.
+  void keep_turn(Shard shard) { changes_[shard].keeps_turn = true; }
+  void doubt_every_shard();  // in all later looks, until each is stamped again
+
   // Stamps the shard, or else remembers the loss that the look shows.
   Result<> note(const Layout& layout, const Look& look, const AskSite& ask);
   // If the look shows a loss, this records it in the ledger too, for good.
@@ -48,16 +58,23 @@ class StampsSeen {
   Result<> stamp_once_named(const Layout& layout, const Look& look, Day last, const AskSite& ask);
 
  private:
+  struct Count {
+    uint64_t count = 0;
+    std::set<SiteId> homes{};  // that took it. Format 1 did not say
+  };
   struct Seen {
-    std::map<uint32_t, uint64_t> stamps;  // by name
+    std::map<uint32_t, Count> stamps;  // by name
     std::set<StreamId> statements;
-    std::set<uint64_t> beginnings;
+    std::set<uint64_t> events;  // the ids of beginnings, starts and recorded losses
+    uint64_t turn = 0;          // of the command that last stamped it
   };
   struct Change {
     Seen added;
     Seen given_up;
+    bool keeps_turn = false;
   };
 
+  static bool shows_a_loss(const Seen& seen, const ColdStart& start);
   Result<> read_file();
   Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask);
 

@@ -23,7 +23,6 @@ enum class Fact : uint32_t {
 };
 
 constexpr uint32_t kSubjectBits = 0xffff;
-constexpr Day kDayOfStamps{kOneDay};
 
 Fact fact_of(const Row& row) {
   const uint32_t tag = mark_of(row.key).tag;
@@ -66,23 +65,6 @@ std::vector<Row> accepted_rows(Shard shard, SiteId site, WallTime when, Incarnat
     rows.push_back(
         {key_of(shard, loss, Fact::kOutsider), present.outsider ? 1U : 0U, earlier.outsider ? 1U : 0U});
   return rows;
-}
-
-RowKey stamp_key(Shard shard, uint32_t name) {
-  return car_day_key(shard, Section::kLosses, kDayOfStamps, CarId{name});
-}
-
-bool is_stamp(const RowKey& key) { return key.section() == Section::kLosses && key.day() == kDayOfStamps; }
-
-RowKey beginning_key(Shard shard, uint64_t id) {
-  RowKey key = stamp_key(shard, kBeginnings);
-  const uint64_t serial = htobe64(id);
-  std::memcpy(&key.bytes[kKeyBytes - sizeof serial], &serial, sizeof serial);
-  return key;
-}
-
-bool is_beginning(const RowKey& key) {
-  return branch(key, Level::kCar).first == stamp_key(key.shard(), kBeginnings);
 }
 
 Losses::Losses(std::vector<Row> rows) : rows_(std::move(rows)) {

@@ -15,6 +15,7 @@
 #include <set>
 
 #include "ledger/query/query.h"
+#include "ledger/rows/stamps.h"
 
 namespace sidelink::ledger {
 
@@ -41,14 +42,6 @@ Row emptied_row(Shard shard, SiteId site, uint64_t random);
 // `life` is the last in which the site is known to have caught up.
 std::vector<Row> accepted_rows(Shard shard, SiteId site, WallTime when, Incarnation life, DisksWanted present,
                                DisksWanted earlier = {});
-
-// The stamps of ledger/billing/stamps_seen.h are in the same section, each in a branch of its own.
-RowKey stamp_key(Shard shard, uint32_t name);
-bool is_stamp(const RowKey& key);
-// Homes write the stamps with this name: one for each time that the shard began with no disk that held it.
-inline constexpr uint32_t kBeginnings = 1;
-RowKey beginning_key(Shard shard, uint64_t id);
-bool is_beginning(const RowKey& key);
 
 // One shard's losses.
 class Losses {

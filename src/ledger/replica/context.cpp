@@ -134,7 +134,11 @@ bool Context::hold(Shard shard, bool moved) {
   regained_.set(shard);
   for (Start& start : record.unwitnessed) start.as_found.reset(shard);
   record.caught_up_in = incarnation;
-  return record_on_disk.held[shard] && (record_on_disk.caught_up_in == incarnation || record_failed);
+  const auto start = start_rows.lower_bound(shard_range(shard).first);
+  const bool started = start == start_rows.end() || start->first.shard() != shard;
+  record_news |= !started;
+  return record_on_disk.held[shard] &&
+         ((started && record_on_disk.caught_up_in == incarnation) || record_failed);
 }
 
 void Context::send(SiteId to, Body body) {

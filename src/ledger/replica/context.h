@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "ledger/replica/message.h"
@@ -84,9 +85,9 @@ class Context {
   ShardSet caught_up;  // the shards for which this replica votes and answers
   DiskRecord record;
   DiskRecord record_on_disk;
-  std::set<RowKey> beginnings;  // rows that go to the disk with the record; see losses.h
-  bool record_news = false;     // it is worth a write of its own
-  bool record_failed = false;   // the last write of it did
+  std::map<RowKey, Row> start_rows;  // they go to the disk with the record; see stamps.h
+  bool record_news = false;          // it is worth a write of its own
+  bool record_failed = false;        // the last write of it did
   std::function<WallTime(Instant)> wall = [](Instant) { return WallTime{}; };  // only for its hellos
   Instant now = kLongAgo;
   Counters counters;

@@ -144,6 +144,13 @@ void Puller::store(uint64_t pull, std::vector<Row> rows) {
   if (Pull& state = pulls_.at(pull); !state.second_walk)
     std::ranges::copy_if(rows, std::back_inserter(state.stamps), waits);
   std::erase_if(rows, waits);
+  // Homes that start together must not wait for a sync of each other's starts.
+  std::erase_if(rows, [&](const Row& row) {
+    const Shard shard = row.key.shard();
+    const bool rides = is_beginning(row.key) && context_.record.held[shard] && !context_.caught_up[shard];
+    if (rides) context_.start_rows[row.key] = row;
+    return rides;
+  });
   if (!rows.empty()) run_job(pull, {.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
 }
 
@@ -172,7 +179,7 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
     if (const std::optional<RowKey>& known = pulls_.at(step.pull).beginning;
         known && summary.digest == digest({*known, 1}) && !context_.record.held[known->shard()] &&
         !context_.record_on_disk.held[known->shard()]) {
-      context_.beginnings.insert(*known);
+      context_.start_rows[*known] = {*known, 1};
       continue;
     }
     if (step.level == Level::kDay && context_.caught_up[summary.key.shard()] &&
@@ -181,7 +188,8 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
       continue;
     }
     const KeyRange range = branch(summary.key, step.level);
-    const Level level = present ? below(step.level) : Level::kEntry;
+    const bool few_rows = is_stamp(summary.key) && !context_.caught_up[summary.key.shard()];
+    const Level level = present && !few_rows ? below(step.level) : Level::kEntry;
     // Neighbours share a fetch, to fill its replies. Days do not, so that they come side by side.
     fetching = level == Level::kEntry && step.level != Level::kDay;
     if (fetching && follows) {

@@ -293,7 +293,8 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   if (job.rows.empty()) {
     const auto holds = [&](SiteId site) { return disk_of(site, shard) == Disk::kSound; };
     if (!holds(context_.self) && std::ranges::none_of(sources, holds))
-      context_.beginnings.insert(beginning(shard));
+      context_.start_rows[beginning(shard)] = {beginning(shard), 1};
+    if (!context_.start_rows.contains(beginning(shard))) progress.start_rows = Progress::StartRows::kDue;
     return true;
   }
   normalize(job.rows);
@@ -373,6 +374,25 @@ void Recovery::advance(Shard shard) {
   puller_.start(shard, *source, beginning(shard));
 }
 
+// Gives true once a cold start knows which stamps it has found.
+bool Recovery::note_start(Shard shard) {
+  using enum Progress::StartRows;
+  if (progress_[shard].start_rows == kNotDue) return true;
+  if (std::exchange(progress_[shard].start_rows, kListing) == kListing) return false;
+  const RowKey key = beginning(shard);
+  const Listing stamps{branch(key, Level::kDay), Level::kEntry, SIZE_MAX};
+  context_.submit({.kind = StoreJob::Kind::kList, .listing = stamps},
+                  [this, key, restarts = restarts_](const StoreOutcome& found) {
+                    if (restarts != restarts_) return;
+                    progress_[key.shard()].start_rows = found.ok ? kNotDue : kDue;
+                    if (!found.ok) return;
+                    for (const Row& row : start_rows(key, context_.self, found.page.rows))
+                      context_.start_rows[row.key] = row;
+                    advance(key.shard());
+                  });
+  return false;
+}
+
 // Gives true once this disk has said that it makes up for no accepted loss that its catch-up has brought.
 bool Recovery::disclaim_losses(Shard shard) {
   Progress& progress = progress_[shard];
@@ -396,6 +416,7 @@ bool Recovery::disclaim_losses(Shard shard) {
 
 // The others take the first vote as proof that this disk holds the shard, so the disk must know that first.
 void Recovery::finish(Shard shard) {
+  if (!note_start(shard)) return;
   if (!context_.record.held[shard] && !disclaim_losses(shard)) return;
   if (!context_.hold(shard, !progress_[shard].previous_homes.empty())) return;
   context_.caught_up.set(shard);

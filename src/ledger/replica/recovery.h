@@ -83,6 +83,7 @@ class Recovery {
     bool begun = false;          // the shard was known to have begun before any of `merged` was pulled
     bool recording_loss = false;
     bool loss_recorded = false;
+    enum class StartRows : uint8_t { kNotDue, kDue, kListing } start_rows = StartRows::kNotDue;
     bool disclaiming = false;
     bool disclaimed = false;
     bool may_pull_again = false;
@@ -105,6 +106,7 @@ class Recovery {
   std::vector<SiteId> wanted_to_begin(Shard shard) const;
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
   RowKey beginning(Shard shard) const;
+  bool note_start(Shard shard);
   bool disclaim_losses(Shard shard);
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);

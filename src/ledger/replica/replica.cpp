@@ -328,14 +328,18 @@ void Replica::remember() {
   record_written_ = context_.now;
   ++remembering_;
   std::vector<Row> rows;
-  rows.reserve(context_.beginnings.size());
-  for (const RowKey& key : context_.beginnings) rows.push_back({key, 1});
+  rows.reserve(context_.start_rows.size());
+  for (const auto& [key, row] : context_.start_rows) rows.push_back(row);
   context_.submit({.kind = StoreJob::Kind::kRemember, .rows = rows, .membership = membership_},
                   [this, rows, written = membership_](const StoreOutcome& outcome) {
                     --remembering_;
                     context_.record_failed = !outcome.ok;
+                    // A start that came after its home's next stamp would seem to have lacked that.
+                    for (const Row& row : rows) {
+                      if (outcome.ok || context_.record_on_disk.held[row.key.shard()])
+                        context_.start_rows.erase(row.key);
+                    }
                     if (!outcome.ok) return;
-                    for (const Row& row : rows) context_.beginnings.erase(row.key);
                     remembered_ = written;
                     context_.record_on_disk = written.record;
                     roster_.note_on_disk(written.incarnations);
