@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "media/h264_camera.h"
 #include "media/rtp/sdp.h"
+#include "media/syntax/cavlc_slice.h"
 #include "support/known_bug.h"
 
 namespace sidelink::media {
@@ -186,14 +187,32 @@ TEST(RtpInput, ACavlcSliceThatIsCutShortIsNotPassed) {
   }
 }
 
-TEST(KnownBug, ACavlcSliceThatRunsOnIsPassed) {
-  const std::vector<Units> whole = encode_h264("cabac=0:qp=36");
-  for (const size_t frame : {0, 1, 2}) {
-    std::vector<Units> camera(whole.begin(), whole.begin() + static_cast<ptrdiff_t>(frame) + 1);
-    camera[frame].back().push_back(0x80);
-    const size_t passed = feed(H264Camera().send(camera)).frames.size();
-    known_bug([&] { EXPECT_EQ(passed, frame); });
+TEST(RtpInput, ACavlcSliceThatRunsOnIsNotPassed) {
+  for (const size_t slices : {1, 3}) {
+    const std::vector<Units> whole = encode_h264(fmt::format("cabac=0:qp=36:slices={}", slices));
+    for (size_t at = 0; at < 3 * slices; ++at) {
+      for (const Bytes& more : {Bytes{0x80}, Bytes{0x01}, Bytes(40, 0x5b)}) {
+        const size_t frame = at / slices;
+        std::vector<Units> camera(whole.begin(), whole.begin() + static_cast<ptrdiff_t>(frame) + 1);
+        ByteWriter(camera[frame][camera[frame].size() - 1 - at % slices]).put_bytes(more);
+        EXPECT_EQ(feed(H264Camera().send(camera)).frames.size(), frame) << at << " " << more.size();
+      }
+    }
   }
+}
+
+TEST(RtpInput, GarbledSetsAndSlicesAreWalkedSafely) {
+  const std::vector<Units> camera = encode_h264("cabac=0:slices=4:ref=3");
+  SeededEntropy entropy(1);
+  int refused = 0;
+  for (int round = 0; round < 3000; ++round) {
+    Units units{camera[0][0], camera[0][1], camera[round % camera.size()].back()};
+    Bytes& victim = units[round % 3];
+    for (int i = 0; i < 3; ++i) victim[entropy.next() % victim.size()] ^= entropy.next();
+    const auto format = h264::parse_cavlc_format(units[0], units[1]);
+    refused += format && !h264::ends_with_its_unit(units[2], *format) ? 1 : 0;
+  }
+  EXPECT_GT(refused, 300);
 }
 
 TEST_P(EitherCoding, AChangeOfCodingDelaysNoFrame) {

@@ -32,6 +32,8 @@ class BitReader {
     held_ |= kPeekBits;
   }
 
+  void align() { skip(static_cast<int>(held_ % 8)); }
+
   uint32_t get(int count) {  // from 1 to 32
     const uint64_t bits = peek();
     skip(count);
@@ -59,6 +61,7 @@ class BitReader {
   bool ok() const { return position() <= 8 * size_; }
 
   bool has_more() const { return position() < stop_; }  // before the bit that ends every unit
+  bool finished() const { return position() == stop_; }
 
  private:
   Bytes bytes_;  // and then a word of zeros

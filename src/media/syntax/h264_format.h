@@ -1,4 +1,4 @@
-// What H.264's parameter sets say of its pictures, and how its slices count them.
+// What it takes from H.264's parameter sets to step through a slice, and the way over a slice's header.
 #pragma once
 
 #include <optional>
@@ -7,6 +7,20 @@
 #include "media/syntax/video_signal.h"
 
 namespace sidelink::media::h264 {
+
+struct SliceFormat {
+  uint32_t width = 0;  // in macroblocks
+  uint32_t macroblocks = 0;
+  int frame_number_bits = 0;
+  int order_bits = 0;         // of a picture's order count, if slices give it so
+  bool order_deltas = false;  // or they give it so
+  bool bottom_field_order = false;
+  uint32_t references = 0;  // unless a slice says otherwise
+  bool weighted = false;
+  bool deblocking_control = false;
+  bool redundant_pictures = false;
+  bool transform_8x8 = false;
+};
 
 // None if the SPS is malformed.
 std::optional<StreamForm> parse_form(ByteView sps);
@@ -32,5 +46,16 @@ struct EntropyCoding {
   bool cabac = false;
 };
 EntropyCoding parse_entropy_coding(ByteView pps);
+
+// None unless the sets describe progressive 8-bit 4:2:0 video in CAVLC, with one slice group.
+std::optional<SliceFormat> parse_cavlc_format(ByteView sps, ByteView pps);
+
+struct SliceHeader {
+  uint32_t first_macroblock = 0;
+  uint32_t references = 0;  // none in an I slice
+};
+
+// Leaves `in` at the slice's data. It rejects all but the I and P slices of a primary picture.
+SliceHeader read_slice_header(BitReader& in, uint8_t unit_header, const SliceFormat& format);
 
 }  // namespace sidelink::media::h264
