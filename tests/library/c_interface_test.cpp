@@ -292,11 +292,31 @@ TEST_F(OwnDecoder, ShowsUnverifiedH264OnlyOnceItReadsTheWarning) {
   stop();
 }
 
-using KnownBugOfOwnDecoders = OwnDecoder;
+TEST_F(OwnDecoder, NeedsNoWarningForAPictureThatWasMasked) {
+  const SidelinkEncoder encoder{.codec = SIDELINK_CODEC_AV1};
+  const SidelinkCoverage whole{320, 180, 0, 0, 320, 180};
+  const auto marks = [&] {
+    const std::vector<uint8_t> plain(320 * 180 * 3 / 2, 100);
+    std::vector<uint8_t> pixels = plain;
+    EXPECT_TRUE(sidelink_mask(pixels.data(), pixels.size(), &whole));
+    return pixels != plain;
+  };
+  ASSERT_TRUE(sidelink_start_narrowing(sender_, &encoder));
+  for (const bool counted : {false, true, false}) {
+    const int64_t capture = sidelink_now_ns();
+    ASSERT_TRUE(!counted || sidelink_set_sensor_count(sender_, capture, 1, 8));
+    ASSERT_TRUE(sidelink_advise(sender_, capture, &advice_));
+    EXPECT_EQ(marks(), !counted);
+  }
+  ASSERT_TRUE(sidelink_stop_streaming(sender_));
+  EXPECT_FALSE(marks());
+}
 
-TEST_F(KnownBugOfOwnDecoders, OneThatReadsNoWarningShowsAnOwnEncodersUnverifiedFrames) {
+using LimitOfOwnDecoders = OwnDecoder;
+
+TEST_F(LimitOfOwnDecoders, WithNoCountNoMaskAndNoWarningReadNothingCanBeLabelled) {
   watch(SIDELINK_CODEC_AV1);
-  known_bug([&] { EXPECT_EQ(shown_, 0); });
+  EXPECT_GT(shown_, 0);
   stop();
 }
 

@@ -1,6 +1,7 @@
 // The library's C interface to streaming: the config file's source, the car's pictures, or its encoder.
 #include <cstring>
 
+#include "media/display/display.h"
 #include "media/display/overlay.h"
 #include "node/api/calls.h"
 
@@ -153,11 +154,15 @@ bool sidelink_advise_coverage(SidelinkVehicle* vehicle, const SidelinkImage* ima
 bool sidelink_mask(uint8_t* i420, size_t size, const SidelinkCoverage* coverage) {
   return attempt({i420, coverage}, [&]() -> Result<> {
     const Result<Coverage> checked = coverage_of(*coverage);
-    if (!checked || checked->whole()) return checked.map([](const Coverage&) {});
+    if (!checked) return fail(checked.error());
+    const bool unverified = checked->picture_width > 0 && node::EncodedFeed::any_unverified();
+    const media::Overlay overlay{.coverage = *checked,
+                                 .warning = std::string(unverified ? media::kUnverifiedText : "")};
+    if (overlay.empty()) return {};
     return picture_of({checked->picture_width, checked->picture_height, i420, size})
         .map([&](media::Picture picture) {
-          media::soften(picture, checked->window);
-          media::draw_overlay(picture, {*checked});
+          if (!checked->whole()) media::soften(picture, checked->window);
+          media::draw_overlay(picture, overlay);
         });
   });
 }

@@ -25,12 +25,17 @@ Result<std::unique_ptr<Feed>> EncodedFeed::open(EventLoop& loop, CarProcess& car
   return std::unique_ptr<Feed>(new EncodedFeed(loop, car, source, settings));
 }
 
+void EncodedFeed::note_count(media::Count count) {
+  if (count == media::Count::kNone) ++unverified_feeds_;
+  if (std::exchange(count_, count) == media::Count::kNone) --unverified_feeds_;
+}
+
 Advice EncodedFeed::advise(Instant capture, media::Count count) {
   begun_.reset();
   declared_.reset();
   cause_ = Narrowing::kNone;
   advised_for_ = capture;
-  count_ = count;
+  note_count(count);
   if (count == media::Count::kNone && !std::exchange(warned_, true))
     spdlog::warn("streaming: frames are marked as unverified unless sidelink_set_sensor_count() is called");
   const bool withheld = count == media::Count::kOld && !stream_.admit(media::Life::kDead);

@@ -1,6 +1,8 @@
 // Frames that the car's own encoder makes. It is told before each what to refer to and how large to make it.
 #pragma once
 
+#include <atomic>
+
 #include "media/codec/settings.h"
 #include "node/car/source/feed.h"
 #include "node/car/source/horizon_memory.h"
@@ -28,6 +30,12 @@ class EncodedFeed final : public Feed {
   static Result<std::unique_ptr<Feed>> open(EventLoop& loop, CarProcess& car, const OwnEncoder& encoder,
                                             const media::EncoderSettings& settings);
 
+  ~EncodedFeed() override { note_count(media::Count::kNew); }
+
+  // Whether the last picture of any such feed in this process had no count. sidelink_mask() then draws the
+  // mark, and it is not told which vehicle's picture it has.
+  static bool any_unverified() { return unverified_feeds_ > 0; }
+
   // We see no pixels, so only the sensor's count is evidence of life. With none, the frame is marked.
   Advice advise(Instant capture, media::Count count);
   // The sharp part of the picture that was last advised on: the band, if that share is under 1. The pixels
@@ -53,13 +61,16 @@ class EncodedFeed final : public Feed {
         memory_(settings.horizon_file, finder_),
         stream_(loop, car, *this, source) {}
 
+  void note_count(media::Count count);
   Result<> check_start(Instant capture, uint32_t reference_distance) const;
+
+  static inline std::atomic<int> unverified_feeds_ = 0;
 
   const bool chained_;
   const size_t usual_bytes_;
   uint64_t sent_ = 0;             // frames
   std::optional<Advice> advice_;  // for the next frame, until that is sent
-  media::Count count_ = media::Count::kNone;
+  media::Count count_ = media::Count::kNew;
   bool warned_ = false;
   Narrowing cause_ = Narrowing::kNone;
   Narrowing reduced_for_ = Narrowing::kNone;
