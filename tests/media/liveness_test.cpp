@@ -81,8 +81,8 @@ std::vector<Picture> encoded(const std::vector<Picture>& pictures, const std::st
 constexpr Provenance kAmplyCompressed{.compressed = true, .bytes = 4000};
 
 // A letter for each picture: a dot if it is live, or else Unknown, Old, Still or Dead.
-std::string lives(const std::vector<Picture>& pictures, const Provenance& from) {
-  Liveness liveness;
+std::string lives(const std::vector<Picture>& pictures, const Provenance& from, LongMemory earlier = {}) {
+  Liveness liveness(std::move(earlier));
   std::string all;
   for (const Picture& picture : pictures)
     all += ".UOSD"[static_cast<int>(liveness.judge(picture, at(all.size()), from))];
@@ -552,7 +552,7 @@ TEST(Liveness, ATrainThatIsSeenThroughAGapIsLiveOnlyByItsNoise) {
   EXPECT_EQ(judge(pictures).substr(3), std::string(147, 's')) << "print that scrolls looks the same";
 }
 
-TEST(KnownBug, ABlendOfTwoOldPicturesPassesForNew) {
+TEST(Liveness, ABlendOfTwoOldPicturesIsNotNew) {
   std::vector<Picture> road = film("road", 150);
   for (size_t n = 0; n < 60; ++n) {
     Picture blend(kSize);
@@ -561,26 +561,70 @@ TEST(KnownBug, ABlendOfTwoOldPicturesPassesForNew) {
                            [](uint8_t one, uint8_t other) { return std::midpoint(one, other); });
     road.push_back(blend);
   }
-  const std::string verdicts = judge(road);
-  known_bug([&] { EXPECT_EQ(verdicts.substr(150), std::string(60, 's')); });
+  EXPECT_EQ(judge(road), std::string(150, '.') + std::string(60, 's'));
 }
 
-TEST(KnownBug, ALoopThatIsLongerThanTheMemoryPassesForLive) {
+// What a run that was given those pictures leaves to the next.
+LongMemory memory_of(const std::vector<Picture>& pictures) {
+  Liveness liveness;
+  LongMemory memory;
+  for (const Picture& picture : pictures) {
+    liveness.judge(picture, at(memory.added()), {});
+    memory.add(*liveness.new_sketch());
+  }
+  return memory;
+}
+
+std::vector<Picture> with_counter(std::vector<Picture> pictures) {
+  for (uint8_t shade = 0; Picture & picture : pictures)
+    fill(picture, {200, 150, 200, 40}, {shade += 37, 128, 128});
+  return pictures;
+}
+
+TEST(Liveness, ALoopOfOverTwoMinutesIsFoundByItsSketches) {
   const std::vector<Picture> road = film("road", 30);
   std::vector<Picture> pictures(3600, Picture({16, 16}));
   pictures.insert(pictures.begin(), road.begin(), road.end());
-  pictures.push_back(with_noise({road[10]})[0]);
-  pictures.push_back(with_noise({road[11]})[0]);
-  const std::string verdicts = judge(pictures);
-  known_bug([&] { EXPECT_EQ(verdicts.back(), 's'); });
+  for (size_t n = 10; n < 30; ++n) pictures.push_back(with_noise({road[n]})[0]);
+  EXPECT_EQ(judge(pictures).substr(3630), std::string(20, 's'));
 }
 
-// Each call of judge() is one run of the car's program.
-TEST(KnownBug, ALoopPassesForLiveOnceMoreAfterItsCarRestarts) {
-  const std::vector<Picture> road = film("road", 30);
-  judge(road);
-  const std::string verdicts = judge(with_noise(road));
-  known_bug([&] { EXPECT_EQ(verdicts.back(), 's'); });
+TEST(Liveness, ALoopIsKnownAfterARestartAndTheRoadBeyondItIsLive) {
+  const std::vector<Picture> road = film("road", 120);
+  const std::string verdicts = lives(encoded(with_counter(road), "1M"), kAmplyCompressed,
+                                     memory_of({road.begin(), road.begin() + 60}));
+  EXPECT_GE(verdicts.find('.'), 60U) << verdicts;
+  EXPECT_EQ(verdicts.substr(66), std::string(54, '.'));
+}
+
+TEST(Liveness, ADirectSensorsOldNoiseIsKnownAfterARestartUnderNewPrint) {
+  const std::vector<Picture> still = with_noise(std::vector(20, film("road", 1)[0]));
+  const std::string verdicts =
+      lives(with_counter(still), {.direct = true}, memory_of({still.begin(), still.begin() + 10}));
+  EXPECT_EQ(verdicts.find('.'), 10U) << verdicts;
+  EXPECT_EQ(verdicts.substr(10), std::string(10, '.'));
+}
+
+TEST(KnownBug, SketchesMissSomeOfADimLoopThatIsEncodedAnew) {
+  const std::vector<Picture> dim =
+      lit(film("road", 53), [](int, int, int, double sample) { return 16 + sample / 5; });
+  const std::vector<Picture> camera = with_counter(encoded(dim, "500k", 53));
+  const std::string verdicts = lives({camera.begin() + 53, camera.end()}, kAmplyCompressed,
+                                     memory_of({camera.begin(), camera.begin() + 53}));
+  known_bug([&] { EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts; });
+}
+
+TEST(Limit, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {
+  const std::vector<Picture> road = film("road", 40);
+  std::vector<Picture> twice = road;
+  twice.insert(twice.end(), road.begin(), road.end());
+  const auto after = [&](size_t others) {
+    LongMemory memory = memory_of(road);
+    while (others-- > 0) memory.add({});
+    return lives(with_noise(twice), kAmplyCompressed, std::move(memory));
+  };
+  EXPECT_EQ(after(LongMemory::kSketchesMax - road.size()).rfind('.'), std::string::npos);
+  EXPECT_EQ(after(LongMemory::kSketchesMax).rfind('.'), 39U);
 }
 
 TEST(Liveness, OneOddPictureDoesNotLiftTheDoubt) {

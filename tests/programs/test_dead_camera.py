@@ -1,5 +1,6 @@
 """A camera that has frozen, or that sees nothing, is never passed off as a live road."""
 
+import signal
 import subprocess
 import time
 from itertools import product
@@ -148,6 +149,22 @@ class DeadCamera(FleetTest):
         self.expect_both_to_say("repeats one picture")
         self.receiver.await_more("frames_shown_total", 10)
         self.drive_until_withheld()
+
+    def test_a_loop_is_not_live_again_after_its_car_is_killed(self) -> None:
+        self.start_h264(reencode=False, frozen=False)
+        self.receiver.await_more("frames_shown_total", CYCLE + 15)
+        self.await_mark(True)
+        self.sender.stop(signal.SIGKILL)
+        until("the view is lost", self.view_lost)
+        shown = self.receiver.metric("frames_shown_total")
+        self.sender.start()
+
+        def shows_more() -> bool:
+            covers = self.receiver.api("GET", "status")["watching"][0]["covers"]
+            self.assertTrue(not covers or covers["unverified"])
+            return self.receiver.metric("frames_shown_total") > shown + 20
+
+        until("it is shown again", shows_more)
 
     def test_a_frozen_camera_is_withheld_if_it_is_passed_through(self) -> None:
         camera = self.start_h264(reencode=False)

@@ -20,7 +20,8 @@ struct EncoderSettings {
   // With two, every other tile of a large frame is encoded on another thread, so that the radio need not
   // wait. The bytes are the same.
   int threads = suitable_threads(2);
-  std::filesystem::path horizon_file;  // where a car keeps what it has learnt of the horizon
+  std::filesystem::path horizon_file;   // where a car keeps what it has learnt of the horizon
+  std::filesystem::path sketches_file;  // and of the pictures that its camera has given
 
   double floor_bytes_per_s() const { return floor_share * bitrate_mbps * 1e6 / 8; }
 };

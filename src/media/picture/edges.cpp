@@ -85,10 +85,27 @@ int Edges::rough_distance(const Edges& other) const {
   return sum;
 }
 
-double Edges::distance(const Edges& other) const {
+Edges::Outline Edges::outline() const {
+  Outline outline{};
+  uint32_t draw = 1;  // the same in every run, since outlines are stored
+  for (size_t n = 0; n < outline.size(); ++n) {
+    const Band& band = bands_[n * 7 % kBands];  // so that its start spans the picture too
+    int sum = 0;
+    for (int i = 0; i < kColumns; ++i) {
+      draw = draw * 1'664'525 + 1'013'904'223;
+      sum += draw >> 31 != 0 ? band[i] - 128 : 128 - band[i];
+    }
+    outline[n] = static_cast<uint8_t>(std::clamp(128 + sum / 4, 0, 255));
+  }
+  return outline;
+}
+
+double Edges::distance(const Edges& one, const Edges& other) const {
   int sum = 0;
   for (int band = 0; band < kBands; ++band)
-    for (int i = 0; i < kColumns; ++i) sum += std::abs(bands_[band][i] - other.bands_[band][i]);
+    for (int i = 0; i < kColumns; ++i)
+      sum += std::abs(bands_[band][i] -
+                      static_cast<uint8_t>((one.bands_[band][i] + other.bands_[band][i] + 1) / 2));
   return static_cast<double>(sum) / (kBands * kColumns);
 }
 
@@ -120,16 +137,7 @@ bool Edges::differ(const Edges& other, double bits, double margin) const {
 }
 
 bool Edges::jump_to(const Edges& old, const Edges& last) const {
-  int from_last = 0;
-  int from_blend = 0;
-  for (int band = 0; band < kBands; ++band) {
-    for (int i = 0; i < kColumns; ++i) {
-      const uint8_t own = bands_[band][i], before = last.bands_[band][i];
-      from_last += std::abs(own - before);
-      from_blend += std::abs(own - static_cast<uint8_t>((before + old.bands_[band][i] + 1) / 2));
-    }
-  }
-  return from_blend < kJumpShareMax * from_last;
+  return distance(old, last) < kJumpShareMax * distance(last);
 }
 
 }  // namespace sidelink::media

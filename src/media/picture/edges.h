@@ -12,14 +12,18 @@ namespace sidelink::media {
 class Edges {
  public:
   static constexpr int kBands = 45;
+  using Outline = std::array<uint8_t, 128>;
 
   explicit Edges(const Picture& picture);
 
   bool flat() const { return flat_; }
+  // Sums of each band's steps under random signs. Pictures that are alike have outlines that are alike.
+  Outline outline() const;
   int rough_distance(const Edges& other) const;  // which is quick, to find those that are worth comparing
-  // The mean change. Steps downward are left out, here and in jump_to(), since a rolling shutter turns a
-  // lamp's flicker into stripes that do come again.
-  double distance(const Edges& other) const;
+  // The mean change. Steps downward are left out, here, in outline() and in jump_to(), since a rolling
+  // shutter turns a lamp's flicker into stripes that do come again.
+  double distance(const Edges& other) const { return distance(other, other); }
+  double distance(const Edges& one, const Edges& other) const;  // from a blend of the two
   // Whether edges have changed in more bands and columns than print fills, and by more than an encoder
   // changes them. `bits` is what that was given for each pixel in a second.
   bool differ(const Edges& other, double bits, double margin = 1) const;

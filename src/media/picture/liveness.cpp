@@ -17,13 +17,13 @@ constexpr Duration kCountMendsAfter = 4s;
 constexpr int kDoubtedAfterJump = 4;
 // A busy scene overloads an encoder, whose errors can then pass for change. So there a picture must differ by
 // a margin from any old one that is nearer to it than that of a moment ago is.
-struct Wariness {
-  double busy_change_per_bit;
-  double nearer_share;
-};
-constexpr Wariness kUsual{3, 0.82};
-constexpr Wariness kInDoubt{1.5, 0.95};  // so that a loop that has been noticed is not lost again
+constexpr double kBusyChangePerBit = 3;
+constexpr double kBusyNearerShare = 0.82;
 constexpr double kBusyMargin = 1.4;
+// A live picture is most like those just before it. One that old pictures or their blends explain better has
+// jumped back. Less will keep a doubt than raise one, so that a loop that has been noticed is not lost again.
+constexpr double kRaisesDoubtShare = 0.6;
+constexpr double kKeepsDoubtShare = 0.95;
 
 }  // namespace
 
@@ -33,26 +33,25 @@ Life Liveness::judge(const Picture& picture, Instant capture, Provenance from) {
   count_failed_ = count_failed_ || uncounted_since_ < capture - kCountFailsAfter;
   if (count_failed_ && from.count == Count::kNew) from.count = Count::kNone;
   remember(picture, capture, from.bytes);
-  const Life life = judge_newest(capture, from);
+  const bool changed = seen_.size() == 1 || seen_[0].sketch.hash != seen_[1].sketch.hash;
+  if (changed) changed_at_ = capture;
+  const Life life = judge_newest(changed, from);
+  if (changed) memory_.add(seen_[0].sketch);
   // In a still scene, all that can tell a sensor that was reset from a loop is that its count keeps rising.
   if (life == Life::kLive || (life == Life::kStill && counted_since_ < capture - kCountMendsAfter))
     count_failed_ = false;
   return life;
 }
 
-Life Liveness::judge_newest(Instant capture, const Provenance& from) {
-  const uint64_t hash = seen_[0].hash;
-  const bool changed = seen_.size() == 1 || hash != seen_[1].hash;
-  const bool replayed = changed && hashes_.contains(hash);
-  if (changed) {
-    changed_at_ = capture;
-    hashes_.add(hash);
-  }
+Life Liveness::judge_newest(bool changed, const Provenance& from) {
+  const Seen& now = seen_[0];
+  const bool replayed = changed && memory_.has_bytes_of(now.sketch);
   // A sensor's noise never repeats. A longer loop than a driver's may be a recording that is played on
   // purpose.
   const auto recent = seen_.begin() + static_cast<ptrdiff_t>(std::min(seen_.size(), kBuffersMax + 1));
-  const bool stuck = changed ? std::ranges::find(seen_.begin() + 1, recent, hash, &Seen::hash) != recent
-                             : capture - changed_at_ >= kRepeatsMax;
+  const auto same = [&](const Seen& old) { return old.sketch.hash == now.sketch.hash; };
+  const bool stuck =
+      changed ? std::any_of(seen_.begin() + 1, recent, same) : now.capture - changed_at_ >= kRepeatsMax;
   if (from.count == Count::kOld || (stuck && !from.compressed)) return Life::kDead;
   if (!replayed && (from.count == Count::kNew || (from.direct && !from.compressed && has_fresh_noise())))
     return Life::kLive;
@@ -67,7 +66,10 @@ void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
   seconds_ = seconds_ * std::exp(-passed) + passed;
 
   if (seen_.size() == kSeenMax) seen_.pop_back();
-  Seen& seen = seen_.emplace_front(Seen{.capture = capture, .edges = Edges(picture)});
+  Seen& seen = seen_.emplace_front(
+      Seen{.capture = capture, .sketches_before = memory_.added(), .edges = Edges(picture)});
+  Sketch& sketch = seen.sketch;
+  sketch.outline = seen.edges.outline();
   for (int band = 0; band < Edges::kBands; ++band) {
     uint64_t hash = 0;
     for (int plane = 0; plane < Picture::kPlanes; ++plane) {
@@ -77,50 +79,88 @@ void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
       hash = std::rotl(hash, 1) ^ content_hash({top_of(band), top_of(band + 1)});
     }
     seen.band_hashes[band] = static_cast<uint32_t>(hash);
+    sketch.noise[band * sketch.noise.size() / Edges::kBands] = static_cast<uint16_t>(hash);
     // The top and bottom ninth often hold a driver's own data, or a clock.
-    if (band >= Edges::kBands / 9 && band < Edges::kBands * 8 / 9) seen.hash = std::rotl(seen.hash, 3) + hash;
+    if (band >= Edges::kBands / 9 && band < Edges::kBands * 8 / 9)
+      sketch.hash = std::rotl(sketch.hash, 3) + hash;
   }
 }
 
 bool Liveness::has_fresh_noise() const {
   const auto& own = seen_[0].band_hashes;
-  return seen_.size() > 1 && std::all_of(seen_.begin() + 1, seen_.end(), [&](const Seen& old) {
-           return 2 * std::inner_product(own.begin(), own.end(), old.band_hashes.begin(), 0, std::plus{},
-                                         std::equal_to{}) <
-                  Edges::kBands;
-         });
+  if (seen_.size() == 1 || memory_.has_noise_of(seen_[0].sketch)) return false;
+  return std::all_of(seen_.begin() + 1, seen_.end(), [&](const Seen& old) {
+    return 2 * std::inner_product(own.begin(), own.end(), old.band_hashes.begin(), 0, std::plus{},
+                                  std::equal_to{}) <
+           Edges::kBands;
+  });
+}
+
+// From the nearest of the recent pictures, or of the older ones, blended with whichever of them suits best.
+double Liveness::distance_from_blends(const Nearest& nearest, bool recent) const {
+  const Edges& now = seen_[0].edges;
+  std::vector<std::pair<double, size_t>> among;
+  for (const auto& [rough, back] : nearest)
+    if ((back <= kBuffersMax) == recent) among.emplace_back(now.distance(seen_[back].edges), back);
+  double least = HUGE_VAL;
+  if (among.empty()) return least;
+  const Edges& best = seen_[std::ranges::min(among).second].edges;
+  for (const auto& [alone, back] : among) least = std::min(least, now.distance(best, seen_[back].edges));
+  return least;
+}
+
+// Whether it is like a picture of which only the sketch is left.
+bool Liveness::recalls_newest() {
+  const size_t last = std::min(seen_.size() - 1, kBuffersMax);
+  std::vector<Edges::Outline> recent;
+  for (size_t back = 0; back <= last; ++back)
+    if (back == last || seen_[0].capture - seen_[back].capture >= kNewWithin)
+      recent.push_back(seen_[back].sketch.outline);
+  return memory_.has_nearer(seen_[0].sketch.outline, recent, seen_.back().sketches_before);
+}
+
+// A camera that has been at fault for long is trusted again more slowly.
+void Liveness::note_doubt(bool raised, bool kept) {
+  doubt_age_ = doubted_ > 0 ? doubt_age_ + 1 : 0;
+  if (raised || (kept && doubt_age_ > kBuffersMax))
+    doubted_ = kDoubtedAfterJump;
+  else
+    doubted_ = std::max(doubted_ - 1, kept ? kDoubtedAfterJump / 2 : 0);
 }
 
 Life Liveness::judge_edges(double bits) {
   const Seen& now = seen_[0];
   if (now.edges.flat() || now.capture - seen_.back().capture < kNewWithin) moved_at_ = now.capture;
   if (now.edges.flat()) return Life::kUnknown;
-  std::vector<std::pair<int, size_t>>
-      nearest;  // by their rough distance, with how many pictures back they are
+  Nearest nearest;
   nearest.reserve(seen_.size());
   for (size_t back = 0; const Seen& old : seen_) {
     if (now.capture - old.capture >= kNewWithin)
       nearest.emplace_back(nearest.empty() ? 0 : now.edges.rough_distance(old.edges), back);
     ++back;
   }
+  // So little movement is no measure of what an earlier run's picture may differ by.
+  if (nearest.empty() && seen_.back().sketches_before > 0) return Life::kUnknown;
   if (nearest.empty()) return now.edges.differ(seen_.back().edges, bits) ? Life::kLive : Life::kUnknown;
   const double moved = now.edges.distance(seen_[nearest[0].second].edges);
-  const Wariness wary = doubted_ > 0 ? kInDoubt : kUsual;
-  const bool busy = moved > wary.busy_change_per_bit * bits;
+  const bool busy = moved > kBusyChangePerBit * bits;
   if (nearest.size() > kComparedMax) {
     std::ranges::nth_element(nearest, nearest.begin() + kComparedMax);
     nearest.resize(kComparedMax);
   }
-  bool jumped = false;
+  bool jumped = recalls_newest();
   Life life = Life::kLive;
   for (const auto& [distance, back] : nearest) {
     const Edges& old = seen_[back].edges;
     if (!now.edges.differ(old, bits)) life = std::max(life, back <= kBuffersMax ? Life::kStill : Life::kOld);
     jumped = jumped || now.edges.jump_to(old, seen_[1].edges) ||
-             (busy && now.edges.distance(old) < wary.nearer_share * moved &&
+             (busy && now.edges.distance(old) < kBusyNearerShare * moved &&
               !now.edges.differ(old, bits, kBusyMargin));
   }
-  doubted_ = jumped ? kDoubtedAfterJump : std::max(doubted_ - 1, 0);
+  const double from_old = distance_from_blends(nearest, false);
+  const double from_recent = std::min(moved, distance_from_blends(nearest, true));
+  note_doubt(jumped || from_old < kRaisesDoubtShare * from_recent,
+             (doubted_ > 0 || life == Life::kOld) && from_old < kKeepsDoubtShare * from_recent);
   // One odd picture does not end a stillness that has lasted.
   const bool was_still = now.capture - moved_at_ > kRepeatsMax && moved_at_ < seen_[1].capture;
   if (life != Life::kStill) moved_at_ = now.capture;

@@ -7,10 +7,8 @@
 
 #include <array>
 #include <deque>
-#include <set>
 
-#include "base/recent_set.h"
-#include "media/picture/edges.h"
+#include "media/picture/long_memory.h"
 #include "media/picture/sensor_counter.h"
 
 namespace sidelink::media {
@@ -34,33 +32,46 @@ enum class Life : uint8_t {
 
 class Liveness {
  public:
+  explicit Liveness(LongMemory earlier = {}) : memory_(std::move(earlier)) {}
+
   // Give it every picture.
   Life judge(const Picture& picture, Instant capture, Provenance from);
+  // That of the picture just judged, unless it only repeated the one before.
+  const Sketch* new_sketch() const {
+    return memory_.added() > seen_[0].sketches_before ? &seen_[0].sketch : nullptr;
+  }
 
  private:
   struct Seen {
     Instant capture;
-    uint64_t hash = 0;
+    size_t sketches_before = 0;
+    Sketch sketch;
     std::array<uint32_t, Edges::kBands> band_hashes{};
     Edges edges;
   };
 
+  using Nearest =
+      std::vector<std::pair<int, size_t>>;  // rough distances, with how many pictures back they are
+
   void remember(const Picture& picture, Instant capture, size_t bytes);
-  Life judge_newest(Instant capture, const Provenance& from);
+  Life judge_newest(bool changed, const Provenance& from);
   bool has_fresh_noise() const;
   Life judge_edges(double bits);
+  double distance_from_blends(const Nearest& nearest, bool recent) const;
+  void note_doubt(bool raised, bool kept);
+  bool recalls_newest();
 
   Instant uncounted_since_ = kNever;
   Instant counted_since_ = kNever;
   bool count_failed_ = false;  // so it proves nothing for now
   std::deque<Seen> seen_;      // the newest first
-  RecentSet<std::multiset<uint64_t>> hashes_{size_t{1}
-                                             << 17};  // an hour's; a hash table would stall as it grew
-  Instant changed_at_;  // when a picture last had other bytes than the one before
-  Instant moved_at_;    // when one was last not still
-  double bits_ = 0;     // for each pixel, of late
-  double seconds_ = 0;  // in which those came
-  int doubted_ = 0;     // pictures still to come that follow a jump back
+  LongMemory memory_;
+  Instant changed_at_;    // when a picture last had other bytes than the one before
+  Instant moved_at_;      // when one was last not still
+  double bits_ = 0;       // for each pixel, of late
+  double seconds_ = 0;    // in which those came
+  int doubted_ = 0;       // pictures still to come that follow a jump back
+  size_t doubt_age_ = 0;  // in pictures
 };
 
 }  // namespace sidelink::media

@@ -197,6 +197,7 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   read_cellular(file->table("cellular"), config);
   config.video = read_video(file->table("video"));
   config.video.encoder.horizon_file = config.member.data / "horizon";
+  config.video.encoder.sketches_file = config.member.data / "pictures-seen";
   for (const TomlTable& table : file->tables("outputs")) {
     config.outputs.push_back(read_output(table, config.outputs));
     read_device(table, "rtp", "interface", "[[outputs]] ", config);

@@ -27,6 +27,7 @@ PictureStream::PictureStream(EventLoop& loop, CarProcess& car, Feed& feed,
       floor_bytes_per_s_(settings.floor_bytes_per_s()),
       frame_gap_(from_seconds(1 / settings.format.fps)),
       horizon_memory_(settings.horizon_file, encoder_->finder()),
+      liveness_(settings.sketches_file),
       stream_(loop, car, feed, encoder_->info()) {
   limit_floor(settings.format.size);
 }

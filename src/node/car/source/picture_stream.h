@@ -6,6 +6,7 @@
 #include "media/codec/tile_encoder.h"
 #include "node/car/source/feed.h"
 #include "node/car/source/horizon_memory.h"
+#include "node/car/source/lasting_liveness.h"
 
 namespace sidelink::node {
 
@@ -37,7 +38,7 @@ class PictureStream {
   const Duration frame_gap_;
   media::EncodingPace pace_;
   HorizonMemory horizon_memory_;
-  media::Liveness liveness_;
+  LastingLiveness liveness_;
   media::SideThread judging_;
   bool suspect_ = false;  // the last picture was withheld for its verdict
   int slow_frames_ = 0;   // in a row, that took longer than the camera leaves between pictures

@@ -164,12 +164,13 @@ class RtpPort final : public RtpTransport {
 class PassThrough {
  public:
   PassThrough(EventLoop& loop, CarProcess& car, Feed& feed, RtpPort& port,
-              const media::RtpInputSettings& settings)
+              const media::RtpInputSettings& settings, const std::filesystem::path& sketches_file)
       : loop_(loop),
         car_(car),
         feed_(feed),
         port_(port),
         dated_(settings.timing.require_reports),
+        liveness_(sketches_file),
         input_(with_judge(settings)),
         stream_(loop, car, feed, input_.info()) {}
 
@@ -251,7 +252,7 @@ class PassThrough {
   Feed& feed_;
   RtpPort& port_;
   const bool dated_;
-  media::Liveness liveness_;
+  LastingLiveness liveness_;
   std::deque<media::Life> verdicts_;  // on the last pieces that have yet to be taken
   media::RtpInput input_;
   StreamHandle stream_;
@@ -273,7 +274,7 @@ struct RtpStep {
         .floor_bytes_per_s = config.outside_floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
         .nominal_bytes_per_s = config.encoder.bitrate_mbps * 1e6 / 8,
         .ssrc = static_cast<uint32_t>(SystemEntropy().next())};
-    PassThrough(loop, car, feed, *port, settings).run(feed.settings().stop);
+    PassThrough(loop, car, feed, *port, settings, config.encoder.sketches_file).run(feed.settings().stop);
     return {};
   }
 

@@ -1,0 +1,89 @@
+#include "media/picture/long_memory.h"
+
+#include <algorithm>
+#include <climits>
+#include <utility>
+
+namespace sidelink::media {
+namespace {
+
+constexpr int kSameBandsMin = 11;     // of 16
+constexpr double kNearerShare = 0.7;  // at 0.75 a full memory matches live pictures by chance
+constexpr double kFollowingShare = 1.1;
+constexpr size_t kFollowingMax = 4;
+constexpr double kGlanceSlack = 1.25;
+
+uint8_t change(uint8_t one, uint8_t other) { return std::max(one, other) - std::min(one, other); }
+
+// Print, or a wiper, changes a few bands by much. So no change counts for more than this, which seven in ten
+// stay within.
+uint8_t usual_change(const Edges::Outline& one, const Edges::Outline& other) {
+  Edges::Outline changes{};
+  std::ranges::transform(one, other, changes.begin(), change);
+  const size_t usual = changes.size() * 7 / 10;
+  std::ranges::nth_element(changes, changes.begin() + usual);
+  return changes[usual];
+}
+
+template <size_t Size>
+int distance(const Edges::Outline& one, const std::array<uint8_t, Size>& other, uint8_t change_max) {
+  uint16_t sum = 0;
+#pragma GCC unroll 1  // or it is not vectorised
+  for (size_t i = 0; i < Size; ++i) sum += std::min(change(one[i], other[i]), change_max);
+  return sum;
+}
+
+}  // namespace
+
+// Growing would stall a picture.
+LongMemory::LongMemory() {
+  hashes_.reserve(kSketchesMax);
+  noises_.reserve(kSketchesMax);
+  glances_.reserve(kSketchesMax);
+  outlines_.reserve(kSketchesMax);
+}
+
+void LongMemory::add(const Sketch& sketch) {
+  const auto slot = [this](auto& ring) -> auto& {
+    return added_ < kSketchesMax ? ring.emplace_back() : ring[added_ % kSketchesMax];
+  };
+  slot(hashes_) = sketch.hash;
+  slot(noises_) = sketch.noise;
+  std::copy_n(sketch.outline.begin(), sizeof(Glance), slot(glances_).begin());
+  slot(outlines_) = sketch.outline;
+  ++added_;
+}
+
+bool LongMemory::has_bytes_of(const Sketch& sketch) const {
+  return std::ranges::find(hashes_, sketch.hash) != hashes_.end();
+}
+
+bool LongMemory::has_noise_of(const Sketch& sketch) const {
+  return std::ranges::any_of(noises_, [&](const Sketch::Noise& old) {
+    uint16_t same = 0;
+#pragma GCC unroll 1
+    for (size_t i = 0; i < std::tuple_size_v<Sketch::Noise>; ++i) same += old[i] == sketch.noise[i] ? 1 : 0;
+    return same >= kSameBandsMin;
+  });
+}
+
+bool LongMemory::has_nearer(const Edges::Outline& now, std::span<const Edges::Outline> recent, size_t count) {
+  const uint8_t change_max = usual_change(now, recent.front());
+  int moved = INT_MAX;
+  for (const Edges::Outline& each : recent) moved = std::min(moved, distance(now, each, change_max));
+  const std::optional<size_t> last = std::exchange(found_, std::nullopt);
+  const auto search = [&](size_t first, size_t end, double share) {
+    auto least = static_cast<int>(share * moved);
+    const auto glance_max = static_cast<int>(kGlanceSlack * least * sizeof(Glance) / sizeof now);
+    for (size_t n = std::max(first, added_ - hashes_.size()); n < std::min(end, count); ++n) {
+      if (distance(now, glances_[n % kSketchesMax], change_max) >= glance_max) continue;
+      const int apart = distance(now, outlines_[n % kSketchesMax], change_max);
+      if (apart < least) found_ = n;
+      least = std::min(least, apart);
+    }
+    return found_.has_value();
+  };
+  return search(0, count, kNearerShare) || (last && search(*last, *last + kFollowingMax, kFollowingShare));
+}
+
+}  // namespace sidelink::media

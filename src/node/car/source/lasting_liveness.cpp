@@ -1,0 +1,90 @@
+#include "node/car/source/lasting_liveness.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "base/file.h"
+#include "node/io/ask_disk.h"
+
+namespace sidelink::node {
+namespace {
+
+using media::Sketch;
+static_assert(std::has_unique_object_representations_v<Sketch>);
+
+constexpr Duration kWriteEvery = 200ms;
+constexpr off_t kSketchBytes = sizeof(Sketch);
+constexpr off_t kFullBytes = media::LongMemory::kSketchesMax / 2 * kSketchBytes;
+
+std::filesystem::path older(std::filesystem::path file) { return file += ".old"; }
+
+Result<> append(const std::filesystem::path& path, std::string_view sketches) {
+  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
+  // Over any part of a sketch that a crash or a full disk has left.
+  if (size < 0 || ::lseek(file.get(), size - size % kSketchBytes, SEEK_SET) < 0 ||
+      !write_all(file.get(), sketches) ||
+      (size + std::ssize(sketches) >= kFullBytes && ::rename(path.c_str(), older(path).c_str()) != 0))
+    return fail("cannot write {}: {}", path.string(), last_error());
+  return {};
+}
+
+}  // namespace
+
+LastingLiveness::LastingLiveness(std::filesystem::path file) : file_(std::move(file)) {
+  // Each stream that began would leave one more thread behind.
+  if (file_.empty() || !disk_questions().within(kDiskPatience)) return;
+  const auto recall = [path = file_] {
+    media::LongMemory memory;
+    for (const std::filesystem::path& each : {older(path), path}) {
+      const std::string bytes = read_file(each, 2 * kFullBytes).value_or("");
+      for (size_t at = 0; at + sizeof(Sketch) <= bytes.size(); at += sizeof(Sketch)) {
+        Sketch sketch;
+        std::memcpy(&sketch, &bytes[at], sizeof sketch);
+        memory.add(sketch);
+      }
+    }
+    return memory;
+  };
+  liveness_ = media::Liveness(ask_disk(recall, media::LongMemory()));
+}
+
+LastingLiveness::~LastingLiveness() {
+  if (writing_.valid()) writing_.wait_for(100ms);
+  write();
+  if (writing_.valid()) writing_.wait_for(100ms);
+}
+
+media::Life LastingLiveness::judge(const media::Picture& picture, Instant capture,
+                                   const media::Provenance& from) {
+  const media::Life life = liveness_.judge(picture, capture, from);
+  if (const Sketch* sketch = liveness_.new_sketch(); sketch != nullptr && std::ssize(unwritten_) < kFullBytes)
+    unwritten_.append(reinterpret_cast<const char*>(sketch), sizeof *sketch);
+  if (capture - kWriteEvery >= written_at_) {
+    written_at_ = capture;
+    write();
+  }
+  return life;
+}
+
+void LastingLiveness::write() try {
+  static auto& writes = *new Overdue;  // of all streams, so that a hung disk holds few threads
+  if (file_.empty() || unwritten_.empty() || !writes.within(kWriteEvery)) return;
+  if (writing_.valid()) {
+    if (!is_answered(writing_)) return;
+    if (const Result<> written = writing_.get(); !written && !std::exchange(warned_, true))
+      spdlog::warn("a restart would forget which pictures the camera has given: {}", written.error().message);
+  }
+  writing_ =
+      run_detached([file = file_, sketches = unwritten_, job = writes.begin("keeping sketches")]() mutable {
+        const Overdue::Job ending = std::move(job);
+        return append(file, sketches);
+      });
+  unwritten_.clear();
+} catch (const std::system_error& error) {
+  if (!std::exchange(warned_, true)) spdlog::warn("cannot keep the camera's sketches: {}", error.what());
+}
+
+}  // namespace sidelink::node
