@@ -12,6 +12,8 @@
 namespace sidelink::media {
 namespace {
 
+constexpr size_t kWorthAThreadBytes = 4096;  // less is walked in about the time that waking one takes
+
 class OpenH264Decoder final : public SliceDecoder {
  public:
   OpenH264Decoder(const VideoSignal& signal, PictureSize most) : signal_(signal), fitter_(most) {
@@ -79,7 +81,9 @@ class OpenH264Decoder final : public SliceDecoder {
     if (!format) return {};
     std::shared_future<bool> answer =
         std::async(std::launch::deferred, h264::ends_with_its_unit, slice, *format);
-    checking_.offer([answer] { answer.wait(); });
+    if (slice.size() < kWorthAThreadBytes) return answer;
+    if (!checking_) checking_.emplace();
+    checking_->offer([answer] { answer.wait(); });
     return answer;
   }
 
@@ -89,7 +93,7 @@ class OpenH264Decoder final : public SliceDecoder {
   Bytes units_;
   Bytes sps_;
   std::map<uint32_t, std::optional<h264::SliceFormat>> cavlc_formats_;  // by PPS
-  SideThread checking_;
+  std::optional<SideThread> checking_;
   std::optional<TimedPicture> newest_;
 };
 

@@ -159,8 +159,9 @@ Life Liveness::judge_edges(double bits) {
   }
   const double from_old = distance_from_blends(nearest, false);
   const double from_recent = std::min(moved, distance_from_blends(nearest, true));
-  note_doubt(jumped || from_old < kRaisesDoubtShare * from_recent,
-             (doubted_ > 0 || life == Life::kOld) && from_old < kKeepsDoubtShare * from_recent);
+  const bool nearer = from_old < kKeepsDoubtShare * from_recent;
+  note_doubt(jumped || from_old < kRaisesDoubtShare * from_recent || (nearer && life == Life::kOld),
+             nearer && doubted_ > 0);
   // One odd picture does not end a stillness that has lasted.
   const bool was_still = now.capture - moved_at_ > kRepeatsMax && moved_at_ < seen_[1].capture;
   if (life != Life::kStill) moved_at_ = now.capture;
