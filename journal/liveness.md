@@ -1,6 +1,7 @@
 # A camera is live only on evidence
 
 This replaces the entries on the still detector and its mask for print, and the CAVLC walk of [passing through](pass-through.md).
+[A later entry](replays.md) adds a longer memory, replaces the wariness in doubt, and brings the walk back.
 
 **The problem.** 0.5.0 took any change for life, and patched each exception. On real clips with drawn faults it called 61% of stale pictures live.
 

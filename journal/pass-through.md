@@ -1,6 +1,6 @@
 # H.264 over RTP, passed through
 
-The CAVLC walk and the parse-only decoder were replaced by a whole decode: see [live only on evidence](liveness.md).
+The CAVLC walk and the parse-only decoder were replaced by a whole decode: see [live only on evidence](liveness.md). The walk has since [returned as a check](replays.md#a-slice-that-runs-on).
 
 **Decision.** H.264 is passed through by our own RTP code, which proves each frame whole.
 

@@ -178,6 +178,7 @@ bool sidelink_start_narrowing(SidelinkVehicle* vehicle, const SidelinkEncoder* e
 bool sidelink_advise_coverage(SidelinkVehicle* vehicle, const SidelinkImage* image, double share_max,
                               SidelinkCoverage* coverage);
 // Takes detail from the rows above and below the window, and says on the picture that it is reduced.
+// It also says that the picture is unverified, while an encoder of this process gives no sensor's count.
 bool sidelink_mask(uint8_t* i420, size_t size, const SidelinkCoverage* coverage);
 // It need not be the one advised. A frame that was advised to be small cannot be sent without this call.
 bool sidelink_declare_coverage(SidelinkVehicle* vehicle, const SidelinkCoverage* coverage);

@@ -552,15 +552,24 @@ TEST(Liveness, ATrainThatIsSeenThroughAGapIsLiveOnlyByItsNoise) {
   EXPECT_EQ(judge(pictures).substr(3), std::string(147, 's')) << "print that scrolls looks the same";
 }
 
+Picture blend(const Picture& one, const Picture& other) {
+  Picture both(kSize);
+  std::ranges::transform(one.bytes(), other.bytes(), both.bytes().begin(),
+                         [](uint8_t a, uint8_t b) { return std::midpoint(a, b); });
+  return both;
+}
+
+TEST(KnownBug, ABlendingCamerasFirstOldPicturesCanPass) {
+  const std::vector<Picture> road = banded(film("road", 60), 0.15);
+  std::vector<Picture> camera;
+  for (size_t n = 0; n < 60; ++n) camera.push_back(blend(road[n], road[n == 59 ? 43 : n + 1]));
+  const std::string verdicts = judge(encoded(camera, "500k", 1), 500);
+  known_bug([&] { EXPECT_EQ(verdicts[59], 's'); });
+}
+
 TEST(Liveness, ABlendOfTwoOldPicturesIsNotNew) {
   std::vector<Picture> road = film("road", 150);
-  for (size_t n = 0; n < 60; ++n) {
-    Picture blend(kSize);
-    std::ranges::transform(road[n * n % 139].bytes(), road[(n + 1) * (n + 1) % 139].bytes(),
-                           blend.bytes().begin(),
-                           [](uint8_t one, uint8_t other) { return std::midpoint(one, other); });
-    road.push_back(blend);
-  }
+  for (size_t n = 0; n < 60; ++n) road.push_back(blend(road[n * n % 139], road[(n + 1) * (n + 1) % 139]));
   EXPECT_EQ(judge(road), std::string(150, '.') + std::string(60, 's'));
 }
 
