@@ -6,8 +6,20 @@ This changes parts of [live only on evidence](liveness.md).
 stretches of loops that had been noticed. Tests showed the first three, and `bench/liveness/measure.py` the last.
 
 The cases are that benchmark's, without direct sensors and cameras under 1 Mbps. Each picture's cells were stored and given to the real judge, so that a rule could be
-tried in seconds. Seeds 31 and 41 were tuned on, and have 11,465 stale pictures. Seed 51 was looked at three times. Seed 61 was run once, after the last change.
-On seed 31 the old rule passed 85 here, where the earlier entry has 43. We did not trace that difference.
+tried in seconds. Seeds 31 and 41 were tuned on, and have 11,465 stale pictures. Seed 51 was looked at three times. Seed 61 was first run after the last change.
+
+**A mistake.** That rig gave the judge a small stand-in picture, so every encoder seemed to have ample bits. A comparison with the benchmark's own judge showed it, after the rules
+were chosen. The next table is from the mended rig. The later sections' figures are not, and serve only to compare options. Checked again, the old limits for a camera
+in doubt still gained nothing and cost 158 healthy pictures, and 0.7 was still the sketches' share that cost none.
+
+| before, and now | seeds 31 and 41 | seed 51 | seed 61 |
+| --- | --- | --- | --- |
+| stale pictures called live | 46 to 7 of 11,465 | 57 to 6 of 5,716 | 21 to 8 of 5,747 |
+| the same with a restart as the fault begins | 351 now | | 1,556 to 39 |
+| healthy pictures withheld | 2,605 to 2,583 | 2,250 to 2,190 | 1,606 to 1,595 |
+
+So the aim of 0.1% is still missed on the held-out set. Of the 21 that pass, 18 come from cameras that blend or interlace, mostly before the first doubt, and three from a dimmed loop.
+We have no proof that they must.
 
 ## Blends and lost loops
 
@@ -26,13 +38,6 @@ The second row failed the test of recovery under heavy print, since chance renew
 On part of the cases, renewing alone took 118 to 16, and raising took that to 6. Raising at 0.8 gained nothing more, and cost 220 healthy pictures. Single pictures in place of
 blends passed 21 where blends passed 6. Measuring blends against the last picture gained almost nothing, and taking a sudden change for a cause of doubt cost 140 and gained one.
 
-| | stale called live | healthy withheld by day | dimmed | at night |
-| --- | --- | --- | --- | --- |
-| seed 51 | 150 to 19 of 5,716 | 966 to 967 of 4,788 | 652 to 664 of 2,304 | 8 of 3,044, as before |
-| seed 61 | 86 to 8 of 5,747 | 67 to 70 of 4,636 | 537 to 565 of 1,872 | 0 of 3,336, as before |
-
-So the aim of 0.1% is still missed. All that pass come from cameras that blend or interlace, mostly before the first doubt. We have no proof that they must.
-
 ## Sketches
 
 A picture's edges take 8 kB, so keeping them on a disk would write 20 GB a day. A sketch has 168 bytes: a hash, 16 hashes of bands, and 128 sums of edges under random signs.
@@ -49,7 +54,7 @@ against 128,000 sketches of other stretches, made up to that number by shifting 
 | 256 | 0.8 | 196 | 50 |
 
 Asking less of the sketches that follow a match took 454 to 363. After that table, a run's first 160 ms were made to prove nothing, since its second picture often passed.
-On seed 61 a restart passed 1,765 without sketches, and 136 with them. Most that sketches miss are dimmed or blended, where an encoder's errors are as large as the movement.
+Most that sketches miss are dimmed or blended, where an encoder's errors are as large as the movement.
 That stays open. We had no footage of one road driven twice, so false matches there are not measured.
 
 ## A slice that runs on
