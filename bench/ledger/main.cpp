@@ -12,6 +12,7 @@
 #include "ledger/sqlite/close.h"
 #include "node/io/clock.h"
 #include "quantile.h"
+#include "usage.h"
 #include "wire/fleet.h"
 
 namespace sidelink::bench {
@@ -83,14 +84,6 @@ double seconds_for(const std::function<void()>& work) {
 }
 
 double gigabytes(const fs::path& file) { return static_cast<double>(fs::file_size(file)) / 1e9; }
-
-double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-double megabytes_written() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return static_cast<double>(usage.ru_oublock) * 512 / 1e6;
-}
 
 class Bench {
  public:

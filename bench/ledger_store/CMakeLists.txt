@@ -1,0 +1,1 @@
+sidelink_benchmark(ledger_store_bench sidelink_ledger_sqlite sidelink_io)
