@@ -100,6 +100,15 @@ class Released : public Closing {
     EXPECT_EQ(billed(), before + 500);
   }
 
+  void expect_the_released_bills() {
+    for (const char* name : {"archive.db", "backup.db"})
+      ASSERT_TRUE(restore_all(folder_ / name, folder_ / "new"));
+    for (const char* name : {"killed-relay/ledger.db", "backup.db", "new/ledger.db"})
+      EXPECT_EQ(bill_in(name), released("bill.csv")) << name;
+    EXPECT_EQ(bill_in("archive.db", {}), released("streams.csv"));
+    EXPECT_TRUE(OpenStore(folder_ / "killed-relay")->membership().record.held.all());
+  }
+
   const ScratchFolder folder_;
   Day open_ = kFirstOpen;
 };
@@ -113,6 +122,9 @@ struct Version3 : Released {
 
 struct Version4 : Released {
   Version4() : Released(VERSION_4_FILES) {}
+};
+struct Version5 : Released {
+  Version5() : Released(VERSION_5_FILES) {}
 };
 
 TEST_F(Version2, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
@@ -185,14 +197,8 @@ TEST_F(Version3, TheArchiveBringsBackTheStreams) {
   EXPECT_EQ(printed(streams().value(), {}), released("streams.csv"));
 }
 
-TEST_F(Version4, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
-  for (const char* name : {"archive.db", "backup.db"})
-    ASSERT_TRUE(restore_all(folder_ / name, folder_ / "new"));
-  for (const char* name : {"killed-relay/ledger.db", "backup.db", "new/ledger.db"})
-    EXPECT_EQ(bill_in(name), released("bill.csv")) << name;
-  EXPECT_EQ(bill_in("archive.db", {}), released("streams.csv"));
-  EXPECT_TRUE(OpenStore(folder_ / "killed-relay")->membership().record.held.all());
-}
+TEST_F(Version4, ALedgerABackupAndAnArchiveGiveTheReleasedBills) { expect_the_released_bills(); }
+TEST_F(Version5, ALedgerABackupAndAnArchiveGiveTheReleasedBills) { expect_the_released_bills(); }
 
 TEST_F(Version4, AnArchiveWithAdjustmentsIsNotBlamedForLackingTheDayBefore) {
   const fs::path archive = folder_ / "archive.db";
