@@ -62,3 +62,5 @@ That stays open. We had no footage of one road driven twice, so false matches th
 OpenH264 stops at a picture's last macroblock, and does not say how many bits it used. A second decoder that must fail on the slice less one bit would tell, but it doubles
 the work, and an error ends its references. It was not built. So the CAVLC walk is back, without its read-ahead. It runs beside the decoder, also for video that is encoded again.
 A thread for every slice took one test from 20 to 48 s of processor time, so slices under 4 kB are walked in line. CABAC has never had such a check, and would need a parser of its own.
+We first listed that as a wrong answer. But bytes after a slice's end change no pixel, as a test now shows. They matter only as a hint that the camera has altered
+the slice itself, and no parser finds every such change, so the requirements already demand a camera that checks its own buses.

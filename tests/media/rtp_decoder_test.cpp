@@ -212,6 +212,22 @@ TEST(RtpDecoder, OfAStreamWithBFramesTheOthersAreShown) {
   EXPECT_THAT(outcome.problems, Contains(HasSubstr("B-frames")));
 }
 
+// So such a frame need not be withheld. Its picture is wrong only if the camera has also altered the slice.
+TEST(RtpDecoder, BytesAfterTheEndOfACabacSliceChangeNoPixel) {
+  Film film = shoot(CameraCodec::kH264, "ref=1:cabac=1");
+  const Outcome whole = decode({}, send(film));
+  ASSERT_THAT(whole.shown, testing::Not(IsEmpty()));
+  SeededEntropy entropy(1);
+  for (auto& frame : film.frames) {
+    for (uint64_t left = 1 + entropy.next() % 40; left > 0; --left)
+      frame.back().push_back(entropy.next() | 4);
+  }
+  const Outcome outcome = decode({}, send(film));
+  EXPECT_EQ(outcome.shown, whole.shown);
+  for (size_t i = 0; i < outcome.shown.size(); ++i)
+    EXPECT_TRUE(std::ranges::equal(outcome.pictures[i].bytes(), film.pictures[outcome.shown[i]])) << i;
+}
+
 TEST(KnownBug, BytesThatAreAlteredInsideTheCameraAndStillDecodeAreShown) {
   const Film whole = shoot(CameraCodec::kH264, "ref=1:cabac=0");
   int wrong = 0;

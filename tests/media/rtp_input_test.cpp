@@ -201,14 +201,6 @@ TEST(RtpInput, ACavlcSliceThatRunsOnIsNotPassed) {
   }
 }
 
-TEST(KnownBug, ACabacSliceThatRunsOnIsPassed) {
-  std::vector<Units> camera = encode_h264("cabac=1:qp=36");
-  camera.resize(2);
-  ByteWriter(camera[1].back()).put_bytes(Bytes(40, 0x5b));
-  const size_t passed = feed(H264Camera().send(camera)).frames.size();
-  known_bug([&] { EXPECT_EQ(passed, 1U); });
-}
-
 TEST(RtpInput, GarbledSetsAndSlicesAreWalkedSafely) {
   const std::vector<Units> camera = encode_h264("cabac=0:slices=4:ref=3");
   SeededEntropy entropy(1);
