@@ -123,7 +123,7 @@ struct Car::Parts {
     open_stream().send_piece(piece, index, now);
     count_stream_bytes();
     // No timer wakes a thin sender.
-    if (sender->path().thin() && depositor.due(now)) depositor.send(streams(), now);
+    if (sender->path().thin()) depositor.tick(streams(), now);
   }
 
   // Sends the pieces that were held back for their turn on the channel, once it has come.
@@ -345,8 +345,7 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
       offers.on_records(datagram, now);
       return enforce_trust(now);
     case wire::Kind::kDeposit:
-      if (std::ranges::count(streams(), parsed->stream) > 0) depositor.on_deposit(parsed->body, now);
-      return;
+      return depositor.on_deposit(parsed->stream, parsed->body, now);
     case wire::Kind::kJoin:
       if (ours && offers.is_outdated(parsed->receiver, now))
         return context.counters.add(Counter::kOldVersion);
@@ -394,12 +393,13 @@ void Car::tick(Instant now) {
     if (parts.sender) parts.sender->tick(now);
     parts.count_stream_bytes();
     for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
-    if (parts.depositor.due(now)) parts.depositor.send(parts.streams(), now);
+    parts.depositor.tick(parts.streams(), now);
   });
 }
 
 Instant Car::next_wakeup() const {
   Instant next = std::min(parts_->link.next_wakeup(), parts_->context.channel.next_wakeup());
+  next = std::min(next, parts_->depositor.next_wakeup());
   if (parts_->sender) next = std::min(next, parts_->sender->next_wakeup());
   for (const Watch& watch : parts_->watches) next = std::min(next, watch.next_wakeup());
   return next;

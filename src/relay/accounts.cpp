@@ -124,7 +124,8 @@ void Accounts::count_video(Video& known, const Video& reported) {
 }
 
 void Accounts::submit_report(const Payer& payer, const wire::Credential& held, uint32_t counter,
-                             const wire::UsageReport& report, const Receipt& receipt, Instant now) {
+                             const wire::UsageReport& report, const Receipt& receipt, Instant now,
+                             std::span<const LedgerEntry> deposited) {
   if (report.clock) note_clock_check(payer.car, *report.clock, now);
   if (report.entries.empty()) return;
   const wire::ReportEntry& first = report.entries.front();
@@ -154,7 +155,14 @@ void Accounts::submit_report(const Payer& payer, const wire::Credential& held, u
     if (held.issuer != 0 && held.serial == standing->serial && held.expiry == standing->expiry)
       submission.entries.push_back(to_entry(*standing, held.issuer));
   }
+  submission.entries.insert(submission.entries.end(), deposited.begin(), deposited.end());
   tickets_.push_back({now, receipt, key_of(payer, first.stream), own ? first.up : 0});
+}
+
+void Accounts::submit_attach(uint32_t session, std::span<const LedgerEntry> entries, Instant now) {
+  if (tickets_.size() >= kTicketsMax) return context_.counters.add(Counter::kReportsShed);
+  context_.output.submissions.push_back({ticket_first_ + tickets_.size(), {entries.begin(), entries.end()}});
+  tickets_.push_back({now, Receipt{.session = session, .of_attach = true}});
 }
 
 std::optional<Accounts::Receipt> Accounts::on_saved(uint64_t ticket) {

@@ -30,6 +30,8 @@ class Accounts {
     std::optional<uint16_t> closing_echo;  // the heartbeat whose reply is waiting for this
     Instant arrived;
     bool brief = false;  // its acknowledgement must not take the place of one that is waiting
+    bool with_deposit = false;
+    bool of_attach = false;  // and of no report
   };
 
   explicit Accounts(Context& context) : context_(context) {}
@@ -61,7 +63,9 @@ class Accounts {
 
   // `counter` is that of the datagram which brought it, and `held` the credential of its session.
   void submit_report(const Payer& payer, const wire::Credential& held, uint32_t counter,
-                     const wire::UsageReport& report, const Receipt& receipt, Instant now);
+                     const wire::UsageReport& report, const Receipt& receipt, Instant now,
+                     std::span<const LedgerEntry> deposited = {});
+  void submit_attach(uint32_t session, std::span<const LedgerEntry> entries, Instant now);
   std::optional<Receipt> on_saved(uint64_t ticket);
 
   void tick(Instant now);

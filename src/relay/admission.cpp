@@ -20,6 +20,9 @@ constexpr int kListedPerTick = 64;
 // for a failure.
 constexpr Duration kReplyWaitMax = 15ms;
 
+// Three of the ledger's rounds. A car must hear of revocations even while nothing can be saved.
+constexpr Duration kReceiptWaitMax = 300ms;
+
 }  // namespace
 
 void Admission::on_attach(const Uplink& uplink) {
@@ -54,13 +57,23 @@ void Admission::count_unanswered(const Uplink& uplink, const wire::Attach& attac
 
 void Admission::count_unseated(const Uplink& uplink, const wire::UpMessage& message) {
   const std::optional<wire::Origin>& origin = message.origin;
-  if (!origin || !known_cars_.sealed_by_known_keys(uplink.parsed, *origin, uplink.bytes)) return;
+  if (!origin) return;
   const CarId car = uplink.parsed.car;
+  if (!known_cars_.has_keys(car))
+    return unproved_.keep(uplink.parsed, uplink.bytes, uplink.from, uplink.moment.arrived);
+  if (!known_cars_.sealed_by_known_keys(uplink.parsed, *origin, uplink.bytes)) return;
   strays_.count(car, origin->writer, uplink.parsed.stream_on_day(),
                 origin->counted_up + billed(uplink, message.heartbeat.tariff), uplink.moment.now);
   if (!message.heartbeat.report) return;
   for (const wire::ReportEntry& entry : message.heartbeat.report->entries)
     strays_.count(entry.of(car, origin->writer), uplink.moment.now);
+}
+
+void Admission::count_unproved(CarId car, Instant now) {
+  for (const WaitingRoom::Try& each : unproved_.take_all(car)) {
+    const wire::CellularDatagram parsed = *wire::parse_cellular(each.bytes());
+    count_unseated({each.from, each.bytes(), parsed, {now, now}}, *wire::parse_up_message(parsed));
+  }
 }
 
 void Admission::carry_on(const Session& seat, const Uplink& uplink, const wire::Origin& origin) {
@@ -100,8 +113,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
   for (const wire::ReportEntry& entry : attach.counts)
     strays_.count(entry.of(attach.car, attach.writer), now);
-  if (!attach.deposit.empty() && !strays_.take_deposit(attach.deposit, now))
-    return count_unanswered(uplink, attach);  // so that its car keeps the deposit
+  count_unproved(attach.car, now);
   const Tariff said = attach.tariff.value_or(Tariff{0});
   // The answer names the attach's day, even if that is none, so that the answers to its replays merge.
   const bool day_stands = attach.keeps_day || parsed.day != kNoDay;
@@ -138,15 +150,45 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   count(session->payer());
 
   session->renewal_waits = renewal_for(session->credential, context_) != nullptr;
+  const OwedAnswer owed{session->id, uplink.moment.arrived, proof->secret.shared, stranger};
+  attach.receipt_wanted ? answer_once_saved(owed, uplink, attach) : answer(owed, false, now);
+}
+
+void Admission::answer_once_saved(OwedAnswer owed, const Uplink& uplink, const wire::Attach& attach) {
+  const auto deposited = strays_.open_deposit(attach.deposit, uplink.moment.now);
+  owed.with_deposit = deposited.has_value();
+  const EntryKey leg{attach.car, uplink.parsed.stream_on_day(), context_.config.site, Side::kCarriedOn,
+                     attach.writer};
+  Strays::Entries entries{{leg, attach.counted_up + billed(uplink, attach.tariff)}};
+  for (const wire::ReportEntry& entry : attach.counts) entries.push_back(entry.of(attach.car, attach.writer));
+  if (deposited) entries.insert(entries.end(), deposited->begin(), deposited->end());
+  accounts_.submit_attach(owed.session, entries, uplink.moment.now);
+  answers_.push_back(owed);
+}
+
+void Admission::on_attach_saved(uint32_t session, Instant now) {
+  const auto owed = std::ranges::find(answers_, session, &OwedAnswer::session);
+  if (owed == answers_.end()) return;
+  answer(*owed, false, now);
+  answers_.erase(owed);
+}
+
+void Admission::answer(const OwedAnswer& owed, bool unsaved, Instant now) {
+  Session* session = sessions_.find(owed.session);
+  if (session == nullptr || now - owed.arrived > kReceiptWaitMax + kWaitMax) return;
   wire::Reply reply = sessions_.status(*session, now);
   reply.greeting = {++salt_last_, context_.wall};
-  reply.strangers = stranger;
-  Bytes datagram = wire::begin_cellular(
-      {.kind = wire::Kind::kAttached, .stream = parsed.stream, .site = parsed.site, .day = session->day});
-  session->channel = proof->secret.shared.write_attached(name, reply, datagram);
+  reply.strangers = owed.stranger;
+  reply.unsaved = unsaved;
+  reply.deposit_saved = owed.with_deposit && !unsaved;
+  Bytes datagram = wire::begin_cellular({.kind = wire::Kind::kAttached,
+                                         .stream = session->stream,
+                                         .site = context_.config.site,
+                                         .day = session->day});
+  session->channel = owed.secret.write_attached(session->name, reply, datagram);
   session->echo = UINT16_MAX;
   const Charge charge = sessions_.charge(*session, datagram.size());
-  context_.send({.to = uplink.from, .bytes = std::move(datagram), .charge = charge});
+  context_.send({.to = session->address, .bytes = std::move(datagram), .charge = charge});
 }
 
 void Admission::on_invitations(const Session& sender, const wire::Invitations& invitations, Moment moment) {
@@ -208,6 +250,7 @@ bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
   if (invitation.credential) known_cars_.introduce(*invitation.credential);
   const KnownCars::Car* car = known_cars_.find(invitation.car);
   if (car == nullptr) return false;
+  count_unproved(invitation.car, now);
   Session* seat = find_seat(waiting);
   if (seat == nullptr) {
     seat = sessions_.add({.car = invitation.car,
@@ -302,7 +345,7 @@ void Admission::invite_next(Instant now) {
   }
 }
 
-void Admission::prepare_next() {
+void Admission::prepare_next(Instant now) {
   const wire::CredentialList::Members& members = context_.config.credentials->members();
   auto next = members.lower_bound({wire::Role::kCar, *listed_next_});
   const auto more = [&] { return next != members.end() && next->first.first == wire::Role::kCar; };
@@ -310,6 +353,7 @@ void Admission::prepare_next() {
     const wire::Credential& listed = next++->second.credential;
     if (known_cars_.is_ready(listed)) continue;
     known_cars_.prepare(listed);
+    count_unproved(CarId{listed.id}, now);
     break;
   }
   listed_next_ = more() ? std::optional(next->first.second) : std::nullopt;
@@ -319,19 +363,25 @@ void Admission::tick(bool behind, Instant now) {
   for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; drop_first_attach())
     context_.counters.add(Counter::kAttachesShed);
   const bool busy = behind && now < worked_at_ + kBusyGap;
-  if (!busy && now >= next_wakeup()) {
+  if (!busy && now >= work_due()) {
     worked_at_ = now;
-    attaches_.empty() && invitations_.empty() ? prepare_next() : admit_next(now);
+    attaches_.empty() && invitations_.empty() ? prepare_next(now) : admit_next(now);
   }
   const auto ready = [&](const OwedReply& owed) {
     return !invitations_.contains(*owed.awaits) || now - owed.arrived >= kReplyWaitMax;
   };
   for (; !replies_.empty() && ready(replies_.front()); replies_.pop_front()) reply(replies_.front(), now);
+  for (; !answers_.empty() && now - answers_.front().arrived >= kReceiptWaitMax; answers_.pop_front())
+    answer(answers_.front(), true, now);
+}
+
+Instant Admission::work_due() const {
+  if (!attaches_.empty() || !invitations_.empty()) return worked_at_;
+  return listed_next_ && context_.config.credentials ? worked_at_ + kPreparingGap : kNever;
 }
 
 Instant Admission::next_wakeup() const {
-  if (!attaches_.empty() || !invitations_.empty()) return worked_at_;
-  return listed_next_ && context_.config.credentials ? worked_at_ + kPreparingGap : kNever;
+  return std::min(work_due(), answers_.empty() ? kNever : answers_.front().arrived + kReceiptWaitMax);
 }
 
 }  // namespace sidelink::relay

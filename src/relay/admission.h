@@ -29,6 +29,8 @@ class Admission {
   // For one that a seat has opened, and that has its car's count.
   void carry_on(const Session& seat, const Uplink& uplink, const wire::Origin& origin);
 
+  void on_attach_saved(uint32_t session, Instant now);
+
   KnownCars& known_cars() { return known_cars_; }
   std::vector<uint64_t> take_undated_answered() { return answered_.take_undated(); }
   void forget_secrets();                    // the relay's keys have changed
@@ -59,6 +61,17 @@ class Admission {
     bool strangers = false;
   };
 
+  struct OwedAnswer {
+    uint32_t session = 0;
+    Instant arrived;
+    wire::PairSecret secret;
+    bool stranger = false;
+    bool with_deposit = false;
+  };
+
+  void answer(const OwedAnswer& owed, bool unsaved, Instant now);
+  void answer_once_saved(OwedAnswer owed, const Uplink& uplink, const wire::Attach& attach);
+  void count_unproved(CarId car, Instant now);
   bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
   void queue(const WaitingInvitation& waiting);
   void reply(const OwedReply& owed, Instant now);
@@ -67,10 +80,11 @@ class Admission {
   uint64_t billed(const Uplink& uplink, const std::optional<Tariff>& said) const;
   void count_unanswered(const Uplink& uplink, const wire::Attach& attach);
   void count_unseated(const Uplink& uplink, const wire::UpMessage& message);
+  Instant work_due() const;  // with public keys
   void drop_first_attach();
   void admit_next(Instant now);
   void invite_next(Instant now);
-  void prepare_next();
+  void prepare_next(Instant now);
   bool seat(const WaitingInvitation& waiting, Instant now);
   Session* find_seat(const WaitingInvitation& waiting);
   bool open_with_new_keys(Session& seat, const Uplink& uplink);
@@ -82,12 +96,15 @@ class Admission {
   Forwarder& forwarder_;
   KnownCars known_cars_{context_};
   WaitingRoom waiting_room_{context_.entropy.next()};
+  // A try has no credential, so a stranger's is counted once its car is met or listed.
+  WaitingRoom unproved_ = waiting_room_;
   uint64_t salt_last_ = context_.entropy.next();
   std::deque<WaitingAttach> attaches_;
   size_t known_attaches_ = 0;  // the first of those
   absl::flat_hash_map<SeatKey, WaitingInvitation> invitations_;
   std::deque<SeatKey> invitations_order_;
   std::deque<OwedReply> replies_;
+  std::deque<OwedAnswer> answers_;  // that wait for the ledger
   bool attach_was_last_ = false;
   std::optional<uint32_t> listed_next_ = 0;  // the id from which the list is yet to be prepared
   Instant worked_at_ = kLongAgo;

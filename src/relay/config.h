@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -63,6 +64,9 @@ struct Submission {
   uint64_t ticket = 0;
   absl::InlinedVector<LedgerEntry, 1> entries;
 };
+
+// Whether the ledger is failing to save that car's totals just now.
+using LedgerLags = std::function<bool(CarId, Instant)>;
 
 struct LedgerMessage {
   SiteId from{};

@@ -33,6 +33,7 @@ struct Context {
   Backlog backlog;
   CellGauge cell;
   BufferPool buffers;
+  LedgerLags ledger_lags = [](CarId, Instant) { return false; };
 
   // For the datagrams of a car at that address, which may have said that it pays more.
   Tariff tariff(const Address& car, const Tariff& said) const {

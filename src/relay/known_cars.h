@@ -45,6 +45,7 @@ class KnownCars {
   // The same for a receiver's uplink.
   bool sealed_by_known_keys(const wire::CellularDatagram& probe, const wire::Origin& origin,
                             ByteView datagram) const;
+  bool has_keys(CarId id) const { return !ready_secrets(id).empty(); }
   bool lacks_secrets(CarId id) const;  // as a known car does after a change of the relay's keys
   void prepare(const wire::Credential& listed);
 

@@ -133,17 +133,18 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
   if (heartbeat.concerns) sessions.note_concerns(session, *heartbeat.concerns, datagram.counter);
   if (message->origin && session.is_seat()) admission.carry_on(session, uplink, *message->origin);
-  // A car keeps a deposit until the report that went with it is acknowledged.
-  if (heartbeat.report && (heartbeat.deposit.empty() || strays.take_deposit(heartbeat.deposit, moment.now))) {
+  if (heartbeat.report) {
     if (const auto& standing = heartbeat.report->standing; standing && standing->version < kOldestServed)
       outdated_runs[session.car] = session.writer;
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
     sessions.count_fragments(session, *heartbeat.report, moment.now);
+    const auto deposited = strays.open_deposit(heartbeat.deposit, moment.now);
     accounts.submit_report(session.payer(), session.credential, datagram.counter, *heartbeat.report,
+
                            {session.id, heartbeat.report->number, stream, closing_echo, moment.arrived,
-                            !closing_echo && heartbeat.report->entries.size() == 1},
-                           moment.now);
+                            !closing_echo && heartbeat.report->entries.size() == 1, deposited.has_value()},
+                           moment.now, deposited.value_or(Strays::Entries()));
   }
   if (heartbeat.closing) sessions.close(session);
   if (heartbeat.closing || is_stale(moment)) return true;
@@ -242,11 +243,17 @@ void Relay::clear_sends() {
 
 void Relay::note_left(const Charge& charge, Instant now) { parts_->sessions.note_left(charge, now); }
 
+void Relay::follow_ledger(LedgerLags lags) { parts_->context.ledger_lags = std::move(lags); }
+
 void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   const std::optional<Accounts::Receipt> receipt = parts_->accounts.on_saved(ticket);
   Session* session = receipt ? parts_->sessions.find(receipt->session) : nullptr;
   if (session == nullptr) return;
-  if (!receipt->brief || !session->saved_report) session->saved_report = receipt->report;
+  if (receipt->of_attach) return parts_->admission.on_attach_saved(session->id, now);
+  if (!receipt->brief || !session->saved_report) {
+    session->saved_report = receipt->report;
+    session->deposit_saved = receipt->with_deposit;
+  }
   if (receipt->closing_echo && now - receipt->arrived <= kClosingWaitMax)
     parts_->sessions.send(*session, {parts_->sessions.take_reply(*session, now)}, {});
 }

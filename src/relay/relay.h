@@ -40,6 +40,8 @@ class Relay {
   // For each datagram from output() that has a charge, once it has left the machine. Only then is it counted.
   void note_left(const Charge& charge, Instant now);
 
+  void follow_ledger(LedgerLags lags);
+
   // Both may add to output().sends at once; neither needs a tick after it.
   void on_ledger_saved(uint64_t ticket, Instant now);
   void send_ledger(SiteId to, ByteView message, Instant now);  // may be lost or overtaken, never repeated

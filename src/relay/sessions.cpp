@@ -126,7 +126,11 @@ wire::Reply Sessions::take_reply(Session& session, Instant now) const {
   wire::Reply reply = status(session, now);
   reply.refused_late = std::exchange(session.refused_late, false);
   reply.saved_report = std::exchange(session.saved_report, std::nullopt);
-  reply.down_count = accounts_.down_count(session.payer(), on_day(session.stream, session.day));
+  reply.unsaved = context_.ledger_lags(session.car, now);
+  reply.deposit_saved = std::exchange(session.deposit_saved, false);
+  // Beside an acknowledgement, those two take the count's room in kReplyBytesMax.
+  if (!reply.saved_report || !(reply.unsaved || reply.deposit_saved))
+    reply.down_count = accounts_.down_count(session.payer(), on_day(session.stream, session.day));
   return reply;
 }
 

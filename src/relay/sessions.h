@@ -62,6 +62,7 @@ struct Session {
   uint16_t echo = 0;
   Instant echo_arrived;
   std::optional<wire::ReportNumber> saved_report;
+  bool deposit_saved = false;  // with that
   uint32_t revocation_version = 0;
   bool record_waits = false;  // that bears on its concerns
   bool refused_late = false;

@@ -27,16 +27,18 @@ void Strays::note_seated(CarId car, WriterId run, StreamId stream_on_day, uint64
   if (found != waiting_.end() && found->second.up <= up) waiting_.erase(found);
 }
 
-bool Strays::take_deposit(ByteView bytes, Instant now) {
-  if (now - checked_at_ < 2 * kBusyGap) return false;
+std::optional<Strays::Entries> Strays::open_deposit(ByteView bytes, Instant now) {
+  if (bytes.empty() || now - checked_at_ < 2 * kBusyGap) return {};
   checked_at_ = now;
-  const auto deposit = wire::check_deposit(bytes, context_.config.city->trust, context_.wall);
-  if (!deposit) {
+  Entries entries;
+  // Its keeper checked the expiry when it was made, and may have been parked since.
+  if (const auto deposit = wire::check_deposit(bytes, context_.config.city->trust, WallTime{})) {
+    for (const wire::ReportEntry& entry : deposit->entries)
+      entries.push_back(entry.of(deposit->car, deposit->writer));
+  } else {
     context_.counters.add(Counter::kUnauthentic);
-    return true;
   }
-  for (const wire::ReportEntry& entry : deposit->entries) count(entry.of(deposit->car, deposit->writer), now);
-  return true;
+  return entries;
 }
 
 void Strays::tick(Instant now) {

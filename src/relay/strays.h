@@ -1,5 +1,5 @@
-// Counts that come outside any session: those of attaches that get no answer, of receivers' uplinks that have
-// no seat, and of the deposits that cars hand in for each other.
+// Counts that come outside any session: those of attaches that get no answer, and of receivers' uplinks that
+// have no seat. It also opens the deposits that cars hand in for each other.
 //
 // Each has its car's own running total, and is saved under that car's run. So it makes up for the earlier
 // uplinks that were lost or could not be opened, and a replay adds nothing, whatever this relay has
@@ -25,8 +25,10 @@ class Strays {
   // A session carries that count on, so most tries cost the ledger no row of their own.
   void note_seated(CarId car, WriterId run, StreamId stream_on_day, uint64_t up);
 
-  // False if there is no time to check it now.
-  bool take_deposit(ByteView bytes, Instant now);
+  // What to save of it, which is nothing if its signature cannot be believed. There is no list at all if
+  // there is no deposit, or no time to check one now.
+  using Entries = std::vector<LedgerEntry>;
+  std::optional<Entries> open_deposit(ByteView bytes, Instant now);
 
   void tick(Instant now);
   Instant next_wakeup() const { return order_.empty() ? kNever : order_.front().first; }

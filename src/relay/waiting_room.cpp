@@ -5,14 +5,14 @@
 
 namespace sidelink::relay {
 
-WaitingRoom::Shelf& WaitingRoom::shelf_for(StreamId stream, CarId car) {
-  return shelves_[mix(mix(key_ ^ raw(stream)) + raw(car)) % shelves_.size()];
+WaitingRoom::Shelf& WaitingRoom::shelf_for(CarId car) {
+  return shelves_[mix(mix(key_) + raw(car)) % shelves_.size()];
 }
 
 void WaitingRoom::keep(const wire::CellularDatagram& parsed, ByteView datagram, const Address& from,
                        Instant arrived) {
   if (datagram.size() > kTryBytesMax) return;
-  Shelf& shelf = shelf_for(parsed.stream, parsed.car);
+  Shelf& shelf = shelf_for(parsed.car);
   // A copy must not take the place of its original, or it could have the answer sent elsewhere.
   if (std::ranges::any_of(shelf, [&](const Try& each) { return std::ranges::equal(each.bytes(), datagram); }))
     return;
@@ -35,16 +35,21 @@ void WaitingRoom::make_room_for(size_t tries) {
   while (tries > shelves_.size() * std::tuple_size_v<Shelf> / 2) {
     for (const Shelf& old : std::exchange(shelves_, std::vector<Shelf>(2 * shelves_.size()))) {
       for (const Try& each : old) {
-        if (each.size > 0) *std::ranges::find(shelf_for(each.stream, each.car), 0, &Try::size) = each;
+        if (each.size > 0) *std::ranges::find(shelf_for(each.car), 0, &Try::size) = each;
       }
     }
   }
 }
 
 std::vector<WaitingRoom::Try> WaitingRoom::take(StreamId stream, CarId car, Instant now) {
+  return take_since(stream, car, now - kProbeLife);
+}
+
+std::vector<WaitingRoom::Try> WaitingRoom::take_since(std::optional<StreamId> stream, CarId car,
+                                                      Instant since) {
   std::vector<Try> tries;
-  for (Try& each : shelf_for(stream, car)) {
-    if (each.stream == stream && each.car == car && now - each.arrived < kProbeLife)
+  for (Try& each : shelf_for(car)) {
+    if ((!stream || each.stream == stream) && each.car == car && each.arrived > since)
       tries.push_back(std::exchange(each, {}));
   }
   std::ranges::sort(tries, std::greater{}, &Try::arrived);

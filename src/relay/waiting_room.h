@@ -31,7 +31,9 @@ class WaitingRoom {
   explicit WaitingRoom(uint64_t key) : key_(key) {}
 
   void keep(const wire::CellularDatagram& parsed, ByteView datagram, const Address& from, Instant arrived);
-  std::vector<Try> take(StreamId stream, CarId car, Instant now);  // the newest first
+  // Both give the newest first.
+  std::vector<Try> take(StreamId stream, CarId car, Instant now);
+  std::vector<Try> take_all(CarId car) { return take_since(std::nullopt, car, kLongAgo); }
 
   // Grows until that many tries would hardly ever push one another out. The caller must bound the number.
   void make_room_for(size_t tries);
@@ -39,7 +41,8 @@ class WaitingRoom {
  private:
   using Shelf = std::array<Try, 8>;
 
-  Shelf& shelf_for(StreamId stream, CarId car);
+  std::vector<Try> take_since(std::optional<StreamId> stream, CarId car, Instant since);
+  Shelf& shelf_for(CarId car);
 
   uint64_t key_;
   std::vector<Shelf> shelves_ = std::vector<Shelf>(512);

@@ -27,13 +27,15 @@ struct Attach {
   // A car of release 0.5.0 does not say this. It may yet give an undated attach a day, so only it counts one.
   bool keeps_day = true;
   // A stream without repairs has no reports. So after a fault its attaches have the counts that may be
-  // nowhere else, and another car's deposit. They are saved, but not acknowledged.
+  // nowhere else, and another car's deposit.
   std::vector<ReportEntry> counts;
   ByteView deposit;
+  bool receipt_wanted = false;  // the answer waits until all that is saved, or else says `unsaved`
 };
 
 // The answer to an attach is a reply with a greeting and a status, which echoes the attach's number.
 inline constexpr size_t kAttachedBytes = 11 + 5 + kGreetingBytes + kStatusBytes + kTagBytes;
+inline constexpr size_t kReceiptBytesMax = 2;  // which a receipt adds to it
 
 // These prove nothing, and need no key.
 std::optional<Attach> parse_attach(ByteView body);

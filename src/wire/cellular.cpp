@@ -22,6 +22,7 @@ enum class Option : uint8_t {
   kTariff = 3,
   kOrigin = 4,
   kDeposit = 5,
+  kUnsaved = 6,
   kConcerns = 8
 };
 
@@ -304,6 +305,8 @@ std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) 
   get_options(in, [&](Option type, ByteView value) {
     if (type == Option::kRevocations) message.reply.revocations = value;
     if (type == Option::kRenewal) message.reply.renewal = value;
+    if (type == Option::kDeposit) message.reply.deposit_saved = true;
+    if (type == Option::kUnsaved) message.reply.unsaved = true;
   });
   return if_ok(in, message);
 }
@@ -315,6 +318,8 @@ void put_message(ByteWriter& out, const DownMessage& message) {
   if (message.answer) put_answer(out, *message.answer, false);
   if (!message.reply.revocations.empty()) put_option(out, Option::kRevocations, message.reply.revocations);
   if (!message.reply.renewal.empty()) put_option(out, Option::kRenewal, message.reply.renewal);
+  if (message.reply.deposit_saved) put_option(out, Option::kDeposit, {});
+  if (message.reply.unsaved) put_option(out, Option::kUnsaved, {});
 }
 
 double burst_share(CellRoom room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }

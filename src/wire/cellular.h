@@ -145,8 +145,10 @@ struct Reply {
   // The relay's count of the downlinks before this one, for its session and day. It may be too low.
   std::optional<uint64_t> down_count;
   ByteView revocations;
-  ByteView renewal;           // only in place of `revocations`, and shorter
-  bool refused_late = false;  // since its last reply, it had a grant that was too late to send on
+  ByteView renewal;            // only in place of `revocations`, and shorter
+  bool refused_late = false;   // since its last reply, it had a grant that was too late to send on
+  bool unsaved = false;        // no majority is taking its counts, so the car should deposit its own
+  bool deposit_saved = false;  // the one that came with `saved_report` or this attach; 0.5.0 ignores it
 };
 inline constexpr uint64_t kDownCountMax = (uint64_t{1} << 28) - 1;
 inline constexpr Duration kHeldUnit = 50us;

@@ -1,6 +1,7 @@
 // What a car keeps in case the ledger or another car forgets it.
 #include "car/usage/spare_copies.h"
 
+#include "car/usage/usage_log.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -68,6 +69,19 @@ struct Spares : TripTest {
     plan.step = 1ms;
     return plan;
   }
+
+  static constexpr CarId kGone{9};
+  const wire::Deposit left{
+      kGone, WriterId{5}, 1, {{make_stream_id(day_of(kStart), 7 << 16), SiteId{1}, {}, 900}}};
+
+  // Of a deposit by that car, which a viewer has kept since an earlier drive.
+  uint64_t billed_of_deposit(const wire::Identity& gone) {
+    SpareCopies disk(kNear, trip->city.trust.root().key);
+    disk.keep(left, wire::sign_deposit(left, gone), {});
+    trip->car(kNear).restore_spares(disk.to_store(true, {}).value());
+    trip->run(6s);
+    return trip->outcome().ledger[{kGone, SiteId{1}, Side::kCar}].first;
+  }
 };
 
 TEST_F(Spares, ACarStoresThemUnderItsOwnFleetsKey) {
@@ -98,6 +112,52 @@ TEST_F(Spares, NoneIsDepositedWhileRelaysWorkOrHandedInAfterAnOutageThatEveryCar
   trip->run(5s);
   EXPECT_EQ(trip->sent[Kind::kDeposit], deposits);
   EXPECT_EQ(handed_in, 0);
+}
+
+TEST_F(Spares, ADepositIsBilledThoughItsCredentialHasExpiredSince) {
+  for (const bool repair : {true, false}) {
+    trip.emplace(plan());
+    trip->start_car(trip->car_identities.at(kSender), car::Policy{.repair = repair});
+    EXPECT_EQ(billed_of_deposit(trip->fleet.issue(wire::Role::kCar, raw(kGone), trip->entropy, kStart - 48h)),
+              900);
+    SpareCopies disk(kNear, trip->city.trust.root().key);
+    disk.restore(trip->car(kNear).spares_to_store(true, {}).value());
+    EXPECT_THAT(disk.orphan(trip->now()), IsEmpty()) << "its keeper has let go of it";
+  }
+}
+
+using LimitOfDeposits = Spares;
+
+// The thief of that key would sign the very same bytes.
+TEST_F(LimitOfDeposits, OneWhoseKeyHasBeenRevokedSinceIsNotBilled) {
+  begin(plan());
+  const wire::Identity gone = trip->fleet.issue(wire::Role::kCar, raw(kGone), trip->entropy);
+  trip->fleet.revoke(wire::Role::kCar, raw(kGone));
+  trip->publish();
+  EXPECT_EQ(billed_of_deposit(gone), 0);
+  EXPECT_EQ(trip->core(SiteId{0}).relay().counters()[relay::Counter::kUnauthentic], 1);
+}
+
+// As a relay of release 0.5.0 does.
+TEST_F(Spares, ADepositIsKeptAndSeldomOfferedWhileRelaysAcknowledgeOnlyItsReport) {
+  trip.emplace();
+  car::Context context{{.identity = trip->car_identities.at(kNear)}, trip->entropy, kStart};
+  car::UsageLog usage(context);
+  Instant now = trip->now();
+  usage.spares().keep(left, Bytes{1, 2, 3}, now);
+  const auto offers_in_an_hour = [&](bool saved) {
+    int offers = 0;
+    for (const Instant end = now + 1h; now < end; usage.advance(now += 1s)) {
+      const ByteView deposit = usage.spares().orphan(now);
+      if (deposit.empty()) continue;
+      usage.note_reported({.number = 4, .entries = {{}}}, {}, deposit);
+      usage.note_reply({.saved_report = 4, .deposit_saved = saved});
+      ++offers;
+    }
+    return offers;
+  };
+  EXPECT_THAT(offers_in_an_hour(false), testing::AllOf(testing::Gt(5), testing::Lt(20)));
+  EXPECT_EQ(offers_in_an_hour(true), 1);
 }
 
 TEST_F(Spares, ADepositThatIsAlteredOrNotACarsOfTheFleetIsRefused) {

@@ -47,7 +47,7 @@ struct Usage : testing::Test {
   void save(StreamId stream) {
     const wire::UsageReport report = usage->report(on_day(stream, kToday), kSite, 0, 16);
     usage->note_reported(report, WriterId{7});
-    usage->note_saved(report.number);
+    usage->note_reply({.saved_report = report.number});
   }
 
   uint64_t reported_up() const {

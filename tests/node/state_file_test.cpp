@@ -11,6 +11,7 @@ namespace {
 using ::testing::HasSubstr;
 
 constexpr CarId kCar{7};
+constexpr wire::PublicKey kFleet{1};
 
 CarState some_state() {
   return {{{{kCar, StreamId{UINT64_MAX}, SiteId{3}, Side::kCar, WriterId{9}}, 1ULL << 40, 5},
@@ -21,9 +22,36 @@ CarState some_state() {
 
 TEST(StateFile, GivesBackWhatWasSaved) {
   const ScratchFolder folder;
-  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), CarState{});
-  ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(some_state()));
-  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), some_state());
+  EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state(), CarState{});
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(some_state()));
+  EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state(), some_state());
+}
+
+TEST(StateFile, KeepsEachFleetsEntriesForThatFleetAlone) {
+  for (const CarId there : {kCar, CarId{8}}) {
+    const ScratchFolder folder;
+    const CarState other{{{{there, StreamId{5}, SiteId{1}, Side::kCar, WriterId{2}}, 70}}};
+    ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(some_state()));
+    EXPECT_EQ(StateFile::open(folder.path(), there, {2}).value().state(), CarState{});
+    ASSERT_TRUE(StateFile::open(folder.path(), there, {2})->save(other));
+    EXPECT_EQ(StateFile::open(folder.path(), there, {2})->state(), other);
+    EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state().entries, some_state().entries);
+  }
+}
+
+TEST(StateFile, OfAnEarlierReleaseBelongsToTheFirstFleetThatSavesIt) {
+  const ScratchFolder folder;
+  std::filesystem::copy(VERSION_1_FILES, folder.path());
+  const CarState found = StateFile::open(folder.path(), kCar, kFleet)->state();
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(found));
+  EXPECT_EQ(StateFile::open(folder.path(), kCar, {2})->state(), CarState{});
+}
+
+TEST(Limit, AStateFileOfAnEarlierReleaseIsTakenInByAnyFleet) {
+  const ScratchFolder folder;
+  std::filesystem::copy(VERSION_1_FILES, folder.path());
+  for (const wire::PublicKey& fleet : {kFleet, wire::PublicKey{2}})
+    EXPECT_EQ(StateFile::open(folder.path(), kCar, fleet)->state().entries.size(), 2);
 }
 
 TEST(StateFile, OpensTheFirstReleasesFileWhole) {
@@ -33,14 +61,14 @@ TEST(StateFile, OpensTheFirstReleasesFileWhole) {
       {{{kCar, StreamId{0x5157000000000abc}, SiteId{3}, Side::kCar, WriterId{9}}, 1ULL << 40, 5},
        {{kCar, StreamId{1}, SiteId{0}, Side::kCar, WriterId{10}}, 0, 300}},
       {Bytes{1, 2, 3}}};
-  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), written);
+  EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state(), written);
 }
 
 TEST(StateFile, OpensTheThirdReleasesFileWhole) {
   const ScratchFolder folder;
   std::filesystem::copy(std::filesystem::path(VERSION_1_FILES) / "../../ledger/version-3/car-with-a-backlog",
                         folder.path());
-  const CarState state = StateFile::open(folder.path(), CarId{1})->state();
+  const CarState state = StateFile::open(folder.path(), CarId{1}, kFleet)->state();
   uint64_t up = 0;
   for (const LedgerEntry& entry : state.entries) up += entry.up;
   EXPECT_EQ(up, 101'668 + 312 + 40'685 + 22'220) << "that drive's legs, and its adjustment";
@@ -48,13 +76,13 @@ TEST(StateFile, OpensTheThirdReleasesFileWhole) {
 
 TEST(StateFile, NeverBelievesADamagedFileAndKeepsIt) {
   const ScratchFolder folder;
-  ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(some_state()));
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(some_state()));
   const std::string good = *read_file(folder.path() / "state");
   for (size_t at = 0; at < good.size(); at += 13) {
     std::string bad = at % 2 == 0 ? good.substr(0, at) : good;
     if (at < bad.size()) bad[at] ^= 1;
     ASSERT_TRUE(write_file_atomically(folder.path() / "state", bad));
-    EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), CarState{});
+    EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state(), CarState{});
     EXPECT_EQ(read_file(folder.path() / "state.damaged").value(), bad);
   }
 }
@@ -63,7 +91,7 @@ TEST(StateFile, ClearsAwayTheDraftsOfKilledWrites) {
   const ScratchFolder folder;
   for (const char* name : {"state.draft-a1B2c3", "renewal.draft-000000", "state.backup"})
     ASSERT_TRUE(write_file_atomically(folder.path() / name, "x"));
-  ASSERT_TRUE(StateFile::open(folder.path(), kCar));
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet));
   std::vector<std::string> left;
   for (const auto& entry : std::filesystem::directory_iterator(folder.path()))
     left.push_back(entry.path().filename());
@@ -75,22 +103,23 @@ TEST(StateFile, ManyRecordsAreWrittenOnceAndATornLineSpoilsNone) {
   CarState state{some_state().entries};
   for (uint8_t round = 0; round < 2; ++round) {
     for (uint8_t i = 0; i < 100; ++i) state.revocations.emplace_back(190, 100 * round + i);
-    ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(state));
+    ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(state));
     EXPECT_LT(std::filesystem::file_size(folder / "state"), 190);
     ASSERT_TRUE(write_file_atomically(folder / "revocations", *read_file(folder / "revocations") + "A"));
   }
-  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state(), state);
+  EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state(), state);
   EXPECT_EQ(stored_revocations(folder.path()), state.revocations);
 }
 
 TEST(StateFile, RefusesASecondUserAndAnotherCarsBytes) {
   const ScratchFolder folder;
   {
-    Result<StateFile> first = StateFile::open(folder.path(), kCar);
+    Result<StateFile> first = StateFile::open(folder.path(), kCar, kFleet);
     ASSERT_TRUE(first->save(some_state()));
-    EXPECT_THAT(StateFile::open(folder.path(), kCar).error().message, HasSubstr("another car is using it"));
+    EXPECT_THAT(StateFile::open(folder.path(), kCar, kFleet).error().message,
+                HasSubstr("another car is using it"));
   }
-  EXPECT_THAT(StateFile::open(folder.path(), CarId{8}).error().message, HasSubstr("bytes of car 7"));
+  EXPECT_THAT(StateFile::open(folder.path(), CarId{8}, kFleet).error().message, HasSubstr("bytes of car 7"));
 }
 
 // To read this process's memory at address 0 gives EIO, as a failing disk does.
@@ -108,10 +137,10 @@ std::filesystem::path unread_file(const std::filesystem::path& folder) {
 TEST(StateFile, KeepsAFileThatCannotBeReadAndTakesItInOnceItCan) {
   for (const bool restarted : {false, true}) {
     const ScratchFolder folder;
-    ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(some_state()));
+    ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(some_state()));
     const std::string sound = *read_file(folder.path() / "state");
     make_unreadable(folder.path() / "state");
-    std::optional file = StateFile::open(folder.path(), kCar).value();
+    std::optional file = StateFile::open(folder.path(), kCar, kFleet).value();
     CarState later{{{{kCar, StreamId{2}, SiteId{0}, Side::kCar, WriterId{12}}, 7, 8}}};
     ASSERT_TRUE(file->save(later));
     EXPECT_FALSE(file->recover());
@@ -121,7 +150,7 @@ TEST(StateFile, KeepsAFileThatCannotBeReadAndTakesItInOnceItCan) {
     ASSERT_TRUE(write_file_atomically(kept, sound));
     if (restarted) {
       file.reset();
-      file = StateFile::open(folder.path(), kCar).value();
+      file = StateFile::open(folder.path(), kCar, kFleet).value();
     }
     const CarState found = restarted ? file->state() : file->recover().value();
     EXPECT_THAT(found.entries, testing::IsSupersetOf(some_state().entries));
@@ -136,9 +165,9 @@ TEST(StateFile, KeepsAFileThatCannotBeReadAndTakesItInOnceItCan) {
 
 TEST(StateFile, TakesInASoundFileThatAnEarlierReleaseCalledDamaged) {
   const ScratchFolder folder;
-  ASSERT_TRUE(StateFile::open(folder.path(), kCar)->save(some_state()));
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(some_state()));
   std::filesystem::rename(folder.path() / "state", folder.path() / "state.damaged");
-  EXPECT_EQ(StateFile::open(folder.path(), kCar)->state().entries, some_state().entries);
+  EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state().entries, some_state().entries);
 }
 
 }  // namespace

@@ -407,11 +407,10 @@ TEST_F(Crowd, AnAttachThatWasHeldPastMidnightIsAnsweredUnderTheDayOfOtherCarsClo
 struct StrayUplinks : Crowd {
   StrayUplinks() { list({receiver.credential}); }
 
-  Bytes try_of(const Identity& from, uint32_t counter, uint64_t counted_up) const {
+  Bytes try_of(const Identity& from, uint32_t counter, uint64_t counted_up, CarId as = CarId{2}) const {
     const wire::UpMessage message{.probe = {{.trying = wire::Probe::Try{}}},
                                   .origin = {{CarId{1}, kRun, counted_up}}};
-    Bytes datagram =
-        wire::begin_cellular({message.kind(), StreamId{1}, kNoSite, CarId{2}, counter, day_of(kWall)});
+    Bytes datagram = wire::begin_cellular({message.kind(), StreamId{1}, kNoSite, as, counter, day_of(kWall)});
     ByteWriter out(datagram);
     wire::put_message(out, {}, message);
     wire::Sealer(secret_of(from).probe_key({StreamId{1}, CarId{1}, kRun}))
@@ -446,14 +445,23 @@ TEST_F(StrayUplinks, ATryWithoutAnInvitationIsBilledWithThoseBeforeItAndItsRepla
   EXPECT_THAT(take_sends(), testing::IsEmpty());
 }
 
-using KnownBugOfStrayUplinks = StrayUplinks;
-
-TEST_F(KnownBugOfStrayUplinks, OnlyItsCarCountsATryAtARelayThatHasNeitherMetNorListedIt) {
-  list({});
-  receiver = car(2);
-  feed(try_of(receiver, 9, 700));
-  const uint64_t billed = billed_up();
-  known_bug([&] { EXPECT_GT(billed, 0); });
+TEST_F(StrayUplinks, AStrangersTryIsBilledOnceItsCarIsMetOrListed) {
+  uint64_t bytes = 0;
+  for (const uint32_t id : {5, 6}) {
+    const Identity stranger = car(id);
+    const Bytes last = try_of(stranger, 9, 700, CarId{id});
+    feed(try_of(stranger, 0, 0, CarId{id}));
+    feed(last);
+    EXPECT_EQ(billed_up(), bytes);
+    const Bytes later_run = id == 5 ? attach_of(stranger) : Bytes();
+    later_run.empty() ? list({stranger.credential}) : feed(later_run);
+    bytes +=
+        700 + last.size() + kIpv4HeaderBytes + (later_run.empty() ? 0 : later_run.size() + kIpv4HeaderBytes);
+    EXPECT_EQ(billed_up(), bytes);
+  }
+  feed(try_of(car(3), 0, 700, CarId{7}));
+  list({car(7).credential});
+  EXPECT_EQ(billed_up(), bytes) << "that one was forged";
 }
 
 TEST_F(StrayUplinks, ATryThatIsForgedOrAlteredIsBilledToNobody) {

@@ -177,6 +177,58 @@ TEST(UnacknowledgedBytes, AreBilledIfOneCarOfTheirStreamKeepsItsDisk) {
   }
 }
 
+TEST(UnacknowledgedBytes, AreBilledThoughTheirCarAndARelayThatHasJustBeenLeftAloneLoseThem) {
+  expect_no_breach(R"(
+    duration_s = 12
+    city.sites = 3
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 6.2, do = "kill", site = [1, 2], for_s = 3},
+              {at_s = 8, do = "kill", site = [0], for_s = 1, disk = "empty"},
+              {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4000}])",
+                   "ledger.incomplete", 10);
+}
+
+TEST(LostUplinks, OfAThinStreamAreBilledThoughAllItsCarsForgetThemSoonAfterTheOutage) {
+  expect_no_breach(R"(
+    duration_s = 12
+    city.sites = 3
+    video.bitrate_mbps = 0.25
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
+              {at_s = 4.3, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4300},
+              {at_s = 4.3, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 4300}])",
+                   "ledger.incomplete", 5);
+}
+
+TEST(UnacknowledgedBytes, OfAThinStreamAreBilledThoughTheirCarAndALoneRelayLoseThem) {
+  expect_no_breach(R"(
+    duration_s = 22
+    city.sites = 3
+    video.bitrate_mbps = 0.25
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0], cellular.loss = 0}]
+    events = [{at_s = 2, do = "cut", site = [0], from = "relays", for_s = 4},
+              {at_s = 5, do = "kill", site = [0], for_s = 1, disk = "empty"},
+              {at_s = 5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5000}])",
+                   "ledger.incomplete", 5);
+}
+
+// The relays are back for a second, but only a message for the bill's sake could have used it.
+TEST(Limit, AThinStreamsLostQuestionsGoUnbilledIfAllItsCarsForgetThemBeforeTheNext) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 12
+    city.sites = 3
+    video.bitrate_mbps = 0.25
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 4.8},
+              {at_s = 5.95, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5950},
+              {at_s = 5.95, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 5950}])"));
+  EXPECT_THAT(judgement.summary["ledger"]["short_bytes"].get<int>(),
+              testing::AllOf(testing::Gt(0), testing::Lt(1000)));
+}
+
 // The saved losses come after the unsaved counts; before them; and after the last that a car hears of a run.
 INSTANTIATE_TEST_SUITE_P(, LostCounts,
                          testing::Values(

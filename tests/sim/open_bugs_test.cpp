@@ -17,6 +17,20 @@ void expect_known_breach(const std::string& text, const std::string& clause, uin
   known_bug([&] { EXPECT_THAT(verdict, kept); });
 }
 
+// The relays of odd seeds have no list of credentials.
+TEST(KnownBug, AStrangersTriesGoUnbilledIfItsSenderItsRelayAndItsDiskAreAllLost) {
+  expect_known_breach(R"(
+    duration_s = 12
+    city.sites = 3
+    video.bitrate_mbps = 1
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 2, do = "kill", site = [0], for_s = 5},
+              {at_s = 2, do = "kill_car", convoy = 0, car = 0, for_s = 7},
+              {at_s = 6.5, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 6500}])",
+                      "ledger.incomplete");
+}
+
 TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCounts) {
   expect_known_breach(R"(
     duration_s = 12
@@ -27,30 +41,6 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
               {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4000},
               {at_s = 8, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 4000}])",
                       "ledger.incomplete");
-}
-
-TEST(KnownBug, BytesGoUnbilledIfTheirCarAndLoneRelayLoseThemBeforeTheyAreDeposited) {
-  expect_known_breach(R"(
-    duration_s = 12
-    city.sites = 3
-    convoys = [{count = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 6.2, do = "kill", site = [1, 2], for_s = 3},
-              {at_s = 8, do = "kill", site = [0], for_s = 1, disk = "empty"},
-              {at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4000}])",
-                      "ledger.incomplete", 10);
-}
-
-TEST(KnownBug, AThinStreamsLostAttachGoesUnbilledIfItsCarsForgetItBeforeTheirNextQuestion) {
-  expect_known_breach(R"(
-    duration_s = 12
-    city.sites = 3
-    video.bitrate_mbps = 0.25
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 3},
-              {at_s = 4.3, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 4300},
-              {at_s = 4.3, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 4300}])",
-                      "ledger.incomplete", 5);
 }
 
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSilenceMax = kFailoverMax + 500ms;
 constexpr Duration kInquiryGap = 5s;
+constexpr Duration kRepeatAfter = 900ms;
 constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that nothing has followed
 
 // Entries wait for a stream with repairs. A car that never has one reports those beyond this many.
@@ -48,6 +49,7 @@ void RelayInquiry::end() {
 
 void RelayInquiry::on_video(size_t bytes, Instant arrived) {
   video_at_ = arrived;
+  if (earned_at_ == kNever) earned_at_ = arrived + kFailoverMax + 2 * kFrameDeadline;
   if (purse_) purse_->on_video(bytes, arrived);
 }
 
@@ -63,8 +65,10 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   if (delivery.place.stream != stream_ || delivery.kind == wire::Kind::kRepair) return;
   const bool own = delivery.place.sender == context_.id();
   due_ = delivery.arrived + (own ? kInquiryGap : kSilenceMax);
+  seated_ = seated_ || !own;
   if (!own) return;
-  if (purse_ && delivery.kind == wire::Kind::kAttached) link_.usage().note_taken(std::exchange(deposit_, {}));
+  if (deposit_ && delivery.kind == wire::Kind::kAttached && delivery.asked == asked_at_)
+    link_.usage().note_taken(delivery.message.reply, *std::exchange(deposit_, {}));
   unanswered_ = 0;
   answered_by_ = delivery.place.site;
   if (delivery.kind == wire::Kind::kAttached || answered_at_ != kLongAgo) answered_at_ = delivery.arrived;
@@ -73,18 +77,26 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
 // The question does not wait until the counts can be paid for too.
 bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
   UsageLog& usage = link_.usage();
-  const ByteView deposit = usage.spares().orphan(now);
-  if (purse_ && (usage.stranded() || !deposit.empty())) {
+  const ByteView deposit = purse_ ? usage.spares().orphan(now) : ByteView();
+  if (purse_ || usage.stranded()) {
     std::vector<wire::ReportEntry> counts = usage.newest_unsaved_bytes();
     counts.resize(usage.stranded() ? std::min(counts.size(), kCountsInAttachMax) : 0);
     if (link_.attach(route, now, std::move(counts), deposit)) {
-      deposit_.assign(deposit.begin(), deposit.end());
-      reported_at_ = now;
+      deposit_.emplace(deposit.begin(), deposit.end());
+      if (usage.stranded() || !deposit.empty()) reported_at_ = now;
       return true;
     }
   }
-  deposit_.clear();
-  return link_.attach(route, now);
+  if ((purse_ && now < due_) || !link_.attach(route, now)) return false;
+  deposit_.reset();
+  return true;
+}
+
+// A question that is lost is repeated within a second, as long as that makes no more than one for each
+// kFailoverMax of video.
+bool RelayInquiry::is_due(Instant now) const {
+  return now >= due_ ||
+         (purse_ && unanswered_ > 0 && now - asked_at_ >= kRepeatAfter && video_at_ >= earned_at_);
 }
 
 void RelayInquiry::use_session(Allowance& funds, Instant now) {
@@ -99,11 +111,28 @@ void RelayInquiry::use_session(Allowance& funds, Instant now) {
   link_.close({route.place, funds, question_bytes(context_.prices(funds))}, false, now);
 }
 
+// A relay can count the tries only of a car whose credential it has. If the sender went before it could
+// show ours, we do so at each relay in turn, for as long as they answer and a search can still go on.
+void RelayInquiry::introduce(Instant now) {
+  const bool going_round = asked_at_ > video_at_ && unanswered_ == 0;
+  if (lent_ == nullptr || purse_ || seated_ || !(going_round || (now >= due_ && link_.usage().stranded())))
+    return;
+  std::vector<SiteId> sites = link_.candidates(stream_);
+  std::erase_if(sites, [&](SiteId site) { return link_.sessions().has_met(site); });
+  if (sites.empty()) return;
+  const int64_t kept = context_.prices(*lent_).for_headers(kCreditKept) / (unanswered_ == 0 ? 8 : 3);
+  if (!attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, *lent_, kept}, now)) return;
+  ++unanswered_;
+  asked_at_ = now;
+  due_ = now + kFailoverMax;
+}
+
 void RelayInquiry::tick(Instant now) {
-  if ((!purse_ && lent_ == nullptr) || now - video_at_ > kBlindAfter || !link_.online()) return;
+  if ((!purse_ && lent_ == nullptr) || !link_.online()) return;
+  if (now - video_at_ > kBlindAfter) return introduce(now);
   Allowance& funds = purse_ ? static_cast<Allowance&>(*purse_) : *lent_;
   if (now - answered_at_ < kSessionLasts) use_session(funds, now);
-  if (now < due_) return;
+  if (!is_due(now)) return;
   const std::vector<SiteId> sites = link_.candidates(stream_);
   // Credit is soon lent again, but a purse may not fill before the session is over.
   const int64_t kept = purse_ ? question_bytes(context_.prices(funds)) : 0;
@@ -111,9 +140,11 @@ void RelayInquiry::tick(Instant now) {
     due_ = now + kInquiryGap;
   } else if (attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, funds, kept}, now)) {
     ++unanswered_;
-    due_ = now + kFailoverMax;
+    asked_at_ = now;
+    if (purse_) earned_at_ += kFailoverMax;
+    due_ = purse_ ? std::max(now + kFailoverMax, earned_at_ + kBlindAfter) : now + kFailoverMax;
   } else {
-    due_ = now + kTryGap;
+    due_ = std::max(due_, now + kTryGap);
   }
 }
 

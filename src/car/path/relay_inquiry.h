@@ -23,12 +23,14 @@ class RelayInquiry {
 
   void on_video(size_t bytes, Instant arrived);
   void on_cellular(const RelayLink::Delivery& delivery);
-  void tick(Instant now);  // it needs no wake-up, since it acts only while video comes
+  void tick(Instant now);  // it needs no wake-up, since it acts only while video or a search goes on
 
   int64_t spent_lately_max(Instant now) const;  // by any one car of a stream without a path
 
  private:
+  bool is_due(Instant now) const;
   bool attach(const RelayLink::Route& route, Instant now);
+  void introduce(Instant now);
   void use_session(Allowance& funds, Instant now);
 
   Context& context_;
@@ -38,11 +40,15 @@ class RelayInquiry {
   std::optional<InquiryPurse> purse_;  // in one that has none
   Instant video_at_ = kLongAgo;
   Instant due_ = kNever;
+  bool seated_ = false;  // by any relay, in this stream
   size_t unanswered_ = 0;
   SiteId answered_by_ = kNoSite;
   Instant answered_at_ = kLongAgo;
   Instant reported_at_ = kLongAgo;
-  Bytes deposit_;  // that the last attach had
+  std::optional<Bytes> deposit_;  // that the last attach had, if it had all that we needed to tell
+  Instant asked_at_ = kLongAgo;
+  Instant earned_at_ =
+      kNever;  // when the video will have lasted kFailoverMax for each question, and one more
 };
 
 }  // namespace sidelink::car

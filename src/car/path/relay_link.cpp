@@ -63,14 +63,14 @@ std::vector<SiteId> RelayLink::candidates(StreamId stream) const {
   return sites;
 }
 
-bool RelayLink::attach(const Route& route, Instant now, std::vector<wire::ReportEntry> counts,
-                       ByteView deposit) {
+bool RelayLink::attach(const Route& route, Instant now, AttachedCounts counts, ByteView deposit) {
+  const size_t answer_bytes = wire::kAttachedBytes + (counts ? wire::kReceiptBytesMax : 0);
   std::optional<Bytes> datagram = sessions_.write_attach(route.place, std::move(counts), deposit);
   if (!datagram || !online()) return true;
   const SiteId site = route.place.site;
   if (datagram->size() > wire::kDatagramBytesMax ||
       !route.allowance.try_spend(context_.tariff_up(site).billed(datagram->size()),
-                                 context_.tariff_down(site).billed(wire::kAttachedBytes), now, route.kept))
+                                 context_.tariff_down(site).billed(answer_bytes), now, route.kept))
     return false;
   sessions_.send_attach(route.place, std::move(*datagram), now);
   return true;
@@ -258,8 +258,8 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
     if (const auto renewed = wire::unpack_renewal(reply.renewal, held, context_.trust))
       context_.renewal = renewed;
   }
+  usage_.note_reply(reply);
   if (!reply.saved_report) return delivery;
-  usage_.note_saved(*reply.saved_report);
   awaited_in_.reset();
   std::erase_if(last_reports_, [&](const LastReport& report) {
     return report.place == delivery->place && delivery->asked >= report.began;

@@ -35,8 +35,7 @@ class RelayLink {
   std::vector<SiteId> candidates(StreamId stream) const;
 
   // Each is false if it could not be paid for.
-  bool attach(const Route& route, Instant now, std::vector<wire::ReportEntry> counts = {},
-              ByteView deposit = {});
+  bool attach(const Route& route, Instant now, AttachedCounts counts = {}, ByteView deposit = {});
   bool post(const Route& route, wire::UpMessage message, Instant now);
 
   // For a path that has just come back, whose next message is a round away.

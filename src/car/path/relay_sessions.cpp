@@ -32,17 +32,19 @@ const std::optional<wire::PairSecret>& RelaySessions::secret_for(SiteId site) {
   return relay.secret;
 }
 
-std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place, std::vector<wire::ReportEntry> counts,
+std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place, AttachedCounts counts,
                                                  ByteView deposit) {
   const auto& secret = secret_for(place.site);
   if (!secret) return {};
   const Tariff tariff = context_.tariff_down(place.site);
-  return secret->write_attach(place.stream, usage_.today(), place.site,
-                              {context_.id(), context_.writer, attach_count_ + 1,
-                               context_.trust.revocation_version(), context_.config.identity.credential,
-                               usage_.counted_up(on_day(place.stream, usage_.today()), place.site),
-                               tariff == plain_tariff(place.site) ? std::nullopt : std::optional(tariff),
-                               true, std::move(counts), deposit});
+  const bool receipt_wanted = counts.has_value();
+  return secret->write_attach(
+      place.stream, usage_.today(), place.site,
+      {context_.id(), context_.writer, attach_count_ + 1, context_.trust.revocation_version(),
+       context_.config.identity.credential,
+       usage_.counted_up(on_day(place.stream, usage_.today()), place.site),
+       tariff == plain_tariff(place.site) ? std::nullopt : std::optional(tariff), true,
+       std::move(counts).value_or(AttachedCounts::value_type()), deposit, receipt_wanted});
 }
 
 // What a relay takes it to be until it is told.

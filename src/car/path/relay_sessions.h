@@ -47,6 +47,9 @@ struct RelaySession {
   } question;
 };
 
+// An attach that has a list, even an empty one, asks for a receipt.
+using AttachedCounts = std::optional<std::vector<wire::ReportEntry>>;
+
 class RelaySessions {
  public:
   // What a relay has sent, with its wrapping taken off.
@@ -70,8 +73,7 @@ class RelaySessions {
   void drop_untrusted();
 
   // The first gives the datagram, so that it can be paid for before the second sends it.
-  std::optional<Bytes> write_attach(const StreamAt& place, std::vector<wire::ReportEntry> counts,
-                                    ByteView deposit);
+  std::optional<Bytes> write_attach(const StreamAt& place, AttachedCounts counts, ByteView deposit);
   void send_attach(const StreamAt& place, Bytes datagram, Instant now);
 
   // The same stream, at the relay that has answered its latest message.

@@ -9,28 +9,39 @@ constexpr int kWithdrawals = 2;
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
 
+// A stream's cars stay near for a while after it, and only then do its last uplinks prove to be unanswered.
+constexpr Duration kSentAfterStream = 2s;
+constexpr Duration kKeptAfterStream = 15s;
+
 }  // namespace
 
-bool Depositor::due(Instant now) const {
-  return now - sent_at_ >= kDepositGap && (withdrawals_owed_ > 0 || usage_.stranded());
+Instant Depositor::next_wakeup() const {
+  const auto listens = [&](const auto& each) { return ticked_at_ - each.second < kSentAfterStream; };
+  const bool owed = withdrawals_owed_ > 0 || usage_.awaits_relay();
+  return owed && std::ranges::any_of(streams_, listens) ? ticked_at_ + kDepositGap / 4 : kNever;
 }
 
-void Depositor::send(std::span<const StreamId> streams, Instant now) {
+void Depositor::tick(std::span<const StreamId> streams, Instant now) {
+  ticked_at_ = now;
+  for (const StreamId stream : streams) streams_[stream] = now;
+  std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
+  if (now - sent_at_ < kDepositGap || (withdrawals_owed_ == 0 && !usage_.stranded())) return;
   sent_at_ = now;
   withdrawals_owed_ = usage_.stranded() ? kWithdrawals : withdrawals_owed_ - 1;
-  if (streams.empty()) return;
+  if (streams_.empty()) return;
   wire::Deposit deposit{context_.id(), context_.writer, ++number_};
   if (usage_.stranded()) deposit.entries = usage_.newest_unsaved_bytes();
   const Bytes bytes = wire::sign_deposit(deposit, context_.config.identity);
-  for (const StreamId stream : streams) {
+  for (const auto& [stream, left] : streams_) {
+    if (now - left > kSentAfterStream) continue;
     Bytes datagram = wire::begin_direct(wire::Kind::kDeposit, stream, {});
     ByteWriter(datagram).put_bytes(bytes);
     context_.send_in_gap(datagram, kRoutineWaitMax, now);
   }
 }
 
-void Depositor::on_deposit(ByteView bytes, Instant now) {
-  if (now - forged_at_ < kPauseAfterForgery) return;
+void Depositor::on_deposit(StreamId stream, ByteView bytes, Instant now) {
+  if (!streams_.contains(stream) || now - forged_at_ < kPauseAfterForgery) return;
   if (const auto deposit = wire::check_deposit(bytes, context_.trust, context_.wall)) {
     if (deposit->car != context_.id()) usage_.spares().keep(*deposit, bytes, now);
   } else {

@@ -10,14 +10,15 @@ class Depositor {
  public:
   Depositor(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
-  // It needs no wake-up, since it has listeners only while video flows.
-  bool due(Instant now) const;
-  void send(std::span<const StreamId> streams, Instant now);
-  void on_deposit(ByteView bytes, Instant now);  // from a car of one of our streams
+  void tick(std::span<const StreamId> streams, Instant now);  // those that the car is in
+  Instant next_wakeup() const;
+  void on_deposit(StreamId stream, ByteView bytes, Instant now);
 
  private:
   Context& context_;
   UsageLog& usage_;
+  std::map<StreamId, Instant> streams_;  // when the car was last in each
+  Instant ticked_at_ = kLongAgo;
   uint32_t number_ = 0;
   int withdrawals_owed_ = 0;
   Instant sent_at_ = kLongAgo;

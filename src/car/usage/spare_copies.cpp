@@ -13,6 +13,10 @@ constexpr Duration kTotalsStoreGap = 10s;
 
 constexpr Duration kOrphanedAfter = 4 * kDepositGap;
 
+// A relay may only have been busy, or all may be of release 0.5.0 for weeks.
+constexpr Duration kPauseMin = 1s;
+constexpr Duration kPauseMax = 10min;
+
 // A time that lies a day ahead was a wrong clock's.
 bool is_due(WallTime acknowledged, WallTime time) {
   return std::chrono::abs(time - acknowledged) >= kRetoldAfter;
@@ -69,15 +73,19 @@ void SpareCopies::keep(std::pair<CarId, WriterId> run, Kept kept) {
 }
 
 ByteView SpareCopies::orphan(Instant now) const {
+  if (now - refused_at_ < pause_) return {};
   for (const auto& [run, kept] : deposits_) {
     if (!kept.bytes.empty() && now - kept.heard >= kOrphanedAfter) return kept.bytes;
   }
   return {};
 }
 
-void SpareCopies::note_handed_in(ByteView deposit) {
+void SpareCopies::note_handed_in(ByteView deposit, bool taken, Instant now) {
+  if (deposit.empty()) return;
+  pause_ = taken ? 0us : std::clamp(2 * pause_, kPauseMin, kPauseMax);
+  refused_at_ = now;
   for (auto& [run, kept] : deposits_) {
-    if (deposit.empty() || !std::ranges::equal(kept.bytes, deposit)) continue;
+    if (!taken || !std::ranges::equal(kept.bytes, deposit)) continue;
     kept.bytes.clear();
     deposits_changed_ = true;
   }

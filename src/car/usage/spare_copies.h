@@ -27,8 +27,8 @@ class SpareCopies {
   void add_due(std::vector<wire::ReportEntry>& entries, size_t count_max, WallTime time) const;
 
   void keep(const wire::Deposit& deposit, ByteView bytes, Instant now);
-  ByteView orphan(Instant now) const;  // a deposit to hand in, or nothing
-  void note_handed_in(ByteView deposit);
+  ByteView orphan(Instant now) const;                              // a deposit to hand in, or nothing
+  void note_handed_in(ByteView deposit, bool taken, Instant now);  // if not, it is offered again later
 
   // Nothing if too little has changed since the last call to be worth a write.
   std::optional<Bytes> to_store(bool last, Instant now);
@@ -54,6 +54,8 @@ class SpareCopies {
   std::map<std::pair<CarId, WriterId>, Kept> deposits_;
   bool totals_changed_ = false;
   bool deposits_changed_ = false;
+  Instant refused_at_ = kLongAgo;
+  Duration pause_{};  // after that
   Instant stored_at_ = kLongAgo;
 };
 

@@ -268,16 +268,21 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
   reported_to_.emplace_front(first.stream, first.site);
 }
 
-void UsageLog::note_taken(ByteView deposit) {
-  stranded_ = false;
+void UsageLog::note_taken(const wire::Reply& reply, ByteView deposit) {
+  stranded_ = reply.unsaved;
   unacknowledged_since_ = kNever;
-  spares_.note_handed_in(deposit);
+  spares_.note_handed_in(deposit, reply.deposit_saved, now_);
 }
 
-void UsageLog::note_saved(wire::ReportNumber number) {
-  const auto report = std::ranges::find(reports_, number, &wire::UsageReport::number);
+void UsageLog::note_reply(const wire::Reply& reply) {
+  if (reply.unsaved) stranded_ = true;
+  if (reply.saved_report) note_saved(reply);
+}
+
+void UsageLog::note_saved(const wire::Reply& reply) {
+  const auto report = std::ranges::find(reports_, *reply.saved_report, &wire::UsageReport::number);
   if (report == reports_.end()) return;
-  note_taken(report->deposit);
+  note_taken(reply, report->deposit);
   for (const wire::ReportEntry& entry : report->entries) {
     spares_.note_acknowledged(entry.of(context_.id(), context_.writer),
                               context_.calendar.agreed().value_or(context_.wall));

@@ -45,7 +45,7 @@ class UsageLog {
   // session. They come first in its reports, since this car may have the only count of them.
   size_t news_count(StreamId stream_on_day, SiteId site, WriterId session) const;
   void note_reported(const wire::UsageReport& report, WriterId session, ByteView deposit = {});
-  void note_saved(wire::ReportNumber number);
+  void note_reply(const wire::Reply& reply);
 
   // What the next uplink of that stream to that site would bring the car's count to, but for its own bytes.
   uint64_t counted_up(StreamId stream_on_day, SiteId site) const;
@@ -53,10 +53,12 @@ class UsageLog {
   // Takes in what an earlier run stored. A second copy of an entry changes nothing.
   void restore(const std::vector<LedgerEntry>& entries);
 
-  // Relays have stopped answering or acknowledging, and have taken nothing since.
+  // Relays have stopped answering, acknowledging or saving, and have taken nothing since.
   bool stranded() const { return stranded_; }
+  bool awaits_relay() const { return stranded_ || unacknowledged_since_ != kNever; }
   std::vector<wire::ReportEntry> newest_unsaved_bytes() const;  // as many as a report holds
-  void note_taken(ByteView deposit);  // a relay has our counts, and that deposit if there was one
+  // A relay has our counts. Its reply says whether it has the deposit too, if one went with them.
+  void note_taken(const wire::Reply& reply, ByteView deposit);
   SpareCopies& spares() { return spares_; }
 
   size_t held_count() const { return totals_.size() + relay_counts_.size(); }
@@ -80,6 +82,7 @@ class UsageLog {
     Bytes deposit;
   };
 
+  void note_saved(const wire::Reply& reply);
   void add(const LedgerEntry& entry);
   void file(const LedgerEntry& entry);
   void file_video(StreamId stream, const Video& video);

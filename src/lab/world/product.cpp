@@ -94,11 +94,8 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
     return fail("relays on IPv6 need a scenario with cellular.overhead_bytes of {} or more",
                 kIpv6HeaderBytes);
 
-  // Relays need the list only to bill a car that loses its counts. In half of the other runs, cars are
-  // strangers.
-  const bool listed =
-      scenario.seed % 2 == 0 || std::ranges::count(scenario.events, Fault::kKillCar, &Event::fault) > 0;
-  if (listed && scenario.car_count() <= kListedCarsMax) {
+  // In half of the runs, cars are strangers.
+  if (scenario.seed % 2 == 0 && scenario.car_count() <= kListedCarsMax) {
     const auto list = std::make_shared<wire::CredentialList>();
     for (uint32_t car = 1; car <= scenario.car_count(); ++car)
       list->add(product.identity(wire::Role::kCar, car).credential);

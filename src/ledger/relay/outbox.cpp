@@ -11,6 +11,7 @@ constexpr Duration kRoundInterval = 100ms;
 // sync, and a larger one would hold up repairs.
 constexpr size_t kRoundEntriesFull = 256;
 
+constexpr Duration kLagAfter = 100ms;
 constexpr Duration kKeepAfter = 200ms;
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kStallAfter = 2s;
@@ -40,6 +41,10 @@ Outbox::Outbox(Replica& replica, const std::vector<Row>& kept) : replica_(replic
 
 bool Outbox::stalled(Shard shard, Instant now) const {
   return now - shards_[shard].unanswered_since > kStallAfter;
+}
+
+bool Outbox::lags(CarId car, Instant now) const {
+  return now - kLagAfter > std::min(unanswered_since_, shards_[shard_of(car)].unanswered_since);
 }
 
 size_t Outbox::shards_stalled() const {
@@ -76,6 +81,7 @@ void Outbox::send(Waiting& waiting, Instant now) {
   waiting.sent = now;
   Instant& since = shards_[waiting.row.key.shard()].unanswered_since;
   since = std::min(since, now);
+  unanswered_since_ = std::min(unanswered_since_, now);
 }
 
 // A report also tells a stalled shard that has nothing else waiting whether it may go on.
@@ -199,7 +205,7 @@ std::vector<Ticket> Outbox::take_saved() {
     InFlight& answered = in_flight_[ticket - ticket_first_];
     answered.sent = kLongAgo;
     answered.unsaved = std::vector<LedgerEntry>();
-    shards_[answered.row.key.shard()].unanswered_since = kNever;
+    shards_[answered.row.key.shard()].unanswered_since = unanswered_since_ = kNever;
     answered.report != 0 ? reports.push_back(answered.report) : stop_waiting(answered.row);
   }
   return reports;

@@ -33,6 +33,8 @@ class Outbox {
 
   size_t entries_waiting() const { return waiting_.size(); }
   size_t shards_stalled() const;
+  // No majority has lately taken a total of that car's shard, or of any, though one was sent.
+  bool lags(CarId car, Instant now) const;
 
  private:
   struct Waiting {
@@ -89,6 +91,7 @@ class Outbox {
   Ticket watched_first_ = 1;  // no earlier report has totals left to take on
   Shard probe_next_ = 0;
   Instant last_round_ = kLongAgo;
+  Instant unanswered_since_ = kNever;  // as a shard's, for all together
 };
 
 }  // namespace sidelink::ledger

@@ -9,8 +9,10 @@ Result<std::unique_ptr<RelayWithLedger>> RelayWithLedger::start(relay::Config co
                                                                 Instant now) {
   auto replica = Replica::start(config.site, layout_of(*config.city), store, entropy);
   if (!replica) return fail(replica.error());
-  return std::unique_ptr<RelayWithLedger>(
+  std::unique_ptr<RelayWithLedger> both(
       new RelayWithLedger(std::move(*replica), store, std::move(config), entropy, wall, now));
+  both->relay_.follow_ledger(std::bind_front(&Outbox::lags, &both->outbox_));
+  return both;
 }
 
 Result<> RelayWithLedger::set_city(const std::shared_ptr<const wire::City>& city, Instant now) {

@@ -122,7 +122,9 @@ Result<> CarService::open_links() {
 
 Result<> CarService::start_core() {
   auto opening =
-      ask_disk([folder = config_.member.data, car = own_] { return StateFile::open(folder, car); });
+      ask_disk([folder = config_.member.data, car = own_, fleet = member_files_.city->trust.root().key] {
+        return StateFile::open(folder, car, fleet);
+      });
   std::optional<StateFile> file;
   if (is_answered(opening)) {
     Result<StateFile> opened = opening.get();

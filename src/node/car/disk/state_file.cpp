@@ -1,4 +1,5 @@
-// The file is a hash of the rest, a format version, the entries and the revocations.
+// The file is a hash of the rest, a format version, the entries, the revocations and the fleet's root key.
+// That is written like a record, all of which are longer, so release 0.5.0 still reads the file.
 #include "node/car/disk/state_file.h"
 
 #include <fcntl.h>
@@ -22,7 +23,7 @@ constexpr uint8_t kFormatWithTallies = 3;
 constexpr uint8_t kFormatWithFourCounts = 2;
 constexpr uint8_t kFormatWithoutVideo = 1;
 
-std::string encode(const CarState& state) {
+std::string encode(const CarState& state, const wire::PublicKey& fleet) {
   Bytes body;
   ByteWriter out(body);
   out.put(kFormat);
@@ -41,6 +42,8 @@ std::string encode(const CarState& state) {
     out.put_varint(record.size());
     out.put_bytes(record);
   }
+  out.put_varint(fleet.size());
+  out.put_bytes(fleet);
   Bytes hash;
   ByteWriter(hash).put(content_hash(body));
   return std::string(hash.begin(), hash.end()).append(body.begin(), body.end());
@@ -67,13 +70,18 @@ CarState decode(ByteReader& in, uint8_t format) {
 }
 
 struct Reading {
-  enum class Outcome : uint8_t { kWhole, kDamaged, kUnreadable } outcome;
+  enum class Outcome : uint8_t { kWhole, kDamaged, kUnreadable, kOtherFleets } outcome;
   CarState state;
 };
 using enum Reading::Outcome;
 
-// `car` is the one whose entries it must hold, if that is known.
-Result<Reading> read_once(const std::filesystem::path& path, std::optional<CarId> car) {
+struct Owner {
+  CarId car{};
+  wire::PublicKey fleet{};
+};
+
+// `owner` is the one whose entries it must hold, if that is known.
+Result<Reading> read_once(const std::filesystem::path& path, const std::optional<Owner>& owner) {
   const Result<std::string> content = read_file(path);
   if (!content && errno == ENOENT) return Reading{kWhole};
   if (!content) return is_disk_fault(errno) ? Result<Reading>(Reading{kUnreadable}) : fail(content.error());
@@ -90,16 +98,20 @@ Result<Reading> read_once(const std::filesystem::path& path, std::optional<CarId
                 kFormat);
   CarState state = decode(in, format);
   if (!in.finished()) return Reading{kDamaged};
+  if (!state.revocations.empty() && state.revocations.back().size() == sizeof(wire::PublicKey)) {
+    if (owner && !std::ranges::equal(state.revocations.back(), owner->fleet)) return Reading{kOtherFleets};
+    state.revocations.pop_back();
+  }
   for (const LedgerEntry& entry : state.entries)
-    if (car && entry.key.car != *car)
+    if (owner && entry.key.car != owner->car)
       return fail("{}: holds unreported bytes of car {}, and this is car {}", path.string(),
-                  raw(entry.key.car), raw(*car));
+                  raw(entry.key.car), raw(owner->car));
   return Reading{kWhole, std::move(state)};
 }
 
-Result<Reading> read_state(const std::filesystem::path& path, std::optional<CarId> car) {
+Result<Reading> read_state(const std::filesystem::path& path, const std::optional<Owner>& owner) {
   return read_with_retries(
-      [&] { return read_once(path, car); },
+      [&] { return read_once(path, owner); },
       [](const Result<Reading>& reading) { return !reading || reading->outcome == kWhole; });
 }
 
@@ -117,13 +129,15 @@ std::vector<Bytes> stored_revocations(const std::filesystem::path& folder) {
       read_state(folder / kName, std::nullopt).value_or(Reading{kUnreadable}).state.revocations);
 }
 
-Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car) {
+Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car,
+                                  const wire::PublicKey& fleet) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (error && !is_disk_fault(error.value())) return fail("{}: {}", folder.string(), error.message());
   StateFile file;
   file.path_ = folder / kName;
   file.car_ = car;
+  file.fleet_ = fleet;
   if (error) return file;
   file.lock_ = Descriptor(::open((folder / "lock").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file.lock_ && !is_disk_fault(errno)) return fail("{}: {}", folder.string(), last_error());
@@ -137,10 +151,10 @@ Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car
       file.unread_.push_back(each->path());
   }
 
-  Result<Reading> reading = read_state(file.path_, car);
+  Result<Reading> reading = read_state(file.path_, Owner{car, fleet});
   if (!reading) return fail(reading.error());
   if (reading->outcome == kDamaged) set_aside(file.path_, file.path_.string().append(kDamagedMark));
-  if (reading->outcome != kUnreadable) file.saved_ = reading->state;
+  if (reading->outcome == kWhole || reading->outcome == kDamaged) file.saved_ = reading->state;
   file.state_ = std::move(reading->state);
   while (const std::optional<CarState> more = file.recover()) {
     std::ranges::copy(more->entries, std::back_inserter(file.state_.entries));
@@ -154,7 +168,7 @@ Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car
 
 std::optional<CarState> StateFile::recover() {
   for (auto each = unread_.begin(); each != unread_.end();) {
-    Result<Reading> reading = read_state(*each, car_);
+    Result<Reading> reading = read_state(*each, Owner{car_, fleet_});
     if (!reading || reading->outcome == kUnreadable) {
       ++each;
       continue;
@@ -168,7 +182,8 @@ std::optional<CarState> StateFile::recover() {
       reading->state.files_recovered = recovered_.size();
       return std::move(reading->state);
     }
-    if (!path.string().ends_with(kDamagedMark)) set_aside(path, path_.string().append(kDamagedMark));
+    if (reading->outcome == kDamaged && !path.string().ends_with(kDamagedMark))
+      set_aside(path, path_.string().append(kDamagedMark));
   }
   return {};
 }
@@ -177,7 +192,8 @@ std::optional<CarState> StateFile::recover() {
 Result<> StateFile::take_over() {
   const std::string place = fmt::format("{}{}{:016x}", path_.string(), kUnreadMark, SystemEntropy().next());
   if (::rename(path_.c_str(), place.c_str()) == 0) {
-    spdlog::warn("{} cannot be read, so it is kept as {} until it can", path_.string(), place);
+    spdlog::warn("{} cannot be read or is another fleet's, so it is kept as {} until it can be used",
+                 path_.string(), place);
     unread_.emplace_back(place);
   } else if (errno != ENOENT) {
     return fail("{}: cannot read it, or move it aside: {}", path_.string(), last_error());
@@ -189,8 +205,9 @@ Result<> StateFile::take_over() {
 Result<> StateFile::save(CarState state) {
   if (Result<> ours = saved_ ? Result<>() : take_over(); !ours) return ours;
   state.revocations = log_.take_over(std::move(state.revocations));
-  if (state == saved_) return {};
-  if (Result<> written = write_file_atomically(path_, encode(state)); !written) return written;
+  if (state == saved_ && (names_fleet_ || state.entries.empty())) return {};
+  if (Result<> written = write_file_atomically(path_, encode(state, fleet_)); !written) return written;
+  names_fleet_ = true;
   for (size_t place = saved_->files_recovered; place < state.files_recovered; ++place) {
     std::error_code ignored;  // to take it in again does no harm
     std::filesystem::remove(recovered_.at(place), ignored);

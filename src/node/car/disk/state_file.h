@@ -11,6 +11,7 @@
 #include "base/ledger_entry.h"
 #include "base/result.h"
 #include "node/car/disk/record_log.h"
+#include "wire/keys.h"
 
 namespace sidelink::node {
 
@@ -29,8 +30,9 @@ class StateFile {
  public:
   // Makes the folder and locks it. A folder that is in use, or that holds a newer release's file or another
   // car's entries, is an error. A faulty disk is none: saves then fail. A file that is read, and is not
-  // whole, is set aside. One that cannot be read is kept under another name until it can.
-  static Result<StateFile> open(const std::filesystem::path& folder, CarId car);
+  // whole, is set aside. One that cannot be read is kept under another name until it can, and so is
+  // another fleet's until the car is back in that one. `fleet` is the root key.
+  static Result<StateFile> open(const std::filesystem::path& folder, CarId car, const wire::PublicKey& fleet);
 
   std::filesystem::path folder() const { return path_.parent_path(); }
   const CarState& state() const { return state_; }  // as it was found. An entry may be there twice
@@ -45,6 +47,8 @@ class StateFile {
 
   std::filesystem::path path_;
   CarId car_{};
+  wire::PublicKey fleet_{};
+  bool names_fleet_ = false;  // for certain, which a file of an earlier release does not
   Descriptor lock_;
   RecordLog log_;
   CarState state_;
