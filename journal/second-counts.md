@@ -3,6 +3,8 @@
 **Decision.** Every attach and try proves itself, and has its car's running total. No byte is ever given a new day. A car that relays do not
 answer leaves its signed counts with the other cars of its streams. A car tells each acknowledged total once more a day later.
 
+[counts-until-saved.md](counts-until-saved.md) has since changed when a car deposits, and mended the seeds that fail here.
+
 This replaces the re-dating in [usage-dates.md](usage-dates.md), and what [K5](bugs/K5-one-end-forgets.md) and
 [checker-2](bugs/checker-2-every-count-lost.md) left open.
 

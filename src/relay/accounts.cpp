@@ -161,7 +161,8 @@ void Accounts::submit_report(const Payer& payer, const wire::Credential& held, u
 
 void Accounts::submit_attach(uint32_t session, std::span<const LedgerEntry> entries, Instant now) {
   if (tickets_.size() >= kTicketsMax) return context_.counters.add(Counter::kReportsShed);
-  context_.output.submissions.push_back({ticket_first_ + tickets_.size(), {entries.begin(), entries.end()}});
+  context_.output.submissions.push_back(
+      {ticket_first_ + tickets_.size(), {entries.begin(), entries.end()}, true});
   tickets_.push_back({now, Receipt{.session = session, .of_attach = true}});
 }
 

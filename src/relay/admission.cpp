@@ -20,8 +20,9 @@ constexpr int kListedPerTick = 64;
 // for a failure.
 constexpr Duration kReplyWaitMax = 15ms;
 
-// Three of the ledger's rounds. A car must hear of revocations even while nothing can be saved.
-constexpr Duration kReceiptWaitMax = 300ms;
+// A car must hear of revocations even while nothing can be saved, and one that restarts meanwhile cannot
+// count the answer.
+constexpr Duration kReceiptWaitMax = 120ms;
 
 }  // namespace
 
@@ -163,6 +164,7 @@ void Admission::answer_once_saved(OwedAnswer owed, const Uplink& uplink, const w
   for (const wire::ReportEntry& entry : attach.counts) entries.push_back(entry.of(attach.car, attach.writer));
   if (deposited) entries.insert(entries.end(), deposited->begin(), deposited->end());
   accounts_.submit_attach(owed.session, entries, uplink.moment.now);
+  if (context_.ledger_lags(attach.car, uplink.moment.now)) return answer(owed, true, uplink.moment.now);
   answers_.push_back(owed);
 }
 

@@ -63,6 +63,7 @@ struct Send {
 struct Submission {
   uint64_t ticket = 0;
   absl::InlinedVector<LedgerEntry, 1> entries;
+  bool urgent = false;  // the answer to an attach waits for it
 };
 
 // Whether the ledger is failing to save that car's totals just now.

@@ -208,7 +208,7 @@ TEST(UnacknowledgedBytes, OfAThinStreamAreBilledThoughTheirCarAndALoneRelayLoseT
     video.bitrate_mbps = 0.25
     direct = {fade_loss = 0, burst_loss = 0}
     convoys = [{count = 1, cars = 2, sites = [0], cellular.loss = 0}]
-    events = [{at_s = 2, do = "cut", site = [0], from = "relays", for_s = 4},
+    events = [{at_s = 2, do = "full_disk", site = [0, 1, 2], for_s = 4},
               {at_s = 5, do = "kill", site = [0], for_s = 1, disk = "empty"},
               {at_s = 5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5000}])",
                    "ledger.incomplete", 5);

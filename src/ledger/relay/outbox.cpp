@@ -6,6 +6,7 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr Duration kRoundInterval = 100ms;
+constexpr Duration kUrgentInterval = 20ms;
 
 // Once this many entries wait, a round goes out without waiting for its time. Each round costs every home a
 // sync, and a larger one would hold up repairs.
@@ -55,6 +56,7 @@ size_t Outbox::shards_stalled() const {
 }
 
 void Outbox::submit(relay::Submission submission, Instant now) {
+  urgent_ = urgent_ || submission.urgent;
   if (submission.ticket != 0) return reports_.push_back(std::move(submission));
   for (const LedgerEntry& entry : submission.entries) add(to_row(entry), now);
 }
@@ -169,11 +171,13 @@ void Outbox::write_to_disk(Instant now) {
 
 void Outbox::tick(Instant now) {
   if (now < next_wakeup()) return;
+  sent_at_ = now;
+  urgent_ = false;
   for (const RowKey& key : std::exchange(fresh_, {})) {
     if (const auto found = waiting_.find(key); found != waiting_.end()) send(found->second, now);
   }
   for (const relay::Submission& report : std::exchange(reports_, {})) send(report, now);
-  // A round that went out early because it was full does none of the periodic work.
+  // A round that went out early does none of the periodic work.
   if (now < last_round_ + kRoundInterval) return;
   last_round_ = now;
   take_on_late_reports(now);
@@ -185,6 +189,7 @@ void Outbox::tick(Instant now) {
 
 Instant Outbox::next_wakeup() const {
   if (fresh_.size() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
+  if (urgent_) return std::min(sent_at_ + kUrgentInterval, last_round_ + kRoundInterval);
   const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() &&
                     watched_first_ - ticket_first_ == in_flight_.size();
   return idle ? kNever : last_round_ + kRoundInterval;

@@ -5,7 +5,7 @@
 // way.
 //
 // Timers:
-//   round  every 100 ms, so that one datagram to a home carries many entries
+//   round  every 100 ms, so that one datagram to a home carries many entries, or 20 ms if one is urgent
 //   keep   a total that has waited for 200 ms is written to the disk
 //   retry  and one that has for 500 ms is submitted again, or taken on if it is a report's
 //   stall  a shard that has saved nothing for 2 s gets only a few retries, until one of them is saved;
@@ -91,6 +91,8 @@ class Outbox {
   Ticket watched_first_ = 1;  // no earlier report has totals left to take on
   Shard probe_next_ = 0;
   Instant last_round_ = kLongAgo;
+  Instant sent_at_ = kLongAgo;  // the last round, early ones included
+  bool urgent_ = false;
   Instant unanswered_since_ = kNever;  // as a shard's, for all together
 };
 
