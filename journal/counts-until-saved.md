@@ -23,7 +23,7 @@ We built them together, so we know their separate gains from their tests, and di
 | The state file names its fleet | bytes billed in another fleet | 33 bytes, written like a record so that a car can go back to 0.5.0 |
 
 Seeds 772000932, 772001297, 772001335, 774000095 and 774000247 now pass, with the checker unchanged. Of 300 fresh seeds from 781000000, run while answers still waited up to 300 ms, none broke a
-rule of the ledger. One broke a rule of failover, just as it did before. The lab used to give relays the list of credentials whenever a car was killed, which
+rule of the ledger. One broke a rule of failover, just as it did before. The final build broke no rule of the ledger in 300 more from 782000000, and one of failover. The lab used to give relays the list of credentials whenever a car was killed, which
 hid the strangers' tries. Odd seeds now never have it.
 
 ## What lost
