@@ -57,6 +57,24 @@ Asking less of the sketches that follow a match took 454 to 363. After that tabl
 Most that sketches miss are dimmed or blended, where an encoder's errors are as large as the movement.
 That stays open. We had no footage of one road driven twice, so false matches there are not measured.
 
+## Echoes, and sketches in step
+
+The blends that still passed showed a plain ghost, such as a second billboard. Distances miss it, since it is a small part of the picture. So we take out of a picture what the last three explain,
+and correlate the rest with each old one. These sets are H.264 only, and half of their cameras blend or interlace. Seeds 71 and 81 were tuned on, and 91, with other stretches, was not.
+
+| before, and now | seeds 71 and 81 | seed 91 |
+| --- | --- | --- |
+| stale pictures called live | 19 to 2 of 8,258 | 8 to 2 of 2,784 |
+| of loops, with a restart as they begin | 37 to 3 of 4,789 | 2 to 0 of 1,271 |
+| of freezes and shuffled buffers, with that restart | 120 to 98 of 3,469 | 74 to 67 of 1,513 |
+| healthy pictures withheld | 1,505 to 1,505 | 629 to 637 of 5,512 |
+
+The eight more are under a wiper, in the sunset clip that itself freezes. Correlating only signs, or taking out the mean picture too, told the two apart worse. Renewing a doubt by a weaker echo gained nothing.
+A wiper echoes too: a lower threshold caught one more picture and cost ten healthy ones. So what is left is a limit of this measure, which is no proof for every measure.
+
+A sketch that is only a little nearer now matches if the 16 before it suit the last 16 pictures better forward than backward. A share of 0.85 cost no healthy picture against 84,000 sketches, and 0.93 cost 92.
+Shuffled buffers have no order, and a blend of two is like no single sketch. That stays open, and more memory would mend it.
+
 ## A slice that runs on
 
 OpenH264 stops at a picture's last macroblock, and does not say how many bits it used. A second decoder that must fail on the slice less one bit would tell, but it doubles

@@ -559,12 +559,33 @@ Picture blend(const Picture& one, const Picture& other) {
   return both;
 }
 
-TEST(KnownBug, ABlendingCamerasFirstOldPicturesCanPass) {
-  const std::vector<Picture> road = banded(film("road", 60), 0.15);
+// From a camera that blends each picture with the one before. The last that its sensor gives is an old one.
+std::vector<Picture> blending_until(const std::vector<Picture>& road, size_t old) {
   std::vector<Picture> camera;
-  for (size_t n = 0; n < 60; ++n) camera.push_back(blend(road[n], road[n == 59 ? 43 : n + 1]));
-  const std::string verdicts = judge(encoded(camera, "500k", 1), 500);
-  known_bug([&] { EXPECT_EQ(verdicts[59], 's'); });
+  for (size_t n = 1; n < road.size(); ++n) camera.push_back(blend(road[n - 1], road[n]));
+  camera.resize(road.size() + 1, blend(road.back(), road[old]));  // the loop begins a picture early
+  camera = encoded(camera, "500k", 1);
+  camera.resize(road.size());
+  return camera;
+}
+
+TEST(Liveness, ABlendingCamerasFirstOldPictureIsFound) {
+  const std::vector<Picture> road = banded(film("road", 60, 90), 0.15);
+  EXPECT_EQ(judge(blending_until(road, 43), 500), std::string(59, '.') + 's');
+}
+
+TEST(Limit, UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOneDoes) {
+  const std::vector<Picture> camera = blending_until(lit(banded(film("road", 60, 90), 0.15), wiper), 50);
+  EXPECT_EQ(judge(camera, 500), std::string(60, '.'));
+  const std::vector<Edges> edges(camera.rbegin(), camera.rend());
+  std::vector<const Edges*> newest_first(edges.size());
+  std::iota(newest_first.begin(), newest_first.end(), edges.data());
+  const auto echo = [&, all = std::span(newest_first)](size_t back) {
+    return edges[back].echo(all.subspan(back + 1, 3), all.subspan(back + 5));
+  };
+  double healthy = 0;
+  for (size_t back = 1; back < 30; ++back) healthy = std::max(healthy, echo(back));
+  EXPECT_GT(healthy, echo(0));
 }
 
 TEST(Liveness, ABlendOfTwoOldPicturesIsNotNew) {
@@ -614,12 +635,20 @@ TEST(Liveness, ADirectSensorsOldNoiseIsKnownAfterARestartUnderNewPrint) {
   EXPECT_EQ(verdicts.substr(10), std::string(10, '.'));
 }
 
-TEST(KnownBug, SketchesMissSomeOfADimLoopThatIsEncodedAnew) {
+TEST(Liveness, SketchesFindADimLoopThatIsEncodedAnew) {
   const std::vector<Picture> dim =
       lit(film("road", 53), [](int, int, int, double sample) { return 16 + sample / 5; });
   const std::vector<Picture> camera = with_counter(encoded(dim, "500k", 53));
   const std::string verdicts = lives({camera.begin() + 53, camera.end()}, kAmplyCompressed,
                                      memory_of({camera.begin(), camera.begin() + 53}));
+  EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts;
+}
+
+TEST(KnownBug, SketchesMissSomeBlendsOfShuffledPictures) {
+  const std::vector<Picture> road = film("road", 60);
+  std::vector<Picture> camera;
+  for (size_t n = 0; n < 30; ++n) camera.push_back(blend(road[n * n % 59], road[(n + 1) * (n + 1) % 59]));
+  const std::string verdicts = lives(camera, kAmplyCompressed, memory_of(road));
   known_bug([&] { EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts; });
 }
 

@@ -47,6 +47,15 @@ std::vector<float> cells_of(const Picture& picture, int across, int down) {
   return cells;
 }
 
+template <size_t Size>
+double dot(const std::array<int16_t, Size>& one, const std::array<int16_t, Size>& other) {
+  return std::inner_product(one.begin(), one.end(), other.begin(), 0);
+}
+
+double correlation(double both, double one, double other) {
+  return both / std::sqrt(std::max(one * other, 1.0));
+}
+
 }  // namespace
 
 Edges::Edges(const Picture& picture) {
@@ -138,6 +147,55 @@ bool Edges::differ(const Edges& other, double bits, double margin) const {
 
 bool Edges::jump_to(const Edges& old, const Edges& last) const {
   return distance(old, last) < kJumpShareMax * distance(last);
+}
+
+Edges::Steps Edges::steps() const {
+  Steps all;
+  for (int band = 0; band < kBands; ++band)
+    for (int i = 0; i < kColumns; ++i)
+      all[band * kColumns + i] = static_cast<int16_t>(4 * (bands_[band][i] - 128));
+  return all;
+}
+
+double Edges::echo(std::span<const Edges* const> recent, std::span<const Edges* const> old) const {
+  std::vector<std::pair<Steps, double>> known;  // at right angles to each other, with their squares
+  const auto new_in = [&](const Edges& edges) {
+    Steps rest = edges.steps();
+    for (const auto& [steps, square] : known) {
+      const auto share = static_cast<float>(dot(rest, steps) / square);
+      for (size_t i = 0; i < rest.size(); ++i)
+        rest[i] = static_cast<int16_t>(static_cast<float>(rest[i]) - share * static_cast<float>(steps[i]));
+    }
+    return std::pair{rest, std::max(dot(rest, rest), 1.0)};
+  };
+  for (const Edges* each : recent) known.push_back(new_in(*each));
+  const auto [own, own_square] = new_in(*this);
+
+  double most = 0;
+  const Edges* likest = nullptr;
+  for (const Edges* each : old) {
+    const Steps steps = each->steps();
+    double square = dot(steps, steps);
+    for (const auto& [other, other_square] : known) square -= std::pow(dot(steps, other), 2) / other_square;
+    const double alike = correlation(dot(own, steps), own_square, std::max<double>(square, steps.size()));
+    if (alike > most) likest = each;
+    most = std::max(most, alike);
+  }
+  if (likest == nullptr) return 0;
+
+  // A wiper comes again too, but in few columns. So the typical column has half of the say.
+  const auto [other, other_square] = new_in(*likest);
+  std::array<double, kColumns> columns{};
+  for (size_t x = 0; x < kColumns; ++x) {
+    std::array<int16_t, kBands> a{}, b{};
+    for (size_t band = 0; band < kBands; ++band) {
+      a[band] = own[band * kColumns + x];
+      b[band] = other[band * kColumns + x];
+    }
+    columns[x] = correlation(dot(a, b), dot(a, a), dot(b, b));
+  }
+  std::ranges::nth_element(columns, columns.begin() + kColumns / 2);
+  return (correlation(dot(own, other), own_square, other_square) + columns[kColumns / 2]) / 2;
 }
 
 }  // namespace sidelink::media

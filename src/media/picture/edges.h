@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "media/picture/picture.h"
 
@@ -30,10 +31,17 @@ class Edges {
   // Whether this is that old picture, or a blend of it and the last, rather than the next after the last. It
   // holds however large the encoder's errors are, if the jump is larger.
   bool jump_to(const Edges& old, const Edges& last) const;
+  // How much of what is new in this one, beyond the `recent` ones, is in one of the `old`. It is a
+  // correlation, so it finds an old picture that has been blended in at any weight. A live picture's is
+  // mostly about 0.2.
+  double echo(std::span<const Edges* const> recent, std::span<const Edges* const> old) const;
 
  private:
   static constexpr int kColumns = 80;
   using Band = std::array<uint8_t, size_t{2} * kColumns>;  // the steps to the right, and then those downward
+  using Steps = std::array<int16_t, size_t{kBands} * kColumns>;
+
+  Steps steps() const;  // to the right, in quarters
 
   bool flat_ = true;
   float unit_ = 1;   // in grey levels

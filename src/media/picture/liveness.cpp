@@ -24,6 +24,11 @@ constexpr double kBusyMargin = 1.4;
 // jumped back. Less will keep a doubt than raise one, so that a loop that has been noticed is not lost again.
 constexpr double kRaisesDoubtShare = 0.6;
 constexpr double kKeepsDoubtShare = 0.95;
+// A scene that repeats echoes steadily, and a fault suddenly.
+constexpr size_t kEchoBeyond = 3;  // pictures
+constexpr double kEchoMax = 0.71;
+constexpr double kEchoAndRiseMax = 0.8;
+constexpr size_t kRunMax = 15;  // pictures before the newest that are compared with sketches
 
 }  // namespace
 
@@ -112,11 +117,26 @@ double Liveness::distance_from_blends(const Nearest& nearest, bool recent) const
 // Whether it is like a picture of which only the sketch is left.
 bool Liveness::recalls_newest() {
   const size_t last = std::min(seen_.size() - 1, kBuffersMax);
-  std::vector<Edges::Outline> recent;
+  std::vector<Edges::Outline> run, recent;
+  for (size_t back = 0; back <= std::min(last, kRunMax); ++back) run.push_back(seen_[back].sketch.outline);
   for (size_t back = 0; back <= last; ++back)
     if (back == last || seen_[0].capture - seen_[back].capture >= kNewWithin)
       recent.push_back(seen_[back].sketch.outline);
-  return memory_.has_nearer(seen_[0].sketch.outline, recent, seen_.back().sketches_before);
+  return memory_.has_nearer(run, recent, seen_.back().sketches_before);
+}
+
+// Whether an old picture has been blended into it.
+bool Liveness::echoes(const Nearest& nearest) {
+  std::vector<const Edges*> recent, old;
+  for (size_t back = 1; back <= kEchoBeyond && back < seen_.size(); ++back)
+    recent.push_back(&seen_[back].edges);
+  for (const auto& [rough, back] : nearest)
+    if (back > kEchoBeyond) old.push_back(&seen_[back].edges);
+  const double echo = seen_[0].edges.echo(recent, old);
+  const double rise = echoes_.back() == 0 ? 0 : echo - std::ranges::max(echoes_);
+  std::shift_right(echoes_.begin(), echoes_.end(), 1);
+  echoes_[0] = echo;
+  return echo > kEchoMax || echo + rise / 2 > kEchoAndRiseMax;
 }
 
 // A camera that has been at fault for long is trusted again more slowly.
@@ -148,7 +168,8 @@ Life Liveness::judge_edges(double bits) {
     std::ranges::nth_element(nearest, nearest.begin() + kComparedMax);
     nearest.resize(kComparedMax);
   }
-  bool jumped = recalls_newest();
+  const bool echoed = echoes(nearest);
+  bool jumped = recalls_newest() || echoed;
   Life life = Life::kLive;
   for (const auto& [distance, back] : nearest) {
     const Edges& old = seen_[back].edges;

@@ -60,18 +60,20 @@ class Liveness {
   double distance_from_blends(const Nearest& nearest, bool recent) const;
   void note_doubt(bool raised, bool kept);
   bool recalls_newest();
+  bool echoes(const Nearest& nearest);
 
   Instant uncounted_since_ = kNever;
   Instant counted_since_ = kNever;
   bool count_failed_ = false;  // so it proves nothing for now
   std::deque<Seen> seen_;      // the newest first
   LongMemory memory_;
-  Instant changed_at_;    // when a picture last had other bytes than the one before
-  Instant moved_at_;      // when one was last not still
-  double bits_ = 0;       // for each pixel, of late
-  double seconds_ = 0;    // in which those came
-  int doubted_ = 0;       // pictures still to come that follow a jump back
-  size_t doubt_age_ = 0;  // in pictures
+  Instant changed_at_;              // when a picture last had other bytes than the one before
+  Instant moved_at_;                // when one was last not still
+  double bits_ = 0;                 // for each pixel, of late
+  double seconds_ = 0;              // in which those came
+  int doubted_ = 0;                 // pictures still to come that follow a jump back
+  size_t doubt_age_ = 0;            // in pictures
+  std::array<double, 4> echoes_{};  // of the last pictures, the newest first
 };
 
 }  // namespace sidelink::media

@@ -10,6 +10,8 @@ namespace {
 constexpr int kSameBandsMin = 11;     // of 16
 constexpr double kNearerShare = 0.7;  // at 0.75 a full memory matches live pictures by chance
 constexpr double kFollowingShare = 1.1;
+constexpr double kInStepShare = 0.85;
+constexpr size_t kRunMin = 4;
 constexpr size_t kFollowingMax = 4;
 constexpr double kGlanceSlack = 1.25;
 
@@ -67,12 +69,29 @@ bool LongMemory::has_noise_of(const Sketch& sketch) const {
   });
 }
 
-bool LongMemory::has_nearer(const Edges::Outline& now, std::span<const Edges::Outline> recent, size_t count) {
+// Whether the sketches up to `last` suit the run clearly better in their own order than backward. Scenes that
+// are merely alike suit it either way, and over several pictures an encoder's errors even out.
+bool LongMemory::in_step(std::span<const Edges::Outline> run, size_t last, uint8_t change_max) const {
+  run = run.first(std::min(run.size(), last + 1 + hashes_.size() - added_));
+  if (run.size() < kRunMin) return false;
+  change_max = static_cast<uint8_t>(std::min(2 * change_max, 255));  // print weighs the same either way
+  int forward = 0, backward = 0;
+  for (size_t back = 0; back < run.size(); ++back) {
+    const Edges::Outline& old = outlines_[(last - back) % kSketchesMax];
+    forward += distance(run[back], old, change_max);
+    backward += distance(run[run.size() - 1 - back], old, change_max);
+  }
+  return forward < kInStepShare * backward;
+}
+
+bool LongMemory::has_nearer(std::span<const Edges::Outline> run, std::span<const Edges::Outline> recent,
+                            size_t count) {
+  const Edges::Outline& now = run.front();
   const uint8_t change_max = usual_change(now, recent.front());
   int moved = INT_MAX;
   for (const Edges::Outline& each : recent) moved = std::min(moved, distance(now, each, change_max));
   const std::optional<size_t> last = std::exchange(found_, std::nullopt);
-  const auto search = [&](size_t first, size_t end, double share) {
+  const auto search = [&](size_t first, size_t end, double share, double sure) {
     auto least = static_cast<int>(share * moved);
     const auto glance_max = static_cast<int>(kGlanceSlack * least * sizeof(Glance) / sizeof now);
     for (size_t n = std::max(first, added_ - hashes_.size()); n < std::min(end, count); ++n) {
@@ -81,9 +100,11 @@ bool LongMemory::has_nearer(const Edges::Outline& now, std::span<const Edges::Ou
       if (apart < least) found_ = n;
       least = std::min(least, apart);
     }
+    if (found_ && least >= sure * moved && !in_step(run, *found_, change_max)) found_.reset();
     return found_.has_value();
   };
-  return search(0, count, kNearerShare) || (last && search(*last, *last + kFollowingMax, kFollowingShare));
+  return search(0, count, 1, kNearerShare) ||
+         (last && search(*last, *last + kFollowingMax, kFollowingShare, kFollowingShare));
 }
 
 }  // namespace sidelink::media

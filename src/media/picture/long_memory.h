@@ -29,12 +29,15 @@ class LongMemory {
 
   bool has_bytes_of(const Sketch& sketch) const;
   bool has_noise_of(const Sketch& sketch) const;  // in all but the bands that print can fill
-  // Whether one of the first `count` that were added is clearly nearer to `now` than any that is `recent`.
-  // Less will do for those that follow the last one found, as a loop's next picture does.
-  bool has_nearer(const Edges::Outline& now, std::span<const Edges::Outline> recent, size_t count);
+  // Whether one of the first `count` that were added is clearly nearer to the newest picture than any that is
+  // `recent`. Less will do for those that follow the last one found, as a loop's next picture does, and for
+  // those that came about as it did. `run` is the last few pictures, the newest first.
+  bool has_nearer(std::span<const Edges::Outline> run, std::span<const Edges::Outline> recent, size_t count);
 
  private:
   using Glance = std::array<uint8_t, 32>;  // an outline's start, which rules most out
+
+  bool in_step(std::span<const Edges::Outline> run, size_t last, uint8_t change_max) const;
 
   // Rings, kept apart so that a search reads only what it needs.
   std::vector<uint64_t> hashes_;
