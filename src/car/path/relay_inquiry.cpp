@@ -13,8 +13,7 @@ constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that no
 // Entries wait for a stream with repairs. A car that never has one reports those beyond this many.
 constexpr size_t kBacklogMax = 512;
 
-constexpr size_t kCountsInAttachMax = 6;  // of a stream without a path
-constexpr int64_t kIntroductionBytes = 450;  // an attach with a whole search's counts, and its answer
+constexpr size_t kCountsInAttachMax = 6;
 
 constexpr double kUsualFloorShare = 0.25;
 
@@ -66,6 +65,7 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   if (delivery.place.stream != stream_ || delivery.kind == wire::Kind::kRepair) return;
   const bool own = delivery.place.sender == context_.id();
   due_ = delivery.arrived + (own ? kInquiryGap : kSilenceMax);
+  seated_ = seated_ || !own;
   if (!own) return;
   if (deposit_ && delivery.kind == wire::Kind::kAttached && delivery.asked == asked_at_)
     link_.usage().note_taken(delivery.message.reply, *std::exchange(deposit_, {}));
@@ -80,7 +80,7 @@ bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
   const ByteView deposit = purse_ ? usage.spares().orphan(now) : ByteView();
   if (purse_ || usage.stranded()) {
     std::vector<wire::ReportEntry> counts = usage.newest_unsaved_bytes();
-    if (purse_) counts.resize(usage.stranded() ? std::min(counts.size(), kCountsInAttachMax) : 0);
+    counts.resize(usage.stranded() ? std::min(counts.size(), kCountsInAttachMax) : 0);
     if (link_.attach(route, now, std::move(counts), deposit)) {
       deposit_.emplace(deposit.begin(), deposit.end());
       if (usage.stranded() || !deposit.empty()) reported_at_ = now;
@@ -111,21 +111,16 @@ void RelayInquiry::use_session(Allowance& funds, Instant now) {
   link_.close({route.place, funds, question_bytes(context_.prices(funds))}, false, now);
 }
 
-// A relay can count the tries only of a car whose credential it has, and a dead one counts nothing. So a
-// search that finds no sender shows our credential and our counts at each relay in turn, for as long as they
-// answer and it goes on there. That begins at the latest with the credit for its last tries at other relays.
+// A relay can count the tries only of a car whose credential it has. If the sender went before it could
+// show ours, we do so at each relay in turn, for as long as they answer and a search can still go on.
 void RelayInquiry::introduce(Instant now) {
-  if (lent_ == nullptr || purse_) return;
-  const Prices prices = context_.prices(*lent_);
-  const int64_t for_sweeps = lent_->available(now) - prices.for_headers(kCreditKept) / 3;
-  const bool begun = asked_at_ > video_at_;
-  const bool going_round = begun && unanswered_ == 0 && for_sweeps >= 0;
-  const bool last_chance = !begun && for_sweeps >= 0 && for_sweeps < kIntroductionBytes;
-  if (!going_round && !(link_.usage().stranded() && (last_chance || now >= due_))) return;
+  const bool going_round = asked_at_ > video_at_ && unanswered_ == 0;
+  if (lent_ == nullptr || purse_ || seated_ || !(going_round || (now >= due_ && link_.usage().stranded())))
+    return;
   std::vector<SiteId> sites = link_.candidates(stream_);
   std::erase_if(sites, [&](SiteId site) { return link_.sessions().has_met(site); });
   if (sites.empty()) return;
-  const int64_t kept = prices.for_headers(kCreditKept) / (unanswered_ == 0 ? 8 : 3);
+  const int64_t kept = context_.prices(*lent_).for_headers(kCreditKept) / (unanswered_ == 0 ? 8 : 3);
   if (!attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, *lent_, kept}, now)) return;
   ++unanswered_;
   asked_at_ = now;

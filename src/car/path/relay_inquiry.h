@@ -40,6 +40,7 @@ class RelayInquiry {
   std::optional<InquiryPurse> purse_;  // in one that has none
   Instant video_at_ = kLongAgo;
   Instant due_ = kNever;
+  bool seated_ = false;  // by any relay, in this stream
   size_t unanswered_ = 0;
   SiteId answered_by_ = kNoSite;
   Instant answered_at_ = kLongAgo;
