@@ -34,12 +34,23 @@ hid the strangers' tries. Odd seeds now never have it.
   of those 95 bytes. A question now begins a round, and a relay that knows that it lags answers at once. The window is shorter, and is not gone.
 - One attach at the home relay left the test 294 bytes short, since the search went on at two others. The receiver now goes round.
 
-## What is left
+## Strangers that were seated
 
-A seated receiver that loses its sender, its relay and then its disk still has unbilled tries at unlisted neighbours: 1,620 bytes in the test. It could go round too,
-but an attach that is lost costs four tries, and its credit only just lasts an outage of 10 s. We did not build that. Relays could also pass credentials to their neighbours.
+A seated receiver that lost its sender, its relay and then its disk was billed 1,620 bytes short. About 590 were tries at neighbours that did not know it,
+and the rest had gone to the dead relay.
 
-We found three limits. A thin stream may send nothing for the bill's sake, so there is always a second without a question, after which all its cars can lose the only
+| design | short, with 3 and 9 sites | cost |
+| --- | --- | --- |
+| It attaches with its counts as its search runs down (the commit "Try having every viewer attach when its search finds no sender") | 74 and 222 to 440 bytes | an attach takes the credit of five tries, so a blind viewer found no path after an outage of 8 s |
+| Its relay passes its credential to the neighbours every 5 s (chosen) | nothing at any living relay, and about 1,000 bytes at the dead one | 142 bytes of backhaul for each neighbour. A relay of 0.5.0 counts the message as unreadable |
+
+Our guess that the whole gap came from being a stranger was wrong: a listed car lost as much at the dead relay. Counts in its tries would shrink that figure
+for about 15 bytes each, which we did not build. They could not end it, since the last tries of a search all go to the viewer's own relay.
+
+## Limits
+
+A downlink that its car does not live to read is counted only by its relay, which cannot send and save in one step.
+A thin stream may send nothing for the bill's sake, so there is always a second without a question, after which all its cars can lose the only
 counts of a lost one. A revocation does not say when the key was taken, so an honest deposit and a thief's are the same bytes at the same time. And a state file of 0.5.0
 is the same whichever fleet it served.
 

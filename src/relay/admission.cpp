@@ -347,16 +347,26 @@ void Admission::invite_next(Instant now) {
   }
 }
 
+// False if there was nothing to do.
+bool Admission::prepare(const wire::Credential& credential, Instant now) {
+  if (known_cars_.is_ready(credential)) return false;
+  known_cars_.prepare(credential);
+  count_unproved(CarId{credential.id}, now);
+  return true;
+}
+
 void Admission::prepare_next(Instant now) {
+  while (!context_.introduced.empty()) {
+    const bool worked = prepare(context_.introduced.front(), now);
+    context_.introduced.pop_front();
+    if (worked) return;
+  }
+  if (!listed_next_ || !context_.config.credentials) return;
   const wire::CredentialList::Members& members = context_.config.credentials->members();
   auto next = members.lower_bound({wire::Role::kCar, *listed_next_});
   const auto more = [&] { return next != members.end() && next->first.first == wire::Role::kCar; };
   for (int left = kListedPerTick; left > 0 && more(); --left) {
-    const wire::Credential& listed = next++->second.credential;
-    if (known_cars_.is_ready(listed)) continue;
-    known_cars_.prepare(listed);
-    count_unproved(CarId{listed.id}, now);
-    break;
+    if (prepare(next++->second.credential, now)) break;
   }
   listed_next_ = more() ? std::optional(next->first.second) : std::nullopt;
 }
@@ -379,7 +389,8 @@ void Admission::tick(bool behind, Instant now) {
 
 Instant Admission::work_due() const {
   if (!attaches_.empty() || !invitations_.empty()) return worked_at_;
-  return listed_next_ && context_.config.credentials ? worked_at_ + kPreparingGap : kNever;
+  const bool more = (listed_next_ && context_.config.credentials) || !context_.introduced.empty();
+  return more ? worked_at_ + kPreparingGap : kNever;
 }
 
 Instant Admission::next_wakeup() const {

@@ -84,6 +84,7 @@ class Admission {
   void drop_first_attach();
   void admit_next(Instant now);
   void invite_next(Instant now);
+  bool prepare(const wire::Credential& credential, Instant now);
   void prepare_next(Instant now);
   bool seat(const WaitingInvitation& waiting, Instant now);
   Session* find_seat(const WaitingInvitation& waiting);
@@ -96,7 +97,7 @@ class Admission {
   Forwarder& forwarder_;
   KnownCars known_cars_{context_};
   WaitingRoom waiting_room_{context_.entropy.next()};
-  // A try has no credential, so a stranger's is counted once its car is met or listed.
+  // A try has no credential, so a stranger's is counted once its car is met, listed or introduced.
   WaitingRoom unproved_ = waiting_room_;
   uint64_t salt_last_ = context_.entropy.next();
   std::deque<WaitingAttach> attaches_;

@@ -8,6 +8,7 @@ constexpr Duration kReachedFor = 3s;  // the ledger greets a relay that it works
 constexpr Duration kUnlistedAnswerGap = 10ms;
 constexpr size_t kHeldMax = 64;
 constexpr size_t kAnswersMax = 4;
+constexpr size_t kIntroducedMax = 16'384;
 
 static_assert(9 + wire::kLinkStatusBytes + kLedgerMessageBytesMax + wire::kTagBytes <=
               wire::kDatagramBytesMax);
@@ -61,6 +62,24 @@ void Backhaul::send(SiteId to, ByteView message, Instant now) {
   }
   if (peer->held.size() == kHeldMax) peer->held.pop_front();
   peer->held.emplace_back(now, Bytes(message.begin(), message.end()));
+}
+
+void Backhaul::introduce(SiteId to, std::span<const wire::Credential> cars, Instant now) {
+  for (size_t next = 0; next < cars.size();) {
+    Bytes message{wire::kIntroductionMark};
+    ByteWriter out(message);
+    while (next < cars.size() && message.size() + wire::kCredentialBytes <= kLedgerMessageBytesMax)
+      wire::put_credential(out, cars[next++]);
+    send(to, message, now);
+  }
+}
+
+void Backhaul::on_introduction(ByteView credentials) {
+  for (ByteReader in(credentials); context_.introduced.size() < kIntroducedMax;) {
+    const wire::Credential credential = wire::get_credential(in);
+    if (!in.ok()) return;
+    context_.introduced.push_back(credential);
+  }
 }
 
 void Backhaul::seal(Peer& peer, ByteView message, Instant now) {
@@ -212,8 +231,9 @@ void Backhaul::on_sealed(Peer& peer, const Address& from, Instant now) {
     peer.unconfirmed_since = peer.asked_at = kNever;
   }
   if (status.answer_wanted) send(peer.site.id, {}, now);
-  if (!message.empty())
-    context_.output.ledger_messages.push_back({peer.site.id, Bytes(message.begin(), message.end())});
+  if (message.empty()) return;
+  if (message[0] == wire::kIntroductionMark) return on_introduction(message.subspan(1));
+  context_.output.ledger_messages.push_back({peer.site.id, Bytes(message.begin(), message.end())});
 }
 
 void Backhaul::transmit(const Peer& peer, Bytes datagram) {

@@ -1,6 +1,6 @@
-// Sealed datagrams to and from other relays, which carry the ledger's messages. It does not know what those
-// mean. It has no timers and sends nothing of its own accord, so a relay's traffic depends on whom the ledger
-// talks to, and not on the size of the city.
+// Sealed datagrams to and from other relays, which carry introductions, and the ledger's messages. It does
+// not know what those mean. It has no timers and sends nothing of its own accord, so a relay's traffic
+// depends on whom the ledger talks to, and not on the size of the city.
 //
 // Each direction has its own handshake, begun by the side that sends, so two relays never race. A restart
 // changes the keys: nothing sealed for one incarnation is honoured by the next, or twice by the same. Every
@@ -29,6 +29,7 @@ class Backhaul {
   // A message that it brings goes to the context's output.
   void on_datagram(const Address& from, ByteView datagram, Instant now);
   void send(SiteId to, ByteView message, Instant now);
+  void introduce(SiteId to, std::span<const wire::Credential> cars, Instant now);
 
   // Checks one of the handshakes that have come. `behind` says that datagrams are waiting to be read.
   void tick(bool behind, Instant now);
@@ -80,6 +81,7 @@ class Backhaul {
   void answer(Peer& peer, const Address& from, Bytes datagram, Instant now);
   void on_linked(Peer& peer, const wire::BackhaulDatagram& parsed, Instant now);
   void on_sealed(Peer& peer, const Address& from, Instant now);
+  void on_introduction(ByteView credentials);
   bool open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView datagram, Instant now);
   void transmit(const Peer& peer, Bytes datagram);
 

@@ -1,6 +1,8 @@
 // What all the parts of one relay share.
 #pragma once
 
+#include <deque>
+
 #include "base/random.h"
 #include "relay/backlog.h"
 #include "relay/buffer_pool.h"
@@ -33,6 +35,8 @@ struct Context {
   Backlog backlog;
   CellGauge cell;
   BufferPool buffers;
+  std::vector<std::pair<SiteId, wire::Credential>> introductions;  // to be sent around each car's home
+  std::deque<wire::Credential> introduced;                         // by other relays, and not yet checked
   LedgerLags ledger_lags = [](CarId, Instant) { return false; };
 
   // For the datagrams of a car at that address, which may have said that it pays more.

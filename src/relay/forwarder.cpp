@@ -1,5 +1,7 @@
 #include "relay/forwarder.h"
 
+#include "relay/introductions.h"
+
 namespace sidelink::relay {
 
 bool Forwarder::on_upload(Session& from, ByteView body, Moment moment) {
@@ -47,6 +49,7 @@ void Forwarder::repair(const Session& from, const Cache::Claim& claim, ByteView 
 }
 
 void Forwarder::on_probe(Session& seat, const wire::Probe& probe, Moment moment) {
+  keep_introduced(seat, probe, context_, moment.now);
   if (probe.trying) {
     seat.routed = true;  // its car may have left the stream and come back
     seat.revocation_version = probe.trying->revocation_version;

@@ -1,7 +1,7 @@
 #include "relay/relay.h"
 
 #include "relay/admission.h"
-#include "relay/backhaul.h"
+#include "relay/introductions.h"
 #include "relay/lookahead.h"
 #include "relay/renewals.h"
 
@@ -222,6 +222,7 @@ void Relay::tick(Instant now) {
   parts_->forwarder.tick(now);
   const bool behind = parts_->context.backlog.take_behind();
   parts_->admission.tick(behind, now);
+  send_introductions(parts_->context, parts_->backhaul, now);
   parts_->backhaul.tick(behind, now);
   parts_->sessions.tick(now);
   parts_->accounts.tick(now);

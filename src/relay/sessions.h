@@ -71,6 +71,8 @@ struct Session {
   // Of a seat.
   uint32_t counter_min = 0;       // older probes are replays
   std::optional<HeldProbe> held;  // the newest that wants an answer, until it has one
+  SiteId home = kNoSite;          // as its last try said
+  Instant introduced_at = kLongAgo;
 
   bool proved = false;
   bool served = false;  // it counts toward `cars_max`: it has neither been closed nor fallen silent

@@ -16,7 +16,8 @@ struct BackhaulDatagram {
 std::optional<BackhaulDatagram> parse_backhaul(ByteView datagram);
 Bytes begin_backhaul(const BackhaulDatagram& header);
 
-// What every sealed body begins with. The rest, if there is any, is one of the ledger's messages.
+// What every sealed body begins with. The rest, if there is any, is one of the ledger's messages, or an
+// introduction.
 struct LinkStatus {
   uint16_t link_heard = 0;  // the receiver's own link, as the sender knows it; 0 for none
   bool answer_wanted = false;
@@ -24,5 +25,8 @@ struct LinkStatus {
 inline constexpr size_t kLinkStatusBytes = 3;
 LinkStatus get_link_status(ByteReader& in);
 void put_link_status(ByteWriter& out, const LinkStatus& status);
+
+// An introduction is this byte, with which no ledger message begins, and then cars' credentials.
+inline constexpr uint8_t kIntroductionMark = 0;
 
 }  // namespace sidelink::wire

@@ -482,6 +482,27 @@ TEST_F(StrayUplinks, AnAttachThatIsTooOldToAnswerIsBilled) {
   EXPECT_THAT(take_sends(), testing::IsEmpty());
 }
 
+// A relay that dies just before it sends has saved the same as one that dies just after.
+TEST_F(StrayUplinks, LimitAnAnswerThatItsCarDoesNotLiveToReadIsUnbilledIfItsRelayDiesAtOnce) {
+  feed(secret_of(receiver).write_attach(
+      StreamId{1}, day_of(kWall), kSite,
+      {.car = CarId{2}, .number = 1, .credential = receiver.credential, .receipt_wanted = true}));
+  const auto saved_down = [&] {
+    uint64_t down = 0;
+    for (const Submission& submission : relay.output().submissions)
+      for (const LedgerEntry& entry : submission.entries) down = std::max(down, entry.down);
+    return down;
+  };
+  EXPECT_THAT(take_sends(), testing::IsEmpty());
+  relay.on_ledger_saved(relay.output().submissions.at(0).ticket, now);
+  const Send answer = take_sends().at(0);
+  EXPECT_EQ(saved_down(), 0);
+  relay.note_left(*answer.charge, now);
+  EXPECT_EQ(saved_down(), 0);
+  run(1s);
+  EXPECT_EQ(saved_down(), answer.bytes.size() + kIpv4HeaderBytes);
+}
+
 // One attach that names that day, at a relay that has just started and has heard those peers' clocks.
 struct LoneAttach : Crowd {
   LoneAttach(Day day, WallTime wall, const std::vector<WallTime>& peers = {}, uint64_t counted_up = 0,

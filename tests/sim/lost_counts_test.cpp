@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "lab/record/archive.h"
 #include "sim/judged_run.h"
 
 namespace sidelink::lab::sim {
@@ -59,6 +60,59 @@ TEST(Tries, AreBilledThoughNoRelayHasSeatedTheirCarAndItForgetsThem) {
               {at_s = 2, do = "kill_car", convoy = 0, car = 0, for_s = 6},
               {at_s = 6.5, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 6500}])",
                    "ledger.incomplete", 10);
+}
+
+// By site, for a viewer that loses its sender and relay 0 at 8 s, and then its disk. The relays of odd seeds
+// have no list of credentials.
+std::vector<int64_t> unbilled_after_a_search(int sites, const std::string& events, int seed = 1) {
+  const ScratchFolder folder;
+  EXPECT_TRUE(simulate(scenario_from(fmt::format(R"(
+    seed = {}
+    duration_s = 18
+    city.sites = {}
+    video.bitrate_mbps = 1
+    direct = {{fade_loss = 0, burst_loss = 0}}
+    convoys = [{{count = 1, cars = 2, sites = [0], cellular.loss = 0}}]
+    events = [{}
+              {{at_s = 8, do = "kill", site = [0], for_s = 5}},
+              {{at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 10}},
+              {{at_s = 12.5, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 12500}}])",
+                                                 seed, sites, events)),
+                       {folder / "out", 1}));
+  const auto records = record::Archive::open(folder / "out").value().read_convoy(0).value();
+  constexpr CarId kViewer{2};
+  std::vector<int64_t> unbilled(sites);
+  for (const auto& datagram : records.all<record::MeteredDatagram>())
+    if (datagram.car == kViewer) unbilled.at(raw(datagram.relay)) += datagram.bytes;
+  for (const auto& answer : records.all<record::LedgerAnswer>()) {
+    if (!answer.settled || answer.car != kViewer) continue;
+    for (const record::LedgerRow& row : answer.rows)
+      unbilled.at(raw(row.site)) -= static_cast<int64_t>(row.up + row.down);
+    break;
+  }
+  return unbilled;
+}
+
+TEST(Tries, OfAStrangerAreBilledThoughItsSenderItsRelayAndItsDiskAreAllLost) {
+  for (const int sites : {2, 3, 9}) {
+    for (const char* events : {"", R"({at_s = 1, do = "kill", site = [1], for_s = 1},)"}) {
+      for (const int seed : {1, 3, 5}) {
+        const std::vector<int64_t> unbilled = unbilled_after_a_search(sites, events, seed);
+        EXPECT_THAT(std::vector(unbilled.begin() + 1, unbilled.end()), testing::Each(0))
+            << sites << " sites, seed " << seed << events;
+      }
+    }
+  }
+}
+
+TEST(Limit, WhatALoneViewerSendsToADeadRelayGoesUnbilledIfItThenLosesItsDisk) {
+  EXPECT_THAT(unbilled_after_a_search(3, "")[0], testing::AllOf(testing::Gt(0), testing::Lt(2000)));
+}
+
+TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
+  const char* cut = R"({at_s = 0, do = "cut", site = [1], from = "relays", for_s = 9},)";
+  EXPECT_THAT(unbilled_after_a_search(3, cut),
+              testing::ElementsAre(testing::_, testing::AllOf(testing::Gt(0), testing::Lt(2000)), 0));
 }
 
 TEST(FramesDue, IncludeThoseThatAViewerNeverHeardOf) {

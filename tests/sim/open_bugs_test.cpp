@@ -17,20 +17,6 @@ void expect_known_breach(const std::string& text, const std::string& clause, uin
   known_bug([&] { EXPECT_THAT(verdict, kept); });
 }
 
-// The relays of odd seeds have no list of credentials.
-TEST(KnownBug, AStrangersTriesGoUnbilledIfItsSenderItsRelayAndItsDiskAreAllLost) {
-  expect_known_breach(R"(
-    duration_s = 12
-    city.sites = 3
-    video.bitrate_mbps = 1
-    direct = {fade_loss = 0, burst_loss = 0}
-    convoys = [{count = 1, cars = 2, sites = [0]}]
-    events = [{at_s = 2, do = "kill", site = [0], for_s = 5},
-              {at_s = 2, do = "kill_car", convoy = 0, car = 0, for_s = 7},
-              {at_s = 6.5, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 6500}])",
-                      "ledger.incomplete");
-}
-
 TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCounts) {
   expect_known_breach(R"(
     duration_s = 12
