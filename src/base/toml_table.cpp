@@ -329,6 +329,12 @@ Result<> TomlTable::finish() const {
   return {};
 }
 
+bool is_toml_text(std::string_view text) try {
+  return toml::parse(fmt::format("text = \"{}\"", text))["text"].value<std::string>() == text;
+} catch (const toml::parse_error&) {
+  return false;
+}
+
 std::string toml_quoted(std::string_view text) {
   std::string quoted = "\"";
   for (const unsigned char letter : text) {

@@ -74,5 +74,7 @@ class TomlTable {
 
 // Text as a quoted TOML string.
 std::string toml_quoted(std::string_view text);
+// Whether a file could have it between quotes as it is, which takes valid UTF-8.
+bool is_toml_text(std::string_view text);
 
 }  // namespace sidelink

@@ -21,6 +21,8 @@ struct Options {
 };
 
 constexpr size_t kSitesDefault = 3;
+// Up to here plain placement is even enough, and relays of release 0.5.0 can take part.
+constexpr size_t kPlainSitesMax = 16;
 
 // A trial on this machine stands on a grid. Real addresses say nothing of where their sites are, so each of
 // those may fail over to any other.
@@ -60,7 +62,7 @@ Result<std::vector<wire::Site>> plan_sites(const Options& options) {
   std::vector<wire::Site> sites(count);
   for (size_t i = 0; i < count; ++i) {
     sites[i].id = static_cast<SiteId>(i);
-    Result<Address> address = parse_site_address(addresses[i % given]);
+    Result<Address> address = parse_site_address(addresses[i % given], sites[i].host);
     if (!address) return fail(address.error());
     if (address->port + i / given > UINT16_MAX)
       return fail("--addresses: {} ports do not fit after {}", count, address->port);
@@ -98,6 +100,7 @@ Result<int> run(const Options& options) {
   Result<FleetFolder> folder = FleetFolder::create(options.folder);
   if (!folder) return fail(folder.error());
   folder->city().sites = *sites;
+  folder->city().even_placement = sites->size() > kPlainSitesMax;
   if (const Result<> done = enrol_members(*folder, options).and_then([&] { return folder->save(); }); !done)
     return fail(done.error());
 
@@ -115,6 +118,7 @@ Result<int> run(const Options& options) {
   if (folder->city().nearest({}) == kNoSite)
     fmt::print(
         "Not every site has a position, so a car cannot find its nearest. To give them, use --sites FILE.\n");
+  warn_of_weak_spots(folder->city());
   return kExitOk;
 }
 

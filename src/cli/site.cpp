@@ -13,18 +13,22 @@ struct Options {
   std::vector<double> position;
   std::vector<uint16_t> neighbours;
   std::string domain;
+  std::string metro;
   int days = 0;
 };
 
 Result<> add(FleetFolder& folder, const Options& options) {
   if (options.address.empty() || options.position.empty())
     return fail("a new site needs --address and --position");
-  const Result<Address> address = parse_site_address(options.address);
+  std::string host;
+  const Result<Address> address = parse_site_address(options.address, host);
   if (!address) return fail(address.error());
   const Result<wire::Position> position = parse_position(options.position);
   if (!position) return fail(position.error());
   if (const Result<> named = wire::check_domain_name(options.domain); !named)
     return fail("--domain {}", named.error().message);
+  if (const Result<> named = wire::check_domain_name(options.metro); !named)
+    return fail("--metro {}", named.error().message);
   std::vector<wire::Site>& sites = folder.city().sites;
   if (folder.site(options.id)) return fail("there is a site {} already", options.id);
   if (std::ranges::count(sites, *address, &wire::Site::address) > 0)
@@ -35,7 +39,9 @@ Result<> add(FleetFolder& folder, const Options& options) {
                   .address = *address,
                   .position = *position,
                   .query = *address,
-                  .domain = options.domain};
+                  .domain = options.domain,
+                  .metro = options.metro,
+                  .host = host};
   for (const uint16_t id : options.neighbours) {
     const Result<wire::Site*> neighbour = folder.site(id);
     if (!neighbour) return fail(neighbour.error());
@@ -105,6 +111,7 @@ Action define(CLI::App& app) {
                  "The sites whose relays its cars can also reach (default: those next to it)")
       ->delimiter(',');
   app.add_option("--domain", options->domain, "Its failure domain, such as its power feed");
+  app.add_option("--metro", options->metro, "Its metro")->needs("--address");
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);
   return [options] { return run(*options); };

@@ -1,14 +1,16 @@
 #include "cli/sites_file.h"
 
+#include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
+
 #include "base/csv.h"
 #include "base/number.h"
 #include "cli/fleet_options.h"
+#include "ledger/homes/placement.h"
 #include "wire/neighbours.h"
 
 namespace sidelink::cli {
 namespace {
-
-constexpr double kCityWidthMax = 500'000;  // metres
 
 // Reads one row's cells by their columns' names, and keeps the first error.
 class RowReader {
@@ -30,21 +32,37 @@ class RowReader {
     return SiteId{number};
   }
 
-  Address address(std::string_view name) {
-    const Result<Address> parsed = parse_site_address(text(name));
+  Address address(std::string_view name, std::string& host) {
+    const Result<Address> parsed = parse_site_address(text(name), host);
     if (!parsed) reject(name, parsed.error().message);
     return parsed.value_or(Address{});
   }
 
-  // Degrees have no thousands, so either mark is the decimal one.
-  double degrees(std::string_view name, double limit) {
+  // These numbers have no thousands, so either mark is the decimal one.
+  double number(std::string_view name, const char* kind, double low, double high) {
     const DecimalMark mark =
         text(name).find(',') == std::string::npos ? DecimalMark::kPoint : DecimalMark::kComma;
     const Result<double> number =
         file_.column(name).and_then([&](size_t column) { return file_.number(row_, column, mark); });
-    if (!number || std::abs(*number) > limit)
-      reject(name, fmt::format("'{}' is not decimal degrees from -{} to {}", text(name), limit, limit));
+    if (!number || *number < low || *number > high)
+      reject(name, fmt::format("'{}' is not {} from {} to {}", text(name), kind, low, high));
     return number.value_or(0);
+  }
+  double degrees(std::string_view name, double limit) {
+    return number(name, "decimal degrees", -limit, limit);
+  }
+
+  bool yes_or_no(std::string_view name) {
+    bool yes = true;
+    if (has(name) && !absl::SimpleAtob(text(name), &yes))
+      reject(name, fmt::format("'{}' is neither yes nor no", text(name)));
+    return yes;
+  }
+
+  std::string domain(std::string_view name) {
+    std::string domain = has(name) ? text(name) : "";
+    if (const Result<> named = wire::check_domain_name(domain); !named) reject(name, named.error().message);
+    return domain;
   }
 
   void reject(std::string_view name, const std::string& cause) {
@@ -61,23 +79,43 @@ class RowReader {
   Result<> outcome_;
 };
 
+wire::Site read_site(RowReader& row) {
+  wire::Site site{.id = row.id("id")};
+  site.address = row.address("address", site.host);
+  site.serves_cars = row.yes_or_no("serves_cars");
+  if (site.serves_cars || row.has("latitude") || row.has("longitude"))
+    site.position = Position{row.degrees("latitude", 89), row.degrees("longitude", 180)};
+  if (row.has("backhaul")) site.backhaul = row.address("backhaul", site.backhaul_host);
+  std::string query_host;
+  site.query = row.has("query") ? row.address("query", query_host) : site.address_for_relays();
+  site.domain = row.domain("domain");
+  site.metro = row.domain("metro");
+  if (row.has("weight")) site.weight = row.number("weight", "a number", 0, wire::kWeightMax);
+  return site;
+}
+
+// Sites may be any distance apart, unless they share a metro, or a swap would bring them together.
+void check_distance(RowReader& row, const wire::Site& site, const wire::Site& other) {
+  if (!site.position || !other.position || site.metro != other.metro) return;
+  const auto [latitude, longitude] = *site.position;
+  const double metres = offset_between(*other.position, {latitude, longitude}).length();
+  const double if_swapped = offset_between(*other.position, {longitude, latitude}).length();
+  if (metres > wire::kMetroWidthMax && (!site.metro.empty() || if_swapped <= wire::kMetroWidthMax))
+    row.reject("latitude",
+               fmt::format("this is {:.0f} km from site {}; are latitude and longitude swapped? If "
+                           "not, give the two different names in the column 'metro'",
+                           metres / 1000, raw(other.id)));
+}
+
 Result<> add_site(RowReader row, std::vector<wire::Site>& sites) {
-  const wire::Site site{.id = row.id("id"),
-                        .address = row.address("address"),
-                        .position = Position{row.degrees("latitude", 89), row.degrees("longitude", 180)},
-                        .query = row.address(row.has("query") ? "query" : "address"),
-                        .domain = row.has("domain") ? row.text("domain") : ""};
-  if (const Result<> named = wire::check_domain_name(site.domain); !named)
-    row.reject("domain", named.error().message);
+  const wire::Site site = read_site(row);
   for (const wire::Site& other : sites) {
     if (other.id == site.id) row.reject("id", fmt::format("site {} is listed twice", raw(site.id)));
     if (other.address == site.address)
       row.reject("address", fmt::format("site {} has it too", raw(other.id)));
-    if (const double metres = offset_between(*other.position, *site.position).length();
-        metres > kCityWidthMax)
-      row.reject("latitude",
-                 fmt::format("this is {:.0f} km from site {}; are latitude and longitude swapped?",
-                             metres / 1000, raw(other.id)));
+    if (other.address_for_relays() == site.address_for_relays())
+      row.reject(site.backhaul ? "backhaul" : "address", fmt::format("site {} has it too", raw(other.id)));
+    check_distance(row, site, other);
   }
   if (sites.size() == wire::kSitesMax)
     row.reject("id", fmt::format("a city has at most {} sites", wire::kSitesMax));
@@ -102,6 +140,20 @@ Result<std::vector<wire::Site>> load_sites(const std::filesystem::path& path) {
       wire::make_neighbours(site, *std::ranges::lower_bound(sites, id, {}, &wire::Site::id));
   }
   return sites;
+}
+
+void warn_of_weak_spots(const wire::City& city) {
+  if (const std::string crowded = ledger::crowded_domain(city); !crowded.empty())
+    fmt::print(
+        "The ledger would not survive the loss of all of {}. Add sites elsewhere; they need serve no cars.\n",
+        crowded);
+  std::vector<uint16_t> alone;
+  for (const wire::Site& site : city.sites) {
+    if (site.serves_cars && site.neighbours.empty() && city.sites.size() > 1) alone.push_back(raw(site.id));
+  }
+  if (!alone.empty())
+    fmt::print("These sites have no neighbour, so their cars get no repairs while they are down: {}\n",
+               fmt::join(alone, ", "));
 }
 
 }  // namespace sidelink::cli

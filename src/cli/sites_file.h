@@ -11,4 +11,7 @@ namespace sidelink::cli {
 // in order of id, with their neighbours and without keys.
 Result<std::vector<wire::Site>> load_sites(const std::filesystem::path& path);
 
+// Says where one failure would stop bills or repairs.
+void warn_of_weak_spots(const wire::City& city);
+
 }  // namespace sidelink::cli

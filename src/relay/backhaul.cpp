@@ -121,7 +121,7 @@ void Backhaul::on_datagram(const Address& from, ByteView datagram, Instant now) 
     return on_sealed(*peer, from, now);
   }
   if (!needs_checking(*peer, from, *parsed, now)) return;
-  if (!handshakes_.add({parsed->from, parsed->kind, from == peer->site.address}, from, datagram,
+  if (!handshakes_.add({parsed->from, parsed->kind, from == peer->site.address_for_relays()}, from, datagram,
                        context_.entropy))
     context_.counters.add(Counter::kHandshakesShed);
 }
@@ -170,14 +170,14 @@ void Backhaul::on_link(Peer& peer, const Address& from, const wire::BackhaulData
   peer.answers.push_back({{wire::Channel(keys), responder->peer(), incarnation, number},
                           wire::handshake_name(parsed.body),
                           datagram,
-                          from == peer.site.address});
+                          from == peer.site.address_for_relays()});
   answer(peer, from, std::move(datagram), now);
 }
 
 // It goes to the listed address, which recorded handshakes from elsewhere must not be able to flood through
 // us.
 void Backhaul::answer(Peer& peer, const Address& from, Bytes datagram, Instant now) {
-  if (from != peer.site.address) {
+  if (from != peer.site.address_for_relays()) {
     if (now - peer.answered_unlisted_at < kUnlistedAnswerGap) return;
     peer.answered_unlisted_at = now;
   }
@@ -237,7 +237,7 @@ void Backhaul::on_sealed(Peer& peer, const Address& from, Instant now) {
 }
 
 void Backhaul::transmit(const Peer& peer, Bytes datagram) {
-  context_.send({.to = peer.site.address, .peer = peer.site.id, .bytes = std::move(datagram)});
+  context_.send({.to = peer.site.address_for_relays(), .peer = peer.site.id, .bytes = std::move(datagram)});
 }
 
 bool Backhaul::reaches(SiteId peer, Instant now) const {

@@ -5,6 +5,8 @@
 
 #include <cmath>
 
+#include "base/toml_table.h"
+
 namespace sidelink::wire {
 
 const Site* City::find(SiteId id) const {
@@ -14,20 +16,32 @@ const Site* City::find(SiteId id) const {
 }
 
 SiteId City::nearest(const Position& position) const {
-  if (sites.empty() ||
-      !std::ranges::all_of(sites, [](const Site& site) { return site.position.has_value(); }))
-    return kNoSite;
-  const auto distance = [&](const Site& site) { return offset_between(position, *site.position).length(); };
-  return std::ranges::min_element(sites, {}, distance)->id;
+  std::pair best{HUGE_VAL, kNoSite};
+  for (const Site& site : sites) {
+    if (!site.serves_cars) continue;
+    if (!site.position) return kNoSite;
+    best = std::min(best, {offset_between(position, *site.position).length(), site.id});
+  }
+  return best.second;
+}
+
+bool City::places_evenly() const {
+  return even_placement ||
+         std::ranges::any_of(sites, [](const Site& site) { return !site.metro.empty() || site.weight != 1; });
 }
 
 Result<> check_domain_name(std::string_view name) {
   constexpr size_t kLengthMax = 64;
-  const auto plain = [](char letter) {
-    return absl::ascii_isalnum(letter) || absl::StrContains("._-", letter);
+  const auto plain = [](unsigned char letter) {
+    return !absl::ascii_isascii(letter) || absl::ascii_isalnum(letter) ||
+           absl::StrContains("._-' ", static_cast<char>(letter));
   };
-  if (name.size() <= kLengthMax && std::ranges::all_of(name, plain)) return {};
-  return fail("must be at most {} letters, digits, dots, dashes and underscores", kLengthMax);
+  if (!is_toml_text(name)) return fail("must be plain text in UTF-8");
+  if (name.size() <= kLengthMax && std::ranges::all_of(name, plain) && !name.starts_with(' ') &&
+      !name.ends_with(' '))
+    return {};
+  return fail("must be at most {} letters, digits, dots, dashes, underscores, apostrophes and inner spaces",
+              kLengthMax);
 }
 
 std::vector<Site> grid_sites(size_t count, const Position& origin) {

@@ -16,6 +16,8 @@ namespace sidelink::wire {
 using sidelink::Position;
 
 inline constexpr size_t kSitesMax = 1024;
+inline constexpr double kWeightStep = 0.01;
+inline constexpr double kWeightMax = 10'000;
 
 struct Site {
   SiteId id{};
@@ -24,9 +26,18 @@ struct Site {
   uint32_t key_serial = 0;  // that credential's serial, by which a revocation names it
   std::vector<SiteId> neighbours;
   std::optional<Position> position;
-  Address query;       // TCP, for ledger queries and status
-  std::string domain;  // shared with the sites that one failure could take with it; empty if there are none
+  Address query;        // TCP, for ledger queries and status
+  std::string domain;   // shared with the sites that one failure could take with it; empty if there are none
+  std::string metro{};  // a failure domain too
+  double weight = 1;    // its part of the ledger
+  bool serves_cars = true;
+  std::optional<Address> backhaul{};  // UDP, for other relays, if they cannot use `address`
+  // The names that the operator's commands looked up for those two addresses. Nothing else asks a name
+  // server.
+  std::string host{};
+  std::string backhaul_host{};
 
+  const Address& address_for_relays() const { return backhaul ? *backhaul : address; }
   friend bool operator==(const Site&, const Site&) = default;
 };
 
@@ -37,12 +48,15 @@ struct City {
   // How many of a ledger shard's homes one failure domain may hold, if not the most that are no majority.
   std::optional<size_t> homes_per_domain;
   std::optional<Signature> signature;  // as the file had it; see is_signed()
+  bool even_placement = false;         // see ledger/homes/placement.h. A metro or a weight implies it
 
   const Site* find(SiteId id) const;
-  SiteId nearest(const Position& position) const;  // kNoSite unless every site has a position
+  // Of the sites that serve cars. It is kNoSite unless they all have positions.
+  SiteId nearest(const Position& position) const;
+  bool places_evenly() const;
 };
 
-// Up to 64 letters, digits, dots, dashes and underscores; or empty.
+// Up to 64 bytes of UTF-8, as a place would be called; or empty.
 Result<> check_domain_name(std::string_view name);
 
 // Sites 0 to count - 1, row by row on a grid ceil(sqrt(count)) wide and 1 km apart. Sites that touch,

@@ -15,6 +15,7 @@ constexpr auto kRequired = TomlTable::kRequired;
 constexpr int kFormat = 1;
 constexpr const char* kSignatureRemark = "signature";
 constexpr const char* kCityRemark = "city-must-be-signed";
+constexpr const char* kPlacementRemark = "placement";  // cars of release 0.5.0 would refuse a key
 constexpr int64_t kSiteIdMax = raw(kNoSite) - 1;
 
 std::string to_base64(ByteView bytes) { return absl::Base64Escape(std::string(bytes.begin(), bytes.end())); }
@@ -62,21 +63,35 @@ Trust read_trust(const TomlTable& fleet) {
   return trust;
 }
 
+std::string read_domain(const TomlTable& table, const char* key) {
+  std::string name = table.text(key, "");
+  if (const Result<> named = check_domain_name(name); !named) table.reject(key, named.error().message);
+  return name;
+}
+
 Site read_site(const TomlTable& table) {
   Site site;
   site.id = static_cast<SiteId>(table.integer("id", kRequired, 0, kSiteIdMax));
   site.address = table.address("address", kRequired);
   if (!is_destination(site.address)) table.reject("address", "is not an address that cars can send to");
-  site.query = table.address("query", site.address);
+  if (table.has("backhaul")) site.backhaul = table.address("backhaul", kRequired);
+  if (site.backhaul && !is_destination(*site.backhaul))
+    table.reject("backhaul", "is not an address that relays can send to");
+  site.query = table.address("query", site.address_for_relays());
   site.key = read_bytes(table, "key");
   site.key_serial = static_cast<uint32_t>(table.integer("key_serial", 0, 0, UINT32_MAX));
   for (const int64_t id : table.integers("neighbours", 0, kSiteIdMax))
     site.neighbours.push_back(static_cast<SiteId>(id));
   if (table.has("latitude") || table.has("longitude"))
     site.position = {table.number("latitude", 0, -90, 90), table.number("longitude", 0, -180, 180)};
-  site.domain = table.text("domain", "");
-  if (const Result<> named = check_domain_name(site.domain); !named)
-    table.reject("domain", named.error().message);
+  site.domain = read_domain(table, "domain");
+  site.metro = read_domain(table, "metro");
+  site.weight = table.number("weight", 1, 0, kWeightMax);
+  site.serves_cars = table.boolean("serves_cars", true);
+  for (const auto& [key, name] : {std::pair{"host", &site.host}, {"backhaul_host", &site.backhaul_host}}) {
+    *name = table.text(key, "");
+    if (!is_toml_text(*name)) table.reject(key, "is not a host name");
+  }
   return site;
 }
 
@@ -86,14 +101,33 @@ void check_site(const City& city, const Site& site, const TomlTable& table) {
     if (earlier->id == site.id) table.reject("id", fmt::format("site {} is listed twice", raw(site.id)));
     if (earlier->address == site.address)
       table.reject("address", fmt::format("site {} has it too", raw(earlier->id)));
+    else if (earlier->address_for_relays() == site.address_for_relays())
+      table.reject(site.backhaul ? "backhaul" : "address",
+                   fmt::format("site {} has it too", raw(earlier->id)));
   }
   for (const SiteId neighbour : site.neighbours) {
     if (neighbour == site.id) table.reject("neighbours", "a site is not its own neighbour");
     if (city.find(neighbour) == nullptr)
       table.reject("neighbours", fmt::format("there is no site {}", raw(neighbour)));
+    else if (!city.find(neighbour)->serves_cars)
+      table.reject("neighbours", fmt::format("site {} serves no cars", raw(neighbour)));
     if (std::ranges::count(site.neighbours, neighbour) > 1)
       table.reject("neighbours", fmt::format("site {} is listed twice", raw(neighbour)));
   }
+}
+
+// Each is left out while it has its default, so a fleet that uses none has a file that release 0.5.0 reads.
+std::string format_options(const Site& site) {
+  std::string text;
+  for (const auto& [key, value] : {std::pair{"domain", site.domain},
+                                   {"metro", site.metro},
+                                   {"backhaul", site.backhaul ? to_string(*site.backhaul) : ""},
+                                   {"host", site.host},
+                                   {"backhaul_host", site.backhaul_host}}) {
+    if (!value.empty()) text += fmt::format("{} = \"{}\"\n", key, value);
+  }
+  if (site.weight != 1) text += fmt::format("weight = {}\n", site.weight);
+  return site.serves_cars ? text : text + "serves_cars = false\n";
 }
 
 std::string format_site(const Site& site) {
@@ -107,7 +141,7 @@ std::string format_site(const Site& site) {
       site.position
           ? fmt::format("latitude = {}\nlongitude = {}\n", site.position->latitude, site.position->longitude)
           : "",
-      site.domain.empty() ? "" : fmt::format("domain = \"{}\"\n", site.domain));
+      format_options(site));
 }
 
 // Signatures that have been delivered depend on every byte of this.
@@ -115,6 +149,7 @@ std::string essence_of(const City& city) {
   std::string text = fmt::format("{} {} {}", city.version, city.homes_per_domain.value_or(0),
                                  to_base64(city.trust.root().key));
   for (const Bytes& record : city.trust.records()) text += to_base64(record);
+  if (city.even_placement) text += " even";
   for (Site site : city.sites) {
     site.query = site.address;
     text += format_site(site);
@@ -136,6 +171,7 @@ Result<City> load_city(const std::filesystem::path& path) {
     city.homes_per_domain = file->integer("homes_per_domain", kRequired, 1, 5);
   if (const auto signature = file->remark(kSignatureRemark))
     city.signature = ByteReader(from_base64(*signature)).get_array<sizeof(Signature)>();
+  city.even_placement = file->remark(kPlacementRemark) == "even";
   city.trust = read_trust(file->table("fleet"));
   const std::vector<TomlTable> tables = file->tables("sites");
   if (tables.empty() || tables.size() > kSitesMax)
@@ -157,6 +193,7 @@ Result<> save_city(const std::filesystem::path& path, const City& city) {
       to_base64(city.trust.root().key));
   for (const Bytes& record : city.trust.records()) text += fmt::format("  \"{}\",\n", to_base64(record));
   text += "]\n";
+  if (city.even_placement) text += fmt::format("\n# {}: even\n", kPlacementRemark);
   for (const Site& site : city.sites) text += format_site(site);
   return write_file_atomically(path, text);
 }

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kNeighboursMin = 3;
 constexpr double kNearMetres = 3000;
+constexpr double kOtherMetroMetres = 20'000;
 constexpr double kCornerSlack = 0.01;  // of the distance, so that sites which meet only at a corner count
 
 struct Placed {
@@ -36,8 +37,11 @@ bool borders(const Offset& to, const std::vector<Placed>& others) {
 std::vector<SiteId> sites_next_to(const std::vector<Site>& sites, size_t place) {
   std::vector<Placed> others;
   for (const Site& site : sites) {
-    if (&site != &sites[place] && site.position)
-      others.push_back({site.id, offset_between(sites[place].position.value(), *site.position)});
+    if (&site == &sites[place] || !site.position || !site.serves_cars || !sites[place].serves_cars) continue;
+    const Offset offset = offset_between(sites[place].position.value(), *site.position);
+    const bool abroad =
+        !site.metro.empty() && !sites[place].metro.empty() && site.metro != sites[place].metro;
+    if (offset.length() <= (abroad ? kOtherMetroMetres : kMetroWidthMax)) others.push_back({site.id, offset});
   }
   std::ranges::stable_sort(others, {}, [](const Placed& each) { return each.offset.length(); });
   std::vector<SiteId> next;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "ledger/homes/placement.h"
+
 namespace sidelink::ledger {
 
 namespace {
@@ -37,28 +39,10 @@ Layout::Layout(std::vector<SiteId> sites, std::vector<SiteId> homes)
 }
 
 Layout::Layout(const wire::City& city) : Layout(ids_of(city)) {
-  if (std::ranges::all_of(city.sites, &std::string::empty, &wire::Site::domain)) return;
-  const size_t share_max = city.homes_per_domain.value_or(std::max<size_t>(majority() - 1, 1));
-  std::vector<const wire::Site*> ranked;
-  ranked.reserve(city.sites.size());
-  for (const wire::Site& site : city.sites) ranked.push_back(&site);
-
+  if (!check_domains(city)) crowded_domain_ = ledger::crowded_domain(city);
   std::vector<SiteId> homes;
-  for (uint64_t shard = 0; shard < kShards; ++shard) {
-    std::ranges::sort(ranked, {}, [&](const wire::Site* site) { return rank(shard, site->id); });
-    std::map<std::string_view, size_t> shares;
-    std::vector<SiteId> chosen;
-    for (auto site = ranked.begin(); site != ranked.end() && chosen.size() < homes_per_shard_; ++site) {
-      if ((*site)->domain.empty() || ++shares[(*site)->domain] <= share_max) chosen.push_back((*site)->id);
-    }
-    if (chosen.size() < homes_per_shard_) {
-      crowded_domain_ =
-          std::ranges::max_element(shares, {}, [](const auto& share) { return share.second; })->first;
-      return;
-    }
-    std::ranges::sort(chosen);
-    homes.insert(homes.end(), chosen.begin(), chosen.end());
-  }
+  for (const std::vector<SiteId>& each : place_shards(city))
+    homes.insert(homes.end(), each.begin(), each.end());
   move_homes(std::move(homes));
 }
 

@@ -68,6 +68,11 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   out.counter("ledger_messages_foreign", "Messages from a relay with other sites", count.messages_foreign);
 }
 
+// With two addresses, a relay listens on all that its machine has. A NAT may stand before the cars' one.
+Address own_address(const wire::Site& site) {
+  return site.backhaul ? Address{.port = site.backhaul->port} : site.address;
+}
+
 }  // namespace
 
 RelayService::RelayService(EventLoop& loop, RelayConfig config, MemberFiles member_files)
@@ -106,7 +111,7 @@ Result<> RelayService::check_listed(const MemberFiles& member_files) const {
 }
 
 Result<> RelayService::start_core() {
-  const Address listen = config_.listen.value_or(site().address);
+  const Address listen = config_.listen.value_or(own_address(site()));
   auto socket = UdpSocket::open({.bind = listen,
                                  .interface = config_.interface,
                                  .buffer_bytes = RelayProcess::kSocketBufferBytes,
@@ -222,7 +227,7 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
   if (Result<> listed = check_listed(member_files); !listed) return listed;
   const std::string name = config_.member.city.string();
   const wire::Site& next = *member_files.city->find(site_);
-  if ((!config_.listen && next.address != site().address) ||
+  if ((!config_.listen && own_address(next) != own_address(site())) ||
       (!config_.query_listen && next.query != site().query))
     return fail("{}: this site's address has changed, which takes a restart", name);
   if (const Result<> taken = process_->set_city(member_files.city); !taken)

@@ -18,11 +18,18 @@ void SiteChoice::move_to(const wire::Position& position, const wire::City& city)
 }
 
 SiteId SiteChoice::site(const wire::City& city) const {
-  if (named_ && city.find(*named_) != nullptr) return *named_;
+  const auto serves = [&](std::optional<SiteId> id) {
+    return id && city.find(*id) != nullptr && city.find(*id)->serves_cars;
+  };
+  if (serves(named_)) return *named_;
   if (const SiteId nearest = entered_at_ ? city.nearest(*entered_at_) : kNoSite; nearest != kNoSite)
     return nearest;
-  if (initial_ && city.find(*initial_) != nullptr) return *initial_;
-  return city.sites.empty() ? kNoSite : city.sites[mix(raw(car_)) % city.sites.size()].id;
+  if (serves(initial_)) return *initial_;
+  for (size_t step = 0; step < city.sites.size(); ++step) {
+    const wire::Site& site = city.sites[(mix(raw(car_)) + step) % city.sites.size()];
+    if (site.serves_cars) return site.id;
+  }
+  return kNoSite;
 }
 
 }  // namespace sidelink::node
