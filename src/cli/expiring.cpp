@@ -1,6 +1,7 @@
 // `sidelink expiring`: the cars that will soon be shut out, because they have not taken a renewal.
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
+#include "ledger/query/silent_sites.h"
 #include "ledger/query/standings.h"
 #include "wire/city_file.h"
 
@@ -39,13 +40,26 @@ Result<int> run(const Options& options) {
     fmt::print(stderr, "sidelink: there is no {} beside {}, so cars that no relay has seen are left out\n",
                wire::kCredentialListName, options.city);
   const QueryClient client(*member->city, member->identity);
-  const Result<Standings> standings = read_standings(client.layout(), client.ask(), kShardThreads);
-  if (!standings) return unsure(standings.error());
+  const Layout layout = client.layout();
+  SilentSites silent;
+  const AskSite ask = silent.asking_last(client.ask());
+  Lacking lacking(member->credentials);
+  Standings standings;
+  const Result<> read = lacking.go_on_without(layout, ask, {}, [&](const Filter& rest) {
+    return read_standings(layout, ask, kShardThreads, rest).map([&](Standings all) {
+      standings = std::move(all);
+    });
+  });
+  if (!read) return unsure(read.error());
   const WallTime now = node::Clock().wall();
   const WallTime until = now + std::chrono::days(options.days);
-  const std::vector<ExpiringCar> cars =
-      expiring_cars(*member->credentials, *standings, member->city->trust, until);
-  return print(sheet_of(cars, now, until), options.format).map([] { return kExitOk; });
+  std::vector<ExpiringCar> cars = expiring_cars(*member->credentials, standings, member->city->trust, until);
+  std::erase_if(cars, [&](const ExpiringCar& car) { return lacking.shards()[shard_of(car.car)]; });
+  Sheet sheet = sheet_of(cars, now, until);
+  sheet.warning = lacking.warning();
+  return print(sheet, options.format).map([&] {
+    return sheet.warning.empty() ? kExitOk : unsure({sheet.warning});
+  });
 }
 
 Action define(CLI::App& app) {

@@ -16,6 +16,7 @@ struct Options : LedgerOptions {
 // Nothing unless they are sure. The rest of the bill can do without them.
 std::optional<StreamCosts> read_stream_costs(LedgerOptions options, const Grouping& shown) {
   options.car.reset();
+  options.names_sites = false;
   options.lines_max = kStreamCostLinesMax;
   StreamCosts costs(shown);
   const auto add = [&](const BillLine& line) {

@@ -1,5 +1,6 @@
 // sidelink ledger backup, and restore.
 #include "cli/ledger_options.h"
+#include "cli/operator_files.h"
 #include "ledger/query/sections.h"
 #include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/archives.h"
@@ -16,25 +17,34 @@ using namespace ledger;
 Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   const Result<Filter> filter = filter_of(options);
   if (!filter) return fail(filter.error());
-  const Result<QueryClient> client = client_of(options);
-  if (!client) return fail(client.error());
+  const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
+  if (!member) return fail(member.error());
+  const QueryClient client(*member->city, member->identity);
+  const Layout layout = client.layout();
   SilentSites silent;
-  const auto connect = [&] { return silent.asking_last(client->ask()); };
+  const auto connect = [&] { return silent.asking_last(client.ask()); };
   const Witnesses witnesses = witnesses_of(options.city);
-  Witness witness(witnesses, client->layout(), *filter);
-  const Result<> sure = witness.vouch(connect()).and_then(
-      [&] { return witnesses.check_archives(client->layout(), *filter, connect()); });
-  if (!sure && has_period(*filter)) return unsure(sure.error());
-  Result<> read;
-  const auto copy = [&](const RowSink& take) {
-    read = read_sections(client->layout(), *filter, connect(), take);
-    return read.and_then([&] { return take(witness.unrecorded_losses()); });
-  };
-  const Result<size_t> count = write_backup(out, copy, *filter);
-  if (!read) return unsure(read.error());
+  Lacking lacking(member->credentials);
+  Result<> sure;
+  Result<size_t> count;
+  const Result<> done = lacking.go_on_without(layout, connect(), *filter, [&](const Filter& rest) {
+    Witness witness(witnesses, layout, rest);
+    sure =
+        witness.vouch(connect()).and_then([&] { return witnesses.check_archives(layout, rest, connect()); });
+    if (!sure && has_period(rest)) return sure;
+    Result<> read;
+    const auto copy = [&](const RowSink& take) {
+      read = read_sections(layout, rest, connect(), take);
+      return read.and_then([&] { return take(witness.unrecorded_losses()); });
+    };
+    count = write_backup(out, copy, rest);
+    return read;
+  });
+  if (!done) return unsure(done.error());
   if (!count) return fail(count.error());
   fmt::print("{}: {} rows\n", out, *count);
-  return sure ? kExitOk : unsure(sure.error());
+  const int code = sure ? kExitOk : unsure(sure.error());
+  return lacking.shards().none() ? code : unsure({lacking.warning()});
 }
 
 Result<int> restore(const LedgerOptions& options, const std::string& data) {
@@ -47,7 +57,10 @@ Result<int> restore(const LedgerOptions& options, const std::string& data) {
       fmt::print("{}: its ledger.db was damaged, and is now {}; what could be read of it is kept\n", data,
                  restored.set_aside->filename().string());
     fmt::print("{}: merged the {} rows that are at home on site {}\n", data, restored.rows, raw(site));
-    return kExitOk;
+    const size_t lacking = narrow_to_backup(options.backup, {}).value_or(Filter{}).left_out.count();
+    if (lacking == 0) return kExitOk;
+    return unsure(
+        {fmt::format("{} lacks {} shards; restore an earlier backup as well", options.backup, lacking)});
   });
 }
 

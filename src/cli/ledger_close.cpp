@@ -29,6 +29,7 @@ struct Relays {
   Connect connect;
   Witnesses witnesses;
   std::chrono::seconds clock_lead{};  // of this machine's clock over that of a majority of the relays
+  Lacking lacking;
 };
 
 // As by an early close of its month that was interrupted.
@@ -43,19 +44,27 @@ Result<bool> has_begun_to_close(const Relays& relays, const Period& period) {
 }
 
 // Closes a period, and says where its details are.
-Result<> close_period(const Relays& relays, const Options& options, const std::string& name,
-                      const Period& period) {
+Result<> close_period(Relays& relays, const Options& options, const std::string& name, const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
-  const Result<bool> archived =
-      check_before_close(relays.layout, relays.connect(), relays.witnesses, {period.first, period.last},
-                         options.archive)
-          .and_then([&] {
-            return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
-                                     node::Clock().wall() - relays.clock_lead);
-          });
-  if (!archived)
-    return fail("{}. Closing {} is not finished; run the command again", archived.error().message, name);
-  if (!*archived) {
+  bool archived = false;
+  const auto attempt = [&](const Filter& days) {
+    return check_before_close(relays.layout, relays.connect(), relays.witnesses, days, options.archive)
+        .and_then([&] {
+          return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
+                                   node::Clock().wall() - relays.clock_lead, days.left_out);
+        })
+        .map([&](bool written) { archived = written; });
+  };
+  const Result<> closed =
+      relays.lacking.go_on_without(relays.layout, relays.connect(), {period.first, period.last}, attempt);
+  if (!closed)
+    return fail("{}. Closing {} is not finished; run the command again", closed.error().message, name);
+  if (relays.lacking.shards().any()) {
+    fmt::print(stderr,
+               "sidelink: {} is closed in the shards that answer. Closing is not finished, and there is no "
+               "archive yet; run the command again when all answer\n",
+               name);
+  } else if (!archived) {
     fmt::print(stderr, "sidelink: {} was closed and archived already\n", name);
   } else {
     fmt::print(stderr, "sidelink: {} is closed, and its details are in {}\n", name, archive.string());
@@ -82,7 +91,7 @@ Result<> name_unreported_cars(BillSpool& by_car) {
 }
 
 // It prints the statement only if it is given a format.
-Result<int> close_and_report(const Relays& relays, const Options& options, const std::string& name,
+Result<int> close_and_report(Relays& relays, const Options& options, const std::string& name,
                              const Period& period, const std::string& format = {}) {
   if (const Result<> closed = close_period(relays, options, name, period); !closed)
     return unsure(closed.error());
@@ -95,7 +104,8 @@ Result<int> close_and_report(const Relays& relays, const Options& options, const
         .map([] { return kExitOk; });
   };
   // Where no figures are printed, a warning is no reason to stop: the next day must be closed all the same.
-  return with_bill(relays.layout, relays.connect(), relays.witnesses, {period.first, period.last}, by, report)
+  return with_bill(relays.layout, relays.connect(), relays.witnesses, relays.lacking,
+                   {period.first, period.last}, by, report)
       .map([&](int code) { return reported && format.empty() ? kExitOk : code; });
 }
 
@@ -143,8 +153,8 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   const Result<WallTime> agreed =
       time_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
-  const Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); },
-                      witnesses_of(shared.city), node::Clock().wall() - *agreed};
+  Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); }, witnesses_of(shared.city),
+                node::Clock().wall() - *agreed, Lacking(member->credentials)};
   const Day today = day_of(*agreed);
   const bool may_close = period->last < today || (options.early && period->first <= today);
   const Result<bool> allowed = may_close ? true : has_begun_to_close(relays, *period);
@@ -160,15 +170,21 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
 
   warn_of_future_days(relays, today);
   if (!options.older_than) return close_and_report(relays, options, options.period, *period, shared.format);
-  const auto days =
-      days_to_close(relays.layout, today - kOneDay * (*options.older_than + 1), relays.connect());
-  if (!days) return unsure(days.error());
-  if (days->empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
-  for (const Day day : *days) {
+  std::vector<Day> days;
+  const Result<> listed =
+      relays.lacking.go_on_without(relays.layout, relays.connect(), {}, [&](const Filter& rest) {
+        return days_to_close(relays.layout, today - kOneDay * (*options.older_than + 1), relays.connect(),
+                             rest.left_out)
+            .map([&](std::vector<Day> due) { days = std::move(due); });
+      });
+  if (!listed) return unsure(listed.error());
+  if (days.empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
+  for (const Day day : days) {
     if (Result<int> code = close_and_report(relays, options, to_string(day), {day, day}); code != kExitOk)
       return code;
   }
-  return kExitOk;
+  if (relays.lacking.shards().none()) return kExitOk;
+  return days.empty() ? unsure({relays.lacking.warning()}) : kExitFailed;
 }
 
 }  // namespace

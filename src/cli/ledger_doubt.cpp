@@ -25,11 +25,11 @@ Result<Day> parse_day(const std::string& text) {
 Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Day> instead_of) {
   const auto member =
       instead_of ? load_writer(shared.city, shared.identity) : load_operator(shared.city, shared.identity);
-  const Result<QueryClient> client = member.and_then([&](const auto&) { return client_of(shared); });
-  if (!client) return fail(client.error());
-  const Layout layout = client->layout();
+  if (!member) return fail(member.error());
+  const QueryClient client(*member->city, member->identity);
+  const Layout layout = client.layout();
   SilentSites silent;
-  const AskSite ask = silent.asking_last(client->ask());
+  const AskSite ask = silent.asking_last(client.ask());
   Witness witness(witnesses_of(shared.city), layout, {});
   if (member->identity.credential.role == wire::Role::kReader) {
     if (const Result<> followed = witness.follow_the_operator(last, ask); !followed)

@@ -24,32 +24,50 @@ struct Source {
   bool is_file = false;  // then a failure to read is bad input, and not an unsure ledger
   Witnesses witnesses{};
   std::string doubt{};  // of any bill from it
+  Lacking lacking{};
 };
 
-Result<int> read_and_use(const Source& source, const Filter& filter, const Grouping& grouping,
-                         const BillUse& use) {
-  WholeBill bill{BillSpool(grouping)};
+std::string joined(const std::string& one, const std::string& other) {
+  return one + (one.empty() || other.empty() ? "" : "; ") + other;
+}
+
+// Gives the bill's warning. `keep` gets its lines.
+Result<std::string> read_once(const Source& source, const Filter& filter, const Grouping& grouping,
+                              const LineSink& keep) {
   Witness witness(source.witnesses, source.layout, filter);
-  Result<> kept;
-  const auto keep = [&](const std::vector<BillLine>& lines) {
-    return kept = kept.and_then([&] { return bill.lines.add(lines); });
-  };
   // Disks may go or return while the bill is read, so the stamps must be there both before and after.
   const auto read = [&] {
-    const auto& [layout, ask, threads, is_file, witnesses, doubt] = source;
-    Result<> done = witnesses.check_archives(layout, filter, ask);
-    if (done) done = witness.look(ask);
-    if (done) done = read_bill_in_slices(layout, filter, grouping, ask, keep, threads);
-    return done ? witness.look_and_stamp(ask) : done;
+    Result<> done = source.witnesses.check_archives(source.layout, filter, source.ask);
+    if (done) done = witness.look(source.ask);
+    if (done) done = read_bill_in_slices(source.layout, filter, grouping, source.ask, keep, source.threads);
+    return done ? witness.look_and_stamp(source.ask) : done;
   };
   const Result<Doubts> doubts = read_with_doubts(source.layout, filter, source.ask, source.threads, read);
-  if (!kept) return fail(kept.error());
-  if (!doubts) return source.is_file ? Result<int>(fail(doubts.error())) : unsure(doubts.error());
+  if (!doubts) return fail(doubts.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
-  if (doubts->half_closed && !source.is_file) return unsure(being_closed(*doubts->half_closed));
-  bill.warning = source.doubt.empty() ? doubts->warning() : source.doubt;
-  if (!doubts->endless && !witness.warning().empty())
-    bill.warning += (bill.warning.empty() ? "" : "; ") + witness.warning();
+  if (doubts->half_closed && !source.is_file) return fail(being_closed(*doubts->half_closed));
+  return joined(source.doubt.empty() ? doubts->warning() : source.doubt,
+                doubts->endless ? "" : witness.warning());
+}
+
+Result<int> read_and_use(Source source, const Filter& filter, const Grouping& grouping, const BillUse& use) {
+  std::optional<WholeBill> read;
+  Result<> kept;
+  const auto keep = [&](const std::vector<BillLine>& lines) {
+    return kept = kept.and_then([&] { return read->lines.add(lines); });
+  };
+  const auto attempt = [&](const Filter& rest) {
+    read.emplace(WholeBill{BillSpool(grouping)});
+    return read_once(source, rest, grouping, keep).map([&](const std::string& warning) {
+      read->warning = joined(source.lacking.warning(), warning);
+    });
+  };
+  const Result<> done = source.is_file
+                            ? attempt(filter)
+                            : source.lacking.go_on_without(source.layout, source.ask, filter, attempt);
+  if (!kept) return fail(kept.error());
+  if (!done) return source.is_file ? Result<int>(fail(done.error())) : unsure(done.error());
+  WholeBill& bill = read.value();
   if (bill.warning.empty()) return use(bill);
   fmt::print(stderr, "sidelink: the ledger cannot be sure: {}\n", bill.warning);
   return use(bill).map([](int code) { return code == kExitOk ? kExitFailed : code; });
@@ -90,35 +108,42 @@ Result<Filter> filter_of(const LedgerOptions& options) {
   return options.backup.empty() ? filter : narrow_to_backup(options.backup, filter);
 }
 
-Result<QueryClient> client_of(const LedgerOptions& options) {
-  return load_operator(options.city, options.identity).map([](const node::MemberFiles& member) {
-    return QueryClient(*member.city, member.identity);
-  });
-}
-
 int unsure(const Error& error) {
   fmt::print(stderr, "sidelink: {}\n", error.message);
   return kExitFailed;
 }
 
 Result<int> with_bill(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
-                      const Filter& filter, const Grouping& grouping, const BillUse& use) {
-  return read_and_use({layout, ask, kShardThreads, false, witnesses}, filter, grouping, use);
+                      const Lacking& lacking, const Filter& filter, const Grouping& grouping,
+                      const BillUse& use) {
+  return read_and_use({layout, ask, kShardThreads, false, witnesses, {}, lacking}, filter, grouping, use);
 }
 
 Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, const BillUse& use) {
   const Result<Filter> filter = filter_of(options);
   if (!filter) return fail(filter.error());
   if (options.backup.empty())
-    return client_of(options).and_then([&](const QueryClient& client) {
+    return load_operator(options.city, options.identity).and_then([&](const node::MemberFiles& member) {
+      const QueryClient client(*member.city, member.identity);
+      std::future<std::string> cut_off;
+      if (options.names_sites && !options.car)
+        cut_off = std::async(std::launch::async, name_sites_cut_off, std::cref(member));
       SilentSites silent;
-      return with_bill(client.layout(), silent.asking_last(client.ask()), witnesses_of(options.city), *filter,
-                       grouping, use);
+      Result<int> code =
+          with_bill(client.layout(), silent.asking_last(client.ask()), witnesses_of(options.city),
+                    Lacking(member.credentials), *filter, grouping, use);
+      if (const std::string note = cut_off.valid() ? cut_off.get() : ""; !note.empty())
+        fmt::print(stderr, "sidelink: {}\n", note);
+      return code;
     });
+  Lacking lacking;
+  if (!filter->car || filter->left_out[shard_of(*filter->car)])
+    lacking.add(filter->left_out, "too few of their homes answered when the backup was made");
   return open_backup(options.backup).and_then([&](const AskSite& ask) {
     return doubt_of_backup(options.backup).and_then([&](const std::string& doubt) {
-      return read_and_use({.layout = lone_layout(), .ask = ask, .is_file = true, .doubt = doubt}, *filter,
-                          grouping, use);
+      return read_and_use(
+          {.layout = lone_layout(), .ask = ask, .is_file = true, .doubt = doubt, .lacking = lacking}, *filter,
+          grouping, use);
     });
   });
 }

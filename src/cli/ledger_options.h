@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "cli/lacking.h"
 #include "cli/witnesses.h"
 #include "ledger/billing/bill_spool.h"
 #include "ledger/billing/statement.h"
@@ -20,6 +21,7 @@ struct LedgerOptions {
   std::optional<uint16_t> site;
   std::string format = "table";
   uint64_t lines_max = UINT64_MAX;
+  bool names_sites = true;  // those that are cut off, unless the bill is one car's
 };
 
 // A subcommand, and what it does if it was given. `options` outlives both.
@@ -43,7 +45,6 @@ CLI::Validator between(double low, double high);
 
 // With a backup of one period, the days that are left open are that period's.
 Result<ledger::Filter> filter_of(const LedgerOptions& options);
-Result<ledger::QueryClient> client_of(const LedgerOptions& options);
 // Prints why the ledger cannot be sure, and gives the exit code for that.
 int unsure(const Error& error);
 
@@ -57,7 +58,8 @@ using BillUse = std::function<Result<int>(WholeBill&)>;
 // These print the bill's warning, if it has one, and then never give the exit code 0. The first reads the
 // relays, and the second what the options name.
 Result<int> with_bill(const ledger::Layout& layout, const ledger::AskSite& ask, const Witnesses& witnesses,
-                      const ledger::Filter& filter, const ledger::Grouping& grouping, const BillUse& use);
+                      const Lacking& lacking, const ledger::Filter& filter, const ledger::Grouping& grouping,
+                      const BillUse& use);
 Result<int> with_bill(const LedgerOptions& options, const ledger::Grouping& grouping, const BillUse& use);
 Result<> print(const ledger::Sheet& sheet, const std::string& format);
 Result<> print(WholeBill& bill, const ledger::StatementForm& form, const std::string& format);

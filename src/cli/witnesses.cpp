@@ -195,7 +195,8 @@ Result<> check_before_close(const Layout& layout, const AskSite& ask, const Witn
                             const Filter& days, const fs::path& archives) {
   for (const fs::path& folder : witnesses.archives) {
     if (std::error_code error; fs::equivalent(archives, folder, error)) continue;
-    if (Result<> restored = check_archives_restored(layout, folder, ask, kShardThreads); !restored)
+    if (Result<> restored = check_archives_restored(layout, folder, ask, kShardThreads, days.left_out);
+        !restored)
       return restored;
   }
   return Witness(witnesses, layout, days).vouch(ask);

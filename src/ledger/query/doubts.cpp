@@ -78,7 +78,8 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
       .and_then([&] { return for_each_shard(filter, threads, read_after); })
       .map([&] {
         for (const auto& [day, shards] : shards_closed) {
-          if (!filter.car && shards < kShards && !doubts.half_closed) doubts.half_closed = day;
+          if (!filter.car && shards + filter.left_out.count() < kShards && !doubts.half_closed)
+            doubts.half_closed = day;
         }
         return std::move(doubts);
       });

@@ -215,7 +215,9 @@ Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows
 
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
   if (filter.car) return work(shard_of(*filter.car));
-  return for_each_index(kShards, threads, [&](size_t shard) { return work(static_cast<Shard>(shard)); });
+  return for_each_index(kShards, threads, [&](size_t shard) {
+    return filter.left_out[shard] ? Result<>() : work(static_cast<Shard>(shard));
+  });
 }
 
 Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask) {

@@ -30,6 +30,7 @@ struct Filter {
   // The asker's own: it reads a period's backup, which states the adjustments that were due.
   bool due_is_stated = false;
   uint64_t lines_max = UINT64_MAX;  // and this: it gives up a bill in slices that has more
+  ShardSet left_out{};              // and this: it does without these
 
   bool sliced() const { return car_first != CarId{} || raw(car_last) != UINT32_MAX; }
 
@@ -153,7 +154,8 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Row
 Result<std::vector<Row>> read_marked_rows(const Layout& layout, Shard shard, Section section,
                                           const AskSite& ask, std::launch launch = std::launch::deferred);
 
-// Does the work for the filter's only shard, or for every shard, and stops at the first error.
+// Does the work for the filter's only shard, or for each that it does not leave out, and stops at the first
+// error.
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work);
 
 // The same, for a `read` that gives a result. `keep` gets each, on one thread at a time.

@@ -104,6 +104,8 @@ class ShardCopier {
 
 }  // namespace
 
+Row lacking_row(Shard shard) { return {marked_key(shard, Section::kLosses, {.tag = kLastStatedTag}), 1}; }
+
 bool states_what_is_due(const Row& row) {
   return row.key.section() == Section::kStatements &&
          to_entry_key(row.key).stream == statement_id(row.key.day(), 0);
@@ -135,6 +137,10 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite
     const std::scoped_lock lock(mutex);
     return take(rows);
   };
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (!filter.left_out[shard]) continue;
+    if (Result<> taken = take({lacking_row(shard)}); !taken) return taken;
+  }
   return for_each_shard(filter, threads, [&](Shard shard) {
     return ShardCopier(layout, {layout.fingerprint(), shard, filter}, ask, take_in_turn).run();
   });

@@ -18,6 +18,9 @@ inline bool has_period(const Filter& filter) {
   return filter.day_first != Filter{}.day_first || filter.day_last != Filter{}.day_last;
 }
 
+// Says that the file lacks the shard. It states what is unsettled, as the rows below do.
+Row lacking_row(Shard shard);
+
 // These rows are only for reading that file, and are not restored.
 bool states_what_is_due(const Row& row);
 bool states_what_is_unsettled(const Row& row);

@@ -2,7 +2,8 @@
 
 namespace sidelink::ledger {
 
-Result<Standings> read_standings(const Layout& layout, const AskSite& ask, size_t threads) {
+Result<Standings> read_standings(const Layout& layout, const AskSite& ask, size_t threads,
+                                 const Filter& shards) {
   std::mutex mutex;
   Standings standings;
   // A car's rows come in the order of their serials, and then those for later fleet keys in the order of
@@ -22,7 +23,7 @@ Result<Standings> read_standings(const Layout& layout, const AskSite& ask, size_
   const auto read = [&](Shard shard) {
     return read_rows(layout, {layout.fingerprint(), shard, {.section = Section::kStandings}}, ask, take);
   };
-  return for_each_shard({}, threads, read).map([&] { return std::move(standings); });
+  return for_each_shard(shards, threads, read).map([&] { return std::move(standings); });
 }
 
 std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const Standings& standings,

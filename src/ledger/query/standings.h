@@ -14,7 +14,8 @@ inline constexpr std::chrono::days kExpiryNotice{14};
 
 using Standings = std::map<CarId, CarStanding>;  // each under the car's newest keys
 
-Result<Standings> read_standings(const Layout& layout, const AskSite& ask, size_t threads = 1);
+Result<Standings> read_standings(const Layout& layout, const AskSite& ask, size_t threads = 1,
+                                 const Filter& shards = {});
 
 struct ExpiringCar {
   CarId car{};

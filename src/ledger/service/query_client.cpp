@@ -16,7 +16,8 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr Duration kConnectTimeout = 3s;
-constexpr int kFailureStandsFor = 4;  // times as long as it took to come
+constexpr Duration kSignOfLifeEvery = 1500ms;  // so a relay that pauses is given up within 5 s
+constexpr int kFailureStandsFor = 4;           // times as long as it took to come
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
 
@@ -40,9 +41,10 @@ class QueryClient::Session {
     if (began < lane.next_try) return fail(lane.failure);
     const bool reused = lane.http != nullptr;
     if (!reused) open(lane, *site);
-    httplib::Result response = request(*lane.http);
+    httplib::Result response = await(lane, *site, request);
     // The relay may have closed an idle connection just as it was used again.
-    if (!response && reused && std::chrono::steady_clock::now() - began < 1s) response = request(*lane.http);
+    if (!response && reused && std::chrono::steady_clock::now() - began < 1s)
+      response = await(lane, *site, request);
     if (!response) {
       lane.failure = Error{fmt::format("{} at {}", explain(response.error(), lane), to_string(site->query))};
       const auto ended = std::chrono::steady_clock::now();
@@ -95,6 +97,21 @@ class QueryClient::Session {
     Error failure;
     std::chrono::steady_clock::time_point next_try;
   };
+
+  // A large answer may take long, so it is waited for while the relay still takes new connections.
+  httplib::Result await(Lane& lane, const wire::Site& site,
+                        const std::function<httplib::Result(httplib::SSLClient&)>& request) const {
+    if (client_.timeout_ <= kSignOfLifeEvery + kConnectTimeout) return request(*lane.http);
+    std::future<httplib::Result> response = std::async(std::launch::async, request, std::ref(*lane.http));
+    while (response.wait_for(kSignOfLifeEvery) == std::future_status::timeout) {
+      Lane probe;
+      open(probe, site);
+      probe.http->set_read_timeout(1ms);  // its threads may all be at work, so the handshake is enough
+      const httplib::Error error = probe.http->Get("/").error();
+      if (error != httplib::Error::Success && error != httplib::Error::Read) lane.http->stop();
+    }
+    return response.get();
+  }
 
   std::vector<Result<std::string>> send(SiteId id, std::span<const std::string_view> questions) {
     std::string batch;

@@ -10,6 +10,7 @@ namespace sidelink::ledger {
 class QueryClient {
  public:
   // It dials each site's `query` address. `timeout` bounds the wait for one relay's answer about one shard.
+  // A relay that gives no sign of life is given up within 5 s.
   QueryClient(wire::City city, wire::Identity operator_identity, Duration timeout = 60s);
 
   // As read_bill(): an error means that the answer cannot be sure, and says why.

@@ -49,8 +49,9 @@ Result<> check(const Layout& layout, const Filter& filter, const fs::path& folde
 }  // namespace
 
 Result<> check_archives_restored(const Layout& layout, const fs::path& folder, const AskSite& ask,
-                                 size_t threads) {
-  return check(layout, {}, folder, ask, threads, [](Shard, StreamId, const fs::path&) { return false; });
+                                 size_t threads, const ShardSet& left_out) {
+  return check(layout, {.left_out = left_out}, folder, ask, threads,
+               [](Shard, StreamId, const fs::path&) { return false; });
 }
 
 Result<> check_against_archives(const Layout& layout, const Filter& filter, const fs::path& folder,

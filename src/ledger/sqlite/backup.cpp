@@ -117,6 +117,11 @@ Result<Filter> narrow_to_backup(const fs::path& backup, Filter filter) {
   return on_file(backup, [&]() -> Result<Filter> {
     constexpr int kFirstVersionWithPeriods = 5;
     LedgerFile file(backup, Database::Access::kRead);
+    for (size_t shard = 0; shard < kShards; ++shard) {
+      const RowKey key = lacking_row(shard).key;
+      const Page losses = file.list({branch(key, Level::kCar), Level::kEntry, SIZE_MAX});
+      filter.left_out[shard] = std::ranges::count(losses.rows, key, &Row::key) > 0;
+    }
     const std::optional<std::pair<Day, Day>> period = file.period();
     if (!period) {
       const bool whole = file.version_found() >= kFirstVersionWithPeriods || file.is_a_relays();

@@ -17,7 +17,8 @@ Result<size_t> write_backup(const std::filesystem::path& path,
 // that was still being closed when the file was made is open in it.
 Result<AskSite> open_backup(const std::filesystem::path& backup);
 // The filter with which to read it. An archive or a period's backup has a bill for that period alone, and a
-// file from before format 5 for the days from its first to its last.
+// file from before format 5 for the days from its first to its last. It leaves out the shards that the file
+// lacks.
 Result<Filter> narrow_to_backup(const std::filesystem::path& backup, Filter filter);
 // Why no bill from the file can be sure, or nothing if it is a backup.
 Result<std::string> doubt_of_backup(const std::filesystem::path& backup);

@@ -85,15 +85,17 @@ void set_rivals_archive_aside(const fs::path& archive, std::span<const ClosedDay
 }  // namespace
 
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const fs::path& archive,
-                               const Connect& connect, WallTime now) {
+                               const Connect& connect, WallTime now, const ShardSet& left_out) {
   const fs::path folder = folder_of(archive);
-  if (const Result<> whole = check_archives_restored(layout, folder, connect(), kShardThreads); !whole)
+  if (const Result<> whole = check_archives_restored(layout, folder, connect(), kShardThreads, left_out);
+      !whole)
     return fail(whole.error());
   std::vector<Day> days;
   for (Day day = first; day <= last; day += kOneDay) days.push_back(day);
   const auto in_every_shard = [&](const std::function<Result<>(Shard, const AskSite&)>& work) {
     const AskSite ask = connect();
-    return for_each_shard({}, kShardThreads, [&](Shard shard) { return work(shard, ask); });
+    return for_each_shard({.left_out = left_out}, kShardThreads,
+                          [&](Shard shard) { return work(shard, ask); });
   };
   std::vector<ClosedDays> known(kShards);
   std::atomic<bool> archived = true;
@@ -106,7 +108,7 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
         });
   });
   if (!closed) return fail(closed.error());
-  if (archived) return false;
+  if (archived || left_out.any()) return false;
 
   set_rivals_archive_aside(archive, known, first, last);
   const Filter period{.day_first = first, .day_last = last, .section = Section::kBallots};
@@ -126,11 +128,12 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
       .map([] { return true; });
 }
 
-Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask) {
+Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask,
+                                       const ShardSet& left_out) {
   std::mutex mutex;
   std::set<Day> used;
   std::map<Day, size_t> shards_archived;
-  const Result<> read = for_each_shard({}, kShardThreads, [&](Shard shard) {
+  const Result<> read = for_each_shard({.left_out = left_out}, kShardThreads, [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) {
       const Filter period{kFirstPlausibleDay, last};
       return list_car_days(layout, {layout.fingerprint(), shard, period}, ask)
@@ -151,8 +154,9 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
       used.insert(day);
   }
   std::vector<Day> days;
-  std::ranges::copy_if(used, std::back_inserter(days),
-                       [&](Day day) { return day <= last && shards_archived[day] < kShards; });
+  std::ranges::copy_if(used, std::back_inserter(days), [&](Day day) {
+    return day <= last && shards_archived[day] + left_out.count() < kShards;
+  });
   return days;
 }
 

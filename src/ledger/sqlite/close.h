@@ -14,13 +14,15 @@ using Connect = std::function<AskSite()>;
 
 // Closes them in every shard, and makes sure that the archive holds their statements and entries. If all that
 // had been done before, it writes no archive, and gives false. It closes nothing while the archive's folder
-// has a statement that the ledger lacks, since the ledger is then being restored.
+// has a statement that the ledger lacks, since the ledger is then being restored. If shards are left
+// out, it closes the others, and gives false: an archive is always whole.
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last,
                                const std::filesystem::path& archive, const Connect& connect,
-                               WallTime now = {});
+                               WallTime now = {}, const ShardSet& left_out = {});
 
 // The days up to `last` that are still to close or archive: those with entries or adjustments, those that
 // were begun, and any of the last month that follow one of these or a closed day.
-Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask);
+Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask,
+                                       const ShardSet& left_out = {});
 
 }  // namespace sidelink::ledger
