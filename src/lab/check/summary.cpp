@@ -181,7 +181,7 @@ Json describe(const LedgerSums& ledger) {
           {"answers_checked", ledger.answers},         {"acknowledgements_checked", ledger.acknowledgements},
           {"cars_unanswered", ledger.cars_unanswered}, {"frames_due", ledger.frames_due},
           {"frames_shown", ledger.frames_shown},       {"frames_rescued", ledger.frames_rescued},
-          {"stream_bytes", ledger.stream_bytes}};
+          {"stream_bytes", ledger.stream_bytes},       {"bill_closed", ledger.cars_unanswered == 0}};
 }
 
 Json describe(const FailoverSums& failover) {

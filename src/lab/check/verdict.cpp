@@ -93,8 +93,9 @@ std::string evidence(const Json& summary, const std::string& promise) {
     const Json& unanswered = summary["ledger"]["cars_unanswered"];
     return fmt::format("It is within {:.3f}% of an independent count.",
                        100 * number(summary["ledger"]["gap_share"])) +
-           (unanswered == 0 ? ""
-                            : fmt::format(" It could not be sure about {}.", counted(unanswered, "car")));
+           (unanswered == 0 ? " The bill closed."
+                            : fmt::format(" The bill did not close. It could not be sure about {}.",
+                                          counted(unanswered, "car")));
   }
   return describe_recoveries(summary);
 }

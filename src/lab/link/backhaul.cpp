@@ -65,7 +65,9 @@ std::optional<RunTime> BackhaulModel::carry(SiteId from, SiteId to, RunTime now,
   const RunTime release = released(from, to, now);
   if (release == kEndOfTime || dice_[raw(from)][raw(to)][now.count()][turn].chance(city_->backhaul_loss))
     return std::nullopt;
-  return release + city_->backhaul_delay();
+  const auto [near, far] = std::minmax({city_->metro_of(from), city_->metro_of(to)});
+  const double between_ms = near == far ? 0 : dice_.of("metros")[near][far].within(city_->metro_delay_ms);
+  return release + city_->backhaul_delay() + from_ms(between_ms);
 }
 
 }  // namespace sidelink::lab

@@ -28,6 +28,8 @@ inline constexpr Limits kDuration{0.001, kSecondsMax};
 void visit_city(auto& city, auto&& key) {
   key("sites", city.sites, Limits{1, 1024});
   key("domains", city.domains, Limits{0, 1024});
+  key("metros", city.metros, Limits{1, 100});
+  key("metro_delay_ms", city.metro_delay_ms, kMs);
   key("backhaul_delay_ms", city.backhaul_delay_ms, kMs);
   key("backhaul_loss", city.backhaul_loss, kShare);
   key("cell_uplink_mbps", city.cell_uplink_mbps, kMbps);
@@ -102,6 +104,8 @@ void visit_group(auto& group, auto&& key) {
   key("beacons", group.beacons);
   key("handoff_every_s", group.handoff_every_s, kSeconds);
   key("handoff_gap_s", group.handoff_gap_s, kSeconds);
+  key("trip_share", group.trip_share, kShare);
+  key("trip_s", group.trip_s, kSeconds);
   key("start_s", group.start_s, kSeconds);
   key("join_s", group.join_s, kSeconds);
   key("session_s", group.session_s, kSeconds);

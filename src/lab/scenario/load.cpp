@@ -123,6 +123,17 @@ std::vector<SiteId> read_sites(const TomlTable& table, const char* key, const Ci
   return sites;
 }
 
+bool names_a_domain(const TomlTable& table) { return table.has("metro") || table.has("domain"); }
+
+std::vector<SiteId> read_domain(const TomlTable& table, const CitySpec& city) {
+  const bool metro = table.has("metro");
+  if (!metro && city.domains == 0) table.reject("domain", "needs failure domains; set city.domains");
+  const uint32_t count = metro ? city.metros : std::max(city.domains, 1U);
+  const int64_t number = table.integer(metro ? "metro" : "domain", TomlTable::kRequired, 0, count - 1);
+  return city.sites_where(
+      [&](SiteId site) { return (metro ? city.metro_of(site) : raw(site) % count) == number; });
+}
+
 void check_channel(const TomlTable& table, const Group& group) {
   if (group.road_speed_kmh.high > 0 && group.road_spacing_m == 0)
     table.reject("road_speed_kmh", "needs a road; set road_spacing_m");
@@ -159,11 +170,15 @@ Group read_group(const TomlTable& table, Group group, const CitySpec& city) {
 }
 
 void read_car_event(const TomlTable& table, const Scenario& scenario, Event& event) {
-  event.convoy =
-      static_cast<uint32_t>(table.integer("convoy", TomlTable::kRequired, 0, scenario.convoy_count() - 1));
-  if (!table.ok()) return;
-  const uint32_t cars = scenario.groups[group_of(scenario, event.convoy)].cars;
-  event.car = static_cast<uint32_t>(table.integer("car", 0, 0, cars - 1));
+  if (names_a_domain(table)) {
+    event.sites = read_domain(table, scenario.city);
+  } else {
+    event.convoy =
+        static_cast<uint32_t>(table.integer("convoy", TomlTable::kRequired, 0, scenario.convoy_count() - 1));
+    if (!table.ok()) return;
+    const uint32_t cars = scenario.groups[group_of(scenario, event.convoy)].cars;
+    event.car = static_cast<uint32_t>(table.integer("car", 0, 0, cars - 1));
+  }
   if (event.fault == Fault::kClockStep)
     event.ms = table.number("ms", TomlTable::kRequired, -kClockStepMsMax, kClockStepMsMax);
   if (event.fault == Fault::kSlowLeg) event.ms = table.number("ms", TomlTable::kRequired, 0, kMsMax);
@@ -175,7 +190,8 @@ void read_car_event(const TomlTable& table, const Scenario& scenario, Event& eve
 }
 
 void read_site_event(const TomlTable& table, const Scenario& scenario, Event& event) {
-  event.sites = read_sites(table, "site", scenario.city);
+  event.sites =
+      names_a_domain(table) ? read_domain(table, scenario.city) : read_sites(table, "site", scenario.city);
   std::ranges::sort(event.sites);
   event.sites.erase(std::unique(event.sites.begin(), event.sites.end()), event.sites.end());
   if (event.fault == Fault::kBlackout) {
@@ -199,6 +215,10 @@ void read_site_event(const TomlTable& table, const Scenario& scenario, Event& ev
     if (table.has("from") && !table.is_text("from")) {
       event.from = CutFrom::kListed;
       event.from_sites = read_sites(table, "from", scenario.city);
+    } else if (table.text("from", "") == "outside") {
+      event.from = CutFrom::kListed;
+      event.from_sites = scenario.city.sites_where([&](SiteId site) { return !event.names(site); });
+      if (event.from_sites.empty()) table.reject("from", "no site is outside");
     } else {
       event.from = static_cast<CutFrom>(table.choice("from", 0, kCutFromNames));
     }
@@ -224,7 +244,11 @@ void add_with_repeats(const TomlTable& table, Scenario& scenario) {
   const Duration every =
       times == 1 ? 0us : from_seconds(table.number("every_s", TomlTable::kRequired, 0.001, kSecondsMax));
   for (int64_t time = 0; time < times; ++time) {
-    scenario.events.push_back(event);
+    if (strikes_a_car(event.fault) && !event.sites.empty()) {
+      std::ranges::move(for_each_car_at(scenario, event), std::back_inserter(scenario.events));
+    } else {
+      scenario.events.push_back(event);
+    }
     event.at += every;
     if (event.until != kEndOfTime) event.until += every;
   }
@@ -274,6 +298,8 @@ Result<Scenario> load_scenario(const std::filesystem::path& file, const Override
   scenario.policy.direct_resend = top->boolean("direct_resend", false);
   const TomlTable city = top->table("city");
   visit_city(scenario.city, KeyReader(city));
+  if (top->ok() && scenario.city.sites % scenario.city.metros != 0)
+    city.reject("metros", "must divide the number of sites");
   read_groups(*top, scenario);
   if (top->ok()) {
     for (const TomlTable& table : top->tables("events")) add_with_repeats(table, scenario);

@@ -45,6 +45,11 @@ SiteId first_site(const CitySpec& city, const Group& group, uint32_t rank) {
   return static_cast<SiteId>(rank % city.sites);
 }
 
+SiteId site_in_another_metro(const CitySpec& city, SiteId from, Dice dice) {
+  const uint32_t next_metro = (city.metro_of(from) + 1) * city.sites_per_metro();
+  return static_cast<SiteId>((next_metro + dice.below(city.sites - city.sites_per_metro())) % city.sites);
+}
+
 void plan_handoffs(const Scenario& scenario, const Group& group, Dice dice, std::vector<CarPlan>& cars) {
   if (group.handoff_every_s.high == 0 || scenario.city.sites == 1) return;
   SiteId site = cars.front().site_first;
@@ -54,7 +59,11 @@ void plan_handoffs(const Scenario& scenario, const Group& group, Dice dice, std:
     moved += from_seconds(move_dice.of("every").within(group.handoff_every_s));
     if (moved >= scenario.duration()) return;
     const std::vector<SiteId> choices = scenario.city.neighbours(site);
-    site = choices[move_dice.of("site").below(choices.size())];
+    const bool trip = scenario.city.metros > 1 && move_dice.of("trip").chance(group.trip_share);
+    if (!trip && choices.empty()) continue;
+    site = trip ? site_in_another_metro(scenario.city, site, move_dice.of("site"))
+                : choices[move_dice.of("site").below(choices.size())];
+    const Duration way = trip ? from_seconds(move_dice.of("way").within(group.trip_s)) : 0us;
     RunTime time = moved;
     for (size_t position = 0; position < cars.size(); ++position) {
       std::vector<Handoff>& handoffs = cars[position].handoffs;
@@ -62,8 +71,9 @@ void plan_handoffs(const Scenario& scenario, const Group& group, Dice dice, std:
       // The tail of a long convoy may still be busy with the move before.
       if (!handoffs.empty()) time = std::max(time, handoffs.back().outage.until + 1ms);
       const double outage_ms = move_dice.of("outage")[position].within(group.cellular.handoff_outage_ms);
-      handoffs.push_back({{time, time + from_ms(outage_ms)}, site});
+      handoffs.push_back({{time, time + way + from_ms(outage_ms)}, site, way});
     }
+    moved += way;
   }
 }
 
@@ -185,6 +195,19 @@ ConvoyPlan plan_convoy(const Scenario& scenario, uint32_t convoy) {
     }
   }
   return plan;
+}
+
+std::vector<Event> for_each_car_at(const Scenario& scenario, const Event& event) {
+  std::vector<Event> events;
+  Event one = event;
+  one.sites.clear();
+  for (one.convoy = 0; one.convoy < scenario.convoy_count(); ++one.convoy) {
+    const ConvoyPlan plan = plan_convoy(scenario, one.convoy);
+    for (one.car = 0; one.car < plan.cars.size(); ++one.car) {
+      if (event.names(plan.cars[one.car].site_at(event.at))) events.push_back(one);
+    }
+  }
+  return events;
 }
 
 CarPlace place_of(const Scenario& scenario, CarId car) {

@@ -18,6 +18,7 @@ struct Span {
 struct Handoff {
   Span outage;  // the car is at the new site from its start, and learns so at its end
   SiteId site{};
+  Duration way{};  // the first part of the outage, if that is spent between two metros
 };
 
 // The camera captures from span.from on, at the frame rate, while the time is before span.until.
@@ -87,5 +88,8 @@ struct ConvoyRange {
 };
 ConvoyRange neighbours_of(const Scenario& scenario, uint32_t convoy);
 std::vector<ConvoyRange> neighbourhoods(const Scenario& scenario);
+
+// A fault of cars that names sites, as one for each car that is at those when it begins.
+std::vector<Event> for_each_car_at(const Scenario& scenario, const Event& event);
 
 }  // namespace sidelink::lab

@@ -18,14 +18,15 @@ Duration Trace::left_of_row(Duration time) const {
 
 uint32_t CitySpec::grid_width() const {
   uint32_t width = 1;
-  while (width * width < sites) ++width;
+  while (width * width < sites_per_metro()) ++width;
   return width;
 }
 
 bool CitySpec::are_neighbours(SiteId a, SiteId b) const {
   const auto width = static_cast<int>(grid_width());
-  return a != b && std::abs(raw(a) / width - raw(b) / width) <= 1 &&
-         std::abs(raw(a) % width - raw(b) % width) <= 1;
+  const auto place = [&](SiteId site) { return static_cast<int>(raw(site) % sites_per_metro()); };
+  return a != b && metro_of(a) == metro_of(b) && std::abs(place(a) / width - place(b) / width) <= 1 &&
+         std::abs(place(a) % width - place(b) % width) <= 1;
 }
 
 std::vector<SiteId> CitySpec::neighbours(SiteId site) const {

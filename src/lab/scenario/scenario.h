@@ -87,7 +87,9 @@ struct VideoSpec {
 
 struct CitySpec {
   uint32_t sites = 3;
-  uint32_t domains = 0;  // of failure: site k is in domain k modulo this
+  uint32_t domains = 0;         // of failure: site k is in domain k modulo this
+  uint32_t metros = 1;          // each has as many sites in a row, on a grid of its own
+  Range metro_delay_ms{5, 40};  // between two of them, one way. Each pair has its own
   double backhaul_delay_ms = 1.0;
   double backhaul_loss = 0.0;
   double cell_uplink_mbps = 200;
@@ -98,10 +100,20 @@ struct CitySpec {
   double day_s = 0;
   double days_from_s = 0;
 
+  uint32_t sites_per_metro() const { return sites / metros; }
+  uint32_t metro_of(SiteId site) const { return raw(site) / sites_per_metro(); }
   uint32_t grid_width() const;
   bool are_neighbours(SiteId a, SiteId b) const;  // no site is its own neighbour
   std::vector<SiteId> neighbours(SiteId site) const;
   Duration backhaul_delay() const;
+
+  std::vector<SiteId> sites_where(const auto& holds) const {
+    std::vector<SiteId> found;
+    for (uint32_t site = 0; site < sites; ++site) {
+      if (holds(static_cast<SiteId>(site))) found.push_back(static_cast<SiteId>(site));
+    }
+    return found;
+  }
 };
 
 struct DirectSpec {
@@ -174,6 +186,8 @@ struct Group {
   std::vector<SiteId> sites;  // when listed
   Range handoff_every_s;
   Range handoff_gap_s{0.1, 0.8};
+  double trip_share = 0;  // of the handoffs, those that lead to another metro
+  Range trip_s{1, 3};     // without service on the way
   Range start_s;
   Range join_s;
   Range session_s;

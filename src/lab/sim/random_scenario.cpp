@@ -5,6 +5,7 @@
 #include "lab/scenario/draw.h"
 #include "lab/sim/clock_stories.h"
 #include "lab/sim/ledger_stories.h"
+#include "lab/sim/metro_stories.h"
 #include "lab/sim/weeks_stories.h"
 
 namespace sidelink::lab::sim {
@@ -50,6 +51,7 @@ class RandomScenario {
     scenario_.policy.direct_resend = dice_.of("resend")[0].chance(0.1);
     add_clock_stories(scenario_, trouble_s_);
     if (long_hold) draw_long_hold();
+    add_metro_stories(scenario_, trouble_s_);
     std::ranges::stable_sort(scenario_.events, {}, &Event::at);
     return scenario_;
   }

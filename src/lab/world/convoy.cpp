@@ -110,8 +110,10 @@ void EmulatedConvoy::plan_handoff(uint32_t position, const Handoff& handoff) {
   const Span& outage = handoff.outage;
   changes_.add(outage.from, position);
   changes_.add(outage.until, position);
-  recorder_.add(record::Moved{recorded(outage.from), plan_.cars[position].id, handoff.site,
-                              outage.until - outage.from});
+  const CarId car = plan_.cars[position].id;
+  const RunTime arrival = outage.from + handoff.way;
+  if (handoff.way > 0us) recorder_.add(record::Moved{recorded(outage.from), car, kNoSite, handoff.way});
+  recorder_.add(record::Moved{recorded(arrival), car, handoff.site, outage.until - arrival});
 }
 
 void EmulatedConvoy::add_blackout(const Event& event) {

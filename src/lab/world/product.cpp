@@ -62,7 +62,15 @@ car::ChannelSettings channel_settings(const Group& group) {
 }  // namespace
 
 std::vector<wire::Site> sites_of(const CitySpec& city) {
-  std::vector<wire::Site> sites = wire::grid_sites(city.sites);
+  std::vector<wire::Site> sites;
+  for (uint32_t metro = 0; metro < city.metros; ++metro) {
+    for (wire::Site& site : wire::grid_sites(city.sites_per_metro(), {0, 1.5 * metro})) {
+      site.id = static_cast<SiteId>(sites.size());
+      site.neighbours = city.neighbours(site.id);
+      if (city.metros > 1) site.metro = std::to_string(metro);
+      sites.push_back(std::move(site));
+    }
+  }
   if (city.domains > 0)
     for (wire::Site& site : sites) site.domain = std::to_string(raw(site.id) % city.domains);
   return sites;

@@ -49,6 +49,7 @@ std::string describe(const Group& group) {
                          group.road_speed_kmh.high > 0 ? "driving" : "standing", group.road_spacing_m);
   if (group.beacons) words += ", with beacons";
   if (group.handoff_every_s.high > 0) words += ", with handoffs";
+  if (group.trip_share > 0) words += ", between metros";
   if (group.session_s.high > 0) words += ", in short sessions";
   return words;
 }
