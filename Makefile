@@ -100,7 +100,7 @@ benchmarks: all
 bench-peers: benchmarks  ## Compare with GStreamer and SRT; ARGS=--help lists the options
 	bench/peers/compare.py $(ARGS)
 
-bench-relay: benchmarks build/tools/coturn  ## Load one relay core, beside coturn; ARGS=--help lists the options
+bench-relay: benchmarks build/tools/coturn  ## Load a relay, beside coturn; ARGS=--help lists the options
 	bench/relay/capacity.py $(ARGS)
 
 bench-ns3: benchmarks  ## Run real cars on one 802.11p channel in ns-3, as root; ARGS=--help lists the options

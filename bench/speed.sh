@@ -31,7 +31,7 @@ for sites in 60 600; do
   printf 'duration_s = 6\n[city]\nsites = %d\n[[convoys]]\ncount = %d\n' $sites $sites > "$out/$sites.toml"
 done
 
-job relay 0-7 bench/relay/capacity.py --only cars --cars 10000 --repeats 3 &
+job relay 0-7 bench/relay/capacity.py --only cars --cores 2 --cars 10000 --repeats 3 &
 job ledger 8-13 build/release/ledger_bench "$out/ledger" --closed-days 1 --homes 3 --first-core 11 --seconds 5 &
 job camera-1 14-15 bench/cameras/latency.py NV12 YUYV MJPEG &
 job camera-2 16-18 bench/cameras/latency.py H.264-baseline H.264 H.265 &

@@ -1,1 +1,1 @@
-sidelink_benchmark(relay_load sidelink_wire sidelink_io)
+sidelink_benchmark(relay_load sidelink_wire sidelink_io absl::btree)

@@ -1,74 +1,41 @@
 #!/usr/bin/python3
-"""Measures what one core of `sidelink relay` carries, with authentication and the replicated ledger on it.
+"""Measures what `sidelink relay` carries as it ships, with its ledger on disk and at two other sites.
 
-  cars      ordinary traffic of more and more cars, up to and past the load at which the relay breaks
-  flood     10,000 cars, with their repairs multiplied; unlike real cars, they ignore all word to hold back
-  homes     10,000 cars at each of five sites, so that the relay also stores the other four's entries
-  failover  10,000 cars that the relay has never met come at once, while it serves 700. They are either
-            listed in its credentials.csv, as a fleet's cars usually are, or strangers
-  compare   repairs alone, through sidelink, coturn and a bare forwarder in turn
+  cars      ordinary traffic of that many cars. Four share a live stream, and a few streams and cells are hot
+  most      searches for the most cars with a p99 hold under 1 ms and 99.9% of their repairs delivered
+  flood     the cars with their repairs multiplied. Unlike real cars, they ignore all word to hold back
+  failover  another relay is killed, and its streams come within 0.8 s while this one serves its own cars.
+            They have sessions here already (warm), are only in credentials.csv (listed), or are strangers
+  compare   repairs alone, through sidelink, coturn and a bare forwarder on as many cores
 
---beside DIR does none of those. It runs this build's relay and another's on one core at once, with 4,000 cars
-each, so that both meet the same noise. DIR holds the other's sidelink and relay_load.
-
-Every line is one run on a fresh relay. It wants about 8 cores: the load and the other relays need some too.
+Every line is one run on a fresh relay. Every repair is checked, and every car's bill. The exit code is 1 if
+any was wrong. The load and the other sites want twice as many cores as the relay has.
 """
 
 import argparse
-import json
 import os
-import signal
-import subprocess
-import time
+import random
 from collections.abc import Callable
-from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-import relays
+from relays import Outcome, Relay, run
 
 # What a convoy of four sends, counted from the records of `sidelink sim scenarios/site.toml`.
 HEARTBEATS = {"heartbeats-per-s": 1.93, "report-share": 0.45}
-ORDINARY = HEARTBEATS | {"feedback-per-s": 2.4, "answered-share": 1, "repairs-per-s": 8.9,
-                         "repair-packets": 1.48, "released-share": 0.18}
-CARS_TARGET = 10_000
-CARS_USUAL = 700
-NEWCOMERS = ["listed", "strangers"]
-CARS_BESIDE = 4_000
-COMPARED_CARS = 400
-# A name, packets in each repair, whether they reach the relay's socket as one (GRO), and packets a second.
-COMPARED_LOADS = [
-    ("single packets", 1, False, 30_000),
-    ("single packets", 1, False, 100_000),
-    ("frames", 15, False, 100_000),
-    ("frames, merged", 15, True, 100_000),
-    ("frames, merged", 15, True, 300_000),
-]
-
-
-def generate(options: argparse.Namespace, kind: str, relay: relays.Relay, site: int,
-             settings: dict[str, float]) -> "subprocess.Popen[bytes]":
-    command = [str(relay.load), f"--relay={kind}", f"--fleet={relay.folder}", f"--site={site}",
-               f"--port={relay.ports[site]}", f"--pid={relay.pid}"]
-    command += [f"--{key}={value}" for key, value in ({"seconds": options.seconds} | settings).items()]
-    return subprocess.Popen(command, stdout=subprocess.PIPE)
-
-
-def result_of(generator: "subprocess.Popen[bytes]") -> Any:
-    output = generator.communicate()[0]
-    if generator.returncode != 0:
-        raise SystemExit("the load generator failed")
-    return json.loads(output)
-
-
-def run(options: argparse.Namespace, kind: str, load: dict[str, float], busy_homes: bool = False) -> Any:
-    with relays.start(kind, options.core, options.sidelink) as relay, ExitStack() as stack:
-        # To the ledger, a car that only reports once a second is as much work as any.
-        reporters = {"cars": load["cars"], "threads": 1, "heartbeats-per-s": 1, "report-share": 1}
-        for site in range(1, relays.SITES if busy_homes else 0):
-            stack.enter_context(generate(options, kind, relay, site, reporters))
-        result = result_of(generate(options, kind, relay, 0, load | {"threads": options.threads}))
-        return result | {"memory_mb": relay.memory_peak_mb()}
+ORDINARY = HEARTBEATS | {"feedback-per-s": 2.4, "repairs-per-s": 8.9, "repair-packets": 1.48,
+                         "released-share": 0.18}
+CARS_PER_STREAM = 4
+CONNECTING_PER_CORE = 2_500  # cars a second
+NEWCOMERS = ["warm", "listed", "strangers"]
+COMPARED_STREAMS = 500
+# The packets in each repair, and whether they cross loopback as one (GSO and GRO).
+SHAPES = {"packets": (1, False), "frames": (15, False), "merged": (15, True)}
+CHECKS = ["wrong downlinks", "misbilled cars", "the load's lag, ms"]
+SERVED = ["relay", "cars", "live streams", "datagrams in a second", "repairs out a second", "delivered",
+          "hold p50, ms", "hold p99, ms", "heartbeats answered", "reports saved", "cores", "busiest threads",
+          "MB", *CHECKS]
 
 
 def print_row(*cells: object) -> None:
@@ -81,113 +48,145 @@ def print_heading(*cells: str) -> None:
     print_row(*["---"] * len(cells))
 
 
-def arrived(flow: Any) -> str:
-    return f"{flow['arrived'] / max(flow['sent'], 1):.2%}"
+def share(flow: Any) -> float:
+    return float(flow["arrived"] / max(flow["sent"], 1))
 
 
-def serve(options: argparse.Namespace, loads: list[tuple[int, int]], busy_homes: bool = False) -> None:
-    print_heading("cars", "repairs times", "datagrams in a second", "core", "hold p50, ms", "hold p99, ms",
-                  "repairs a second", "repairs delivered", "heartbeats answered", "reports saved", "MB")
-    for cars, times in loads:
-        load = ORDINARY | {"repairs-per-s": ORDINARY["repairs-per-s"] * times}
-        for _ in range(options.repeats):
-            result = run(options, "sidelink", load | {"cars": cars}, busy_homes)
-            repairs = result["repairs"]
-            connected = "" if result["cars_connected"] == cars else f"{result['cars_connected']:,} of "
-            print_row(f"{connected}{cars:,}", times, f"{result['datagrams_up'] / options.seconds:,.0f}",
-                      f"{result['cpu_s'] / options.seconds:.0%}", repairs["p50_ms"], repairs["p99_ms"],
-                      f"{repairs['arrived'] / options.seconds:,.0f}", arrived(repairs),
-                      arrived(result["heartbeats"]), arrived(result["reports"]), f"{result['memory_mb']:.0f}")
+def checks(outcome: Outcome) -> list[object]:
+    unread = sum(group["unread"] for group in outcome.groups)
+    lag = f"{max(group['lag_ms_max'] for group in outcome.groups):.0f}"
+    return [sum(group["wrong"] for group in outcome.groups),
+            "unsure" if outcome.misbilled is None else outcome.misbilled,
+            f"{lag}, and {unread} unread" if unread else lag]
 
 
-def list_cars(options: argparse.Namespace, relay: relays.Relay, cars: dict[str, float]) -> None:
-    """Adds them to the relay's credentials.csv, as an operator would."""
-    with generate(options, "sidelink", relay, 0, cars | {"list": 1}) as lister:
-        lines = lister.communicate()[0]
-    if lister.returncode != 0:
-        raise SystemExit("the cars could not be listed")
-    with (relay.folder / "credentials.csv").open("ab") as file:
-        file.write(lines)
-    os.kill(relay.pid, signal.SIGHUP)
+def busiest(outcome: Outcome) -> str:
+    of_each_name = dict(reversed(outcome.threads))
+    return ", ".join(f"{name} {used:.0%}" for name, used in sorted(of_each_name.items()) if used > 0.03)
 
 
-def fail_over(options: argparse.Namespace) -> None:
-    print_heading("newcomers", "with a path", "the last after, s", "the others' repairs delivered",
-                  "their hold p99, ms", "the generator's worst lag, ms")
-    crowd = ORDINARY | {"cars": options.crowd, "first-car": CARS_USUAL + 1, "at-once": 1, "seconds": 1,
-                        "threads": options.threads}
-    for newcomers in options.newcomers * options.repeats:
-        with relays.start("sidelink", options.core, options.sidelink) as relay:
-            if newcomers == "listed":
-                list_cars(options, relay, crowd)
-            usual = generate(options, "sidelink", relay, 0, ORDINARY | {"cars": CARS_USUAL, "seconds": 10})
-            time.sleep(5)  # until those have connected
-            result = result_of(generate(options, "sidelink", relay, 0, crowd))
-            others = result_of(usual)["repairs"]
-            print_row(newcomers, f"{result['cars_connected']:,}", f"{result['connected_s']:.2f}",
-                      arrived(others), others["p99_ms"], f"{result['lag_ms_max']:.0f}")
+class Bench:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.all_right = True
+        self.relays = [Relay("this", options.cores, program=options.sidelink, settings=tuple(options.set))]
+        if options.against:
+            self.relays.append(Relay("other", options.cores, program=options.against))
+
+    def run(self, relay: Relay, load: dict[str, float]) -> Outcome:
+        pace = self.options.cars_per_s or CONNECTING_PER_CORE * (1 if relay.name == "other" else relay.cores)
+        seed = self.options.seed or random.getrandbits(32)
+        outcome = run(relay, load | {"seconds": self.options.seconds, "cars-per-s": pace, "seed": seed})
+        self.all_right &= checks(outcome)[:2] == [0, 0]
+        return outcome
+
+    def serve(self, relay: Relay, cars: int, times: float = 1) -> bool:
+        """Whether the relay was offered the whole load, and served it well."""
+        streams, seconds = cars // CARS_PER_STREAM, self.options.seconds
+        load = ORDINARY | {"streams": streams, "repairs-per-s": ORDINARY["repairs-per-s"] * times}
+        outcome = self.run(relay, load)
+        own = outcome.groups[0]
+        repairs = own["repairs"]
+        print_row(relay.name, cars, own["live_streams"], round(own["datagrams_up"] / seconds),
+                  round(repairs["arrived"] / seconds), f"{share(repairs):.2%}", repairs["p50_ms"],
+                  repairs["p99_ms"], f"{share(own['heartbeats']):.1%}", f"{share(own['reports']):.1%}",
+                  f"{outcome.cores:.2f}", busiest(outcome), round(outcome.memory_mb), *checks(outcome))
+        offered = own["live_streams"] == streams and own["lag_ms_max"] / 1000 < 0.02 * seconds
+        return bool(offered and repairs["p99_ms"] < 1 and share(repairs) >= 0.999)
+
+    def cars(self, multiples: tuple[float, ...] = (1,)) -> None:
+        print_heading(*SERVED)
+        for cars in self.options.cars:
+            for times in multiples:
+                for relay in self.relays * self.options.repeats:
+                    self.serve(relay, cars, times)
+
+    def flood(self) -> None:
+        self.cars(tuple(self.options.times))
+
+    def search(self, relay: Relay) -> int:
+        """To within a tenth."""
+        good, bad, cars = 0, 0, self.options.cars[0]
+        while cars >= 500 and not (good and bad and bad <= 1.1 * good):
+            good, bad = (cars, bad) if self.serve(relay, cars) else (good, cars)
+            cars = int(round((good * bad) ** 0.5 if good and bad else good * 1.4 if good else bad / 1.4, -1))
+        return good
+
+    def most(self) -> None:
+        print_heading(*SERVED)
+        found = [(relay.name, self.search(relay)) for relay in self.relays * self.options.repeats]
+        print("\nThe most cars:", ", ".join(f"{name} {cars:,}" for name, cars in found))
+
+    def failover(self) -> None:
+        print_heading("relay", "newcomers", "of them repaired", "the slowest after, s", "delivered to them",
+                      "delivered to its own", "their hold p99, ms", "busiest threads", *CHECKS)
+        load = ORDINARY | {"streams": self.options.cars[0] // CARS_PER_STREAM,
+                           "newcomers": self.options.crowd}
+        for kind in self.options.newcomers:
+            for relay in self.relays * self.options.repeats:
+                relay = replace(relay, listed=kind != "strangers")
+                outcome = self.run(relay, load | {"warm": int(kind == "warm")})
+                own, theirs = outcome.groups
+                print_row(relay.name, kind, theirs["live_streams"], f"{theirs['last_first_repair_s']:.2f}",
+                          f"{share(theirs['repairs']):.2%}", f"{share(own['repairs']):.2%}",
+                          own["repairs"]["p99_ms"], busiest(outcome), *checks(outcome))
+
+    def compare(self) -> None:
+        print_heading("repairs", "relay", "offered a second", "delivered", "hold p99, ms", "cores",
+                      "a CPU-second", *CHECKS)
+        cores, seconds = self.options.cores, self.options.seconds
+        relays = self.relays + [Relay(kind, cores, kind) for kind in self.options.peers]
+        for shape in self.options.shapes:
+            packets, offload = SHAPES[shape]
+            for rate in self.options.rates:
+                load = HEARTBEATS | {"streams": COMPARED_STREAMS, "even": 1, "offload": int(offload),
+                                     "repair-packets": packets,
+                                     "repairs-per-s": rate * cores / packets / COMPARED_STREAMS}
+                for relay in relays * self.options.repeats:
+                    outcome = self.run(relay, load)
+                    repairs = outcome.groups[0]["repairs"]
+                    print_row(shape, relay.name, round(repairs["sent"] / seconds), f"{share(repairs):.2%}",
+                              repairs["p99_ms"], f"{outcome.cores:.2f}",
+                              round(repairs["arrived"] / seconds / outcome.cores), *checks(outcome))
 
 
-def compare(options: argparse.Namespace) -> None:
-    print_heading("repairs", "offered a second", "relay", "delivered", "hold p99, ms", "a CPU-second")
-    for shape, packets, offload, rate in COMPARED_LOADS:
-        load = HEARTBEATS | {"cars": COMPARED_CARS, "repair-packets": packets, "offload": int(offload),
-                             "repairs-per-s": rate / packets / (COMPARED_CARS / 4)}
-        results: dict[str, list[Any]] = {"sidelink": [], "coturn": [], "bare": []}
-        for kind in list(results) * options.repeats:
-            results[kind].append(run(options, kind, load))
-        for kind, runs in results.items():
-            print_row(shape, f"{rate:,}", kind, " / ".join(arrived(each["repairs"]) for each in runs),
-                      " / ".join(f"{each['repairs']['p99_ms']:.2f}" for each in runs),
-                      " / ".join(f"{each['repairs']['arrived'] / each['cpu_s']:,.0f}" for each in runs))
-
-
-def run_beside(options: argparse.Namespace) -> None:
-    print_heading("this build's share of the core", "the other's", "ratio", "repairs delivered")
-    builds = [(options.sidelink, relays.LOAD), (options.beside / "sidelink", options.beside / "relay_load")]
-    load = ORDINARY | {"cars": CARS_BESIDE, "threads": options.threads}
-    for _ in range(options.repeats):
-        with ExitStack() as stack:
-            pair = [stack.enter_context(relays.start("sidelink", options.core, *build)) for build in builds]
-            generators = [stack.enter_context(generate(options, "sidelink", each, 0, load)) for each in pair]
-            results = [result_of(each) for each in generators]
-        ours, theirs = (each["cpu_s"] / options.seconds for each in results)
-        print_row(f"{ours:.1%}", f"{theirs:.1%}", f"{ours / theirs:.3f}",
-                  " / ".join(arrived(each["repairs"]) for each in results))
-
-
-PARTS: dict[str, Callable[[argparse.Namespace], None]] = {
-    "cars": lambda options: serve(options, [(cars, 1) for cars in options.cars]),
-    "flood": lambda options: serve(options, [(CARS_TARGET, times) for times in options.times]),
-    "homes": lambda options: serve(options, [(CARS_TARGET, 1)], busy_homes=True),
-    "failover": fail_over,
-    "compare": compare,
-}
+PARTS: dict[str, Callable[[Bench], None]] = {"cars": Bench.cars, "most": Bench.most, "flood": Bench.flood,
+                                             "failover": Bench.failover, "compare": Bench.compare}
 
 
 def main() -> None:
+    def program(path: str) -> Path:
+        return Path(path).resolve()
+
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--only", nargs="+", choices=PARTS, default=list(PARTS))
+    parser.add_argument("--cores", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4),
+                        help="the relay's (default: a quarter of ours)")
     parser.add_argument("--cars", nargs="+", type=int,
-                        default=[CARS_USUAL, 5_000, CARS_TARGET, 12_500, 15_000])
-    parser.add_argument("--times", nargs="+", type=int, default=[2, 4, 8], help="the floods' multiples")
-    parser.add_argument("--crowd", type=int, default=CARS_TARGET, help="cars that fail over")
+                        help="the search and the failover take the first (default: 5,000 for each core)")
+    parser.add_argument("--times", nargs="+", type=float, default=[2, 4, 8], help="the floods' multiples")
+    parser.add_argument("--crowd", type=int, default=10_000, help="streams that fail over")
     parser.add_argument("--newcomers", nargs="+", choices=NEWCOMERS, default=NEWCOMERS)
+    parser.add_argument("--peers", nargs="*", choices=["coturn", "bare"], default=["coturn", "bare"])
+    parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
+    parser.add_argument("--rates", nargs="+", type=int, default=[100_000, 200_000],
+                        help="compared packets a second, for each core")
+    parser.add_argument("--cars-per-s", type=int, help="how fast cars connect before a run")
     parser.add_argument("--seconds", type=float, default=5, help="measured in each run")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)), help="the relay's")
-    parser.add_argument("--threads", type=int, default=3, help="of the load generator")
-    parser.add_argument("--sidelink", type=lambda path: Path(path).resolve(),
-                        default=relays.BUILD / "release/sidelink", help="another build to measure")
-    parser.add_argument("--beside", type=lambda path: Path(path).resolve(), metavar="DIR")
+    parser.add_argument("--seed", type=int, help="of the traffic (default: a new one for each run)")
+    parser.add_argument("--sidelink", type=program, default=Relay.program, help="the build to measure")
+    parser.add_argument("--set", nargs="+", default=[], metavar="LINE", help="for its config file")
+    parser.add_argument("--against", type=program, metavar="SIDELINK",
+                        help="a build that takes turns with it, of 0.5.0 or later")
     options = parser.parse_args()
+    options.cars = options.cars or [5_000 * options.cores]
 
-    os.sched_setaffinity(0, os.sched_getaffinity(0) - {options.core})
-    if options.beside:
-        return run_beside(options)
+    bench = Bench(options)
     for name in options.only:
-        PARTS[name](options)
-        print(f"\n{name}: the machine's load average was {os.getloadavg()[0]:.1f}")
+        PARTS[name](bench)
+    if not bench.all_right:
+        raise SystemExit("A repair or a bill was wrong.")
 
 
 if __name__ == "__main__":

@@ -7,87 +7,103 @@
 namespace sidelink::bench {
 namespace {
 
-// What takes longer is read at the car's next heartbeat.
-constexpr Duration kReadDelay = 5ms;
+constexpr Duration kReadEvery = 250us;
+constexpr Duration kFirstRepairGap = 100ms;
 
 }  // namespace
 
-Generator::Generator(const Traffic& traffic, uint64_t seed) : traffic_(traffic), dice_(seed) {}
+void Generator::add(std::unique_ptr<Convoy> convoy, double weight) {
+  convoys_.push_back(std::move(convoy));
+  weights_.push_back(weight + (weights_.empty() ? 0 : weights_.back()));
+}
 
-void Generator::run(Instant start, Instant ramp_end, Instant until) {
-  start_ = start;
-  ramp_s_ = to_seconds(ramp_end - start);
-  feedback_next_s_ = traffic_.feedback_per_s > 0 ? ramp_s_ : INFINITY;
-  repair_next_s_ = traffic_.repairs_per_s > 0 ? ramp_s_ : INFINITY;
-  for (Instant now = start; now < until; now = node::system_now()) {
-    for (; !expected_.empty() && now - expected_.front().since > kReadDelay; expected_.pop_front())
-      expected_.front().convoy->receive(expected_.front().car);
-    poll_connecting(now);
-    const Instant due = send_next();
-    lag_max_ = std::max(lag_max_, now - due);
-    std::this_thread::sleep_for(due - node::system_now());
+void Generator::run(const Schedule& schedule) {
+  schedule_ = schedule;
+  meter_.from = schedule.measured.from;
+  meter_.until = schedule.measured.end();
+  plan(Step::kConnect, schedule.connecting);
+  plan(Step::kFirstRepair, schedule.repairing);
+  plan(Step::kClose, schedule.closing);
+  const CarSocket::Reader reader = [this](uint32_t car, ByteView datagram, Instant arrived) {
+    const size_t index = car - convoys_.front()->number_of(0);
+    convoys_.at(index / kConvoyCars)->receive(index % kConvoyCars, datagram, arrived);
+  };
+  Instant read_at = kLongAgo;
+  for (Instant now = node::system_now(); !steps_.empty() && now < schedule.give_up;
+       now = node::system_now()) {
+    if (now - read_at >= kReadEvery) {
+      while (socket_.receive(reader) > 0) {
+      }
+      now = read_at = node::system_now();
+    }
+    const Instant due = std::min({step_next(now), send_next(now), read_at + kReadEvery});
+    if (due > now) std::this_thread::sleep_for(due - now);
   }
 }
 
-size_t Generator::connected_cars() const {
-  return kConvoyCars *
-         std::ranges::count_if(convoys_, [](const auto& convoy) { return convoy->connected(); });
+Instant Generator::turn_of(size_t convoy, const Schedule::Span& span) const {
+  return span.from + span.length * static_cast<int64_t>(convoy) / std::ssize(convoys_);
 }
 
-Instant Generator::last_connected() const {
-  Instant last = kLongAgo;
-  for (const auto& convoy : convoys_) last = std::max(last, convoy->connected_at());
-  return last;
+void Generator::plan(Step step, const Schedule::Span& span) {
+  for (size_t convoy = 0; convoy < convoys_.size(); ++convoy)
+    steps_.emplace(turn_of(convoy, span), convoy, step);
 }
 
-// A relay that has a queue of newcomers may answer a sender at any time, and its receivers wait for that.
-void Generator::poll_connecting(Instant now) {
-  if (now - polled_ < 4 * kReadDelay) return;
-  polled_ = now;
-  std::erase_if(connecting_, [](Convoy* convoy) {
-    convoy->keep_connecting();
-    return convoy->connected();
-  });
+// A stream that has had no repair yet keeps asking, so that its first shows how soon it could have one.
+Instant Generator::take(Step step, Convoy& convoy, Instant now) const {
+  if (step == Step::kClose) return convoy.close();
+  if (now >= schedule_.closing.from) return kNever;
+  if (step == Step::kConnect) return convoy.connect();
+  if (convoy.first_repaired() != kNever) return kNever;
+  if (!convoy.connected()) return now + kFirstRepairGap / 10;
+  convoy.repair({});
+  return now + kFirstRepairGap;
 }
 
-Convoy* Generator::draw_convoy() {
-  Convoy* convoy = convoys_[draw().below(convoys_.size())].get();
-  return convoy->connected() ? convoy : nullptr;
+Instant Generator::step_next(Instant now) {
+  const auto [due, convoy, step] = steps_.top();
+  if (due > now) return due;
+  steps_.pop();
+  if (const Instant next = take(step, *convoys_[convoy], now); next != kNever)
+    steps_.emplace(next, convoy, step);
+  return due;
+}
+
+Convoy* Generator::draw_convoy(Instant now) {
+  const size_t index = std::ranges::lower_bound(weights_, draw().unit() * weights_.back()) - weights_.begin();
+  Convoy& convoy = *convoys_[index];
+  return now >= turn_of(index, schedule_.repairing) && convoy.connected() ? &convoy : nullptr;
 }
 
 void Generator::beat() {
   const size_t cars = convoys_.size() * kConvoyCars;
   const size_t car = beats_ % cars;
   const uint64_t round = beats_++ / cars;
-  // Both spread the cars evenly through each round, so that neither handshakes nor reports come in waves.
-  const double place = dice_.of("place")[car].unit();
-  const double reports = place + static_cast<double>(round) * traffic_.report_share;
-  if (beat_next_s_ >= place * ramp_s_) {
-    Convoy& convoy = *convoys_[car / kConvoyCars];
-    convoy.receive(car % kConvoyCars);
-    if (car % kConvoyCars == kSender && !convoy.connected()) connecting_.insert(&convoy);
-    convoy.beat(car % kConvoyCars, std::fmod(reports, 1) < traffic_.report_share);
-  }
+  // The cars are spread through the rounds, so that reports do not come in waves.
+  const double reports = dice_.of("place")[car].unit() + static_cast<double>(round) * traffic_.report_share;
+  Convoy& convoy = *convoys_[car % convoys_.size()];
+  if (convoy.connected()) convoy.beat(car / convoys_.size(), std::fmod(reports, 1) < traffic_.report_share);
   beat_next_s_ += 1 / (traffic_.heartbeats_per_s * static_cast<double>(cars));
 }
 
-Instant Generator::send_next() {
+Instant Generator::send_next(Instant now) {
+  if (now >= schedule_.closing.from) return kNever;
   const double next_s = std::min({beat_next_s_, feedback_next_s_, repair_next_s_});
-  const Instant due = start_ + from_seconds(next_s);
-  if (due > node::system_now()) return due;
+  const Instant due = schedule_.connecting.from + from_seconds(next_s);
+  if (due > now) return due;
+  if (meter_.covers(now)) lag_max_ = std::max(lag_max_, now - due);
 
-  const auto gap_s = [&](double rate) {
-    return draw().exponential(1 / (rate * static_cast<double>(convoys_.size())));
-  };
+  const auto gap_s = [&](double rate) { return draw().exponential(1 / (rate * weights_.back())); };
   const size_t receiver = 1 + draw().below(kReceiversMax);
   if (next_s == beat_next_s_) {
     beat();
   } else if (next_s == feedback_next_s_) {
-    if (Convoy* convoy = draw_convoy()) convoy->ask(receiver, draw().chance(traffic_.answered_share));
+    if (Convoy* convoy = draw_convoy(now)) convoy->ask(receiver);
     feedback_next_s_ += gap_s(traffic_.feedback_per_s);
   } else {
     const auto packets = static_cast<uint16_t>(traffic_.repair_packets + draw().unit());
-    if (Convoy* convoy = draw_convoy())
+    if (Convoy* convoy = draw_convoy(now))
       convoy->repair({packets, receiver, draw().chance(traffic_.released_share)});
     repair_next_s_ += gap_s(traffic_.repairs_per_s);
   }

@@ -2,59 +2,77 @@
 // down when the relay does.
 #pragma once
 
-#include <set>
-#include <vector>
+#include <queue>
 
 #include "lab/scenario/draw.h"
 #include "relay/convoy.h"
 
 namespace sidelink::bench {
 
-// Rates are for each convoy. Repairs and feedback come at random, and heartbeats evenly.
+// Rates are for the mean convoy. Repairs and feedback come at random, and heartbeats evenly.
 struct Traffic {
-  double heartbeats_per_s = 0;  // for each car
+  double heartbeats_per_s = 1;  // for each car
   double report_share = 0;      // of heartbeats
   double feedback_per_s = 0;
-  double answered_share = 0;  // of feedback
   double repairs_per_s = 0;
   double repair_packets = 1;  // on average, and exactly if it is a whole number
   double released_share = 0;  // of repairs
 };
 
+// The convoys take each step one after another, spread evenly over its span.
+struct Schedule {
+  struct Span {
+    Instant from;
+    Duration length{};
+
+    Instant end() const { return from + length; }
+  };
+  Span connecting;
+  Span repairing;  // each begins once its turn has come and it is connected
+  Span measured;
+  Span closing;
+  Instant give_up;
+};
+
 class Generator {
  public:
-  Generator(const Traffic& traffic, uint64_t seed);
+  Generator(const Traffic& traffic, uint64_t seed) : traffic_(traffic), dice_(seed) {}
 
-  std::deque<Expected>& expected() { return expected_; }
+  CarSocket& socket() { return socket_; }
   Meter& meter() { return meter_; }
-  void add(std::unique_ptr<Convoy> convoy) { convoys_.push_back(std::move(convoy)); }
+  // In the order of their cars' numbers, with no gaps. `weight` multiplies its repairs and feedback.
+  void add(std::unique_ptr<Convoy> convoy, double weight);
 
-  // Cars connect one after another between `start` and `ramp_end`, and all else begins after that.
-  void run(Instant start, Instant ramp_end, Instant until);
-  size_t connected_cars() const;
-  Instant last_connected() const;
-  Duration lag_max() const { return lag_max_; }  // how far it ever fell behind its own schedule
+  void run(const Schedule& schedule);
+  const std::vector<std::unique_ptr<Convoy>>& convoys() const { return convoys_; }
+  Duration lag_max() const { return lag_max_; }  // behind its own schedule, while it was measured
 
  private:
-  Instant send_next();  // if it is due. Returns when it is, or was
+  enum class Step : uint8_t { kConnect, kFirstRepair, kClose };
+  using Due = std::tuple<Instant, size_t, Step>;
+
+  Instant turn_of(size_t convoy, const Schedule::Span& span) const;
+  void plan(Step step, const Schedule::Span& span);
+  Instant take(Step step, Convoy& convoy, Instant now) const;
+  // Both give when theirs is due, and do it if it is.
+  Instant step_next(Instant now);
+  Instant send_next(Instant now);
   void beat();
-  void poll_connecting(Instant now);
   lab::Dice draw() { return dice_[++draws_]; }
-  Convoy* draw_convoy();
+  Convoy* draw_convoy(Instant now);
 
   Traffic traffic_;
   lab::Dice dice_;
   uint64_t draws_ = 0;
-  std::deque<Expected> expected_;
-  std::set<Convoy*> connecting_;
-  Instant polled_ = kLongAgo;
-  Duration lag_max_{};
+  CarSocket socket_;
   Meter meter_;
   std::vector<std::unique_ptr<Convoy>> convoys_;
+  std::vector<double> weights_;  // summed up to each
+  Schedule schedule_;
+  std::priority_queue<Due, std::vector<Due>, std::greater<>> steps_;
+  Duration lag_max_{};
 
-  // Seconds since start_. Microseconds would round away the gaps between events.
-  Instant start_;
-  double ramp_s_ = 0;
+  // Seconds since the start. Microseconds would round away the gaps between events.
   double beat_next_s_ = 0;
   double feedback_next_s_ = 0;
   double repair_next_s_ = 0;

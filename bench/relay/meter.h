@@ -1,38 +1,52 @@
-// What one thread of the load generator counts. A message counts if it was sent inside the measured window,
-// whenever it arrives.
+// What one thread of the load generator counts and checks. A message counts if it was sent inside the
+// measured window, whenever it arrives.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include <array>
 #include <deque>
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace sidelink::bench {
 
+// What is left of a frame's deadline for the relay, when an ordinary repair reaches it.
+inline constexpr Duration kGrantLife = 20ms;
+
 enum class Message : uint8_t { kRepair, kCarried, kHeartbeat, kReport };
 inline constexpr std::array kMessageNames{"repairs", "carried", "heartbeats", "reports"};
 
-struct Meter {
+class Meter {
+ public:
   struct Flow {
     uint64_t sent = 0;
     std::deque<Duration> delays;  // from just before the send call to the kernel's stamp on the result
   };
 
   bool covers(Instant at) const { return from <= at && at < until; }
-
-  void sent(Message message, Instant at, uint64_t count = 1) {
-    if (covers(at)) flows[static_cast<size_t>(message)].sent += count;
-  }
-
+  void sent(Message message, Instant at) { flows[static_cast<size_t>(message)].sent += covers(at); }
   void arrived(Message message, Instant sent_at, Instant at) {
     if (covers(sent_at)) flows[static_cast<size_t>(message)].delays.push_back(at - sent_at);
   }
+
+  // Appends a payload like no other, and gives its number.
+  uint64_t put_payload(Bytes& datagram, size_t size);
+  void grant(uint64_t payload, uint32_t car, Instant now);
+  // True if it was granted to that car, is unchanged, has not come before, and is in time.
+  bool deliver(ByteView payload, uint32_t car, Instant at);
 
   Instant from = kNever;
   Instant until = kNever;
   std::array<Flow, kMessageNames.size()> flows;
   uint64_t datagrams_up = 0;
-  uint64_t datagrams_down = 0;
+  uint64_t wrong = 0;  // downlinks that no relay should have sent, at any time
+
+ private:
+  uint64_t payloads_ = 0;
+  size_t payload_size_ = 0;
+  absl::btree_map<std::pair<uint64_t, uint32_t>, Instant> granted_;  // a hash table would stall as it grew
 };
 
 }  // namespace sidelink::bench

@@ -4,11 +4,14 @@
 
 #include "node/io/clock.h"
 #include "node/io/socket_address.h"
+#include "node/io/udp_socket.h"
 #include "relay/convoy.h"
 #include "wire/format.h"
 
 namespace sidelink::bench {
 namespace {
+
+constexpr size_t kPayloadBytes = wire::kDatagramBytesMax - sizeof(uint32_t);
 
 // Both relays take a four-byte header that says where the rest goes.
 class HeaderConvoy : public Convoy {
@@ -17,21 +20,20 @@ class HeaderConvoy : public Convoy {
 
   void repair(const Repair& repair) override {
     const Instant now = node::system_now();
-    datagram_.clear();
-    ByteWriter(datagram_).put(header_for(repair.receiver));
-    datagram_.resize(wire::kDatagramBytesMax);
-    stamp_payload(datagram_, now);
-    for (uint16_t i = 0; i < repair.packets; ++i) send(kSender, datagram_, now);
-    flush(kSender);
-    expect(repair.receiver, now);
-    meter().sent(Message::kRepair, now, repair.packets);
+    for (uint16_t i = 0; i < repair.packets; ++i) {
+      datagram_.clear();
+      ByteWriter(datagram_).put(header_for(repair.receiver));
+      meter().grant(meter().put_payload(datagram_, kPayloadBytes), number_of(repair.receiver), now);
+      send(kSender, datagram_, now);
+    }
+    flush();
   }
 
  protected:
   virtual uint32_t header_for(size_t receiver) const = 0;
 
-  void on_datagram(size_t /*car*/, const node::Arrival& arrival) override {
-    meter().arrived(Message::kRepair, payload_stamp(arrival.bytes), arrival.at);
+  void on_datagram(size_t car, ByteView datagram, Instant arrived) override {
+    on_repair(car, datagram, arrived);
   }
 
  private:
@@ -43,7 +45,6 @@ class BareConvoy final : public HeaderConvoy {
   using HeaderConvoy::HeaderConvoy;
 
   bool connected() const override { return true; }
-  void beat(size_t /*car*/, bool /*report*/) override {}
 
  private:
   uint32_t header_for(size_t receiver) const override { return number_of(receiver); }
@@ -57,8 +58,9 @@ class TurnConvoy final : public HeaderConvoy {
 
   bool connected() const override { return step_ == kConvoyCars; }
 
-  void beat(size_t car, bool /*report*/) override {
-    if (car == kSender) request_step();
+  Instant connect() override {
+    request_step();
+    return connected() ? kNever : node::system_now() + 500ms;
   }
 
  private:
@@ -73,9 +75,7 @@ class TurnConvoy final : public HeaderConvoy {
   static constexpr uint32_t pair(uint32_t high, size_t low) { return high << 16 | low; }
   static constexpr uint32_t channel_of(size_t receiver) { return 0x4000 + receiver; }
 
-  uint32_t header_for(size_t receiver) const override {
-    return pair(channel_of(receiver), wire::kDatagramBytesMax - sizeof(uint32_t));
-  }
+  uint32_t header_for(size_t receiver) const override { return pair(channel_of(receiver), kPayloadBytes); }
 
   uint16_t method() const { return step_ == 0 ? kAllocate : kChannelBind; }
 
@@ -95,15 +95,13 @@ class TurnConvoy final : public HeaderConvoy {
     for (const uint32_t word : {pair(method(), 4 * body.size()), kCookie, step_, number_of(kSender), 0U})
       out.put(word);
     for (const uint32_t word : body) out.put(word);
-    const Instant now = node::system_now();
-    send(kSender, request, now);
-    expect(kSender, now);
-    flush(kSender);
+    send(kSender, request, node::system_now());
+    flush();
   }
 
-  void on_datagram(size_t car, const node::Arrival& arrival) override {
-    if (car != kSender) return HeaderConvoy::on_datagram(car, arrival);
-    ByteReader in(arrival.bytes);
+  void on_datagram(size_t car, ByteView datagram, Instant arrived) override {
+    if (car != kSender) return HeaderConvoy::on_datagram(car, datagram, arrived);
+    ByteReader in(datagram);
     const bool succeeded = in.get<uint32_t>() >> 16 == (method() | kSuccess);
     if (!succeeded || in.get<uint32_t>() != kCookie || in.get<uint32_t>() != step_) return;
     ++step_;
@@ -128,6 +126,8 @@ Result<> run_bare_forwarder(const Address& listen) {
   const int buffer_bytes = node::UdpOptions{}.buffer_bytes;
   if (setsockopt(socket, SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof buffer_bytes) != 0)
     setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
+  const int yes = 1;
+  setsockopt(socket, SOL_SOCKET, SO_REUSEPORT, &yes, sizeof yes);
   node::SocketAddress name{};
   if (bind(socket, &name.any, node::to_socket_address(listen, AF_INET, name)) != 0)
     return fail("cannot listen at {}: {}", to_string(listen), last_error());
@@ -137,7 +137,8 @@ Result<> run_bare_forwarder(const Address& listen) {
     const ssize_t size = recvfrom(socket, datagram.data(), datagram.size(), 0, &name.any, &length);
     if (size < 0) return fail("cannot receive: {}", last_error());
     const Address to = car_address(ByteReader(datagram).get<uint32_t>(), ntohs(name.v4.sin_port));
-    sendto(socket, datagram.data(), size, 0, &name.any, node::to_socket_address(to, AF_INET, name));
+    sendto(socket, &datagram[sizeof(uint32_t)], size - sizeof(uint32_t), 0, &name.any,
+           node::to_socket_address(to, AF_INET, name));
   }
 }
 

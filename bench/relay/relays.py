@@ -1,41 +1,55 @@
-"""Starts and stops the relays under test. Each is on loopback, with all its threads pinned to one core."""
+"""One run: a fresh relay on loopback with cores of its own, a load on it, and what came of that."""
 
+import csv
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from run_folder import run_folder  # noqa: E402
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 LOAD = BUILD / "release/relay_load"
-SITES = 5  # as many as a ledger entry has homes
+SITES = 3  # each is a home of every ledger entry
 
-COTURN_OPTIONS = """-n --listening-ip=127.0.0.1 --relay-ip=127.0.0.1 --relay-threads=0 --no-auth
+COTURN_OPTIONS = """-n --listening-ip=127.0.0.1 --relay-ip=127.0.0.1 --no-auth
     --no-cli --no-tcp --no-tcp-relay --no-tls --no-dtls --no-rfc5780 --no-multicast-peers
     --allow-loopback-peers --denied-peer-ip=0.0.0.0-126.255.255.255 --denied-peer-ip=128.0.0.0-255.255.255.255
     --log-file=stdout --pidfile=coturn.pid --userdb=coturn.db""".split()
 
 
-@dataclass
+@dataclass(frozen=True)
 class Relay:
-    pid: int
-    ports: list[int]  # the first is its own, and the rest are those of the other sites
-    folder: Path
-    load: Path  # the generator that speaks its version of the wire
+    name: str
+    cores: int
+    kind: str = "sidelink"  # or coturn, or bare
+    program: Path = BUILD / "release/sidelink"
+    settings: tuple[str, ...] = ()  # lines for its config file
+    listed: bool = True  # the cars are in its credentials.csv
 
-    def memory_peak_mb(self) -> float:
-        status = Path(f"/proc/{self.pid}/status").read_text()
-        return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) * 1024 / 1e6
+
+@dataclass
+class Outcome:
+    groups: list[Any]  # what the generator says of the relay's own streams, and then of any newcomers
+    threads: list[tuple[str, float]]  # the relay's, busiest first, each with its share of a core
+    memory_mb: float
+    misbilled: int | None  # cars whose bill is not their own count to the byte. None if there is no sure bill
+
+    @property
+    def cores(self) -> float:
+        return sum(share for _, share in self.threads)
 
 
 def free_ports(count: int) -> list[int]:
@@ -51,47 +65,99 @@ def free_ports(count: int) -> list[int]:
 
 
 @contextmanager
-def process(command: list[str], folder: Path, cores: set[int]) -> Iterator[int]:
+def process(command: list[str], folder: Path, cores: list[int]) -> Iterator[int]:
     pinned = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
     with tempfile.TemporaryFile("w+") as log:
         with subprocess.Popen(pinned, cwd=folder, stdout=log, stderr=log) as child:
             try:
                 yield child.pid
             finally:
-                died = child.poll() is not None
+                died = child.poll() not in (None, -signal.SIGKILL)
                 child.kill()
                 if died:
                     log.seek(0)
                     raise SystemExit(f"{command[0]} stopped by itself:\n{log.read()[-2000:]}")
 
 
-def sidelink_commands(program: Path, folder: Path, ports: list[int]) -> list[list[str]]:
-    addresses = ",".join(f"127.0.0.1:{port}" for port in ports)
-    init = [str(program), "init", str(folder), "--addresses", addresses]
-    subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+def make_fleet(relay: Relay, folder: Path, ports: list[int], generator: list[str]) -> list[list[str]]:
+    addresses = ",".join(f"127.0.0.1:{port}" for port in ports[:SITES])
+    subprocess.run([relay.program, "init", folder, "--cars", "0", "--addresses", addresses], check=True,
+                   capture_output=True)
+    if relay.listed:
+        with (folder / "credentials.csv").open("a") as file:
+            subprocess.run([*generator, "--list"], check=True, stdout=file)
     configs = [folder / f"relay-{site}.toml" for site in range(SITES)]
-    for config, port in zip(configs, free_ports(SITES)):
-        http = json.dumps(f"127.0.0.1:{port}")
-        config.write_text(re.sub(r"(?m)^http = .*", f"http = {http}", config.read_text()))
-    return [[str(program), "relay", str(config)] for config in configs]
+    for config, port in zip(configs, ports[SITES:]):
+        lines = [f'http = "127.0.0.1:{port}"', *(relay.settings if config == configs[0] else ())]
+        config.write_text(re.sub(r"(?m)^http = .*", "\n".join(lines), config.read_text()))
+    return [[str(relay.program), "relay", str(config)] for config in configs]
 
 
-@contextmanager
-def start(kind: str, core: int, sidelink: Path, load: Path = LOAD) -> Iterator[Relay]:
-    """A fresh relay of that kind. sidelink's comes with the other homes of its ledger, on other cores."""
+def commands_for(relay: Relay, folder: Path, ports: list[int], generator: list[str]) -> list[list[str]]:
+    """The relay's own, and those of its ledger's other homes."""
+    if relay.kind == "sidelink":
+        return make_fleet(relay, folder, ports, generator)
+    if relay.kind == "bare":
+        return [[str(LOAD), "--forward", f"--port={ports[0]}", f"--threads={relay.cores}"]]
+    return [[str(BUILD / "tools/coturn/usr/bin/turnserver"), f"--listening-port={ports[0]}",
+             f"--relay-threads={relay.cores if relay.cores > 1 else 0}", *COTURN_OPTIONS]]
+
+
+def cpu_nanoseconds(pid: int) -> Counter[tuple[str, str]]:
+    spent: Counter[tuple[str, str]] = Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError):
+            name = "main" if task.name == str(pid) else (task / "comm").read_text().strip()
+            spent[task.name, name] = int((task / "schedstat").read_text().split()[0])
+    return spent
+
+
+def memory_peak_mb(pid: int) -> float:
+    return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) * 1024 / 1e6
+
+
+def count_misbilled(relay: Relay, folder: Path, groups: list[Any]) -> int | None:
+    time.sleep(2)  # a relay saves its count of the last replies within a second
+    query = subprocess.run([relay.program, "ledger", "--format", "csv"], cwd=folder, text=True,
+                           stdout=subprocess.PIPE)
+    if query.returncode != 0:
+        return None
+    bill = {row["car"]: (int(row["up_bytes"]), int(row["down_bytes"]))
+            for row in csv.DictReader(query.stdout.splitlines())}
+    return sum(bill.get(str(car)) != (up, down) for group in groups for car, up, down in group["usage"])
+
+
+def run(relay: Relay, load: dict[str, float]) -> Outcome:
+    """If the load has newcomers, another home of the ledger is killed as they begin to come."""
+    cores = sorted(os.sched_getaffinity(0))
+    own, rest = cores[-relay.cores:], cores[:-relay.cores]
+    if len(rest) < 2:
+        raise SystemExit(f"a relay on {relay.cores} cores leaves too few of the {len(cores)} for its load")
+    split = (len(rest) + 3) // 4
+    for_homes, for_load = rest[:split], rest[split:]
     with ExitStack() as stack:
         # Not in /tmp, which may be in memory: the ledger's syncs must reach a disk.
         folder = Path(stack.enter_context(run_folder(BUILD)))
-        ports = free_ports(SITES)
-        if kind == "sidelink":
-            commands = sidelink_commands(sidelink, folder, ports)
-        elif kind == "coturn":
-            program = BUILD / "tools/coturn/usr/bin/turnserver"
-            commands = [[str(program), f"--listening-port={ports[0]}", *COTURN_OPTIONS]]
-        else:
-            commands = [[str(LOAD), "--forward", f"--port={ports[0]}"]]
-        pid = stack.enter_context(process(commands[0], folder, {core}))
-        for command in commands[1:]:
-            stack.enter_context(process(command, folder, os.sched_getaffinity(0)))
-        time.sleep(1)
-        yield Relay(pid, ports, folder, load)
+        ports = free_ports(2 * SITES)
+        options = load | {"relay": relay.kind, "fleet": folder, "port": ports[0], "threads": len(for_load)}
+        command = ["taskset", "--cpu-list", ",".join(map(str, for_load)), str(LOAD),
+                   *(f"--{key}={value}" for key, value in options.items())]
+        pid, *homes = (stack.enter_context(process(each, folder, for_homes if site else own))
+                       for site, each in enumerate(commands_for(relay, folder, ports, command)))
+        time.sleep(0.5)
+        generator = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        assert generator.stdout
+        generator.stdout.readline()
+        if load.get("newcomers"):
+            os.kill(homes[0], signal.SIGKILL)
+        before = cpu_nanoseconds(pid)
+        generator.stdout.readline()
+        spent = cpu_nanoseconds(pid) - before
+        output = generator.stdout.read()
+        if generator.wait() != 0:
+            raise SystemExit("the load generator failed")
+        groups = json.loads(output)
+        threads = [(name, each / 1e9 / load["seconds"]) for (_, name), each in spent.most_common()]
+        memory = memory_peak_mb(pid)
+        misbilled = count_misbilled(relay, folder, groups) if relay.kind == "sidelink" else 0
+    return Outcome(groups, threads, memory, misbilled)
