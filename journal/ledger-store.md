@@ -26,6 +26,24 @@ The log stayed. Its price is that a query must read the log too, and a compariso
 We guessed that the remaining CPU went on syncing for every datagram, and spaced the syncs 5 ms apart. That saved about one point of nineteen. A profile showed 70% of the time in
 the kernel, most of all in switching threads; the benchmark's own 2,000 wake-ups a second are part of that. SQLite's own code was 13%.
 
+## A full day
+
+A relay of a metro is a home of every shard, and is sent about 130,000 entries a second. Early in the day, 90 live entries share a page. Once each car has 120 earlier
+ones, every live entry has a page to itself, and each fold rewrote the whole day. These are single runs of `ledger_store_bench` on an overloaded machine, so only the bytes are firm.
+
+| written, MB/s, and sync at p99, ms | no earlier entries | 120 a car |
+| --- | --- | --- |
+| folded into the one table | 23.7, 42 | 169, 2,986 |
+| folded into a table of recent entries, which settles a shard each half second | 27.2, 78 | 33.6, 70 |
+
+Our first plan was to fold every two minutes and not every 5 s, which needs no new format. It would have looked as good in a benchmark of the store alone, and gained nothing
+in a city: homes compare each shard twice in 10 s, and a comparison folds it. So the benchmark now makes those comparisons. Every query would also have read a log of 15 million rows.
+Keeping live entries in memory and laying them over each listing would write least, but needs a second way to work out digests. Neither was built.
+
+The digests cover both tables, so settling changes none of them, and other homes cannot tell. Small copies go among the recent entries too, because two homes that compare
+live entries always differ by the last few milliseconds. The cost is format 6, which 0.5.0 must not open, since it would overlook the table. The next format must skip 7,
+which is one bit from 6 and counts as damage. A relay of the city of 60 writes what it did, 3.7 against 3.9 MB/s.
+
 ## Sharing the core
 
 A probe stands in for a repair, and its wait should stay under 1 ms at p99. In steady load it did. During queries and catch-up it was 3.9 ms, suspiciously close to a 4 ms tick of the scheduler.

@@ -23,6 +23,10 @@ class LedgerFile {
 
   // Merges rows, which are in key order, into the tables.
   void merge(std::span<const Row> rows);
+  void merge_recent(std::span<const Row> entries) { entries_.merge_recent(entries); }
+  std::vector<RowKey> settle(const KeyRange& range, size_t rows_max) {
+    return entries_.settle(range, rows_max);
+  }
   // Takes out, of these rows in key order, those that have not grown since they were read.
   void erase(std::span<const Row> rows);
   Page list(const Listing& listing);  // leaves the log out

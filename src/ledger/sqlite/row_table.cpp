@@ -12,6 +12,10 @@ Bytes extra_of(const Row& row) {
   return extra;
 }
 
+std::string rows_of(const std::string& table) {
+  return "SELECT key, up, down, checksum, extra FROM " + table + " WHERE key BETWEEN ?1 AND ?2";
+}
+
 }  // namespace
 
 // SQLite has no operator for exclusive-or.
@@ -27,8 +31,11 @@ RowTable::RowTable(const Database& database, Holds holds)
       insert_(database, "INSERT OR IGNORE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
       update_(database, "REPLACE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
       delete_(database, "DELETE FROM " + name_ + " WHERE key = ? AND up = ? AND down = ? AND checksum = ?"),
-      select_(database, "SELECT key, up, down, checksum, extra FROM " + name_ +
-                            " WHERE key BETWEEN ? AND ? ORDER BY key"),
+      select_(database, rows_of(name_) + (holds == Holds::kEntries ? " UNION ALL " + rows_of("recent") : "") +
+                            " ORDER BY key"),
+      update_recent_(database, "REPLACE INTO recent VALUES (?, ?, ?, ?, ?)"),
+      delete_recent_(database, "DELETE FROM recent WHERE key BETWEEN ? AND ?"),
+      select_recent_(database, rows_of("recent") + " ORDER BY key"),
       cars_(database, holds == Holds::kEntries ? "car_digests" : "closed_car_digests"),
       days_(database, holds == Holds::kEntries ? "day_digests" : "closed_day_digests") {}
 
@@ -46,22 +53,32 @@ RowKey RowTable::key_in(const Statement& result, Level level) const {
   return key;
 }
 
+Row RowTable::row_in(const Statement& result) const {
+  Row row{key_in(result, Level::kEntry), result.number(1), result.number(2)};
+  if (ByteReader in(result.blob(4)); in.remaining() > 0) get_extra(in, row);
+  if (checksum(digest(row)) != result.number(3)) throw_damaged("an entry fails its checksum");
+  return row;
+}
+
 bool RowTable::each_row(const KeyRange& range, const Visitor& visit) {
-  std::optional<RowKey> before;
+  std::optional<Row> held;  // until the other table's copy has come, if it has one
   bool going = true;
   RowKey first;
   RowKey last;
   select_.each(
       [&](const Statement& result) {
-        Row row{key_in(result, Level::kEntry), result.number(1), result.number(2)};
-        if (ByteReader in(result.blob(4)); in.remaining() > 0) get_extra(in, row);
-        if (checksum(digest(row)) != result.number(3)) throw_damaged("an entry fails its checksum");
-        if (before && !(*before < row.key)) throw_damaged("entries are out of order");
-        before = row.key;
-        return going = visit(row);
+        Row row = row_in(result);
+        if (held && row.key < held->key) throw_damaged("entries are out of order");
+        if (held && row.key == held->key) {
+          ledger::merge(row, *held);
+        } else if (held) {
+          going = visit(*held);
+        }
+        held = std::move(row);
+        return going;
       },
       stored_key(range.first, Level::kEntry, first), stored_key(range.last, Level::kEntry, last));
-  return going;
+  return going && (!held || visit(*held));
 }
 
 bool RowTable::each_digest(const KeyRange& range, Level level,
@@ -130,7 +147,52 @@ void RowTable::change_each(std::span<const Row> rows, bool may_empty,
   }
 }
 
+void RowTable::merge_recent(std::span<const Row> rows) {
+  change_each(rows, false, [&](const Row& row) -> uint64_t {
+    Row merged = row;
+    uint64_t before = 0;
+    const auto take = [&](const Statement& result) {
+      const Row stored = row_in(result);
+      before = digest(stored);
+      ledger::merge(merged, stored);
+      return false;
+    };
+    RowKey buffer;
+    const ByteView key = stored_key(row.key, Level::kEntry, buffer);
+    select_recent_.each(take, key, key);
+    if (before == 0) select_.each(take, key, key);
+    const uint64_t change = before ^ digest(merged);
+    if (change != 0) write(update_recent_, merged);
+    return change;
+  });
+}
+
+std::vector<RowKey> RowTable::settle(const KeyRange& range, size_t rows_max) {
+  std::vector<RowKey> keys;
+  RowKey first;
+  RowKey last;
+  select_recent_.each(
+      [&](const Statement& result) {
+        const Row row = row_in(result);
+        write(update_, row);
+        keys.push_back(row.key);
+        return keys.size() < rows_max;
+      },
+      stored_key(range.first, Level::kEntry, first), stored_key(range.last, Level::kEntry, last));
+  if (!keys.empty())
+    delete_recent_.run(stored_key(keys.front(), Level::kEntry, first),
+                       stored_key(keys.back(), Level::kEntry, last));
+  return keys;
+}
+
+void RowTable::settle_cars_of(std::span<const Row> rows) {
+  for_each_branch(rows, Level::kCar, [&](std::span<const Row> car) {
+    if (car.front().key.section() == Section::kEntries) settle({car.front().key, car.back().key});
+  });
+}
+
 void RowTable::merge(std::span<const Row> rows) {
+  settle_cars_of(rows);
   size_t held = 0;
   change_each(rows, false, [&](const Row& row) -> uint64_t {
     if (held == 0) return merge_first(rows.subspan(&row - rows.data()), held);
@@ -140,6 +202,7 @@ void RowTable::merge(std::span<const Row> rows) {
 }
 
 void RowTable::erase(std::span<const Row> rows) {
+  settle_cars_of(rows);
   change_each(rows, true, [&](const Row& row) {
     RowKey key;
     const uint64_t sum = digest(row);

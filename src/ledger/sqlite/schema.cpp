@@ -27,6 +27,15 @@ constexpr const char* kAdditions = R"(
   CREATE TABLE closed_day_digests (key BLOB PRIMARY KEY, digest INTEGER) WITHOUT ROWID;
 )";
 
+constexpr int kFirstVersionWithRecent = 6;
+constexpr const char* kRecent =
+    "CREATE TABLE IF NOT EXISTS {}.recent (key BLOB PRIMARY KEY, up INTEGER, down INTEGER, checksum INTEGER, "
+    "extra BLOB) WITHOUT ROWID";
+
+void add_recent(Database& database, const char* where = "main") {
+  database.execute(fmt::format(kRecent, where).c_str());
+}
+
 // Its keys had no section, and its rows no video.
 std::vector<Row> get_rows_of_version_1(ByteReader in) {
   std::vector<Row> rows;
@@ -56,6 +65,7 @@ void migrate_from_version_1(Database& database) {
 
 void migrate(Database& database, int64_t version) {
   if (version == 1) migrate_from_version_1(database);
+  add_recent(database);
   database.execute(fmt::format("PRAGMA user_version = {}", kFileVersion).c_str());
 }
 
@@ -86,6 +96,7 @@ void check_tables(const Database& database, int64_t version) {
   Database expected;
   expected.execute(kVersion1);
   if (version > 1) expected.execute(kAdditions);
+  if (version >= kFirstVersionWithRecent) add_recent(expected);
   if (!std::ranges::includes(columns_of(database), columns_of(expected)) ||
       (version == 1 && columns_of(database) != columns_of(expected)))
     throw_damaged("its tables are not those that were written");
@@ -123,6 +134,11 @@ int open_schema(Database& database, Database::Access access) {
   const int64_t version = database.value_of("PRAGMA user_version");
   check_version(version);
   if (writing) check_tables(database, version);
+  if (!writing && version < kFirstVersionWithRecent &&
+      database.value_of("SELECT count(*) FROM sqlite_schema WHERE name = 'recent'") == 0) {
+    database.execute("PRAGMA temp_store = MEMORY");
+    add_recent(database, "temp");
+  }
   if (version == kFileVersion || (!writing && version > 1)) return static_cast<int>(version);
   if (!writing) database = database.temporary_copy();
   Transaction transaction(database);

@@ -1,6 +1,7 @@
 // The format of a relay's ledger file, which is also that of a backup and an archive.
 //
-//   entries      every entry, by key, each with a check of its own, because SQLite keeps none
+//   entries      entries, by key, each with a check of its own, because SQLite keeps none
+//   recent       entries that have changed lately, each in place of any with its key in `entries`
 //   car_digests  the digest of each car's day, and
 //   day_digests  of each shard's day, so that comparing two homes does not read their entries
 //   closed, closed_car_digests, closed_day_digests    the same for the rows of closed days
@@ -8,7 +9,7 @@
 //   outbox       the relay's own entries, while no majority of their homes has them
 //   membership   the city's sites, the disk's record, its count of commits, and a backup's period
 //
-// Version 2 only added tables to version 1, and later versions only new kinds of rows. So one short
+// Versions 2 and 6 only added tables, and the others only new kinds of rows. So one short
 // transaction migrates a file of any size, and rows of older versions stay as they are.
 #pragma once
 
@@ -17,7 +18,7 @@
 
 namespace sidelink::ledger {
 
-inline constexpr int kFileVersion = 5;
+inline constexpr int kFileVersion = 6;
 
 // Brings the database to the present format, and gives the version that it had. A file that is only read
 // stays as it is, and `database` becomes a converted copy if need be.

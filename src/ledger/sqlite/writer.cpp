@@ -10,6 +10,14 @@ namespace {
 constexpr Duration kFoldAge = 5s;
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
 
+constexpr size_t kBulkRowsMin = 32;  // a smaller copy is what two homes find when they compare live entries
+
+// A busy store goes round its shards in about two minutes, and one with few entries much sooner.
+constexpr size_t kSettleRows = 500;
+constexpr Duration kSettleRestPerShard = 500ms;
+constexpr Duration kSettleRestPerRow = 10ms;
+constexpr Duration kSettleRestMin = 20ms;
+
 constexpr int kCheckpointPages = 4000;
 constexpr int kLogPagesMax = 4 * kCheckpointPages;
 constexpr Duration kSweepTime = 10ms;  // an acknowledgement may wait this much longer
@@ -75,13 +83,15 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
 
 void Writer::write(std::span<const StoreJob> jobs) {
   std::vector<Row> saved;
+  std::vector<Row> recent;
   std::vector<Row> merged;
   ShardSet folds;
   const Membership* membership = nullptr;
   for (const StoreJob& job : jobs) {
+    std::vector<Row>& copied = job.rows.size() < kBulkRowsMin ? recent : merged;
+    std::vector<Row>& entries = job.kind == StoreJob::Kind::kSave ? saved : copied;
     for (const Row& row : job.rows) {
-      const bool logged = job.kind == StoreJob::Kind::kSave && row.key.section() == Section::kEntries;
-      (logged ? saved : merged).push_back(row);
+      (row.key.section() == Section::kEntries ? entries : merged).push_back(row);
     }
     if (job.kind == StoreJob::Kind::kCopy) sweep_due_ = Clock::now() + kSweepAfterCopy;
     if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
@@ -93,7 +103,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
   for (size_t shard = 0; shard < kShards; ++shard) {
     const Unfolded& unfolded = unfolded_[shard];
     if (folds[shard]) {
-      merged.insert(merged.end(), unfolded.rows.begin(), unfolded.rows.end());
+      recent.insert(recent.end(), unfolded.rows.begin(), unfolded.rows.end());
     } else if (!unfolded.rows.empty()) {
       log_needed = std::min(log_needed, unfolded.log_first);
     }
@@ -102,9 +112,12 @@ void Writer::write(std::span<const StoreJob> jobs) {
       std::ranges::any_of(jobs, [](const StoreJob& job) { return !job.outbox.empty(); });
   // A killed process may have left writes that can be read but were never synced. So the first batch always
   // commits, before anything is concluded from them.
-  if (synced_ && !outbox_changes && saved.empty() && merged.empty() && membership == nullptr) return;
-  std::ranges::copy_if(saved, std::back_inserter(merged),
+  if (synced_ && !outbox_changes && saved.empty() && recent.empty() && merged.empty() &&
+      membership == nullptr)
+    return;
+  std::ranges::copy_if(saved, std::back_inserter(recent),
                        [&](const Row& row) { return folds[row.key.shard()]; });
+  normalize(recent);
   normalize(merged);
 
   Transaction transaction(file_.database());
@@ -113,12 +126,14 @@ void Writer::write(std::span<const StoreJob> jobs) {
   if (!saved.empty()) file_.append_log(log_next_, saved);
   if (membership != nullptr) file_.set_membership(*membership);
   for (const StoreJob& job : jobs) file_.change_outbox(job);
+  file_.merge_recent(recent);
   file_.merge(merged);
   if (folds.any()) file_.drop_log_before(log_needed);
   transaction.commit();
 
   synced_ = true;
   ++commits_;
+  for (const Row& row : recent) sweeper_.note_written(row.key);
   for (const Row& row : merged) sweeper_.note_written(row.key);
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (folds[shard]) unfolded_[shard].rows.clear();
@@ -136,6 +151,27 @@ void Writer::sweep() {
   sweep_due_ = ended + (ended - began);
 }
 
+void Writer::settle() {
+  settle_due_ = Clock::now() + kSettleRestPerShard;
+  Duration rest{};
+  RowKey next = settle_next_;
+  Transaction transaction(file_.database());
+  for (size_t shards = 0; shards < kShards && rest == Duration{}; ++shards) {
+    const std::vector<RowKey> moved = file_.settle({next, branch(next, Level::kSection).last}, kSettleRows);
+    settled_ += moved.size();
+    if (moved.size() == kSettleRows) {
+      next = moved.back();
+      rest = kSettleRestMin;
+    } else {
+      next = shard_range(static_cast<Shard>(next.shard() + 1)).first;
+      rest = std::min<Duration>(kSettleRestPerShard, std::exchange(settled_, 0) * kSettleRestPerRow);
+    }
+  }
+  transaction.commit();
+  settle_next_ = next;
+  if (rest != Duration{}) settle_due_ = Clock::now() + rest;
+}
+
 bool Writer::log_too_long() const { return wal_pages_ > kLogPagesMax; }
 
 void Writer::restart_log() {
@@ -150,6 +186,8 @@ void Writer::maintain() {
   if (wal_pages_ >= wal_pages_checkpointed_ + kCheckpointPages) {
     wal_pages_checkpointed_ = wal_pages_;
     file_.database().execute("PRAGMA wal_checkpoint(PASSIVE)");
+  } else if (Clock::now() >= settle_due_) {
+    settle();
   } else if (sweeper_.has_work() && Clock::now() >= sweep_due_) {
     sweep();
   } else if (Clock::now() >= scrub_due_) {

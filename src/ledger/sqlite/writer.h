@@ -1,8 +1,8 @@
 // Performs batches of jobs on a ledger file, with one sync for each batch.
 //
-// Every live entry changes about once a second, and each is on a page of its own. So a save only appends to
+// Every live entry changes about once a second. So a save only appends to
 // the log. Some seconds later a shard's logged rows are folded into the table together: each entry once, in
-// key order.
+// key order. They stay among the recent entries until their shard's turn to settle.
 #pragma once
 
 #include <chrono>
@@ -46,6 +46,7 @@ class Writer {
   ShardSet with_due_folds(ShardSet folds, size_t rows_max) const;
   void write(std::span<const StoreJob> jobs);
   void sweep();
+  void settle();
 
   LedgerFile file_;
   Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
@@ -56,6 +57,9 @@ class Writer {
   bool synced_ = false;  // since opening
   int wal_pages_ = 0;
   int wal_pages_checkpointed_ = 0;
+  RowKey settle_next_;
+  size_t settled_ = 0;  // of that key's shard, in this turn
+  Clock::time_point settle_due_;
   RowKey scrub_next_;
   Clock::time_point scrub_due_;
 };
