@@ -3,7 +3,7 @@
 **Decision.** A stream that has had its 30 s yields by itself if its elders do not. A stream that has waited 15 s holds later ones back, and
 counts only the streams that can hear it. Streams two hops away no longer count for admission. A new car listens for 70 ms.
 
-**Status.** It stands.
+**Status.** Its rules stand, in the form of [one patience](queue-of-claims.md).
 
 **Problem.** On a road of 60 convoys 50 m apart, one stream waited for 296 s of 300, and the checker passed the run. It had no clause for
 waiting, none for overfilling, and called a channel full at 35% of its share. With the new clauses that run broke `starved` 22 times.

@@ -1,5 +1,7 @@
 # A waiting sender that the others could not hear starved
 
+**Since replaced** by [a later design](../queue-of-claims.md), which ends it.
+
 **Found by** a model that tested from outside, as meter-5.
 
 **How it showed.** An eighth sender heard the seven streams of a full channel, but only its own viewer heard it. It still waited after 100 s.

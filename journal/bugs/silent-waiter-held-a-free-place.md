@@ -1,5 +1,7 @@
 # An empty channel was called full for a stream that had gone
 
+**Since replaced** by [a later design](../queue-of-claims.md), which ends it.
+
 **Found by** `SharedChannel.StreamsThatEndUnheardHoldNoOtherUp`, when other changes moved its timing. Release 0.5.0 breaks the same clause in 2 of that scenario's first 900 seeds.
 
 **Cause.** A waiting stream whose offers have stopped has first refusal of a place for 500 ms. A newcomer counted that from its own arrival, although the place had been free for seconds.

@@ -1,5 +1,7 @@
 # Streams that yield to a large one take their places back
 
+**Since replaced** by [a later design](../queue-of-claims.md), which ends it.
+
 **Found by** a model that tested from outside, as spoke-2. It is open, and release 0.4.0 has it too.
 
 **How it showed.** Seven streams at 30 fps filled the channel and had had their 30 s. A car at 60 fps, which needs two places, was then asked for. Two streams yielded, and both began again

@@ -189,9 +189,25 @@ TEST(FairQueue, ALargeStreamAtTheHeadOfTheQueueIsNotOvertakenBySmallOnes) {
   }
 }
 
+// Heavy loss can hide a stream for a moment, so that too few warn, and a second warning is needed.
+TEST(FairQueue, ThePlacesThatAreYieldedToALargeStreamAreLeftToIt) {
+  for (const double loss : {0.0, 0.1, 0.3}) {
+    for (uint64_t seed = 1; seed <= 40; ++seed) {
+      SeededEntropy entropy(seed);
+      std::vector<Entrant> entrants{{36s + seed * 33ms, StreamId{entropy.next()}, seed % 2 == 0 ? 2.0 : 3.0}};
+      for (uint32_t place = 0; place < kPlaces; ++place)
+        entrants.push_back({place * 510ms, StreamId{entropy.next()}});
+      FullChannel channel(0.7, entrants, loss, seed);
+      EXPECT_EQ(channel.first_starved(55s), "");
+      EXPECT_LT(to_seconds(channel.longest_fixed_wait()), loss < 0.3 ? 8 : 13)
+          << "loss " << loss << ", seed " << seed;
+    }
+  }
+}
+
 // It waits for the tenure of the stream that began last, and then for that of the fixed one.
 TEST(KnownBugOfTheQueue, AStreamThatComesJustAfterALargeOneIsOverdueWaitsForOverAMinute) {
-  FullChannel channel(0.7, {{0s, StreamId{1}}, {1s, StreamId{2}, 8}, {15s, StreamId{3}}, {17s, StreamId{4}}},
+  FullChannel channel(0.7, {{0s, StreamId{1}}, {1s, StreamId{2}, 8}, {14s, StreamId{3}}, {17s, StreamId{4}}},
                       0, 1);
   EXPECT_EQ(channel.first_starved(150s), "");
   EXPECT_LT(to_seconds(channel.longest_wait()), 75);

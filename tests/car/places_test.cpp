@@ -328,7 +328,7 @@ TEST_F(Sharing, TheOldestStreamYieldsAfterItsTenureAndAWarning) {
 }
 
 // Ours and stream 1 yield to a camera of twice the frame rate. That has room only once both have gone.
-TEST_F(KnownBugOfSharing, AStreamThatYieldsToOneThatNeedsTwoPlacesDoesNotTakeItsOwnBack) {
+TEST_F(Sharing, AStreamThatYieldsToOneThatNeedsTwoPlacesDoesNotTakeItsOwnBack) {
   constexpr wire::Need kFast{0.173, 0.35, kPeriod / 2};
   channel.note_offered(kOwn);
   run(1s, [] {});
@@ -344,7 +344,24 @@ TEST_F(KnownBugOfSharing, AStreamThatYieldsToOneThatNeedsTwoPlacesDoesNotTakeIts
   run(600ms, [&] { others(Standing::kYielding, 31s); });
   ASSERT_EQ(channel.standing(), Standing::kWaiting);
   run(kPeriod, [&] { others(Standing::kWaiting, 0s); });
-  known_bug([&] { EXPECT_EQ(channel.standing(), Standing::kWaiting); });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+TEST_F(Sharing, ARepeatedClaimMovesOnlyAStreamThatItNamesAndThatIsInItsWay) {
+  const auto repeat = [&](uint32_t others, StreamId named) {
+    return [=, this] {
+      hear_offers(1, others, Standing::kSending);
+      const uint64_t bits = wire::bit_of(named) | wire::bit_of(StreamId{1});
+      channel.note_repeated(CarId{30}, StreamId{30}, {Standing::kWaiting, 20s, kUsualNeed, bits}, now, now);
+    };
+  };
+  run(31s, [] {});
+  run(4s, repeat(1, kOwn));
+  EXPECT_EQ(channel.standing(), Standing::kSending) << "names are only six bits";
+  run(4s, repeat(kPlaces - 1, StreamId{2}));
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+  run(1s, repeat(kPlaces - 1, kOwn));
+  EXPECT_EQ(channel.standing(), Standing::kYielding);
 }
 
 TEST_F(Sharing, NoStreamYieldsInPlaceOfAnOlderOneOrOnceNobodyWaits) {

@@ -96,7 +96,18 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
   neighbour.need = claim.need;
   neighbour.neighbours = claim.neighbours;
   neighbour.offered_at = arrived;
+  neighbour.repeated = false;
   if (neighbour.has_place()) forget_stranger(stream);
+}
+
+void Neighbours::note_repeated(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
+                               Instant arrived) {
+  const auto is_heard = [&](const Neighbour& each) {
+    return each.car == car && !each.repeated && arrived - last_news(each) < kInTouchFor - kReportedFor;
+  };
+  if (claim.standing != wire::Standing::kWaiting || std::ranges::any_of(all_, is_heard)) return;
+  note_offer(car, stream, claim, signed_at, arrived);
+  if (Neighbour* known = find(stream); known->car == car) known->repeated = true;
 }
 
 bool Neighbours::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
@@ -195,7 +206,7 @@ int Neighbours::count_beyond(uint64_t own_bits, Hearsay hearsay, Instant now) co
   uint64_t named = 0;
   uint64_t reported = 0;
   for (const Neighbour& each : all_) {
-    if (each.on_air(now) || each.waits(now)) named |= each.neighbours;
+    if (each.on_air(now) || (each.waits(now) && !each.repeated)) named |= each.neighbours;
     if (hearsay == Hearsay::kAny && each.is_foreseen(now)) reported |= wire::bit_of(each.stream);
   }
   return std::popcount(((named & ~bits_off_air(now)) | reported) & ~(own_bits | bits_on_air(now)));
@@ -208,16 +219,6 @@ int Neighbours::count_strangers(Instant now) const {
 
 bool Neighbours::is_silent(const Neighbour& neighbour, Instant now) const {
   return now - std::max(last_news(neighbour), neighbour.rumoured_at) >= kUnusedMax && !is_deaf(now);
-}
-
-Instant Neighbours::last_vacated(Instant now) const {
-  Instant last = kLongAgo;
-  for (const Neighbour& each : all_) {
-    if (each.keeps_place(now) && !is_silent(each, now)) continue;
-    const Instant sent = each.has_place() ? last_news(each) : std::max(each.overheard_at, each.reported_at);
-    last = std::max(last, std::max(sent, each.rumoured_at) + kUnusedMax);
-  }
-  return last;
 }
 
 // Several streams that were heard well fell silent together, and nothing has been heard since.

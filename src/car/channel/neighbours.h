@@ -37,6 +37,7 @@ struct Neighbour {
   wire::Standing standing = wire::Standing::kSending;
   wire::Need need;
   uint64_t neighbours = 0;
+  bool repeated = false;          // its last offer came through one of its viewers
   Instant since = kNever;         // when it began to wait, or got its place
   Turn turn;                      // the newest known
   Instant vouched_at = kLongAgo;  // when we or our receivers last knew of a signed offer; never, for a rumour
@@ -64,6 +65,9 @@ class Neighbours {
  public:
   // `signed_at` is when these bytes were first heard.
   void note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at, Instant arrived);
+  // That of a waiting stream, as its viewer repeats it. A stream that is heard needs no such help.
+  void note_repeated(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
+                     Instant arrived);
   // Whether the stream counts.
   bool note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
   // Its sender was overheard telling its receivers so. If that was forged, its next packet puts it right.
@@ -85,7 +89,6 @@ class Neighbours {
   std::span<const Neighbour> all() const { return all_; }
   // For so long that its place is free. None is if we seem to have gone deaf.
   bool is_silent(const Neighbour& neighbour, Instant now) const;
-  Instant last_vacated(Instant now) const;  // the latest at which one of them may have left its place
   size_t count_on_air(Instant now) const;
   int count_strangers(Instant now) const;  // streams whose video is heard, but no offer of a place
   uint64_t bits_on_air(Instant now) const;

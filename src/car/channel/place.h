@@ -1,18 +1,15 @@
-// One stream's place on the channel: whether it may send, how much, and when it must make way. Every car
-// works this out alone, from its neighbours' signed offers.
+// One stream's place on the channel: whether it may send, and how much.
 //
 //   idle -> waiting -> sending -> yielding -> waiting
 //
-// A stream that somebody wants gets a place if all can still have their narrowest frames, and otherwise waits
-// in order of arrival. After its tenure it yields to one that waits, the oldest first. A stream that cannot
-// narrow its picture has only frames of its usual size, and waits for room for those.
+// The Queue says whether there is cause for the next step, and for how long that must have lasted. One timer
+// measures that for every step. A stream that cannot narrow its picture waits for room for its usual frames.
 #pragma once
 
-#include "car/channel/neighbours.h"
+#include "car/channel/queue.h"
 
 namespace sidelink::car {
 
-inline constexpr Duration kTenure = 30s;
 inline constexpr Duration kYieldWarning = 5s;
 
 // A car that waits to watch a stream says so this often.
@@ -26,7 +23,7 @@ class Place {
 
   void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
   void note_wanted(const wire::Need& need, Instant now);
-  void leave(Instant now) { become(wire::Standing::kIdle, now); }
+  void leave(Instant now);
   void note_used(StreamId stream, Instant now);
   void note_offered(StreamId stream) {
     offered_ = stream;
@@ -36,23 +33,17 @@ class Place {
 
   wire::Standing standing() const { return standing_; }
   bool held() const { return standing_ >= wire::Standing::kSending; }
-  Instant since() const { return since_; }
+  Instant since() const { return standing_ == wire::Standing::kWaiting ? turn_ : since_; }
+  uint64_t own_bits() const;
 
   // The most that any stream may take, of that share, if those that need less leave the rest to the others.
   double fair_load(const wire::Need& need, double share, Hearsay hearsay, Instant now) const;
 
  private:
-  uint64_t own_bits() const;
-  int places_free(const wire::Need& need, Instant now) const;
-  bool is_older(const Neighbour& other, Instant now) const;
-  bool is_overdue(Instant now) const;
-  bool would_harm(const Neighbour& other, const wire::Need& need, Instant now) const;
-  bool is_unsettled(const wire::Need& need, int places, Instant now) const;
-  void review_wait(const wire::Need& need, Duration room_lasts, Instant now);
-  int places_wanted_by(const Neighbour& waiting, const wire::Need& need, Instant now) const;
-  bool goes_first(const Neighbour& yielding, bool overfull, Instant now) const;
-  bool must_make_way(const wire::Need& need, Instant now);
-  void warn_or_yield(Instant now);
+  Queue queue(const wire::Need& need, Instant now) const;
+  bool cause_has_lasted(std::optional<Duration> patience, Instant now);
+  void review_wait(const Queue& seen, Instant now);
+  void review_use(const Queue& seen, Instant now);
   void become(wire::Standing standing, Instant now);
 
   const Neighbours& neighbours_;
@@ -61,18 +52,13 @@ class Place {
   StreamId offered_{};
   std::optional<StreamId> claimant_;  // the last that was offered as having a place
   wire::Standing standing_ = wire::Standing::kIdle;
-  Instant since_;
+  Instant listening_since_ = kLongAgo;
+  Instant since_;          // it is idle, or has its place
+  Instant turn_ = kNever;  // when it began to wait. It keeps that until it has used a place, or left
   Instant wanted_at_ = kLongAgo;
   Instant used_at_ = kLongAgo;
-  Instant cautious_since_ = kNever;  // it is wanted and has room, but has let others settle first
-  Instant vacated_ = kNever;         // the room that it found when it began to wait
-  Instant room_since_ = kNever;
-  Instant wanting_since_ = kNever;  // for more streams to yield than the older ones that do
-  Instant listening_since_ = kLongAgo;
   Instant warned_at_;
-  Instant reason_at_ = kLongAgo;   // when it last had to make way
-  Instant lapsed_since_ = kNever;  // when a wait began that has ended because its viewers were not heard
-  std::optional<Instant> waited_since_;  // while it has a place and has yet to use it
+  Instant cause_since_ = kNever;  // for the next step
 };
 
 }  // namespace sidelink::car

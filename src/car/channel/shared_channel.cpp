@@ -60,6 +60,22 @@ void SharedChannel::note_offer(CarId car, StreamId stream, const wire::Claim& cl
     neighbours_.set_latency((neighbours_.latency() + std::min(claim.latency, kLatencyMax)) / 2);
 }
 
+bool SharedChannel::needs_repeating(StreamId stream, Instant now) const {
+  const auto turn = [&](const Neighbour& each) {
+    return each.waits(now) && !each.repeated ? each.since : kNever;
+  };
+  const std::span<const Neighbour> all = neighbours_.all();
+  const auto first = std::ranges::min_element(all, {}, turn);
+  return first != all.end() && first->stream == stream && turn(*first) <= now - kOverdue;
+}
+
+void SharedChannel::note_repeated(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
+                                  Instant arrived) {
+  const uint64_t heard = neighbours_.bits_on_air(arrived) | (has_place() ? place_.own_bits() : 0);
+  if (settings_.shared && (claim.neighbours & heard) != 0)
+    neighbours_.note_repeated(car, stream, claim, signed_at, arrived);
+}
+
 void SharedChannel::note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived) {
   if (!settings_.shared || !neighbours_.note_video(stream, mark, arrived)) return;
   if (!pieces_.empty()) turn_at_ = kLongAgo;

@@ -35,6 +35,11 @@ class SharedChannel {
     if (settings_.listens_first) place_.note_listening(now);
   }
   void note_offer(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at, Instant arrived);
+  // Nobody yields to a sender that is too weak to be heard, so its viewers repeat the offers of an overdue
+  // stream that is first in the queue. Those concern only the cars that hear a stream which it names.
+  bool needs_repeating(StreamId stream, Instant now) const;
+  void note_repeated(CarId car, StreamId stream, const wire::Claim& claim, Instant signed_at,
+                     Instant arrived);
   void overhear(const wire::DirectDatagram& datagram, Instant arrived);
   void note_sightings(std::span<const wire::Sighting> sightings, Instant sent);
   std::vector<wire::Sighting> sightings(StreamId watched, Instant now) {

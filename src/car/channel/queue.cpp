@@ -1,0 +1,143 @@
+#include "car/channel/queue.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace sidelink::car {
+namespace {
+
+using wire::Standing;
+
+// Cars know each other's ages only roughly, so streams that follow each other this closely go by their names.
+constexpr Duration kSameAge = 150ms;
+
+// So many of the last places are taken one at a time.
+constexpr int kPlacesContested = 2;
+
+// A little longer for each stream that is before ours, so that we do not all give up together.
+Duration patience_behind(int streams) { return kPatience + streams * kPatience / 12; }
+
+}  // namespace
+
+Queue::Queue(const Neighbours& neighbours, double share, const Own& own, Instant now)
+    : neighbours_(neighbours), share_(share), own_(own), now_(now) {
+  for (const Neighbour& each : neighbours.all()) {
+    const bool holds = own.standing >= Standing::kSending ? each.on_air(now) : each.keeps_place(now);
+    if (!holds || neighbours.is_silent(each, now) || (own.overdue && !each.is_in_touch(now))) continue;
+    taken_ += each.need.load_least;
+    if (each.since > now - kTenure) protected_ += each.need.load_least;
+  }
+}
+
+// Among the streams that wait, or those that have places. A whole row of streams that each began just after
+// the last is of one age, or three could each be older than the next.
+bool Queue::is_older(const Neighbour& other) const {
+  auto [reached, last] = std::pair{std::min(other.since, own_.since), std::max(other.since, own_.since)};
+  while (last - reached >= kSameAge) {
+    const Instant from = reached;
+    for (const Neighbour& each : neighbours_.all()) {
+      if ((other.has_place() ? each.on_air(now_) : each.waits(now_)) && each.since < from + kSameAge)
+        reached = std::max(reached, each.since);
+    }
+    if (reached == from) return other.since < own_.since;
+  }
+  return other.stream < own_.stream;
+}
+
+// Whether room is made for it now. A large stream needs several to yield at once, and one that went sooner
+// would only wait for the others too. None begins beside an overdue one, so every tenure ends at last.
+bool Queue::is_due(const Neighbour& waiting) const {
+  return waiting.need.load_least < 1.5 * own_.load || fits(protected_, waiting.need.load_least) ||
+         now_ - waiting.since >= kOverdue + kTenure;
+}
+
+// Whether our stream would overfill the channel where a neighbour stands, or keep an overdue one waiting.
+bool Queue::would_harm(const Neighbour& other) const {
+  const bool matters =
+      other.waits(now_)
+          ? !other.repeated && own_.since - other.since >= kSameAge && now_ - other.since >= kOverdue
+          : !own_.overdue && other.on_air(now_) && !neighbours_.is_silent(other, now_) &&
+                now_ - other.offered_at < kPatience;
+  if (!matters) return false;
+  uint64_t theirs = other.neighbours & ~neighbours_.bits_off_air(now_) & ~own_.bits;
+  double taken = 0;
+  for (const Neighbour& each : neighbours_.all()) {
+    if (!each.on_air(now_) || (theirs & wire::bit_of(each.stream)) == 0) continue;
+    theirs &= ~wire::bit_of(each.stream);
+    taken += neighbours_.is_silent(each, now_) ? 0 : each.need.load_least;
+  }
+  // Those that we do not hear are taken to be like the lesser of us two.
+  taken += std::popcount(theirs) * std::min(own_.load, other.need.load_least);
+  // One that has room, and has fallen silent, is not coming.
+  if (now_ - other.offered_at >= kPatience && fits(taken, other.need.load_least)) return false;
+  return !fits(taken + other.need.load_least, own_.load);
+}
+
+// A car that has just started has yet to hear who waits. And streams that began together would drown each
+// other's offers, so that all would find room.
+bool Queue::is_unsettled(Duration stagger, Instant listening_since) const {
+  if (now_ - listening_since < kHesitation) return true;
+  return now_ - own_.since < kPatience && std::ranges::any_of(neighbours_.all(), [&](const Neighbour& each) {
+           return each.on_air(now_) && each.since <= now_ && now_ - each.since < kHesitation / 3 + stagger;
+         });
+}
+
+std::optional<Duration> Queue::patience_to_begin(Instant listening_since) const {
+  if (!has_room()) return {};
+  int elders = 0;
+  double ahead = 0;
+  double ahead_unheard = 0;  // their offers have stopped, so they may have left
+  for (const Neighbour& each : neighbours_.all()) {
+    if (would_harm(each)) return {};
+    if (!each.waits(now_) || !is_older(each)) continue;
+    if (!each.repeated && is_due(each) && !fits(taken_, each.need.load_least)) return {};
+    ++elders;
+    (now_ - each.offered_at < kPatience ? ahead : ahead_unheard) += each.need.load_least;
+  }
+  // Video whose offer has not been heard may be forged.
+  const double taken = taken_ + neighbours_.count_strangers(now_) * own_.load;
+  if (!fits(taken, own_.load)) return 3 * kPatience;
+  if (!fits(taken + ahead, own_.load)) return patience_behind(elders);
+  const Duration stagger = Duration(raw(own_.stream) % (kHesitation / 3).count());
+  const bool contested = taken > 0 && !fits(taken, (kPlacesContested + 1) * own_.load);
+  const bool doubtful = !fits(taken + ahead + ahead_unheard, own_.load) ||
+                        (contested && is_unsettled(stagger, listening_since));
+  return doubtful ? kHesitation * 2 / 3 + stagger : 0us;
+}
+
+// If too many have warned, their names say which of them go, since that is the one order on which all cars
+// agree. But an overfull channel does not wait for a warning that must end later than ours.
+bool Queue::goes_first(const Neighbour& yielding, Instant warned_at) const {
+  if (own_.standing != Standing::kYielding) return yielding.stream < own_.stream || is_older(yielding);
+  return yielding.stream < own_.stream && (has_room() || yielding.since <= warned_at + kSameAge - kTenure);
+}
+
+std::optional<Duration> Queue::patience_to_yield(Instant warned_at) const {
+  double others = taken_;  // the load beside ours, once those that wait have begun and the warned have gone
+  double unserved = 0;     // one that waits needs a stream to yield even so: the channel is full where it is
+  int elders = 0;          // that have yet to warn
+  double of_elders = 0;
+  for (const Neighbour& each : neighbours_.all()) {
+    const double load = each.need.load_least;
+    if (each.waits(now_)) {
+      // A claim that only its viewer brings may come from far away, so it counts for no more than it names.
+      if (!is_due(each) || (each.repeated && (each.neighbours & own_.bits) == 0)) continue;
+      others += load;
+      unserved += each.repeated ? 0 : std::min(1.0, load / own_.load + 0.5);
+    } else if (each.on_air(now_) && each.standing != Standing::kYielding) {
+      if (!is_older(each)) continue;
+      ++elders;
+      of_elders += load;
+    } else if (each.on_air(now_) && goes_first(each, warned_at)) {
+      others -= load;
+      unserved -= load / own_.load;
+    }
+  }
+  constexpr double kRounding = 1e-9;
+  const auto leaves_room = [&](double load) { return load < kRounding || fits(load, own_.load); };
+  if (!leaves_room(others - of_elders)) return 0us;
+  if (!leaves_room(others) || unserved > 0.5) return patience_behind(elders) * 3 / 2;
+  return {};
+}
+
+}  // namespace sidelink::car
