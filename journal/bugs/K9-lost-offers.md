@@ -1,5 +1,7 @@
 # Lost offers delayed a join
 
+**Since replaced** by [a later design](../joining-step-by-step.md), which ends it.
+
 **Found by** a model, with the fault search, as class G of [the search of 0.4.0](../search-0.4.0.md), and seed 61010443.
 
 **How it showed.** In seed 61033202 a viewer restarted, four offers in a row were lost, and it joined after 2.4 s. In seed 61010443 a stream on a road took over 1 s to start.

@@ -21,6 +21,7 @@ struct Car::Parts {
   Depositor depositor{context, usage};
   RelayLink link{context, usage};
   OfferBoard offers{context};
+  OfferBoard repeated_offers{context, true};
   std::optional<SourceInfo> source;
   PieceOrder piece_order;
   std::optional<Sender> sender;
@@ -170,6 +171,7 @@ struct Car::Parts {
     if (trust_version_enforced == context.trust.record_count()) return;
     trust_version_enforced = context.trust.record_count();
     offers.drop_invalid();
+    repeated_offers.drop_invalid();
     link.sessions().drop_untrusted();
     if (sender) sender->drop_invalid(now);
     for (Watch& watch : watches) watch.drop_invalid(now);
@@ -341,6 +343,12 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
   switch (parsed->kind) {
     case wire::Kind::kOffer:
       return on_offer(datagram, arrived);
+    case wire::Kind::kRepeatedOffer:
+      repeated_offers.on_offer(parsed->body, arrived);
+      return;
+    case wire::Kind::kHail:
+      if (ours) sender->on_hail();
+      return;
     case wire::Kind::kRecords:
       offers.on_records(datagram, now);
       return enforce_trust(now);

@@ -24,7 +24,9 @@ enum class Kind : uint8_t {
   kFeedback = 6,
   kNotice = 7,
   kRecords = 14,
+  kHail = 15,
   kDeposit = 21,
+  kRepeatedOffer = 22,
   // Car to relay.
   kAttach = 8,
   kHeartbeat = 9,
@@ -58,7 +60,8 @@ constexpr bool is_old_version(ByteView datagram) {
 }
 
 constexpr bool is_direct(Kind kind) {
-  return (kind >= Kind::kOffer && kind <= Kind::kNotice) || kind == Kind::kRecords || kind == Kind::kDeposit;
+  return (kind >= Kind::kOffer && kind <= Kind::kNotice) || kind == Kind::kRecords || kind == Kind::kHail ||
+         kind == Kind::kDeposit || kind == Kind::kRepeatedOffer;
 }
 constexpr bool is_uplink(Kind kind) { return kind >= Kind::kAttach && kind <= Kind::kAnswerUp; }
 constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <= Kind::kAnswerDown; }

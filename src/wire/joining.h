@@ -29,8 +29,8 @@ bool is_signed(const Offer& offer, ByteView datagram);  // by the holder of its 
 inline constexpr Duration kOfferSignedFor = 3s;
 
 // A receiver repeats one join for this long. A sender takes it only while the offer that it answers was on
-// the air lately, or its car is out of range, and only once. So a recorded join can draw at most one welcome,
-// which only that car could read, and it takes no seat.
+// the air lately, or its car is out of range, and only once. So a recorded join can draw only copies of one
+// welcome, for 2 s, which only that car could read, and it takes no seat.
 inline constexpr Duration kJoinLife = 1s;
 inline constexpr Duration kJoinAcceptedFor = 2 * kJoinLife;
 

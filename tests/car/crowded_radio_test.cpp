@@ -1,5 +1,4 @@
 // Joining and finding a path while another stream shares the radio, and short messages are lost.
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
 
@@ -64,11 +63,47 @@ TEST_F(CrowdedRadio, AViewerThatRestartsIsOfferedAFullStreamAsOftenAsAnyOther) {
   EXPECT_LE(time_to_rejoin(4), 1500ms);
 }
 
-using KnownBugOfOffers = CrowdedRadio;
-TEST_F(KnownBugOfOffers, AViewerThatHearsEveryFrameJoinsWithinASecondThoughOffersAreLost) {
-  const Duration taken = time_to_rejoin(6);
-  ASSERT_LT(taken, 5s);
-  known_bug([&] { EXPECT_LE(taken, 1s); });
+TEST_F(CrowdedRadio, AViewerThatHearsEveryFrameJoinsWithinASecondThoughOffersAreLost) {
+  EXPECT_LE(time_to_rejoin(6), 1s);
+}
+
+TEST_F(CrowdedRadio, AViewerJoinsWithinTwoSecondsThoughFourDatagramsInFiveAreLost) {
+  run_in_company(3s);
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SeededEntropy entropy(seed);
+    trip->hears = [&](CarId listener, const Datagram& datagram) {
+      return (listener != kNear && Street::car_at(datagram.from) != kNear) || entropy.next() % 5 == 0;
+    };
+    run_in_company(1s);
+    trip->start_car(trip->car_identities.at(kNear));
+    run_in_company(1900ms);
+    EXPECT_EQ(trip->car(kNear).watch_state(kSender), car::WatchState::kWatching) << "seed " << seed;
+    trip->hears = [](CarId, const Datagram&) { return true; };
+    run_in_company(1s);
+  }
+}
+
+TEST_F(CrowdedRadio, AFloodOfHailsDrawsOneOfferForEachPicture) {
+  run_in_company(3s);
+  ASSERT_EQ(trip->car(kSender).channel(trip->now()).streams, 2);
+  const Bytes hail = wire::begin_direct(Kind::kHail, trip->car(kSender).own_stream().value());
+  const size_t before = trip->sent[Kind::kOffer];
+  for (int round = 0; round < 10; ++round, run_in_company(100ms)) {
+    for (int copy = 0; copy < 100; ++copy) trip->car(kSender).on_direct(hail, trip->now(), trip->now());
+  }
+  EXPECT_GE(trip->sent[Kind::kOffer] - before, 25);
+  EXPECT_LE(trip->sent[Kind::kOffer] - before, 31);
+}
+
+TEST_F(CrowdedRadio, AViewerThatIsNeverAnsweredHailsOnlyOnceASecond) {
+  run_in_company(3s);
+  trip->hears = [](CarId, const Datagram& datagram) { return datagram.kind() != Kind::kOffer; };
+  trip->start_car(trip->car_identities.at(kNear));
+  run_in_company(5s);
+  const size_t before = trip->sent[Kind::kHail];
+  run_in_company(10s);
+  EXPECT_GT(before, 50);
+  EXPECT_LE(trip->sent[Kind::kHail] - before, 10);
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // Two convoys and one place, where the sender that waits is heard only by its own viewer.
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -46,13 +45,12 @@ struct UnheardSender : TripTest {
   bool heard = false;
 };
 
-using KnownBugOfUnheardSenders = UnheardSender;
-
-TEST_F(KnownBugOfUnheardSenders, OneHasAPlaceWithinAMinute) {
+TEST_F(UnheardSender, OneHasAPlaceWithinAMinute) {
   run(25s);
   ASSERT_EQ(trip->car(kItsViewer).watch_state(kWeak), car::WatchState::kChannelFull);
+  EXPECT_TRUE(trip->car(kSender).offers(trip->now()).empty()) << "a repeated offer cannot be joined";
   run(35s);
-  known_bug([&] { EXPECT_GT(trip->frames_shown(kItsViewer), 0); });
+  EXPECT_GT(trip->frames_shown(kItsViewer), 600);
 }
 
 TEST_F(UnheardSender, OneThatIsHeardNeedsNoHelp) {

@@ -93,18 +93,18 @@ std::optional<Reply> parse_reply(ByteView body) {
 TEST(Layout, TheFirstByteHoldsVersionAndKind) {
   Bytes bytes;
   for (const Kind kind :
-       {Kind::kOffer,    Kind::kJoin,    Kind::kWelcome,   Kind::kVideo,      Kind::kResend,
-        Kind::kFeedback, Kind::kNotice,  Kind::kRecords,   Kind::kAttach,     Kind::kHeartbeat,
-        Kind::kUpload,   Kind::kRelease, Kind::kProbeUp,   Kind::kAnswerUp,   Kind::kAttached,
-        Kind::kReply,    Kind::kRepair,  Kind::kProbeDown, Kind::kAnswerDown, Kind::kLink,
-        Kind::kLinked,   Kind::kBackhaul}) {
+       {Kind::kOffer,    Kind::kJoin,     Kind::kWelcome,   Kind::kVideo,        Kind::kResend,
+        Kind::kFeedback, Kind::kNotice,   Kind::kRecords,   Kind::kAttach,       Kind::kHeartbeat,
+        Kind::kUpload,   Kind::kRelease,  Kind::kProbeUp,   Kind::kAnswerUp,     Kind::kAttached,
+        Kind::kReply,    Kind::kRepair,   Kind::kProbeDown, Kind::kAnswerDown,   Kind::kLink,
+        Kind::kLinked,   Kind::kBackhaul, Kind::kHail,      Kind::kRepeatedOffer}) {
     bytes.push_back(first_byte(kind));
     const Bytes datagram = Bytes{first_byte(kind)} + Bytes(40);
     EXPECT_EQ(parse_direct(datagram).has_value() + parse_cellular(datagram).has_value() +
                   parse_backhaul(datagram).has_value(),
               1);
   }
-  EXPECT_EQ(bytes, hex("61 62 63 64 65 66 67 6e  68 69 6a 6b 6c 6d  70 71 72 73 74  78 79 7a"));
+  EXPECT_EQ(bytes, hex("61 62 63 64 65 66 67 6e  68 69 6a 6b 6c 6d  70 71 72 73 74  78 79 7a  6f 76"));
   EXPECT_FALSE(kind_of({}));
   EXPECT_FALSE(kind_of(hex("24")));
   EXPECT_TRUE(kind_of(Bytes(kDatagramBytesMax, first_byte(Kind::kVideo))));

@@ -99,12 +99,16 @@ Duration OfferBoard::check_gap(Instant now) {
 
 void OfferBoard::note_heard(const Entry& entry) {
   const wire::Offer& offer = entry.offer;
-  context_.channel.note_offer(CarId{offer.credential.id}, offer.stream, offer.claim, entry.first_heard,
-                              entry.last_heard);
+  const CarId car{offer.credential.id};
+  if (repeated_)
+    return context_.channel.note_repeated(car, offer.stream, offer.claim, entry.first_heard,
+                                          entry.last_heard);
+  context_.channel.note_offer(car, offer.stream, offer.claim, entry.first_heard, entry.last_heard);
 }
 
 // A fleet that has no records spends no airtime on them.
 void OfferBoard::compare_records(const wire::Offer& offer, bool close, Instant now) {
+  if (repeated_) return;
   if (offer.revocation_version > 0 || offer.credential.issuer != context_.trust.root().number ||
       context_.fleet_has_records())
     send(exchange_.begin(offer.stream, CarId{offer.credential.id}, close, now), now);
@@ -117,6 +121,13 @@ void OfferBoard::send(const std::optional<Bytes>& datagram, Instant now) {
 const OfferBoard::Entry* OfferBoard::find(CarId car) const {
   const auto found = entries_.find(car);
   return found == entries_.end() ? nullptr : &found->second;
+}
+
+std::optional<CarId> OfferBoard::car_of(StreamId stream) const {
+  for (const auto& [car, entry] : entries_) {
+    if (entry.offer.stream == stream) return car;
+  }
+  return {};
 }
 
 bool OfferBoard::is_outdated(CarId car, Instant now) const {

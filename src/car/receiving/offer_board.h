@@ -23,8 +23,9 @@ class OfferBoard {
     std::vector<Run> earlier_runs;
   };
 
-  explicit OfferBoard(Context& context)
-      : context_(context), exchange_(context.id(), context.trust, context.dealings) {}
+  // Offers that viewers have `repeated` are on a board of their own, since their cars may be out of range.
+  explicit OfferBoard(Context& context, bool repeated = false)
+      : context_(context), repeated_(repeated), exchange_(context.id(), context.trust, context.dealings) {}
 
   // The car that made it, if the offer is genuine and current. Among many cars, not every offer that only
   // brings a new position is checked and taken in, unless its car is one of those `watched`. The car of
@@ -35,6 +36,7 @@ class OfferBoard {
 
   const wire::RecordExchange& exchange() const { return exchange_; }
   const Entry* find(CarId car) const;
+  std::optional<CarId> car_of(StreamId stream) const;
   bool is_outdated(CarId car, Instant now) const;  // a join of 0.4.0 does not show that, but its offers do
   std::vector<HeardOffer> list(Instant now) const;
   void drop_invalid();
@@ -46,6 +48,7 @@ class OfferBoard {
   void send(const std::optional<Bytes>& datagram, Instant now);
 
   Context& context_;
+  bool repeated_;
   wire::RecordExchange exchange_;
   std::map<CarId, Entry> entries_;
   Duration check_gap_{};

@@ -10,6 +10,16 @@ constexpr Duration kRefusedGap = 1s;
 constexpr size_t kWithdrawalCopies = 3;
 constexpr size_t kEarlyPacketsMax = 128;
 
+constexpr Duration kRepeatedOfferGap =
+    400ms;  // each offer of a waiting stream, and no more for a flood of copies
+
+// Video that is heard means that a join would be answered, so only loss can delay it. The viewer then keeps
+// up its hurry for as long as a collision burst lasts. After that the sender probably cannot hear it.
+constexpr Duration kVideoHeardFor = 1s;
+constexpr Duration kHurryMax = 4s;
+constexpr Duration kHailGapSlow = 1s;
+
+constexpr Duration kOfferFresh = 600ms;  // the next comes sooner, unless it is lost
 constexpr Duration kOfferLife = 3s;
 constexpr Duration kLiveFor = 100ms;  // three frames, and less than a car needs to restart
 
@@ -20,12 +30,6 @@ constexpr Duration kForgottenAfter = 2s;
 // answered.
 constexpr Duration kAnswerGrace = 250ms;
 
-// A join is answered with a frame, so there is no hurry while the sender says that it has none.
-Duration retry_gap(Duration waited, bool crowded, SenderTrouble trouble) {
-  if (waited < kJoinHurry) return crowded ? kJoinRetryGapSlow : kJoinRetryGap;
-  return crowded || trouble != SenderTrouble::kNone ? kJoinHurry : kJoinRetryGapSlow;
-}
-
 }  // namespace
 
 void Watch::note_offer() {
@@ -35,6 +39,13 @@ void Watch::note_offer() {
   if (Troubles::Watched* watched = context_.troubles.find(sender_);
       watched && (!receiver_ || entry.first_heard == entry.last_heard))
     watched->sender = {entry.offer.trouble, entry.last_heard};
+  if (entry.last_heard - repeated_at_ < kRepeatedOfferGap ||
+      !context_.channel.needs_repeating(entry.offer.stream, entry.last_heard))
+    return;
+  repeated_at_ = entry.last_heard;
+  Bytes datagram = wire::begin_direct(wire::Kind::kRepeatedOffer, entry.offer.stream);
+  ByteWriter(datagram).put_bytes(entry.datagram);
+  context_.send_in_gap(datagram, kRoutineWaitMax, entry.last_heard);
 }
 
 bool Watch::is_live(Instant now) const { return receiver_ && now - receiver_->last_in_range() < kLiveFor; }
@@ -63,13 +74,54 @@ bool Watch::on_direct(const wire::DirectDatagram& datagram, Instant arrived, Ins
   } else if (datagram.kind == wire::Kind::kVideo &&
              (joining || (!join_ && (!receiver_ || receiver_->ended())))) {
     keep_early(datagram, arrived);
-    if (datagram.stream == lost_) {
-      lost_heard_at_ = arrived;
-      wakeup_ = std::min(wakeup_, now);
-    }
+    if (datagram.stream == lost_) lost_heard_at_ = arrived;
   }
+  if (datagram.kind == wire::Kind::kVideo && !watching && !is_live(now)) note_video(datagram.stream, now);
   if (watching && !joining && receiver_ && receiver_->last_notice() == kLongAgo) wakeup_ = now;
   return joining || watching;
+}
+
+std::optional<StreamId> Watch::freshly_offered(Instant now) const {
+  const OfferBoard::Entry* entry = offers_.find(sender_);
+  if (entry == nullptr || now - entry->last_heard >= kOfferFresh || entry->offer.stream == ended_) return {};
+  return entry->offer.stream;
+}
+
+bool Watch::may_be_senders(StreamId stream, Instant now) const {
+  if (const std::optional<StreamId> offered = freshly_offered(now)) return stream == offered;
+  return stream != ended_ && offers_.car_of(stream).value_or(sender_) == sender_;
+}
+
+void Watch::note_video(StreamId stream, Instant now) {
+  if (!may_be_senders(stream, now)) return;
+  if (now - video_.last > kHurryMax) video_.first = now;
+  video_.stream = stream;
+  video_.last = now;
+  wakeup_ = std::min(wakeup_, now);
+}
+
+// A join is answered with a frame, so there is no hurry while the sender says that it has none.
+Duration Watch::retry_gap(Duration waited, SenderTrouble trouble, Instant now) const {
+  const bool crowded = context_.channel.is_crowded(now);
+  const bool on_air = now - video_.last < kVideoHeardFor && now - video_.first < kHurryMax &&
+                      (!join_ || join_->stream == video_.stream);
+  if (waited < kJoinHurry || on_air) return crowded ? kJoinRetryGapSlow : kJoinRetryGap;
+  return crowded || trouble != SenderTrouble::kNone ? kJoinHurry : kJoinRetryGapSlow;
+}
+
+// Asks for the offer of a stream whose video is heard. Gives the time at which to call it again.
+Instant Watch::keep_hailing(Instant now) {
+  if (now - video_.last >= kVideoHeardFor || is_live(now) || freshly_offered(now) ||
+      !may_be_senders(video_.stream, now))
+    return kNever;
+  // A stream's first offer follows its first frame.
+  hail_due_ = std::max(hail_due_, video_.first + kJoinRetryGapSlow);
+  if (now >= hail_due_) {
+    context_.send_in_gap(wire::begin_direct(wire::Kind::kHail, video_.stream), kUrgentWaitMax, now);
+    const bool hurries = now - video_.first < kHurryMax;
+    hail_due_ = context_.channel.next_gap(now + (hurries ? retry_gap({}, {}, now) : kHailGapSlow));
+  }
+  return hail_due_;
 }
 
 // Without the key a forgery cannot be told. But two packets that claim one place cannot both be needed, so
@@ -87,11 +139,18 @@ void Watch::keep_early(const wire::DirectDatagram& datagram, Instant arrived) {
 }
 
 void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
-  const std::optional<wire::Finished> finished = join_->initiator.read_second(message);
+  std::optional<wire::Finished> finished = join_->initiator.read_second(message);
+  if (!finished && earlier_join_ && earlier_join_->stream == join_->stream &&
+      now - earlier_join_->began <= 2 * wire::kJoinLife) {
+    finished = earlier_join_->initiator.read_second(message);
+    if (finished) join_.emplace(*earlier_join_);
+  }
   const std::optional<wire::Welcome> welcome =
       finished ? wire::parse_welcome(finished->payload) : std::nullopt;
   if (!welcome) return context_.counters.add(Counter::kUnauthentic);
   const Join join = *std::exchange(join_, std::nullopt);
+  earlier_join_.reset();
+  video_ = {};
   wakeup_ = now;
   // The welcome's clock bound dates from the join, and drift loosens it.
   if (now - join.began > 2 * wire::kJoinLife) return;
@@ -139,6 +198,8 @@ void Watch::start_over(Instant now) {
 }
 
 void Watch::drop_invalid(Instant now) {
+  if (earlier_join_ && !context_.trust.still_valid(earlier_join_->credential, context_.wall))
+    earlier_join_.reset();
   if (join_ && !context_.trust.still_valid(join_->credential, context_.wall)) join_.reset();
   if (receiver_ && !context_.trust.still_valid(credential_, context_.wall)) stop(now);
 }
@@ -151,7 +212,10 @@ void Watch::tick(Instant now) {
   }
   if (receiver_) receiver_->tick(now);
   if (receiver_ && now >= receiver_->over_at()) stop(now);
-  if (now >= wakeup_) wakeup_ = keep_joining(now);
+  if (now >= wakeup_) {
+    wakeup_ = keep_joining(now);
+    wakeup_ = std::min(wakeup_, keep_hailing(now));
+  }
 }
 
 Instant Watch::keep_joining(Instant now) {
@@ -188,8 +252,7 @@ Instant Watch::keep_joining(Instant now) {
     context_.output.direct.push_back(
         wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::stamp(now)));
     join_->sent = true;
-    join_->due = context_.channel.next_gap(
-        now + retry_gap(waited, context_.channel.is_crowded(now), entry->offer.trouble));
+    join_->due = context_.channel.next_gap(now + retry_gap(waited, entry->offer.trouble, now));
   }
   return join_->due;
 }
@@ -205,6 +268,8 @@ Instant Watch::grace_until(const OfferBoard::Entry& entry, Instant now) {
 
 void Watch::begin_join(const OfferBoard::Entry& entry, Instant now, bool withdrawn) {
   const wire::Offer& offer = entry.offer;
+  earlier_join_.reset();
+  if (join_) earlier_join_.emplace(*join_);
   join_.emplace(Join{offer.stream,
                      offer.credential,
                      {context_.config.identity, offer.credential.exchange_key, context_.entropy},

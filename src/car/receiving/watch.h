@@ -50,6 +50,18 @@ class Watch {
     Bytes packet;
   };
 
+  // Of a stream that may be the sender's, and that we have not joined.
+  struct Video {
+    StreamId stream{};
+    Instant first = kLongAgo;
+    Instant last = kLongAgo;
+  };
+
+  std::optional<StreamId> freshly_offered(Instant now) const;
+  bool may_be_senders(StreamId stream, Instant now) const;
+  void note_video(StreamId stream, Instant now);
+  Duration retry_gap(Duration waited, SenderTrouble trouble, Instant now) const;
+  Instant keep_hailing(Instant now);
   Instant keep_joining(Instant now);
   Instant grace_until(const OfferBoard::Entry& entry, Instant now);
   void begin_join(const OfferBoard::Entry& entry, Instant now, bool withdrawn = false);
@@ -61,6 +73,10 @@ class Watch {
   const OfferBoard& offers_;
   CarId sender_;
   std::optional<Join> join_;
+  std::optional<Join> earlier_join_;  // the one that it replaced, whose welcome may yet come
+  Video video_;
+  Instant hail_due_ = kLongAgo;
+  Instant repeated_at_ = kLongAgo;  // the sender's offer
   std::deque<Early> early_;
   std::optional<Early> early_notice_;  // the newest
   std::unique_ptr<Receiver> receiver_;

@@ -25,7 +25,7 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
   const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place();
   const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
-  if (quick_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
+  if (quick_left_ == 0 && hailed_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 
   const bool full = vacancy != Vacancy::kForAnyone;
   const bool changed =
@@ -43,7 +43,9 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
     sign(now);
   }
   context_.channel.note_offered(offer_.stream);
-  context_.send_in_gap(datagram_, kRoutineWaitMax, now);
+  for (int copy = 0; copy < (hailed_left_ > 0 ? kJoiningCopies : 1); ++copy)
+    context_.send_in_gap(datagram_, kRoutineWaitMax, now);
+  hailed_left_ = std::max(hailed_left_ - 1, 0);
   sent_at_ = now;
   quick_left_ = std::max(quick_left_ - 1, 0);
 }

@@ -16,6 +16,9 @@ enum class Vacancy : uint8_t {
   kNone,
 };
 
+// With each frame, of an offer or a welcome that seems to have been lost. A crowded channel passes only one.
+inline constexpr int kJoiningCopies = 3;
+
 class Advertiser {
  public:
   Advertiser(Context& context, StreamId stream, Codec codec)
@@ -25,6 +28,9 @@ class Advertiser {
   // two a second. There are four while the stream is on the air and has room for a receiver, and eight while
   // a car is alone, has room, and gives no position.
   void advertise(Vacancy vacancy, Instant now);
+
+  // A car hears the video, and lacks the offer. Anyone can say so, and gains only offers with each picture.
+  void note_hail() { hailed_left_ = kFirstOffers; }
 
   // Whether a join that answers the offer with that number can still be genuine, and not a recording.
   bool is_recent(uint32_t number, Instant now) const;
@@ -48,6 +54,7 @@ class Advertiser {
   Instant signed_at_ = kLongAgo;
   Instant sent_at_ = kLongAgo;
   int quick_left_ = kFirstOffers;
+  int hailed_left_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -1,5 +1,7 @@
 #include "car/sending/audience.h"
 
+#include <ranges>
+
 namespace sidelink::car {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr size_t kPendingMax = 8;
 constexpr size_t kKeyHoldersMax = 32;  // the car asks its relay about each
 
 constexpr size_t kJoinsRemembered = 256;
+constexpr Duration kWelcomeProvedWithin = 100ms;  // by a feedback, unless one of the two is lost
 constexpr Duration kPendingLife = 6s;
 
 // A receiver that has been out of radio range for this long has left, whatever cellular brings from it.
@@ -177,6 +180,21 @@ void Audience::answer_joins(const wire::Welcome& welcome, Packetizer& packetizer
   for (const Applicant& applicant : std::exchange(applicants_, {}))
     answer(applicant, welcome, packetizer, now);
   review_headers();
+}
+
+// If only a join drew its welcome, both would have to get through together: 1 try in 100 at a loss of 90%.
+void Audience::repeat_welcomes(Instant now) {
+  absl::InlinedVector<CarId, kPendingMax> served;
+  for (const Pending& each : std::views::reverse(pending_)) {
+    const Watcher& watcher = each.watcher;
+    if (std::ranges::count(served, watcher.car) > 0) continue;
+    served.push_back(watcher.car);
+    const Watcher* seated = find(watcher.car);
+    if (each.lost_race || (seated != nullptr && seated->welcomed >= watcher.welcomed) ||
+        now - watcher.welcomed < kWelcomeProvedWithin || now - watcher.welcomed > wire::kJoinAcceptedFor)
+      continue;
+    for (int copy = 0; copy < kJoiningCopies; ++copy) context_.send_in_gap(each.welcome, kUrgentWaitMax, now);
+  }
 }
 
 void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer,

@@ -69,6 +69,7 @@ class Audience {
   bool on_join(const wire::DirectDatagram& join, const Advertiser& advertiser, Instant arrived, Instant now);
   // `welcome` has the stream's codec and its newest frame.
   void answer_joins(const wire::Welcome& welcome, Packetizer& packetizer, Instant now);
+  void repeat_welcomes(Instant now);  // with each frame
 
   // The watcher that sealed it, unless it is forged or a copy. Takes in its news, but not its requests.
   Watcher* open(CarId car, ByteView sealed, const wire::Feedback& feedback, Instant arrived, Instant now);

@@ -192,6 +192,7 @@ void Sender::transmit(const SourceFrame& piece, Instant now) {
 void Sender::finish_frame(size_t bytes, Instant now) {
   granter_.finish_frame(newest_capture_, bytes, now);
   answer_joins(now);
+  audience_.repeat_welcomes(now);
   inquiry_.tick(now);  // no timer wakes a sender without a path
   if (!path_.repairs()) return;
   update_path(now);

@@ -27,6 +27,7 @@ class Sender {
   void end(Instant now);
 
   void on_join(const wire::DirectDatagram& join, Instant arrived, Instant now);
+  void on_hail() { advertiser_.note_hail(); }
   void on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Instant now);
   void on_cellular(const RelayLink::Delivery& delivery, Instant now);
   void pay_again(int64_t bytes) { budget_.spend(bytes); }
