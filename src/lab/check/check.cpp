@@ -72,7 +72,8 @@ Result<Judgement> judge(const fs::path& folder, unsigned threads, const Onlooker
   const Json summary = summarise(*run, *findings);
   Json charts = chart(*findings);
   charts.update(put_in_words(summary));
-  return Judgement{findings->violations.empty(), write_verdict(summary), summary, charts};
+  return Judgement{findings->violations.empty(), write_verdict(summary), summary, charts,
+                   findings->late_joins};
 }
 
 Result<> judge_part(const fs::path& folder, const fs::path& file, unsigned threads) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "lab/check/late_join.h"
 
 namespace sidelink::lab::check {
 
@@ -20,6 +21,7 @@ struct Judgement {
   std::string verdict;  // a few lines for the terminal
   nlohmann::ordered_json summary;
   nlohmann::ordered_json charts;  // the series that the report draws
+  std::vector<LateJoin> late_joins;
 };
 
 // Reads every record file under the folder, at any depth, so the folders of several machines can be copied

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "lab/record/events.h"
+#include "lab/check/late_join.h"
 
 namespace sidelink::lab::check {
 
@@ -232,8 +232,9 @@ struct Findings {
   Peak harness_lag_ms_p99;
   SumsBySecond timeline;
   std::vector<FaultSpan> faults;
+  std::vector<LateJoin> late_joins;
   SIDELINK_FIELDS(convoys, violations, exemptions, groups, ledger, failover, late_sent_by_freeze, relays,
-                  harness_lag_ms_p99, timeline, faults)
+                  harness_lag_ms_p99, timeline, faults, late_joins)
 
   void violate(const Rule& rule, Instant at, std::string detail);
   void set_aside(const Rule& rule, Instant at, std::string detail);  // a case that the promise exempts

@@ -89,6 +89,10 @@ Instant check_recovery(const Convoy& convoy, const RepairPath& path, Instant fro
       breaks.push_back({from, path.joined()});
       const bool as_member = path.longest_existence(wait, breaks) > kFailoverWithin;
       findings.violate(as_member ? kNoRepairPath : kNoPathBeforeJoining, from, what);
+      if (!as_member)
+        findings.late_joins.push_back({viewing.stream->sender, viewing.receiver,
+                                       std::max(viewing.from, viewing.stream->first_capture()),
+                                       wait.until - waited + kFailoverWithin});
     } else if (cap_wins) {
       findings.set_aside(kCapWins, from,
                          what + ": it had lost the direct link before its stream could pay for one");

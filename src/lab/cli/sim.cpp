@@ -1,4 +1,6 @@
 // `sidelink sim`: one scenario in virtual time, or the fault search.
+#include <fmt/format.h>
+
 #include "base/file.h"
 #include "cli/lab.h"
 #include "lab/cli/progress_line.h"
@@ -69,6 +71,9 @@ Result<int> search_many(const SimArguments& arguments) {
     fmt::print("Broken: {}, {} times in {} seeds.\n", clause, count.cases, count.seeds);
   for (const auto& [clause, count] : totals->set_aside)
     fmt::print("Set aside: {}, {} times in {} seeds.\n", clause, count.cases, count.seeds);
+  if (!totals->unavoidable.empty())
+    fmt::print("Unavoidable, and counted as failed: {} seeds ({}).\n", totals->unavoidable.size(),
+               fmt::join(totals->unavoidable, ", "));
   fmt::print("{} of {} seeds failed, from seed {} on, in {:.0f} s.\n", totals->failed, totals->finished,
              options.seed_first, progress.elapsed_s());
   return totals->failed == 0 ? kExitOk : kExitFailed;

@@ -17,6 +17,7 @@
 #include "lab/sim/huge_pages.h"
 #include "lab/sim/random_scenario.h"
 #include "lab/sim/simulate.h"
+#include "lab/sim/unavoidable.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -30,11 +31,15 @@ constexpr const char* kCauseFile = "cause.txt";
 constexpr const char* kCasesFile =
     "cases.txt";  // lines of a list's name in the summary, a clause, and a count
 
-enum ExitCode : uint8_t { kPassed = 0, kFailed = 20, kCouldNotRun = 21 };
+enum ExitCode : uint8_t { kPassed = 0, kFailed = 20, kCouldNotRun = 21, kFailedUnavoidably = 22 };
 
-// Gives every cause of its failure, or nothing. The scenario goes through its file, so that the file repeats
-// the run.
-Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
+struct Trial {
+  std::string cause;  // every one, or nothing if it passed
+  bool unavoidable = false;
+};
+
+// The scenario goes through its file, so that the file repeats the run.
+Result<Trial> try_seed(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
   std::ofstream(folder / kScenarioFile) << to_toml(random_scenario(seed));
   const Result<Scenario> scenario = load_scenario(folder / kScenarioFile, options.overrides);
   if (!scenario) return fail(scenario.error());
@@ -51,9 +56,20 @@ Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Search
       cases << list << ' ' << each["promise"].get<std::string>() << '.' << each["clause"].get<std::string>()
             << ' ' << each["count"] << '\n';
   cases.close();
-  std::string cause = judgement->passed ? "" : judgement->verdict;
-  if (outcome->unsettled) cause += "healed: " + outcome->unsettled->message + "\n";
-  return options.overrides.policy.repair ? cause + stalls : cause;
+  if (!options.overrides.policy.repair) stalls.clear();
+  if (outcome->unsettled) stalls += "healed: " + outcome->unsettled->message + "\n";
+  if (judgement->passed) return Trial{stalls};
+  std::string cause = judgement->verdict + stalls;
+  uint64_t unexplained = 0;
+  for (const auto& each : judgement->summary["violation_details"])
+    unexplained += each["count"].get<uint64_t>();
+  for (const check::LateJoin& join : judgement->late_joins) {
+    const std::optional<std::string> reason = why_unavoidable(*scenario, join);
+    if (!reason) continue;
+    --unexplained;
+    if (cause.find(*reason) == std::string::npos) cause += "Unavoidable: " + *reason + ".\n";
+  }
+  return Trial{cause, unexplained == 0 && stalls.empty()};
 }
 
 [[noreturn]] void run_child(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
@@ -63,10 +79,10 @@ Result<std::string> try_seed(uint64_t seed, const fs::path& folder, const Search
   // A failed assertion or a sanitizer writes its message there too.
   if (std::freopen((folder / kCauseFile).c_str(), "w", stderr) == nullptr) _exit(kCouldNotRun);
   std::setvbuf(stderr, nullptr, _IONBF, 0);
-  const Result<std::string> cause = try_seed(seed, folder, options);
-  fmt::print(stderr, "{}", cause ? *cause : cause.error().message);
-  if (!cause) _exit(kCouldNotRun);
-  _exit(cause->empty() ? kPassed : kFailed);
+  const Result<Trial> trial = try_seed(seed, folder, options);
+  fmt::print(stderr, "{}", trial ? trial->cause : trial.error().message);
+  if (!trial) _exit(kCouldNotRun);
+  _exit(trial->cause.empty() ? kPassed : trial->unavoidable ? kFailedUnavoidably : kFailed);
 }
 
 class Search {
@@ -130,6 +146,7 @@ class Search {
       error_ = Error{fmt::format("seed {}: {}", child.mapped(), cause)};
     } else {
       if (++totals_.failed > kRecordsKept) fs::remove_all(folder / record::kRecordsFolder, ignored);
+      if (code == kFailedUnavoidably) totals_.unavoidable.insert(child.mapped());
       if (options_.found) options_.found({child.mapped(), folder / kScenarioFile, cause});
     }
     ++totals_.finished;

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/result.h"
 #include "lab/scenario/file.h"
@@ -36,6 +37,7 @@ struct CaseCount {
 struct SearchTotals {
   uint64_t finished = 0;
   uint64_t failed = 0;
+  std::set<uint64_t> unavoidable;  // those of the failed seeds that no design could have passed
   // By promise and clause, as "failover.cap_wins".
   std::map<std::string, CaseCount> broken;
   std::map<std::string, CaseCount> set_aside;
