@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kTicketLife = 8s;
 constexpr size_t kTicketsMax = 400'000;
+// While the driver has yet to take this many, totals wait in their accounts, where they take no more memory.
+constexpr size_t kUntakenMax = 200'000;
 constexpr Duration kIdleMax = 30s;
 
 // A session keeps this many idle accounts, which is far more streams than a car is in at once.
@@ -39,6 +41,7 @@ Accounts::Account& Accounts::count(const Payer& payer, StreamId stream_on_day, u
   const auto [found, is_new] = accounts_.try_emplace(key_of(payer, stream_on_day));
   Account& account = found->second;
   if (is_new) {
+    ++context_.commons.accounts;
     account.session = payer.id;
     account.run = payer.run;
     rounds_.emplace_back(now, found->first);
@@ -84,18 +87,18 @@ void Accounts::carry_on(const Payer& payer, const wire::CellularDatagram& uplink
 }
 
 void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instant now) {
-  agreed_.set(check.agreed, now);
-  if (clocks_agree(check.agreed, context_.wall)) confirmed_.set(context_.wall, now);
+  context_.commons.agreed.set(check.agreed, now);
+  if (clocks_agree(check.agreed, context_.wall)) context_.commons.confirmed.set(context_.wall, now);
   if (!check.own_is_wrong) return;
   context_.counters.add(Counter::kCarClocksWrong);
-  car_with_wrong_clock_ = car;
+  context_.commons.car_with_wrong_clock = car;
 }
 
 void Accounts::note_peers_time(SiteId site, WallTime time, Instant now) {
   if (clocks_agree(time, context_.wall)) {
-    confirmed_.set(context_.wall, now);
+    context_.commons.confirmed.set(context_.wall, now);
   } else if (last_peer_ != site && clocks_agree(time, last_peers_time_.read(now).value_or(WallTime{}))) {
-    confirmed_.set(time, now);
+    context_.commons.confirmed.set(time, now);
   }
   last_peer_ = site;
   last_peers_time_.set(time, now);
@@ -103,12 +106,14 @@ void Accounts::note_peers_time(SiteId site, WallTime time, Instant now) {
 
 // A car's report may have been held up as well, and its time is then behind.
 Day Accounts::day_after_midnight(Day day, Instant now) const {
-  const WallTime time =
-      std::max(agreed_.read(now).value_or(WallTime{}), confirmed_.read(now).value_or(WallTime{}));
+  const WallTime time = std::max(context_.commons.agreed.read(now).value_or(WallTime{}),
+                                 context_.commons.confirmed.read(now).value_or(WallTime{}));
   return day_of(time - kMidnightSpan) == day ? day_of(time) : day;
 }
 
-WallTime Accounts::agreed_time(Instant now) const { return agreed_.read(now).value_or(context_.wall); }
+WallTime Accounts::agreed_time(Instant now) const {
+  return context_.commons.agreed.read(now).value_or(context_.wall);
+}
 
 void Accounts::note_session_ended(uint32_t id) { opened_.erase(id); }
 
@@ -139,7 +144,8 @@ void Accounts::submit_report(const Payer& payer, const wire::Credential& held, u
     reported.handshake = payer.handshake;
     count_video(reported.video, first.video);
     const bool routine = report.entries.size() == 1 && !report.standing && !receipt.closing_echo;
-    if (routine && accounts_.size() > kAccountsBusy && now - reported.submitted < kReportGapBusy) return;
+    if (routine && context_.commons.accounts > kAccountsBusy && now - reported.submitted < kReportGapBusy)
+      return;
     reported.submitted = now;
   }
   if (tickets_.size() >= kTicketsMax) return context_.counters.add(Counter::kReportsShed);
@@ -176,7 +182,7 @@ std::optional<Accounts::Receipt> Accounts::on_saved(uint64_t ticket) {
 }
 
 Instant Accounts::round_due() const {
-  if (rounds_.empty()) return kNever;
+  if (rounds_.empty() || context_.output.submissions.size() >= kUntakenMax) return kNever;
   const Instant last = rounds_.front().first;
   return std::clamp(spare_from_, last + kPeriodMin,
                     last + (context_.draining ? kPeriodMaxDraining : kPeriodMax));
@@ -192,7 +198,9 @@ bool Accounts::may_grow(const Key& key, const Account& account, Instant now) con
 void Accounts::hand_over(Key key, Instant now) {
   Account& account = accounts_.at(key);
   const auto submit = [&](Side side, WriterId writer, uint64_t up_total, uint64_t down_total) {
-    spare_from_ = std::clamp(spare_from_ + kEntryGap, now - kPeriodMin, now + kPeriodMax);
+    // Workers share that load by their numbers of accounts.
+    const Duration gap = kEntryGap * static_cast<int64_t>(context_.commons.accounts) / std::ssize(accounts_);
+    spare_from_ = std::clamp(spare_from_ + gap, now - kPeriodMin, now + kPeriodMax);
     const EntryKey entry{key.car, key.stream, context_.config.site, side, writer};
     context_.output.submissions.push_back({.entries = {{entry, up_total, down_total}}});
   };
@@ -206,6 +214,7 @@ void Accounts::hand_over(Key key, Instant now) {
     const auto reported = reported_.find({key.car, key.stream});
     if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);
     accounts_.erase(key);
+    --context_.commons.accounts;
     return;
   }
   rounds_.emplace_back(now, key);

@@ -74,25 +74,8 @@ class Accounts {
 
   void note_peers_time(SiteId site, WallTime time, Instant now);
   WallTime agreed_time(Instant now) const;  // as a car last reported it, or else by our own clock
-  CarId car_with_wrong_clock() const { return car_with_wrong_clock_; }  // the last one counted
 
  private:
-  // A reading that is carried forward for a while.
-  class RecentTime {
-   public:
-    void set(WallTime time, Instant now) {
-      clock_ = {time, now};
-      until_ = now + 10min;
-    }
-    std::optional<WallTime> read(Instant now) const {
-      return now < until_ ? std::optional(clock_.read(now)) : std::nullopt;
-    }
-
-   private:
-    RemoteClock clock_{{}, {}};
-    Instant until_ = kLongAgo;
-  };
-
   struct Key {
     CarId car{};
     StreamId stream{};  // on the day of its bytes
@@ -141,11 +124,8 @@ class Accounts {
   Instant round_due() const;
 
   Context& context_;
-  RecentTime agreed_;     // by the last car that reported one
-  RecentTime confirmed_;  // a relay's clock that another clock has agreed with
   SiteId last_peer_ = kNoSite;
   RecentTime last_peers_time_;
-  CarId car_with_wrong_clock_{};
   PrefetchMap<Key, Account> accounts_;
   absl::flat_hash_map<uint32_t, absl::InlinedVector<StreamId, 2>> opened_;  // each session's last accounts
   PrefetchMap<std::pair<CarId, StreamId>, Reported> reported_;

@@ -5,7 +5,7 @@
 namespace sidelink::relay {
 namespace {
 
-constexpr size_t kAttachesMax = 2048;
+constexpr size_t kAttachesMax = 4096;
 constexpr size_t kInvitationsMax = 16'384;
 
 // Half of the least time between two attaches of one car.
@@ -15,6 +15,8 @@ constexpr uint32_t kHurriedMax = 3;
 // The pause after preparing a car. It leaves half of the core to others, such as the ledger's thread.
 constexpr Duration kPreparingGap = 200us;
 constexpr int kListedPerTick = 64;
+constexpr int kCheckedPerTick = 8;
+constexpr size_t kOwnListMax = 256;
 
 // The reply to a call waits this long for its receivers to be seated. A sender would take a longer silence
 // for a failure.
@@ -37,12 +39,16 @@ void Admission::on_attach(const Uplink& uplink) {
   }
   if (ready) return attach(uplink, *parsed);
   // A known car with another credential, as after a renewal, cannot be a forgery, and goes before strangers.
-  const bool known = !answered_.contains(wire::attach_name(uplink.bytes)) &&
+  const bool known = !is_answered(wire::attach_name(uplink.bytes)) &&
                      known_cars_.sealed_by_known_keys(*parsed, uplink.bytes);
   if ((known ? known_attaches_ : attaches_.size()) >= kAttachesMax)
     return context_.counters.add(Counter::kAttachesShed);
   attaches_.insert(known ? attaches_.begin() + static_cast<ptrdiff_t>(known_attaches_++) : attaches_.end(),
                    {uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
+}
+
+bool Admission::is_answered(uint64_t name) const {
+  return context_.commons.answered.use([&](const AnsweredAttaches& all) { return all.contains(name); });
 }
 
 uint64_t Admission::billed(const Uplink& uplink, const std::optional<Tariff>& said) const {
@@ -56,22 +62,28 @@ void Admission::count_unanswered(const Uplink& uplink, const wire::Attach& attac
                   attach.counted_up + billed(uplink, attach.tariff), uplink.moment.now);
 }
 
-void Admission::count_unseated(const Uplink& uplink, const wire::UpMessage& message) {
+bool Admission::count_unseated(const Uplink& uplink, const wire::UpMessage& message) {
   const std::optional<wire::Origin>& origin = message.origin;
-  if (!origin) return;
+  if (!origin) return false;
   const CarId car = uplink.parsed.car;
-  if (!known_cars_.has_keys(car))
-    return unproved_.keep(uplink.parsed, uplink.bytes, uplink.from, uplink.moment.arrived);
-  if (!known_cars_.sealed_by_known_keys(uplink.parsed, *origin, uplink.bytes)) return;
+  if (!known_cars_.has_keys(car)) {
+    context_.commons.unproved.use([&](WaitingRoom& room) {
+      room.keep(uplink.parsed, uplink.bytes, uplink.from, uplink.moment.arrived);
+    });
+  }
+  // Another worker may have met the car just now.
+  if (!known_cars_.sealed_by_known_keys(uplink.parsed, *origin, uplink.bytes)) return false;
   strays_.count(car, origin->writer, uplink.parsed.stream_on_day(),
                 origin->counted_up + billed(uplink, message.heartbeat.tariff), uplink.moment.now);
-  if (!message.heartbeat.report) return;
+  if (!message.heartbeat.report) return true;
   for (const wire::ReportEntry& entry : message.heartbeat.report->entries)
     strays_.count(entry.of(car, origin->writer), uplink.moment.now);
+  return true;
 }
 
 void Admission::count_unproved(CarId car, Instant now) {
-  for (const WaitingRoom::Try& each : unproved_.take_all(car)) {
+  for (const WaitingRoom::Try& each :
+       context_.commons.unproved.use([&](WaitingRoom& room) { return room.take_all(car); })) {
     const wire::CellularDatagram parsed = *wire::parse_cellular(each.bytes());
     count_unseated({each.from, each.bytes(), parsed, {now, now}}, *wire::parse_up_message(parsed));
   }
@@ -108,8 +120,8 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const wire::CellularDatagram& parsed = uplink.parsed;
   const Instant now = uplink.moment.now;
   const uint64_t name = wire::attach_name(uplink.bytes);
-  const bool fresh = parsed.site == context_.config.site && !answered_.contains(name);
-  const bool stranger = known_cars_.find(attach.car) == nullptr;
+  const bool fresh = parsed.site == context_.config.site && !is_answered(name);
+  const bool stranger = !known_cars_.find(attach.car);
   const auto proof = fresh ? known_cars_.check(attach, uplink.bytes) : std::nullopt;
   if (!proof) return context_.counters.add(Counter::kUnauthentic);
   for (const wire::ReportEntry& entry : attach.counts)
@@ -120,7 +132,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const bool day_stands = attach.keeps_day || parsed.day != kNoDay;
   const Day day = day_stands ? parsed.day : accounts_.day_for(parsed.day);
   const auto count = [&](const Payer& payer) {
-    answered_.add(name, parsed.day != kNoDay);
+    context_.commons.answered.use([&](AnsweredAttaches& all) { all.add(name, parsed.day != kNoDay); });
     accounts_.count_attach(payer, parsed.stream_on_day(), day_stands ? billed(uplink, said) : 0,
                            attach.counted_up, now);
   };
@@ -220,6 +232,8 @@ bool Admission::on_invitation(const Session& sender, const wire::Invitation& inv
   // A sender repeats its invitation without the credential, and the repeat takes the place of the first.
   if (const auto queued = invitations_.find(key); queued != invitations_.end()) {
     if (!invitation.credential) waiting.invitation.credential = queued->second.invitation.credential;
+    if (waiting.invitation.credential == queued->second.invitation.credential)
+      waiting.check = queued->second.check;
     queued->second = waiting;
     return true;
   }
@@ -249,9 +263,9 @@ Session* Admission::find_seat(const WaitingInvitation& waiting) {
 
 bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
   const wire::Invitation& invitation = waiting.invitation;
-  if (invitation.credential) known_cars_.introduce(*invitation.credential);
-  const KnownCars::Car* car = known_cars_.find(invitation.car);
-  if (car == nullptr) return false;
+  if (invitation.credential && !waiting.check.failed()) known_cars_.introduce(*invitation.credential);
+  const std::optional<KnownCar> car = known_cars_.find(invitation.car);
+  if (!car) return false;
   count_unproved(invitation.car, now);
   Session* seat = find_seat(waiting);
   if (seat == nullptr) {
@@ -266,7 +280,9 @@ bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
   seat->counter_min = std::max(seat->counter_min, invitation.counter_min);
   if (!seat->proved) seat->last_heard = now;
 
-  for (const WaitingRoom::Try& each : waiting_room_.take(waiting.stream, invitation.car, now)) {
+  std::vector<WaitingRoom::Try> tries = proved_tries_.take(waiting.stream, invitation.car, now);
+  std::ranges::copy(waiting_room_.take(waiting.stream, invitation.car, now), std::back_inserter(tries));
+  for (const WaitingRoom::Try& each : tries) {
     const wire::CellularDatagram parsed = *wire::parse_cellular(each.bytes());
     const Uplink uplink{each.from, each.bytes(), parsed, {each.arrived, now}};
     if (!open_with_new_keys(*seat, uplink)) continue;
@@ -284,7 +300,7 @@ bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
 Session* Admission::on_unopened_probe(const Uplink& uplink) {
   const std::optional<wire::UpMessage> message = wire::parse_up_message(uplink.parsed);
   if (!message) return nullptr;
-  count_unseated(uplink, *message);
+  const bool proved = count_unseated(uplink, *message);
   if (!message->probe->trying) return nullptr;
   for (const Sessions::Member& member : sessions_.members(uplink.parsed.stream)) {
     Session& seat = *member.session;
@@ -294,16 +310,25 @@ Session* Admission::on_unopened_probe(const Uplink& uplink) {
     else if (open_with_new_keys(seat, uplink))
       return &seat;
   }
-  waiting_room_.keep(uplink.parsed, uplink.bytes, uplink.from, uplink.moment.arrived);
+  keep_try(uplink, proved);
   return nullptr;
+}
+
+void Admission::keep_try(const Uplink& uplink, bool proved) {
+  if (uplink.moment.now - proved_since_ > kProbeLife) {
+    proved_since_ = uplink.moment.now;
+    proved_count_ = 0;
+  }
+  if (proved) proved_tries_.make_room_for(std::min(++proved_count_, kInvitationsMax));
+  (proved ? proved_tries_ : waiting_room_)
+      .keep(uplink.parsed, uplink.bytes, uplink.from, uplink.moment.arrived);
 }
 
 // A seat that has keys gets new ones only if its car has changed to another of the relay's keys.
 bool Admission::open_with_new_keys(Session& seat, const Uplink& uplink) {
   const uint32_t counter = uplink.parsed.counter;
-  const KnownCars::Car* car = known_cars_.find(seat.car);
-  if (car == nullptr || counter < seat.counter_min || (seat.channel && counter <= seat.channel->newest()))
-    return false;
+  const std::optional<KnownCar> car = known_cars_.find(seat.car);
+  if (!car || counter < seat.counter_min || (seat.channel && counter <= seat.channel->newest())) return false;
   const wire::SeatName name{seat.stream, seat.sender, seat.writer};
   for (const auto& [secret, relay_key] : car->secrets) {
     wire::Channel channel({secret.downlink_key(name, salt_last_ + 1), secret.probe_key(name)});
@@ -318,66 +343,116 @@ bool Admission::open_with_new_keys(Session& seat, const Uplink& uplink) {
   return false;
 }
 
-void Admission::forget_secrets() {
-  known_cars_.forget_secrets();
-  review_list();
-}
-
 // The two queues take turns, so that a flood of either cannot starve the other. Senders get more than their
 // share by that, and need it: an attach cannot wait for long, and an invitation can.
-void Admission::admit_next(Instant now) {
-  attach_was_last_ = !attaches_.empty() && (invitations_.empty() || !attach_was_last_);
+// It takes a car that another thread has `checked`, or else one that none is checking. False if there is
+// none.
+bool Admission::admit_next(bool checked, Instant now) {
+  const auto fits = [&](const KeyCheck& check) { return checked ? check.done() : !check.begun(); };
+  const bool sender = !attaches_.empty() && fits(attaches_.front().check);
+  const bool receiver = !invitations_.empty() && fits(invitations_.at(invitations_order_.front()).check);
+  if (!sender && !receiver) return false;
+  attach_was_last_ = sender && (!receiver || !attach_was_last_);
   if (attach_was_last_) {
-    const auto& [from, datagram, arrived] = attaches_.front();
+    const auto& [from, datagram, arrived, check] = attaches_.front();
     const wire::CellularDatagram parsed = *wire::parse_cellular(datagram);
-    attach({from, datagram, parsed, {arrived, now}}, *wire::parse_attach(parsed.body));
+    check.failed() ? context_.counters.add(Counter::kUnauthentic)
+                   : attach({from, datagram, parsed, {arrived, now}}, *wire::parse_attach(parsed.body));
     drop_first_attach();
   } else {
-    invite_next(now);
-  }
-}
-
-// A sender that still wanted the seat would have repeated its invitation.
-void Admission::invite_next(Instant now) {
-  while (!invitations_order_.empty()) {
     const WaitingInvitation waiting = invitations_.extract(invitations_order_.front()).mapped();
     invitations_order_.pop_front();
-    if (now - waiting.arrived <= kProbeLife) return static_cast<void>(seat(waiting, now));
+    seat(waiting, now);
+  }
+  return true;
+}
+
+// A sender that still wanted a seat would have repeated its invitation.
+void Admission::drop_given_up(Instant now) {
+  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; drop_first_attach())
+    context_.counters.add(Counter::kAttachesShed);
+  for (; !invitations_.empty() && now - invitations_.at(invitations_order_.front()).arrived > kProbeLife;
+       invitations_order_.pop_front()) {
+    invitations_.erase(invitations_order_.front());
     context_.counters.add(Counter::kAttachesShed);
   }
 }
 
-// False if there was nothing to do.
-bool Admission::prepare(const wire::Credential& credential, Instant now) {
-  if (known_cars_.is_ready(credential)) return false;
-  known_cars_.prepare(credential);
-  count_unproved(CarId{credential.id}, now);
-  return true;
+// The list may name cars that have expired, and passing those over is no refusal to be counted.
+bool Admission::needs_preparing(const wire::Credential& credential) const {
+  return context_.config.city->trust.still_valid(credential, context_.wall) &&
+         !known_cars_.is_ready(credential) && known_cars_.has_room_for(CarId{credential.id});
+}
+
+// The next car of this worker's part of the list that needs preparing, if one is near.
+const wire::Credential* Admission::next_listed() {
+  const Config& config = context_.config;
+  if (!listed_next_ || !config.credentials) return nullptr;
+  const auto [index, count] = config.worker.value_or(Config::Worker{});
+  const wire::CredentialList::Members& members = config.credentials->members();
+  auto next = members.lower_bound({wire::Role::kCar, *listed_next_});
+  const auto more = [&] { return next != members.end() && next->first.first == wire::Role::kCar; };
+  const wire::Credential* found = nullptr;
+  for (int left = kListedPerTick; left > 0 && found == nullptr && more(); --left) {
+    const wire::Credential& listed = next++->second.credential;
+    if (mix(listed.id) % count == index && needs_preparing(listed)) found = &listed;
+  }
+  listed_next_ = more() ? std::optional(next->first.second) : std::nullopt;
+  return found;
 }
 
 void Admission::prepare_next(Instant now) {
   while (!context_.introduced.empty()) {
-    const bool worked = prepare(context_.introduced.front(), now);
+    const wire::Credential credential = context_.introduced.front();
     context_.introduced.pop_front();
-    if (worked) return;
+    if (!needs_preparing(credential)) continue;
+    known_cars_.work_ahead(CarId{credential.id}, credential);
+    return count_unproved(CarId{credential.id}, now);
   }
-  if (!listed_next_ || !context_.config.credentials) return;
-  const wire::CredentialList::Members& members = context_.config.credentials->members();
-  auto next = members.lower_bound({wire::Role::kCar, *listed_next_});
-  const auto more = [&] { return next != members.end() && next->first.first == wire::Role::kCar; };
-  for (int left = kListedPerTick; left > 0 && more(); --left) {
-    if (prepare(next++->second.credential, now)) break;
+  const bool elsewhere = context_.config.worker && context_.config.credentials &&
+                         context_.config.credentials->members().size() > kOwnListMax;
+  for (int left = elsewhere ? kCheckedPerTick : 1; left > 0 && listed_checks_.size() < KeyCheck::kAheadMax;
+       --left) {
+    const wire::Credential* listed = next_listed();
+    if (listed == nullptr) return;
+    const CarId car{listed->id};
+    if (elsewhere)
+      listed_checks_.emplace_back(car, KeyCheck()).second.begin(context_, car, *listed);
+    else if (known_cars_.work_ahead(car, *listed))
+      count_unproved(car, now);
   }
-  listed_next_ = more() ? std::optional(next->first.second) : std::nullopt;
+}
+
+void Admission::begin_checks(Instant now) {
+  const auto ahead = [](size_t waiting) {
+    return waiting > KeyCheck::kOwnMax ? std::min(waiting, KeyCheck::kAheadMax) : 0;
+  };
+  for (size_t place = 0; place < ahead(attaches_.size()); ++place) {
+    if (attaches_[place].check.begun()) continue;
+    const wire::Attach attach = *wire::parse_attach(wire::parse_cellular(attaches_[place].datagram)->body);
+    attaches_[place].check.begin(context_, attach.car, attach.credential);
+  }
+  for (size_t place = 0; place < ahead(invitations_.size()); ++place) {
+    WaitingInvitation& waiting = invitations_.at(invitations_order_[place]);
+    waiting.check.begin(context_, waiting.invitation.car, waiting.invitation.credential);
+  }
+  for (; !listed_checks_.empty() && listed_checks_.front().second.done(); listed_checks_.pop_front())
+    count_unproved(listed_checks_.front().first, now);
 }
 
 void Admission::tick(bool behind, Instant now) {
-  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; drop_first_attach())
-    context_.counters.add(Counter::kAttachesShed);
+  drop_given_up(now);
+  int checked = 0;
+  while (checked < kCheckedPerTick && admit_next(true, now)) ++checked;
+  if (context_.config.worker) begin_checks(now);
   const bool busy = behind && now < worked_at_ + kBusyGap;
+  if (checked > 0) awaits_checks_ = false;
   if (!busy && now >= work_due()) {
     worked_at_ = now;
-    attaches_.empty() && invitations_.empty() ? prepare_next(now) : admit_next(now);
+    if (attaches_.empty() && invitations_.empty())
+      prepare_next(now);
+    else
+      awaits_checks_ = !admit_next(false, now) && checked < kCheckedPerTick;
   }
   const auto ready = [&](const OwedReply& owed) {
     return !invitations_.contains(*owed.awaits) || now - owed.arrived >= kReplyWaitMax;
@@ -388,9 +463,9 @@ void Admission::tick(bool behind, Instant now) {
 }
 
 Instant Admission::work_due() const {
-  if (!attaches_.empty() || !invitations_.empty()) return worked_at_;
-  const bool more = (listed_next_ && context_.config.credentials) || !context_.introduced.empty();
-  return more ? worked_at_ + kPreparingGap : kNever;
+  if (!attaches_.empty() || !invitations_.empty()) return worked_at_ + (awaits_checks_ ? kPreparingGap : 0us);
+  return (listed_next_ && context_.config.credentials) || !listed_checks_.empty() ? worked_at_ + kPreparingGap
+                                                                                  : kNever;
 }
 
 Instant Admission::next_wakeup() const {

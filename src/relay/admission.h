@@ -2,12 +2,12 @@
 //
 // A car whose credential the relay has not checked takes public-key work, as long as it takes to serve twenty
 // repairs. Such cars queue, and tick() lets in one at a time while no datagram is waiting. With time to spare
-// after that, it does the same work ahead for the cars in the fleet's list, which then never queue.
+// after that, it does the same work ahead for the cars in the fleet's list, which then never queue. A worker
+// leaves that work to another thread once more than a few cars need it.
 #pragma once
 
-#include "relay/answered_attaches.h"
 #include "relay/forwarder.h"
-#include "relay/known_cars.h"
+#include "relay/key_checks.h"
 #include "relay/strays.h"
 #include "relay/waiting_room.h"
 
@@ -32,9 +32,10 @@ class Admission {
   void on_attach_saved(uint32_t session, Instant now);
 
   KnownCars& known_cars() { return known_cars_; }
-  std::vector<uint64_t> take_undated_answered() { return answered_.take_undated(); }
-  void forget_secrets();                    // the relay's keys have changed
-  void review_list() { listed_next_ = 0; }  // the list of credentials has changed
+  std::vector<uint64_t> take_undated_answered() {
+    return context_.commons.answered.use(std::mem_fn(&AnsweredAttaches::take_undated));
+  }
+  void review_list() { listed_next_ = 0; }  // the list of credentials has changed, or the relay's keys
 
   void tick(bool behind, Instant now);  // `behind` says that datagrams are waiting to be read
   Instant next_wakeup() const;
@@ -44,12 +45,14 @@ class Admission {
     Address from;
     Bytes datagram;
     Instant arrived;
+    KeyCheck check;
   };
   struct WaitingInvitation {
     StreamId stream{};
     CarId sender{};
     wire::Invitation invitation;
     Instant arrived;
+    KeyCheck check;
   };
 
   using SeatKey = std::tuple<StreamId, CarId, CarId>;  // the stream, its sender and the receiver
@@ -79,12 +82,16 @@ class Admission {
   void attach(const Uplink& uplink, const wire::Attach& attach);
   uint64_t billed(const Uplink& uplink, const std::optional<Tariff>& said) const;
   void count_unanswered(const Uplink& uplink, const wire::Attach& attach);
-  void count_unseated(const Uplink& uplink, const wire::UpMessage& message);
+  bool count_unseated(const Uplink& uplink, const wire::UpMessage& message);  // true if it proves itself
+  bool is_answered(uint64_t name) const;
+  void keep_try(const Uplink& uplink, bool proved);
+  const wire::Credential* next_listed();
+  bool needs_preparing(const wire::Credential& credential) const;
+  void begin_checks(Instant now);
   Instant work_due() const;  // with public keys
   void drop_first_attach();
-  void admit_next(Instant now);
-  void invite_next(Instant now);
-  bool prepare(const wire::Credential& credential, Instant now);
+  bool admit_next(bool checked, Instant now);
+  void drop_given_up(Instant now);
   void prepare_next(Instant now);
   bool seat(const WaitingInvitation& waiting, Instant now);
   Session* find_seat(const WaitingInvitation& waiting);
@@ -95,10 +102,12 @@ class Admission {
   Strays& strays_;
   Sessions& sessions_;
   Forwarder& forwarder_;
-  KnownCars known_cars_{context_};
-  WaitingRoom waiting_room_{context_.entropy.next()};
-  // A try has no credential, so a stranger's is counted once its car is met, listed or introduced.
-  WaitingRoom unproved_ = waiting_room_;
+  KnownCars known_cars_{context_.config, context_.wall};
+  uint64_t room_key_ = context_.entropy.next();
+  WaitingRoom waiting_room_{room_key_};
+  WaitingRoom proved_tries_{room_key_, 16};  // which no forgery can push out
+  size_t proved_count_ = 0;                  // of those that have come since `proved_since_`
+  Instant proved_since_ = kLongAgo;
   uint64_t salt_last_ = context_.entropy.next();
   std::deque<WaitingAttach> attaches_;
   size_t known_attaches_ = 0;  // the first of those
@@ -107,9 +116,10 @@ class Admission {
   std::deque<OwedReply> replies_;
   std::deque<OwedAnswer> answers_;  // that wait for the ledger
   bool attach_was_last_ = false;
+  bool awaits_checks_ = false;               // nobody can be let in until another thread has checked them
   std::optional<uint32_t> listed_next_ = 0;  // the id from which the list is yet to be prepared
   Instant worked_at_ = kLongAgo;
-  AnsweredAttaches answered_{std::exchange(context_.config.undated_answered, {})};
+  std::deque<std::pair<CarId, KeyCheck>> listed_checks_;
 };
 
 }  // namespace sidelink::relay

@@ -9,9 +9,11 @@ namespace {
 
 constexpr Duration kPatienceMin = 1ms;
 constexpr Duration kPatienceSpread = 4ms;
+constexpr Duration kPatienceApart = 10ms;  // longer than their queue, unless the worker stalls
 constexpr Duration kStandingAfter = 50ms;
 // A quiet relay on a busy machine also reads each datagram late, and has nothing to gain from dropping any.
 constexpr uint64_t kStandingDatagrams = 1000;
+constexpr uint64_t kGrantsOneIn = 4;  // of ordinary traffic, nearly half are
 
 // Shedding empties the queue now and then, which does not mean that the load has gone.
 constexpr Duration kStandingLife = 200ms;
@@ -31,22 +33,32 @@ bool Backlog::starved(Instant now) const {
 }
 
 void Backlog::observe(Duration wait, Instant now) {
-  if (wait > kStallMin) {
+  if (wait <= kPatienceMin) prompt_at_ = now;
+  if (wait > kStallMin && (!grants_apart_ || now - prompt_at_ > kStallMin)) {
     const Duration fresh = std::min(wait, now - stalled_until_);
     stalled_share_ = stalled_share(now) - std::expm1(-to_seconds(fresh) / to_seconds(kStallMemory));
     stalled_until_ = now;
   }
   wait_ = wait;
   behind_ = wait > kPatienceMin / 2;
-  long_since_ = wait > kPatienceMin ? std::min(long_since_, now) : kNever;
-  long_count_ = wait > kPatienceMin ? long_count_ + 1 : 0;
-  if (now - long_since_ > kStandingAfter && long_count_ > kStandingDatagrams)
-    standing_until_ = now + kStandingLife;
+  ++long_count_;
+  if (wait <= kPatienceMin && !grants_apart_) long_since_ = kNever;
   standing_ = now < standing_until_;
 }
 
+void Backlog::observe_grant(Duration wait, Instant now) {
+  if (long_since_ == kNever) long_count_ = long_grants_ = 0;
+  long_since_ = wait > kPatienceMin ? std::min(long_since_, now) : kNever;
+  ++long_grants_;
+  if (now - long_since_ > kStandingAfter && long_count_ >= kStandingDatagrams &&
+      long_grants_ * kGrantsOneIn > long_count_)
+    standing_until_ = now + kStandingLife;
+  observe(wait, now);
+}
+
 bool Backlog::sheds(StreamId stream, FrameNumber frame) const {
-  return standing_ && wait_ > kPatienceMin + Duration(mix(raw(stream) + frame) % kPatienceSpread.count());
+  return standing_ && wait_ > (grants_apart_ ? kPatienceApart : kPatienceMin) +
+                                  Duration(mix(raw(stream) + frame) % kPatienceSpread.count());
 }
 
 }  // namespace sidelink::relay

@@ -2,7 +2,8 @@
 // work is spent on them. Otherwise every repair waits until it is too late, and heartbeats are lost with
 // them.
 //
-// A burst or a stall drains by itself, so only a queue that stands counts.
+// A burst or a stall drains by itself, so only a queue that stands counts. Nor does one that is made of other
+// datagrams, as when a crowd arrives: dropping the few grants in it would not shorten it.
 #pragma once
 
 #include <utility>
@@ -13,10 +14,15 @@ namespace sidelink::relay {
 
 class Backlog {
  public:
-  // For every datagram: how long it waited to be read.
-  void observe(Duration wait, Instant now);
+  // A worker's grants have a short queue of their own. The kernel sheds those that do not fit, which is
+  // cheaper.
+  explicit Backlog(bool grants_apart = false) : grants_apart_(grants_apart) {}
 
-  // About the datagram last observed. Each frame has a patience of its own, drawn from its name, so that the
+  // One of these for every datagram: how long it waited to be read.
+  void observe(Duration wait, Instant now);
+  void observe_grant(Duration wait, Instant now);
+
+  // About the grant last observed. Each frame has a patience of its own, drawn from its name, so that the
   // packets of one frame share a fate and no stream is favoured.
   bool sheds(StreamId stream, FrameNumber frame) const;
   bool standing() const { return standing_; }
@@ -31,12 +37,15 @@ class Backlog {
  private:
   double stalled_share(Instant now) const;
 
-  double stalled_share_ = 0;  // of the last second or so, as of stalled_until_
+  bool grants_apart_;
+  Instant prompt_at_ = kLongAgo;  // when a datagram last had no long wait
+  double stalled_share_ = 0;      // of the last second or so, as of stalled_until_
   Instant stalled_until_ = kLongAgo;
   Duration wait_{};
   bool behind_ = false;
   Instant long_since_ = kNever;
-  uint64_t long_count_ = 0;
+  uint64_t long_count_ = 0;  // of all datagrams since then
+  uint64_t long_grants_ = 0;
   Instant standing_until_ = kLongAgo;
   bool standing_ = false;
 };

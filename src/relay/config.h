@@ -21,17 +21,28 @@ inline constexpr size_t kLedgerMessageBytesMax = 1180;
 // A relay remembers this many attaches that it has answered, and as many more of those without a date.
 inline constexpr size_t kAnsweredMax = 200'000;
 
+struct Commons;
+
 struct Config {
   SiteId site{};
   wire::Identity identity;
   std::shared_ptr<const wire::City> city;
   std::shared_ptr<const wire::CredentialList> credentials;  // for renewing cars; may be null
   size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram; see Tariff::of()
-  size_t cars_max = 50'000;
+  size_t cars_max = 200'000;
   size_t cache_bytes_max = 64 << 20;
   std::vector<uint64_t>
       undated_answered;          // the names that Relay::take_undated_answered() gave in earlier runs
   bool overload_control = true;  // off only to measure what it is worth
+
+  // A relay with workers has a Relay for each, which serves some of the streams.
+  struct Worker {
+    size_t index = 0;
+    size_t count = 1;
+  };
+  std::optional<Worker> worker;
+  std::shared_ptr<Commons> commons;  // the same for all of them. A lone Relay makes its own
+  uint32_t identity_number = 0;      // how often `identity` has been set since the start
 };
 
 // A session, as its accounts know it.
@@ -79,6 +90,7 @@ struct Output {
   std::vector<Send> sends;
   std::vector<Submission> submissions;
   std::vector<LedgerMessage> ledger_messages;
+  std::vector<std::function<void()>> key_checks;  // a worker's, to be run on another thread
 };
 
 struct Load {

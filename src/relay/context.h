@@ -7,6 +7,7 @@
 #include "relay/backlog.h"
 #include "relay/buffer_pool.h"
 #include "relay/cell_gauge.h"
+#include "relay/commons.h"
 #include "relay/config.h"
 #include "relay/counter.h"
 
@@ -32,7 +33,10 @@ struct Context {
   bool draining = false;
   Output output;
   Counters<Counter> counters;
-  Backlog backlog;
+  Commons& commons = *(config.commons ? config.commons
+                                      : config.commons = std::make_shared<Commons>(
+                                            std::exchange(config.undated_answered, {}), raw(incarnation)));
+  Backlog backlog{config.worker.has_value()};
   CellGauge cell;
   BufferPool buffers;
   std::vector<std::pair<SiteId, wire::Credential>> introductions;  // to be sent around each car's home

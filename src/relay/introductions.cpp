@@ -18,8 +18,15 @@ void keep_introduced(Session& seat, const wire::Probe& probe, Context& context, 
 }
 
 void send_introductions(Context& context, Backhaul& backhaul, Instant now) {
+  if (context.config.worker && context.introductions.empty()) return;
+  const auto due = context.commons.introductions.use([&](auto& all) {
+    if (all.size() < context.config.cars_max)
+      std::ranges::copy(context.introductions, std::back_inserter(all));
+    context.introductions.clear();
+    return context.config.worker ? context.introductions : std::exchange(all, {});
+  });
   std::map<SiteId, std::vector<wire::Credential>> by_reader;
-  for (const auto& [home, credential] : std::exchange(context.introductions, {})) {
+  for (const auto& [home, credential] : due) {
     const wire::Site* site = context.config.city->find(home);
     if (site == nullptr) continue;
     by_reader[home].push_back(credential);

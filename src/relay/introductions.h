@@ -11,6 +11,7 @@ namespace sidelink::relay {
 // For each probe of a seat. An introduction is repeated, since it may be lost and its reader may restart.
 void keep_introduced(Session& seat, const wire::Probe& probe, Context& context, Instant now);
 
+// A worker leaves them for the thread that has the links to other relays.
 void send_introductions(Context& context, Backhaul& backhaul, Instant now);
 
 }  // namespace sidelink::relay

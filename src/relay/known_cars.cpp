@@ -4,8 +4,8 @@ namespace sidelink::relay {
 
 std::optional<KnownCars::Proof> KnownCars::check(const wire::Attach& attach, ByteView datagram) {
   if (!attach.credential) {
-    Car* known = find_met(attach.car);
-    return known == nullptr ? std::nullopt : check(*known, datagram);
+    std::optional<Car> known = find(attach.car);
+    return known ? check(*known, datagram) : std::nullopt;
   }
   std::optional<Car> car =
       attach.credential->id == raw(attach.car) ? checked(*attach.credential) : std::nullopt;
@@ -24,38 +24,41 @@ std::optional<KnownCars::Proof> KnownCars::check(Car& car, ByteView datagram) co
 
 void KnownCars::work_out_secrets(Car& car) const {
   if (!car.secrets.empty()) return;
-  const wire::Identity& ours = context_.config.identity;
+  const wire::Identity& ours = config_.identity;
   for (const auto& keys : {std::optional(ours.exchange_keys()), ours.previous_exchange}) {
     const auto secret = keys ? wire::PairSecret::agree(*keys, car.credential.exchange_key) : std::nullopt;
     if (secret) car.secrets.push_back({*secret, keys->public_key});
   }
 }
 
-KnownCars::Car* KnownCars::find_met(CarId id) {
-  const auto known = cars_.find(id);
-  const bool good = known != cars_.end() && known->second.met &&
-                    context_.config.city->trust.still_valid(known->second.credential, context_.wall);
-  return good ? &known->second : nullptr;
+std::optional<KnownCar> KnownCars::look_up(CarId id) const {
+  std::optional<Car> car = cars_.find(id);
+  if (car && car->identity_number != config_.identity_number) car->secrets.clear();
+  return car;
 }
 
-const KnownCars::Car* KnownCars::find(CarId id) {
-  Car* car = find_met(id);
-  if (car != nullptr) work_out_secrets(*car);
+bool KnownCars::still_valid(const wire::Credential& credential) const {
+  return config_.city->trust.still_valid(credential, wall_);
+}
+
+std::optional<KnownCar> KnownCars::find(CarId id) {
+  std::optional<Car> car = look_up(id);
+  if (!car || !car->met || !still_valid(car->credential)) return {};
+  if (!car->secrets.empty()) return car;
+  work_out_secrets(*car);
+  keep(*car);
   return car;
 }
 
 bool KnownCars::is_ready(const wire::Credential& credential) const {
-  const auto known = cars_.find(CarId{credential.id});
-  return known != cars_.end() && known->second.credential == credential && !known->second.secrets.empty() &&
-         context_.config.city->trust.still_valid(credential, context_.wall);
+  const std::optional<Car> known = look_up(CarId{credential.id});
+  return known && known->credential == credential && !known->secrets.empty() && still_valid(credential);
 }
 
-std::span<const KnownCars::Secret> KnownCars::ready_secrets(CarId id) const {
-  const auto known = cars_.find(id);
-  if (known == cars_.end() ||
-      !context_.config.city->trust.still_valid(known->second.credential, context_.wall))
-    return {};
-  return known->second.secrets;
+decltype(KnownCar::secrets) KnownCars::ready_secrets(CarId id) const {
+  const std::optional<Car> known = look_up(id);
+  if (!known || !still_valid(known->credential)) return {};
+  return known->secrets;
 }
 
 bool KnownCars::sealed_by_known_keys(const wire::Attach& attach, ByteView datagram) const {
@@ -72,19 +75,17 @@ bool KnownCars::sealed_by_known_keys(const wire::CellularDatagram& probe, const 
 }
 
 bool KnownCars::lacks_secrets(CarId id) const {
-  const auto known = cars_.find(id);
-  return known != cars_.end() && known->second.secrets.empty();
+  const std::optional<Car> known = look_up(id);
+  return known && known->secrets.empty();
 }
 
 // The record of a car that has shown this credential, unless that is no good. A renewal keeps the secrets.
-std::optional<KnownCars::Car> KnownCars::checked(const wire::Credential& credential) const {
-  const auto known = cars_.find(CarId{credential.id});
-  const bool same = known != cars_.end() && known->second.credential == credential;
-  if (!(same && context_.config.city->trust.still_valid(credential, context_.wall)) && !accepts(credential))
+std::optional<KnownCar> KnownCars::checked(const wire::Credential& credential) const {
+  const std::optional<Car> known = look_up(CarId{credential.id});
+  if (!(known && known->credential == credential && still_valid(credential)) && !accepts(credential))
     return {};
   Car car{.credential = credential, .met = true};
-  if (known != cars_.end() && known->second.credential.exchange_key == credential.exchange_key)
-    car.secrets = known->second.secrets;
+  if (known && known->credential.exchange_key == credential.exchange_key) car.secrets = known->secrets;
   return car;
 }
 
@@ -92,33 +93,32 @@ void KnownCars::introduce(const wire::Credential& credential) {
   if (std::optional<Car> car = checked(credential)) keep(std::move(*car));
 }
 
-void KnownCars::prepare(const wire::Credential& listed) {
-  const auto known = cars_.find(CarId{listed.id});
-  if (known == cars_.end() && cars_.size() >= context_.config.cars_max) return;
-  // The list may name cars that have expired, and passing those over is no refusal to be counted.
-  if (!context_.config.city->trust.still_valid(listed, context_.wall)) return;
-  std::optional<Car> car = checked(listed);
-  if (!car) return;
-  // A car that has been met keeps the credential that it showed. Trust remembers that the listed one is good.
-  if (known != cars_.end() && known->second.met) return work_out_secrets(known->second);
+// A car that has been met keeps the credential that it showed. Trust remembers that this one is good.
+bool KnownCars::work_ahead(CarId id, const std::optional<wire::Credential>& credential) {
+  const bool met = find(id).has_value();
+  std::optional<Car> car = credential ? checked(*credential) : std::nullopt;
+  if (!car || met) return car || !credential;
   car->met = false;
   work_out_secrets(*car);
   keep(std::move(*car));
+  return true;
 }
 
-void KnownCars::forget_secrets() {
-  for (auto& [id, car] : cars_) car.secrets.clear();
-}
+bool KnownCars::has_room_for(CarId id) const { return cars_.size() < config_.cars_max || cars_.find(id); }
 
 bool KnownCars::accepts(const wire::Credential& credential) const {
-  return credential.role == wire::Role::kCar &&
-         context_.config.city->trust.accepts(credential, context_.wall);
+  return credential.role == wire::Role::kCar && config_.city->trust.accepts(credential, wall_);
 }
 
 void KnownCars::keep(Car car) {
   const CarId id{car.credential.id};
-  if (cars_.size() >= context_.config.cars_max && !cars_.contains(id)) cars_.erase(cars_.begin());
-  cars_[id] = std::move(car);
+  car.identity_number = config_.identity_number;
+  cars_.change(id, [&](auto& part) {
+    const auto known = part.find(id);
+    if (known != part.end() && known->second.met && !car.met && still_valid(known->second.credential)) return;
+    if (known == part.end() && !part.empty() && cars_.size() >= config_.cars_max) part.erase(part.begin());
+    part[id] = std::move(car);
+  });
 }
 
 }  // namespace sidelink::relay

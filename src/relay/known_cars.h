@@ -6,8 +6,6 @@
 // a stranger until it has shown its credential, which may be older than the listed one.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include "relay/context.h"
 #include "wire/attach.h"
 
@@ -15,27 +13,21 @@ namespace sidelink::relay {
 
 class KnownCars {
  public:
-  struct Secret {
-    wire::PairSecret shared;
-    wire::PublicKey relay_key{};
-  };
-  struct Car {
-    wire::Credential credential;
-    absl::InlinedVector<Secret, 1> secrets;  // one for each of the relay's keys, once worked out
-    bool met = false;
-  };
+  using Car = KnownCar;
+  using Secret = KnownCar::Secret;
   struct Proof {
     wire::Credential credential;
     Secret secret;
   };
 
-  explicit KnownCars(const Context& context) : context_(context) {}
+  // The table is in the config's commons, so any thread may have a KnownCars of its own.
+  KnownCars(const Config& config, const WallTime& wall) : config_(config), wall_(wall) {}
 
   // Nothing unless a car of the fleet, known already or by this attach's credential, sealed the datagram.
   std::optional<Proof> check(const wire::Attach& attach, ByteView datagram);
 
-  // With its secrets worked out. Null if the car is not known, or no longer valid.
-  const Car* find(CarId id);
+  // With its secrets worked out. Nothing if the car is not known, or no longer valid.
+  std::optional<Car> find(CarId id);
 
   // Whether that credential has been checked, so that letting its car in takes no public-key work.
   bool is_ready(const wire::Credential& credential) const;
@@ -47,22 +39,25 @@ class KnownCars {
                             ByteView datagram) const;
   bool has_keys(CarId id) const { return !ready_secrets(id).empty(); }
   bool lacks_secrets(CarId id) const;  // as a known car does after a change of the relay's keys
-  void prepare(const wire::Credential& listed);
+  // For a car that is listed, or waits. False if the credential is no good.
+  bool work_ahead(CarId id, const std::optional<wire::Credential>& credential);
+  bool has_room_for(CarId id) const;
 
   void introduce(const wire::Credential& credential);
-  void forget_secrets();  // the relay's keys have changed
 
  private:
-  std::span<const Secret> ready_secrets(CarId id) const;
-  Car* find_met(CarId id);
+  std::optional<Car> look_up(CarId id) const;
+  bool still_valid(const wire::Credential& credential) const;
+  decltype(Car::secrets) ready_secrets(CarId id) const;
   std::optional<Car> checked(const wire::Credential& credential) const;
   bool accepts(const wire::Credential& credential) const;
   std::optional<Proof> check(Car& car, ByteView datagram) const;
   void work_out_secrets(Car& car) const;
   void keep(Car car);
 
-  const Context& context_;
-  absl::node_hash_map<CarId, Car> cars_;
+  const Config& config_;
+  const WallTime& wall_;
+  SharedMap<Car>& cars_ = config_.commons->known_cars;
 };
 
 }  // namespace sidelink::relay

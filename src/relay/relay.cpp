@@ -37,7 +37,6 @@ struct Relay::Parts {
   Admission admission{context, accounts, strays, sessions, forwarder};
   Lookahead lookahead{sessions, accounts};
   std::vector<Address> old_version_senders;
-  absl::flat_hash_map<CarId, WriterId> outdated_runs;  // that have reported a release before kOldestServed
 
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {}
@@ -90,8 +89,8 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
 }
 
 bool Relay::Parts::is_outdated(const Session& session) const {
-  const auto found = outdated_runs.find(session.car);
-  return found != outdated_runs.end() && found->second == session.writer;
+  auto& runs = context.commons.outdated_runs;
+  return runs.size() > 0 && runs.find(session.car) == session.writer;
 }
 
 void Relay::Parts::refuse_outdated(const Address& from) {
@@ -135,7 +134,8 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   if (message->origin && session.is_seat()) admission.carry_on(session, uplink, *message->origin);
   if (heartbeat.report) {
     if (const auto& standing = heartbeat.report->standing; standing && standing->version < kOldestServed)
-      outdated_runs[session.car] = session.writer;
+      context.commons.outdated_runs.change(session.car,
+                                           [&](auto& runs) { runs[session.car] = session.writer; });
     const auto closing_echo =
         heartbeat.closing || heartbeat.receipt_wanted ? std::optional(session.echo) : std::nullopt;
     sessions.count_fragments(session, *heartbeat.report, moment.now);
@@ -197,7 +197,8 @@ void Relay::set_credentials(std::shared_ptr<const wire::CredentialList> credenti
 void Relay::set_identity(const wire::Identity& identity) {
   if (std::exchange(parts_->context.config.identity, identity).credential != identity.credential)
     parts_->backhaul.note_new_identity();
-  parts_->admission.forget_secrets();
+  ++parts_->context.config.identity_number;
+  parts_->admission.review_list();
   parts_->sessions.end_under_withdrawn_keys();
 }
 
@@ -211,8 +212,10 @@ void Relay::expect(std::span<const ByteView> datagrams) {
 
 void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now) {
   parts_->context.counters.add(Counter::kDatagramsIn);
-  parts_->context.backlog.observe(now - arrived, now);
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
+  Backlog& backlog = parts_->context.backlog;
+  kind&& wire::is_grant(*kind) ? backlog.observe_grant(now - arrived, now)
+                               : backlog.observe(now - arrived, now);
   if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
   if (wire::is_old_version(datagram)) return parts_->refuse_outdated(from);
   if (!parts_->on_uplink(from, datagram, {arrived, now})) parts_->context.counters.add(Counter::kMalformed);
@@ -281,13 +284,25 @@ void Relay::note_peers_time(SiteId site, WallTime time, Instant now) {
 
 WallTime Relay::agreed_time(Instant now) const { return parts_->accounts.agreed_time(now); }
 
-CarId Relay::car_with_wrong_clock() const { return parts_->accounts.car_with_wrong_clock(); }
+CarId Relay::car_with_wrong_clock() const { return parts_->context.commons.car_with_wrong_clock; }
 
 WriterId Relay::incarnation() const { return parts_->context.incarnation; }
 
+size_t count_different(std::vector<CarId> cars) {
+  std::ranges::sort(cars);
+  return std::unique(cars.begin(), cars.end()) - cars.begin();
+}
+
 Load Relay::load(Instant now) const {
-  return {.cars = parts_->sessions.car_count(),
-          .streams = parts_->sessions.sender_count(),
+  std::vector<CarId> cars;
+  Load whole = load(now, cars);
+  whole.cars = count_different(std::move(cars));
+  return whole;
+}
+
+Load Relay::load(Instant now, std::vector<CarId>& cars) const {
+  std::ranges::copy(parts_->sessions.cars(), std::back_inserter(cars));
+  return {.streams = parts_->sessions.sender_count(),
           .cache_bytes = parts_->forwarder.cache_bytes(),
           .room = static_cast<double>(parts_->context.room(now)) / wire::kRoomFull};
 }

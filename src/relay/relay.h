@@ -57,6 +57,9 @@ class Relay {
   WriterId incarnation() const;
   std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
   Load load(Instant now) const;
+  // A worker's part of that. It appends its cars in place of counting them, since other workers serve them
+  // too.
+  Load load(Instant now, std::vector<CarId>& cars) const;
   // Who has spoken an older version of the wire since the last call; of a crowd, only the first few.
   std::vector<Address> take_old_version_senders();
   // The names of the undated attaches that it has answered since the last call, for Config::undated_answered.
@@ -67,5 +70,7 @@ class Relay {
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };
+
+size_t count_different(std::vector<CarId> cars);
 
 }  // namespace sidelink::relay

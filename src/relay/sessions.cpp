@@ -24,7 +24,7 @@ constexpr size_t kSessionsSpare = 1024;
 Session* Sessions::add(Session session, Instant now) {
   make_room_for(session);
   const size_t cars_max = context_.config.cars_max;
-  if ((served_.size() >= cars_max && !served_.contains(session.car)) ||
+  if ((context_.commons.served.size() >= cars_max && !context_.commons.served.find(session.car)) ||
       sessions_.size() >= kSessionsPerCar * cars_max + kSessionsSpare) {
     context_.counters.add(Counter::kLimitReached);
     return nullptr;
@@ -43,9 +43,11 @@ Session* Sessions::add(Session session, Instant now) {
 
 void Sessions::set_served(Session& session, bool served) {
   if (std::exchange(session.served, served) == served) return;
-  int& count = served_[session.car];
-  count += served ? 1 : -1;
-  if (count == 0) served_.erase(session.car);
+  context_.commons.served.change(session.car, [&](auto& counts) {
+    int& count = counts[session.car];
+    count += served ? 1 : -1;
+    if (count == 0) counts.erase(session.car);
+  });
 }
 
 void Sessions::close(Session& session) {
@@ -208,13 +210,12 @@ Session* Sessions::route(StreamId stream, CarId sender, CarId car) const {
   return nullptr;
 }
 
-size_t Sessions::car_count() const {
+std::vector<CarId> Sessions::cars() const {
   std::vector<CarId> cars;
   for (const auto& [id, session] : sessions_) {
     if (session.routed) cars.push_back(session.car);
   }
-  std::ranges::sort(cars);
-  return std::unique(cars.begin(), cars.end()) - cars.begin();
+  return cars;
 }
 
 // A car that only asks for revocations attaches too, but invites nobody.

@@ -122,7 +122,7 @@ class Sessions {
   std::span<const Member> members(StreamId stream) const;
   void prefetch_members(StreamId stream) const { by_stream_.prefetch_entry(stream); }
 
-  size_t car_count() const;
+  std::vector<CarId> cars() const;  // once for each session that is routed
   size_t sender_count() const;
   Instant last_heard() const { return last_heard_; }
 
@@ -148,7 +148,6 @@ class Sessions {
   absl::node_hash_map<uint32_t, Session> sessions_;
   PrefetchMap<StreamId, absl::InlinedVector<Member, 1 + kReceiversMax>> by_stream_;
   std::deque<std::pair<Instant, uint32_t>> rounds_;  // when to see whether each session is still in use
-  absl::flat_hash_map<CarId, int> served_;           // how many such sessions each car has
   uint32_t id_last_ = 0;
   Instant last_heard_ = kLongAgo;
 };

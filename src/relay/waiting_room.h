@@ -28,7 +28,7 @@ class WaitingRoom {
   };
 
   // `key` decides which tries share a shelf, and should be hard to guess.
-  explicit WaitingRoom(uint64_t key) : key_(key) {}
+  explicit WaitingRoom(uint64_t key, size_t shelves = 512) : key_(key), shelves_(shelves) {}
 
   void keep(const wire::CellularDatagram& parsed, ByteView datagram, const Address& from, Instant arrived);
   // Both give the newest first.
@@ -45,7 +45,7 @@ class WaitingRoom {
   Shelf& shelf_for(CarId car);
 
   uint64_t key_;
-  std::vector<Shelf> shelves_ = std::vector<Shelf>(512);
+  std::vector<Shelf> shelves_;
 };
 
 }  // namespace sidelink::relay

@@ -64,6 +64,7 @@ constexpr bool is_direct(Kind kind) {
          kind == Kind::kDeposit || kind == Kind::kRepeatedOffer;
 }
 constexpr bool is_uplink(Kind kind) { return kind >= Kind::kAttach && kind <= Kind::kAnswerUp; }
+constexpr bool is_grant(Kind kind) { return kind == Kind::kUpload || kind == Kind::kRelease; }
 constexpr bool is_downlink(Kind kind) { return kind >= Kind::kAttached && kind <= Kind::kAnswerDown; }
 constexpr bool is_backhaul(Kind kind) { return kind >= Kind::kLink && kind <= Kind::kBackhaul; }
 

@@ -1,6 +1,7 @@
 // A crowd of newcomers at one relay: who waits for public-key work, and what that work waits for.
 #include <gmock/gmock.h>
 
+#include "relay/commons.h"
 #include "relay/relay.h"
 #include "support/known_bug.h"
 #include "wire/attach.h"
@@ -16,7 +17,8 @@ constexpr SiteId kSite{0};
 constexpr WallTime kWall{std::chrono::days{20'000}};
 
 struct Crowd : testing::Test {
-  explicit Crowd(size_t most = Config{}.cars_max) : cars_max(most) {}
+  explicit Crowd(size_t most = Config{}.cars_max, std::optional<Config::Worker> as = {})
+      : cars_max(most), worker(as) {}
 
   struct Sender {
     StreamId stream;
@@ -109,8 +111,17 @@ struct Crowd : testing::Test {
   Instant now{1h};
   uint32_t attaches = 0;
   size_t cars_max;
-  Relay relay{
-      {.site = kSite, .identity = identity, .city = city(), .cars_max = cars_max}, entropy, kWall, now};
+  std::optional<Config::Worker> worker;
+  std::shared_ptr<Commons> commons = std::make_shared<Commons>();
+  Relay relay{{.site = kSite,
+               .identity = identity,
+               .city = city(),
+               .cars_max = cars_max,
+               .worker = worker,
+               .commons = commons},
+              entropy,
+              kWall,
+              now};
 };
 
 TEST_F(Crowd, ACarThatReportsAReleaseBeforeTheOldestServedIsNamedAndGetsNoMoreReplies) {
@@ -136,16 +147,12 @@ TEST_F(Crowd, StrangersAreLetInOneAtATimeAndAKnownCarPassesThem) {
   EXPECT_GT(relay.next_wakeup(), now);
 }
 
-using KnownBugOfStrangers = Crowd;
-
 // These are the senders of 10,000 cars. The relay takes one turn for each, and has time for all.
-TEST_F(KnownBugOfStrangers, ACrowdThatIsNotListedIsLetInWithoutASecondTry) {
+TEST_F(Crowd, ACrowdThatIsNotListedIsLetInWithoutASecondTry) {
   constexpr uint32_t kSenders = 2500;
   for (uint32_t id = 1; id <= kSenders; ++id) feed(attach_of(car(id)));
   run(2s);
-  const size_t answered = take(wire::Kind::kAttached).size();
-  EXPECT_GT(answered, kSenders / 2);
-  known_bug([&] { EXPECT_EQ(answered, kSenders); });
+  EXPECT_EQ(take(wire::Kind::kAttached).size(), kSenders);
 }
 
 TEST_F(Crowd, AKnownCarQueuesOnceAfterTheRelaysKeysHaveChanged) {
@@ -334,6 +341,48 @@ TEST_F(Crowd, ACarThatHoldsAnOlderCredentialThanTheListedOneIsOfferedTheRenewal)
   EXPECT_TRUE(take(wire::Kind::kReply).at(0).more_revocations);
 }
 
+struct Worker : Crowd {
+  Worker() : Crowd(100, Config::Worker{}) {}
+
+  void run_with_checks(Duration span) {
+    for (const Instant end = now + span; now < end; run(100us))
+      for (const auto& check : std::exchange(relay.output().key_checks, {})) check();
+  }
+};
+
+TEST_F(Worker, LeavesACrowdsKeysToAnotherThreadAndLetsInOnlyTheGenuine) {
+  const wire::Fleet foreign(entropy);
+  for (uint32_t id = 1; id <= 100; ++id)
+    feed(attach_of(id % 4 == 0 ? foreign.issue(Role::kCar, id, entropy) : car(id)));
+  run(20ms);
+  EXPECT_TRUE(take_sends().empty());
+  run_with_checks(20ms);
+  EXPECT_EQ(take(wire::Kind::kAttached).size(), 75);
+  EXPECT_EQ(relay.counters()[Counter::kUnauthentic], 25);
+}
+
+TEST_F(Worker, BelievesNoCheckThatWasMadeUnderAWithdrawnKey) {
+  for (uint32_t id = 1; id <= 20; ++id) feed(attach_of(car(id)));
+  run(1ms);
+  relay.set_identity(fleet.issue(Role::kRelay, 0, entropy));
+  run_with_checks(20ms);
+  EXPECT_TRUE(take_sends().empty());
+  EXPECT_EQ(relay.counters()[Counter::kUnauthentic], 20);
+}
+
+TEST_F(Worker, SharesItsKnownCarsAndItsLimitWithTheOthers) {
+  Relay other({.site = kSite, .identity = identity, .city = city(), .commons = commons}, entropy, kWall, now);
+  Identity last;
+  for (uint32_t id = 1; id <= cars_max; ++id) {
+    other.on_datagram(loopback_address(9), attach_of(last = car(id)), now, now);
+    other.tick(now);
+  }
+  EXPECT_TRUE(is_answered_at_once(attach_of(last, false)));
+  feed(attach_of(car(cars_max + 1)));
+  run(1ms);
+  EXPECT_EQ(relay.counters()[Counter::kLimitReached], 1);
+}
+
 struct SmallRelay : Crowd {
   SmallRelay() : Crowd(2) {}
 
@@ -433,6 +482,23 @@ struct StrayUplinks : Crowd {
   static constexpr WriterId kRun{77};
   Identity receiver = car(2);
 };
+
+TEST_F(StrayUplinks, NoFloodOfForgedTriesPushesOutOneThatProvesItself) {
+  feed(try_of(receiver, 0, 0));
+  const Bytes model = try_of(car(3), 1, 0, CarId{0});
+  for (uint32_t count = 0; count < 80'000; ++count) {
+    Bytes forged = wire::begin_cellular(
+        {wire::Kind::kProbeUp, StreamId{1}, kNoSite, CarId{count % 100 == 0 ? 2 : count}, 1, day_of(kWall)});
+    forged.insert(forged.end(), model.begin() + std::ssize(forged), model.end() - sizeof count);
+    ByteWriter(forged).put(count);
+    Address from = loopback_address(static_cast<uint16_t>(count));
+    if (count >= 40'000) std::memcpy(from.ip.data(), &count, sizeof count);
+    relay.on_datagram(from, forged, now, now += 1us);
+  }
+  Sender sender = attach(car(1));
+  post(sender, {.invitations = {{.car = CarId{2}, .writer = kRun, .credential = receiver.credential}}});
+  EXPECT_EQ(relay.counters()[Counter::kSeats], 1);
+}
 
 TEST_F(StrayUplinks, ATryWithoutAnInvitationIsBilledWithThoseBeforeItAndItsReplaysAreNot) {
   const Bytes first = try_of(receiver, 0, 0);

@@ -56,6 +56,7 @@ TEST(WaitingRoom, ForgedTriesFromAFewHostsDoNotPushOutARealOne) {
   for (const uint32_t hosts : {1, 7}) EXPECT_EQ(left_after_a_flood(hosts), 1) << hosts;
 }
 
+// These are tries that cannot prove themselves: their car runs 0.5.0, or has been neither met nor listed.
 TEST(KnownBugOfSecurity, ForgedTriesFromManyHostsDoNotPushOutARealOne) {
   const size_t left = left_after_a_flood(40'000);
   known_bug([&] { EXPECT_EQ(left, 1); });

@@ -113,7 +113,7 @@ class RelayWorker final : public Worker {
                           {"cars", relay.load(machine_clock_.now()).cars},
                           {"datagrams", port.datagrams_in + port.datagrams_out},
                           {"cpu", from_seconds(node::process_cpu_s()).count()},
-                          {"hold_p99", process_->hold().quantile(0.99).count()},
+                          {"hold_p99", process_->traffic().hold.quantile(0.99).count()},
                           {"rss_bytes_max", resident_bytes_max_}});
     return node::system_now() + kReportEvery;
   }

@@ -44,8 +44,8 @@ bool Outbox::stalled(Shard shard, Instant now) const {
   return now - shards_[shard].unanswered_since > kStallAfter;
 }
 
-bool Outbox::lags(CarId car, Instant now) const {
-  return now - kLagAfter > std::min(unanswered_since_, shards_[shard_of(car)].unanswered_since);
+Instant Outbox::lags_after(Shard shard) const {
+  return std::min(unanswered_since_, shards_[shard].unanswered_since) + kLagAfter;
 }
 
 size_t Outbox::shards_stalled() const {

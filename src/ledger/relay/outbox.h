@@ -34,7 +34,8 @@ class Outbox {
   size_t entries_waiting() const { return waiting_.size(); }
   size_t shards_stalled() const;
   // No majority has lately taken a total of that car's shard, or of any, though one was sent.
-  bool lags(CarId car, Instant now) const;
+  bool lags(CarId car, Instant now) const { return now > lags_after(shard_of(car)); }
+  Instant lags_after(Shard shard) const;
 
  private:
   struct Waiting {

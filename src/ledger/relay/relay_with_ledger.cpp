@@ -34,7 +34,8 @@ void RelayWithLedger::tick_ledger(Instant now) {
 
   outbox_.tick(now);
   replica_->tick(now);
-  for (const Ticket ticket : outbox_.take_saved()) relay_.on_ledger_saved(ticket, now);
+  for (const Ticket ticket : outbox_.take_saved())
+    workers_ ? workers_(ticket) : relay_.on_ledger_saved(ticket, now);
   for (const auto& [to, bytes] : replica_->take_messages()) relay_.send_ledger(to, bytes, now);
 }
 

@@ -32,6 +32,10 @@ class RelayWithLedger {
 
   std::vector<relay::Send>& sends() { return relay_.output().sends; }
 
+  // For a relay whose workers serve the cars. They are given each ticket once its report is saved.
+  Outbox& outbox() { return outbox_; }
+  void pass_saved_to(std::function<void(Ticket)> workers) { workers_ = std::move(workers); }
+
   // For all else: wall time, draining, load and counters. Leave its ticks, city and ledger output to this
   // class.
   relay::Relay& relay() { return relay_; }
@@ -54,6 +58,7 @@ class RelayWithLedger {
   std::unique_ptr<Replica> replica_;
   Outbox outbox_;
   relay::Relay relay_;
+  std::function<void(Ticket)> workers_;
 };
 
 }  // namespace sidelink::ledger

@@ -25,6 +25,13 @@ void Histogram::add(Duration span, uint64_t times) {
   sum_ += span * static_cast<int64_t>(times);
 }
 
+Histogram& Histogram::operator+=(const Histogram& other) {
+  std::ranges::transform(buckets_, other.buckets_, buckets_.begin(), std::plus());
+  count_ += other.count_;
+  sum_ += other.sum_;
+  return *this;
+}
+
 Histogram Histogram::since(const Histogram& earlier) const {
   Histogram rest;
   std::ranges::transform(buckets_, earlier.buckets_, rest.buckets_.begin(), std::minus());

@@ -12,6 +12,7 @@ class Histogram {
  public:
   void add(Duration span, uint64_t times = 1);
 
+  Histogram& operator+=(const Histogram& other);
   Histogram since(const Histogram& earlier) const;  // what was added after that copy was taken
 
   uint64_t count() const { return count_; }

@@ -23,8 +23,12 @@ class Tickets {
     queued_.push_back({std::move(charge), told_later});
   }
 
-  // Both call `settle(charge, left)` for each datagram whose fate has become known.
+  // These call `settle(charge, left)` for each datagram whose fate has become known.
   void flush(const auto& settle) {
+    hand_over(settle);
+    follow(settle);
+  }
+  void hand_over(const auto& settle) {
     port_.flush();
     const std::span<const size_t> unsent = port_.unsent();
     for (size_t place = 0; place < queued_.size(); ++place) {
@@ -37,7 +41,6 @@ class Tickets {
     }
     ticket_next_ += queued_.size();
     queued_.clear();
-    follow(settle);
   }
   void follow(const auto& settle) {
     port_.take_fates(fates_);

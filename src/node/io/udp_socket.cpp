@@ -210,6 +210,20 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::adopt(Descriptor socket, const Udp
   return adopted->take(std::move(socket)).map([&] { return std::move(adopted); });
 }
 
+Result<std::unique_ptr<UdpSocket>> UdpSocket::open_beside(int buffer_bytes, bool same_thread) {
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  UdpOptions options = options_;
+  options.bind.port = local_.port;
+  options.buffer_bytes = buffer_bytes;
+  options.counted = options.counted && !same_thread;
+  std::unique_ptr<UdpSocket> other(new UdpSocket(options));
+  other->beside_ = true;
+  return other->bind().map([&] {
+    if (same_thread) other->reply_addresses_ = reply_addresses_;
+    return std::move(other);
+  });
+}
+
 UdpSocket::UdpSocket(UdpOptions options) : options_(std::move(options)) {
   slewed_ = StampReader(wall_offset_, {}).slewed();
 }
@@ -232,6 +246,7 @@ Result<> UdpSocket::bind() {
   if (!missing && !bind_to_interface(socket, interface()))
     return fail("cannot bind to interface \"{}\": {}", interface(), last_error());
   tune(socket, options_);
+  if (beside_) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   if (options_.address_may_come) set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
   if (is_multicast(local)) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);  // other programs may listen too
   SocketAddress name{};
@@ -255,12 +270,13 @@ Result<> UdpSocket::take(Descriptor socket) {
   }
   segment_ = options_.offload && can_segment(socket);
   socket_ = std::move(socket);
+  ++bindings_;
   family_ = name.any.sa_family;
   local_ = from_socket_address(name);
   fragments_allowed_ = options_.billed;
   up_ = has_carrier(interface());
   if (options_.serves && !is_destination(local_)) {
-    reply_addresses_.emplace();
+    reply_addresses_ = std::make_shared<ReplyAddresses>();
     family_ == AF_INET ? set_option(socket_, IPPROTO_IP, IP_PKTINFO, 1)
                        : set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   }
@@ -579,7 +595,7 @@ bool UdpSocket::is_up() {
 // A radio or modem that was reset comes back as a new interface of the same name. Without CAP_NET_RAW a
 // socket can be bound to an interface only once, so it takes a new socket.
 bool UdpSocket::attach() {
-  if (interface().empty()) return true;
+  if (interface().empty() || beside_) return true;
   const unsigned index = if_nametoindex(interface().c_str());
   if (index == 0 || (socket_ && index == interface_index_)) return index != 0;
   if (outflow_) outflow_->note_socket_closed();

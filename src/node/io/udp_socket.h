@@ -50,6 +50,13 @@ class UdpSocket final : public Port {
   // Takes over a socket that is already bound, such as one inherited from a supervisor.
   static Result<std::unique_ptr<UdpSocket>> adopt(Descriptor socket, const UdpOptions& options = {});
 
+  // Another socket on this one's port, to which the kernel gives some of the arrivals. No other process can
+  // open the port. It is not bound again when the interface is made anew: open another once `bindings()` has
+  // risen. One that is for the same thread tells this one where peers wrote to, and only receives.
+  Result<std::unique_ptr<UdpSocket>> open_beside(int buffer_bytes, bool same_thread);
+  size_t bindings() const { return bindings_; }
+  const Descriptor& socket() const { return socket_; }
+
   Address local_address() const;
 
   int descriptor() const override { return readable_ ? readable_->descriptor() : socket_.get(); }
@@ -121,7 +128,9 @@ class UdpSocket final : public Port {
   int family_ = 0;
   Address local_;
   unsigned interface_index_ = 0;  // as it was when the socket was bound to it
-  std::optional<ReplyAddresses> reply_addresses_;
+  size_t bindings_ = 0;
+  bool beside_ = false;
+  std::shared_ptr<ReplyAddresses> reply_addresses_;
   std::optional<Outflow> outflow_;
   std::map<std::array<uint8_t, 16>, Way> ways_;  // as the cellular fence gave them
   bool segment_ = false;

@@ -1,5 +1,7 @@
 #include "node/relay/relay_config.h"
 
+#include "node/relay/cores.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -14,6 +16,7 @@ Result<RelayConfig> load_relay_config(const std::filesystem::path& path) {
                      .listen = optional_address(*file, "listen"),
                      .query_listen = optional_address(*file, "query_listen"),
                      .interface = file->text("interface", "")};
+  config.workers = file->integer("workers", workers_for(usable_cores()), 0, 64);
   relay::Config& core = config.core;
   core.overhead_bytes = read_overhead_bytes(*file);
   core.cars_max = file->integer("cars_max", core.cars_max, 1, 1'000'000);

@@ -11,6 +11,7 @@ struct RelayConfig {
   std::optional<Address> listen;        // none: the site's address in the city file
   std::optional<Address> query_listen;  // likewise
   std::string interface;
+  size_t workers = 0;  // with none, one thread does everything
   relay::Config core;  // its limits
 };
 

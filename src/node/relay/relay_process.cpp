@@ -1,39 +1,76 @@
 #include "node/relay/relay_process.h"
 
-#include "node/relay/send_order.h"
-
 namespace sidelink::node {
 namespace {
 
-// A short backlog is answered a batch at a time, which keeps the hold low. After a stall, the timers must not
-// judge cars and peers silent whose datagrams are still waiting, so reading goes on until it is nearly
-// current.
-constexpr Duration kBacklogAge = 20ms;
-constexpr int kBatchesMax = 256;
-constexpr Duration kPortPoll = 20ms;
 constexpr Duration kHandOverPoll = 10ms;
 constexpr Duration kSleepMax = 1s;  // so that the core keeps up with the wall clock
 
 }  // namespace
 
 RelayProcess::RelayProcess(EventLoop& loop, const Clock& clock, Port& port)
-    : clock_(clock), port_(port), now_(clock.now()), task_(loop, [this] { return cycle(); }) {
+    : clock_(clock), port_(port), task_(loop, [this] { return cycle(); }) {
   task_.watch(port.descriptor());
 }
 
 Result<std::unique_ptr<RelayProcess>> RelayProcess::start(EventLoop& loop, const Clock& clock, Port& port,
-                                                          relay::Config config, ledger::Store& store) {
+                                                          relay::Config config, ledger::Store& store,
+                                                          std::unique_ptr<Workers> workers) {
   std::unique_ptr<RelayProcess> process(new RelayProcess(loop, clock, port));
-  auto core = ledger::RelayWithLedger::start(std::move(config), store, process->entropy_, clock.wall(),
-                                             process->now_);
+  const relay::Config whole = workers ? Workers::share(config) : relay::Config{};
+  auto core =
+      ledger::RelayWithLedger::start(std::move(config), store, process->entropy_, clock.wall(), clock.now());
   if (!core) return fail(core.error());
   process->core_ = std::move(*core);
+  process->pump_.emplace(clock, process->core_->relay(), port);
+  process->workers_ = std::move(workers);
+  if (process->workers_) {
+    process->workers_->start(whole, *process->core_, *process->pump_,
+                             [&loop, self = process.get()] { loop.post([self] { self->wake(); }); });
+  }
   return process;
 }
 
 Result<> RelayProcess::set_city(const std::shared_ptr<const wire::City>& city) {
   wake();
-  return core_->set_city(city, now_ = clock_.now());
+  return core_->set_city(city, pump_->read_clock()).map([&] {
+    if (workers_)
+      workers_->change([city, now = pump_->now()](relay::Relay& each) { each.set_city(city, now); });
+  });
+}
+
+void RelayProcess::change(const std::function<void(relay::Relay&)>& work) {
+  work(core_->relay());
+  if (workers_) workers_->change(work);
+}
+
+void RelayProcess::set_credentials(const std::shared_ptr<const wire::CredentialList>& list) {
+  const auto set = [list](relay::Relay& each) { each.set_credentials(list); };
+  workers_ ? workers_->change(set) : set(core_->relay());
+}
+
+void RelayProcess::set_trust(const wire::Trust& trust) {
+  change([trust](relay::Relay& each) { each.set_trust(trust); });
+}
+
+void RelayProcess::set_identity(const wire::Identity& identity) {
+  change([identity](relay::Relay& each) { each.set_identity(identity); });
+}
+
+std::vector<Address> RelayProcess::take_old_version_senders() {
+  std::vector<Address> senders = core_->relay().take_old_version_senders();
+  if (workers_) workers_->take_old_version_senders(senders);
+  return senders;
+}
+
+Traffic RelayProcess::traffic() const {
+  Traffic all = pump_->traffic();
+  if (workers_) workers_->add_traffic(all);
+  return all;
+}
+
+relay::Load RelayProcess::load() const {
+  return workers_ ? workers_->load() : core_->relay().load(clock_.now());
 }
 
 Result<> RelayProcess::write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted) {
@@ -43,36 +80,31 @@ Result<> RelayProcess::write_off(std::span<const SiteId> sites, std::optional<Wa
 
 void RelayProcess::hand_over(std::function<void(bool)> done) {
   if (handing_over()) return;
-  core_->relay().drain(now_ = clock_.now());
-  hand_over_by_ = now_ + kHandOverMax;
+  core_->relay().drain(pump_->read_clock());
+  if (workers_) workers_->drain();
+  hand_over_by_ = pump_->now() + kHandOverMax;
   on_handed_over_ = std::move(done);
   wake();
 }
 
-auto RelayProcess::settler() {
-  return [this](const relay::Charge& charge, bool left) {
-    if (left) core_->relay().note_left(charge, now_);
-  };
-}
-
-// Asking binds the port again if its interface has been made anew.
-Instant RelayProcess::follow_port() {
-  const bool idle = port_.is_up() && !tickets_.any_open();
-  if (port_.keeps_back()) return now_ + Port::kKeptPoll;
-  return idle ? kNever : now_ + kPortPoll;
-}
-
 Instant RelayProcess::cycle() {
   began_ = std::min(began_, system_now());
+  const Instant began = pump_->read_clock();
   core_->relay().set_wall_time(clock_.wall());
-  tickets_.follow(settler());
-  const bool drained = take_in();
-  transmit();  // a tick may let a car in, which repairs need not wait for
-  core_->tick_relay(now_);
-  transmit();
-  core_->tick_ledger(now_);
-  transmit();
-  const Instant next = std::min({core_->next_wakeup(), now_ + kSleepMax, follow_port(), follow_hand_over()});
+  pump_->settle();
+  const auto [count, drained] = pump_->catch_up(port_);
+  reads_ += count;
+  core_->tick_relay(pump_->now());
+  pump_->transmit();
+  if (workers_) workers_->collect(pump_->now());
+  core_->tick_ledger(pump_->now());
+  pump_->transmit();
+  pump_->settle();
+  const Instant port_due = pump_->follow_port();
+  if (workers_) workers_->inform();
+  const Instant next =
+      std::min({core_->next_wakeup(), pump_->now() + kSleepMax, port_due, follow_hand_over()});
+  pump_->note_work(clock_.now() - began);
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }
 
@@ -88,50 +120,12 @@ Instant RelayProcess::pace(Instant wanted) {
   return wanted <= now ? wanted : read;
 }
 
-// Leaves now_ at a time when little was unread. Returns whether nothing is.
-bool RelayProcess::take_in() {
-  for (int batches = 1;; ++batches) {
-    now_ = std::max(now_, clock_.now());
-    const Batch batch = port_.receive();
-    reads_ += batch.arrivals.size();
-    look_ahead(batch);
-    Instant arrived = now_;
-    for (const Arrival& arrival : batch.arrivals) {
-      arrived = clock_.from_system(arrival.at);
-      now_ = std::max(now_, arrived);
-      core_->on_datagram(arrival.from, arrival.bytes, arrived, now_);
-    }
-    if (batch.drained || now_ - arrived < kBacklogAge || batches == kBatchesMax) return batch.drained;
-    transmit();
-  }
-}
-
-void RelayProcess::look_ahead(const Batch& batch) {
-  if (batch.arrivals.size() < 2) return;
-  expected_.clear();
-  for (const Arrival& arrival : batch.arrivals) expected_.push_back(arrival.bytes);
-  core_->relay().expect(expected_);
-}
-
-void RelayProcess::transmit() {
-  std::vector<relay::Send>& sends = core_->sends();
-  if (sends.empty()) return;
-  gather_by_address(sends);
-  for (const relay::Send& send : sends)
-    tickets_.send(send.to, send.bytes, clock_.deadline_to_system(send.send_by), send.charge);
-  tickets_.flush(settler());
-  for (const size_t place : port_.unsent()) sends[place].arrived = kNever;
-  const Instant sent = clock_.now();
-  for (const relay::Send& send : sends)
-    if (send.arrived != kNever) hold_.add(sent - send.arrived);
-  core_->relay().clear_sends();
-}
-
 Instant RelayProcess::follow_hand_over() {
   if (!on_handed_over_) return kNever;
-  const bool complete = core_->drained(now_);
-  if (complete || now_ >= hand_over_by_) std::exchange(on_handed_over_, nullptr)(complete);
-  return now_ + kHandOverPoll;
+  const Instant now = pump_->now();
+  const bool complete = core_->drained(now) && (!workers_ || workers_->drained());
+  if (complete || now >= hand_over_by_) std::exchange(on_handed_over_, nullptr)(complete);
+  return now + kHandOverPoll;
 }
 
 }  // namespace sidelink::node

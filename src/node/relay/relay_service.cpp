@@ -135,7 +135,8 @@ Result<> RelayService::start_core() {
   core.city = member_files_.city;
   core.credentials = member_files_.credentials;
   core.undated_answered = load_answered(config_.member.data);
-  auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_);
+  auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_,
+                                     Workers::open(clock_, *socket_, config_.workers));
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
   process_ = std::move(*process);
   samples_.fill(sample());
@@ -245,9 +246,9 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
 }
 
 RelayService::Sample RelayService::sample() const {
-  const PortCounters counters = socket_->counters();
-  return {system_now(), counters.datagrams_in + counters.datagrams_out,
-          process_->core().ledger_status().counters.store_failures, process_cpu_s(), process_->hold()};
+  const Traffic traffic = process_->traffic();
+  return {system_now(), traffic.port.datagrams_in + traffic.port.datagrams_out,
+          process_->core().ledger_status().counters.store_failures, traffic.work, traffic.hold};
 }
 
 Instant RelayService::keep_sample() {
@@ -263,14 +264,13 @@ Instant RelayService::review_alarms() {
   clock_monitor_.look(wall, wall - process_->core().relay().agreed_time(now),
                       member_files_.identity.credential, member_files_.city->trust, now);
   const relay::Relay& relay = process_->core().relay();
-  clock_monitor_.look_at_cars(relay.counters()[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(),
-                              now);
+  const auto counters = process_->traffic().counters;
+  clock_monitor_.look_at_cars(counters[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(), now);
   for (const Address& old : process_->take_old_version_senders()) {
     const auto site = std::ranges::find(member_files_.city->sites, old, &wire::Site::address);
     const std::string who =
         site == member_files_.city->sites.end() ? "a car" : fmt::format("relay {}", raw(site->id));
-    version_monitors_[who].look(relay.counters()[relay::Counter::kOldVersion], who + " at " + to_string(old),
-                                now);
+    version_monitors_[who].look(counters[relay::Counter::kOldVersion], who + " at " + to_string(old), now);
   }
   return system_now() + kAlarmsEvery;
 }
@@ -325,10 +325,13 @@ Result<> RelayService::readiness() const {
 }
 
 RelayStatus RelayService::status() const {
+  const relay::Load load = process_->load();
   const Sample now = sample();
   const Sample& before = samples_[0];
   const double seconds = std::max(to_seconds(now.at - before.at), 1e-3);
-  const relay::Load load = process_->core().relay().load(now.at);
+  Duration busiest{};
+  for (size_t thread = 0; thread < now.work.size(); ++thread)
+    busiest = std::max(busiest, now.work[thread] - before.work[thread]);
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   const Result<> ready = readiness();
   std::map<uint16_t, std::string> twinned;
@@ -359,21 +362,25 @@ RelayStatus RelayService::status() const {
           .past_cover = ledger.past_cover,
           .twins = std::move(twinned),
           .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
-          .cpu_share = (now.cpu_s - before.cpu_s) / seconds,
+          .cpu_share = to_seconds(busiest) / seconds,
           .hold_ms_p99 = to_ms(now.hold.since(before.hold).quantile(0.99)),
           .resident_bytes = resident_bytes()};
 }
 
 Metrics RelayService::metrics() const {
-  const relay::Relay& relay = process_->core().relay();
-  const relay::Load load = relay.load(clock_.now());
+  const relay::Load load = process_->load();
+  const Traffic traffic = process_->traffic();
   Metrics out("sidelink_relay_");
-  out.catalogue(relay.counters());
-  out.port("all", socket_->counters());
+  out.catalogue(traffic.counters);
+  out.port("all", traffic.port);
   out.member_files(member_files_, reloaded_.has_value());
   clock_monitor_.add_metrics(out);
   census_.add_metrics(out);
-  out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", process_->hold());
+  out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", traffic.hold);
+  out.gauge("workers", "Threads that serve cars, beside the ledger's", traffic.work.size() - 1);
+  for (size_t thread = 0; thread < traffic.work.size(); ++thread)
+    out.counter("work_seconds", "Time spent working, and not polling. Thread 0 has the ledger",
+                to_seconds(traffic.work[thread]), {{"thread", std::to_string(thread)}});
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
   out.gauge("cars", "Cars attached", load.cars);
   out.gauge("streams", "Streams with a car attached", load.streams);

@@ -36,7 +36,7 @@ class RelayService {
     Instant at;
     uint64_t datagrams = 0;
     uint64_t store_failures = 0;
-    double cpu_s = 0;
+    std::vector<Duration> work;  // of each thread
     Histogram hold;
   };
 

@@ -1,0 +1,85 @@
+#include "node/relay/pump.h"
+
+#include "node/relay/send_order.h"
+
+namespace sidelink::node {
+namespace {
+
+// A short backlog is answered a batch at a time, which keeps the hold low. After a stall, the timers must not
+// judge cars and peers silent whose datagrams are still waiting, so reading goes on until it is nearly
+// current.
+constexpr Duration kBacklogAge = 20ms;
+constexpr int kBatchesMax = 256;
+constexpr Duration kPortPoll = 20ms;
+
+}  // namespace
+
+Traffic& Traffic::operator+=(const Traffic& other) {
+  counters += other.counters;
+  port += other.port;
+  hold += other.hold;
+  work.insert(work.end(), other.work.begin(), other.work.end());
+  return *this;
+}
+
+auto Pump::settler() {
+  return [this](const relay::Charge& charge, bool left) {
+    if (left) relay_.note_left(charge, now_);
+  };
+}
+
+void Pump::settle() { tickets_.follow(settler()); }
+
+// Asking binds the port again if its interface has been made anew.
+Instant Pump::follow_port() {
+  const bool idle = port_.is_up() && !tickets_.any_open();
+  if (port_.keeps_back()) return now_ + Port::kKeptPoll;
+  return idle ? kNever : now_ + kPortPoll;
+}
+
+void Pump::feed(const Arrival& arrival) {
+  const Instant arrived = clock_.from_system(arrival.at);
+  now_ = std::max(now_, arrived);
+  waited_ = now_ - arrived;
+  relay_.on_datagram(arrival.from, arrival.bytes, arrived, now_);
+}
+
+Pump::Read Pump::serve(Port& from) {
+  read_clock();
+  const Batch batch = from.receive();
+  if (batch.arrivals.size() > 1) {
+    expected_.clear();
+    for (const Arrival& arrival : batch.arrivals) expected_.push_back(arrival.bytes);
+    relay_.expect(expected_);
+  }
+  for (const Arrival& arrival : batch.arrivals)
+    if (!elsewhere_ || !elsewhere_(arrival)) feed(arrival);
+  if (batch.drained) waited_ = {};
+  transmit();
+  return {batch.arrivals.size(), batch.drained};
+}
+
+Pump::Read Pump::catch_up(Port& from) {
+  Read all = serve(from);
+  for (int batches = 1; waited_ >= kBacklogAge && batches < kBatchesMax; ++batches) {
+    const Read next = serve(from);
+    all = {all.count + next.count, next.drained};
+  }
+  return all;
+}
+
+void Pump::transmit() {
+  std::vector<relay::Send>& sends = relay_.output().sends;
+  if (sends.empty()) return;
+  gather_by_address(sends);
+  for (const relay::Send& send : sends)
+    tickets_.send(send.to, send.bytes, clock_.deadline_to_system(send.send_by), send.charge);
+  tickets_.hand_over(settler());
+  for (const size_t place : port_.unsent()) sends[place].arrived = kNever;
+  const Instant sent = clock_.now();
+  for (const relay::Send& send : sends)
+    if (send.arrived != kNever) hold_.add(sent - send.arrived);
+  relay_.clear_sends();
+}
+
+}  // namespace sidelink::node

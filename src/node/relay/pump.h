@@ -1,0 +1,65 @@
+// Moves datagrams between ports and one Relay, and tells it which of its downlinks left. It has no timers.
+#pragma once
+
+#include <functional>
+
+#include "node/io/clock.h"
+#include "node/io/histogram.h"
+#include "node/io/tickets.h"
+#include "relay/relay.h"
+
+namespace sidelink::node {
+
+// Since the start.
+struct Traffic {
+  Counters<relay::Counter> counters;
+  PortCounters port;
+  Histogram hold;  // from a datagram's arrival at the machine to the end of the send that it caused
+  std::vector<Duration> work;  // of each thread, without its polling
+
+  Traffic& operator+=(const Traffic& other);
+};
+
+class Pump {
+ public:
+  struct Read {
+    size_t count = 0;
+    bool drained = true;
+  };
+
+  // It sends by `port`. All three must outlive it.
+  Pump(const Clock& clock, relay::Relay& relay, Port& port) : clock_(clock), relay_(relay), port_(port) {}
+
+  // `elsewhere` gives true if it has taken a datagram that is for another thread.
+  void pass_on(std::function<bool(const Arrival&)> elsewhere) { elsewhere_ = std::move(elsewhere); }
+
+  Instant now() const { return now_; }  // as the relay was last told
+  Instant read_clock() { return now_ = std::max(now_, clock_.now()); }
+
+  Read serve(Port& from);                      // one batch, with its answers
+  Read catch_up(Port& from);                   // as many as leave now() at a time when little was unread
+  Duration waited() const { return waited_; }  // the last datagram, if more were behind it
+  void feed(const Arrival& arrival);
+  void transmit();
+  void settle();          // counts the downlinks that have left
+  Instant follow_port();  // when to call settle() and this again
+
+  void note_work(Duration span) { work_ += span; }
+  Traffic traffic() const { return {relay_.counters(), port_.counters(), hold_, {work_}}; }
+
+ private:
+  auto settler();
+
+  const Clock& clock_;
+  relay::Relay& relay_;
+  Port& port_;
+  std::function<bool(const Arrival&)> elsewhere_;
+  Tickets<relay::Charge> tickets_{port_};
+  Instant now_ = clock_.now();
+  Duration waited_{};
+  std::vector<ByteView> expected_;
+  Histogram hold_;
+  Duration work_{};
+};
+
+}  // namespace sidelink::node

@@ -1,0 +1,162 @@
+#include "node/relay/worker.h"
+
+#include "base/background.h"
+#include "node/io/ask.h"
+
+namespace sidelink::node {
+namespace {
+
+// The kernel doubles it, and then holds about 650 uploads: some 5 ms of a full worker's time. It drops the
+// rest before the worker has spent anything on them.
+constexpr int kGrantsBufferBytes = 750'000;
+constexpr Duration kCycle = 1ms;  // between two looks at the loop, and at what has left the machine
+constexpr Duration kMailGap = 5ms;
+constexpr Duration kStall = 1s;
+constexpr size_t kTurnsBehindMax = 256;
+constexpr size_t kTakenMax = 1024;
+
+}  // namespace
+
+Result<Worker::Sockets> Worker::Sockets::open_beside(UdpSocket& first) {
+  auto rest = first.open_beside(kSocketBufferBytes, false);
+  if (!rest) return fail(rest.error());
+  auto grants = (*rest)->open_beside(kGrantsBufferBytes, true);
+  if (!grants) return fail(grants.error());
+  return Sockets{std::move(*rest), std::move(*grants)};
+}
+
+Worker::Worker(const Clock& clock, const relay::Config& config, Sockets sockets, Hooks hooks)
+    : clock_(clock), hooks_(std::move(hooks)), relay_(config, entropy_, clock.wall(), clock.now()) {
+  relay_.follow_ledger(hooks_.lags);
+  use(std::move(sockets));
+  thread_.loop().post([] {
+    pthread_setname_np(pthread_self(), "worker");
+    run_promptly();
+  });
+  checker_.loop().post([] { run_in_background("keys", 0); });
+}
+
+void Worker::use(Sockets sockets) {
+  if (pump_) {
+    listen(false);
+    earlier_.port += sockets_.rest->counters();
+    earlier_.port += sockets_.grants->counters();
+    earlier_.hold += pump_->traffic().hold;
+    earlier_.work = pump_->traffic().work;
+  }
+  pump_.emplace(clock_, relay_, *sockets.rest);
+  pump_->pass_on(hooks_.elsewhere);
+  pump_->note_work(std::exchange(earlier_.work, {}).front());
+  sockets_ = std::move(sockets);
+}
+
+void Worker::listen(bool wanted) {
+  for (const int socket : {sockets_.rest->descriptor(), sockets_.grants->descriptor()})
+    wanted ? task_.watch(socket) : task_.unwatch(socket);
+}
+
+void Worker::post(std::function<void()> work) {
+  thread_.loop().post([this, work = std::move(work)] {
+    relay_.set_wall_time(clock_.wall());
+    pump_->read_clock();
+    work();
+    has_news_ = true;
+    task_.wake();
+  });
+}
+
+void Worker::change(std::function<void(relay::Relay&)> work) {
+  post([this, work = std::move(work)] { work(relay_); });
+}
+
+void Worker::note_saved(std::vector<uint64_t> tickets) {
+  post([this, tickets = std::move(tickets)] {
+    for (const uint64_t ticket : tickets) relay_.on_ledger_saved(ticket, pump_->now());
+  });
+}
+
+void Worker::take(const Arrival& arrival) {
+  if (taken_waiting_ >= kTakenMax) return;
+  ++taken_waiting_;
+  post([this, arrival, bytes = Bytes(arrival.bytes.begin(), arrival.bytes.end())] {
+    --taken_waiting_;
+    pump_->feed({arrival.from, arrival.at, bytes});
+  });
+}
+
+void Worker::replace(Sockets sockets) {
+  post([this, sockets = std::move(sockets)]() mutable { use(std::move(sockets)); });
+}
+
+void Worker::drain() {
+  post([this] {
+    draining_ = true;
+    relay_.drain(pump_->now());
+  });
+}
+
+std::future<void> Worker::survey() {
+  return promised(thread_.loop(), &EventLoop::post, [this] {
+    std::vector<CarId> cars;
+    const relay::Load load = relay_.load(pump_->read_clock(), cars);
+    mail_.use([&](Mail& mail) {
+      mail.load = load;
+      mail.cars.swap(cars);
+    });
+    leave_mail();
+  });
+}
+
+// Submissions stay in the relay's output until the last were taken. It makes no more once many are there.
+void Worker::leave_mail() {
+  Traffic traffic = pump_->traffic();
+  traffic += earlier_;
+  traffic.port += sockets_.grants->counters();
+  std::vector<relay::Submission>& submissions = relay_.output().submissions;
+  const bool drained = relay_.drained(pump_->now());
+  const bool submits = !submissions.empty();
+  mail_.use([&](Mail& mail) {
+    if (mail.submissions.empty()) mail.submissions.swap(submissions);
+    if (mail.old_version_senders.empty()) mail.old_version_senders = relay_.take_old_version_senders();
+    mail.drained = drained && submissions.empty();
+    mail.traffic = traffic;
+  });
+  mailed_at_ = pump_->now();
+  has_news_ = draining_ || !submissions.empty();
+  if (submits && submissions.empty()) hooks_.on_mail();
+}
+
+size_t Worker::turn() {
+  const size_t grants = pump_->serve(*sockets_.grants).count;
+  const Instant began = pump_->now();
+  const size_t count = grants + pump_->serve(*sockets_.rest).count;
+  const Instant now = pump_->now();
+  if (count == 0 && now < relay_.next_wakeup()) return 0;
+  // After a stall, the timers must not judge cars silent whose datagrams are still waiting.
+  turns_behind_ = pump_->waited() > kStall ? turns_behind_ + 1 : 0;
+  if (turns_behind_ == 0 || turns_behind_ > kTurnsBehindMax) relay_.tick(now);
+  pump_->transmit();
+  if (!relay_.output().key_checks.empty()) {
+    if (!std::exchange(checker_started_, true)) checker_.start();
+    checker_.loop().post([checks = std::exchange(relay_.output().key_checks, {})] {
+      for (const auto& check : checks) check();
+    });
+  }
+  has_news_ = true;
+  pump_->note_work(pump_->read_clock() - began);
+  return count;
+}
+
+Instant Worker::cycle() {
+  relay_.set_wall_time(clock_.wall());
+  const Instant until = pump_->read_clock() + kCycle;
+  while (turn() > 0 && pump_->now() < until) {
+  }
+  pump_->settle();
+  if (has_news_ && pump_->now() >= mailed_at_ + kMailGap) leave_mail();
+  listen(true);
+  return clock_.deadline_to_system(
+      std::min({relay_.next_wakeup(), pump_->follow_port(), has_news_ ? mailed_at_ + kMailGap : kNever}));
+}
+
+}  // namespace sidelink::node

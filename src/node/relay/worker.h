@@ -1,0 +1,80 @@
+// One of the threads that serve a relay's cars. It owns its streams' sessions, accounts and cache, and two
+// sockets: one for grants, so that no crowd's datagrams are ever in front of a repair, and one for the rest.
+//
+// Its public calls are for other threads.
+#pragma once
+
+#include <future>
+
+#include "node/io/loop_thread.h"
+#include "node/io/udp_socket.h"
+#include "node/relay/pump.h"
+#include "relay/shared_map.h"
+
+namespace sidelink::node {
+
+class Worker {
+ public:
+  static constexpr int kSocketBufferBytes = 16 << 20;
+
+  struct Sockets {
+    static Result<Sockets> open_beside(UdpSocket& first);
+
+    std::shared_ptr<UdpSocket> rest;  // which also sends
+    std::shared_ptr<UdpSocket> grants;
+  };
+  // What it leaves for the ledger's thread, every few milliseconds.
+  struct Mail {
+    std::vector<relay::Submission> submissions;
+    bool drained = false;  // once those are taken
+    Traffic traffic{.work = {0us}};
+    std::vector<Address> old_version_senders;
+    relay::Load load;  // these two are as of the last survey()
+    std::vector<CarId> cars;
+  };
+  struct Hooks {
+    std::function<bool(const Arrival&)> elsewhere;  // as for Pump::pass_on()
+    relay::LedgerLags lags;
+    std::function<void()> on_mail;
+  };
+
+  Worker(const Clock& clock, const relay::Config& config, Sockets sockets, Hooks hooks);
+  void start() { thread_.start(); }
+  void finish() { thread_.finish(); }  // before it is destroyed
+
+  void change(std::function<void(relay::Relay&)> work);
+  void note_saved(std::vector<uint64_t> tickets);
+  void take(const Arrival& arrival);  // that came to another thread
+  void replace(Sockets sockets);
+  void drain();
+  std::future<void> survey();
+  relay::Guarded<Mail>& mail() { return mail_; }
+
+ private:
+  void post(std::function<void()> work);
+  void use(Sockets sockets);
+  void listen(bool wanted);
+  Instant cycle();
+  size_t turn();
+  void leave_mail();
+
+  const Clock& clock_;
+  Hooks hooks_;
+  SystemEntropy entropy_;
+  relay::Relay relay_;
+  Sockets sockets_;
+  std::optional<Pump> pump_;
+  Traffic earlier_{.work = {0us}};  // through sockets that were replaced
+  Instant mailed_at_ = kLongAgo;
+  size_t turns_behind_ = 0;
+  bool has_news_ = false;
+  bool draining_ = false;
+  bool checker_started_ = false;
+  std::atomic<size_t> taken_waiting_ = 0;
+  relay::Guarded<Mail> mail_;
+  LoopThread checker_;  // of strangers' keys
+  LoopThread thread_;
+  Task task_{thread_.loop(), [this] { return cycle(); }};
+};
+
+}  // namespace sidelink::node

@@ -1,0 +1,151 @@
+#include "node/relay/workers.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/io/busy.h"
+#include "node/relay/steering.h"
+#include "relay/commons.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr Duration kSurveyWaitMax = 100ms;  // a worker that takes longer is shown as it last was
+constexpr Duration kProdEvery = 1s;
+
+}  // namespace
+
+std::unique_ptr<Workers> Workers::open(const Clock& clock, UdpSocket& socket, size_t count) {
+  if (count == 0) return nullptr;
+  std::unique_ptr<Workers> workers(new Workers(clock, socket, count));
+  const Result<> opened = workers->open_sockets();
+  if (opened) return workers;
+  spdlog::warn("one thread will serve all cars, since {}", opened.error().message);
+  return nullptr;
+}
+
+// One may be passing a datagram to another.
+Workers::~Workers() {
+  for (const auto& worker : workers_) worker->finish();
+}
+
+Result<> Workers::open_sockets() {
+  sockets_.clear();
+  while (sockets_.size() < saved_.size()) {
+    Result<Worker::Sockets> sockets = Worker::Sockets::open_beside(socket_);
+    if (!sockets) return fail(sockets.error());
+    sockets_.push_back(std::move(*sockets));
+  }
+  return steer(socket_.socket(), saved_.size()).map([&] { bindings_ = socket_.bindings(); });
+}
+
+relay::Config Workers::share(relay::Config& config) {
+  config.commons =
+      std::make_shared<relay::Commons>(std::exchange(config.undated_answered, {}), SystemEntropy().next());
+  relay::Config theirs = config;
+  config.credentials = nullptr;
+  return theirs;
+}
+
+void Workers::start(relay::Config config, ledger::RelayWithLedger& core, Pump& pump,
+                    const std::function<void()>& on_mail) {
+  const size_t count = saved_.size();
+  outbox_ = &core.outbox();
+  core.pass_saved_to(
+      [this, count](ledger::Ticket ticket) { saved_[ticket % count].push_back(ticket / count); });
+  pump.pass_on([this](const Arrival& arrival) { return pass_on(arrival, std::nullopt); });
+  for (auto& each : lags_after_) each = kNever;
+  config.cache_bytes_max /= count;
+  for (size_t index = 0; index < count; ++index) {
+    config.worker = {index, count};
+    Worker::Hooks hooks{
+        [this, index](const Arrival& arrival) { return pass_on(arrival, index); },
+        [this](CarId car, Instant now) { return now > lags_after_[ledger::shard_of(car)].load(); }, on_mail};
+    workers_.push_back(
+        std::make_unique<Worker>(clock_, config, std::move(sockets_[index]), std::move(hooks)));
+  }
+  for (const auto& worker : workers_) worker->start();
+}
+
+// The kernel steers a run of datagrams that it has merged by the first, and cannot steer while sockets are
+// opened.
+bool Workers::pass_on(const Arrival& arrival, std::optional<size_t> reader) {
+  const std::optional<size_t> owner = worker_of(arrival.bytes, workers_.size());
+  if (owner && owner != reader) workers_[*owner]->take(arrival);
+  return owner != reader;
+}
+
+void Workers::collect(Instant now) {
+  drained_ = true;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    auto submissions = workers_[index]->mail().use([&](Worker::Mail& mail) {
+      drained_ = drained_ && mail.drained;
+      return std::exchange(mail.submissions, {});
+    });
+    for (relay::Submission& each : submissions) {
+      if (each.ticket != 0) each.ticket = each.ticket * workers_.size() + index;
+      outbox_->submit(std::move(each), now);
+    }
+  }
+}
+
+void Workers::inform() {
+  for (size_t shard = 0; shard < ledger::kShards; ++shard) {
+    if (const Instant after = outbox_->lags_after(shard); after != lags_after_[shard].load())
+      lags_after_[shard].store(after, std::memory_order_relaxed);
+  }
+  for (size_t index = 0; index < workers_.size(); ++index)
+    if (!saved_[index].empty()) workers_[index]->note_saved(std::exchange(saved_[index], {}));
+  follow_interface();
+  if (system_now() - prodded_at_ < kProdEvery) return;
+  prodded_at_ = system_now();
+  change([job = Busy::all().begin("a worker's turn")](relay::Relay&) {});  // for the watchdog
+}
+
+void Workers::follow_interface() {
+  if (bindings_ == socket_.bindings()) return;
+  if (!open_sockets()) return sockets_.clear();
+  for (size_t index = 0; index < workers_.size(); ++index)
+    workers_[index]->replace(std::move(sockets_[index]));
+}
+
+void Workers::change(const std::function<void(relay::Relay&)>& work) {
+  for (const auto& worker : workers_) worker->change(work);
+}
+
+void Workers::drain() {
+  for (const auto& worker : workers_) worker->drain();
+}
+
+void Workers::add_traffic(Traffic& all) const {
+  for (const auto& worker : workers_)
+    worker->mail().use([&](const Worker::Mail& mail) { all += mail.traffic; });
+}
+
+void Workers::take_old_version_senders(std::vector<Address>& all) {
+  for (const auto& worker : workers_) {
+    worker->mail().use([&](Worker::Mail& mail) {
+      std::ranges::copy(std::exchange(mail.old_version_senders, {}), std::back_inserter(all));
+    });
+  }
+}
+
+relay::Load Workers::load() const {
+  std::vector<std::future<void>> surveys(workers_.size());
+  std::ranges::transform(workers_, surveys.begin(), &Worker::survey);
+  const auto until = to_steady(system_now() + kSurveyWaitMax);
+  relay::Load all;
+  std::vector<CarId> cars;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    surveys[index].wait_until(until);
+    workers_[index]->mail().use([&](const Worker::Mail& mail) {
+      cars.insert(cars.end(), mail.cars.begin(), mail.cars.end());
+      all.streams += mail.load.streams;
+      all.cache_bytes += mail.load.cache_bytes;
+      all.room = std::min(all.room, mail.load.room);
+    });
+  }
+  all.cars = relay::count_different(std::move(cars));
+  return all;
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,54 @@
+// A relay's workers, as the ledger's thread sees them. It carries their entries to the ledger, and its
+// acknowledgements back.
+#pragma once
+
+#include "ledger/relay/relay_with_ledger.h"
+#include "node/relay/worker.h"
+
+namespace sidelink::node {
+
+class Workers {
+ public:
+  // They share the port of `socket`, which must outlive them. Null if `count` is 0, or the kernel refuses,
+  // which is logged.
+  static std::unique_ptr<Workers> open(const Clock& clock, UdpSocket& socket, size_t count);
+  ~Workers();
+
+  // Gives the workers' config, and leaves that of the ledger's thread.
+  static relay::Config share(relay::Config& config);
+  // `on_mail` is called on their threads when collect() is due.
+  void start(relay::Config config, ledger::RelayWithLedger& core, Pump& pump,
+             const std::function<void()>& on_mail);
+
+  void collect(Instant now);  // before the ledger's tick
+  void inform();              // after it
+
+  void change(const std::function<void(relay::Relay&)>& work);  // soon, on each one's thread
+  void drain();
+  bool drained() const { return drained_; }  // as of collect()
+
+  void add_traffic(Traffic& all) const;
+  void take_old_version_senders(std::vector<Address>& all);
+  relay::Load load() const;
+
+ private:
+  Workers(const Clock& clock, UdpSocket& socket, size_t count)
+      : clock_(clock), socket_(socket), saved_(count) {}
+
+  Result<> open_sockets();
+  void follow_interface();
+  bool pass_on(const Arrival& arrival, std::optional<size_t> reader);
+
+  const Clock& clock_;
+  UdpSocket& socket_;
+  size_t bindings_ = 0;                   // of that socket, when theirs were opened
+  std::vector<Worker::Sockets> sockets_;  // until the workers have them
+  ledger::Outbox* outbox_ = nullptr;
+  std::array<std::atomic<Instant>, ledger::kShards> lags_after_;
+  std::vector<std::vector<uint64_t>> saved_;  // by worker
+  Instant prodded_at_ = kLongAgo;
+  bool drained_ = false;
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace sidelink::node

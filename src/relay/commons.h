@@ -1,0 +1,58 @@
+// What belongs to a car or to the whole relay, and not to one stream. The relay's workers share it. Repairs
+// and replies only read its atomics: its locks are taken as cars come and go.
+#pragma once
+
+#include "relay/answered_attaches.h"
+#include "relay/shared_map.h"
+#include "relay/waiting_room.h"
+#include "wire/attach.h"
+
+namespace sidelink::relay {
+
+struct KnownCar {
+  struct Secret {
+    wire::PairSecret shared;
+    wire::PublicKey relay_key{};
+  };
+
+  wire::Credential credential;
+  absl::InlinedVector<Secret, 1> secrets;  // one for each of the relay's keys, once worked out
+  uint32_t identity_number = 0;            // the relay's, for which they were
+  bool met = false;
+};
+
+// A reading of a wall clock that is carried forward for a while.
+class RecentTime {
+ public:
+  void set(WallTime time, Instant now) {
+    ahead_ = time.time_since_epoch() - now.time_since_epoch();
+    until_ = now + 10min;
+  }
+  std::optional<WallTime> read(Instant now) const {
+    if (now >= until_.load()) return {};
+    return WallTime{std::chrono::round<std::chrono::seconds>(now.time_since_epoch() + ahead_.load())};
+  }
+
+ private:
+  std::atomic<Duration> ahead_{};
+  std::atomic<Instant> until_ = kLongAgo;
+};
+
+struct Commons {
+  explicit Commons(const std::vector<uint64_t>& undated_answered = {}, uint64_t key = 0)
+      : answered(AnsweredAttaches(undated_answered)), unproved(WaitingRoom(key)) {}
+
+  RecentTime agreed;     // by the last car that reported one
+  RecentTime confirmed;  // a relay's clock that another clock has agreed with
+  std::atomic<CarId> car_with_wrong_clock{};
+  SharedMap<WriterId> outdated_runs;  // that have reported a release before kOldestServed
+  SharedMap<KnownCar> known_cars;
+  SharedMap<int> served;  // how many sessions of each car count toward `cars_max`
+  std::atomic<size_t> accounts = 0;
+  Guarded<AnsweredAttaches> answered;
+  // A try has no credential, so a stranger's is counted once its car is met, listed or introduced.
+  Guarded<WaitingRoom> unproved;
+  Guarded<std::vector<std::pair<SiteId, wire::Credential>>> introductions;  // from the workers, to be sent
+};
+
+}  // namespace sidelink::relay

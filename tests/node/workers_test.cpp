@@ -1,0 +1,190 @@
+// A relay with workers, on real threads and sockets.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "ledger/sqlite/sqlite_store.h"
+#include "node/relay/cores.h"
+#include "node/relay/relay_process.h"
+#include "node/relay/steering.h"
+#include "support/scratch_folder.h"
+#include "wire/attach.h"
+#include "wire/fleet.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr size_t kWorkers = 3;
+
+TEST(Steering, TheKernelGivesEachDatagramToTheSocketOfItsWorkerAndKind) {
+  std::vector<std::unique_ptr<UdpSocket>> sockets;
+  sockets.push_back(UdpSocket::open({.bind = loopback_address(0)}).value());
+  while (sockets.size() <= 2 * kWorkers) sockets.push_back(sockets[0]->open_beside(1 << 16, false).value());
+  if (!steer(sockets[0]->socket(), kWorkers)) GTEST_SKIP() << "an emulator may pass no program on";
+  const Address port = sockets[0]->local_address();
+  EXPECT_FALSE(UdpSocket::open({.bind = port})) << "a second relay would take some of the cars";
+  const auto car = UdpSocket::open({.bind = loopback_address(0)}).value();
+  SeededEntropy entropy(1);
+  for (int count = 0; count < 2000; ++count) {
+    Bytes datagram(1 + entropy.next() % 40);
+    entropy.fill(datagram);
+    if (count % 2 == 0) datagram[0] = wire::first_byte(static_cast<wire::Kind>(datagram[0] % 16));
+    car->send(port, datagram);
+    car->flush();
+    const std::optional<size_t> worker = worker_of(datagram, kWorkers);
+    if (const auto parsed = wire::parse_cellular(datagram); parsed && wire::is_uplink(parsed->kind)) {
+      ASSERT_EQ(worker, static_cast<uint32_t>(raw(parsed->stream)) % kWorkers);
+    }
+    UdpSocket& socket =
+        *sockets[worker ? 1 + 2 * *worker + (wire::is_grant(*wire::kind_of(datagram)) ? 1 : 0) : 0];
+    for (const Instant until = system_now() + 5s; socket.receive().arrivals.empty();)
+      ASSERT_LT(system_now(), until) << count;
+  }
+}
+
+TEST(Cores, FollowTheTightestQuotaOfEitherVersionOfCgroups) {
+  const ScratchFolder root;
+  const auto write = [&](const std::string& name, const char* text) {
+    std::filesystem::create_directories((root.path() / name).parent_path());
+    std::ofstream(root.path() / name) << text;
+  };
+  const size_t all = usable_cores(root.path());
+  write("proc/self/cgroup", "3:cpu,cpuacct:/old\n0::/slice/unit\n");
+  write("sys/fs/cgroup/slice/unit/cpu.max", "max 100000\n");
+  write("sys/fs/cgroup/cpu,cpuacct/old/cpu.cfs_quota_us", "-1\n");
+  write("sys/fs/cgroup/cpu,cpuacct/old/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(usable_cores(root.path()), all);
+  write("sys/fs/cgroup/slice/cpu.max", "250000 100000\n");
+  EXPECT_EQ(usable_cores(root.path()), std::min<size_t>(all, 2));
+  write("sys/fs/cgroup/cpu,cpuacct/old/cpu.cfs_quota_us", "50000\n");
+  EXPECT_EQ(usable_cores(root.path()), 1);
+  EXPECT_THAT((std::array{workers_for(1), workers_for(2), workers_for(8), workers_for(16), workers_for(96)}),
+              testing::ElementsAre(0, 1, 7, 14, 16));
+}
+
+// Its cars share a socket, so the kernel merges the datagrams of different workers' streams.
+class WorkerThreads : public testing::Test {
+ protected:
+  struct Sender {
+    wire::Identity identity;
+    wire::PairSecret secret;
+    uint32_t attaches = 0;
+    uint64_t attach_name = 0;
+    std::optional<wire::Channel> channel;
+    bool saved = false;
+  };
+
+  void SetUp() override {
+    auto workers = Workers::open(clock_, *socket_, kWorkers);
+    if (!workers) GTEST_SKIP() << "an emulator may pass no program on";
+    const wire::City city{.sites = {{.key = identity_.credential.exchange_key}}, .trust = fleet_.trust()};
+    store_ = ledger::open_sqlite_store(
+                 {.folder = folder_.path(), .on_ready = [this] { loop_.post([this] { relay_->wake(); }); }})
+                 .value();
+    relay_ = RelayProcess::start(loop_, clock_, *socket_,
+                                 {.identity = identity_, .city = std::make_shared<wire::City>(city)}, *store_,
+                                 std::move(workers))
+                 .value();
+  }
+
+  void speak(StreamId stream, Sender& sender) {
+    const wire::Credential& credential = sender.identity.credential;
+    Bytes datagram;
+    if (sender.channel) {
+      const wire::UpMessage message{
+          {.report = wire::UsageReport{1, {{on_day(stream, day_), {}, {}, 100}}}, .receipt_wanted = true}};
+      datagram = wire::begin_cellular({message.kind(), stream, kNoSite, {}, sender.channel->counter(), day_});
+      ByteWriter out(datagram);
+      wire::put_message(out, on_day(stream, day_), message);
+      sender.channel->seal(datagram);
+    } else {
+      datagram = sender.secret.write_attach(
+          stream, day_, {},
+          {.car = CarId{credential.id}, .number = ++sender.attaches, .credential = credential});
+      sender.attach_name = wire::attach_name(datagram);
+    }
+    cars_->send(socket_->local_address(), datagram);
+  }
+
+  void listen() {
+    loop_.run(system_now() + 1ms);
+    for (const Arrival& arrival : cars_->receive().arrivals) {
+      const wire::CellularDatagram parsed = wire::parse_cellular(arrival.bytes).value();
+      Sender& sender = senders_.at(parsed.stream);
+      if (parsed.kind != wire::Kind::kAttached) {
+        EXPECT_TRUE(sender.channel->open(arrival.bytes, parsed.counter));
+        sender.saved |= wire::parse_down_message(parsed).value().reply.saved_report == 1;
+      } else if (!sender.channel) {
+        sender.channel = sender.secret.read_attached(sender.attach_name, arrival.bytes);
+        if (sender.channel) speak(parsed.stream, sender);
+      }
+    }
+    cars_->flush();
+  }
+
+  bool await(const std::function<bool()>& done, Duration patience = 20s) {
+    for (const Instant until = system_now() + patience; !done() && system_now() < until;) listen();
+    return done();
+  }
+
+  // Each car sends two streams, which have different workers.
+  void let_in(uint32_t cars) {
+    for (uint32_t id = 1; id <= cars; ++id) {
+      const wire::Identity car = fleet_.issue(wire::Role::kCar, id, entropy_);
+      const auto secret = wire::PairSecret::agree(car.exchange_keys(), identity_.credential.exchange_key);
+      for (const uint32_t stream : {2 * id, 2 * id + 1})
+        senders_.emplace(StreamId{stream}, Sender{car, *secret});
+    }
+    const auto all_saved = [&] {
+      return std::ranges::all_of(senders_, [](const auto& each) { return each.second.saved; });
+    };
+    for (int round = 0; round < 30 && !all_saved(); ++round) {
+      for (auto& [stream, sender] : senders_)
+        if (!sender.saved) speak(stream, sender);
+      await(all_saved, 1s);
+    }
+    ASSERT_TRUE(all_saved());
+  }
+
+  SeededEntropy entropy_{1};
+  wire::Fleet fleet_{entropy_};
+  wire::Identity identity_ = fleet_.issue(wire::Role::kRelay, 0, entropy_);
+  ScratchFolder folder_;
+  EventLoop loop_;
+  Clock clock_;
+  Day day_ = day_of(clock_.wall());
+  std::unique_ptr<UdpSocket> socket_ =
+      UdpSocket::open({.bind = loopback_address(0), .billed = true, .counted = true, .serves = true}).value();
+  std::unique_ptr<UdpSocket> cars_ = UdpSocket::open({.bind = loopback_address(0)}).value();
+  std::unique_ptr<ledger::Store> store_;
+  std::unique_ptr<RelayProcess> relay_;
+  std::map<StreamId, Sender> senders_;
+};
+
+TEST_F(WorkerThreads, LetInACrowdOfStrangersAndSaveItsReportsAndThenDrain) {
+  let_in(150);
+  EXPECT_TRUE(await([&] {
+    return relay_->load().cars == 150 && relay_->traffic().counters[relay::Counter::kAttaches] == 300;
+  }));
+  EXPECT_THAT(relay_->traffic().work,
+              testing::AllOf(testing::SizeIs(1 + kWorkers), testing::Each(testing::Gt(0us))));
+  std::optional<bool> complete;
+  relay_->hand_over([&](bool all) { complete = all; });
+  await([&] { return complete.has_value(); });
+  EXPECT_EQ(complete, true);
+}
+
+TEST_F(WorkerThreads, CountEveryByteAndAllHearOfARevocation) {
+  let_in(3);
+  const auto carried = [&] {
+    const PortCounters all = cars_->counters();
+    return all.bytes_in + all.bytes_out + kIpv4HeaderBytes * (all.datagrams_in + all.datagrams_out);
+  };
+  EXPECT_TRUE(await([&] { return relay_->traffic().counters[relay::Counter::kCellularBytes] == carried(); }));
+  for (uint32_t id = 1; id <= 3; ++id) fleet_.revoke(wire::Role::kCar, id);
+  relay_->set_trust(fleet_.trust());
+  EXPECT_TRUE(await([&] { return relay_->traffic().counters[relay::Counter::kSessionsRevoked] == 6; }));
+}
+
+}  // namespace
+}  // namespace sidelink::node
