@@ -148,3 +148,8 @@ just darkened. The first mend let a window fall back on what the floor alone wou
 that began in the light had spent its room on repairs, counting on the floor for the rest, and lost the failover's reserve within half a second. The rule is now
 general: for upkeep, a window keeps the most that the floor promised it at any of its frames. That is just what both checkers excuse. A window that holds
 a frame which we made small has no such excuse, and nor has the stream's life, so there the cap can still starve the path.
+
+## What a seed costs
+
+A seed takes 0.41 s of CPU, over 2,500 seeds. So 100,000 take about 12 hours of one core, or 22 minutes of 32. The profile is flat: the relays' ledgers take 27%, the cars 14%, the heap 14%, ciphers 12%,
+the lab 10% and the checker 1.5%, and no function takes over 4%. Nearly all of that is the product that is being tested, so we cut nothing.

@@ -15,7 +15,7 @@ Traces of the receivers that went without showed three causes, of which only the
 ## What we tried
 
 The load has 160 convoys at 0.5 Mbps with 15% fades, and 52 others: with 3% fades, with our encoder, at 1 Mbps, and narrowed on a full channel. It runs for 25 s, on seed 2.
-The commit "Try ways to share out a narrow stream's repairs" has every variant.
+Commit 33f0d160 has every variant.
 
 | rule | rescues stopped | rescued in the 160 convoys |
 | --- | --- | --- |

@@ -25,6 +25,17 @@ There are now 7 instants and 10 spans. All the earlier tests of `Place` pass as 
 | 660002575 | an overdue stream left during a blackout, and its last claim held an empty channel for 4 s | a silent claim that has room holds nobody back |
 | 882000156 | two streams in turn took the one place for 1 s each, while bursts hid their viewers | an unused place lapses after 600 ms, like any other |
 
+Cars that had started together also ended their listening together, and two took the last place. Each now listens for up to 200 ms more, by its stream's name.
+
+**Cost.** These are the frames missed in 130 s, nearly all while waiting, on two seeds. We did not trace the loss on the road.
+
+| | before | after |
+| --- | --- | --- |
+| 24 convoys 100 m apart | 35.2%, 35.5% | 35.5%, 37.0% |
+| 12 on a road with two places | 65.1%, 67.4% | 64.6%, 67.8% |
+| 12 at a crossing | 44.6%, 44.4% | 44.5%, 44.5% |
+| 10 there with short sessions | 13.4%, 15.1% | 13.4%, 15.3% |
+
 **Wrong guess.** We gave yielding the same patience as beginning, and made it grow with the load ahead. A stream that yielded for elders that did not hear the waiter then went too soon. It is half as long again, and grows with their number.
 
 **What is left.** The others cannot hear the weak stream's video either, so the one that yielded may begin again beside it. Streams of 0.5.0 yield to no repeated claim.

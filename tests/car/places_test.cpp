@@ -267,6 +267,30 @@ TEST_F(Sharing, ACarThatHasJustStartedDoesNotJumpTheQueue) {
   }
 }
 
+TEST_F(Sharing, CarsThatStartedTogetherDoNotTakeTheLastPlaceTogether) {
+  const auto begins_after = [&](StreamId name) {
+    SharedChannel fresh({}, 1);
+    fresh.set_source(kFullRate, true);
+    fresh.note_listening(now);
+    fresh.note_offered(name);
+    Instant at = now + 400ms;
+    for (; !fresh.has_place() && at < now + 2s; at += 1ms) {
+      for (uint32_t car = 1; car < kPlaces; ++car)
+        fresh.note_offer(CarId{car}, StreamId{car}, {Standing::kSending, 10s, kUsualNeed}, at, at);
+      fresh.note_wanted(at);
+    }
+    return at - now;
+  };
+  EXPECT_GT(begins_after(StreamId{150'000}), begins_after(StreamId{50'000}) + 2 * kPeriod);
+  EXPECT_LT(begins_after(StreamId{150'000}), 1s);
+}
+
+TEST_F(Sharing, AnOverdueStreamThatHasRoomAndHasFallenSilentHoldsNobodyBack) {
+  hear_offers(30, 1, Standing::kWaiting, 20s, {0.62, 0.62, kPeriod});
+  run(1700ms, [] {});
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
 TEST_F(Sharing, AStreamKeepsItsTurnInTheQueueThoughItsViewerIsNotHeardForAWhile) {
   const auto full = [&] { hear_offers(1, kPlaces, Standing::kSending, 5s); };
   const Instant began = now;

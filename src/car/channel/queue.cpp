@@ -76,7 +76,7 @@ bool Queue::would_harm(const Neighbour& other) const {
 // A car that has just started has yet to hear who waits. And streams that began together would drown each
 // other's offers, so that all would find room.
 bool Queue::is_unsettled(Duration stagger, Instant listening_since) const {
-  if (now_ - listening_since < kHesitation) return true;
+  if (now_ - listening_since < kHesitation + stagger) return true;
   return now_ - own_.since < kPatience && std::ranges::any_of(neighbours_.all(), [&](const Neighbour& each) {
            return each.on_air(now_) && each.since <= now_ && now_ - each.since < kHesitation / 3 + stagger;
          });
