@@ -97,6 +97,7 @@ class Vehicle {
                     std::chrono::steady_clock::time_point fix, double accuracy_metres,
                     std::chrono::nanoseconds gnss_time);
   void set_service(bool available);
+  void set_channel_busy(double share);  // see sidelink_set_channel_busy()
 
   // The evidence that the picture with that capture time is live: see sidelink_set_sensor_count().
   void set_sensor_count(std::chrono::steady_clock::time_point capture, uint32_t count, int bits);

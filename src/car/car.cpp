@@ -139,6 +139,11 @@ struct Car::Parts {
     const size_t before = context.output.direct.size();
     work();
     context.channel.pass(context.output.direct, before, now);
+    for (const Bytes& datagram : std::span(context.output.direct).subspan(before)) count_airtime(datagram, now);
+  }
+
+  void count_airtime(ByteView datagram, Instant now) {
+    if (context.policy().direct_resend) context.air.note_datagram(datagram.size(), now);
   }
 
   void on_offer(ByteView datagram, Instant arrived) {
@@ -251,6 +256,8 @@ void Car::set_shared_time(std::optional<wire::SharedTime> time) {
 
 void Car::set_radio_queue(size_t bytes) { parts_->context.radio_queue_bytes = bytes; }
 
+void Car::set_channel_busy(double share, Instant now) { parts_->context.air.note_reading(share, now); }
+
 void Car::note_unaired(size_t video_bytes, bool dead, Instant now) {
   Parts& parts = *parts_;
   parts.radio_dead_since = dead ? std::min(parts.radio_dead_since, now) : kNever;
@@ -361,6 +368,10 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
       return;
     case wire::Kind::kFeedback:
       if (ours) sender->on_direct_feedback(parsed->receiver, parsed->body, arrived, now);
+      for (Watch& watch : watches) {
+        if (Receiver* receiver = watch.receiver(); receiver != nullptr && receiver->stream() == parsed->stream)
+          receiver->on_companion(parsed->receiver, parsed->body, arrived, now);
+      }
       return;
     case wire::Kind::kWelcome:
     case wire::Kind::kNotice:
@@ -374,6 +385,7 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
 }
 
 void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
+  parts_->count_airtime(datagram, now);
   parts_->through_channel(now, [&] { parts_->on_direct(datagram, arrived, now); });
 }
 
@@ -436,7 +448,14 @@ std::optional<StreamId> Car::own_stream() const {
 }
 
 size_t Car::receiver_count() const { return parts_->sender ? parts_->sender->receiver_count() : 0; }
-ChannelStatus Car::channel(Instant now) const { return parts_->context.channel.status(now); }
+
+ChannelStatus Car::channel(Instant now) const {
+  ChannelStatus status = parts_->context.channel.status(now);
+  status.load = parts_->context.air.load();
+  status.load_is_read = parts_->context.air.has_readings(now);
+  return status;
+}
+
 bool Car::below_floor() const { return parts_->sender && parts_->sender->below_floor(); }
 
 PathState Car::path_state() const { return parts_->worst_path().state; }

@@ -10,6 +10,8 @@ constexpr Duration kClockUnit = 10us;
 static_assert(kSharedErrorMax < UINT8_MAX * kClockUnit);
 constexpr Duration kDecodeTimeUnit = 200us;
 constexpr Duration kSpacingUnit = 100us;
+constexpr Duration kRoundTripUnit = 200us;
+constexpr Duration kDirectSpacingUnit = 20us;
 constexpr Duration kSinceShownUnit = 8ms;
 
 bool names_receiver(Kind kind) {
@@ -57,6 +59,29 @@ void put_delivered(ByteWriter& out, const Feedback::Delivered& delivered) {
   out.put(delivered.number);
   out.put(delivered.arrived);
   put_span(out, delivered.spacing, kSpacingUnit);
+}
+
+Feedback::Resends get_resends(ByteReader& in) {
+  Feedback::Resends resends;
+  bool has_helper = false;
+  bool has_tag = false;
+  get_flags(in, resends.helps, has_helper, has_tag);
+  resends.round_trip = in.get<uint8_t>() * kRoundTripUnit;
+  resends.spacing = in.get<uint8_t>() * kDirectSpacingUnit;
+  resends.misses = in.get<uint8_t>();
+  if (has_helper) resends.helper = in.get<CarId>();
+  if (has_tag)
+    for (uint8_t& byte : resends.tag.emplace()) byte = in.get<uint8_t>();
+  return resends;
+}
+
+void put_resends(ByteWriter& out, const Feedback::Resends& resends) {
+  put_flags(out, resends.helps, resends.helper != CarId{}, resends.tag.has_value());
+  put_span(out, resends.round_trip, kRoundTripUnit);
+  put_span(out, resends.spacing, kDirectSpacingUnit);
+  out.put(resends.misses);
+  if (resends.helper != CarId{}) out.put(resends.helper);
+  if (resends.tag) out.put_bytes(*resends.tag);
 }
 
 // Bytes after the known fields are ignored, so that a later release can add some.
@@ -125,6 +150,7 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
   if (in.remaining() > 0) feedback.trouble = in.get<ViewTrouble>();
   if (in.remaining() > 0) feedback.sightings = get_sightings(in);
   if (in.remaining() > 0) feedback.clock_gain = in.get<uint8_t>() * kClockUnit;
+  if (in.remaining() > 0) feedback.resends = get_resends(in);
   if (!in.ok()) return {};
   return feedback;
 }
@@ -151,11 +177,12 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
   }
   if (feedback.delivered) put_delivered(out, *feedback.delivered);
   if (!feedback.requests.empty()) put_requests(out, feedback);
-  const bool gains = feedback.clock_gain > 0us;
+  const bool gains = feedback.clock_gain > 0us || feedback.resends;
   if (gains || feedback.trouble != ViewTrouble::kNone || !feedback.sightings.empty())
     out.put(feedback.trouble);
   if (gains || !feedback.sightings.empty()) put_sightings(out, feedback.sightings);
   if (gains) put_span(out, feedback.clock_gain, kClockUnit);
+  if (feedback.resends) put_resends(out, *feedback.resends);
 }
 
 std::optional<Notice> parse_notice(ByteView sealed) {

@@ -2,6 +2,7 @@
 // a car must still check the tag. docs/development/protocol.md has the layouts.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -54,6 +55,16 @@ struct Feedback {
     Duration spacing{};  // between the full packets of one repair, usually
   };
 
+  // From a receiver that takes part in resends.
+  struct Resends {
+    Duration round_trip{};  // on the direct link, which few exceed. A copy is overdue after that long
+    Duration spacing{};     // between the full packets of a frame
+    uint8_t misses = 0;  // gaps in its video outside bursts, since cellular last saved a frame that resends did not
+    CarId helper{};         // the receiver that is to answer the requests, if it is not the sender
+    bool helps = false;     // it would answer those of others
+    std::optional<std::array<uint8_t, 8>> tag;  // for the other receivers, which cannot open the seal
+  };
+
   uint32_t counter = 0;
   Stamp sent{};
   uint64_t spent = 0;     // of its credit, in all
@@ -79,6 +90,7 @@ struct Feedback {
   std::vector<Sighting> sightings;  // only on the direct link
   // How much later a shared clock lets its deadlines be. Only on the direct link, with `notice_wanted`.
   Duration clock_gain{};
+  std::optional<Resends> resends;  // only on the direct link
 };
 std::optional<Feedback> parse_feedback(ByteView sealed);
 void put_feedback(ByteWriter& out, const Feedback& feedback);

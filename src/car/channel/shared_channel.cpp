@@ -41,7 +41,6 @@ constexpr Duration kFeedbackGap = 12ms;
 constexpr Duration kFeedbackGapMax = 180ms;
 constexpr Duration kNoticeGap = 7ms;
 constexpr Duration kNoticeGapMax = 110ms;
-constexpr Duration kResendGap = 8ms;
 constexpr int kSaved = 6;  // after a pause, this many may go together
 
 constexpr size_t kKeptMax = 64;
@@ -236,7 +235,7 @@ bool SharedChannel::admits(Sort sort, Ration& ration, Instant now) {
   if (streams <= 1) return true;
   const std::array gaps{kRequestGap * streams, kRequestGap * streams,
                         std::min(kFeedbackGap * streams, kFeedbackGapMax),
-                        std::min(kNoticeGap * streams, kNoticeGapMax), kResendGap * streams};
+                        std::min(kNoticeGap * streams, kNoticeGapMax)};
   const Duration gap = gaps.at(raw(sort));
   const Instant paid_until = std::max(ration.paid_until, now) + gap;
   if (paid_until - now > (sort == Sort::kLesserRequest ? kSaved / 2 : kSaved) * gap) {

@@ -17,7 +17,7 @@ inline constexpr Duration kUrgentWaitMax = 11ms;
 inline constexpr Duration kRoutineWaitMax = 25ms;
 
 // A lesser request is less likely to rescue a frame, and leaves half of what has been saved to the others.
-enum class Sort : uint8_t { kRequest, kLesserRequest, kFeedback, kNotice, kResend };
+enum class Sort : uint8_t { kRequest, kLesserRequest, kFeedback, kNotice };
 
 struct Ration {
   Instant paid_until = kLongAgo;

@@ -16,11 +16,11 @@ struct Policy {
   bool repair = true;        // false: the car never touches cellular
   bool adaptive = true;      // frames may shrink in trouble, if their source declares a nominal rate
   bool request_copy = true;  // requests also go on the direct link
-  // A requested packet is first sent again on the direct link, which more than halves the missed frames on a
-  // quiet channel. It is off because resends take airtime, and on a crowded channel they cause more loss than
-  // they mend. Turn it on where streams seldom share the channel. See journal/airtime.md.
+  // Requested packets are also sent again on the direct link, as far as the channel has room, which cuts missed
+  // frames from 5-7% to about 1%. It is off because the design repairs over cellular, and airtime is shared with
+  // other services. Turn it on wherever the radio reports its busy share. See journal/both-paths.md.
   bool direct_resend = false;
-  double resend_airtime_share = 0.1;  // the cap on those resends, as a share of video bytes
+  double resend_airtime_share = 1;  // a further cap on those resends, as a share of video bytes
   // Deadlines follow the wall clock while both cars' kernels vouch for it, which wins back the radio's delay:
   // about half a point of missed frames. It is off because a clock that lies can then make a frame late, by
   // less than that delay. Turn it on where GNSS keeps the clocks. See journal/shared-clock.md.

@@ -12,9 +12,6 @@ inline constexpr Duration kFreeze = 500ms;
 inline constexpr Duration kFreezeNear = kFreeze / 2;
 static_assert(kFreeze - kFreezeNear > 3 * kFrameDeadline);
 
-// By then a resend on the direct link has come or been lost.
-inline constexpr Duration kResendWait = 7ms;
-
 // How long a repair takes from the sender to a receiver, outside spikes.
 struct Journey {
   Duration mean{};

@@ -46,6 +46,8 @@ class LossDetector {
   // Whether a datagram of ours could collide with a frame that is still on the air.
   bool could_collide(Instant now) const;
 
+  int companions() const { return companions_; }
+  Duration spacing() const { return model_.spacing(); }
   double loss_now() const { return model_.loss_now(); }
   double overtaken_share() const { return model_.chance_overtaken(0us); }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "wire/packet.h"
 
@@ -22,11 +23,21 @@ class NeededRepairs {
   }
   bool empty() const { return packets_.empty(); }
 
+  // A frame is whole in time. By then it is known whether the one before it needed its repairs.
+  void note_in_time(FrameNumber frame, bool in_burst) {
+    const FrameNumber last = std::exchange(last_in_time_, frame).value_or(frame - 1);
+    if (std::ranges::count(packets_, last, &Packet::first) > 0) misses_ = 0;
+    if (frame != last + 1 && !in_burst && misses_ < UINT8_MAX) ++misses_;
+  }
+  uint8_t misses() const { return misses_; }  // as wire::Feedback::Resends has them
+
  private:
   using Packet = std::pair<FrameNumber, uint16_t>;
   static constexpr size_t kKept = 64;
 
   std::deque<Packet> packets_;
+  std::optional<FrameNumber> last_in_time_;
+  uint8_t misses_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -1,4 +1,5 @@
 #include "car/receiving/receiver.h"
+#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -43,6 +44,7 @@ Receiver::Receiver(Context& context, RelayLink& link, CarId sender, StreamId str
       assembler_(context, sender, stream, welcome, first_frame(context, stream, welcome.timing.newest),
                  clock_),
       frame_clock_(welcome.timing.newest, welcome.timing.capture),
+      companions_(context, stream, welcome.stream_key),
       newest_repaired_(welcome.timing.newest - 2),
       joined_at_(now),
       last_heard_(now),
@@ -65,6 +67,7 @@ void Receiver::take_credit(const wire::Welcome& welcome, Instant now) {
 void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now) {
   channel_ = wire::Channel(keys);
   key_ = wire::Sealer(welcome.stream_key);
+  companions_.set_key(welcome.stream_key);
   take_credit(welcome, now);
   clock_.on_rejoin(welcome.timing.clock);
   joined_at_ = last_direct_ = last_notice_ = feedback_at_ = wakeup_ = now;
@@ -109,6 +112,10 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     assembler_.forget_guesses_after(header->frame);
   if (kind != wire::Kind::kRepair) last_direct_ = arrived;
   frame_clock_.observe_size(*header);
+  if (context_.policy().direct_resend && !late_original) {
+    const Instant deadline = wire::unwrap(clock_.to_ours(header->capture + kFrameDeadline), arrived);
+    companions_.on_packet(*header, packet, kind == wire::Kind::kResend, deadline, arrived);
+  }
   if (kind == wire::Kind::kVideo) {
     detector_.on_original(*header, arrived);
     inquiry_.on_video(packet.size(), arrived);
@@ -177,7 +184,10 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   last_heard_ = std::max(last_heard_, arrived);
   // An arrival's stamp errs early, which on a quick link could pass for a pause.
   const Instant had_by = std::max(arrived, now);
-  if (direct && notice->sent) clock_.on_stamp(*notice->sent, had_by);
+  if (direct && notice->sent) {
+    clock_.on_stamp(*notice->sent, had_by);
+    router_.note_round_trip(wire::stamp(arrived) - clock_.to_ours(*notice->sent) + clock_.gain(*notice->sent));
+  }
   if (notice->timing) {
     if (notice->counter == channel_.newest()) clock_.on_notice(notice->timing->clock, had_by);
     if (direct) clock_.on_shared_time(notice->shared_time, context_.shared_time_at(arrived), arrived);
@@ -222,6 +232,8 @@ void Receiver::tick(Instant now) {
   const Instant deliver_at = assembler_.deliver(decode_time_, frame_clock_.interval(), now);
   for (const ReceivedFrame& frame : std::span(context_.output.frames).subspan(before)) {
     rescues_ += frame.repaired && now + decode_time_ <= frame.deadline ? 1 : 0;
+    if (context_.policy().direct_resend && now + decode_time_ <= frame.deadline)
+      needed_repairs_.note_in_time(frame.number, detector_.loss_now() > 0);
     if (!frame.reference) needed_repairs_.note_key_frame(frame.number);
   }
   if (ended()) {
@@ -238,9 +250,10 @@ void Receiver::tick(Instant now) {
 
   path_.tick([&] { return feedback_for_probe(now); }, now);
   inquiry_.tick(now);
+  companions_.tick(now);
 
   keep_sender_told(now);
-  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.next_wakeup(),
+  wakeup_ = std::min({deliver_at, detector_.next_wakeup(), router_.next_wakeup(), companions_.next_wakeup(),
                       feedback_wait_.is_begun() ? feedback_wait_.at : feedback_at_});
 }
 
@@ -289,14 +302,15 @@ Journey Receiver::journey() const {
   return {decode_time_ + 2 * trip.mean(), trip.deviation() * 3 / 2};
 }
 
-wire::Feedback Receiver::compose_request(Instant now) const {
+wire::Feedback Receiver::compose_request(Instant now) {
   wire::Feedback feedback = compose(now);
   // No repair is quicker than a request and a resend on the direct link, or than half a round trip. But the
   // sender must hear of the repairs that a slow relay would make late, or it would never look for another.
   const RoundTrip& trip = path_.round_trip();
-  const Duration journey_min =
-      context_.policy().direct_resend || !trip.known() ? 4ms : std::min<Duration>(trip.mean() / 2, 10ms);
+  Duration journey_min = trip.known() ? std::min<Duration>(trip.mean() / 2, 10ms) : 4ms;
+  if (router_.expects_resend()) journey_min = std::min(journey_min, router_.round_trip() * 3 / 4);
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
+  companions_.choose_helper(feedback.requests, router_.expects_resend() ? detector_.loss_now() : 0, now);
   if (feedback.requests.empty()) return feedback;
   feedback.rescues = rescues_;
   feedback.decode_time = decode_time_;
@@ -322,9 +336,9 @@ void Receiver::ask(bool fresh, Instant now) {
     return !request.whole && request.doubtful == request.packets;
   };
   if (std::ranges::all_of(feedback.requests, only_doubts))
-    return send_request(feedback, router_.copies_least(), now);
+    return send_request(feedback, K(NODOUBT,0) > 0 && context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
   const RequestRouter::Heard sender{last_direct_, large_refused_,
-                                    notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter};
+                                    notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter, companions_.has_helper()};
   if (fresh) {
     router_.note_fresh_loss();
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());
@@ -368,6 +382,12 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
   feedback.delivered = cellular_arrivals_.newest();
   late_repair_untold_ = false;
   delivered_told_ = assembler_.delivered_count();
+  const bool accompanied = detector_.companions() > 0;
+  if (router_.expects_resend() && (accompanied || !feedback.requests.empty())) {
+    feedback.resends = {router_.round_trip(), detector_.spacing(), needed_repairs_.misses()};
+    feedback.counter = channel_.counter();
+    if (accompanied) companions_.sign(feedback, now);
+  }
   context_.output.direct.push_back(
       seal(std::move(feedback), wire::begin_direct(wire::Kind::kFeedback, stream_, context_.id())));
 }

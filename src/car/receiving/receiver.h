@@ -8,6 +8,7 @@
 #include "car/path/receiver_path.h"
 #include "car/path/relay_inquiry.h"
 #include "car/receiving/cellular_arrivals.h"
+#include "car/receiving/companions.h"
 #include "car/receiving/needed_repairs.h"
 #include "car/receiving/request_router.h"
 #include "car/usage/miss_judge.h"
@@ -28,6 +29,10 @@ class Receiver {
   // A repeated welcome still has its first credit. A notice that came before it has what was lent since.
   void on_early_notice(ByteView sealed, Instant arrived, Instant now);
   void on_cellular(const RelayLink::Delivery& delivery, Instant now);
+  void on_companion(CarId car, ByteView sealed, Instant arrived, Instant now) {  // its feedback, overheard
+    companions_.on_feedback(car, sealed, arrived, now);
+    wakeup_ = std::min(wakeup_, companions_.next_wakeup());
+  }
   void note_decode_time(Duration spent);
   void note_decode_failed();
   void ask_for_key_frame() { assembler_.ask_for_key_frame(); }
@@ -55,7 +60,7 @@ class Receiver {
   void on_answer(const RelayLink::Delivery& delivery, Instant now);
   void report_sounding(Instant now);
   Bytes feedback_for_probe(Instant now);
-  wire::Feedback compose_request(Instant now) const;
+  wire::Feedback compose_request(Instant now);
   void ask(bool fresh, Instant now);
   void send_request(const wire::Feedback& request, int copies, Instant now);
   wire::Feedback compose(Instant now) const;
@@ -78,6 +83,7 @@ class Receiver {
   FrameClock frame_clock_;
   LossDetector detector_{assembler_, frame_clock_};
   RequestRouter router_{context_, frame_clock_, detector_};
+  Companions companions_;
   CellularArrivals cellular_arrivals_;
   NeededRepairs needed_repairs_;
 

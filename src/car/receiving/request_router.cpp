@@ -1,4 +1,5 @@
 #include "car/receiving/request_router.h"
+#include "base/knob.h"
 
 #include <cmath>
 
@@ -43,7 +44,7 @@ bool is_lesser(const wire::Request& request, const wire::Request& last) {
 
 void RequestRouter::note_fresh_loss() {
   copies_sent_ = batches_sent_ = 0;
-  losses_unresent_ = std::min(losses_unresent_ + 1, kLossesUnresentMax);
+  if (detector_.loss_now() < K(UNRES,0.5)) losses_unresent_ = std::min(losses_unresent_ + 1, kLossesUnresentMax);
 }
 
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }
@@ -58,14 +59,21 @@ int RequestRouter::take_burst_news() {
   return in_burst == std::exchange(in_burst_told_, in_burst) ? 0 : copies_needed();
 }
 
-// A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many.
-int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, Instant now) const {
+int RequestRouter::packets_in(const wire::Feedback& request) const {
   const wire::Request& newest = request.requests.back();
   const int unnamed = frame_clock_.count() - (newest.whole ? 0 : newest.packets.back() + 1);
-  const int packets = std::max(
-      1, static_cast<int>(newest.packets.size()) + (is_open_ended(newest) ? std::max(unnamed, 0) : 0));
-  const bool dead =
-      (now - sender.last_direct) * frame_clock_.count() > kDeadPackets * frame_clock_.interval();
+  return std::max(1, static_cast<int>(newest.packets.size()) + (is_open_ended(newest) ? std::max(unnamed, 0) : 0));
+}
+
+bool RequestRouter::is_dead(const Heard& sender, Instant now) const {
+  return (now - sender.last_direct) * frame_clock_.count() > kDeadPackets * frame_clock_.interval();
+}
+
+// A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many.
+int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, Instant now) const {
+  if (context_.air.is_nearly_full() && detector_.loss_now() < K(FLOSS,0.15) && !context_.channel.is_crowded(now)) return 1;
+  const int packets = packets_in(request);
+  const bool dead = is_dead(sender, now);
   const bool urgent = request.since_shown > kFreeze - 3 * kFrameDeadline && !sender.large_refused;
   const int most = dead     ? std::max(1, kCopiesDead / packets)
                    : urgent ? kCopiesMax
@@ -73,7 +81,34 @@ int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, In
   return std::min(copies_needed(), most);
 }
 
+// Some notices wait behind a frame, so this goes by the median.
+void RequestRouter::note_round_trip(Duration took) {
+  if (round_trips_.size() == 15) round_trips_.pop_front();
+  round_trips_.push_back(std::clamp<Duration>(took, 0us, kFrameDeadline));
+  std::vector sorted(round_trips_.begin(), round_trips_.end());
+  std::ranges::sort(sorted);
+  round_trip_ = from_ms(to_ms(sorted[sorted.size() / 2]) * K(RT,1.15));
+}
+
+// While resends come, a request is repeated until its frame is whole or too late. A round cannot begin until one
+// gets through, so they are closer the more are lost, and the less air each takes.
+std::optional<int> RequestRouter::take_round(const wire::Feedback& request, const Heard& sender, Instant now) {
+  if (!expects_resend() || (is_dead(sender, now) && !sender.helped)) return {};
+  const double loss = sender.helped ? 0 : std::min(detector_.loss_now(), 0.95);
+  const bool contends = detector_.could_collide(now);
+  const bool crowded = context_.channel.is_crowded(now);
+  const int copies = copies_sent_ > 0 || contends || loss == 0 ? 1 : std::min(copies_needed() / 2, (int)K(BATCH,8));
+  if (!context_.air.take(rounds_ration_, copies, 80, loss > 0 ? K(RDEPTH,0.8) : 1, now)) return {};
+  copies_sent_ += copies;
+  const double gap_ms = contends ? to_ms(round_trip_ + packets_in(request) * detector_.spacing()) + (crowded ? K(GAPC,6) : K(GAPA,2)) : loss > 0 ? K(GAPB,0.7) : K(GAP0,2);
+  repeat_at_ = now + from_ms(gap_ms * std::pow(1 - loss, contends ? K(POW,0.5) : 0.5) * (contends ? 1 : std::clamp(K(PLENTY,150) / context_.air.packets_per_s(), 1.0, 4.0)));
+  return copies;
+}
+
 int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sender, Instant now) {
+  const std::optional<int> for_round = take_round(request, sender, now);
+  in_rounds_ = for_round.has_value();
+  if (for_round) return *for_round;
   const int all = copies(request, sender, now);
   const int copies_now = std::max((all - copies_sent_ + 1) / 2, copies_sent_ == 0 ? copies_least() : 1);
   copies_sent_ += copies_now;
@@ -82,8 +117,6 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
   } else if (is_open_ended(request.requests.back()) && frame_clock_.count() > 1 &&
              now - sender.last_direct < kFreeze) {
     repeat_at_ = now + 3 * kCopyGap;  // a young outage may end in time
-  } else if (expects_resend() || (context_.policy().direct_resend && copies_sent_ <= all)) {
-    repeat_at_ = now + kResendWait + kCopyGap / 3;
   }
   return copies_now;
 }
@@ -92,8 +125,9 @@ bool RequestRouter::keep_for_gap(const wire::Feedback& request, Instant now) {
   SharedChannel& channel = context_.channel;
   if (!channel.is_crowded(now)) return false;
   const wire::Request& newest = request.requests.back();
+  const bool paid = std::exchange(in_rounds_, false);
   if (wait_.is_begun() ||
-      !channel.admits(is_lesser(newest, kept_) ? Sort::kLesserRequest : Sort::kRequest, ration_, now))
+      !(paid || channel.admits(is_lesser(newest, kept_) ? Sort::kLesserRequest : Sort::kRequest, ration_, now)))
     return true;
   kept_ = newest;
   wait_.begin(now, channel.request_wait_max(now));
@@ -101,6 +135,7 @@ bool RequestRouter::keep_for_gap(const wire::Feedback& request, Instant now) {
 }
 
 bool RequestRouter::worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const {
+  if (sender.helped) return false;
   const bool last_resort = request.since_shown > kFreezeNear && frame_clock_.count() == 1;
   if (sender.large_refused && request.requests.back().whole && !last_resort) return false;
   if (!context_.policy().request_copy || sender.is_deaf) return true;

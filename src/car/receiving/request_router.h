@@ -2,6 +2,7 @@
 // the direct link, where each may be lost too. It neither chooses the packets nor sends anything.
 #pragma once
 
+#include "car/common/resender.h"
 #include "car/loss/loss_detector.h"
 
 namespace sidelink::car {
@@ -13,6 +14,7 @@ class RequestRouter {
     Instant last_direct;
     bool large_refused = false;
     bool is_deaf = false;  // it is heard, but does not hear us
+    bool helped = false;   // a companion answers in its place
   };
 
   RequestRouter(Context& context, const FrameClock& frame_clock, const LossDetector& detector)
@@ -20,9 +22,13 @@ class RequestRouter {
 
   // Whether the sender is likely to answer on the direct link, which makes repeats worth their airtime.
   bool expects_resend() const {
-    return context_.policy().direct_resend && losses_unresent_ < kLossesUnresentMax;
+    return context_.air.has_room() && losses_unresent_ < kLossesUnresentMax;
   }
   void note_resend() { losses_unresent_ = 0; }
+
+  // A notice took this long, as read through the bound on the sender's clock, which adds the way back.
+  void note_round_trip(Duration took);
+  Duration round_trip() const { return round_trip_; }  // on the direct link; few take longer
 
   void note_fresh_loss();
   bool worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const;
@@ -48,6 +54,9 @@ class RequestRouter {
   static constexpr int kLossesUnresentMax = 6;
 
   int copies_needed() const;
+  int packets_in(const wire::Feedback& request) const;
+  bool is_dead(const Heard& sender, Instant now) const;
+  std::optional<int> take_round(const wire::Feedback& request, const Heard& sender, Instant now);
   int copies(const wire::Feedback& request, const Heard& sender, Instant now) const;
 
   Context& context_;
@@ -61,6 +70,11 @@ class RequestRouter {
   GapWait wait_;
   Ration ration_;
   wire::Request kept_;  // the newest of the last request that was kept
+
+  Ration rounds_ration_;
+  bool in_rounds_ = false;  // that ration has paid for the newest request
+  std::deque<Duration> round_trips_;
+  Duration round_trip_ = Race::kRoundTripUnknown;
 
   bool in_burst_told_ = false;
   int losses_unresent_ = 0;  // in a row

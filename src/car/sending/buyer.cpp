@@ -1,4 +1,5 @@
 #include "car/sending/buyer.h"
+#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -36,7 +37,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   for (Ask* ask : asks) {
     // A frame that comes a little late still serves those that refer to it, unless the burst takes them too.
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
-    const double value = worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance);
+    const double value = (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
     if (ask->chance < kChanceMin) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
@@ -113,6 +114,8 @@ double Buyer::market_price(Instant now) {
 // The most to pay for each frame rescued.
 double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
   const double market = market_price(now);
+  if (std::ranges::any_of(asks, [](const Ask* ask) { return ask->radio_chance > 0; }))
+    return std::min(market, std::ranges::all_of(asks, &Ask::in_burst) ? K(BPRICE,60000) : K(PRICE,100000));
   if (!std::ranges::all_of(asks, &Ask::in_burst)) return market;
   // The burst has more frames to come, and the smallest never costs more than this.
   if (can_shrink_) return std::min(market, 2 * kSmallestFramePackets * leg_bytes());

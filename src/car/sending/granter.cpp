@@ -1,4 +1,5 @@
 #include "car/sending/granter.h"
+#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -35,9 +36,12 @@ size_t Granter::size_wanted(Instant capture) {
   if (!sizer_.can_shrink()) return 0;
   absl::InlinedVector<double, kReceiversMax> losses;
   bool capped = false;
+  const bool resends = resender_.has_savings(capture);
   bool trouble = context_.radio_queue_bytes > 0 || sizer_.radio_bytes_per_s();
   for (const Watcher& watcher : audience_.watchers()) {
-    losses.push_back(burst_loss(watcher, capture));
+    const double loss = burst_loss(watcher, capture);
+    const bool helped = K(KEEP,0) > 0 && capture - fortune_of(watcher).helped_at < kFreezeNear;
+    losses.push_back(resends && (helped || loss < K(MILD,0.15)) ? 0 : loss);
     capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + kFrameDeadline / 5) == 0);
     trouble = trouble || losses.back() > 0;
   }
@@ -54,8 +58,7 @@ size_t Granter::size_wanted(Instant capture) {
                 .radio_queue_bytes = context_.radio_queue_bytes,
                 .least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy()),
                 .room = budget_.available_for_shrinking(capture),
-                .worthwhile = (!capped || context_.policy().direct_resend) &&
-                              buyer_.worth_shrinking(interval, capture)});
+                .worthwhile = resends || (!capped && buyer_.worth_shrinking(interval, capture))});
   budget_.expect_at_most(sizer_.radio_bytes_per_s());
   return bytes;
 }
@@ -68,11 +71,9 @@ void Granter::begin_frame(const SourceFrame& frame, Instant now) {
   });
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
-  const size_t in_burst = std::ranges::count_if(
-      audience_.watchers(), [&](const Watcher& watcher) { return burst_loss(watcher, now) > 0; });
   for (; !frames_.empty() && frames_.front().deadline < now; frames_.pop_front()) {
     buyer_.learn_from(frames_.front(), now);
-    resender_.learn_from(frames_.front(), audience_.watchers().size(), in_burst);
+    if (context_.policy().direct_resend) resender_.note_need(frames_.front().lost_outside_bursts(), now);
   }
   frames_.push_back({.number = frame.number,
                      .deadline = frame.capture + kFrameDeadline,
@@ -82,6 +83,8 @@ void Granter::begin_frame(const SourceFrame& frame, Instant now) {
 
 void Granter::keep(SealedPackets made, Instant now) {
   quota_.note_sent(made.packets.size(), now);
+  if (!made.packets.empty()) frames_.back().first_sent = std::min(frames_.back().first_sent, now);
+  resender_.note_queued(made.packets.size(), now);
   frames_.back().add(std::move(made));
 }
 
@@ -97,24 +100,21 @@ void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
   if (!frame.small && now - small_last_ < kCaptureGapMax) lateness = kFirstPacketSeen;
   frame.finished = true;
   frame.unseen_until = now + std::clamp(2 * lateness, 0us, kFirstPacketSeen);
-  if (frame.small && !sizer_.radio_bytes_per_s()) {
-    const double usual_bytes = budget_.stream_bytes_per_s() * to_seconds(std::min(gap, kCaptureGapMax));
-    frame.airtime_spare = usual_bytes - static_cast<double>(bytes);
-  }
-  resender_.earn(bytes, budget_.stream_bytes_per_s());
+  resender_.earn(bytes);
   context_.troubles.repairs.stopped_for_size = std::ranges::any_of(fortunes_, [&](const auto& each) {
     const Lateness late = each.second.journeys.lateness(now);
     return late.stopped && !late.in_doubt;
   });
 }
 
-void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct) {
+void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct, Instant made) {
   Fortune& fortune = fortune_of(watcher);
   if (fortune.journeys.is_new_repair(feedback.repaired)) ++context_.troubles.repairs.came;
   if (feedback.delivered) fortune.journeys.observe(*feedback.delivered, feedback.sent);
   if (!feedback.requests.empty() && feedback.counter == watcher.channel.newest() &&
       std::exchange(fortune.rescues, feedback.rescues) != feedback.rescues)
     fortune.hunger.note_rescue(watcher.last_heard);
+  if (feedback.resends && feedback.resends->helper != CarId{}) fortune.helped_at = watcher.last_heard;
   for (const wire::Request& request : feedback.requests) {
     const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
     if (frame == frames_.end()) continue;
@@ -125,7 +125,7 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
         (request.whole || request.rest) &&
         (!frame->finished || feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us);
     if (premature) context_.counters.add(Counter::kRefusedPremature);
-    if (!premature || request.rest) frame->take(watcher.car, feedback, request, direct, premature);
+    if (!premature || request.rest) frame->take(watcher.car, feedback, request, direct, premature, made);
   }
 }
 
@@ -176,8 +176,29 @@ double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
 
 void Granter::weigh_misses(Ask& ask, Instant now) {
   Hunger& hunger = fortunes_[ask.car].hunger;
-  if (ask.value == 0 && !ask.refusal) hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss);
+  if (ask.value == 0 && !ask.refusal)
+    hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss, std::pow(1 - ask.radio_chance, K(HUNG,0.5)));
   ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance, now);
+}
+
+// Gives the chance that the radio alone brings what is wanted. A repair may be late, so its packet is resent too.
+double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
+  if (!ask.direct || !(ask.helped || resender_.has_room())) return 0;
+  Race& race = ask.race;
+  const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
+  race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? K(AGAIN,0.4) : K(CALM,0.15);
+  const double trusted = std::clamp(1 - K(MISS,0.1) * (ask.misses - K(MISS0,2)), 0.0, 1.0);
+  const double chance = std::min(resender_.chance(ask.wanted.size(), race, now), trusted);
+  if (ask.helped || (ask.whole && race.made - race.round_trip < frame.first_sent)) return chance;
+  std::vector<Resender::Packet> packets;
+  for (const auto* indexes : {&ask.wanted, &ask.awaited})
+    for (const uint16_t index : *indexes) packets.push_back({index, frame.packets[index].bytes});
+  if (packets.empty()) return 0;
+  const auto sharers =
+      std::ranges::count_if(frame.asks, [&](const Ask& each) { return each.lost[packets.front().index]; });
+  const double saved = static_cast<double>(sharers) * worth(ask.since_shown) * resender_.chance(packets.size(), race, now) *
+      (ask.wanted.empty() ? 1 - 0.9 * ask.chance : 1);
+  return resender_.answer(frame.number, packets, race, saved, now) ? chance : 0;
 }
 
 void Granter::decide(Instant now) {
@@ -186,7 +207,8 @@ void Granter::decide(Instant now) {
     frame.settle_doubts(audience_.watchers().size());
     Asks asks;
     for (Ask& ask : frame.asks) {
-      if (ask.wanted.empty() || resender_.try_first(frame, ask, now) || !path_.repairs()) continue;
+      if (std::exchange(ask.has_news, false)) ask.radio_chance = resend(frame, ask, now);
+      if (ask.wanted.empty() || ask.radio_chance > K(SURE,0.99) || !path_.repairs()) continue;
       fortunes_[ask.car].journeys.note_asked(frame.number, frame.time_left(ask, now), now);
       if (const std::optional<Counter> reason = obstacle(frame, ask, now)) {
         ask.refuse(*reason, context_.counters);
@@ -206,6 +228,7 @@ void Granter::decide(Instant now) {
       if (ask.refusal && !ask.wanted.empty()) refusals_.note(ask.car, *ask.refusal, now);
     }
   }
+  resender_.tick(now);
 }
 
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {

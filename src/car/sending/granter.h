@@ -1,5 +1,8 @@
 // The one authority over a stream's repairs. It keeps the frames that are still in time, lets the buyer
 // choose among their requests, and grants each (packet, receiver) at most once, paying for both legs.
+//
+// With the direct resend on, each request is first answered on the radio. A repair is bought beside those
+// rounds, and is worth only the chance that they will all fail.
 #pragma once
 
 #include <deque>
@@ -12,7 +15,6 @@
 #include "car/sending/journey_history.h"
 #include "car/sending/recent_refusals.h"
 #include "car/sending/repair_quota.h"
-#include "car/sending/resender.h"
 
 namespace sidelink::car {
 
@@ -48,7 +50,7 @@ class Granter {
   void finish_frame(Instant capture, size_t bytes, Instant now);
   void forget_all() { frames_.clear(); }
 
-  void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct);
+  void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct, Instant made);
   void note_answer(const Watcher& watcher, uint32_t counter, Instant now);
 
   // One that is due through the stream's own relay: to confirm that journeys are late, or, while repairs are
@@ -60,6 +62,7 @@ class Granter {
   // Acts on the requests that came since the last call. Those that came together are judged together.
   void decide(Instant now);
   bool has_news() const { return std::ranges::any_of(frames_, &SentFrame::has_news); }
+  Instant next_wakeup() const { return resender_.next_wakeup(); }
 
   // Whether a receiver has been refused the newest frame of a chain, and so can make nothing of the next.
   bool chain_broken() const;
@@ -75,6 +78,7 @@ class Granter {
     Instant shown;  // the capture of the last frame that it showed, as its requests tell
     uint8_t rescues = 0;
     Hunger hunger;
+    Instant helped_at = kLongAgo;  // when it last asked another receiver for resends
     Instant sounded_at = kLongAgo;
     SiteId sounded_through = kNoSite;
   };
@@ -84,6 +88,7 @@ class Granter {
   std::optional<Counter> obstacle(const SentFrame& frame, const Ask& ask, Instant now) const;
   Duration journey_min(const Ask& ask) const;
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
+  double resend(const SentFrame& frame, Ask& ask, Instant now);
   void weigh_misses(Ask& ask, Instant now);
   void grant(SentFrame& frame, const Asks& asks, Instant now);
 

@@ -19,8 +19,8 @@ class Hunger {
   }
 
   // A heavy burst takes every frame, and would put its receiver before the others for seconds.
-  void note_miss(size_t packets, double chance, double burst_loss) {
-    if (packets <= kCheapPacketsMax && chance >= kChanceCounted && burst_loss < kHeavyLoss) ++misses_;
+  void note_miss(size_t packets, double chance, double burst_loss, double weight = 1) {
+    if (packets <= kCheapPacketsMax && chance >= kChanceCounted && burst_loss < kHeavyLoss) misses_ += weight;
   }
 
   // From 0, if that repair must go by the market, to 1. The dearer it is, and the less likely to be in time,

@@ -81,7 +81,7 @@ Instant Sender::next_wakeup() const {
   if (granter_.has_news()) return kLongAgo;
   const bool times_gap = begun() && !stopped_ && gap_seen_at_ == kNever;
   return std::min(
-      {ends_at(), path_.next_wakeup(), notice_wait_.at, times_gap ? last_capture_ + kCaptureGapMax : kNever});
+      {ends_at(), path_.next_wakeup(), granter_.next_wakeup(), notice_wait_.at, times_gap ? last_capture_ + kCaptureGapMax : kNever});
 }
 
 bool Sender::wanted(const SourceFrame& frame, Instant now) const {
@@ -414,7 +414,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
     path_.note_arrival(car, newest->number, now - (watcher->its_time(now) - newest->arrived), now);
 
   if (!feedback->requests.empty()) context_.channel.note_damage(feedback->requests.back().frame);
-  granter_.on_feedback(*watcher, *feedback, direct);
+  granter_.on_feedback(*watcher, *feedback, direct, sent);
   const bool asks_ahead = std::ranges::any_of(feedback->requests, [&](const wire::Request& request) {
     return wire::ahead(request.frame, newest_) > 0;
   });

@@ -1,4 +1,5 @@
 #include "car/sending/sent_frame.h"
+#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -18,7 +19,7 @@ void SentFrame::add(SealedPackets made) {
 }
 
 void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct,
-                     bool premature) {
+                     bool premature, Instant made) {
   auto ask = std::ranges::find(asks, car, &Ask::car);
   if (ask == asks.end()) {
     if (asks.size() == kAsksMax) return;
@@ -36,7 +37,9 @@ void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Requ
       named.push_back(index);
   ask->wanted.clear();
   ask->doubtful.clear();
+  ask->awaited.clear();
   for (const uint16_t index : named) {
+    if (index < packets.size() && ask->granted[index]) ask->awaited.push_back(index);
     if (index >= packets.size() || ask->granted[index]) continue;
     if (!std::ranges::binary_search(request.doubtful, std::min(index, named_last))) ask->lost[index] = true;
     (ask->lost[index] ? ask->wanted : ask->doubtful).push_back(index);
@@ -48,7 +51,15 @@ void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Requ
   ask->unreachable = feedback.unreachable;
   ask->decode_time = feedback.decode_time;
   ask->since_shown = feedback.since_shown;
-  has_news = has_news || !ask->wanted.empty() || !ask->doubtful.empty();
+  ask->race.made = made;
+  ask->race.needed_by = deadline - feedback.decode_time;
+  ask->race.take_link(feedback);
+  ask->first_made = std::min(ask->first_made, made);
+  ask->helped = feedback.resends && feedback.resends->helper != CarId{};
+  ask->misses = feedback.resends ? feedback.resends->misses : 5;
+  ask->whole = request.whole;
+  ask->has_news = true;
+  has_news = has_news || !ask->wanted.empty() || !ask->doubtful.empty() || feedback.resends;
 }
 
 void SentFrame::settle_doubts(size_t receivers) {
@@ -58,7 +69,7 @@ void SentFrame::settle_doubts(size_t receivers) {
         return each.lost[index] || std::ranges::binary_search(each.doubtful, index);
       });
       if (missing < std::max<size_t>(receivers, 2)) continue;
-      ask.lost[index] = true;
+      ask.lost[index] = ask.has_news = true;
       ask.wanted.insert(std::ranges::lower_bound(ask.wanted, index), index);
     }
     std::erase_if(ask.doubtful, [&](uint16_t index) { return ask.lost[index]; });
@@ -66,6 +77,13 @@ void SentFrame::settle_doubts(size_t receivers) {
 }
 
 Duration SentFrame::time_left(const Ask& ask, Instant now) const { return deadline - ask.decode_time - now; }
+
+size_t SentFrame::lost_outside_bursts() const {
+  size_t count = 0;
+  for (size_t index = 0; index < packets.size(); ++index)
+    if (std::ranges::any_of(asks, [&](const Ask& ask) { return !ask.in_burst && ask.lost[index]; })) ++count;
+  return count;
+}
 
 size_t SentFrame::upload_count(const Asks& chosen) const {
   size_t count = 0;

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "car/common/context.h"
+#include "car/common/resender.h"
 
 namespace sidelink::car {
 
@@ -17,8 +17,6 @@ struct SealedPackets {
 struct SentPacket {
   ByteView bytes;  // in its frame's `sealed`
   SiteId uploaded_to = kNoSite;
-  Instant resent_at = kLongAgo;
-  bool resend_failed = false;  // for some receiver
 };
 
 // What one receiver has asked of one frame.
@@ -28,6 +26,7 @@ struct Ask {
   std::vector<bool> granted;
   std::vector<uint16_t> wanted;    // lost, still missing and not granted; ascending
   std::vector<uint16_t> doubtful;  // wanted only if every receiver misses them
+  std::vector<uint16_t> awaited;   // granted, and still missing
 
   uint32_t counter = 0;  // of the feedback that last changed it
   bool direct = false;   // that feedback came on the direct link
@@ -37,6 +36,14 @@ struct Ask {
   Duration decode_time{};
   Duration since_shown{};
 
+  Race race;
+  bool helped = false;       // it has asked another receiver for the resends
+  bool has_news = false;     // for the resender
+  bool whole = false;  // nothing of the frame had come
+  int misses = 0;  // as wire::Feedback::Resends has them
+  Instant first_made = kNever;
+  double radio_chance = 0;   // that resends alone bring all that is wanted
+
   double chance = 0;               // of a repair being in time, as last judged
   double value = 0;                // in frames, when it was first priced
   double hunger = 0;               // as Hunger gives it
@@ -45,9 +52,9 @@ struct Ask {
   bool overdue() const { return hunger > 0; }  // it is granted at any price
   bool wants(uint16_t index) const { return std::ranges::binary_search(wanted, index); }
 
-  // Counted once, however often the receiver asks again.
+  // Counted once, however often the receiver asks again, and not while resends are likely to serve it.
   void refuse(Counter reason, Counters<Counter>& counters) {
-    if (refusal) return;
+    if (refusal || radio_chance > 0.5) return;
     refusal = reason;
     counters.add(reason);
   }
@@ -58,11 +65,11 @@ using Asks = absl::InlinedVector<Ask*, kReceiversMax>;
 struct SentFrame {
   FrameNumber number = 0;
   Instant deadline;
+  Instant first_sent = kNever;
   std::vector<Bytes> sealed;
   size_t sealed_bytes = 0;
   std::vector<SentPacket> packets;
   bool small = false;        // it was asked to be, so that it could be repaired
-  double airtime_spare = 0;  // in bytes: what it left unused by being small, for its own resends
   double dependants = 0;     // later frames that are lost with it
   absl::InlinedVector<Ask, kReceiversMax> asks;
   bool has_news = false;
@@ -74,7 +81,7 @@ struct SentFrame {
 
   // If it is `premature`, only the packets that the receiver knows of are taken.
   void take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct,
-            bool premature);
+            bool premature, Instant made);
 
   // A doubt that all the stream's receivers share is a loss.
   void settle_doubts(size_t receivers);
@@ -82,6 +89,7 @@ struct SentFrame {
   // Until a repair must be at that receiver.
   Duration time_left(const Ask& ask, Instant now) const;
 
+  size_t lost_outside_bursts() const;  // packets, by any receiver
   size_t upload_count(const Asks& chosen) const;
 
   // Of granting all that they want. It is never less than what is then spent.

@@ -144,6 +144,9 @@ class Convoy {
 
   // The sender's last frame with that number, of those captured by then. Null if there is none.
   const Frame* find_frame(CarId sender, FrameNumber number, Instant at) const;
+  const Frame* find_frame(StreamId id, FrameNumber number, Instant at) const {  // of those that were sent
+    return frame_named(id, number, at);
+  }
 
   // Empty if the datagram names anything but packets that were sent.
   std::vector<PacketName> packets_of(const MeteredDatagram& datagram) const;

@@ -73,6 +73,7 @@ std::optional<Instant> freeze_before(const Convoy& convoy, const SiteFaults& fau
 }  // namespace
 
 void check_once(const Convoy& convoy, Findings& findings) {
+  check_resends(convoy, findings);
   for (const Stream& stream : convoy.streams()) {
     for (const Frame& frame : stream.frames)
       for (const FrameAtReceiver& delivery : frame.deliveries)

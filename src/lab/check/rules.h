@@ -23,6 +23,7 @@ inline constexpr Rule kNotBlanked{"frames", "not_blanked"};
 inline constexpr Rule kSentTwice{"once", "sent_twice"};
 inline constexpr Rule kGrantedTwice{"once", "granted_twice"};
 inline constexpr Rule kUnasked{"once", "unasked"};
+inline constexpr Rule kBlindResend{"once", "blind_resend"};
 inline constexpr Rule kUnknownPacket{"once", "unknown_packet"};
 inline constexpr Rule kOverHalf{"once", "over_half_of_packets"};
 
@@ -69,6 +70,7 @@ inline constexpr Rule kCapWins{"failover", "cap_wins"};
 inline constexpr Rule kClockInDoubt{"failover", "clock_in_doubt"};
 
 void check_frames(const Convoy& convoy, Findings& findings);
+void check_resends(const Convoy& convoy, Findings& findings);
 void check_once(const Convoy& convoy, Findings& findings);
 void check_late_sent(const Convoy& convoy, const SiteFaults& faults, Findings& findings);
 void check_hopeless(const Convoy& convoy, Findings& findings);

@@ -76,6 +76,7 @@ void Contention::sense(uint32_t car, RunTime now) {
   const bool busy = station.sending || station.power >= kSensed;
   if (busy == (station.busy_since != kEndOfTime)) return;
   const RunTime busy_since = std::exchange(station.busy_since, busy ? now : kEndOfTime);
+  if (!busy) station.busy_time += now - busy_since;
   const Duration garbled_wait = !busy && std::exchange(station.heard_garbled, false) ? kGarbledWait : 0us;
   for (const Category category : {kVoice, kBestEffort}) {
     Access& access = station.access[category];

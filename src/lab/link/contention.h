@@ -38,6 +38,9 @@ class Contention {
   // The datagram reaches that car's radio then, or right behind those that it was given earlier.
   void offer(uint32_t from, RunTime at, size_t bytes, Category category = kBestEffort);
 
+  // For how long that car has sensed the channel busy or has sent, up to the last time that it fell idle.
+  Duration busy_time(uint32_t car) const { return stations_[car].busy_time; }
+
   RunTime next_event() const { return next_; }
   std::optional<Outcome> step();  // runs the next event
 
@@ -59,6 +62,7 @@ class Contention {
   struct Station {
     std::array<Access, 2> access;
     RunTime busy_since = kEndOfTime;
+    Duration busy_time{};
     double power = 0;  // of all that is on the air
     uint32_t locked_on = kNobody;
     float signal = 0;  // from that car

@@ -25,24 +25,26 @@ Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes) {
 DirectConditions::DirectConditions(const Scenario& scenario, const ConvoyPlan& plan)
     : plan_(&plan), range_(scenario.groups[plan.group].receivers) {
   const DirectSpec& spec = scenario.groups[plan.group].direct;
-  const auto cause = [&](Dice dice, double share) {
-    if (!spec.traces.empty()) share = 0;
+  const auto cause = [&](Dice dice, double of_fades, double of_bursts) {
+    if (!spec.traces.empty()) of_fades = of_bursts = 0;
     const double burst_share = spec.burst_loss > 0 ? spec.burst_loss / spec.burst_level.mean() : 0;
     // The shared and the own part overlap at times; this split makes their union the stated share of time.
-    const auto part = [&](double whole) { return 1 - std::pow(1 - std::min(whole, 1.0), share); };
+    const auto part = [&](double whole, double share) { return 1 - std::pow(1 - std::min(whole, 1.0), share); };
     return Cause{
-        Timeline(dice.of("fades"), {part(spec.fade_loss), {spec.fade_ms, spec.fade_ms}, true}),
+        Timeline(dice.of("fades"), {part(spec.fade_loss, of_fades), {spec.fade_ms, spec.fade_ms}, true}),
         Timeline(
             dice.of("bursts"),
-            {part(burst_share), {spec.burst_s.low * 1e3, spec.burst_s.high * 1e3}, false, spec.burst_level}),
+            {part(burst_share, of_bursts), {spec.burst_s.low * 1e3, spec.burst_s.high * 1e3}, false, spec.burst_level}),
         dice.of("loss")};
   };
   const Dice dice = Dice(scenario.seed).of("direct")[plan.index];
+  const double own_share = 1 - spec.shared;
   for (uint32_t front = 0; front + 1 < plan.cars.size(); ++front) {
-    shared_.push_back(cause(dice.of("shared")[front], spec.shared));
+    shared_.push_back(cause(dice.of("shared")[front], spec.shared, spec.shared));
+    if (spec.at_receiver > 0) at_car_.push_back(cause(dice.of("car")[front], 0, own_share * spec.at_receiver));
     for (uint32_t gap = 1; gap <= range_; ++gap) {
       const Dice own = dice.of("own")[front][gap];
-      Link& added = links_.emplace_back(Link{cause(own, 1 - spec.shared)});
+      Link& added = links_.emplace_back(Link{cause(own, own_share, own_share * (1 - spec.at_receiver))});
       if (spec.traces.empty()) continue;
       added.trace = spec.traces[own.of("trace").below(spec.traces.size())].get();
       added.trace_offset = Duration(own.of("offset").below(added.trace->length().count()));
@@ -71,9 +73,16 @@ double DirectConditions::blackout_level(uint32_t a, uint32_t b, RunTime time) co
   return level;
 }
 
+// The first car receives nothing, so no burst is its own.
+double DirectConditions::car_level(uint32_t a, uint32_t b, RunTime time) {
+  if (at_car_.empty()) return 0;
+  const auto kept = [&](uint32_t car) { return car == 0 ? 1 : 1 - at_car_[car - 1].bursts.at(time); };
+  return 1 - kept(a) * kept(b);
+}
+
 double DirectConditions::loss_chance(uint32_t a, uint32_t b, RunTime on_air) {
   Link& between = link(a, b);
-  double kept = 1 - blackout_level(a, b, on_air);
+  double kept = (1 - blackout_level(a, b, on_air)) * (1 - car_level(a, b, on_air));
   if (between.trace != nullptr) return 1 - kept * (1 - between.trace->at(on_air + between.trace_offset));
   for (Cause* cause : {&shared_[std::min(a, b)], &between.own})
     kept *= (1 - cause->fades.at(on_air)) * (1 - cause->bursts.at(on_air));
@@ -82,7 +91,7 @@ double DirectConditions::loss_chance(uint32_t a, uint32_t b, RunTime on_air) {
 
 bool DirectConditions::in_burst(uint32_t a, uint32_t b, RunTime time) {
   Link& between = link(a, b);
-  if (blackout_level(a, b, time) > 0) return true;
+  if (blackout_level(a, b, time) > 0 || car_level(a, b, time) > 0) return true;
   if (between.trace != nullptr) return between.trace->at(time + between.trace_offset) > 0;
   return shared_[std::min(a, b)].bursts.at(time) > 0 || between.own.bursts.at(time) > 0;
 }
@@ -93,6 +102,7 @@ bool DirectConditions::lost(uint32_t from, uint32_t to, RunTime on_air) {
     return level > 0 && cause.dice[on_air.count()][from * 4 + salt].chance(level);
   };
   if (hits(between.own, 1, blackout_level(from, to, on_air))) return true;
+  if (hits(between.own, 3, car_level(from, to, on_air))) return true;
   if (between.trace != nullptr) return hits(between.own, 2, between.trace->at(on_air + between.trace_offset));
   // The shared cause has one draw for all of the sender's listeners, so it takes the same datagrams from
   // each.

@@ -41,11 +41,13 @@ class DirectConditions {
   };
 
   Link& link(uint32_t a, uint32_t b);
+  double car_level(uint32_t a, uint32_t b, RunTime time);
   double blackout_level(uint32_t a, uint32_t b, RunTime time) const;
 
   const ConvoyPlan* plan_;
   uint32_t range_;
   std::vector<Cause> shared_;  // by the car in front
+  std::vector<Cause> at_car_;  // empty unless bursts strike receivers
   std::vector<Link> links_;
   std::vector<const Event*> blackouts_;
 };

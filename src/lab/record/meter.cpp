@@ -124,7 +124,11 @@ DirectReading read_direct(ByteView datagram) {
   const auto direct = wire::parse_direct(datagram);
   if (!direct) return reading;
   reading.stream = direct->stream;
-  if (direct->kind == Kind::kVideo || direct->kind == Kind::kResend) {
+  if (direct->kind == Kind::kResend) {
+    reading.kind = DirectKind::kResend;
+    if (const auto header = wire::parse_packet(direct->body))
+      reading.packets.push_back({header->frame, header->index, header->index});
+  } else if (direct->kind == Kind::kVideo) {
     if (const auto header = wire::parse_packet(direct->body))
       reading.video = {direct->stream, header->frame, header->index,
                        static_cast<uint16_t>(header->count_least()), datagram.size()};
@@ -136,7 +140,9 @@ DirectReading read_direct(ByteView datagram) {
     reading.kind = DirectKind::kNotice;
     reading.to = direct->receiver;
   } else if (direct->kind == Kind::kFeedback) {
-    if (const auto feedback = wire::parse_feedback(direct->body)) reading.packets = requested_in(*feedback);
+    const wire::Feedback feedback = wire::parse_feedback(direct->body).value_or(wire::Feedback{});
+    reading.packets = requested_in(feedback);
+    if (feedback.resends && feedback.resends->helper != CarId{}) reading.to = feedback.resends->helper;
     reading.kind = reading.packets.empty() ? DirectKind::kFeedback : DirectKind::kRequest;
   }
   return reading;

@@ -64,7 +64,7 @@ struct DirectMessage {
   StreamId stream{};
   std::vector<PacketRange> packets;
   std::vector<DirectFate> fates;
-  std::optional<CarId> to;  // of a notice
+  std::optional<CarId> to;  // of a notice, or of a request that another receiver is to answer
   static constexpr size_t kFieldsUntilVersion4 = 6;
   SIDELINK_FIELDS(at, car, kind, stream, packets, fates, to)
 

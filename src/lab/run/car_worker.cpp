@@ -51,8 +51,12 @@ class CarWorker final : public Worker {
         seat.convoy.cars[seat.position].stop_camera(Duration(message.at("at").get<int64_t>()));
       return;
     }
-    // The first coverage is also the order to start the car.
     Seat& seat = *seats_by_car_.at(message.at("car").get<CarId>());
+    if (command == "busy") {
+      if (seat.emulated->car() != nullptr) seat.emulated->set_busy_share(message.at("share"));
+      return;
+    }
+    // The first coverage is also the order to start the car.
     if (seat.emulated->car() == nullptr) {
       seat.wake = std::min(Duration(message.at("start_due").get<int64_t>()), clock_.now());
       seat.emulated->start(seat.wake);

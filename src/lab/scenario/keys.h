@@ -68,6 +68,7 @@ void visit_direct(auto& direct, auto&& key) {
   key("burst_s", direct.burst_s, kSeconds);
   key("burst_level", direct.burst_level, kShare);
   key("shared", direct.shared, kShare);
+  key("at_receiver", direct.at_receiver, kShare);
   key("channel_share", direct.channel_share, Limits{0.05, 1});
   key("turns", direct.turns);
   key("priority", direct.priority);

@@ -128,6 +128,7 @@ struct DirectSpec {
   Range burst_s{1.0, 4.0};
   Range burst_level{0.2, 1.0};
   double shared = 0.5;
+  double at_receiver = 0.0;  // the share of a link's own bursts that strike all the links of its rear car
   double crowding = 0.0;
   double channel_share = 0.7;  // the next two are settings of the cars on a shared channel
   bool turns = true;

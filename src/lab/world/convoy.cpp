@@ -197,6 +197,8 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
 void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram) {
   if (shared_radio_ != nullptr) return shared_radio_->send(plan_.index, position, sent, datagram);
   const DirectChannel::Airing airing = channel_.transmit(position, sent, datagram.size());
+  for (uint32_t to = 0; to < seats_.size(); ++to)
+    if (are_linked(position, to)) seats_[to].sensed += airing.end - airing.start;
   double airtime_excess = 0;
   if (airtime_matters_) {
     Airtime& airtime = sites_[raw(plan_.cars[position].site_at(sent))].airtime;
@@ -326,7 +328,23 @@ void EmulatedConvoy::record_leg_delays() {
   slot_ends_ = slot.until < scenario_.duration() ? slot.until + record::kLegSlot : kEndOfTime;
 }
 
+// `crowding` stands for further cars, whose video takes that share of the time.
+void EmulatedConvoy::survey_radios(RunTime now) {
+  for (uint32_t position = 0; position < seats_.size(); ++position) {
+    Seat& seat = seats_[position];
+    const CarPlan& car = plan_.cars[position];
+    const double crowding = shared_radio_ != nullptr ? 0 : group_.direct.crowding;
+    const std::optional<double> reading = seat.survey.read(
+        shared_radio_ != nullptr ? shared_radio_->busy_time(plan_.index, position) : seat.sensed,
+        crowding > 0 ? crowding * (1 + sites_[raw(car.site_at(now))].airtime.excess(now)) : 0,
+        Dice(scenario_.seed).of("survey")[raw(car.id)]);
+    if (reading && seat.alive && !seat.paused) seat.car->set_busy_share(*reading);
+  }
+  survey_at_ = now < scenario_.duration() ? now + RadioSurvey::kPeriod : kEndOfTime;
+}
+
 void EmulatedConvoy::advance(RunTime now) {
+  if (survey_at_ <= now) survey_radios(now);
   while (slot_ends_ <= now) record_leg_delays();
   while (changes_.next() <= now) {
     const RunTime time = changes_.next();
@@ -352,7 +370,7 @@ DelayFloor EmulatedConvoy::floor_from(Way way, RunTime time) {
 }
 
 RunTime EmulatedConvoy::next_wakeup() const {
-  RunTime wake = std::min({traffic_.next(), changes_.next(), slot_ends_});
+  RunTime wake = std::min({traffic_.next(), changes_.next(), slot_ends_, survey_at_});
   for (const Seat& seat : seats_) wake = std::min(wake, seat.wake);
   return wake;
 }

@@ -9,6 +9,7 @@
 #include "lab/link/cellular.h"
 #include "lab/link/direct.h"
 #include "lab/link/site.h"
+#include "lab/link/survey.h"
 #include "lab/record/recorder.h"
 #include "lab/world/agenda.h"
 #include "lab/world/interfaces.h"
@@ -89,6 +90,8 @@ class EmulatedConvoy {
     RunTime entered_last_up{-1};
     RunTime entered_last_down{-1};
     std::vector<Held> held;
+    Duration sensed{};  // on the air in its range, unless the channel is shared
+    RadioSurvey survey;
   };
   struct Due {
     enum class Kind : uint8_t { kDirect, kCellular, kModem } kind;
@@ -104,6 +107,7 @@ class EmulatedConvoy {
 
   void record_plan();
   void record_leg_delays();
+  void survey_radios(RunTime now);
   void plan_changes(uint32_t position);
   void plan_handoff(uint32_t position, const Handoff& handoff);
   void apply_changes(uint32_t position, RunTime time);
@@ -131,6 +135,7 @@ class EmulatedConvoy {
   Agenda<Due> traffic_;
   Agenda<uint32_t> changes_;  // positions; apart, to keep the busy heap small
   RunTime slot_ends_ = record::kLegSlot;
+  RunTime survey_at_ = scenario_.policy.direct_resend ? RadioSurvey::kPeriod : kEndOfTime;
   std::deque<Payload> payloads_;
   std::vector<uint32_t> payloads_free_;
   std::vector<uint32_t> payloads_lent_;  // free once the cars have run

@@ -22,6 +22,7 @@ class EmulatedCar final : public CarPort {
   void lend_direct(RunTime arrival, ByteView datagram) override;
   void receive_cellular(RunTime arrival, SiteId relay, ByteView datagram) override;
   void set_coverage(SiteId site, ModemState modem) override;
+  void set_busy_share(double share) override { process_->change().set_channel_busy(share, process_->now()); }
   void start(RunTime due) override;
   void kill() override;
   void set_paused(bool paused) override { paused_ = paused; }

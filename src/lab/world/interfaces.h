@@ -30,6 +30,8 @@ class CarPort {
   virtual void receive_cellular(RunTime arrival, SiteId relay, ByteView datagram) = 0;
   // Called once after every start, and then whenever either changes.
   virtual void set_coverage(SiteId site, ModemState modem) = 0;
+  // What its radio says of the channel, ten times a second, if the scenario has the direct resend on.
+  virtual void set_busy_share(double /*share*/) {}
 
   // At time zero, and again after a kill. A call that comes after `due` is a stall, which loses no picture
   // that the camera still holds.

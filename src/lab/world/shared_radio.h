@@ -22,6 +22,9 @@ class SharedRadio {
   void add(EmulatedConvoy& convoy);  // each of its convoys, in order, before the first advance()
 
   void send(uint32_t convoy, uint32_t position, RunTime sent, ByteView datagram);
+  Duration busy_time(uint32_t convoy, uint32_t position) const {
+    return channel_.busy_time((convoy - first_convoy_) * group_.cars + position);
+  }
 
   // Gives the convoys what is off the air by then, which may bring their next wake-ups forward.
   void advance(RunTime now);

@@ -93,6 +93,10 @@ bool sidelink_set_service(SidelinkVehicle* vehicle, bool available) {
   });
 }
 
+bool sidelink_set_channel_busy(SidelinkVehicle* vehicle, double share) {
+  return attempt({vehicle}, [&] { return vehicle->service->set_channel_busy(share); });
+}
+
 bool sidelink_offers(SidelinkVehicle* vehicle, SidelinkOffer* offers, size_t capacity, size_t* count) {
   return attempt({vehicle, count, capacity == 0 ? static_cast<void*>(count) : offers}, [&] {
     const std::vector<car::HeardOffer> all = vehicle->service->offers();

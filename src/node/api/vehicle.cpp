@@ -99,6 +99,7 @@ void Vehicle::set_location(const Location& location, double metres_per_second, C
 }
 
 void Vehicle::set_service(bool available) { check(sidelink_set_service(handle(), available)); }
+void Vehicle::set_channel_busy(double share) { check(sidelink_set_channel_busy(handle(), share)); }
 void Vehicle::set_location(const Location& location) { set_location(location, -1, Clock::now()); }
 
 void Vehicle::set_location(const Location& location, double metres_per_second, Clock::time_point fix) {

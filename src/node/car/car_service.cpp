@@ -95,6 +95,8 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
         [car](std::string text) {
           car->network_.loop().post([car, text = std::move(text)] { car->gpsd_trouble_ = text; });
         });
+  if (CarService* car = service.get(); car->config_.policy.direct_resend && !car->config_.direct.interface.empty())
+    car->survey_.emplace(car->config_.direct.interface, [car](double share) { std::ignore = car->set_channel_busy(share); });
   service->driver_record_.start();
   return service;
 }
@@ -265,6 +267,7 @@ bool CarService::close(CarService* service) {
 CarService::~CarService() {
   http_.reset();
   gpsd_.reset();
+  survey_.reset();
   if (feeds_) feeds_->finish();
   files_.finish();
   network_.finish();
@@ -323,6 +326,12 @@ void CarService::set_service(bool available) {
     cellular_->set_service(available);
     process_->wake();
   });
+}
+
+Result<> CarService::set_channel_busy(double share) {
+  if (!(share >= 0 && share <= 1)) return fail("the channel's busy share must be from 0 to 1");
+  ask(network_.loop(), [&] { process_->change().set_channel_busy(share, process_->now()); });
+  return {};
 }
 
 std::string CarService::output_trouble() const {

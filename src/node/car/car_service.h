@@ -13,6 +13,7 @@
 #include "node/car/disk/disk_writer.h"
 #include "node/car/display/follower.h"
 #include "node/car/health/path_monitor.h"
+#include "node/car/links/channel_survey.h"
 #include "node/car/links/modem.h"
 #include "node/car/links/radio.h"
 #include "node/car/links/site_choice.h"
@@ -73,6 +74,7 @@ class CarService {
 
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
   void set_service(bool available);               // as the car's software knows it from the modem
+  Result<> set_channel_busy(double share);
   Result<> set_fix(const car::Fix& fix);
   std::string output_trouble() const;  // why an RTP output has no link. It asks the kernel, and not the loop
 
@@ -164,6 +166,7 @@ class CarService {
   std::optional<FeedKeeper> feeds_;
   std::unique_ptr<HttpServer> http_;
   std::optional<Gpsd> gpsd_;
+  std::optional<ChannelSurvey> survey_;
   std::atomic<bool> reload_waits_ = false;
   LoopThread files_;
 };

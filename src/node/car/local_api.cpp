@@ -45,6 +45,8 @@ Json json_of(const car::ChannelStatus& channel) {
           {"streams", channel.streams},
           {"streams_waiting", channel.streams_waiting},
           {"fair_mbps", channel.fair_bytes_per_s ? Json(*channel.fair_bytes_per_s * 8 / 1e6) : Json()},
+          {"load", channel.load},
+          {"load_is_read", channel.load_is_read},
           {"turn_wait_ms", to_ms(channel.turn_wait)}};
 }
 
@@ -186,6 +188,14 @@ HttpReply put_service(CarService& service, const HttpRequest& request) {
   return answer(service, object_of(request, {"available"}).and_then(apply), kBadRequest);
 }
 
+HttpReply put_channel(CarService& service, const HttpRequest& request) {
+  const auto apply = [&](const Json& body) -> Result<> {
+    if (!body.value("busy", Json()).is_number()) return fail("busy must be a number from 0 to 1");
+    return service.set_channel_busy(body["busy"]);
+  };
+  return answer(service, object_of(request, {"busy"}).and_then(apply), kBadRequest);
+}
+
 HttpReply put_horizon(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("x", Json()).is_number() || !body.value("y", Json()).is_number())
@@ -259,6 +269,7 @@ std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) 
           route(Method::kDelete, "/v1/site", delete_site),
           route(Method::kPut, "/v1/position", put_position),
           route(Method::kPut, "/v1/service", put_service),
+          route(Method::kPut, "/v1/channel", put_channel),
           route(Method::kPut, "/v1/horizon", put_horizon),
           route(Method::kDelete, "/v1/horizon", delete_horizon),
           route(Method::kPut, "/v1/streaming", put_streaming),

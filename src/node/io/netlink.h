@@ -51,8 +51,8 @@ struct Message {
   std::map<int, ByteView> attributes;
 };
 
-inline Descriptor open() {
-  return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+inline Descriptor open(int protocol = NETLINK_ROUTE) {
+  return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
 }
 
 // The answer's body, which is empty for an error. `question` begins a whole message.
@@ -73,9 +73,8 @@ inline bool ask_for_all(const Descriptor& socket, uint16_t table) {
   return send(socket.get(), &question, length, 0) > 0;
 }
 
-// Gives `take` each message of a table.
-bool dump(const Descriptor& socket, uint16_t table, const auto& take) {
-  if (!ask_for_all(socket, table)) return false;
+// Gives `take` each message of the table that was asked for.
+bool read_table(const Descriptor& socket, const auto& take) {
   for (std::array<uint8_t, 32 << 10> block;;) {  // the most that the kernel gives at once
     const ssize_t count = recv(socket.get(), block.data(), block.size(), 0);
     if (count <= 0) return false;
@@ -84,6 +83,10 @@ bool dump(const Descriptor& socket, uint16_t table, const auto& take) {
       take(body);
     }
   }
+}
+
+bool dump(const Descriptor& socket, uint16_t table, const auto& take) {
+  return ask_for_all(socket, table) && read_table(socket, take);
 }
 
 }  // namespace sidelink::node::netlink

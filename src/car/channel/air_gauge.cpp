@@ -1,0 +1,70 @@
+#include "car/channel/air_gauge.h"
+#include "base/knob.h"
+
+#include <utility>
+
+namespace sidelink::car {
+namespace {
+
+constexpr Duration kSlot = 100ms;
+constexpr Duration kReadingLasts = 2500ms;
+
+// The load must be under the share both of late and as a rule. Frames that shrink for a while make no room.
+#define kLately from_ms(K(LATE,500))
+constexpr Duration kAsARule = 10s;
+
+// A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
+constexpr double kSensedShare = 0.7;
+
+// Collisions grow quickly above this load, whatever share the streams are allowed.
+#define kLoadMax K(LOAD,0.7)
+
+#define kRationShare K(BETA,0.3)
+#define kSavedFor from_seconds(K(SAVED,15))
+
+}  // namespace
+
+AirGauge::AirGauge(const ChannelSettings& settings)
+    : airtime_(settings.rate_mbps), share_(std::min(settings.share, kLoadMax)) {}
+
+void AirGauge::note_reading(double busy_share, Instant now) {
+  reading_ = busy_share;
+  read_at_ = now;
+}
+
+bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
+
+void AirGauge::note_datagram(size_t bytes, Instant now) {
+  counted_ += airtime_.of_datagram(bytes);
+  slot_began_ = std::min(slot_began_, now);
+  const Duration slot = now - slot_began_;
+  if (slot < kSlot) return;
+  slot_began_ = now;
+  const double counted = to_ms(std::exchange(counted_, 0us)) / to_ms(slot);
+  const double load = has_readings(now) ? reading_ / kSensedShare : counted;
+  measured_for_ += slot;
+  const auto weight = [&](Duration memory) {
+    return std::min(1.0, to_ms(slot) / to_ms(std::min(memory, measured_for_)));
+  };
+  load_ = std::lerp(load_, load, weight(kLately));
+  usual_load_ = std::lerp(usual_load_, load, weight(kAsARule));
+}
+
+double AirGauge::room() const { return measured_for_ > 0us ? share_ - std::max(load_, usual_load_) : 0; }
+
+bool AirGauge::is_nearly_full() const { return usual_load_ > K(FULL,0.85) * share_; }
+
+double AirGauge::packets_per_s() const {
+  return kRationShare * room() / to_seconds(airtime_.of_datagram(wire::kDatagramBytesMax));
+}
+
+bool AirGauge::take(Ration& ration, size_t datagrams, size_t bytes_each, double depth, Instant now) const {
+  const double airtime_s = static_cast<double>(datagrams) * to_seconds(airtime_.of_datagram(bytes_each));
+  const double rate = kRationShare * room();
+  const Instant from = std::max(ration.paid_until, now);
+  if (rate <= 0 || to_seconds(from - now) + airtime_s / rate > depth * to_seconds(kSavedFor)) return false;
+  ration.paid_until = from + from_seconds(airtime_s / rate);
+  return true;
+}
+
+}  // namespace sidelink::car

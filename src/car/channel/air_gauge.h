@@ -1,0 +1,47 @@
+// Measures how much of the channel's time is taken, and rations what is left of the streams' share among
+// resends and their requests. It never looks at losses, which a crowded channel and a bad one have alike.
+//
+// Each ration is a fixed part of the room that is left, as in the adaptive congestion control of ETSI TS
+// 102 687. So however many cars draw on it, the load only nears the share.
+#pragma once
+
+#include "car/channel/airtime.h"
+#include "car/channel/settings.h"
+#include "car/channel/short_messages.h"
+
+namespace sidelink::car {
+
+class AirGauge {
+ public:
+  explicit AirGauge(const ChannelSettings& settings);
+
+  // The share of time for which the radio lately sensed the channel busy, its own sending included.
+  void note_reading(double busy_share, Instant now);
+  // Each that the car sends or hears. They stand in for readings that do not come.
+  void note_datagram(size_t bytes, Instant now);
+
+  double load() const { return load_; }  // with the waits for access, as the streams' share is
+  bool has_readings(Instant now) const;
+  bool is_nearly_full() const;
+  bool has_room() const { return room() > 0; }
+
+  double packets_per_s() const;  // full ones, that a ration pays for in the long run
+
+  // Whether the ration pays for those datagrams out of `depth`, a share of what it can have saved.
+  bool take(Ration& ration, size_t datagrams, size_t bytes_each, double depth, Instant now) const;
+
+ private:
+  double room() const;
+
+  Airtime airtime_;
+  double share_;
+  double reading_ = 0;
+  Instant read_at_ = kLongAgo;
+  Instant slot_began_ = kNever;
+  Duration counted_{};
+  Duration measured_for_{};
+  double load_ = 0;
+  double usual_load_ = 0;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,90 @@
+#include "car/common/resender.h"
+#include "base/knob.h"
+
+#include <cmath>
+
+namespace sidelink::car {
+namespace {
+
+constexpr double kVideoBytesSaved = 6e6;  // twelve seconds of a full stream
+
+// A receiver's deadline is early by the way back, so a copy needs most of a round trip.
+Instant send_by(const Race& race) { return race.needed_by - race.round_trip * 2 / 3; }
+
+// As a ration runs low, it is kept for the packets that save the most frames.
+double depth_for(double frames_per_packet) {
+  return std::pow(std::min(frames_per_packet / kReceiversMax, 1.0), K(DEPTH,0.25));
+}
+
+}  // namespace
+
+void Resender::earn(size_t video_bytes) {
+  const double share = context_.policy().resend_airtime_share;
+  bytes_allowed_ = std::min(bytes_allowed_ + share * static_cast<double>(video_bytes), share * kVideoBytesSaved);
+}
+
+void Resender::note_queued(size_t packets, Instant now) {
+  radio_free_at_ = std::clamp(radio_free_at_, now, now + kFrameDeadline) + static_cast<int64_t>(packets) * spacing_;
+}
+
+void Resender::note_need(size_t packets, Instant now) {
+  need_first_at_ = std::min(need_first_at_, now);
+  const double memory_s = std::min(to_seconds(now - need_first_at_) + 1, K(NMEM,10));
+  const double since_s = to_seconds(now - std::min(std::exchange(need_last_at_, now), now));
+  need_per_s_ = need_per_s_ * std::exp(-since_s / memory_s) + K(NEED,1) * static_cast<double>(packets) / memory_s;
+}
+
+double Resender::chance(size_t packets, const Race& race, Instant now) const {
+  const auto count = static_cast<double>(packets);
+  const double wait_ms = context_.channel.is_crowded(now) ? K(CWAIT,5) : 0;
+  const double spare_ms = to_ms(send_by(race) - now) - count / 2 * to_ms(race.spacing);
+  if (spare_ms < 0) return 0;
+  const double rounds = std::max(1.0, 0.5 + spare_ms / (K(ROUND,1.25) * to_ms(race.round_trip + race.spacing) + wait_ms + K(RMIN,0.3)));
+  return std::pow(1 - std::pow(race.loss, rounds), count);
+}
+
+bool Resender::answer(FrameNumber frame, std::span<const Packet> packets, const Race& race, double worth,
+                      Instant now) {
+  std::erase_if(copies_, [&](const auto& each) { return each.second.send_by < now - kFrameDeadline; });
+  std::vector<Packet> due;
+  size_t bytes = 0;
+  for (const Packet& packet : packets) {
+    const auto last = copies_.find({frame, packet.index});
+    if (last != copies_.end() && race.made - race.round_trip < last->second.left) continue;
+    due.push_back(packet);
+    bytes += packet.bytes.size();
+  }
+  if (due.empty()) return true;
+  const double copies_needed = static_cast<double>(packets.size()) / std::max(1 - race.loss, 0.2);
+  if (now > send_by(race) || static_cast<double>(bytes) > bytes_allowed_ || worth < K(HOPE,0.001) * copies_needed ||
+      !context_.air.take(ration_, due.size(), bytes / due.size(), depth_for(worth / copies_needed), now))
+    return false;
+  bytes_allowed_ -= static_cast<double>(bytes);
+  spacing_ = race.spacing;
+  for (const Packet& packet : due) {
+    Copy& copy = copies_[{frame, packet.index}] = {wire::begin_direct(wire::Kind::kResend, stream_), send_by(race)};
+    ByteWriter(copy.datagram).put_bytes(packet.bytes);
+  }
+  wait_.begin(now, std::min(from_ms(K(GAPW,11)), from_ms(to_ms(send_by(race) - now) * K(GAPS,0.5))));
+  return true;
+}
+
+bool Resender::has_savings(Instant now) const {
+  Ration trial = ration_;
+  return has_room() && bytes_allowed_ > wire::kDatagramBytesMax &&
+         context_.air.take(trial, kSmallestFramePackets, wire::kDatagramBytesMax, depth_for(0.1), now);
+}
+
+void Resender::tick(Instant now) {
+  if (!wait_.is_begun() || (context_.channel.is_crowded(now) && !context_.channel.gap_has_come(wait_, now))) return;
+  wait_ = {};
+  for (auto& [name, copy] : copies_) {
+    if (copy.left != kNever || now > copy.send_by) continue;
+    note_queued(1, now);
+    copy.left = radio_free_at_;
+    context_.output.direct.push_back(std::move(copy.datagram));
+    context_.counters.add(Counter::kPacketsResent);
+  }
+}
+
+}  // namespace sidelink::car

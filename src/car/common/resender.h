@@ -1,0 +1,79 @@
+// Sends requested packets of one stream again on the direct link, for its sender or for a receiver that passes
+// them on. A packet gets one copy for each request that was made after its last copy was overdue, for as long
+// as the deadline and the channel's room allow.
+#pragma once
+
+#include <map>
+
+#include "car/common/context.h"
+
+namespace sidelink::car {
+
+// How one receiver's request races its frame's deadline. Instants are on the clock of the car that answers.
+struct Race {
+  static constexpr Duration kRoundTripUnknown = 7ms;
+
+  Instant made;       // when the request would have come, had it been as quick as the quickest
+  Instant needed_by;  // at the receiver, for decoding
+  double loss = 0;    // the chance that a copy is lost
+  Duration round_trip = kRoundTripUnknown;
+  Duration spacing = 700us;
+
+  void take_link(const wire::Feedback& feedback) {
+    if (!feedback.resends) return;
+    round_trip = feedback.resends->round_trip;
+    spacing = feedback.resends->spacing;
+  }
+};
+
+class Resender {
+ public:
+  struct Packet {
+    uint16_t index = 0;
+    ByteView bytes;
+  };
+
+  Resender(Context& context, StreamId stream) : context_(context), stream_(stream) {}
+
+  // Video earns the bytes that `resend_airtime_share` allows.
+  void earn(size_t video_bytes);
+  // Our own video has joined the radio's queue, so copies wait behind it.
+  void note_queued(size_t packets, Instant now);
+
+  // A frame is over, and had lost so many packets outside bursts.
+  void note_need(size_t packets, Instant now);
+  // Resends that cannot mend all the usual losses mostly add to them, so there must be room for all.
+  bool has_room() const { return context_.air.packets_per_s() > need_per_s_; }
+
+  // That rounds of resends alone would bring so many packets in time.
+  double chance(size_t packets, const Race& race, Instant now) const;
+
+  // Whether each of the packets now has a copy on its way. `worth` is the frames that this is expected to save.
+  bool answer(FrameNumber frame, std::span<const Packet> packets, const Race& race, double worth, Instant now);
+  bool has_savings(Instant now) const;
+
+  // Sends the copies, at once or in the next gap between other streams' turns.
+  void tick(Instant now);
+  Instant next_wakeup() const { return wait_.at; }
+
+ private:
+  struct Copy {
+    Bytes datagram;  // until it leaves
+    Instant send_by;
+    Instant left = kNever;  // the radio
+  };
+
+  Context& context_;
+  StreamId stream_;
+  std::map<std::pair<FrameNumber, uint16_t>, Copy> copies_;  // the last of each packet
+  GapWait wait_;
+  Ration ration_;
+  double bytes_allowed_ = 0;
+  double need_per_s_ = 0;  // in packets
+  Instant need_first_at_ = kNever;
+  Instant need_last_at_ = kNever;
+  Duration spacing_ = Race{}.spacing;
+  Instant radio_free_at_ = kLongAgo;
+};
+
+}  // namespace sidelink::car
