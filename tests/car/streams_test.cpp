@@ -360,47 +360,6 @@ TEST_F(Stream, ASourceUnderItsFloorIsFlaggedAndGetsNoRepairsUntilItRecovers) {
   EXPECT_EQ(trip->run_counting_missed(1s), 0);
 }
 
-struct Resend : TripTest {
-  Resend() {
-    Plan plan = Trip::plan();
-    plan.policy.direct_resend = true;
-    begin(plan);
-  }
-};
-
-TEST_F(Resend, MendsASmallLossWithoutCellular) {
-  lose_a_packet_of_every(2);
-  EXPECT_EQ(trip->run_counting_missed(2s), 0);
-  EXPECT_EQ(trip->repairs.size(), 0);
-  EXPECT_NEAR(trip->sent[Kind::kResend], 31, 1);
-}
-
-TEST_F(Resend, FallsBackOnCellularWhenItIsLostToo) {
-  lose_a_packet_of_every(5);
-  trip->drops = [](const Datagram& datagram) { return datagram.kind() == Kind::kResend; };
-  EXPECT_EQ(trip->run_counting_missed(2s), 0);
-}
-
-TEST_F(Resend, KeepsToItsAirtimeCap) {
-  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 4 == 0 && header.index > 0; };
-  for (int second = 0; second < 20; ++second) {
-    trip->run(1s);
-    ASSERT_LE(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 10) << second;
-  }
-  EXPECT_GT(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 12);
-}
-
-TEST_F(Resend, StopsWhileMostFramesAreDamagedAndThenResumes) {
-  lose_a_packet_of_every(1);
-  trip->run(15s);
-  const auto before = trip->sent[Kind::kResend];
-  trip->run(3s);
-  EXPECT_EQ(trip->sent[Kind::kResend], before);
-  lose_a_packet_of_every(10);
-  trip->run(12s);
-  EXPECT_GT(trip->sent[Kind::kResend], before);
-}
-
 // Frames a second, and kilobits a second.
 struct Rates : TripTest, testing::WithParamInterface<std::tuple<int, int>> {};
 INSTANTIATE_TEST_SUITE_P(

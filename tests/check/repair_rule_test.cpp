@@ -58,6 +58,41 @@ TEST(OnceRule, ARelaySendsToAReceiverThatNeverAsked) {
   EXPECT_THAT(drive.broken(), only(kUnasked));
 }
 
+void resend(Drive& drive, Duration age, CarId car = kSender) {
+  const Instant sent = capture_of(50) + age;
+  drive.add(DirectMessage{sent, car, DirectKind::kResend, kStream, {{50, 0, 0}}, {{kReceiver}}});
+}
+
+TEST(OnceRule, AResendNeedsARequestThatHadReachedTheCarThatItWasPutTo) {
+  const std::vector<std::function<void(DirectMessage&)>> spoilers{
+      [](DirectMessage& request) { request.fates[0].arrival = kNever; },
+      [](DirectMessage& request) { request.at = capture_of(50) + 5ms; },
+      [](DirectMessage& request) { request.to = kBystander; },
+      [](DirectMessage& request) { request.packets[0] = {50, 1, 9}; },
+  };
+  for (const auto& spoil : spoilers) {
+    Drive drive;
+    drive.lose(50);
+    spoil(drive.ask(50));
+    resend(drive, 16ms);
+    EXPECT_THAT(drive.broken(), only(kBlindResend));
+  }
+}
+
+TEST(OnceRule, ASecondResendNeedsARequestMadeAfterTheFirstCouldHaveCome) {
+  for (const Duration later : {0ms, 3ms, 4ms}) {
+    Drive drive;
+    drive.lose(50);
+    drive.ask(50);
+    resend(drive, 16ms);
+    DirectMessage& again = drive.ask(50);
+    again.at += later;
+    again.fates[0].arrival += later;
+    resend(drive, 25ms);
+    EXPECT_EQ(drive.broken().empty(), later == 4ms);
+  }
+}
+
 TEST(OnceRule, AnUploadForNoOne) {
   Drive drive;
   drive.upload(50).receivers.clear();

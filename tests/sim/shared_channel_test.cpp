@@ -151,17 +151,21 @@ TEST(KnownBugOfKeyFrames, TwoStreamsThatMakeThemTogetherShowMostFrames) {
   known_bug([&] { EXPECT_LT(judgement.summary["frames"]["missed_share"], 0.5); });
 }
 
-TEST(KnownBugOfResends, TheyDoNoHarmOnACrowdedChannel) {
-  const auto missed = [](bool resend) {
-    const std::string scenario = fmt::format(
-        "duration_s = 8\ndirect_resend = {}\nvideo.adaptive = true\ndirect.crowding = 0.5\ncity.sites = "
-        "1\nconvoys = [{{count = 10}}]",
-        resend);
-    return judged_run(scenario_from(scenario)).summary["frames"]["missed_share"].get<double>();
-  };
-  const double with = missed(true);
-  const double without = missed(false);
-  known_bug([&] { EXPECT_LE(with, without); });
+nlohmann::json street_with_resends(bool resend, const std::string& direct) {
+  const check::Judgement judgement = judged_run(scenario_from(fmt::format(
+      "duration_s = 8\ndirect_resend = {}\nvideo.adaptive = true\ndirect = {{{}}}\ncity.sites = 1\nconvoys = [{{count = 10}}]",
+      resend, direct)));
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  return judgement.summary["frames"];
+}
+
+TEST(BothPaths, ResendsDoNoHarmOnACrowdedChannel) {
+  for (const char* direct : {"crowding = 0.3", "crowding = 0.5"})
+    EXPECT_LE(street_with_resends(true, direct)["missed_share"], street_with_resends(false, direct)["missed_share"]);
+}
+
+TEST(BothPaths, ScatteredLossIsNotTakenForCrowding) {
+  EXPECT_LT(street_with_resends(true, "fade_loss = 0.036, fade_ms = 0.12, burst_loss = 0, shared = 0.1")["missed_share"], 0.01);
 }
 
 }  // namespace

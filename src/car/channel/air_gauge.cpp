@@ -1,5 +1,4 @@
 #include "car/channel/air_gauge.h"
-#include "base/knob.h"
 
 #include <utility>
 
@@ -10,17 +9,19 @@ constexpr Duration kSlot = 100ms;
 constexpr Duration kReadingLasts = 2500ms;
 
 // The load must be under the share both of late and as a rule. Frames that shrink for a while make no room.
-#define kLately from_ms(K(LATE,500))
+constexpr Duration kLately = 500ms;
 constexpr Duration kAsARule = 10s;
 
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
 constexpr double kSensedShare = 0.7;
 
 // Collisions grow quickly above this load, whatever share the streams are allowed.
-#define kLoadMax K(LOAD,0.7)
+constexpr double kLoadMax = 0.7;
+constexpr double kNearlyFull = 0.85;  // of the share
 
-#define kRationShare K(BETA,0.3)
-#define kSavedFor from_seconds(K(SAVED,15))
+// One ration is this much of the room, and can be saved up for a burst.
+constexpr double kRationShare = 0.6;
+constexpr Duration kSavedFor = 15s;
 
 }  // namespace
 
@@ -52,7 +53,7 @@ void AirGauge::note_datagram(size_t bytes, Instant now) {
 
 double AirGauge::room() const { return measured_for_ > 0us ? share_ - std::max(load_, usual_load_) : 0; }
 
-bool AirGauge::is_nearly_full() const { return usual_load_ > K(FULL,0.85) * share_; }
+bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * share_; }
 
 double AirGauge::packets_per_s() const {
   return kRationShare * room() / to_seconds(airtime_.of_datagram(wire::kDatagramBytesMax));

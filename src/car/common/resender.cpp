@@ -1,5 +1,4 @@
 #include "car/common/resender.h"
-#include "base/knob.h"
 
 #include <cmath>
 
@@ -7,13 +6,15 @@ namespace sidelink::car {
 namespace {
 
 constexpr double kVideoBytesSaved = 6e6;  // twelve seconds of a full stream
+constexpr Duration kNeedMemory = 10s;
+constexpr Duration kRequestWait = 300us;  // from when a copy is overdue until the next request, at the least
 
 // A receiver's deadline is early by the way back, so a copy needs most of a round trip.
 Instant send_by(const Race& race) { return race.needed_by - race.round_trip * 2 / 3; }
 
 // As a ration runs low, it is kept for the packets that save the most frames.
 double depth_for(double frames_per_packet) {
-  return std::pow(std::min(frames_per_packet / kReceiversMax, 1.0), K(DEPTH,0.25));
+  return std::pow(std::min(frames_per_packet / kReceiversMax, 1.0), 0.25);
 }
 
 }  // namespace
@@ -29,17 +30,18 @@ void Resender::note_queued(size_t packets, Instant now) {
 
 void Resender::note_need(size_t packets, Instant now) {
   need_first_at_ = std::min(need_first_at_, now);
-  const double memory_s = std::min(to_seconds(now - need_first_at_) + 1, K(NMEM,10));
+  const double memory_s = std::min(to_seconds(now - need_first_at_) + 1, to_seconds(kNeedMemory));
   const double since_s = to_seconds(now - std::min(std::exchange(need_last_at_, now), now));
-  need_per_s_ = need_per_s_ * std::exp(-since_s / memory_s) + K(NEED,1) * static_cast<double>(packets) / memory_s;
+  need_per_s_ = need_per_s_ * std::exp(-since_s / memory_s) + static_cast<double>(packets) / memory_s;
 }
 
 double Resender::chance(size_t packets, const Race& race, Instant now) const {
   const auto count = static_cast<double>(packets);
-  const double wait_ms = context_.channel.is_crowded(now) ? K(CWAIT,5) : 0;
+  const Duration wait = context_.channel.is_crowded(now) ? kUrgentWaitMax / 2 : kRequestWait;
+  const Duration round = (race.round_trip + race.spacing) * 5 / 4 + wait;
   const double spare_ms = to_ms(send_by(race) - now) - count / 2 * to_ms(race.spacing);
   if (spare_ms < 0) return 0;
-  const double rounds = std::max(1.0, 0.5 + spare_ms / (K(ROUND,1.25) * to_ms(race.round_trip + race.spacing) + wait_ms + K(RMIN,0.3)));
+  const double rounds = std::max(1.0, 0.5 + spare_ms / to_ms(round));
   return std::pow(1 - std::pow(race.loss, rounds), count);
 }
 
@@ -56,7 +58,7 @@ bool Resender::answer(FrameNumber frame, std::span<const Packet> packets, const 
   }
   if (due.empty()) return true;
   const double copies_needed = static_cast<double>(packets.size()) / std::max(1 - race.loss, 0.2);
-  if (now > send_by(race) || static_cast<double>(bytes) > bytes_allowed_ || worth < K(HOPE,0.001) * copies_needed ||
+  if (now > send_by(race) || static_cast<double>(bytes) > bytes_allowed_ ||
       !context_.air.take(ration_, due.size(), bytes / due.size(), depth_for(worth / copies_needed), now))
     return false;
   bytes_allowed_ -= static_cast<double>(bytes);
@@ -65,7 +67,7 @@ bool Resender::answer(FrameNumber frame, std::span<const Packet> packets, const 
     Copy& copy = copies_[{frame, packet.index}] = {wire::begin_direct(wire::Kind::kResend, stream_), send_by(race)};
     ByteWriter(copy.datagram).put_bytes(packet.bytes);
   }
-  wait_.begin(now, std::min(from_ms(K(GAPW,11)), from_ms(to_ms(send_by(race) - now) * K(GAPS,0.5))));
+  wait_.begin(now, std::min(kUrgentWaitMax, (send_by(race) - now) / 2));
   return true;
 }
 

@@ -42,8 +42,9 @@ class Resender {
 
   // A frame is over, and had lost so many packets outside bursts.
   void note_need(size_t packets, Instant now);
-  // Resends that cannot mend all the usual losses mostly add to them, so there must be room for all.
-  bool has_room() const { return context_.air.packets_per_s() > need_per_s_; }
+  // Resends that cannot mend all the usual losses mostly add to them, so there must be room for all of
+  // them, and for as many again.
+  bool has_room() const { return context_.air.packets_per_s() > 2 * need_per_s_; }
 
   // That rounds of resends alone would bring so many packets in time.
   double chance(size_t packets, const Race& race, Instant now) const;

@@ -1,5 +1,4 @@
 #include "car/receiving/companions.h"
-#include "base/knob.h"
 
 #include <openssl/crypto.h>
 
@@ -10,6 +9,11 @@ namespace {
 
 constexpr Duration kForgottenAfter = 1s;
 constexpr double kLossMemory = 8;  // datagrams
+
+// A companion is asked if it is still heard, and its link loses at most this share of what the sender's does.
+constexpr double kBetterBy = 0.6;
+constexpr Duration kSilenceMax = 120ms;
+constexpr Duration kSilenceMaxCrowded = 300ms;
 
 // A companion that leaves so many frames in a row unanswered is not asked again for a while.
 constexpr int kUnansweredMax = 3;
@@ -106,10 +110,10 @@ void Companions::choose_helper(std::vector<wire::Request>& requests, double loss
   if (const FrameNumber newest = requests.back().frame; !newest_asked_ || wire::ahead(newest, *newest_asked_) > 0) {
     newest_asked_ = newest;
     CarId best{};
-    double loss_best = loss * K(HBETTER,0.6);
+    double loss_best = loss * kBetterBy;
     for (const auto& [car, companion] : companions_) {
       if (!companion.helps || now < companion.shunned_until || companion.loss >= loss_best ||
-          now - companion.heard_at > from_ms(context_.channel.is_crowded(now) ? 300 : K(HSIL,120)))
+          now - companion.heard_at > (context_.channel.is_crowded(now) ? kSilenceMaxCrowded : kSilenceMax))
         continue;
       best = car;
       loss_best = companion.loss;

@@ -1,5 +1,4 @@
 #include "car/receiving/receiver.h"
-#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -336,7 +335,7 @@ void Receiver::ask(bool fresh, Instant now) {
     return !request.whole && request.doubtful == request.packets;
   };
   if (std::ranges::all_of(feedback.requests, only_doubts))
-    return send_request(feedback, K(NODOUBT,0) > 0 && context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
+    return send_request(feedback, context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
   const RequestRouter::Heard sender{last_direct_, large_refused_,
                                     notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter, companions_.has_helper()};
   if (fresh) {

@@ -1,5 +1,4 @@
 #include "car/receiving/request_router.h"
-#include "base/knob.h"
 
 #include <cmath>
 
@@ -30,6 +29,16 @@ constexpr int kSilentPackets = 6;
 
 // A link reorders heavily if more than this share of its packets is overtaken.
 constexpr double kOvertakenOften = 0.08;
+
+constexpr size_t kRoundTripsKept = 15;
+constexpr double kSlowOverMedian = 1.15;
+
+// Between requests while resends come. The gaps grow, up to fourfold, once a ration pays for fewer packets a second.
+constexpr Duration kRepeatGap = 2ms;
+constexpr Duration kRepeatGapInBurst = 700us;
+constexpr double kPlentyPerS = 300;
+constexpr int kFirstCopiesMax = 8;
+constexpr size_t kRequestBytes = 80;
 
 bool is_open_ended(const wire::Request& request) { return request.whole || request.rest; }
 
@@ -69,9 +78,10 @@ bool RequestRouter::is_dead(const Heard& sender, Instant now) const {
   return (now - sender.last_direct) * frame_clock_.count() > kDeadPackets * frame_clock_.interval();
 }
 
-// A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many.
+// A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many. On a
+// channel that is nearly full, copies cost more frames than they save.
 int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, Instant now) const {
-  if (context_.air.is_nearly_full() && detector_.loss_now() < K(FLOSS,0.15) && !context_.channel.is_crowded(now)) return 1;
+  if (context_.air.is_nearly_full() && !context_.channel.is_crowded(now)) return 1;
   const int packets = packets_in(request);
   const bool dead = is_dead(sender, now);
   const bool urgent = request.since_shown > kFreeze - 3 * kFrameDeadline && !sender.large_refused;
@@ -83,11 +93,11 @@ int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, In
 
 // Some notices wait behind a frame, so this goes by the median.
 void RequestRouter::note_round_trip(Duration took) {
-  if (round_trips_.size() == 15) round_trips_.pop_front();
+  if (round_trips_.size() == kRoundTripsKept) round_trips_.pop_front();
   round_trips_.push_back(std::clamp<Duration>(took, 0us, kFrameDeadline));
   std::vector sorted(round_trips_.begin(), round_trips_.end());
   std::ranges::sort(sorted);
-  round_trip_ = from_ms(to_ms(sorted[sorted.size() / 2]) * K(RT,1.15));
+  round_trip_ = from_ms(to_ms(sorted[sorted.size() / 2]) * kSlowOverMedian);
 }
 
 // While resends come, a request is repeated until its frame is whole or too late. A round cannot begin until one
@@ -96,12 +106,17 @@ std::optional<int> RequestRouter::take_round(const wire::Feedback& request, cons
   if (!expects_resend() || (is_dead(sender, now) && !sender.helped)) return {};
   const double loss = sender.helped ? 0 : std::min(detector_.loss_now(), 0.95);
   const bool contends = detector_.could_collide(now);
-  const bool crowded = context_.channel.is_crowded(now);
-  const int copies = copies_sent_ > 0 || contends || loss == 0 ? 1 : std::min(copies_needed() / 2, (int)K(BATCH,8));
-  if (!context_.air.take(rounds_ration_, copies, 80, loss > 0 ? K(RDEPTH,0.8) : 1, now)) return {};
+  const int copies = copies_sent_ > 0 || contends || loss == 0 ? 1 : std::min(copies_needed() / 2, kFirstCopiesMax);
+  // A burst leaves a fifth of the savings to fades.
+  if (!context_.air.take(rounds_ration_, copies, kRequestBytes, loss > 0 ? 0.8 : 1, now)) return {};
   copies_sent_ += copies;
-  const double gap_ms = contends ? to_ms(round_trip_ + packets_in(request) * detector_.spacing()) + (crowded ? K(GAPC,6) : K(GAPA,2)) : loss > 0 ? K(GAPB,0.7) : K(GAP0,2);
-  repeat_at_ = now + from_ms(gap_ms * std::pow(1 - loss, contends ? K(POW,0.5) : 0.5) * (contends ? 1 : std::clamp(K(PLENTY,150) / context_.air.packets_per_s(), 1.0, 4.0)));
+  double gap_ms = to_ms(loss > 0 ? kRepeatGapInBurst : kRepeatGap) *
+                  std::clamp(kPlentyPerS / context_.air.packets_per_s(), 1.0, 4.0);
+  // Where a request can collide with the copies that it asks for, it leaves them time.
+  if (contends)
+    gap_ms = to_ms(round_trip_ + packets_in(request) * detector_.spacing() +
+                   (context_.channel.is_crowded(now) ? kUrgentWaitMax / 2 : kRepeatGap));
+  repeat_at_ = now + from_ms(gap_ms * std::sqrt(1 - loss));
   return copies;
 }
 

@@ -1,5 +1,4 @@
 #include "car/sending/buyer.h"
-#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -27,6 +26,9 @@ constexpr Duration kPlenty = 3 * kBurstPriceMax;
 
 // A small frame also spares the receivers outside the burst a fade, about this often.
 constexpr double kFadeChance = 0.1;
+
+// Resends leave most of the budget idle, which is no reason to pay more bytes than this for a frame.
+constexpr double kPriceBesideResends = 100'000;
 
 bool in_burst(const Buyer::Link& link) { return link.burst_loss > 0; }
 
@@ -115,7 +117,7 @@ double Buyer::market_price(Instant now) {
 double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
   const double market = market_price(now);
   if (std::ranges::any_of(asks, [](const Ask* ask) { return ask->radio_chance > 0; }))
-    return std::min(market, std::ranges::all_of(asks, &Ask::in_burst) ? K(BPRICE,60000) : K(PRICE,100000));
+    return std::min(market, kPriceBesideResends);
   if (!std::ranges::all_of(asks, &Ask::in_burst)) return market;
   // The burst has more frames to come, and the smallest never costs more than this.
   if (can_shrink_) return std::min(market, 2 * kSmallestFramePackets * leg_bytes());

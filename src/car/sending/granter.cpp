@@ -1,5 +1,4 @@
 #include "car/sending/granter.h"
-#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {
@@ -11,6 +10,19 @@ constexpr Duration kFirstPacketSeen = 6ms;
 constexpr Duration kBurstNewsLife = 2 * kFreeze;
 
 constexpr Duration kSoundingGap = 2 * kRoundGap;
+
+// Resends mend a full frame in a burst that takes less than this.
+constexpr double kMildLoss = 0.15;
+
+// Outside bursts, a round of resends fails this often, by its request or by its copy.
+constexpr double kFirstRoundFails = 0.15;
+constexpr double kLaterRoundFails = 0.4;
+constexpr double kRadioSure = 0.99;  // with a better chance, no repair is considered
+
+// That model may not fit the street. So with each frame that a receiver misses the radio is trusted less, until
+// cellular has saved it one.
+constexpr int kMissesBorne = 2;
+constexpr double kDoubtPerMiss = 0.1;
 
 double burst_loss(const Watcher& watcher, Instant now) {
   return now - watcher.last_heard < kBurstNewsLife ? watcher.state.burst_loss : 0;
@@ -40,8 +52,8 @@ size_t Granter::size_wanted(Instant capture) {
   bool trouble = context_.radio_queue_bytes > 0 || sizer_.radio_bytes_per_s();
   for (const Watcher& watcher : audience_.watchers()) {
     const double loss = burst_loss(watcher, capture);
-    const bool helped = K(KEEP,0) > 0 && capture - fortune_of(watcher).helped_at < kFreezeNear;
-    losses.push_back(resends && (helped || loss < K(MILD,0.15)) ? 0 : loss);
+    const bool helped = capture - fortune_of(watcher).helped_at < kFreezeNear;
+    losses.push_back(resends && (helped || loss < kMildLoss) ? 0 : loss);
     capped = capped || (losses.back() > 0 && quota_.left(watcher.car, capture + kFrameDeadline / 5) == 0);
     trouble = trouble || losses.back() > 0;
   }
@@ -177,7 +189,7 @@ double Granter::chance(const SentFrame& frame, const Ask& ask, Instant now) {
 void Granter::weigh_misses(Ask& ask, Instant now) {
   Hunger& hunger = fortunes_[ask.car].hunger;
   if (ask.value == 0 && !ask.refusal)
-    hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss, std::pow(1 - ask.radio_chance, K(HUNG,0.5)));
+    hunger.note_miss(ask.wanted.size(), ask.chance, ask.burst_loss, 1 - ask.radio_chance);
   ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance, now);
 }
 
@@ -186,8 +198,8 @@ double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   if (!ask.direct || !(ask.helped || resender_.has_room())) return 0;
   Race& race = ask.race;
   const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
-  race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? K(AGAIN,0.4) : K(CALM,0.15);
-  const double trusted = std::clamp(1 - K(MISS,0.1) * (ask.misses - K(MISS0,2)), 0.0, 1.0);
+  race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;
+  const double trusted = std::clamp(1 - kDoubtPerMiss * (ask.misses - kMissesBorne), 0.0, 1.0);
   const double chance = std::min(resender_.chance(ask.wanted.size(), race, now), trusted);
   if (ask.helped || (ask.whole && race.made - race.round_trip < frame.first_sent)) return chance;
   std::vector<Resender::Packet> packets;
@@ -208,7 +220,7 @@ void Granter::decide(Instant now) {
     Asks asks;
     for (Ask& ask : frame.asks) {
       if (std::exchange(ask.has_news, false)) ask.radio_chance = resend(frame, ask, now);
-      if (ask.wanted.empty() || ask.radio_chance > K(SURE,0.99) || !path_.repairs()) continue;
+      if (ask.wanted.empty() || ask.radio_chance > kRadioSure || !path_.repairs()) continue;
       fortunes_[ask.car].journeys.note_asked(frame.number, frame.time_left(ask, now), now);
       if (const std::optional<Counter> reason = obstacle(frame, ask, now)) {
         ask.refuse(*reason, context_.counters);

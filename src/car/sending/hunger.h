@@ -18,7 +18,8 @@ class Hunger {
     rescued_at_ = now;
   }
 
-  // A heavy burst takes every frame, and would put its receiver before the others for seconds.
+  // A heavy burst takes every frame, and would put its receiver before the others for seconds. `weight` is
+  // the chance that the frame is missed without a repair.
   void note_miss(size_t packets, double chance, double burst_loss, double weight = 1) {
     if (packets <= kCheapPacketsMax && chance >= kChanceCounted && burst_loss < kHeavyLoss) misses_ += weight;
   }

@@ -1,5 +1,4 @@
 #include "car/sending/sent_frame.h"
-#include "base/knob.h"
 
 namespace sidelink::car {
 namespace {

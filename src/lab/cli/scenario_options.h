@@ -18,7 +18,7 @@ inline void add_scenario_options(CLI::App& options, lab::Overrides& overrides) {
   options.add_option("--seed", overrides.seed, "In place of the scenario's seed");
   options.add_option("--duration", overrides.duration_s, "In place of the scenario's duration, in seconds");
   on_or_off("--repair", policy.repair, "Repair losses over cellular");
-  on_or_off("--direct-resend", overrides.direct_resend, "Resend on the direct link before cellular is tried");
+  on_or_off("--direct-resend", overrides.direct_resend, "Resend requested packets on the direct link too");
   options
       .add_option_function<std::string>(
           "--adaptive", [&overrides](const std::string& text) { overrides.adaptive = text == "on"; },

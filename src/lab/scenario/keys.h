@@ -103,6 +103,7 @@ void visit_group(auto& group, auto&& key) {
   key("road_spacing_m", group.road_spacing_m, Limits{0, 1e5});
   key("road_speed_kmh", group.road_speed_kmh, Limits{0, 300});
   key("beacons", group.beacons);
+  key("cellular_alone", group.cellular_alone);
   key("handoff_every_s", group.handoff_every_s, kSeconds);
   key("handoff_gap_s", group.handoff_gap_s, kSeconds);
   key("trip_share", group.trip_share, kShare);

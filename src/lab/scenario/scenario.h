@@ -183,6 +183,7 @@ struct Group {
   // channel's figures show the streams alone. Turn it on if the two share a channel. See
   // journal/channel-model.md.
   bool beacons = false;
+  bool cellular_alone = false;  // these cars keep the direct resend off, whatever the scenario says
   Placement placement = Placement::kSpread;
   std::vector<SiteId> sites;  // when listed
   Range handoff_every_s;
@@ -271,7 +272,7 @@ struct Event {
 // How the product is configured for the run. These come from the command line, not from the file.
 struct PolicyOptions {
   bool repair = true;
-  bool direct_resend = false;  // car::Policy says what it gains, and why it is off (journal/airtime.md)
+  bool direct_resend = false;  // car::Policy says what it gains, and why it is off (journal/both-paths.md)
   double budget_percent = 8;
   // Further settings of the cars, each "name=value", for studies of one mechanism (world/product.cpp).
   std::vector<std::string> settings;

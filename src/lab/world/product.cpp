@@ -127,6 +127,7 @@ car::Config Product::car_config(CarId car) const {
   const Group& group = scenario_->groups[place_of(*scenario_, car).group];
   config.policy.overhead_bytes = group.cellular.overhead_bytes;
   config.policy.adaptive = group.video.adapts();
+  config.policy.direct_resend = car_policy_.direct_resend && !group.cellular_alone;
   config.policy.shared_clock = group.shared_clock_ms > 0;
   config.policy.radio_delay_min = from_ms(group.direct.delay_ms.low);
   config.policy.channel = channel_settings(group);
