@@ -128,16 +128,6 @@ def hard_figures() -> list[Figure]:
     ]
 
 
-def resend_figures(label: str, variant: Variant) -> list[Figure]:
-    resending = variant.with_options("--direct-resend", "on")
-    return [
-        share(f"{label}, missed without the resend", variant, "frames.missed_share"),
-        share(f"{label}, missed with it", resending, "frames.missed_share"),
-        share(f"{label}, its extra airtime", resending, "direct.extra_airtime_share"),
-        share(f"{label}, its cellular bytes", resending, "cellular.share"),
-    ]
-
-
 def crowded(variant: Variant, crowding: float) -> Variant:
     has_table = "[direct]" in variant.text()
     return variant.edited(r"\[direct\]" if has_table else r"\Z", f"\n[direct]\ncrowding = {crowding}\n")
@@ -194,7 +184,7 @@ def row(figure: Figure, seeds: list[int], summary: Callable[[Variant, int], Any]
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "tables", nargs="*", default=["streets", "hard"], help="streets, real, hard or resend"
+        "tables", nargs="*", default=["streets", "hard"], help="streets, real or hard"
     )
     parser.add_argument("--engine", choices=["sim", "run"], default="sim")
     parser.add_argument("--seeds", type=int, nargs="+", default=[7001, 7002, 7003, 7004])
@@ -203,27 +193,15 @@ def parse_arguments() -> argparse.Namespace:
         "--jobs", type=int, default=4, help="runs at a time; allow 4 cores for each under `run`"
     )
     parser.add_argument("--program", type=Path, default=ROOT / "build/release/sidelink")
-    parser.add_argument(
-        "--also", type=Path, action="append", default=[], help="another scenario for `resend`"
-    )
     return parser.parse_args()
 
 
 def main() -> int:
     arguments = parse_arguments()
-    resend_on = [scenario("street"), scenario("flood"), *(Variant(path.resolve()) for path in arguments.also)]
     tables = {
         "streets": street_figures("street-single") + street_figures("street"),
         "real": real_car_figures(),
         "hard": hard_figures(),
-        "resend": [
-            figure
-            for variant in resend_on
-            for crowding in (0, 0.1, 0.5, 1)
-            for figure in resend_figures(
-                f"`{variant.path.stem}`, crowding {crowding}", crowded(variant, crowding)
-            )
-        ],
     }
     if unknown := set(arguments.tables) - set(tables):
         sys.exit(f"no table is named {unknown.pop()}; there are {', '.join(tables)}")

@@ -53,8 +53,8 @@ bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
 // While the modem has no service, the car sends nothing over cellular. What a relay sends to it is still
 // billed.
 bool sidelink_set_service(SidelinkVehicle* vehicle, bool available);
-// The share of time, from 0 to 1, for which the radio sensed its channel busy or was sending. It rations the direct
-// resend. Give it at least once a second, unless the radio's driver has a survey for nl80211.
+// The share of time, from 0 to 1, for which the radio sensed its channel busy or was sending. It rations the
+// direct resend. Give it at least once a second, unless the radio's driver has a survey for nl80211.
 bool sidelink_set_channel_busy(SidelinkVehicle* vehicle, double share);
 
 // ---- Streaming. One source streams at a time: the config file's, your pictures, or your encoder's frames.

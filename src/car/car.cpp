@@ -139,7 +139,8 @@ struct Car::Parts {
     const size_t before = context.output.direct.size();
     work();
     context.channel.pass(context.output.direct, before, now);
-    for (const Bytes& datagram : std::span(context.output.direct).subspan(before)) count_airtime(datagram, now);
+    for (const Bytes& datagram : std::span(context.output.direct).subspan(before))
+      count_airtime(datagram, now);
   }
 
   void count_airtime(ByteView datagram, Instant now) {
@@ -369,7 +370,8 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
     case wire::Kind::kFeedback:
       if (ours) sender->on_direct_feedback(parsed->receiver, parsed->body, arrived, now);
       for (Watch& watch : watches) {
-        if (Receiver* receiver = watch.receiver(); receiver != nullptr && receiver->stream() == parsed->stream)
+        if (Receiver* receiver = watch.receiver();
+            receiver != nullptr && receiver->stream() == parsed->stream)
           receiver->on_companion(parsed->receiver, parsed->body, arrived, now);
       }
       return;

@@ -42,7 +42,8 @@ class Car {
   void stop_streaming(Instant now);  // the stream ends once its last frame is past repair
   void set_shared_time(std::optional<wire::SharedTime> time);  // none while the clock is not synchronised
   void set_radio_queue(size_t bytes);  // still waiting for the direct radio; say it just before references()
-  void set_channel_busy(double share, Instant now);  // of the time, as the radio senses it; once a second or more
+  void set_channel_busy(double share,
+                        Instant now);  // of the time, as the radio senses it; once a second or more
   // Video from output() that never left the car earns no budget. A stream ends once its radio has been `dead`
   // for as long as a gap in capture may last. Say it just before send_frame().
   void note_unaired(size_t video_bytes, bool dead, Instant now);

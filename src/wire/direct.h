@@ -59,9 +59,10 @@ struct Feedback {
   struct Resends {
     Duration round_trip{};  // on the direct link, which few exceed. A copy is overdue after that long
     Duration spacing{};     // between the full packets of a frame
-    uint8_t misses = 0;  // gaps in its video outside bursts, since cellular last saved a frame that resends did not
-    CarId helper{};         // the receiver that is to answer the requests, if it is not the sender
-    bool helps = false;     // it would answer those of others
+    uint8_t misses =
+        0;  // gaps in its video outside bursts, since cellular last saved a frame that resends did not
+    CarId helper{};      // the receiver that is to answer the requests, if it is not the sender
+    bool helps = false;  // it would answer those of others
     std::optional<std::array<uint8_t, 8>> tag;  // for the other receivers, which cannot open the seal
   };
 

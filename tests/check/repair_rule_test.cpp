@@ -68,7 +68,9 @@ TEST(OnceRule, AResendNeedsARequestThatHadReachedTheCarThatItWasPutTo) {
       [](DirectMessage& request) { request.fates[0].arrival = kNever; },
       [](DirectMessage& request) { request.at = capture_of(50) + 5ms; },
       [](DirectMessage& request) { request.to = kBystander; },
-      [](DirectMessage& request) { request.packets[0] = {50, 1, 9}; },
+      [](DirectMessage& request) {
+        request.packets[0] = {50, 1, 9};
+      },
   };
   for (const auto& spoil : spoilers) {
     Drive drive;

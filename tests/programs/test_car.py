@@ -65,6 +65,7 @@ class Car(FleetTest):
             ("site", " " * 5000, 413, "over 4096 bytes"),
             ("position", '{"latitude": 91, "longitude": 0, "heading": 0}', 400, "latitude must be"),
             ("position", '{"latitude": 0, "longitude": "0"}', 400, "longitude must be"),
+            ("channel", '{"busy": 1.5}', 400, "from 0 to 1"),
             ("streaming", "", 409, "no source"),
             ("watching/1", "", 409, "itself"),
             ("watching/4294967296", "", 400, "not a car's number"),

@@ -152,20 +152,24 @@ TEST(KnownBugOfKeyFrames, TwoStreamsThatMakeThemTogetherShowMostFrames) {
 }
 
 nlohmann::json street_with_resends(bool resend, const std::string& direct) {
-  const check::Judgement judgement = judged_run(scenario_from(fmt::format(
-      "duration_s = 8\ndirect_resend = {}\nvideo.adaptive = true\ndirect = {{{}}}\ncity.sites = 1\nconvoys = [{{count = 10}}]",
-      resend, direct)));
+  const check::Judgement judgement = judged_run(
+      scenario_from(fmt::format("duration_s = 8\ndirect_resend = {}\nvideo.adaptive = true\ndirect = "
+                                "{{{}}}\ncity.sites = 1\nconvoys = [{{count = 10}}]",
+                                resend, direct)));
   EXPECT_TRUE(judgement.passed) << judgement.verdict;
   return judgement.summary["frames"];
 }
 
 TEST(BothPaths, ResendsDoNoHarmOnACrowdedChannel) {
   for (const char* direct : {"crowding = 0.3", "crowding = 0.5"})
-    EXPECT_LE(street_with_resends(true, direct)["missed_share"], street_with_resends(false, direct)["missed_share"]);
+    EXPECT_LE(street_with_resends(true, direct)["missed_share"],
+              street_with_resends(false, direct)["missed_share"]);
 }
 
 TEST(BothPaths, ScatteredLossIsNotTakenForCrowding) {
-  EXPECT_LT(street_with_resends(true, "fade_loss = 0.036, fade_ms = 0.12, burst_loss = 0, shared = 0.1")["missed_share"], 0.01);
+  EXPECT_LT(street_with_resends(
+                true, "fade_loss = 0.036, fade_ms = 0.12, burst_loss = 0, shared = 0.1")["missed_share"],
+            0.01);
 }
 
 }  // namespace

@@ -29,6 +29,8 @@ AirGauge::AirGauge(const ChannelSettings& settings)
     : airtime_(settings.rate_mbps), share_(std::min(settings.share, kLoadMax)) {}
 
 void AirGauge::note_reading(double busy_share, Instant now) {
+  // What was only counted may have been far too little.
+  if (!has_readings(now)) measured_for_ = 0us;
   reading_ = busy_share;
   read_at_ = now;
 }

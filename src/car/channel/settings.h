@@ -24,7 +24,8 @@ struct ChannelStatus {
   Duration turn_wait{};                    // of its last frame
   uint64_t datagrams_dropped = 0;          // in all, for being over their ration
   Duration capture_shift{};  // how much later a triggered camera should fire next; negative for sooner
-  // Only with the direct resend on: the share of the channel's time that is taken, and whether by the radio's word.
+  // Only with the direct resend on: the share of the channel's time that is taken, and whether by the radio's
+  // word.
   double load = 0;
   bool load_is_read = false;
 };

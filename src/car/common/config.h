@@ -16,9 +16,10 @@ struct Policy {
   bool repair = true;        // false: the car never touches cellular
   bool adaptive = true;      // frames may shrink in trouble, if their source declares a nominal rate
   bool request_copy = true;  // requests also go on the direct link
-  // Requested packets are also sent again on the direct link, as far as the channel has room, which cuts missed
-  // frames from 5-7% to about 1%. It is off because the design repairs over cellular, and airtime is shared with
-  // other services. Turn it on wherever the radio reports its busy share. See journal/both-paths.md.
+  // Requested packets are also sent again on the direct link, as far as the channel has room, which cuts
+  // missed frames from 5-7% to about 1%. It is off because the design repairs over cellular, and airtime is
+  // shared with other services. Turn it on wherever the radio reports its busy share. See
+  // journal/both-paths.md.
   bool direct_resend = false;
   double resend_airtime_share = 1;  // a further cap on those resends, as a share of video bytes
   // Deadlines follow the wall clock while both cars' kernels vouch for it, which wins back the radio's delay:

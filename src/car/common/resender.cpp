@@ -21,11 +21,13 @@ double depth_for(double frames_per_packet) {
 
 void Resender::earn(size_t video_bytes) {
   const double share = context_.policy().resend_airtime_share;
-  bytes_allowed_ = std::min(bytes_allowed_ + share * static_cast<double>(video_bytes), share * kVideoBytesSaved);
+  bytes_allowed_ =
+      std::min(bytes_allowed_ + share * static_cast<double>(video_bytes), share * kVideoBytesSaved);
 }
 
 void Resender::note_queued(size_t packets, Instant now) {
-  radio_free_at_ = std::clamp(radio_free_at_, now, now + kFrameDeadline) + static_cast<int64_t>(packets) * spacing_;
+  radio_free_at_ =
+      std::clamp(radio_free_at_, now, now + kFrameDeadline) + static_cast<int64_t>(packets) * spacing_;
 }
 
 void Resender::note_need(size_t packets, Instant now) {
@@ -64,7 +66,8 @@ bool Resender::answer(FrameNumber frame, std::span<const Packet> packets, const 
   bytes_allowed_ -= static_cast<double>(bytes);
   spacing_ = race.spacing;
   for (const Packet& packet : due) {
-    Copy& copy = copies_[{frame, packet.index}] = {wire::begin_direct(wire::Kind::kResend, stream_), send_by(race)};
+    Copy& copy =
+        copies_[{frame, packet.index}] = {wire::begin_direct(wire::Kind::kResend, stream_), send_by(race)};
     ByteWriter(copy.datagram).put_bytes(packet.bytes);
   }
   wait_.begin(now, std::min(kUrgentWaitMax, (send_by(race) - now) / 2));
@@ -78,7 +81,8 @@ bool Resender::has_savings(Instant now) const {
 }
 
 void Resender::tick(Instant now) {
-  if (!wait_.is_begun() || (context_.channel.is_crowded(now) && !context_.channel.gap_has_come(wait_, now))) return;
+  if (!wait_.is_begun() || (context_.channel.is_crowded(now) && !context_.channel.gap_has_come(wait_, now)))
+    return;
   wait_ = {};
   for (auto& [name, copy] : copies_) {
     if (copy.left != kNever || now > copy.send_by) continue;

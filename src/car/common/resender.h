@@ -1,6 +1,6 @@
-// Sends requested packets of one stream again on the direct link, for its sender or for a receiver that passes
-// them on. A packet gets one copy for each request that was made after its last copy was overdue, for as long
-// as the deadline and the channel's room allow.
+// Sends requested packets of one stream again on the direct link, for its sender or for a receiver that
+// passes them on. A packet gets one copy for each request that was made after its last copy was overdue, for
+// as long as the deadline and the channel's room allow.
 #pragma once
 
 #include <map>
@@ -49,8 +49,10 @@ class Resender {
   // That rounds of resends alone would bring so many packets in time.
   double chance(size_t packets, const Race& race, Instant now) const;
 
-  // Whether each of the packets now has a copy on its way. `worth` is the frames that this is expected to save.
-  bool answer(FrameNumber frame, std::span<const Packet> packets, const Race& race, double worth, Instant now);
+  // Whether each of the packets now has a copy on its way. `worth` is the frames that this is expected to
+  // save.
+  bool answer(FrameNumber frame, std::span<const Packet> packets, const Race& race, double worth,
+              Instant now);
   bool has_savings(Instant now) const;
 
   // Sends the copies, at once or in the next gap between other streams' turns.

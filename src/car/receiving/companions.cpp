@@ -22,7 +22,8 @@ constexpr Duration kShunnedFor = 500ms;
 bool names(const wire::Request& request, uint16_t index) {
   if (request.whole) return true;
   const uint16_t place = request.rest ? std::min(index, request.packets.back()) : index;
-  return std::ranges::binary_search(request.packets, place) && !std::ranges::binary_search(request.doubtful, place);
+  return std::ranges::binary_search(request.packets, place) &&
+         !std::ranges::binary_search(request.doubtful, place);
 }
 
 }  // namespace
@@ -59,7 +60,8 @@ void Companions::sign(wire::Feedback& feedback, Instant now) const {
 void Companions::on_packet(const wire::PacketHeader& header, ByteView packet, bool resent, Instant deadline,
                            Instant now) {
   resender_.earn(packet.size());
-  while (!kept_.empty() && (kept_.front().deadline < now || kept_.size() > wire::kPacketsMax)) kept_.pop_front();
+  while (!kept_.empty() && (kept_.front().deadline < now || kept_.size() > wire::kPacketsMax))
+    kept_.pop_front();
   if (companions_.empty()) return;
   kept_.push_back({header.frame, header.index, now, deadline, Bytes(packet.begin(), packet.end())});
   if (const auto helper = companions_.find(helper_); resent && helper != companions_.end())
@@ -107,7 +109,8 @@ void Companions::pass_on(const wire::Feedback& feedback, Instant made, Instant n
 
 void Companions::choose_helper(std::vector<wire::Request>& requests, double loss, Instant now) {
   if (requests.empty()) return;
-  if (const FrameNumber newest = requests.back().frame; !newest_asked_ || wire::ahead(newest, *newest_asked_) > 0) {
+  if (const FrameNumber newest = requests.back().frame;
+      !newest_asked_ || wire::ahead(newest, *newest_asked_) > 0) {
     newest_asked_ = newest;
     CarId best{};
     double loss_best = loss * kBetterBy;

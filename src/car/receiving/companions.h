@@ -1,8 +1,9 @@
 // The other receivers of one stream. A burst often strikes only one receiver's link to the sender, and that
-// receiver then asks a companion for its resends. This chooses the companion, and answers those that choose us.
+// receiver then asks a companion for its resends. This chooses the companion, and answers those that choose
+// us.
 //
-// Receivers share no key but the stream's, so they tag their feedback with one derived from it. A packet that is
-// passed on is the sender's own, and is checked like any other.
+// Receivers share no key but the stream's, so they tag their feedback with one derived from it. A packet that
+// is passed on is the sender's own, and is checked like any other.
 #pragma once
 
 #include <deque>
@@ -22,7 +23,8 @@ class Companions {
   void set_key(const wire::Key& stream_key);
 
   // A genuine packet that is new to us.
-  void on_packet(const wire::PacketHeader& header, ByteView packet, bool resent, Instant deadline, Instant now);
+  void on_packet(const wire::PacketHeader& header, ByteView packet, bool resent, Instant deadline,
+                 Instant now);
   void on_feedback(CarId car, ByteView sealed, Instant arrived, Instant now);
 
   // Chooses who is to answer these requests. `loss` is the share that a burst takes of the sender's packets.

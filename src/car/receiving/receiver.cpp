@@ -185,7 +185,8 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   const Instant had_by = std::max(arrived, now);
   if (direct && notice->sent) {
     clock_.on_stamp(*notice->sent, had_by);
-    router_.note_round_trip(wire::stamp(arrived) - clock_.to_ours(*notice->sent) + clock_.gain(*notice->sent));
+    router_.note_round_trip(wire::stamp(arrived) - clock_.to_ours(*notice->sent) +
+                            clock_.gain(*notice->sent));
   }
   if (notice->timing) {
     if (notice->counter == channel_.newest()) clock_.on_notice(notice->timing->clock, had_by);
@@ -337,7 +338,8 @@ void Receiver::ask(bool fresh, Instant now) {
   if (std::ranges::all_of(feedback.requests, only_doubts))
     return send_request(feedback, context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
   const RequestRouter::Heard sender{last_direct_, large_refused_,
-                                    notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter, companions_.has_helper()};
+                                    notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter,
+                                    companions_.has_helper()};
   if (fresh) {
     router_.note_fresh_loss();
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());

@@ -33,7 +33,8 @@ constexpr double kOvertakenOften = 0.08;
 constexpr size_t kRoundTripsKept = 15;
 constexpr double kSlowOverMedian = 1.15;
 
-// Between requests while resends come. The gaps grow, up to fourfold, once a ration pays for fewer packets a second.
+// Between requests while resends come. The gaps grow, up to fourfold, once a ration pays for fewer packets a
+// second.
 constexpr Duration kRepeatGap = 2ms;
 constexpr Duration kRepeatGapInBurst = 700us;
 constexpr double kPlentyPerS = 300;
@@ -53,7 +54,8 @@ bool is_lesser(const wire::Request& request, const wire::Request& last) {
 
 void RequestRouter::note_fresh_loss() {
   copies_sent_ = batches_sent_ = 0;
-  if (detector_.loss_now() < K(UNRES,0.5)) losses_unresent_ = std::min(losses_unresent_ + 1, kLossesUnresentMax);
+  // A heavy burst may have taken the resends.
+  if (detector_.loss_now() < 0.5) losses_unresent_ = std::min(losses_unresent_ + 1, kLossesUnresentMax);
 }
 
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }
@@ -71,7 +73,8 @@ int RequestRouter::take_burst_news() {
 int RequestRouter::packets_in(const wire::Feedback& request) const {
   const wire::Request& newest = request.requests.back();
   const int unnamed = frame_clock_.count() - (newest.whole ? 0 : newest.packets.back() + 1);
-  return std::max(1, static_cast<int>(newest.packets.size()) + (is_open_ended(newest) ? std::max(unnamed, 0) : 0));
+  return std::max(
+      1, static_cast<int>(newest.packets.size()) + (is_open_ended(newest) ? std::max(unnamed, 0) : 0));
 }
 
 bool RequestRouter::is_dead(const Heard& sender, Instant now) const {
@@ -100,13 +103,15 @@ void RequestRouter::note_round_trip(Duration took) {
   round_trip_ = from_ms(to_ms(sorted[sorted.size() / 2]) * kSlowOverMedian);
 }
 
-// While resends come, a request is repeated until its frame is whole or too late. A round cannot begin until one
-// gets through, so they are closer the more are lost, and the less air each takes.
-std::optional<int> RequestRouter::take_round(const wire::Feedback& request, const Heard& sender, Instant now) {
+// While resends come, a request is repeated until its frame is whole or too late. A round cannot begin until
+// one gets through, so they are closer the more are lost, and the less air each takes.
+std::optional<int> RequestRouter::take_round(const wire::Feedback& request, const Heard& sender,
+                                             Instant now) {
   if (!expects_resend() || (is_dead(sender, now) && !sender.helped)) return {};
   const double loss = sender.helped ? 0 : std::min(detector_.loss_now(), 0.95);
   const bool contends = detector_.could_collide(now);
-  const int copies = copies_sent_ > 0 || contends || loss == 0 ? 1 : std::min(copies_needed() / 2, kFirstCopiesMax);
+  const int copies =
+      copies_sent_ > 0 || contends || loss == 0 ? 1 : std::min(copies_needed() / 2, kFirstCopiesMax);
   // A burst leaves a fifth of the savings to fades.
   if (!context_.air.take(rounds_ration_, copies, kRequestBytes, loss > 0 ? 0.8 : 1, now)) return {};
   copies_sent_ += copies;
@@ -142,7 +147,8 @@ bool RequestRouter::keep_for_gap(const wire::Feedback& request, Instant now) {
   const wire::Request& newest = request.requests.back();
   const bool paid = std::exchange(in_rounds_, false);
   if (wait_.is_begun() ||
-      !(paid || channel.admits(is_lesser(newest, kept_) ? Sort::kLesserRequest : Sort::kRequest, ration_, now)))
+      !(paid ||
+        channel.admits(is_lesser(newest, kept_) ? Sort::kLesserRequest : Sort::kRequest, ration_, now)))
     return true;
   kept_ = newest;
   wait_.begin(now, channel.request_wait_max(now));

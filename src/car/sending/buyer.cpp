@@ -39,7 +39,8 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
   for (Ask* ask : asks) {
     // A frame that comes a little late still serves those that refer to it, unless the burst takes them too.
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
-    const double value = (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
+    const double value =
+        (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
     if (ask->chance < kChanceMin) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;

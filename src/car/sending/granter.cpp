@@ -19,8 +19,8 @@ constexpr double kFirstRoundFails = 0.15;
 constexpr double kLaterRoundFails = 0.4;
 constexpr double kRadioSure = 0.99;  // with a better chance, no repair is considered
 
-// That model may not fit the street. So with each frame that a receiver misses the radio is trusted less, until
-// cellular has saved it one.
+// That model may not fit the street. So with each frame that a receiver misses the radio is trusted less,
+// until cellular has saved it one. Two rounds that fail count as a miss.
 constexpr int kMissesBorne = 2;
 constexpr double kDoubtPerMiss = 0.1;
 
@@ -193,13 +193,16 @@ void Granter::weigh_misses(Ask& ask, Instant now) {
   ask.hunger = hunger.for_repair(ask.wanted.size(), ask.chance, now);
 }
 
-// Gives the chance that the radio alone brings what is wanted. A repair may be late, so its packet is resent too.
+// Gives the chance that the radio alone brings what is wanted. A repair may be late, so its packet is resent
+// too.
 double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   if (!ask.direct || !(ask.helped || resender_.has_room())) return 0;
   Race& race = ask.race;
   const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
   race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;
-  const double trusted = std::clamp(1 - kDoubtPerMiss * (ask.misses - kMissesBorne), 0.0, 1.0);
+  const bool failed_twice = !ask.in_burst && race.made - ask.first_made > race.round_trip * 5 / 2;
+  const double trusted =
+      std::max(1 - kDoubtPerMiss * std::max(ask.misses - kMissesBorne, failed_twice ? 1 : 0), 0.0);
   const double chance = std::min(resender_.chance(ask.wanted.size(), race, now), trusted);
   if (ask.helped || (ask.whole && race.made - race.round_trip < frame.first_sent)) return chance;
   std::vector<Resender::Packet> packets;
@@ -208,8 +211,9 @@ double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   if (packets.empty()) return 0;
   const auto sharers =
       std::ranges::count_if(frame.asks, [&](const Ask& each) { return each.lost[packets.front().index]; });
-  const double saved = static_cast<double>(sharers) * worth(ask.since_shown) * resender_.chance(packets.size(), race, now) *
-      (ask.wanted.empty() ? 1 - 0.9 * ask.chance : 1);
+  const double saved = static_cast<double>(sharers) * worth(ask.since_shown) *
+                       resender_.chance(packets.size(), race, now) *
+                       (ask.wanted.empty() ? 1 - 0.9 * ask.chance : 1);
   return resender_.answer(frame.number, packets, race, saved, now) ? chance : 0;
 }
 

@@ -80,8 +80,8 @@ bool Sender::owes_video() const {
 Instant Sender::next_wakeup() const {
   if (granter_.has_news()) return kLongAgo;
   const bool times_gap = begun() && !stopped_ && gap_seen_at_ == kNever;
-  return std::min(
-      {ends_at(), path_.next_wakeup(), granter_.next_wakeup(), notice_wait_.at, times_gap ? last_capture_ + kCaptureGapMax : kNever});
+  return std::min({ends_at(), path_.next_wakeup(), granter_.next_wakeup(), notice_wait_.at,
+                   times_gap ? last_capture_ + kCaptureGapMax : kNever});
 }
 
 bool Sender::wanted(const SourceFrame& frame, Instant now) const {

@@ -37,12 +37,12 @@ struct Ask {
   Duration since_shown{};
 
   Race race;
-  bool helped = false;       // it has asked another receiver for the resends
-  bool has_news = false;     // for the resender
-  bool whole = false;  // nothing of the frame had come
-  int misses = 0;  // as wire::Feedback::Resends has them
+  bool helped = false;    // it has asked another receiver for the resends
+  bool has_news = false;  // for the resender
+  bool whole = false;     // nothing of the frame had come
+  int misses = 0;         // as wire::Feedback::Resends has them
   Instant first_made = kNever;
-  double radio_chance = 0;   // that resends alone bring all that is wanted
+  double radio_chance = 0;  // that resends alone bring all that is wanted
 
   double chance = 0;               // of a repair being in time, as last judged
   double value = 0;                // in frames, when it was first priced
@@ -69,8 +69,8 @@ struct SentFrame {
   std::vector<Bytes> sealed;
   size_t sealed_bytes = 0;
   std::vector<SentPacket> packets;
-  bool small = false;        // it was asked to be, so that it could be repaired
-  double dependants = 0;     // later frames that are lost with it
+  bool small = false;     // it was asked to be, so that it could be repaired
+  double dependants = 0;  // later frames that are lost with it
   absl::InlinedVector<Ask, kReceiversMax> asks;
   bool has_news = false;
   bool finished = false;  // its last piece has been sent

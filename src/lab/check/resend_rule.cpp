@@ -1,5 +1,5 @@
-// Nothing goes on the direct link twice unasked. Each copy answers a request of its own, which was put to the car
-// that sends it, had reached that car, and was made after that car's last copy could have arrived.
+// Nothing goes on the direct link twice unasked. Each copy answers a request of its own, which was put to the
+// car that sends it, had reached that car, and was made after that car's last copy could have arrived.
 #include <fmt/core.h>
 
 #include "lab/check/rules.h"
@@ -27,13 +27,15 @@ void check_resends(const Convoy& convoy, Findings& findings) {
   const std::vector<DirectMessage>& messages = convoy.all<DirectMessage>();
   if (std::ranges::count(messages, DirectKind::kResend, &DirectMessage::kind) == 0) return;
   Duration delay_min = kFrameDeadline;
-  for (const DirectTotals& totals : convoy.all<DirectTotals>()) delay_min = std::min(delay_min, totals.delay_min);
+  for (const DirectTotals& totals : convoy.all<DirectTotals>())
+    delay_min = std::min(delay_min, totals.delay_min);
 
   absl::flat_hash_map<std::pair<StreamId, FrameNumber>, std::vector<const DirectMessage*>> requests;
   absl::flat_hash_map<std::tuple<CarId, StreamId, FrameNumber, uint16_t>, Instant> last_copies;
   for (const DirectMessage& message : messages) {
     if (message.kind == DirectKind::kRequest)
-      for (const PacketRange& range : message.packets) requests[{message.stream, range.frame}].push_back(&message);
+      for (const PacketRange& range : message.packets)
+        requests[{message.stream, range.frame}].push_back(&message);
     if (message.kind != DirectKind::kResend || message.packets.empty()) continue;
     const PacketRange& packet = message.packets.front();
     const Frame* frame = convoy.find_frame(message.stream, packet.frame, message.at);
@@ -49,9 +51,10 @@ void check_resends(const Convoy& convoy, Findings& findings) {
       });
     };
     if (frame != nullptr && answered()) continue;
-    findings.violate(kBlindResend, message.at,
-                     fmt::format("{} sent packet {} of frame {} again, with no request since its last copy was due",
-                                 convoy.name_of(message.car), packet.first, packet.frame));
+    findings.violate(
+        kBlindResend, message.at,
+        fmt::format("{} sent packet {} of frame {} again, with no request since its last copy was due",
+                    convoy.name_of(message.car), packet.first, packet.frame));
   }
 }
 

@@ -29,19 +29,23 @@ DirectConditions::DirectConditions(const Scenario& scenario, const ConvoyPlan& p
     if (!spec.traces.empty()) of_fades = of_bursts = 0;
     const double burst_share = spec.burst_loss > 0 ? spec.burst_loss / spec.burst_level.mean() : 0;
     // The shared and the own part overlap at times; this split makes their union the stated share of time.
-    const auto part = [&](double whole, double share) { return 1 - std::pow(1 - std::min(whole, 1.0), share); };
+    const auto part = [&](double whole, double share) {
+      return 1 - std::pow(1 - std::min(whole, 1.0), share);
+    };
     return Cause{
         Timeline(dice.of("fades"), {part(spec.fade_loss, of_fades), {spec.fade_ms, spec.fade_ms}, true}),
-        Timeline(
-            dice.of("bursts"),
-            {part(burst_share, of_bursts), {spec.burst_s.low * 1e3, spec.burst_s.high * 1e3}, false, spec.burst_level}),
+        Timeline(dice.of("bursts"), {part(burst_share, of_bursts),
+                                     {spec.burst_s.low * 1e3, spec.burst_s.high * 1e3},
+                                     false,
+                                     spec.burst_level}),
         dice.of("loss")};
   };
   const Dice dice = Dice(scenario.seed).of("direct")[plan.index];
   const double own_share = 1 - spec.shared;
   for (uint32_t front = 0; front + 1 < plan.cars.size(); ++front) {
     shared_.push_back(cause(dice.of("shared")[front], spec.shared, spec.shared));
-    if (spec.at_receiver > 0) at_car_.push_back(cause(dice.of("car")[front], 0, own_share * spec.at_receiver));
+    if (spec.at_receiver > 0)
+      at_car_.push_back(cause(dice.of("car")[front], 0, own_share * spec.at_receiver));
     for (uint32_t gap = 1; gap <= range_; ++gap) {
       const Dice own = dice.of("own")[front][gap];
       Link& added = links_.emplace_back(Link{cause(own, own_share, own_share * (1 - spec.at_receiver))});

@@ -1,5 +1,5 @@
-// What a radio tells its car of how busy the channel is. Like a driver's survey it counts whole milliseconds, is a
-// period old when it is read, and errs: each radio by a bias of its own, and each reading by more.
+// What a radio tells its car of how busy the channel is. Like a driver's survey it counts whole milliseconds,
+// is a period old when it is read, and errs: each radio by a bias of its own, and each reading by more.
 #pragma once
 
 #include <algorithm>
@@ -14,8 +14,8 @@ class RadioSurvey {
  public:
   static constexpr Duration kPeriod = 100ms;
 
-  // Once a period. `sensed` is all the time for which the radio has sensed the emulated cars, and `others` the
-  // share of this period that further cars took. The dice are the radio's own.
+  // Once a period. `sensed` is all the time for which the radio has sensed the emulated cars, and `others`
+  // the share of this period that further cars took. The dice are the radio's own.
   std::optional<double> read(Duration sensed, double others, Dice dice) {
     constexpr Range kBias{0.95, 1.05};
     constexpr Range kNoise{0.8, 1.2};

@@ -42,7 +42,9 @@ class RemoteCars::Car final : public CarPort {
                    {"modem", modem},
                    {"start_due", start_due_.count()}});
   }
-  void set_busy_share(double share) override { process_.tell({{"do", "busy"}, {"car", id_}, {"share", share}}); }
+  void set_busy_share(double share) override {
+    process_.tell({{"do", "busy"}, {"car", id_}, {"share", share}});
+  }
 
   void start(RunTime due) override {
     start_due_ = process_.child_ ? due : kEndOfTime;

@@ -95,8 +95,10 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
         [car](std::string text) {
           car->network_.loop().post([car, text = std::move(text)] { car->gpsd_trouble_ = text; });
         });
-  if (CarService* car = service.get(); car->config_.policy.direct_resend && !car->config_.direct.interface.empty())
-    car->survey_.emplace(car->config_.direct.interface, [car](double share) { std::ignore = car->set_channel_busy(share); });
+  if (CarService* car = service.get();
+      car->config_.policy.direct_resend && !car->config_.direct.interface.empty())
+    car->survey_.emplace(car->config_.direct.interface,
+                         [car](double share) { std::ignore = car->set_channel_busy(share); });
   service->driver_record_.start();
   return service;
 }

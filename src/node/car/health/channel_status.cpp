@@ -22,7 +22,8 @@ void add_channel_metrics(Metrics& out, const car::ChannelStatus& channel) {
             channel.fair_bytes_per_s.value_or(0));
   out.gauge("channel_turn_wait_seconds", "How long the last frame waited for its turn",
             to_seconds(channel.turn_wait));
-  out.gauge("channel_load_ratio", "The share of the channel's time that is taken; 0 unless resends are on", channel.load);
+  out.gauge("channel_load_ratio", "The share of the channel's time that is taken; 0 unless resends are on",
+            channel.load);
   out.counter("channel_datagrams_dropped",
               "Requests, feedback and notices not sent, to spare a crowded channel",
               static_cast<double>(channel.datagrams_dropped));

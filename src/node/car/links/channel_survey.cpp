@@ -20,7 +20,10 @@ using Message = netlink::Message<genlmsghdr>;
 template <typename Value>
 struct Question {
   Question(uint16_t family, uint16_t flags, uint8_t command, uint16_t type, Value given)
-      : header{sizeof(Question), family, flags}, head{command}, attribute{RTA_LENGTH(sizeof given), type}, value(given) {}
+      : header{sizeof(Question), family, flags},
+        head{command},
+        attribute{RTA_LENGTH(sizeof given), type},
+        value(given) {}
 
   nlmsghdr header;
   genlmsghdr head;
@@ -32,14 +35,16 @@ struct Question {
 
 std::optional<double> SurveyCounts::take(ByteView body) {
   std::map<int, uint64_t> info;
-  for (const auto& [attribute, value] : netlink::split(Message(body)[NL80211_ATTR_SURVEY_INFO], &rtattr::rta_len))
+  for (const auto& [attribute, value] :
+       netlink::split(Message(body)[NL80211_ATTR_SURVEY_INFO], &rtattr::rta_len))
     info[attribute.rta_type] = netlink::head_of<uint64_t>(value);
   if (!info.contains(NL80211_SURVEY_INFO_IN_USE) || !info.contains(NL80211_SURVEY_INFO_TIME_BUSY)) return {};
   const std::optional<uint64_t> active_before = std::exchange(active_ms_, info[NL80211_SURVEY_INFO_TIME]);
   const uint64_t busy_before = std::exchange(busy_ms_, info[NL80211_SURVEY_INFO_TIME_BUSY]);
   // A radio that has never been busy does not count, and a reset starts its counts again.
   if (!active_before || *active_ms_ <= *active_before || busy_ms_ < busy_before || busy_ms_ == 0) return {};
-  return std::min(static_cast<double>(busy_ms_ - busy_before) / static_cast<double>(*active_ms_ - *active_before), 1.0);
+  return std::min(
+      static_cast<double>(busy_ms_ - busy_before) / static_cast<double>(*active_ms_ - *active_before), 1.0);
 }
 
 ChannelSurvey::ChannelSurvey(std::string interface, std::function<void(double)> take)

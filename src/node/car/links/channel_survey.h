@@ -15,8 +15,8 @@ namespace sidelink::node {
 // Turns a driver's counts of milliseconds into shares.
 class SurveyCounts {
  public:
-  // Takes the body of one message of a survey. Gives the busy share since the last, if it is of the channel in
-  // use and its counts have moved on.
+  // Takes the body of one message of a survey. Gives the busy share since the last, if it is of the channel
+  // in use and its counts have moved on.
   std::optional<double> take(ByteView body);
 
  private:
