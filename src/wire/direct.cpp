@@ -61,7 +61,8 @@ void put_delivered(ByteWriter& out, const Feedback::Delivered& delivered) {
   put_span(out, delivered.spacing, kSpacingUnit);
 }
 
-Feedback::Resends get_resends(ByteReader& in) {
+std::optional<Feedback::Resends> parse_resends(ByteView rest) {
+  ByteReader in(rest);
   Feedback::Resends resends;
   bool has_helper = false;
   bool has_tag = false;
@@ -72,7 +73,7 @@ Feedback::Resends get_resends(ByteReader& in) {
   if (has_helper) resends.helper = in.get<CarId>();
   if (has_tag)
     for (uint8_t& byte : resends.tag.emplace()) byte = in.get<uint8_t>();
-  return resends;
+  return in.ok() ? std::optional(resends) : std::nullopt;
 }
 
 void put_resends(ByteWriter& out, const Feedback::Resends& resends) {
@@ -150,7 +151,7 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
   if (in.remaining() > 0) feedback.trouble = in.get<ViewTrouble>();
   if (in.remaining() > 0) feedback.sightings = get_sightings(in);
   if (in.remaining() > 0) feedback.clock_gain = in.get<uint8_t>() * kClockUnit;
-  if (in.remaining() > 0) feedback.resends = get_resends(in);
+  if (in.remaining() > 0) feedback.resends = parse_resends(in.get_rest());
   if (!in.ok()) return {};
   return feedback;
 }

@@ -69,15 +69,22 @@ TEST_F(Simulate, TheLedgerClaimsNoRescueThatTheDirectResendMade) {
 }
 
 TEST_F(Simulate, CellularStillRescuesFramesWhenStreamsThatShareAChannelResend) {
-  const check::Judgement judgement = judge(parse(R"(duration_s = 10
+  Scenario scenario = parse(R"(duration_s = 10
       direct_resend = true
       video = {bitrate_mbps = 1, built_in = true, encode_ms = 7, capture_ms = 4}
       cellular.leg_delay_ms = [1, 5]
       direct.burst_loss = 0
-      convoys = [{count = 7, channel = 7}])"));
+      convoys = [{count = 7, channel = 7}])");
+  const auto missed_after_joining = [](const check::Judgement& judgement) {
+    const auto& frames = judgement.summary["frames"];
+    return frames["due"].get<int>() - frames["shown"].get<int>() - frames["causes"].value("not_joined", 0);
+  };
+  const check::Judgement judgement = judge(scenario);
   EXPECT_TRUE(judgement.passed) << judgement.verdict;
-  const auto& frames = judgement.summary["frames"];
-  EXPECT_GT(frames["rescued"].get<int>(), frames["resent"].get<int>() / 20);
+  // It saves a fifth of the frames that the radio does not, at the least.
+  EXPECT_GT(judgement.summary["frames"]["rescued"].get<int>(), missed_after_joining(judgement) / 4);
+  scenario.policy.repair = false;
+  EXPECT_LT(missed_after_joining(judgement), missed_after_joining(judge(scenario)));
 }
 
 TEST_F(Simulate, ModemsThatSleepCostHardlyAnyRescues) {
