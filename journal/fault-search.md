@@ -153,3 +153,16 @@ a frame which we made small has no such excuse, and nor has the stream's life, s
 
 A seed takes 0.41 s of CPU, over 2,500 seeds. So 100,000 take about 12 hours of one core, or 22 minutes of 32. The profile is flat: the relays' ledgers take 27%, the cars 14%, the heap 14%, ciphers 12%,
 the lab 10% and the checker 1.5%, and no function takes over 4%. Nearly all of that is the product that is being tested, so we cut nothing.
+
+## Fresh seeds after the new queue and join
+
+Of 3,000 seeds from 883000000 on, at 4938d1c6, 8 failed, and none of those was unavoidable. The repair path was still the old one.
+
+| seeds | clause | cause |
+| --- | --- | --- |
+| 883002785 | `incomplete` | a thin stream's attach reached a dead relay, and its car lost its disk 1.7 s later without having asked another |
+| 883001907 | `wrong_day` | the answer to an attach that a modem had held over midnight was billed under the attach's day |
+| 883000649, 883002013 | `rescues_stopped`, `no_rescues` | narrowed streams on a channel without turns; not traced further |
+| 883002403, 883002727 | `stream_did_not_start` | key frames of 50 packets or more collide on a road |
+| 883001161 | `no_path_before_joining` | the viewer heard no offer for 2 s, joined at the first, and then lost an answer |
+| 883001599 | `no_repair_path` | 2,122 ms after a relay began to drop repairs |

@@ -189,7 +189,7 @@ TEST(FairQueue, ALargeStreamAtTheHeadOfTheQueueIsNotOvertakenBySmallOnes) {
   }
 }
 
-// Heavy loss can hide a stream for a moment, so that too few warn, and a second warning is needed.
+// At heavy loss there is time for a second warning, in case too few streams gave the first.
 TEST(FairQueue, ThePlacesThatAreYieldedToALargeStreamAreLeftToIt) {
   for (const double loss : {0.0, 0.1, 0.3}) {
     for (uint64_t seed = 1; seed <= 40; ++seed) {
