@@ -148,7 +148,7 @@ class SidelinkConvoy final : public Convoy {
       send(kSender, datagram, now);
       return flush();
     }
-    wire::UpMessage call{{.reply_wanted = true}};
+    wire::UpMessage call{{.reply_wanted = true, .cell = wire::CellId{cell()}}};
     for (size_t position = 1; position < kConvoyCars; ++position) {
       Car& car = cars_[position];
       if (car.channel) continue;

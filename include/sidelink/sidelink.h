@@ -50,6 +50,9 @@ bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location
 bool sidelink_set_timed_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
                             int64_t gnss_ns);
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
+// Names the modem's serving cell, such as "310-260-1234", in up to 64 bytes. Cars in one cell must spell it
+// alike. With "", as at first, the car goes by its position.
+bool sidelink_set_cell(SidelinkVehicle* vehicle, const char* name);
 // While the modem has no service, the car sends nothing over cellular. What a relay sends to it is still
 // billed.
 bool sidelink_set_service(SidelinkVehicle* vehicle, bool available);

@@ -96,6 +96,7 @@ class Vehicle {
   void set_location(const Location& location, double metres_per_second,
                     std::chrono::steady_clock::time_point fix, double accuracy_metres,
                     std::chrono::nanoseconds gnss_time);
+  void set_cell(const std::string& name);  // see sidelink_set_cell()
   void set_service(bool available);
   void set_channel_busy(double share);  // see sidelink_set_channel_busy()
 

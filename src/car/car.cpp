@@ -218,6 +218,8 @@ void Car::set_site(SiteId site, Instant /*now*/) {
   parts_->review_headers();
 }
 
+void Car::set_cell(wire::CellId cell) { parts_->link.set_cell(cell); }
+
 void Car::set_bearers(const Bearers& bearers) {
   parts_->context.bearers = bearers;
   parts_->review_headers();

@@ -11,6 +11,7 @@
 #include "car/common/path_state.h"
 #include "car/common/shared_clock_state.h"
 #include "car/common/troubles.h"
+#include "wire/cell.h"
 #include "wire/shared_time.h"
 
 namespace sidelink::car {
@@ -27,6 +28,7 @@ class Car {
   void set_city(std::shared_ptr<const wire::City> city, Instant now);
   void set_identity(const wire::Identity& identity);  // a renewed credential of the same car
   void set_site(SiteId site, Instant now);
+  void set_cell(wire::CellId cell);  // kNoCell: go by the position
   void set_bearers(const Bearers& bearers);
   void set_pose(const Pose& pose);
   const std::optional<Pose>& pose() const;

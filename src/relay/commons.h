@@ -3,6 +3,7 @@
 #pragma once
 
 #include "relay/answered_attaches.h"
+#include "relay/cell_gauges.h"
 #include "relay/shared_map.h"
 #include "relay/waiting_room.h"
 #include "wire/attach.h"
@@ -49,6 +50,7 @@ struct Commons {
   SharedMap<KnownCar> known_cars;
   SharedMap<int> served;  // how many sessions of each car count toward `cars_max`
   std::atomic<size_t> accounts = 0;
+  CellGauges cells;
   Guarded<AnsweredAttaches> answered;
   // A try has no credential, so a stranger's is counted once its car is met, listed or introduced.
   Guarded<WaitingRoom> unproved;

@@ -6,7 +6,6 @@
 #include "base/random.h"
 #include "relay/backlog.h"
 #include "relay/buffer_pool.h"
-#include "relay/cell_gauge.h"
 #include "relay/commons.h"
 #include "relay/config.h"
 #include "relay/counter.h"
@@ -37,7 +36,6 @@ struct Context {
                                       : config.commons = std::make_shared<Commons>(
                                             std::exchange(config.undated_answered, {}), raw(incarnation)));
   Backlog backlog{config.worker.has_value()};
-  CellGauge cell;
   BufferPool buffers;
   std::vector<std::pair<SiteId, wire::Credential>> introductions;  // to be sent around each car's home
   std::deque<wire::Credential> introduced;                         // by other relays, and not yet checked
@@ -48,10 +46,10 @@ struct Context {
     return Tariff::of(!is_ipv4(car), std::max(config.overhead_bytes, said.header_bytes), said.mtu);
   }
 
-  wire::CellRoom room(Instant now) const {
+  wire::CellRoom room(wire::CellRoom in_cell) const {
     if (!config.overload_control) return wire::kRoomFull;
     // A relay that is dropping grants has no use for the large repairs of bursts.
-    return std::min<wire::CellRoom>(cell.room(now), wire::kRoomFull / (backlog.standing() ? 2 : 1));
+    return std::min<wire::CellRoom>(in_cell, wire::kRoomFull / (backlog.standing() ? 2 : 1));
   }
 
   void send(Send send) {

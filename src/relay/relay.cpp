@@ -130,6 +130,8 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
   if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
+  if (heartbeat.cell && session.cell && datagram.counter == session.channel->newest())
+    session.cell = context.commons.cells.find(*heartbeat.cell);
   if (heartbeat.concerns) sessions.note_concerns(session, *heartbeat.concerns, datagram.counter);
   if (message->origin && session.is_seat()) admission.carry_on(session, uplink, *message->origin);
   if (heartbeat.report) {
@@ -304,7 +306,8 @@ Load Relay::load(Instant now, std::vector<CarId>& cars) const {
   std::ranges::copy(parts_->sessions.cars(), std::back_inserter(cars));
   return {.streams = parts_->sessions.sender_count(),
           .cache_bytes = parts_->forwarder.cache_bytes(),
-          .room = static_cast<double>(parts_->context.room(now)) / wire::kRoomFull};
+          .room = static_cast<double>(parts_->context.room(parts_->context.commons.cells.least_room(now))) /
+                  wire::kRoomFull};
 }
 
 std::vector<uint64_t> Relay::take_undated_answered() { return parts_->admission.take_undated_answered(); }

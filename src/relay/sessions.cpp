@@ -23,6 +23,7 @@ constexpr size_t kSessionsSpare = 1024;
 
 Session* Sessions::add(Session session, Instant now) {
   make_room_for(session);
+  if (!session.is_seat()) session.cell = context_.commons.cells.unnamed();
   const size_t cars_max = context_.config.cars_max;
   if ((context_.commons.served.size() >= cars_max && !context_.commons.served.find(session.car)) ||
       sessions_.size() >= kSessionsPerCar * cars_max + kSessionsSpare) {
@@ -119,7 +120,7 @@ wire::Reply Sessions::status(const Session& session, Instant now) const {
                             : context_.config.city->trust.revocation_version() > session.revocation_version),
       .echo = session.echo,
       .held = now - session.echo_arrived};
-  if (!session.is_seat()) reply.status = {wire::stamp(now), context_.room(now)};
+  if (!session.is_seat()) reply.status = {wire::stamp(now), context_.room(session.cell->room(now))};
   return reply;
 }
 

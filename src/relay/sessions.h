@@ -58,6 +58,8 @@ struct Session {
   bool routed = false;  // it is proved, and has neither been closed nor given way to a newer session
   uint64_t name = 0;    // of its accounts: the name of a sender's attach, or a seat's salt
 
+  std::shared_ptr<SharedGauge> cell;  // of a sender
+
   // For the next reply.
   uint16_t echo = 0;
   Instant echo_arrived;

@@ -23,7 +23,8 @@ enum class Option : uint8_t {
   kOrigin = 4,
   kDeposit = 5,
   kUnsaved = 6,
-  kConcerns = 8
+  kConcerns = 8,
+  kCell = 9
 };
 
 bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
@@ -247,6 +248,7 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
       message.origin = {CarId{get_small_varint(held)}, held.get<WriterId>(), get_total(held)};
     if (type == Option::kDeposit) heartbeat.deposit = value;
     if (type == Option::kConcerns) heartbeat.concerns = get_concerns(held);
+    if (type == Option::kCell) heartbeat.cell = held.get<CellId>();
     if (!held.ok()) in.reject();
     if (type != Option::kRevocations) return;
     heartbeat.revocations_after = held.get<uint32_t>();
@@ -292,6 +294,11 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
     value.put(message.origin->writer);
     value.put_varint(message.origin->counted_up);
     put_option(out, Option::kOrigin, origin);
+  }
+  if (heartbeat.cell) {
+    Bytes cell;
+    ByteWriter(cell).put(*heartbeat.cell);
+    put_option(out, Option::kCell, cell);
   }
   if (!heartbeat.deposit.empty()) put_option(out, Option::kDeposit, heartbeat.deposit);
 }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/ledger_entry.h"
+#include "wire/cell.h"
 #include "wire/credential.h"
 #include "wire/direct.h"
 #include "wire/usage.h"
@@ -54,7 +55,8 @@ struct Heartbeat {
   std::optional<Tariff> tariff;
   // The relay keeps them for the session, and from then on tells only of the records that bear on them.
   std::optional<Concerns> concerns;
-  ByteView deposit;  // with a report: another car's, which this one has kept. See wire/deposit.h
+  ByteView deposit;            // with a report: another car's, which this one has kept. See wire/deposit.h
+  std::optional<CellId> cell;  // a sender's, until the relay is known to have it
 };
 
 // What a relay needs to check and count a receiver's uplink when it has no seat for it.
@@ -113,7 +115,7 @@ struct Answer {
 };
 using Answers = absl::InlinedVector<Answer, kReceiversMax>;
 
-// How much more the relay's cell can take. Its upper half thins out the repairs of collision bursts, which
+// How much more the sender's cell can take. Its upper half thins out the repairs of collision bursts, which
 // are large and come from many cars at once. Only its lower half limits everyday ones, largest first.
 using CellRoom = uint8_t;
 inline constexpr CellRoom kRoomFull = 255;

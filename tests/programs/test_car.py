@@ -66,6 +66,8 @@ class Car(FleetTest):
             ("position", '{"latitude": 91, "longitude": 0, "heading": 0}', 400, "latitude must be"),
             ("position", '{"latitude": 0, "longitude": "0"}', 400, "longitude must be"),
             ("channel", '{"busy": 1.5}', 400, "from 0 to 1"),
+            ("cell", '{"cell": 1234}', 400, "cell must be"),
+            ("cell", '{"cell": "%s"}' % ("1" * 65), 400, "at most 64 bytes"),
             ("streaming", "", 409, "no source"),
             ("watching/1", "", 409, "itself"),
             ("watching/4294967296", "", 400, "not a car's number"),

@@ -122,6 +122,13 @@ class Outsiders(FleetTest):
                 outsider.sendto(datagram, self.tap.relay)
             until("it has refused one", lambda: self.relay.metric("unauthentic_total") > 0)
 
+    def test_a_sender_tells_only_a_hash_of_its_cell(self) -> None:
+        sender = self.start_car(self.folder, 1, GENERATED)
+        self.start_car(self.folder, 2, watching(1))
+        sender.api("PUT", "cell", cell="310-260-1234")
+        option = bytes.fromhex("090408ed0b0c")  # every release must give the same
+        until("the relay is told", lambda: any(option in datagram for datagram, _ in self.tap.carried))
+
     def test_another_fleets_cars_show_no_frame_and_get_no_answer(self) -> None:
         foreign = self.folder / "foreign"
         self.found_fleet(foreign)

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "relay/cell_gauges.h"
 
 namespace sidelink::relay {
 namespace {
@@ -78,6 +79,19 @@ TEST_F(CellGaugeTest, EverydayRepairsResumeWithinTwoSecondsOfTheWorstQueue) {
   upload_bytes = 200;
   carry(1300ms, 100, 0ms);  // and a sender hears of it within a round
   EXPECT_GE(wire::uploads_max(gauge.room(now)), 2);
+}
+
+TEST(CellGauges, AFloodOfNamesPushesOutOnlyGaugesThatNoSessionHolds) {
+  CellGauges gauges;
+  const auto held = gauges.find(wire::CellId{1});
+  const std::weak_ptr<SharedGauge> idle = gauges.find(wire::CellId{2});
+  for (uint32_t cell = 3; cell < 20'000; ++cell) {
+    gauges.find(wire::CellId{cell});
+    ASSERT_TRUE(cell > 5000 || !idle.expired());
+  }
+  EXPECT_TRUE(idle.expired());
+  EXPECT_EQ(gauges.find(wire::CellId{1}), held);
+  EXPECT_EQ(gauges.find(wire::kNoCell), gauges.unnamed());
 }
 
 }  // namespace

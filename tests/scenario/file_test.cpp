@@ -96,6 +96,7 @@ TEST_F(ScenarioFile, RefusalsNameTheFileLineAndKey) {
       {"[video]\ndecode_ms = -1", "s.toml:2: "},
       {"[video]\nbuilt_in = true\nkeyframe_every = 30", "chooses its key frames"},
       {"[direct]\ndelay_ms = [3, 1]", "low first"},
+      {"[[convoys]]\ncell = 2", "cells_per_site"},
       {"[[convoys]]\nroad_spacing_m = 200", "needs a shared channel"},
       {"[[convoys]]\nchannel = 2\nroad_speed_kmh = [40, 60]", "needs a road"},
       {"[[convoys]]\ncount = 300\nchannel = 300", "1000 cars at most"},

@@ -169,6 +169,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   const RelaySession* session = sessions_.find(place);
   wire::Heartbeat& heartbeat = message.heartbeat;
   heartbeat.report.reset();
+  heartbeat.cell = sessions_.cell_to_tell(place, now);
   heartbeat.tariff = sessions_.tariff_to_tell(place, message.probe && message.probe->trying);
   if (message.probe && (message.probe->trying || heartbeat.closing)) message.origin = sessions_.origin(place);
   const StreamId stream_on_day = on_day(place.stream, usage_.today());

@@ -21,6 +21,7 @@ class RelayLink {
 
   RelayLink(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
+  void set_cell(wire::CellId cell) { sessions_.set_cell(cell); }
   void set_home(SiteId site) { address_changes_ += std::exchange(home_, site) != site ? 1 : 0; }
   size_t header_bytes_max() const;  // to or from any relay in reach
   void set_modem_up(bool up) { address_changes_ += std::exchange(modem_up_, up) != up ? 1 : 0; }

@@ -62,6 +62,15 @@ std::optional<Tariff> RelaySessions::tariff_to_tell(const StreamAt& place, bool 
   return news_to_session || news_to_seat ? std::optional(tariff) : std::nullopt;
 }
 
+std::optional<wire::CellId> RelaySessions::cell_to_tell(const StreamAt& place, Instant now) {
+  const auto session = std::ranges::find(sessions_, place, &RelaySession::place);
+  if (session == sessions_.end() || place.sender != context_.id()) return {};
+  const bool by_position = modems_cell_ == wire::kNoCell && context_.pose && !context_.pose->expired(now);
+  const wire::CellId cell = by_position ? wire::cell_at(context_.pose->position()) : modems_cell_;
+  if (std::exchange(session->cell, cell) != cell) session->cell_told_from = now;
+  return session->answered < session->cell_told_from ? std::optional(cell) : std::nullopt;
+}
+
 std::optional<wire::Origin> RelaySessions::origin(const StreamAt& place) const {
   if (!origins_read_) return {};
   return wire::Origin{place.sender, context_.writer,

@@ -34,7 +34,9 @@ struct RelaySession {
   RelayClock clock;
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
-  Tariff tariff;             // of our downlinks, as the relay is known to have it
+  Tariff tariff;  // of our downlinks, as the relay is known to have it
+  wire::CellId cell = wire::kNoCell;
+  Instant cell_told_from = kLongAgo;  // every heartbeat has named it since, until one was echoed
   bool owes_report = false;  // earlier uplinks to this relay went unanswered, and it has had no report since
 
   // The last message that told the relay our concerns.
@@ -84,6 +86,8 @@ class RelaySessions {
   }
 
   std::optional<Tariff> tariff_to_tell(const StreamAt& place, bool trying) const;  // none if the relay has it
+  std::optional<wire::CellId> cell_to_tell(const StreamAt& place, Instant now);    // likewise
+  void set_cell(wire::CellId cell) { modems_cell_ = cell; }
 
   // None on relays of release 0.5.0, which would not keep so long a try until its invitation came.
   std::optional<wire::Origin> origin(const StreamAt& place) const;
@@ -133,6 +137,7 @@ class RelaySessions {
   void transmit(Sent sent, Bytes datagram, Instant send_by);
 
   Context& context_;
+  wire::CellId modems_cell_ = wire::kNoCell;
   UsageLog& usage_;
   RoundTrip round_trip_;
   std::map<SiteId, Relay> relays_;

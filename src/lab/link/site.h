@@ -1,4 +1,4 @@
-// What the cars at one site share: the cell's two queues, and the direct channel's airtime. These hold only
+// What the cars in one cell share: its two queues, and the direct channel's airtime. These hold only
 // lock-free atomics and start from all zeros, so threads may share them, and so may processes that map them.
 #pragma once
 

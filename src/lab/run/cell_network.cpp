@@ -56,7 +56,7 @@ Result<> CellNetwork::advance(RunTime now) {
     const CellDatagram& datagram = step.trip.datagram;
     switch (step.kind) {
       case Step::Kind::kUpAtCell:
-        loads_[raw(step.trip.cell)].up += billed_bytes(datagram);
+        loads_[cell_of(scenario_, datagram.car, step.trip.cell)].up += billed_bytes(datagram);
         if (const RunTime arrival = cells_.carry_up(step.trip, recorder_); arrival != kEndOfTime)
           steps_.add(arrival, {Step::Kind::kUpAtRelay, std::move(step.trip)});
         break;
@@ -65,7 +65,7 @@ Result<> CellNetwork::advance(RunTime now) {
         if (Result<> sent = sockets_.send(datagram); !sent) return sent;
         break;
       case Step::Kind::kDownAtCell:
-        loads_[raw(step.trip.cell)].down += billed_bytes(datagram);
+        loads_[cell_of(scenario_, datagram.car, step.trip.cell)].down += billed_bytes(datagram);
         enter_leg(datagram, cells_.carry_down(datagram, step.trip.cell, due));
         break;
     }

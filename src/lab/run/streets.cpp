@@ -28,10 +28,10 @@ Streets::Streets(node::EventLoop& loop, const Scenario& scenario, const RunSetup
 
 Result<> Streets::launch() {
   if (convoys_.empty()) return {};
-  auto shares = SharedMemory::create(scenario_.city.sites * sizeof(SiteShare));
+  auto shares = SharedMemory::create(scenario_.city.cells() * sizeof(SiteShare));
   if (!shares) return fail(shares.error());
   shares_.emplace(std::move(*shares));
-  auto loads = SharedMemory::create(scenario_.city.sites * sizeof(CellLoad));
+  auto loads = SharedMemory::create(scenario_.city.cells() * sizeof(CellLoad));
   if (!loads) return fail(loads.error());
   loads_.emplace(std::move(*loads));
   for (const StreetPlan& plan :

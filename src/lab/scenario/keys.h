@@ -32,6 +32,7 @@ void visit_city(auto& city, auto&& key) {
   key("metro_delay_ms", city.metro_delay_ms, kMs);
   key("backhaul_delay_ms", city.backhaul_delay_ms, kMs);
   key("backhaul_loss", city.backhaul_loss, kShare);
+  key("cells_per_site", city.cells_per_site, Limits{1, 1000});
   key("cell_uplink_mbps", city.cell_uplink_mbps, kMbps);
   key("cell_downlink_mbps", city.cell_downlink_mbps, kMbps);
   key("close_at_s", city.close_at_s, kSeconds);
@@ -104,6 +105,8 @@ void visit_group(auto& group, auto&& key) {
   key("road_speed_kmh", group.road_speed_kmh, Limits{0, 300});
   key("beacons", group.beacons);
   key("cellular_alone", group.cellular_alone);
+  key("cell", group.cell, Limits{0, 1000});
+  key("names_cell", group.names_cell);
   key("handoff_every_s", group.handoff_every_s, kSeconds);
   key("handoff_gap_s", group.handoff_gap_s, kSeconds);
   key("trip_share", group.trip_share, kShare);

@@ -164,6 +164,7 @@ Group read_group(const TomlTable& table, Group group, const CitySpec& city) {
        {std::pair{"handoff_every_s", group.handoff_every_s}, {"session_s", group.session_s}}) {
     if (range.high > 0 && range.high < 0.01) table.reject(key, "must be [0, 0], or reach at least 0.01");
   }
+  if (group.cell > city.cells_per_site) table.reject("cell", "must be at most the city's cells_per_site");
   read_radio(table, group);
   check_channel(table, group);
   return group;

@@ -223,6 +223,14 @@ CarPlace place_of(const Scenario& scenario, CarId car) {
   invariant_failed("the car is in the scenario", __FILE__, __LINE__);
 }
 
+uint32_t cell_of(const Scenario& scenario, CarId car, SiteId site) {
+  const uint32_t cells = scenario.city.cells_per_site;
+  if (cells == 1) return raw(site);
+  const CarPlace place = place_of(scenario, car);
+  const Group& group = scenario.groups[place.group];
+  return raw(site) * cells + (group.cell > 0 ? group.cell - 1 : place.convoy / scenario.city.sites % cells);
+}
+
 CarId car_at(const Scenario& scenario, uint32_t convoy, uint32_t position) {
   return CarId{find_convoy(scenario, convoy).car_first + position};
 }

@@ -74,6 +74,8 @@ struct CarPlace {
   uint32_t position = 0;
 };
 CarPlace place_of(const Scenario& scenario, CarId car);
+// The car's cell while it is at that site, numbered from 0 through the whole city.
+uint32_t cell_of(const Scenario& scenario, CarId car, SiteId site);
 CarId car_at(const Scenario& scenario, uint32_t convoy, uint32_t position);
 uint32_t group_of(const Scenario& scenario, uint32_t convoy);
 

@@ -92,6 +92,7 @@ struct CitySpec {
   Range metro_delay_ms{5, 40};  // between two of them, one way. Each pair has its own
   double backhaul_delay_ms = 1.0;
   double backhaul_loss = 0.0;
+  uint32_t cells_per_site = 1;
   double cell_uplink_mbps = 200;
   double cell_downlink_mbps = 600;
   Range close_at_s;  // when each of two operators begins to close the ledger; zeros for never
@@ -100,6 +101,7 @@ struct CitySpec {
   double day_s = 0;
   double days_from_s = 0;
 
+  uint32_t cells() const { return sites * cells_per_site; }
   uint32_t sites_per_metro() const { return sites / metros; }
   uint32_t metro_of(SiteId site) const { return raw(site) / sites_per_metro(); }
   uint32_t grid_width() const;
@@ -186,6 +188,8 @@ struct Group {
   bool cellular_alone = false;  // these cars keep the direct resend off, whatever the scenario says
   Placement placement = Placement::kSpread;
   std::vector<SiteId> sites;  // when listed
+  uint32_t cell = 0;          // which of each site's, from 1; 0 spreads the convoys over all
+  bool names_cell = true;     // where a site has several
   Range handoff_every_s;
   Range handoff_gap_s{0.1, 0.8};
   double trip_share = 0;  // of the handoffs, those that lead to another metro

@@ -18,7 +18,7 @@ struct World {
   World(const Scenario& scenario_in, Product product_in)
       : scenario(scenario_in),
         product(std::move(product_in)),
-        shares(scenario.city.sites),
+        shares(scenario.city.cells()),
         cells(scenario, shares),
         sites(scenario.city.sites),
         cars(scenario.car_count() + 1),

@@ -15,8 +15,8 @@ size_t Cells::billed_bytes(const CellDatagram& datagram) const {
 
 RunTime Cells::arrival_of(const Uplink& uplink) const {
   const CellDatagram& datagram = uplink.datagram;
-  const auto passed = sites_[raw(uplink.cell)].uplink.admit(uplink.at_cell, billed_bytes(datagram),
-                                                            scenario_->city.cell_uplink_mbps);
+  const auto passed = sites_[cell_of(*scenario_, datagram.car, uplink.cell)].uplink.admit(
+      uplink.at_cell, billed_bytes(datagram), scenario_->city.cell_uplink_mbps);
   const auto further = backhaul_.reach(uplink.cell, datagram.relay);
   if (!passed || !further || !backhaul_.hears_cars(datagram.relay, *passed + *further)) return kEndOfTime;
   const auto kind = wire::kind_of(datagram.bytes);
@@ -51,7 +51,7 @@ RunTime Cells::reach_cell(const CellDatagram& datagram, SiteId cell) const {
 
 RunTime Cells::carry_down(const CellDatagram& datagram, SiteId cell, RunTime at_cell) const {
   if (at_cell == kEndOfTime) return kEndOfTime;
-  return sites_[raw(cell)]
+  return sites_[cell_of(*scenario_, datagram.car, cell)]
       .downlink.admit(at_cell, billed_bytes(datagram), scenario_->city.cell_downlink_mbps)
       .value_or(kEndOfTime);
 }

@@ -201,7 +201,8 @@ void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView d
     if (are_linked(position, to)) seats_[to].sensed += airing.end - airing.start;
   double airtime_excess = 0;
   if (airtime_matters_) {
-    Airtime& airtime = sites_[raw(plan_.cars[position].site_at(sent))].airtime;
+    const CarPlan& sending = plan_.cars[position];
+    Airtime& airtime = sites_[cell_of(scenario_, sending.id, sending.site_at(sent))].airtime;
     airtime.count(sent, datagram.size(), wire::kind_of(datagram) == wire::Kind::kVideo);
     airtime_excess = airtime.excess(sent);
   }

@@ -144,11 +144,18 @@ void EmulatedCar::store_entries(RunTime now) {
   store_wake_ = now + kStoreEvery;
 }
 
+void EmulatedCar::tell_site(SiteId site) {
+  process_->change().set_site(site, process_->now());
+  const Scenario& scenario = context_.scenario;
+  const CarId id = context_.plan.id;
+  if (scenario.city.cells_per_site > 1 && scenario.groups[place_of(scenario, id).group].names_cell)
+    process_->change().set_cell(wire::cell_named(std::to_string(cell_of(scenario, id, site))));
+}
+
 RunTime EmulatedCar::advance() {
   if (paused_ || !process_) return kEndOfTime;
   const RunTime now = context_.host.now();
-  if (const auto site = std::exchange(site_untold_, std::nullopt))
-    process_->change().set_site(*site, process_->now());
+  if (const auto site = std::exchange(site_untold_, std::nullopt)) tell_site(*site);
   if (screens_wake_ <= now) run_screens(now);
   if (process_->due() <= recorded(now)) process_->run();
   if (camera_wake_ <= now) run_camera();

@@ -48,6 +48,7 @@ class EmulatedCar final : public CarPort {
   void run_screens(RunTime now);
   void note_if_thin();
   void run_camera();
+  void tell_site(SiteId site);
   void store_entries(RunTime now);
   void roll_back(RunTime now);
 

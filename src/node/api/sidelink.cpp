@@ -86,6 +86,10 @@ bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site) {
   return attempt({vehicle}, [&] { return vehicle->service->set_site(SiteId{site}); });
 }
 
+bool sidelink_set_cell(SidelinkVehicle* vehicle, const char* name) {
+  return attempt({vehicle, name}, [&] { return vehicle->service->set_cell(name); });
+}
+
 bool sidelink_set_service(SidelinkVehicle* vehicle, bool available) {
   return attempt({vehicle}, [&] {
     vehicle->service->set_service(available);

@@ -98,6 +98,7 @@ void Vehicle::set_location(const Location& location, double metres_per_second, C
   check(sidelink_set_timed_fix(handle(), &plain, accuracy_metres, gnss_time.count()));
 }
 
+void Vehicle::set_cell(const std::string& name) { check(sidelink_set_cell(handle(), name.c_str())); }
 void Vehicle::set_service(bool available) { check(sidelink_set_service(handle(), available)); }
 void Vehicle::set_channel_busy(double share) { check(sidelink_set_channel_busy(handle(), share)); }
 void Vehicle::set_location(const Location& location) { set_location(location, -1, Clock::now()); }

@@ -323,6 +323,13 @@ Result<> CarService::set_site(std::optional<SiteId> site) {
   });
 }
 
+Result<> CarService::set_cell(std::string_view name) {
+  constexpr size_t kBytesMax = 64;
+  if (name.size() > kBytesMax) return fail("a cell's name may have at most {} bytes", kBytesMax);
+  ask(network_.loop(), [&] { process_->change().set_cell(wire::cell_named(name)); });
+  return {};
+}
+
 void CarService::set_service(bool available) {
   ask(network_.loop(), [&] {
     cellular_->set_service(available);

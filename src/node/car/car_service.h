@@ -73,6 +73,7 @@ class CarService {
   void reload_in_background();  // and logs the outcome
 
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
+  Result<> set_cell(std::string_view name);       // empty: likewise
   void set_service(bool available);               // as the car's software knows it from the modem
   Result<> set_channel_busy(double share);
   Result<> set_fix(const car::Fix& fix);

@@ -154,6 +154,15 @@ HttpReply put_site(CarService& service, const HttpRequest& request) {
   return answer(service, object_of(request, {"site"}).and_then(apply), kBadRequest);
 }
 
+HttpReply put_cell(CarService& service, const HttpRequest& request) {
+  const auto apply = [&](const Json& body) -> Result<> {
+    if (!body.value("cell", Json()).is_string())
+      return fail("cell must be a string, such as \"310-260-1234\"");
+    return service.set_cell(body["cell"].get<std::string>());
+  };
+  return answer(service, object_of(request, {"cell"}).and_then(apply), kBadRequest);
+}
+
 HttpReply put_position(CarService& service, const HttpRequest& request) {
   static constexpr double kTimeMsMax = 1e13;
   const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading", "speed",
@@ -267,6 +276,7 @@ std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) 
           route(Method::kGet, "/v1/offers", [](CarService& car, const HttpRequest&) { return offers(car); }),
           route(Method::kPut, "/v1/site", put_site),
           route(Method::kDelete, "/v1/site", delete_site),
+          route(Method::kPut, "/v1/cell", put_cell),
           route(Method::kPut, "/v1/position", put_position),
           route(Method::kPut, "/v1/service", put_service),
           route(Method::kPut, "/v1/channel", put_channel),

@@ -385,7 +385,7 @@ Metrics RelayService::metrics() const {
   out.gauge("cars", "Cars attached", load.cars);
   out.gauge("streams", "Streams with a car attached", load.streams);
   out.gauge("cache_bytes", "Packets held for other receivers", load.cache_bytes);
-  out.gauge("cell_room_ratio", "The share of large repairs that the cell has room for", load.room);
+  out.gauge("cell_room_ratio", "The share of large repairs that the fullest cell has room for", load.room);
   out.gauge("sites_with_twins", "Other sites of which it hears two processes", twins().size());
   for (const relay::Twins& pair : twins())
     out.gauge("twins", "Two live relays have this site's identity", 1,
