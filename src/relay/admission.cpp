@@ -464,8 +464,9 @@ void Admission::tick(bool behind, Instant now) {
 
 Instant Admission::work_due() const {
   if (!attaches_.empty() || !invitations_.empty()) return worked_at_ + (awaits_checks_ ? kPreparingGap : 0us);
-  return (listed_next_ && context_.config.credentials) || !listed_checks_.empty() ? worked_at_ + kPreparingGap
-                                                                                  : kNever;
+  const bool more = (listed_next_ && context_.config.credentials) || !listed_checks_.empty() ||
+                    !context_.introduced.empty();
+  return more ? worked_at_ + kPreparingGap : kNever;
 }
 
 Instant Admission::next_wakeup() const {
