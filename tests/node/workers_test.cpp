@@ -62,6 +62,20 @@ TEST(Cores, FollowTheTightestQuotaOfEitherVersionOfCgroups) {
               testing::ElementsAre(0, 1, 7, 14, 16));
 }
 
+TEST(Poller, PollsOnlyWhileItIsBusyAndHasItsCoreToItself) {
+  Poller poller;
+  Instant now{1h};
+  const auto polls_after = [&](size_t datagrams, Duration gap, Duration span) {
+    for (const Instant until = now + span; now < until; now += gap) poller.note(datagrams, now, now + gap);
+    return poller.polls(now);
+  };
+  EXPECT_FALSE(polls_after(1, 1ms, 1s));
+  EXPECT_TRUE(polls_after(1, 100us, 50ms));
+  EXPECT_FALSE(polls_after(0, 2ms, 4ms));
+  EXPECT_TRUE(polls_after(1, 100us, 300ms));
+  EXPECT_FALSE(polls_after(0, 2us, 50ms));
+}
+
 // Its cars share a socket, so the kernel merges the datagrams of different workers' streams.
 class WorkerThreads : public testing::Test {
  protected:

@@ -11,6 +11,7 @@ namespace {
 constexpr int kGrantsBufferBytes = 750'000;
 constexpr Duration kCycle = 1ms;  // between two looks at the loop, and at what has left the machine
 constexpr Duration kMailGap = 5ms;
+constexpr Duration kChecksTake = 20ms;
 constexpr Duration kStall = 1s;
 constexpr size_t kTurnsBehindMax = 256;
 constexpr size_t kTakenMax = 1024;
@@ -138,6 +139,7 @@ size_t Worker::turn() {
   pump_->transmit();
   if (!relay_.output().key_checks.empty()) {
     if (!std::exchange(checker_started_, true)) checker_.start();
+    checks_begun_ = now;
     checker_.loop().post([checks = std::exchange(relay_.output().key_checks, {})] {
       for (const auto& check : checks) check();
     });
@@ -147,16 +149,27 @@ size_t Worker::turn() {
   return count;
 }
 
+// While keys are being checked, its spare time is better spent on those.
+bool Worker::polls() const {
+  return poller_.polls(pump_->now()) && pump_->now() > checks_begun_ + kChecksTake;
+}
+
 Instant Worker::cycle() {
   relay_.set_wall_time(clock_.wall());
   const Instant until = pump_->read_clock() + kCycle;
-  while (turn() > 0 && pump_->now() < until) {
+  for (bool more = true; more && pump_->now() < until;) {
+    const Instant began = pump_->now();
+    const size_t count = turn();
+    poller_.note(count, began, pump_->now());
+    more = count > 0 || polls();
   }
   pump_->settle();
   if (has_news_ && pump_->now() >= mailed_at_ + kMailGap) leave_mail();
-  listen(true);
+  const Instant port_due = pump_->follow_port();
+  listen(!polls());
+  if (polls()) return kLongAgo;
   return clock_.deadline_to_system(
-      std::min({relay_.next_wakeup(), pump_->follow_port(), has_news_ ? mailed_at_ + kMailGap : kNever}));
+      std::min({relay_.next_wakeup(), port_due, has_news_ ? mailed_at_ + kMailGap : kNever}));
 }
 
 }  // namespace sidelink::node

@@ -8,6 +8,7 @@
 
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
+#include "node/relay/poller.h"
 #include "node/relay/pump.h"
 #include "relay/shared_map.h"
 
@@ -56,6 +57,7 @@ class Worker {
   void listen(bool wanted);
   Instant cycle();
   size_t turn();
+  bool polls() const;
   void leave_mail();
 
   const Clock& clock_;
@@ -65,6 +67,8 @@ class Worker {
   Sockets sockets_;
   std::optional<Pump> pump_;
   Traffic earlier_{.work = {0us}};  // through sockets that were replaced
+  Poller poller_;
+  Instant checks_begun_ = kLongAgo;
   Instant mailed_at_ = kLongAgo;
   size_t turns_behind_ = 0;
   bool has_news_ = false;
