@@ -132,6 +132,20 @@ TEST_P(Outflows, LeaveOutWhatAQueueRefuses) {
   expect_those_that_left_to_arrive();
 }
 
+// The first queue takes or refuses a run whole, and the second would drop a part of one.
+TEST_P(Outflows, CountEachDatagramOfARelaysFrames) {
+  socket_ = UdpSocket::open({.billed = true, .counted = true, .serves = true}).value();
+  for (const std::string queue : {"pfifo", "tbf rate 1mbit burst 2000 limit 8000"}) {
+    shell("tc qdisc replace dev modem root " + queue);
+    for (int frame = 0; frame < 4; ++frame) {
+      for (int packet = 0; packet < 14; ++packet, ++sent_)
+        socket_->send_billed(to_, Bytes(1200, sent_ + 1), kNever, sent_ + 1);
+      send(300);
+    }
+  }
+  expect_those_that_left_to_arrive();
+}
+
 TEST_P(Outflows, LoseNothingToAQueueThatDropsItsOldest) {
   // The kernel sends a few of its own.
   ASSERT_TRUE(queue_behind("rate 300kbit burst 1500", "pfifo_head_drop limit 6"));

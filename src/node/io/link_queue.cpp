@@ -16,6 +16,8 @@ constexpr Duration kOmissionKeptFor = 60s;
 // These drop a datagram only as it is sent, and the send then fails.
 constexpr std::array kRefusingKinds{"noqueue", "pfifo", "bfifo", "pfifo_fast", "fq",   "mq",
                                     "mqprio",  "prio",  "tbf",   "htb",        "netem"};
+// These never cut up a run of datagrams that was sent as one.
+constexpr std::array kWholeKinds{"noqueue", "pfifo", "pfifo_fast", "fq", "fq_codel", "mq", "mqprio", "prio"};
 
 }  // namespace
 
@@ -25,6 +27,7 @@ size_t LinkQueue::read(Instant now) {
   tc_stats whole{};
   uint32_t late_drops = 0;
   exists_ = drops_late_ = false;
+  whole_ = true;
   netlink::dump(netlink::open(), RTM_GETQDISC, [&](ByteView message) {
     const auto head = netlink::head_of<tcmsg>(message);
     if (!below_.contains(head.tcm_ifindex) || head.tcm_parent == TC_H_INGRESS) return;
@@ -35,6 +38,7 @@ size_t LinkQueue::read(Instant now) {
       whole.packets += counts.packets;
       whole.qlen += counts.qlen;
     }
+    whole_ &= std::ranges::count(kWholeKinds, kind) > 0;
     exists_ |= kind != "noqueue";
     if (std::ranges::count(kRefusingKinds, kind) > 0) return;
     drops_late_ = true;

@@ -20,6 +20,7 @@ class LinkQueue {
   void note_changed(unsigned interface, Instant now);  // 0 for any. That may discard what its queue holds
   size_t read(Instant now);                            // asks the kernel, and gives how many packets it holds
   bool exists() const { return exists_; }
+  bool keeps_runs_whole() const { return whole_; }  // so that all of a run's datagrams share one fate
 
   // For a datagram that the kernel let go of with no transmit stamp. That shows a drop only if the queue has
   // dropped something since, and the driver has not been seen to omit a stamp.
@@ -30,6 +31,7 @@ class LinkQueue {
   unsigned interface_;
   std::set<unsigned> below_;
   bool exists_ = false;
+  bool whole_ = false;
   bool drops_late_ = false;
   size_t room_ = 0;
   bool full_ = false;

@@ -201,7 +201,8 @@ void Outflow::review(const Descriptor& socket, size_t held_bytes) {
 }
 
 void Outflow::settle(const Datagram& datagram, bool left) {
-  if (datagram.ticket) fates_.push_back({*datagram.ticket, left, datagram.part});
+  for (size_t place = 0; datagram.ticket && place < datagram.count; ++place)
+    fates_.push_back({*datagram.ticket + place, left, datagram.part});
   if (left) newest_left_ = std::max(newest_left_, datagram.sent);
 }
 

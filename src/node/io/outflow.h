@@ -30,6 +30,7 @@ class Outflow {
     Hop hop;
     std::optional<Fate::Part> part;
     absl::InlinedVector<uint8_t, kHeadBytes> head;  // by which its stamp is known, if one was asked for
+    size_t count = 1;  // of a run that was sent as one, whose tickets follow each other
     bool stamped = false;
   };
 
@@ -39,6 +40,7 @@ class Outflow {
   void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit stamps
   Exit exit_to(const Address& to, const Address& from, unsigned interface, Instant now);
   bool wants_stamp(const Hop& hop) { return link(hop).exists(); }
+  bool takes_runs(const Hop& hop) { return clear_.contains(hop) && link(hop).keeps_runs_whole(); }
   bool would_drop(const Hop& hop) const;     // because so much waits for its address
   size_t room(const Hop& hop, Instant now);  // in its link's queue
   void note_taken(const Datagram& datagram);

@@ -392,17 +392,18 @@ void UdpSocket::give_up(size_t place) {
     outflow_->settle({queued_[place].ticket}, false);
 }
 
-// How many queued datagrams can go as one: same address and size, but for a shorter last one. A queue may
-// drop part of a run without an error, so a datagram with a ticket goes alone.
-size_t UdpSocket::run_length(size_t first, Instant now) const {
+// How many queued datagrams can go as one: same address and size, but for a shorter last one.
+// Billed ones do so only where no part of a run can be dropped by itself.
+size_t UdpSocket::run_length(size_t first, Instant now) {
   const Queued& head = queued_[first];
   size_t length = 1;
-  while (segment_ && !head.ticket && first + length < queued_.size() && length < kSegmentsMax &&
+  while (segment_ && !head.is_cut_up() && first + length < queued_.size() && length < kSegmentsMax &&
          (length + 1) * head.size <= kSegmentedBytesMax) {
     const Queued& next = queued_[first + length];
     if (next.to != head.to || next.voice != head.voice || next.send_by < now || next.size > head.size ||
-        next.size == 0 || next.ticket)
+        next.size == 0 || next.ticket != (head.ticket ? std::optional(*head.ticket + length) : std::nullopt))
       break;
+    if (head.ticket && length == 1 && !(options_.serves && outflow_->takes_runs(head.exit.hop))) break;
     ++length;
     if (next.size < head.size) break;
   }
@@ -516,8 +517,14 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
             .subspan(each.offset, batch.stamped[i] ? std::min<size_t>(each.size, Outflow::kHeadBytes) : 0);
     const size_t bytes = part ? part->bytes : batch.vectors[i].iov_len;
     if (outflow_)
-      outflow_->note_taken(
-          {each.ticket, each.to, bytes, now, each.exit.hop, part, {head.begin(), head.end()}});
+      outflow_->note_taken({each.ticket,
+                            each.to,
+                            bytes,
+                            now,
+                            each.exit.hop,
+                            part,
+                            {head.begin(), head.end()},
+                            batch.starts[i + 1] - batch.starts[i]});
   }
   if (sent > 0) {
     if (const Instant done = options_.on_stall ? system_now() : now; done - now > kStall)

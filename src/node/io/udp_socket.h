@@ -106,7 +106,7 @@ class UdpSocket final : public Port {
   explicit UdpSocket(UdpOptions options);
   Result<> bind();
   Result<> take(Descriptor socket);
-  size_t run_length(size_t first, Instant now) const;
+  size_t run_length(size_t first, Instant now);
   bool may_go(const Queued& queued, Instant now);
   const Result<unsigned>& way_to(const Address& to, Instant now);
   const Descriptor& socket_for(const Address& to);
