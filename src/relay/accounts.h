@@ -14,8 +14,8 @@
 
 #include <deque>
 
+#include "base/prefetch_map.h"
 #include "relay/context.h"
-#include "relay/prefetch_map.h"
 #include "wire/cellular.h"
 
 namespace sidelink::relay {

@@ -173,9 +173,14 @@ Charge Sessions::charge(Session& session, size_t datagram_bytes) const {
   return {session.payer(), on_day(session.stream, session.day), bytes};
 }
 
+// Its stream's entry is still in the processor's cache, and the table of numbers is not.
 void Sessions::note_left(Charge charge, Instant now) {
-  if (Session* session = find(charge.payer.id))
-    session->uncounted_bytes -= charge.bytes;
+  const std::span<const Member> all = members(on_day(charge.stream, {}));
+  const auto payer = std::ranges::find_if(all, [&](const Member& each) {
+    return each.car == charge.payer.car && each.session->id == charge.payer.id;
+  });
+  if (payer != all.end())
+    payer->session->uncounted_bytes -= charge.bytes;
   else
     charge.payer.id = 0;
   accounts_.count_sent(charge, now);

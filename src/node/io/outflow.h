@@ -12,6 +12,7 @@
 
 #include <deque>
 
+#include "base/prefetch_map.h"
 #include "node/io/link_queue.h"
 #include "node/io/port.h"
 #include "node/io/routes.h"
@@ -38,6 +39,7 @@ class Outflow {
 
   void read_news();  // before each send, so that nothing older is laid to its datagrams
   void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit stamps
+  void expect(const Address& to) const { exits_.prefetch_entry(to.ip); }
   Exit exit_to(const Address& to, const Address& from, unsigned interface, Instant now);
   bool wants_stamp(const Hop& hop) { return link(hop).exists(); }
   bool takes_runs(const Hop& hop) { return clear_.contains(hop) && link(hop).keeps_runs_whole(); }
@@ -67,7 +69,7 @@ class Outflow {
   Routes routes_;
   Descriptor news_;  // of neighbours, links, routes and rules
   absl::flat_hash_map<unsigned, LinkQueue> links_;
-  absl::flat_hash_map<std::array<uint8_t, 16>, Exit> exits_;  // by destination
+  PrefetchMap<std::array<uint8_t, 16>, Exit> exits_;  // by destination
   Instant exits_since_ = kLongAgo;
   absl::flat_hash_map<unsigned, size_t> mtus_;
   absl::flat_hash_set<Hop> clear_;  // the kernel makes nothing wait for these

@@ -108,6 +108,7 @@ Hop Hop::of(unsigned interface, ByteView ip) {
 
 Exit Routes::exit_to(const Address& to, const Address& from, unsigned interface) {
   const Route route = find(to, from, interface, 0).value_or(Route{.interface = interface});
+  if (route.interface == kLoopback) return {{kLoopback}, route.mtu};
   return {Hop::of(route.interface, route.gateway_ip.empty() ? ip_of(to) : route.gateway_ip), route.mtu};
 }
 

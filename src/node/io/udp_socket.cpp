@@ -292,7 +292,7 @@ Batch UdpSocket::receive() {
   for (int tries = 0, error = 0; count < 0 && error != EAGAIN && tries < kTriesMax; ++tries) {
     count = recvmmsg(socket_.get(), space.messages.data(), kReceiveBatch, MSG_DONTWAIT, nullptr);
     error = errno;
-    if (count < 0 && outflow_) outflow_->read_errors(socket_);
+    if (count < 0 && outflow_ && !(polled_ && error == EAGAIN)) outflow_->read_errors(socket_);
   }
   if (count <= 0) return {};
 
@@ -336,8 +336,10 @@ void UdpSocket::send_urgent(const Address& to, ByteView bytes) {
 
 bool UdpSocket::send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) {
   send(to, bytes, send_by);
-  if (outflow_) queued_.back().ticket = ticket;
-  return outflow_.has_value();
+  if (!outflow_) return false;
+  queued_.back().ticket = ticket;
+  outflow_->expect(to);
+  return true;
 }
 
 void UdpSocket::take_fates(std::vector<Fate>& out) {

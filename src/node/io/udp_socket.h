@@ -80,6 +80,8 @@ class UdpSocket final : public Port {
   bool queue_was_full() const { return queue_was_full_; }  // for one that the last flush() did not send
   const std::optional<Outflow>& outflow() const { return outflow_; }  // if it is counted
   void join_again();                                                  // its multicast group, if it has one
+  // Its reader does not sleep, so the errors that would wake one can wait for a send.
+  void set_polled(bool polled) { polled_ = polled; }
   void move_to(const std::string& interface);
 
  private:
@@ -130,6 +132,7 @@ class UdpSocket final : public Port {
   unsigned interface_index_ = 0;  // as it was when the socket was bound to it
   size_t bindings_ = 0;
   bool beside_ = false;
+  bool polled_ = false;
   std::shared_ptr<ReplyAddresses> reply_addresses_;
   std::optional<Outflow> outflow_;
   std::map<std::array<uint8_t, 16>, Way> ways_;  // as the cellular fence gave them

@@ -47,7 +47,7 @@ void Pump::feed(const Arrival& arrival) {
 Pump::Read Pump::serve(Port& from) {
   read_clock();
   const Batch batch = from.receive();
-  if (batch.arrivals.size() > 1) {
+  if (!batch.arrivals.empty()) {
     expected_.clear();
     for (const Arrival& arrival : batch.arrivals) expected_.push_back(arrival.bytes);
     relay_.expect(expected_);

@@ -52,6 +52,7 @@ void Worker::use(Sockets sockets) {
 }
 
 void Worker::listen(bool wanted) {
+  sockets_.rest->set_polled(!wanted);
   for (const int socket : {sockets_.rest->descriptor(), sockets_.grants->descriptor()})
     wanted ? task_.watch(socket) : task_.unwatch(socket);
 }

@@ -8,7 +8,7 @@
 
 #include "base/prefetch.h"
 
-namespace sidelink::relay {
+namespace sidelink {
 
 template <typename Key, typename Value>
 struct Prefetching {
@@ -35,4 +35,4 @@ struct PrefetchMap : absl::flat_hash_map<Key, Value, typename Traits::Hash, type
   void prefetch_entry(const Key& key) const { static_cast<void>(this->find(typename Traits::Ahead{key})); }
 };
 
-}  // namespace sidelink::relay
+}  // namespace sidelink
