@@ -37,7 +37,7 @@ void Home::run() {
   const auto store =
       ledger::open_sqlite_store({setup_.folder, setup_.sync_extra > 0ms ? disk.vfs() : "", wake}).value();
   SystemEntropy entropy;
-  replica = ledger::Replica::start(setup_.site, ledger::layout_of(setup_.city), *store, entropy).value();
+  replica = ledger::Replica::start(setup_.site, ledger::Plan(setup_.city), *store, entropy).value();
   const auto answer = [&](const ledger::Question& question) { return replica->answer(question); };
   const auto server =
       ledger::QueryServer::start({loopback_address(0), setup_.identity, setup_.city.trust, answer}).value();

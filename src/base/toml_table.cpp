@@ -238,6 +238,14 @@ std::optional<std::string> TomlTable::remark(std::string_view name) const {
   return std::nullopt;
 }
 
+Result<TomlTable> TomlTable::remarked(std::string_view name) const {
+  const std::string opening = fmt::format("# {}:", name);
+  std::string text;
+  for (auto line : absl::StrSplit(place_->document->text, '\n'))
+    text += (absl::ConsumePrefix(&line, opening) ? std::string(line) : "") + "\n";
+  return parse(text, place_->document->path);
+}
+
 bool TomlTable::has(std::string_view key) const { return place_->peek(key) != nullptr; }
 bool TomlTable::is_list(std::string_view key) const { return has(key) && place_->peek(key)->is_array(); }
 bool TomlTable::is_text(std::string_view key) const { return has(key) && place_->peek(key)->is_string(); }

@@ -27,6 +27,7 @@ class TomlTable {
 
   // The value in a comment line "# name: value". Releases that would refuse a new key pass over it.
   std::optional<std::string> remark(std::string_view name) const;
+  Result<TomlTable> remarked(std::string_view name) const;  // all such values, as the lines of a file
 
   bool has(std::string_view key) const;
   bool is_list(std::string_view key) const;

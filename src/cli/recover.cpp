@@ -22,25 +22,35 @@ struct Options {
 };
 
 bool is_behind(const RelayReport& report) {
-  return report.status && report.status->shards_caught_up < report.status->shards;
+  return report.status &&
+         (report.status->shards_caught_up < report.status->shards || report.status->shards_stranded > 0);
 }
 
 // A site that answers is only cut off from the others, and may hold entries that they lack.
 Result<> check_missing(const std::vector<RelayReport>& reports, SiteId site) {
   const auto report = std::ranges::find(reports, site, &RelayReport::site);
-  if (report == reports.end()) return fail("the city file has no site {}", raw(site));
-  if (report->status)
+  if (report != reports.end() && report->status)
     return fail("site {} is running; mend its backhaul, or stop it if it must be done without", raw(site));
   return {};
 }
 
 // Whatever is written off, an entry is saved only by a majority of its shard's homes.
-bool leaves_every_shard_a_majority(const ledger::Layout& layout, const std::vector<SiteId>& missing) {
-  const auto is_left = [&](SiteId home) { return std::ranges::count(missing, home) == 0; };
-  for (size_t shard = 0; shard < ledger::kShards; ++shard) {
-    if (std::cmp_less(std::ranges::count_if(layout.homes(shard), is_left), layout.majority())) return false;
+bool strands_a_shard(const std::vector<RelayReport>& reports) {
+  return std::ranges::any_of(
+      reports, [](const RelayReport& report) { return report.status && report.status->shards_stranded > 0; });
+}
+
+// Only the relays know where the shards are, so each is told. It fails if all refuse.
+Result<> tell_all(const ledger::QueryClient& client, const std::vector<RelayReport>& reports,
+                  const ledger::WriteOff& order) {
+  std::optional<Result<>> outcome;
+  for (const RelayReport& report : reports) {
+    if (!report.status) continue;
+    const Result<> told = client.write_off(report.site, order);
+    if (!told) fmt::print(stderr, "site {}: {}\n", raw(report.site), told.error().message);
+    if (told || !outcome) outcome = told;
   }
-  return true;
+  return outcome.value_or(Result<>());
 }
 
 int refuse_loss(const Options& options) {
@@ -68,17 +78,9 @@ Result<int> run(const Options& options) {
     fmt::print(stderr, "No relay answers. Start those that you can, with their disks, and run this again.\n");
     return kExitFailed;
   }
-  if (!leaves_every_shard_a_majority(client.layout(), sites)) {
-    fmt::print(stderr,
-               "Refused: without site {}, some shard has no majority of its homes, and those disks may have "
-               "the only "
-               "copies of acknowledged bytes. Keep them, and bring a site back with its disk. If that is "
-               "impossible, "
-               "start a relay with an empty folder in the place of one, and run this again.\n",
-               fmt::join(options.without, " and site "));
-    return kExitFailed;
-  }
   ledger::WriteOff order{sites};
+  if (const Result<> told = tell_all(client, reports, order); !told) return fail(told.error());
+  reports = ask_all_relays(client, *member->city);
   const auto give_up = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
   for (; std::ranges::any_of(reports, is_behind); reports = ask_all_relays(client, *member->city)) {
     if (std::chrono::steady_clock::now() >= give_up) {
@@ -87,15 +89,11 @@ Result<int> run(const Options& options) {
                  "they wait for.\n");
       return kExitFailed;
     }
-    if (!order.loss_accepted && past_cover(reports)) {
+    if (!order.loss_accepted && (past_cover(reports) || strands_a_shard(reports))) {
       if (!options.accept_loss) return refuse_loss(options);
       order.loss_accepted = node::Clock().wall();
     }
-    for (const RelayReport& report : reports) {
-      if (!is_behind(report)) continue;
-      if (const Result<> told = client.write_off(report.site, order); !told)
-        fmt::print(stderr, "site {}: {}\n", raw(report.site), told.error().message);
-    }
+    std::ignore = tell_all(client, reports, order);
     std::this_thread::sleep_for(kPollInterval);
   }
   fmt::print(

@@ -1,5 +1,8 @@
-// `sidelink site`: adds a site to the city file, or retires one.
+// `sidelink site`: adds sites to the city file, and retires others.
+#include <fmt/format.h>
+
 #include "cli/member_templates.h"
+#include "cli/sites_file.h"
 #include "wire/neighbours.h"
 
 namespace sidelink::cli {
@@ -8,7 +11,7 @@ namespace {
 struct Options {
   std::filesystem::path folder;
   std::string change;
-  uint16_t id = 0;
+  std::vector<std::string> sites;  // numbers, or a file
   std::string address;
   std::vector<double> position;
   std::vector<uint16_t> neighbours;
@@ -17,7 +20,23 @@ struct Options {
   int days = 0;
 };
 
+Result<std::vector<SiteId>> ids_of(const Options& options) {
+  return parse_ids(options.sites)
+      .and_then([](const std::vector<uint32_t>& numbers) -> Result<std::vector<SiteId>> {
+        if (numbers.back() >= raw(kNoSite)) return fail("a site's number is from 0 to {}", raw(kNoSite) - 1);
+        std::vector<SiteId> ids(numbers.size());
+        std::ranges::transform(numbers, ids.begin(),
+                               [](uint32_t number) { return static_cast<SiteId>(number); });
+        return ids;
+      });
+}
+
 Result<> add(FleetFolder& folder, const Options& options) {
+  const Result<std::vector<SiteId>> ids = ids_of(options);
+  if (!ids) return fail(ids.error());
+  if (ids->size() > 1)
+    return fail("to add several sites at once, list all of the city's in a file for `site set`");
+  const uint16_t number = raw(ids->front());
   if (options.address.empty() || options.position.empty())
     return fail("a new site needs --address and --position");
   std::string host;
@@ -30,12 +49,12 @@ Result<> add(FleetFolder& folder, const Options& options) {
   if (const Result<> named = wire::check_domain_name(options.metro); !named)
     return fail("--metro {}", named.error().message);
   std::vector<wire::Site>& sites = folder.city().sites;
-  if (folder.site(options.id)) return fail("there is a site {} already", options.id);
+  if (folder.site(number)) return fail("there is a site {} already", number);
   if (std::ranges::count(sites, *address, &wire::Site::address) > 0)
     return fail("another site is at {}", options.address);
   if (sites.size() == wire::kSitesMax) return fail("a city has at most {} sites", wire::kSitesMax);
 
-  wire::Site site{.id = SiteId{options.id},
+  wire::Site site{.id = SiteId{number},
                   .address = *address,
                   .position = *position,
                   .query = *address,
@@ -61,14 +80,11 @@ Result<> add(FleetFolder& folder, const Options& options) {
   });
 }
 
-Result<> retire(FleetFolder& folder, const Options& options) {
-  if (!options.address.empty() || !options.position.empty() || !options.neighbours.empty() ||
-      !options.domain.empty())
-    return fail("--address, --position, --neighbours and --domain are for a new site");
-  const Result<wire::Site*> found = folder.site(options.id);
+Result<> retire_one(FleetFolder& folder, uint16_t number) {
+  const Result<wire::Site*> found = folder.site(number);
   if (!found) return fail(found.error());
   std::vector<wire::Site>& sites = folder.city().sites;
-  if (sites.size() == 1) return fail("site {} is the only one, and holds the whole ledger", options.id);
+  if (sites.size() == 1) return fail("site {} is the only one, and holds the whole ledger", number);
   const wire::Site gone = **found;
   std::erase(sites, gone);
   for (wire::Site& site : sites) std::erase(site.neighbours, gone.id);
@@ -80,22 +96,70 @@ Result<> retire(FleetFolder& folder, const Options& options) {
   return {};
 }
 
+Result<> retire(FleetFolder& folder, const Options& options) {
+  const Result<std::vector<SiteId>> ids = ids_of(options);
+  if (!ids) return fail(ids.error());
+  for (const SiteId id : *ids) {
+    if (Result<> done = retire_one(folder, raw(id)); !done) return done;
+  }
+  return {};
+}
+
+Result<> set_sites(FleetFolder& folder, const Options& options) {
+  if (options.sites.size() > 1) return fail("`site set` takes one file");
+  Result<std::vector<wire::Site>> sites = load_sites(options.sites.front());
+  if (!sites) return fail(sites.error());
+  const wire::City old = folder.city();
+  folder.city().sites = std::move(*sites);
+  for (wire::Site& site : folder.city().sites) {
+    if (const wire::Site* known = old.find_relay(site.id)) {
+      site.key = known->key;
+      site.key_serial = known->key_serial;
+    } else if (Result<> added = folder.issue(site, options.days).and_then([&] {
+                 return write_relay_config(folder, site);
+               });
+               !added) {
+      return added;
+    }
+  }
+  return {};
+}
+
+// Of the sites that only the first city has.
+std::vector<uint16_t> numbers_beyond(const wire::City& city, const wire::City& other) {
+  std::vector<uint16_t> numbers;
+  for (const wire::Site& site : city.sites) {
+    if (other.find(site.id) == nullptr) numbers.push_back(raw(site.id));
+  }
+  return numbers;
+}
+
 Result<int> run(const Options& options) {
+  if (options.change != "add" && !(options.address.empty() && options.position.empty() &&
+                                   options.neighbours.empty() && options.domain.empty()))
+    return fail("--address, --position, --neighbours and --domain are for a new site");
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
-  const bool adding = options.change == "add";
-  const Result<> done = (adding ? add : retire)(*folder, options).and_then([&] { return folder->save(); });
-  if (!done) return fail(done.error());
-  if (!adding)
-    fmt::print("First stop relay {} with SIGTERM, while the others still save its last entries.\n",
-               options.id);
-  fmt::print("Wrote {} (version {}). Give it to every relay that it lists, and then to the cars.\n",
-             folder->city_path().string(), folder->city().version);
-  if (adding)
+  wire::City& city = folder->city();
+  const wire::City old = city;
+  const auto change = options.change == "add" ? add : (options.change == "retire" ? retire : set_sites);
+  if (const Result<> changed = change(*folder, options); !changed) return fail(changed.error());
+  const std::vector<uint16_t> added = numbers_beyond(city, old);
+  const std::vector<uint16_t> retired = numbers_beyond(old, city);
+  std::erase_if(city.retired, [&](const wire::Site& site) { return city.find(site.id) != nullptr; });
+  for (const uint16_t number : retired) city.retired.push_back(*old.find(SiteId{number}));
+  if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
+
+  fmt::print("Wrote {} (version {}). Give it to every relay that runs, and then to the cars.\n",
+             folder->city_path().string(), city.version);
+  for (const uint16_t number : added)
     fmt::print("Start the new relay with: sidelink relay {}\n",
-               folder->config_path(wire::Role::kRelay, options.id).string());
-  fmt::print("Wait until `sidelink status` shows every relay ready before you change another site.\n");
-  if (!adding) fmt::print("Then void its key with: sidelink revoke relay {}\n", options.id);
+               folder->config_path(wire::Role::kRelay, number).string());
+  if (!retired.empty())
+    fmt::print(
+        "Retired relays hand their shards over, so leave them running until `sidelink status` exits 0.\n"
+        "Then stop them, and void their keys with: sidelink revoke relay {}\n",
+        fmt::join(retired, " "));
   return kExitOk;
 }
 
@@ -103,8 +167,11 @@ Action define(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("change", options->change, "What to do")
       ->required()
-      ->check(CLI::IsMember({"add", "retire"}));
-  app.add_option("id", options->id, "The site's number")->required()->check(CLI::Range(0, raw(kNoSite) - 1));
+      ->check(CLI::IsMember({"add", "retire", "set"}));
+  app.add_option("sites", options->sites,
+                 "The number to add, or the numbers and ranges to retire, or a CSV file of all the sites to "
+                 "have, as for `init --sites`")
+      ->required();
   app.add_option("--address", options->address, "IP:PORT of the new relay");
   app.add_option("--position", options->position, "Its LATITUDE,LONGITUDE")->delimiter(',')->expected(2);
   app.add_option("--neighbours", options->neighbours,
@@ -118,7 +185,7 @@ Action define(CLI::App& app) {
 }
 
 const Registration kRegistration(
-    {"site", "Add a relay site to the city, or retire one",
+    {"site", "Add relay sites to the city, or retire them",
      "sidelink site add 3 --address 192.0.2.4:7400 --position 59.34,18.08 --neighbours 0,1,2 --fleet fleet",
      define});
 

@@ -34,8 +34,7 @@ std::string how_city_differs(const node::RelayStatus& status, const wire::City& 
                                      : fmt::format("{}, and refused a reload: {}", how, status.reload_error);
 }
 
-// Troubles that a relay cannot see for itself. With the last two it serves well, but the next change of the
-// city must wait for it.
+// Troubles that a relay cannot see for itself.
 void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
   std::map<uint16_t, std::string> twins;
   for (const RelayReport& report : reports) {
@@ -52,8 +51,7 @@ void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
     if (trouble.empty() && report.status->shards_without_majority > 0)
       trouble = fmt::format("it reaches too few other relays to save entries of {} of its shards",
                             report.status->shards_without_majority);
-    if (trouble.empty() && report.status->moving)
-      trouble = "a change of sites has not finished on every relay";
+    if (trouble.empty() && report.status->moving) trouble = "shards are still moving to it or from it";
   }
 }
 
@@ -105,9 +103,8 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
           "Others may wait for it, and the ledger be unsure meanwhile. If that takes long, stop that relay "
           "and run `sidelink status` again.\n");
   }
-  if (city.homes_per_domain >= ledger::layout_of(city).majority())
-    fmt::print(
-        "One failure domain may still hold most of a shard's homes: lower `homes_per_domain` by one.\n");
+  if (city.homes_per_domain >= ledger::layout_of(city).majority(0))
+    fmt::print("One failure domain may still hold most of a shard's homes: leave `homes_per_domain` out.\n");
 }
 
 // Each relay counts its own part of the city's cars.

@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "base/number.h"
 #include "base/parallel.h"
-#include "ledger/homes/layout.h"
+#include "ledger/homes/placement.h"
 #include "wire/renewal.h"
 
 namespace sidelink::fleet {
@@ -33,17 +33,6 @@ void remove_key_drafts(const std::filesystem::path& folder) {
   const auto is_draft = [](const std::string& name) { return name.find(".key.draft-") != std::string::npos; };
   for (std::error_code ignored; const std::filesystem::path& path : files_at(folder, is_draft))
     std::filesystem::remove(path, ignored);
-}
-
-// Relays that refused the old file have an older one still, so the step from it cannot be judged.
-Result<> check_relays_take(const wire::City& old, const wire::City& next) {
-  const ledger::Membership known =
-      old.sites.empty()
-          ? ledger::Membership{}
-          : ledger::change_membership({}, ledger::layout_of(old)).value_or(ledger::Membership{});
-  if (const auto changed = ledger::change_membership(known, ledger::layout_of(next)); !changed)
-    return fail("nothing was changed, because relays would refuse that city: {}", changed.error().message);
-  return {};
 }
 
 }  // namespace
@@ -266,6 +255,8 @@ void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
   WallTime now = expiry_after(0);
   for (const uint32_t id : ids) {
     if (const wire::Listed* listed = credentials_.find(role, id)) note_revoked(*listed);
+    if (role == wire::Role::kRelay)
+      std::erase_if(city_.retired, [&](const wire::Site& site) { return raw(site.id) == id; });
     now = std::max(now, WallTime(std::chrono::seconds(serial_max(role, id))));
   }
   fleet_.revoke(role, ids, now);
@@ -295,7 +286,8 @@ Result<wire::Site*> FleetFolder::site(uint32_t id) {
 
 Result<> FleetFolder::save() {
   if (city_.sites.size() != saved_city_.sites.size()) {
-    if (Result<> taken = check_relays_take(saved_city_, city_); !taken) return taken;
+    if (const Result<> taken = ledger::check_domains(city_); !taken)
+      return fail("nothing was changed, because relays would refuse that city: {}", taken.error().message);
   }
   const bool key_is_new = !city_.trust.is_newest(fleet_.keys().public_key);
   fleet_.repeat_contested();

@@ -22,17 +22,17 @@ bool Backhaul::admits(const wire::Site* site) const {
 
 Backhaul::Peer* Backhaul::find(SiteId site) {
   if (const auto found = peers_.find(site); found != peers_.end()) return &found->second;
-  const wire::Site* known = context_.config.city->find(site);
+  const wire::Site* known = context_.config.city->find_relay(site);
   return admits(known) ? &peers_.emplace(site, Peer{.site = *known}).first->second : nullptr;
 }
 
 void Backhaul::follow_city() {
   const wire::City& city = *context_.config.city;
   std::erase_if(peers_, [&](const auto& entry) {
-    const wire::Site* site = city.find(entry.first);
+    const wire::Site* site = city.find_relay(entry.first);
     return !admits(site) || site->key != entry.second.site.key;
   });
-  for (auto& [site, peer] : peers_) peer.site = *city.find(site);
+  for (auto& [site, peer] : peers_) peer.site = *city.find_relay(site);
 }
 
 void Backhaul::drop_lapsed(Peer& peer) const {

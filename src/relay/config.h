@@ -32,8 +32,9 @@ struct Config {
   size_t cars_max = 200'000;
   size_t cache_bytes_max = 64 << 20;
   std::vector<uint64_t>
-      undated_answered;          // the names that Relay::take_undated_answered() gave in earlier runs
-  bool overload_control = true;  // off only to measure what it is worth
+      undated_answered;                  // the names that Relay::take_undated_answered() gave in earlier runs
+  bool overload_control = true;          // off only to measure what it is worth
+  std::optional<Duration> heal_after{};  // the ledger replaces a home that has been dead for so long
 
   // A relay with workers has a Relay for each, which serves some of the streams.
   struct Worker {

@@ -15,6 +15,11 @@ const Site* City::find(SiteId id) const {
   return found == sites.end() ? nullptr : &*found;
 }
 
+const Site* City::find_relay(SiteId id) const {
+  const auto found = std::ranges::find(retired, id, &Site::id);
+  return found == retired.end() ? find(id) : &*found;
+}
+
 SiteId City::nearest(const Position& position) const {
   std::pair best{HUGE_VAL, kNoSite};
   for (const Site& site : sites) {

@@ -49,8 +49,11 @@ struct City {
   std::optional<size_t> homes_per_domain;
   std::optional<Signature> signature;  // as the file had it; see is_signed()
   bool even_placement = false;         // see ledger/homes/placement.h. A metro or a weight implies it
+  // These serve no cars and get no shards. They hand over what they hold, until their keys are revoked.
+  std::vector<Site> retired{};
 
   const Site* find(SiteId id) const;
+  const Site* find_relay(SiteId id) const;  // a retired one too
   // Of the sites that serve cars. It is kNoSite unless they all have positions.
   SiteId nearest(const Position& position) const;
   bool places_evenly() const;

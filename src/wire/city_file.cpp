@@ -1,6 +1,7 @@
 #include "wire/city_file.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
@@ -16,6 +17,7 @@ constexpr int kFormat = 1;
 constexpr const char* kSignatureRemark = "signature";
 constexpr const char* kCityRemark = "city-must-be-signed";
 constexpr const char* kPlacementRemark = "placement";  // cars of release 0.5.0 would refuse a key
+constexpr const char* kRetiredRemark = "retired";
 constexpr int64_t kSiteIdMax = raw(kNoSite) - 1;
 
 std::string to_base64(ByteView bytes) { return absl::Base64Escape(std::string(bytes.begin(), bytes.end())); }
@@ -144,15 +146,38 @@ std::string format_site(const Site& site) {
       format_options(site));
 }
 
+// Their tables are in remarks, so that release 0.5.0 takes them for gone.
+std::string format_retired(const std::vector<Site>& sites) {
+  std::string text;
+  for (const Site& site : sites) {
+    text += "\n";
+    for (const auto line : absl::StrSplit(format_site(site), '\n', absl::SkipEmpty()))
+      text += fmt::format("# {}: {}\n", kRetiredRemark, std::string(line));
+  }
+  return text;
+}
+
+Result<> read_retired(const TomlTable& file, City& city) {
+  return file.remarked(kRetiredRemark).and_then([&](const TomlTable& retired) {
+    for (const TomlTable& table : retired.tables("sites")) {
+      const Site site = read_site(table);
+      if (city.find_relay(site.id) == nullptr) city.retired.push_back(site);
+    }
+    return retired.finish();
+  });
+}
+
 // Signatures that have been delivered depend on every byte of this.
 std::string essence_of(const City& city) {
   std::string text = fmt::format("{} {} {}", city.version, city.homes_per_domain.value_or(0),
                                  to_base64(city.trust.root().key));
   for (const Bytes& record : city.trust.records()) text += to_base64(record);
   if (city.even_placement) text += " even";
-  for (Site site : city.sites) {
-    site.query = site.address;
-    text += format_site(site);
+  for (const std::vector<Site>* sites : {&city.sites, &city.retired}) {
+    for (Site site : *sites) {
+      site.query = site.address;
+      text += sites == &city.sites ? format_site(site) : format_retired({site});
+    }
   }
   return text;
 }
@@ -179,7 +204,9 @@ Result<City> load_city(const std::filesystem::path& path) {
   for (const TomlTable& table : tables) city.sites.push_back(read_site(table));
   for (size_t i = 0; i < tables.size() && file->ok(); ++i) check_site(city, city.sites[i], tables[i]);
   std::ranges::sort(city.sites, {}, &Site::id);
-  return file->finish().map([&] { return std::move(city); });
+  return file->finish().and_then([&] { return read_retired(*file, city); }).map([&] {
+    return std::move(city);
+  });
 }
 
 Result<> save_city(const std::filesystem::path& path, const City& city) {
@@ -195,7 +222,7 @@ Result<> save_city(const std::filesystem::path& path, const City& city) {
   text += "]\n";
   if (city.even_placement) text += fmt::format("\n# {}: even\n", kPlacementRemark);
   for (const Site& site : city.sites) text += format_site(site);
-  return write_file_atomically(path, text);
+  return write_file_atomically(path, text + format_retired(city.retired));
 }
 
 uint64_t digest_of(const City& city) { return content_hash(bytes_of(essence_of(city))); }

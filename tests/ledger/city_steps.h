@@ -56,12 +56,22 @@ inline Result<size_t> count_entries(const ModelCity& city, const std::vector<Sit
   return read_entries(Layout(sites), {}, city.ask()).map([](const auto& entries) { return entries.size(); });
 }
 
+// It starts those of the sites that are down. Retired relays that run get the file too.
 inline void give_file(ModelCity& city, const std::vector<SiteId>& sites) {
-  for (const SiteId id : sites) {
-    ModelCity::Node& node = city.nodes[id];
-    node.file.emplace(sites);
-    ASSERT_TRUE((node.replica ? node.replica->set_layout(*node.file) : city.start(id)).has_value());
+  const Plan file = city.file_of(sites);
+  for (const SiteId id : sites) city.nodes[id];
+  for (auto& [id, node] : city.nodes) {
+    node.file = file;
+    if (node.replica) {
+      ASSERT_TRUE(node.replica->set_plan(file));
+    } else {
+      ASSERT_TRUE(std::ranges::count(sites, id) == 0 || city.start(id));
+    }
   }
+}
+
+inline bool settles(ModelCity& city, Duration span = 15s) {
+  return city.run_until([&] { return city.settled(); }, span);
 }
 
 }  // namespace sidelink::ledger

@@ -4,6 +4,7 @@
 #include <deque>
 #include <thread>
 
+#include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
 #include "ledger/seeds.h"
@@ -80,11 +81,7 @@ TEST_F(Closing, StatementsAndAdjustmentsOutlastChangesOfSites) {
       std::erase(sites, retired);
     }
     const Layout layout(sites);
-    for (const SiteId id : sites) {
-      ModelCity::Node& node = city_.nodes[id];
-      node.file = layout;
-      ASSERT_TRUE(node.replica ? node.replica->set_layout(layout) : city_.start(id));
-    }
+    give_file(city_, sites);
     city_.run_for(5s);
     ASSERT_TRUE(city_.all_ready());
 

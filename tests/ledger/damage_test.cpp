@@ -29,15 +29,14 @@ class Homes {
     for (size_t i = 0; i < count; ++i) {
       OpenStore store(folder(i));
       store.run({.kind = Kind::kCopy, .rows = rows});
-      store.run(
-          {.kind = Kind::kRemember,
-           .membership =
-               change_membership({.record = {.held = ~ShardSet()}}, Layout(first_sites(count))).value()});
+      store.run({.kind = Kind::kRemember,
+                 .membership = {.sites = first_sites(count), .record = {.held = ~ShardSet()}}});
     }
     for (size_t i = 0; i < damaged; ++i) flip_a_total(folder(i) / "ledger.db");
     for (size_t i = 0; i < damaged && added > 0; ++i) overwrite(folder(i) / "ledger.db", 0, "not a database");
     for (size_t i = 0; i < count + added; ++i)
-      replicas.push_back(Replica::start(site(i), layout_, *stores.emplace_back(folder(i)), entropy_).value());
+      replicas.push_back(
+          Replica::start(site(i), Plan(layout_.sites()), *stores.emplace_back(folder(i)), entropy_).value());
   }
 
   fs::path folder(size_t i) const { return folder_ / std::to_string(i); }
@@ -52,9 +51,11 @@ class Homes {
         replicas[i]->tick(now);
         for (const Outgoing& message : replicas[i]->take_messages())
           replicas[raw(message.to)]->receive(site(i), message.bytes, now);
-        const auto answer = replicas[i]->answer(
-            {.layout = layout_.fingerprint(), .shard = rows[0].key.shard(), .want = Question::Want::kRows});
-        ASSERT_TRUE(!answer || (!answer->rows.empty() && answer->rows.front() == rows.front()));
+        const auto answer =
+            replicas[i]->answer(addressed(replicas[i]->layout().epoch(rows[0].key.shard()),
+                                          {.shard = rows[0].key.shard(), .want = Question::Want::kRows}));
+        ASSERT_TRUE(!answer || answer->referral ||
+                    (!answer->rows.empty() && answer->rows.front() == rows.front()));
       }
     }
   }
@@ -96,15 +97,15 @@ TEST(Damage, EveryPullFromASilentSourceEndsThoughOthersKeepStartingAgain) {
   MemoryDisk disk;
   MemoryStore store(disk);
   SeededEntropy entropy(1);
-  Context context(site(0), Layout(first_sites(2)), store, entropy);
+  Context context(site(0), Plan(first_sites(2)), store, entropy);
   const Roster roster(context, {});
-  Puller puller(context, roster);
-  for (size_t shard = 0; shard < kShards; ++shard) puller.start(shard, site(1));
+  Puller puller(context, roster, 1);
+  for (size_t shard = 0; shard < kShards; ++shard) puller.start(shard, site(1), {});
   ShardSet ended;
   for (context.now = {}; context.now < Instant{10s}; context.now += 1ms) {
     for (const PullResult& result : puller.take_results()) {
       ended.set(result.shard);
-      puller.start(result.shard, site(1));
+      puller.start(result.shard, site(1), {});
     }
     puller.tick();
   }
@@ -205,7 +206,7 @@ bool eventually(const std::function<bool()>& done) {
   return false;
 }
 
-const Membership kHolding{.current = first_sites(3), .record = {.held = ~ShardSet()}};
+const Membership kHolding{.sites = first_sites(3), .record = {.held = ~ShardSet()}};
 
 void fill(const fs::path& folder) {
   OpenStore store(folder);
@@ -266,7 +267,7 @@ TEST(Damage, AFileThatWasSetAsideLongAgoSaysNothingOfThePresentOne) {
   std::ofstream(folder / "damaged-1.db") << "old";
   OpenStore store(folder.path());
   SeededEntropy entropy(1);
-  const auto replica = Replica::start(site(0), Layout(first_sites(3)), *store, entropy).value();
+  const auto replica = Replica::start(site(0), Plan(first_sites(3)), *store, entropy).value();
   replica->receive(site(1), encode(Message{0, Incarnation{1}, Hello{}}), {});
   const Hello reply = std::get<Hello>(decode(replica->take_messages().at(0).bytes).value().body);
   EXPECT_TRUE(reply.more.value().claim.held.all());

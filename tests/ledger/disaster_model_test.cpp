@@ -23,7 +23,8 @@ class Disasters {
       strike();
       check();
       for (const SiteId id : std::exchange(missing_, {})) start(id, draw(4) == 0);
-      ASSERT_TRUE(city_.run_until([&] { return settled(); }, 20s));
+      if (!retired_.empty()) do_without_the_absent();
+      ASSERT_TRUE(city_.run_until([&] { return settled(); }, 20s)) << city_.describe();
       if (draw(4) == 0) city_.run_for(22s);
       check();
     }
@@ -41,7 +42,7 @@ class Disasters {
 
   void start(SiteId id, bool empty) {
     if (empty) city_.nodes[id].disk = {};
-    city_.nodes[id].file.emplace(sites_);
+    city_.nodes[id].file = file_;
     ASSERT_TRUE(city_.start(id));
   }
 
@@ -63,9 +64,14 @@ class Disasters {
   }
 
   void change_sites() {
-    if (sites_.size() > 3 && draw(2) == 0) return void(std::erase(sites_, any_site()));
-    sites_.push_back(site(city_.nodes.size()));
-    city_.nodes[sites_.back()].file.emplace(sites_);
+    if (sites_.size() > 3 && draw(2) == 0) {
+      retired_.push_back(any_site());
+      std::erase(sites_, retired_.back());
+    } else {
+      sites_.push_back(site(city_.nodes.size()));
+    }
+    file_ = city_.file_of(sites_);
+    city_.nodes[sites_.back()].file = file_;
   }
 
   void strike() {
@@ -81,14 +87,20 @@ class Disasters {
         start(id, struck && !put_back);
       }
     }
+    do_without_the_absent();
+  }
+
+  void do_without_the_absent() {
+    std::vector<SiteId> absent = missing_;
+    absent.insert(absent.end(), retired_.begin(), retired_.end());
     for (int round = 0; round < 12 && !city_.all_ready(); ++round) {
       city_.run_for(1s);
       const bool refused = std::ranges::any_of(sites_, [&](SiteId id) {
         return city_.nodes[id].replica && city_.nodes[id].replica->status().past_cover;
       });
       for (const SiteId id : sites_) {
-        if (Replica* replica = city_.nodes[id].replica.get(); replica != nullptr && !missing_.empty()) {
-          ASSERT_TRUE(replica->write_off(missing_, refused ? std::optional(city_.wall) : std::nullopt));
+        if (Replica* replica = city_.nodes[id].replica.get(); replica != nullptr && !absent.empty()) {
+          ASSERT_TRUE(replica->write_off(absent, refused ? std::optional(city_.wall) : std::nullopt));
         }
       }
     }
@@ -109,6 +121,8 @@ class Disasters {
 
   ModelCity city_;
   std::vector<SiteId> sites_;
+  Plan file_{sites_};
+  std::vector<SiteId> retired_;  // and dead
   std::vector<SiteId> missing_;
   std::map<SiteId, MemoryDisk> copies_;
   int today_ = 0;

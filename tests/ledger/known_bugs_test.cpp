@@ -22,40 +22,6 @@ TEST_F(KnownBug, BytesSinceTheLastBackupAreMissedWithoutAWordWhenEveryDiskIsLost
   known_bug([&] { EXPECT_TRUE(total(0, 0).billed.up == 100 || !warning.empty()); });
 }
 
-TEST_F(KnownBug, TwoRelaysThatRestartOnFullDisksKeepAThirdFromCatchingUp) {
-  for (const size_t i : {0, 1}) {
-    ASSERT_TRUE(city_.start(site(i)));
-    city_.nodes[site(i)].store->set_full(true);
-  }
-  restart_empty(city_, site(2));
-  city_.run_for(30s);
-  known_bug([&] { EXPECT_TRUE(lines(0, 0).has_value()); });
-  city_.nodes[site(0)].store->set_full(false);
-  city_.run_for(5s);
-  EXPECT_TRUE(lines(0, 0).has_value());
-}
-
-// Site 1 goes on greeting and answers no pull, as a relay does that has started on a full disk.
-TEST_F(KnownBug, AHomeThatCannotReadItsFileSlowsAnothersRestart) {
-  Incarnation newest{};
-  city_.links[{site(2), site(1)}].cut = true;
-  city_.rewrite_hello = [&](SiteId from, SiteId to, Hello& hello) {
-    if (to != site(2)) return;
-    newest = std::max(newest, hello.known);
-    if (from == site(1))
-      hello = {.known = newest, .caught_up = hello.caught_up, .more = Hello::More{{~ShardSet()}}};
-  };
-  city_.run_for(5s);
-  ASSERT_TRUE(city_.start(site(2)));
-  // Its hello must be among the first that the restarted relay takes.
-  for (const size_t i : {0, 3, 4}) city_.links[{site(i), site(2)}].cut = true;
-  city_.run_for(2s);
-  for (const size_t i : {0, 3, 4}) city_.links[{site(i), site(2)}].cut = false;
-  const bool soon = comes_up(city_, 3s);
-  known_bug([&] { EXPECT_TRUE(soon); });
-  EXPECT_TRUE(comes_up(city_, 30s));
-}
-
 TEST_F(KnownBug, BytesThatAreDatedYearsAheadAreInNoBillUntilThen) {
   save({count(9000, Side::kCar, 100, 0)});
   close(0, 1);

@@ -1,7 +1,7 @@
-// Failure domains: where they put a shard's homes, and which changes of them a disk admits.
+// Failure domains: where they put a shard's homes, and that a running city can take them on.
 #include <gmock/gmock.h>
 
-#include "ledger/model_city.h"
+#include "ledger/city_steps.h"
 #include "ledger/whole_reads.h"
 
 namespace sidelink::ledger {
@@ -25,8 +25,6 @@ size_t most_homes_in_a_domain(const Layout& layout, const wire::City& city) {
   return most;
 }
 
-Membership settled_in(const wire::City& city) { return change_membership({}, Layout(city)).value(); }
-
 TEST(Layout, WithoutDomainsTheHomesAreThoseOfTheFirstRelease) {
   const Layout layout(city_of(60, 0));
   uint64_t hash = 0;
@@ -37,55 +35,47 @@ TEST(Layout, WithoutDomainsTheHomesAreThoseOfTheFirstRelease) {
   EXPECT_EQ(Layout(city_of(60, 60)).fingerprint(), layout.fingerprint());
 }
 
-TEST(Layout, NoDomainHoldsAMajorityAndAnyOneChangeIsAdmitted) {
+TEST(Layout, NoDomainHoldsAMajorityAndOneChangeMovesAtMostOneHomeOfAShard) {
   SeededEntropy entropy(1);
   for (int i = 0; i < 100; ++i) {
     const size_t domains = 3 + entropy.next() % 5;
     wire::City city = city_of(9 + entropy.next() % 60, domains);
     ASSERT_EQ(most_homes_in_a_domain(Layout(city), city), 2);
-    const Membership before = settled_in(city);
+    const Layout before(city);
     const auto site = city.sites.begin() + static_cast<ptrdiff_t>(entropy.next() % city.sites.size());
     const std::string domain = fmt::format("feed-{}", entropy.next() % domains);
     if (i % 3 == 0) site->domain = domain;
     if (i % 3 == 1) city.sites.erase(site);
     if (i % 3 == 2) city.sites.push_back({.id = SiteId{100}, .domain = domain});
-    ASSERT_TRUE(change_membership(before, Layout(city)).has_value()) << i;
+    const Layout after(city);
+    for (size_t shard = 0; shard < kShards; ++shard)
+      ASSERT_LE(
+          std::ranges::count_if(after.homes(shard), [&](SiteId id) { return !before.is_home(id, shard); }), 1)
+          << i;
   }
 }
 
 TEST(Layout, DomainsThatCannotBeKeptApartAreRefused) {
   for (const size_t sites : {3, 5, 60})
-    EXPECT_THAT(change_membership({}, Layout(city_of(sites, 2))).error().message,
-                HasSubstr("\"feed-0\" would hold"));
-  EXPECT_TRUE(change_membership({}, Layout(city_of(3, 3))).has_value());
+    EXPECT_THAT(check_domains(city_of(sites, 2)).error().message, HasSubstr("\"feed-0\" would hold"));
+  EXPECT_TRUE(check_domains(city_of(3, 3)).has_value());
 }
 
-TEST(Layout, ARunningCityTakesDomainsOnInThreeStepsAndThenOutlivesOne) {
+TEST(Layout, ARunningCityTakesDomainsOnAtOnceAndThenOutlivesOne) {
   wire::City city = city_of(15, 3);
   ModelCity model(15, 1);
-  const auto settles = [&] {
-    const auto settled = [](const auto& node) { return !node.second.replica->status().moving; };
-    return model.run_until([&] { return model.all_ready() && std::ranges::all_of(model.nodes, settled); },
-                           5s);
-  };
-  ASSERT_TRUE(settles());
+  ASSERT_TRUE(settles(model));
   std::vector<LedgerEntry> entries(2000);
   for (uint32_t car = 0; car < entries.size(); ++car) entries[car] = entry_of(car, 10);
   model.submit(site(0), entries);
   model.run_for(1s);
   ASSERT_GE(most_homes_in_a_domain(Layout(first_sites(15)), city), 4);
-  EXPECT_THAT(model.nodes[site(0)].replica->set_layout(Layout(city)).error().message,
-              HasSubstr("homes_per_domain"));
 
-  for (const std::optional<size_t> step : {std::optional<size_t>(4), {3}, {}}) {
-    city.homes_per_domain = step;
-    for (auto& [id, node] : model.nodes) {
-      node.file.emplace(city);
-      ASSERT_TRUE((raw(id) % 2 == 0 ? node.replica->set_layout(*node.file) : model.start(id)).has_value());
-    }
-    ASSERT_TRUE(settles());
-    model.run_for(100ms);
+  for (auto& [id, node] : model.nodes) {
+    node.file.emplace(city);
+    ASSERT_TRUE((raw(id) % 2 == 0 ? node.replica->set_plan(*node.file) : model.start(id)).has_value());
   }
+  ASSERT_TRUE(settles(model, 5s));
   for (const wire::Site& each : city.sites) {
     if (each.domain == "feed-1") model.stop(each.id);
   }

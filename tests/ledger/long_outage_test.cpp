@@ -21,7 +21,7 @@ class BusyRelay {
   explicit BusyRelay(uint32_t cars) : cars_(cars) {
     for (size_t i = 0; i < kSites; ++i) {
       stores_[i].emplace(disks_[i]);
-      replicas_[i] = Replica::start(site(i), layout_, *stores_[i], entropy_).value();
+      replicas_[i] = Replica::start(site(i), Plan(layout_.sites()), *stores_[i], entropy_).value();
     }
     outbox_.emplace(*replicas_[0], std::vector<Row>{});
   }
@@ -39,7 +39,7 @@ class BusyRelay {
   bool has_majority(CarId car) const {
     const auto homes = layout_.homes(shard_of(car));
     return static_cast<size_t>(std::ranges::count_if(homes, [&](SiteId home) { return !is_cut(home); })) >=
-           layout_.majority();
+           layout_.majority(0);
   }
 
   uint64_t relay_bytes_in_ledger() const {
@@ -56,10 +56,17 @@ class BusyRelay {
 
   bool cut = false;
   uint64_t relay_bytes_counted = 0;
-  std::map<Ticket, Instant> reports_open;  // of shards that have a majority
+  struct Report {
+    Instant made;
+    Shard shard = 0;
+    EpochNumber epoch = 0;
+  };
+  std::map<Ticket, Report> reports_open;  // of shards that have a majority
   Duration report_wait_max{};
+  Duration moving_report_wait_max{};  // of those whose shard was healed meanwhile
 
  private:
+  EpochNumber epoch_of(Shard shard) const { return replicas_[0]->layout().epoch(shard).number; }
   bool is_cut(SiteId id) const { return cut && raw(id) >= kSites - kSitesCut; }
 
   // Once a second, the relay enters its count of each car, and each car reports its own.
@@ -71,7 +78,8 @@ class BusyRelay {
       relay_bytes_counted += 1000;
       LedgerEntry entry = entry_of(car, totals_[{car, visit}] += 1000, 0, visit);
       outbox_->submit({++ticket_, {entry}}, now_);
-      if (has_majority(entry.key.car)) reports_open[ticket_] = now_;
+      const Shard shard = shard_of(entry.key.car);
+      if (has_majority(entry.key.car)) reports_open[ticket_] = {now_, shard, epoch_of(shard)};
       entry.key.side = Side::kRelay;
       outbox_->submit({0, {entry}}, now_);
     }
@@ -89,8 +97,11 @@ class BusyRelay {
       }
     }
     for (const Ticket ticket : outbox_->take_saved()) {
-      if (const auto report = reports_open.extract(ticket))
-        report_wait_max = std::max(report_wait_max, now_ - report.mapped());
+      const auto report = reports_open.extract(ticket);
+      if (!report) continue;
+      const auto [made, shard, epoch] = report.mapped();
+      Duration& wait_max = epoch == epoch_of(shard) ? report_wait_max : moving_report_wait_max;
+      wait_max = std::max(wait_max, now_ - made);
     }
   }
 
@@ -123,6 +134,7 @@ void check_outage(uint32_t cars) {
   EXPECT_LE(worst, 3 * usual);
   EXPECT_THAT(relay.reports_open, testing::IsEmpty());
   EXPECT_LE(relay.report_wait_max, usual_wait + 20ms);
+  EXPECT_LE(relay.moving_report_wait_max, usual_wait + 150ms);
 
   relay.cut = false;
   double healing = 0;

@@ -1,7 +1,6 @@
 // Whether a loss past the cover is noticed, that no clock dates it, and whether its doubt ends for good.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -257,8 +256,8 @@ TEST(LossDates, ClocksThatWereFastAndHaveBeenSetRightStretchNoLoss) {
   expect_doubt_until_named(city, first_sites(5), 0);
 }
 
-// Its former shards still count its disk as lost, so nobody may take it for mended.
-TEST(ADisplacedHome, ThatLosesItsDiskIsNotReadyUntilItsFormerShardsHaveMoved) {
+// They count on its disk until they have moved.
+TEST(ADisplacedHome, ThatLosesItsDiskCatchesUpOnTheShardsThatAreLeavingItToo) {
   ModelCity city(5, 1);
   ASSERT_TRUE(comes_up(city));
   city.run_for(1s);
@@ -274,7 +273,7 @@ TEST(ADisplacedHome, ThatLosesItsDiskIsNotReadyUntilItsFormerShardsHaveMoved) {
     city.run_for(10s);
     const LedgerStatus status = city.nodes[site(2)].replica->status();
     ASSERT_EQ(status.shards_caught_up, status.shards);
-    EXPECT_FALSE(status.ready()) << restart;
+    EXPECT_EQ(status.shards, kShards) << restart;
     EXPECT_TRUE(city.nodes[site(1)].replica->status().ready()) << restart;
   }
   city.nodes[site(5)].store->set_full(false);
@@ -301,7 +300,7 @@ TEST(ANewHome, ThatReturnsMakesUpNoLossAmongTheEarlierOnes) {
   city.stop(newcomer);
   for (int round = 0; round < 8; ++round, city.run_for(1s)) {
     for (auto& [id, node] : city.nodes)
-      ASSERT_TRUE(!node.replica || node.replica->write_off({&newcomer, 1}, day(0)));
+      ASSERT_TRUE(!node.replica || node.replica->write_off(std::array{newcomer, homes[0]}, day(0)));
   }
   ASSERT_TRUE(in_doubt(city, sites));
   ASSERT_TRUE(city.start(newcomer));
@@ -367,7 +366,7 @@ TEST_F(LossInAChange, IsNotHiddenByTheDiskThatTheNewSiteHadOnceBefore) {
   EXPECT_EQ(entries(), 0);
 }
 
-TEST(KnownBugOfNewSites, EmptyDisksDoNotCatchUpWhenAnotherSiteIsDoneWithout) {
+TEST(ANewSite, AndEmptyDisksCatchUpWhenAnotherSiteIsDoneWithout) {
   struct Scene {
     size_t sites;
     std::vector<SiteId> missing, emptied;
@@ -391,9 +390,7 @@ TEST(KnownBugOfNewSites, EmptyDisksDoNotCatchUpWhenAnotherSiteIsDoneWithout) {
     for (auto& [id, node] : city.nodes) {
       if (!node.replica) continue;
       const LedgerStatus status = node.replica->status();
-      const auto caught_up = [&] { EXPECT_EQ(status.shards_caught_up, status.shards); };
-      const bool empty = id == sites.back() || std::ranges::count(scene.emptied, id) > 0;
-      empty ? known_bug(caught_up) : caught_up();
+      EXPECT_EQ(status.shards_caught_up, status.shards);
     }
   }
 }
@@ -425,20 +422,18 @@ TEST(ANewSite, CountsOnceItCouldHaveVotedWithoutTheEarlierHomes) {
   EXPECT_FALSE(saved && doubts && doubts->losses.empty());
 }
 
-struct KnownBugOfChanges : LossInAChange {};
-
-TEST_F(KnownBugOfChanges, ADoubtWaitsForANewSiteThatNeverHadADisk) {
+TEST_F(LossInAChange, NoDoubtWaitsForANewSiteThatNeverHadADisk) {
   accept_without({site(4), site(5)}, site(0));
   ASSERT_TRUE(city_.start(site(5)));
   bring_back(site(4));
   ASSERT_EQ(entries(), 1);
-  known_bug([&] { EXPECT_FALSE(in_doubt()); });
+  EXPECT_FALSE(in_doubt());
 }
 
-TEST_F(KnownBugOfChanges, ADisplacedHomeThatReturnsEndsNoDoubt) {
+TEST_F(LossInAChange, ADisplacedHomeThatReturnsEndsTheDoubt) {
   accept_without({site(4)}, site(4));
   bring_back(site(4));
-  known_bug([&] { EXPECT_FALSE(in_doubt()); });
+  EXPECT_FALSE(in_doubt());
 }
 
 TEST(AnEmptyDisk, ThatCaughtUpOnOtherShardsDoesNotPassForTheOneThatWasWrittenOff) {
@@ -605,7 +600,7 @@ TEST_F(AcceptedLoss, ADoubtThatHasEndedStaysSoWhenTheSitesChange) {
   std::vector<SiteId> sites = first_sites(2);
   for (const size_t added : {3, 4, 5}) {
     give_file(city_, sites);
-    city_.run_for(5s);
+    ASSERT_TRUE(settles(city_));
     EXPECT_FALSE(in_doubt(city_, sites)) << added;
     sites.push_back(site(added));
   }

@@ -9,40 +9,43 @@
 namespace sidelink::ledger {
 namespace {
 
-// A letter for each site from 0 on: Sound, Empty, Lost, Absent, or a dot if it is no home.
+// A letter for each site from 0 on: Sound, Empty, Lost, Absent.
 std::vector<HomeDisk> homes(std::string_view letters) {
   std::vector<HomeDisk> disks;
   for (size_t i = 0; i < letters.size(); ++i) {
-    if (letters[i] != '.')
-      disks.push_back({static_cast<SiteId>(i), static_cast<Disk>(std::string_view("SELA").find(letters[i]))});
+    disks.push_back({static_cast<SiteId>(i), static_cast<Disk>(std::string_view("SELA").find(letters[i]))});
   }
   return disks;
 }
 
 TEST(LostDisks, AreCountedAsTheTableSays) {
   struct Case {
-    std::string_view now, before;
+    std::string_view now;
     bool begun;
     size_t beyond_cover;
     bool majority;
     size_t emptied;
   };
   for (const Case& each : std::initializer_list<Case>{
-           {"SSSSS", "", false, 0, false, 0},        {"EEEEE", "", false, 0, false, 0},
-           {"EEEEE", "", true, 3, true, 5},          {"SEEEE", "", true, 0, false, 0},
-           {"SSSLL", "", false, 0, false, 2},        {"SSLLL", "", false, 1, true, 3},
-           {"SSSAA", "", false, 0, false, 0},        {"SSLAA", "", false, 1, true, 1},
-           {"SSEAA", "", false, 1, true, 1},         {"SSLA", "", false, 1, false, 1},
-           {"SEEA", "", false, 2, true, 2},          {"SLA", "", false, 1, true, 1},
-           {"SA", "", false, 1, false, 0},           {"L", "", false, 1, true, 1},
-           {".SSAAE", "SSSAA.", false, 0, false, 0}, {".SSLLL", "SSSLL.", false, 1, true, 3},
-           {".SSAAS", "LSSAA.", false, 1, true, 1},  {".SSLLE", "LSSLL.", false, 1, true, 3},
-           {"SSLE", "SSL.", false, 0, false, 1},     {"SLLE", "SLL.", false, 1, true, 2},
+           {"SSSSS", false, 0, false, 0},
+           {"EEEEE", false, 0, false, 0},
+           {"EEEEE", true, 3, true, 5},
+           {"SEEEE", true, 0, false, 0},
+           {"SSSLL", false, 0, false, 2},
+           {"SSLLL", false, 1, true, 3},
+           {"SSSAA", false, 0, false, 0},
+           {"SSLAA", false, 1, true, 1},
+           {"SSEAA", false, 1, true, 1},
+           {"SSLA", false, 1, false, 1},
+           {"SEEA", false, 2, true, 2},
+           {"SLA", false, 1, true, 1},
+           {"SA", false, 1, false, 0},
+           {"L", false, 1, true, 1},
        }) {
-    const LostDisks lost = count_lost_disks(homes(each.now), homes(each.before), each.begun);
+    const LostDisks lost = count_lost_disks(homes(each.now), each.begun);
     EXPECT_EQ(std::tuple(lost.beyond_cover, lost.majority, lost.emptied.size()),
               std::tuple(each.beyond_cover, each.majority, each.emptied))
-        << each.now << " after " << each.before;
+        << each.now;
   }
 }
 
@@ -65,7 +68,7 @@ TEST(LostDisks, ADiskIsLostIfAnEarlierLifeWasSeenWithMore) {
 
 TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
   const Incarnation lost = incarnation_after({}, 500);
-  const Losses losses(accepted_rows(0, SiteId{1}, kClockUnsetBefore, lost, {1}));
+  const Losses losses({accepted_row(0, SiteId{1}, kClockUnsetBefore, lost, 1)});
   const SiteIncarnation back{SiteId{1}, incarnation_after(lost, 0)};
   EXPECT_EQ(losses.returns(back, std::array{lost}).size(), 1);
   for (const uint64_t other : {499, 501})
@@ -73,7 +76,7 @@ TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
 }
 
 TEST(LostDisks, TheRecordIsReadAsItWasWritten) {
-  DiskRecord record{SiteId{3}, ShardSet(5) << 200, Incarnation{7}, Incarnation{8}};
+  DiskRecord record{SiteId{3}, ShardSet(5) << 200, Incarnation{8}};
   record.seen[SiteId{1}] = {{{Incarnation{4}, 5}, ShardSet(6)}, {{Incarnation{1}, 2}, ShardSet(3)}};
   record.unwitnessed = {{{Incarnation{5}, 6}, Incarnation{7}, ShardSet(1)}};
   record.lives = {Incarnation{7}, Incarnation{8}};

@@ -35,7 +35,8 @@ TEST(MissingSite, ACityThatHasJustGrownToFourDoesNot) {
   city.stop(site(2));
   restart_empty(city, site(1));
   city.run_for(5s);
-  for (const size_t i : {0, 1, 3}) EXPECT_EQ(city.nodes[site(i)].replica->status().shards_caught_up, 0);
+  for (const size_t i : {1, 3}) EXPECT_EQ(city.nodes[site(i)].replica->status().shards_caught_up, 0);
+  EXPECT_FALSE(count_entries(city, first_sites(4)));
 }
 
 class MissingSiteIn : public testing::TestWithParam<size_t> {};
@@ -261,7 +262,7 @@ TEST_P(EmptiedDisks, AreNamedWhileASiteIsAdded) {
 
 TEST_P(EmptiedDisks, OneIsNoLossThoughTwoOthersRestartInTheMiddleOfAChange) {
   for (const SiteId id : three)
-    ASSERT_TRUE(city.nodes[id].replica->set_layout(city.nodes[id].file.emplace(first_sites(6))));
+    ASSERT_TRUE(city.nodes[id].replica->set_plan(city.nodes[id].file.emplace(first_sites(6))));
   city.run_for(2s);
   restart_empty(city, site(0));
   for (const size_t i : {1, 2}) ASSERT_TRUE(city.start(site(i)));
@@ -292,20 +293,31 @@ TEST(LostSites, AllHomesOfAShardAreNamedByTheRestOfTheCity) {
   EXPECT_THAT(sites_named_lost(city, first_sites(12)), testing::ElementsAreArray(homes));
 }
 
+void write_off_everywhere(ModelCity& city, const std::vector<SiteId>& sites,
+                          std::optional<WallTime> accepted = {}) {
+  for (int round = 0; round < 3; ++round) {
+    for (auto& [id, node] : city.nodes)
+      ASSERT_TRUE(!node.replica || node.replica->write_off(sites, accepted));
+    city.run_for(2s);
+  }
+}
+
 // The new site has voted, so undoing its addition takes a disk away.
 TEST(LostSites, ASiteWhoseAdditionIsUndoneCountsAsALostDisk) {
   ModelCity city(5, 1);
   ASSERT_TRUE(comes_up(city));
   give_file(city, first_sites(6));
-  ASSERT_TRUE(comes_up(city, 400ms));
-  city.run_for(50ms);
+  ASSERT_TRUE(settles(city));
   city.stop(site(5));
   for (const size_t i : {0, 1}) city.stop(site(i));
   for (const size_t i : {0, 1}) city.nodes[site(i)].disk = {};
   give_file(city, first_sites(5));
-  ASSERT_TRUE(comes_up(city, 5s));
+  write_off_everywhere(city, {site(5)});
+  EXPECT_FALSE(count_entries(city, first_sites(5)));
+  write_off_everywhere(city, {site(5)}, city.wall);
+  ASSERT_TRUE(settles(city));
   EXPECT_THAT(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(),
-              testing::HasSubstr("(site 0, site 1, site 5)"));
+              testing::HasSubstr("loss was accepted (site 5"));
 }
 
 TEST(LostSites, ThreeEmptyDisksOfFourWaitForTheOneThatRemembers) {
@@ -320,15 +332,6 @@ TEST(LostSites, ThreeEmptyDisksOfFourWaitForTheOneThatRemembers) {
   EXPECT_THAT(sites_named_lost(city, first_sites(4)), testing::SizeIs(3));
 }
 
-void write_off_everywhere(ModelCity& city, const std::vector<SiteId>& sites,
-                          std::optional<WallTime> accepted = {}) {
-  for (int round = 0; round < 3; ++round) {
-    for (auto& [id, node] : city.nodes)
-      ASSERT_TRUE(!node.replica || node.replica->write_off(sites, accepted));
-    city.run_for(2s);
-  }
-}
-
 TEST(LostSites, ARetiredDiskCountsUntilTheChangeHasFinished) {
   ModelCity city(6, 1);
   ASSERT_TRUE(comes_up(city));
@@ -339,7 +342,9 @@ TEST(LostSites, ARetiredDiskCountsUntilTheChangeHasFinished) {
   std::erase(sites, homes[4]);
   for (const SiteId id : homes.subspan(2)) city.stop(id);
   for (const SiteId id : sites)
-    ASSERT_TRUE(!city.nodes[id].replica || city.nodes[id].replica->set_layout(Layout(sites)));
+    ASSERT_TRUE(!city.nodes[id].replica ||
+                city.nodes[id].replica->set_plan(city.nodes[id].file.emplace(sites)));
+  ASSERT_TRUE(city.start(homes[0]));
   write_off_everywhere(city, {homes[2], homes[3]});
   EXPECT_TRUE(city.nodes[homes[0]].replica->status().past_cover);
   EXPECT_FALSE(read_entries(Layout(sites), {.car = CarId{7}}, city.ask()));

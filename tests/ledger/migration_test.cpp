@@ -66,7 +66,7 @@ TEST_F(Migration, ARelaysFileKeepsItsEntriesLogSitesAndDigests) {
   expect_released_bill(relay_ / "ledger.db");
   {
     OpenStore store(relay_);
-    EXPECT_EQ(store->membership().current, first_sites(3));
+    EXPECT_EQ(store->membership().sites, first_sites(3));
     // A home that has fetched the same entries afresh must find nothing to differ.
     OpenStore fresh(folder_ / "fresh");
     const std::vector<Row> rows = rows_in(*store);
@@ -101,7 +101,7 @@ TEST_F(Migration, ItCanBeKilledOrLoseItsPowerAtAnyMoment) {
     fs::copy(disk / "cut", disk / "probe");
     versions_left.insert(version_of(disk / "probe" / "ledger.db"));
     for (const char* name : {"kept", "cut"}) {
-      EXPECT_EQ(OpenStore(disk / name)->membership().current, first_sites(3));
+      EXPECT_EQ(OpenStore(disk / name)->membership().sites, first_sites(3));
       expect_released_bill(disk / name / "ledger.db");
     }
   }

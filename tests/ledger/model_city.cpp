@@ -39,6 +39,8 @@ Result<> ModelCity::start(SiteId id) {
   node.store = std::make_unique<MemoryStore>(node.disk);
   return Replica::start(id, *node.file, *node.store, entropy).map([&](std::unique_ptr<Replica> replica) {
     node.replica = std::move(replica);
+    note_epochs(node.replica->layout());
+    node.replica->set_heal_after(heal_after);
     node.replica->set_clock([this](Instant) { return wall; });
   });
 }
@@ -80,6 +82,8 @@ Ticket ModelCity::submit(SiteId id, std::vector<LedgerEntry> entries) {
 void ModelCity::tick(SiteId id) {
   Replica& replica = *nodes.at(id).replica;
   replica.tick(now);
+  if (std::exchange(nodes.at(id).layout_changes, replica.layout_changes()) != replica.layout_changes())
+    note_epochs(replica.layout());
   for (Outgoing& message : replica.take_messages()) {
     if (auto read = rewrite_hello ? decode(message.bytes) : std::nullopt;
         read && std::holds_alternative<Hello>(read->body)) {
@@ -136,6 +140,45 @@ bool ModelCity::all_ready() const {
       nodes, [](const auto& node) { return !node.second.replica || node.second.replica->status().ready(); });
 }
 
+bool ModelCity::settled() const {
+  return all_ready() && std::ranges::none_of(nodes, [](const auto& node) {
+           return node.second.replica && node.second.replica->status().moving;
+         });
+}
+
+std::string ModelCity::describe() const {
+  std::string text;
+  for (const auto& [id, node] : nodes) {
+    if (!node.replica) continue;
+    const LedgerStatus status = node.replica->status();
+    text +=
+        fmt::format("\nsite {} of ledger {:x}: {} of {} shards, of {} planned; moving {}; {} sites missing",
+                    raw(id), node.replica->layout().fingerprint(), status.shards_caught_up, status.shards,
+                    node.file->shards_of(id).count(), status.moving, status.missing.size());
+  }
+  return text;
+}
+
+Plan ModelCity::file_of(const std::vector<SiteId>& sites) {
+  wire::City city{.version = ++file_version_};
+  for (const SiteId id : std::set(sites.begin(), sites.end())) city.sites.push_back({.id = id});
+  for (const auto& [id, node] : nodes) {
+    if (city.find(id) == nullptr) city.retired.push_back({.id = id});
+  }
+  return Plan(city);
+}
+
+void ModelCity::note_epochs(const Layout& layout) {
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const Epoch& epoch = layout.epoch(shard);
+    const auto is_rival = [&](const Epoch& other) {
+      return other.ledger == epoch.ledger && other.number == epoch.number;
+    };
+    if (epochs_[shard].insert(epoch).second && std::ranges::count_if(epochs_[shard], is_rival) > 1)
+      violations.push_back(fmt::format("an epoch of shard {} has two successors", shard));
+  }
+}
+
 AskSite ModelCity::ask() const {
   return [this](SiteId id, const Question& question) -> Result<Answer> {
     const auto node = nodes.find(id);
@@ -145,14 +188,12 @@ AskSite ModelCity::ask() const {
 }
 
 void ModelCity::check(Shard shard) {
-  std::map<uint64_t, const Layout*> layouts;  // a client may hold any of them
-  for (const auto& [id, node] : nodes) layouts[node.file->fingerprint()] = &*node.file;
-  for (const auto& [fingerprint, layout] : layouts) {
+  for (const Epoch& epoch : epochs_[shard]) {  // a client may go by any of them
     std::vector<std::pair<SiteIncarnation, Answer>> answers;
-    for (const SiteId home : layout->homes(shard)) {
+    for (const SiteId home : epoch.homes) {
       const Result<Answer> answer =
-          ask()(home, {.layout = fingerprint, .shard = shard, .want = Question::Want::kRows});
-      if (!answer) continue;
+          ask()(home, addressed(epoch, {.shard = shard, .want = Question::Want::kRows}));
+      if (!answer || answer->referral) continue;
       answers.emplace_back(*std::ranges::find(answer->lives, home, &SiteIncarnation::site), *answer);
       for (const Row& row : answer->rows) {
         if (!submitted.contains(row.key)) continue;  // a test put it on the disk itself
@@ -160,7 +201,7 @@ void ModelCity::check(Shard shard) {
           violations.emplace_back("a home holds more than was submitted");
       }
     }
-    check_majorities(shard, layout->majority(), answers);
+    check_majorities(shard, epoch.majority(), answers);
   }
 }
 

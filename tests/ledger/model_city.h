@@ -4,6 +4,7 @@
 
 #include <map>
 #include <queue>
+#include <set>
 #include <string>
 
 #include "ledger/memory/memory_store.h"
@@ -23,8 +24,9 @@ class ModelCity {
     std::unique_ptr<Replica> replica;  // none while it is down
   };
   struct Node : Process {
-    std::optional<Layout> file;  // the city file that it has been given
-    Process frozen;              // another with the site's identity
+    std::optional<Plan> file;  // the city file that it has been given
+    Process frozen;            // another with the site's identity
+    uint64_t layout_changes = 0;
   };
   struct Link {
     bool cut = false;
@@ -47,6 +49,13 @@ class ModelCity {
 
   bool saved(Ticket ticket) const { return !unsaved_.contains(ticket); }
   bool all_ready() const;  // the nodes that are up
+  bool settled() const;    // they are ready, and no shard is moving
+  // The next version of the city file. Any other site that has had a node is in it as a retired one.
+  Plan file_of(const std::vector<SiteId>& sites);
+  const Epoch& newest_epoch(Shard shard) const {
+    return *std::ranges::max_element(epochs_[shard], {}, &Epoch::number);
+  }
+  std::string describe() const;  // each relay's state, for a failure's message
   AskSite ask() const;
   // Notes a violation if any majority that a query would believe lacks something acknowledged, or holds too
   // much.
@@ -58,6 +67,7 @@ class ModelCity {
   std::map<SiteId, Node> nodes;
   std::map<std::pair<SiteId, SiteId>, Link> links;
   std::function<void(SiteId from, SiteId to, Hello&)> rewrite_hello;
+  Duration heal_after = kHealAfter;  // for the relays that start from now on
   unsigned loss_percent = 0;
   unsigned duplicate_percent = 0;
   Duration jitter = 200us;
@@ -78,12 +88,15 @@ class ModelCity {
     }
   };
 
+  void note_epochs(const Layout& layout);
   void check(Shard shard);
   void check_majorities(Shard shard, size_t majority,
                         const std::vector<std::pair<SiteIncarnation, Answer>>& answers);
 
   std::priority_queue<Flying> flying_;
   uint64_t order_ = 0;
+  uint32_t file_version_ = 1;
+  std::array<std::set<Epoch>, kShards> epochs_;  // all that any relay has been in, or has guessed at
   std::map<Ticket, std::vector<LedgerEntry>> unsaved_;
 };
 

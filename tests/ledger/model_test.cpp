@@ -16,7 +16,7 @@ class Storm {
  public:
   explicit Storm(uint64_t seed)
       : city_(std::array{1, 2, 3, 3, 4, 5, 5, 5, 6, 6, 7, 9}[mix(seed) % 12], seed) {
-    sites_ = city_.nodes.begin()->second.file->sites();
+    listed_ = sites_ = city_.nodes.begin()->second.file->sites();
     city_.loss_percent = std::array{0, 0, 2, 10}[draw(4)];
     city_.duplicate_percent = 5;
     city_.jitter = draw(4) == 0 ? 20ms : 1ms;
@@ -82,10 +82,37 @@ class Storm {
     }
   }
 
+  // Changes of many sites overlap, and homes are replaced as soon as they are missed, among every other
+  // fault.
+  void upheave(Duration span) {
+    ASSERT_TRUE(comes_up(city_, 20s));
+    homes_min_ = std::min(sites_.size(), kHomesMax);
+    city_.heal_after = 500ms;
+    for (const SiteId id : sites_) node(id).replica->set_heal_after(city_.heal_after);
+    upend_city();
+    for (const Instant end = city_.now + span; city_.now < end && city_.violations.empty();) {
+      if (draw(100) == 0) upend_city();
+      if (draw(60) == 0) at_any_site(&Storm::disturb_links, draw(2) == 0);
+      if (draw(60) == 0) disturb_disk(any_site());
+      if (const SiteId id = any_site(); draw(12) == 0) snapshots_[id] = node(id).disk;
+      if (draw(20) == 0) at_any_site(&Storm::crash, draw(3) > 0);
+      if (draw(100) == 0) at_any_site(&Storm::reopen, draw(2) == 0);
+      if (draw(haunted_.empty() ? 400 : 30) == 0) swap_process();
+      if (const SiteId id = any_site(); draw(150) == 0 && node(id).replica) {
+        city_.stop(id);
+        later_.emplace(city_.now + 7s, [=, this] { ASSERT_TRUE(city_.start(id).has_value()); });
+      }
+      if (draw(4) == 0)
+        city_.query(static_cast<CarId>(draw(16)), Layout(listed_), [&](SiteId) { return draw(4) > 0; });
+      step();
+      city_.check_everything();
+    }
+  }
+
   void heal_and_demand_progress() {
     for (; !later_.empty(); later_.erase(later_.begin())) later_.begin()->second();
     city_.loss_percent = 0;
-    ASSERT_TRUE(city_.run_until([&] { return settled(); }, 20s));
+    ASSERT_TRUE(city_.run_until([&] { return settled(); }, 20s)) << city_.describe();
     std::vector<LedgerEntry> everything;
     everything.reserve(city_.submitted.size());
     for (const auto& [key, row] : city_.submitted) everything.push_back(to_entry(row));
@@ -112,17 +139,26 @@ class Storm {
   bool settled() {
     return std::ranges::all_of(sites_, [&](SiteId id) {
       const auto& replica = node(id).replica;
-      return replica && node(id).file->sites() == sites_ && replica->status().ready() &&
+      return replica && node(id).file->sites() == listed_ && replica->status().ready() &&
              !replica->status().moving;
     });
+  }
+
+  // A disk that was lost counts so until its relay knows where the shards are, and has caught up on its own.
+  // While a shard is sealed, the disk may have been filled for its next epoch.
+  bool is_mended(SiteId id) {
+    if (!node(id).replica || !node(id).replica->status().ready()) return false;
+    for (size_t shard = 0; shard < kShards; ++shard) {
+      if (node(id).replica->layout().epoch(shard).number < city_.newest_epoch(shard).number) return false;
+    }
+    return std::ranges::all_of(
+        city_.nodes, [](const auto& each) { return each.second.disk.membership.record.promises.empty(); });
   }
 
   void step() {
     for (int i = 0; i < 3; ++i) write();
     city_.run_for(Duration{draw(60'000)});
-    std::erase_if(lost_, [&](SiteId id) {
-      return !haunted_.contains(id) && node(id).replica && node(id).replica->status().ready();
-    });
+    std::erase_if(lost_, [&](SiteId id) { return !haunted_.contains(id) && is_mended(id); });
     for (; !later_.empty() && later_.begin()->first <= city_.now; later_.erase(later_.begin()))
       later_.begin()->second();
   }
@@ -190,6 +226,7 @@ class Storm {
 
   // How many disks the promise covers now. One that is being retired counts as lost.
   size_t losses_covered() {
+    if (homes_min_) return (*homes_min_ - 1) / 2;
     if (settled()) sites_before_ = sites_.size();
     const size_t smaller = std::min(sites_.size(), sites_before_);
     const size_t covered = smaller >= 5 ? 2 : (smaller >= 3 ? 1 : 0);
@@ -224,7 +261,7 @@ class Storm {
     if (std::exchange(added_too_many_, true)) return;
     std::vector<SiteId> all = sites_;
     for (size_t more = 2 + draw(8); more > 0; --more) all.push_back(site(1000 + more));
-    const Layout layout(all);
+    const Plan layout(all);
     for (const SiteId id : std::span(all).subspan(sites_.size())) {
       city_.nodes[id].file = layout;
       ASSERT_TRUE(city_.start(id).has_value());
@@ -260,35 +297,55 @@ class Storm {
     }
   }
 
-  // As the manual says: one site, once all is settled. Each relay gets the new file in its own time.
+  // One site, once all is settled.
   void change_city() {
     if (!lost_.empty() || !settled()) return;
-    if (!std::ranges::all_of(sites_, [&](SiteId id) {
-          const Membership& known = node(id).disk.membership;
-          return known.current == sites_ && known.previous.empty();
-        }))
-      return;
     sites_before_ = sites_.size();
     snapshots_.clear();
     if (sites_.size() > 1 && draw(2) == 0) {
       const SiteId retired = any_site();
-      city_.stop(retired);
       std::erase(sites_, retired);
     } else {
       sites_.push_back(site(sites_ever_++));
-      city_.nodes[sites_.back()].file.emplace(sites_);
-      after(1s, [this, id = sites_.back()] { ASSERT_TRUE(city_.start(id).has_value()); });
     }
-    for (const SiteId id : sites_) {
+    send_out(sites_);
+  }
+
+  // Each relay gets the new file in its own time.
+  void send_out(const std::vector<SiteId>& listed) {
+    listed_ = listed;
+    const Plan file = city_.file_of(listed);
+    for (const SiteId id : listed) {
+      if (city_.nodes.contains(id)) continue;
+      city_.nodes[id].file = file;
+      after(1s, [=, this] { ASSERT_TRUE(city_.start(id).has_value()); });
+    }
+    for (const SiteId id : first_sites(sites_ever_)) {
       after(1s, [=, this] {
-        node(id).file.emplace(sites_);
-        ASSERT_TRUE(!node(id).replica || node(id).replica->set_layout(*node(id).file).has_value());
+        if (node(id).file->city().version > file.city().version) return;
+        node(id).file = file;
+        for (Replica* replica : {node(id).replica.get(), node(id).frozen.replica.get()})
+          ASSERT_TRUE(replica == nullptr || replica->set_plan(file).has_value());
       });
     }
   }
 
+  // Any sites at all, at any time. Retired relays go on running, and faults go on striking them.
+  void upend_city() {
+    for (size_t more = sites_ever_ < 10 ? draw(4) : 0; more > 0; --more)
+      sites_.push_back(site(sites_ever_++));
+    std::vector<SiteId> listed = sites_;
+    for (size_t fewer = draw(sites_.size()); fewer > 0 && listed.size() > *homes_min_; --fewer) {
+      const auto gone = listed.begin() + static_cast<ptrdiff_t>(draw(listed.size()));
+      if (city_.nodes.contains(*gone)) listed.erase(gone);
+    }
+    send_out(listed);
+  }
+
   ModelCity city_;
   std::vector<SiteId> sites_;
+  std::vector<SiteId> listed_;       // in the newest file
+  std::optional<size_t> homes_min_;  // that any shard has had, in an upheaval
   size_t sites_before_ = city_.nodes.size();
   size_t sites_ever_ = city_.nodes.size();
   bool added_too_many_ = false;
@@ -330,6 +387,8 @@ TEST(LedgerModel, TheSameAfterAnUpgrade) { search(15, &Storm::rage_after_an_upgr
 TEST(LedgerModel, TheSameWithTwinsQueriesAndMissingSites) { search(60, &Storm::haunt); }
 
 TEST(LedgerModel, TheSameWhileOperatorsMeddle) { search(30, &Storm::meddle); }
+
+TEST(LedgerModel, TheSameWhileChangesOverlapAndShardsHeal) { search(20, &Storm::upheave); }
 
 }  // namespace
 }  // namespace sidelink::ledger

@@ -20,7 +20,7 @@ struct Relay {
     outbox.reset();
     replica.reset();
     store.emplace(disk);
-    replica = Replica::start(site, Layout({SiteId{0}, SiteId{1}}), *store, entropy).value();
+    replica = Replica::start(site, Plan({SiteId{0}, SiteId{1}}), *store, entropy).value();
     outbox.emplace(*replica, store->take_outbox());
   }
 

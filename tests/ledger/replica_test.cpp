@@ -317,14 +317,14 @@ TEST(CityChange, ReplacingEverySiteOneAtATimeLosesNothing) {
   for (size_t i = 0; i < 5; ++i) {
     sites.push_back(site(5 + i));
     give_file(city, sites);
-    city.run_for(3s);
+    ASSERT_TRUE(settles(city));
     city.stop(site(i));
     std::erase(sites, site(i));
     give_file(city, sites);
-    city.run_for(3s);
+    ASSERT_TRUE(settles(city));
   }
   EXPECT_EQ(count_entries(city, sites).value(), 2000);
-  EXPECT_THAT(count_entries(city, first_sites(6)).error().message, HasSubstr("lists other sites"));
+  EXPECT_EQ(count_entries(city, first_sites(6)).value(), 2000) << "a client with an old file is referred on";
 }
 
 TEST(CityChange, AnEntryLeftOnlyOnTheDisplacedHomeSurvives) {
@@ -341,23 +341,12 @@ TEST(CityChange, AnEntryLeftOnlyOnTheDisplacedHomeSurvives) {
   EXPECT_EQ(count_entries(city, first_sites(6)).value(), 1);
 }
 
-TEST(CityChange, AFileThatCouldStrandEntriesIsRefused) {
+TEST(CityChange, AFileWithoutTheRelaysOwnSiteIsRefused) {
   ModelCity city(5, 1);
   ASSERT_TRUE(comes_up(city));
-  Replica& replica = *city.nodes[site(0)].replica;
-  EXPECT_THAT(replica.set_layout(Layout(first_sites(3))).error().message, HasSubstr("sites 3, 4 at once"));
-  EXPECT_THAT(replica.set_layout(Layout({site(1), site(2), site(3), site(4)})).error().message,
+  EXPECT_THAT(city.nodes[site(4)].replica->set_plan(Plan(first_sites(4))).error().message,
               HasSubstr("not in the city"));
-  EXPECT_TRUE(saves(city, site(0), {entry_of(1, 10)}));
-
-  // Site 5 never starts, so this change cannot finish. The disk remembers that, and it can be undone.
-  ASSERT_TRUE(replica.set_layout(Layout(first_sites(6))).has_value());
-  city.run_for(3s);
-  city.nodes[site(0)].file.emplace(first_sites(7));
-  EXPECT_THAT(city.start(site(0)).error().message,
-              HasSubstr("still moving entries for the change of site 5"));
-  give_file(city, first_sites(5));
-  EXPECT_TRUE(comes_up(city));
+  EXPECT_TRUE(saves(city, site(4), {entry_of(1, 10)}));
 }
 
 TEST(CityChange, NewSitesThatTheOldOnesRefusedVouchForNothing) {

@@ -460,9 +460,9 @@ TEST_F(Restoring, AFolderIsOnlyForTheSiteThatItWasRestoredFor) {
   EXPECT_THAT(restore_backup(folder_ / "all.db", layout_, site(1), folder_ / "relay").error().message,
               HasSubstr("the folder of site 0"));
   OpenStore store(folder_ / "relay");
-  EXPECT_THAT(Replica::start(site(1), layout_, *store, city_.entropy).error().message,
+  EXPECT_THAT(Replica::start(site(1), Plan(layout_.sites()), *store, city_.entropy).error().message,
               HasSubstr("restored for site 0"));
-  EXPECT_TRUE(Replica::start(site(0), layout_, *store, city_.entropy));
+  EXPECT_TRUE(Replica::start(site(0), Plan(layout_.sites()), *store, city_.entropy));
 }
 
 TEST_F(Restoring, ADamagedFileIsSetAsideAndWhatIsSoundInItIsKept) {

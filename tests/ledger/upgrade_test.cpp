@@ -6,7 +6,7 @@ namespace sidelink::ledger {
 namespace {
 
 bool ends_in_doubt(ModelCity& city, size_t sites) {
-  EXPECT_TRUE(comes_up(city, 10s));
+  EXPECT_TRUE(settles(city, 10s));
   city.run_for(2s);
   return !read_doubts(Layout(first_sites(sites)), {}, city.ask()).value().losses.empty();
 }
@@ -34,17 +34,31 @@ TEST(OldRelays, OneFromBefore050IsNamedAndCountsForNothingUntilItIsUpgraded) {
   EXPECT_THAT(city.nodes[site(0)].replica->status().too_old, testing::IsEmpty());
 }
 
-TEST(OldRelays, OneOf050IsSentNothingThatItCannotRead) {
-  ModelCity city(3, 1);
-  std::set<SiteId> told_of_the_change;
+TEST(OldRelays, OneOf050IsSentNothingThatItCannotReadAndNoShardMovesBesideIt) {
+  ModelCity city(6, 1);
+  std::set<SiteId> told_of_epochs;
   city.rewrite_hello = [&](SiteId from, SiteId to, Hello& hello) {
     if (from == site(1)) hello.release = Release::kLast;
-    if (hello.changing_from) told_of_the_change.insert(to);
+    if (hello.ledger) told_of_epochs.insert(to);
   };
   ASSERT_TRUE(comes_up(city));
-  give_file(city, first_sites(4));
-  EXPECT_FALSE(ends_in_doubt(city, 4));
-  EXPECT_THAT(told_of_the_change, testing::ElementsAre(site(0), site(2), site(3)));
+  EXPECT_THAT(city.nodes[site(0)].replica->set_plan(Plan(first_sites(7))).error().message,
+              testing::HasSubstr("site 1 runs release 0.5.0"));
+  city.stop(site(5));
+  for (const size_t i : {0, 2, 3, 4}) city.nodes[site(i)].replica->set_heal_after(1s);
+  const auto shards_of_the_dead = [&] { return city.nodes[site(0)].replica->layout().shards_of(site(5)); };
+  city.run_for(20s);
+  EXPECT_EQ(shards_of_the_dead(), Layout(first_sites(6)).shards_of(site(5)));
+  EXPECT_THAT(told_of_epochs, testing::ElementsAre(site(0), site(2), site(3), site(4), site(5)));
+  city.rewrite_hello = nullptr;
+  EXPECT_TRUE(city.run_until([&] { return shards_of_the_dead().none(); }, 20s));
+}
+
+TEST(OldFiles, OneInTheMiddleOfAChangeIsRefused) {
+  ModelCity city(3, 1);
+  city.nodes[site(0)].disk.membership.in_old_change = true;
+  EXPECT_THAT(city.start(site(0)).error().message,
+              testing::HasSubstr("finish that change with that release"));
 }
 
 TEST(OldFiles, TooManyEmptyDisksAreALossThoughTheSurvivorsHaveJustBeenUpgraded) {

@@ -62,13 +62,15 @@ class LedgerTest(FleetTest):
             self.reload_and_settle()
         self.assertLessEqual(set(history.splitlines()), set(self.bill().splitlines()))
 
-    def test_two_sites_at_once_are_refused_on_reload_and_at_start(self) -> None:
-        self.sidelink("site", "retire", "1")
-        self.sidelink("site", "retire", "2")
-        self.relays[0].send(signal.SIGHUP)
-        until("it refuses", lambda: "could strand ledger entries" in self.relays[0].log.read_text())
-        self.relays[0].stop()
-        self.assertIn("could strand", self.sidelink("relay", "relay-0.toml", expect=2))
+    def test_two_of_three_sites_are_retired_at_once(self) -> None:
+        bill = self.settled_bill()
+        self.sidelink("site", "retire", "1-2")
+        self.reload_and_settle()
+        for relay in self.relays[1:]:
+            relay.stop()
+        self.sidelink("revoke", "relay", "1-2")
+        self.assertNotIn("retired", (self.folder / "city.toml").read_text())
+        self.assertEqual(self.bill(), bill)
 
     def test_a_damaged_file_is_rebuilt_and_a_backup_outlives_every_disk(self) -> None:
         bill = self.settled_bill()

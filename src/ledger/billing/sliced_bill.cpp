@@ -36,10 +36,12 @@ std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const Ask
        {Section::kEntries, Section::kStatements, Section::kOldDetails, Section::kDetails, Section::kLegs}) {
     if (section > Section::kStatements && !detailed) continue;
     question.filter.section = section;
-    const std::span<const SiteId> homes = layout.homes(question.shard);
+    const Epoch& epoch = layout.epoch(question.shard);
+    const std::span<const SiteId> homes = epoch.homes;
     for (size_t i = 0; i < homes.size(); ++i) {
-      const Result<Answer> answer = ask(homes[(question.shard + i) % homes.size()], question);
-      if (!answer) continue;
+      const Result<Answer> answer =
+          ask(homes[(question.shard + i) % homes.size()], addressed(epoch, question));
+      if (!answer || answer->referral) continue;
       for (const Answer::CarDay& each : answer->car_days)
         lines[key_of(each.summary.key)] += std::min(each.weight, car_day_lines_max);
       break;

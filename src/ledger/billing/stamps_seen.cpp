@@ -154,10 +154,11 @@ bool StampsSeen::shows_a_loss(const Seen& seen, const ColdStart& start) {
 
 // The days are read first, so that stamps which are still there vouch for their statements.
 Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask) const {
+  const EpochNumber epoch = layout.epoch(shard).number;
   std::set<SiteId> homes;
   Result<ClosedDays> days = read_closed_days(layout, shard, [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
-    if (answer && question.want != Question::Want::kWrite) homes.insert(home);
+    if (answer && !answer->referral && question.want != Question::Want::kWrite) homes.insert(home);
     return answer;
   });
   if (!days) return fail(days.error());
@@ -165,6 +166,7 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   for (const SiteId home : homes) name += mix(raw(home));
   Look look{shard, std::move(*days), Losses(), {stamp_key(shard, static_cast<uint32_t>(mix(name)))}};
 
+  look.epoch = epoch;
   const Seen& seen = shards_[shard];
   std::set<RowKey> keys{look.next_stamp.key, stamp_key(shard, kBeginnings)};
   for (const auto& [known, count] : seen.stamps) keys.insert(stamp_key(shard, known));
@@ -172,7 +174,8 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   std::vector<Row> not_written_back;  // a stamp must not reach a home ahead of what it stands for
   const AskSite ask_and_note = [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
-    if (answer && homes.contains(home) && std::ranges::any_of(question.car_days, is_beginning))
+    if (answer && !answer->referral && homes.contains(home) &&
+        std::ranges::any_of(question.car_days, is_beginning))
       look.homes[home] = life_of(home, *answer);
     return answer;
   };
@@ -260,6 +263,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
       write_rows(layout, look.shard, rows, [&](SiteId home, const Question& question) -> Result<Answer> {
         if (!look.homes.contains(home)) return fail("it was not read");
         Result<Answer> answer = ask(home, question);
+        if (answer && answer->referral) return answer;
         // The look has not seen the start of a home that has restarted since.
         if (answer && life_of(home, *answer) != look.homes.at(home)) answer = fail("it has restarted");
         (answer ? took_it : failed).insert(home);
@@ -270,7 +274,9 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
       return failed.contains(home) ? Result<Answer>(fail("it took no write")) : ask(home, question);
     };
     Result<Look> again = this->look(layout, look.shard, ask_others);
-    if (failed.empty() || !again || (look.lost.rows().empty() && !again->lost.rows().empty())) return written;
+    const bool has_moved = layout.epoch(look.shard).number != look.epoch;
+    if ((failed.empty() && !has_moved) || !again || (look.lost.rows().empty() && !again->lost.rows().empty()))
+      return written;
     again->lost = look.lost;
     again->days = look.days;
     return raise(layout, *again, with, ask_others);

@@ -40,6 +40,7 @@ class StampsSeen {
     std::set<uint64_t> events{};
     // The relays have noticed nothing here, so their silence about other shards means nothing either.
     bool unnoticed = false;
+    EpochNumber epoch = kUnknownEpoch;  // in which the look began
 
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };

@@ -4,7 +4,7 @@ namespace sidelink::ledger {
 
 namespace {
 
-// For each site, format 5 has room for two readings of its clock, which nothing uses.
+// Format 5 has room for readings of clocks, and for its own changes of sites.
 using Unused = uint64_t;
 
 Sighting joined(const Sighting& known, const Sighting& other) {
@@ -48,9 +48,9 @@ Bytes encode(const DiskRecord& record) {
   ByteWriter out(bytes);
   out.put(record.site.value_or(kNoSite));
   put_shards(out, record.held);
-  out.put(record.held_since);
+  out.put(Unused{});
   out.put(record.caught_up_in);
-  put_shards(out, record.moved);
+  put_shards(out, {});
   put_stamp(out, record.found_at);
   for (const auto& [site, sightings] : record.seen) {
     out.put(site);
@@ -61,7 +61,7 @@ Bytes encode(const DiskRecord& record) {
   }
   out.put(kNoSite);
   for (size_t i = 0; i < record.seen.size(); ++i) out.put(Unused{});
-  out.put(record.whole_since);
+  out.put(Unused{});
   for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
   for (const Start& start : record.unwitnessed) {
     put_stamp(out, start.found_at);
@@ -75,8 +75,10 @@ Bytes encode(const DiskRecord& record) {
 }
 
 DiskRecord decode_disk_record(ByteReader in) {
-  DiskRecord record{in.get<SiteId>(), get_shards(in), in.get<Incarnation>(), in.get<Incarnation>()};
-  record.moved = get_shards(in);
+  DiskRecord record{in.get<SiteId>(), get_shards(in)};
+  in.get<Unused>();
+  record.caught_up_in = in.get<Incarnation>();
+  get_shards(in);
   record.found_at = get_stamp(in);
   if (record.site == kNoSite) record.site.reset();
   while (in.remaining() > 0) {
@@ -85,7 +87,7 @@ DiskRecord decode_disk_record(ByteReader in) {
     record.seen[site] = {{get_stamp(in), get_shards(in)}, {get_stamp(in), get_shards(in)}};
   }
   for (size_t i = 0; i < record.seen.size(); ++i) in.get<Unused>();
-  record.whole_since = in.remaining() > 0 ? in.get<Incarnation>() : record.held_since;
+  if (in.remaining() > 0) in.get<Unused>();
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
   while (in.remaining() >= sizeof(Stamp)) {
     const Stamp found_at = get_stamp(in);

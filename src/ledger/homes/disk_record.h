@@ -9,8 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "ledger/homes/incarnation.h"
-#include "ledger/homes/shards.h"
+#include "ledger/homes/epoch.h"
 
 namespace sidelink::ledger {
 
@@ -27,7 +26,6 @@ struct Claim {
   ShardSet held;
   Stamp at_start;
   ShardSet regained{};  // it has caught up on these in this life, whatever it began with
-  ShardSet moved{};     // see DiskRecord
 };
 
 struct Sighting {
@@ -68,15 +66,18 @@ struct Start {
 struct DiskRecord {
   std::optional<SiteId> site;  // whose disk it is
   ShardSet held;               // it has caught up on these, and is not known to have lost anything since
-  Incarnation held_since{};
   Incarnation caught_up_in{};
   std::map<SiteId, Sightings> seen;  // its own site's too
-  ShardSet moved{};  // of those held, the ones that it has brought through the last change of the city
   Stamp found_at{};  // as a later life first found the disk. What it writes until it has caught up must not
                      // count
-  Incarnation whole_since{};  // `held_since`, as of when the disk last lacked nothing that a home counts on
   std::vector<Start> unwitnessed{};
   std::vector<Incarnation> lives{};  // the latest that ran on this file, since it last lost anything
+
+  // These four are stored apart, since format 5 lacks them.
+  ShardSet filled{};    // it has all that their epochs will ever acknowledge, and may found the next
+  ShardSet outdated{};  // what it holds of these is of an earlier epoch
+  ShardSet owed{};      // it was a home of these, and has yet to hand them in
+  std::map<Shard, Promise> promises{};
 
   friend bool operator==(const DiskRecord&, const DiskRecord&) = default;
 };

@@ -27,7 +27,8 @@ struct SiteIncarnation {
   SiteId site{};
   Incarnation incarnation{};
 
-  friend bool operator==(const SiteIncarnation&, const SiteIncarnation&) = default;
+  // NOLINTNEXTLINE(modernize-use-nullptr)
+  friend auto operator<=>(const SiteIncarnation&, const SiteIncarnation&) = default;
 };
 
 inline bool names_a_later_life(std::span<const SiteIncarnation> lives, const SiteIncarnation& life) {

@@ -56,15 +56,8 @@ Row emptied_row(Shard shard, SiteId site, uint64_t random) {
   return {key_of(shard, {WallTime{std::chrono::seconds(1 + random % UINT32_MAX)}, site}, Fact::kEmptied), 1};
 }
 
-std::vector<Row> accepted_rows(Shard shard, SiteId site, WallTime when, Incarnation life, DisksWanted present,
-                               DisksWanted earlier) {
-  const Loss loss{when, site};
-  std::vector<Row> rows{
-      with_life({key_of(shard, loss, Fact::kAccepted), present.count, earlier.count}, life)};
-  if (present.outsider || earlier.outsider)
-    rows.push_back(
-        {key_of(shard, loss, Fact::kOutsider), present.outsider ? 1U : 0U, earlier.outsider ? 1U : 0U});
-  return rows;
+Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, uint64_t disks_wanted) {
+  return with_life({key_of(shard, {when, site}, Fact::kAccepted), disks_wanted}, life);
 }
 
 Losses::Losses(std::vector<Row> rows) : rows_(std::move(rows)) {
@@ -152,7 +145,7 @@ std::set<Loss> Losses::made_up(const Layout& layout) const {
     const size_t copies = std::ranges::count_if(layout.homes(shard()),
                                                 [&](SiteId home) { return facts.copied_by.contains(home); });
     // A lone site, as a backup is read, had no part in a loss that others accepted.
-    return copies >= std::max<size_t>(layout.majority(), 2);
+    return copies >= std::max<size_t>(layout.majority(shard()), 2);
   };
   const auto enough_are_back = [&](WallTime when, DisksWanted Facts::*among) {
     uint64_t wanted = 0;
@@ -308,7 +301,8 @@ std::vector<Row> read_from_every_home(const Layout& layout, const RowKey& car_da
                           .car_days = {car_day}};
   std::vector<Row> rows;
   for (const SiteId home : layout.homes(question.shard))
-    std::ranges::copy(ask(home, question).value_or(Answer{}).rows, std::back_inserter(rows));
+    std::ranges::copy(ask(home, addressed(layout.epoch(question.shard), question)).value_or(Answer{}).rows,
+                      std::back_inserter(rows));
   return rows;
 }
 

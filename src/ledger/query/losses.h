@@ -28,7 +28,7 @@ struct Loss {
   friend auto operator<=>(const Loss&, const Loss&) = default;  // NOLINT(modernize-use-nullptr)
 };
 
-// What an accepted loss needs of the shard's present homes, or of those before an unfinished change.
+// What an accepted loss needs of the shard's present homes, or of those before a change by release 0.5.0.
 struct DisksWanted {
   uint64_t count = 0;     // so many must be back for it to be within the cover
   bool outsider = false;  // its site is not one of those homes
@@ -40,8 +40,7 @@ inline constexpr uint32_t kLastStatedTag = 2 * kFirstStatedTag - 1;
 
 Row emptied_row(Shard shard, SiteId site, uint64_t random);
 // `life` is the last in which the site is known to have caught up.
-std::vector<Row> accepted_rows(Shard shard, SiteId site, WallTime when, Incarnation life, DisksWanted present,
-                               DisksWanted earlier = {});
+Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, uint64_t disks_wanted);
 
 // One shard's losses.
 class Losses {

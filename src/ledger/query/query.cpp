@@ -18,6 +18,10 @@ namespace {
 constexpr uint64_t kBatchWeight = 2048;
 constexpr size_t kCarDaysAtFirst = 4;
 
+constexpr int kHopsMax = 4;
+constexpr size_t kOthersHeard = 3;
+constexpr size_t kOthersTriedMax = 16;
+
 struct Reply {
   SiteId home{};
   Result<Answer> answer;
@@ -40,15 +44,15 @@ void discard_superseded(std::vector<Reply>& replies) {
 }
 
 // The first answer is to the question as given. If that wants lines, the others may be only digests.
-Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask) {
-  const std::span<const SiteId> homes = layout.homes(question.shard);
+Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& question, const AskSite& ask) {
+  const std::span<const SiteId> homes = epoch.homes;
   const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
   const bool wants_lines = question.want == Question::Want::kLines;
   std::optional<Question> for_digests;
   if (wants_lines) for_digests.emplace(question).want = Question::Want::kDigests;
   const Question& lesser = for_digests ? *for_digests : question;
   std::vector<std::future<Result<Answer>>> begun;
-  for (size_t i = 1; i < layout.majority() && question.launch != std::launch::deferred; ++i)
+  for (size_t i = 1; i < epoch.majority() && question.launch != std::launch::deferred; ++i)
     begun.push_back(std::async(question.launch, std::cref(ask), home(i), std::cref(lesser)));
 
   std::vector<Reply> replies;
@@ -56,9 +60,9 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
   const auto stands = [](const Reply& reply) { return reply.answer.has_value(); };
   const auto leads = [](const Reply& reply) { return reply.answer && reply.as_given; };
   const auto count = [&] { return static_cast<size_t>(std::ranges::count_if(replies, stands)); };
-  for (size_t i = 0; i < homes.size() && count() < layout.majority(); ++i) {
+  for (size_t i = 0; i < homes.size() && count() < epoch.majority(); ++i) {
     // The early ones are one short of a majority, so whichever home completes one can be asked for lines.
-    const bool early = i > 0 && i < layout.majority();
+    const bool early = i > 0 && i < epoch.majority();
     const bool as_given = !early && std::ranges::none_of(replies, leads);
     replies.push_back(
         {home(i), early && !begun.empty() ? begun[i - 1].get() : ask(home(i), as_given ? question : lesser),
@@ -66,21 +70,21 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
     discard_superseded(replies);
   }
   for (Reply& reply : replies) {
-    if (reply.answer || reply.answer.error().message != kPassedOver || count() >= layout.majority()) continue;
+    if (reply.answer || reply.answer.error().message != kPassedOver || count() >= epoch.majority()) continue;
     const bool as_given = std::ranges::none_of(replies, leads);
     Question again = as_given ? question : lesser;
     again.last_resort = true;
     reply = {reply.home, ask(reply.home, again), as_given || !wants_lines};
     discard_superseded(replies);
   }
-  if (count() < layout.majority()) {
+  if (count() < epoch.majority()) {
     std::string reasons;
     for (const Reply& reply : replies) {
       if (!reply.answer)
         reasons += fmt::format("; site {}: {}", raw(reply.home), reply.answer.error().message);
     }
     return fail("the ledger cannot be sure: shard {} needs {} of its {} homes, and {} answered{}",
-                question.shard, layout.majority(), homes.size(), count(), reasons);
+                question.shard, epoch.majority(), homes.size(), count(), reasons);
   }
   std::vector<Answer> answers;
   answers.reserve(replies.size());
@@ -89,6 +93,44 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
       answers.insert(reply.as_given ? answers.begin() : answers.end(), std::move(*reply.answer));
   }
   return answers;
+}
+
+// If the homes make no majority, it follows the shard to the latest epoch that they or a few other sites
+// name.
+Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask) {
+  for (int hops = 0;; ++hops) {
+    const Epoch& epoch = layout.epoch(question.shard);
+    std::mutex mutex;
+    std::optional<Epoch> later;
+    size_t heard = 0;
+    const AskSite ask_and_note = [&](SiteId site, const Question& asked) -> Result<Answer> {
+      Result<Answer> answer = ask(site, asked);
+      if (!answer || !answer->referral) return answer;
+      const std::scoped_lock lock(mutex);
+      const Epoch& named = *answer->referral;
+      ++heard;
+      if ((named.ledger != epoch.ledger || named > epoch) && (!later || named.number > later->number))
+        later = named;
+      return fail(named.ledger == epoch.ledger ? Error{"it knows other homes of the shard"}
+                                               : Error{"it keeps a ledger that began with other sites"});
+    };
+    std::optional<Question> readdressed;
+    if (question.layout != epoch.ledger || question.epoch != epoch.number)
+      readdressed = addressed(epoch, question);
+    Result<std::vector<Answer>> answers =
+        ask_homes(epoch, readdressed ? *readdressed : question, ask_and_note);
+    if (answers) return answers;
+
+    std::vector<SiteId> others = layout.sites();
+    std::ranges::sort(others, {}, [](SiteId site) { return mix(raw(site)); });
+    others.insert(others.end(), layout.retired().begin(), layout.retired().end());
+    std::erase_if(others, [&](SiteId site) { return epoch.has(site); });
+    for (size_t i = 0; i < std::min(others.size(), kOthersTriedMax) && !later && heard < kOthersHeard; ++i)
+      std::ignore = ask_and_note(
+          others[i], addressed(epoch, {.shard = question.shard, .want = Question::Want::kDigests}));
+    if (!later || hops == kHopsMax) return answers;
+    layout.follow(question.shard, std::move(*later));
+  }
 }
 
 // Of the merged rows, those that some answer lacks, or has with lower totals. All are in key order.

@@ -95,7 +95,15 @@ struct Question {
   std::launch launch =
       std::launch::deferred;  // the asker's own choice: whether homes are asked at the same time
   bool last_resort = false;   // the asker's own too: see kPassedOver
+  EpochNumber epoch = kFirstEpoch;
 };
+
+// The question, for a home of that epoch.
+inline Question addressed(const Epoch& epoch, Question question) {
+  question.layout = epoch.ledger;
+  question.epoch = epoch.number;
+  return question;
+}
 
 // About the most lines that a row can make. Manifests store such weights, so the rule cannot change.
 inline uint64_t weight_of(const Row& row) { return 1 + row.payload.size() / 16; }
@@ -110,6 +118,8 @@ struct Answer {
   std::vector<Row> rows;         // for kRows
   std::vector<SiteIncarnation>
       lives;  // of the shard's homes, this one too, as it knew them once it had the answer
+  // If the site is in another epoch of the shard, or is no home of it, it gives only this.
+  std::optional<Epoch> referral{};
 };
 
 // Puts a question to a site. An error says why there is no answer: down, cut off, or still catching up.
@@ -119,7 +129,13 @@ using AskSite = std::function<Result<Answer>(SiteId, const Question&)>;
 Result<Answer> answer_from(const RowSource& store, const Question& question);
 // The same, as the one site of lone_layout(). It has nothing of the other shards.
 AskSite ask_store(const RowSource& store, const ShardSet& shards = ~ShardSet());
-inline Layout lone_layout() { return Layout({SiteId{}}); }
+inline const Layout& lone_layout() {
+  static const Layout kLone({SiteId{}});
+  return kLone;
+}
+
+// A home gives this error for the moment in which its shard is between two epochs.
+inline constexpr std::string_view kMoving = "the shard is moving to other homes";
 
 // With this error an AskSite puts a site off. If the other homes make no majority, the site is asked again
 // with `last_resort` set.

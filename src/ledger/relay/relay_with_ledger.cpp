@@ -7,8 +7,9 @@ static_assert(kMessageBytesMax <= relay::kLedgerMessageBytesMax);
 Result<std::unique_ptr<RelayWithLedger>> RelayWithLedger::start(relay::Config config, Store& store,
                                                                 Entropy& entropy, WallTime wall,
                                                                 Instant now) {
-  auto replica = Replica::start(config.site, layout_of(*config.city), store, entropy);
+  auto replica = Replica::start(config.site, Plan(config.city), store, entropy);
   if (!replica) return fail(replica.error());
+  (*replica)->set_heal_after(config.heal_after.value_or(kHealAfter));
   std::unique_ptr<RelayWithLedger> both(
       new RelayWithLedger(std::move(*replica), store, std::move(config), entropy, wall, now));
   both->relay_.follow_ledger(std::bind_front(&Outbox::lags, &both->outbox_));
@@ -16,7 +17,7 @@ Result<std::unique_ptr<RelayWithLedger>> RelayWithLedger::start(relay::Config co
 }
 
 Result<> RelayWithLedger::set_city(const std::shared_ptr<const wire::City>& city, Instant now) {
-  return replica_->set_layout(layout_of(*city)).map([&] { relay_.set_city(city, now); });
+  return replica_->set_plan(Plan(city)).map([&] { relay_.set_city(city, now); });
 }
 
 void RelayWithLedger::tick(Instant now) {

@@ -9,7 +9,7 @@ namespace sidelink::ledger {
 
 class RelayWithLedger {
  public:
-  // `store` and `entropy` must outlive it. It refuses a city that would strand the store's entries.
+  // `store` and `entropy` must outlive it. It refuses a city that the ledger cannot be kept in.
   static Result<std::unique_ptr<RelayWithLedger>> start(relay::Config config, Store& store, Entropy& entropy,
                                                         WallTime wall, Instant now);
   // The same for a city file read again. After an error the old city stays in force.
@@ -41,6 +41,7 @@ class RelayWithLedger {
   relay::Relay& relay() { return relay_; }
   const relay::Relay& relay() const { return relay_; }
   LedgerStatus ledger_status() const;
+  const Layout& layout() const { return replica_->layout(); }
   bool drained(Instant now) const { return relay_.drained(now) && outbox_.entries_waiting() == 0; }
 
   // The one call that any thread may make. It blocks while it reads the store.

@@ -60,6 +60,17 @@ void Acceptor::abandon_rounds() {
   while (!rounds_.empty()) drop_oldest_round();
 }
 
+void Acceptor::send_again(const ShardSet& shards) {
+  for (Round& round : rounds_) {
+    for (Slot& slot : round.slots) {
+      if (!slot.submission || !shards[slot.row.key.shard()]) continue;
+      queue_.push_back({slot.row, std::exchange(slot.submission, nullptr)});
+      --round.slots_open;
+      --slots_open_;
+    }
+  }
+}
+
 void Acceptor::drop_oldest_round() {
   context_.counters.entries_expired += rounds_.front().slots_open;
   slots_open_ -= rounds_.front().slots_open;
@@ -80,10 +91,12 @@ void Acceptor::send_round() {
   copies.reserve(batch.size() * kHomesMax);
   round.slots.reserve(batch.size());
   for (Queued& queued : batch) {
-    const Shard shard = queued.row.key.shard();
-    for (const SiteId home : context_.layout.homes(shard))
-      copies.push_back(uint32_t{raw(home)} << 16 | round.slots.size());
-    round.slots.push_back({.row = queued.row, .submission = std::move(queued.submission)});
+    const Epoch& epoch = context_.layout.epoch(queued.row.key.shard());
+    for (const SiteId home : epoch.homes) copies.push_back(uint32_t{raw(home)} << 16 | round.slots.size());
+    round.slots.push_back({.row = queued.row,
+                           .homes = static_cast<uint8_t>(epoch.homes.size()),
+                           .epoch = epoch.number,
+                           .submission = std::move(queued.submission)});
   }
   std::ranges::sort(copies);
   std::vector<uint16_t> slots;
@@ -99,10 +112,13 @@ void Acceptor::send_parts(Round& round, SiteId home, std::span<const uint16_t> s
   std::vector<Row> all(slots.size());
   std::ranges::transform(slots, all.begin(), [&](uint16_t slot) { return round.slots[slot].row; });
   // In a very large city each row may add four sites to the vote's lives.
-  const size_t rows_max =
-      context_.layout.sites().size() > kLivesMax ? kLivesMax / (kHomesMax - 1) : all.size();
+  const size_t rows_max = context_.plan.sites().size() + context_.plan.retired().size() > kLivesMax
+                              ? kLivesMax / (kHomesMax - 1)
+                              : all.size();
   for (std::span<const Row> rows = all; !rows.empty();) {
-    const auto count = static_cast<ptrdiff_t>(std::min(rows_fitting(rows, kPayloadBytesMax), rows_max));
+    const size_t room = kPayloadBytesMax -
+                        (context_.numbers.empty() ? 0 : epoch_numbers_bytes(std::min(rows.size(), rows_max)));
+    const auto count = static_cast<ptrdiff_t>(std::min(rows_fitting(rows, room), rows_max));
     const WriteId id{round_first_ + rounds_.size() - 1, static_cast<uint16_t>(round.parts.size())};
     round.parts.push_back({.home = home, .slots = {slots.begin(), slots.begin() + count}});
     for (const uint16_t index : slots.first(count)) {
@@ -110,10 +126,26 @@ void Acceptor::send_parts(Round& round, SiteId home, std::span<const uint16_t> s
       const std::span<const SiteId> homes = context_.layout.homes(slot.row.key.shard());
       slot.parts[std::ranges::find(homes, home) - homes.begin()] = id.part;
     }
-    context_.send(home, Write{id, {rows.begin(), rows.begin() + count}});
+    send_part(round, id);
     rows = rows.subspan(count);
     slots = slots.subspan(count);
   }
+}
+
+// A home votes only if it is in the epoch for which the write was made.
+void Acceptor::send_part(const Round& round, const WriteId& id) {
+  const Part& part = round.parts[id.part];
+  Write write{id};
+  write.rows.reserve(part.slots.size());
+  EpochNumbers epochs;
+  for (const uint16_t index : part.slots) {
+    const Slot& slot = round.slots[index];
+    write.rows.push_back(slot.row);
+    if (slot.epoch != kFirstEpoch) epochs.emplace_back(slot.row.key.shard(), slot.epoch);
+  }
+  std::ranges::sort(epochs);
+  epochs.erase(std::unique(epochs.begin(), epochs.end()), epochs.end());
+  context_.send(part.home, std::move(write), std::move(epochs));
 }
 
 void Acceptor::repeat_round(size_t index) {
@@ -122,10 +154,8 @@ void Acceptor::repeat_round(size_t index) {
     const Part& part = round.parts[number];
     const auto is_open = [&](uint16_t slot) { return round.slots[slot].submission != nullptr; };
     if (part.vote.shards.any() || std::ranges::none_of(part.slots, is_open)) continue;
-    Write write{{round_first_ + index, static_cast<uint16_t>(number)}};
-    for (const uint16_t slot : part.slots) write.rows.push_back(round.slots[slot].row);
     ++context_.counters.writes_repeated;
-    context_.send(part.home, std::move(write));
+    send_part(round, {round_first_ + index, static_cast<uint16_t>(number)});
   }
 }
 
@@ -152,11 +182,11 @@ void Acceptor::on_vote(SiteId from, Incarnation incarnation, Vote vote) {
 bool Acceptor::has_majority(const Round& round, const Slot& slot) {
   std::array<const Part*, kHomesMax> voters{};
   size_t count = 0;
-  for (size_t i = 0; i < context_.layout.homes(slot.row.key.shard()).size(); ++i) {
+  for (size_t i = 0; i < slot.homes; ++i) {
     const Part& part = round.parts[slot.parts[i]];
     if (part.vote.shards[slot.row.key.shard()]) voters[count++] = &part;
   }
-  const size_t majority = context_.layout.majority();
+  const size_t majority = slot.homes / 2 + 1;
   if (count < majority) return false;
 
   std::array<unsigned, kHomesMax> named{};  // for each voter, the set of voters whose incarnation it names

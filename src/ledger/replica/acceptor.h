@@ -24,8 +24,9 @@ class Acceptor {
   void on_vote(SiteId from, Incarnation incarnation, Vote vote);
   void tick();
   Instant next_wakeup() const;
-  // Forgets the writes in flight, whose homes may have changed.
+  // Forgets the writes in flight.
   void abandon_rounds();
+  void send_again(const ShardSet& shards);  // to their new homes
 
   std::vector<Ticket> take_saved() { return std::exchange(saved_, {}); }
   size_t entries_waiting() const { return queue_.size() + slots_open_; }
@@ -43,7 +44,9 @@ class Acceptor {
   struct Slot {
     Row row;
     std::array<uint16_t, kHomesMax> parts{};  // the write that took it to each of its homes
-    std::shared_ptr<Submission> submission;   // none once it is saved
+    uint8_t homes = 0;
+    EpochNumber epoch = kUnknownEpoch;
+    std::shared_ptr<Submission> submission;  // none once it is saved
   };
   // One write to one home.
   struct Part {
@@ -63,6 +66,7 @@ class Acceptor {
   Instant round_due() const;
   void send_round();
   void send_parts(Round& round, SiteId home, std::span<const uint16_t> slots);
+  void send_part(const Round& round, const WriteId& id);
   Instant repeat_due() const;
   void repeat_round(size_t index);
   bool has_majority(const Round& round, const Slot& slot);

@@ -2,10 +2,11 @@
 
 namespace sidelink::ledger {
 
-Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
+Context::Context(SiteId site, Plan initial, Store& store, Entropy& source)
     : self(site),
       entropy(source),
-      layout(std::move(initial)),
+      plan(std::move(initial)),
+      layout(plan),
       store_(store),
       generation_(store.generation()) {
   read_record();
@@ -14,19 +15,128 @@ Context::Context(SiteId site, Layout initial, Store& store, Entropy& source)
   renew(own == lives.end() ? Incarnation{} : own->incarnation);
 }
 
+// The file's record is about the file's epochs. Those that were known here before then come as news.
 void Context::read_record() {
-  Membership membership = store_.membership();
-  convert_old_record(membership, self);
+  Membership found = store_.membership();
+  convert_old_record(found, self);
+  const Layout known = layout;
+  const bool was_founded = founded();
   const std::map<SiteId, Sightings> seen = std::move(record.seen);
-  record = record_on_disk = membership.record;
+  record = record_on_disk = found.record;
   record.site = self;
-  if (membership.current != layout.sites() || membership.current_homes != layout.moved_homes())
-    record.moved.reset();
+  founded_ = !found.sites.empty() && (record.held.any() || record.caught_up_in != Incarnation{} ||
+                                      !record.seen.empty() || !found.epochs.empty());
+  layout = founded_ ? Layout(found.sites, found.homes) : static_cast<const Layout&>(plan);
+  has_moved_ = found.epochs.size() == kShards;
+  for (size_t shard = 0; has_moved_ && shard < kShards; ++shard) layout.set(shard, found.epochs[shard]);
+  index_layout();
+  if (was_founded && !founded_) join(known.fingerprint());
+  all_met &= known.fingerprint() == layout.fingerprint();
+  for (size_t shard = 0; was_founded && shard < kShards; ++shard)
+    adopt(std::array{std::pair<Shard, Epoch>(shard, known.epoch(shard))});
   for (const auto& [site, sightings] : seen) {
     record.seen[site].add(sightings.earlier);
     record.seen[site].add(sightings.newest);
     record.seen[site].heard = std::max(record.seen[site].heard, sightings.heard);
   }
+}
+
+void Context::index_layout() {
+  at_home = layout.shards_of(self);
+  numbers.clear();
+  digest = 0;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const Epoch& epoch = layout.epoch(shard);
+    unknown[shard] = epoch.number == kUnknownEpoch;
+    if (epoch.number == kFirstEpoch) continue;
+    numbers.emplace_back(shard, epoch.number);
+    for (const SiteId home : epoch.homes)
+      digest +=
+          mix(raw(epoch.founder(home)) + (uint64_t{epoch.city_version} << 24 | shard << 16 | raw(home)));
+  }
+  ++layout_changes;
+}
+
+void Context::guess_layout() {
+  layout = static_cast<const Layout&>(plan);
+  index_layout();
+}
+
+// A backup may have been restored into the shards that it had guessed.
+void Context::join(uint64_t ledger) {
+  founded_ = true;
+  if (ledger == layout.fingerprint()) return;
+  has_moved_ = true;
+  record.owed |= at_home;
+  start_rows.clear();
+  for (size_t shard = 0; shard < kShards; ++shard) layout.set(shard, {ledger});
+  index_layout();
+}
+
+ShardSet Context::adopt(std::span<const std::pair<Shard, Epoch>> epochs) {
+  ShardSet adopted;
+  for (const auto& [shard, epoch] : epochs) {
+    if (epoch.ledger != layout.fingerprint() || epoch <= layout.epoch(shard)) continue;
+    adopt(shard, epoch);
+    adopted.set(shard);
+  }
+  if (adopted.any()) index_layout();
+  return adopted;
+}
+
+// What was seen of the new homes was of earlier epochs. Of this one, the founders are known to hold it.
+void Context::adopt(Shard shard, const Epoch& next) {
+  const EpochNumber step = next.number - layout.epoch(shard).number;
+  record.outdated[shard] =
+      !record.filled[shard] || next.founder(self) == Incarnation{} || (step != 1 && step != kForcedStep);
+  record.owed[shard] = !next.has(self) && (record.owed[shard] || layout.is_home(self, shard));
+  record_on_disk.outdated.set(shard);
+  for (DiskRecord* each : {&record, &record_on_disk}) {
+    each->filled.reset(shard);
+    each->promises.erase(shard);
+  }
+  caught_up.reset(shard);
+  std::erase_if(start_rows, [&](const auto& row) { return row.first.shard() == shard; });
+  layout.set(shard, next);
+  founded_ = has_moved_ = record_news = true;
+  for (const SiteId home : next.homes) {
+    const auto seen = record.seen.find(home);
+    if (seen == record.seen.end()) continue;
+    seen->second.newest.shards.reset(shard);
+    seen->second.earlier.shards.reset(shard);
+  }
+  for (const auto& [site, life] : next.founders) sight(site, {{life}, ShardSet().set(shard)});
+}
+
+Membership Context::membership() const {
+  Membership known{.sites = layout.sites(), .record = record};
+  if (!has_moved_) known.homes = layout.moved_homes();
+  for (size_t shard = 0; has_moved_ && shard < kShards; ++shard) known.epochs.push_back(layout.epoch(shard));
+  return known;
+}
+
+// It says nothing of an epoch that was adopted while it was being written.
+void Context::note_on_disk(const Membership& written) {
+  record_on_disk = written.record;
+  has_written_ = true;
+  for (size_t shard = 0; has_moved_ && shard < kShards; ++shard) {
+    if (!written.epochs.empty() && written.epochs[shard] == layout.epoch(shard)) continue;
+    record_on_disk.outdated.set(shard);
+    record_on_disk.filled.reset(shard);
+    record_on_disk.promises.erase(shard);
+  }
+}
+
+ShardSet Context::serving() const {
+  ShardSet shards = caught_up;
+  for (const auto& [shard, promise] : record.promises) shards.reset(shard);
+  return shards;
+}
+
+void Context::promise(Shard shard, const Promise& more) {
+  Promise& own = record.promises[shard];
+  record_news |= more.ballot > own.ballot || more.accepted_in > own.accepted_in;
+  own.merge(more);
 }
 
 void Context::renew(Incarnation last) {
@@ -42,6 +152,7 @@ void Context::renew(Incarnation last) {
   at_start_ = record.found_at;
   record_failed = false;
   regained_.reset();
+  witnessed_ = {};
   sight(self, {});
   note_start();
 }
@@ -68,6 +179,7 @@ void Context::note_counted(Shard shard) {
 // A disk that was put back counts its lives again, so the stamp may lie between two later ones than the
 // first.
 void Context::check_starts(const Stamp& seen) {
+  if (seen.life < incarnation) witnessed_ = std::max(witnessed_, seen.life);
   std::vector<Start>& starts = record.unwitnessed;
   const auto gap = std::ranges::find_if(
       starts, [&](const Start& start) { return start.found_at < seen && seen.life < start.life; });
@@ -87,7 +199,7 @@ bool Context::verdicts_on_disk() const {
 void Context::settle_starts(bool all_witnesses_heard) {
   std::vector<Start>& starts = record.unwitnessed;
   const auto waits = std::ranges::find_if(starts, [&](const Start& start) {
-    return !all_witnesses_heard && ((start.as_found | start.counted) & layout.shards_of(self)).any();
+    return !all_witnesses_heard && ((start.as_found | start.counted) & (at_home | record.owed)).any();
   });
   record_news |= waits != starts.begin();
   starts.erase(starts.begin(), waits);
@@ -113,7 +225,6 @@ void Context::sight(SiteId site, const Sighting& sighting) {
 void Context::give_up(const ShardSet& shards) {
   if ((record.held & shards).none()) return;
   record.held &= ~shards;
-  record.held_since = incarnation;
   record.lives = {incarnation};
   record_news = true;
 }
@@ -125,24 +236,33 @@ const Sightings& Context::sightings_of(SiteId site) const {
 }
 
 // A full disk can still answer for what it holds.
-bool Context::hold(Shard shard, bool moved) {
-  if (record.held.none()) record.held_since = incarnation;
-  record_news |= !record.held[shard] || record.caught_up_in != incarnation;
-  record_news |= moved && !record.moved[shard];
+bool Context::hold(Shard shard) {
+  record_news |= !record.held[shard] || record.outdated[shard] || record.caught_up_in != incarnation;
   record.held.set(shard);
-  if (moved) record.moved.set(shard);
+  record.outdated.reset(shard);
   regained_.set(shard);
   for (Start& start : record.unwitnessed) start.as_found.reset(shard);
   record.caught_up_in = incarnation;
   const auto start = start_rows.lower_bound(shard_range(shard).first);
   const bool started = start == start_rows.end() || start->first.shard() != shard;
   record_news |= !started;
-  return record_on_disk.held[shard] &&
+  return record_on_disk.held[shard] && !record_on_disk.outdated[shard] &&
          ((started && record_on_disk.caught_up_in == incarnation) || record_failed);
 }
 
-void Context::send(SiteId to, Body body) {
-  Message message{layout.fingerprint(), incarnation, std::move(body)};
+std::vector<Incarnation> Context::lives_witnessed() const {
+  std::vector<Incarnation> lives = record.lives;
+  std::erase_if(lives, [&](Incarnation life) { return life > witnessed_ && life != incarnation; });
+  return lives;
+}
+
+void Context::send(SiteId to, Shard shard, Body body) {
+  const EpochNumber number = layout.epoch(shard).number;
+  send(to, std::move(body), number == kFirstEpoch ? EpochNumbers{} : EpochNumbers{{shard, number}});
+}
+
+void Context::send(SiteId to, Body body, EpochNumbers epochs) {
+  Message message{layout.fingerprint(), incarnation, std::move(body), std::move(epochs)};
   if (to == self) {
     loopback.push_back(std::move(message));
   } else {
@@ -175,7 +295,8 @@ bool Context::renew_if_file_lost() {
   const uint64_t generation = store_.generation();
   if (generation == generation_) return false;
   generation_ = generation;
-  if (record_on_disk.held.any()) record.seen[self].add({{record_on_disk.caught_up_in}, record_on_disk.held});
+  if (const ShardSet held = record_on_disk.held & ~record.outdated; held.any())
+    record.seen[self].add({{record_on_disk.caught_up_in}, held});
   read_record();
   renew(incarnation);
   for (Waiting& waiting : waiting_) waiting.next = nullptr;

@@ -27,9 +27,10 @@ struct Counters {
   uint64_t files_lost = 0;          // times that the store gave up its file, or opened it anew
   uint64_t superseded = 0;          // times that it learnt that another process had run as this site
   uint64_t rows_copied = 0;         // fetched by catch-up and background repair
+  uint64_t shards_moved = 0;        // by this relay, as their mover
   uint64_t pulls_abandoned = 0;     // the other home fell silent or restarted
   uint64_t messages_malformed = 0;  // unreadable, or of another version
-  uint64_t messages_foreign = 0;    // from a relay with a different list of sites
+  uint64_t messages_foreign = 0;    // from a relay of another ledger
 };
 
 class Context {
@@ -37,9 +38,10 @@ class Context {
   // Runs within a later tick of the replica, unless the file is lost first.
   using Continuation = std::function<void(StoreOutcome&)>;
 
-  Context(SiteId site, Layout initial, Store& store, Entropy& source);
+  Context(SiteId site, Plan initial, Store& store, Entropy& source);
 
-  void send(SiteId to, Body body);
+  void send(SiteId to, Body body, EpochNumbers epochs = {});
+  void send(SiteId to, Shard shard, Body body);  // with that shard's epoch
   void submit(StoreJob job, Continuation next);
   bool disk_behind() const { return rows_waiting_ > kRowsWaitingMax; }
 
@@ -50,12 +52,25 @@ class Context {
   // Becomes a new incarnation if the store has lost its file, and says so.
   bool renew_if_file_lost();
 
-  bool ready() const { return caught_up == layout.shards_of(self); }
+  bool ready() const { return caught_up == at_home; }
+  ShardSet serving() const;  // it votes and answers for these: they have caught up, and are not sealed
+  void promise(Shard shard, const Promise& more);
+
+  // Until a ledger is known to have been founded, the layout is only the city file's.
+  bool founded() const { return founded_ || all_met || record.caught_up_in != Incarnation{}; }
+  // A file that cannot be read yet may hold a ledger, so its relay agrees to no new one.
+  bool may_agree() const { return founded() || has_written_; }
+  void guess_layout();
+  void join(uint64_t ledger);
+  // Takes on those that are later than the layout's, and gives their shards.
+  ShardSet adopt(std::span<const std::pair<Shard, Epoch>> epochs);
+  Membership membership() const;  // without the incarnations
+  void note_on_disk(const Membership& written);
 
   bool damaged() const { return store_.damaged(); }
   Claim claim() const {
-    return damaged() ? Claim{}
-                     : Claim{record.held, at_start_, regained_ & record.held, record.moved & record.held};
+    const ShardSet held = record.held & ~record.outdated;
+    return damaged() ? Claim{} : Claim{held, at_start_, regained_ & held};
   }
   // The store's count, once the disk knows of this life's catch-up.
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
@@ -72,17 +87,25 @@ class Context {
   void give_up(const ShardSet& shards);
   const Sightings& sightings_of(SiteId site) const;
   // Adds the shard to the record, and says whether it may be voted for yet.
-  bool hold(Shard shard, bool moved);
+  bool hold(Shard shard);
+  // The lives of this file that may make up for an accepted loss, since a witness has had its say on them.
+  std::vector<Incarnation> lives_witnessed() const;
 
   uint64_t generation() const { return generation_; }
   Instant store_wake() const { return store_.next_wakeup(); }
 
   const SiteId self;
   Entropy& entropy;
-  Layout layout;
-  std::optional<uint64_t> changing_from;  // see Hello
+  Plan plan;
+  Layout layout;  // only this class changes it, and the next five follow from it
+  ShardSet at_home;
+  ShardSet unknown;
+  EpochNumbers numbers;
+  uint32_t digest = 0;
+  uint64_t layout_changes = 0;
+  bool all_met = false;  // see Hello
   Incarnation incarnation{};
-  ShardSet caught_up;  // the shards for which this replica votes and answers
+  ShardSet caught_up;  // each in its present epoch
   DiskRecord record;
   DiskRecord record_on_disk;
   std::map<RowKey, Row> start_rows;  // they go to the disk with the record; see stamps.h
@@ -104,11 +127,17 @@ class Context {
   };
 
   void read_record();
+  void adopt(Shard shard, const Epoch& next);
+  void index_layout();
   bool put_back() const;
   void note_put_back(const ShardSet& counted);
   void note_start();
 
   Store& store_;
+  bool founded_ = false;
+  bool has_written_ = false;
+  bool has_moved_ = false;  // the layout is no longer the one that its sites give
+  Incarnation witnessed_{};
   Stamp at_start_;
   Stamp refuted_;  // of the last start that a witness has shown to have been put back
   ShardSet regained_;

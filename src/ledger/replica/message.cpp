@@ -1,9 +1,13 @@
 #include "ledger/replica/message.h"
 
+#include <bit>
+
 namespace sidelink::ledger {
 namespace {
 
 constexpr uint8_t kVersion = 4;
+constexpr uint8_t kHasEpochs = 128;   // in a message's kind
+constexpr uint8_t kHasPromise = 128;  // in a reply's level
 
 void put(ByteWriter& out, const WriteId& id) {
   out.put(id.round);
@@ -12,8 +16,7 @@ void put(ByteWriter& out, const WriteId& id) {
 
 void get(ByteReader& in, WriteId& id) { id = {in.get<uint64_t>(), in.get<uint16_t>()}; }
 
-void get(ByteReader& in, Level& level) {
-  level = in.get<Level>();
+void check(ByteReader& in, Level& level) {
   if (level == Level::kDay || level == Level::kCar || level == Level::kStream || level == Level::kEntry)
     return;
   level = Level::kDay;
@@ -34,15 +37,15 @@ constexpr uint8_t kSinceLastRelease = 8;
 constexpr uint8_t kDeaf = 16;
 constexpr uint8_t kTold = 32;
 constexpr uint8_t kSinceOurRelease = 64;
-constexpr uint8_t kChanging = 128;
+constexpr uint8_t kHasLedger = 128;
 
-// Release 0.5.0 expects readings of clocks in a testimony, and takes zero for none.
+// Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
 using Unused = uint32_t;
 
 constexpr uint8_t kHasTestimony = 128;
-constexpr size_t kSightingsMax = 4 * kHomesMax;  // two for each home, now or before a change
-constexpr size_t kTestimonyBytesMax = 2 + sizeof(Unused) + kHomesMax * sizeof(SiteId) +
-                                      kSightingsMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(Unused));
+constexpr size_t kTestimonyBytesMax =
+    2 + sizeof(Unused) + 2 * kHomesMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(Unused));
+constexpr size_t kPromiseBytesMax = 33 + kHomesMax * kLifeBytes;
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
@@ -51,13 +54,17 @@ void put(ByteWriter& out, const Hello& hello) {
   out.put(static_cast<uint8_t>((hello.release >= Release::kLast ? kSinceLastRelease : 0) |
                                (hello.release == Release::kOurs ? kSinceOurRelease : 0) |
                                (hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
-                               (hello.changing_from ? kChanging : 0)));
-  if (hello.changing_from) out.put(*hello.changing_from);
+                               (hello.ledger ? kHasLedger : 0)));
+  if (hello.ledger) {
+    out.put(static_cast<uint8_t>(hello.ledger->founded));
+    out.put(static_cast<uint8_t>(hello.ledger->all_met));
+    out.put(hello.ledger->digest);
+  }
   if (!hello.more) return;
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
   put_shards(out, hello.more->claim.regained);
-  put_shards(out, hello.more->claim.moved);
+  put_shards(out, {});
   out.put(hello.more->commits);
   out.put_varint(std::clamp<int64_t>(hello.more->time.time_since_epoch().count(), 0, UINT32_MAX));
   put_stamp(out, hello.more->last_heard);
@@ -73,11 +80,14 @@ void get(ByteReader& in, Hello& hello) {
   const auto flags = in.get<uint8_t>();
   if ((flags & kSinceOurRelease) == 0)
     hello.release = (flags & kSinceLastRelease) != 0 ? Release::kLast : Release::kTooOld;
-  if ((flags & kChanging) != 0) hello.changing_from = in.get<uint64_t>();
+  if ((flags & kHasLedger) != 0)
+    hello.ledger = {in.get<uint8_t>() != 0, in.get<uint8_t>() != 0, in.get<uint32_t>()};
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
   if (in.remaining() == 0) return;
-  hello.more = {{get_shards(in), get_stamp(in), get_shards(in), get_shards(in)}, in.get<uint64_t>()};
+  hello.more = Hello::More{{get_shards(in), get_stamp(in), get_shards(in)}};
+  get_shards(in);
+  hello.more->commits = in.get<uint64_t>();
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};
   hello.more->last_heard = get_stamp(in);
   if (in.remaining() > 0) hello.more->begun = get_shards(in);
@@ -85,10 +95,9 @@ void get(ByteReader& in, Hello& hello) {
 }
 
 void put(ByteWriter& out, const Testimony& testimony) {
-  out.put(static_cast<uint8_t>(testimony.previous_homes.size()));
-  for (const SiteId site : testimony.previous_homes) out.put(site);
-  out.put(static_cast<uint8_t>(testimony.sightings.size()));
-  for (const auto& [site, stamp] : testimony.sightings) {
+  out.put(uint8_t{0});
+  out.put(static_cast<uint8_t>(testimony.size()));
+  for (const auto& [site, stamp] : testimony) {
     out.put(site);
     put_stamp(out, stamp);
     out.put(Unused{});
@@ -97,15 +106,13 @@ void put(ByteWriter& out, const Testimony& testimony) {
 }
 
 void get(ByteReader& in, Testimony& testimony) {
-  for (auto count = in.get<uint8_t>(); count > 0; --count)
-    testimony.previous_homes.push_back(in.get<SiteId>());
+  in.get_bytes(in.get<uint8_t>() * sizeof(SiteId));
   for (auto count = in.get<uint8_t>(); count > 0; --count) {
     const auto site = in.get<SiteId>();
-    testimony.sightings.emplace_back(site, get_stamp(in));
+    testimony.emplace_back(site, get_stamp(in));
     in.get<Unused>();
   }
   in.get<Unused>();
-  if (testimony.previous_homes.size() > kHomesMax) in.reject();
 }
 
 void put(ByteWriter& out, const Write& write) {
@@ -140,18 +147,20 @@ void put(ByteWriter& out, const ListRequest& request) {
 
 void get(ByteReader& in, ListRequest& request) {
   request.id = in.get<uint64_t>();
-  get(in, request.level);
+  request.level = in.get<Level>();
+  check(in, request.level);
   request.range = {{in.get_array<kKeyBytes>()}, {in.get_array<kKeyBytes>()}};
   if (request.range.first.shard() != request.range.last.shard()) in.reject();
 }
 
 void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.id);
-  out.put(reply.level);
+  out.put(static_cast<uint8_t>(raw(reply.level) | (reply.promise ? kHasPromise : 0)));
   out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
                                (reply.moving ? 4 : 0) | (reply.forgetful ? 8 : 0) | reply.lives.size() << 4 |
                                (reply.testimony ? kHasTestimony : 0)));
-  out.put(reply.former);
+  out.put(kNoSite);
+  if (reply.promise) put_promise(out, *reply.promise);
   if (reply.level == Level::kDay) out.put(reply.page.days_swept);
   put(out, reply.lives);
   if (reply.testimony) put(out, *reply.testimony);
@@ -166,13 +175,16 @@ void put(ByteWriter& out, const ListReply& reply) {
 
 void get(ByteReader& in, ListReply& reply) {
   reply.id = in.get<uint64_t>();
-  get(in, reply.level);
+  const auto level = in.get<uint8_t>();
+  reply.level = static_cast<Level>(level & ~kHasPromise);
+  check(in, reply.level);
   const auto flags = in.get<uint8_t>();
   reply.caught_up = (flags & 1) != 0;
   reply.page.more = (flags & 2) != 0;
   reply.moving = (flags & 4) != 0;
   reply.forgetful = (flags & 8) != 0;
-  reply.former = in.get<SiteId>();
+  in.get<SiteId>();
+  if ((level & kHasPromise) != 0) reply.promise = get_promise(in);
   if (reply.level == Level::kDay) reply.page.days_swept = in.get<uint16_t>();
   for (int lives = flags >> 4 & 7; lives > 0; --lives) reply.lives.push_back(get_life(in));
   if ((flags & kHasTestimony) != 0) get(in, reply.testimony.emplace());
@@ -182,6 +194,58 @@ void get(ByteReader& in, ListReply& reply) {
     reply.page.summaries.push_back({key, in.get<uint64_t>()});
   }
   if (reply.page.more && reply.page.rows.empty() && reply.page.summaries.empty()) in.reject();
+}
+
+void put(ByteWriter& out, const News& news) {
+  for (const auto& [shard, epoch] : news.epochs) {
+    out.put(shard);
+    put_epoch(out, epoch);
+  }
+}
+
+void get(ByteReader& in, News& news) {
+  while (in.remaining() > 0) {
+    const auto shard = in.get<Shard>();
+    const Epoch& epoch = news.epochs.emplace_back(shard, get_epoch(in)).second;
+    if (epoch.homes.empty() || epoch.number == kUnknownEpoch || epoch.number > kEpochMax) in.reject();
+  }
+}
+
+void put(ByteWriter& out, const Order& order) {
+  out.put(order.shard);
+  out.put(order.step);
+  out.put(order.survivors);
+  put_promise(out, order.promise);
+}
+
+void get(ByteReader& in, Order& order) {
+  order = {in.get<Shard>(), in.get<Order::Step>(), in.get<uint8_t>(), get_promise(in)};
+  if (order.step > Order::Step::kTakeIn) in.reject();
+}
+
+void put(ByteWriter& out, const Report& report) {
+  put(out, report.order);
+  put(out, report.lives);
+}
+
+void get(ByteReader& in, Report& report) {
+  get(in, report.order);
+  while (in.remaining() > 0) report.lives.push_back(get_life(in));
+}
+
+void put(ByteWriter& out, const EpochNumbers& numbers) {
+  ShardSet shards;
+  for (const auto& [shard, number] : numbers) shards.set(shard);
+  put_shards(out, shards);
+  for (const auto& [shard, number] : numbers) out.put_varint(number);
+}
+
+void get(ByteReader& in, EpochNumbers& numbers) {
+  const ShardSet shards = get_shards(in);
+  numbers.reserve(shards.count());
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (shards[shard]) numbers.emplace_back(shard, in.get_varint());
+  }
 }
 
 template <size_t Index = 0>
@@ -197,14 +261,32 @@ void get_body(ByteReader& in, size_t kind, Body& body) {
 
 }  // namespace
 
+std::vector<SiteId> deciders_of(const Epoch& epoch, const Order& order) {
+  std::vector<SiteId> sites;
+  for (size_t i = 0; i < epoch.homes.size(); ++i) {
+    if (order.survivors == 0 || (order.survivors >> i & 1) != 0) sites.push_back(epoch.homes[i]);
+  }
+  return sites;
+}
+
+size_t quorum_of(const Epoch& epoch, const Order& order) {
+  return order.survivors == 0 ? epoch.majority() : std::popcount(order.survivors);
+}
+
+EpochNumber number_in(const EpochNumbers& numbers, Shard shard) {
+  const auto found = std::ranges::lower_bound(numbers, shard, {}, &EpochNumbers::value_type::first);
+  return found != numbers.end() && found->first == shard ? found->second : kFirstEpoch;
+}
+
 Bytes encode(const Message& message) {
   Bytes bytes;
   bytes.reserve(256);
   ByteWriter out(bytes);
   out.put(kVersion);
-  out.put(static_cast<uint8_t>(message.body.index()));
+  out.put(static_cast<uint8_t>(message.body.index() | (message.epochs.empty() ? 0 : kHasEpochs)));
   out.put(message.layout);
   out.put(message.incarnation);
+  if (!message.epochs.empty()) put(out, message.epochs);
   std::visit([&](const auto& body) { put(out, body); }, message.body);
   SIDELINK_ASSERT(bytes.size() <= kMessageBytesMax);
   return bytes;
@@ -215,7 +297,8 @@ std::optional<Message> decode(ByteView bytes) {
   if (bytes.size() > kMessageBytesMax || in.get<uint8_t>() != kVersion) return std::nullopt;
   const auto kind = in.get<uint8_t>();
   Message message{in.get<uint64_t>(), in.get<Incarnation>()};
-  get_body(in, kind, message.body);
+  if ((kind & kHasEpochs) != 0) get(in, message.epochs);
+  get_body(in, kind & ~kHasEpochs, message.body);
   if (!in.finished()) return std::nullopt;
   return message;
 }
@@ -223,8 +306,9 @@ std::optional<Message> decode(ByteView bytes) {
 size_t page_limit(Level level) {
   constexpr size_t kRowBytesUsual = 20;
   const size_t bytes =
-      kPayloadBytesMax -
-      (level == Level::kDay ? kHomesMax * kLifeBytes + sizeof(Page::days_swept) + kTestimonyBytesMax : 0);
+      kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kLifeBytes + sizeof(Page::days_swept) +
+                                                     kTestimonyBytesMax + kPromiseBytesMax
+                                               : 0);
   return bytes / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
 }
 

@@ -33,8 +33,13 @@ struct Hello {
     Stamp last_heard{};                       // from an earlier life of the receiver itself
   };
   std::optional<More> more{};  // once the sender has heard the receiver
-  // The fingerprint of the sender's layout before a change that has not finished. 0.5.0 cannot read it.
-  std::optional<uint64_t> changing_from{};
+  // Only to a receiver that is known to be of this release, and with the numbers of all the sender's epochs.
+  struct Ledger {
+    bool founded = false;  // its fingerprint is no mere guess from the city file
+    bool all_met = false;  // some relay has found every site to agree with it
+    uint32_t digest = 0;   // of its epochs
+  };
+  std::optional<Ledger> ledger{};
 };
 
 struct WriteId {
@@ -66,30 +71,60 @@ struct ListRequest {
 };
 
 // What the sender has seen of one shard.
-struct Testimony {
-  std::vector<SiteId> previous_homes;  // while a change is under way
-  std::vector<std::pair<SiteId, Stamp>> sightings;
-};
+using Testimony = std::vector<std::pair<SiteId, Stamp>>;
 
 struct ListReply {
   uint64_t id = 0;
   Level level = Level::kDay;
-  bool caught_up = false;   // when the request came
-  SiteId former = kNoSite;  // a site that was this shard's home until a change that is still under way
+  bool caught_up = false;  // when the request came
   Page page;
-  bool moving = false;     // the city's last change is still under way
+  bool moving = false;     // the sender is of 0.5.0, and in the middle of that release's change of sites
   bool forgetful = false;  // the asker's incarnation is not on its disk, which may be full
   std::vector<SiteIncarnation>
       lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
   std::optional<Testimony> testimony{};  // at Level::kDay
+  std::optional<Promise> promise{};      // likewise, if its disk is sealed. Release 0.5.0 cannot read that
 };
 
-using Body = std::variant<Hello, Write, Vote, ListRequest, ListReply>;
+// Epochs that the receiver seems to lack.
+struct News {
+  static constexpr size_t kEpochsMax = 16;
+  std::vector<std::pair<Shard, Epoch>> epochs;
+};
+
+// One step of a move. It is repeated until it has been reported.
+struct Order {
+  enum class Step : uint8_t { kCopy, kSeal, kFill, kAccept, kTakeIn };
+
+  Shard shard = 0;
+  Step step = Step::kCopy;
+  uint8_t survivors = 0;  // a bit for each home, if an operator lets these stand for a majority
+  Promise promise{};      // that the home is to make. In a report, the one that it has
+};
+
+// The homes that may be sealed and read for it, and how many of them must be.
+std::vector<SiteId> deciders_of(const Epoch& epoch, const Order& order);
+size_t quorum_of(const Epoch& epoch, const Order& order);
+
+struct Report {
+  Order order;
+  std::vector<SiteIncarnation> lives{};  // of the shard's homes
+};
+
+using Body = std::variant<Hello, Write, Vote, ListRequest, ListReply, News, Order, Report>;
+
+// By shard, and without any that is in its first epoch.
+using EpochNumbers = std::vector<std::pair<Shard, EpochNumber>>;
+EpochNumber number_in(const EpochNumbers& numbers, Shard shard);
+// The most that they add to a message.
+constexpr size_t epoch_numbers_bytes(size_t count) { return kShards / 8 + 3 * count; }
+inline constexpr EpochNumber kEpochMax = (1 << 21) - 1;  // so that each fits
 
 struct Message {
   uint64_t layout = 0;  // the sender's fingerprint
   Incarnation incarnation{};
   Body body;
+  EpochNumbers epochs{};  // the sender's, of the shards concerned. Release 0.5.0 can read none
 };
 
 Bytes encode(const Message& message);

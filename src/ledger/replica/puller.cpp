@@ -21,6 +21,8 @@ constexpr size_t kRowsGathered = 256;
 
 constexpr Duration kRetryFirst = 100ms;  // doubles with each try
 constexpr int kTriesMax = 5;
+constexpr Duration kMuteAfter = 500ms;
+constexpr Duration kBurst = 10ms;  // of paced requests
 constexpr size_t kOwnSummariesMax = 1024;
 
 // Background repair must not bring back what closing has dropped. But once the other home has swept the same
@@ -32,18 +34,25 @@ bool dropped_here(const RowKey& day, const Page& ours, const Page& theirs) {
 
 }  // namespace
 
-void Puller::start(Shard shard, SiteId source, std::optional<RowKey> beginning) {
+void Puller::start(Shard shard, SiteId source, const Options& options) {
   const uint64_t id = id_next_++;
-  pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}, 1, beginning};
-  sources_[source].steps.push_front({id, shard_range(shard), Level::kDay});
+  pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}, 1, options};
+  pulls_[id].result.partial = options.only.has_value();
+  sources_[source].steps.push_front(
+      {id, options.only.value_or(shard_range(shard)), options.only ? Level::kEntry : Level::kDay});
 }
 
-void Puller::cancel_all() {
-  pulls_.clear();
-  requests_.clear();
-  sources_.clear();
-  results_.clear();
-  rows_unstored_ = 0;
+void Puller::cancel(const ShardSet& shards) {
+  for (auto next = pulls_.begin(); next != pulls_.end();) {
+    if (const auto pull = next++; shards[pull->second.result.shard]) forget(pull->first);
+  }
+  std::erase_if(results_, [&](const PullResult& result) { return shards[result.shard]; });
+  if (pulls_.empty()) rows_unstored_ = 0;  // a lost file's jobs never end
+}
+
+bool Puller::is_mute(SiteId source) const {
+  const auto since = unanswered_since_.find(source);
+  return since != unanswered_since_.end() && context_.now - since->second >= kMuteAfter;
 }
 
 void Puller::add_step(Step step) {
@@ -63,10 +72,11 @@ void Puller::send_requests() {
     auto& [site, source] = *it;
     while (!source.steps.empty() && source.requests < kRequestsPerSourceMax &&
            requests_.size() < kRequestsMax && rows_unstored_ < kRowsUnstoredMax) {
-      if (sent++ == kSendsPerTickMax) {
-        next_check_ = context_.now;
+      if (sent++ == kSendsPerTickMax || next_send_ > context_.now + kBurst) {
+        next_check_ = std::min(next_check_, std::max(context_.now, next_send_));
         return;
       }
+      next_send_ = std::max(next_send_, context_.now) + gap_;
       const uint64_t id = id_next_++;
       send(id, requests_[id] = {std::move(source.steps.back()), site});
       source.steps.pop_back();
@@ -77,7 +87,9 @@ void Puller::send_requests() {
 }
 
 void Puller::send(uint64_t id, Request& request) {
-  context_.send(request.source, ListRequest{id, request.step.range, request.step.level});
+  unanswered_since_.try_emplace(request.source, context_.now);
+  context_.send(request.source, request.step.range.first.shard(),
+                ListRequest{id, request.step.range, request.step.level});
   request.due = context_.now + kRetryFirst * (1 << request.tries++);
   next_check_ = std::min(next_check_, request.due);
 }
@@ -97,25 +109,28 @@ void Puller::check_requests() {
   for (const uint64_t pull : hopeless) abandon(pull);
 }
 
-void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
+bool Puller::on_reply(SiteId from, Incarnation incarnation, ListReply& reply) {
+  unanswered_since_.erase(from);
   const auto found = requests_.find(reply.id);
   if (found == requests_.end() || found->second.source != from || found->second.step.level != reply.level)
-    return;
+    return false;
   Step step = std::move(found->second.step);
   requests_.erase(found);
   --sources_.at(from).requests;
   Pull& pull = pulls_.at(step.pull);
   // What it said before its restart may be gone, and its digests then stood for rows that would never come.
-  if (incarnation != pull.result.life) return abandon(step.pull);
+  if (incarnation != pull.result.life) {
+    abandon(step.pull);
+    return true;
+  }
   pull.result.source_caught_up &= reply.caught_up;
   pull.result.forgetful |= reply.forgetful;
   pull.result.moving |= reply.moving;
-  if (reply.former != kNoSite) pull.result.former = reply.former;
-  if (reply.testimony) {
-    pull.result.previous_homes = reply.testimony->previous_homes;
-    for (const auto& [site, stamp] : reply.testimony->sightings)
-      context_.sight(site, {stamp, ShardSet().set(pull.result.shard)});
-  }
+  pull.result.sealed &= step.level != Level::kDay || reply.promise.has_value();
+  if (reply.promise && context_.at_home[pull.result.shard])
+    context_.promise(pull.result.shard, *reply.promise);
+  for (const auto& [site, stamp] : std::move(reply.testimony).value_or(Testimony{}))
+    context_.sight(site, {stamp, ShardSet().set(pull.result.shard)});
 
   Page& page = reply.page;
   context_.counters.rows_copied += page.rows.size();
@@ -137,6 +152,7 @@ void Puller::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
   }
   store(step.pull, std::move(rows));
   finish_one(step.pull);
+  return true;
 }
 
 void Puller::store(uint64_t pull, std::vector<Row> rows) {
@@ -176,14 +192,14 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
     const bool present = own != ours.summaries.end() && own->key == summary.key;
     const bool follows = std::exchange(fetching, false);
     if (present && own->digest == summary.digest) continue;
-    if (const std::optional<RowKey>& known = pulls_.at(step.pull).beginning;
+    if (const std::optional<RowKey>& known = pulls_.at(step.pull).options.beginning;
         known && summary.digest == digest({*known, 1}) && !context_.record.held[known->shard()] &&
         !context_.record_on_disk.held[known->shard()]) {
       context_.start_rows[*known] = {*known, 1};
       continue;
     }
     if (step.level == Level::kDay && context_.caught_up[summary.key.shard()] &&
-        dropped_here(summary.key, ours, theirs)) {
+        !pulls_.at(step.pull).options.whole && dropped_here(summary.key, ours, theirs)) {
       pulls_.at(step.pull).result.skipped = true;
       continue;
     }
@@ -218,13 +234,18 @@ void Puller::finish_one(uint64_t pull) {
 void Puller::abandon(uint64_t pull) {
   const auto found = pulls_.find(pull);
   if (found == pulls_.end()) return;
+  results_.push_back(found->second.result);
+  ++context_.counters.pulls_abandoned;
+  forget(pull);
+}
+
+void Puller::forget(uint64_t pull) {
+  const auto found = pulls_.find(pull);
   Source& source = sources_[found->second.result.source];
   std::erase_if(source.steps, [&](const Step& step) { return step.pull == pull; });
   source.requests -=
       std::erase_if(requests_, [&](const auto& request) { return request.second.step.pull == pull; });
-  results_.push_back(found->second.result);
   pulls_.erase(found);
-  ++context_.counters.pulls_abandoned;
 }
 
 }  // namespace sidelink::ledger

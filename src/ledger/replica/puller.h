@@ -15,25 +15,32 @@ namespace sidelink::ledger {
 struct PullResult {
   Shard shard = 0;
   SiteId source{};
-  Incarnation life{};                    // the source's
-  bool merged = false;                   // all that the source had when the pull began is synced here
-  bool source_caught_up = true;          // throughout
-  SiteId former = kNoSite;               // as the source named it
-  bool moving = false;                   // the source said that a change of the city is under way
-  bool forgetful = false;                // the source could not store this incarnation
-  bool skipped = false;                  // background repair left out entries of a closed day
-  std::vector<SiteId> previous_homes{};  // as the source named them
+  Incarnation life{};            // the source's
+  bool merged = false;           // all that the source had when the pull began is synced here
+  bool source_caught_up = true;  // throughout
+  bool moving = false;           // see ListReply
+  bool sealed = true;            // throughout
+  bool partial = false;          // it was `only` for a range
+  bool forgetful = false;        // the source could not store this incarnation
+  bool skipped = false;          // background repair left out entries of a closed day
 };
 
 class Puller {
  public:
-  Puller(Context& context, const Roster& roster)
-      : context_(context), roster_(roster), id_next_(context.entropy.next()) {}
+  struct Options {
+    std::optional<RowKey> beginning{};  // an empty disk knows it by its digest, and need not fetch it
+    bool whole = false;                 // with the entries of closed days
+    std::optional<KeyRange> only{};
+  };
 
-  // The source is reachable. An empty disk knows `beginning` by its digest, and need not fetch it.
-  void start(Shard shard, SiteId source, std::optional<RowKey> beginning = {});
-  void cancel_all();
-  void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
+  // Requests are at least `gap` apart. `random` keeps replies to other pullers and runs from matching them.
+  Puller(Context& context, const Roster& roster, uint64_t random, Duration gap = {})
+      : context_(context), roster_(roster), gap_(gap), id_next_(random) {}
+
+  void start(Shard shard, SiteId source, const Options& options);         // the source is reachable
+  void cancel(const ShardSet& shards);                                    // their pulls give no results
+  bool on_reply(SiteId from, Incarnation incarnation, ListReply& reply);  // says whether it was awaited
+  bool is_mute(SiteId source) const;  // it has left every request unanswered for a while
   void tick();
   Instant next_wakeup() const { return next_check_; }
 
@@ -43,7 +50,7 @@ class Puller {
   struct Pull {
     PullResult result;
     size_t unfinished = 0;  // steps and store jobs
-    std::optional<RowKey> beginning{};
+    Options options;
     std::vector<Row> stamps{};
     bool second_walk = false;
   };
@@ -75,10 +82,14 @@ class Puller {
   void descend(const Step& step, const Page& theirs, const Page& ours);
   void finish_one(uint64_t pull);
   void abandon(uint64_t pull);
+  void forget(uint64_t pull);
 
   Context& context_;
   const Roster& roster_;
-  uint64_t id_next_;  // starts at random, so that replies to an earlier run match nothing
+  const Duration gap_;
+  uint64_t id_next_;
+  std::map<SiteId, Instant> unanswered_since_;
+  Instant next_send_ = kLongAgo;
   std::map<uint64_t, Pull> pulls_;
   std::map<uint64_t, Request> requests_;
   std::map<SiteId, Source> sources_;  // those with steps or requests

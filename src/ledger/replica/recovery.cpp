@@ -1,6 +1,7 @@
 #include "ledger/replica/recovery.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "ledger/query/losses.h"
 
@@ -11,6 +12,7 @@ constexpr Duration kPlanInterval = 200ms;
 constexpr Duration kRepairPeriod = 10s;  // each shard is compared with one other home this often
 // A home that is only a moment late is waited for, even if it could be done without.
 constexpr Duration kPatience = 2s;
+constexpr size_t kScouts = 3;  // so many sites greet all the others, when a ledger is to begin
 
 std::vector<SiteId> without(std::vector<SiteId> sites, const std::function<bool(SiteId)>& leave_out) {
   std::erase_if(sites, leave_out);
@@ -25,55 +27,100 @@ StoreJob list_losses(Shard shard) {
 
 }  // namespace
 
-void Recovery::restart(std::optional<Layout> previous) {
-  previous_ = std::move(previous);
-  ++restarts_;
-  puller_.cancel_all();
-  shards_.clear();
+void disclaim_losses(Context& context, Shard shard, std::function<void(bool ok)> next) {
+  context.submit(list_losses(shard), [&context, next = std::move(next)](StoreOutcome& outcome) {
+    std::vector<Row> rows = Losses(std::move(outcome.page.rows)).disclaimers(context.self);
+    if (!outcome.ok || rows.empty()) return next(outcome.ok);
+    normalize(rows);
+    context.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)},
+                   [next](const StoreOutcome& written) { next(written.ok); });
+  });
+}
+
+void review_losses(Context& context, Shard shard, std::optional<SiteIncarnation> copied,
+                   std::function<void(const std::vector<SiteId>& to_copy)> next) {
+  const SiteIncarnation life{context.self, context.incarnation};
+  context.submit(
+      list_losses(shard), [&context, shard, copied, life, next = std::move(next)](StoreOutcome& outcome) {
+        if (outcome.page.rows.empty()) return next({});
+        const Losses losses(std::move(outcome.page.rows));
+        std::vector<Row> rows = losses.verdicts(context.layout);
+        if (context.record.held[shard])
+          std::ranges::move(losses.returns(life, context.lives_witnessed()), std::back_inserter(rows));
+        if (copied) std::ranges::move(losses.copies(context.self, *copied), std::back_inserter(rows));
+        if (!rows.empty()) context.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
+        next(losses.to_copy(context.self));
+      });
+}
+
+void Recovery::restart() {
   written_off_.clear();
   loss_accepted_.reset();
   behind_since_ = kNever;
+  restart(~ShardSet());
+}
+
+void Recovery::restart(const ShardSet& shards) {
+  puller_.cancel(shards);
+  loss_recorded_ &= ~shards;
+  shards_.clear();
+  const ShardSet held = context_.claim().held;
   for (size_t shard = 0; shard < kShards; ++shard) {
-    progress_[shard] = {.turn = shard, .moving = previous_.has_value()};
-    if (previous_)
-      progress_[shard].previous_homes.assign(previous_->homes(shard).begin(), previous_->homes(shard).end());
-    if (context_.layout.is_home(context_.self, shard)) shards_.push_back(shard);
-    if (const SiteId former = former_home(shard); former != kNoSite) progress_[shard].formers.insert(former);
+    if (context_.at_home[shard]) shards_.push_back(shard);
+    if (!shards[shard]) continue;
+    for (const SiteIncarnation& founder : context_.layout.epoch(shard).founders)
+      written_off_.erase(founder.site);
+    const bool founds =
+        held[shard] && context_.layout.epoch(shard).founder(context_.self) == context_.incarnation;
+    progress_[shard] = {.attempt = ++attempts_, .turn = shard, .complete = founds};
   }
   next_plan_ = kLongAgo;
 }
 
+// A stranded shard catches up again, to record the loss.
 void Recovery::write_off(SiteId site, std::optional<WallTime> loss_accepted) {
+  if (!is_written_off(site)) loss_recorded_.reset();
   loss_accepted_ = loss_accepted;
   written_off_[site] = roster_.incarnation_of(site);
-  plan_again();
+  const ShardSet again = loss_accepted ? stranded() & context_.caught_up & ~loss_recorded_ : ShardSet();
+  context_.caught_up &= ~again;
+  restart(again);
+  for (const Shard shard : shards_) progress_[shard].complete &= !again[shard];
 }
 
-SiteId Recovery::former_home(Shard shard) const {
-  if (!previous_) return kNoSite;
-  for (const SiteId site : previous_->homes(shard)) {
-    if (context_.layout.has(site) && !context_.layout.is_home(site, shard)) return site;
-  }
-  return kNoSite;
+ShardSet Recovery::stranded() const {
+  const auto is_left = [&](SiteId home) { return !is_written_off(home) || roster_.reachable(home); };
+  ShardSet shards;
+  for (size_t shard = 0; shard < kShards && !written_off_.empty(); ++shard)
+    shards[shard] = std::cmp_less(std::ranges::count_if(context_.layout.homes(shard), is_left),
+                                  context_.layout.majority(shard));
+  return shards & ~context_.unknown;
+}
+
+uint8_t Recovery::survivors(Shard shard) const {
+  if (!loss_recorded_[shard]) return 0;
+  const std::span<const SiteId> homes = context_.layout.homes(shard);
+  uint8_t left = 0;
+  for (size_t i = 0; i < homes.size(); ++i) left |= is_given_up(homes[i]) ? 0 : 1 << i;
+  return std::cmp_less(std::popcount(left), context_.layout.majority(shard)) ? left : 0;
 }
 
 Testimony Recovery::testimony(Shard shard) const {
   Testimony testimony;
-  if (previous_)
-    testimony.previous_homes.assign(previous_->homes(shard).begin(), previous_->homes(shard).end());
-  std::set<SiteId> sites(testimony.previous_homes.begin(), testimony.previous_homes.end());
-  sites.insert(context_.layout.homes(shard).begin(), context_.layout.homes(shard).end());
-  for (const SiteId site : sites) {
+  for (const SiteId site : context_.layout.homes(shard)) {
     const Sightings& seen = context_.sightings_of(site);
     for (const Sighting* sighting : {&seen.earlier, &seen.newest}) {
-      if (sighting->shards[shard]) testimony.sightings.emplace_back(site, sighting->stamp);
+      if (sighting->shards[shard]) testimony.emplace_back(site, sighting->stamp);
     }
   }
   return testimony;
 }
 
-void Recovery::on_reply(SiteId from, Incarnation incarnation, ListReply reply) {
-  puller_.on_reply(from, incarnation, std::move(reply));
+void Recovery::on_record_written() {
+  for (const Shard shard : shards_) {
+    if (progress_[shard].complete) advance(shard);
+  }
+  plan_again();
 }
 
 Instant Recovery::next_wakeup() const { return std::min({next_plan_, next_repair_, puller_.next_wakeup()}); }
@@ -84,7 +131,13 @@ void Recovery::tick() {
     behind_since_ = std::min(behind_since_, context_.now);
     std::erase_if(written_off_, [&](const auto& site) { return roster_.reachable(site.first); });
     for (const Shard shard : shards_) advance(shard);
-    next_plan_ = context_.caught_up.count() == shards_.size() ? kNever : context_.now + kPlanInterval;
+    const auto begins = [&](Shard shard) {
+      return !context_.caught_up[shard] && !progress_[shard].merged.empty() && !is_held(shard);
+    };
+    const bool seeking = !context_.all_met && (!context_.founded() || std::ranges::any_of(shards_, begins));
+    if (seeking && seeks_every_site()) roster_.watch_all();
+    if (seeking && out_of_patience()) roster_.watch_another();
+    next_plan_ = context_.ready() && !seeking ? kNever : context_.now + kPlanInterval;
   }
   if (context_.now >= next_repair_) repair_next();
   puller_.tick();
@@ -92,46 +145,45 @@ void Recovery::tick() {
 
 void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
-  progress.pulling = false;
+  progress.pulling = kNoSite;
   if (context_.caught_up[result.shard]) {
-    if (result.merged && !context_.layout.is_home(result.source, result.shard))
-      progress.copied[result.source] = result.life;
     const bool whole = result.merged && !result.skipped;
-    return review_losses(result.shard,
-                         whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
+    return review(result.shard,
+                  whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
   }
-  // Even a pull that fails tells these, so a home with a damaged file learns them too.
-  if (!result.previous_homes.empty()) progress.previous_homes = result.previous_homes;
-  if (context_.layout.has(result.former)) progress.formers.insert(result.former);
   // A retry is left to the next plan, so that a full disk does not make the relay spin.
-  if (!result.merged) return void(++progress.turn);
+  if (!result.merged || (result.moving && !result.source_caught_up)) return void(++progress.turn);
+  const bool again = progress.has_merged(result.source) && progress.forgetful.contains(result.source);
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);
-  progress.moving |= result.moving;
-  heard_of_change_ |= std::ranges::count(result.previous_homes, context_.self) > 0;
-  // Should this process be replaced, or replace another, its site counts as one lost disk. With all but one
-  // of the sources remembering it, one that does survives the other losses that are covered. So only the last
-  // forgetful one counts, and the one before it is tried again, as it may have room by now.
-  if (result.forgetful) {
-    const SiteId before = std::exchange(progress.forgetful, result.source);
-    if (before != kNoSite && before != result.source) {
-      progress.merged.erase(before);
-      progress.vouched.erase(before);
-      return void(++progress.turn);
-    }
-  } else if (progress.forgetful == result.source) {
-    progress.forgetful = kNoSite;
-  }
+  progress.forgetful.erase(result.source);
+  if (result.forgetful) progress.forgetful.insert(result.source);
+  if (result.forgetful && again) return void(++progress.turn);
   // A source whose last hello is out of date would be asked over and over.
   if (result.source_caught_up || !roster_.caught_up(result.source, result.shard)) advance(result.shard);
+}
+
+// Should this process be replaced, or replace another, its site counts as one lost disk. A source that
+// remembers it must outlast the other losses that are covered.
+bool Recovery::is_remembered(Shard shard) const {
+  const Progress& progress = progress_[shard];
+  size_t merged = 0;
+  size_t remembering = 0;
+  for (const SiteId home : context_.layout.homes(shard)) {
+    merged += progress.has_merged(home) ? 1 : 0;
+    remembering += progress.has_merged(home) && !progress.forgetful.contains(home) ? 1 : 0;
+  }
+  return remembering + 1 >= std::min(merged, context_.layout.majority(shard));
+}
+
+bool Recovery::is_vouched_for(Shard shard) const {
+  return progress_[shard].vouched.size() >= context_.layout.majority(shard);
 }
 
 std::vector<SiteId> Recovery::sources_of(Shard shard) const {
   const Progress& progress = progress_[shard];
   const std::span<const SiteId> homes = context_.layout.homes(shard);
   std::vector<SiteId> sources(homes.begin(), homes.end());
-  if (!context_.caught_up[shard])
-    sources.insert(sources.end(), progress.formers.begin(), progress.formers.end());
   std::erase(sources, context_.self);
   if (!sources.empty())
     std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(progress.turn % sources.size()));
@@ -178,7 +230,6 @@ Claim Recovery::claim_of(SiteId site, Shard shard) const {
 // If a source has vouched, its rows hold any loss that it recorded.
 Disk Recovery::disk_of(SiteId site, Shard shard) const {
   const Sightings& seen = context_.sightings_of(site);
-  if (!context_.layout.has(site)) return seen.shards().test(shard) ? Disk::kLost : Disk::kEmpty;
   const Progress& progress = progress_[shard];
   const bool merged = progress.has_merged(site);
   if (merged ? progress.vouched.contains(site) : roster_.caught_up(site, shard)) return Disk::kSound;
@@ -188,33 +239,21 @@ Disk Recovery::disk_of(SiteId site, Shard shard) const {
 }
 
 LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) const {
-  const Progress& progress = progress_[shard];
-  const auto add = [&](std::vector<HomeDisk>& disks, const auto& sites) {
-    for (const SiteId site : sites)
-      disks.push_back({site, std::ranges::count(absent, site) > 0 ? Disk::kAbsent : disk_of(site, shard)});
-  };
-  std::vector<HomeDisk> now;
-  std::vector<HomeDisk> before;
-  add(now, context_.layout.homes(shard));
-  // A home that has caught up since the change has all that the earlier homes had. A newcomer's disk may be
-  // from an earlier time that its site was added.
-  const bool moved = std::ranges::any_of(now, [&](const HomeDisk& home) {
-    const Claim claim = claim_of(home.site, shard);
-    return home.disk == Disk::kSound && claim.moved[shard] &&
-           (claim.regained[shard] || std::ranges::count(progress.previous_homes, home.site) > 0);
-  });
-  // From then on a newcomer's vote may have counted, so its empty disk counts like any other.
-  if (!moved) add(before, progress.previous_homes);
-  return count_lost_disks(now, before, roster_.begun(shard) && !is_held(shard));
+  const Epoch& epoch = context_.layout.epoch(shard);
+  std::vector<HomeDisk> disks;
+  disks.reserve(epoch.homes.size());
+  for (const SiteId site : epoch.homes)
+    disks.push_back({site, std::ranges::count(absent, site) > 0 ? Disk::kAbsent : disk_of(site, shard)});
+  return count_lost_disks(disks, epoch.number > kFirstEpoch || (roster_.begun(shard) && !is_held(shard)));
 }
 
 bool Recovery::others_hold_everything() const {
-  return std::ranges::none_of(shards_, [&](Shard shard) {
-    std::vector<SiteId> absent =
-        without(sources_of(shard), [&](SiteId site) { return roster_.reachable(site); });
-    absent.push_back(context_.self);
-    return lost_disks(shard, absent).majority;
-  });
+  return context_.unknown.none() && std::ranges::none_of(shards_, [&](Shard shard) {
+           std::vector<SiteId> absent =
+               without(sources_of(shard), [&](SiteId site) { return roster_.reachable(site, shard); });
+           absent.push_back(context_.self);
+           return lost_disks(shard, absent).majority;
+         });
 }
 
 bool Recovery::can_do_without(Shard shard, const std::vector<SiteId>& sites) const {
@@ -223,52 +262,62 @@ bool Recovery::can_do_without(Shard shard, const std::vector<SiteId>& sites) con
   if (std::ranges::all_of(sites, [&](SiteId site) { return is_written_off(site); }) &&
       (loss_accepted_ || lost_disks(shard, sites).beyond_cover == 0))
     return true;
-  const size_t covered = context_.layout.losses_covered();
-  return covered > 0 && sites.size() + covered < context_.layout.majority() && !progress_[shard].moving &&
-         out_of_patience() && !lost_disks(shard, sites).majority;
+  const size_t covered = context_.layout.homes(shard).size() - context_.layout.majority(shard);
+  return covered > 0 && sites.size() + covered < context_.layout.majority(shard) && out_of_patience() &&
+         !lost_disks(shard, sites).majority;
 }
 
 bool Recovery::is_held(Shard shard) const {
   const auto holds = [&](SiteId site) { return roster_.claim_of(site).held.test(shard); };
-  return std::ranges::any_of(context_.layout.homes(shard), holds) ||
-         std::ranges::any_of(progress_[shard].formers, holds);
+  return std::ranges::any_of(context_.layout.homes(shard), holds);
 }
 
 // The sites that have yet to agree to this layout, if no disk at hand holds the shard.
 std::vector<SiteId> Recovery::wanted_to_begin(Shard shard) const {
-  return is_held(shard) ? std::vector<SiteId>{} : roster_.never_reached();
+  if (is_held(shard) || context_.layout.epoch(shard).number > kFirstEpoch) return {};
+  if (context_.all_met) return roster_.yet_to_agree(roster_.fellow_homes());
+  std::vector<SiteId> wanted = roster_.yet_to_agree(context_.plan.sites());
+  std::ranges::copy(roster_.yet_to_agree(context_.plan.retired()), std::back_inserter(wanted));
+  return wanted;
+}
+
+// A shard with few homes may have moved to more, which cover the loss of all of these disks.
+std::vector<SiteId> Recovery::newcomers_unheard(Shard shard) const {
+  if (context_.layout.homes(shard).size() >= context_.plan.homes(shard).size()) return {};
+  return without(roster_.yet_to_agree(context_.plan.homes(shard), ShardSet().set(shard)),
+                 [&](SiteId site) { return context_.layout.is_home(site, shard) || is_written_off(site); });
+}
+
+bool Recovery::seeks_every_site() const {
+  const std::vector<SiteId>& sites = context_.plan.sites();
+  return !written_off_.empty() || context_.self <= sites[std::min(kScouts, sites.size()) - 1];
 }
 
 bool Recovery::has_merged_enough(Shard shard, const std::vector<SiteId>& sources) {
   const Progress& progress = progress_[shard];
-  if (progress.vouched.size() >= context_.layout.majority()) return true;
+  if (!is_remembered(shard)) return false;
+  if (is_vouched_for(shard)) return true;
   if (!can_do_without(shard, without(sources, [&](SiteId site) { return progress.has_merged(site); })))
     return false;
-  const std::vector<SiteId> wanted = wanted_to_begin(shard);
-  if (std::ranges::all_of(wanted, [&](SiteId site) { return loss_accepted_ && is_written_off(site); }))
-    return true;
-  roster_.watch_all();
-  return false;
+  const std::vector<SiteId> unheard = newcomers_unheard(shard);
+  for (const SiteId site : unheard) roster_.watch(site);
+  return unheard.empty() &&
+         std::ranges::all_of(wanted_to_begin(shard), [&](SiteId site) { return is_given_up(site); });
 }
 
 std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sources) const {
   std::vector<SiteId> absent =
       without(sources, [&](SiteId site) { return progress_[shard].has_merged(site); });
   const LostDisks lost = lost_disks(shard, absent);
-  auto [present, earlier] = lost.wanted_back;
+  size_t wanted_back = lost.beyond_cover;
   if (const std::vector<SiteId> unreached = wanted_to_begin(shard); !unreached.empty()) {
     absent = unreached;
-    present = {std::max(present.count, unreached.size()), unreached};
+    wanted_back = std::max(wanted_back, unreached.size());
   }
   std::vector<Row> rows;
   for (const SiteId site : absent) {
-    if (!loss_accepted_ || !is_written_off(site) || present.count + earlier.count == 0) continue;
-    const auto among = [&](const WantedBack& wanted) {
-      return DisksWanted{wanted.count, wanted.count > 0 && std::ranges::count(wanted.of, site) == 0};
-    };
-    std::ranges::move(accepted_rows(shard, site, *loss_accepted_, last_life_with(site, shard), among(present),
-                                    among(earlier)),
-                      std::back_inserter(rows));
+    if (is_given_up(site) && wanted_back > 0)
+      rows.push_back(accepted_row(shard, site, *loss_accepted_, last_life_with(site, shard), wanted_back));
   }
   if (rows.empty() && lost.majority) {
     const uint64_t random = context_.entropy.next();
@@ -287,7 +336,7 @@ RowKey Recovery::beginning(Shard shard) const {
 // Gives true once the shard may go on: it is within the cover, or the loss is on this disk.
 bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   Progress& progress = progress_[shard];
-  if (progress.loss_recorded || progress.vouched.size() >= context_.layout.majority()) return true;
+  if (progress.loss_recorded || is_vouched_for(shard)) return true;
   if (progress.recording_loss) return false;
   StoreJob job{.kind = StoreJob::Kind::kCopy, .rows = loss_rows(shard, sources)};
   if (job.rows.empty()) {
@@ -299,8 +348,9 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   }
   normalize(job.rows);
   progress.recording_loss = true;
-  context_.submit(std::move(job), [&progress](const StoreOutcome& outcome) {
-    progress.loss_recorded = std::exchange(progress.recording_loss, false) && outcome.ok;
+  context_.submit(std::move(job), [&progress, attempt = progress.attempt](const StoreOutcome& outcome) {
+    if (progress.attempt == attempt)
+      progress.loss_recorded = std::exchange(progress.recording_loss, false) && outcome.ok;
   });
   return false;
 }
@@ -317,14 +367,16 @@ Recovery::Missing Recovery::missing() const {
     });
     const std::vector<SiteId> absent =
         without(sources, [&](SiteId site) { return progress.has_merged(site) || roster_.reachable(site); });
-    if (able >= context_.layout.majority()) continue;
+    if (able >= context_.layout.majority(shard)) continue;
     if (!can_do_without(shard, absent)) {
       sites.insert(absent.begin(), absent.end());
       past_cover |= lost_disks(shard, absent).beyond_cover > 0;
       continue;
     }
+    std::ranges::copy(newcomers_unheard(shard), std::inserter(sites, sites.end()));
     for (const SiteId site : wanted_to_begin(shard)) {
-      if (loss_accepted_ && is_written_off(site)) continue;
+      const bool sought = seeks_every_site() || std::ranges::binary_search(roster_.fellow_homes(), site);
+      if (!sought || is_given_up(site)) continue;
       sites.insert(site);
       past_cover = true;
     }
@@ -332,32 +384,49 @@ Recovery::Missing Recovery::missing() const {
   return {{sites.begin(), sites.end()}, past_cover};
 }
 
-// Such merges would start over when the next home is met. But only a pull tells an empty disk of a change,
-// and who is new in it.
+// Such merges would start over when the next home is met.
 bool Recovery::worth_merging_in_any_state(Shard shard, const std::vector<SiteId>& sources) const {
   const auto expected = [&](SiteId site) {
     return roster_.reachable(site) || (roster_.met(site) && !is_written_off(site));
   };
-  if (can_do_without(shard, without(sources, expected))) return true;
-  const std::vector<SiteId> absent = without(sources, [&](SiteId site) { return roster_.reachable(site); });
-  return !context_.record.held[shard] && progress_[shard].previous_homes.empty() && out_of_patience() &&
-         lost_disks(shard, absent).beyond_cover > 0;
+  return can_do_without(shard, without(sources, expected));
+}
+
+// Only once, since on slow links every source seems mute.
+void Recovery::pass_over_mute_source(Shard shard) {
+  Progress& progress = progress_[shard];
+  const auto is_better = [&](SiteId site) {
+    return !puller_.is_mute(site) && !progress.vouched.contains(site) && roster_.caught_up(site, shard);
+  };
+  if (progress.passed_over || !puller_.is_mute(progress.pulling) ||
+      std::ranges::none_of(sources_of(shard), is_better))
+    return;
+  puller_.cancel(ShardSet().set(shard));
+  progress.pulling = kNoSite;
+  progress.passed_over = true;
+}
+
+void Recovery::pull(Shard shard, SiteId source) {
+  progress_[shard].pulling = source;
+  puller_.start(shard, source, {context_.caught_up[shard] ? std::nullopt : std::optional(beginning(shard))});
 }
 
 // One source at a time: an empty disk then fetches the rows once, and only compares digests with the others.
 void Recovery::advance(Shard shard) {
   Progress& progress = progress_[shard];
-  if (context_.caught_up[shard] || progress.pulling) return;
+  if (context_.caught_up[shard]) return;
+  pass_over_mute_source(shard);
+  if (progress.pulling != kNoSite) return;
   if (progress.complete) return finish(shard);
-  const std::vector<SiteId> sources = sources_of(shard);
+  std::vector<SiteId> sources = sources_of(shard);
+  std::ranges::stable_partition(sources, [&](SiteId site) { return !puller_.is_mute(site); });
   forget_outdated_merges(shard, sources);
-  for (const SiteId site : progress.formers) roster_.watch(site);
 
   if (has_merged_enough(shard, sources)) {
     // What the sources knew of each other must be as safe here as their entries.
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     if (!record_loss(shard, sources)) return;
-    if (progress.vouched.size() < context_.layout.majority()) context_.note_counted(shard);
+    if (!is_vouched_for(shard)) context_.note_counted(shard);
     progress.complete = true;
     return finish(shard);
   }
@@ -366,12 +435,16 @@ void Recovery::advance(Shard shard) {
   });
   if (source == sources.end() && worth_merging_in_any_state(shard, sources)) {
     source = std::ranges::find_if(
-        sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site); });
+        sources, [&](SiteId site) { return !progress.has_merged(site) && roster_.reachable(site, shard); });
+  }
+  if (source == sources.end() && !is_remembered(shard)) {  // it may have room by now
+    source = std::ranges::find_if(sources, [&](SiteId site) {
+      return progress.forgetful.contains(site) && roster_.reachable(site, shard);
+    });
   }
   if (source == sources.end()) return;
-  progress.claims[*source] = roster_.claim_of(*source);
-  progress.pulling = true;
-  puller_.start(shard, *source, beginning(shard));
+  if (!progress.has_merged(*source)) progress.claims[*source] = roster_.claim_of(*source);
+  pull(shard, *source);
 }
 
 // Gives true once a cold start knows which stamps it has found.
@@ -382,8 +455,8 @@ bool Recovery::note_start(Shard shard) {
   const RowKey key = beginning(shard);
   const Listing stamps{branch(key, Level::kDay), Level::kEntry, SIZE_MAX};
   context_.submit({.kind = StoreJob::Kind::kList, .listing = stamps},
-                  [this, key, restarts = restarts_](const StoreOutcome& found) {
-                    if (restarts != restarts_) return;
+                  [this, key, attempt = progress_[shard].attempt](const StoreOutcome& found) {
+                    if (attempt != progress_[key.shard()].attempt) return;
                     progress_[key.shard()].start_rows = found.ok ? kNotDue : kDue;
                     if (!found.ok) return;
                     for (const Row& row : start_rows(key, context_.self, found.page.rows))
@@ -394,22 +467,13 @@ bool Recovery::note_start(Shard shard) {
 }
 
 // Gives true once this disk has said that it makes up for no accepted loss that its catch-up has brought.
-bool Recovery::disclaim_losses(Shard shard) {
+bool Recovery::has_disclaimed(Shard shard) {
   Progress& progress = progress_[shard];
   if (progress.disclaimed || std::exchange(progress.disclaiming, true)) return progress.disclaimed;
-  const auto end = [this, shard](const StoreOutcome& outcome) {
-    progress_[shard].disclaimed = std::exchange(progress_[shard].disclaiming, false) && outcome.ok;
-    if (outcome.ok) advance(shard);
-  };
-  context_.submit(list_losses(shard), [this, end, restarts = restarts_](StoreOutcome& outcome) {
-    if (restarts != restarts_) return;
-    std::vector<Row> rows = Losses(std::move(outcome.page.rows)).disclaimers(context_.self);
-    if (!outcome.ok || rows.empty()) return end(outcome);
-    normalize(rows);
-    context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)},
-                    [this, end, restarts](const StoreOutcome& written) {
-                      if (restarts == restarts_) end(written);
-                    });
+  disclaim_losses(context_, shard, [this, shard, &progress, attempt = progress.attempt](bool ok) {
+    if (progress.attempt != attempt) return;
+    progress.disclaimed = std::exchange(progress.disclaiming, false) && ok;
+    if (ok) advance(shard);
   });
   return false;
 }
@@ -417,41 +481,29 @@ bool Recovery::disclaim_losses(Shard shard) {
 // The others take the first vote as proof that this disk holds the shard, so the disk must know that first.
 void Recovery::finish(Shard shard) {
   if (!note_start(shard)) return;
-  if (!context_.record.held[shard] && !disclaim_losses(shard)) return;
-  if (!context_.hold(shard, !progress_[shard].previous_homes.empty())) return;
+  if (!context_.record.held[shard] && !has_disclaimed(shard)) return;
+  if (!context_.hold(shard)) return;
   context_.caught_up.set(shard);
+  loss_recorded_[shard] = progress_[shard].loss_recorded;
   progress_[shard] = {.turn = progress_[shard].turn};
-  roster_.greet_fellow_homes_soon();
-  review_losses(shard);
+  if (context_.layout.epoch(shard).founder(context_.self) != context_.incarnation)
+    roster_.greet_fellow_homes_soon();
+  review(shard);
 }
 
 // A disk that is back need not wait for its turn, but gets no more than one pull besides each of the usual.
-// One that is no longer a home has no turn, and is copied once in each of its lives.
 void Recovery::copy_from_returned(Shard shard, const std::vector<SiteId>& written_off) {
   Progress& progress = progress_[shard];
-  const std::vector<SiteId> back = without(written_off, [&](SiteId site) {
-    if (context_.layout.is_home(site, shard)) return !roster_.caught_up(site, shard);
-    return !roster_.reachable(site) || progress.copied[site] == life_of(site);
-  });
-  if (back.empty() || progress.pulling || !context_.caught_up[shard] ||
-      !std::exchange(progress.may_pull_again, false))
-    return;
-  progress.pulling = true;
-  puller_.start(shard, back[progress.turn % back.size()]);
+  const std::vector<SiteId> back =
+      without(written_off, [&](SiteId site) { return !roster_.caught_up(site, shard); });
+  if (!back.empty() && progress.pulling == kNoSite && context_.caught_up[shard] &&
+      std::exchange(progress.may_pull_again, false))
+    pull(shard, back[progress.turn % back.size()]);
 }
 
-// `copied` is a home from which all has just been merged.
-void Recovery::review_losses(Shard shard, std::optional<SiteIncarnation> copied) {
-  const SiteIncarnation life{context_.self, context_.incarnation};
-  context_.submit(list_losses(shard), [this, shard, copied, life](StoreOutcome& outcome) {
-    if (outcome.page.rows.empty()) return;
-    const Losses losses(std::move(outcome.page.rows));
-    std::vector<Row> rows = losses.verdicts(context_.layout);
-    std::ranges::move(losses.returns(life, context_.record.lives), std::back_inserter(rows));
-    if (copied) std::ranges::move(losses.copies(context_.self, *copied), std::back_inserter(rows));
-    if (!rows.empty()) context_.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
-    copy_from_returned(shard, losses.to_copy(context_.self));
-  });
+void Recovery::review(Shard shard, std::optional<SiteIncarnation> copied) {
+  review_losses(context_, shard, copied,
+                [this, shard](const std::vector<SiteId>& to_copy) { copy_from_returned(shard, to_copy); });
 }
 
 void Recovery::repair_next() {
@@ -459,14 +511,14 @@ void Recovery::repair_next() {
   if (shards_.empty()) return;
   const Shard shard = shards_[repair_turn_++ % shards_.size()];
   Progress& progress = progress_[shard];
-  if (!context_.caught_up[shard] || progress.pulling) return;
+  if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
   ++progress.turn;
   progress.may_pull_again = true;
   const std::vector<SiteId> sources = sources_of(shard);
-  const auto source = std::ranges::find_if(sources, [&](SiteId site) { return roster_.reachable(site); });
-  if (source == sources.end()) return review_losses(shard);
-  progress.pulling = true;
-  puller_.start(shard, *source);
+  const auto source =
+      std::ranges::find_if(sources, [&](SiteId site) { return roster_.reachable(site, shard); });
+  if (source == sources.end()) return review(shard);
+  pull(shard, *source);
 }
 
 }  // namespace sidelink::ledger

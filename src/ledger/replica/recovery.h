@@ -17,10 +17,9 @@
 // With five homes and one missing, nothing less will do: an entry may have been on that home and on two whose
 // disks were rolled back, and what is left looks just as if it had never been written.
 //
-// The later rows start a new city, a city whose relays all restarted, and a shard whose homes changed. They
-// include the home that a change displaced. If none of them holds the shard, they also wait to hear from
-// every site of the city: new relays with a city file that the old ones refused must not begin an empty shard
-// among themselves.
+// The later rows start a new city, and one whose relays all restarted. If no home holds the shard, they also
+// wait for every fellow home, as a witness, and until some relay has met every site: new relays must not
+// begin an empty ledger among themselves. The founders of a later epoch have caught up as it begins.
 //
 // A merge counts only until a later incarnation of its source is known. So a replaced process vouches for
 // nothing.
@@ -39,16 +38,31 @@
 
 namespace sidelink::ledger {
 
+// What a disk adds to a shard's record of losses: before it first holds the shard, that it makes up for none;
+void disclaim_losses(Context& context, Shard shard, std::function<void(bool ok)> next);
+// and later, what has been made up. `copied` is a disk from which all has just been merged.
+void review_losses(Context& context, Shard shard, std::optional<SiteIncarnation> copied,
+                   std::function<void(const std::vector<SiteId>& to_copy)> next);
+
 class Recovery {
  public:
-  Recovery(Context& context, Roster& roster) : context_(context), roster_(roster), puller_(context, roster) {}
+  Recovery(Context& context, Roster& roster)
+      : context_(context), roster_(roster), puller_(context, roster, context.entropy.next()) {}
 
-  // Starts afresh for every shard that is behind. `previous` is the layout before an unfinished change.
-  void restart(std::optional<Layout> previous);
+  void restart();                        // in a new life
+  void restart(const ShardSet& shards);  // in new epochs
   void plan_again() { next_plan_ = kLongAgo; }
+  void on_record_written();
   // Until this replica has caught up, or the site is back, its disk counts as lost.
   void write_off(SiteId site, std::optional<WallTime> loss_accepted);
-  void on_reply(SiteId from, Incarnation incarnation, ListReply reply);
+  bool is_given_up(SiteId site) const { return loss_accepted_ && is_written_off(site); }
+  // Those whose homes make no majority without the sites that are written off.
+  ShardSet stranded() const;
+  // The homes that such a shard has left, once this one has recorded the loss. See Order.
+  uint8_t survivors(Shard shard) const;
+  bool on_reply(SiteId from, Incarnation incarnation, ListReply& reply) {
+    return puller_.on_reply(from, incarnation, reply);
+  }
   void tick();
   Instant next_wakeup() const;
 
@@ -57,30 +71,22 @@ class Recovery {
     bool past_cover = false;    // writing them off would take an accepted loss
   };
   Missing missing() const;
-  SiteId former_home(Shard shard) const;  // kNoSite if there is none, or it has left the city
   Testimony testimony(Shard shard) const;
   // For each shard here, enough other homes have sound disks that one of them is in every majority.
   bool others_hold_everything() const;
-  bool heard_of_change() const { return heard_of_change_; }  // and that it was a home before it
-  void forget_previous_layout() {
-    previous_.reset();
-    heard_of_change_ = false;
-  }
 
  private:
   struct Progress {
-    bool pulling = false;
-    size_t turn = 0;                       // rotates the choice of source
-    std::set<SiteId> vouched;              // merged while they were caught up
-    std::set<SiteId> merged;               // in any state, by pulls that began since `lives` last changed
-    std::map<SiteId, Incarnation> lives;   // of the sources, as far as they are known
-    std::map<SiteId, Claim> claims;        // as they were when their last pulls began
-    std::map<SiteId, Incarnation> copied;  // written-off sites that are no homes now
-    std::vector<SiteId> previous_homes;
-    std::set<SiteId> formers;
-    SiteId forgetful = kNoSite;  // the one source that counts though it could not store this incarnation
-    bool moving = false;         // entries may have been written when the shard had fewer homes
-    bool begun = false;          // the shard was known to have begun before any of `merged` was pulled
+    SiteId pulling = kNoSite;
+    uint64_t attempt = 0;                 // tells this from what a restart has left behind
+    size_t turn = 0;                      // rotates the choice of source
+    std::set<SiteId> vouched;             // merged while they were caught up
+    std::set<SiteId> merged;              // in any state, by pulls that began since `lives` last changed
+    std::map<SiteId, Incarnation> lives;  // of the sources, as far as they are known
+    std::map<SiteId, Claim> claims;       // as they were when their last pulls began
+    std::set<SiteId> forgetful;           // sources that could not store this incarnation
+    bool passed_over = false;             // a source that was mute
+    bool begun = false;  // the shard was known to have begun before any of `merged` was pulled
     bool recording_loss = false;
     bool loss_recorded = false;
     enum class StartRows : uint8_t { kNotDue, kDue, kListing } start_rows = StartRows::kNotDue;
@@ -107,10 +113,16 @@ class Recovery {
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
   RowKey beginning(Shard shard) const;
   bool note_start(Shard shard);
-  bool disclaim_losses(Shard shard);
+  bool has_disclaimed(Shard shard);
+  void pull(Shard shard, SiteId source);
+  void pass_over_mute_source(Shard shard);
+  bool is_remembered(Shard shard) const;
+  bool is_vouched_for(Shard shard) const;
+  bool seeks_every_site() const;
+  std::vector<SiteId> newcomers_unheard(Shard shard) const;
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);
-  void review_losses(Shard shard, std::optional<SiteIncarnation> copied = {});
+  void review(Shard shard, std::optional<SiteIncarnation> copied = {});
   bool record_loss(Shard shard, const std::vector<SiteId>& sources);
   bool is_written_off(SiteId site) const;
   bool out_of_patience() const;
@@ -121,8 +133,7 @@ class Recovery {
   Context& context_;
   Roster& roster_;
   Puller puller_;
-  std::optional<Layout> previous_;
-  bool heard_of_change_ = false;
+  ShardSet loss_recorded_;     // for the sites that are written off now
   std::vector<Shard> shards_;  // those that are at home here
   std::array<Progress, kShards> progress_;
   std::map<SiteId, std::optional<Incarnation>> written_off_;  // and its newest life at the time
@@ -131,7 +142,7 @@ class Recovery {
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;
   size_t repair_turn_ = 0;
-  uint64_t restarts_ = 0;
+  uint64_t attempts_ = 0;
 };
 
 }  // namespace sidelink::ledger

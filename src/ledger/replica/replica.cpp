@@ -6,21 +6,25 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr int kOutcomesPerTickMax = 16;
-constexpr Duration kMembershipCheckInterval = 500ms;
+constexpr Duration kReviewInterval = 500ms;
 // Twins supersede each other for as long as both run. This spaces their turns.
 constexpr Duration kStepDownInterval = 500ms;
 constexpr Duration kPutBackSilence = 2s;  // in which every witness has greeted every home
 constexpr Duration kRecordInterval = 5s;  // for the other disks' counts of commits, while entries come
 constexpr Duration kDamageNotice = 3s;    // longer than a hello counts for
 
-Result<Membership> admit(SiteId self, const Membership& known, const Layout& layout) {
-  if (!layout.has(self)) return fail("site {} is not in the city; to retire it, stop its relay", raw(self));
+Result<> admit(SiteId self, const Membership& known, const Plan& plan) {
+  if (!plan.has(self)) return fail("site {} is not in the city; to retire it, stop its relay", raw(self));
   if (known.record.site.value_or(self) != self)
     return fail(
         "this is site {0}, but its data folder was written or restored for site {1}; give it its own folder, "
         "or empty this one and restore with --site {0}",
         raw(self), raw(*known.record.site));
-  return change_membership(known, layout);
+  if (known.in_old_change)
+    return fail(
+        "an earlier release left its ledger in the middle of a change of sites; finish that change with that "
+        "release, or give this relay an empty data folder");
+  return check_domains(plan.city());
 }
 
 std::vector<SiteIncarnation> lives_of(std::span<const SiteId> homes, std::span<const SiteIncarnation> lives) {
@@ -35,57 +39,61 @@ std::vector<SiteIncarnation> lives_of(std::span<const SiteId> homes, std::span<c
 
 }  // namespace
 
-Result<std::unique_ptr<Replica>> Replica::start(SiteId self, const Layout& layout, Store& store,
+Result<std::unique_ptr<Replica>> Replica::start(SiteId self, const Plan& plan, Store& store,
                                                 Entropy& entropy) {
-  return admit(self, store.membership(), layout).map([&](const Membership& membership) {
-    return std::unique_ptr<Replica>(new Replica(self, layout, membership, store, entropy));
+  return admit(self, store.membership(), plan).map([&] {
+    return std::unique_ptr<Replica>(new Replica(self, plan, store, entropy));
   });
 }
 
-Replica::Replica(SiteId self, const Layout& layout, Membership membership, Store& store, Entropy& entropy)
+Replica::Replica(SiteId self, const Plan& plan, Store& store, Entropy& entropy)
     : store_(store),
-      context_(self, layout, store, entropy),
+      context_(self, plan, store, entropy),
       roster_(context_, store.membership().incarnations),
       acceptor_(context_),
       recovery_(context_, roster_),
-      membership_(std::move(membership)),
-      remembered_(store.membership()),
-      standing_{.layout = layout, .lives = roster_.lives()} {
+      mover_(context_, roster_, recovery_),
+      carrier_(context_, roster_),
+      standing_{.layout = context_.layout, .lives = roster_.lives()} {
   restart_recovery();
 }
 
-Result<> Replica::set_layout(const Layout& layout) {
-  Result<Membership> membership = admit(context_.self, membership_, layout);
-  if (!membership) return fail(membership.error());
-  if (layout.fingerprint() == context_.layout.fingerprint()) return {};
-  if (status().ready()) note_as_whole();
-  membership_ = std::move(*membership);
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (!std::ranges::equal(layout.homes(shard), context_.layout.homes(shard)))
-      context_.caught_up.reset(shard);
+Result<> Replica::set_plan(const Plan& plan) {
+  if (Result<> admitted = admit(context_.self, {}, plan); !admitted) return admitted;
+  const bool moves_homes = plan.fingerprint() != context_.plan.fingerprint();
+  if (const std::optional<SiteId> old = roster_.of_last_release();
+      old && moves_homes && context_.founded() && plan.has(*old) &&
+      plan.fingerprint() != context_.layout.fingerprint() && context_.numbers.empty())
+    return fail("sites cannot change while site {} runs release 0.5.0; upgrade it first", raw(*old));
+  context_.plan = plan;
+  if (moves_homes && !context_.founded()) {
+    context_.guess_layout();
+    acceptor_.abandon_rounds();
+    roster_.greet_afresh();
+    restart_recovery();
   }
-  context_.layout = layout;
-  context_.record.moved.reset();
-  acceptor_.abandon_rounds();
-  roster_.greet_afresh();
-  restart_recovery();
+  roster_.follow_layout();
+  recovery_.plan_again();
+  mover_.follow_plan();
   return {};
 }
 
 Result<> Replica::write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted) {
   for (const SiteId site : sites) {
     if (site == context_.self) return fail("site {} is running", raw(site));
-    if (!context_.layout.has(site)) return fail("its city file has no site {}", raw(site));
+    if (!context_.plan.has(site) && context_.layout.shards_of(site).none())
+      return fail("its city file has no site {}", raw(site));
   }
   for (const SiteId site : sites) recovery_.write_off(site, loss_accepted);
+  publish();
   return {};
 }
 
 void Replica::restart_recovery() {
-  std::optional<Layout> previous = membership_.previous_layout();
-  context_.changing_from = previous ? std::optional(previous->fingerprint()) : std::nullopt;
-  recovery_.restart(std::move(previous));
-  next_membership_check_ = kLongAgo;
+  recovery_.restart();
+  mover_.restart(~ShardSet());
+  carrier_.restart(~ShardSet());
+  next_review_ = kLongAgo;
   publish();
 }
 
@@ -100,7 +108,7 @@ void Replica::step_down(Incarnation successor) {
 // Until then those count each other as sound, and may have caught up on that. Any other shard was regained
 // from a majority, and must stay sound, or it would count as lost beside later losses.
 void Replica::start_over_if_others_may_not_know(const ShardSet& counted) {
-  const bool others_may_be_counting = context_.layout.sites().size() > kHomesMax && !context_.ready();
+  const bool others_may_be_counting = context_.plan.sites().size() > kHomesMax && !context_.ready();
   if (!others_may_be_counting && counted.none()) return;
   context_.give_up(counted);
   begin_life(context_.incarnation, context_.now + kPutBackSilence);
@@ -124,37 +132,88 @@ void Replica::receive(SiteId from, ByteView bytes, Instant now) {
 void Replica::handle(SiteId from, Message message) {
   Body& body = message.body;
   if (const auto* hello = std::get_if<Hello>(&body)) {
-    if (roster_.on_hello(from, message, *hello)) recovery_.plan_again();
-    if (hello->changing_from && message.layout == context_.layout.fingerprint())
-      join_change(*hello->changing_from);
+    on_hello(from, message, *hello);
   } else if (roster_.too_old().contains(from)) {
     ++context_.counters.messages_malformed;
   } else if (message.layout != context_.layout.fingerprint()) {
     ++context_.counters.messages_foreign;
   } else if (auto* write = std::get_if<Write>(&body)) {
-    on_write(from, std::move(*write));
+    on_write(from, std::move(*write), std::move(message.epochs));
   } else if (auto* ballot = std::get_if<Vote>(&body)) {
     acceptor_.on_vote(from, message.incarnation, std::move(*ballot));
   } else if (auto* reply = std::get_if<ListReply>(&body)) {
     for (const SiteIncarnation& life : reply->lives) roster_.learn(life);
-    recovery_.on_reply(from, message.incarnation, std::move(*reply));
-  } else if (roster_.incarnation_of(from) == message.incarnation) {
+    if (!recovery_.on_reply(from, message.incarnation, *reply))
+      carrier_.on_reply(from, message.incarnation, *reply);
+  } else if (const auto* news = std::get_if<News>(&body)) {
+    on_news(*news);
+  } else if (const auto* order = std::get_if<Order>(&body)) {
+    if (!in_our_epoch(from, message, order->shard)) return;
+    if (order->promise.ballot != 0 && context_.at_home[order->shard]) mover_.give_way(order->shard);
+    carrier_.on_order(from, *order);
+  } else if (const auto* report = std::get_if<Report>(&body)) {
+    for (const SiteIncarnation& life : report->lives) roster_.learn(life);
+    roster_.learn({from, message.incarnation});
+    if (!in_our_epoch(from, message, report->order.shard)) return;
+    if (report->order.step == Order::Step::kTakeIn) carrier_.on_taken_in(from, report->order.shard);
+    mover_.on_report({from, message.incarnation}, report->order);
+  } else if (const auto& request = std::get<ListRequest>(body);
+             roster_.incarnation_of(from) == message.incarnation) {
     // Rows are listed only for a peer whose incarnation we know, so that every later vote of ours names that
     // incarnation.
-    on_list_request(from, std::get<ListRequest>(body));
+    if (in_our_epoch(from, message, request.range.first.shard())) on_list_request(from, request);
   }
 }
 
-// A new or emptied disk must refuse the next change for as long as the others do.
-void Replica::join_change(uint64_t from) {
-  if (membership_.changing() || has_finished_a_change_ || context_.record.whole_since != Incarnation{})
-    return;
-  membership_.joined_from = from;
-  context_.record_news = true;
+// A relay that knows of no ledger joins the first that it hears of.
+void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) {
+  const bool guessed_right = message.layout == context_.layout.fingerprint();
+  const bool founded =
+      hello.ledger ? hello.ledger->founded : guessed_right && hello.more && hello.more->claim.held.any();
+  if (founded && !context_.founded() && context_.plan.has(from)) {
+    context_.join(message.layout);
+    if (!guessed_right) {
+      acceptor_.abandon_rounds();
+      roster_.greet_afresh();
+      roster_.watch(from);
+      restart_recovery();
+    }
+  }
+  if (roster_.on_hello(from, message, hello)) recovery_.plan_again();
+}
+
+// No earlier life of a founder counts from now on, since the founder will not learn what that one stores.
+void Replica::on_news(const News& news) {
+  const ShardSet shards = context_.adopt(news.epochs);
+  if (shards.none()) return;
+  for (const auto& [shard, epoch] : news.epochs) {
+    for (const SiteIncarnation& life : epoch.founders) roster_.learn(life);
+  }
+  roster_.follow_layout();
+  acceptor_.send_again(shards);
+  std::erase_if(turned_away_, [&](const auto& writer) {
+    const auto [shard, site] = writer;
+    if (shards[shard]) context_.send(site, News{{{shard, context_.layout.epoch(shard)}}});
+    return shards[shard];
+  });
+  recovery_.restart(shards);
+  mover_.restart(shards);
+  carrier_.restart(shards);
+  note_lives();
+  // A founder votes once its disk has the epoch, so that must go ahead of the first write.
+  if (context_.record_news && (shards & context_.at_home).any()) remember();
+  publish();
+}
+
+bool Replica::in_our_epoch(SiteId from, const Message& message, Shard shard) {
+  const EpochNumber theirs = number_in(message.epochs, shard);
+  const EpochNumber ours = context_.layout.epoch(shard).number;
+  if (theirs < ours && from != context_.self) roster_.tell(from, ShardSet().set(shard));
+  return theirs == ours && ours != kUnknownEpoch;
 }
 
 // A home that is still catching up stores the write too, and only keeps its vote back.
-void Replica::on_write(SiteId from, Write write) {
+void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
   if (context_.disk_behind()) {
     ++context_.counters.writes_shed;
     return;
@@ -162,18 +221,30 @@ void Replica::on_write(SiteId from, Write write) {
   saved_since_record_ = true;
   ShardSet shards;
   for (const Row& row : write.rows) shards.set(row.key.shard());
-  context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write.rows)},
-                  [this, from, id = write.id, shards,
-                   layout = context_.layout.fingerprint()](const StoreOutcome& outcome) {
-                    if (outcome.ok && layout == context_.layout.fingerprint())
-                      vote(from, id, shards & context_.caught_up);
-                  });
+  auto when_saved = [this, from, id = write.id, shards, epochs = std::move(epochs),
+                     layout = context_.layout.fingerprint()](const StoreOutcome& outcome) {
+    if (!outcome.ok || layout != context_.layout.fingerprint()) return;
+    ShardSet ahead;
+    ShardSet behind;
+    for (size_t shard = 0; shard < kShards && !(epochs.empty() && context_.numbers.empty()); ++shard) {
+      if (!shards[shard]) continue;
+      ahead[shard] = number_in(epochs, shard) > context_.layout.epoch(shard).number;
+      behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
+    }
+    vote(from, id, shards & ~ahead & ~behind & context_.serving());
+    if (from == context_.self) return;
+    roster_.tell(from, behind);
+    for (const auto& [shard, promise] : context_.record.promises) {
+      if (shards[shard]) turned_away_.emplace(shard, from);
+    }
+  };
+  context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write.rows)}, std::move(when_saved));
 }
 
 void Replica::vote(SiteId to, WriteId id, ShardSet shards) {
   if (shards.none()) return;
   Vote ballot{id, shards};
-  const size_t others = context_.layout.sites().size() - 1;
+  const size_t others = context_.numbers.empty() ? context_.layout.sites().size() - 1 : kLivesMax;
   for (size_t shard = 0; shard < kShards && ballot.lives.size() < others; ++shard) {
     if (!shards[shard]) continue;
     for (const SiteId home : context_.layout.homes(shard)) {
@@ -191,11 +262,12 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
   note_lives();
   const Shard shard = request.range.first.shard();
   if (!context_.caught_up[shard] && roster_.said_behind(from, shard)) context_.note_counted(shard);
-  ListReply reply{request.id, request.level, context_.caught_up[shard], recovery_.former_home(shard)};
-  reply.moving = !membership_.previous.empty();
+  ListReply reply{request.id, request.level, context_.caught_up[shard]};
   if (request.level == Level::kDay) {
-    reply.lives = lives_of(context_.layout.homes(shard), membership_.incarnations);
+    reply.lives = roster_.lives_of_homes(shard);
     reply.testimony = recovery_.testimony(shard);
+    if (const auto& promises = context_.record_on_disk.promises; promises.contains(shard))
+      reply.promise = promises.at(shard);
   }
   context_.submit(
       {.kind = StoreJob::Kind::kList, .listing = {request.range, request.level, page_limit(request.level)}},
@@ -210,15 +282,10 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
 
 // The file may be one that could not be read when this replica started.
 void Replica::take_new_file() {
-  remembered_ = store_.membership();
-  if (const Result<Membership> known = admit(context_.self, remembered_, context_.layout); !known) {
-    context_.record.held = context_.record_on_disk.held = {};
-  } else if (membership_.previous.empty()) {
-    membership_.previous = known->previous;
-    membership_.previous_homes = known->previous_homes;
-    if (known->joined_from) membership_.joined_from = known->joined_from;
-  }
-  for (const SiteIncarnation& life : remembered_.incarnations) roster_.learn(life);
+  const Membership found = store_.membership();
+  if (!admit(context_.self, found, context_.plan)) context_.record.held = context_.record_on_disk.held = {};
+  for (const SiteIncarnation& life : found.incarnations) roster_.learn(life);
+  if (standing_.layout.fingerprint() != context_.layout.fingerprint()) acceptor_.abandon_rounds();
   remembering_ = 0;
   roster_.note_on_disk({});
   roster_.greet_afresh();
@@ -233,6 +300,7 @@ void Replica::tick(Instant now) {
     start_over_if_others_may_not_know(*counted);
   if (!context_.record.unwitnessed.empty()) context_.settle_starts(roster_.reached_all_fellow_homes());
   note_lives();
+  publish();  // queries must obey a seal before the disk has it
   int outcomes = 0;
   while (outcomes < kOutcomesPerTickMax && context_.collect()) ++outcomes;
   outcomes_left_ = outcomes == kOutcomesPerTickMax;
@@ -240,64 +308,34 @@ void Replica::tick(Instant now) {
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));
   recovery_.tick();
+  if (now >= next_review_) review();
+  mover_.tick();
+  carrier_.tick();
   roster_.tick();
-  if (now >= next_membership_check_) {
-    keep_membership();
-    replace_file_if_safe();
-  }
+  note_lives();
   if (context_.record_news && remembering_ == 0) remember();
   publish();
 }
 
 Instant Replica::next_wakeup() const {
-  if (outcomes_left_) return context_.now;
+  if (outcomes_left_ || !context_.loopback.empty()) return context_.now;
   return std::min({context_.store_wake(), acceptor_.next_wakeup(), recovery_.next_wakeup(),
-                   roster_.next_wakeup(), next_membership_check_});
+                   mover_.next_wakeup(), carrier_.next_wakeup(), roster_.next_wakeup(), next_review_});
 }
 
-// A disk that was emptied has forgotten the change.
-bool Replica::in_a_change() const { return !membership_.previous.empty() || recovery_.heard_of_change(); }
-
-void Replica::keep_membership() {
-  next_membership_check_ = context_.now + kMembershipCheckInterval;
-  const auto changing = [&] { return in_a_change() || membership_.changing(); };
-  if (changing() && context_.ready() && roster_.all_ready()) {
-    membership_.finish_change();
-    recovery_.forget_previous_layout();
-    context_.changing_from.reset();
-    has_finished_a_change_ = true;
-  }
-  if (changing()) {
-    roster_.watch_all();
-  } else if (context_.ready()) {
-    roster_.watch_only_fellow_homes();
-  }
-  if (!in_a_change() && context_.ready()) {
-    forget_former_homes();
-    note_as_whole();
-  }
+// A relay whose fellows or whose cars' homes are silent may have missed their moves, so it asks around.
+void Replica::review() {
+  next_review_ = context_.now + kReviewInterval;
+  mover_.review();
+  carrier_.review();
+  replace_file_if_safe();
+  const bool unheard = entries_expired_ != context_.counters.entries_expired;
+  entries_expired_ = context_.counters.entries_expired;
+  if (unheard || context_.unknown.any() || roster_.shards_without_majority() > 0 ||
+      std::ranges::none_of(roster_.fellow_homes(), [&](SiteId site) { return roster_.reachable(site); }))
+    roster_.watch_another();
   const bool counts_due = saved_since_record_ && context_.now - record_written_ >= kRecordInterval;
-  if (remembering_ == 0 && (counts_due || membership_ != remembered_)) remember();
-}
-
-void Replica::note_as_whole() {
-  DiskRecord& record = context_.record;
-  context_.record_news |= std::exchange(record.whole_since, record.held_since) != record.held_since;
-}
-
-// A site that gets a shard again starts as a newcomer.
-void Replica::forget_former_homes() {
-  DiskRecord& record = context_.record;
-  const auto keep = [&](ShardSet& shards, SiteId site) {
-    const ShardSet kept = shards & context_.layout.shards_of(site);
-    context_.record_news |= std::exchange(shards, kept) != kept;
-  };
-  keep(record.held, context_.self);
-  for (auto& [site, sightings] : record.seen) {
-    keep(sightings.newest.shards, site);
-    keep(sightings.earlier.shards, site);
-  }
-  std::erase_if(record.seen, [](const auto& site) { return site.second.shards().none(); });
+  if (remembering_ == 0 && (counts_due || remember_failed_)) remember();
 }
 
 // A faulty release can find every home's file damaged at once. So each home first says so for a while, and
@@ -315,90 +353,97 @@ void Replica::replace_file_if_safe() {
 // Queries must name an incarnation before it is helped.
 void Replica::note_lives() {
   if (!roster_.take_news()) return;
-  membership_.incarnations = roster_.lives();
   remember();
   publish();
   const std::scoped_lock lock(standing_mutex_);
-  standing_.lives = membership_.incarnations;
+  standing_.lives = roster_.lives();
 }
 
 void Replica::remember() {
-  membership_.record = context_.record;
+  Membership membership = context_.membership();
+  membership.incarnations = roster_.lives();
   context_.record_news = saved_since_record_ = false;
   record_written_ = context_.now;
   ++remembering_;
   std::vector<Row> rows;
   rows.reserve(context_.start_rows.size());
   for (const auto& [key, row] : context_.start_rows) rows.push_back(row);
-  context_.submit({.kind = StoreJob::Kind::kRemember, .rows = rows, .membership = membership_},
-                  [this, rows, written = membership_](const StoreOutcome& outcome) {
-                    --remembering_;
-                    context_.record_failed = !outcome.ok;
-                    // A start that came after its home's next stamp would seem to have lacked that.
-                    for (const Row& row : rows) {
-                      if (outcome.ok || context_.record_on_disk.held[row.key.shard()])
-                        context_.start_rows.erase(row.key);
-                    }
-                    if (!outcome.ok) return;
-                    remembered_ = written;
-                    context_.record_on_disk = written.record;
-                    roster_.note_on_disk(written.incarnations);
-                    recovery_.plan_again();
-                  });
+  StoreJob job{.kind = StoreJob::Kind::kRemember, .rows = rows, .membership = membership};
+  context_.submit(std::move(job), [this, rows, written = std::move(membership)](const StoreOutcome& outcome) {
+    --remembering_;
+    context_.record_failed = remember_failed_ = !outcome.ok;
+    // A start that came after its home's next stamp would seem to have lacked that.
+    for (const Row& row : rows) {
+      if (outcome.ok || context_.record_on_disk.held[row.key.shard()]) context_.start_rows.erase(row.key);
+    }
+    if (!outcome.ok) return;
+    context_.note_on_disk(written);
+    roster_.note_on_disk(written.incarnations);
+    recovery_.on_record_written();
+  });
 }
 
 // This thread alone writes the standing, so it may read it without the lock.
 void Replica::publish() {
-  const bool same_layout = standing_.layout.fingerprint() == context_.layout.fingerprint();
-  if (same_layout && standing_.generation == context_.generation() &&
-      standing_.caught_up == context_.caught_up)
-    return;
+  const auto now = std::tuple(context_.layout_changes, context_.founded(), context_.generation(),
+                              context_.caught_up, context_.serving());
+  auto published = std::tie(standing_.layout_changes, standing_.founded, standing_.generation,
+                            standing_.caught_up, standing_.serving);
+  if (published == now) return;
   const std::scoped_lock lock(standing_mutex_);
-  if (!same_layout) standing_.layout = context_.layout;
-  standing_.generation = context_.generation();
-  standing_.caught_up = context_.caught_up;
+  if (standing_.layout_changes != context_.layout_changes) standing_.layout = context_.layout;
+  published = now;
 }
 
-// The lives of the shard's homes, or why this home's word cannot be taken.
-Result<std::vector<SiteIncarnation>> Replica::vouch(const Question& question) const {
+// An answer with only the lives of the shard's homes, or a referral, or why this home's word cannot be taken.
+Result<Answer> Replica::vouch(const Question& question) const {
   const std::scoped_lock lock(standing_mutex_);
-  if (question.layout != standing_.layout.fingerprint())
-    return fail("its city file lists other sites than this one, or other failure domains");
+  const Epoch& epoch = standing_.layout.epoch(question.shard);
+  if (question.layout != epoch.ledger || question.epoch != epoch.number || !epoch.has(context_.self)) {
+    if (!standing_.founded || epoch.number == kUnknownEpoch)
+      return fail("it has yet to learn the shard's homes");
+    return Answer{.referral = epoch};
+  }
   if (store_.generation() != standing_.generation || store_.damaged())
     return fail("its file is damaged, or has changed behind its back");
-  if (!standing_.caught_up[question.shard]) return fail("still catching up");
-  return lives_of(standing_.layout.homes(question.shard), standing_.lives);
+  if (!standing_.caught_up[question.shard]) {
+    const SiteIncarnation founder{context_.self, epoch.founder(context_.self)};
+    return fail("{}", std::ranges::binary_search(standing_.lives, founder) ? kMoving : "still catching up");
+  }
+  if (!standing_.serving[question.shard]) return fail("{}", kMoving);
+  return Answer{.lives = lives_of(epoch.homes, standing_.lives)};
 }
 
 Result<Answer> Replica::answer(const Question& question) const {
-  const Result<std::vector<SiteIncarnation>> before = vouch(question);
-  if (!before) return fail(before.error());
+  Result<Answer> before = vouch(question);
+  if (!before || before->referral) return before;
   Result<Answer> answer = question.want == Question::Want::kWrite
                               ? store_.save(question.rows).map([] { return Answer{}; })
                               : answer_from(store_, question);
-  Result<std::vector<SiteIncarnation>> after = vouch(question);
-  if (!after) return fail(after.error());
-  if (names_a_later_life(*after, *std::ranges::find(*before, context_.self, &SiteIncarnation::site)))
+  Result<Answer> after = vouch(question);
+  if (!after || after->referral) return after;
+  if (names_a_later_life(after->lives,
+                         *std::ranges::find(before->lives, context_.self, &SiteIncarnation::site)))
     return fail("it had to catch up again meanwhile");
-  if (answer) answer->lives = std::move(*after);
+  if (answer) answer->lives = std::move(after->lives);
   return answer;
 }
 
 LedgerStatus Replica::status() const {
   const std::vector<SiteId>& peers = roster_.fellow_homes();
   Recovery::Missing missing = recovery_.missing();
-  return {.shards = context_.layout.shards_of(context_.self).count(),
+  return {.shards = (context_.at_home | context_.unknown).count(),
           .shards_caught_up = context_.caught_up.count(),
           .peers = peers.size(),
           .peers_reachable = static_cast<size_t>(
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
           .entries_waiting = acceptor_.entries_waiting(),
-          .moving = membership_.changing(),
-          .lost_in_change = in_a_change() && context_.record.held_since != context_.record.whole_since &&
-                            !roster_.all_ready(),
+          .founded = context_.founded(),
+          .moving = mover_.unsettled() || (context_.plan.shards_of(context_.self) & ~context_.at_home).any(),
           .missing = std::move(missing.sites),
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),
+          .shards_stranded = recovery_.stranded().count(),
           .too_old = {roster_.too_old().begin(), roster_.too_old().end()},
           .counters = context_.counters};
 }

@@ -1,7 +1,7 @@
 // One relay's part in the replicated ledger, without I/O. In: entries to save, peers' messages and ticks.
 // Out: messages, and the tickets of what a majority has synced. It is itself the home that stores and votes;
-// an Acceptor counts votes, a Roster knows the peers, and Recovery catches up. Each call does a bounded
-// amount.
+// an Acceptor counts votes, a Roster knows the peers, Recovery catches up, and a Mover and a Carrier
+// change a shard's homes. Each call does a bounded amount.
 #pragma once
 
 #include <memory>
@@ -9,36 +9,38 @@
 
 #include "ledger/query/query.h"
 #include "ledger/replica/acceptor.h"
-#include "ledger/replica/recovery.h"
+#include "ledger/replica/carrier.h"
+#include "ledger/replica/mover.h"
 
 namespace sidelink::ledger {
 
 struct LedgerStatus {
-  size_t shards = 0;  // at home here
+  size_t shards = 0;  // at home here, or whose homes it has yet to learn
   size_t shards_caught_up = 0;
   size_t peers = 0;  // the other homes of those shards
   size_t peers_reachable = 0;
-  size_t entries_waiting = 0;  // accepted here, and not yet saved
-  size_t shards_stalled = 0;   // in which those have had no majority for a while
-  bool moving = false;         // a site was added or retired, and some relay has not caught up since
-  // Its disk was lost, and shards that are leaving it may still count on what it had.
-  bool lost_in_change = false;
+  size_t entries_waiting = 0;   // accepted here, and not yet saved
+  size_t shards_stalled = 0;    // in which those have had no majority for a while
+  bool founded = false;         // it knows of a ledger, and does not just go by its city file
+  bool moving = false;          // a shard has yet to move to it or from it
   std::vector<SiteId> missing;  // the sites without which it cannot catch up
   bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
   size_t shards_without_majority = 0;  // too few of their homes are in reach
+  size_t shards_stranded = 0;          // of the whole ledger: too few of their homes are not written off
   std::vector<SiteId> too_old;         // sites that it refuses, for a release before 0.5.0
   Counters counters;
 
-  bool ready() const { return shards_caught_up == shards && !lost_in_change; }
+  bool ready() const { return founded && shards_caught_up == shards; }
 };
 
 class Replica {
  public:
-  // Refuses a layout that lacks this site, or that would strand the store's entries.
-  static Result<std::unique_ptr<Replica>> start(SiteId self, const Layout& layout, Store& store,
+  // Refuses a plan that lacks this site, or whose failure domains cannot be kept apart.
+  static Result<std::unique_ptr<Replica>> start(SiteId self, const Plan& plan, Store& store,
                                                 Entropy& entropy);
   // The same. After an error nothing has changed.
-  Result<> set_layout(const Layout& layout);
+  Result<> set_plan(const Plan& plan);
+  void set_heal_after(Duration span) { mover_.set_heal_after(span); }
   // An operator's word that these sites will not be back soon. Their disks count as lost, until this replica
   // has caught up or they are heard from. It goes past the cover only with the time at which that loss was
   // accepted.
@@ -60,6 +62,8 @@ class Replica {
   std::vector<Outgoing> take_messages() { return std::exchange(context_.outbox, {}); }
   std::vector<Ticket> take_saved() { return acceptor_.take_saved(); }
   LedgerStatus status() const;
+  const Layout& layout() const { return context_.layout; }
+  uint64_t layout_changes() const { return context_.layout_changes; }
 
   // The one call that any thread may make. It blocks while it reads the store.
   Result<Answer> answer(const Question& question) const;
@@ -68,16 +72,21 @@ class Replica {
   // What answer() may rely on.
   struct Standing {
     Layout layout;
+    uint64_t layout_changes = 0;
+    bool founded = false;
     uint64_t generation = 0;
-    ShardSet caught_up;
+    ShardSet caught_up{};
+    ShardSet serving{};
     std::vector<SiteIncarnation> lives;
   };
 
-  Replica(SiteId self, const Layout& layout, Membership membership, Store& store, Entropy& entropy);
+  Replica(SiteId self, const Plan& plan, Store& store, Entropy& entropy);
 
   void handle(SiteId from, Message message);
-  void join_change(uint64_t from);
-  void on_write(SiteId from, Write write);
+  void on_hello(SiteId from, const Message& message, const Hello& hello);
+  void on_news(const News& news);
+  bool in_our_epoch(SiteId from, const Message& message, Shard shard);
+  void on_write(SiteId from, Write write, EpochNumbers epochs);
   void vote(SiteId to, WriteId id, ShardSet shards);
   void on_list_request(SiteId from, const ListRequest& request);
   void restart_recovery();
@@ -85,30 +94,29 @@ class Replica {
   void start_over_if_others_may_not_know(const ShardSet& counted);
   void begin_life(Incarnation after, Instant silent_until);
   void take_new_file();
-  bool in_a_change() const;
-  void keep_membership();
-  void note_as_whole();
-  void forget_former_homes();
+  void review();
   void replace_file_if_safe();
   void note_lives();
   void remember();
   void publish();
-  Result<std::vector<SiteIncarnation>> vouch(const Question& question) const;
+  Result<Answer> vouch(const Question& question) const;
 
   Store& store_;
   Context context_;
   Roster roster_;
   Acceptor acceptor_;
   Recovery recovery_;
-  Membership membership_;
-  Membership remembered_;  // by the disk
-  Instant next_membership_check_ = kLongAgo;
+  Mover mover_;
+  Carrier carrier_;
+  std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
+  Instant next_review_ = kLongAgo;
+  uint64_t entries_expired_ = 0;  // as of the last review
   Instant stepped_down_ = kLongAgo;
   Instant damaged_since_ = kNever;
   Instant record_written_ = kLongAgo;
   size_t remembering_ = 0;  // writes of the membership that are under way
   bool saved_since_record_ = false;
-  bool has_finished_a_change_ = false;
+  bool remember_failed_ = false;
   bool outcomes_left_ = false;
 
   mutable std::mutex standing_mutex_;

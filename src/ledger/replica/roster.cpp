@@ -11,6 +11,9 @@ constexpr Duration kSilenceMax = 2500ms;
 constexpr Duration kRetryMin = 10ms;
 constexpr Duration kRetryMax = 500ms;
 constexpr Duration kNewsDelay = 10ms;  // in which more shards catch up
+constexpr Duration kWatchFor = 5s;
+constexpr Duration kTellInterval = 50ms;
+constexpr size_t kTellersMax = 16;  // of a relay that knows nothing, each of whom tells a part
 
 }  // namespace
 
@@ -21,36 +24,78 @@ Roster::Roster(Context& context, std::span<const SiteIncarnation> remembered) : 
 }
 
 void Roster::greet_afresh(Instant from) {
-  ShardSet shards = context_.layout.shards_of(context_.self);
-  if (shards.none()) shards.set(raw(context_.self) % kShards);
-  std::set<SiteId> fellows;
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    const std::span<const SiteId> homes = context_.layout.homes(shard);
-    if (shards[shard]) fellows.insert(homes.begin(), homes.end());
-  }
-  fellows.erase(context_.self);
-  fellow_homes_.assign(fellows.begin(), fellows.end());
   for (auto& [site, peer] : peers_) peer.knows_us = false;
   reached_.clear();
   too_old_.clear();
   news_ = true;
   silent_until_ = from;
   watches_.clear();
+  follow_layout();
+}
+
+void Roster::follow_layout() {
+  ShardSet shards = context_.at_home;
+  if (context_.unknown.any()) shards |= context_.unknown & context_.plan.shards_of(context_.self);
+  if (shards.none()) shards.set(raw(context_.self) % kShards);
+  std::set<SiteId> fellows;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const std::span<const SiteId> homes =
+        (context_.unknown[shard] ? context_.plan : context_.layout).homes(shard);
+    if (shards[shard]) fellows.insert(homes.begin(), homes.end());
+  }
+  std::erase_if(fellows, [&](SiteId site) { return site == context_.self || !context_.plan.has(site); });
+  fellow_homes_.assign(fellows.begin(), fellows.end());
   for (const SiteId site : fellow_homes_) watch(site);
+  for (auto& [site, peer] : peers_) compare_epochs(peer);
 }
 
 void Roster::watch(SiteId site) {
-  if (site != context_.self && watches_.try_emplace(site, Watch{silent_until_, kRetryMin}).second)
-    next_wake_ = std::min(next_wake_, silent_until_);
+  if (site == context_.self || !context_.plan.has(site)) return;
+  const auto [watch, is_new] = watches_.try_emplace(site, Watch{silent_until_, kRetryMin});
+  watch->second.until = context_.now + kWatchFor;
+  if (is_new) next_wake_ = std::min(next_wake_, silent_until_);
 }
 
 void Roster::watch_all() {
-  for (const SiteId site : context_.layout.sites()) watch(site);
+  for (const auto* sites : {&context_.plan.sites(), &context_.plan.retired()}) {
+    for (const SiteId site : yet_to_agree(*sites)) watch(site);
+  }
 }
 
-void Roster::watch_only_fellow_homes() {
-  std::erase_if(watches_,
-                [&](const auto& watch) { return !std::ranges::binary_search(fellow_homes_, watch.first); });
+void Roster::watch_another() {
+  const std::vector<SiteId>& sites = context_.plan.sites();
+  const size_t index = (raw(context_.self) + ++turn_) % (sites.size() + context_.plan.retired().size());
+  watch(index < sites.size() ? sites[index] : context_.plan.retired()[index - sites.size()]);
+}
+
+// Tellers begin at different shards, so that together they tell more.
+void Roster::tell(SiteId site, const ShardSet& shards) {
+  if (shards.none() || context_.now - peers_[site].told < kTellInterval) return;
+  peers_[site].told = context_.now;
+  News news;
+  size_t left =
+      std::min(shards.count(), 4 * kShards / std::clamp<size_t>(fellow_homes_.size(), 1, kTellersMax));
+  for (auto shard = static_cast<Shard>(context_.entropy.next()); left > 0; ++shard) {
+    if (!shards[shard]) continue;
+    news.epochs.emplace_back(shard, context_.layout.epoch(shard));
+    if (--left == 0 || news.epochs.size() == News::kEpochsMax) context_.send(site, std::exchange(news, {}));
+  }
+}
+
+void Roster::compare_epochs(Peer& peer) const {
+  peer.ahead = peer.behind = {};
+  if (peer.epochs == context_.numbers) return;
+  std::array<EpochNumber, kShards> theirs{};
+  theirs.fill(kFirstEpoch);
+  for (const auto& [shard, number] : peer.epochs) theirs[shard] = number;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const EpochNumber ours = context_.layout.epoch(shard).number;
+    if (theirs[shard] != ours) (theirs[shard] > ours ? peer.ahead : peer.behind).set(shard);
+  }
+}
+
+ShardSet Roster::agreed(const Peer& peer) const {
+  return peer.layout == context_.layout.fingerprint() ? ~(peer.ahead | peer.behind) : ShardSet();
 }
 
 void Roster::greet_fellow_homes_soon() {
@@ -70,7 +115,7 @@ void Roster::learn(const SiteIncarnation& life) {
 }
 
 bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
-  if (!context_.layout.has(from) || from == context_.self) return false;
+  if (!context_.plan.has(from) || from == context_.self) return false;
   if (hello.release == Release::kTooOld) {
     too_old_.insert(from);
     return false;
@@ -82,6 +127,8 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
 
   Peer& peer = peers_[from];
   const bool was_reachable = reachable(from);
+  const bool had_met_all = context_.all_met;
+  const ShardSet was_agreed = agreed(peer);
   const bool outdated = message.incarnation != peer.incarnation;
   const bool knows_us = hello.known == context_.incarnation && !hello.deaf && hello.more;
   const bool reply = outdated || !knows_us || peer.layout != message.layout ||
@@ -94,22 +141,47 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
     peer.heard = context_.now;
     if (const Stamp& heard = context_.sightings_of(from).heard; heard.life < peer.incarnation)
       peer.last_heard = heard;
-    if (hello.more) note_disk(from, peer, *hello.more, hello.told);
+    if (hello.more) {
+      note_ledger(from, peer, message, hello);
+      note_disk(from, peer, *hello.more, hello.told);
+    }
   }
   const bool newly_told = reachable(from) && reached_.insert(from).second;
+  if (!context_.all_met && reachable(from)) check_all_met(hello);
   if (reply || newly_told) greet(from);
-  return !was_reachable && reachable(from);
+  return reachable(from) &&
+         (!was_reachable || context_.all_met != had_met_all || (agreed(peer) & ~was_agreed).any());
+}
+
+// Whoever was sought is then told so, and left alone.
+void Roster::check_all_met(const Hello& hello) {
+  const Plan& plan = context_.plan;
+  context_.all_met = (hello.ledger && hello.ledger->all_met) ||
+                     (reached_.size() + 1 >= plan.sites().size() && yet_to_agree(plan.sites()).empty() &&
+                      yet_to_agree(plan.retired()).empty());
+  if (!context_.all_met) return;
+  for (auto& [site, watch] : watches_)
+    watch = {context_.now + kNewsDelay, kRetryMin, context_.now + kRetryMax};
+  next_wake_ = std::min(next_wake_, context_.now + kNewsDelay);
+}
+
+void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello) {
+  peer.epochs = message.epochs;
+  compare_epochs(peer);
+  if (!hello.ledger || peer.layout != context_.layout.fingerprint()) return;
+  const bool forked = agreed(peer).all() && hello.ledger->digest != context_.digest;
+  tell(site, forked ? ~context_.unknown : peer.behind);
 }
 
 void Roster::note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told) {
   peer.claim = more.claim;
   times_[site] = more.time;
-  if (peer.layout == context_.layout.fingerprint()) begun_ |= more.begun;
+  begun_ |= more.begun & agreed(peer);
   if (more.put_back_from) context_.sight(context_.self, *more.put_back_from);
   context_.check_starts(more.last_heard);
   if (more.commits == 0 || peer.caught_up.none()) return;
   const Stamp stamp{peer.incarnation, more.commits};
-  context_.sight(site, {stamp, peer.caught_up});
+  context_.sight(site, {stamp, peer.caught_up & agreed(peer)});
   // Until this life has been told what came before it, the next one may have to be.
   if (Stamp& heard = context_.record.seen[site].heard; peer.knows_us && told) heard = std::max(heard, stamp);
 }
@@ -124,15 +196,14 @@ ShardSet Roster::seen_begun(SiteId site, Incarnation life) const {
     const size_t seen = std::ranges::count_if(context_.layout.homes(shard), [&](SiteId home) {
       return context_.sightings_of(home).shards().test(shard);
     });
-    begun[shard] = seen >= context_.layout.majority();
+    begun[shard] = seen >= context_.layout.majority(shard);
   }
   return begun;
 }
 
 // The stamp is the whole disk's, so this tells of shards that have no home here too.
 std::optional<Sighting> Roster::put_back_from(SiteId site, const Peer& peer) const {
-  Sighting earlier = context_.sightings_of(site).before(peer.incarnation);
-  earlier.shards &= context_.layout.shards_of(site);
+  const Sighting earlier = context_.sightings_of(site).before(peer.incarnation);
   const Stamp& began = peer.claim.at_start;
   return began.life != Incarnation{} && began < earlier.stamp ? std::optional(earlier) : std::nullopt;
 }
@@ -145,15 +216,15 @@ void Roster::greet(SiteId site) {
               .caught_up = context_.caught_up,
               .deaf = context_.now - peer.heard >= kSilenceMax,
               .told = reached_.contains(site) && context_.verdicts_on_disk()};
-  if (peer.release)
+  if (peer.release && context_.may_agree())
     hello.more = {context_.claim(),
                   context_.commits(),
                   seen_begun(site, peer.incarnation),
                   context_.wall(context_.now),
                   put_back_from(site, peer),
                   peer.last_heard};
-  if (peer.release == Release::kOurs && !hello.deaf) hello.changing_from = context_.changing_from;
-  context_.send(site, hello);
+  if (peer.release == Release::kOurs) hello.ledger = {context_.founded(), context_.all_met, context_.digest};
+  context_.send(site, hello, hello.ledger ? context_.numbers : EpochNumbers{});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
   next_wake_ = std::min(next_wake_, watch->second.hello_due);
@@ -162,6 +233,10 @@ void Roster::greet(SiteId site) {
 void Roster::tick() {
   if (context_.now < next_wake_) return;
   next_wake_ = kNever;
+  std::erase_if(watches_, [&](const auto& watch) {
+    return context_.now >= std::max(watch.second.hello_due, watch.second.until) &&
+           !std::ranges::binary_search(fellow_homes_, watch.first);
+  });
   for (auto& [site, watch] : watches_) {
     if (context_.now >= watch.hello_due) {
       greet(site);
@@ -179,6 +254,20 @@ std::optional<Incarnation> Roster::incarnation_of(SiteId site) const {
   const auto found = peers_.find(site);
   if (found == peers_.end() || found->second.incarnation == Incarnation{}) return std::nullopt;
   return found->second.incarnation;
+}
+
+bool Roster::is_newest(const SiteIncarnation& life) const {
+  return life.incarnation == (life.site == context_.self ? successor().value_or(context_.incarnation)
+                                                         : incarnation_of(life.site));
+}
+
+std::vector<SiteIncarnation> Roster::lives_of_homes(Shard shard) const {
+  std::vector<SiteIncarnation> lives;
+  for (const SiteId home : context_.layout.homes(shard)) {
+    if (const auto life = home == context_.self ? context_.incarnation : incarnation_of(home))
+      lives.push_back({home, *life});
+  }
+  return lives;
 }
 
 std::vector<SiteIncarnation> Roster::lives() const {
@@ -215,8 +304,12 @@ bool Roster::reachable(SiteId site) const {
          context_.now - peer.heard < kSilenceMax;
 }
 
+bool Roster::reachable(SiteId site, Shard shard) const {
+  return reachable(site) && agreed(peers_.at(site)).test(shard);
+}
+
 bool Roster::caught_up(SiteId site, Shard shard) const {
-  return reachable(site) && peers_.at(site).caught_up[shard];
+  return reachable(site, shard) && peers_.at(site).caught_up[shard];
 }
 
 bool Roster::said_behind(SiteId site, Shard shard) const {
@@ -226,36 +319,40 @@ bool Roster::said_behind(SiteId site, Shard shard) const {
 Claim Roster::claim_of(SiteId site) const {
   if (site == context_.self) return context_.claim();
   const auto found = peers_.find(site);
-  return found == peers_.end() ? Claim{} : found->second.claim;
+  if (found == peers_.end()) return {};
+  Claim claim = found->second.claim;
+  claim.held &= agreed(found->second);
+  claim.regained &= claim.held;
+  return claim;
 }
 
-std::vector<SiteId> Roster::never_reached() const {
-  std::vector<SiteId> sites;
-  if (reached_.size() + 1 == context_.layout.sites().size()) return sites;
-  std::ranges::set_difference(context_.layout.sites(), reached_, std::back_inserter(sites));
-  std::erase(sites, context_.self);
-  return sites;
+std::optional<SiteId> Roster::of_last_release() const {
+  for (const auto& [site, peer] : peers_) {
+    if (peer.release == Release::kLast && context_.now - peer.heard < kSilenceMax) return site;
+  }
+  return std::nullopt;
+}
+
+std::vector<SiteId> Roster::yet_to_agree(std::span<const SiteId> sites, const ShardSet& on) const {
+  std::vector<SiteId> wanted;
+  std::ranges::copy_if(sites, std::back_inserter(wanted), [&](SiteId site) {
+    return site != context_.self && (!reached_.contains(site) || (peers_.at(site).ahead & on).any());
+  });
+  return wanted;
 }
 
 bool Roster::reached_all_fellow_homes() const { return std::ranges::includes(reached_, fellow_homes_); }
 
 size_t Roster::shards_without_majority() const {
-  const ShardSet own = context_.layout.shards_of(context_.self);
+  const ShardSet& own = context_.at_home;
   const auto in_reach = [&](SiteId home) { return home == context_.self || reachable(home); };
   size_t count = 0;
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (own[shard] && std::cmp_less(std::ranges::count_if(context_.layout.homes(shard), in_reach),
-                                    context_.layout.majority()))
+                                    context_.layout.majority(shard)))
       ++count;
   }
   return count;
-}
-
-bool Roster::all_ready() const {
-  return std::ranges::all_of(context_.layout.sites(), [&](SiteId site) {
-    return site == context_.self ||
-           (reachable(site) && peers_.at(site).caught_up == context_.layout.shards_of(site));
-  });
 }
 
 }  // namespace sidelink::ledger

@@ -9,6 +9,9 @@
 // It greets the other homes of its own shards once a second. Their number does not grow with the city. Other
 // sites are greeted only for as long as they are asked for, and only reply. A site with no shard greets the
 // homes of one all the same, so that it knows when it is cut off.
+//
+// A hello names its sender's epochs, and whoever has later ones sends them. What a peer says of a shard
+// counts only while both are in one epoch of it.
 #pragma once
 
 #include <map>
@@ -22,14 +25,16 @@ class Roster {
  public:
   Roster(Context& context, std::span<const SiteIncarnation> remembered);
 
-  // After the layout or this replica's own incarnation has changed. It is silent until `from`.
+  // After the ledger or this replica's own incarnation has changed. It is silent until `from`.
   void greet_afresh(Instant from = kLongAgo);
-  void watch(SiteId site);
+  void follow_layout();     // after some epochs or the plan have changed
+  void watch(SiteId site);  // for a few seconds
   void watch_all();
-  void watch_only_fellow_homes();
+  void watch_another();  // each site in turn
   void greet_fellow_homes_soon();
+  void tell(SiteId site, const ShardSet& shards);  // of their epochs, unless it has just been told some
 
-  // Says whether the peer has just become reachable.
+  // Says whether the peer has just become reachable, or has come into one of our epochs.
   bool on_hello(SiteId from, const Message& message, const Hello& hello);
   void learn(const SiteIncarnation& life);
   void tick();
@@ -38,6 +43,8 @@ class Roster {
   // A life of this site that is later than this replica's, if a peer has named one.
   std::optional<Incarnation> successor() const;
   std::optional<Incarnation> incarnation_of(SiteId site) const;
+  bool is_newest(const SiteIncarnation& life) const;
+  std::vector<SiteIncarnation> lives_of_homes(Shard shard) const;
   std::vector<SiteIncarnation> lives() const;               // this replica's too, by site
   bool take_news() { return std::exchange(news_, false); }  // whether lives() has changed
   void note_on_disk(std::span<const SiteIncarnation> lives);
@@ -46,19 +53,20 @@ class Roster {
   std::map<SiteId, WallTime> take_times() { return std::exchange(times_, {}); }  // from hellos
 
   bool met(SiteId site) const;  // its newest incarnation has greeted this replica
-  // Each has heard the other lately, in its present life and with the same layout: it will help with catching
-  // up.
+  // Each has heard the other lately, in its present life and in the same ledger.
   bool reachable(SiteId site) const;
+  bool reachable(SiteId site, Shard shard) const;    // and in the same epoch of that shard
   bool said_behind(SiteId site, Shard shard) const;  // in its last hello
   bool caught_up(SiteId site, Shard shard) const;
   Claim claim_of(SiteId site) const;
   const std::set<SiteId>& too_old() const { return too_old_; }  // by their last hellos
-  std::vector<SiteId> never_reached() const;                    // under this layout, in this replica's life
-  bool reached_all_fellow_homes() const;                        // likewise
+  std::optional<SiteId> of_last_release() const;                // one that was heard lately
+  // Of those sites, the ones that have yet to agree with the layout in this replica's life.
+  std::vector<SiteId> yet_to_agree(std::span<const SiteId> sites, const ShardSet& on = ~ShardSet()) const;
+  bool reached_all_fellow_homes() const;  // in this replica's life
   // A peer has seen this site and a majority of its homes with it.
   bool begun(Shard shard) const { return begun_[shard]; }
   size_t shards_without_majority() const;  // of this replica's, counting only homes that it reaches
-  bool all_ready() const;                  // every other site has caught up all of its shards
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 
  private:
@@ -67,6 +75,9 @@ class Roster {
     Incarnation on_disk{};
     bool knows_us = false;
     uint64_t layout = 0;
+    EpochNumbers epochs;
+    ShardSet ahead, behind;  // of our epochs
+    Instant told = kLongAgo;
     ShardSet caught_up;
     Claim claim;
     std::optional<Release> release{};  // once it has been heard
@@ -76,8 +87,13 @@ class Roster {
   struct Watch {
     Instant hello_due = kLongAgo;
     Duration retry{};
+    Instant until = kLongAgo;  // unless it is a fellow home
   };
 
+  void compare_epochs(Peer& peer) const;
+  ShardSet agreed(const Peer& peer) const;
+  void check_all_met(const Hello& hello);
+  void note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello);
   void note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
   std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
@@ -93,6 +109,7 @@ class Roster {
   ShardSet begun_;               // as peers have said
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
   bool news_ = true;
+  size_t turn_ = 0;
   Instant silent_until_ = kLongAgo;
   Instant next_wake_ = kNever;
 };

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "ledger/homes/membership.h"
 #include "ledger/rows/closed_days.h"
 
 namespace sidelink::ledger {

@@ -7,6 +7,10 @@ namespace {
 
 using std::chrono::sys_days;
 
+// Release 0.5.0 finds a question or an answer with one of these malformed.
+constexpr uint8_t kHasEpoch = 128;  // beside what is wanted
+constexpr uint8_t kReferral = 255;  // in place of the count of lives
+
 void put_day(ByteWriter& out, sys_days day) {
   out.put(static_cast<uint32_t>(day.time_since_epoch().count()));
 }
@@ -33,7 +37,8 @@ std::string encode(const Question& question) {
   ByteWriter out(bytes);
   out.put(question.layout);
   out.put(question.shard);
-  out.put(question.want);
+  out.put(static_cast<uint8_t>(raw(question.want) | (question.epoch == kFirstEpoch ? 0 : kHasEpoch)));
+  if (question.epoch != kFirstEpoch) out.put(question.epoch);
   put_day(out, question.filter.day_first);
   put_day(out, question.filter.day_last);
   put_optional(out, question.filter.car);
@@ -54,7 +59,10 @@ std::string encode(const Question& question) {
 
 Result<Question> decode_question(std::string_view body) {
   ByteReader in(bytes_of(body));
-  Question question{.layout = in.get<uint64_t>(), .shard = in.get<Shard>(), .want = in.get<Question::Want>()};
+  Question question{.layout = in.get<uint64_t>(), .shard = in.get<Shard>()};
+  const auto want = in.get<uint8_t>();
+  question.want = static_cast<Question::Want>(want & ~kHasEpoch);
+  if ((want & kHasEpoch) != 0) question.epoch = in.get<EpochNumber>();
   question.filter = {get_day(in),
                      get_day(in),
                      get_optional<CarId>(in),
@@ -104,6 +112,11 @@ Result<WriteOff> decode_write_off(std::string_view body) {
 std::string encode(const Answer& answer) {
   Bytes bytes;
   ByteWriter out(bytes);
+  if (answer.referral) {
+    out.put(kReferral);
+    put_epoch(out, *answer.referral);
+    return {bytes.begin(), bytes.end()};
+  }
   out.put(static_cast<uint8_t>(answer.lives.size()));
   for (const SiteIncarnation& known : answer.lives) {
     out.put(known.site);
@@ -128,8 +141,13 @@ std::string encode(const Answer& answer) {
 Result<Answer> decode_answer(std::string_view body) {
   ByteReader in(bytes_of(body));
   Answer answer;
-  for (auto lives = in.get<uint8_t>(); lives > 0; --lives)
-    answer.lives.push_back({in.get<SiteId>(), in.get<Incarnation>()});
+  auto lives = in.get<uint8_t>();
+  if (lives == kReferral) {
+    answer.referral = get_epoch(in);
+    if (!in.finished() || answer.referral->homes.empty()) return fail("its answer is malformed");
+    return answer;
+  }
+  for (; lives > 0; --lives) answer.lives.push_back({in.get<SiteId>(), in.get<Incarnation>()});
   RowKey key;
   for (uint64_t car_days = in.get_varint(); car_days > 0 && in.ok(); --car_days) {
     key = get_key(in, key, Level::kCar);

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 #include <mutex>
+#include <thread>
 
 #include "ledger/query/read.h"
 #include "ledger/service/batcher.h"
@@ -18,6 +19,8 @@ namespace {
 constexpr Duration kConnectTimeout = 3s;
 constexpr Duration kSignOfLifeEvery = 1500ms;  // so a relay that pauses is given up within 5 s
 constexpr int kFailureStandsFor = 4;           // times as long as it took to come
+constexpr Duration kMovePause = 50ms;
+constexpr int kMovePausesMax = 60;  // for one site and shard
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
 
@@ -30,10 +33,11 @@ class QueryClient::Session {
   explicit Session(const QueryClient& client) : client_(client), certificate_(client.identity_) {
     std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets that a dying relay has closed
     for (const wire::Site& site : client.city_.sites) sites_[site.id];
+    for (const wire::Site& site : client.city_.retired) sites_[site.id];
   }
 
   Result<std::string> call(SiteId id, const std::function<httplib::Result(httplib::SSLClient&)>& request) {
-    const wire::Site* site = client_.city_.find(id);
+    const wire::Site* site = client_.city_.find_relay(id);
     if (site == nullptr) return fail("it is not in the city file");
     Lane& lane = sites_.at(id);
     const std::scoped_lock lock(lane.mutex);
@@ -55,22 +59,28 @@ class QueryClient::Session {
       return fail("it runs a release before 0.5.0, which is refused; upgrade it");
     if (response->status != kOk)
       return fail("{}", response->body.empty() ? response->reason : response->body);
-    lane.has_answered = true;
     return std::move(response->body);
   }
 
-  Result<std::string> ask(SiteId id, const Question& question) {
+  Result<Answer> ask(SiteId id, const Question& question) {
     const auto found = sites_.find(id);
     if (found == sites_.end()) return fail("it is not in the city file");
-    return found->second.batcher.ask(
-        encode(question), [&](std::span<const std::string_view> questions) { return send(id, questions); },
-        question.want == Question::Want::kWrite);
+    Lane& lane = found->second;
+    const auto send_all = [&](std::span<const std::string_view> questions) { return send(id, questions); };
+    for (;; std::this_thread::sleep_for(kMovePause)) {
+      Result<Answer> answer =
+          lane.batcher.ask(encode(question), send_all, question.want == Question::Want::kWrite)
+              .and_then(decode_answer);
+      if (answer) lane.has_answered[question.shard] = !answer->referral;
+      if (answer || answer.error().message != kMoving || ++lane.pauses[question.shard] > kMovePausesMax)
+        return answer;
+    }
   }
 
   // A reader's way to write. The answer is the first, and so that of the oldest life that took a part.
   Result<std::string> copy_to(SiteId id, const Question& write) {
     std::optional<std::string> first;
-    Question part{.layout = write.layout, .shard = write.shard, .want = write.want};
+    Question part{.layout = write.layout, .shard = write.shard, .want = write.want, .epoch = write.epoch};
     for (std::span<const Row> left = write.rows; !left.empty();) {
       const std::span<const Row> rows = left.first(std::min(left.size(), kCarDaysMax));
       left = left.subspan(rows.size());
@@ -90,7 +100,8 @@ class QueryClient::Session {
   struct Lane {
     Batcher batcher;
     std::mutex mutex;
-    std::atomic<bool> has_answered = false;
+    std::array<std::atomic<bool>, kShards> has_answered{};
+    std::array<std::atomic<int>, kShards> pauses{};
     Admit admit;
     const char* refusal = nullptr;  // why the credential of whoever answers was not accepted
     std::unique_ptr<httplib::SSLClient> http;
@@ -131,8 +142,8 @@ class QueryClient::Session {
     std::vector<std::string> vouchers;
     std::map<RowKey, Row> vouched;
     Error cause{kOnlyReads};
-    for (const SiteId home : layout_.homes(lacking.shard)) {
-      if (!sites_.at(home).has_answered) continue;
+    for (const auto& [home, lane] : sites_) {
+      if (!lane.has_answered[lacking.shard]) continue;
       Result<std::string> voucher = post_to(home, kVouchPath, encode(lacking));
       const Result<Question> write =
           voucher.and_then([&](std::string_view body) { return open_voucher(body, client_.city_.trust); });
@@ -184,7 +195,6 @@ class QueryClient::Session {
   }
 
   const QueryClient& client_;
-  const Layout layout_ = client_.layout();
   Certificate certificate_;
   std::map<SiteId, Lane> sites_;
 };
@@ -197,7 +207,7 @@ AskSite QueryClient::ask() const {
           only_reads = identity_.credential.role == wire::Role::kReader](SiteId site,
                                                                          const Question& question) {
     const bool copies = only_reads && !is_open_to_readers(question);
-    return (copies ? session->copy_to(site, question) : session->ask(site, question)).and_then(decode_answer);
+    return copies ? session->copy_to(site, question).and_then(decode_answer) : session->ask(site, question);
   };
 }
 

@@ -27,13 +27,16 @@ Result<std::string> make_voucher(const Question& wanted, const wire::Identity& r
   Result<Answer> held = answer({.layout = wanted.layout,
                                 .shard = wanted.shard,
                                 .want = Question::Want::kRows,
-                                .car_days = {car_days.begin(), car_days.end()}});
+                                .car_days = {car_days.begin(), car_days.end()},
+                                .epoch = wanted.epoch});
   if (!held) return fail(held.error());
+  if (held->referral) return fail("{}", kMoving);
   std::erase_if(held->rows, [&](const Row& row) { return !keys.contains(row.key); });
   const std::string write = encode(Question{.layout = wanted.layout,
                                             .shard = wanted.shard,
                                             .want = Question::Want::kWrite,
-                                            .rows = std::move(held->rows)});
+                                            .rows = std::move(held->rows),
+                                            .epoch = wanted.epoch});
   Bytes head;
   ByteWriter out(head);
   put_credential(out, relay.credential);

@@ -9,7 +9,7 @@ namespace sidelink::ledger {
 namespace {
 
 // The rows of the table `membership`.
-enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod, kJoinedFrom };
+enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod, kMoves = 6 };
 
 }  // namespace
 
@@ -207,32 +207,28 @@ Membership LedgerFile::membership() {
   Membership membership;
   bool has_caught_up = true;
   read_record(kSites, [&](ByteReader& in) {
-    for (auto count = in.get<uint16_t>(); count > 0; --count) membership.current.push_back(in.get<SiteId>());
-    while (in.remaining() > 0) membership.previous.push_back(in.get<SiteId>());
+    for (auto count = in.get<uint16_t>(); count > 0; --count) membership.sites.push_back(in.get<SiteId>());
+    membership.in_old_change = in.remaining() > 0;
   });
   read_record(kDetails, [&](ByteReader& in) { has_caught_up = decode_details(in, membership); });
   const bool has_record =
       read_record(kDiskRecord, [&](ByteReader& in) { membership.record = decode_disk_record(in); });
-  read_record(kJoinedFrom, [&](ByteReader& in) {
-    if (in.remaining() > 0) membership.joined_from = in.get<uint64_t>();
-  });
+  read_record(kMoves, [&](ByteReader& in) { decode_moves(in, membership); });
   // Formats 1 to 4 say only whether the whole file has caught up.
-  if (!has_record && has_caught_up && !membership.current.empty()) membership.record.held.set();
+  if (!has_record && has_caught_up && !membership.sites.empty()) membership.record.held.set();
   return membership;
 }
 
 void LedgerFile::set_membership(const Membership& membership) {
+  if (membership.in_old_change) return;  // its own release must still be able to finish that
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(static_cast<uint16_t>(membership.current.size()));
-  for (const SiteId site : membership.current) out.put(site);
-  for (const SiteId site : membership.previous) out.put(site);
+  out.put(static_cast<uint16_t>(membership.sites.size()));
+  for (const SiteId site : membership.sites) out.put(site);
   write_record(kSites, bytes);
   write_record(kDetails, encode_details(membership));
   write_record(kDiskRecord, encode(membership.record));
-  bytes.clear();
-  if (membership.joined_from) out.put(*membership.joined_from);
-  write_record(kJoinedFrom, bytes);
+  write_record(kMoves, encode_moves(membership));
 }
 
 uint64_t LedgerFile::commits() {

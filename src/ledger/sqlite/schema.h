@@ -7,7 +7,7 @@
 //   closed, closed_car_digests, closed_day_digests    the same for the rows of closed days
 //   log          batches of entries that are saved, and may not be in `entries` yet
 //   outbox       the relay's own entries, while no majority of their homes has them
-//   membership   the city's sites, the disk's record, its count of commits, and a backup's period
+//   membership   the shards' epochs, the disk's record, its count of commits, and a backup's period
 //
 // Versions 2 and 6 only added tables, and the others only new kinds of rows. So one short
 // transaction migrates a file of any size, and rows of older versions stay as they are.

@@ -12,9 +12,8 @@ void CarCensus::add_metrics(Metrics& out) const {
               {{"version", version}});
 }
 
-Result<CarCensus> take_census(const ledger::RowSource& store, const MemberFiles& files, SiteId site,
-                              WallTime now) {
-  const ledger::Layout layout = ledger::layout_of(*files.city);
+Result<CarCensus> take_census(const ledger::RowSource& store, const ledger::Layout& layout,
+                              const MemberFiles& files, SiteId site, WallTime now) {
   ledger::ShardSet led;
   for (size_t shard = 0; shard < ledger::kShards; ++shard) {
     const std::span<const SiteId> homes = layout.homes(shard);

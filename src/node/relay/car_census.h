@@ -18,7 +18,7 @@ struct CarCensus {
 };
 
 // It reads the store, and so it blocks.
-Result<CarCensus> take_census(const ledger::RowSource& store, const MemberFiles& files, SiteId site,
-                              WallTime now);
+Result<CarCensus> take_census(const ledger::RowSource& store, const ledger::Layout& layout,
+                              const MemberFiles& files, SiteId site, WallTime now);
 
 }  // namespace sidelink::node

@@ -21,6 +21,8 @@ Result<RelayConfig> load_relay_config(const std::filesystem::path& path) {
   core.overhead_bytes = read_overhead_bytes(*file);
   core.cars_max = file->integer("cars_max", core.cars_max, 1, 1'000'000);
   core.cache_bytes_max = file->integer("cache_mb", core.cache_bytes_max >> 20, 1, 16'384) << 20;
+  if (file->has("heal_after_s"))
+    core.heal_after = from_seconds(file->number("heal_after_s", TomlTable::kRequired, 1, 1e8));
   return file->finish().map([&] { return config; });
 }
 

@@ -48,7 +48,8 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   out.gauge("ledger_entries_waiting", "Entries accepted and not yet saved", ledger.entries_waiting);
   out.gauge("ledger_shards_stalled", "Shards in which those have found no majority for 2 s",
             ledger.shards_stalled);
-  out.gauge("ledger_moving", "Whether shards are moving after a change of sites", ledger.moving);
+  out.gauge("ledger_moving", "Whether shards have yet to move to it or from it", ledger.moving);
+  out.counter("ledger_shards_moved", "Shards that it has given other homes", count.shards_moved);
   out.counter("ledger_entries_saved", "Entries synced by a majority", count.entries_saved);
   out.counter("ledger_entries_expired", "Entries that found no majority in time", count.entries_expired);
   out.counter("ledger_writes_repeated", "Writes sent again for lack of a vote", count.writes_repeated);
@@ -65,7 +66,7 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   out.counter("ledger_rows_copied", "Rows fetched from other homes", count.rows_copied);
   out.counter("ledger_pulls_abandoned", "Copies broken off by the other home", count.pulls_abandoned);
   out.counter("ledger_messages_malformed", "Unreadable messages from other homes", count.messages_malformed);
-  out.counter("ledger_messages_foreign", "Messages from a relay with other sites", count.messages_foreign);
+  out.counter("ledger_messages_foreign", "Messages from a relay of another ledger", count.messages_foreign);
 }
 
 // With two addresses, a relay listens on all that its machine has. A NAT may stand before the cars' one.
@@ -100,7 +101,7 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
 
 // During a rotation the city may name either of the relay's two keys.
 Result<> RelayService::check_listed(const MemberFiles& member_files) const {
-  const wire::Site* listed = member_files.city->find(site_);
+  const wire::Site* listed = member_files.city->find_relay(site_);
   const wire::Identity& identity = member_files.identity;
   if (listed == nullptr) return fail("{}: has no site {}", config_.member.city.string(), raw(site_));
   if (listed->key != identity.credential.exchange_key &&
@@ -227,7 +228,7 @@ void RelayService::keep_city_in_use() {
 Result<> RelayService::adopt(const MemberFiles& member_files) {
   if (Result<> listed = check_listed(member_files); !listed) return listed;
   const std::string name = config_.member.city.string();
-  const wire::Site& next = *member_files.city->find(site_);
+  const wire::Site& next = *member_files.city->find_relay(site_);
   if ((!config_.listen && own_address(next) != own_address(site())) ||
       (!config_.query_listen && next.query != site().query))
     return fail("{}: this site's address has changed, which takes a restart", name);
@@ -277,8 +278,7 @@ Instant RelayService::review_alarms() {
 
 // Reading the store blocks, so it is done off the loop.
 Instant RelayService::look_for_open_days() {
-  data_disk_.loop().post([this, city = member_files_.city] {
-    const ledger::ShardSet shards = ledger::layout_of(*city).shards_of(site_);
+  data_disk_.loop().post([this, shards = process_->core().layout().shards_of(site_)] {
     const auto day = ledger::oldest_open_day(*store_, shards);
     const auto archives = ledger::read_archives_wanted(ledger::lone_layout(), {}, ask_store(*store_, shards));
     loop_.post([this, day, archives, in_doubt = shards_in_doubt(ask_store(*store_, shards))] {
@@ -292,8 +292,8 @@ Instant RelayService::look_for_open_days() {
 
 Instant RelayService::count_cars() {
   if (!process_->core().ledger_status().ready()) return system_now() + kCensusRetry;
-  data_disk_.loop().post([this, files = member_files_] {
-    if (const Result<CarCensus> census = take_census(*store_, files, site_, clock_.wall()))
+  data_disk_.loop().post([this, files = member_files_, layout = process_->core().layout()] {
+    if (const Result<CarCensus> census = take_census(*store_, layout, files, site_, clock_.wall()))
       loop_.post([this, census] {
         census_ = *census;
         counted_cars_ = true;
@@ -316,8 +316,7 @@ Result<> RelayService::readiness() const {
   if (!ledger.missing.empty())
     return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
   if (ledger.peers > 0 && ledger.peers_reachable == 0) return fail("it reaches no other relay");
-  if (ledger.shards_caught_up < ledger.shards) return fail("catching up");
-  if (!ledger.ready()) return fail("its disk was lost, and counts so until the change of sites has finished");
+  if (!ledger.ready()) return fail("catching up");
   if (ledger.shards_stalled > 0)
     return fail("its cars' bytes cannot be saved in {} shards, whose homes make no majority",
                 ledger.shards_stalled);
@@ -360,6 +359,7 @@ RelayStatus RelayService::status() const {
           .shards_without_majority = ledger.shards_without_majority,
           .missing = numbers_of(ledger.missing),
           .past_cover = ledger.past_cover,
+          .shards_stranded = ledger.shards_stranded,
           .twins = std::move(twinned),
           .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
           .cpu_share = to_seconds(busiest) / seconds,

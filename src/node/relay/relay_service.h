@@ -47,7 +47,7 @@ class RelayService {
   Result<> adopt(const MemberFiles& member_files);
   void finish_reload(const Result<MemberFiles>& loaded, const std::shared_ptr<const wire::City>& if_refused);
   void keep_city_in_use();
-  const wire::Site& site() const { return *member_files_.city->find(site_); }
+  const wire::Site& site() const { return *member_files_.city->find_relay(site_); }
 
   std::vector<relay::Twins> twins() const { return process_->core().relay().twins(clock_.now()); }
   Sample sample() const;

@@ -35,6 +35,7 @@ struct RelayStatus {
   uint64_t shards_without_majority = 0;   // too few of their homes are in its reach
   std::vector<uint16_t> missing;          // the sites without which it cannot catch up
   bool past_cover = false;                // with theirs, more disks would be lost than the ledger covers
+  uint64_t shards_stranded = 0;           // too few of their homes are not written off
   std::map<uint16_t, std::string> twins;  // the sites of which it hears two processes, and where those are
   // Over the last few seconds.
   double datagrams_per_s = 0;
@@ -48,7 +49,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, c
                                                 uptime_s, time_s, cars, streams, peers, peers_reachable,
                                                 shards, shards_caught_up, entries_waiting, moving,
                                                 disk_failing, file_damaged, shards_without_majority,
-                                                cars_counted, missing, past_cover, twins, datagrams_per_s,
-                                                cpu_share, hold_ms_p99, resident_bytes)
+                                                cars_counted, missing, past_cover, shards_stranded, twins,
+                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes)
 
 }  // namespace sidelink::node
