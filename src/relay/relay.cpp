@@ -14,7 +14,7 @@ constexpr size_t kOldVersionSendersMax = 64;
 constexpr Duration kClosingWaitMax = 1500ms;
 
 // Longer than any gap between a stream's messages, so a relay this quiet has no cars left.
-constexpr Duration kDrainQuiet = 1s;
+constexpr Duration kDrainQuiet = 1600ms;
 
 std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram) {
   if (datagram.kind == wire::Kind::kUpload) {

@@ -105,13 +105,13 @@ struct Answer {
   CarId car{};                   // whom it is for; only going up
   std::optional<uint16_t> echo;  // the low bits of the probe's counter
   Duration probe_gap{};          // until the next probe, up to 2 s
-  SiteId elsewhere = kNoSite;    // the stream's relay, if it is another than this
+  SiteId elsewhere = kNoSite;    // the relay for the next probe, if it is another than this
   bool greeted = false;          // it pays for the relay's greeting, without which a try learns no key
   ByteView notice;               // sealed, or empty
   bool origins_read = false;     // only coming down: the relay is of release 0.6.0 or later
 
-  // It only measures the way. The receiver reports its arrival under `echo`, and stays where it is.
-  bool is_sounding() const { return echo && elsewhere != kNoSite; }
+  // It only measures the way. The receiver reports its arrival under `echo`, and keeps its rounds.
+  bool is_sounding() const { return echo && elsewhere != kNoSite && probe_gap == 0us; }
 };
 using Answers = absl::InlinedVector<Answer, kReceiversMax>;
 

@@ -29,7 +29,7 @@ void ReceiverPath::begin(const wire::Welcome& welcome, Instant now) {
 }
 
 void ReceiverPath::end(Instant now) {
-  if (std::exchange(rest_state_, kIdle) == kWorking) link_.leave({place(relay_), credit_}, now);
+  if (std::exchange(rest_state_, kIdle) == kWorking) link_.leave({place(via_), credit_}, now);
 }
 
 bool ReceiverPath::usable(Instant now) const {
@@ -49,41 +49,46 @@ PathStatus ReceiverPath::status(Instant now) const {
   return {now < overdue_at_ ? kWorking : kChecking, relay_};
 }
 
-void ReceiverPath::on_direct_notice(const wire::Notice& notice, Instant now) {
+void ReceiverPath::on_notice(const wire::Notice& notice, bool direct, Instant now) {
+  if (!notice.summons && via_ != kNoSite && link_.sessions().find(place(notice.site)) != nullptr)
+    move_to(notice.site, now);
+  if (!direct) return;
   last_notice_ = now;
   if (notice.site != kNoSite) named_ = notice.site;
   if (!notice.summons) summoned_ = false;
-  // The stream has moved, so the answer to our try there is on its way or lost.
-  if (!notice.summons && notice.site != kNoSite && notice.site != relay_) {
-    overdue_at_ = std::min(overdue_at_, now + round_trip().wait());
-    wakeup_ = std::min(wakeup_, overdue_at_);
-  }
   if (!notice.summons || std::exchange(summons_, notice.summons) == notice.summons) return;
   summoned_ = true;
   wakeup_ = now;
 }
 
+void ReceiverPath::move_to(SiteId site, Instant now) {
+  if (relay_ != kNoSite && site != relay_)
+    context_.counters.add(now < overdue_at_ && site == link_.home() ? Counter::kHandoffs
+                                                                    : Counter::kFailovers);
+  relay_ = site;
+}
+
 void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now) {
   wakeup_ = now;
   if (answer.is_sounding()) return;
-  if (answer.elsewhere != kNoSite) {
+  if (!answer.echo) {
+    if (answer.elsewhere == kNoSite) return;
     named_ = answer.elsewhere;
     summoned_ = true;
-  } else if (answer.echo) {
-    // A relay that was held up may bring an old answer after the stream has left it.
-    if (via != relay_ && relay_ != kNoSite && static_cast<uint16_t>(echo_ - *answer.echo) < UINT8_MAX) return;
-    echo_ = *answer.echo;
-    if (relay_ != kNoSite && via != relay_)
-      context_.counters.add(now < relay_silent_from_ && now < overdue_at_ ? Counter::kHandoffs
-                                                                          : Counter::kFailovers);
-    if (relay_ != kNoSite && (via != relay_ || now >= overdue_at_))
-      link_.report_if_overdue({place(via), credit_, context_.prices(credit_).for_headers(kCreditKept) / 2},
-                              now);
-    relay_ = named_ = via;
-    overdue_at_ = relay_silent_from_ = kNever;
-    // The answer has come down, and the probe must go up, before the sender calls.
-    probe_at_ = now + answer.probe_gap - round_trip().mean();
+    return;
   }
+  // A relay that was held up may bring an old answer after a newer one.
+  if (via != via_ && via_ != kNoSite && static_cast<uint16_t>(echo_ - *answer.echo) < UINT8_MAX) return;
+  if (via_ != kNoSite && answer.greeted)
+    link_.report_if_overdue({place(via), credit_, context_.prices(credit_).for_headers(kCreditKept) / 2},
+                            now);
+  if (answer.greeted || answer.elsewhere == kNoSite) move_to(via, now);
+  echo_ = *answer.echo;
+  via_ = via;
+  next_ = answer.elsewhere == kNoSite ? via : answer.elsewhere;
+  overdue_at_ = relay_silent_from_ = kNever;
+  // The answer has come down, and the probe must go up, before the sender calls.
+  probe_at_ = now + answer.probe_gap - round_trip().lead();
 }
 
 Instant ReceiverPath::next_wakeup() const {
@@ -100,15 +105,10 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
   if (new_address) {
     // The relay must hear from the new address before anything can come down.
     tried_.clear();
-    if (!link_.in_reach(link_.home(), relay_)) overdue_at_ = std::min(overdue_at_, now);
+    if (!link_.in_reach(link_.home(), next_)) overdue_at_ = std::min(overdue_at_, now);
     if (now < probe_at_ && usable(now)) post(relay_, {}, 0, now);
   }
-  if (summoned_) {
-    // Another relay may only be on trial, so its silence says nothing of the path that we have.
-    const Instant overdue_at = overdue_at_;
-    summoned_ = !send_try(named_, now) && link_.sessions().trusts(named_);
-    if (named_ != relay_ && now - last_notice_ < kBlindAfter) overdue_at_ = overdue_at;
-  }
+  if (summoned_) summoned_ = !send_try(named_, true, now) && link_.sessions().trusts(named_);
   // During a search the sender would take a routine probe to mean that its answers arrive.
   if (now >= probe_at_ && now >= overdue_at_) probe_at_ = kNever;
   if (now >= probe_at_) {
@@ -118,8 +118,8 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
     // Nor need feedback after that, since the sender renews only the credit that it knows to be spent.
     const int64_t kept =
         carried.empty() || withheld_feedback_ ? 0 : context_.prices(credit_).for_headers(kCreditKept) / 4;
-    withheld_feedback_ = !post(relay_, {.probe = {{.answer_wanted = true, .feedback = carried}}}, kept, now);
-    if (withheld_feedback_ && !post(relay_, {.probe = {{.answer_wanted = true}}}, 0, now))
+    withheld_feedback_ = !post(next_, {.probe = {{.answer_wanted = true, .feedback = carried}}}, kept, now);
+    if (withheld_feedback_ && !post(next_, {.probe = {{.answer_wanted = true}}}, 0, now))
       overdue_at_ = std::min(overdue_at_, now);
   }
   wakeup_ = std::min(
@@ -132,7 +132,7 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
 
 Instant ReceiverPath::due(SiteId site) const {
   const Instant tried = tried_.contains(site) ? tried_.at(site) : kLongAgo;
-  if (tried < overdue_at_) return overdue_at_;
+  if (tried < overdue_at_ - kAnswerWait) return overdue_at_;
   return tried + (tried < overdue_at_ + kSearchGapMax / 2 ? kSearchGapMin : kSearchGapMax);
 }
 
@@ -143,36 +143,37 @@ bool ReceiverPath::affords_reply(int64_t credit) const {
 
 // Gives when it is next due.
 Instant ReceiverPath::search(Instant now) {
-  const Instant alone_from = std::max(last_notice_ + kBlindAfter, overdue_at_ + kAnswerWait / 2);
   if (now < try_at_) return try_at_;
-  if (now < alone_from) {
-    // The sender is heard, so the search is its job. A try is sent only for the sake of the relay's own
-    // reply.
-    if (!affords_reply(credit_.available(now)) || now >= last_notice_ + kBlindAfter) return alone_from;
-    if (now < due(relay_)) return std::min(due(relay_), alone_from);
-    send_try(relay_, now);
-    return alone_from;
-  }
+  // While the sender is heard, the search is its job, and tries are repeated only for the relay's own reply.
+  const Instant alone_from = last_notice_ + kBlindAfter;
   std::vector<SiteId> sites = link_.candidates(stream_);
+  const auto own = [&](SiteId site) {
+    return site == via_                                                               ? 0
+           : site == next_ || site == relay_ || (site == named_ && now >= alone_from) ? 1
+                                                                                      : 2;
+  };
+  std::ranges::stable_sort(sites, {}, own);
+  sites.resize(std::min(sites.size(), kSweptMax));
+  if (now < alone_from) {
+    std::erase_if(sites, [&](SiteId site) { return own(site) == 2; });
+    if (sites.empty() || !affords_reply(credit_.available(now))) return alone_from;
+  }
   if (sites.empty()) return now + kSearchGapMax;
-  // A relay that has ignored a probe may only have restarted, so it takes the second turn, as with the
-  // sender.
-  if (std::erase(sites, relay_) > 0) sites.insert(sites.begin() + (sites.empty() ? 0 : 1), relay_);
-  if (named_ != relay_ && std::erase(sites, named_) > 0) sites.insert(sites.begin(), named_);
   // The last of the credit is for where the sender is likeliest to be, and must last until it lapses.
   const bool sparing = now > overdue_at_ + kSparingAfter && sites.size() > 2 &&
                        credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
   if (sparing) sites = {relay_ == kNoSite ? sites.front() : relay_};
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
-  if (now < due(site)) return due(site);
-  return send_try(site, now) ? try_at_ : now + kTryGap / 2;
+  if (now < due(site)) return now < alone_from ? std::min(due(site), alone_from) : due(site);
+  return send_try(site, false, now) ? try_at_ : now + kTryGap / 2;
 }
 
-// A try at the relay in use does more. The first has the relay pass it on at once, in case only an answer was
-// lost; later ones are safer if the relay keeps them. If the credit allows, it asks for the relay's own
-// reply, which shows that the relay is up though the sender is silent, and brings any news of a revocation.
-bool ReceiverPath::send_try(SiteId site, Instant now) {
-  const int64_t credit = site == relay_ && !summoned_ ? credit_.available(now) : 0;
+// A try at the relay that last answered does more. The first has the relay pass it on at once, in case only
+// an answer was lost; later ones are safer if the relay keeps them. If the credit allows, it asks for the
+// relay's own reply, which shows that the relay is up though the sender is silent, and brings any news of a
+// revocation.
+bool ReceiverPath::send_try(SiteId site, bool summoned, Instant now) {
+  const int64_t credit = site == via_ && !summoned ? credit_.available(now) : 0;
   const bool asks_relay = affords_reply(credit);
   const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
                                 link_.home(), context_.trust.revocation_version()};
@@ -194,7 +195,8 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
   if (!link_.post({place(site), credit_, kept}, message, now)) return false;
   posted_at_ = now;
   // The probe waits at the relay for the sender's call, and then three more legs follow.
-  if (probe.answer_wanted) overdue_at_ = std::min(overdue_at_, now + 5 * round_trip().wait() / 2);
+  if (probe.answer_wanted && !probe.trying)
+    overdue_at_ = std::min(overdue_at_, now + 5 * round_trip().wait() / 2);
   return true;
 }
 
@@ -203,6 +205,11 @@ void ReceiverPath::wake_modem(Instant now) {
   if (!usable(now)) return;
   const Instant busy_at = std::max(posted_at_, link_.sessions().find(place(relay_))->last_heard);
   if (now - busy_at >= kModemAwake) post(relay_, {}, context_.prices(credit_).for_headers(kCreditKept), now);
+}
+
+void ReceiverPath::report(SiteId via, ByteView feedback, Instant now) {
+  post(via, {.probe = {{.feedback = feedback, .urgent = true}}},
+       context_.prices(credit_).for_headers(kCreditKept) / 4, now);
 }
 
 bool ReceiverPath::request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now) {

@@ -1,9 +1,8 @@
-// A receiver's end of a repair path. It leaves a probe at the relay when its sender's last answer said to,
-// and the sender collects and answers it.
+// A receiver's end of a repair path. It leaves a probe where and when its sender's last answer said to, and
+// the sender collects and answers it. It also sends one try for each summons.
 //
-// If that fails, a receiver that hears its sender leaves the search to it, and sends one try for each
-// summons. One that does not hear it tries every relay in reach, in turn, until the sender answers through
-// one.
+// If an answer is overdue, it tries its own two relays. One that does not hear its sender goes on to the
+// others in reach, in turn, until the sender answers through one.
 #pragma once
 
 #include <functional>
@@ -22,7 +21,7 @@ class ReceiverPath {
   void begin(const wire::Welcome& welcome, Instant now);
   void end(Instant now);
 
-  void on_direct_notice(const wire::Notice& notice, Instant now);
+  void on_notice(const wire::Notice& notice, bool direct, Instant now);
   void note_reply() { relay_silent_from_ = kNever; }  // the relay's own
   void on_answer(SiteId via, const wire::Answer& answer, Instant now);
 
@@ -32,6 +31,8 @@ class ReceiverPath {
 
   // False if it could not be paid for with `kept` to spare.
   bool request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now);
+
+  void report(SiteId via, ByteView feedback, Instant now);  // of an answer, for a sender that may not hear us
 
   // A repair may be on its way, so the modem must be listening.
   void wake_modem(Instant now);
@@ -47,10 +48,11 @@ class ReceiverPath {
 
  private:
   StreamAt place(SiteId site) const { return {site, stream_, sender_}; }
+  void move_to(SiteId site, Instant now);
   Instant search(Instant now);
   Instant due(SiteId site) const;
   bool affords_reply(int64_t credit) const;
-  bool send_try(SiteId site, Instant now);
+  bool send_try(SiteId site, bool summoned, Instant now);
   bool post(SiteId site, wire::UpMessage message, int64_t kept, Instant now);
 
   Context& context_;
@@ -59,9 +61,11 @@ class ReceiverPath {
   const CarId sender_;
   Credit& credit_;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end()
-  SiteId relay_ = kNoSite;                   // where the last answer came from
+  SiteId relay_ = kNoSite;                   // which brings its repairs, and takes its requests
+  SiteId via_ = kNoSite;                     // where the last answer came from
+  SiteId next_ = kNoSite;                    // and where that said to probe
   uint16_t echo_ = 0;                        // of that answer
-  SiteId named_ = kNoSite;                   // where the sender last said to be
+  SiteId named_ = kNoSite;                   // in the last notice or summons
   bool summoned_ = false;                    // a try is owed there
   std::optional<uint8_t> summons_;           // the last that was heard
   Instant relay_silent_from_ = kLongAgo;  // until then, its own replies show that the relay in use is there

@@ -129,12 +129,12 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   if (is_try && post_try_with_report(route, message, now)) return true;
   if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
-  const Duration gap = is_call ? 2 * kReportGap : awaited_in_ ? kRepeatGap : kReportGap;
+  const Duration gap = is_call ? 2 * kReportGap : kReportGap;
   const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
   // A car that has left a relay too soon for its acknowledgement may do so again, so it pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.
   const bool waited = !is_call && reported_at_ != kLongAgo && now - reported_at_ > 2 * kReportGap;
-  message.heartbeat.receipt_wanted = reports && (waited || (awaited_in_ && awaited_in_ != session->name));
+  message.heartbeat.receipt_wanted = reports && (waited || awaited_in_);
   // A long report must not take what a search for a relay needs.
   const bool spare =
       route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);

@@ -42,7 +42,9 @@ class RoundTrip {
   Duration least() const { return least_; }
   const std::optional<RoundTripSample>& last() const { return last_; }
 
-  Duration wait() const { return std::clamp(5 * mean() / 2, kAnswerWait, kMoveWait); }  // for an answer
+  Duration wait() const { return std::max(5 * mean() / 2, kAnswerWait); }  // for an answer
+  // How much sooner a receiver probes than its answer says. The mean counts no sample above a spike's.
+  Duration lead() const { return slow_run_ >= 3 ? std::min(last_->took, kRoundGap) : mean(); }
   // What two round trips, which is a probe's way to the sender and back, seldom exceed.
   Duration trip_max() const { return 2 * mean() + std::max<Duration>(5 * deviation(), 30ms); }
   bool too_slow() const { return late_run_ >= 3; }  // lately, for any repair

@@ -1,16 +1,11 @@
-// The path's life, what is wrong with its relay, and the order in which its parts run.
+// The path's life, and the choice of a relay for each receiver's repairs.
 #include "car/path/sender_path.h"
 
+#include <ranges>
+
 namespace sidelink::car {
-namespace {
 
-using enum Trouble;
 using std::views::values;
-
-// After a lost repair, auditions have this long to find a relay.
-constexpr Duration kAuditionsEnd = kFailoverMax - kMoveWait;
-
-}  // namespace
 
 bool SenderPath::affordable() const {
   return nominal_ + 1 > path_paying_bytes_per_s(context_.prices(budget_), context_.policy());
@@ -22,19 +17,15 @@ void SenderPath::begin(Instant now) {
                 : affordable()            ? PathState::kWorking
                                           : PathState::kThin;
   if (repairs()) link_.enter(stream_);
-  contact_.served_well = trouble_since_ = wakeup_ = now;
+  wakeup_ = now;
 }
 
+// The last report closes a session, so a path that begins again must attach.
 void SenderPath::end(Instant now) {
-  if (repairs()) link_.leave({place(relay_), budget_}, now);
+  if (repairs()) link_.leave({link_.sessions().answered_last(place(kNoSite)), budget_}, now);
   rest_state_ = PathState::kIdle;
-  // The last report closes the session, so a path that begins again must attach.
-  relay_ = serving_ = kNoSite;
-  trouble_ = kSilent;
-  contact_ = {};
-  leader_ = {};
-  standby_.reset();
-  auditions_.clear();
+  ways_.clear();
+  peers_.clear();
 }
 
 void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant now) {
@@ -42,101 +33,110 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
     const auto news = std::ranges::find(receivers, peer.first, &ReceiverNews::car);
     return news == receivers.end() || news->writer != peer.second.news.writer;
   });
-  absl::InlinedVector<SiteId, kReceiversMax> homes;
   for (const ReceiverNews& news : receivers) {
-    Peer& peer = peers_.try_emplace(news.car, Peer{.missed_since = now}).first->second;
-    // What a receiver says once our answer should have come shows whether it has.
-    if (!peer.owed && peer.answered != kLongAgo && now < peer.due &&
-        news.said_at > peer.answered + round_trip().wait())
-      peer.missed_since = news.searching ? std::min(peer.missed_since, now) : kNever;
+    const bool known = peers_.contains(news.car);
+    Peer& peer = peers_[news.car];
+    if (peer.echoes.note_searching(news.searching_at, round_trip().wait(), now)) miss(peer, now);
     // One that is back in touch has only now had its chance to come.
     const bool back = !news.offline && !news.blind && (peer.news.offline || peer.news.blind);
-    if (back && peer.missed_since != kNever) peer.missed_since = now;
-    homes.push_back(news.home == kNoSite ? peer.news.home : news.home);
-    (peer.news = news).home = homes.back();
+    if (!known || (back && peer.next.site == kNoSite)) peer.fell_at = now;
+    if (news.late && peer.route != kNoSite) {
+      peer.echoes.lower(peer.route, Grade::kDoubtful, now);
+      if (news.of_size) peer.echoes.doubt_size(peer.route);
+    }
+    const SiteId home = news.home == kNoSite ? peer.news.home : news.home;
+    (peer.news = news).home = home;
   }
-  search_.set_homes(std::move(homes));
   wakeup_ = now;
 }
 
-bool SenderPath::reaches(CarId car, Instant now) const {
-  return peers_.contains(car) && peers_.at(car).seats.contains(serving_) &&
-         now - peers_.at(car).seats.at(serving_).heard < kFailoverMax;
+std::optional<SiteId> SenderPath::route(CarId car) const {
+  const SiteId site = peers_.contains(car) && link_.online() ? peers_.at(car).route : kNoSite;
+  return session(site) == nullptr ? std::nullopt : std::optional(site);
+}
+
+SiteId SenderPath::named(CarId car) const {
+  if (!peers_.contains(car)) return kNoSite;
+  const Peer& peer = peers_.at(car);
+  return peer.news.alternates || peer.next.site == kNoSite ? peer.route : peer.next.site;
+}
+
+bool SenderPath::take_news(CarId car) {
+  return peers_.contains(car) && std::exchange(peers_.at(car).has_news, false);
+}
+
+wire::CellRoom SenderPath::room() const {
+  wire::CellRoom room = wire::kRoomFull;
+  for (const Peer& peer : values(peers_)) {
+    if (const RelaySession* serving = session(peer.route)) room = std::min(room, serving->room);
+  }
+  return room;
 }
 
 PathStatus SenderPath::status(Instant now) const {
   using enum PathState;
   if (!repairs()) return {rest_state_};
-  if (!usable()) return {link_.online() ? kSearching : kOffline};
-  if (!std::ranges::all_of(peers_, [&](const auto& peer) { return reaches(peer.first, now); }))
-    return {kWaiting, serving_};
-  if (trouble_ == Trouble::kSlow ||
-      std::ranges::any_of(values(peers_), [&](const Peer& peer) { return is_late(peer); }))
-    return {PathState::kSlow, serving_};
-  return {std::ranges::any_of(values(peers_), &Peer::missed) && serving_ == relay_ ? kChecking : kWorking,
-          serving_};
+  if (!link_.online()) return {kOffline};
+  const auto open = std::ranges::find_if(ways_, [&](const auto& way) { return is_open(way.first, now); });
+  if (open == ways_.end()) return {kSearching};
+  PathStatus worst{kIdle};
+  for (const Peer& peer : values(peers_)) {
+    const PathState state = peer.route == kNoSite                         ? kWaiting
+                            : peer.best == Grade::kSlow || peer.news.late ? kSlow
+                            : peer.missed()                               ? kChecking
+                                                                          : kWorking;
+    if (state > worst.state) worst = {state, state == kWaiting ? open->first : peer.route};
+  }
+  return peers_.empty() ? PathStatus{kWorking, open->first} : worst;
 }
 
-void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
-  const SiteId site = delivery.place.site;
-  const wire::Reply& reply = delivery.message.reply;
-  wakeup_ = now;
-  if (reply.unfit) search_.shun(site, now + kShunTime);
-  for (Peer& peer : values(peers_)) {
-    if (reply.strangers) peer.seats[site].introduced = false;
-    // Repairs that the relay refused as late were not lost. Whose delay that was is for round trips to show.
-    if (reply.refused_late && site == serving_) peer.lost = peer.oldest.at = kNever;
-  }
-  if (site != relay_ || delivery.kind == wire::Kind::kAttached) on_rival(delivery, now);
-  if (site != relay_) return;
-  if (reply.unfit) contact_.unfit_until = now + kRoundGap + kRepeatGap;
-  contact_.replied_to = std::max(contact_.replied_to, delivery.asked);
-  if (delivery.asked >= contact_.asked)
-    contact_.asked = delivery.asked >= contact_.called ? kNever : contact_.called;
-  if (delivery.asked >= leader_.answer.trip.sent) leader_ = {};
-  if (delivery.round_trip && delivery.asked >= contact_.began) {
-    contact_.took = *delivery.round_trip;
-    if (contact_.took < kFrameDeadline && !reply.unfit) contact_.served_well = delivery.asked;
-    contact_.slow_since = contact_.took < kFrameDeadline  ? kNever
-                          : contact_.slow_since == kNever ? now
-                                                          : contact_.slow_since;
-    if (contact_.slow_since == now)
-      contact_.call_at = std::min(contact_.call_at, now + kRepeatGap - contact_.took);  // was it a spike?
-    if (now >= contact_.slow_since + kRepeatGap / 2) contact_.slow_since = kLongAgo;
-  }
-  for (const wire::Probe& probe : delivery.message.probes)
-    on_probe({probe, delivery.asked, delivery.arrived}, now);
-  for (Peer& peer : values(peers_)) {
-    if (!peer.owed && peer.due <= delivery.asked) peer.missed_since = std::min(peer.missed_since, now);
-  }
+void SenderPath::note_granted(CarId car, SiteId site, FrameNumber frame, Instant now) {
+  peers_.at(car).echoes.note_granted(site, frame, now);
 }
 
-void SenderPath::note_granted(CarId car, FrameNumber frame, Instant now) {
-  Peer& peer = peers_.at(car);
-  peer.newest = {static_cast<uint16_t>(frame), now};
-  if (peer.oldest.at == kNever) peer.oldest = peer.newest;
-}
-
-// A repair is lost if feedback that was sent after it should have come does not have it. A later one that
-// does come forgives it.
 void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now) {
   if (!peers_.contains(car)) return;
+  Echoes& echoes = peers_.at(car).echoes;
+  echoes.note_repaired(newest_frame, as_of - round_trip().trip_max() / 2 - 10ms, now);
+  if (echoes.doubted_at() == now) wakeup_ = now;
+}
+
+void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
+  if (!peers_.contains(car)) return;
   Peer& peer = peers_.at(car);
-  const auto came = [&](const Grant& grant) {
-    return static_cast<uint16_t>(newest_frame - grant.frame) < UINT8_MAX;
-  };
-  if (peer.oldest.at != kNever && came(peer.oldest)) {
-    peer.oldest = came(peer.newest) ? Grant{} : peer.newest;
-    peer.lost = kNever;
-  }
-  if (peer.lost != kNever || peer.oldest.at >= as_of - round_trip().trip_max() / 2 - 10ms) return;
-  peer.lost = peer.oldest.at;
-  contact_.call_at = wakeup_ = now;  // it is the first sign of a dead relay
+  const std::optional<Echoes::Echo> echo = peer.echoes.note_arrival(number, arrived, peer.news.allowed, now);
+  if (!echo) return;
+  wakeup_ = now;
+  if (ways_[echo->site].unfit) peer.echoes.lower(echo->site, Grade::kSlow, now);
+  // A receiver follows the answer to its newest probe.
+  if (echo->next.site != kNoSite && echo->next.due > now) appoint(peer, echo->next);
+  if (session(echo->site) != nullptr && timed_ == std::pair(car, number))
+    link_.sessions().clock_at(place(echo->site)).note_arrival(car, number, arrived);
+  rank(now);
+  count_move(echo->site);
+}
+
+void SenderPath::count_move(SiteId site) {
+  const auto served = [&](const Peer& peer) { return peer.route == site || !peer.sought(); };
+  if (site == counted_ || !std::ranges::all_of(values(peers_), served)) return;
+  const bool failed = std::ranges::any_of(values(peers_), [&](const Peer& peer) {
+    return std::ranges::count(peer.ranking, counted_) > 0 && peer.echoes.grade(counted_) < peer.best;
+  });
+  if (std::exchange(counted_, site) != kNoSite)
+    context_.counters.add(failed ? Counter::kFailovers : Counter::kHandoffs);
 }
 
 bool SenderPath::is_due(Instant at, Instant now) {
   if (at > now) wakeup_ = std::min(wakeup_, at);
   return at <= now;
+}
+
+// A relay that ignores calls for longer than a spike may have restarted, and so needs another attach.
+bool SenderPath::is_open(SiteId site, Instant now) const {
+  const auto way = ways_.find(site);
+  return way != ways_.end() && now < way->second.open_until &&
+         now - reply_wait(way->second) - kRepeatGap < way->second.asked && session(site) != nullptr &&
+         session(site)->channel.counter() < wire::kCounterWorn;
 }
 
 Instant SenderPath::next_wakeup() const {
@@ -148,90 +148,65 @@ void SenderPath::tick(Instant now) {
   if (now < next_wakeup()) return;
   const bool moved = std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
   wakeup_ = now + kRoundGap;
-  if (!link_.online()) {
-    if (trouble_ != kSilent) contact_.asked = kNever;
-    return;
+  if (!link_.online()) return;
+  bool paid = !owes_answers();
+  for (auto& [site, way] : ways_) {
+    const bool serves = std::ranges::count(values(peers_), site, &Peer::route) > 0;
+    // A relay must hear from the car's new address before it can send anything more.
+    if (moved && is_open(site, now) && (std::exchange(way.asked, kNever) != kNever || serves))
+      call(site, now);
+    paid = collect(site, now) && paid;
+    if (serves)
+      link_.fetch_revocations({place(site), budget_, failover_bytes(context_.prices(budget_), peers_.size())},
+                              now);
   }
-  // The relay must hear from the car's new address before it can send anything more.
-  if (moved && session(relay_) != nullptr) call(relay_, now);
-  if (is_due(leader_.wins, now)) on_winner(Answer(leader_.answer), now);
-  if (standby_ && is_due(standby_ends(), now)) move_to(standby_->site, standby_->trip.took, now);
-  auditions_.expire(now);
-  if (const auto won = std::ranges::find_if(auditions_.open(), &Auditions::Audition::won);
-      won != auditions_.open().end() && search_.would_do(won->site, relay_, kAstray, now) &&
-      (won->needs_all || astray_))
-    on_audition_won(Auditions::Audition(*won), now);
-  const auto awaited = [&](const Peer& peer) {
-    return peer.answered == kLongAgo && reaches(peer.news.car, now);
-  };
-  if (std::ranges::none_of(values(peers_), awaited) || is_due(contact_.began + kMoveWait, now))
-    serving_ = relay_;
-  const auto ill_served = [&](const Peer& peer) { return is_ill_served(peer, now); };
-  const bool was_astray = std::exchange(astray_, std::ranges::any_of(values(peers_), ill_served));
-  const Trouble trouble = standby_ ? trouble_ : find_trouble(now);
-  // A doubt that ends in silence is one trouble.
-  if (trouble > trouble_ && (trouble != kSilent || trouble_ != kDoubted)) trouble_since_ = now;
-  // A slow relay may have been so for long, and this is a new reason to search.
-  if (trouble == kSlow && astray_ && !was_astray && !standby_) trouble_since_ = now;
-  trouble_ = trouble;
-  if (trouble != kNone) search(now);
-  if (trouble == kSilent || standby_) return;
-  run_auditions(now);
-  run_round(now);
-  link_.fetch_revocations({place(relay_), budget_, failover_bytes(context_.prices(budget_), peers_.size())},
-                          now);
+  rank(now);
+  // What has been begun is paid for first.
+  if (paid) try_next(now);
 }
 
-Trouble SenderPath::find_trouble(Instant now) {
-  if (session(relay_) == nullptr || session(relay_)->channel.counter() >= wire::kCounterWorn ||
-      is_due(contact_.asked + reply_wait() + kAnswerWait, now))
-    return kSilent;
-  // Auditions find a relay that carries repairs. If they are beyond the stream's means or find none, any
-  // other will do.
-  const auto lost = [&](const Peer& peer) {
-    return has_lost_repair(peer, kRoundGap, now) &&
-           (contact_.slow_since == kLongAgo || budget_.spare(now) < kTwoRepairsBytes ||
-            has_lost_repair(peer, kAuditionsEnd, now));
-  };
-  if (now < contact_.unfit_until || std::ranges::any_of(values(peers_), lost)) return kUnfit;
-  if (contact_.slow_since == kLongAgo) return kSlow;
-  const auto doubts = [&](const Peer& peer) {
-    return peer.lost != kNever && peer.lost > contact_.replied_to;
-  };
-  if (is_due(contact_.asked + reply_wait(), now) || std::ranges::any_of(values(peers_), doubts))
-    return kDoubted;
-  if (astray_) return kAstray;
-  return search_.misplaced(relay_, now) ? kMisplaced : kNone;
+// Receivers share their uploads if they share a relay, so of two that are alike, the one that is good for
+// more of them comes first.
+void SenderPath::rank(Instant now) {
+  const std::vector<SiteId> order = link_.candidates(stream_);
+  for (Peer& peer : values(peers_)) {
+    peer.ranking.clear();
+    std::ranges::copy_if(order, std::back_inserter(peer.ranking), [&](SiteId site) {
+      return peer.news.blind || link_.in_reach(peer.news.home, site);
+    });
+    peer.echoes.keep_only(peer.ranking, now);
+  }
+  for (Peer& peer : values(peers_)) {
+    absl::InlinedVector<std::tuple<Grade, bool, ptrdiff_t, int, SiteId>, kSweptMax> merits;
+    for (const SiteId site : peer.ranking) {
+      const auto good = [&](const Peer& each) { return each.echoes.grade(site) == Grade::kGood; };
+      merits.emplace_back(peer.echoes.grade(site), !ways_[site].unfit,
+                          std::ranges::count_if(values(peers_), good), -std::ssize(merits), site);
+      peer.seats.try_emplace(site);
+    }
+    std::ranges::sort(merits, std::greater{});
+    std::ranges::copy(std::views::elements<4>(merits), peer.ranking.begin());
+    choose_route(peer, now);
+  }
 }
 
-// A blind receiver needs a round more to find a relay that the stream has moved to, and in a very slow cell
-// any receiver needs longer.
-bool SenderPath::is_astray(const Peer& peer, Instant now) {
-  const Duration finding =
-      (peer.news.blind ? kMoveWait : 0us) + 2 * std::max<Duration>(contact_.took - 2 * kFrameDeadline, 0us);
-  return peer.missed() &&
-         is_due(peer.missed_since + kMoveWait + (peer.answered == kLongAgo ? finding : 0us), now);
+// With no echo to go by, a relay that has lately brought a probe is better than none.
+void SenderPath::choose_route(Peer& peer, Instant now) {
+  const Grade best = peer.ranking.empty() ? Grade::kNone : peer.echoes.grade(peer.ranking.front());
+  if (best < std::exchange(peer.best, best)) peer.fell_at = now;
+  const auto first = std::ranges::find_if(peer.ranking, [&](SiteId site) {
+    return now - peer.seats[site].heard < kFailoverMax && is_open(site, now);
+  });
+  const SiteId route = first == peer.ranking.end() ? kNoSite : *first;
+  if (std::exchange(peer.route, route) != route) peer.has_news = true;
+  const bool must_follow = !peer.news.alternates && route != kNoSite && peer.next.site != route;
+  if (must_follow || std::ranges::count(peer.ranking, peer.next.site) == 0) miss(peer, now);
 }
 
-bool SenderPath::is_late(const Peer& peer) const {
-  const Lateness& lateness = peer.news.lateness;
-  return !peer.missed() && !peer.news.offline && !lateness.in_doubt &&
-         lateness.until - kLateFor >= std::max(lateness.from, contact_.began);
-}
-
-// While the receiver is missed, that is the trouble.
-bool SenderPath::has_lost_repair(const Peer& peer, Duration ago, Instant now) {
-  return !peer.missed() && is_due(peer.lost + ago, now);
-}
-
-bool SenderPath::is_ill_served(const Peer& peer, Instant now) {
-  return is_astray(peer, now) || is_late(peer) || has_lost_repair(peer, kRoundGap, now);
-}
-
-void SenderPath::send(wire::Kind kind, ByteView body, Instant now, Instant send_by) {
-  Bytes datagram = *link_.sessions().begin(place(serving_), kind);
+void SenderPath::send(SiteId site, wire::Kind kind, ByteView body, Instant now, Instant send_by) {
+  Bytes datagram = *link_.sessions().begin(place(site), kind);
   ByteWriter(datagram).put_bytes(body);
-  link_.sessions().send(place(serving_), std::move(datagram), now, send_by);
+  link_.sessions().send(place(site), std::move(datagram), now, send_by);
 }
 
 }  // namespace sidelink::car

@@ -1,31 +1,31 @@
-// The sender's end of a repair path. It proves the path in rounds: its receivers leave probes at the relay,
-// one call collects them, and one message answers them all. While the relay is in any trouble, it attaches to
-// the others in turn, and moves to the first that wins. It never asks what the stream can afford: the least
-// rate earns that pace, and the budget keeps room for it.
+// The sender's end of a repair path. Each receiver keeps two relays, and its rounds alternate between them:
+// it leaves a probe, the sender's call collects that, and the answer says where to leave the next. Repairs
+// take the relay that has the best echoes. While a receiver lacks two good relays, others are tried.
 #pragma once
 
-#include <ranges>
-
 #include "car/common/path_state.h"
-#include "car/path/auditions.h"
-#include "car/path/relay_search.h"
+#include "car/path/echoes.h"
+#include "car/path/relay_link.h"
 #include "car/path/upkeep.h"
 
 namespace sidelink::car {
 
 class SenderPath {
  public:
-  // Who a receiver is, and what it last said of itself.
+  // Who a receiver is, what it last said of itself, and how its repairs have fared.
   struct ReceiverNews {
     CarId car{};
     WriterId writer{};
     wire::Credential credential;
+    bool alternates = true;  // one of release 0.5.0 stays at the relay that last answered it
     SiteId home = kNoSite;
     bool offline = false;
-    bool blind = false;          // the direct link does not reach it
-    bool searching = false;      // it has no path
-    Instant said_at = kLongAgo;  // on the direct link
-    Lateness lateness;
+    bool blind = false;                 // the direct link does not reach it
+    Instant searching_at = kLongAgo;    // when it said on the direct link that it has no path
+    Duration allowed = kFrameDeadline;  // the time that its requests leave for a repair
+    Duration answer = kFrameDeadline;   // the quickest of its last few
+    bool late = false;                  // its repairs have been, for longer than any spike
+    bool of_size = false;               // though small messages are in time
   };
   // The sender's wish for a try at that relay.
   struct Summons {
@@ -49,9 +49,10 @@ class SenderPath {
   void tick(Instant now);
   Instant next_wakeup() const;
 
-  // The caller adds notices to the answers that are owed, and sends them if they can be paid for.
-  wire::Answers answers_owed(Instant now) const;
-  bool send_answers(const wire::Answers& answers, Instant now);
+  // The caller adds notices to the answers that are owed at a relay, and sends them if they can be paid for.
+  std::optional<SiteId> owes_answers() const;
+  wire::Answers answers_owed(SiteId site, Instant now) const;
+  bool send_answers(SiteId site, const wire::Answers& answers, Instant now);
   void tell(const wire::Answer& news, Instant now);  // outside the rounds
 
   // Whether a blind receiver should be told a notice. It may have spent its credit, and then cannot ask for
@@ -60,151 +61,123 @@ class SenderPath {
 
   // A sounding only measures the way to a receiver, and the caller adds the notice that pads it. It gives the
   // number under which the receiver will report it, or none if it could not be paid for.
-  std::vector<Sounding> soundings_owed();
+  std::optional<Sounding> sounding_owed(CarId car, Instant now) const;
   std::optional<uint16_t> sound(const Sounding& sounding, ByteView notice, Instant now);
   void note_arrival(CarId car, uint16_t number, Instant arrived, Instant now);  // of any answer
 
-  // For repairs, at site(). The path must be usable, and the caller has paid.
-  void send(wire::Kind kind, ByteView body, Instant now, Instant send_by);
-  void note_granted(CarId car, FrameNumber frame, Instant now);
+  // For repairs. The relay is one that route() has just given, and the caller has paid.
+  std::optional<SiteId> route(CarId car) const;
+  void send(SiteId site, wire::Kind kind, ByteView body, Instant now, Instant send_by);
+  wire::Stamp to_relay_clock(SiteId site, Instant ours) const { return session(site)->clock.to_relay(ours); }
+  void note_granted(CarId car, SiteId site, FrameNumber frame, Instant now);
   void note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now);  // as its feedback says
-  wire::Stamp to_relay_clock(Instant ours) const { return session(serving_)->clock.to_relay(ours); }
-  wire::CellRoom room() const { return usable() ? session(serving_)->room : wire::kRoomFull; }
+  wire::CellRoom room() const;
+
+  // For notices.
+  SiteId named(CarId car) const;                    // where its requests should go
+  std::optional<Summons> summons(CarId car) const;  // the last, while it stands
+  bool take_news(CarId car);                        // whether either has changed
+  bool misses(CarId car) const { return peers_.contains(car) && peers_.at(car).missed(); }
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }
   bool thin() const { return rest_state_ == PathState::kThin; }
   bool affordable() const;  // the nominal rate pays for a path
   PathStatus status(Instant now) const;
-  bool usable() const {
-    return trouble_ != Trouble::kSilent && link_.online() && session(serving_) != nullptr;
-  }
-  std::optional<SiteId> site() const { return usable() ? std::optional(serving_) : std::nullopt; }
-  SiteId named() const { return usable() ? relay_ : kNoSite; }
-  std::optional<Summons> summons(CarId car, Instant now) const;  // the last, while it stands
-  uint8_t summons_count() const { return summons_count_; }       // the number of the newest
-  bool misses(CarId car) const { return peers_.contains(car) && peers_.at(car).missed(); }
-  bool reaches(CarId car, Instant now) const;  // a repair would get to it
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
  private:
+  using Sites = absl::InlinedVector<SiteId, kSweptMax>;
+
+  // The sender at one relay.
+  struct Way {
+    Instant attached = kLongAgo;    // the last attach, while it has no answer
+    Instant open_until = kLongAgo;  // the relay keeps our session so long
+    bool fresh = false;             // an attach has been answered, and no call has followed
+    Instant asked = kNever;         // the oldest call that has no reply
+    Instant called = kLongAgo;
+    Duration took{};  // by the last round trip
+    bool unfit = false;
+  };
+  // A probe that has had no answer.
+  struct Owed {
+    uint32_t counter = 0;
+    Instant left;
+    bool trying = false;
+  };
   // One receiver at one relay.
   struct Seat {
+    Instant tried = kLongAgo;  // or answered
+    Instant due = kNever;      // a call from then on should find a probe
     Instant heard = kLongAgo;
+    Instant answered = kLongAgo;
+    std::optional<Owed> owed;
     uint32_t counter_min = 0;
     Instant invited = kNever;  // the first time
     bool introduced = false;   // the relay should have its credential
   };
-  struct Grant {
-    uint16_t frame = 0;
-    Instant at = kNever;
-  };
   struct Peer {
     ReceiverNews news;
+    Echoes echoes;
     std::map<SiteId, Seat> seats;
-    Instant missed_since = kNever;
+    Sites ranking;  // the relays that both cars reach, best first
+    Grade best = Grade::kNone;
+    Instant fell_at;  // when that last got worse, or the receiver was first missed
+    SiteId route = kNoSite;
+    Appointment next;             // none while it is missed
+    uint32_t answered_until = 0;  // of its probes' counters
     Summons summons;
-    Instant summoned = kLongAgo;
+    bool has_news = false;
     Instant reminded = kLongAgo;
-    Instant due = kLongAgo;  // a call from then on should find its next probe
-    Instant answered = kLongAgo;
-    std::optional<std::pair<uint32_t, Instant>> owed;  // an unanswered probe's counter, and when it was left
-    bool trying = false;                               // its last probe was a try
-    Grant oldest, newest;                              // of the repairs that it has not confirmed
-    Instant lost = kNever;                             // when one was granted that should have come by now
 
-    bool missed() const { return missed_since != kNever && (news.blind || !news.offline); }
-    // Only its next probe can show that it had the answer to its try, so that one is asked for at once.
-    bool unconfirmed() const { return trying && news.blind; }
-  };
-
-  // How things stand with the relay in use. A move begins it anew.
-  struct Contact {
-    Instant began = kLongAgo;
-    Duration took_first{};
-    Duration took{};              // by the last round trip
-    Instant slow_since = kNever;  // kLongAgo once that is known to be no spike
-    Instant unfit_until = kLongAgo;
-    Instant served_well = began;  // the last call that had a quick and fit reply
-    Instant asked = kNever, called = kLongAgo,
-            replied_to = began;  // calls: the oldest open, the newest, and the newest answered
-    Instant summoned = kLongAgo;
-    Instant call_at = kNever, collect_at = kNever;  // calls besides the rounds. The second follows a summons
-  };
-  // A relay's answer to an attach.
-  struct Answer {
-    SiteId site = kNoSite;
-    RoundTripSample trip{kNever};
-    bool fit = true;
-    Instant called_again = kNever;  // as a standby
-
-    bool poor() const { return !fit || trip.took >= kFrameDeadline; }
-  };
-  // A rival that has answered before the relay has.
-  struct Leader {
-    Answer answer;
-    Instant wins = kNever;
+    bool sought() const { return news.blind || !news.offline; }
+    bool missed() const { return next.site == kNoSite && sought(); }
+    size_t kept() const { return std::min<size_t>(news.alternates ? 2 : 1, ranking.size()); }  // relays
   };
 
   StreamAt place(SiteId site) const { return {site, stream_, context_.id()}; }
   const RelaySession* session(SiteId site) const { return link_.sessions().find(place(site)); }
-  Duration reply_wait() const { return std::clamp(5 * contact_.took / 4, round_trip().wait(), kMoveWait); }
+  Duration reply_wait(const Way& way) const {
+    return std::clamp(5 * way.took / 4, round_trip().wait(), kFailoverMax / 2);
+  }
   Duration gathering_time() const { return round_trip().wait() / 2; }  // for probes to reach the relay
   bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
-  Trouble find_trouble(Instant now);
-  bool is_astray(const Peer& peer, Instant now);
-  bool is_late(const Peer& peer) const;
-  bool has_lost_repair(const Peer& peer, Duration ago, Instant now);
-  bool is_ill_served(const Peer& peer, Instant now);
+  bool is_open(SiteId site, Instant now) const;
+  void rank(Instant now);
+  void choose_route(Peer& peer, Instant now);
+  void count_move(SiteId site);
 
   // sender_rounds.cpp
+  void on_probe(const wire::Probe& probe, const RelayLink::Delivery& delivery, Instant now);
+  void note_missing(SiteId site, Instant asked, Instant now);
+  static void miss(Peer& peer, Instant now);
+  static void appoint(Peer& peer, const Appointment& next);
+  SiteId next_site(const Peer& peer, SiteId via) const;
   bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
                     bool reply_wanted = false);
-  void on_probe(const CollectedProbe& collected, Instant now);
-  void run_round(Instant now);
-  void summon(Peer& peer, SiteId site, Instant now);
-  void call(SiteId site, Instant now, int64_t kept = 0);
+  bool collect(SiteId site, Instant now);
+  bool call(SiteId site, Instant now);
 
-  // sender_search.cpp
-  void search(Instant now);
-  bool is_worth_trying(SiteId site, Instant now);
-  bool leaves_rescues(SiteId site, Instant now);
-  int64_t served_count(Instant now);
-  bool searches_first() const;
-  int64_t kept_from_rounds() const;
-  void on_rival(const RelayLink::Delivery& delivery, Instant now);
-  bool may_have_returned(Instant now) const;
-  void on_winner(const Answer& winner, Instant now);
-  bool still_stands_by(const Answer& winner, Instant now);
-  Instant standby_ends() const;
-  void move_to(SiteId site, Duration took, Instant now);
-
-  // sender_auditions.cpp
-  void audition(SiteId site, Duration took, Instant now);
-  void run_auditions(Instant now);
-  void on_audition_probe(Auditions::Audition& audition, const CollectedProbe& collected);
-  void on_audition_won(const Auditions::Audition& won, Instant now);
+  // sender_tries.cpp
+  Instant try_due(const Peer& peer, size_t rank) const;
+  Instant search_due(const Peer& peer, Instant now) const;
+  void try_next(Instant now);
+  void summon(SiteId site, Instant now);
 
   Context& context_;
   RelayLink& link_;
   const StreamId stream_;
   Allowance& budget_;
   const double nominal_;
-  RelaySearch search_{link_, stream_};
+  PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
+  std::map<SiteId, Way> ways_;
   std::map<CarId, Peer> peers_;
-  // A receiver cannot say which answer to a probe has come, so only a sole answer times the relay's clock.
+  // A receiver cannot say which answer to a probe has come, so only a sole answer times a relay's clock.
   std::map<WriterId, uint32_t> unanswered_from_;  // the counters of each receiver's run
   std::optional<std::pair<CarId, uint16_t>> timed_;
-  PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
-  Trouble trouble_ = Trouble::kSilent;
-  bool astray_ = false;  // a receiver is ill served, whatever worse trouble there is
-  Instant trouble_since_ = kLongAgo;
-  SiteId relay_ = kNoSite;
-  SiteId serving_ = kNoSite;  // the same, or the last one while it works and the receivers are on their way
-  Contact contact_;
-  Leader leader_;
-  std::optional<Answer> standby_;  // the best rival that has won, while all of those are poor
-  Auditions auditions_;
-  Instant summoned_ = kLongAgo;  // anyone, to any relay
+  SiteId counted_ = kNoSite;     // the last relay that served every receiver
+  Instant attached_ = kLongAgo;  // to any relay
+  Instant searched_ = kLongAgo;  // the last try at a relay that its receiver does not keep
+  Instant summoned_ = kLongAgo;
   uint8_t summons_count_ = 0;
   uint16_t soundings_count_ = 0;
   uint32_t address_changes_ = 0;

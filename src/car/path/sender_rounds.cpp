@@ -1,27 +1,180 @@
-// The rounds through the stream's relay: calls, the probes that they collect, answers and summonses.
+// A round at one relay: the call, the probes that it collects, and their answers.
+#include <ranges>
+
 #include "car/path/sender_path.h"
 
 namespace sidelink::car {
+namespace {
 
-using enum Trouble;
 using std::views::values;
 
+// A relay keeps a session for longer than these, after its attach and after a call.
+constexpr Duration kUnusedSessionLasts = 1500ms;
+constexpr Duration kSessionLasts = 15s;
+
+}  // namespace
+
+void SenderPath::miss(Peer& peer, Instant now) {
+  if (peer.next.site == kNoSite) return;
+  appoint(peer, {});
+  peer.fell_at = now;
+}
+
+void SenderPath::appoint(Peer& peer, const Appointment& next) {
+  if (peer.next.site != kNoSite && peer.seats[peer.next.site].due == peer.next.due)
+    peer.seats[peer.next.site].due = kNever;
+  peer.next = next;
+  if (next.site != kNoSite) peer.seats[next.site].due = std::min(peer.seats[next.site].due, next.due);
+}
+
+// Calls the relay if a probe is due there. False if that could not be paid for.
+bool SenderPath::collect(SiteId site, Instant now) {
+  const Way& way = ways_[site];
+  if (way.asked != kNever && is_due(way.called + reply_wait(way), now)) {
+    for (Peer& peer : values(peers_)) peer.echoes.lower(site, Grade::kNone, now);
+    note_missing(site, way.called, now);
+  }
+  Instant due = kNever;
+  for (const Peer& peer : values(peers_)) {
+    const auto seat = peer.seats.find(site);
+    if (seat != peer.seats.end() && seat->second.due > way.called) due = std::min(due, seat->second.due);
+  }
+  if (!is_due(due, now)) return true;
+  if (is_open(site, now)) return call(site, now);
+  note_missing(site, now, now);
+  return true;
+}
+
+bool SenderPath::call(SiteId site, Instant now) {
+  wire::UpMessage message{{.reply_wanted = true}};
+  for (auto& [car, peer] : peers_) {
+    const Seat& seat = peer.seats[site];
+    const bool seated = !ways_[site].fresh && now - seat.heard < kSessionLasts;
+    if (seated || seat.due == kNever || message.invitations.size() == kReceiversMax) continue;
+    message.invitations.push_back({car, peer.news.writer, seat.counter_min,
+                                   seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
+  }
+  is_due(now + kTryGap, now);
+  if (!link_.post({place(site), budget_}, message, now)) return false;
+  for (const wire::Invitation& invitation : message.invitations) {
+    Seat& seat = peers_.at(invitation.car).seats[site];
+    seat.invited = std::min(seat.invited, now);
+    seat.introduced = true;
+  }
+  Way& way = ways_[site];
+  way.asked = std::min(way.asked, now);
+  way.called = now;
+  way.fresh = false;
+  return true;
+}
+
+void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
+  const SiteId site = delivery.place.site;
+  const wire::Reply& reply = delivery.message.reply;
+  const bool attached = delivery.kind == wire::Kind::kAttached;
+  Way& way = ways_[site];
+  wakeup_ = now;
+  if (attached) way = {.fresh = true};
+  way.open_until =
+      std::max(way.open_until, delivery.asked + (way.fresh ? kUnusedSessionLasts : kSessionLasts));
+  way.unfit = reply.unfit;
+  way.took = delivery.round_trip.value_or(way.took);
+  if (delivery.asked >= way.asked) way.asked = delivery.asked >= way.called ? kNever : way.called;
+  for (Peer& peer : values(peers_)) {
+    if (attached) peer.seats[site].heard = kLongAgo;  // the relay may have restarted
+    if (reply.strangers) peer.seats[site].introduced = false;
+    if (reply.refused_late) peer.echoes.note_refused_late(site);
+    if (reply.unfit) peer.echoes.lower(site, Grade::kSlow, now);
+  }
+  for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery, now);
+  // A probe that the relay passes on at once is no reply to a call.
+  if (!attached && std::ranges::none_of(delivery.message.probes, &wire::Probe::urgent))
+    note_missing(site, std::min(delivery.asked, way.called), now);
+}
+
+// The probes that a call at that time should have found have failed.
+void SenderPath::note_missing(SiteId site, Instant asked, Instant now) {
+  for (Peer& peer : values(peers_)) {
+    Seat& seat = peer.seats[site];
+    if (seat.due > asked) continue;
+    seat.due = kNever;
+    peer.echoes.lower(site, Grade::kNone, now);
+    if (peer.next.site == site) miss(peer, now);
+  }
+}
+
+void SenderPath::on_probe(const wire::Probe& probe, const RelayLink::Delivery& delivery, Instant now) {
+  if (!peers_.contains(probe.car)) return;
+  const SiteId site = delivery.place.site;
+  Peer& peer = peers_.at(probe.car);
+  Seat& seat = peer.seats[site];
+  // Until the relay has replied to an invitation, a probe may be from the car's earlier run, whose counter
+  // must not bar this one's.
+  if (seat.counter_min == 0 && (probe.urgent || delivery.asked < seat.invited)) return;
+  const bool repeated = probe.counter < seat.counter_min;
+  seat.heard = now;
+  seat.counter_min = std::max(seat.counter_min, probe.counter + 1);
+  if (probe.trying) peer.news.home = probe.trying->home;
+  // A probe comes again until its answer has reached the relay.
+  if (!probe.answer_wanted || (repeated && delivery.asked <= seat.answered)) return;
+  const Instant left = delivery.arrived - probe.held - ways_[site].took / 2;
+  seat.owed = {probe.counter, left, probe.trying || (seat.owed && seat.owed->trying)};
+  seat.due = kNever;
+  // A try that nobody has asked for shows that our last answer was lost, and a routine probe that it came.
+  if (probe.trying && probe.urgent) {
+    peer.echoes.note_searching(left, round_trip().wait(), now);
+    miss(peer, now);
+  }
+  if (!probe.trying) peer.echoes.note_probe(site, now);
+}
+
+std::optional<SiteId> SenderPath::owes_answers() const {
+  for (const Peer& peer : values(peers_)) {
+    for (const SiteId site : peer.ranking)
+      if (peer.seats.at(site).owed && session(site) != nullptr) return site;
+  }
+  return {};
+}
+
+// The relay of its two that has gone longer without an echo, unless that one is of no use for repairs.
+SiteId SenderPath::next_site(const Peer& peer, SiteId via) const {
+  for (size_t rank = 0; peer.news.alternates && rank < peer.kept(); ++rank) {
+    const SiteId site = peer.ranking[rank];
+    const Grade least = rank == 0 && peer.echoes.grade(via) == Grade::kSlow ? Grade::kSlow : Grade::kDoubtful;
+    if (site != via && peer.echoes.grade(site) >= least) return site;
+  }
+  return via;
+}
+
 // A trip proves only that there was a path when its probe left, so the gap counts from then. Receivers that
-// have fallen out of step join the others' round.
-wire::Answers SenderPath::answers_owed(Instant now) const {
+// have fallen out of step join the others' round. A try leaves its receiver's rounds as they are, if it has
+// any: it gets a sounding.
+wire::Answers SenderPath::answers_owed(SiteId site, Instant now) const {
+  Appointment round;
   Instant next = kNever;
+  for (const Peer& peer : values(peers_)) {
+    const bool ahead = peer.next.due > now + kRepeatGap;
+    if (ahead && peer.next.due < round.due) round = peer.next;
+    if (peer.seats.contains(site) && peer.seats.at(site).owed)
+      next = std::min(next, peer.seats.at(site).owed->left + kRoundGap);
+  }
+  if (round.due - gathering_time() < next + kAnswerWait) next = round.due - gathering_time();
   wire::Answers answers;
   for (const auto& [car, peer] : peers_) {
-    if (peer.owed && answers.size() < kReceiversMax) {
-      answers.push_back(
-          {.car = car, .echo = static_cast<uint16_t>(peer.owed->first), .greeted = peer.trying});
-      next = std::min(next, peer.owed->second + kRoundGap);
-    } else if (peer.missed_since == kNever && peer.due > now + kRepeatGap) {
-      next = std::min(next, peer.due - gathering_time());
+    if (!peer.seats.contains(site) || !peer.seats.at(site).owed || answers.size() == kReceiversMax) continue;
+    const Owed& owed = *peer.seats.at(site).owed;
+    wire::Answer& answer = answers.emplace_back(
+        wire::Answer{.car = car, .echo = static_cast<uint16_t>(owed.counter), .greeted = owed.trying});
+    const bool has_rounds = peer.next.site != kNoSite && (peer.next.site != site || now < peer.next.due);
+    if (has_rounds && (owed.trying || owed.counter + 1 < peer.answered_until)) {
+      answer.elsewhere = peer.next.site;
+      continue;
     }
+    const bool joins = peer.news.alternates && peer.echoes.grade(round.site) == Grade::kGood;
+    const SiteId there = joins ? round.site : next_site(peer, site);
+    answer.elsewhere = there == site ? kNoSite : there;
+    answer.probe_gap = std::max({next - now, round_trip().wait(), round_trip().lead()});
   }
-  for (wire::Answer& answer : answers)
-    answer.probe_gap = std::max(peers_.at(answer.car).unconfirmed() ? 0us : next - now, round_trip().wait());
   return answers;
 }
 
@@ -38,128 +191,79 @@ bool SenderPath::post_answers(SiteId site, const wire::Answers& answers, int64_t
   return true;
 }
 
-bool SenderPath::send_answers(const wire::Answers& answers, Instant now) {
+bool SenderPath::send_answers(SiteId site, const wire::Answers& answers, Instant now) {
   const auto timed = std::ranges::find_if(answers, [&](const wire::Answer& answer) {
     const Peer& peer = peers_.at(answer.car);
-    return session(relay_) != nullptr && peer.owed->first >= unanswered_from_[peer.news.writer] &&
-           peer.news.lateness.answer < kFrameDeadline &&
-           session(relay_)->clock.is_early_for(peer.news.lateness.answer);
+    return peer.seats.at(site).owed->counter >= unanswered_from_[peer.news.writer] &&
+           peer.news.answer < kFrameDeadline && session(site)->clock.is_early_for(peer.news.answer);
   });
-  if (!post_answers(relay_, answers, kept_from_rounds(), now, timed != answers.end())) return false;
+  if (!post_answers(site, answers, 0, now, timed != answers.end())) return false;
   if (timed != answers.end()) {
-    link_.sessions().clock_at(place(relay_)).time_answer(*timed, session(relay_)->channel.counter() - 1);
+    link_.sessions().clock_at(place(site)).time_answer(*timed, session(site)->channel.counter() - 1);
     timed_ = {timed->car, *timed->echo};
   }
   for (const wire::Answer& answer : answers) {
     Peer& peer = peers_.at(answer.car);
-    uint32_t& from = unanswered_from_[peer.news.writer];
-    from = std::max(from, std::exchange(peer.owed, std::nullopt)->first + 1);
-    peer.answered = wakeup_ = now;
-    peer.due = now + answer.probe_gap + gathering_time();
+    Seat& seat = peer.seats[site];
+    const uint32_t until = std::exchange(seat.owed, std::nullopt)->counter + 1;
+    unanswered_from_[peer.news.writer] = std::max(unanswered_from_[peer.news.writer], until);
+    seat.answered = seat.tried = wakeup_ = now;
+    Appointment next;
+    if (!answer.is_sounding()) {
+      next = {answer.elsewhere == kNoSite ? site : answer.elsewhere,
+              now + answer.probe_gap + gathering_time()};
+      peer.answered_until = std::max(peer.answered_until, until);
+    }
+    peer.echoes.note_sent({*answer.echo, site, now, false, next});
+    // A receiver that has tried may not hear this relay, so it is missed until it says that it has.
+    appoint(peer, answer.greeted || answer.is_sounding() ? peer.next : next);
   }
   return true;
 }
 
+// The relay keeps a seat for longer than its receiver's credit lasts.
 void SenderPath::tell(const wire::Answer& news, Instant now) {
-  // The relay keeps a seat for longer than its receiver's credit lasts.
-  if (!peers_.contains(news.car) || now - peers_.at(news.car).seats[serving_].heard >= kCreditLease) return;
-  post_answers(serving_, {news}, 0, now);
+  if (!peers_.contains(news.car)) return;
+  const Peer& peer = peers_.at(news.car);
+  const auto heard = [&](const auto& seat) {
+    return std::tuple(seat.first == peer.route, is_open(seat.first, now), seat.second.answered);
+  };
+  const auto last = std::ranges::max_element(peer.seats, {}, heard);
+  if (last != peer.seats.end() && is_open(last->first, now) && now - last->second.answered < kCreditLease)
+    post_answers(last->first, {news}, 0, now);
 }
 
 bool SenderPath::take_reminder(CarId car, Instant now) {
-  if (!usable() || !peers_.contains(car)) return false;
+  if (!misses(car) || status(now).state >= PathState::kSearching) return false;
   Peer& peer = peers_.at(car);
-  if (!peer.news.blind || now - 2 * kMoveWait < std::max(peer.missed_since, peer.reminded)) return false;
+  if (!peer.news.blind || now - kFailoverMax / 2 < std::max(peer.fell_at, peer.reminded)) return false;
   peer.reminded = now;
   return true;
 }
 
-void SenderPath::on_probe(const CollectedProbe& collected, Instant now) {
-  const auto& [probe, asked, arrived] = collected;
-  if (!peers_.contains(probe.car)) return;
-  Peer& peer = peers_.at(probe.car);
-  Seat& seat = peer.seats[relay_];
-  // Until the relay has replied to an invitation, a probe may be from the car's earlier run, whose counter
-  // must not bar this one's.
-  if (seat.heard == kLongAgo && (probe.urgent || asked < seat.invited)) return;
-  const bool repeated = probe.counter < seat.counter_min;
-  seat.heard = now;
-  seat.counter_min = std::max(seat.counter_min, probe.counter + 1);
-  if (probe.trying) peer.news.home = probe.trying->home;
-  // A probe comes again until its answer has reached the relay.
-  if (!probe.answer_wanted || (repeated && asked <= peer.answered)) return;
-  const bool trying = probe.trying || (peer.owed && peer.trying);
-  peer.owed = {probe.counter, arrived - probe.held - contact_.took / 2};
-  // A receiver that tries twice in a row may not hear our answers, and a blind one cannot say whether it has.
-  if (!std::exchange(peer.trying, trying) || !trying)
-    peer.missed_since = trying && peer.news.blind ? now : kNever;
-}
-
-void SenderPath::run_round(Instant now) {
-  Instant call_at = contact_.call_at;
-  Instant summon_at = kNever;
-  for (const Peer& peer : values(peers_)) {
-    if (peer.owed) continue;
-    if (peer.missed_since == kNever || (peer.unconfirmed() && contact_.called < peer.due))
-      call_at = std::min(call_at, peer.due);
-    if (!peer.missed()) continue;
-    const Duration gap_max = now < peer.missed_since + kFailoverMax ? kRepeatGap : kRoundGap;
-    const Instant repeat =
-        repeat_at(std::max(contact_.summoned, peer.answered), peer.missed_since, kRepeatGap / 2, gap_max);
-    summon_at = std::min(summon_at, peer.unconfirmed() ? std::max(repeat, peer.due + reply_wait()) : repeat);
-  }
-  // A call waits for the reply to the last. That is repeated once, in case it was only lost.
-  if (contact_.asked != kNever) call_at = contact_.called + reply_wait();
-  // In a slow cell some call is always open, so only a relay that is in doubt holds a summons back.
-  if ((contact_.asked == kNever || trouble_ != kDoubted) && contact_.collect_at == kNever &&
-      is_due(std::max(summon_at, summoned_ + kSummonsGap), now)) {
-    ++summons_count_;
-    for (Peer& peer : values(peers_)) {
-      if (peer.missed()) summon(peer, relay_, now);
-    }
-    contact_.summoned = now;
-    contact_.collect_at = now + gathering_time();
-  }
-  if (contact_.called != now && is_due(call_at, now))
-    call(relay_, now, now >= contact_.call_at ? 0 : kept_from_rounds());
-  if (is_due(contact_.collect_at, now)) call(relay_, now, kept_from_rounds());
-}
-
-void SenderPath::summon(Peer& peer, SiteId site, Instant now) {
-  peer.summons = {site, summons_count_};
-  peer.summoned = summoned_ = now;
-}
-
-std::optional<SenderPath::Summons> SenderPath::summons(CarId car, Instant now) const {
-  if (!usable() || !peers_.contains(car)) return {};
+std::optional<SenderPath::Sounding> SenderPath::sounding_owed(CarId car, Instant now) const {
+  if (!peers_.contains(car)) return {};
   const Peer& peer = peers_.at(car);
-  const bool stands = peer.missed() || (peer.summons.site != relay_ && now < peer.summoned + kTryGap);
-  return stands && peer.summons.site != kNoSite ? std::optional(peer.summons) : std::nullopt;
+  for (const SiteId site : peer.ranking) {
+    if (peer.echoes.wants_padded(site, now) && (peer.best < Grade::kGood || site == link_.home()) &&
+        budget_.spare(now) >= kTwoRepairsBytes / 2)
+      return Sounding{car, site, true};
+  }
+  return {};
 }
 
-void SenderPath::call(SiteId site, Instant now, int64_t kept) {
-  wire::UpMessage message{{.reply_wanted = true}};
-  Auditions::Audition* audition = auditions_.at(site);
-  for (auto& [car, peer] : peers_) {
-    const bool wanted = audition ? audition->subject(car) != nullptr : peer.missed();
-    if (!wanted || message.invitations.size() == kReceiversMax) continue;
-    const Seat& seat = peer.seats[site];
-    message.invitations.push_back({car, peer.news.writer, seat.counter_min,
-                                   seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
-  }
-  is_due(now + kTryGap, now);
-  if (!link_.post({place(site), budget_, kept}, message, now)) return;
-  for (const wire::Invitation& invitation : message.invitations) {
-    Seat& seat = peers_.at(invitation.car).seats[site];
-    seat.invited = std::min(seat.invited, now);
-    seat.introduced = true;
-  }
-  if (audition) ++audition->calls;
-  if (site != relay_) return;
-  if (now >= contact_.collect_at) contact_.collect_at = kNever;
-  contact_.asked = std::min(contact_.asked, now);
-  contact_.called = now;
-  if (now >= contact_.call_at) contact_.call_at = kNever;
+// Its number is far from those of the receiver's probes, so that nobody takes it for the answer to one.
+std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView notice, Instant now) {
+  if (!peers_.contains(sounding.car)) return {};
+  Peer& peer = peers_.at(sounding.car);
+  const auto number = static_cast<uint16_t>(peer.answered_until + 0x4000 + ++soundings_count_ % 0x4000);
+  const wire::Answer answer{
+      .car = sounding.car, .echo = number, .elsewhere = sounding.site, .notice = notice};
+  const int64_t kept =
+      sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0) : 0;
+  if (!post_answers(sounding.site, {answer}, kept, now)) return {};
+  peer.echoes.note_sent({number, sounding.site, now, sounding.padded});
+  return number;
 }
 
 }  // namespace sidelink::car

@@ -1,5 +1,4 @@
-// The repair path's timers. None depends on what a stream earns. docs/development/protocol.md adds them up to
-// the longest failover.
+// The repair path's timers. docs/development/protocol.md describes their use.
 #pragma once
 
 #include <algorithm>
@@ -12,15 +11,15 @@ inline constexpr Duration kRoundGap = 680ms;  // between rounds of probes, which
 inline constexpr Duration kAnswerWait = 80ms;            // for a relay's answer. See also RoundTrip::wait()
 inline constexpr Duration kTryGap = 60ms;                // between one car's tries at different relays
 inline constexpr Duration kRepeatGap = 3 * kAnswerWait;  // trouble that is over sooner may have been a spike
-inline constexpr Duration kMoveWait = 2 * kRepeatGap;    // for receivers to come to their sender's relay
-inline constexpr Duration kFailoverMax = 2s;             // as promised
+
+inline constexpr Duration kFailoverMax = 2s;  // as promised
 
 // A notice names one relay, so a summons gets this long on the air before the next.
 inline constexpr Duration kSummonsGap = kTryGap / 3;
 
-inline constexpr Duration kClearlySooner = kFrameDeadline / 2;  // one relay than another
-inline constexpr Duration kShunTime = 2400ms;
-inline constexpr Duration kShunTimeLong = 4 * kShunTime;  // for a fault that only using the relay can show
+// A receiver that hears no summons tries this many relays in turn, since its credit cannot pay for any
+// number.
+inline constexpr size_t kSweptMax = 9;
 
 // A car that has left a stream repeats its last report until that is acknowledged.
 inline constexpr int kLastReportTries = 3;

@@ -18,10 +18,14 @@ inline double round_bytes(const Prices& prices, size_t receivers) {
   return static_cast<double>(2 * receivers + 3) * message_bytes(prices);
 }
 
+// An echo through a relay that is not in use, which may need an attach and invitations.
+inline int64_t try_bytes(const Prices& prices, size_t receivers) {
+  return static_cast<int64_t>(round_bytes(prices, receivers + 2));
+}
+
 // Two attaches, and a round with everyone's credentials.
 inline int64_t failover_bytes(const Prices& prices, size_t receivers) {
-  return static_cast<int64_t>(round_bytes(prices, receivers + 2)) +
-         static_cast<int64_t>((2 + receivers) * wire::kCredentialBytes);
+  return try_bytes(prices, receivers) + static_cast<int64_t>((2 + receivers) * wire::kCredentialBytes);
 }
 
 // What the budget keeps for the path: the rounds, a tenth more for ledger reports, and a failover every 3 s.

@@ -141,15 +141,19 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   if (answer.echo && late_repair_untold_) send_direct(compose(now), now);
   if (answer.echo) cellular_arrivals_.note_answer(*answer.echo, delivery.arrived);
   if (!answer.notice.empty()) on_notice(answer.notice, delivery.place.site, delivery.arrived, now);
-  if (answer.is_sounding()) return report_sounding(now);
-  notices_by_cellular_ = !answer.notice.empty();
+  const bool slow = delivery.round_trip >= kFrameDeadline && !path_.round_trip().too_slow();
+  if (answer.echo && (answer.is_sounding() || answer.greeted || slow)) report_echo(delivery.place.site, now);
+  if (!answer.is_sounding()) notices_by_cellular_ = !answer.notice.empty();
 }
 
 // At once, because only the newest arrival is reported, and the next relay's may follow soon.
-void Receiver::report_sounding(Instant now) {
+void Receiver::report_echo(SiteId via, Instant now) {
   send_direct(compose(now), now);
-  if (const Bytes feedback = feedback_for_probe(now); !feedback.empty())
-    path_.request(feedback, false, context_.prices(credit_).for_headers(kCreditKept) / 4, now);
+  if (now - last_direct_notice_ <= kBlindAfter && !notices_by_cellular_) return;
+  wire::Feedback feedback = compose(now);
+  feedback.notice_wanted = now - last_direct_notice_ > kBlindAfter;
+  feedback.delivered = cellular_arrivals_.newest();
+  path_.report(via, seal(std::move(feedback)), now);
 }
 
 Circumstances Receiver::circumstances(Instant now) const {
@@ -179,7 +183,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
   if (direct) last_direct_ = last_direct_notice_ = arrived;
   if (Troubles::Watched* watched = context_.troubles.find(sender_); watched && direct)
     watched->sender = {notice->trouble, arrived};
-  if (direct && notice->counter == channel_.newest()) path_.on_direct_notice(*notice, now);
+  if (notice->counter == channel_.newest()) path_.on_notice(*notice, direct, now);
   last_heard_ = std::max(last_heard_, arrived);
   // An arrival's stamp errs early, which on a quick link could pass for a pause.
   const Instant had_by = std::max(arrived, now);
@@ -215,7 +219,7 @@ void Receiver::on_early_notice(ByteView sealed, Instant arrived, Instant now) {
   // It may be for an earlier join, which is no sign of forgery.
   if (!notice || !channel_.open(sealed, notice->counter)) return;
   credit_.renew(notice->credit, arrived);
-  path_.on_direct_notice(*notice, now);
+  path_.on_notice(*notice, true, now);
 }
 
 void Receiver::note_decode_time(Duration spent) { decode_time_ += (spent - decode_time_) / 8; }

@@ -58,7 +58,7 @@ class Receiver {
   Journey journey() const;
   void take_credit(const wire::Welcome& welcome, Instant now);
   void on_answer(const RelayLink::Delivery& delivery, Instant now);
-  void report_sounding(Instant now);
+  void report_echo(SiteId via, Instant now);
   Bytes feedback_for_probe(Instant now);
   wire::Feedback compose_request(Instant now);
   void ask(bool fresh, Instant now);

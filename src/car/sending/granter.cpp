@@ -141,16 +141,17 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
   }
 }
 
-void Granter::note_answer(const Watcher& watcher, uint32_t counter, Instant now) {
+void Granter::note_answer(const Watcher& watcher, SiteId via, uint32_t counter, Instant now) {
+  if (path_.route(watcher.car).value_or(via) != via) return;
   fortune_of(watcher).journeys.note_sent(JourneyHistory::Cargo::kAnswer, counter, watcher.its_time(now), now);
 }
 
 std::optional<SenderPath::Sounding> Granter::take_sounding(const Watcher& watcher, Instant now) {
   Fortune& fortune = fortune_of(watcher);
-  if (!path_.usable() || !path_.reaches(watcher.car, now) || budget_.below_floor()) return {};
-  fortune.journeys.note_relay(*path_.site(), now);
-  const Lateness late = fortune.journeys.lateness(now);
-  const bool overdue = fortune.sounded_through != path_.site() || now - fortune.sounded_at >= kSoundingGap;
+  const std::optional<SiteId> site = path_.route(watcher.car);
+  if (!site || budget_.below_floor()) return {};
+  const Lateness late = lateness(watcher, now);
+  const bool overdue = fortune.sounded_through != site || now - fortune.sounded_at >= kSoundingGap;
   const bool due = late.in_doubt
                        ? now >= late.sound_at && fortune.sounded_at < std::max(late.sound_at, now - kRoundGap)
                        : late.of_size && overdue;
@@ -160,8 +161,8 @@ std::optional<SenderPath::Sounding> Granter::take_sounding(const Watcher& watche
                                              : budget_.available_for_repairs(now) < 2 * padded_bytes)))
     return {};
   fortune.sounded_at = now;
-  fortune.sounded_through = late.of_size ? *path_.site() : kNoSite;
-  return SenderPath::Sounding{watcher.car, *path_.site(), late.of_size};
+  fortune.sounded_through = late.of_size ? *site : kNoSite;
+  return SenderPath::Sounding{watcher.car, *site, late.of_size};
 }
 
 void Granter::note_sounding(const Watcher& watcher, bool padded, uint16_t number, Instant now) {
@@ -169,10 +170,11 @@ void Granter::note_sounding(const Watcher& watcher, bool padded, uint16_t number
   fortune_of(watcher).journeys.note_sent(padded ? kSounding : kAnswer, number, watcher.its_time(now), now);
 }
 
-Lateness Granter::lateness(const Watcher& watcher, Instant now) const {
-  const auto found = fortunes_.find(watcher.car);
-  const bool known = found != fortunes_.end() && found->second.join_name == watcher.join_name;
-  return known ? found->second.journeys.lateness(now) : Lateness{};
+Lateness Granter::lateness(const Watcher& watcher, Instant now) {
+  if (!watcher.proved) return {};
+  JourneyHistory& journeys = fortune_of(watcher).journeys;
+  if (const std::optional<SiteId> site = path_.route(watcher.car)) journeys.note_relay(*site, now);
+  return journeys.lateness(now);
 }
 
 // Our own round trip has our way down in it, which no repair takes.
@@ -234,12 +236,18 @@ void Granter::decide(Instant now) {
         asks.push_back(&ask);
       }
     }
-    // After a move, the stream's relay has nothing that was uploaded before.
-    for (SentPacket& packet : frame.packets)
-      if (packet.uploaded_to != path_.site()) packet.uploaded_to = kNoSite;
     buyer_.set_links(links(now));
-    const Asks chosen = buyer_.choose(frame, asks, now);
-    if (!chosen.empty()) grant(frame, chosen, now);
+    // Receivers nearly always share a relay. Each other one has nothing that was uploaded before.
+    while (!asks.empty()) {
+      const SiteId site = *path_.route(asks.front()->car);
+      const auto there =
+          std::ranges::stable_partition(asks, [&](Ask* ask) { return path_.route(ask->car) != site; });
+      for (SentPacket& packet : frame.packets)
+        if (packet.uploaded_to != site) packet.uploaded_to = kNoSite;
+      const Asks chosen = buyer_.choose(frame, Asks(there.begin(), there.end()), now);
+      if (!chosen.empty()) grant(frame, site, chosen, now);
+      asks.erase(there.begin(), there.end());
+    }
     for (const Ask& ask : frame.asks) {
       if (ask.refusal && !ask.wanted.empty()) refusals_.note(ask.car, *ask.refusal, now);
     }
@@ -249,7 +257,7 @@ void Granter::decide(Instant now) {
 
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
-  if (ask.unreachable || !path_.usable() || !path_.reaches(ask.car, now)) return Counter::kRefusedNoPath;
+  if (ask.unreachable || !path_.route(ask.car)) return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
   if (frame.deadline - now <= journey_min(ask)) return Counter::kRefusedLate;
   return {};
@@ -265,20 +273,21 @@ bool Granter::large_refused(Instant now) const {
          buyer_.large_refused(frames_.back(), now - small_last_ < kFreeze, now);
 }
 
-void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
+void Granter::grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now) {
   // Neither leg sends what could not arrive in time. The relay's limit is the deadline on its own clock,
   // which our bound on that clock makes early by the quickest way down.
   Instant send_by = kLongAgo;
   for (const Ask* ask : asks) send_by = std::max(send_by, frame.deadline - journey_min(*ask));
   const Duration decode_time = (*std::ranges::min_element(asks, {}, &Ask::decode_time))->decode_time;
-  wire::Grant grant{path_.to_relay_clock(now), path_.to_relay_clock(frame.deadline - decode_time)};
+  wire::Grant grant{path_.to_relay_clock(site, now),
+                    path_.to_relay_clock(site, frame.deadline - decode_time)};
   std::vector<wire::Release> releases;
   size_t bytes = 0;
   Bytes body;
   ByteWriter out(body);
   const auto send = [&](wire::Kind kind) {
     bytes += context_.prices(budget_).billed_up(body.size());
-    path_.send(kind, body, now, send_by);
+    path_.send(site, kind, body, now, send_by);
     body.clear();
   };
 
@@ -295,7 +304,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
     bytes += grant.receivers.size() * context_.prices(budget_).billed_down(packet.bytes.size());
     context_.counters.add(Counter::kPacketsGranted, grant.receivers.size());
     if (packet.uploaded_to == kNoSite) {
-      packet.uploaded_to = *path_.site();
+      packet.uploaded_to = site;
       context_.counters.add(Counter::kPacketsUploaded);
       wire::put_upload(out, grant, packet.bytes);
       send(wire::Kind::kUpload);
@@ -317,7 +326,7 @@ void Granter::grant(SentFrame& frame, const Asks& asks, Instant now) {
                                              watcher.its_time(now), now);
   }
   for (Ask* ask : asks) {
-    path_.note_granted(ask->car, frame.number, now);
+    path_.note_granted(ask->car, site, frame.number, now);
     ++context_.troubles.repairs.granted;
     quota_.note_granted(ask->car, ask->wanted.size(), now);
     ask->wanted.clear();

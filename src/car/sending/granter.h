@@ -51,13 +51,13 @@ class Granter {
   void forget_all() { frames_.clear(); }
 
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct, Instant made);
-  void note_answer(const Watcher& watcher, uint32_t counter, Instant now);
+  void note_answer(const Watcher& watcher, SiteId via, uint32_t counter, Instant now);
 
   // One that is due through the stream's own relay: to confirm that journeys are late, or, while repairs are
   // stopped, a padded one to show when they can resume.
   std::optional<SenderPath::Sounding> take_sounding(const Watcher& watcher, Instant now);
   void note_sounding(const Watcher& watcher, bool padded, uint16_t number, Instant now);
-  Lateness lateness(const Watcher& watcher, Instant now) const;
+  Lateness lateness(const Watcher& watcher, Instant now);
 
   // Acts on the requests that came since the last call. Those that came together are judged together.
   void decide(Instant now);
@@ -90,7 +90,7 @@ class Granter {
   double chance(const SentFrame& frame, const Ask& ask, Instant now);
   double resend(const SentFrame& frame, Ask& ask, Instant now);
   void weigh_misses(Ask& ask, Instant now);
-  void grant(SentFrame& frame, const Asks& asks, Instant now);
+  void grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now);
 
   Context& context_;
   Budget& budget_;

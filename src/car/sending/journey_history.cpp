@@ -1,5 +1,7 @@
 #include "car/sending/journey_history.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <cmath>
 #include <functional>
 #include <ranges>
@@ -199,7 +201,7 @@ Duration JourneyHistory::usual_answer() const {
 }
 
 Lateness JourneyHistory::lateness(Instant now) const {
-  Lateness lateness{allowed_, samples_.empty() ? 0us : samples_.back().took};
+  Lateness lateness{allowed_};
   for (const Sample& each : last_answers_) lateness.answer = std::min(lateness.answer, each.took);
   if (!is_asking(now)) return lateness;
   const bool suspect = unproved_.odd > 0 && unproved_.quick_answer && unproved_.slowest_answer == 0us;
@@ -211,7 +213,7 @@ Lateness JourneyHistory::lateness(Instant now) const {
 void JourneyHistory::judge_size(Lateness& lateness, Instant now) const {
   lateness.of_size = true;
   lateness.stopped = stopped(now);
-  lateness.from = unproved_.since;
+  lateness.from = std::max(unproved_.since, moved_at_);
   lateness.until = unproved_.sounded_late;
   lateness.in_doubt = lateness.until - kLateFor < lateness.from ||
                       (unproved_.odd < kOddRunMin && unproved_.soundings_late < 2 * kOddRunMin);

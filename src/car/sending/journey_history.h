@@ -6,11 +6,29 @@
 #include <deque>
 #include <utility>
 
+#include "base/frame.h"
 #include "car/common/pricing.h"
-#include "car/path/auditions.h"
 #include "wire/direct.h"
 
 namespace sidelink::car {
+
+// Journeys that have been late for longer than any spike are the way's fault.
+inline constexpr Duration kLateFor = 400ms;
+
+// Whether repairs reach one receiver in time.
+struct Lateness {
+  Duration allowed = kFrameDeadline;  // the most time that its recent requests have left for a repair
+  Duration answer = kFrameDeadline;   // the quickest of its last three answers
+  // The first and the last of a run of journeys that took longer, if it is still asking.
+  Instant from = kNever;
+  Instant until = kLongAgo;
+  Instant sound_at = kNever;  // the run may be chance or a spike, and a sounding should then add to it
+  bool in_doubt = false;
+  bool of_size = false;  // small messages are in time, and only those of a packet's size are not
+  bool stopped = false;  // so no repair is granted
+
+  bool lasts() const { return !in_doubt && until - kLateFor >= from; }
+};
 
 class JourneyHistory {
  public:

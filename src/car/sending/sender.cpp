@@ -199,8 +199,7 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   answer_probes(now);
   for (Watcher& watcher : audience_.watchers()) {
     if (path_.take_reminder(watcher.car, now) && audience_.advance_credit(watcher, now))
-      path_.tell({.car = watcher.car, .elsewhere = path_.named(), .notice = seal(watcher, {}, false, now)},
-                 now);
+      path_.tell({.car = watcher.car, .notice = seal(watcher, {}, false, now)}, now);
     const std::optional<SenderPath::Sounding> sounding = granter_.take_sounding(watcher, now);
     if (const std::optional<uint16_t> number = sounding ? sound(watcher, *sounding, now) : std::nullopt)
       granter_.note_sounding(watcher, sounding->padded, *number, now);
@@ -211,7 +210,7 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   if (!in_turn.empty()) std::swap(in_turn.front(), in_turn[mix(frame_count_) % in_turn.size()]);
   for (Watcher* watcher : in_turn) {
     if (audience_.is_short_of_credit(*watcher, now) || watcher->blind(now) || path_.misses(watcher->car) ||
-        !path_.usable())
+        path_.summons(watcher->car))
       notify(*watcher, now);
   }
 }
@@ -371,11 +370,6 @@ void Sender::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery.arrived, now);
   update_path(now);
   answer_probes(now);
-  for (const SenderPath::Sounding& sounding : path_.soundings_owed()) {
-    for (Watcher* watcher : audience_.welcomed(now)) {
-      if (watcher->car == sounding.car) sound(*watcher, sounding, now);
-    }
-  }
 }
 
 std::optional<uint16_t> Sender::sound(Watcher& watcher, const SenderPath::Sounding& sounding, Instant now) {
@@ -427,8 +421,11 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
 
 // Answers that cannot be paid for wait for the next frames' earnings, which is cheaper than more probes.
 void Sender::answer_probes(Instant now) {
-  wire::Answers answers = path_.answers_owed(now);
-  if (answers.empty()) return;
+  for (auto site = path_.owes_answers(); site && answer_probes_at(*site, now);) site = path_.owes_answers();
+}
+
+bool Sender::answer_probes_at(SiteId site, Instant now) {
+  wire::Answers answers = path_.answers_owed(site, now);
   const std::vector<Watcher*> welcomed = audience_.welcomed(now);
   const auto watcher_of = [&](const wire::Answer& answer) -> Watcher& {
     return **std::ranges::find(welcomed, answer.car, &Watcher::car);
@@ -440,11 +437,12 @@ void Sender::answer_probes(Instant now) {
     if (watcher.wants_notice || now - watcher.last_direct > (answers[i].greeted ? 1 : 2) * kBlindAfter)
       answers[i].notice = notices[i] = seal(watcher, {}, false, now);
   }
-  if (!path_.send_answers(answers, now)) return;
+  if (!path_.send_answers(site, answers, now)) return false;
   for (const wire::Answer& answer : answers) {
     watcher_of(answer).wants_notice = false;
-    granter_.note_answer(watcher_of(answer), *answer.echo, now);
+    granter_.note_answer(watcher_of(answer), site, *answer.echo, now);
   }
+  return true;
 }
 
 Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant now, size_t padded_to) {
@@ -456,8 +454,8 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
-  const std::optional<SenderPath::Summons> summons = path_.summons(watcher.car, now);
-  notice.site = summons ? summons->site : path_.named();
+  const std::optional<SenderPath::Summons> summons = path_.summons(watcher.car);
+  notice.site = summons ? summons->site : path_.named(watcher.car);
   if (summons) notice.summons = summons->number;
   if (!direct || now - large_judged_at_ >= kLargeJudgedFor) {
     large_refused_ = granter_.large_refused(now);
@@ -504,9 +502,19 @@ void Sender::update_path(Instant now) {
   for (const Watcher* watcher : audience_.welcomed(now)) {
     const wire::Feedback& said = watcher->state;
     const bool blind = watcher->blind(now);
-    receivers.push_back({watcher->car, watcher->writer, watcher->credential, blind ? kNoSite : said.site,
-                         said.unreachable && !said.searching, blind || watcher->deaf(), said.searching,
-                         watcher->last_direct, granter_.lateness(*watcher, now)});
+    const Lateness lateness = granter_.lateness(*watcher, now);
+    receivers.push_back({.car = watcher->car,
+                         .writer = watcher->writer,
+                         .credential = watcher->credential,
+                         .alternates = watcher->since_0_6,
+                         .home = blind ? kNoSite : said.site,
+                         .offline = said.unreachable && !said.searching,
+                         .blind = blind || watcher->deaf(),
+                         .searching_at = said.searching ? watcher->last_direct : kLongAgo,
+                         .allowed = lateness.allowed,
+                         .answer = lateness.answer,
+                         .late = lateness.lasts(),
+                         .of_size = lateness.of_size});
   }
   path_.set_receivers(receivers, now);
   budget_.set_upkeep(path_bytes_per_s(context_.prices(budget_), receivers.size()),
@@ -556,12 +564,13 @@ void Sender::tick(Instant now) {
       if (std::exchange(watcher->notice_waits, false)) send_notice(*watcher, {}, now);
     }
   }
+  const bool path_ticks = now >= path_.next_wakeup();
   path_.tick(now);
   inquiry_.tick(now);
-  if (std::exchange(summons_told_, path_.summons_count()) == path_.summons_count()) return;
+  if (!path_ticks) return;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    const std::optional<SenderPath::Summons> summons = path_.summons(watcher->car, now);
-    if (summons && summons->number == summons_told_) notify(*watcher, now);
+    if (path_.take_news(watcher->car)) notify(*watcher, now);
+    if (const auto sounding = path_.sounding_owed(watcher->car, now)) sound(*watcher, *sounding, now);
   }
 }
 

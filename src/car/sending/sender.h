@@ -79,6 +79,7 @@ class Sender {
   void send_notice(Watcher& watcher, const wire::Notice& notice, Instant now);
   void update_path(Instant now);
   void answer_probes(Instant now);
+  bool answer_probes_at(SiteId site, Instant now);
 
   Context& context_;
   SourceInfo source_;
@@ -107,7 +108,6 @@ class Sender {
   // watched, or it came past its deadline and would only have held up fresh ones. It goes out if the next
   // refers to it, or a first receiver is in time for it.
   std::vector<SourceFrame> held_;
-  uint8_t summons_told_ = 0;
   Ration notice_ration_;
   GapWait notice_wait_;
   bool stopped_ = false;
