@@ -246,10 +246,11 @@ struct BillingAtADeadRelay : TripTest {
     trip->drops = [&](const Datagram& datagram) {
       if (!is_uplink_of(kSender, datagram)) return false;
       if (datagram.to != trip->city.sites[0].address) {
-        sent_elsewhere.emplace(datagram.kind(), sent_there);
+        if (trip->now() > ignored_at) sent_elsewhere.emplace(datagram.kind(), sent_there);
         return false;
       }
       sent_there += datagram.bytes.size() + kIpv4HeaderBytes;
+      if (dead) ignored_at = std::min(ignored_at, trip->now());
       return dead;
     };
     trip->run(4s);
@@ -266,6 +267,7 @@ struct BillingAtADeadRelay : TripTest {
   uint64_t reported() { return trip->outcome().ledger[{kSender, SiteId{0}, Side::kCar}].first; }
 
   bool dead = false;
+  Instant ignored_at = kNever;  // the first time
   uint64_t sent_there = 0;
   std::map<Kind, uint64_t> sent_elsewhere;
 };
@@ -277,8 +279,12 @@ TEST_F(BillingAtADeadRelay, TheFirstCallToTheNextRelayTellsOfIt) {
   EXPECT_EQ(reported(), sent);
 }
 
-TEST_F(BillingAtADeadRelay, ALastReportIsRepeatedToTheRelayThatHasAnsweredSince) {
-  const uint64_t sent = run_until_another_relay_is_sent(Kind::kAttach);
+TEST_F(BillingAtADeadRelay, ALastReportIsRepeatedToTheOtherRelay) {
+  dead = false;
+  for (const uint64_t before = sent_there; sent_there == before;) trip->run(1ms);
+  trip->run(100ms);  // so its last round was at the relay that now dies
+  dead = true;
+  const uint64_t sent = sent_there;
   trip->camera.on = false;
   trip->car(kSender).stop_streaming(trip->now());
   trip->run(4s);
@@ -306,6 +312,7 @@ TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   };
   trip->run(4s);
   trip->start_relay(SiteId{0});
+  lose(trip->camera.next, 0, 0);  // so that the sender notices before the receiver gives its path up
   trip->run(3s);
   trip->camera.on = false;
   trip->run(4s);

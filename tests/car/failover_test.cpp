@@ -172,12 +172,23 @@ TEST_F(Failover, ABlindConvoyFollowsItsSenderAcrossACutBetweenRelays) {
 
 TEST_F(Failover, ADeadRelayIsLeftWithinASecondWheneverItDies) {
   for (Duration phase{}; phase < 800ms; phase += 50ms) {
-    begin();
-    trip->run(phase);
-    trip->stop_relay(SiteId{0});
-    EXPECT_THAT(answered_within(1s), ElementsAre(kNear, kFar)) << "phase " << to_ms(phase);
-    for (const CarId car : {kSender, kNear, kFar})
-      EXPECT_EQ(trip->car(car).relay(), SiteId{1}) << "phase " << to_ms(phase);
+    for (const bool lossy : {false, true}) {
+      begin();
+      if (lossy) lose_a_packet_of_every(20);
+      trip->run(phase);
+      trip->stop_relay(SiteId{0});
+      size_t attaches = 0;
+      trip->drops = [&](const Datagram& datagram) {
+        attaches += datagram.kind() == Kind::kAttach && datagram.to == Street::address_of(SiteId{1});
+        return false;
+      };
+      EXPECT_THAT(answered_within(1s), ElementsAre(kNear, kFar)) << "phase " << to_ms(phase);
+      // With nothing to repair, only every second round can show that the relay is dead.
+      if (!lossy) trip->run(500ms);
+      for (const CarId car : {kSender, kNear, kFar})
+        EXPECT_EQ(trip->car(car).relay(), SiteId{1}) << "phase " << to_ms(phase);
+      EXPECT_EQ(attaches, 0);
+    }
   }
 }
 
@@ -278,6 +289,7 @@ TEST_F(BlackHole, AStarvedRelayIsLeftAndNotReturnedToUntilItIsWell) {
 
 TEST_F(BlackHole, ASlowRelayIsLeftEvenIfTheFirstTryElsewhereIsLost) {
   begin();
+  trip->start_relay(SiteId{1});  // so that it needs an attach
   bool lost = false;
   trip->extra_delay = [](const Datagram& datagram) {
     return wire::is_uplink(datagram.kind()) && at_first(datagram) ? 45ms : 0ms;
@@ -421,7 +433,8 @@ struct SlowRelays : Failover {
   }
 };
 
-// A sender with nothing to repair learns of the delay only from its next call, which may be a round away.
+// A sender with nothing to repair learns of the delay only from its next call to a slow relay, which may be
+// two rounds away.
 TEST_F(SlowRelays, AreAllPassedOverAtOnce) {
   for (const SiteId quick : kNeighbours) {
     for (Duration phase{}; phase < car::kRoundGap; phase += 170ms) {
@@ -432,10 +445,11 @@ TEST_F(SlowRelays, AreAllPassedOverAtOnce) {
       slow_all_but(quick);
       bool called = false;
       trip->drops = [&](const Datagram& datagram) {
-        called = called || (wire::is_uplink(datagram.kind()) && Street::car_at(datagram.from) == kSender);
+        called = called || (wire::is_uplink(datagram.kind()) && Street::car_at(datagram.from) == kSender &&
+                            datagram.to != Street::address_of(quick));
         return false;
       };
-      for (const Instant round = trip->now() + car::kRoundGap; !called; trip->run(plan.step))
+      for (const Instant round = trip->now() + 2 * car::kRoundGap; !called; trip->run(plan.step))
         ASSERT_LT(trip->now(), round);
       trip->run(560ms);
       for (const CarId car : {kSender, kNear, kFar})
@@ -450,6 +464,7 @@ TEST_F(SlowRelays, AreNotMovedToForBeingTheSendersOwn) {
   trip->hand_off(kSender, SiteId{1});
   trip->run(4s);
   EXPECT_EQ(trip->car(kSender).counters()[car::Counter::kHandoffs], 0);
+  EXPECT_EQ(trip->car(kSender).relay(), SiteId{0});
 }
 
 TEST_F(Failover, AGapInCaptureThatOnlyClockDriftMakesTooLongEndsNoStream) {

@@ -443,9 +443,8 @@ TEST_F(KnownBugOfRepairs, NoRepairIsBoughtThatIsLikelierToBeLateThanNot) {
   known_bug([&] { EXPECT_EQ(bought(), before); });
 }
 
-// Its tries reach every relay, so each passes its audition, and its credit is gone before the sound one's
-// turn.
-TEST_F(KnownBugOfRepairs, ABlindReceiverFindsTheOneRelayOfNineThatReachesIt) {
+// Its tries reach every relay.
+TEST_F(Recovery, ABlindReceiverFindsTheOneRelayOfNineThatReachesIt) {
   Duration longest{};
   for (const uint16_t sound : {0, 1, 2, 3, 5, 6, 7, 8}) {
     begin_with(9);
@@ -459,7 +458,7 @@ TEST_F(KnownBugOfRepairs, ABlindReceiverFindsTheOneRelayOfNineThatReachesIt) {
     trip->run(12ms);
     longest = std::max(longest, time_to_round_trip(kNear));
   }
-  known_bug([&] { EXPECT_LE(longest, 2s); });
+  EXPECT_LE(longest, 2s);
 }
 
 TEST_F(KnownBugOfRepairs, ABlindReceiverFindsAnotherRelayAfterAllHaveBeenOutForLong) {

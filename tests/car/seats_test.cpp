@@ -39,20 +39,25 @@ TEST_F(Seats, AReceiverSendsOnlyProbesAndATryAtADeadRelayCostsAboutSeventyFiveBy
 }
 
 TEST_F(Seats, ATryThatComesBeforeItsInvitationIsAnsweredAllTheSame) {
-  begin();
-  trip->stop_relay(kFirst);
-  // The second relay hears one try of the receiver's, and only then anything of the sender's.
+  constexpr SiteId kThird{2};
+  Plan plan = Trip::plan();
+  plan.relays = 3;
+  trip.emplace(plan);
+  trip->stop_relay(kThird);
+  trip->run(4s);
+  trip->start_relay(kThird);
+  for (const SiteId site : {kFirst, kSecond}) trip->stop_relay(site);
+  // The third relay hears one try of the receiver's, and only then anything of the sender's.
   bool tried = false;
   Instant sender_heard_from = kNever;
   trip->drops = [&](const Datagram& datagram) {
-    if (datagram.to != Street::address_of(kSecond)) return is_direct(datagram);
+    if (datagram.to != Street::address_of(kThird)) return is_direct(datagram);
     if (!is_from(kNear, datagram)) return trip->now() < sender_heard_from;
     if (!tried) sender_heard_from = trip->now() + 100ms;
     return std::exchange(tried, true);
   };
-  for (int waited_ms = 0; waited_ms < 3000 && trip->car(kNear).relay() != kSecond; ++waited_ms)
-    trip->run(1ms);
-  EXPECT_EQ(trip->car(kNear).relay(), kSecond);
+  for (int waited_ms = 0; waited_ms < 3000 && trip->car(kNear).relay() != kThird; ++waited_ms) trip->run(1ms);
+  EXPECT_EQ(trip->car(kNear).relay(), kThird);
 }
 
 TEST_F(Seats, RecordedProbesRedirectNothingAtARestartedRelay) {

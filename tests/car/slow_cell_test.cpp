@@ -1,6 +1,5 @@
 // Failovers in a cell where every round trip is slow.
 #include "car/recovery.h"
-#include "support/known_bug.h"
 
 namespace sidelink::test {
 namespace {
@@ -49,10 +48,7 @@ TEST_F(SlowCell, ANewThinStreamSurvivesTheDeathOfTheRelayThatAnsweredFirst) {
   EXPECT_LE(took, 2s);
 }
 
-using KnownBugOfSlowCells = SlowCell;
-
-// The receiver's first try passes for a sign of life, and every wait is longer in such a cell.
-TEST_F(KnownBugOfSlowCells, ARelayThatIsCutOffOnlyTowardAReceiverIsLeftInTimeWithLegsOf40Ms) {
+TEST_F(SlowCell, ARelayThatIsCutOffOnlyTowardAReceiverIsLeftInTimeWithLegsOf40Ms) {
   Duration took{};
   for (Duration phase{}; phase < 1400ms && took <= 2s; phase += 100ms) {
     begin_with(5);
@@ -65,25 +61,20 @@ TEST_F(KnownBugOfSlowCells, ARelayThatIsCutOffOnlyTowardAReceiverIsLeftInTimeWit
     trip->run(50ms);
     took = 50ms + time_to_round_trip(kFar);
   }
-  EXPECT_LT(took, 4s);
-  known_bug([&] { EXPECT_LE(took, 2s); });
+  EXPECT_LE(took, 2s);
 }
 
-// Noticing, an audition and its answer take over five round trips, besides the waits.
-TEST_F(KnownBugOfSlowCells, ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf200Ms) {
+TEST_F(SlowCell, ARelayThatIsCutOffFromAReceiverIsLeftInTimeWithLegsOf200Ms) {
   const Duration took = time_past_a_cut_with_legs_slower_by(190ms);
-  EXPECT_LT(took, 4s);
-  known_bug([&] { EXPECT_LE(took, 2s); });
+  EXPECT_LE(took, 2s);
 }
 
-// It dies just after its answer, and is found out only after the move.
-TEST_F(KnownBugOfSlowCells, ANewThinStreamSurvivesTheDeathOfTheRelayThatItChose) {
+TEST_F(SlowCell, ANewThinStreamSurvivesTheDeathOfTheRelayThatItChose) {
   const Duration took = time_to_start_losing([](const Datagram& datagram) {
     return goes_up(datagram, kSender) && datagram.kind() != Kind::kAttach ? std::optional(datagram.to)
                                                                           : std::nullopt;
   });
-  EXPECT_LT(took, 4s);
-  known_bug([&] { EXPECT_LE(took, 2s); });
+  EXPECT_LE(took, 2s);
 }
 
 }  // namespace

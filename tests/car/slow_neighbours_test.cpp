@@ -1,6 +1,5 @@
 // Failovers among more slow relays than a sender has time to try.
 #include "car/recovery.h"
-#include "support/known_bug.h"
 
 namespace sidelink::test {
 namespace {
@@ -111,10 +110,7 @@ TEST_F(ManySlowNeighbours, AStandbyThatDiesWhileTheOthersAreTriedIsNotMovedTo) {
     EXPECT_LE(failover_if_the_standby_dies(dies_after), 2s) << to_ms(dies_after);
 }
 
-using KnownBugOfManySlowNeighbours = ManySlowNeighbours;
-
-// The sender of a slow relay keeps trying the others, and its auditions take the blind receiver's credit.
-TEST_F(KnownBugOfManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySearching) {
+TEST_F(ManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySearching) {
   Duration took{};
   for (Duration blind = 1s; blind < 3s && took <= 2s; blind += 100ms) {
     const SiteId used = begin_among(30);
@@ -125,19 +121,19 @@ TEST_F(KnownBugOfManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySea
     trip->stop_relay(trip->car(kSender).relay().value_or(used));
     took = time_to_round_trip(kNear);
   }
-  known_bug([&] { EXPECT_LE(took, 2s); });
+  EXPECT_LE(took, 2s);
 }
 
-TEST_F(KnownBugOfManySlowNeighbours, ADeadStandbyIsKeptIfItWasQuickerThanTheOthers) {
+TEST_F(ManySlowNeighbours, TheNextRelayMayDieTooThoughItWasQuickerThanTheOthers) {
   const Duration took = failover_if_the_standby_dies(750ms, 15ms);
-  known_bug([&] { EXPECT_LE(took, 2s); });
+  EXPECT_LE(took, 2s);
 }
 
-TEST_F(KnownBugOfManySlowNeighbours, AStandbyThatDiesJustBeforeTheMoveCostsASecondWait) {
+TEST_F(ManySlowNeighbours, TheNextRelayMayDieAtTheEndOfTheFailoversTime) {
   Duration took{};
   for (Duration after = 1250ms; after < 1600ms && took <= 2s; after += 100ms)
     took = failover_if_the_standby_dies(after);
-  known_bug([&] { EXPECT_LE(took, 2s); });
+  EXPECT_LE(took, 2s);
 }
 
 }  // namespace

@@ -85,8 +85,11 @@ TEST_F(Recovery, AStreamPassesOverASlowRelayThatAnswersFirst) {
     };
     trip->stop_relay(SiteId{0});
     trip->extra_delay = [&](const Datagram& datagram) {
-      if (is_slow(datagram) && goes_up(datagram, kSender) && !touches(datagram, SiteId{0}))
-        invited += datagram.kind() != Kind::kAttach;
+      if (is_slow(datagram) && goes_up(datagram, kSender) && !touches(datagram, SiteId{0}) &&
+          trip->car(kFar).relay() != SiteId(quick))
+        invited +=
+            datagram.kind() == Kind::kHeartbeat &&
+            !wire::parse_up_message(wire::parse_cellular(datagram.bytes).value()).value().invitations.empty();
       return is_slow(datagram) ? 20ms : 0ms;
     };
     trip->run(2s);

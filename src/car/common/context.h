@@ -9,6 +9,7 @@
 #include "car/common/calendar.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
+#include "car/common/modem_sleep.h"
 #include "car/common/prices.h"
 #include "car/common/troubles.h"
 #include "wire/cellular.h"
@@ -37,6 +38,7 @@ struct Context {
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
   std::vector<std::pair<StreamId, FrameNumber>> streams_left;
   Calendar calendar;
+  ModemSleep modem_sleep;
   Troubles troubles;
   Output output;
   Counters<Counter> counters;

@@ -14,8 +14,9 @@ namespace sidelink::car {
 // From worst to best.
 enum class Grade : uint8_t {
   kNone,      // the last echo failed, or there has been none lately
-  kSlow,      // it took a frame's whole time, or the relay says that it is unfit
+  kSlow,      // it took a frame's whole time, or the relay fails repairs, or says that it is unfit
   kDoubtful,  // it was quicker, but repairs are not known to be in time
+  kShaken,    // it was good, and one echo has failed since, as any may by chance
   kGood,
 };
 
@@ -36,12 +37,17 @@ class Echoes {
     Appointment next;     // none in a sounding
   };
 
-  Grade grade(SiteId site) const { return record(site).grade; }
+  Grade grade(SiteId site) const;
+  bool fails_repairs(SiteId site) const;
   Instant fell_at(SiteId site) const { return record(site).fell_at; }  // from good, or when it came in reach
-  Instant doubted_at() const { return doubted_at_; }                   // a good way last failed
+  Instant repair_failed_at(SiteId site) const {
+    return record(site).carried ? kLongAgo : record(site).repair_failed_at;
+  }
+  Instant doubted_at() const { return doubted_at_; }  // a good way last failed
 
   void keep_only(std::span<const SiteId> in_reach, Instant now);  // and forgets grades that are stale
   void lower(SiteId site, Grade grade, Instant now);
+  void note_failed(SiteId site, Instant sent, Grade shown, Instant now);
 
   void note_sent(const Echo& echo);
   // Its requests leave `allowed` for a repair. Gives the echo, unless it was reported before.
@@ -53,11 +59,13 @@ class Echoes {
   bool note_searching(Instant as_of, Duration wait, Instant now);
 
   void note_granted(SiteId site, FrameNumber frame, Instant now);
-  // Feedback names its newest repaired frame. Those granted before `due` should have come.
-  void note_repaired(uint16_t newest_frame, Instant due, Instant now);
-  void note_refused_late(SiteId site);  // so its missing repairs were not lost
-  void doubt_size(SiteId site);
-  bool wants_padded(SiteId site, Instant now) const;
+  // Feedback names its newest repaired frame. Those granted before `due` should have come, and this gives the
+  // relay of one that is newly missed.
+  std::optional<SiteId> note_repaired(uint16_t newest_frame, Instant due, Instant now);
+  void excuse_repairs(SiteId site);  // the missing ones had another cause
+  void excuse_handoff();
+  void doubt_size(SiteId site, Instant now);
+  bool wants_padded(SiteId site, bool needed, Instant now) const;
 
  private:
   struct Record {
@@ -65,9 +73,9 @@ class Echoes {
     Instant graded = kLongAgo;
     Instant fell_at = kLongAgo;
     int repairs_failed = 0;  // since anything of a packet's size came through
-    bool carried = false;    // the last such thing did
+    Instant repair_failed_at = kLongAgo;
+    bool carried = false;  // the last thing of that size came through
     int padded_in_vain = 0;
-    Instant padded = kLongAgo;
   };
   struct Grant {
     uint16_t frame = 0;
@@ -77,8 +85,9 @@ class Echoes {
   };
 
   Record record(SiteId site) const { return records_.contains(site) ? records_.at(site) : Record{}; }
-  bool doubts_size(SiteId site) const;
+  bool doubts_size(SiteId site, Instant now) const;
   void note_carried(SiteId site);
+  void note_repair_failed(SiteId site, Instant now);
 
   std::map<SiteId, Record> records_;
   std::deque<Echo> open_;

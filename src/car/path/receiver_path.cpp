@@ -17,6 +17,8 @@ constexpr Duration kSparingAfter = 15 * kTryGap;
 
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
+constexpr Duration kModemAsleep = 200ms;  // by then nearly all do
+constexpr size_t kUnwokenMax = 16;
 
 }  // namespace
 
@@ -66,6 +68,7 @@ void ReceiverPath::move_to(SiteId site, Instant now) {
     context_.counters.add(now < overdue_at_ && site == link_.home() ? Counter::kHandoffs
                                                                     : Counter::kFailovers);
   relay_ = site;
+  if (!told_.contains(site)) wakeup_ = now;
 }
 
 void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now) {
@@ -103,12 +106,13 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
   wakeup_ = kNever;
   if (!link_.online()) return;
   if (new_address) {
-    // The relay must hear from the new address before anything can come down.
     tried_.clear();
-    if (!link_.in_reach(link_.home(), next_)) overdue_at_ = std::min(overdue_at_, now);
-    if (now < probe_at_ && usable(now)) post(relay_, {}, 0, now);
+    told_.clear();
+    if (!link_.in_reach(link_.home(), relay_)) overdue_at_ = std::min(overdue_at_, now);
   }
   if (summoned_) summoned_ = !send_try(named_, true, now) && link_.sessions().trusts(named_);
+  // The relay must hear from a new address before anything can come down.
+  if (!told_.contains(relay_) && now < probe_at_ && usable(now)) post(relay_, {}, 0, now);
   // During a search the sender would take a routine probe to mean that its answers arrive.
   if (now >= probe_at_ && now >= overdue_at_) probe_at_ = kNever;
   if (now >= probe_at_) {
@@ -194,6 +198,7 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
   probe.credit_wanted = credit_.available(now) < low;
   if (!link_.post({place(site), credit_, kept}, message, now)) return false;
   posted_at_ = now;
+  told_.insert(site);
   // The probe waits at the relay for the sender's call, and then three more legs follow.
   if (probe.answer_wanted && !probe.trying)
     overdue_at_ = std::min(overdue_at_, now + 5 * round_trip().wait() / 2);
@@ -201,10 +206,23 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
 }
 
 // A modem that has slept hears nothing for up to a third of a second, but sending wakes it at once.
-void ReceiverPath::wake_modem(Instant now) {
+void ReceiverPath::wake_modem(FrameNumber frame, Instant now) {
   if (!usable(now)) return;
   const Instant busy_at = std::max(posted_at_, link_.sessions().find(place(relay_))->last_heard);
-  if (now - busy_at >= kModemAwake) post(relay_, {}, context_.prices(credit_).for_headers(kCreditKept), now);
+  if (now - busy_at < kModemAwake) return;
+  if (context_.modem_sleep.take_wake())
+    post(relay_, {}, context_.prices(credit_).for_headers(kCreditKept), now);
+  else if (now - busy_at >= kModemAsleep)
+    unwoken_.try_emplace(frame, now);
+  if (unwoken_.size() > kUnwokenMax) unwoken_.erase(unwoken_.begin());
+}
+
+// The sender may have waited for a later request, so a repair is held up only if it is late too.
+void ReceiverPath::note_repair(FrameNumber frame, bool late, Instant arrived) {
+  if (unwoken_.contains(frame))
+    context_.modem_sleep.note_unwoken_repair(late && arrived - unwoken_.at(frame) >
+                                                         round_trip().mean() + 2 * round_trip().deviation());
+  unwoken_.clear();
 }
 
 void ReceiverPath::report(SiteId via, ByteView feedback, Instant now) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "car/common/path_state.h"
 #include "car/path/relay_link.h"
@@ -35,7 +36,8 @@ class ReceiverPath {
   void report(SiteId via, ByteView feedback, Instant now);  // of an answer, for a sender that may not hear us
 
   // A repair may be on its way, so the modem must be listening.
-  void wake_modem(Instant now);
+  void wake_modem(FrameNumber frame, Instant now);
+  void note_repair(FrameNumber frame, bool late, Instant arrived);
 
   bool thin() const { return rest_state_ == PathState::kThin; }
   PathStatus status(Instant now) const;
@@ -74,8 +76,10 @@ class ReceiverPath {
   Instant probe_at_ = kNever;
   bool withheld_feedback_ = false;  // from the last probe, for want of credit
   Instant posted_at_ = kLongAgo;
-  Instant try_at_ = kLongAgo;  // the search pauses until then
+  std::map<FrameNumber, Instant> unwoken_;  // requests that have left the modem idle
+  Instant try_at_ = kLongAgo;               // the search pauses until then
   std::map<SiteId, Instant> tried_;
+  std::set<SiteId> told_;  // the relays that have heard from its present address
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;
 };

@@ -32,7 +32,7 @@ class RelayClock {
     }
     if (held >= wire::kHeldMax) return;
     uplinks_.push_back({asked, reply.sent + -held});
-    while (asked - uplinks_.front().sent > kFailoverMax) uplinks_.pop_front();
+    if (uplinks_.size() > kUplinksKept) uplinks_.pop_front();
     if (counter && counter == timed_.counter && !timed_.at_relay) timed_.at_relay = uplinks_.back().arrived;
     conclude();
   }
@@ -56,6 +56,8 @@ class RelayClock {
   }
 
  private:
+  static constexpr size_t kUplinksKept = 5;
+
   struct Uplink {
     Instant sent;
     wire::Stamp arrived{};

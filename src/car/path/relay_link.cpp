@@ -129,12 +129,12 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   if (is_try && post_try_with_report(route, message, now)) return true;
   if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
-  const Duration gap = is_call ? 2 * kReportGap : kReportGap;
+  const Duration gap = is_call ? 2 * kReportGap : unacknowledged_ > 1 ? kRepeatGap : kReportGap;
   const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
-  // A car that has left a relay too soon for its acknowledgement may do so again, so it pays for a receipt.
+  // An acknowledgement may take two rounds. A car that has missed one pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.
   const bool waited = !is_call && reported_at_ != kLongAgo && now - reported_at_ > 2 * kReportGap;
-  message.heartbeat.receipt_wanted = reports && (waited || awaited_in_);
+  message.heartbeat.receipt_wanted = reports && (waited || unacknowledged_ > 1);
   // A long report must not take what a search for a relay needs.
   const bool spare =
       route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
@@ -144,7 +144,7 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   // The relay carries our count on from the last that it heard. Uplinks that it has missed since then would
   // hide those that it now gets, should we lose power. So a call has that one entry, outside the reports'
   // rhythm. It takes along what this relay has not been told of other legs, such as those of a search.
-  if (session != nullptr && (session->owes_report || (is_call && spare))) {
+  if (session != nullptr && (session->owes_report || (route.after_silence && spare))) {
     const size_t news =
         usage_.news_count(on_day(route.place.stream, usage_.today()), route.place.site, session->name);
     if (news > 0 && send(route, message, std::min(1 + news, kShortReportEntries), now, false)) return true;
@@ -155,8 +155,7 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
 
 void RelayLink::report_if_overdue(const Route& route, Instant now) {
   wire::UpMessage message;
-  if (now - reported_at_ >= (awaited_in_ ? kRepeatGap : 2 * kReportGap) &&
-      sessions_.find(route.place) != nullptr)
+  if (sessions_.find(route.place) != nullptr && (unacknowledged_ > 0 || now - reported_at_ >= 2 * kReportGap))
     send(route, message, wire::kReportEntriesMax, now);
 }
 
@@ -194,7 +193,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   }
   if (heartbeat.report && in_rhythm) {
     reported_at_ = now;
-    awaited_in_ = session->name;
+    ++unacknowledged_;
   }
   sessions_.send(place, std::move(*datagram), now);
   if (message.probe && message.probe->trying) sessions_.note_tried();
@@ -261,7 +260,7 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   }
   usage_.note_reply(reply);
   if (!reply.saved_report) return delivery;
-  awaited_in_.reset();
+  unacknowledged_ = 0;
   std::erase_if(last_reports_, [&](const LastReport& report) {
     return report.place == delivery->place && delivery->asked >= report.began;
   });

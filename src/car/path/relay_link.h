@@ -16,7 +16,8 @@ class RelayLink {
   struct Route {
     StreamAt place;
     Allowance& allowance;
-    int64_t kept = 0;  // must be left afterwards
+    int64_t kept = 0;            // must be left afterwards
+    bool after_silence = false;  // another relay has ignored us, so only this car may have counted that
   };
 
   RelayLink(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
@@ -90,7 +91,7 @@ class RelayLink {
   Instant unseated_since_ = kLongAgo;  // the first try without a seat since the last report
   Instant handed_in_at_ = kLongAgo;
   Instant reported_at_ = kLongAgo;
-  std::optional<WriterId> awaited_in_;  // the session of the last report, until an acknowledgement has come
+  int unacknowledged_ = 0;  // reports since the last acknowledgement
 };
 
 }  // namespace sidelink::car

@@ -91,7 +91,7 @@ StreamAt RelaySessions::answered_last(const StreamAt& place) const {
   const RelaySession* last = nullptr;
   for (const RelaySession& session : sessions_) {
     if (session.place.stream == place.stream && session.place.sender == place.sender &&
-        (last == nullptr || session.answered > last->answered))
+        session.place.site != place.site && (last == nullptr || session.answered > last->answered))
       last = &session;
   }
   return last == nullptr ? place : last->place;

@@ -78,7 +78,7 @@ class RelaySessions {
   std::optional<Bytes> write_attach(const StreamAt& place, AttachedCounts counts, ByteView deposit);
   void send_attach(const StreamAt& place, Bytes datagram, Instant now);
 
-  // The same stream, at the relay that has answered its latest message.
+  // The same stream, at the other relay that has answered its latest message, if there is one.
   StreamAt answered_last(const StreamAt& place) const;
   const RelaySession* find(const StreamAt& place) const;  // the newest
   RelayClock& clock_at(const StreamAt& place) {           // there must be a session

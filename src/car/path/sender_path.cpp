@@ -41,10 +41,11 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
     const bool back = !news.offline && !news.blind && (peer.news.offline || peer.news.blind);
     if (!known || (back && peer.next.site == kNoSite)) peer.fell_at = now;
     if (news.late && peer.route != kNoSite) {
-      peer.echoes.lower(peer.route, Grade::kDoubtful, now);
-      if (news.of_size) peer.echoes.doubt_size(peer.route);
+      peer.echoes.note_failed(peer.route, now - kRepeatGap / 2, Grade::kDoubtful, now);
+      if (news.of_size) peer.echoes.doubt_size(peer.route, now);
     }
     const SiteId home = news.home == kNoSite ? peer.news.home : news.home;
+    if (news.offline || home != peer.news.home) peer.echoes.excuse_handoff();
     (peer.news = news).home = home;
   }
   wakeup_ = now;
@@ -96,9 +97,10 @@ void SenderPath::note_granted(CarId car, SiteId site, FrameNumber frame, Instant
 
 void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now) {
   if (!peers_.contains(car)) return;
-  Echoes& echoes = peers_.at(car).echoes;
-  echoes.note_repaired(newest_frame, as_of - round_trip().trip_max() / 2 - 10ms, now);
-  if (echoes.doubted_at() == now) wakeup_ = now;
+  const Instant due = as_of - round_trip().trip_max() / 2 - 10ms;
+  // A missing repair is the first sign of a dead relay.
+  if (const std::optional<SiteId> site = peers_.at(car).echoes.note_repaired(newest_frame, due, now))
+    ways_[*site].call_at = wakeup_ = now;
 }
 
 void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
@@ -113,14 +115,15 @@ void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Insta
   if (session(echo->site) != nullptr && timed_ == std::pair(car, number))
     link_.sessions().clock_at(place(echo->site)).note_arrival(car, number, arrived);
   rank(now);
-  count_move(echo->site);
+  if (peer.echoes.grade(echo->site) != Grade::kShaken) count_move(echo->site);
 }
 
 void SenderPath::count_move(SiteId site) {
   const auto served = [&](const Peer& peer) { return peer.route == site || !peer.sought(); };
   if (site == counted_ || !std::ranges::all_of(values(peers_), served)) return;
   const bool failed = std::ranges::any_of(values(peers_), [&](const Peer& peer) {
-    return std::ranges::count(peer.ranking, counted_) > 0 && peer.echoes.grade(counted_) < peer.best;
+    return std::ranges::count(peer.ranking, counted_) > 0 &&
+           peer.echoes.grade(counted_) < peer.echoes.grade(site);
   });
   if (std::exchange(counted_, site) != kNoSite)
     context_.counters.add(failed ? Counter::kFailovers : Counter::kHandoffs);
@@ -149,12 +152,16 @@ void SenderPath::tick(Instant now) {
   const bool moved = std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
   wakeup_ = now + kRoundGap;
   if (!link_.online()) return;
+  if (moved) {
+    moved_ = now;
+    for (Peer& peer : values(peers_)) peer.echoes.excuse_handoff();
+  }
   bool paid = !owes_answers();
   for (auto& [site, way] : ways_) {
     const bool serves = std::ranges::count(values(peers_), site, &Peer::route) > 0;
     // A relay must hear from the car's new address before it can send anything more.
     if (moved && is_open(site, now) && (std::exchange(way.asked, kNever) != kNever || serves))
-      call(site, now);
+      way.call_at = now;
     paid = collect(site, now) && paid;
     if (serves)
       link_.fetch_revocations({place(site), budget_, failover_bytes(context_.prices(budget_), peers_.size())},
@@ -165,8 +172,8 @@ void SenderPath::tick(Instant now) {
   if (paid) try_next(now);
 }
 
-// Receivers share their uploads if they share a relay, so of two that are alike, the one that is good for
-// more of them comes first.
+// One failed echo moves no repairs until another could have come. Receivers share their uploads if they share
+// a relay, so of two that are alike, the one that is good for more of them comes first.
 void SenderPath::rank(Instant now) {
   const std::vector<SiteId> order = link_.candidates(stream_);
   for (Peer& peer : values(peers_)) {
@@ -179,8 +186,13 @@ void SenderPath::rank(Instant now) {
   for (Peer& peer : values(peers_)) {
     absl::InlinedVector<std::tuple<Grade, bool, ptrdiff_t, int, SiteId>, kSweptMax> merits;
     for (const SiteId site : peer.ranking) {
-      const auto good = [&](const Peer& each) { return each.echoes.grade(site) == Grade::kGood; };
-      merits.emplace_back(peer.echoes.grade(site), !ways_[site].unfit,
+      const auto good = [&](const Peer& each) {
+        return each.echoes.grade(site) >= (site == each.route && !is_due(each.fell_at + kRoundGap / 2, now)
+                                               ? Grade::kShaken
+                                               : Grade::kGood);
+      };
+      merits.emplace_back(good(peer) ? Grade::kGood : peer.echoes.grade(site),
+                          !ways_[site].unfit && !peer.echoes.fails_repairs(site),
                           std::ranges::count_if(values(peers_), good), -std::ssize(merits), site);
       peer.seats.try_emplace(site);
     }
@@ -190,15 +202,28 @@ void SenderPath::rank(Instant now) {
   }
 }
 
-// With no echo to go by, a relay that has lately brought a probe is better than none.
+// A relay is passed over while its reply is overdue. With no echo to go by, a relay that has lately brought a
+// probe is better than none.
 void SenderPath::choose_route(Peer& peer, Instant now) {
-  const Grade best = peer.ranking.empty() ? Grade::kNone : peer.echoes.grade(peer.ranking.front());
-  if (best < std::exchange(peer.best, best)) peer.fell_at = now;
-  const auto first = std::ranges::find_if(peer.ranking, [&](SiteId site) {
-    return now - peer.seats[site].heard < kFailoverMax && is_open(site, now);
-  });
-  const SiteId route = first == peer.ranking.end() ? kNoSite : *first;
-  if (std::exchange(peer.route, route) != route) peer.has_news = true;
+  Grade best = Grade::kNone;
+  for (const SiteId site : peer.ranking) best = std::max(best, peer.echoes.grade(site));
+  const bool fell = best < std::exchange(peer.best, best) || peer.echoes.doubted_at() == now;
+  if (fell) peer.note_trouble(now);
+  peer.well = best == Grade::kGood && !peer.missed() && std::ranges::none_of(peer.ranking, [&](SiteId site) {
+                return peer.echoes.grade(site) == Grade::kShaken;
+              });
+  SiteId route = kNoSite;
+  for (const SiteId site : peer.ranking) {
+    if (now - peer.seats[site].heard >= kFailoverMax || !is_open(site, now)) continue;
+    const bool replies = !is_due(ways_[site].asked + reply_wait(ways_[site]), now);
+    if (replies || route == kNoSite) route = site;
+    if (replies) break;
+  }
+  if (std::exchange(peer.route, route) != route) {
+    peer.has_news = true;
+    // A notice names one relay, so a summons would hide this news.
+    if (best == Grade::kGood && !peer.missed() && !summons(peer.news.car)) summoned_ = now;
+  }
   const bool must_follow = !peer.news.alternates && route != kNoSite && peer.next.site != route;
   if (must_follow || std::ranges::count(peer.ranking, peer.next.site) == 0) miss(peer, now);
 }

@@ -90,13 +90,16 @@ class SenderPath {
 
   // The sender at one relay.
   struct Way {
-    Instant attached = kLongAgo;    // the last attach, while it has no answer
+    Instant attached = kLongAgo;    // the last attach was sent
     Instant open_until = kLongAgo;  // the relay keeps our session so long
     bool fresh = false;             // an attach has been answered, and no call has followed
     Instant asked = kNever;         // the oldest call that has no reply
     Instant called = kLongAgo;
     Duration took{};  // by the last round trip
     bool unfit = false;
+    Instant call_at = kNever;  // outside the rounds
+
+    bool poor() const { return unfit || took >= kFrameDeadline; }
   };
   // A probe that has had no answer.
   struct Owed {
@@ -121,7 +124,8 @@ class SenderPath {
     std::map<SiteId, Seat> seats;
     Sites ranking;  // the relays that both cars reach, best first
     Grade best = Grade::kNone;
-    Instant fell_at;  // when that last got worse, or the receiver was first missed
+    bool well = false;
+    Instant fell_at;  // when its present trouble began
     SiteId route = kNoSite;
     Appointment next;             // none while it is missed
     uint32_t answered_until = 0;  // of its probes' counters
@@ -129,6 +133,9 @@ class SenderPath {
     bool has_news = false;
     Instant reminded = kLongAgo;
 
+    void note_trouble(Instant now) {
+      if (std::exchange(well, false) || now - fell_at > kRoundGap) fell_at = now;
+    }
     bool sought() const { return news.blind || !news.offline; }
     bool missed() const { return next.site == kNoSite && sought(); }
     size_t kept() const { return std::min<size_t>(news.alternates ? 2 : 1, ranking.size()); }  // relays
@@ -158,7 +165,9 @@ class SenderPath {
   bool call(SiteId site, Instant now);
 
   // sender_tries.cpp
-  Instant try_due(const Peer& peer, size_t rank) const;
+  Instant try_due(const Peer& peer, size_t rank, Instant now) const;
+  bool is_preferred(SiteId site) const;
+  Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;
   void try_next(Instant now);
   void summon(SiteId site, Instant now);
@@ -175,6 +184,7 @@ class SenderPath {
   std::map<WriterId, uint32_t> unanswered_from_;  // the counters of each receiver's run
   std::optional<std::pair<CarId, uint16_t>> timed_;
   SiteId counted_ = kNoSite;     // the last relay that served every receiver
+  Instant moved_ = kLongAgo;     // to another cell
   Instant attached_ = kLongAgo;  // to any relay
   Instant searched_ = kLongAgo;  // the last try at a relay that its receiver does not keep
   Instant summoned_ = kLongAgo;

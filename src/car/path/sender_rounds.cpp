@@ -9,7 +9,7 @@ namespace {
 using std::views::values;
 
 // A relay keeps a session for longer than these, after its attach and after a call.
-constexpr Duration kUnusedSessionLasts = 1500ms;
+constexpr Duration kUnusedSessionLasts = 1800ms;
 constexpr Duration kSessionLasts = 15s;
 
 }  // namespace
@@ -17,7 +17,7 @@ constexpr Duration kSessionLasts = 15s;
 void SenderPath::miss(Peer& peer, Instant now) {
   if (peer.next.site == kNoSite) return;
   appoint(peer, {});
-  peer.fell_at = now;
+  peer.note_trouble(now);
 }
 
 void SenderPath::appoint(Peer& peer, const Appointment& next) {
@@ -29,12 +29,15 @@ void SenderPath::appoint(Peer& peer, const Appointment& next) {
 
 // Calls the relay if a probe is due there. False if that could not be paid for.
 bool SenderPath::collect(SiteId site, Instant now) {
-  const Way& way = ways_[site];
+  Way& way = ways_[site];
   if (way.asked != kNever && is_due(way.called + reply_wait(way), now)) {
-    for (Peer& peer : values(peers_)) peer.echoes.lower(site, Grade::kNone, now);
+    for (Peer& peer : values(peers_))
+      peer.echoes.note_failed(site, is_open(site, now) ? way.called : now, Grade::kNone, now);
     note_missing(site, way.called, now);
   }
-  Instant due = kNever;
+  if (way.asked != kNever || !is_open(site, now)) way.call_at = kNever;
+  way.fresh = way.fresh && is_open(site, now);
+  Instant due = way.call_at;
   for (const Peer& peer : values(peers_)) {
     const auto seat = peer.seats.find(site);
     if (seat != peer.seats.end() && seat->second.due > way.called) due = std::min(due, seat->second.due);
@@ -55,7 +58,11 @@ bool SenderPath::call(SiteId site, Instant now) {
                                    seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
   }
   is_due(now + kTryGap, now);
-  if (!link_.post({place(site), budget_}, message, now)) return false;
+  const auto ignores_us = [&](const Way& way) {
+    return now - reply_wait(way) >= way.asked || way.open_until < way.attached;
+  };
+  if (!link_.post({place(site), budget_, 0, std::ranges::any_of(values(ways_), ignores_us)}, message, now))
+    return false;
   for (const wire::Invitation& invitation : message.invitations) {
     Seat& seat = peers_.at(invitation.car).seats[site];
     seat.invited = std::min(seat.invited, now);
@@ -64,6 +71,7 @@ bool SenderPath::call(SiteId site, Instant now) {
   Way& way = ways_[site];
   way.asked = std::min(way.asked, now);
   way.called = now;
+  way.call_at = kNever;
   way.fresh = false;
   return true;
 }
@@ -74,7 +82,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const bool attached = delivery.kind == wire::Kind::kAttached;
   Way& way = ways_[site];
   wakeup_ = now;
-  if (attached) way = {.fresh = true};
+  if (attached) way = {.attached = way.attached, .fresh = true};
   way.open_until =
       std::max(way.open_until, delivery.asked + (way.fresh ? kUnusedSessionLasts : kSessionLasts));
   way.unfit = reply.unfit;
@@ -82,8 +90,9 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.asked >= way.asked) way.asked = delivery.asked >= way.called ? kNever : way.called;
   for (Peer& peer : values(peers_)) {
     if (attached) peer.seats[site].heard = kLongAgo;  // the relay may have restarted
+    if (attached && !reply.unfit) peer.seats[site].tried = kLongAgo;
     if (reply.strangers) peer.seats[site].introduced = false;
-    if (reply.refused_late) peer.echoes.note_refused_late(site);
+    if (reply.refused_late || attached) peer.echoes.excuse_repairs(site);
     if (reply.unfit) peer.echoes.lower(site, Grade::kSlow, now);
   }
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery, now);
@@ -98,7 +107,7 @@ void SenderPath::note_missing(SiteId site, Instant asked, Instant now) {
     Seat& seat = peer.seats[site];
     if (seat.due > asked) continue;
     seat.due = kNever;
-    peer.echoes.lower(site, Grade::kNone, now);
+    peer.echoes.note_failed(site, asked, Grade::kNone, now);
     if (peer.next.site == site) miss(peer, now);
   }
 }
@@ -125,6 +134,7 @@ void SenderPath::on_probe(const wire::Probe& probe, const RelayLink::Delivery& d
     peer.echoes.note_searching(left, round_trip().wait(), now);
     miss(peer, now);
   }
+  if (probe.trying) peer.has_news = true;  // its summons has hidden its relay
   if (!probe.trying) peer.echoes.note_probe(site, now);
 }
 
@@ -170,7 +180,7 @@ wire::Answers SenderPath::answers_owed(SiteId site, Instant now) const {
       answer.elsewhere = peer.next.site;
       continue;
     }
-    const bool joins = peer.news.alternates && peer.echoes.grade(round.site) == Grade::kGood;
+    const bool joins = peer.news.alternates && peer.echoes.grade(round.site) >= Grade::kShaken;
     const SiteId there = joins ? round.site : next_site(peer, site);
     answer.elsewhere = there == site ? kNoSite : there;
     answer.probe_gap = std::max({next - now, round_trip().wait(), round_trip().lead()});
@@ -194,7 +204,7 @@ bool SenderPath::post_answers(SiteId site, const wire::Answers& answers, int64_t
 bool SenderPath::send_answers(SiteId site, const wire::Answers& answers, Instant now) {
   const auto timed = std::ranges::find_if(answers, [&](const wire::Answer& answer) {
     const Peer& peer = peers_.at(answer.car);
-    return peer.seats.at(site).owed->counter >= unanswered_from_[peer.news.writer] &&
+    return site == peer.route && peer.seats.at(site).owed->counter >= unanswered_from_[peer.news.writer] &&
            peer.news.answer < kFrameDeadline && session(site)->clock.is_early_for(peer.news.answer);
   });
   if (!post_answers(site, answers, 0, now, timed != answers.end())) return false;
@@ -245,8 +255,8 @@ std::optional<SenderPath::Sounding> SenderPath::sounding_owed(CarId car, Instant
   if (!peers_.contains(car)) return {};
   const Peer& peer = peers_.at(car);
   for (const SiteId site : peer.ranking) {
-    if (peer.echoes.wants_padded(site, now) && (peer.best < Grade::kGood || site == link_.home()) &&
-        budget_.spare(now) >= kTwoRepairsBytes / 2)
+    if (peer.echoes.wants_padded(site, peer.best < Grade::kShaken, now) &&
+        (peer.best < Grade::kShaken || site == link_.home()) && budget_.spare(now) >= kTwoRepairsBytes / 2)
       return Sounding{car, site, true};
   }
   return {};

@@ -19,32 +19,54 @@ constexpr double kLongSearchShare = 0.25;
 
 }  // namespace
 
+// The sender's own relay is the nearest, and receivers share their uploads if they share a relay.
+bool SenderPath::is_preferred(SiteId site) const {
+  return site == link_.home() || std::ranges::count(values(peers_), site, &Peer::route) > 0;
+}
+
+Instant SenderPath::tried_at(const Peer& peer, SiteId site) const {
+  return std::max(peer.seats.at(site).tried, ways_.at(site).attached);
+}
+
 // When the relay of that rank should next be tried for that receiver, if money were no object.
-Instant SenderPath::try_due(const Peer& peer, size_t rank) const {
+Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   const SiteId site = peer.ranking[rank];
   const Seat& seat = peer.seats.at(site);
   const bool awaited = seat.owed || (seat.due != kNever && seat.due != peer.next.due);
   if (!peer.sought() || awaited) return kNever;
-  const Instant tried = std::max(seat.tried, ways_.at(site).attached);
-  const Duration gap = std::max(kRepeatGap, reply_wait(ways_.at(site)));
+  const Way& way = ways_.at(site);
+  // Invitations cost more than attaches, so a relay that has answered poorly waits for the others' turns.
+  const auto untried = [&](SiteId each) { return tried_at(peer, each) < peer.fell_at; };
+  if (way.fresh && way.poor() && std::ranges::any_of(peer.ranking | std::views::take(kSweptMax), untried))
+    return std::max((peer.best < kGood ? peer.fell_at : way.attached) + 2 * kRoundGap,
+                    seat.tried + kRepeatGap);
+  if (way.fresh && way.unfit) return std::max(way.attached + kRepeatGap, seat.tried + 2 * kRoundGap);
+  const Instant tried = is_open(site, now) ? seat.tried : way.attached;
+  const Duration gap = std::max(kRepeatGap, reply_wait(way));
   const auto repeat = [&](Instant since, Duration gap_max) {
     return repeat_at(tried, since, gap, std::max(gap, gap_max));
   };
   const bool kept = rank < peer.kept();
-  if (kept && (peer.missed() || peer.best < kGood)) {
-    const Instant due = repeat(peer.fell_at, kRoundGap);
+  const Grade grade = peer.echoes.grade(site);
+  if (peer.missed() || peer.best < kGood) {
+    // Trouble that is soon over was a spike. It needs no handshake, and one good relay is enough.
+    const bool first = peer.best == kGood ? kept && (grade == kGood || peer.kept() == 1) : rank < 2;
+    const Instant due = repeat(peer.fell_at + (first      ? 0us
+                                               : rank < 2 ? kRepeatGap / 2
+                                                          : kRepeatGap),
+                               (kept || peer.best == kNone ? 1 : 2) * kRoundGap);
     return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;
   }
-  // Trouble that is soon over was a spike, and needs no handshake.
-  if (peer.best < kGood)
-    return repeat(peer.fell_at + (rank < 2 ? 0us : kRepeatGap), (peer.best == kNone ? 1 : 2) * kRoundGap);
-  if (kept && tried < peer.echoes.doubted_at()) return peer.echoes.doubted_at();
-  const Grade grade = peer.echoes.grade(site);
-  if (site == link_.home() && grade < kGood) return repeat(peer.echoes.fell_at(site), kKeptGapMax);
+  if (grade == kGood) return kept && tried < peer.fell_at - kAnswerWait ? peer.fell_at : kNever;
+  const auto since = [&](SiteId each) {
+    return std::max({peer.echoes.fell_at(each), moved_, peer.echoes.repair_failed_at(peer.route)});
+  };
+  if (grade == kShaken) return site == peer.route ? repeat(since(site) + kRepeatGap, kRoundGap) : kNever;
+  if (is_preferred(site))
+    return kept && grade == kDoubtful && peer.news.alternates ? kNever : repeat(since(site), kKeptGapMax);
   const SiteId second = peer.ranking[peer.kept() - 1];
   if (peer.echoes.grade(second) >= kDoubtful) return kNever;
-  return kept ? repeat(peer.echoes.fell_at(site), kKeptGapMax)
-              : repeat(peer.echoes.fell_at(second) + kRoundGap, kSpareGapMax);
+  return kept ? repeat(since(site), kKeptGapMax) : repeat(since(second) + kRoundGap, kSpareGapMax);
 }
 
 // When that receiver's share of the budget pays for a try at a relay that it does not keep.
@@ -52,42 +74,50 @@ Instant SenderPath::search_due(const Peer& peer, Instant now) const {
   const auto needy =
       std::ranges::count_if(values(peers_), [](const Peer& each) { return each.best < kGood; });
   const auto lost = std::ranges::count(values(peers_), kNone, &Peer::best);
-  if (lost == std::ssize(peers_)) return searched_ + kTryGap;
-  const bool hurried = peer.best < kGood && now < peer.fell_at + kFailoverMax;
+  const bool hurried = (peer.best < kGood || peer.missed()) && now < peer.fell_at + kFailoverMax;
+  if ((hurried ? needy : lost) == std::ssize(peers_)) return searched_ + kTryGap;
   const double share = static_cast<double>(std::max<ptrdiff_t>(needy, 1)) /
                        static_cast<double>(peers_.size()) * (hurried ? 1 : kLongSearchShare);
   const auto bytes = static_cast<double>(try_bytes(context_.prices(budget_), std::max<ptrdiff_t>(needy, 1)));
   const Duration earned_in = from_seconds(bytes / (share * context_.policy().budget_share * nominal_));
-  return searched_ + std::max(earned_in, peer.best < kGood ? kTryGap : kRoundGap);
+  return searched_ + std::max(earned_in, peer.best < kGood || hurried ? kTryGap : kRoundGap);
 }
 
 void SenderPath::try_next(Instant now) {
-  std::tuple first{true, kNever, size_t{0}, kNoSite};  // those that are kept go before a search
+  // Relays that are kept go before a search, and those that have answered an attach poorly or not at all go
+  // last.
+  std::tuple first{true, true, true, kNever, size_t{0}, kNoSite};
   for (const Peer& peer : values(peers_)) {
     for (size_t rank = 0; rank < peer.ranking.size(); ++rank) {
       const SiteId site = peer.ranking[rank];
-      const Instant due = try_due(peer, rank);
+      const Instant due = try_due(peer, rank, now);
       if (!is_due(due, now)) continue;
       const bool open = is_open(site, now);
       const bool searches =
-          rank >= 2 && !(open && ways_[site].fresh) && (site != link_.home() || peer.best < kGood);
+          rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
       if (is_due(open ? summoned_ + kSummonsGap : attached_ + kTryGap, now) &&
           (!searches || is_due(search_due(peer, now), now)))
-        first = std::min(first, {searches, due, rank, site});
+        first = std::min(first, {!open && ways_[site].attached >= peer.fell_at,
+                                 ways_[site].fresh && ways_[site].poor(), searches, due, rank, site});
     }
   }
-  const auto [searches, due, rank, site] = first;
+  const auto [ignored, poor, searches, due, rank, site] = first;
   if (site == kNoSite) return;
   is_due(now + kSummonsGap, now);
   // A try must leave enough to finish those that are under way, and one that can wait, enough for a failover.
-  const bool needed = std::ranges::any_of(values(peers_), [](const Peer& peer) { return peer.best < kGood; });
+  const bool needed = std::ranges::any_of(
+      values(peers_), [](const Peer& peer) { return (peer.best < kGood && peer.sought()) || peer.missed(); });
   const int64_t failover = failover_bytes(context_.prices(budget_), peers_.size());
   if (!is_open(site, now)) {
     const bool under_way = status(now).state != PathState::kSearching;
-    if (!link_.attach({place(site), budget_, !needed ? 2 * failover : under_way ? failover / 3 : 0}, now))
+    if (!link_.attach({place(site), budget_,
+                       !needed     ? 2 * failover
+                       : under_way ? failover / (ignored ? 1 : 3)
+                                   : 0},
+                      now))
       return;
     ways_[site].attached = attached_ = now;
-  } else {
+  } else if (needed || budget_.available(now) >= failover) {
     summon(site, now);
   }
   if (searches) searched_ = now;
@@ -101,10 +131,10 @@ void SenderPath::summon(SiteId site, Instant now) {
   ++summons_count_;
   for (auto& [car, peer] : peers_) {
     const auto rank = static_cast<size_t>(std::ranges::find(peer.ranking, site) - peer.ranking.begin());
-    if (rank == peer.ranking.size() || try_due(peer, rank) > now + kRepeatGap / 2) continue;
+    if (rank == peer.ranking.size() || try_due(peer, rank, now) > now + kRepeatGap / 2) continue;
     Seat& seat = peer.seats[site];
     seat.tried = now;
-    if (way.unfit && (peer.best > kSlow || (way.fresh && now < peer.fell_at + kRepeatGap))) {
+    if (way.unfit && peer.best > kNone && site != peer.route) {
       if (!way.fresh && std::ranges::count(values(peers_), site, &Peer::route) == 0) way.open_until = now;
       continue;
     }

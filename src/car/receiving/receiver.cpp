@@ -94,6 +94,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     detector_.on_repair(*header);
     late_repair_untold_ =
         clock_.to_ours(header->capture + kFrameDeadline) - wire::stamp(arrived) < decode_time_;
+    path_.note_repair(header->frame, late_repair_untold_, arrived);
     if (wire::ahead(header->frame, newest_repaired_) > 0) newest_repaired_ = header->frame;
   }
   if (kind == wire::Kind::kRepair && outcome == Assembler::Outcome::kNew)
@@ -355,7 +356,7 @@ void Receiver::ask(bool fresh, Instant now) {
       if (path_.request(seal(paid), paid.notice_wanted, kept, now))
         context_.counters.add(Counter::kRequestsOverCellular);
     }
-    path_.wake_modem(now);
+    path_.wake_modem(feedback.requests.back().frame, now);
   }
   if (!policy.request_copy && !policy.direct_resend) return;
   send_request(feedback, router_.take_copies(feedback, sender, now), now);

@@ -39,6 +39,10 @@ constexpr Duration kSpikeMax = 700ms;
 static_assert(kLateRunMax <= 5 && kUnprovedMax <= 5 && kSpikeMax + kAlike < 1s,
               "the promise is five late frames, or a second");
 
+// After a late repair the next one usually comes within this time, and shows for nothing what a padded
+// sounding would.
+constexpr Duration kNextRepairWait = 1100ms;
+
 constexpr size_t kAskedKept = 8;
 constexpr Duration kAskingFor = 3s;
 constexpr Duration kAllowedMin = 5ms;  // with less time, no relay is quick enough
@@ -130,7 +134,8 @@ void JourneyHistory::conclude(const Sent& sent, Duration took) {
       !std::ranges::all_of(last_answers_, [&](const Sample& each) { return is_quick(each); });
   if (took >= allowed_ && !explained) {
     if (small && unproved_.frames > 0) unproved_.slowest_answer = std::max(unproved_.slowest_answer, took);
-    if (sent.cargo == Cargo::kRepair) ++unproved_.late;
+    if (sent.cargo == Cargo::kRepair && (++unproved_.late > 1 || took < 2 * kFrameDeadline))
+      unproved_.first_late = std::min(unproved_.first_late, sent.at);
     if (sent.cargo == Cargo::kSounding) {
       unproved_.sounded_late = sent.at;
       ++unproved_.soundings_late;
@@ -217,7 +222,8 @@ void JourneyHistory::judge_size(Lateness& lateness, Instant now) const {
   lateness.until = unproved_.sounded_late;
   lateness.in_doubt = lateness.until - kLateFor < lateness.from ||
                       (unproved_.odd < kOddRunMin && unproved_.soundings_late < 2 * kOddRunMin);
-  if (lateness.in_doubt) lateness.sound_at = std::max(lateness.from + kLateFor, lateness.until + kAlike);
+  if (lateness.in_doubt)
+    lateness.sound_at = std::max(unproved_.first_late + kNextRepairWait, lateness.until + kAlike);
 }
 
 // Where jitter makes many journeys late, a short run of them counts only if they are slow even for that.

@@ -75,8 +75,9 @@ class JourneyHistory {
   struct Unproved {
     Instant since = kNever;
     int frames = 0;
-    int late = 0;               // of those, known to be
-    Duration slowest_answer{};  // if any was late. Their size may then not be the cause
+    int late = 0;                 // of those, known to be
+    Instant first_late = kNever;  // but for a lone one that was lost, or as late as in a spike
+    Duration slowest_answer{};    // if any was late. Their size may then not be the cause
     bool quick_answer = false;
     Instant sounded_late = kLongAgo;  // the last sounding that was late too
     int soundings_late = 0;
