@@ -85,8 +85,7 @@ TEST_F(Recovery, AStreamPassesOverASlowRelayThatAnswersFirst) {
     };
     trip->stop_relay(SiteId{0});
     trip->extra_delay = [&](const Datagram& datagram) {
-      if (is_slow(datagram) && goes_up(datagram, kSender) && !touches(datagram, SiteId{0}) &&
-          trip->car(kFar).relay() != SiteId(quick))
+      if (is_slow(datagram) && goes_up(datagram, kSender) && !touches(datagram, SiteId{0}))
         invited +=
             datagram.kind() == Kind::kHeartbeat &&
             !wire::parse_up_message(wire::parse_cellular(datagram.bytes).value()).value().invitations.empty();

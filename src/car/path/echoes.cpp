@@ -106,6 +106,9 @@ std::optional<SiteId> Echoes::note_repaired(uint16_t newest_frame, Instant due, 
   std::optional<SiteId> site;
   for (Grant& grant : grants_) {
     if (grant.at >= due || std::exchange(grant.missed, true)) continue;
+    // The last failure may have been mended since, as by a new address.
+    if (grant.at < record(grant.site).repair_failed_at + kAnswerWait / 2 && !record(grant.site).carried)
+      continue;
     note_repair_failed(site.emplace(grant.site), now);
   }
   return site;
@@ -143,7 +146,7 @@ void Echoes::doubt_size(SiteId site, Instant now) {
 bool Echoes::doubts_size(SiteId site, Instant now) const {
   int failed = 0;
   for (const auto& [each, record] : records_)
-    if (each == site || now - record.repair_failed_at < kFailoverMax) failed += record.repairs_failed;
+    if (each == site || now - record.repair_failed_at < 2 * kFailoverMax) failed += record.repairs_failed;
   return failed >= kFailedRepairsMax && !record(site).carried;
 }
 

@@ -7,8 +7,8 @@ namespace {
 
 using enum PathState;
 
-// A search soon comes back to each relay, in case a try was lost. After that it does so only as often as a
-// relay that has healed must be found, since the credit cannot be renewed meanwhile.
+// A search soon comes back to its own relays, in case a try was lost. Otherwise it tries each only as often
+// as a relay that has healed must be found, since the credit cannot be renewed meanwhile.
 constexpr Duration kSearchGapMin = 400ms;
 constexpr Duration kSearchGapMax = 1250ms;
 
@@ -137,7 +137,8 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
 Instant ReceiverPath::due(SiteId site) const {
   const Instant tried = tried_.contains(site) ? tried_.at(site) : kLongAgo;
   if (tried < overdue_at_ - kAnswerWait) return overdue_at_;
-  return tried + (tried < overdue_at_ + kSearchGapMax / 2 ? kSearchGapMin : kSearchGapMax);
+  if (!is_own(site)) return tried + kSweepGap;
+  return tried + (tried < overdue_at_ + 2 * kSearchGapMin ? kSearchGapMin : kSearchGapMax);
 }
 
 // The relay's own reply is asked for only while most of a search's credit is left.
@@ -152,9 +153,7 @@ Instant ReceiverPath::search(Instant now) {
   const Instant alone_from = last_notice_ + kBlindAfter;
   std::vector<SiteId> sites = link_.candidates(stream_);
   const auto own = [&](SiteId site) {
-    return site == via_                                                               ? 0
-           : site == next_ || site == relay_ || (site == named_ && now >= alone_from) ? 1
-                                                                                      : 2;
+    return site == via_ ? 0 : is_own(site) || (site == named_ && now >= alone_from) ? 1 : 2;
   };
   std::ranges::stable_sort(sites, {}, own);
   sites.resize(std::min(sites.size(), kSweptMax));
@@ -166,7 +165,7 @@ Instant ReceiverPath::search(Instant now) {
   // The last of the credit is for where the sender is likeliest to be, and must last until it lapses.
   const bool sparing = now > overdue_at_ + kSparingAfter && sites.size() > 2 &&
                        credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
-  if (sparing) sites = {relay_ == kNoSite ? sites.front() : relay_};
+  if (sparing) sites = {sites.front()};
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
   if (now < due(site)) return now < alone_from ? std::min(due(site), alone_from) : due(site);
   return send_try(site, false, now) ? try_at_ : now + kTryGap / 2;

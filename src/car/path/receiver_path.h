@@ -50,6 +50,7 @@ class ReceiverPath {
 
  private:
   StreamAt place(SiteId site) const { return {site, stream_, sender_}; }
+  bool is_own(SiteId site) const { return site == via_ || site == next_ || site == relay_; }
   void move_to(SiteId site, Instant now);
   Instant search(Instant now);
   Instant due(SiteId site) const;

@@ -10,7 +10,7 @@ constexpr Duration kReportGap = 2 * kRoundGap - kRepeatGap;
 
 constexpr size_t kShortReportEntries = 3;
 constexpr int kPartingReports = 2;
-constexpr Duration kPartingTime = 1200ms;  // in which a search comes back to every relay
+
 constexpr Duration kHandInGapStranded = 10s;
 constexpr Duration kSettleGap = 1ms;
 constexpr Duration kSettleWaitMax = 50ms;
@@ -82,13 +82,11 @@ bool RelayLink::attach(const Route& route, Instant now, AttachedCounts counts, B
 // with the try.
 bool RelayLink::post_parting_try(const Route& route, wire::UpMessage& message, Instant now) {
   if (std::exchange(tried_last_, route.place) != route.place) parting_reports_owed_ = kPartingReports;
-  const int64_t left = route.allowance.available(now + kPartingTime);
+  const int64_t left = route.allowance.available(now + kSweepGap);
   if (left >= context_.prices(route.allowance).for_headers(kCreditKept) / 3) return false;
   const RelaySession* session = sessions_.find(route.place);
-  if (session == nullptr) return left == 0 && route.allowance.available(now) > 0;
-  if (!session->answered_try || parting_reports_owed_ == 0 ||
-      !send(route, message, wire::kReportEntriesMax, now))
-    return false;
+  if (session == nullptr || !session->answered_try) return left == 0 && route.allowance.available(now) > 0;
+  if (parting_reports_owed_ == 0 || !send(route, message, wire::kReportEntriesMax, now)) return false;
   --parting_reports_owed_;
   return true;
 }

@@ -98,9 +98,11 @@ void SenderPath::note_granted(CarId car, SiteId site, FrameNumber frame, Instant
 void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now) {
   if (!peers_.contains(car)) return;
   const Instant due = as_of - round_trip().trip_max() / 2 - 10ms;
-  // A missing repair is the first sign of a dead relay.
-  if (const std::optional<SiteId> site = peers_.at(car).echoes.note_repaired(newest_frame, due, now))
-    ways_[*site].call_at = wakeup_ = now;
+  const std::optional<SiteId> site = peers_.at(car).echoes.note_repaired(newest_frame, due, now);
+  if (!site) return;
+  // A missing repair is the first sign of a dead relay, or of one that lacks the receiver's new address.
+  ways_[*site].call_at = wakeup_ = now;
+  if (!peers_.at(car).missed()) summon(peers_.at(car), *site, now);
 }
 
 void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
@@ -222,7 +224,7 @@ void SenderPath::choose_route(Peer& peer, Instant now) {
   if (std::exchange(peer.route, route) != route) {
     peer.has_news = true;
     // A notice names one relay, so a summons would hide this news.
-    if (best == Grade::kGood && !peer.missed() && !summons(peer.news.car)) summoned_ = now;
+    if (best == Grade::kGood && !peer.missed()) summoned_ = peer.summons.until = now;
   }
   const bool must_follow = !peer.news.alternates && route != kNoSite && peer.next.site != route;
   if (must_follow || std::ranges::count(peer.ranking, peer.next.site) == 0) miss(peer, now);

@@ -31,6 +31,7 @@ class SenderPath {
   struct Summons {
     SiteId site = kNoSite;
     uint8_t number = 0;
+    Instant until = kLongAgo;  // or for as long as its receiver is missed
   };
   struct Sounding {
     CarId car{};
@@ -74,9 +75,10 @@ class SenderPath {
   wire::CellRoom room() const;
 
   // For notices.
-  SiteId named(CarId car) const;                    // where its requests should go
-  std::optional<Summons> summons(CarId car) const;  // the last, while it stands
-  bool take_news(CarId car);                        // whether either has changed
+  SiteId named(CarId car) const;                                 // where its requests should go
+  std::optional<Summons> summons(CarId car, Instant now) const;  // the last, while it stands
+  bool take_news(CarId car);                                     // whether either has changed
+  size_t relays_in_reach(CarId car) const { return peers_.contains(car) ? peers_.at(car).ranking.size() : 0; }
   bool misses(CarId car) const { return peers_.contains(car) && peers_.at(car).missed(); }
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }
@@ -170,7 +172,8 @@ class SenderPath {
   Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;
   void try_next(Instant now);
-  void summon(SiteId site, Instant now);
+  void try_at(SiteId site, Instant now);
+  void summon(Peer& peer, SiteId site, Instant now);
 
   Context& context_;
   RelayLink& link_;
@@ -188,7 +191,6 @@ class SenderPath {
   Instant attached_ = kLongAgo;  // to any relay
   Instant searched_ = kLongAgo;  // the last try at a relay that its receiver does not keep
   Instant summoned_ = kLongAgo;
-  uint8_t summons_count_ = 0;
   uint16_t soundings_count_ = 0;
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;

@@ -151,7 +151,7 @@ SiteId SenderPath::next_site(const Peer& peer, SiteId via) const {
   for (size_t rank = 0; peer.news.alternates && rank < peer.kept(); ++rank) {
     const SiteId site = peer.ranking[rank];
     const Grade least = rank == 0 && peer.echoes.grade(via) == Grade::kSlow ? Grade::kSlow : Grade::kDoubtful;
-    if (site != via && peer.echoes.grade(site) >= least) return site;
+    if (site != via && ways_.at(site).asked == kNever && peer.echoes.grade(site) >= least) return site;
   }
   return via;
 }
@@ -204,7 +204,7 @@ bool SenderPath::post_answers(SiteId site, const wire::Answers& answers, int64_t
 bool SenderPath::send_answers(SiteId site, const wire::Answers& answers, Instant now) {
   const auto timed = std::ranges::find_if(answers, [&](const wire::Answer& answer) {
     const Peer& peer = peers_.at(answer.car);
-    return site == peer.route && peer.seats.at(site).owed->counter >= unanswered_from_[peer.news.writer] &&
+    return peer.seats.at(site).owed->counter >= unanswered_from_[peer.news.writer] &&
            peer.news.answer < kFrameDeadline && session(site)->clock.is_early_for(peer.news.answer);
   });
   if (!post_answers(site, answers, 0, now, timed != answers.end())) return false;

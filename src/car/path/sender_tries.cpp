@@ -36,8 +36,13 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   if (!peer.sought() || awaited) return kNever;
   const Way& way = ways_.at(site);
   // Invitations cost more than attaches, so a relay that has answered poorly waits for the others' turns.
-  const auto untried = [&](SiteId each) { return tried_at(peer, each) < peer.fell_at; };
-  if (way.fresh && way.poor() && std::ranges::any_of(peer.ranking | std::views::take(kSweptMax), untried))
+  const auto untried = [&](SiteId each) {
+    const Way& other = ways_.at(each);
+    const Duration takes = !is_open(each, now) ? kFrameDeadline : other.poor() ? 0us : kRepeatGap;
+    return tried_at(peer, each) < peer.fell_at || now - other.attached < takes;
+  };
+  if (way.fresh && way.poor() &&
+      (peer.best == kGood || std::ranges::any_of(peer.ranking | std::views::take(kSweptMax), untried)))
     return std::max((peer.best < kGood ? peer.fell_at : way.attached) + 2 * kRoundGap,
                     seat.tried + kRepeatGap);
   if (way.fresh && way.unfit) return std::max(way.attached + kRepeatGap, seat.tried + 2 * kRoundGap);
@@ -51,10 +56,11 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   if (peer.missed() || peer.best < kGood) {
     // Trouble that is soon over was a spike. It needs no handshake, and one good relay is enough.
     const bool first = peer.best == kGood ? kept && (grade == kGood || peer.kept() == 1) : rank < 2;
+    const bool polls = peer.news.blind && peer.best == kNone && is_open(site, now);  // for its own tries
     const Instant due = repeat(peer.fell_at + (first      ? 0us
                                                : rank < 2 ? kRepeatGap / 2
                                                           : kRepeatGap),
-                               (kept || peer.best == kNone ? 1 : 2) * kRoundGap);
+                               polls ? kRepeatGap : (kept || peer.best == kNone ? 1 : 2) * kRoundGap);
     return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;
   }
   if (grade == kGood) return kept && tried < peer.fell_at - kAnswerWait ? peer.fell_at : kNever;
@@ -118,17 +124,17 @@ void SenderPath::try_next(Instant now) {
       return;
     ways_[site].attached = attached_ = now;
   } else if (needed || budget_.available(now) >= failover) {
-    summon(site, now);
+    try_at(site, now);
   }
   if (searches) searched_ = now;
 }
 
 // One call serves all the receivers whose turn at that relay is near. A blind one is told over cellular, and
 // if that fails it is trying every relay anyway. An unfit relay is left in peace unless there is no other.
-void SenderPath::summon(SiteId site, Instant now) {
+void SenderPath::try_at(SiteId site, Instant now) {
   Way& way = ways_[site];
   summoned_ = now;
-  ++summons_count_;
+
   for (auto& [car, peer] : peers_) {
     const auto rank = static_cast<size_t>(std::ranges::find(peer.ranking, site) - peer.ranking.begin());
     if (rank == peer.ranking.size() || try_due(peer, rank, now) > now + kRepeatGap / 2) continue;
@@ -140,8 +146,7 @@ void SenderPath::summon(SiteId site, Instant now) {
     }
     Instant due = now + gathering_time();
     if (now < way.asked + reply_wait(way)) {
-      peer.summons = {site, summons_count_};
-      peer.has_news = true;
+      summon(peer, site, now);
       if (peer.news.blind && peer.best > kNone) {
         tell({.car = car, .elsewhere = site}, now);
         due += gathering_time();
@@ -151,12 +156,15 @@ void SenderPath::summon(SiteId site, Instant now) {
   }
 }
 
-std::optional<SenderPath::Summons> SenderPath::summons(CarId car) const {
+void SenderPath::summon(Peer& peer, SiteId site, Instant now) {
+  peer.summons = {site, static_cast<uint8_t>(peer.summons.number + 1), now + gathering_time()};
+  peer.has_news = true;
+}
+
+std::optional<SenderPath::Summons> SenderPath::summons(CarId car, Instant now) const {
   if (!peers_.contains(car) || peers_.at(car).summons.site == kNoSite) return {};
   const Peer& peer = peers_.at(car);
-  const Instant due = peer.seats.at(peer.summons.site).due;
-  return peer.missed() || (due != kNever && due != peer.next.due) ? std::optional(peer.summons)
-                                                                  : std::nullopt;
+  return peer.missed() || now < peer.summons.until ? std::optional(peer.summons) : std::nullopt;
 }
 
 }  // namespace sidelink::car

@@ -20,6 +20,7 @@ inline constexpr Duration kSummonsGap = kTryGap / 3;
 // A receiver that hears no summons tries this many relays in turn, since its credit cannot pay for any
 // number.
 inline constexpr size_t kSweptMax = 9;
+inline constexpr Duration kSweepGap = 1500ms;  // until it comes back to each
 
 // A car that has left a stream repeats its last report until that is acknowledged.
 inline constexpr int kLastReportTries = 3;

@@ -111,6 +111,10 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
     under_way_.erase(std::remove_if(under_way_.begin(), found + 1, is_over), found + 1);
     conclude(sent, newest.arrived - sent.sent);
   }
+  if (const std::optional<Sent>& lone = unproved_.given_up; lone && newest.repair &&
+                                                            lone->number == newest.number &&
+                                                            newest.arrived - lone->sent < 2 * kFrameDeadline)
+    unproved_.first_late = lone->at;
   // A relay drops what would be late, so what has not come by now counts as late.
   for (; !under_way_.empty() && told - under_way_.front().sent > kFrameDeadline; under_way_.pop_front())
     conclude(under_way_.front(), 2 * kFrameDeadline);
@@ -136,6 +140,7 @@ void JourneyHistory::conclude(const Sent& sent, Duration took) {
     if (small && unproved_.frames > 0) unproved_.slowest_answer = std::max(unproved_.slowest_answer, took);
     if (sent.cargo == Cargo::kRepair && (++unproved_.late > 1 || took < 2 * kFrameDeadline))
       unproved_.first_late = std::min(unproved_.first_late, sent.at);
+    if (sent.cargo == Cargo::kRepair && unproved_.first_late == kNever) unproved_.given_up = sent;
     if (sent.cargo == Cargo::kSounding) {
       unproved_.sounded_late = sent.at;
       ++unproved_.soundings_late;

@@ -12,8 +12,8 @@
 
 namespace sidelink::car {
 
-// Journeys that have been late for longer than any spike are the way's fault.
-inline constexpr Duration kLateFor = 400ms;
+// Journeys that have been late for longer than most spikes may be the way's fault.
+inline constexpr Duration kLateFor = 300ms;
 
 // Whether repairs reach one receiver in time.
 struct Lateness {
@@ -75,9 +75,10 @@ class JourneyHistory {
   struct Unproved {
     Instant since = kNever;
     int frames = 0;
-    int late = 0;                 // of those, known to be
-    Instant first_late = kNever;  // but for a lone one that was lost, or as late as in a spike
-    Duration slowest_answer{};    // if any was late. Their size may then not be the cause
+    int late = 0;                  // of those, known to be
+    Instant first_late = kNever;   // but for a lone one that was lost, or as late as in a spike
+    std::optional<Sent> given_up;  // that one, which may yet come
+    Duration slowest_answer{};     // if any was late. Their size may then not be the cause
     bool quick_answer = false;
     Instant sounded_late = kLongAgo;  // the last sounding that was late too
     int soundings_late = 0;

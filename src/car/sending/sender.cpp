@@ -210,7 +210,7 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   if (!in_turn.empty()) std::swap(in_turn.front(), in_turn[mix(frame_count_) % in_turn.size()]);
   for (Watcher* watcher : in_turn) {
     if (audience_.is_short_of_credit(*watcher, now) || watcher->blind(now) || path_.misses(watcher->car) ||
-        path_.summons(watcher->car))
+        path_.summons(watcher->car, now))
       notify(*watcher, now);
   }
 }
@@ -454,7 +454,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
-  const std::optional<SenderPath::Summons> summons = path_.summons(watcher.car);
+  const std::optional<SenderPath::Summons> summons = path_.summons(watcher.car, now);
   notice.site = summons ? summons->site : path_.named(watcher.car);
   if (summons) notice.summons = summons->number;
   if (!direct || now - large_judged_at_ >= kLargeJudgedFor) {
