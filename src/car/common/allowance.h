@@ -88,9 +88,7 @@ class Credit final : public Allowance {
   void renew(uint64_t granted, Instant heard) {
     granted_ = std::max(granted_, static_cast<int64_t>(granted));
     heard_ = std::max(heard_, heard);
-    held_most_ = std::max(held_most_ - held_most_ / 32, available(heard_));
   }
-  int64_t held_most() const { return held_most_; }  // lately
 
   int64_t available(Instant now) const override {
     return now - heard_ < kCreditLease ? granted_ - spent_ - lent_ - returned_ : 0;
@@ -113,7 +111,6 @@ class Credit final : public Allowance {
   int64_t awaited_max(Instant now) const override { return available(now); }
 
   int64_t granted_ = 0;
-  int64_t held_most_ = 0;
   int64_t lent_ = 0;
   int64_t spent_ = 0;
   int64_t returned_ = 0;

@@ -101,15 +101,18 @@ void Echoes::note_granted(SiteId site, FrameNumber frame, Instant now) {
 std::optional<SiteId> Echoes::note_repaired(uint16_t newest_frame, Instant due, Instant now) {
   for (; !grants_.empty() && static_cast<uint16_t>(newest_frame - grants_.front().frame) < UINT8_MAX;
        grants_.pop_front()) {
-    if (grants_.front().frame == newest_frame) note_carried(grants_.front().site);
+    if (grants_.front().frame != newest_frame) continue;
+    note_carried(grants_.front().site);
+    records_[grants_.front().site].lost_last_repair = false;
   }
   std::optional<SiteId> site;
   for (Grant& grant : grants_) {
     if (grant.at >= due || std::exchange(grant.missed, true)) continue;
     // The last failure may have been mended since, as by a new address.
-    if (grant.at < record(grant.site).repair_failed_at + kAnswerWait / 2 && !record(grant.site).carried)
+    if (grant.at < record(grant.site).repair_failed_at + kSummonsGap / 2 && !record(grant.site).carried)
       continue;
     note_repair_failed(site.emplace(grant.site), now);
+    records_[grant.site].lost_last_repair = true;
   }
   return site;
 }

@@ -40,9 +40,7 @@ class Echoes {
   Grade grade(SiteId site) const;
   bool fails_repairs(SiteId site) const;
   Instant fell_at(SiteId site) const { return record(site).fell_at; }  // from good, or when it came in reach
-  Instant repair_failed_at(SiteId site) const {
-    return record(site).carried ? kLongAgo : record(site).repair_failed_at;
-  }
+  bool owes_a_repair(SiteId site) const { return record(site).lost_last_repair; }
   Instant doubted_at() const { return doubted_at_; }  // a good way last failed
 
   void keep_only(std::span<const SiteId> in_reach, Instant now);  // and forgets grades that are stale
@@ -74,6 +72,7 @@ class Echoes {
     Instant fell_at = kLongAgo;
     int repairs_failed = 0;  // since anything of a packet's size came through
     Instant repair_failed_at = kLongAgo;
+    bool lost_last_repair = false;
     bool carried = false;  // the last thing of that size came through
     int padded_in_vain = 0;
   };

@@ -117,7 +117,8 @@ void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Insta
   if (session(echo->site) != nullptr && timed_ == std::pair(car, number))
     link_.sessions().clock_at(place(echo->site)).note_arrival(car, number, arrived);
   rank(now);
-  if (peer.echoes.grade(echo->site) != Grade::kShaken) count_move(echo->site);
+  if (peer.echoes.grade(echo->site) == Grade::kGood || peer.echoes.grade(counted_) == Grade::kNone)
+    count_move(echo->site);
 }
 
 void SenderPath::count_move(SiteId site) {

@@ -78,7 +78,7 @@ class SenderPath {
   SiteId named(CarId car) const;                                 // where its requests should go
   std::optional<Summons> summons(CarId car, Instant now) const;  // the last, while it stands
   bool take_news(CarId car);                                     // whether either has changed
-  size_t relays_in_reach(CarId car) const { return peers_.contains(car) ? peers_.at(car).ranking.size() : 0; }
+
   bool misses(CarId car) const { return peers_.contains(car) && peers_.at(car).missed(); }
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }

@@ -64,15 +64,16 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
     return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;
   }
   if (grade == kGood) return kept && tried < peer.fell_at - kAnswerWait ? peer.fell_at : kNever;
-  const auto since = [&](SiteId each) {
-    return std::max({peer.echoes.fell_at(each), moved_, peer.echoes.repair_failed_at(peer.route)});
-  };
+  const auto since = [&](SiteId each) { return std::max(peer.echoes.fell_at(each), moved_); };
+  const Duration gap_max = peer.echoes.owes_a_repair(peer.route) ? 2 * kRoundGap
+                           : kept || is_preferred(site)          ? kKeptGapMax
+                                                                 : kSpareGapMax;
   if (grade == kShaken) return site == peer.route ? repeat(since(site) + kRepeatGap, kRoundGap) : kNever;
   if (is_preferred(site))
-    return kept && grade == kDoubtful && peer.news.alternates ? kNever : repeat(since(site), kKeptGapMax);
+    return kept && grade == kDoubtful && peer.news.alternates ? kNever : repeat(since(site), gap_max);
   const SiteId second = peer.ranking[peer.kept() - 1];
   if (peer.echoes.grade(second) >= kDoubtful) return kNever;
-  return kept ? repeat(since(site), kKeptGapMax) : repeat(since(second) + kRoundGap, kSpareGapMax);
+  return repeat(since(second) + (kept ? 0us : kRoundGap), gap_max);
 }
 
 // When that receiver's share of the budget pays for a try at a relay that it does not keep.

@@ -29,9 +29,6 @@ constexpr Duration kAllCreditIncome = 700ms;
 // of three receivers.
 constexpr int64_t kHeldDivisor = 11;
 
-// A blind receiver tries each relay in reach until its credit lapses, which takes this much for each.
-constexpr int64_t kCreditForRelay = 620;
-
 // With less, a receiver could never pay for a revocation or its renewal beside a round's probe.
 constexpr int64_t kCreditForRecord = 650;
 
@@ -339,12 +336,10 @@ int64_t Audience::credit_max(const Watcher& watcher, Instant now) const {
   const Prices prices = context_.prices(budget_);
   const bool mute =
       watcher.blind(now) && watcher.last_in_range > std::max(watcher.last_direct, now - kFailoverMax);
-  const auto relays = static_cast<int64_t>(std::min(path_.relays_in_reach(watcher.car), kSweptMax));
-  const int64_t sweep = std::min(prices.for_headers(relays * kCreditForRelay + kCreditForRequests),
-                                 budget_.lendable() / (kHeldDivisor * seats_taken()));
+
   return std::clamp(income / seats_taken(),
                     mute ? prices.for_headers(kCreditKept + kCreditForRequests * 2 / 3) : 0,
-                    std::max(prices.for_headers(kCreditKept + kCreditForRequests), sweep));
+                    prices.for_headers(kCreditKept + kCreditForRequests));
 }
 
 // Beyond its part of the receivers' half, a receiver waits until the sender could pay for a failover.

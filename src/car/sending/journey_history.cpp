@@ -216,6 +216,11 @@ Lateness JourneyHistory::lateness(Instant now) const {
   if (!is_asking(now)) return lateness;
   const bool suspect = unproved_.odd > 0 && unproved_.quick_answer && unproved_.slowest_answer == 0us;
   answer_quick_ && (suspect || stopped(now)) ? judge_size(lateness, now) : judge_run(lateness);
+  // The last relay has stopped repairs, and only a journey through this one can start them again.
+  if (!lateness.of_size && all_too_slow(now) && samples_.back().at < moved_at_) {
+    lateness.in_doubt = true;
+    lateness.sound_at = moved_at_;
+  }
   return lateness;
 }
 
