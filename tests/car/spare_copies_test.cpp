@@ -135,7 +135,10 @@ TEST_F(LimitOfDeposits, OneWhoseKeyHasBeenRevokedSinceIsNotBilled) {
   trip->fleet.revoke(wire::Role::kCar, raw(kGone));
   trip->publish();
   EXPECT_EQ(billed_of_deposit(gone), 0);
-  EXPECT_EQ(trip->core(SiteId{0}).relay().counters()[relay::Counter::kUnauthentic], 1);
+  const auto refused_at = [&](SiteId site) {
+    return trip->core(site).relay().counters()[relay::Counter::kUnauthentic];
+  };
+  EXPECT_EQ(refused_at(SiteId{0}) + refused_at(SiteId{1}), 1);
 }
 
 // As a relay of release 0.5.0 does.

@@ -102,7 +102,10 @@ TEST_F(Relays, AHandoffBetweenTwoRequestsForAPacketCostsNoFrame) {
 }
 
 TEST_F(Relays, TheOldRelayServesUntilEveryReceiverHasComeToTheNewOne) {
-  begin();
+  trip.emplace();
+  trip->stop_relay(kSecond);  // or they would have seats there already
+  trip->run(4s);
+  trip->start_relay(kSecond);
   lose_a_packet_of_every(1);
   trip->extra_delay = [](const Datagram& datagram) {
     return datagram.to == Street::address_of(kSecond) && Street::car_at(datagram.from) == kNear ? 200ms : 0ms;

@@ -183,6 +183,7 @@ TEST_F(Outsider, AReplayedAttachOfASecondVisitIsNotBilledAgainAfterARestart) {
   run_both(1s);
   for (const SiteId site : {SiteId{1}, SiteId{0}}) {
     for (Street* each : {&street, &control}) each->hand_off(kSender, site);
+    for (Street* each : {&street, &control}) each->start_relay(site);  // or the sender keeps its session
     heard = record(street, 2s);
     control.run(2s);
   }

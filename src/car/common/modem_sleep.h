@@ -1,6 +1,5 @@
-// Whether the car's modem sleeps between packets, as its repairs show. Waking it for each loss is a third of
-// a stream's upkeep, so now and then a repair is left to find it idle. If that one is held up, the modem is
-// woken for the next losses, and for more of them each time. See journal/sleeping-modems.md.
+// Whether the car's modem sleeps between packets. Waking it for each loss is a third of a stream's upkeep, so
+// that stops while downlinks that find it idle are not held up. See journal/sleeping-modems.md.
 #pragma once
 
 #include <algorithm>
@@ -9,16 +8,25 @@ namespace sidelink::car {
 
 class ModemSleep {
  public:
-  bool take_wake() { return wakes_left_ > 0 && wakes_left_-- > 0; }
+  bool may_sleep() const { return score_ < kAwake; }
 
-  void note_unwoken_repair(bool held_up) {
-    if (held_up) wakes_left_ = wakes_next_;
-    wakes_next_ = std::clamp(held_up ? wakes_next_ * 8 : wakes_next_ * 2 / 3, 2, 4096);
+  // Whether this round's probe should leave early, so that its answer finds the modem idle.
+  bool take_test() { return may_sleep() && ++rounds_ > pause_; }
+
+  void note_idle_downlink(bool held_up) {
+    score_ = std::clamp(score_ + (held_up ? -3 : 1), 0, 4 * kAwake);
+    if (!may_sleep()) pause_ = 0;
+    if (!held_up || !may_sleep()) return;
+    pause_ = std::clamp(4 * pause_, 16, 1024);
+    rounds_ = 0;
   }
 
  private:
-  int wakes_left_ = 0;
-  int wakes_next_ = 128;
+  static constexpr int kAwake = 2;
+
+  int score_ = 0;
+  int pause_ = 0;  // in rounds, after a test that has failed
+  int64_t rounds_ = 0;
 };
 
 }  // namespace sidelink::car

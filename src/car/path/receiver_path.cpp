@@ -17,7 +17,7 @@ constexpr Duration kSparingAfter = 15 * kTryGap;
 
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
-constexpr Duration kModemAsleep = 200ms;  // by then nearly all do
+constexpr Duration kModemAsleep = 300ms;  // by then nearly all sleep deeply
 constexpr size_t kUnwokenMax = 16;
 
 }  // namespace
@@ -71,7 +71,11 @@ void ReceiverPath::move_to(SiteId site, Instant now) {
   if (!told_.contains(site)) wakeup_ = now;
 }
 
-void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now) {
+void ReceiverPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
+  const SiteId via = delivery.place.site;
+  const wire::Answer& answer = *delivery.message.answer;
+  if (delivery.idle >= kModemAsleep && delivery.round_trip)
+    context_.modem_sleep.note_idle_downlink(is_held_up(*delivery.round_trip));
   wakeup_ = now;
   if (answer.is_sounding()) return;
   if (!answer.echo) {
@@ -91,7 +95,8 @@ void ReceiverPath::on_answer(SiteId via, const wire::Answer& answer, Instant now
   next_ = answer.elsewhere == kNoSite ? via : answer.elsewhere;
   overdue_at_ = relay_silent_from_ = kNever;
   // The answer has come down, and the probe must go up, before the sender calls.
-  probe_at_ = now + answer.probe_gap - round_trip().lead();
+  early_ = answer.probe_gap > kModemAsleep && context_.modem_sleep.take_test() ? kModemAsleep : 0us;
+  probe_at_ = now + answer.probe_gap - round_trip().lead() - early_;
 }
 
 Instant ReceiverPath::next_wakeup() const {
@@ -196,31 +201,34 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
       context_.prices(credit_).for_headers(kCreditKept) / (now - last_notice_ > kBlindAfter ? 2 : 6);
   probe.credit_wanted = credit_.available(now) < low;
   if (!link_.post({place(site), credit_, kept}, message, now)) return false;
-  posted_at_ = now;
+
   told_.insert(site);
   // The probe waits at the relay for the sender's call, and then three more legs follow.
   if (probe.answer_wanted && !probe.trying)
-    overdue_at_ = std::min(overdue_at_, now + 5 * round_trip().wait() / 2);
+    overdue_at_ = std::min(overdue_at_, now + (probe.urgent ? 0us : early_) + 5 * round_trip().wait() / 2);
   return true;
 }
 
 // A modem that has slept hears nothing for up to a third of a second, but sending wakes it at once.
 void ReceiverPath::wake_modem(FrameNumber frame, Instant now) {
   if (!usable(now)) return;
-  const Instant busy_at = std::max(posted_at_, link_.sessions().find(place(relay_))->last_heard);
+  const Instant busy_at = link_.sessions().busy_at();
   if (now - busy_at < kModemAwake) return;
-  if (context_.modem_sleep.take_wake())
+  if (context_.modem_sleep.may_sleep())
     post(relay_, {}, context_.prices(credit_).for_headers(kCreditKept), now);
   else if (now - busy_at >= kModemAsleep)
     unwoken_.try_emplace(frame, now);
   if (unwoken_.size() > kUnwokenMax) unwoken_.erase(unwoken_.begin());
 }
 
+bool ReceiverPath::is_held_up(Duration took) const {
+  return took > std::min(round_trip().mean() + 2 * round_trip().deviation() + 2ms, kFrameDeadline);
+}
+
 // The sender may have waited for a later request, so a repair is held up only if it is late too.
 void ReceiverPath::note_repair(FrameNumber frame, bool late, Instant arrived) {
   if (unwoken_.contains(frame))
-    context_.modem_sleep.note_unwoken_repair(late && arrived - unwoken_.at(frame) >
-                                                         round_trip().mean() + 2 * round_trip().deviation());
+    context_.modem_sleep.note_idle_downlink(late && is_held_up(arrived - unwoken_.at(frame)));
   unwoken_.clear();
 }
 

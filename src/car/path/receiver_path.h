@@ -24,7 +24,7 @@ class ReceiverPath {
 
   void on_notice(const wire::Notice& notice, bool direct, Instant now);
   void note_reply() { relay_silent_from_ = kNever; }  // the relay's own
-  void on_answer(SiteId via, const wire::Answer& answer, Instant now);
+  void on_answer(const RelayLink::Delivery& delivery, Instant now);
 
   // `feedback` gives what a probe should carry, which is nothing while the direct link carries it for free.
   void tick(const std::function<Bytes()>& feedback, Instant now);
@@ -51,6 +51,7 @@ class ReceiverPath {
  private:
   StreamAt place(SiteId site) const { return {site, stream_, sender_}; }
   bool is_own(SiteId site) const { return site == via_ || site == next_ || site == relay_; }
+  bool is_held_up(Duration took) const;
   void move_to(SiteId site, Instant now);
   Instant search(Instant now);
   Instant due(SiteId site) const;
@@ -75,8 +76,8 @@ class ReceiverPath {
   Instant last_notice_ = kLongAgo;
   Instant overdue_at_ = kNever;  // the answer to the oldest probe that has had none
   Instant probe_at_ = kNever;
-  bool withheld_feedback_ = false;  // from the last probe, for want of credit
-  Instant posted_at_ = kLongAgo;
+  bool withheld_feedback_ = false;          // from the last probe, for want of credit
+  Duration early_{};                        // that probe is, as a test of the modem
   std::map<FrameNumber, Instant> unwoken_;  // requests that have left the modem idle
   Instant try_at_ = kLongAgo;               // the search pauses until then
   std::map<SiteId, Instant> tried_;

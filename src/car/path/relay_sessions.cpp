@@ -125,6 +125,7 @@ void RelaySessions::send(const StreamAt& place, Bytes datagram, Instant now, Ins
 }
 
 void RelaySessions::transmit(Sent sent, Bytes datagram, Instant send_by) {
+  busy_at_ = sent.at;
   sent.tariff = context_.tariff_down(sent.place.site);
   SIDELINK_ASSERT(datagram.size() <= wire::kDatagramBytesMax);
   if (sent.kind != Kind::kUpload && sent.kind != Kind::kRelease) sent_.push_back(sent);
@@ -217,6 +218,7 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
   const uint64_t billed =
       usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
   Delivery delivery{parsed->kind, session->place, *message, parsed->body, arrived};
+  delivery.idle = arrived - std::exchange(busy_at_, std::max(busy_at_, arrived));
   delivery.header_bytes = billed - datagram.size();
   if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
   return delivery;

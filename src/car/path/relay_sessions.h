@@ -64,6 +64,7 @@ class RelaySessions {
     Instant asked = kLongAgo;            // when we sent the newest message that the relay had had by then
     std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
     size_t header_bytes = 0;             // what it was billed beyond its payload
+    Duration idle{};                     // the modem had been before it
   };
 
   RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
@@ -110,6 +111,7 @@ class RelaySessions {
   std::optional<Delivery> open(ByteView datagram, Instant arrived);
 
   const RoundTrip& round_trip() const { return round_trip_; }
+  Instant busy_at() const { return busy_at_; }  // the modem last sent or received
 
  private:
   struct Relay {
@@ -140,6 +142,7 @@ class RelaySessions {
   wire::CellId modems_cell_ = wire::kNoCell;
   UsageLog& usage_;
   RoundTrip round_trip_;
+  Instant busy_at_ = kLongAgo;
   std::map<SiteId, Relay> relays_;
   std::deque<Sent> sent_;
   std::deque<Bytes> unopened_;        // downlinks whose greeting may yet come

@@ -140,9 +140,11 @@ bool SenderPath::is_due(Instant at, Instant now) {
 // A relay that ignores calls for longer than a spike may have restarted, and so needs another attach.
 bool SenderPath::is_open(SiteId site, Instant now) const {
   const auto way = ways_.find(site);
-  return way != ways_.end() && now < way->second.open_until &&
-         now - reply_wait(way->second) - kRepeatGap < way->second.asked && session(site) != nullptr &&
-         session(site)->channel.counter() < wire::kCounterWorn;
+  if (way == ways_.end()) return false;
+  const Duration patience =
+      way->second.called > way->second.asked ? kRepeatGap : kRoundGap;  // one may be lost
+  return now < way->second.open_until && now - reply_wait(way->second) - patience < way->second.asked &&
+         session(site) != nullptr && session(site)->channel.counter() < wire::kCounterWorn;
 }
 
 Instant SenderPath::next_wakeup() const {

@@ -82,6 +82,8 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const bool attached = delivery.kind == wire::Kind::kAttached;
   Way& way = ways_[site];
   wakeup_ = now;
+  // A call that was lost may have had credentials.
+  const bool strangers = reply.strangers || (attached && way.asked != kNever);
   if (attached) way = {.attached = way.attached, .fresh = true};
   way.open_until =
       std::max(way.open_until, delivery.asked + (way.fresh ? kUnusedSessionLasts : kSessionLasts));
@@ -90,8 +92,8 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   if (delivery.asked >= way.asked) way.asked = delivery.asked >= way.called ? kNever : way.called;
   for (Peer& peer : values(peers_)) {
     if (attached) peer.seats[site].heard = kLongAgo;  // the relay may have restarted
-    if (attached && !reply.unfit) peer.seats[site].tried = kLongAgo;
-    if (reply.strangers) peer.seats[site].introduced = false;
+    if ((attached || strangers) && !reply.unfit) peer.seats[site].tried = kLongAgo;
+    if (strangers) peer.seats[site].introduced = false;
     if (reply.refused_late || attached) peer.echoes.excuse_repairs(site);
     if (reply.unfit) peer.echoes.lower(site, Grade::kSlow, now);
   }

@@ -104,7 +104,7 @@ void SenderPath::try_next(Instant now) {
           rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
       if (is_due(open ? summoned_ + kSummonsGap : attached_ + kTryGap, now) &&
           (!searches || is_due(search_due(peer, now), now)))
-        first = std::min(first, {!open && ways_[site].attached >= peer.fell_at,
+        first = std::min(first, {ways_[site].attached >= std::max(peer.fell_at, ways_[site].open_until),
                                  ways_[site].fresh && ways_[site].poor(), searches, due, rank, site});
     }
   }
@@ -124,6 +124,7 @@ void SenderPath::try_next(Instant now) {
                       now))
       return;
     ways_[site].attached = attached_ = now;
+    ways_[site].open_until = kLongAgo;
   } else if (needed || budget_.available(now) >= failover) {
     try_at(site, now);
   }

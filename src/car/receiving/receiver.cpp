@@ -137,7 +137,7 @@ void Receiver::on_cellular(const RelayLink::Delivery& delivery, Instant now) {
 void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   const wire::Answer& answer = *delivery.message.answer;
   wakeup_ = kLongAgo;
-  path_.on_answer(delivery.place.site, answer, now);
+  path_.on_answer(delivery, now);
   // Only the newest arrival is reported, and a late repair may be the one sign of a bad relay.
   if (answer.echo && late_repair_untold_) send_direct(compose(now), now);
   if (answer.echo) cellular_arrivals_.note_answer(*answer.echo, delivery.arrived);
