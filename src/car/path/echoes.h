@@ -14,8 +14,8 @@ namespace sidelink::car {
 // From worst to best.
 enum class Grade : uint8_t {
   kNone,      // the last echo failed, or there has been none lately
-  kSlow,      // it took a frame's whole time, or the relay fails repairs, or says that it is unfit
-  kDoubtful,  // it was quicker, but repairs are not known to be in time
+  kSlow,      // it took a frame's whole time, or the relay fails repairs
+  kDoubtful,  // it was quicker, but repairs are not known to be in time, or the relay is unfit
   kShaken,    // it was good, and one echo has failed since, as any may by chance
   kGood,
 };

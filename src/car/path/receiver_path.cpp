@@ -17,7 +17,7 @@ constexpr Duration kSparingAfter = 15 * kTryGap;
 
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
-constexpr Duration kModemAsleep = 300ms;  // by then nearly all sleep deeply
+
 constexpr size_t kUnwokenMax = 16;
 
 }  // namespace
@@ -74,8 +74,7 @@ void ReceiverPath::move_to(SiteId site, Instant now) {
 void ReceiverPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   const SiteId via = delivery.place.site;
   const wire::Answer& answer = *delivery.message.answer;
-  if (delivery.idle >= kModemAsleep && delivery.round_trip)
-    context_.modem_sleep.note_idle_downlink(is_held_up(*delivery.round_trip));
+  if (delivery.idle_trip) context_.modem_sleep.note_idle_downlink(is_held_up(*delivery.idle_trip));
   wakeup_ = now;
   if (answer.is_sounding()) return;
   if (!answer.echo) {
@@ -95,8 +94,8 @@ void ReceiverPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   next_ = answer.elsewhere == kNoSite ? via : answer.elsewhere;
   overdue_at_ = relay_silent_from_ = kNever;
   // The answer has come down, and the probe must go up, before the sender calls.
-  early_ = answer.probe_gap > kModemAsleep && context_.modem_sleep.take_test() ? kModemAsleep : 0us;
-  probe_at_ = now + answer.probe_gap - round_trip().lead() - early_;
+
+  probe_at_ = now + answer.probe_gap - round_trip().lead();
 }
 
 Instant ReceiverPath::next_wakeup() const {
@@ -205,7 +204,7 @@ bool ReceiverPath::post(SiteId site, wire::UpMessage message, int64_t kept, Inst
   told_.insert(site);
   // The probe waits at the relay for the sender's call, and then three more legs follow.
   if (probe.answer_wanted && !probe.trying)
-    overdue_at_ = std::min(overdue_at_, now + (probe.urgent ? 0us : early_) + 5 * round_trip().wait() / 2);
+    overdue_at_ = std::min(overdue_at_, now + 5 * round_trip().wait() / 2);
   return true;
 }
 

@@ -76,8 +76,8 @@ class ReceiverPath {
   Instant last_notice_ = kLongAgo;
   Instant overdue_at_ = kNever;  // the answer to the oldest probe that has had none
   Instant probe_at_ = kNever;
-  bool withheld_feedback_ = false;          // from the last probe, for want of credit
-  Duration early_{};                        // that probe is, as a test of the modem
+  bool withheld_feedback_ = false;  // from the last probe, for want of credit
+
   std::map<FrameNumber, Instant> unwoken_;  // requests that have left the modem idle
   Instant try_at_ = kLongAgo;               // the search pauses until then
   std::map<SiteId, Instant> tried_;

@@ -107,7 +107,7 @@ bool RelayLink::post_try_with_report(Route route, wire::UpMessage& message, Inst
 bool RelayLink::hand_in_deposit(Route route, const wire::UpMessage& message, Instant now) {
   const ByteView deposit = usage_.spares().orphan(now);
   if (deposit.empty() || now - handed_in_at_ < (usage_.stranded() ? kHandInGapStranded : kReportGap) ||
-      now - sessions_.find(route.place)->last_heard > kReportGap)
+      now - sessions_.find(route.place)->last_heard > 2 * kRoundGap + kRepeatGap)
     return false;
   wire::UpMessage carrier = message;
   carrier.heartbeat.deposit = deposit;

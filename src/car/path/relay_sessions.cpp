@@ -218,7 +218,10 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
   const uint64_t billed =
       usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
   Delivery delivery{parsed->kind, session->place, *message, parsed->body, arrived};
-  delivery.idle = arrived - std::exchange(busy_at_, std::max(busy_at_, arrived));
+  const wire::Reply& reply = message->reply;
+  if (arrived - std::exchange(busy_at_, std::max(busy_at_, arrived)) >= kModemAsleep && message->answer &&
+      reply.echo == session->echo && reply.held < wire::kHeldMax)
+    delivery.idle_trip = arrived - session->answered - reply.held;
   delivery.header_bytes = billed - datagram.size();
   if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
   return delivery;
@@ -239,6 +242,7 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   });
   if (echoed == sent_.end()) return;
   delivery.asked = echoed->at;
+  if (echoed->at >= session.answered) session.echo = reply.echo;
   session.answered = std::max(session.answered, echoed->at);
   session.answered_try = echoed->trying;
   session.tariff = echoed->tariff;

@@ -29,8 +29,9 @@ struct RelaySession {
   wire::Channel channel;  // a seat only opens with it
   uint32_t attach_number = 0;
   Instant last_heard;
-  Instant answered = kLongAgo;  // when the newest message that it has echoed was sent
-  bool answered_try = false;    // that message was a try
+  Instant answered = kLongAgo;   // when the newest message that it has echoed was sent
+  std::optional<uint16_t> echo;  // of that message
+  bool answered_try = false;     // that message was a try
   RelayClock clock;
   wire::CellRoom room = wire::kRoomFull;
   bool more_revocations = false;
@@ -64,7 +65,7 @@ class RelaySessions {
     Instant asked = kLongAgo;            // when we sent the newest message that the relay had had by then
     std::optional<Duration> round_trip;  // of that message and this, less the time between at the relay
     size_t header_bytes = 0;             // what it was billed beyond its payload
-    Duration idle{};                     // the modem had been before it
+    std::optional<Duration> idle_trip;   // as `round_trip`, if it found the modem idle
   };
 
   RelaySessions(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}

@@ -111,7 +111,7 @@ void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Insta
   const std::optional<Echoes::Echo> echo = peer.echoes.note_arrival(number, arrived, peer.news.allowed, now);
   if (!echo) return;
   wakeup_ = now;
-  if (ways_[echo->site].unfit) peer.echoes.lower(echo->site, Grade::kSlow, now);
+  if (ways_[echo->site].unfit) peer.echoes.lower(echo->site, Grade::kDoubtful, now);
   // A receiver follows the answer to its newest probe.
   if (echo->next.site != kNoSite && echo->next.due > now) appoint(peer, echo->next);
   if (session(echo->site) != nullptr && timed_ == std::pair(car, number))
@@ -175,6 +175,7 @@ void SenderPath::tick(Instant now) {
   rank(now);
   // What has been begun is paid for first.
   if (paid) try_next(now);
+  for (Peer& peer : values(peers_)) nudge(peer, now);
 }
 
 // One failed echo moves no repairs until another could have come. Receivers share their uploads if they share

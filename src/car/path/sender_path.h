@@ -24,6 +24,7 @@ class SenderPath {
     Instant searching_at = kLongAgo;    // when it said on the direct link that it has no path
     Duration allowed = kFrameDeadline;  // the time that its requests leave for a repair
     Duration answer = kFrameDeadline;   // the quickest of its last few
+    Instant asked_at = kLongAgo;        // for a repair
     bool late = false;                  // its repairs have been, for longer than any spike
     bool of_size = false;               // though small messages are in time
   };
@@ -134,6 +135,8 @@ class SenderPath {
     Summons summons;
     bool has_news = false;
     Instant reminded = kLongAgo;
+    Instant nudged = kLongAgo;
+    int nudges = 0;
 
     void note_trouble(Instant now) {
       if (std::exchange(well, false) || now - fell_at > kRoundGap) fell_at = now;
@@ -163,6 +166,7 @@ class SenderPath {
   SiteId next_site(const Peer& peer, SiteId via) const;
   bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
                     bool reply_wanted = false);
+  void nudge(Peer& peer, Instant now);
   bool collect(SiteId site, Instant now);
   bool call(SiteId site, Instant now);
 

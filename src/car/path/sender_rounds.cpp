@@ -12,6 +12,9 @@ using std::views::values;
 constexpr Duration kUnusedSessionLasts = 1800ms;
 constexpr Duration kSessionLasts = 15s;
 
+constexpr int kFirstNudges = 4;
+constexpr Duration kNudgeGap = 20s;
+
 }  // namespace
 
 void SenderPath::miss(Peer& peer, Instant now) {
@@ -95,7 +98,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
     if ((attached || strangers) && !reply.unfit) peer.seats[site].tried = kLongAgo;
     if (strangers) peer.seats[site].introduced = false;
     if (reply.refused_late || attached) peer.echoes.excuse_repairs(site);
-    if (reply.unfit) peer.echoes.lower(site, Grade::kSlow, now);
+    if (reply.unfit) peer.echoes.lower(site, Grade::kDoubtful, now);
   }
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery, now);
   // A probe that the relay passes on at once is no reply to a call.
@@ -153,7 +156,9 @@ SiteId SenderPath::next_site(const Peer& peer, SiteId via) const {
   for (size_t rank = 0; peer.news.alternates && rank < peer.kept(); ++rank) {
     const SiteId site = peer.ranking[rank];
     const Grade least = rank == 0 && peer.echoes.grade(via) == Grade::kSlow ? Grade::kSlow : Grade::kDoubtful;
-    if (site != via && ways_.at(site).asked == kNever && peer.echoes.grade(site) >= least) return site;
+    if (site != via && ways_.at(site).asked == kNever && (rank == 0 || !ways_.at(site).unfit) &&
+        peer.echoes.grade(site) >= least)
+      return site;
   }
   return via;
 }
@@ -243,6 +248,19 @@ void SenderPath::tell(const wire::Answer& news, Instant now) {
   const auto last = std::ranges::max_element(peer.seats, {}, heard);
   if (last != peer.seats.end() && is_open(last->first, now) && now - last->second.answered < kCreditLease)
     post_answers(last->first, {news}, 0, now);
+}
+
+// An empty answer between rounds shows a receiver whether its modem sleeps.
+void SenderPath::nudge(Peer& peer, Instant now) {
+  const auto last =
+      std::ranges::max_element(peer.seats, {}, [](const auto& seat) { return seat.second.answered; });
+  if (!peer.well || !peer.news.alternates || last->second.answered < peer.nudged ||
+      now - std::max(last->second.answered, peer.news.asked_at) < kModemAsleep + kFrameDeadline ||
+      (peer.nudges >= kFirstNudges && now - peer.nudged < kNudgeGap) ||
+      !post_answers(last->first, {{.car = peer.news.car}}, kTwoRepairsBytes, now))
+    return;
+  peer.nudged = now;
+  ++peer.nudges;
 }
 
 bool SenderPath::take_reminder(CarId car, Instant now) {

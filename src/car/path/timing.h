@@ -14,6 +14,9 @@ inline constexpr Duration kRepeatGap = 3 * kAnswerWait;  // trouble that is over
 
 inline constexpr Duration kFailoverMax = 2s;  // as promised
 
+// A modem that sleeps at all does so deeply after this long without a packet.
+inline constexpr Duration kModemAsleep = 300ms;
+
 // A notice names one relay, so a summons gets this long on the air before the next.
 inline constexpr Duration kSummonsGap = kTryGap / 3;
 

@@ -144,7 +144,7 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   if (!answer.notice.empty()) on_notice(answer.notice, delivery.place.site, delivery.arrived, now);
   const bool slow = delivery.round_trip >= kFrameDeadline && !path_.round_trip().too_slow();
   if (answer.echo && (answer.is_sounding() || answer.greeted || slow)) report_echo(delivery.place.site, now);
-  if (!answer.is_sounding()) notices_by_cellular_ = !answer.notice.empty();
+  if (answer.echo && !answer.is_sounding()) notices_by_cellular_ = !answer.notice.empty();
 }
 
 // At once, because only the newest arrival is reported, and the next relay's may follow soon.

@@ -211,7 +211,7 @@ Duration JourneyHistory::usual_answer() const {
 }
 
 Lateness JourneyHistory::lateness(Instant now) const {
-  Lateness lateness{allowed_};
+  Lateness lateness{.allowed = allowed_, .asked_at = asked_at_};
   for (const Sample& each : last_answers_) lateness.answer = std::min(lateness.answer, each.took);
   if (!is_asking(now)) return lateness;
   const bool suspect = unproved_.odd > 0 && unproved_.quick_answer && unproved_.slowest_answer == 0us;

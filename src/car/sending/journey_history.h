@@ -19,6 +19,7 @@ inline constexpr Duration kLateFor = 300ms;
 struct Lateness {
   Duration allowed = kFrameDeadline;  // the most time that its recent requests have left for a repair
   Duration answer = kFrameDeadline;   // the quickest of its last three answers
+  Instant asked_at = kLongAgo;
   // The first and the last of a run of journeys that took longer, if it is still asking.
   Instant from = kNever;
   Instant until = kLongAgo;

@@ -513,6 +513,7 @@ void Sender::update_path(Instant now) {
                          .searching_at = said.searching ? watcher->last_direct : kLongAgo,
                          .allowed = lateness.allowed,
                          .answer = lateness.answer,
+                         .asked_at = lateness.asked_at,
                          .late = lateness.lasts(),
                          .of_size = lateness.of_size});
   }
