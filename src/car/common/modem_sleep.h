@@ -10,10 +10,10 @@ class ModemSleep {
  public:
   bool may_sleep() const { return score_ < kAwake; }
 
-  void note_idle_downlink(bool held_up) { score_ = std::clamp(score_ + (held_up ? -3 : 1), 0, 4 * kAwake); }
+  void note_idle_downlink(bool held_up) { score_ = std::clamp(score_ + (held_up ? -3 : 1), 0, 6 * kAwake); }
 
  private:
-  static constexpr int kAwake = 3;
+  static constexpr int kAwake = 2;
 
   int score_ = 0;
 };

@@ -218,12 +218,12 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
   const uint64_t billed =
       usage_.count_received(*parsed, datagram.size(), session->name, message->reply.down_count);
   Delivery delivery{parsed->kind, session->place, *message, parsed->body, arrived};
+  if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
   const wire::Reply& reply = message->reply;
   if (arrived - std::exchange(busy_at_, std::max(busy_at_, arrived)) >= kModemAsleep && message->answer &&
       reply.echo == session->echo && reply.held < wire::kHeldMax)
     delivery.idle_trip = arrived - session->answered - reply.held;
   delivery.header_bytes = billed - datagram.size();
-  if (parsed->kind != Kind::kRepair) take_in(*session, delivery);
   return delivery;
 }
 

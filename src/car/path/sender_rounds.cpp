@@ -12,7 +12,7 @@ using std::views::values;
 constexpr Duration kUnusedSessionLasts = 1800ms;
 constexpr Duration kSessionLasts = 15s;
 
-constexpr int kFirstNudges = 4;
+constexpr int kFirstNudges = 5;
 constexpr Duration kNudgeGap = 20s;
 
 }  // namespace

@@ -39,11 +39,12 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   const auto untried = [&](SiteId each) {
     const Way& other = ways_.at(each);
     const Duration takes = !is_open(each, now) ? kFrameDeadline : other.poor() ? 0us : kRepeatGap;
-    return tried_at(peer, each) < peer.fell_at || now - other.attached < takes;
+    return (!other.fresh && tried_at(peer, each) < std::min(peer.fell_at, way.attached)) ||
+           now - other.attached < takes;
   };
   if (way.fresh && way.poor() &&
       (peer.best == kGood || std::ranges::any_of(peer.ranking | std::views::take(kSweptMax), untried)))
-    return std::max((peer.best < kGood ? peer.fell_at : way.attached) + 2 * kRoundGap,
+    return std::max((peer.best < kGood ? std::min(peer.fell_at, way.attached) : way.attached) + 2 * kRoundGap,
                     seat.tried + kRepeatGap);
   if (way.fresh && way.unfit) return std::max(way.attached + kRepeatGap, seat.tried + 2 * kRoundGap);
   const Instant tried = is_open(site, now) ? seat.tried : way.attached;
