@@ -142,7 +142,7 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   // The relay carries our count on from the last that it heard. Uplinks that it has missed since then would
   // hide those that it now gets, should we lose power. So a call has that one entry, outside the reports'
   // rhythm. It takes along what this relay has not been told of other legs, such as those of a search.
-  if (session != nullptr && (session->owes_report || (route.after_silence && spare))) {
+  if (session != nullptr && (session->owes_report || (is_call && spare))) {
     const size_t news =
         usage_.news_count(on_day(route.place.stream, usage_.today()), route.place.site, session->name);
     if (news > 0 && send(route, message, std::min(1 + news, kShortReportEntries), now, false)) return true;

@@ -16,8 +16,7 @@ class RelayLink {
   struct Route {
     StreamAt place;
     Allowance& allowance;
-    int64_t kept = 0;            // must be left afterwards
-    bool after_silence = false;  // another relay has ignored us, so only this car may have counted that
+    int64_t kept = 0;  // must be left afterwards
   };
 
   RelayLink(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}

@@ -61,11 +61,7 @@ bool SenderPath::call(SiteId site, Instant now) {
                                    seat.introduced ? std::nullopt : std::optional(peer.news.credential)});
   }
   is_due(now + kTryGap, now);
-  const auto ignores_us = [&](const Way& way) {
-    return now - reply_wait(way) >= way.asked || way.open_until < way.attached;
-  };
-  if (!link_.post({place(site), budget_, 0, std::ranges::any_of(values(ways_), ignores_us)}, message, now))
-    return false;
+  if (!link_.post({place(site), budget_}, message, now)) return false;
   for (const wire::Invitation& invitation : message.invitations) {
     Seat& seat = peers_.at(invitation.car).seats[site];
     seat.invited = std::min(seat.invited, now);
@@ -289,8 +285,9 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
   const auto number = static_cast<uint16_t>(peer.answered_until + 0x4000 + ++soundings_count_ % 0x4000);
   const wire::Answer answer{
       .car = sounding.car, .echo = number, .elsewhere = sounding.site, .notice = notice};
-  const int64_t kept =
-      sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0) : 0;
+  const int64_t kept = sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0)
+                       : peer.best < Grade::kGood ? try_bytes(context_.prices(budget_), 1)
+                                                  : 0;
   if (!post_answers(sounding.site, {answer}, kept, now)) return {};
   peer.echoes.note_sent({number, sounding.site, now, sounding.padded});
   return number;

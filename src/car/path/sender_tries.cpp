@@ -92,7 +92,7 @@ Instant SenderPath::search_due(const Peer& peer, Instant now) const {
 }
 
 void SenderPath::try_next(Instant now) {
-  // Relays that are kept go before a search, and those that have answered an attach poorly or not at all go
+  // Relays that are kept go before a search, and those that answer poorly or not at all go
   // last.
   std::tuple first{true, true, true, kNever, size_t{0}, kNoSite};
   for (const Peer& peer : values(peers_)) {
@@ -105,8 +105,9 @@ void SenderPath::try_next(Instant now) {
           rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
       if (is_due(open ? summoned_ + kSummonsGap : attached_ + kTryGap, now) &&
           (!searches || is_due(search_due(peer, now), now)))
-        first = std::min(first, {ways_[site].attached >= std::max(peer.fell_at, ways_[site].open_until),
-                                 ways_[site].fresh && ways_[site].poor(), searches, due, rank, site});
+        first = std::min(
+            first, {ways_[site].attached >= std::max(peer.fell_at, ways_[site].open_until),
+                    ways_[site].poor() && (ways_[site].fresh || !peer.missed()), searches, due, rank, site});
     }
   }
   const auto [ignored, poor, searches, due, rank, site] = first;
