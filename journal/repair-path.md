@@ -2,7 +2,7 @@
 
 **Decision.** A stream has one relay, which its sender chooses.
 
-**Status.** It stands in part. One relay for each stream stands. The rest is replaced by [the simple sender](simple-sender.md).
+**Status.** It is replaced by [the simple sender](simple-sender.md), and then by [two relays](two-relays.md).
 
 ## The problem
 

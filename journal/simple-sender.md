@@ -3,7 +3,7 @@
 **Decision.** A stream under 0.5 Mbps over IPv4 has no repair path. Above that, the sender's relay is in one of six troubles or none, and in any trouble
 the sender tries the other relays at a fixed pace. No timer depends on income.
 
-**Status.** It stands.
+**Status.** The least rate stands. The troubles and the search are replaced by [two relays](two-relays.md).
 
 ## The problem
 

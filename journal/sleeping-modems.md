@@ -3,7 +3,7 @@
 **Decision.** A receiver that asks for a repair also sends its relay one bare probe, unless its modem was busy in the last 70 ms. That wakes the modem before the
 repair comes. It is always on. The lab can model sleep, which is off by default.
 
-**Status.** It stands.
+**Status.** It stands, but [waking now stops](two-relays.md) while downlinks show that the modem does not sleep.
 
 **Problem.** A connected modem that has been idle for 100 to 200 ms listens only every 40 to 320 ms (DRX). Requests go on the direct link, so a receiver's modem
 is idle for most of each round of probes, and a repair then waits in the cell. The sender has no such trouble, since a modem may send at any time.

@@ -110,9 +110,9 @@ TEST(Limit, WhatALoneViewerSendsToADeadRelayGoesUnbilledIfItThenLosesItsDisk) {
 }
 
 TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
-  const char* cut = R"({at_s = 0, do = "cut", site = [1], from = "relays", for_s = 9},)";
+  const char* cut = R"({at_s = 0, do = "cut", site = [2], from = "relays", for_s = 9},)";
   EXPECT_THAT(unbilled_after_a_search(3, cut),
-              testing::ElementsAre(testing::_, testing::AllOf(testing::Gt(0), testing::Lt(2000)), 0));
+              testing::ElementsAre(testing::_, 0, testing::AllOf(testing::Gt(0), testing::Lt(2000))));
 }
 
 TEST(FramesDue, IncludeThoseThatAViewerNeverHeardOf) {

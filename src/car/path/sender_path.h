@@ -175,6 +175,7 @@ class SenderPath {
   bool is_preferred(SiteId site) const;
   Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;
+  bool can_wait(const Peer& peer, size_t rank, Instant now) const;
   void try_next(Instant now);
   void try_at(SiteId site, Instant now);
   void summon(Peer& peer, SiteId site, Instant now);

@@ -33,9 +33,10 @@ void SenderPath::appoint(Peer& peer, const Appointment& next) {
 // Calls the relay if a probe is due there. False if that could not be paid for.
 bool SenderPath::collect(SiteId site, Instant now) {
   Way& way = ways_[site];
-  if (way.asked != kNever && is_due(way.called + reply_wait(way), now)) {
+  if (is_due(way.called + reply_wait(way), now)) {
     for (Peer& peer : values(peers_))
-      peer.echoes.note_failed(site, is_open(site, now) ? way.called : now, Grade::kNone, now);
+      if (way.asked != kNever)
+        peer.echoes.note_failed(site, is_open(site, now) ? way.called : now, Grade::kNone, now);
     note_missing(site, way.called, now);
   }
   if (way.asked != kNever || !is_open(site, now)) way.call_at = kNever;

@@ -91,6 +91,13 @@ Instant SenderPath::search_due(const Peer& peer, Instant now) const {
   return searched_ + std::max(earned_in, peer.best < kGood || hurried ? kTryGap : kRoundGap);
 }
 
+// Such a try leaves the rescues of the receivers that are served.
+bool SenderPath::can_wait(const Peer& peer, size_t rank, Instant now) const {
+  if (peer.best == kGood && !peer.missed()) return true;
+  return now >= peer.fell_at + kFailoverMax && !(rank == 0 && peer.missed()) &&
+         std::ranges::count(values(peers_), kGood, &Peer::best) > 0;
+}
+
 void SenderPath::try_next(Instant now) {
   // Relays that are kept go before a search, and those that answer poorly or not at all go
   // last.
@@ -99,7 +106,7 @@ void SenderPath::try_next(Instant now) {
     for (size_t rank = 0; rank < peer.ranking.size(); ++rank) {
       const SiteId site = peer.ranking[rank];
       const Instant due = try_due(peer, rank, now);
-      if (!is_due(due, now)) continue;
+      if (!is_due(due, now) || (can_wait(peer, rank, now) && budget_.spare(now) < kTwoRepairsBytes)) continue;
       const bool open = is_open(site, now);
       const bool searches =
           rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
@@ -112,22 +119,16 @@ void SenderPath::try_next(Instant now) {
   }
   const auto [ignored, poor, searches, due, rank, site] = first;
   if (site == kNoSite) return;
+
   is_due(now + kSummonsGap, now);
-  // A try must leave enough to finish those that are under way, and one that can wait, enough for a failover.
-  const bool needed = std::ranges::any_of(
-      values(peers_), [](const Peer& peer) { return (peer.best < kGood && peer.sought()) || peer.missed(); });
+  // An attach leaves enough to finish the tries that are under way.
   const int64_t failover = failover_bytes(context_.prices(budget_), peers_.size());
   if (!is_open(site, now)) {
     const bool under_way = status(now).state != PathState::kSearching;
-    if (!link_.attach({place(site), budget_,
-                       !needed     ? 2 * failover
-                       : under_way ? failover / (ignored ? 1 : 3)
-                                   : 0},
-                      now))
-      return;
+    if (!link_.attach({place(site), budget_, under_way ? failover / (ignored ? 1 : 3) : 0}, now)) return;
     ways_[site].attached = attached_ = now;
     ways_[site].open_until = kLongAgo;
-  } else if (needed || budget_.available(now) >= failover) {
+  } else {
     try_at(site, now);
   }
   if (searches) searched_ = now;
