@@ -110,9 +110,11 @@ TEST(Limit, WhatALoneViewerSendsToADeadRelayGoesUnbilledIfItThenLosesItsDisk) {
 }
 
 TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
-  const char* cut = R"({at_s = 0, do = "cut", site = [2], from = "relays", for_s = 9},)";
-  EXPECT_THAT(unbilled_after_a_search(3, cut),
-              testing::ElementsAre(testing::_, 0, testing::AllOf(testing::Gt(0), testing::Lt(2000))));
+  const char* cut =
+      R"({at_s = 0, do = "cut", site = [4], from = "relays", for_s = 9},)";  // its sender never uses it
+  std::vector<int64_t> unbilled = unbilled_after_a_search(9, cut);
+  EXPECT_THAT(std::exchange(unbilled[4], 0), testing::AllOf(testing::Gt(0), testing::Lt(2000)));
+  EXPECT_THAT(std::vector(unbilled.begin() + 1, unbilled.end()), testing::Each(0));
 }
 
 TEST(FramesDue, IncludeThoseThatAViewerNeverHeardOf) {
