@@ -41,8 +41,12 @@ Huge pages need a setting in the environment before the program starts, and thei
 
 One worker delivered 113,000 to 118,000 repairs a second when offered 1.35 times that, and 98,000 to 108,000 when offered 5.4 times. It answered every heartbeat, kept to 80 MB, and billed every car exactly.
 
+Too many cars were worse than too many repairs. The other socket's queue was over 250 ms long, so nearly all that the worker read from it was too old to answer. With a quarter of that buffer, a worker
+that had 15,000 cars and a third of a core answered 46 and 39% of their heartbeats, against 15 and 16%. It delivered 36 and 35% of repairs, against 46 and 35%.
+
 At 100,000 cars on 8 cores it delivered 95 to 99%, in 0.8 GB. In one of the three runs the ledger's thread took 75% of a core, memory reached 2.2 GB, and 39,310 cars' bills differed from the
 generator's count 2 s after the load. We did not find why. The outbox retries only 2,000 entries a second, so they may merely have been late. With 14,000 cars and both other homes paused for 7 s, every bill was exact afterwards.
+So it was with the store's thread starved for 12 s, which doubled the memory.
 
 ## What is left
 

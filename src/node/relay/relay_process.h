@@ -15,8 +15,8 @@ namespace sidelink::node {
 
 class RelayProcess {
  public:
-  static constexpr Duration kHandOverMax = 4500ms;  // so that the process is gone within 5 s
-  static constexpr int kSocketBufferBytes = Worker::kSocketBufferBytes;  // for the socket behind its port
+  static constexpr Duration kHandOverMax = 4500ms;     // so that the process is gone within 5 s
+  static constexpr int kSocketBufferBytes = 16 << 20;  // for the socket behind its port
 
   // All that it is given by reference must outlive it.
   static Result<std::unique_ptr<RelayProcess>> start(EventLoop& loop, const Clock& clock, Port& port,

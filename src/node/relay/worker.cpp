@@ -9,6 +9,8 @@ namespace {
 // The kernel doubles it, and then holds about 650 uploads: some 5 ms of a full worker's time. It drops the
 // rest before the worker has spent anything on them.
 constexpr int kGrantsBufferBytes = 750'000;
+// About 10,000 short datagrams. A full worker would read a longer queue too late to answer any of it.
+constexpr int kRestBufferBytes = 4 << 20;
 constexpr Duration kCycle = 1ms;  // between two looks at the loop, and at what has left the machine
 constexpr Duration kMailGap = 5ms;
 constexpr Duration kChecksTake = 20ms;
@@ -19,7 +21,7 @@ constexpr size_t kTakenMax = 1024;
 }  // namespace
 
 Result<Worker::Sockets> Worker::Sockets::open_beside(UdpSocket& first) {
-  auto rest = first.open_beside(kSocketBufferBytes, false);
+  auto rest = first.open_beside(kRestBufferBytes, false);
   if (!rest) return fail(rest.error());
   auto grants = (*rest)->open_beside(kGrantsBufferBytes, true);
   if (!grants) return fail(grants.error());

@@ -16,8 +16,6 @@ namespace sidelink::node {
 
 class Worker {
  public:
-  static constexpr int kSocketBufferBytes = 16 << 20;
-
   struct Sockets {
     static Result<Sockets> open_beside(UdpSocket& first);
 
