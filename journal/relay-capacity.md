@@ -2,7 +2,7 @@
 
 **Decision.** A relay's bottlenecks are removed in the order in which a real load shows them, with coturn as the yardstick.
 
-**Status.** It stands.
+**Status.** [Workers](relay-workers.md) replace it on a machine with several cores.
 
 ## The problem
 

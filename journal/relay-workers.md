@@ -37,6 +37,8 @@ The builds took turns on one quiet virtual machine of 32 cores, over loopback, w
 The fourth row shows no gain, and that build's p99 at 10,000 cars was 1.0 to 1.6 ms. It always had the machine's last two cores, which we should have rotated, so the fourth and the last rows settle nothing.
 Huge pages need a setting in the environment before the program starts, and their effect on the tail was not measured.
 
+An idle relay with 16 workers took 0.7% of a core and 32 MB.
+
 ## Overload
 
 One worker delivered 113,000 to 118,000 repairs a second when offered 1.35 times that, and 98,000 to 108,000 when offered 5.4 times. It answered every heartbeat, kept to 80 MB, and billed every car exactly.
@@ -46,7 +48,7 @@ that had 15,000 cars and a third of a core answered 46 and 39% of their heartbea
 
 At 100,000 cars on 8 cores it delivered 95 to 99%, in 0.8 GB. In one of the three runs the ledger's thread took 75% of a core, memory reached 2.2 GB, and 39,310 cars' bills differed from the
 generator's count 2 s after the load. We did not find why. The outbox retries only 2,000 entries a second, so they may merely have been late. With 14,000 cars and both other homes paused for 7 s, every bill was exact afterwards.
-So it was with the store's thread starved for 12 s, which doubled the memory.
+So it was with the store's thread starved for 12 s, which doubled the memory. The outbox gave a disk that hung up to 50,000 rows a second without end, and now stops at 20,000.
 
 ## What is left
 

@@ -63,6 +63,33 @@ struct OutboxTest : testing::Test {
   std::vector<Ticket> reports_saved;
 };
 
+TEST_F(OutboxTest, ADiskThatHangsIsGivenABoundedNumberOfRowsAndTheNewestTotalsAfterwards) {
+  cut = true;
+  relays[0].store->set_sync_extra(10s);
+  for (uint64_t total = 1; total <= 20; ++total) {
+    for (uint32_t car = 1; car <= 2000; ++car) submit(entry_of(car, total, total));
+    run(400ms);
+  }
+  EXPECT_LE(relays[0].store->outbox_rows_unwritten(), 25'000);
+  relays[0].store->set_sync_extra({}, now);
+  run(4s);
+  ASSERT_EQ(relays[0].disk.outbox.size(), 2000);
+  for (const auto& [key, row] : relays[0].disk.outbox) ASSERT_EQ(to_entry(row).down, 20);
+}
+
+TEST_F(OutboxTest, RowsThatWereMeantForALostFileHoldUpNoLaterOnes) {
+  cut = true;
+  relays[0].store->set_sync_extra(2s);
+  for (uint32_t car = 1; car <= 20'000; ++car) submit(entry_of(car, 1, 1));
+  run(1s);
+  relays[0].store->reopen();
+  relays[0].store->set_sync_extra({}, now);
+  run(2s);
+  submit(entry_of(20'001, 1, 1));
+  run(1s);
+  EXPECT_TRUE(relays[0].disk.outbox.contains(to_row(entry_of(20'001, 1, 1)).key));
+}
+
 TEST_F(OutboxTest, WhatIsSavedAtOnceNeverTouchesTheDisksOutbox) {
   for (uint64_t total = 1; total <= 200; ++total) {
     submit(entry_of(1, total, total));

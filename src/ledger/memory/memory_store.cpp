@@ -52,6 +52,12 @@ void MemoryStore::flush() {
   for (const Queued& queued : queue_) perform(queued.job);
 }
 
+size_t MemoryStore::outbox_rows_unwritten() const {
+  size_t rows = 0;
+  for (const Queued& queued : queue_) rows += queued.job.outbox.size();
+  return rows;
+}
+
 void MemoryStore::reopen() {
   ++generation_;
   sweeper_ = Sweeper([this](const Listing& listing) { return page_of(listing); });

@@ -31,6 +31,7 @@ class MemoryStore final : public Store {
   void flush();
   // As a real store does after it has failed to read its file for a while, or found that it was put back.
   void reopen();
+  size_t outbox_rows_unwritten() const;
 
   void submit(StoreJob job, Instant now) override;
   std::optional<StoreOutcome> poll(Instant now) override;

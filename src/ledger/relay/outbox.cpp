@@ -27,6 +27,8 @@ constexpr size_t kProbesMax = 20;
 constexpr size_t kLookedAtMax = 64;
 
 constexpr size_t kKeptMax = 5000;
+// While the disk is this far behind, totals wait here, where a newer one takes no more memory.
+constexpr size_t kUnwrittenMax = 4 * kKeptMax;
 
 // About two hours of a full site. Further entries go straight to the disk, and wait there for a restart.
 constexpr size_t kWaitingMax = 1'000'000;
@@ -150,7 +152,8 @@ void Outbox::write_to_disk(Instant now) {
   if (!to_forget_.empty())
     replica_.use_store({.kind = StoreJob::Kind::kForget, .outbox = std::exchange(to_forget_, {})},
                        [](StoreOutcome&) {});
-  for (; !keep_queue_.empty() && now >= keep_queue_.front().first && to_keep_.size() < kKeptMax;
+  for (; !keep_queue_.empty() && now >= keep_queue_.front().first && to_keep_.size() < kKeptMax &&
+         *unwritten_ < kUnwrittenMax;
        keep_queue_.pop_front()) {
     const auto found = waiting_.find(keep_queue_.front().second);
     if (found == waiting_.end() || now < found->second.keep_at) continue;
@@ -159,7 +162,11 @@ void Outbox::write_to_disk(Instant now) {
     to_keep_.push_back(found->second.row);
   }
   if (to_keep_.empty()) return;
-  const auto if_failed = [this, rows = to_keep_](StoreOutcome& outcome) {
+  // They count until the continuation is gone, since it is not called if the store's file is lost.
+  *unwritten_ += to_keep_.size();
+  const std::shared_ptr<void> counted(nullptr,
+                                      [all = unwritten_, rows = to_keep_.size()](void*) { *all -= rows; });
+  const auto if_failed = [this, counted, rows = to_keep_](StoreOutcome& outcome) {
     if (outcome.ok) return;
     for (const Row& row : rows) {
       const auto found = waiting_.find(row.key);

@@ -87,6 +87,7 @@ class Outbox {
   std::pmr::deque<std::pair<Instant, RowKey>> keep_queue_{&pool_};  // by Waiting::keep_at
   std::vector<Row> to_keep_;                                        // for which there was no room in memory
   std::vector<Row> to_forget_;
+  std::shared_ptr<size_t> unwritten_ = std::make_shared<size_t>();  // rows that the store has yet to keep
   std::pmr::deque<InFlight> in_flight_{&pool_};
   Ticket ticket_first_ = 1;
   Ticket watched_first_ = 1;  // no earlier report has totals left to take on
