@@ -1,0 +1,60 @@
+# One fleet in many metros
+
+**Decision.** Shards are placed by quotas, a metro is a failure domain, and a command leaves out the shards that do not answer. Names are looked up only by the operator.
+
+**Problem.** A hash left a tenth of 600 relays empty. `init` refused sites over 500 km apart and the name München. Behind a NAT without hairpins the relays never met.
+One dead shard, with 0.4% of the cars, failed every command that reads the whole fleet.
+
+## Placement
+
+It must be a function of the city file alone, since every relay and command computes it. So it uses whole numbers only.
+
+Each site has a quota by its weight. What a metro or a site may not hold is shared among the others. All pairs of a shard and a site are then taken in the order of
+their hash, first up to the whole part of each quota, and then up to one more. A shard that is still short takes the sites with the most room.
+
+These are ten equal domains, and 1,280 homes. The moves for one site are a mean of twenty.
+
+| sites | shards on a site, by hash | by quota | homes moved when one site goes, by hash | by quota | when a tenth more come, by hash | by quota |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 | 29 to 58 | 42 to 43 | 44 | 73 | 122 | 138 |
+| 60 | 12 to 30 | 21 to 22 | 23 | 49 | 143 | 153 |
+| 200 | 2 to 15 | 6 to 7 | 7.5 | 15 | 114 | 213 |
+| 600 | 0 to 7, and 64 have none | 2 to 3 | 2.9 | 4.5 | 103 | 289 |
+
+So evenness costs about twice the copying, because a site that fills up pushes another shard on. It takes 18 ms for 600 sites, and a process keeps the result.
+
+| other option, weighed on paper | why it lost |
+| --- | --- |
+| More shards | A shard is the first byte of every stored key. |
+| A table in the city file, changed as little as possible | It moves least, but every car would carry it, and an edit by hand could not add a site. |
+| Deal the sites out in turn | One more site moves nearly everything. |
+| Place afresh without the dead | Healers that disagree on who is dead would then disagree on healthy shards too. |
+
+A dead home's stand-in is therefore chosen for each shard alone, by hash. That is less even: with one metro of ten dead, 27 sites held 42 to 56. We had guessed 55 at most.
+A dead home stays if every stand-in would give one metro a majority, since that metro could then acknowledge bytes by itself.
+
+Fleets of up to 16 sites keep the hash unless they name a metro or a weight, so that relays of 0.5.0 can join them. The mark of even placement is a comment,
+since cars of 0.5.0 refuse keys that they do not know.
+
+## Names and addresses
+
+A car that looked up a name would send cellular bytes that no stream pays for, and wait for them in a failover. A relay that did would trust an unsigned answer.
+So the file has both the name and its address, and `sign-city` follows a name that has moved. The price is that an address which changes daily will not do.
+
+A relay with a backhaul address has one port, on every address of its machine. A second socket would allow two ports without a NAT, which nobody has asked for.
+
+## Doing the rest
+
+A command first tries the whole fleet. If that fails it asks each shard one small question, and starts again without those that give no answer. So a healthy fleet pays
+nothing, and a shard that dies halfway leaves no half of its lines. Collecting errors in each of a bill's five passes would have needed each pass to undo the others.
+
+An archive is never partial, because other commands take it as the witness of every shard. A partial backup has a row for each shard that it lacks. We first meant to write
+a loss there, which 0.5.0 would have heeded too. But restoring that file would have put a sound shard in doubt for good.
+
+A shorter timeout would have failed a month's bill on a busy relay. So every 1.5 s of waiting, the client opens a second connection, and gives up if its handshake takes 3 s.
+The server's network thread makes that handshake even when all its other threads are at work.
+
+## The lab
+
+A trip to another metro was first a handoff with a long outage. The checker excuses no handoff, so seed 29 failed for 2,986 ms without a repair path, of which
+2,860 had no service. A car on its way is now recorded as being at no site. No rule of the checker changed.
