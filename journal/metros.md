@@ -51,7 +51,7 @@ nothing, and a shard that dies halfway leaves no half of its lines. Collecting e
 An archive is never partial, because other commands take it as the witness of every shard. A partial backup has a row for each shard that it lacks. We first meant to write
 a loss there, which 0.5.0 would have heeded too. But restoring that file would have put a sound shard in doubt for good.
 
-A shorter timeout would have failed a month's bill on a busy relay. So every 1.5 s of waiting, the client opens a second connection, and gives up if its handshake takes 3 s.
+A shorter timeout would have failed a month's bill on a busy relay. So after each second of waiting, the client opens a second connection, and gives up if its handshake takes 3 s.
 The server's network thread makes that handshake even when all its other threads are at work.
 
 ## The lab
