@@ -94,6 +94,8 @@ between the look and the write does not count as having taken it.
 The rows do grow, and without a clock they must: a start has to differ from any number of others that began from the same copy. One is at most 530 bytes for
 each 37 stamps, for each home and shard. A relay that restarts beside a sound majority writes none.
 
+Homes that begin a shard on files salvaged from damaged ones do find stamps. They wrote a beginning, which doubted a sound restore, and now write a start.
+
 A needless doubt is still possible. A home's start must reach only homes that are not read, that home must then lose its disk, and no home that is read
 may have started with the same lives. A full disk writes no row.
 

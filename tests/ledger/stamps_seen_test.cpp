@@ -260,6 +260,23 @@ TEST_F(Stamps, NoPowerCutWithinTheCoverRaisesADoubtThoughItsRowsSpreadLate) {
   });
 }
 
+TEST_F(Stamps, NewFilesThatHaveEveryRowOfTheDamagedOnesRaiseNoDoubtUnlessThoseWereOld) {
+  const auto salvaged = [&] {
+    Disks disks;
+    for (const auto& [id, node] : city_.nodes) disks[id].totals = node.disk.totals;
+    return disks;
+  };
+  EXPECT_FALSE(doubts());
+  const Disks older = salvaged();
+  put_back(older);
+  EXPECT_FALSE(doubts());
+  Disks mixed = salvaged();
+  put_back(older);
+  for (const SiteId id : first_sites(3)) mixed[id] = city_.nodes[id].disk;
+  put_back(mixed);
+  EXPECT_TRUE(doubts());
+}
+
 TEST(ColdStarts, EachRowSpeaksOnlyForItsOwnStamps) {
   std::vector<Row> stamps;
   for (uint32_t name = 10; name < 4000; name += 10) stamps.push_back({stamp_key(7, name), name});

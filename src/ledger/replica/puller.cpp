@@ -192,6 +192,7 @@ void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
     const bool present = own != ours.summaries.end() && own->key == summary.key;
     const bool follows = std::exchange(fetching, false);
     if (present && own->digest == summary.digest) continue;
+    if (is_stamp(summary.key) && pulls_.at(step.pull).second_walk) continue;
     if (const std::optional<RowKey>& known = pulls_.at(step.pull).options.beginning;
         known && summary.digest == digest({*known, 1}) && !context_.record.held[known->shard()] &&
         !context_.record_on_disk.held[known->shard()]) {

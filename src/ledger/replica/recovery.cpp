@@ -341,8 +341,7 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   StoreJob job{.kind = StoreJob::Kind::kCopy, .rows = loss_rows(shard, sources)};
   if (job.rows.empty()) {
     const auto holds = [&](SiteId site) { return disk_of(site, shard) == Disk::kSound; };
-    if (!holds(context_.self) && std::ranges::none_of(sources, holds))
-      context_.start_rows[beginning(shard)] = {beginning(shard), 1};
+    progress.begins = !holds(context_.self) && std::ranges::none_of(sources, holds);
     if (!context_.start_rows.contains(beginning(shard))) progress.start_rows = Progress::StartRows::kDue;
     return true;
   }
@@ -454,15 +453,16 @@ bool Recovery::note_start(Shard shard) {
   if (std::exchange(progress_[shard].start_rows, kListing) == kListing) return false;
   const RowKey key = beginning(shard);
   const Listing stamps{branch(key, Level::kDay), Level::kEntry, SIZE_MAX};
-  context_.submit({.kind = StoreJob::Kind::kList, .listing = stamps},
-                  [this, key, attempt = progress_[shard].attempt](const StoreOutcome& found) {
-                    if (attempt != progress_[key.shard()].attempt) return;
-                    progress_[key.shard()].start_rows = found.ok ? kNotDue : kDue;
-                    if (!found.ok) return;
-                    for (const Row& row : start_rows(key, context_.self, found.page.rows))
-                      context_.start_rows[row.key] = row;
-                    advance(key.shard());
-                  });
+  context_.submit(
+      {.kind = StoreJob::Kind::kList, .listing = stamps},
+      [this, key, attempt = progress_[shard].attempt](const StoreOutcome& found) {
+        if (attempt != progress_[key.shard()].attempt) return;
+        progress_[key.shard()].start_rows = found.ok ? kNotDue : kDue;
+        if (!found.ok) return;
+        for (const Row& row : start_rows(key, context_.self, found.page.rows, progress_[key.shard()].begins))
+          context_.start_rows[row.key] = row;
+        advance(key.shard());
+      });
   return false;
 }
 
@@ -480,8 +480,8 @@ bool Recovery::has_disclaimed(Shard shard) {
 
 // The others take the first vote as proof that this disk holds the shard, so the disk must know that first.
 void Recovery::finish(Shard shard) {
-  if (!note_start(shard)) return;
-  if (!context_.record.held[shard] && !has_disclaimed(shard)) return;
+  const bool noted = note_start(shard);  // both read the disk at once
+  if ((!context_.record.held[shard] && !has_disclaimed(shard)) || !noted) return;
   if (!context_.hold(shard)) return;
   context_.caught_up.set(shard);
   loss_recorded_[shard] = progress_[shard].loss_recorded;

@@ -90,6 +90,7 @@ class Recovery {
     bool recording_loss = false;
     bool loss_recorded = false;
     enum class StartRows : uint8_t { kNotDue, kDue, kListing } start_rows = StartRows::kNotDue;
+    bool begins = false;  // no disk holds the shard
     bool disclaiming = false;
     bool disclaimed = false;
     bool may_pull_again = false;

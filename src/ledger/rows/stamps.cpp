@@ -29,7 +29,7 @@ RowKey beginning_key(Shard shard, uint64_t id) { return key_of(shard, {.serial =
 
 bool is_beginning(const RowKey& key) { return is_stamp(key) && stamp_name(key) == kBeginnings; }
 
-std::vector<Row> start_rows(const RowKey& beginning, SiteId home, std::span<const Row> found) {
+std::vector<Row> start_rows(const RowKey& beginning, SiteId home, std::span<const Row> found, bool begins) {
   std::vector<Row> rows;
   const auto add_row = [&](uint32_t name_first) {
     rows.push_back(
@@ -48,7 +48,7 @@ std::vector<Row> start_rows(const RowKey& beginning, SiteId home, std::span<cons
     out.put(name);
     out.put_varint(stamp.up);
   }
-  return rows;
+  return begins && rows.front().payload.empty() ? std::vector<Row>{{beginning, 1}} : rows;
 }
 
 ColdStart::ColdStart(const Row& row) {

@@ -1,7 +1,7 @@
 // The rows by which an operator's machine finds a loss that no relay can see; see billing/stamps_seen.h.
 //
 //   a stamp      is written by that machine, in a branch of its own. `up` counts
-//   a beginning  by the homes that begin a shard which no disk holds
+//   a beginning  by the homes that begin a shard which no disk holds, and find no stamp
 //   a start      by a home that goes on although no majority has vouched, with the stamps that it found
 #pragma once
 
@@ -21,7 +21,9 @@ RowKey beginning_key(Shard shard, uint64_t id);
 bool is_beginning(const RowKey& key);  // or a start
 
 // `found` are the home's rows for which is_stamp() holds. A home that has that beginning needs no more.
-std::vector<Row> start_rows(const RowKey& beginning, SiteId home, std::span<const Row> found);
+// One that `begins` the shard may still find stamps, which a restore has saved from a damaged file.
+std::vector<Row> start_rows(const RowKey& beginning, SiteId home, std::span<const Row> found,
+                            bool begins = false);
 
 // One row of a beginning or a start. Each speaks for a range of names, so it may travel alone.
 struct ColdStart {
