@@ -21,8 +21,6 @@ struct Options {
 };
 
 constexpr size_t kSitesDefault = 3;
-// Up to here plain placement is even enough, and relays of release 0.5.0 can take part.
-constexpr size_t kPlainSitesMax = 16;
 
 // A trial on this machine stands on a grid. Real addresses say nothing of where their sites are, so each of
 // those may fail over to any other.

@@ -148,7 +148,9 @@ Result<int> run(const Options& options) {
   const std::vector<uint16_t> retired = numbers_beyond(old, city);
   std::erase_if(city.retired, [&](const wire::Site& site) { return city.find(site.id) != nullptr; });
   for (const uint16_t number : retired) city.retired.push_back(*old.find(SiteId{number}));
+  city.even_placement |= old.sites.size() <= kPlainSitesMax && city.sites.size() > kPlainSitesMax;
   if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
+  warn_of_weak_spots(city);
 
   fmt::print("Wrote {} (version {}). Give it to every relay that runs, and then to the cars.\n",
              folder->city_path().string(), city.version);
