@@ -52,6 +52,25 @@ for_s = 3
 )"));
 }
 
+// Six metros have a majority of most shards' homes, unless those have moved.
+TEST(Metros, SixThatWereRetiredInOverlappingChangesMayBeDestroyed) {
+  expect_a_whole_bill(ten_metros("", R"(
+[[events]]
+at_s = 1
+do = "retire"
+site = [2, 3, 4, 5, 8, 9]
+[[events]]
+at_s = 1.3
+do = "retire"
+site = [10, 11, 12, 13, 14, 15]
+[[events]]
+at_s = 13.9
+do = "kill"
+site = [2, 3, 4, 5, 8, 9, 10, 11, 12, 13, 14, 15]
+disk = "empty"
+)"));
+}
+
 TEST(Metros, CarsThatDriveToAnotherAreBilledInFull) {
   const Scenario scenario = ten_metros("", "handoff_every_s = [3, 4]\ntrip_share = 1");
   const CarPlan car = plan_convoy(scenario, 0).cars.front();

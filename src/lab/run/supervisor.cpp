@@ -49,8 +49,9 @@ Result<> write_times(const Scenario& scenario, const std::filesystem::path& fold
 
 Result<std::unique_ptr<Supervisor>> Supervisor::start(node::EventLoop& loop, const Scenario& scenario,
                                                       Options options, OnEnd on_end) {
-  if (scenario.city.day_s > 0 || std::ranges::any_of(scenario.events, &Event::rolls_back_a_car))
-    return fail("`day_s` and a car's `disk` work only under `sidelink sim`");
+  if (scenario.city.day_s > 0 || std::ranges::count(scenario.events, Fault::kRetire, &Event::fault) > 0 ||
+      std::ranges::any_of(scenario.events, &Event::rolls_back_a_car))
+    return fail("`retire`, `day_s` and a car's `disk` work only under `sidelink sim`");
   allow_many_descriptors();
   std::unique_ptr<Supervisor> run(new Supervisor(loop, scenario, std::move(options), std::move(on_end)));
   const Result<> launched = run->launch_relays().and_then([&] { return run->streets_.launch(); });

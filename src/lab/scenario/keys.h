@@ -36,6 +36,7 @@ void visit_city(auto& city, auto&& key) {
   key("cell_uplink_mbps", city.cell_uplink_mbps, kMbps);
   key("cell_downlink_mbps", city.cell_downlink_mbps, kMbps);
   key("close_at_s", city.close_at_s, kSeconds);
+  key("heal_after_s", city.heal_after_s, kSeconds);
   key("day_s", city.day_s, kSeconds);
   key("days_from_s", city.days_from_s, kSeconds);
 }
@@ -111,6 +112,7 @@ void visit_group(auto& group, auto&& key) {
   key("handoff_gap_s", group.handoff_gap_s, kSeconds);
   key("trip_share", group.trip_share, kShare);
   key("trip_s", group.trip_s, kSeconds);
+  key("trips_end_s", group.trips_end_s, kSeconds);
   key("start_s", group.start_s, kSeconds);
   key("join_s", group.join_s, kSeconds);
   key("session_s", group.session_s, kSeconds);

@@ -59,7 +59,8 @@ void plan_handoffs(const Scenario& scenario, const Group& group, Dice dice, std:
     moved += from_seconds(move_dice.of("every").within(group.handoff_every_s));
     if (moved >= scenario.duration()) return;
     const std::vector<SiteId> choices = scenario.city.neighbours(site);
-    const bool trip = scenario.city.metros > 1 && move_dice.of("trip").chance(group.trip_share);
+    const bool in_time = group.trips_end_s == 0 || moved <= from_seconds(group.trips_end_s);
+    const bool trip = scenario.city.metros > 1 && in_time && move_dice.of("trip").chance(group.trip_share);
     if (!trip && choices.empty()) continue;
     site = trip ? site_in_another_metro(scenario.city, site, move_dice.of("site"))
                 : choices[move_dice.of("site").below(choices.size())];

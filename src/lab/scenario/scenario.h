@@ -100,6 +100,8 @@ struct CitySpec {
   // over.
   double day_s = 0;
   double days_from_s = 0;
+  double heal_after_s =
+      0;  // a relay that is dead for so long loses its shards; zero for the product's default
 
   uint32_t cells() const { return sites * cells_per_site; }
   uint32_t sites_per_metro() const { return sites / metros; }
@@ -192,8 +194,9 @@ struct Group {
   bool names_cell = true;     // where a site has several
   Range handoff_every_s;
   Range handoff_gap_s{0.1, 0.8};
-  double trip_share = 0;  // of the handoffs, those that lead to another metro
-  Range trip_s{1, 3};     // without service on the way
+  double trip_share = 0;   // of the handoffs, those that lead to another metro
+  Range trip_s{1, 3};      // without service on the way
+  double trips_end_s = 0;  // if not zero, none begins after this
   Range start_s;
   Range join_s;
   Range session_s;
@@ -219,6 +222,7 @@ enum class Fault : uint8_t {
   kDropRepairs,
   kReplace,
   kTwin,
+  kRetire,
   kRelayClockStep,
   kClockStep,
   kKillCar,

@@ -1,4 +1,5 @@
-// Makes a drawn scenario's city one metro of several, now and then, and strikes whole metros.
+// Makes a drawn scenario's city one metro of several, now and then, and strikes, retires and adds whole
+// metros.
 #pragma once
 
 #include "lab/scenario/scenario.h"

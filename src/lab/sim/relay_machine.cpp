@@ -14,9 +14,16 @@ WallTime wall_time(const Scenario& scenario, SiteId site, RunTime now) {
 }  // namespace
 
 RelayMachine::RelayMachine(const Scenario& scenario, const Product& product, SiteId site)
-    : scenario_(scenario), product_(product), site_(site) {
+    : scenario_(scenario),
+      product_(product),
+      site_(site),
+      file_lag_(from_seconds(Dice(scenario.seed).of("file")[raw(site)].unit())) {
   changes_.add(RunTime{}, {Change::Kind::kReview});
   for (const Event& event : scenario.events) {
+    if (event.fault == Fault::kRetire) {
+      changes_.add(event.at + file_lag_, {Change::Kind::kReview});
+      if (event.until != kEndOfTime) changes_.add(event.until + file_lag_, {Change::Kind::kReview});
+    }
     if (!event.names(site)) continue;
     faults_.push_back(&event);
     changes_.add(event.at,
@@ -65,7 +72,9 @@ void RelayMachine::start(RunTime now) {
   // The machine may have rebooted.
   host_->uptime_at_zero = Duration(dice.of("uptime").below(Duration(24h).count()));
   host_->store = std::make_unique<ledger::MemoryStore>(host_->disk);
-  auto started = ledger::RelayWithLedger::start(product_.relay_config(site_), *host_->store, host_->entropy,
+  relay::Config config = product_.relay_config(site_);
+  config.city = host_->city = product_.city_at(now - file_lag_);
+  auto started = ledger::RelayWithLedger::start(std::move(config), *host_->store, host_->entropy,
                                                 wall_time(scenario_, site_, now), read_clock(now));
   if (started) host_->core = std::move(*started);
   if (!started) error_ = started.error();
@@ -83,6 +92,9 @@ void RelayMachine::review(RunTime now) {
   host_->store->set_full(suffers(Fault::kFullDisk, now));
   paused_ = suffers(Fault::kPause, now);
   if (paused_) return;
+  if (const auto& file = product_.city_at(now - file_lag_); std::exchange(host_->city, file) != file) {
+    if (const Result<> taken = host_->core->set_city(file, read_clock(now)); !taken) error_ = taken.error();
+  }
   for (const Unread& unread : std::exchange(unread_, {}))
     host_->core->on_datagram(unread.from, unread.bytes, read_clock(unread.arrival), read_clock(now));
 }

@@ -48,6 +48,7 @@ class RelayMachine {
     Duration uptime_at_zero{};
     std::unique_ptr<ledger::MemoryStore> store;
     std::unique_ptr<ledger::RelayWithLedger> core;
+    std::shared_ptr<const wire::City> city;
   };
 
   bool suffers(Fault fault, RunTime now) const;
@@ -60,6 +61,7 @@ class RelayMachine {
   const Scenario& scenario_;
   const Product& product_;
   SiteId site_;
+  Duration file_lag_;  // before a new city file gets here
   std::vector<const Event*> faults_;
   Agenda<Change> changes_;
   std::map<const Event*, ledger::MemoryDisk> disks_old_;

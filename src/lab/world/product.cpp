@@ -87,6 +87,9 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
     site.key = product.identity(wire::Role::kRelay, raw(site.id)).credential.exchange_key;
   }
   product.city_ = std::make_shared<const wire::City>(std::move(city));
+  if (const Result<> planned = product.plan_files(); !planned) return fail(planned.error());
+  if (scenario.city.heal_after_s > 0)
+    product.relay_config_.heal_after = from_seconds(scenario.city.heal_after_s);
 
   product.car_policy_.repair = scenario.policy.repair;
   product.car_policy_.direct_resend = scenario.policy.direct_resend;
@@ -115,6 +118,26 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
     if (const Result<> assigned = assign(settings, text); !assigned) return fail(assigned.error());
   }
   return product;
+}
+
+Result<> Product::plan_files() {
+  files_[RunTime{}];
+  for (const Event& event : scenario_->events) {
+    if (event.fault == Fault::kRetire) files_.insert({{event.at, nullptr}, {event.until, nullptr}});
+  }
+  uint32_t version = city_->version;
+  for (auto& file : files_) {
+    wire::City city{.version = version++, .trust = city_->trust};
+    for (const wire::Site& site : city_->sites) {
+      const bool out = std::ranges::any_of(scenario_->events, [&](const Event& event) {
+        return event.fault == Fault::kRetire && event.covers(file.first) && event.names(site.id);
+      });
+      (out ? city.retired : city.sites).push_back(site);
+    }
+    if (city.sites.empty()) return fail("at {} s every site is retired", to_seconds(file.first));
+    file.second = std::make_shared<const wire::City>(std::move(city));
+  }
+  return {};
 }
 
 wire::Identity Product::identity(wire::Role role, uint32_t id) const {

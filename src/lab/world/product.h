@@ -24,6 +24,10 @@ class Product {
 
   // All are safe from many threads.
   const std::shared_ptr<const wire::City>& city() const { return city_; }
+  // The operator's newest file. Cars keep the first, which has every site.
+  const std::shared_ptr<const wire::City>& city_at(RunTime time) const {
+    return std::prev(files_.upper_bound(std::max(time, RunTime{})))->second;
+  }
   SiteId site_at(const Address& relay) const { return sites_.at({relay.ip, relay.port}); }
   wire::Identity identity(wire::Role role, uint32_t id) const;
   car::Config car_config(CarId car) const;
@@ -32,10 +36,13 @@ class Product {
  private:
   Product(const Scenario& scenario, wire::Fleet fleet) : scenario_(&scenario), fleet_(std::move(fleet)) {}
 
+  Result<> plan_files();
+
   const Scenario* scenario_;
   wire::Fleet fleet_;
   std::shared_ptr<const wire::City> city_;
   std::map<std::pair<decltype(Address::ip), uint16_t>, SiteId> sites_;
+  std::map<RunTime, std::shared_ptr<const wire::City>> files_;
   car::Policy car_policy_;
   relay::Config relay_config_;
 };

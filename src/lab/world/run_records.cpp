@@ -93,8 +93,8 @@ void record_site_fault(const Scenario& scenario, const Event& event, record::Rec
     for (const SiteId site : event.sites) record_second_process(event, site, recorder);
     return;
   }
-  // A step of a relay's clock is not recorded, because it excuses no violation.
-  if (event.fault == Fault::kRelayClockStep) return;
+  // These are not recorded, because they excuse no violation.
+  if (event.fault == Fault::kRelayClockStep || event.fault == Fault::kRetire) return;
   using record::SiteTrouble;
   constexpr std::array kTroubles = {
       SiteTrouble::kBlackout, SiteTrouble::kCellOutage, SiteTrouble::kKilled,
