@@ -58,3 +58,19 @@ The server's network thread makes that handshake even when all its other threads
 
 A trip to another metro was first a handoff with a long outage. The checker excuses no handoff, so seed 29 failed for 2,986 ms without a repair path, of which
 2,860 had no service. A car on its way is now recorded as being at no site. No rule of the checker changed.
+
+We expected the start of a large fleet to be slow in placement. It was founding, in which every relay shook hands with every other, and epochs ended that.
+These runs have ten metros and two convoys, and last 1 s and then settle for 6.
+
+| sites | CPU seconds | MB |
+| --- | --- | --- |
+| 200, before epochs | 33 | not measured |
+| 150 | 5.9 | 253 |
+| 300 | 7.2 | 444 |
+| 600 | 10.4 | 821 |
+
+`scenarios/cut-off-metro.toml` skips its dates. One run also cut off a metro of one site for a true 172,800 s, with 40 of 48 cars in it. Its relay served them
+throughout, and handed everything in at the end. The bill was within 0.000% of the meter, and the run took 14 CPU minutes.
+
+`bench/ledger/founding.py` had 150 real relays ready in 5.7 s on four busy cores. On the same four, 600 were not ready in 60 s, and used every cycle and 3.9 GB.
+An earlier try that polled `sidelink status` failed for 180 s.
