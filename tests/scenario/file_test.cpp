@@ -57,6 +57,7 @@ TEST_F(ScenarioFile, ReadsEveryEventInOrderOfTimeAndWritesItBack) {
     {at_s = 7.2, do = "drop_repairs", site = 0},
     {at_s = 7.3, do = "replace", site = 0, for_s = 1},
     {at_s = 7.4, do = "twin", site = 1, for_s = 1},
+    {at_s = 7.45, do = "retire", site = 1, for_s = 1},
     {at_s = 7.5, do = "relay_clock_step", site = 1, ms = -1e12},
     {at_s = 8, do = "clock_step", convoy = 1, car = 1, ms = -30},
     {at_s = 9, do = "kill_car", convoy = 0, car = 0, for_s = 0.5},

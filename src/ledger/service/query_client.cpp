@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kConnectTimeout = 3s;
 constexpr Duration kSignOfLifeEvery = 1s;  // so a relay that pauses is given up within 5 s
-constexpr int kFailureStandsFor = 4;           // times as long as it took to come
+constexpr int kFailureStandsFor = 4;       // times as long as it took to come
 constexpr Duration kMovePause = 50ms;
 constexpr int kMovePausesMax = 60;  // for one site and shard
 constexpr int kOk = 200;
