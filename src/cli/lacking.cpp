@@ -58,7 +58,7 @@ std::string name_sites_cut_off(const node::MemberFiles& member) {
   std::vector<uint16_t> sites;
   for (const auto& [site, status] :
        ask_all_relays(QueryClient(*member.city, member.identity, kPatience), *member.city)) {
-    if (!status || status->shards_without_majority > 0) sites.push_back(raw(site));
+    if (!status || 2 * status->peers_reachable < status->peers) sites.push_back(raw(site));
   }
   if (sites.empty()) return {};
   return fmt::format(

@@ -87,6 +87,7 @@ class MetrosTest(FleetTest):
             rows, said = self.ask(*command.split())
             self.assertEqual(list(rows), [1], command)
             self.assertIn("and so car 2:", said)
+        self.assertRegex(self.ask("ledger")[1], r"sites \d, \d, \d are down")
         self.assertEqual(list(self.folder.glob("archive/*")), [])
         self.assertIn("and so car 2:", self.ask("ledger", "close", "--older-than=1")[1])
         self.assertGreaterEqual(self.billed("--car=1"), whole[1])
