@@ -38,7 +38,8 @@ from run_folder import run_folder  # noqa: E402
 INTERVAL_NS = 33_333_333
 SITES = 3
 PICTURES_MAX = 240
-STAGES = ("first_packet", "last_packet", "whole", "shown", "asked", "after_repair", "pipe")
+STAGES = ("first_packet", "last_packet", "whole", "shown", "asked", "repaired", "after_repair", "pipe",
+          "oldest")
 
 
 @dataclass(frozen=True)
@@ -90,8 +91,13 @@ class Totals:
                   "not taken by the display": frames("untaken")}
         refusals = [f"{name.removeprefix('car_refused_')} {count:.0f}" for name, count in self.sums.items()
                     if name.startswith("car_refused_") and count]
-        return (", ".join(f"{name} {100 * count / self.sums['due']:.2f}" for name, count in causes.items())
-                + f"; requests refused: {', '.join(refusals) or 'none'}")
+        return f"{self.points(causes)}; requests refused: {', '.join(refusals) or 'none'}"
+
+    def points(self, causes: dict[str, float]) -> str:
+        return ", ".join(f"{name} {100 * n / self.sums['due']:.2f}" for name, n in causes.items() if n > 0)
+
+    def named(self, prefix: str) -> dict[str, float]:
+        return {name.removeprefix(prefix): n for name, n in self.sums.items() if name.startswith(prefix)}
 
     def line(self) -> str:
         cellular = 100 * self.sums["billed_bytes"] / max(self.sums["frame_bytes"], 1)
@@ -99,7 +105,8 @@ class Totals:
                 f"{self.sums['late']:.0f} late, {self.sums['ended_late']:.0f} ended late, "
                 f"{self.sums['misplaced']:.0f} misplaced, "
                 f"damaged {100 * self.mean('damaged'):.2f}%, cellular {cellular:.2f}%, "
-                f"{self.mean('frame_bytes') / 1e3:.1f} kB, {self.mean('psnr_db'):.2f} dB; ms: "
+                f"{self.mean('frame_bytes') / 1e3:.1f} kB in {self.mean('packets'):.1f} packets, "
+                f"{self.mean('psnr_db'):.2f} dB; ms: "
                 + ", ".join(f"{stage} {self.mean(stage + '_ms'):.2f}" for stage in STAGES))
 
 
@@ -278,8 +285,11 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
                     total.add(next(scores))
                 if group["count"] > 0:
                     total.add({f"sim_{key}": [figures["frames"][key], 1] for key in ("due", "shown")})
+                    total.add({f"sim missed {key}": [n, 1] for key, n in figures["frames"]["causes"].items()})
     for name, total in totals.items():
         print(f"{name}: {total.line()}\n  missed, in points: {total.causes()}")
+        print(f"  as the street saw it: {total.points(total.named('missed '))}")
+        print(f"  in sim: {total.points(total.named('sim missed '))}")
     print(f"the emulator was {lateness:.3f} ms late at p99, in the worst run")
     if lateness > 0.1:
         print("that is over 0.1 ms: the machine was not idle, and these figures are too high")

@@ -1,6 +1,7 @@
 #include "real_cars/score.h"
 
 #include <cmath>
+#include <set>
 
 namespace sidelink::bench {
 namespace {
@@ -38,6 +39,17 @@ void add_stages(const Convoy& convoy, size_t receiver, int64_t frame, RunTime sh
     if (arrival <= shown) repaired = std::max(repaired, arrival);
   sums.add("after_repair_ms", to_ms(shown - repaired));
   if (heard.asked < shown) sums.add("asked_ms", to_ms(heard.asked - capture));
+  sums.add("repaired_ms", to_ms(repaired - capture));
+}
+
+// As far as the street can see it.
+std::string why_missed(const Convoy& convoy, size_t receiver, int64_t frame) {
+  if (convoy.capture(frame) - convoy.capture(0) < 1s) return "in the first second";
+  const auto passage = convoy.passages.find(frame);
+  if (passage == convoy.passages.end()) return "unsent";
+  const Passage::AtReceiver& heard = passage->second.receivers[receiver];
+  if (heard.packets >= passage->second.packets) return "undamaged";
+  return heard.asked - convoy.capture(frame) > kFrameDeadline ? "not asked for" : "asked for";
 }
 
 }  // namespace
@@ -48,6 +60,7 @@ nlohmann::json score(const Convoy& convoy, std::deque<Display>& displays, const 
   for (const auto& [frame, passage] : convoy.passages) {
     sums.add("first_packet_ms", to_ms(passage.sent_first - convoy.capture(frame)));
     sums.add("last_packet_ms", to_ms(passage.sent_last - convoy.capture(frame)));
+    sums.add("packets", static_cast<double>(passage.packets));
     sums.add("frame_bytes", static_cast<double>(passage.bytes));
     for (size_t receiver = 0; receiver < displays.size(); ++receiver)
       sums.add("damaged", passage.receivers[receiver].packets < passage.packets ? 1 : 0);
@@ -60,6 +73,8 @@ nlohmann::json score(const Convoy& convoy, std::deque<Display>& displays, const 
     for (int64_t frame = 0; frame < convoy.frame_count(); ++frame)
       if (!convoy.passages.contains(frame)) sums.add("unsent");
     int64_t last = -1;
+    std::set<int64_t> in_time;
+    Duration oldest{};
     for (const Sighting& sighting : displays[receiver].finish()) {
       const RunTime shown = sighting.begun - convoy.zero;
       const int64_t newest = convoy.newest_frame(shown);
@@ -71,6 +86,8 @@ nlohmann::json score(const Convoy& convoy, std::deque<Display>& displays, const 
         sums.add("late");
       } else {
         sums.add("shown");
+        in_time.insert(frame);
+        oldest = std::max(oldest, shown - convoy.capture(frame));
         if (sighting.at - convoy.zero - convoy.capture(frame) > kFrameDeadline) sums.add("ended_late");
         sums.add("pipe_ms", to_ms(sighting.at - sighting.begun));
         film.expose(first_tick + frame, original.data());
@@ -78,6 +95,9 @@ nlohmann::json score(const Convoy& convoy, std::deque<Display>& displays, const 
         add_stages(convoy, receiver, frame, shown, sums);
       }
     }
+    sums.add("oldest_ms", to_ms(oldest));
+    for (int64_t frame = 0; frame < convoy.frame_count(); ++frame)
+      if (!in_time.contains(frame)) sums.add("missed " + why_missed(convoy, receiver, frame));
   }
   return sums.json();
 }
