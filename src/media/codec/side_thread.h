@@ -15,6 +15,11 @@ namespace sidelink::media {
 
 class SideThread {
  public:
+  // Two that work for one owner at the same time take different halves of the cores that it leaves.
+  enum class Cores : uint8_t { kAll, kOneHalf, kOtherHalf };
+
+  explicit SideThread(Cores cores = Cores::kAll) : cores_(cores) {}
+
   // Work that has not begun when more is offered is dropped, so its owner must be able to do it too.
   void offer(std::function<void()> work) {
     keep_off(sched_getcpu());
@@ -26,11 +31,16 @@ class SideThread {
   }
 
  private:
-  // A kernel that takes sleeping cores for busy, as in a virtual machine, would wake it behind its owner.
+  // A kernel that takes sleeping cores for busy, as in a virtual machine, would wake it behind another.
   void keep_off(int core) {
     cpu_set_t cores;
     if (core == std::exchange(avoided_, core) || sched_getaffinity(0, sizeof cores, &cores) != 0) return;
     CPU_CLR(core, &cores);
+    if (cores_ != Cores::kAll && CPU_COUNT(&cores) > 1) {
+      bool kept = cores_ == Cores::kOneHalf;
+      for (int each = 0; each < CPU_SETSIZE; ++each)
+        if (CPU_ISSET(each, &cores) && !std::exchange(kept, !kept)) CPU_CLR(each, &cores);
+    }
     pthread_setaffinity_np(thread_.native_handle(), sizeof cores, &cores);  // refused if none is left
   }
 
@@ -44,6 +54,7 @@ class SideThread {
     }
   }
 
+  const Cores cores_;
   int avoided_ = -1;
   std::mutex mutex_;
   std::condition_variable_any offered_;

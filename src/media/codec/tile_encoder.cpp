@@ -97,7 +97,8 @@ Result<std::unique_ptr<TileEncoder>> TileEncoder::create(const EncoderSettings& 
                                              .number = first,
                                              .budgeter = Budgeter(settings),
                                              .tools = {.speed = settings.speed}});
-  if (settings.threads > 1) state->tools.side_thread = std::make_unique<SideThread>();
+  if (settings.threads > 1)
+    state->tools.side_thread = std::make_unique<SideThread>(SideThread::Cores::kOneHalf);
   return std::unique_ptr<TileEncoder>(new TileEncoder(std::move(state)));
 }
 

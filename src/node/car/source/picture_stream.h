@@ -39,7 +39,7 @@ class PictureStream {
   media::EncodingPace pace_;
   HorizonMemory horizon_memory_;
   LastingLiveness liveness_;
-  media::SideThread judging_;
+  media::SideThread judging_{media::SideThread::Cores::kOtherHalf};
   bool suspect_ = false;  // the last picture was withheld for its verdict
   int slow_frames_ = 0;   // in a row, that took longer than the camera leaves between pictures
   Instant free_at_;       // when the last picture was done with
