@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "media/vp8/simd.h"
+
 namespace sidelink::media {
 namespace {
 
@@ -26,6 +28,26 @@ void smooth_edge(uint8_t* first, int length, ptrdiff_t along, ptrdiff_t across) 
   }
 }
 
+// The same for an edge between two rows, eight pixels at a time.
+void smooth_level_edge(uint8_t* first, int length, ptrdiff_t stride) {
+  using namespace vp8;
+  for (; length >= 8; length -= 8, first += 8) {
+    const auto row = [&](int y) { return widen_low(U8x16(U64x2{load<uint64_t>(first + y * stride), 0})); };
+    const auto add = [&](int y, I16x8 change) {
+      store<uint64_t>(first + y * stride, U64x2(narrow_saturating(row(y) + change, I16x8{}))[0]);
+    };
+    I16x8 step = row(0) - row(-1) - (row(1) - row(0) + row(-1) - row(-2)) / 2;
+    const I16x8 size = step < 0 ? -step : step;
+    step &= (size >= 2) & (size <= kStepMax);
+    for (int depth = 0; depth < kDepth; ++depth) {
+      const I16x8 change = step * static_cast<int16_t>(kDepth - depth) / (2 * kDepth);
+      add(-1 - depth, change);
+      add(depth, -change);
+    }
+  }
+  smooth_edge(first, length, 1, stride);
+}
+
 }  // namespace
 
 void smooth_seam(Picture& picture, Window a, Window b) {
@@ -35,7 +57,7 @@ void smooth_seam(Picture& picture, Window a, Window b) {
     const int y = std::max(a.y, b.y) >> shift;
     const int width = (std::min(a.x + a.width, b.x + b.width) >> shift) - x;
     const int height = (std::min(a.y + a.height, b.y + b.height) >> shift) - y;
-    if (height == 0 && width > 0) smooth_edge(picture.row(plane, y) + x, width, 1, picture.width(plane));
+    if (height == 0 && width > 0) smooth_level_edge(picture.row(plane, y) + x, width, picture.width(plane));
     if (width == 0 && height > 2 * kDepth)
       smooth_edge(picture.row(plane, y + kDepth) + x, height - 2 * kDepth, picture.width(plane), 1);
   }

@@ -6,10 +6,11 @@
 
 namespace sidelink::media {
 
-int suitable_threads(int wanted) {
+int cores_allowed() {
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return 1;
-  return std::clamp(CPU_COUNT(&cores) / 2, 1, wanted);
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
+
+int suitable_threads(int wanted) { return std::clamp(cores_allowed() / 2, 1, wanted); }
 
 }  // namespace sidelink::media

@@ -7,7 +7,8 @@
 
 namespace sidelink::media {
 
-// As many as are wanted, but no more than half of the cores on which this process may run.
+int cores_allowed();  // on which this thread may run
+// As many as are wanted, but no more than half of those.
 int suitable_threads(int wanted);
 
 struct EncoderSettings {

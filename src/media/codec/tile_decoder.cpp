@@ -50,7 +50,9 @@ struct TileDecoder::State {
   ReferenceStore references;
   std::array<vp8::Decoder, 2> decoders;  // for each thread
   std::array<Picture, 2> smalls;         // likewise, for a halved tile
-  Picture shown;
+  CanvasSource canvases;
+  std::shared_ptr<Picture> own_canvas;
+  std::shared_ptr<Picture> shown;
   FrameNumber number = 0;  // of the frame that is being decoded
   std::optional<FrameNumber> reference;
   std::vector<DecodedTile> decoded;
@@ -59,6 +61,15 @@ struct TileDecoder::State {
     if (number != new_number || reference != new_reference || decoded.size() > kTilesMax) decoded.clear();
     number = new_number;
     reference = new_reference;
+  }
+
+  void begin(PictureSize size) {
+    decoded.clear();
+    shown.reset();
+    if (canvases) shown = canvases(size);
+    if (shown) return;
+    if (!own_canvas || own_canvas->size() != size) own_canvas = std::make_shared<Picture>(size);
+    shown = own_canvas;
   }
 
   Result<> decompress(size_t thread, const TilePiece& piece, const Picture* basis, Picture& draft) {
@@ -72,10 +83,10 @@ struct TileDecoder::State {
       if (tile.halvings > 0) {
         decoder.canvas().copy_to(small, whole_of(small.size()));
         spread(small, tile, draft);
-        enlarge(small, tile, shown);
+        enlarge(small, tile, *shown);
       } else {
         decoder.canvas().copy_to(draft, tile.window);
-        decoder.canvas().copy_to(shown, tile.window);
+        decoder.canvas().copy_to(*shown, tile.window);
       }
     });
   }
@@ -102,10 +113,7 @@ struct TileDecoder::State {
     const Picture* basis = reference ? references.find(*reference) : nullptr;
     if (reference && (basis == nullptr || basis->size() != size))
       return fail("frame {} needs frame {}, which was not decoded", number, *reference);
-    if (shown.size() != size) {
-      shown = Picture(size);
-      decoded.clear();
-    }
+    if (decoded.empty() || shown->size() != size) begin(size);
     std::erase_if(pieces, [&](const TilePiece& piece) {
       return std::ranges::any_of(decoded, [&](const DecodedTile& tile) { return tile.is(piece); });
     });
@@ -114,14 +122,14 @@ struct TileDecoder::State {
       return done;
     }
     for (const TilePiece& piece : pieces) {
-      for (const DecodedTile& earlier : decoded) smooth_seam(shown, earlier.tile.window, piece.tile.window);
+      for (const DecodedTile& earlier : decoded) smooth_seam(*shown, earlier.tile.window, piece.tile.window);
       decoded.push_back({size, piece.tile, {piece.vp8.begin(), piece.vp8.end()}});
     }
     return {};
   }
 };
 
-TileDecoder::TileDecoder() : TileDecoder(suitable_threads(2)) {}
+TileDecoder::TileDecoder() : TileDecoder(std::min(cores_allowed(), 2)) {}
 TileDecoder::TileDecoder(int threads) : state_(new State{threads}) {}
 TileDecoder::~TileDecoder() = default;
 TileDecoder::TileDecoder(TileDecoder&&) noexcept = default;
@@ -131,8 +139,26 @@ Result<DecodedFrame> TileDecoder::decode_piece(FrameNumber number, std::optional
                                                ByteView piece) {
   state_->turn_to(number, reference);
   return read_pieces(piece).and_then([&](const auto& pieces) {
-    return state_->decode(pieces).map([&] { return DecodedFrame{&state_->shown, window_of(pieces)}; });
+    return state_->decode(pieces).map([&] { return DecodedFrame{state_->shown.get(), window_of(pieces)}; });
   });
+}
+
+void TileDecoder::draw_on(CanvasSource canvases) { state_->canvases = std::move(canvases); }
+
+void TileDecoder::decode_pieces(FrameNumber number, std::optional<FrameNumber> reference,
+                                std::span<const ByteView> pieces) {
+  std::vector<TilePiece> tiles;
+  for (const ByteView piece : pieces) {
+    for (const TilePiece& tile : read_pieces(piece).value_or(std::vector<TilePiece>{})) {
+      const auto clashes = [&](const TilePiece& other) {
+        return other.picture != tile.picture || overlap(other.tile.window, tile.tile.window);
+      };
+      if (tiles.size() == kTilesMax || std::ranges::any_of(tiles, clashes)) return;
+      tiles.push_back(tile);
+    }
+  }
+  state_->turn_to(number, reference);
+  if (!tiles.empty()) std::ignore = state_->decode(std::move(tiles));
 }
 
 Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<FrameNumber> reference,
@@ -153,7 +179,7 @@ Result<DecodedFrame> TileDecoder::decode(FrameNumber number, std::optional<Frame
   state.decoded.clear();
 
   state.references.keep(number, reference);
-  return DecodedFrame{&state.shown, window};
+  return DecodedFrame{state.shown.get(), window};
 }
 
 }  // namespace sidelink::media

@@ -3,6 +3,7 @@
 // the pixels that a loss-free decoder would.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -20,6 +21,9 @@ struct DecodedFrame {
 // The share of a whole picture's work that one piece or more take, or 0 if they cannot be read.
 double area_of_piece(ByteView piece);
 
+// Gives the memory in which the next frame is to be made, or null for the decoder's own.
+using CanvasSource = std::function<std::shared_ptr<Picture>(PictureSize)>;
+
 class TileDecoder {
  public:
   TileDecoder();  // with two threads, if there are cores for them
@@ -28,10 +32,16 @@ class TileDecoder {
   TileDecoder(TileDecoder&&) noexcept;
   TileDecoder& operator=(TileDecoder&&) noexcept;
 
+  // It saves copying the picture after its last piece. A canvas is never written again after its whole frame.
+  void draw_on(CanvasSource canvases);
+
   // Does the work for one piece of a frame that may never be whole. It only saves time later. In the window
   // that it gives, the picture has the frame's pixels but for the seams with tiles that are yet to come. It
   // must not be shown or drawn on.
   Result<DecodedFrame> decode_piece(FrameNumber number, std::optional<FrameNumber> reference, ByteView piece);
+  // The same for several, which its threads share. Any fault is left for the whole frame to report.
+  void decode_pieces(FrameNumber number, std::optional<FrameNumber> reference,
+                     std::span<const ByteView> pieces);
 
   // Give it every frame that the transport hands over, late ones too. `frame` is all its pieces, one after
   // another, and those that were given before are passed over.

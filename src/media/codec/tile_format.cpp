@@ -26,11 +26,6 @@ Result<TilePiece> read_piece(ByteReader& in) {
   return piece;
 }
 
-bool overlap(Window a, Window b) {
-  const Window both = joined(a, b);
-  return both.width < a.width + b.width && both.height < a.height + b.height;
-}
-
 }  // namespace
 
 Bytes write_piece(const TilePiece& piece) {
@@ -67,6 +62,11 @@ Result<std::vector<TilePiece>> read_pieces(ByteView bytes) {
   } while (in.remaining() > 0);
   if (area != area_of(window)) return fail("a frame's tiles leave a hole");
   return pieces;
+}
+
+bool overlap(Window a, Window b) {
+  const Window both = joined(a, b);
+  return both.width < a.width + b.width && both.height < a.height + b.height;
 }
 
 Window joined(Window a, Window b) {

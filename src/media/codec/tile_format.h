@@ -35,5 +35,6 @@ Result<std::vector<TilePiece>> read_pieces(ByteView bytes);
 
 // The smallest window that holds both.
 Window joined(Window a, Window b);
+bool overlap(Window a, Window b);
 
 }  // namespace sidelink::media

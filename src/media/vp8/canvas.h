@@ -6,6 +6,9 @@
 
 namespace sidelink::media::vp8 {
 
+// Coders lie side by side, one for each thread, and must not share a pair of cache lines.
+inline constexpr size_t kThreadsApart = 128;
+
 class Canvas {
  public:
   // The pixels are then arbitrary. Memory is kept, so that tiles of many sizes share one canvas.

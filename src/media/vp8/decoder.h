@@ -8,7 +8,7 @@ namespace sidelink::media::vp8 {
 
 inline bool is_key_frame(ByteView frame) { return !frame.empty() && (frame[0] & 1) == 0; }
 
-class Decoder {
+class alignas(kThreadsApart) Decoder {
  public:
   // `reference` has that size, and may be null for a key frame.
   Result<> decode(ByteView frame, PictureSize size, const Image* reference);

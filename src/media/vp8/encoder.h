@@ -7,7 +7,7 @@
 
 namespace sidelink::media::vp8 {
 
-class Encoder {
+class alignas(kThreadsApart) Encoder {
  public:
   // `reference` has the source's size, or is null for a key frame. The bytes are valid until the next call.
   Result<ByteView> encode(const Image& source, const Image* reference, const Tuning& tuning);

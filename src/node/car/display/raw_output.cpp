@@ -89,6 +89,11 @@ class RawOutput final : public Screen {
     thread_.finish();
   }
 
+  std::shared_ptr<media::Picture> canvas(media::PictureSize size) override {
+    if (size != size_ || !has_display_) return nullptr;
+    return ask_at_once(thread_.loop(), [this] { return lender_.reserve(); });
+  }
+
   std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture* picture,
                                   const Receipt& later) override {
     if (picture == nullptr) return ViewTrouble::kUndecoded;
@@ -165,7 +170,8 @@ class RawOutput final : public Screen {
     if (current_.pages) review_current(system_now());
     if (pipe_ && pipe_->reader_left()) disconnect(ViewTrouble::kNoPlayer);
     if (lender_.serve(task_, !pipe_)) lost_at_ = kLongAgo;
-    if (lender_.has_display()) return serve_display();
+    has_display_ = lender_.has_display();
+    if (has_display_) return serve_display();
     if (!pipe_) connect();
     has_reader_ = pipe_ && !cut_short_;
     if (!has_reader_) {
@@ -288,6 +294,7 @@ class RawOutput final : public Screen {
   std::shared_ptr<Pages> lost_view_;
   std::optional<RawPipe> pipe_;
   std::atomic<bool> has_reader_ = false;
+  std::atomic<bool> has_display_ = false;
   bool cut_short_ = false;
   bool reader_has_road_ = false;
   std::string trouble_;

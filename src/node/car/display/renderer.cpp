@@ -4,15 +4,21 @@ namespace sidelink::node {
 
 // Two streams may use the same numbers, so half a frame of one must not be taken for the other's.
 media::TileDecoder& Renderer::tiles_of(StreamId stream) {
-  if (std::exchange(stream_, stream) != stream) tiles_ = {};
+  if (std::exchange(stream_, stream) != stream) (tiles_ = {}).draw_on(canvases_);
   return tiles_;
 }
 
-void Renderer::decode_piece(const ReceivedPiece& piece, bool encodes_again) {
-  // A piece that fails here is tried again with its whole frame, and the failure is reported then.
-  const Result<media::DecodedFrame> tile =
-      tiles_of(piece.stream).decode_piece(piece.number, piece.reference, piece.bytes);
-  if (tile && encodes_again) encoder_.prepare(*tile->picture, tile->window);
+// A piece that fails here is tried again with its whole frame, and the failure is reported then.
+void Renderer::decode_pieces(std::span<const ReceivedPiece> pieces, bool encodes_again) {
+  const ReceivedPiece& first = pieces.front();
+  media::TileDecoder& tiles = tiles_of(first.stream);
+  std::vector<ByteView> all;
+  for (const ReceivedPiece& piece : pieces) all.emplace_back(piece.bytes);
+  if (!encodes_again) return tiles.decode_pieces(first.number, first.reference, all);
+  // Here the second thread encodes each tile while this one decodes the next.
+  for (const ByteView piece : all)
+    if (const Result<media::DecodedFrame> tile = tiles.decode_piece(first.number, first.reference, piece))
+      encoder_.prepare(*tile->picture, tile->window);
 }
 
 Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, std::string caption,

@@ -13,9 +13,13 @@ constexpr bool is_vp8(Codec codec) { return codec == Codec::kVp8 || codec == Cod
 
 class Renderer {
  public:
+  explicit Renderer(media::CanvasSource canvases = {}) : canvases_(std::move(canvases)) {
+    tiles_.draw_on(canvases_);
+  }
+
   // Gets ahead with a frame that is not whole yet: with its decoding, and with encode_again() if that will
   // follow.
-  void decode_piece(const ReceivedPiece& piece, bool encodes_again);
+  void decode_pieces(std::span<const ReceivedPiece> pieces, bool encodes_again);
 
   // The picture is valid until the next call.
   Result<const media::Picture*> render(const ReceivedFrame& frame, std::string caption, std::string warning);
@@ -28,6 +32,7 @@ class Renderer {
   media::TileDecoder& tiles_of(StreamId stream);
   Result<const media::Picture*> render_plain(ByteView frame, const media::Overlay& overlay);
 
+  media::CanvasSource canvases_;
   StreamId stream_{};
   media::TileDecoder tiles_;
   media::Vp8Decoder plain_;

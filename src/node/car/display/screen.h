@@ -58,6 +58,8 @@ class Screen {
   virtual bool decode(const ReceivedFrame& /*frame*/) { return true; }
   virtual void skip(const ReceivedFrame& /*late*/) {}
 
+  // Memory from which it can show a picture of that size without copying it, if it has any.
+  virtual std::shared_ptr<media::Picture> canvas(media::PictureSize /*size*/) { return nullptr; }
   // `picture` is set if the screen takes pictures and the frame is VP8. With no answer, the receipt tells.
   virtual std::optional<ViewTrouble> show(const ReceivedFrame& /*frame*/, const media::Picture* /*picture*/,
                                           const Receipt& /*later*/) {

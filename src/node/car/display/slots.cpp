@@ -88,6 +88,7 @@ bool SlotLender::serve(Task& task, bool output_is_free) {
                "cannot get memory for a display");
   memory_ = map_slots(file, size_, PROT_READ | PROT_WRITE);
   require_call(memory_ != nullptr, "cannot map memory for a display");
+  fcntl(file.get(), F_ADD_SEALS, F_SEAL_FUTURE_WRITE);  // The driver's record is made from this memory too.
   task.watch(caller.get());
   unsent_memory_ = std::move(file);
   display_ = std::move(caller);
@@ -107,15 +108,39 @@ void SlotLender::take_returns(Task& task) {
   task.unwatch(display_.get());
   display_ = Descriptor();
   memory_.reset();
+  reserved_ = {};
   for (const Receipt& receipt : std::exchange(lent_, {}))
     if (receipt) receipt(ViewTrouble::kNoPlayer, system_now());
 }
 
+uint32_t SlotLender::slot_for(const media::Picture* picture) const {
+  uint32_t free = kSlots;
+  for (uint32_t slot = kSlots; slot-- > 0;) {
+    if (lent_[slot]) continue;
+    const std::shared_ptr<media::Picture> held = reserved_[slot].lock();
+    if (held && held.get() == picture) return slot;
+    if (!held) free = slot;
+  }
+  return free;
+}
+
+std::shared_ptr<media::Picture> SlotLender::reserve() {
+  const uint32_t slot = slot_for(nullptr);
+  if (!memory_ || slot == kSlots) return nullptr;
+  // It keeps the memory mapped, since the display may leave meanwhile.
+  const auto both = std::make_shared<std::pair<SlotMemory, media::Picture>>(
+      memory_, picture_in(memory_, {.slot = slot, .size = size_}));
+  std::shared_ptr<media::Picture> picture(both, &both->second);
+  reserved_[slot] = picture;
+  return picture;
+}
+
 void SlotLender::lend(const media::Picture& picture, Loan loan, const Receipt& receipt) {
-  loan.slot = std::ranges::find_if(lent_, std::logical_not()) - lent_.begin();
+  loan.slot = slot_for(&picture);
   if (loan.slot == kSlots) return receipt(ViewTrouble::kSlowPlayer, system_now());
   loan.size = size_;
-  std::memcpy(picture_in(memory_, loan).bytes().data(), picture.bytes().data(), picture.bytes().size());
+  if (reserved_[loan.slot].expired())
+    std::memcpy(picture_in(memory_, loan).bytes().data(), picture.bytes().data(), picture.bytes().size());
   loan.met = met_;
   Parcel parcel{loan};
   const int file = unsent_memory_.get();

@@ -44,10 +44,15 @@ class SlotLender {
   Result<> listen(Task& task);
   bool serve(Task& task, bool output_is_free);  // true if a display has just come
   bool has_display() const { return static_cast<bool>(display_); }
+  // A free slot in which to make a picture, or null. It is not copied when it is lent, and must then be left
+  // alone. No other picture gets that slot while this is held.
+  std::shared_ptr<media::Picture> reserve();
   void lend(const media::Picture& picture, Loan loan, const Receipt& receipt);
   void take_returns(Task& task);
 
  private:
+  uint32_t slot_for(const media::Picture* picture) const;  // its own, or a free one, or else kSlots
+
   std::filesystem::path pipe_;
   media::PictureSize size_;
   Descriptor listener_;
@@ -56,6 +61,7 @@ class SlotLender {
   Descriptor unsent_memory_;
   SlotMemory memory_;
   std::array<Receipt, kSlots> lent_;
+  std::array<std::weak_ptr<media::Picture>, kSlots> reserved_;
 };
 
 // The display's end. It gives and takes instants on this process's clock.

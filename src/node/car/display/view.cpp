@@ -53,7 +53,8 @@ void View::end_watch(Notes then) {
   thread_.loop().post([this, then = std::move(then)] {
     screen_.annotate(notes_ = then);
     display_ = {};
-    renderer_ = {};
+    renderer_ = Renderer(canvases_);
+    pieces_.clear();
     broken_ = false;
     plain_key_at_ = slow_until_ = kLongAgo;
     keys_needed_ = 0;
@@ -79,16 +80,26 @@ void View::offer(ReceivedPiece piece) {
   if (!(ours ? renders(piece.codec) : screen_.traits.pieces) || dropping_ || piece_backlog_ >= kBacklogMax)
     return;
   ++piece_backlog_;
-  thread_.loop().post([this, ours, piece = std::move(piece)] {
+  thread_.loop().post([this, ours, piece = std::move(piece)]() mutable {
     --piece_backlog_;
     if (broken_ && piece.reference) return;
     const Busy busy("decoding a picture");
     if (display_.tick_before(decode_time_, system_now())) blank();
     if (ours)
-      renderer_.decode_piece(piece, screen_.takes() == Screen::Takes::kBitstream);
+      gather(std::move(piece));
     else
       screen_.decode_piece(piece);
   });
+}
+
+// Tiles that have come together, as a repair's do, are decoded together, so that two threads can share them.
+void View::gather(ReceivedPiece piece) {
+  if (!pieces_.empty() && (pieces_[0].stream != piece.stream || pieces_[0].number != piece.number))
+    pieces_.clear();
+  pieces_.push_back(std::move(piece));
+  const bool encodes_again = screen_.takes() == Screen::Takes::kBitstream;
+  if (encodes_again || (piece_backlog_ == 0 && backlog_ == 0))
+    renderer_.decode_pieces(std::exchange(pieces_, {}), encodes_again);
 }
 
 void View::offer(ReceivedFrame frame, std::shared_ptr<FrameAccount> account) {

@@ -110,6 +110,7 @@ class View {
   };
 
   bool renders(Codec codec) const;
+  void gather(ReceivedPiece piece);
   void present(const ReceivedFrame& frame, const Way& way);
   void present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, const Way& way);
   void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, const Way& way);
@@ -125,7 +126,9 @@ class View {
   Screen& screen_;
   ViewCounters& counters_;
   std::function<void()> on_key_wanted_;
-  Renderer renderer_;
+  const media::CanvasSource canvases_ = std::bind_front(&Screen::canvas, &screen_);
+  Renderer renderer_{canvases_};
+  std::vector<ReceivedPiece> pieces_;  // of one frame, that wait to be decoded together
   Notes notes_;
   StreamId stream_{};
   bool watching_ = false;
