@@ -216,6 +216,10 @@ class Fleet:
             command = [drive.options.program, "car", config]
             if position == 0 and "readout_ms" in video:
                 command = [BUILD / "row_car", config, str(round(video["readout_ms"] * 1e6))]
+            if drive.options.busy:
+                for core in cores[::2]:
+                    self.start(f"busy-{core}", ["sha1sum", "/dev/zero"], [core])
+            command = ["nice", f"--adjustment={drive.options.nice}", *command]
             self.start(name, command, cores, LD_PRELOAD=str(BUILD / "film_camera.so"), FILM=drive.film,
                        FILM_PHASE_NS=str(phase_ns), FILM_DELAY_NS=str(round(video["capture_ms"] * 1e6)),
                        LD_LIBRARY_PATH=str(drive.options.program.parent),
@@ -245,7 +249,8 @@ def run_real(drive: Drive) -> Any:
                 display["slots"] = not drive.options.pipe and Path(display["pipe"] + ".slots").exists()
         orders = json.dumps({"scenario": str(drive.scenario), "seed": drive.seed, "film": drive.film,
                              "core": street_core, "convoys": started})
-        street = subprocess.run([BUILD / "real_street", orders], check=True, stdout=subprocess.PIPE)
+        command: list[Any] = ["nice", f"--adjustment={drive.options.nice}", BUILD / "real_street", orders]
+        street = subprocess.run(command, check=True, stdout=subprocess.PIPE)
         (fleet.folder / "scores.json").write_bytes(street.stdout)
         fleet.check()
         result = json.loads(street.stdout)
@@ -308,6 +313,8 @@ def main() -> int:
     parser.add_argument("--adaptive", choices=["off", "on"], nargs="+", default=["off", "on"])
     parser.add_argument("--direct-resend", action="store_true", help="resend on the direct link first")
     parser.add_argument("--pipe", action="store_true", help="read the pipe, as another maker's player does")
+    parser.add_argument("--busy", action="store_true", help="keep half of each car's cores busy")
+    parser.add_argument("--nice", type=int, default=-15, help="of cars and displays, as in the packaged unit")
     parser.add_argument("--convoys", type=int, nargs=2, default=[3, 1], help="in each of its two groups")
     parser.add_argument("--cores", type=int, nargs=2, default=[4, 2], metavar=("SENDER", "RECEIVER"))
     parser.add_argument("--size", type=int, nargs=2, default=[1280, 720], metavar=("WIDTH", "HEIGHT"))

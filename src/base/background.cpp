@@ -24,25 +24,31 @@ struct SchedulingAttributes {
 };
 
 constexpr uint64_t kSliceLeastNs = 100'000;
+constexpr uint64_t kFrameSliceNs = 1'200'000;  // the usual one is 1.4 ms with two cores, and more with more
 constexpr uint64_t kResetOnFork = 1;
 
-}  // namespace
-
-void run_in_background(const char* name, int niceness) {
-  pthread_setname_np(pthread_self(), name);
-  SchedulingAttributes attributes{.niceness = std::min(getpriority(PRIO_PROCESS, gettid()) + niceness, 19)};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
-void run_promptly() {
+void ask_for_slice(uint64_t slice_ns) {
   // A policy or a raised priority that the operator chose stands.
   const int niceness = getpriority(PRIO_PROCESS, gettid());
   if (sched_getscheduler(0) != SCHED_OTHER) return;
   SchedulingAttributes attributes{.policy = SCHED_OTHER,
                                   .flags = niceness < 0 ? 0 : kResetOnFork,
                                   .niceness = niceness,
-                                  .slice_ns = kSliceLeastNs};
+                                  .slice_ns = slice_ns};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
+
+}  // namespace
+
+void run_in_background(const char* name, int niceness) {
+  pthread_setname_np(pthread_self(), name);
+  SchedulingAttributes attributes{
+      .niceness = std::min(std::max(getpriority(PRIO_PROCESS, gettid()), 0) + niceness, 19)};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void run_promptly() { ask_for_slice(kSliceLeastNs); }
+
+void run_for_frames() { ask_for_slice(kFrameSliceNs); }
 
 }  // namespace sidelink

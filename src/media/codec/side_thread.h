@@ -11,6 +11,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/background.h"
+
 namespace sidelink::media {
 
 class SideThread {
@@ -45,6 +47,7 @@ class SideThread {
   }
 
   void run(const std::stop_token& stop) {
+    run_for_frames();
     std::unique_lock lock(mutex_);
     while (offered_.wait(lock, stop, [this] { return work_ != nullptr; })) {
       const std::function<void()> work = std::exchange(work_, nullptr);

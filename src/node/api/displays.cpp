@@ -1,4 +1,5 @@
 // The library's C interface for a display in another process than the car's.
+#include "base/background.h"
 #include "node/api/calls.h"
 #include "node/api/viewer_screen.h"
 #include "node/car/display/slots.h"
@@ -11,6 +12,7 @@ struct SidelinkDisplay {
       : pipe_(std::filesystem::absolute(pipe)),
         screen_(viewer),
         task_(thread_.loop(), [this] { return cycle(); }) {
+    thread_.loop().post(run_for_frames);
     thread_.start();
   }
   ~SidelinkDisplay() {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/background.h"
 #include "node/io/ask.h"
 #include "node/io/busy.h"
 
@@ -21,6 +22,7 @@ View::View(Screen& screen, ViewCounters& counters, std::function<void()> on_key_
       counters_(counters),
       on_key_wanted_(std::move(on_key_wanted)),
       timer_(thread_.loop(), [this] { return watch_for_loss(); }) {
+  thread_.loop().post(run_for_frames);
   thread_.start();
 }
 

@@ -4,6 +4,8 @@
 
 #include <condition_variable>
 
+#include "base/background.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -25,6 +27,7 @@ ThreadFeed::ThreadFeed(EventLoop& loop, const CarConfig& config)
 
 void ThreadFeed::start(Step step) {
   thread_ = std::jthread([this, step = std::move(step)] {
+    run_for_frames();
     while (!stop_.stop_requested()) {
       const Result<> outcome = attempt(step);
       if (outcome || stop_.stop_requested()) continue;
