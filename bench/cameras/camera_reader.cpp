@@ -1,6 +1,6 @@
-// Reads a camera as a car does, for latency.py: camera_reader SOURCE PICTURES. For each picture that is ready
-// for the encoder it prints the monotonic clock, the picture's age by its capture time, and this thread's CPU
-// time since the last, all in ms, and then the number that its bars spell.
+// Reads a camera as a car does, for latency.py: camera_reader SOURCE PICTURES HEIGHT. For each picture that
+// is ready for the encoder it prints the monotonic clock, the picture's age by its capture time, and this
+// thread's CPU time since the last, all in ms, and then the number that its bars spell.
 #include <sys/resource.h>
 
 #include "base/number.h"
@@ -17,8 +17,8 @@ double read_ms(clockid_t clock) {
   return static_cast<double>(now.tv_sec) * 1e3 + static_cast<double>(now.tv_nsec) / 1e6;
 }
 
-Result<> run(const std::string& source, int pictures) {
-  const auto camera = node::open_live_camera(source, {});
+Result<> run(const std::string& source, int pictures, int height) {
+  const auto camera = node::open_live_camera(source, {.format = {{height * 16 / 9, height}}});
   if (!camera) return fail(camera.error());
   for (double cpu_before = read_ms(CLOCK_THREAD_CPUTIME_ID); pictures > 0;) {
     const Result<node::Reading> reading = (*camera)->read();
@@ -42,8 +42,9 @@ Result<> run(const std::string& source, int pictures) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const Result<> outcome = argc == 3 ? run(argv[1], parse_number<int>(argv[2]).value_or(0))
-                                     : fail("usage: camera_reader SOURCE PICTURES");
+  const Result<> outcome =
+      argc == 4 ? run(argv[1], parse_number<int>(argv[2]).value_or(0), parse_number<int>(argv[3]).value_or(0))
+                : fail("usage: camera_reader SOURCE PICTURES HEIGHT");
   if (!outcome) fmt::print(stderr, "{}\n", outcome.error().message);
   return outcome ? 0 : 1;
 }

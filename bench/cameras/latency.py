@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The time from a V4L2 driver's timestamp, or an RTSP frame's last packet, until the picture is ready for our
-encoder. Pictures are 720p, from the tests' mock cameras. Build `camera_reader` and `mock_camera` first.
+encoder. Pictures come from the tests' mock cameras. Build `camera_reader` and `mock_camera` first.
 """
 
 import argparse
@@ -19,9 +19,9 @@ from scripted_camera import CYCLE, RtspCamera, shoot  # noqa: E402
 INTERVAL_MS = 33.333333
 WARM_UP = 30
 V4L2 = {
-    "NV12": ("NV12 1280 720 1280 0", "-pix_fmt nv12 -f rawvideo"),
-    "YUYV": ("YUYV 1280 720 2560 0", "-pix_fmt yuyv422 -f rawvideo"),
-    "MJPEG": ("MJPG 1280 720 0 0", "-pix_fmt yuvj422p -q 3 -f mjpeg"),
+    "NV12": ("NV12", 1, "-pix_fmt nv12 -f rawvideo"),
+    "YUYV": ("YUYV", 2, "-pix_fmt yuyv422 -f rawvideo"),
+    "MJPEG": ("MJPG", 0, "-pix_fmt yuvj422p -q 3 -f mjpeg"),
 }
 RTSP = {
     "H.264": ("H264", "-c:v libx264 -f h264"),
@@ -31,8 +31,9 @@ RTSP = {
 }
 
 
-def read(build: Path, source: str, pictures: int, **environment: str) -> tuple[list[list[float]], str]:
-    command = [str(build / "camera_reader"), source, str(WARM_UP + pictures)]
+def read(build: Path, source: str, pictures: int, height: int,
+         **environment: str) -> tuple[list[list[float]], str]:
+    command = [str(build / "camera_reader"), source, str(WARM_UP + pictures), str(height)]
     began = time.monotonic()
     patience_s = pictures / 15 + 9
     output = subprocess.check_output(command, env=os.environ | environment, text=True, timeout=patience_s)
@@ -46,21 +47,23 @@ def spread(values: list[float]) -> str:
     return f"{values[len(values) // 2]:.2f} / {values[len(values) * 99 // 100]:.2f}"
 
 
-def time_v4l2(build: Path, name: str, pictures: int) -> None:
-    mode, options = V4L2[name]
+def time_v4l2(build: Path, name: str, pictures: int, height: int) -> None:
+    code, pixel_bytes, options = V4L2[name]
+    width = height * 16 // 9
     with tempfile.TemporaryDirectory() as folder:
-        scene = "-f lavfi -i testsrc2=s=1280x720,noise=alls=6 -frames:v 1"
+        scene = f"-f lavfi -i testsrc2=s={width}x{height},noise=alls=6 -frames:v 1"
         subprocess.run(f"ffmpeg -v error {scene} {options} {folder}/picture".split(), check=True)
         mock = str(build / "mock_camera.so")
-        rows, more = read(build, "/dev/full", pictures, LD_PRELOAD=mock, MOCK_CAMERA=f"{mode} {folder}")
+        mode = f"{code} {width} {height} {pixel_bytes * width} 0 {folder}"
+        rows, more = read(build, "/dev/full", pictures, height, LD_PRELOAD=mock, MOCK_CAMERA=mode)
     report(f"V4L2 {name}", [row[0] % INTERVAL_MS for row in rows], rows, more)
 
 
-def time_rtsp(build: Path, name: str, pictures: int) -> None:
+def time_rtsp(build: Path, name: str, pictures: int, height: int) -> None:
     codec, options = RTSP[name]
-    camera = RtspCamera(shoot("1280x720", options, "4M"), codec)
+    camera = RtspCamera(shoot(f"{height * 16 // 9}x{height}", options, "4M"), codec)
     source = f"rtsp://127.0.0.1:{camera.port}/main"
-    rows, more = read(build, source, pictures)
+    rows, more = read(build, source, pictures, height)
     camera.close()
     ends: dict[int, list[float]] = {number: [] for number in range(CYCLE)}
     for number, at in camera.last_packets:
@@ -80,10 +83,11 @@ def main() -> None:
     parser.add_argument("cameras", nargs="*", default=[*V4L2, *RTSP])
     parser.add_argument("--build", type=Path, default=ROOT / "build/release")
     parser.add_argument("--seconds", type=int, default=20)
+    parser.add_argument("--height", type=int, choices=[540, 720, 1080], default=720)
     options = parser.parse_args()
     print("p50 / p99")
     for name in options.cameras:
-        (time_v4l2 if name in V4L2 else time_rtsp)(options.build, name, options.seconds * 30)
+        (time_v4l2 if name in V4L2 else time_rtsp)(options.build, name, options.seconds * 30, options.height)
 
 
 if __name__ == "__main__":

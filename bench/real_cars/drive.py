@@ -114,6 +114,8 @@ def write_scenario(options: argparse.Namespace, path: Path) -> None:
     """The file's own groups, with as many convoys as were asked for."""
     counts = iter(options.convoys)
     text = re.sub(r"(?m)^count = \d+", lambda _: f"count = {next(counts)}", options.scenario.read_text())
+    if options.library and not re.search(r"(?m)^readout_ms", text):
+        text = text.replace("[video]", "[video]\nreadout_ms = 0")
     path.write_text(re.sub(r"(?m)^duration_s = .*", f"duration_s = {options.duration}", text))
 
 
@@ -313,6 +315,7 @@ def main() -> int:
     parser.add_argument("--adaptive", choices=["off", "on"], nargs="+", default=["off", "on"])
     parser.add_argument("--direct-resend", action="store_true", help="resend on the direct link first")
     parser.add_argument("--pipe", action="store_true", help="read the pipe, as another maker's player does")
+    parser.add_argument("--library", action="store_true", help="give whole pictures to the library")
     parser.add_argument("--busy", action="store_true", help="keep half of each car's cores busy")
     parser.add_argument("--nice", type=int, default=-15, help="of cars and displays, as in the packaged unit")
     parser.add_argument("--convoys", type=int, nargs=2, default=[3, 1], help="in each of its two groups")

@@ -1,4 +1,5 @@
-// A sender whose sensor gives the film row by row: row_car CONFIG READOUT_NS. It runs until it is killed.
+// A sender whose sensor gives the film row by row: row_car CONFIG READOUT_NS. With 0 it gives whole pictures.
+// It runs until it is killed.
 #include <sidelink/vehicle.h>
 
 #include "real_cars/film.h"
@@ -19,6 +20,10 @@ int main(int count, char** words) try {
     const int64_t first_row_ns = capture_ns + shooting.delay_ns - readout_ns;
     sleep_until_ns(first_row_ns);
     const std::chrono::steady_clock::time_point capture{std::chrono::nanoseconds(capture_ns)};
+    if (readout_ns == 0) {
+      car.send_image({film.width, film.height, picture}, capture);
+      continue;
+    }
     car.send_rows({film.width, film.height, picture}, capture, [&](int rows) {
       sleep_until_ns(first_row_ns + readout_ns * rows / film.height + 1);
       return static_cast<int>(
