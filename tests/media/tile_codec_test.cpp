@@ -113,6 +113,31 @@ TEST(TileCodec, AnEarlyPieceOfAnotherStreamDoesNoHarm) {
             pixel_hash(*stream.decode(frame).picture));
 }
 
+TEST(TileCodec, LentCanvasesGetExactPixelsFromAnyBatchesAndAreThenLeftAlone) {
+  SeededEntropy entropy(5);
+  TiledStream stream(kSmall);
+  TileDecoder decoder(2);
+  std::vector<std::shared_ptr<Picture>> canvases;
+  decoder.draw_on([&](PictureSize size) {
+    return entropy.next() % 4 == 0 ? nullptr : canvases.emplace_back(std::make_shared<Picture>(size));
+  });
+  std::vector<std::pair<const Picture*, uint64_t>> shown;
+  for (size_t i = 0; i < 40; ++i) {
+    const SentFrame frame = stream.encode(road_picture(i));
+    for (int batch = 0; batch < 2; ++batch) {
+      std::vector<ByteView> pieces(entropy.next() % 4);  // some come twice
+      for (ByteView& piece : pieces) piece = frame.pieces[entropy.next() % frame.pieces.size()].bytes;
+      decoder.decode_pieces(frame.number, frame.reference, pieces);
+    }
+    const Picture* picture = decoder.decode(frame.number, frame.reference, frame.bytes).value().picture;
+    ASSERT_EQ(pixel_hash(*picture), pixel_hash(*stream.decode(frame).picture)) << i;
+    if (!canvases.empty() && picture == canvases.back().get())
+      shown.emplace_back(picture, pixel_hash(*picture));
+  }
+  EXPECT_GT(shown.size(), 20U);
+  for (const auto& [picture, hash] : shown) EXPECT_EQ(pixel_hash(*picture), hash);
+}
+
 TEST(TileCodec, PiecesSayTheirArea) {
   const SentFrame frame = TiledStream(kSmall).encode(road_picture(0));
   ASSERT_GT(frame.pieces.size(), 2U);

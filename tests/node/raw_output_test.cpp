@@ -277,6 +277,34 @@ TEST_F(SlotsTest, ABorrowedPictureNeverChangesAndTheCarNeverWaits) {
   EXPECT_THAT(dropped, testing::AllOf(testing::Gt(100), testing::Lt(990)));
 }
 
+TEST_F(SlotsTest, ACanvasIsLentAsItIsAndNoOtherPictureGetsItsSlot) {
+  std::shared_ptr<media::Picture> canvas = screen_->canvas(kSize);
+  ASSERT_NE(canvas, nullptr);
+  std::ranges::fill(canvas->bytes(), 7);
+  show(1h);
+  next_road();
+  screen_->show({.deadline = system_now() + 1h}, canvas.get(), [](ViewTrouble, Instant) {});
+  const media::Picture lent = display_->picture_of(next_road());
+  canvas->bytes()[0] = 8;
+  EXPECT_EQ(lent.bytes()[0], 8) << "it was copied";
+
+  canvas.reset();
+  canvas = screen_->canvas(kSize);
+  std::ranges::fill(canvas->bytes(), 9);
+  EXPECT_EQ(std::ranges::count(lent.bytes(), 7), std::ssize(lent.bytes()) - 1);
+}
+
+TEST_F(SlotsTest, ACanvasOutlastsItsDisplayAndIsCopiedForTheNext) {
+  const std::shared_ptr<media::Picture> canvas = screen_->canvas(kSize);
+  std::future<ViewTrouble> answer = show(1h);
+  display_ = {};
+  ASSERT_EQ(answer.get(), ViewTrouble::kNoPlayer);
+  SetUp();
+  std::ranges::fill(canvas->bytes(), 7);
+  screen_->show({.deadline = system_now() + 1h}, canvas.get(), [](ViewTrouble, Instant) {});
+  EXPECT_EQ(media::pixel_hash(display_->picture_of(next_road())), media::pixel_hash(*canvas));
+}
+
 TEST_F(SlotsTest, ASecondDisplayIsTurnedAwayAndSoIsOneThatReturnsWhatItWasNotLent) {
   SlotBorrower second = SlotBorrower::connect(path_).value();
   EXPECT_EQ(next(second).error().message, "the output has another reader");

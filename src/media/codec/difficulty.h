@@ -22,8 +22,8 @@ class TileDifficulty {
 
  private:
   friend class DifficultyMap;
-  std::array<float, kGrades> alone_{};
-  std::array<float, kGrades> predicted_{};
+  std::array<int, kGrades> alone_{};
+  std::array<int, kGrades> predicted_{};
 };
 
 class DifficultyMap {

@@ -92,9 +92,9 @@ std::vector<Tile> cut_full(PictureSize size, Window band, Sending sending) {
     add_strips({core.end, size.height}, 1.4);
     return tiles;
   }
-  // The radio waits for the first two.
+  // The radio waits for a packet's worth, and the middle of the road is the likeliest to fill one alone.
   std::vector<Span> parts = divide(columns, many * 4);
-  if (parts.size() == 4) parts = {parts[0], parts[1], {parts[2].first, size.width}};
+  if (parts.size() == 4) parts = {parts[1], parts[0], {parts[2].first, size.width}};
   for (const Span part : parts) tiles.push_back({window_of(part, core)});
   add_strips({core.end, size.height}, 1);
   const auto sky = std::ssize(tiles);

@@ -7,6 +7,7 @@
 
 #include <condition_variable>
 #include <functional>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -30,6 +31,16 @@ class SideThread {
       work_ = std::move(work);
     }
     offered_.notify_one();
+  }
+
+  // Does work(0) here and work(1) there, or here too if that has not begun by then.
+  void share(const std::function<void(size_t)>& work) {
+    const std::shared_future<void> aside = std::async(std::launch::deferred, [&work] { work(1); });
+    offer([aside] { aside.wait(); });
+    std::future<void> here = std::async(std::launch::deferred, [&work] { work(0); });
+    here.wait();  // Nothing is thrown until both have ended.
+    aside.get();
+    here.get();
   }
 
  private:

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <future>
 
 #include "media/codec/layout.h"
 #include "media/codec/reference_store.h"
@@ -101,11 +100,9 @@ struct TileDecoder::State {
     };
     if (threads < 2 || pieces.size() < 2) return take_tiles(0);
     if (!side_thread) side_thread.emplace();
-    const std::shared_future<Result<>> aside = std::async(std::launch::deferred, take_tiles, 1);
-    side_thread->offer([aside] { aside.wait(); });
-    const Result<> here = take_tiles(0);
-    const Result<>& there = aside.get();
-    return here ? there : here;
+    std::array<Result<>, 2> done;
+    side_thread->share([&](size_t thread) { done[thread] = take_tiles(thread); });
+    return done[0] ? done[1] : done[0];
   }
 
   Result<> decode(std::vector<TilePiece> pieces) {

@@ -39,9 +39,10 @@ struct TileEncoder::State {
         std::min(to_seconds(budgeter.interval()), 1 / settings.format.fps) *
         std::min(floor_bytes_per_s(settings, size), floor_bytes_per_s(settings, settings.format.size));
     const auto expected = [&] { return difficulty.of(whole_of(size)).typical_bytes(0, true); };
-    if (within(expected(), kLikenessMin * vouched_for, vouched_for / kLikenessMin)) return false;
+    const double guessed = expected();
+    if (within(guessed, kLikenessMin * vouched_for, vouched_for / kLikenessMin)) return false;
     vouched_for = 0;
-    if (expected() > kDoubtfulFloorsMax * floor) return false;
+    if (guessed > kDoubtfulFloorsMax * floor) return false;
     if (Result<> whole = readout.await_all(); !whole) return fail(whole.error());
     return encoding.sharpest_key_bytes(kVouchingFloorsMin * floor).map([&](double bytes) {
       if (bytes >= kVouchingFloorsMin * floor) vouched_for = expected();

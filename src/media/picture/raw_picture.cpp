@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "media/codec/settings.h"
 #include "media/picture/colour_matrix.h"
 
 namespace sidelink::media {
@@ -61,22 +62,27 @@ void scale_plane(const RawPlane& from, uint8_t* to, int width, int height) {
                      libyuv::kFilterBox);
 }
 
-// The commonest interleaved layouts take a single pass, if they need no scaling. False for any other.
-bool deinterleave(const RawPicture& raw, Picture& to) {
+// The commonest interleaved layouts take a single pass, if they need no scaling.
+bool deinterleaves(const RawPicture& raw, const Picture& to) {
   const auto& [y, cb, cr] = raw.planes;
-  if (cb.step == 1 || !fits_unscaled(y, to, 0)) return false;
-  uint8_t* first = to.row(cb.skip < cr.skip ? 1 : 2, 0);
-  uint8_t* second = to.row(cb.skip < cr.skip ? 2 : 1, 0);
+  return cb.step != 1 && fits_unscaled(y, to, 0) && (cb.step == 4 || fits_unscaled(cb, to, 1));
+}
+
+// So many rows from `top`. Both are even.
+void deinterleave(const RawPicture& raw, int top, int rows, Picture& to) {
+  const auto& [y, cb, cr] = raw.planes;
+  const uint8_t* from = y.samples + static_cast<ptrdiff_t>(top) * y.stride;
+  uint8_t* first = to.row(cb.skip < cr.skip ? 1 : 2, top / 2);
+  uint8_t* second = to.row(cb.skip < cr.skip ? 2 : 1, top / 2);
   const int half = to.width(1);
   if (cb.step == 4) {
     const auto convert = y.skip == 0 ? libyuv::YUY2ToI420 : libyuv::UYVYToI420;
-    return convert(y.samples, y.stride, to.row(0, 0), to.width(), first, half, second, half, to.width(),
-                   to.height()) == 0;
+    convert(from, y.stride, to.row(0, top), to.width(), first, half, second, half, to.width(), rows);
+    return;
   }
-  if (!fits_unscaled(cb, to, 1)) return false;
-  libyuv::CopyPlane(y.samples, y.stride, to.row(0, 0), to.width(), to.width(), to.height());
-  libyuv::SplitUVPlane(cb.samples, cb.stride, first, half, second, half, half, to.height(1));
-  return true;
+  libyuv::CopyPlane(from, y.stride, to.row(0, top), to.width(), to.width(), rows);
+  libyuv::SplitUVPlane(cb.samples + static_cast<ptrdiff_t>(top / 2) * cb.stride, cb.stride, first, half,
+                       second, half, half, rows / 2);
 }
 
 }  // namespace
@@ -95,7 +101,8 @@ Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
   const PictureSize size = fit_size(luma.width, luma.height, raw.signal.pixel_aspect, most_);
   if (Result<> usable = check_size(size); !usable) return fail(usable.error());
   if (picture_.size() != size) picture_ = Picture(size);
-  const bool placed = deinterleave(raw, picture_);
+  const bool placed = deinterleaves(raw, picture_);
+  if (placed) place(raw);
   for (int i = 0; i < Picture::kPlanes; ++i) {
     const int width = picture_.width(i);
     const int height = picture_.height(i);
@@ -116,6 +123,18 @@ Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
   }
   convert_to_bt601(picture_, raw.signal.matrix);
   return &picture_;
+}
+
+// One core cannot keep the memory busy.
+void PictureFitter::place(const RawPicture& raw) {
+  constexpr size_t kSharedBytesMin = 1'000'000;  // for fewer, waking a thread takes as long as it saves
+  const int rows = picture_.height(), upper = rows / 10 * 6;  // this thread begins sooner
+  if (!side_thread_ && picture_.bytes().size() >= kSharedBytesMin && cores_allowed() > 1)
+    side_thread_ = std::make_unique<SideThread>(SideThread::Cores::kOneHalf);
+  if (!side_thread_) return deinterleave(raw, 0, rows, picture_);
+  side_thread_->share([&](size_t half) {
+    deinterleave(raw, half == 0 ? 0 : upper, half == 0 ? upper : rows - upper, picture_);
+  });
 }
 
 // Gives one byte a sample, side by side.

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <memory>
 
+#include "media/codec/side_thread.h"
 #include "media/picture/picture.h"
 #include "media/syntax/video_signal.h"
 
@@ -35,11 +37,13 @@ class PictureFitter {
   Result<const Picture*> fit(const RawPicture& raw);
 
  private:
+  void place(const RawPicture& raw);
   RawPlane unpack(RawPlane plane);
 
   PictureSize most_;
   Picture picture_;
   std::array<Bytes, 4> halves_;
+  std::unique_ptr<SideThread> side_thread_;
 };
 
 }  // namespace sidelink::media
