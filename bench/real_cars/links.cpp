@@ -57,10 +57,14 @@ Links::Links(const lab::Scenario& scenario)
 
 Result<std::unique_ptr<Links>> Links::open(const lab::Scenario& scenario, std::deque<Convoy>& convoys) {
   std::unique_ptr<Links> links(new Links(scenario));
-  const auto by_car = [&cars = links->cars_](auto carry) {
-    return [&cars, carry](const node::Arrival& datagram) {
+  const auto by_car = [&cars = links->cars_, &offers = links->offers_](auto carry) {
+    return [&cars, &offers, carry](const node::Arrival& datagram) {
       const auto car = cars.find(datagram.from.ip);
-      if (car != cars.end() && datagram.at >= car->second.convoy->zero) carry(car->second, datagram);
+      if (car == cars.end()) return;
+      if (datagram.at >= car->second.convoy->zero)
+        carry(car->second, datagram);
+      else if (wire::kind_of(datagram.bytes) == wire::Kind::kOffer)
+        offers[&car->second].assign(datagram.bytes.begin(), datagram.bytes.end());
     };
   };
   const Address door = parse_address("127.0.0.2:1").value();
@@ -169,9 +173,21 @@ void Links::carry_down(const Car& car, const node::Arrival& datagram) {
     convoy.repairs[car.position - 1].push_back(arrival);
 }
 
+// In `sim` a sender makes its first offer as its camera starts. Ours has been running for a while, and would
+// make its next some frames later.
+void Links::repeat_offers() {
+  std::erase_if(offers_, [this](const auto& offer) {
+    const Convoy& convoy = *offer.first->convoy;
+    const bool due = true_now() >= convoy.zero + convoy.capture(0);
+    if (due) broadcast(*offer.first, {{}, true_now(), offer.second});
+    return due;
+  });
+}
+
 // What is due goes first, and then one socket is read, so that neither waits long for the other.
 void Links::carry_until(Instant end) {
   while (true_now() < end) {
+    repeat_offers();
     for (; !held_.empty() && held_.begin()->first <= true_now(); held_.erase(held_.begin())) {
       const auto& [due, held] = *held_.begin();
       held.from->send(held.to, held.bytes);

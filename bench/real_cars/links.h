@@ -77,6 +77,7 @@ class Links {
   Result<std::unique_ptr<node::UdpSocket>> listen(const Address& at,
                                                   std::function<void(const node::Arrival&)> take);
   void broadcast(const Car& car, const node::Arrival& datagram);
+  void repeat_offers();
   void carry_up(const Car& car, SiteId relay, const node::Arrival& datagram);
   void carry_down(const Car& car, const node::Arrival& datagram);
   void hold(Instant until, node::UdpSocket& from, const Address& to, ByteView bytes);
@@ -89,6 +90,7 @@ class Links {
   std::unique_ptr<node::UdpSocket> air_;
   std::vector<std::unique_ptr<node::UdpSocket>> sites_;
   std::map<decltype(Address::ip), Car> cars_;
+  std::map<const Car*, Bytes> offers_;  // each sender's last from before the run
   std::multimap<Instant, Held> held_;
   uint32_t turn_ = 0;
   std::vector<double> lateness_ms_;
