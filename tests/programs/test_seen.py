@@ -12,9 +12,11 @@ from labelling import ask_the_time
 
 ALONE = "[cellular]\nrepair = false\n"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
+# Its grey scene never repeats. A test pattern does, and is rightly taken for a loop.
 CAMERA = (
-    "ffmpeg -nostdin -v error -re -f lavfi -i testsrc2=size=320x180:rate=30,hue=s=0 -c:v libx264 -g 10"
-    " -preset ultrafast -tune zerolatency -x264-params repeat-headers=1 -f rtp rtp://127.0.0.1:{port}"
+    "ffmpeg -nostdin -v error -re -f lavfi -i life=s=64x36:r=30:seed=1:rule=B2/S,scale=320:180,format=yuv420p"
+    " -c:v libx264 -b:v 1M -g 10 -preset ultrafast -tune zerolatency -x264-params repeat-headers=1"
+    " -f rtp rtp://127.0.0.1:{port}"
 )
 
 
