@@ -176,7 +176,7 @@ struct PlainVp8Encoder::State {
   vp8::Encoder key_encoder;
 };
 
-PlainVp8Encoder::PlainVp8Encoder() : PlainVp8Encoder(suitable_threads(2)) {}
+PlainVp8Encoder::PlainVp8Encoder() : PlainVp8Encoder(std::min(cores_allowed(), 2)) {}
 PlainVp8Encoder::PlainVp8Encoder(int threads) : state_(std::make_unique<State>(threads)) {}
 PlainVp8Encoder::~PlainVp8Encoder() = default;
 PlainVp8Encoder::PlainVp8Encoder(PlainVp8Encoder&&) noexcept = default;

@@ -6,7 +6,6 @@
 
 #include <cmath>
 
-#include "media/codec/settings.h"
 #include "media/picture/colour_matrix.h"
 
 namespace sidelink::media {
@@ -95,14 +94,18 @@ PictureSize fit_size(int width, int height, double pixel_aspect, PictureSize mos
   return {even(shown_width), even(height)};
 }
 
-Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
+Result<const Picture*> PictureFitter::fit(const RawPicture& raw, const Sharer& share) {
   const RawPlane& luma = raw.planes[0];
   if (luma.width <= 0 || luma.height <= 0) return fail("a picture has no size");
   const PictureSize size = fit_size(luma.width, luma.height, raw.signal.pixel_aspect, most_);
   if (Result<> usable = check_size(size); !usable) return fail(usable.error());
   if (picture_.size() != size) picture_ = Picture(size);
   const bool placed = deinterleaves(raw, picture_);
-  if (placed) place(raw);
+  const int upper = share ? size.height / 10 * 6 : size.height;  // the first thread begins sooner
+  const auto place = [&](size_t part) {
+    deinterleave(raw, part == 0 ? 0 : upper, part == 0 ? upper : size.height - upper, picture_);
+  };
+  if (placed) share ? share(place) : place(0);
   for (int i = 0; i < Picture::kPlanes; ++i) {
     const int width = picture_.width(i);
     const int height = picture_.height(i);
@@ -123,18 +126,6 @@ Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
   }
   convert_to_bt601(picture_, raw.signal.matrix);
   return &picture_;
-}
-
-// One core cannot keep the memory busy.
-void PictureFitter::place(const RawPicture& raw) {
-  constexpr size_t kSharedBytesMin = 1'000'000;  // for fewer, waking a thread takes as long as it saves
-  const int rows = picture_.height(), upper = rows / 10 * 6;  // this thread begins sooner
-  if (!side_thread_ && picture_.bytes().size() >= kSharedBytesMin && cores_allowed() > 1)
-    side_thread_ = std::make_unique<SideThread>(SideThread::Cores::kOneHalf);
-  if (!side_thread_) return deinterleave(raw, 0, rows, picture_);
-  side_thread_->share([&](size_t half) {
-    deinterleave(raw, half == 0 ? 0 : upper, half == 0 ? upper : rows - upper, picture_);
-  });
 }
 
 // Gives one byte a sample, side by side.

@@ -2,9 +2,8 @@
 #pragma once
 
 #include <array>
-#include <memory>
+#include <functional>
 
-#include "media/codec/side_thread.h"
 #include "media/picture/picture.h"
 #include "media/syntax/video_signal.h"
 
@@ -31,19 +30,20 @@ PictureSize fit_size(int width, int height, double pixel_aspect, PictureSize mos
 
 class PictureFitter {
  public:
+  // Does parts 0 and 1 of some work, on two threads. One core cannot keep the memory busy.
+  using Sharer = std::function<void(const std::function<void(size_t)>&)>;
+
   explicit PictureFitter(PictureSize most) : most_(most) {}
 
   // In I420 with limited range and BT.601's colours, at fit_size(). Valid until the next call.
-  Result<const Picture*> fit(const RawPicture& raw);
+  Result<const Picture*> fit(const RawPicture& raw, const Sharer& share = {});
 
  private:
-  void place(const RawPicture& raw);
   RawPlane unpack(RawPlane plane);
 
   PictureSize most_;
   Picture picture_;
   std::array<Bytes, 4> halves_;
-  std::unique_ptr<SideThread> side_thread_;
 };
 
 }  // namespace sidelink::media
