@@ -4,8 +4,6 @@
 
 #include <cmath>
 
-#include "base/random.h"
-
 namespace sidelink::media {
 namespace {
 
@@ -38,26 +36,6 @@ TEST(PictureFitter, ScalingKeepsEverythingInItsPlace) {
             << width << " wide, plane " << plane;
       }
     }
-}
-
-TEST(RawPicture, AConversionInTwoPartsGivesTheSamePicture) {
-  SeededEntropy entropy(3);
-  for (int height = 32; height < 60; height += 2) {
-    Bytes bytes(size_t{128} * height);
-    entropy.fill(bytes);
-    const uint8_t* at = bytes.data();
-    const RawPicture nv12{
-        {{{at, 64, 64, height}, {at, 64, 32, height / 2, 2}, {at, 64, 32, height / 2, 2, 1}}}};
-    const RawPicture yuyv{
-        {{{at, 128, 64, height, 2}, {at, 128, 32, height, 4, 1}, {at, 128, 32, height, 4, 3}}}};
-    const auto backward = [](const auto& work) {
-      work(1);
-      work(0);
-    };
-    for (const RawPicture& raw : {nv12, yuyv})
-      EXPECT_EQ(pixel_hash(*PictureFitter({64, 64}).fit(raw, backward).value()),
-                pixel_hash(*PictureFitter({64, 64}).fit(raw).value()));
-  }
 }
 
 }  // namespace

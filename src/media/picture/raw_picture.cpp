@@ -61,27 +61,22 @@ void scale_plane(const RawPlane& from, uint8_t* to, int width, int height) {
                      libyuv::kFilterBox);
 }
 
-// The commonest interleaved layouts take a single pass, if they need no scaling.
-bool deinterleaves(const RawPicture& raw, const Picture& to) {
+// The commonest interleaved layouts take a single pass, if they need no scaling. False for any other.
+bool deinterleave(const RawPicture& raw, Picture& to) {
   const auto& [y, cb, cr] = raw.planes;
-  return cb.step != 1 && fits_unscaled(y, to, 0) && (cb.step == 4 || fits_unscaled(cb, to, 1));
-}
-
-// So many rows from `top`. Both are even.
-void deinterleave(const RawPicture& raw, int top, int rows, Picture& to) {
-  const auto& [y, cb, cr] = raw.planes;
-  const uint8_t* from = y.samples + static_cast<ptrdiff_t>(top) * y.stride;
-  uint8_t* first = to.row(cb.skip < cr.skip ? 1 : 2, top / 2);
-  uint8_t* second = to.row(cb.skip < cr.skip ? 2 : 1, top / 2);
+  if (cb.step == 1 || !fits_unscaled(y, to, 0)) return false;
+  uint8_t* first = to.row(cb.skip < cr.skip ? 1 : 2, 0);
+  uint8_t* second = to.row(cb.skip < cr.skip ? 2 : 1, 0);
   const int half = to.width(1);
   if (cb.step == 4) {
     const auto convert = y.skip == 0 ? libyuv::YUY2ToI420 : libyuv::UYVYToI420;
-    convert(from, y.stride, to.row(0, top), to.width(), first, half, second, half, to.width(), rows);
-    return;
+    return convert(y.samples, y.stride, to.row(0, 0), to.width(), first, half, second, half, to.width(),
+                   to.height()) == 0;
   }
-  libyuv::CopyPlane(from, y.stride, to.row(0, top), to.width(), to.width(), rows);
-  libyuv::SplitUVPlane(cb.samples + static_cast<ptrdiff_t>(top / 2) * cb.stride, cb.stride, first, half,
-                       second, half, half, rows / 2);
+  if (!fits_unscaled(cb, to, 1)) return false;
+  libyuv::CopyPlane(y.samples, y.stride, to.row(0, 0), to.width(), to.width(), to.height());
+  libyuv::SplitUVPlane(cb.samples, cb.stride, first, half, second, half, half, to.height(1));
+  return true;
 }
 
 }  // namespace
@@ -94,18 +89,13 @@ PictureSize fit_size(int width, int height, double pixel_aspect, PictureSize mos
   return {even(shown_width), even(height)};
 }
 
-Result<const Picture*> PictureFitter::fit(const RawPicture& raw, const Sharer& share) {
+Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
   const RawPlane& luma = raw.planes[0];
   if (luma.width <= 0 || luma.height <= 0) return fail("a picture has no size");
   const PictureSize size = fit_size(luma.width, luma.height, raw.signal.pixel_aspect, most_);
   if (Result<> usable = check_size(size); !usable) return fail(usable.error());
   if (picture_.size() != size) picture_ = Picture(size);
-  const bool placed = deinterleaves(raw, picture_);
-  const int upper = share ? size.height / 10 * 6 : size.height;  // the first thread begins sooner
-  const auto place = [&](size_t part) {
-    deinterleave(raw, part == 0 ? 0 : upper, part == 0 ? upper : size.height - upper, picture_);
-  };
-  if (placed) share ? share(place) : place(0);
+  const bool placed = deinterleave(raw, picture_);
   for (int i = 0; i < Picture::kPlanes; ++i) {
     const int width = picture_.width(i);
     const int height = picture_.height(i);

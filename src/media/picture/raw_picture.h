@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <functional>
 
 #include "media/picture/picture.h"
 #include "media/syntax/video_signal.h"
@@ -30,13 +29,10 @@ PictureSize fit_size(int width, int height, double pixel_aspect, PictureSize mos
 
 class PictureFitter {
  public:
-  // Does parts 0 and 1 of some work, on two threads. One core cannot keep the memory busy.
-  using Sharer = std::function<void(const std::function<void(size_t)>&)>;
-
   explicit PictureFitter(PictureSize most) : most_(most) {}
 
   // In I420 with limited range and BT.601's colours, at fit_size(). Valid until the next call.
-  Result<const Picture*> fit(const RawPicture& raw, const Sharer& share = {});
+  Result<const Picture*> fit(const RawPicture& raw);
 
  private:
   RawPlane unpack(RawPlane plane);

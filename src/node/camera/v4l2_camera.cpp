@@ -3,8 +3,6 @@
 #include <linux/videodev2.h>
 #include <poll.h>
 
-#include "media/codec/settings.h"
-#include "media/codec/side_thread.h"
 #include "media/decoding/jpeg_decoder.h"
 #include "media/decoding/nal_decoder.h"
 #include "media/picture/sensor_counter.h"
@@ -17,7 +15,6 @@ namespace sidelink::node {
 namespace {
 
 constexpr int kSkippedMax = 32;
-constexpr int kSharedRowsMin = 720;   // for fewer, waking a second thread takes as long as it saves
 constexpr Duration kLookEvery = 2ms;  // at the queue of a driver that gives no timestamps
 // A wait for the sensor takes so many frame intervals. Handing a buffer over takes less.
 constexpr double kWaitIntervalsMin = 0.25;
@@ -33,8 +30,6 @@ class V4l2Camera final : public LiveCamera {
     const uint32_t format = device_->mode().pixel_format;
     if (format == V4L2_PIX_FMT_H264) nal_.emplace(media::CameraCodec::kH264, settings.format.size);
     if (format == V4L2_PIX_FMT_HEVC) nal_.emplace(media::CameraCodec::kH265, settings.format.size);
-    if (!nal_ && !is_jpeg() && device_->mode().height >= kSharedRowsMin && media::cores_allowed() > 1)
-      side_thread_.emplace(media::SideThread::Cores::kOneHalf);
   }
 
   Result<Reading> read() override {
@@ -135,8 +130,7 @@ class V4l2Camera final : public LiveCamera {
     raw->signal = device_->signal();
     if (raw->planes[0].samples == scratch_.data())
       raw->signal = {raw->signal.pixel_aspect};  // we made it from RGB
-    if (!side_thread_) return fitter_.fit(*raw).map(timed);
-    return fitter_.fit(*raw, [this](const auto& work) { side_thread_->share(work); }).map(timed);
+    return fitter_.fit(*raw).map(timed);
   }
 
   Result<std::optional<media::TimedPicture>> decode_units(ByteView frame, Instant capture) {
@@ -154,7 +148,6 @@ class V4l2Camera final : public LiveCamera {
   std::unique_ptr<V4l2Device> device_;
   CameraSettings settings_;
   media::PictureFitter fitter_;
-  std::optional<media::SideThread> side_thread_;
   media::JpegDecoder jpeg_;
   std::optional<media::NalDecoder> nal_;  // it must be given every frame
   media::SensorCounter counter_;
