@@ -3,7 +3,7 @@
 **Decision.** Each piece of a car's state belongs to one event loop. Other threads send it commands. On a frame's way, a thread that finds
 the loop waiting does the loop's work itself. Only the hop from the radio to the decoder is left.
 
-**Status.** It stands.
+**Status.** It stands. [A later entry](sensor-to-screen.md) has today's times.
 
 ## The problem
 

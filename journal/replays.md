@@ -72,6 +72,9 @@ and correlate the rest with each old one. These sets are H.264 only, and half of
 The eight more are under a wiper, in the sunset clip that itself freezes. Correlating only signs, or taking out the mean picture too, told the two apart worse. Renewing a doubt by a weaker echo gained nothing.
 A wiper echoes too: a lower threshold caught one more picture and cost ten healthy ones. So what is left is a limit of this measure, which is no proof for every measure.
 
+It has a cost that these sets did not show. A scene that truly repeats can raise a doubt by its echo, and then keeps it. ffmpeg's test pattern is now withheld after 4 s, and was after 4 or 7, by its key frames.
+Demanding that the picture also change by a tenth more than the last did, or that the echo rise by 0.15, did not spare it, and let one and three more stale pictures pass. We had no footage of a long fence or tunnel.
+
 A sketch that is only a little nearer now matches if the 16 before it suit the last 16 pictures better forward than backward. A share of 0.85 cost no healthy picture against 84,000 sketches, and 0.93 cost 92.
 Shuffled buffers have no order, and a blend of two is like no single sketch. That stays open, and more memory would mend it.
 
