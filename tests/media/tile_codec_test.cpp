@@ -125,6 +125,7 @@ TEST(TileCodec, LentCanvasesGetExactPixelsFromAnyBatchesAndAreThenLeftAlone) {
   for (size_t i = 0; i < 40; ++i) {
     const SentFrame frame = stream.encode(road_picture(i));
     if (frame.pieces.empty()) continue;  // skipped for want of bytes
+    stream.audience.deliver(0, frame.number, frame.reference);
     for (int batch = 0; batch < 2; ++batch) {
       std::vector<ByteView> pieces(entropy.next() % 4);  // some come twice
       for (ByteView& piece : pieces) piece = frame.pieces[entropy.next() % frame.pieces.size()].bytes;
