@@ -46,7 +46,7 @@ The 0.47 ms should be worth 0.17 points. We measured 0.05, which 5,400 frames ca
 
 ## What did not
 
-- Converting on two threads (CONVERT) saved 14 µs. Counting difficulty once, and in integers, saved nothing that showed.
+- Converting on two threads (8cbcad0e) saved 14 µs. Counting difficulty once, and in integers, saved nothing that showed.
 - Two encoders each take 1.6 times as long as one alone. We guessed at false sharing, but aligning them changed nothing. The host's cores may be hyperthreads, which we could not see.
 - The middle tile now goes first, but it seldom fills a packet alone.
 - The liveness verdict took 0.35 ms for a direct sensor with an empty memory, and ended before the first packet. With rows, the radio still has about 3 ms of a full frame to send when the last piece is made, so the wait costs nothing.
