@@ -96,6 +96,11 @@ hellos, and one healing move a second for each relay, it is 1.9 times. We did no
 
 The seeded model found one wrong guess of ours. A retired relay with an empty disk had no shards by its file, and so was ready before it had learnt which it still had.
 
+A check from outside found another: with every old site dead and revoked, new relays began a second ledger. So one retired site always stays in the file.
+It also found that old disks were turned away by a grown city that had begun again on empty ones. Such a disk now joins the ledger that the city file names, as a lost one, and its rows are merged.
+
+On four busy cores, `bench/ledger/growth.py` grew 60 real relays to 200 in 46 s and 366 moves, with one dead and eight cars driving, and every bill was exact. That is one run.
+
 Two faults that we had blamed on changes were not theirs. A restart beside two full disks (disks-1) needs only two sources that remember it, and not all but one. A source that greets
 and answers nothing (ember-9) is now passed over after 0.5 s. Epochs do not end vault-3, which needs the homes to compare which disks were put back together.
 

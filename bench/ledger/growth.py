@@ -19,7 +19,7 @@ PAIRS = 4
 class Growth(ChangingFleet):
     def test_growth(self) -> None:
         before, after = map(int, os.environ.get("SITES", "60 200").split())
-        self.found(before, 2 * PAIRS)
+        self.found(before, 2 * PAIRS, settings="workers = 0")
         for site in range(PAIRS):
             self.drive_at(site)
         dead = before - 1

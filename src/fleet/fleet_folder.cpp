@@ -255,7 +255,8 @@ void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
   WallTime now = expiry_after(0);
   for (const uint32_t id : ids) {
     if (const wire::Listed* listed = credentials_.find(role, id)) note_revoked(*listed);
-    if (role == wire::Role::kRelay)
+    // One retired site always stays, or new relays could take the file for that of a new fleet.
+    if (role == wire::Role::kRelay && city_.retired.size() > 1)
       std::erase_if(city_.retired, [&](const wire::Site& site) { return raw(site.id) == id; });
     now = std::max(now, WallTime(std::chrono::seconds(serial_max(role, id))));
   }

@@ -62,12 +62,16 @@ void Context::guess_layout() {
   index_layout();
 }
 
-// A backup may have been restored into the shards that it had guessed.
+// Whatever rows the disk has, from a backup or another ledger, are handed in. It vouches for none of them.
 void Context::join(uint64_t ledger) {
   founded_ = true;
   if (ledger == layout.fingerprint()) return;
   has_moved_ = true;
-  record.owed |= at_home;
+  all_met = false;
+  std::erase_if(record.lives, [&](Incarnation life) { return life != incarnation; });
+  record = {.site = self, .lives = record.lives, .owed = record.owed | at_home};
+  record_on_disk.held.reset();
+  at_start_ = {};
   start_rows.clear();
   for (size_t shard = 0; shard < kShards; ++shard) layout.set(shard, {ledger});
   index_layout();

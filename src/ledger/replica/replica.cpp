@@ -165,12 +165,15 @@ void Replica::handle(SiteId from, Message message) {
   }
 }
 
-// A relay that knows of no ledger joins the first that it hears of.
+// A relay that knows of no ledger joins the first that it hears of. So does a disk that returns to find that
+// the city has begun again without it.
 void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) {
   const bool guessed_right = message.layout == context_.layout.fingerprint();
   const bool founded =
       hello.ledger ? hello.ledger->founded : guessed_right && hello.more && hello.more->claim.held.any();
-  if (founded && !context_.founded() && context_.plan.has(from)) {
+  const bool began_again =
+      !guessed_right && message.layout == context_.plan.fingerprint() && context_.caught_up.none();
+  if (founded && (!context_.founded() || began_again) && context_.plan.has(from)) {
     context_.join(message.layout);
     if (!guessed_right) {
       acceptor_.abandon_rounds();
