@@ -20,13 +20,18 @@ HEADINGS = ["street", "missed: cellular alone", "radio alone", "both paths", "sm
 
 def streets() -> dict[str, Variant]:
     real = scenario("real-street").with_options("--duration", "60")
+    real = real.edited("count = 60", "count = 30").edited("count = 60", "count = 20")
     busy = scenario("busy-street").with_options("--duration", "20")
+    fewer = busy.edited("count = 100", "count = 30")
+    for _ in range(4):
+        fewer = fewer.edited("count = 24", "count = 6")
 
     def with_convoys(variant: Variant, keys: str) -> Variant:
         return variant.edited(r"\[\[convoys\]\].*", f"[[convoys]]\n{keys}\n")
 
     def shaped(direct: str) -> Variant:
-        return with_convoys(real, f"count = 20\ndirect = {{{direct}}}").with_options("--adaptive", "on")
+        street = with_convoys(scenario("real-street"), f"count = 12\ndirect = {{{direct}}}")
+        return street.with_options("--adaptive", "on", "--duration", "40")
 
     def beacons(keys: str) -> Variant:
         return with_convoys(busy, f"beacons = true\nstart_s = [0, 3]\n{keys}")
@@ -34,10 +39,10 @@ def streets() -> dict[str, Variant]:
     return {
         "real-street, fixed size": real,
         "real-street": real.with_options("--adaptive", "on"),
-        "bursts strike receivers": shaped("at_receiver = 1"),
+        "bursts strike receivers": shaped("at_receiver = 0.5"),
         "scattered loss": shaped("fade_loss = 0.04, fade_ms = 0.1, burst_loss = 0, shared = 0"),
         **{f"crowding {level}": shaped(f"crowding = {level}") for level in (0.1, 0.2, 0.3, 0.5)},
-        "busy-street": busy,
+        "busy-street": fewer,
         "three streams and beacons": beacons("count = 18\nchannel = 3"),
         "a road with beacons": beacons("count = 20\nchannel = 10\nroad_spacing_m = 400"),
     }

@@ -164,7 +164,7 @@ def run(arguments: argparse.Namespace, variant: Variant, seed: int, wrapper: Seq
 def pick(summary: Any, key: str) -> float:
     for part in key.split("."):
         summary = summary[int(part) if part.isdigit() else part]
-    return float(summary)
+    return float(summary or 0)
 
 
 def row(figure: Figure, seeds: list[int], summary: Callable[[Variant, int], Any]) -> str:

@@ -16,7 +16,7 @@ media::Picture filled(uint8_t value) {
 // Near the bottom of the camera's, the direct link's and the repaired view.
 std::vector<int> brightness(const media::Picture& all) {
   const uint8_t* row = all.row(0, all.height() - 10);
-  return {row[all.width() / 6], row[all.width() / 2], row[all.width() * 5 / 6]};
+  return {row[all.width() / 8], row[all.width() * 3 / 8], row[all.width() * 5 / 8]};
 }
 
 TEST(Comparison, TheDirectViewLacksRepairedFramesAndBothLackMissedOnes) {
@@ -38,6 +38,14 @@ TEST(Comparison, AViewIsLostAfter200MsAndComesBackWithTheNextFrame) {
     EXPECT_EQ(comparison.figures()["repaired"]["lost"], false);
   }
   EXPECT_EQ(brightness(comparison.add({filled(120), filled(120)}))[1], 120);
+}
+
+TEST(Comparison, TheViewOnBothPathsHasItsOwnFrames) {
+  Comparison comparison(30);
+  comparison.add({filled(100), filled(100)});
+  const media::Picture all = comparison.add({.captured = filled(110), .shown_on_both = filled(111)});
+  EXPECT_EQ(all.row(0, all.height() - 10)[all.width() * 7 / 8], 111);
+  EXPECT_EQ(comparison.figures()["both"]["missed"], 1);
 }
 
 TEST(DemoScript, ASmallMachineGetsASmallerPictureAndIsToldSo) {

@@ -19,7 +19,7 @@ PLACES = """
 return [[], ["direct link loses 5%", "direct link loses 90%", "handoff", "relay 0 is killed"]].map((news) => {
   showNews(news);
   const view = {missed: 2000 * news.length, lost: false};
-  showViews({frames: 9000, direct: view, repaired: view}, true);
+  showViews({frames: 9000, direct: view, repaired: view, both: view}, true);
   byId("warning").hidden = news.length === 0;
   const boxes = buttons.map((button) => button.getBoundingClientRect());
   return {buttons: boxes.map((box) => [box.x, box.y + scrollY]),
@@ -65,7 +65,7 @@ class DemoTest(DemoRig):
             red, green, _, _ = colour("direct")
             return bool(red > 2 * green) and "view lost" in text("direct")
 
-        for view in ("camera", "direct", "repaired"):
+        for view in ("camera", "direct", "repaired", "both"):
             until(f"{view} shows the sky", lambda: colour(view)[2] > 150)
         until("the ledger is shown", lambda: "Car 4" in text("ledger"))
         for width in self.widths():
@@ -76,7 +76,7 @@ class DemoTest(DemoRig):
 
         browser.find_element(By.ID, "handoff").click()
         until("the convoy is at site 2", lambda: "Relay 2\nthe convoy's site" in text("relays"))
-        until("its cars have followed", lambda: self.figures()["relays"][2]["cars"] == 4)
+        until("its cars have followed", lambda: self.figures()["relays"][2]["cars"] == 8)
         browser.find_element(By.ID, "kill").click()
         until("the relay is down", lambda: "the convoy's site\n● down" in text("relays").replace(" ●", "\n●"))
         browser.find_element(By.ID, "burst").click()
@@ -104,7 +104,7 @@ class DemoTest(DemoRig):
         self.assertEqual(browser.execute_script("return scrollY"), 0)
         self.assertNotIn("running", text("relays"))
         self.assertEqual(text("news"), "")
-        self.assertRegex(text("rates"), r"all three cars.*only the one.*missed \d")
+        self.assertRegex(text("rates"), r"all six cars.*only the one.*missed \d")
         self.assert_no_errors()
 
         browser.find_element(By.ID, "report").click()
@@ -117,7 +117,7 @@ class DemoTest(DemoRig):
         faults = browser.execute_script("return charts.faults")
         caused = {fault["what"] for fault in faults if fault["at_s"] > 19}
         self.assertEqual(caused, {"kill", "direct link loses 90%"})
-        self.assertEqual(text("fault-list").count("direct link loses 90%, for car 2 "), 2)
+        self.assertEqual(text("fault-list").count("direct link loses 90%, for position 1 "), 2)
         self.assertIn("handed off", text("fault-list"))
 
     def test_a_hidden_tab_keeps_it_going(self) -> None:

@@ -1,4 +1,4 @@
-// `sidelink demo`: one convoy and three relays on real processes, with a live page and a video.
+// `sidelink demo`: two convoys and three relays on real processes, with a live page and a video.
 #include "base/file.h"
 #include "cli/lab.h"
 #include "lab/cli/real_time.h"
@@ -14,8 +14,9 @@ namespace {
 using namespace lab::demo;
 
 Result<int> conclude(const Settings& settings, Film& film, LivePage& page) {
+  FinalBill bill;
   const auto judgement = lab::report::judge_and_report(
-      settings.folder, 1, [&](const lab::check::Convoy& convoy) { show_final_bill(convoy, page); });
+      settings.folder, 1, [&](const lab::check::Convoy& convoy) { bill.add(convoy, page); });
   if (!judgement) return fail(judgement.error());
   fmt::print("{}", judgement->verdict);
   const std::filesystem::path report = std::filesystem::absolute(settings.folder / lab::record::kReportFile);
@@ -25,7 +26,7 @@ Result<int> conclude(const Settings& settings, Film& film, LivePage& page) {
   page.show("verdict", {{"passed", judgement->passed},
                         {"text", judgement->verdict},
                         {"report", page.serve_report(*html)},
-                        {"files", fmt::format("The report is kept as {}, and these three views as {}.",
+                        {"files", fmt::format("The report is kept as {}, and these four views as {}.",
                                               report.string(), video.string())}});
   const Result<uint64_t> left_out = film.finish();
   if (!left_out) return fail(left_out.error());

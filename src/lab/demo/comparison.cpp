@@ -9,7 +9,8 @@ media::Picture Comparison::add(const FrameFate& frame) {
   const media::Picture* shown = frame.shown ? &*frame.shown : nullptr;
   return side_by_side({{"Camera", fmt::format("{:.1f} s", to_seconds(interval_ * frames_)), &frame.captured},
                        advance(direct_, "Direct link alone", frame.repaired ? nullptr : shown),
-                       advance(repaired_, "Repaired", shown)});
+                       advance(repaired_, "Cellular repairs", shown),
+                       advance(both_, "Both paths", frame.shown_on_both ? &*frame.shown_on_both : nullptr)});
 }
 
 Panel Comparison::advance(ViewId& view, const char* label, const media::Picture* shown) const {
@@ -28,7 +29,10 @@ nlohmann::json Comparison::figures() const {
   const auto describe = [](const ViewId& view) {
     return nlohmann::json{{"missed", view.missed}, {"lost", !view.picture}};
   };
-  return {{"frames", frames_}, {"direct", describe(direct_)}, {"repaired", describe(repaired_)}};
+  return {{"frames", frames_},
+          {"direct", describe(direct_)},
+          {"repaired", describe(repaired_)},
+          {"both", describe(both_)}};
 }
 
 }  // namespace sidelink::lab::demo

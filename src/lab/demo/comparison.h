@@ -1,8 +1,9 @@
-// Draws, frame by frame, the camera beside what one receiver shows with and without its repaired frames.
+// Draws, frame by frame, the camera beside what one receiver shows with and without its repaired frames, and
+// what its counterpart shows in a convoy that uses both paths.
 //
-// Leaving those out is a fair picture of the direct link alone: the encoder builds only on frames that were
-// acknowledged, so without repair a damaged frame would cost itself and no other. (In an outage the encoder
-// would have kept its frames small for a little longer.)
+// Leaving repaired frames out is a fair picture of the direct link alone: the encoder builds only on frames
+// that were acknowledged, so without repair a damaged frame would cost itself and no other. (In an outage the
+// encoder would have kept its frames small for a little longer.)
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -17,6 +18,7 @@ struct FrameFate {
   media::Picture captured;
   std::optional<media::Picture> shown;
   bool repaired = false;
+  std::optional<media::Picture> shown_on_both;
 };
 
 class Comparison {
@@ -39,6 +41,7 @@ class Comparison {
   uint64_t frames_ = 0;
   ViewId direct_;
   ViewId repaired_;
+  ViewId both_;
 };
 
 }  // namespace sidelink::lab::demo

@@ -85,8 +85,8 @@ Result<> Director::finish() {
   return run_.cut_short().map([this] { page_.show("finishing", true); });
 }
 
-// Blacks out the link of the car that is shown. It does so at every site, because the convoy may be between
-// two.
+// Blacks out the links of the cars that are shown. It does so at every site, because the convoy may be
+// between two.
 Result<> Director::black_out(Duration span, double level) {
   for (uint32_t site = 0; site < scenario_.city.sites; ++site)
     if (Result<> begun =
@@ -99,7 +99,7 @@ Result<> Director::black_out(Duration span, double level) {
 
 Result<> Director::hand_off() {
   const auto next = static_cast<SiteId>((raw(site_) + 1) % scenario_.city.sites);
-  return run_.hand_off(0, next).map([&] {
+  return run_.hand_off(0, next).and_then([&] { return run_.hand_off(1, next); }).map([&] {
     site_ = next;
     note("handoff", kHandoffLasts);
   });

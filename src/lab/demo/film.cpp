@@ -8,9 +8,10 @@ namespace sidelink::lab::demo {
 namespace {
 
 constexpr Duration kPollEvery = 5ms;
-constexpr size_t kQueueMax = 150;  // about 170 MB
-// A frame's 50 ms are over by the time that the camera has taken this many more.
-constexpr FrameNumber kFramesBehind = 2;
+constexpr size_t kQueueMax = 110;  // about 170 MB
+// A frame's 50 ms are over by the time that the camera has taken this many more, even in the other
+// convoy, whose camera may be up to a frame later.
+constexpr FrameNumber kFramesBehind = 3;
 constexpr int kNiceness = 5;
 
 }  // namespace
@@ -24,14 +25,15 @@ Film::Film(std::filesystem::path run_folder, double fps, LivePage& page)
       follower_([this](const std::stop_token& stop) { follow(stop); }) {}
 
 void Film::follow(const std::stop_token& stop) {
-  const auto open = [this](std::optional<run::PictureTap>& tap, CarId car) {
+  const auto open = [this](std::optional<run::PictureTap>& tap, CarId car, CarId sender) {
     if (tap) return;
-    if (auto opened = run::PictureTap::open(run::ViewId{car, kSender}.file(folder_)))
+    if (auto opened = run::PictureTap::open(run::ViewId{car, sender}.file(folder_)))
       tap.emplace(std::move(*opened));
   };
   for (FrameNumber next = 0; !stop.stop_requested(); std::this_thread::sleep_for(kPollEvery)) {
-    open(camera_, kSender);
-    open(receiver_, kReceiverShown);
+    open(camera_, kSender, kSender);
+    open(receiver_, kReceiverShown, kSender);
+    open(receiver_on_both_, kReceiverOnBoth, kSenderOnBoth);
     for (; camera_ && camera_->newest() >= next + kFramesBehind && !stop.stop_requested(); ++next) {
       const std::optional<FrameFate> frame = read(*camera_, next);
       frame ? publish(*frame) : void(++left_out_);
@@ -47,6 +49,7 @@ std::optional<FrameFate> Film::read(const run::PictureTap& camera, FrameNumber n
     frame.shown = receiver_->read(number);
     frame.repaired = receiver_->repaired(number);
   }
+  if (receiver_on_both_) frame.shown_on_both = receiver_on_both_->read(number);
   // A picture that the receiver's tap may have overwritten must not pass for a missed frame.
   if (camera.newest() >= number + run::PictureTap::kPicturesKept - 1) return std::nullopt;
   return frame;

@@ -32,6 +32,7 @@ class Film {
   LivePage& page_;
   std::optional<run::PictureTap> camera_;
   std::optional<run::PictureTap> receiver_;
+  std::optional<run::PictureTap> receiver_on_both_;
   Comparison comparison_;
   uint64_t left_out_ = 0;
 

@@ -34,16 +34,16 @@ std::jthread start_ledger_view(const Product& product, LivePage& page) {
   });
 }
 
-void show_final_bill(const check::Convoy& convoy, LivePage& page) {
+void FinalBill::add(const check::Convoy& convoy, LivePage& page) {
   bool settled = false;
-  nlohmann::json rows = nlohmann::json::array();
   for (const record::LedgerAnswer& answer : convoy.all<record::LedgerAnswer>()) {
     if (!answer.settled) continue;
     settled = true;
     for (const record::LedgerRow& row : answer.rows)
-      rows.push_back({{"car", answer.car}, {"site", row.site}, {"bytes", row.up + row.down}});
+      rows_.push_back({{"car", answer.car}, {"site", row.site}, {"bytes", row.up + row.down}});
   }
-  page.show("ledger", {{"final", true}, {"unsure", !settled}, {"rows", rows}});
+  unsure_ = unsure_ || !settled;
+  page.show("ledger", {{"final", true}, {"unsure", unsure_}, {"rows", rows_}});
 }
 
 }  // namespace sidelink::lab::demo

@@ -13,6 +13,13 @@ namespace sidelink::lab::demo {
 std::jthread start_ledger_view(const Product& product, LivePage& page);
 
 // Shows the settled answer that the checker judges, which is the last that the ledger gave.
-void show_final_bill(const check::Convoy& convoy, LivePage& page);
+class FinalBill {
+ public:
+  void add(const check::Convoy& convoy, LivePage& page);
+
+ private:
+  nlohmann::json rows_ = nlohmann::json::array();
+  bool unsure_ = false;
+};
 
 }  // namespace sidelink::lab::demo

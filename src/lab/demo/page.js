@@ -2,7 +2,7 @@
 /* global Chart, colours, byId, percent, count, counted, ratio, element, shareAxis, lineLegend */
 "use strict";
 
-const viewNames = ["camera", "direct", "repaired"];
+const viewNames = ["camera", "direct", "repaired", "both"];
 const buttons = [...document.querySelectorAll("button")];
 const tab = Math.random().toString(36).slice(2);
 const cacheName = "verdict";
@@ -36,12 +36,12 @@ function blankViews() {
   }
 }
 
-// The picture is the video's own: the three views in a row, under labels that this page does not need.
+// The picture is the video's own: the four views in a row, under labels that this page does not need.
 async function drawViews(blob) {
   const picture = await createImageBitmap(blob);
   viewNames.forEach((name, place) => {
     const canvas = byId(name).querySelector("canvas");
-    canvas.getContext("2d").drawImage(picture, (-place * (picture.width - canvas.width)) / 2, canvas.height - picture.height);
+    canvas.getContext("2d").drawImage(picture, (-place * (picture.width - canvas.width)) / (viewNames.length - 1), canvas.height - picture.height);
   });
   picture.close();
   clearTimeout(staleTimer);
@@ -126,7 +126,7 @@ function showViews(views, live) {
     small.textContent = note;
   };
   caption("camera", count(views.frames), "frames");
-  for (const name of ["direct", "repaired"]) {
+  for (const name of viewNames.slice(1)) {
     const { missed } = views[name];
     const lost = live && views[name].lost;
     caption(name, `${percent(ratio(missed, views.frames), 1)} missed`, lost ? "view lost" : counted(missed, "frame"));
@@ -201,7 +201,7 @@ async function showVerdict({ passed, text, files, report: reportPath }, views) {
   byId("result").hidden = false;
   byId("result").querySelector("pre").textContent = text;
   byId("rates").textContent = views
-    ? `The verdict counts all three cars that watched. The views below count only the one on which the bursts fell, car 2, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)}.`
+    ? `The verdict counts all six cars that watched. The views below count only the one in each convoy on which the bursts fell, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)} with cellular repairs and ${percent(ratio(views.both.missed, views.frames), 1)} with both paths.`
     : "";
   byId("files").textContent = files;
   window.scrollTo(0, 0);

@@ -5,8 +5,8 @@
 namespace sidelink::lab::demo {
 namespace {
 
-// One machine does the work of four cars' codecs, and makes the video as well.
-constexpr uint32_t kCoresForFullSize = 4;
+// One machine does the work of eight cars' codecs, and makes the video as well.
+constexpr uint32_t kCoresForFullSize = 6;
 constexpr media::PictureSize kSizeFull{960, 540};
 constexpr media::PictureSize kSizeSmall{640, 360};
 
@@ -24,9 +24,17 @@ Result<Scenario> make_scenario(const Settings& settings, uint32_t cores) {
     video.file = std::filesystem::absolute(settings.clip);
     if (const auto opened = media::open_pictures(video.file, {size}); !opened) return fail(opened.error());
   }
-  return Scenario{.name = "demo",
-                  .duration_s = static_cast<double>(std::max(settings.duration_s, settings.watched_s)),
-                  .groups = {{.count = 1, .video = video, .direct = {.burst_loss = 0}}}};
+  const Group both{.count = 1,
+                   .placement = Placement::kListed,
+                   .sites = {SiteId{0}},
+                   .video = video,
+                   .direct = {.burst_loss = 0}};
+  Scenario scenario{.name = "demo",
+                    .duration_s = static_cast<double>(std::max(settings.duration_s, settings.watched_s)),
+                    .groups = {both, both}};
+  scenario.policy.direct_resend = true;
+  scenario.groups.front().cellular_alone = true;
+  return scenario;
 }
 
 std::string describe_picture(const Scenario& scenario) {
@@ -37,8 +45,8 @@ std::string describe_picture(const Scenario& scenario) {
       std::cmp_equal(video.width, kSizeFull.width)
           ? ""
           : fmt::format(" The picture is smaller because there are under {} cores.", kCoresForFullSize);
-  return fmt::format("One car streams {} {}x{} and {} Mbps to the three behind it.{}", source, video.width,
-                     video.height, video.bitrate_mbps, reason);
+  return fmt::format("In each of two convoys, one car streams {} {}x{} and {} Mbps to the three behind it.{}",
+                     source, video.width, video.height, video.bitrate_mbps, reason);
 }
 
 }  // namespace sidelink::lab::demo

@@ -8,6 +8,9 @@ namespace sidelink::lab::demo {
 
 inline constexpr CarId kSender{1};
 inline constexpr CarId kReceiverShown{2};
+// The same places in the convoy that uses both paths.
+inline constexpr CarId kSenderOnBoth{5};
+inline constexpr CarId kReceiverOnBoth{6};
 
 struct Settings {
   std::filesystem::path clip;  // none: the drawn road
@@ -17,9 +20,9 @@ struct Settings {
   uint32_t watched_s = 300;  // the most that a browser can keep it going
 };
 
-// One convoy on the reference street, for as long as the demo could last. Its collision bursts come only from
-// the tour and the buttons, so that each has a label on the page. The picture is sized for the
-// cores.
+// Two convoys on the reference street, of which the second has resends, for as long as the demo could last.
+// Collision bursts come only from the tour and the buttons, so that each has a label on the page. The picture
+// is sized for the cores.
 Result<Scenario> make_scenario(const Settings& settings, uint32_t cores);
 
 // One sentence on what is streamed, which says so if the picture was made smaller.
