@@ -2,7 +2,7 @@
 
 **Decision.** Feedback and resends are rationed by the airtime that they cost, and the direct resend is off by default.
 
-**Status.** It stands in part. Its copies of a resend are replaced by [one resend for each request](one-resend.md).
+**Status.** It stands in part. Its guard is replaced by [both paths](both-paths.md). Its copies of a resend are replaced by [one resend for each request](one-resend.md).
 
 **Problem.** The direct link is free in money, so the first tuning spent it freely: up to 32 copies of a request, and a notice for
 every feedback. Measuring the optional resend under `crowding` showed the price. At a crowding of 0.5 the street missed 12.8% of frames with

@@ -3,7 +3,7 @@
 **Decision.** The direct resend sends each requested packet once for each request, and waits 7 ms before it answers another for the same packet.
 Only a frame of which cellular brought a packet counts as rescued.
 
-**Status.** It stands.
+**Status.** Its rule stands. Its timing, and the frames that tried cellular first, are replaced by [both paths](both-paths.md).
 
 **Problem.** In a burst a small frame was sent again in up to four copies at once. That is coded redundancy of the plainest kind, which the design rules out.
 Receivers also counted a resent frame as repaired. With a chained source every frame after it then counted too, and the ledger claimed 13,212 rescues where cellular

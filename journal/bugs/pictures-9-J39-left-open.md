@@ -2,7 +2,7 @@
 
 **Since replaced.** A stream's rate and share are now held by [measured bytes](../measured-rates.md).
 
-**Found by** a model that tested from outside, as pictures-9, and by a model that read the journal, as J39. J39 is open.
+**Found by** a model that tested from outside, as pictures-9, and by a model that read the journal, as J39. J39 has since been mended by [measuring the channel](../both-paths.md).
 
 **pictures-9.** Three streams of a hard scene took 35% of the air where 28% was allowed, because each claims four packets a frame and needs six. There are two mends.
 
