@@ -24,6 +24,21 @@ The first form ended seven expected failures at once, but lost on frames. Spikes
 Rounds of 720 ms, where they were 680, then saved about 0.01 points by our arithmetic. No new message was needed: an answer's `elsewhere` names the next relay,
 which relays of 0.5.0 pass on.
 
+## On a fresh seed
+
+These are whole runs of seed 91573, one each, with missed frames and upkeep in percent.
+
+| scenario | 0.5.0 | two relays |
+| --- | --- | --- |
+| `street` | not run | 5.87, 0.270 |
+| `handoff` | 6.22, 0.490 | 6.15, 0.374 |
+| `faults` | 7.23, 0.445 | 7.23, 0.407 |
+| `flood` | 19.30, 0.496 | 19.27, 0.414 |
+| `reorder` | 3.36, 0.296 | 3.34, 0.232 |
+
+The slowest failover on `faults` was 977 ms and then 999.8 ms, and an earlier form took 1,109 ms on seed 7001. So the path saves handshakes and bytes, but is no
+quicker past one dead relay. We aimed at an upkeep of 0.25% on `street`, and missed it.
+
 ## What failed, and wrong guesses
 
 - **We expected half the code.** The rules take under half the words, but `src/car/path` is as long as it was. The sender went from 1,190 lines to about 1,170.
