@@ -127,6 +127,16 @@ def count_misbilled(relay: Relay, folder: Path, groups: list[Any]) -> int | None
     return sum(bill.get(str(car)) != (up, down) for group in groups for car, up, down in group["usage"])
 
 
+def misbilled_in_the_end(relay: Relay, folder: Path, groups: list[Any]) -> int | None:
+    """A ledger that has fallen behind is waited for as long as each bill is better than the last."""
+    misbilled = count_misbilled(relay, folder, groups)
+    while misbilled != 0:
+        before, misbilled = misbilled, count_misbilled(relay, folder, groups)
+        if misbilled is None or (before is not None and misbilled >= before):
+            break
+    return misbilled
+
+
 def run(relay: Relay, load: dict[str, float]) -> Outcome:
     """If the load has newcomers, another home of the ledger is killed as they begin to come."""
     cores = sorted(os.sched_getaffinity(0))
@@ -159,5 +169,5 @@ def run(relay: Relay, load: dict[str, float]) -> Outcome:
         groups = json.loads(output)
         threads = [(name, each / 1e9 / load["seconds"]) for (_, name), each in spent.most_common()]
         memory = memory_peak_mb(pid)
-        misbilled = count_misbilled(relay, folder, groups) if relay.kind == "sidelink" else 0
+        misbilled = misbilled_in_the_end(relay, folder, groups) if relay.kind == "sidelink" else 0
     return Outcome(groups, threads, memory, misbilled)
