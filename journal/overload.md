@@ -2,7 +2,7 @@
 
 **Decision.** A relay tells senders how much room its cell has, and they buy less as that falls.
 
-**Status.** It stands.
+**Status.** It stands, with [a gauge for each cell](cells-apart.md).
 
 **Problem.** With `flood` on a 50 Mbps uplink, the first version had 32% of repair bytes late and 110 failovers with no fault. Its 370
 streams want about 49 Mbps before any blackout, so the cell's queue stood full, and heartbeats waited in it behind uploads. The relay's own CPU was
