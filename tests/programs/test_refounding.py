@@ -2,6 +2,7 @@
 
 from changing_fleet import ChangingFleet
 from fleet import until
+from known_bug import known_bug
 
 
 class RefoundingTest(ChangingFleet):
@@ -40,3 +41,22 @@ class RefoundingTest(ChangingFleet):
         self.assertIsNone(self.bills())
         self.sidelink("recover", "--without", "0", "--accept-loss")
         self.assertIn("loss was accepted", self.ask("ledger")[1]["warning"])
+
+    def test_known_bug_a_disk_that_returns_after_a_further_change_is_turned_away(self) -> None:
+        self.found(sites=1, cars=1)
+        self.stop_all()
+        disk = self.folder / "data" / "relay-0"
+        mislaid = disk.rename(self.folder / "mislaid")
+        self.sidelink("site", "set", self.list_sites([0, 1]))
+        self.start_sites([0, 1])
+        self.settle()
+        self.change_to([0, 1, 2])
+        self.settle()
+
+        self.destroy(0)
+        mislaid.rename(disk)
+        self.start_sites([0])
+        relay = self.running[0]
+        until("it joins or waits", lambda: relay.ready() or "without site" in relay.call("GET", "/ready")[1])
+        with known_bug():
+            self.assertTrue(relay.ready())
