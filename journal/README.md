@@ -8,16 +8,16 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 ## Repair
 
 - **The job:** [the number that matters](main-job.md); [the sender decides](sender-authority.md); [the fewest frames that could be missed](roofline.md).
-- **Finding a loss:** [loss detection](loss-detection.md); [when to ask](when-to-ask.md); [one resend for each request](one-resend.md); [airtime](airtime.md).
-- **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md).
-- **The path:** [one relay for each stream](repair-path.md); [rounds](rounds.md); [a crowded cell](overload.md); [modems that sleep](sleeping-modems.md).
-- **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [measured rates](measured-rates.md).
+- **Finding a loss:** [loss detection](loss-detection.md); [when to ask](when-to-ask.md); [one resend for each request](one-resend.md); [one scheduler for both paths](both-paths.md); [airtime](airtime.md).
+- **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md); [narrow streams](narrow-rescues.md).
+- **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rounds](rounds.md); [a crowded cell](overload.md); [modems that sleep](sleeping-modems.md).
+- **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md).
 - **Clocks:** [a shared clock](shared-clock.md); [a clock that nothing adjusts](slewed-clocks.md).
 
 ## Ledger
 
-- **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [queues that drop late](queues-that-drop-late.md); [second counts](second-counts.md); [measured figures](measured-figures.md); [the outbox](usage-outbox.md); [whose clock dates a byte](usage-dates.md).
-- **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs, modelled and not yet built](ledger-epochs.md); [old relays and new disks](old-relays-and-new-disks.md).
+- **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [queues that drop late](queues-that-drop-late.md); [transmit stamps](stamps-as-evidence.md); [second counts](second-counts.md); [keeping a count until it is saved](counts-until-saved.md); [measured figures](measured-figures.md); [the outbox](usage-outbox.md); [whose clock dates a byte](usage-dates.md).
+- **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs and healing](ledger-epochs.md); [metros](metros.md); [old relays and new disks](old-relays-and-new-disks.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
 - **The store:** [a log inside SQLite](ledger-store.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
 - **Bills:** [closing a day](ledger-closing.md); [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
@@ -25,18 +25,18 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 ## Security
 
 - **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
-- **Keys:** [revocations stand alone](revocations-stand-alone.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md).
+- **Keys:** [revocations stand alone](revocations-stand-alone.md); [retired keys](retired-keys.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md).
 
 ## Video
 
-- **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md).
+- **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md).
 - **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
-- **Displays:** [the display checks last](display-checks-last.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
+- **Displays:** [the display checks last](display-checks-last.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md).
 
 ## Processes
 
-- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [switches that are off](switches.md).
+- **Structure:** [around the cores](processes.md); [the event loop](event-loop.md); [a car's threads](car-threads.md); [what limits a relay](relay-capacity.md); [a relay's workers](relay-workers.md); [switches that are off](switches.md).
 - **Hardware:** [radios and modems](radios-and-modems.md); [named links](named-links.md); [a car's computer](car-computer.md).
 
 ## Lab
