@@ -10,7 +10,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **The job:** [the number that matters](main-job.md); [the sender decides](sender-authority.md); [the fewest frames that could be missed](roofline.md).
 - **Finding a loss:** [loss detection](loss-detection.md); [when to ask](when-to-ask.md); [one resend for each request](one-resend.md); [one scheduler for both paths](both-paths.md); [airtime](airtime.md).
 - **Buying a repair:** [which frames](pricing.md); [the price](market.md); [small frames](small-frames.md); [one price for both](one-price.md); [learning from repairs](journeys.md); [a least rate](simple-sender.md); [narrow streams](narrow-rescues.md).
-- **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rounds](rounds.md); [a crowded cell](overload.md); [modems that sleep](sleeping-modems.md).
+- **The path:** [two relays for each receiver](two-relays.md), in place of [one for each stream](repair-path.md); [rounds](rounds.md); [a crowded cell](overload.md); [each cell apart](cells-apart.md); [modems that sleep](sleeping-modems.md).
 - **The channel:** [taking turns](taking-turns.md); [a busy street](busy-street.md); [a fair queue](fair-queue.md); [whole claims](queue-of-claims.md); [joining](joining-step-by-step.md); [measured rates](measured-rates.md).
 - **Clocks:** [a shared clock](shared-clock.md); [a clock that nothing adjusts](slewed-clocks.md).
 
@@ -42,5 +42,5 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 ## Lab
 
 - **Models:** [links](link-models.md); [contention](channel-model.md); [ns-3](ns3-bridge.md); [a busy street](seeing-the-street.md).
-- **Running:** [the simulator](simulator.md); [real time](real-time-runs.md); [the fault search](fault-search.md); [GStreamer and SRT](peers.md); [the demo](demo.md).
+- **Running:** [the simulator](simulator.md); [real time](real-time-runs.md); [the fault search](fault-search.md); [a metro's load](metro-load.md); [GStreamer and SRT](peers.md); [the demo](demo.md).
 - **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md); [upgrades](upgrade-0.4.0.md); [CI](ci.md); [the manual](manual-0.3.0.md).
