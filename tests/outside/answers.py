@@ -1,5 +1,6 @@
 """Promise 4, by the ledger's answers alone: totals never fall, and a closed day is fixed."""
 
+import re
 from collections import Counter
 from collections.abc import Iterable
 from math import inf
@@ -48,12 +49,31 @@ def _check_closed_day(day: str, closes: list[Answer], sure: list[Answer], verdic
     closed = min((answer.answered for answer in statements), default=inf)
     later = [(answer.asked, _totals((row for row in answer.rows if row.day == day), answer.question))
              for answer in sure if answer.asked >= closed and "day" in answer.question]
+    later += [(one.answered, Counter({total: size for total, size in _totals(one.rows, "car").items()
+                                      if total[0]})) for one in closes if one.code != 0 and one.rows]
     fixed: dict[Total, int] = {}
     for at, totals in [(one.answered, _totals(one.rows, "car")) for one in statements] + later:
         verdict.figures["ledger.closed_day_readings"] += 1
         for total, size in totals.items():
             if fixed.setdefault(total, size) != size:
                 verdict.fail("ledger.closed_day_changed", at, f"{total}: {size}, and {fixed[total]} before")
+
+
+def _is_rightly_partial(answer: Answer, sure: list[Answer]) -> bool:
+    """It names the cars that it lacks, has no figure for them, and no lower figure for any other."""
+    named = re.search(
+        r"leaves out \d+ of the \d+ shards, (?:and so cars? ([\d, ]+)|in which no listed car is):",
+        answer.complaint)
+    if not named:
+        return False
+    lacking = set(map(int, re.findall(r"\d+", named[1] or "")))
+    if any(row.car in lacking for row in answer.rows):
+        return False
+    if answer.question == CLOSE:
+        return True  # its figures are compared with the closed day's
+    totals = _totals(answer.rows, answer.question)
+    return all(_totals((row for row in earlier.rows if row.car not in lacking), answer.question) <= totals
+               for earlier in sure if earlier.question == IN_FULL and earlier.answered <= answer.asked)
 
 
 def check(record: Record, verdict: Verdict) -> None:
@@ -65,6 +85,7 @@ def check(record: Record, verdict: Verdict) -> None:
                           verdict)
         for answer in answers:
             verdict.figures["ledger.answers_unsure" if answer.code else "ledger.answers_sure"] += 1
-            if answer.code != 0 and (answer.code != 1 or answer.rows or not answer.complaint):
+            if answer.code != 0 and (answer.code != 1 or not answer.complaint
+                                     or answer.rows and not _is_rightly_partial(answer, sure)):
                 verdict.fail("ledger.unsure_without_saying_so", answer.asked,
                              f"exit code {answer.code}: {answer.complaint}")

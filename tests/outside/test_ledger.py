@@ -127,6 +127,16 @@ class Answers(Doctored):
         self.answers[:] = [one for one in self.answers if one.question != CLOSE]
         self.assert_broken("ledger.not_closed")
 
+    def test_a_partial_answer_has_a_car_that_it_lacks_or_is_low_for_another(self) -> None:
+        answer = self.again(IN_FULL)
+        whole, lacking = answer.rows, answer.rows[0].car
+        answer.code, answer.complaint = 1, f"this leaves out 1 of the 256 shards, and so car {lacking}: dead"
+        answer.rows = rest = [row for row in whole if row.car != lacking]
+        self.assertEqual(list(self.judged().violations), [])
+        for rows in whole, [*rest[:-1], rest[-1]._replace(up=rest[-1].up - 1)]:
+            answer.rows = rows
+            self.assert_broken("ledger.unsure_without_saying_so")
+
     def test_figures_from_an_unsure_query(self) -> None:
         self.again(IN_FULL).code = 1
         self.assert_broken("ledger.unsure_without_saying_so")
