@@ -162,13 +162,15 @@ void SenderPath::tick(Instant now) {
     for (Peer& peer : values(peers_)) peer.echoes.excuse_handoff();
   }
   bool paid = !owes_answers();
+  const bool none_serves = std::ranges::count(values(peers_), kNoSite, &Peer::route) == std::ssize(peers_);
   for (auto& [site, way] : ways_) {
     const bool serves = std::ranges::count(values(peers_), site, &Peer::route) > 0;
     // A relay must hear from the car's new address before it can send anything more.
     if (moved && is_open(site, now) && (std::exchange(way.asked, kNever) != kNever || serves))
       way.call_at = now;
     paid = collect(site, now) && paid;
-    if (serves)
+    // No relay serves a receiver that has been revoked.
+    if (serves || (none_serves && is_open(site, now)))
       link_.fetch_revocations({place(site), budget_, failover_bytes(context_.prices(budget_), peers_.size())},
                               now);
   }
