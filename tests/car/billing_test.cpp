@@ -279,6 +279,14 @@ TEST_F(BillingAtADeadRelay, TheFirstCallToTheNextRelayTellsOfIt) {
   EXPECT_EQ(reported(), sent);
 }
 
+TEST_F(BillingAtADeadRelay, ALastReportIsRepeatedToTheRelayThatHasAnsweredSince) {
+  run_until_another_relay_is_sent(Kind::kHeartbeat);
+  trip->camera.on = false;
+  trip->car(kSender).stop_streaming(trip->now());
+  trip->run(4s);
+  EXPECT_EQ(reported(), sent_there);
+}
+
 TEST_F(BillingAtADeadRelay, ALastReportIsRepeatedToTheOtherRelay) {
   dead = false;
   for (const uint64_t before = sent_there; sent_there == before;) trip->run(1ms);

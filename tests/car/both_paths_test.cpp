@@ -1,4 +1,5 @@
 // Resends on the direct link, beside repairs over cellular.
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -7,11 +8,11 @@ namespace {
 using car::Counter;
 
 struct Resend : TripTest {
-  void start(double airtime_share = 1) {
+  void start(double airtime_share = 1, double radio_mbps = car::ChannelSettings{}.rate_mbps) {
     Plan plan = Trip::plan();
     plan.policy.direct_resend = true;
     plan.policy.resend_airtime_share = airtime_share;
-    plan.policy.channel.rate_mbps = 54;
+    plan.policy.channel.rate_mbps = radio_mbps;
     begin(plan);
   }
 
@@ -53,13 +54,23 @@ TEST_F(Resend, GoesOnInRoundsUntilACopyComes) {
 }
 
 TEST_F(Resend, KeepsToItsAirtimeCap) {
-  start(0.1);
+  start(0.1, 54);
   trip->loses = [](const wire::PacketHeader& header) { return header.frame % 4 == 0 && header.index > 0; };
   for (int second = 0; second < 20; ++second) {
     trip->run(1s);
     ASSERT_LE(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 10) << second;
   }
   EXPECT_GT(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 12);
+}
+
+using KnownBugOfResends = Resend;
+
+// With no reading of the channel, its own video passes for a crowd.
+TEST_F(KnownBugOfResends, ALoneStreamUsesItsAirtimeAtTheDefaultRadioRate) {
+  start(0.1);
+  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 4 == 0 && header.index > 0; };
+  trip->run(20s);
+  known_bug([&] { EXPECT_GT(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 12); });
 }
 
 TEST_F(Resend, GoesOnWhileEveryFrameIsDamagedOnAnIdleChannel) {
@@ -82,7 +93,7 @@ TEST_F(Resend, StopsWhileTheRadioReadsABusyChannelAndThenResumes) {
 }
 
 TEST_F(Resend, OverheardAirtimeStandsInForReadingsThatStop) {
-  start();
+  start(1, 54);
   const auto status = [&] { return trip->car(kNear).channel(trip->now()); };
   run_with_busy_share(0.7, 3s);
   EXPECT_TRUE(status().load_is_read);

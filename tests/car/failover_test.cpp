@@ -1,5 +1,6 @@
 // Finding a relay again, above all without the direct link, when credit can only come through one.
 #include "car/path/timing.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
 
@@ -31,6 +32,14 @@ struct Failover : TripTest {
     trip->run(span);
     trip->after_delivery = [](const Datagram&) {};
     return cars;
+  }
+
+  Duration time_until_all_use(SiteId site) {
+    const auto is_there = [&](CarId car) { return trip->car(car).relay() == site; };
+    const Instant began = trip->now();
+    while (!std::ranges::all_of(std::array{kSender, kNear, kFar}, is_there) && trip->now() < began + 5s)
+      trip->run(1ms);
+    return trip->now() - began;
   }
 };
 
@@ -192,6 +201,24 @@ TEST_F(Failover, ADeadRelayIsLeftWithinASecondWheneverItDies) {
   }
 }
 
+using KnownBugOfFailovers = Failover;
+
+// Each of a stream's two relays has every second round, so the phases cover both.
+TEST_F(KnownBugOfFailovers, ADeadRelayIsLeftWithinASecondInEitherRound) {
+  Duration longest{};
+  for (Duration phase{}; phase < 1600ms; phase += 100ms) {
+    for (const bool lossy : {false, true}) {
+      begin();
+      if (lossy) lose_a_packet_of_every(20);
+      trip->run(phase);
+      trip->stop_relay(SiteId{0});
+      longest = std::max(longest, time_until_all_use(SiteId{1}));
+    }
+  }
+  EXPECT_LE(to_ms(longest), 2000);
+  known_bug([&] { EXPECT_LE(to_ms(longest), 1000); });
+}
+
 TEST_F(Failover, AnOldAnswerThatComesLateDoesNotTakeAReceiverBackToTheRelayThatWasLeft) {
   begin();
   bool held = false;
@@ -296,6 +323,22 @@ TEST_F(BlackHole, ASlowRelayIsLeftEvenIfTheFirstTryElsewhereIsLost) {
   };
   trip->drops = [&](const Datagram& datagram) {
     return datagram.kind() == Kind::kAttach && !at_first(datagram) && !std::exchange(lost, true);
+  };
+  for (int waited = 0; !lost && waited < 2000; ++waited) trip->run(1ms);
+  ASSERT_TRUE(lost);
+  trip->run(800ms);
+  EXPECT_EQ(trip->car(kSender).relay(), SiteId{1});
+}
+
+TEST_F(BlackHole, ASlowRelayIsLeftEvenIfTheFirstCallToTheSecondRelayIsLost) {
+  begin();
+  bool lost = false;
+  trip->extra_delay = [](const Datagram& datagram) {
+    return wire::is_uplink(datagram.kind()) && at_first(datagram) ? 45ms : 0ms;
+  };
+  trip->drops = [&](const Datagram& datagram) {
+    return wire::is_uplink(datagram.kind()) && Street::car_at(datagram.from) == kSender &&
+           !at_first(datagram) && !std::exchange(lost, true);
   };
   for (int waited = 0; !lost && waited < 2000; ++waited) trip->run(1ms);
   ASSERT_TRUE(lost);
@@ -456,6 +499,24 @@ TEST_F(SlowRelays, AreAllPassedOverAtOnce) {
         EXPECT_EQ(trip->car(car).relay(), quick) << "phase " << to_ms(phase);
     }
   }
+}
+
+using KnownBugOfSlowRelays = SlowRelays;
+
+TEST_F(KnownBugOfSlowRelays, TheyArePassedOverWithinOneRoundAndAMove) {
+  Duration longest{};
+  for (const SiteId quick : kNeighbours) {
+    for (Duration phase{}; phase < 2 * car::kRoundGap; phase += 170ms) {
+      Plan plan = Trip::plan();
+      plan.relays = 5;
+      begin(plan);
+      trip->run(phase);
+      slow_all_but(quick);
+      longest = std::max(longest, time_until_all_use(quick));
+    }
+  }
+  EXPECT_LE(to_ms(longest), 2000);
+  known_bug([&] { EXPECT_LE(to_ms(longest), to_ms(car::kRoundGap + 560ms)); });
 }
 
 TEST_F(SlowRelays, AreNotMovedToForBeingTheSendersOwn) {

@@ -205,6 +205,13 @@ TEST(FairQueue, ThePlacesThatAreYieldedToALargeStreamAreLeftToIt) {
   }
 }
 
+TEST(FairQueue, AStreamThatComesWellAfterALargeOneIsOverdueWaitsUnderAMinute) {
+  FullChannel channel(0.7, {{0s, StreamId{1}}, {1s, StreamId{2}, 8}, {15s, StreamId{3}}, {17s, StreamId{4}}},
+                      0, 1);
+  EXPECT_EQ(channel.first_starved(150s), "");
+  EXPECT_LT(to_seconds(channel.longest_wait()), 60);
+}
+
 // It waits for the tenure of the stream that began last, and then for that of the fixed one.
 TEST(KnownBugOfTheQueue, AStreamThatComesJustAfterALargeOneIsOverdueWaitsForOverAMinute) {
   FullChannel channel(0.7, {{0s, StreamId{1}}, {1s, StreamId{2}, 8}, {14s, StreamId{3}}, {17s, StreamId{4}}},

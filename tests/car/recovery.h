@@ -35,6 +35,18 @@ inline Plan thin_plan(double mbps, double floor_share) {
 struct Recovery : TripTest {
   static constexpr SiteId kMiddle{4};  // of nine sites, so that all are in reach
 
+  // The counters leave out a move that no echo proves, so the sender's relay is watched too.
+  void begin(const Plan& plan = Trip::plan()) {
+    TripTest::begin(plan);
+    moves_seen = 0;
+    trip->before_delivery = [this, last = trip->car(kSender).relay()](Datagram&) mutable {
+      const std::optional<SiteId> site = trip->car(kSender).relay();
+      if (site && std::exchange(last, site).value_or(*site) != site) ++moves_seen;
+    };
+  }
+
+  uint64_t moves_seen = 0;
+
   // One packet of every fifth frame is lost from then on.
   void begin_with(size_t relays, uint64_t seed = 1) {
     Plan plan = Trip::plan();
@@ -54,7 +66,9 @@ struct Recovery : TripTest {
     EXPECT_EQ(trip->run_counting_missed(span), 0);
   }
 
-  uint64_t moves() {
+  uint64_t moves() { return std::max(moves_seen, moves_counted()); }
+
+  uint64_t moves_counted() {
     const auto& counters = trip->car(kSender).counters();
     return counters[car::Counter::kFailovers] + counters[car::Counter::kHandoffs];
   }

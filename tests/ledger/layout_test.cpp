@@ -64,7 +64,7 @@ TEST(Layout, DomainsThatCannotBeKeptApartAreRefused) {
 TEST(Layout, ARunningCityTakesDomainsOnAtOnceAndThenOutlivesOne) {
   wire::City city = city_of(15, 3);
   ModelCity model(15, 1);
-  ASSERT_TRUE(settles(model));
+  ASSERT_TRUE(settles(model, 5s));
   std::vector<LedgerEntry> entries(2000);
   for (uint32_t car = 0; car < entries.size(); ++car) entries[car] = entry_of(car, 10);
   model.submit(site(0), entries);

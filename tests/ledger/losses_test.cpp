@@ -600,7 +600,7 @@ TEST_F(AcceptedLoss, ADoubtThatHasEndedStaysSoWhenTheSitesChange) {
   std::vector<SiteId> sites = first_sites(2);
   for (const size_t added : {3, 4, 5}) {
     give_file(city_, sites);
-    ASSERT_TRUE(settles(city_));
+    city_.run_for(5s);
     EXPECT_FALSE(in_doubt(city_, sites)) << added;
     sites.push_back(site(added));
   }

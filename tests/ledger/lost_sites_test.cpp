@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/city_steps.h"
+#include "support/known_bug.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -318,6 +319,31 @@ TEST(LostSites, ASiteWhoseAdditionIsUndoneCountsAsALostDisk) {
   ASSERT_TRUE(settles(city));
   EXPECT_THAT(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(),
               testing::HasSubstr("loss was accepted (site 5"));
+}
+
+TEST(KnownBugOfRetiring, AnAdditionThatIsUndoneNeedsNoPersonAndEveryLostDiskIsNamed) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  give_file(city, first_sites(6));
+  ASSERT_TRUE(settles(city));
+  for (const size_t i : {5, 0, 1}) city.stop(site(i));
+  for (const size_t i : {0, 1}) city.nodes[site(i)].disk = {};
+  give_file(city, first_sites(5));
+  known_bug([&] {
+    ASSERT_TRUE(comes_up(city, 5s));
+    EXPECT_THAT(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(),
+                testing::HasSubstr("(site 0, site 1, site 5)"));
+  });
+}
+
+TEST(KnownBugOfRetiring, ADeadSitesShardsHaveMovedWithinThreeSeconds) {
+  ModelCity city(6, 1);
+  ASSERT_TRUE(comes_up(city) && saves(city, site(0), many_entries(2000)));
+  city.stop(site(5));
+  give_file(city, first_sites(5));
+  const Instant began = city.now;
+  ASSERT_TRUE(settles(city));
+  known_bug([&] { EXPECT_LE(to_seconds(city.now - began), 3); });
 }
 
 TEST(LostSites, ThreeEmptyDisksOfFourWaitForTheOneThatRemembers) {

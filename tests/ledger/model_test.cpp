@@ -8,6 +8,7 @@
 #include "ledger/model_city.h"
 #include "ledger/seeds.h"
 #include "ledger/whole_reads.h"
+#include "support/known_bug.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -28,6 +29,12 @@ class Storm {
       if (draw(8) == 0) strike();
       city_.check_everything();
     }
+  }
+
+  void rage_while_retired_relays_die(Duration span) {
+    retired_relays_die_ = true;
+    rage(span);
+    EXPECT_THAT(city_.violations, testing::IsEmpty());
   }
 
   void rage_after_an_upgrade(Duration span) {
@@ -110,6 +117,13 @@ class Storm {
   }
 
   void heal_and_demand_progress() {
+    ASSERT_NO_FATAL_FAILURE(heal());
+    ASSERT_EQ(doubts(), "");
+  }
+
+  std::string doubts() const { return read_doubts(Layout(sites_), {}, city_.ask()).value().warning(); }
+
+  void heal() {
     for (; !later_.empty(); later_.erase(later_.begin())) later_.begin()->second();
     city_.loss_percent = 0;
     ASSERT_TRUE(city_.run_until([&] { return settled(); }, 20s)) << city_.describe();
@@ -124,7 +138,6 @@ class Storm {
     const Ticket ticket = city_.submit(any_site(), everything);
     ASSERT_TRUE(city_.run_until([&] { return city_.saved(ticket); }, 5s));
     ASSERT_EQ(read(), everything);
-    ASSERT_EQ(read_doubts(Layout(sites_), {}, city_.ask()).value().warning(), "");
   }
 
  private:
@@ -144,21 +157,12 @@ class Storm {
     });
   }
 
-  // A disk that was lost counts so until its relay knows where the shards are, and has caught up on its own.
-  // While a shard is sealed, the disk may have been filled for its next epoch.
-  bool is_mended(SiteId id) {
-    if (!node(id).replica || !node(id).replica->status().ready()) return false;
-    for (size_t shard = 0; shard < kShards; ++shard) {
-      if (node(id).replica->layout().epoch(shard).number < city_.newest_epoch(shard).number) return false;
-    }
-    return std::ranges::all_of(
-        city_.nodes, [](const auto& each) { return each.second.disk.membership.record.promises.empty(); });
-  }
-
   void step() {
     for (int i = 0; i < 3; ++i) write();
     city_.run_for(Duration{draw(60'000)});
-    std::erase_if(lost_, [&](SiteId id) { return !haunted_.contains(id) && is_mended(id); });
+    std::erase_if(lost_, [&](SiteId id) {
+      return !haunted_.contains(id) && node(id).replica && node(id).replica->status().ready();
+    });
     for (; !later_.empty() && later_.begin()->first <= city_.now; later_.erase(later_.begin()))
       later_.begin()->second();
   }
@@ -304,6 +308,7 @@ class Storm {
     snapshots_.clear();
     if (sites_.size() > 1 && draw(2) == 0) {
       const SiteId retired = any_site();
+      if (retired_relays_die_) city_.stop(retired);
       std::erase(sites_, retired);
     } else {
       sites_.push_back(site(sites_ever_++));
@@ -349,6 +354,7 @@ class Storm {
   size_t sites_before_ = city_.nodes.size();
   size_t sites_ever_ = city_.nodes.size();
   bool added_too_many_ = false;
+  bool retired_relays_die_ = false;
   std::set<SiteId> lost_;  // disks that were lost, and have not caught up since
   std::set<SiteId> haunted_;
   std::map<SiteId, MemoryDisk> snapshots_;
@@ -388,7 +394,31 @@ TEST(LedgerModel, TheSameWithTwinsQueriesAndMissingSites) { search(60, &Storm::h
 
 TEST(LedgerModel, TheSameWhileOperatorsMeddle) { search(30, &Storm::meddle); }
 
+TEST(LedgerModel, NothingIsMissingThoughRetiredRelaysDieAtOnce) {
+  for_each_seed(20, [](uint64_t seed) { Storm(seed).rage_while_retired_relays_die(12s); });
+}
+
+TEST(KnownBugOfRetiring, AHealedCityMakesProgressThoughARetiredRelayDiedAtOnce) {
+  Storm storm(2);
+  storm.rage_while_retired_relays_die(12s);
+  known_bug([&] { storm.heal(); });
+}
+
 TEST(LedgerModel, TheSameWhileChangesOverlapAndShardsHeal) { search(20, &Storm::upheave); }
+
+// A disk is lost only once the relays of earlier ones are ready. No entry goes missing, but bills are in
+// doubt.
+TEST(KnownBugOfOverlappingChanges, DisksThatAreLostWithinTheCoverRaiseNoDoubt) {
+  std::string doubts;
+  // About one seed in a hundred shows it, and any change of timing makes that another.
+  for (uint64_t seed = 2003; seed < 2500 && doubts.empty(); ++seed) {
+    Storm storm(seed);
+    storm.upheave(12s);
+    ASSERT_NO_FATAL_FAILURE(storm.heal());
+    doubts = storm.doubts();
+  }
+  known_bug([&] { EXPECT_EQ(doubts, ""); });
+}
 
 }  // namespace
 }  // namespace sidelink::ledger

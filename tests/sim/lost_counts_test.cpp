@@ -4,6 +4,7 @@
 
 #include "lab/record/archive.h"
 #include "sim/judged_run.h"
+#include "support/known_bug.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -115,6 +116,12 @@ TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
   std::vector<int64_t> unbilled = unbilled_after_a_search(9, cut);
   EXPECT_THAT(std::exchange(unbilled[4], 0), testing::AllOf(testing::Gt(0), testing::Lt(2000)));
   EXPECT_THAT(std::vector(unbilled.begin() + 1, unbilled.end()), testing::Each(0));
+}
+
+// Its tries reach sound relays for seconds, and could tell those of all but the last.
+TEST(KnownBug, ALoneViewersTriesDoNotTellWhatItSentToADeadRelay) {
+  const int64_t unbilled = unbilled_after_a_search(3, "")[0];
+  known_bug([&] { EXPECT_LT(unbilled, 200); });
 }
 
 TEST(FramesDue, IncludeThoseThatAViewerNeverHeardOf) {

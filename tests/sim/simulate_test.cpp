@@ -13,6 +13,7 @@
 #include "lab/sim/healed.h"
 #include "lab/sim/random_scenario.h"
 #include "lab/sim/thread_team.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::lab::sim {
@@ -83,6 +84,8 @@ TEST_F(Simulate, CellularStillRescuesFramesWhenStreamsThatShareAChannelResend) {
   EXPECT_TRUE(judgement.passed) << judgement.verdict;
   // It saves a fifth of the frames that the radio does not, at the least.
   EXPECT_GT(judgement.summary["frames"]["rescued"].get<int>(), missed_after_joining(judgement) / 4);
+  const auto& frames = judgement.summary["frames"];
+  known_bug([&] { EXPECT_GT(frames["rescued"].get<int>(), frames["resent"].get<int>() / 20); });
   scenario.policy.repair = false;
   EXPECT_LT(missed_after_joining(judgement), missed_after_joining(judge(scenario)));
 }

@@ -1,6 +1,7 @@
 // Folders that have parted sign different records under one number, and none of those may hide another.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "wire/fleet.h"
 
 namespace sidelink::wire {
@@ -185,7 +186,7 @@ TEST_F(Theft, LimitACarBelievesARetiredKeysRevocationFromItsRelay) {
   Trust car = fleet.trust();
   EXPECT_FALSE(car.apply_revocations(thief.trust().records().back(), Trust::Bearer::kAnyone));
   EXPECT_EQ(ask(car, thief.trust(), honest), 1);
-  EXPECT_FALSE(car.issued(honest));
+  known_bug([&] { EXPECT_TRUE(car.issued(honest)); });
 }
 
 TEST(Limit, AnOldFolderWithASlowClockMissesKeysThatFollowedARevocation) {
