@@ -25,6 +25,7 @@ Where a check had been loosened, the old one was run on the new code. No promise
   to the second relay, and the queue's third stream at 15 s. Two ledger tests have their fixed waits again.
 - Fixed positions now carry a time, and a test camera no longer loops. The old inputs are what the product must now refuse.
 - The spin model of epochs no longer lets five homes suffer deaths. That search now needs two movers, and did not finish in 200 s. Three homes are searched.
+- The outside check now lets a partial bill have figures. It compared them only with earlier bills, so they are now held to the acknowledgements and the capture too.
 - The lab always gives a reading of the channel, so no test has resends on a crowded channel without one. That is a gap.
 
 ## Limits whose proof falls short

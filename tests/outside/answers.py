@@ -59,15 +59,20 @@ def _check_closed_day(day: str, closes: list[Answer], sure: list[Answer], verdic
                 verdict.fail("ledger.closed_day_changed", at, f"{total}: {size}, and {fixed[total]} before")
 
 
-def _is_rightly_partial(answer: Answer, sure: list[Answer]) -> bool:
-    """It names the cars that it lacks, has no figure for them, and no lower figure for any other."""
+def cars_lacking(answer: Answer) -> set[int] | None:
+    """Those for which it does not vouch, or None if it vouches for no car."""
+    if answer.code == 0:
+        return set()
     named = re.search(
         r"leaves out \d+ of the \d+ shards, (?:and so cars? ([\d, ]+)|in which no listed car is):",
         answer.complaint)
-    if not named:
-        return False
-    lacking = set(map(int, re.findall(r"\d+", named[1] or "")))
-    if any(row.car in lacking for row in answer.rows):
+    return set(map(int, re.findall(r"\d+", named[1] or ""))) if named and answer.rows else None
+
+
+def _is_rightly_partial(answer: Answer, sure: list[Answer]) -> bool:
+    """It names the cars that it lacks, has no figure for them, and no lower figure for any other."""
+    lacking = cars_lacking(answer)
+    if lacking is None or any(row.car in lacking for row in answer.rows):
         return False
     if answer.question == CLOSE:
         return True  # its figures are compared with the closed day's

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from dataclasses import replace
 
 from . import wire
+from .answers import cars_lacking
 from .record import Answer, Datagram, Drive, LedgerKey, Record
 from .verdict import Verdict
 
@@ -74,10 +75,12 @@ def _name(line: Line) -> str:
 def _check_answers(drive: Drive, verdict: Verdict) -> None:
     acknowledged = acknowledgements(drive)
     verdict.figures["ledger.entries_acknowledged"] += len(acknowledged)
-    for answer in (answer for answer in drive.answers if answer.code == 0):
+    for answer in drive.answers:
+        if (lacking := cars_lacking(answer)) is None:
+            continue
         billed, metered = _billed(drive, answer), _metered(drive, answer.answered)
         for line, size in _saved(acknowledged, answer.asked).items():
-            if billed[line] < size:
+            if billed[line] < size and line[0][0] not in lacking:
                 verdict.fail("ledger.acknowledged_entry_lost", answer.asked,
                              f"{_name(line)}: {billed[line]} billed, {size} acknowledged")
         for line, size in billed.items():

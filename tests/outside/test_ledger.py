@@ -24,6 +24,18 @@ class Ledger(Doctored):
         self.drive.answers = [replace(self.last, rows=rows)]
         self.assert_broken("ledger.acknowledged_entry_lost")
 
+    def test_a_partial_answer_is_judged_for_the_cars_that_it_does_not_lack(self) -> None:
+        lacking, other = self.drive.convoy.cars[:2]
+        rest = [row for row in self.last.rows if row.car != lacking]
+        complaint = f"this leaves out 1 of the 256 shards, and so car {lacking}: dead"
+        partial = replace(self.last, code=1, complaint=complaint, rows=rest)
+        self.drive.answers = [*self.drive.answers, partial]
+        self.assertNotIn("ledger.acknowledged_entry_lost", self.judged().violations)
+        partial.rows = rest * 2
+        self.assert_broken("ledger.double_counted")
+        partial.rows = [row for row in rest if row.car != other]
+        self.assert_broken("ledger.acknowledged_entry_lost")
+
     def test_a_line_twice(self) -> None:
         self.drive.answers = [replace(self.last, rows=self.last.rows + self.last.rows[:1])]
         self.assert_broken("ledger.double_counted")
