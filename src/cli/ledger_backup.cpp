@@ -34,7 +34,7 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
     if (!sure && has_period(rest)) return sure;
     Result<> read;
     const auto copy = [&](const RowSink& take) {
-      read = read_sections(layout, rest, connect(), take);
+      read = read_sections(layout, rest, connect(), take, kShardThreads);
       return read.and_then([&] { return take(witness.unrecorded_losses()); });
     };
     count = write_backup(out, copy, rest);
