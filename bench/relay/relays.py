@@ -12,8 +12,9 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,8 @@ from run_folder import run_folder  # noqa: E402
 BUILD = Path(__file__).resolve().parents[2] / "build"
 LOAD = BUILD / "release/relay_load"
 SITES = 3  # each is a home of every ledger entry
+QUIET_S = 2  # a relay saves its count of the last replies within a second
+PATIENCE_S = 120  # for a ledger that has fallen behind
 
 COTURN_OPTIONS = """-n --listening-ip=127.0.0.1 --relay-ip=127.0.0.1 --no-auth
     --no-cli --no-tcp --no-tcp-relay --no-tls --no-dtls --no-rfc5780 --no-multicast-peers
@@ -46,6 +49,7 @@ class Outcome:
     threads: list[tuple[str, float]]  # the relay's, busiest first, each with its share of a core
     memory_mb: float
     misbilled: int | None  # cars whose bill is not their own count to the byte. None if there is no sure bill
+    behind_s: float  # after the load, until the ledger had all that it was going to get
 
     @property
     def cores(self) -> float:
@@ -117,7 +121,6 @@ def memory_peak_mb(pid: int) -> float:
 
 
 def count_misbilled(relay: Relay, folder: Path, groups: list[Any]) -> int | None:
-    time.sleep(2)  # a relay saves its count of the last replies within a second
     query = subprocess.run([relay.program, "ledger", "--format", "csv"], cwd=folder, text=True,
                            stdout=subprocess.PIPE)
     if query.returncode != 0:
@@ -127,14 +130,34 @@ def count_misbilled(relay: Relay, folder: Path, groups: list[Any]) -> int | None
     return sum(bill.get(str(car)) != (up, down) for group in groups for car, up, down in group["usage"])
 
 
-def misbilled_in_the_end(relay: Relay, folder: Path, groups: list[Any]) -> int | None:
-    """A ledger that has fallen behind is waited for as long as each bill is better than the last."""
+def has_unsaved_entries(port: int) -> bool:
+    """A relay that is too busy to say may have some."""
+    with closing(HTTPConnection("127.0.0.1", port, timeout=5)) as connection, suppress(OSError):
+        connection.request("GET", "/metrics")
+        return not re.search(rb"(?m)^sidelink_relay_ledger_entries_waiting\S* 0$",
+                             connection.getresponse().read())
+    return True
+
+
+def settle(relay: Relay, folder: Path, groups: list[Any], port: int) -> tuple[int | None, float]:
+    """The cars that are misbilled in the end, and for how many seconds the ledger was behind.
+
+    It waits until the relay has nothing unsaved, and then for as long as each bill is better than the last.
+    """
+    began = behind = time.monotonic()
+    while time.monotonic() < min(behind + QUIET_S, began + PATIENCE_S):
+        if has_unsaved_entries(port):
+            behind = time.monotonic()
+        time.sleep(0.1)
     misbilled = count_misbilled(relay, folder, groups)
-    while misbilled != 0:
+    while misbilled != 0 and time.monotonic() < began + PATIENCE_S:
+        time.sleep(QUIET_S)
+        asked = time.monotonic()
         before, misbilled = misbilled, count_misbilled(relay, folder, groups)
         if misbilled is None or (before is not None and misbilled >= before):
             break
-    return misbilled
+        behind = asked
+    return misbilled, behind - began
 
 
 def run(relay: Relay, load: dict[str, float]) -> Outcome:
@@ -169,5 +192,5 @@ def run(relay: Relay, load: dict[str, float]) -> Outcome:
         groups = json.loads(output)
         threads = [(name, each / 1e9 / load["seconds"]) for (_, name), each in spent.most_common()]
         memory = memory_peak_mb(pid)
-        misbilled = misbilled_in_the_end(relay, folder, groups) if relay.kind == "sidelink" else 0
-    return Outcome(groups, threads, memory, misbilled)
+        billed = settle(relay, folder, groups, ports[SITES]) if relay.kind == "sidelink" else (0, 0)
+    return Outcome(groups, threads, memory, *billed)
