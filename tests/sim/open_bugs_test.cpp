@@ -29,6 +29,18 @@ TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCou
                       "ledger.incomplete");
 }
 
+// No relay runs to count its tries, and no other car hears the counts that it would leave with them.
+TEST(KnownBug, TriesAtDeadRelaysGoUnbilledIfNoCarHearsTheirCarAndItLosesItsDisk) {
+  expect_known_breach(R"(
+    duration_s = 10
+    city.sites = 3
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
+              {at_s = 3, do = "blackout", site = 0, for_s = 4, level = 1},
+              {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])",
+                      "ledger.incomplete");
+}
+
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
   expect_known_breach(R"(
     duration_s = 6
