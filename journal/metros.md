@@ -74,3 +74,9 @@ throughout, and handed everything in at the end. The bill was within 0.000% of t
 
 `bench/ledger/founding.py` had 150 real relays ready in 5.7 s on four busy cores. On the same four, 600 were not ready in 60 s, and used every cycle and 3.9 GB.
 An earlier try that polled `sidelink status` failed for 180 s.
+
+## A slower backup
+
+Watching each request from a thread of its own slowed `ledger backup`, which still asked shard by shard. It now reads 64 shards side by side, as
+`close` does. Eight relays with an empty ledger shared four cores of a very busy machine, and the builds took turns three times: 5.8 to 11.1 s before
+the watching, 11.0 to 56.4 s with it, and 0.9 to 1.7 s now. With three of the relays dead, one run took 8.9 s before this change and 1.5 s after it.
