@@ -31,7 +31,7 @@ std::vector<uint16_t> numbers_of(const std::vector<SiteId>& sites) {
 }
 
 Result<size_t> shards_in_doubt(const ledger::AskSite& own) {
-  const ledger::Layout lone = ledger::lone_layout();
+  const ledger::Layout& lone = ledger::lone_layout();
   size_t count = 0;
   const auto read = [&](ledger::Shard shard) { return read_losses(lone, shard, own); };
   const auto note = [&](const ledger::Losses& losses) { count += losses.await_a_last_day(lone) ? 1 : 0; };
