@@ -30,4 +30,4 @@ A car now stores the changes of keys even if its city file has them. Otherwise a
 ## What is left
 
 A car still obeys a retired key's revocation from its relay or its own files. In one world a thief signed it today. In another the operator signed the same
-bytes before the rotation, in a folder that was then replaced by a backup, which renewed the stolen car. The car sees the same in both, and to show no picture is the safe mistake.
+bytes before the rotation, in a folder that was then replaced by a backup, which renewed the stolen car. The car sees the same in both, and to show no picture is the safe mistake. We first listed this as a limit. The review rejected that, since the chain of 0.5.0 refused such a record, so it is a known bug.

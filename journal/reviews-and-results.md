@@ -28,6 +28,7 @@
 - [The fourth review of the tests that changed since 0.4.0](review-of-replaced-tests-4.md)
 - [The fifth review of the tests that changed since 0.4.0](review-of-replaced-tests-5.md)
 - [The review of what changed since 0.5.0](review-0.6.0.md)
+- [The review of the tests that the metros' redesigns changed](review-metros.md)
 - [A run without handoffs](a-run-without-handoffs.md)
 
 ## Results and studies
@@ -49,3 +50,4 @@
 - [Bugs left in security](bugs-left-in-security.md)
 - [What the fixes since 0.5.0 cost](costs-0.6.0.md)
 - [The check from outside, for 0.6.0](outside-check-0.6.0.md)
+- [The check from outside, after the metros' redesigns](outside-check-metros.md)

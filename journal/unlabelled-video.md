@@ -28,4 +28,4 @@ A question holds for 0.8 s and for eight frames, whichever is longer. A player a
 - An own encoder's frames in other codecs still reach a program that reads no warning. With no sensor's count every such frame is unverified, so withholding
   them would end all video for programs that follow 0.5.0's manual. So `sidelink_mask()` draws the label before the picture is encoded, which serves 0.5.0's
   example and viewers of 0.5.0 too. It has no vehicle and its structure cannot grow, so it asks whether any encoder of the process lacks a count.
-  With no count, no mask and no warning read, there is nothing to draw on: `LimitOfOwnDecoders` shows that.
+  With no count, no mask and no warning read, there is nothing to draw on: `KnownBugOfOwnDecoders` shows that.

@@ -25,4 +25,4 @@ byte is as late, and no writer can see it.
 
 **Cost.** At 1280 by 720 a frame must be ready 2.2 ms before its deadline, where it was 0.75. The frames that this costs have not been measured.
 
-**Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`. `PipeLimit.AReaderThatPausesInsideAPictureFinishesItLate` shows the pause.
+**Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`. `KnownBugOfPipes.AReaderThatPausesInsideAPictureFinishesItLate` shows the pause.

@@ -312,9 +312,9 @@ TEST_F(OwnDecoder, NeedsNoWarningForAPictureThatWasMasked) {
   EXPECT_FALSE(marks());
 }
 
-using LimitOfOwnDecoders = OwnDecoder;
+using KnownBugOfOwnDecoders = OwnDecoder;
 
-TEST_F(LimitOfOwnDecoders, WithNoCountNoMaskAndNoWarningReadNothingCanBeLabelled) {
+TEST_F(KnownBugOfOwnDecoders, WithNoCountNoMaskAndNoWarningReadNothingCanBeLabelled) {
   watch(SIDELINK_CODEC_AV1);
   known_bug([&] { EXPECT_EQ(shown_, 0); });
   stop();

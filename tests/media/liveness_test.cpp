@@ -574,7 +574,7 @@ TEST(Liveness, ABlendingCamerasFirstOldPictureIsFound) {
   EXPECT_EQ(judge(blending_until(road, 43), 500), std::string(59, '.') + 's');
 }
 
-TEST(Limit, UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOneDoes) {
+TEST(KnownBug, UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOneDoes) {
   const std::vector<Picture> camera = blending_until(lit(banded(film("road", 60, 90), 0.15), wiper), 50);
   const std::string verdicts = judge(camera, 500);
   EXPECT_EQ(verdicts.substr(0, 59), std::string(59, '.'));

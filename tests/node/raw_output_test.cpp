@@ -186,11 +186,11 @@ TEST_F(RawOutputTest, AReaderThatKeepsPausingInsidePicturesGetsNoRoadsUntilItSto
   EXPECT_TRUE(road);
 }
 
-using PipeLimit = RawOutputTest;
+using KnownBugOfPipes = RawOutputTest;
 
 // It holds part of the road already. Other bytes would tear the picture, and none would freeze the one
 // before.
-TEST_F(PipeLimit, AReaderThatPausesInsideAPictureFinishesItLate) {
+TEST_F(KnownBugOfPipes, AReaderThatPausesInsideAPictureFinishesItLate) {
   bool late = false;
   // A busy machine may lengthen the pause until the stream is cut.
   for (int tries = 0; tries < 20 && !late; ++tries) {

@@ -181,7 +181,7 @@ TEST_F(Theft, ACarStoresTheRetirementEvenIfItsCityFileHasIt) {
 }
 
 // The operator may have signed the same bytes in another folder, before the rotation.
-TEST_F(Theft, LimitACarBelievesARetiredKeysRevocationFromItsRelay) {
+TEST_F(Theft, KnownBugACarBelievesARetiredKeysRevocationFromItsRelay) {
   thief.revoke(Role::kCar, 1, kNow);
   Trust car = fleet.trust();
   EXPECT_FALSE(car.apply_revocations(thief.trust().records().back(), Trust::Bearer::kAnyone));
