@@ -84,6 +84,8 @@ class Ahead(FleetTest):
         def ahead(stopped_at: float | None, heading: float | None) -> Any:
             for member, start in zip(cars, (12, 0, -12)):
                 south = start + 9 * ((stopped_at or time.monotonic()) - began)
+                # Fixes wander by a millimetre, since exact repeats with no time expire as a hung source's do.
+                south += time.monotonic() % 1 / 1000
                 fix = {"latitude": -south / 111_320, "longitude": 0, "heading": heading, "accuracy": 1}
                 member.api("PUT", "position", speed=0 if stopped_at else 9, **fix)
             return cars[1].api("GET", "status")["ahead"]["car"]
