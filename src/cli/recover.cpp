@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kUntilMissed = 3s;  // for 2.5 s, the others still count on a relay that has just stopped
 
 struct Options {
   std::string city = "city.toml";
@@ -78,6 +79,7 @@ Result<int> run(const Options& options) {
     fmt::print(stderr, "No relay answers. Start those that you can, with their disks, and run this again.\n");
     return kExitFailed;
   }
+  std::this_thread::sleep_for(kUntilMissed);
   ledger::WriteOff order{sites};
   if (const Result<> told = tell_all(client, reports, order); !told) return fail(told.error());
   reports = ask_all_relays(client, *member->city);
