@@ -55,3 +55,9 @@ quicker past one dead relay. We aimed at an upkeep of 0.25% on `street`, and mis
 
 A stream with nothing to repair finds a dead relay only within two rounds, though it has a trip through the other within one. A spike inside a failover can still take it
 over 1 s, because the time is a round and about 200 ms. Shorter rounds would break the limit on upkeep.
+
+## What it broke
+
+Cars asked for revocations only at the relay that served their repairs, and the check from outside found two ways in which none did. A sender whose only viewer
+was revoked had no such relay, and never asked. A viewer whose sender was revoked tried the relay of the last round, whose replies also put off its own question.
+Each now asks at a relay that answers. Our tests had revoked only one of several viewers, and always in the same round.

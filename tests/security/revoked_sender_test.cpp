@@ -104,6 +104,17 @@ INSTANTIATE_TEST_SUITE_P(Streams, ViewersOf,
                          testing::Values(Stream{16'500, 0.9}, Stream{2100, 0.4}, Stream{2100, 0.25},
                                          Stream{16'500, 0.9, false}, Stream{2100, 0.25, false}));
 
+TEST_F(Viewers, ARevokedSenderIsDroppedWhicheverRelayHadTheLastRound) {
+  for (Duration phase = 0ms; phase < 1400ms; phase += 350ms) {
+    set_out({16'000, 0.9});
+    trip->run(5s + phase);
+    revoke_sender();
+    ASSERT_EQ(viewers_with_video(), kViewers.size());
+    trip->run(4s);
+    EXPECT_EQ(viewers_with_video(), 0) << to_ms(phase);
+  }
+}
+
 TEST_F(Viewers, ARevokedSenderOfAThinStreamIsDropped) {
   set_out({1500, 0.9});
   revoke_sender();

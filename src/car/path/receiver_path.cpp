@@ -134,8 +134,12 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
       {probe_at_, now >= overdue_at_ ? search(now) : overdue_at_, summoned_ ? now + kTryGap / 2 : kNever});
   // While the path works, what a record costs is lent again, so only the next probe must be left.
   const auto probe_bytes = static_cast<int64_t>(message_bytes(context_.prices(credit_)));
-  link_.fetch_revocations({place(relay_), credit_, searching(now) ? credit_.available(now) / 2 : probe_bytes},
-                          now);
+  // A relay that answers tries while the sender is silent may know that the sender is revoked.
+  const RelaySession* tried = link_.sessions().find(place(via_));
+  const bool knows = searching(now) && tried != nullptr && (tried->answered_try || tried->more_revocations);
+  link_.fetch_revocations(
+      {place(knows ? via_ : relay_), credit_, searching(now) ? credit_.available(now) / 2 : probe_bytes},
+      now);
 }
 
 Instant ReceiverPath::due(SiteId site) const {
