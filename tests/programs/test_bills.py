@@ -216,12 +216,17 @@ class NeverLeft(BillsTest):
         self.shell(sender.prefix, "ip neigh flush dev modem0")
         until("it says so", lambda: "stuck" in (sender.api("GET", "status")["modem_trouble"] or ""))
         sender.await_more("frames_sent_total", 120)
+        stream = bytes.fromhex(sender.api("GET", "status")["streaming"]["stream"])[2:]  # less its day
+        state = self.folder / "data/car-1/state"
         self.assertEqual(sender.stop(), 0)
+        self.assertIn(stream, state.read_bytes())
         self.shell(sender.prefix, "ip neigh flush dev modem0")
         self.shell(self.hub, "echo 0 > /proc/sys/net/ipv4/conf/cell1/arp_ignore")
         sender.start()
         receiver.await_more("frames_repaired_total", 3)
-        until("it has reported all", lambda: sender.api("GET", "status")["entries_held"] <= 2)
+        until("it has reported the last drive", lambda: stream not in state.read_bytes())
+        # A running stream holds its own count and the relay's, for each of its two relays.
+        until("it has reported all", lambda: sender.api("GET", "status")["entries_held"] <= 4)
         self.check_bills(sender, receiver)
 
     def test_no_backlog_grows_behind_a_slow_uplink(self) -> None:
