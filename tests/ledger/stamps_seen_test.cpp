@@ -116,6 +116,29 @@ TEST_F(Stamps, OneOldDiskThatBringsThemBackEndsNoDoubt) {
   EXPECT_TRUE(doubts());
 }
 
+TEST_F(Stamps, ALossThatIsMadeUpDuringABillLeavesNoDoubt) {
+  const std::array missing{site(1), site(2)};
+  city_.run_for(1s);
+  for (const int id : {3, 4}) city_.stop(site(id));
+  EXPECT_FALSE(doubts());
+  for (const int id : {0, 1, 2}) city_.stop(site(id));
+  city_.nodes[site(0)].disk = {};
+  for (const int id : {0, 3, 4}) ASSERT_TRUE(city_.start(site(id)));
+  for (int round = 0; round < 5; ++round) {
+    for (const int id : {0, 3, 4}) ASSERT_TRUE(city_.nodes[site(id)].replica->write_off(missing, day(0)));
+    city_.run_for(1s);
+  }
+
+  StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+  const StampsSeen::Look look = seen.look(layout_, kShard, city_.ask()).value();
+  ASSERT_TRUE(look.doubts(day(0), day(0)));
+  for (const SiteId id : missing) ASSERT_TRUE(city_.start(id));
+  city_.run_for(45s);
+  ASSERT_EQ(read_doubts(layout_, {.car = kCar}, city_.ask()).value().warning(), "");
+  ASSERT_TRUE(seen.note(layout_, look, city_.ask()) && seen.save());
+  EXPECT_FALSE(doubts());
+}
+
 struct KnownBugOfStamps : Stamps {};
 
 TEST_F(KnownBugOfStamps, DisksThatAreAllPutBackToAfterTheLastStampShowNoLoss) {

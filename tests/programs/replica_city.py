@@ -78,6 +78,7 @@ class ReplicaCity(FleetTest):
     def await_sure(self, *only: str) -> None:
         """Homes copy a returned disk in rounds of 10 s."""
         deadline = time.monotonic() + 150
-        while subprocess.run([SIDELINK, "ledger", *only], cwd=self.folder, capture_output=True).returncode:
-            self.assertLess(time.monotonic(), deadline)
+        command = [str(SIDELINK), "ledger", *only]
+        while (done := subprocess.run(command, cwd=self.folder, capture_output=True, text=True)).returncode:
+            self.assertLess(time.monotonic(), deadline, done.stderr)
             time.sleep(2)

@@ -232,7 +232,13 @@ void StampsSeen::doubt_every_shard() {
 Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite& ask) {
   if (look.lost.rows().empty()) return stamp(layout, look, ask);
   return read_losses(layout, look.shard, ask).map([&](const Losses& recorded) {
-    if (!recorded.await_a_last_day(layout)) changes_[look.shard].added.stamps[kNeverWritten] = {1};
+    if (recorded.await_a_last_day(layout)) return;
+    // The relays may have made up the loss since the look.
+    if (!look.unnoticed && !recorded.made_up(layout).empty()) {
+      const Result<Look> again = this->look(layout, look.shard, ask);
+      if (again && again->lost.rows().empty()) return;
+    }
+    changes_[look.shard].added.stamps[kNeverWritten] = {1};
   });
 }
 
