@@ -118,6 +118,17 @@ TEST_F(Relays, TheOldRelayServesUntilEveryReceiverHasComeToTheNewOne) {
   EXPECT_GT(count(kSecond, Counter::kUploads), 0);
 }
 
+TEST_F(Relays, AHandoffCountsThoughAFailoverHasAlreadyLedThere) {
+  trip.emplace();
+  trip->run(2s);
+  trip->stop_relay(kFirst);
+  trip->run(3s);
+  ASSERT_EQ(trip->car(kSender).counters()[car::Counter::kHandoffs], 0);
+  trip->hand_off(kSender, kSecond);
+  trip->run(3s);
+  EXPECT_EQ(trip->car(kSender).counters()[car::Counter::kHandoffs], 1);
+}
+
 TEST_F(Relays, AFullCacheNeverServesTheWrongBytes) {
   Plan plan = Trip::plan();
   plan.cache_bytes_max = 2 * wire::kDatagramBytesMax;

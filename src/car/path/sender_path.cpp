@@ -17,6 +17,7 @@ void SenderPath::begin(Instant now) {
                 : affordable()            ? PathState::kWorking
                                           : PathState::kThin;
   if (repairs()) link_.enter(stream_);
+  counted_home_ = link_.home();
   wakeup_ = now;
 }
 
@@ -123,13 +124,17 @@ void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Insta
 
 void SenderPath::count_move(SiteId site) {
   const auto served = [&](const Peer& peer) { return peer.route == site || !peer.sought(); };
-  if (site == counted_ || !std::ranges::all_of(values(peers_), served)) return;
+  if (!std::ranges::all_of(values(peers_), served)) return;
+  // A handoff counts even if a failover has brought the stream to the new site's relay.
+  const bool arrived = site == link_.home() && std::exchange(counted_home_, site) != site;
   const bool failed = std::ranges::any_of(values(peers_), [&](const Peer& peer) {
     return std::ranges::count(peer.ranking, counted_) > 0 &&
            peer.echoes.grade(counted_) < peer.echoes.grade(site);
   });
-  if (std::exchange(counted_, site) != kNoSite)
-    context_.counters.add(failed ? Counter::kFailovers : Counter::kHandoffs);
+  const SiteId before = std::exchange(counted_, site);
+  if (before == kNoSite) return;
+  if (failed) context_.counters.add(Counter::kFailovers);
+  if (arrived || (site != before && !failed)) context_.counters.add(Counter::kHandoffs);
 }
 
 bool SenderPath::is_due(Instant at, Instant now) {

@@ -191,6 +191,7 @@ class SenderPath {
   // A receiver cannot say which answer to a probe has come, so only a sole answer times a relay's clock.
   std::map<WriterId, uint32_t> unanswered_from_;  // the counters of each receiver's run
   std::optional<std::pair<CarId, uint16_t>> timed_;
+  SiteId counted_home_ = kNoSite;
   SiteId counted_ = kNoSite;     // the last relay that served every receiver
   Instant moved_ = kLongAgo;     // to another cell
   Instant attached_ = kLongAgo;  // to any relay
