@@ -23,7 +23,7 @@ foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)
   set(cores 4)
   if(name MATCHES ^test_demo)
-    set(cores 8)  # It has a browser beside the convoy and the relays.
+    set(cores 12)  # It has a browser beside two convoys and the relays.
   endif()
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
