@@ -2,6 +2,10 @@
 set_tests_properties(
   ClosingModel.NoStatementChangesNoTotalFallsAndEveryByteIsBilledOnce
   LedgerModel.NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress
+  LedgerModel.TheSameFromSeed26
+  LedgerModel.TheSameFromSeed51
+  LedgerModel.TheSameFromSeed76
+  LedgerModel.TheSameWhileChangesOverlapAndShardsHeal
   LedgerModel.PastTheCoverABillWithoutADoubtIsNeverLow
   LedgerModel.TheSameWhileOperatorsMeddle
   LedgerModel.TheSameWithTwinsQueriesAndMissingSites

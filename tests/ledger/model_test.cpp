@@ -362,15 +362,21 @@ class Storm {
   std::multimap<Instant, std::function<void()>> later_;
 };
 
-void search(uint64_t count, void (Storm::*faults)(Duration)) {
-  for_each_seed(count, [&](uint64_t seed) {
-    Storm storm(seed);
-    (storm.*faults)(12s);
-    storm.heal_and_demand_progress();
-  });
+void search(uint64_t count, void (Storm::*faults)(Duration), uint64_t first = 1) {
+  for_each_seed(
+      count,
+      [&](uint64_t seed) {
+        Storm storm(seed);
+        (storm.*faults)(12s);
+        storm.heal_and_demand_progress();
+      },
+      first);
 }
 
-TEST(LedgerModel, NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress) { search(100, &Storm::rage); }
+TEST(LedgerModel, NothingAcknowledgedIsEverMissingAndAHealedCityMakesProgress) { search(25, &Storm::rage); }
+TEST(LedgerModel, TheSameFromSeed26) { search(25, &Storm::rage, 26); }
+TEST(LedgerModel, TheSameFromSeed51) { search(25, &Storm::rage, 51); }
+TEST(LedgerModel, TheSameFromSeed76) { search(25, &Storm::rage, 76); }
 
 TEST(LedgerModel, TheSameWhenADisplacedHomeLosesItsDisk) {
   Storm storm(4'000'062);
