@@ -261,8 +261,9 @@ class WitnessTest(FleetTest):
                 os.close(folder)
         self.assertTrue((self.folder / "stamps-seen").exists())
 
-    def test_recover_refuses_to_leave_a_shard_without_a_majority(self) -> None:
+    def test_a_shard_without_a_majority_gets_new_homes_only_if_a_loss_is_accepted(self) -> None:
         for relay in self.relays[1:]:
             relay.stop(signal.SIGKILL)
         self.sidelink("recover", "--without", "1,2", expect=1)
-        self.sidelink("recover", "--without", "1,2", "--accept-loss", expect=1)
+        self.sidelink("recover", "--without", "1,2", "--accept-loss")
+        self.assertIn("loss was accepted (site 1 on", self.sidelink("ledger", "--format=json", expect=1))
