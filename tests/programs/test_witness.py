@@ -266,4 +266,6 @@ class WitnessTest(FleetTest):
             relay.stop(signal.SIGKILL)
         self.sidelink("recover", "--without", "1,2", expect=1)
         self.sidelink("recover", "--without", "1,2", "--accept-loss")
-        self.assertIn("loss was accepted (site 1 on", self.sidelink("ledger", "--format=json", expect=1))
+        bill = self.sidelink("ledger", "--format=json", expect=1)
+        self.assertIn("loss was accepted (site 1 on", bill)
+        self.assertNotIn("leaves out", bill)
