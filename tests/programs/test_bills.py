@@ -8,6 +8,7 @@ from fleet import GENERATED, Member, until, watching
 from namespaces import NamespaceTest
 
 COUNT_UDP = "meta l4proto udp counter name seen"
+COUNT_IPV4 = "ip protocol udp counter name over4"
 
 
 class BillsTest(NamespaceTest):
@@ -19,7 +20,9 @@ class BillsTest(NamespaceTest):
                 host,
                 f"""nft add table inet meter{number}; nft add counter inet meter{number} seen
                 nft 'add chain inet meter{number} door {{ type filter hook prerouting priority -450; }}'
-                nft 'add rule inet meter{number} door iifname "{links}" {COUNT_UDP}'""",
+                nft 'add rule inet meter{number} door iifname "{links}" {COUNT_UDP}'
+                nft add counter inet meter{number} over4
+                nft 'add rule inet meter{number} door iifname "{links}" {COUNT_IPV4}'""",
             )
         self.shell(car.prefix, script)
         return car
@@ -28,6 +31,10 @@ class BillsTest(NamespaceTest):
         sender.start()
         receiver.start().await_more("frames_repaired_total", 3)
 
+    def counter(self, host: list[str], number: int, name: str) -> dict[str, int]:
+        listing = json.loads(self.shell(host, f"nft -j list counter inet meter{number} {name}"))
+        return dict(listing["nftables"][-1]["counter"])
+
     def check_bills(self, *cars: Member, translated: bool = False, settle_s: float = 0) -> None:
         for car in reversed(cars):
             self.assertEqual(car.stop(), 0)
@@ -35,9 +42,9 @@ class BillsTest(NamespaceTest):
         for number, car in enumerate(cars, 1):
             carried = 0
             for host in (self.hub, car.prefix):
-                listing = json.loads(self.shell(host, f"nft -j list counter inet meter{number} seen"))
-                counter = listing["nftables"][-1]["counter"]
-                carried += counter["bytes"] + (20 * counter["packets"] if translated else 0)
+                carried += self.counter(host, number, "seen")["bytes"]
+                # A translator lengthens only IPv4, and a stream's second relay may be reached over IPv6.
+                carried += 20 * self.counter(host, number, "over4")["packets"] if translated else 0
             try:
                 until("the bill is right", lambda: self.billed("--car", str(number)) == carried)  # noqa: B023
             finally:
