@@ -38,7 +38,7 @@ run_arm64_stream = cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelin
 
 all: build/release/build.ninja  ## Build build/release/sidelink
 	@packages/install build
-	cmake --build --preset release -j $(JOBS) --target sidelink
+	cmake --build --preset release -j $(JOBS) --target sidelink sidelink_gstreamer
 
 demo: all  ## Run three relays and two convoys of four; CLIP=file streams that clip
 	build/release/sidelink demo $${CLIP:+--clip "$$CLIP"}
@@ -72,7 +72,7 @@ format:  ## Format all C++
 
 package: build/$(PACKAGED)/build.ninja  ## Build the .deb files in build/package; ARCH=arm64 builds them for that
 	@packages/install build package
-	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api
+	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api sidelink_gstreamer
 	cpack --config build/$(PACKAGED)/CPackConfig.cmake
 
 test-arm64: all arm64-programs  ## Run the cores' and the codec's tests for ARM64 under emulation, and a stream to and from it

@@ -1,4 +1,4 @@
-# What is installed, and the Debian packages that hold it: sidelink, and sidelink-lab.
+# What is installed, and the Debian packages that hold it: sidelink, sidelink-gstreamer and sidelink-lab.
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
@@ -31,6 +31,9 @@ install(TARGETS sidelink-lab COMPONENT lab)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/sidelink COMPONENT lab)
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR}-lab RENAME copyright COMPONENT lab)
 
+install(TARGETS sidelink_gstreamer DESTINATION lib/${CMAKE_LIBRARY_ARCHITECTURE}/gstreamer-1.0 COMPONENT gstreamer)
+install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR}-gstreamer RENAME copyright COMPONENT gstreamer)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/build/package)
 set(CPACK_PACKAGE_CONTACT "The sidelink authors")
@@ -43,6 +46,10 @@ set(CPACK_DEBIAN_LAB_DESCRIPTION "The simulator, the runner of real processes, t
 set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "sidelink (= ${PROJECT_VERSION})")
 set(CPACK_DEBIAN_LAB_PACKAGE_REPLACES "sidelink (<= 0.5.0)")  # which held the scenarios
 set(CPACK_DEBIAN_LAB_PACKAGE_RECOMMENDS ffmpeg)
+set(CPACK_DEBIAN_GSTREAMER_DESCRIPTION "GStreamer's elements sidelinksrc and sidelinksink.")
+# They are named here, since the search for them would not find our own library in any installed package.
+set(CPACK_DEBIAN_GSTREAMER_PACKAGE_SHLIBDEPS OFF)
+set(CPACK_DEBIAN_GSTREAMER_PACKAGE_DEPENDS "sidelink (= ${PROJECT_VERSION}), libgstreamer-plugins-base1.0-0 (>= 1.22)")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
@@ -56,7 +63,7 @@ endif()
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_DEPENDS "adduser, procps")  # the units reload with /bin/kill
 # Only video files and unusual cameras need ffmpeg, and only sidelink-play needs the rest. apt would install a
 # recommended package on every relay too.
-set(CPACK_DEBIAN_PRODUCT_PACKAGE_SUGGESTS "ffmpeg, python3-gi, gir1.2-gstreamer-1.0, gstreamer1.0-plugins-bad, gstreamer1.0-libav")
+set(CPACK_DEBIAN_PRODUCT_PACKAGE_SUGGESTS "ffmpeg, sidelink-gstreamer, python3-gi, gir1.2-gstreamer-1.0, gstreamer1.0-plugins-bad, gstreamer1.0-libav")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 foreach(script postinst prerm postrm triggers)
   list(APPEND CPACK_DEBIAN_PRODUCT_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/${script})

@@ -81,6 +81,30 @@ typedef struct SidelinkImage {
   size_t size;
 } SidelinkImage;
 
+typedef enum SidelinkPixelFormat {
+  SIDELINK_I420,  // three planes: Y, and U and V at half the width and height
+  SIDELINK_NV12,  // two: Y, and those U and V by turns
+  SIDELINK_YUYV   // one, with Y, U, Y and V for each two pixels
+} SidelinkPixelFormat;
+
+typedef enum SidelinkMatrix { SIDELINK_BT601, SIDELINK_BT709, SIDELINK_BT2020 } SidelinkMatrix;
+
+typedef struct SidelinkPlane {
+  const uint8_t* bytes;
+  size_t size;  // how many may be read. The last row needs no padding
+  int stride;   // bytes from one row to the next, up to 65,536
+} SidelinkPlane;
+
+// A picture as a camera gives it, with square pixels. Each side is even, from 16 to 4096.
+typedef struct SidelinkPicture {
+  SidelinkPixelFormat format;
+  int width;
+  int height;
+  SidelinkPlane planes[3];  // those that the format lacks are ignored
+  SidelinkMatrix matrix;
+  bool full_range;  // Y runs from 0 to 255, and not from 16 to 235
+} SidelinkPicture;
+
 typedef enum SidelinkNarrowing {
   SIDELINK_NARROWING_NONE,
   SIDELINK_NARROWING_LOSS,  // a receiver's radio is losing many packets
@@ -125,6 +149,9 @@ bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uin
 bool sidelink_start_streaming(SidelinkVehicle* vehicle);
 // Or encodes your picture, on this thread, and streams it. The first call starts the stream.
 bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, int64_t capture_ns);
+// The same for a picture in a camera's own layout. One that is laid out as a SidelinkImage, in BT.601 with
+// limited range, is not copied.
+bool sidelink_send_picture(SidelinkVehicle* vehicle, const SidelinkPicture* picture, int64_t capture_ns);
 // Waits until at least `rows` rows of the image are in memory, counted from the top and with their colour,
 // and returns how many are. To give the picture up, return fewer. It must not call the vehicle.
 typedef int (*SidelinkRowWaiter)(void* user, int rows);
@@ -287,6 +314,12 @@ bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const Sidelink
 // reached, on_refused says why, and the display keeps trying.
 typedef struct SidelinkDisplay SidelinkDisplay;
 SidelinkDisplay* sidelink_open_display(const char* raw_path, const SidelinkViewer* viewer);
+// The same for a display that draws nothing itself. While the view is lost, it gets a picture that says so
+// about five times a second: the car's, with the reason, or else the library's own. Show each at once. It is
+// valid only during the call.
+typedef void (*SidelinkNoticeHandler)(void* user, const SidelinkImage* notice);
+SidelinkDisplay* sidelink_open_display_with_notices(const char* raw_path, const SidelinkViewer* viewer,
+                                                    SidelinkNoticeHandler on_notice);
 void sidelink_close_display(SidelinkDisplay* display);  // No callback follows. NULL is allowed.
 
 // ---- Status

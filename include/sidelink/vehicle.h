@@ -108,6 +108,8 @@ class Vehicle {
   // Or encodes and streams the caller's pictures, of any even size from 16 to 4096. The first call starts the
   // stream.
   void send_image(const Image& image, std::chrono::steady_clock::time_point capture);
+  // The same for NV12, YUYV, or rows with padding.
+  void send_picture(const SidelinkPicture& picture, std::chrono::steady_clock::time_point capture);
   // The same while the sensor is still reading the picture out: see sidelink_send_rows().
   void send_rows(const Image& image, std::chrono::steady_clock::time_point capture,
                  const std::function<int(int rows)>& await_rows);

@@ -143,6 +143,28 @@ TEST_F(CInterface, AFrameThatTheViewerDropsDoesNotCountAsShown) {
   EXPECT_THAT(refusal(sidelink_drop_frame(&other)), HasSubstr("only in the callback"));
 }
 
+TEST_F(CInterface, ACamerasPictureIsRefusedUnlessItsPlanesHoldIt) {
+  const std::vector<uint8_t> luma(80 * 31 + 64);
+  const std::vector<uint8_t> colour(96 * 15 + 64);
+  const auto refusal_of = [&](auto change) {
+    SidelinkPicture picture{
+        SIDELINK_NV12, 64, 32, {{luma.data(), luma.size(), 80}, {colour.data(), colour.size(), 96}}};
+    change(picture);
+    return refusal(sidelink_send_picture(sender_, &picture, sidelink_now_ns()));
+  };
+  EXPECT_EQ(refusal_of([](auto&) {}), "it succeeded");
+  EXPECT_EQ(refusal_of([](auto& it) { --it.planes[1].size; }), "plane 1 needs 1504 bytes, and has 1503");
+  EXPECT_EQ(refusal_of([](auto& it) { it.format = SIDELINK_I420; }), "plane 2 is NULL");
+  EXPECT_THAT(refusal_of([](auto& it) { it.format = SIDELINK_YUYV; }),
+              HasSubstr("from 128 to 65536, not 80"));
+  EXPECT_THAT(refusal_of([](auto& it) { it.planes[0].stride = -80; }), HasSubstr("stride of plane 0"));
+  EXPECT_THAT(refusal_of([](auto& it) { it.width = 63; }), HasSubstr("63"));
+  EXPECT_THAT(refusal_of([](auto& it) { std::memset(&it.format, 0xff, sizeof it.format); }),
+              HasSubstr("not a format"));
+  EXPECT_THAT(refusal_of([](auto& it) { std::memset(&it.matrix, 1, sizeof it.matrix); }),
+              HasSubstr("not a colour matrix"));
+}
+
 TEST_F(CInterface, MayBeCalledFromSeveralThreadsWhileVideoFlows) {
   std::vector<uint8_t> pixels(320 * 180 * 3 / 2);
   for (size_t at = 0; at < pixels.size(); ++at) pixels[at] = static_cast<uint8_t>(at % 320 * (at / 2560) / 8);

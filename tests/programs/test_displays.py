@@ -6,6 +6,7 @@ import threading
 from typing import IO
 
 from fleet import SIDELINK, free_port, until
+from plugin import with_plugin
 from scripted_camera import Camera, age_ms, number_of, shoot
 from test_cameras import HEIGHT, RAW, UNMARKED, WIDTH, CameraTest, Screen, is_narrow
 from test_players import ROOT
@@ -16,7 +17,9 @@ STALLS = 10
 class Displays(CameraTest):
     def start(self, *command: str) -> IO[bytes]:
         log = self.enterContext((self.folder / "display.txt").open("w"))
-        self.display = subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, stderr=log)
+        self.display = subprocess.Popen(
+            command, cwd=self.folder, stdout=subprocess.PIPE, stderr=log,
+            env=with_plugin() if command[0].endswith("sidelink-play") else None)
         self.enterContext(self.display)
         self.addCleanup(self.display.kill)
         assert self.display.stdout

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import IO
 
 from fleet import free_port, until
+from plugin import with_plugin
 from scripted_camera import Camera, age_ms, number_of, shoot
 from test_cameras import HEIGHT, PICTURE_BYTES, RAW, UNMARKED, WIDTH, CameraTest, is_narrow
 
@@ -33,7 +34,7 @@ class Players(CameraTest):
         sink = f"'video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink'"
         player = self.enterContext(subprocess.Popen(
             "exec " + command.replace("autovideosink", sink), shell=True, cwd=self.folder,
-            env={**os.environ, "PATH": f"{ROOT}/packaging:{os.environ['PATH']}"}, stdout=subprocess.PIPE,
+            env={**with_plugin(), "PATH": f"{ROOT}/packaging:{os.environ['PATH']}"}, stdout=subprocess.PIPE,
         ))
         self.addCleanup(player.kill)
         seen: list[tuple[bytes, float]] = []

@@ -1,5 +1,6 @@
 # The library that a car's own software links. Only include/sidelink is exported; the rest is linked in, hidden.
-add_library(sidelink_api SHARED displays.cpp sidelink.cpp streaming.cpp vehicle.cpp viewer_screen.cpp watching.cpp)
+add_library(sidelink_api SHARED
+  camera_pictures.cpp displays.cpp sidelink.cpp streaming.cpp vehicle.cpp viewer_screen.cpp watching.cpp)
 add_library(sidelink::sidelink ALIAS sidelink_api)
 set_target_properties(sidelink_api PROPERTIES
   OUTPUT_NAME sidelink EXPORT_NAME sidelink LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}

@@ -2,12 +2,17 @@
 // from the car service.
 #pragma once
 
+#include <cstring>
+
+#include "node/api/camera_pictures.h"
 #include "node/api/sensor_counts.h"
 #include "node/car/car_service.h"
 #include "sidelink/sidelink.h"
 
 struct SidelinkVehicle {
   sidelink::node::CarService::Handle service;
+  sidelink::media::PictureFitter fitter;
+  std::mutex fitting;  // held until the fitter's picture has been sent
   sidelink::api::SensorCounts counts;
 };
 
@@ -25,6 +30,14 @@ bool attempt(std::initializer_list<const void*> needed, Body body) try {
 } catch (const std::exception& error) {
   error_last = error.what();
   return false;
+}
+
+// C lets an enum hold any number, and C++ does not.
+template <typename Enum>
+int64_t number_in(const Enum& value) {
+  std::underlying_type_t<Enum> number = 0;
+  std::memcpy(&number, &value, sizeof number);
+  return number;
 }
 
 inline int64_t nanoseconds_of(std::chrono::steady_clock::time_point time) {

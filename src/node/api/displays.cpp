@@ -1,5 +1,6 @@
 // The library's C interface for a display in another process than the car's.
 #include "base/background.h"
+#include "media/display/overlay.h"
 #include "node/api/calls.h"
 #include "node/api/viewer_screen.h"
 #include "node/car/display/slots.h"
@@ -8,9 +9,11 @@ using namespace sidelink;
 using namespace sidelink::api;
 
 struct SidelinkDisplay {
-  SidelinkDisplay(const char* pipe, const SidelinkViewer& viewer)
+  SidelinkDisplay(const char* pipe, const SidelinkViewer& viewer, SidelinkNoticeHandler on_notice)
       : pipe_(std::filesystem::absolute(pipe)),
         screen_(viewer),
+        on_notice_(on_notice),
+        user_(viewer.user),
         task_(thread_.loop(), [this] { return cycle(); }) {
     thread_.loop().post(run_for_frames);
     thread_.start();
@@ -24,16 +27,23 @@ struct SidelinkDisplay {
   }
 
  private:
+  // Just after a living car has said so itself, with the reason.
+  static constexpr Duration kOwnNoticeAfter = media::kViewLostAfter + 2ms;
+
   Instant cycle() {
     if (closed_) return kNever;
     if (timer_.tick(node::system_now())) screen_.blank();
     if (const Result<> served = serve(); !served) {
       if (car_) task_.unwatch(car_->descriptor());
+      if (car_ && !timer_.view_lost(node::system_now())) notice_at_ = kLongAgo;
       car_.reset();
       blank();
       screen_.annotate({.refusal = served.error().message});
     }
-    return std::min(timer_.next_wakeup(), node::system_now() + media::kLookEvery);
+    if (on_notice_ != nullptr && node::system_now() >= notice_at_)
+      give_notice(media::lost_view(size_), kOwnNoticeAfter);
+    return std::min({timer_.next_wakeup(), on_notice_ != nullptr ? notice_at_ : kNever,
+                     node::system_now() + media::kLookEvery});
   }
 
   Result<> serve() {
@@ -53,12 +63,26 @@ struct SidelinkDisplay {
         .sender = loan.sender, .codec = Codec::kVp8, .deadline = loan.deadline, .coverage = loan.coverage};
     const media::Picture picture = car_->picture_of(loan);
     screen_.annotate({.warning = loan.warning.data()});
-    if (loan.deadline == kNever) blank();
+    size_ = loan.size;
+    if (loan.deadline == kNever) {
+      blank();
+      give_notice(picture, 2 * kOwnNoticeAfter);  // Ours must not flicker between two of the car's.
+    }
     const Instant now = node::system_now();
     const bool shown =
         loan.deadline != kNever && now <= loan.deadline && screen_.show(frame, &picture, {}) == node::kShown;
-    if (shown) timer_.note_shown(now);
+    if (shown) {
+      timer_.note_shown(now);
+      notice_at_ = now + kOwnNoticeAfter;
+    }
     car_->give_back(loan, shown, now);
+  }
+
+  void give_notice(const media::Picture& picture, Duration lasting) {
+    notice_at_ = node::system_now() + lasting;
+    const SidelinkImage image{picture.width(), picture.height(), picture.bytes().data(),
+                              picture.bytes().size()};
+    if (on_notice_ != nullptr) on_notice_(user_, &image);
   }
 
   void blank() {
@@ -67,6 +91,10 @@ struct SidelinkDisplay {
 
   std::filesystem::path pipe_;
   ViewerScreen screen_;
+  SidelinkNoticeHandler on_notice_;
+  void* user_;
+  media::PictureSize size_;  // of the car's last picture
+  Instant notice_at_ = node::system_now() + kOwnNoticeAfter;
   media::Display timer_;
   bool closed_ = false;
   std::optional<node::SlotBorrower> car_;
@@ -75,10 +103,15 @@ struct SidelinkDisplay {
 };
 
 SidelinkDisplay* sidelink_open_display(const char* raw_path, const SidelinkViewer* viewer) {
+  return sidelink_open_display_with_notices(raw_path, viewer, nullptr);
+}
+
+SidelinkDisplay* sidelink_open_display_with_notices(const char* raw_path, const SidelinkViewer* viewer,
+                                                    SidelinkNoticeHandler on_notice) {
   SidelinkDisplay* display = nullptr;
   attempt({raw_path, viewer}, [&]() -> Result<> {
     if (viewer->on_show == nullptr) return fail("a display's viewer needs on_show");
-    display = new SidelinkDisplay(raw_path, *viewer);
+    display = new SidelinkDisplay(raw_path, *viewer, on_notice);
     return {};
   });
   return display;

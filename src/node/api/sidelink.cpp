@@ -51,9 +51,12 @@ SidelinkVehicle* sidelink_open(const char* config_path) {
   SidelinkVehicle* vehicle = nullptr;
   attempt({config_path}, [&] {
     spdlog::default_logger_raw();  // The log's thread starts here, where a failure can be reported.
-    return node::load_car_config(config_path, false)
-        .and_then(node::CarService::open)
-        .map([&](node::CarService::Handle service) { vehicle = new SidelinkVehicle{std::move(service)}; });
+    return node::load_car_config(config_path, false).and_then([&](node::CarConfig config) {
+      const media::PictureFitter fitter(config.video.encoder.format.size);
+      return node::CarService::open(std::move(config)).map([&](node::CarService::Handle service) {
+        vehicle = new SidelinkVehicle{std::move(service), fitter};
+      });
+    });
   });
   return vehicle;
 }

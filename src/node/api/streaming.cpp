@@ -1,6 +1,4 @@
 // The library's C interface to streaming: the config file's source, the car's pictures, or its encoder.
-#include <cstring>
-
 #include "media/display/display.h"
 #include "media/display/overlay.h"
 #include "node/api/calls.h"
@@ -12,14 +10,6 @@ Result<Instant> capture_of(int64_t capture_ns) {
   if (capture_ns > sidelink_now_ns()) return fail("the capture time is in the future");
   if (capture_ns < 0) return fail("the capture time is negative");
   return node::from_steady(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(capture_ns)));
-}
-
-// C lets an enum hold any number, and C++ does not.
-template <typename Enum>
-int64_t number_in(const Enum& value) {
-  std::underlying_type_t<Enum> number = 0;
-  std::memcpy(&number, &value, sizeof number);
-  return number;
 }
 
 // The picture is the caller's own memory, so only sidelink_mask() may write to it.
@@ -47,6 +37,14 @@ Result<Coverage> coverage_of(const SidelinkCoverage& plain) {
   const auto side = [](int pixels) { return static_cast<uint16_t>(pixels); };
   return media::coverage_of({side(plain.x), side(plain.y), side(plain.width), side(plain.height)}, size,
                             static_cast<Narrowing>(cause));
+}
+
+Result<> send_picture(SidelinkVehicle& vehicle, const Result<media::Picture>& picture, int64_t capture_ns,
+                      const std::function<int(int)>& await_rows) {
+  if (!picture) return fail(picture.error());
+  return capture_of(capture_ns).and_then([&](Instant capture) {
+    return vehicle.service->send_picture(*picture, capture, vehicle.counts.of(capture_ns), await_rows);
+  });
 }
 
 bool start_encoder(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder, bool narrows) {
@@ -90,15 +88,18 @@ bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, i
   return sidelink_send_rows(vehicle, image, capture_ns, nullptr, nullptr);
 }
 
+bool sidelink_send_picture(SidelinkVehicle* vehicle, const SidelinkPicture* picture, int64_t capture_ns) {
+  return attempt({vehicle, picture}, [&] {
+    const std::scoped_lock lock(vehicle->fitting);
+    return send_picture(*vehicle, take_picture(*picture, vehicle->fitter), capture_ns, {});
+  });
+}
+
 bool sidelink_send_rows(SidelinkVehicle* vehicle, const SidelinkImage* image, int64_t capture_ns,
                         SidelinkRowWaiter await_rows, void* user) {
   return attempt({vehicle, image}, [&] {
     const auto waiter = await_rows ? std::bind_front(await_rows, user) : std::function<int(int)>();
-    return picture_of(*image).and_then([&](const media::Picture& picture) {
-      return capture_of(capture_ns).and_then([&](Instant capture) {
-        return vehicle->service->send_picture(picture, capture, vehicle->counts.of(capture_ns), waiter);
-      });
-    });
+    return send_picture(*vehicle, picture_of(*image), capture_ns, waiter);
   });
 }
 

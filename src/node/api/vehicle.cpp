@@ -126,6 +126,10 @@ void Vehicle::send_image(const Image& image, Clock::time_point capture) {
   check(sidelink_send_image(handle(), &plain, nanoseconds_of(capture)));
 }
 
+void Vehicle::send_picture(const SidelinkPicture& picture, Clock::time_point capture) {
+  check(sidelink_send_picture(handle(), &picture, nanoseconds_of(capture)));
+}
+
 void Vehicle::send_rows(const Image& image, Clock::time_point capture,
                         const std::function<int(int)>& await_rows) {
   // An exception must not cross the C interface.

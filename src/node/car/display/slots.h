@@ -1,7 +1,7 @@
 // A raw output's pictures in shared memory, for a display that checks their deadlines itself. The car lends
 // each picture's slot over a socket beside the pipe, and leaves the slot alone until the display has said
 // whether it showed the picture. So none is ever torn, and the car never waits: with every slot out, it drops
-// the picture. sidelink-play has a reader of its own.
+// the picture.
 #pragma once
 
 #include <array>

@@ -1,0 +1,123 @@
+// sidelinksink: a whole car, which streams the pipeline's pictures. A buffer's timestamp is its capture time.
+#include <gst/video/video.h>
+#include <sidelink/sidelink.h>
+
+#include <algorithm>
+
+#include "elements.h"
+
+namespace sidelink::gstreamer {
+namespace {
+
+struct Sink {
+  static inline GstElementClass* parent = nullptr;
+
+  GstBaseSink base;
+  char* path;
+  SidelinkVehicle* vehicle;
+  GstVideoInfo info;
+};
+
+Sink& sink_of(GstBaseSink* base) { return *reinterpret_cast<Sink*>(base); }
+
+gboolean start(GstBaseSink* base) {
+  g_autofree char* path = nullptr;
+  g_object_get(base, "config", &path, nullptr);
+  sink_of(base).vehicle = sidelink_open(path);
+  if (sink_of(base).vehicle != nullptr) return TRUE;
+  GST_ELEMENT_ERROR(base, RESOURCE, OPEN_WRITE,
+                    ("%s", path == nullptr ? "set `config` to a car's config file" : sidelink_error()),
+                    (nullptr));
+  return FALSE;
+}
+
+SidelinkPicture picture_of(const GstVideoFrame& frame) {
+  const GstVideoFormat format = GST_VIDEO_FRAME_FORMAT(&frame);
+  const GstVideoColorimetry& colours = frame.info.colorimetry;
+  SidelinkPicture picture{.format = format == GST_VIDEO_FORMAT_I420   ? SIDELINK_I420
+                                    : format == GST_VIDEO_FORMAT_NV12 ? SIDELINK_NV12
+                                                                      : SIDELINK_YUYV,
+                          .width = frame.info.width,
+                          .height = frame.info.height,
+                          .matrix = colours.matrix == GST_VIDEO_COLOR_MATRIX_BT709    ? SIDELINK_BT709
+                                    : colours.matrix == GST_VIDEO_COLOR_MATRIX_BT2020 ? SIDELINK_BT2020
+                                                                                      : SIDELINK_BT601,
+                          .full_range = colours.range == GST_VIDEO_COLOR_RANGE_0_255};
+  for (guint i = 0; i < GST_VIDEO_FRAME_N_PLANES(&frame); ++i) {
+    const auto* bytes = static_cast<const uint8_t*>(frame.data[i]);
+    const GstMapInfo& memory = frame.map[frame.meta != nullptr ? i : 0];
+    picture.planes[i] = {bytes, static_cast<size_t>(memory.data + memory.size - bytes), frame.info.stride[i]};
+  }
+  return picture;
+}
+
+GstFlowReturn refuse(GstBaseSink* base, const char* cause) {
+  GST_ELEMENT_ERROR(base, STREAM, FAILED, ("%s", cause), (nullptr));
+  return GST_FLOW_ERROR;
+}
+
+GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
+  if (!GST_BUFFER_PTS_IS_VALID(buffer) || base->segment.format != GST_FORMAT_TIME)
+    return refuse(base, "a picture has no timestamp, so its capture time is not known");
+  const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, buffer->pts);
+  if (!GST_CLOCK_TIME_IS_VALID(running)) return GST_FLOW_OK;
+  // Only a source that is not live runs ahead of its timestamps.
+  if (gst_base_sink_wait_clock(base, running, nullptr) == GST_CLOCK_UNSCHEDULED)
+    return gst_base_sink_wait_preroll(base);
+  const std::optional<GstClockTimeDiff> lead = running_lead(GST_ELEMENT(base));
+  if (!lead) return refuse(base, "the pipeline has no clock, so capture times are not known");
+  const int64_t capture_ns =
+      std::min(static_cast<int64_t>(running) - *lead + gst_base_sink_get_ts_offset(base), sidelink_now_ns());
+
+  GstVideoFrame frame;
+  if (!gst_video_frame_map(&frame, &sink_of(base).info, buffer, GST_MAP_READ))
+    return refuse(base, "a buffer does not hold the picture that its caps describe");
+  const SidelinkPicture picture = picture_of(frame);
+  const bool sent = sidelink_send_picture(sink_of(base).vehicle, &picture, capture_ns);
+  gst_video_frame_unmap(&frame);
+  // One picture that the car objects to must not end its video.
+  if (!sent) GST_ELEMENT_WARNING(base, STREAM, ENCODE, ("%s", sidelink_error()), (nullptr));
+  return GST_FLOW_OK;
+}
+
+void make_class(gpointer type, gpointer /*data*/) {
+  gst_element_class_set_static_metadata(GST_ELEMENT_CLASS(type), "Sidelink sink", "Sink/Video/Network",
+                                        "Streams a camera to the cars behind", "The sidelink authors");
+  describe<Sink>(GST_ELEMENT_CLASS(type), GST_PAD_SINK,
+                 "video/x-raw,format={I420,NV12,YUY2},width=[16,4096,2],height=[16,4096,2],"
+                 "framerate=[0/1,2147483647/1],pixel-aspect-ratio=1/1,interlace-mode=progressive",
+                 "config", "The car's config file");
+  GstBaseSinkClass* sink = GST_BASE_SINK_CLASS(type);
+  sink->start = start;
+  sink->render = render;
+  sink->stop = [](GstBaseSink* base) -> gboolean {
+    sidelink_close(std::exchange(sink_of(base).vehicle, nullptr));
+    return TRUE;
+  };
+  sink->set_caps = [](GstBaseSink* base, GstCaps* caps) {
+    return gst_video_info_from_caps(&sink_of(base).info, caps);
+  };
+  // With no times, the base class does not hold a picture back for the pipeline's latency.
+  sink->get_times = [](GstBaseSink*, GstBuffer*, GstClockTime* from, GstClockTime* to) {
+    *from = *to = GST_CLOCK_TIME_NONE;
+  };
+  // A camera may then hand over padded rows as they are.
+  sink->propose_allocation = [](GstBaseSink*, GstQuery* query) -> gboolean {
+    gst_query_add_allocation_meta(query, GST_VIDEO_META_API_TYPE, nullptr);
+    return TRUE;
+  };
+}
+
+void make_instance(GTypeInstance* instance, gpointer /*type*/) {
+  gst_base_sink_set_processing_deadline(GST_BASE_SINK(instance), 0);
+  gst_base_sink_set_last_sample_enabled(GST_BASE_SINK(instance), FALSE);  // A camera has few buffers.
+}
+
+}  // namespace
+
+GType register_sink() {
+  return g_type_register_static_simple(GST_TYPE_BASE_SINK, "GstSidelinkSink", sizeof(GstBaseSinkClass),
+                                       make_class, sizeof(Sink), make_instance, {});
+}
+
+}  // namespace sidelink::gstreamer
