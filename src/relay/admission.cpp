@@ -8,9 +8,9 @@ namespace {
 constexpr size_t kAttachesMax = 4096;
 constexpr size_t kInvitationsMax = 16'384;
 
-// Half of the least time between two attaches of one car.
-constexpr Duration kAttachGapMin = 30ms;
-constexpr uint32_t kHurriedMax = 3;
+// Just under the least time between two attaches of one stream.
+constexpr Duration kAttachGapMin = 55ms;
+constexpr double kAnswersAheadMax = 3;
 
 // The pause after preparing a car. It leaves half of the core to others, such as the ledger's thread.
 constexpr Duration kPreparingGap = 200us;
@@ -100,18 +100,25 @@ void Admission::drop_first_attach() {
   if (known_attaches_ > 0) --known_attaches_;
 }
 
-AttachPace Admission::pace_of(const wire::Attach& attach, const Uplink& uplink) {
-  AttachPace pace{attach.number, uplink.moment.arrived};
+// None if an answer would come faster than the car can have paid for it. Only a newer attach shows that time
+// has passed for the car, so this holds in whatever order they come.
+std::optional<AttachPace> Admission::pace_of(const wire::Attach& attach, const Uplink& uplink) {
   for (const Sessions::Member& member : sessions_.members(uplink.parsed.stream)) {
     if (member.car != attach.car || member.session->is_seat() || member.session->writer != attach.writer)
       continue;
-    AttachPace& last = member.session->attach_pace;
-    if (pace.number <= last.number) return {last.number, last.arrived};
-    if (pace.arrived - last.arrived < (pace.number - last.number) * kAttachGapMin)
-      pace.hurried = last.hurried + 1;
-    return last = pace;
+    AttachPace& pace = member.session->attach_pace;
+    if (attach.number > pace.number) {
+      const double earned = to_seconds(uplink.moment.arrived - pace.arrived) /
+                            to_seconds((attach.number - pace.number) * kAttachGapMin);
+      const bool in_burst = earned < 0.5;
+      pace = {attach.number, uplink.moment.arrived,
+              std::max(pace.answers_ahead - (in_burst ? 0 : earned), -1.0)};
+    }
+    if (pace.answers_ahead + 1 > kAnswersAheadMax) return {};
+    ++pace.answers_ahead;
+    return pace;
   }
-  return pace;
+  return AttachPace{attach.number, uplink.moment.arrived};
 }
 
 // The answer is billed without waiting for the session's proof, since only the relay knows of one that is
@@ -138,8 +145,8 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   };
   // A network that has held a car's attaches delivers them all at once. The car waits for none of their
   // answers, and its stream's budget has kept room for only so many.
-  const AttachPace pace = pace_of(attach, uplink);
-  if (pace.hurried > kHurriedMax) {
+  const std::optional<AttachPace> pace = pace_of(attach, uplink);
+  if (!pace) {
     context_.counters.add(Counter::kAttachesShed);
     return count({attach.car, 0, name, attach.writer});
   }
@@ -155,7 +162,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .revocation_version = attach.revocation_version,
                                     .writer = attach.writer,
                                     .attach_number = attach.number,
-                                    .attach_pace = pace,
+                                    .attach_pace = *pace,
                                     .credential = proof->credential,
                                     .relay_key = proof->secret.relay_key},
                                    now);

@@ -78,7 +78,7 @@ class Admission {
   bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
   void queue(const WaitingInvitation& waiting);
   void reply(const OwedReply& owed, Instant now);
-  AttachPace pace_of(const wire::Attach& attach, const Uplink& uplink);
+  std::optional<AttachPace> pace_of(const wire::Attach& attach, const Uplink& uplink);
   void attach(const Uplink& uplink, const wire::Attach& attach);
   uint64_t billed(const Uplink& uplink, const std::optional<Tariff>& said) const;
   void count_unanswered(const Uplink& uplink, const wire::Attach& attach);

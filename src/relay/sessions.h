@@ -41,7 +41,7 @@ struct HeldProbe {
 struct AttachPace {
   uint32_t number = 0;
   Instant arrived = kLongAgo;
-  uint32_t hurried = 0;  // how many in a row have come faster than the car can have sent them
+  double answers_ahead = 0;  // of the pace at which the car can have sent them
 };
 
 struct Session {

@@ -51,6 +51,34 @@ INSTANTIATE_TEST_SUITE_P(, HeldUplinks,
                                          Outage{1, 40s, {kSender, kNear, kFar}}),
                          [](const auto& each) { return std::to_string(each.index); });
 
+// The parameter is how many times faster than they were sent the held uplinks come out. Below zero, the
+// newest come first.
+struct ReleasedUplinks : TripTest, testing::WithParamInterface<int> {};
+
+TEST_P(ReleasedUplinks, AreAnsweredUnderTheCapInAnyOrderAndAtAnyPace) {
+  Plan plan = stream_of(0.5, 9);
+  plan.camera.floor_bytes_per_s = 25'000;
+  begin(plan);
+  lose_a_packet_of_every(1);
+  const Instant held = trip->now();
+  const Instant released = held + 22s;
+  std::map<int64_t, int> answers;  // in each second
+  trip->extra_delay = [&](const Datagram& datagram) {
+    if (datagram.kind() == wire::Kind::kAttached) ++answers[(trip->now() - held) / 1s];
+    const Instant out = released + (trip->now() - (GetParam() > 0 ? held : released)) / GetParam();
+    return is_uplink_of(kSender, datagram) ? std::max(out - trip->now(), 0us) : 0us;
+  };
+  trip->run(24s + (GetParam() > 0 ? 22000ms / (GetParam() - 1) : 0s));
+  EXPECT_EQ(trip->car(kSender).path_state(), car::PathState::kWorking);
+  const Instant healed = trip->now();
+  trip->run(11s);
+  // What a car can send in a second, and four more from each relay.
+  for (const auto& [second, count] : answers) EXPECT_LE(count, 19 + 4 * 9) << second;
+  EXPECT_GT(trip->repairs.back().at, healed);
+}
+INSTANTIATE_TEST_SUITE_P(, ReleasedUplinks, testing::Values(-1000, -2, 2, 3, 8),
+                         [](const auto& each) { return std::to_string(each.index); });
+
 TEST(Budget, KeepsAnAnswerInEveryWindowUntilSomethingLaterIsAnswered) {
   car::Budget budget(0.08, 100'000);
   car::Budget untouched = budget;
