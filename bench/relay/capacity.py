@@ -32,7 +32,8 @@ NEWCOMERS = ["warm", "listed", "strangers"]
 COMPARED_STREAMS = 500
 # The packets in each repair, and whether they cross loopback as one (GSO and GRO).
 SHAPES = {"packets": (1, False), "frames": (15, False), "merged": (15, True)}
-CHECKS = ["wrong downlinks", "misbilled cars", "ledger behind, s", "the load's lag, ms"]
+CHECKS = ["wrong downlinks", "misbilled cars", "cars that gave up reporting", "ledger behind, s",
+          "the load's lag, ms"]
 SERVED = ["relay", "cars", "live streams", "datagrams in a second", "repairs out a second", "delivered",
           "hold p50, ms", "hold p99, ms", "heartbeats answered", "reports saved", "cores", "busiest threads",
           "MB", *CHECKS]
@@ -56,7 +57,8 @@ def checks(outcome: Outcome) -> list[object]:
     unread = sum(group["unread"] for group in outcome.groups)
     lag = f"{max(group['lag_ms_max'] for group in outcome.groups):.0f}"
     return [sum(group["wrong"] for group in outcome.groups),
-            "unsure" if outcome.misbilled is None else outcome.misbilled, f"{outcome.behind_s:.1f}",
+            "unsure" if outcome.misbilled is None else outcome.misbilled,
+            sum(holds for group in outcome.groups for *_, holds in group["usage"]), f"{outcome.behind_s:.1f}",
             f"{lag}, and {unread} unread" if unread else lag]
 
 

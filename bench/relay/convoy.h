@@ -42,6 +42,8 @@ class Convoy {
   // Each of these takes a step, and gives when a real car would take the next: kNever once it is done.
   virtual Instant connect() { return kNever; }
   virtual Instant close() { return kNever; }
+  // Whether no relay has acknowledged its last count. A real car would store it, and hand it in later.
+  virtual bool holds_count(size_t /*car*/) const { return false; }
 
   virtual void beat(size_t /*car*/, bool /*report*/) {}
   virtual void repair(const Repair& repair) = 0;

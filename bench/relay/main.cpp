@@ -103,7 +103,7 @@ nlohmann::json summarise_flow(std::span<Generator> generators, size_t message) {
 
 nlohmann::json summarise(std::span<Generator> generators, Instant began) {
   std::map<std::string, uint64_t> counts;
-  std::vector<std::array<uint64_t, 3>> usage;
+  std::vector<std::array<uint64_t, 4>> usage;
   Instant repaired = began;
   Duration lag{};
   for (Generator& generator : generators) {
@@ -116,7 +116,8 @@ nlohmann::json summarise(std::span<Generator> generators, Instant began) {
       counts["live_streams"] += live;
       if (live) repaired = std::max(repaired, convoy->first_repaired());
       for (size_t car = 0; car < kConvoyCars && convoy->connected(); ++car)
-        usage.push_back({convoy->number_of(car), convoy->usage(car).up, convoy->usage(car).down});
+        usage.push_back({convoy->number_of(car), convoy->usage(car).up, convoy->usage(car).down,
+                         convoy->holds_count(car)});
     }
   }
   nlohmann::json summary = counts;

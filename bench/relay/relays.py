@@ -127,7 +127,7 @@ def count_misbilled(relay: Relay, folder: Path, groups: list[Any]) -> int | None
         return None
     bill = {row["car"]: (int(row["up_bytes"]), int(row["down_bytes"]))
             for row in csv.DictReader(query.stdout.splitlines())}
-    return sum(bill.get(str(car)) != (up, down) for group in groups for car, up, down in group["usage"])
+    return sum(bill.get(str(car)) != (up, down) for group in groups for car, up, down, _ in group["usage"])
 
 
 def has_unsaved_entries(port: int) -> bool:

@@ -55,13 +55,17 @@ class SidelinkConvoy final : public Convoy {
     const Instant now = node::system_now();
     Instant next = kNever;
     for (size_t position = 0; position < kConvoyCars; ++position) {
-      Car& car = cars_[position];
-      if (!car.channel || (car.closing && car.saved_report == car.report_number)) continue;
-      car.closing = true;
+      if (!holds_count(position)) continue;
+      cars_[position].closing = true;
       post_with_report(position, {{.closing = true}}, now);
       next = now + car::kLastReportGap;
     }
     return next;
+  }
+
+  bool holds_count(size_t position) const override {
+    const Car& car = cars_[position];
+    return car.channel && !(car.closing && car.saved_report == car.report_number);
   }
 
   void beat(size_t position, bool report) override {

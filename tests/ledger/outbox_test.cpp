@@ -40,8 +40,10 @@ struct OutboxTest : testing::Test {
     for (const Instant end = now + span; now < end; now += 5ms) {
       for (const uint16_t site : {0, 1}) {
         Relay& relay = relays.at(site);
-        relay.outbox->tick(now);
-        relay.replica->tick(now);
+        for (int turn = 0; turn < turns; ++turn) {
+          relay.outbox->tick(now);
+          relay.replica->tick(now);
+        }
         std::ranges::copy(relay.outbox->take_saved(), std::back_inserter(reports_saved));
         for (const auto& [to, bytes] : relay.replica->take_messages()) {
           bytes_sent += bytes.size();
@@ -59,6 +61,7 @@ struct OutboxTest : testing::Test {
   std::array<Relay, 2> relays;
   Instant now{1h};
   bool cut = false;
+  int turns = 1;  // in each step
   size_t bytes_sent = 0;
   std::vector<Ticket> reports_saved;
 };
@@ -161,6 +164,57 @@ TEST_F(OutboxTest, ALongOutageCostsNoMoreAsItGoesOnAndLosesNothing) {
   run(20s);
   EXPECT_EQ(relays[1].disk.totals.size(), count + kShards);  // each has a row for its beginning
   EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
+}
+
+// Its loop turns often enough for 200,000 entries a second.
+struct MetrosOutbox : OutboxTest {
+  static constexpr uint32_t kCars = 60'000;
+
+  MetrosOutbox() { turns = 8; }
+
+  void submit_all(uint64_t total) {
+    for (uint32_t car = 1; car <= kCars; ++car) submit(entry_of(car, total, total));
+  }
+  size_t saved_with(uint64_t total) const {
+    return std::ranges::count_if(relays[1].disk.totals, [&](const auto& each) {
+      return each.first.section() == Section::kEntries && to_entry(each.second).down == total;
+    });
+  }
+};
+
+TEST_F(MetrosOutbox, IsEmptyWithinSecondsOfAnOutage) {
+  cut = true;
+  submit_all(7);
+  run(3s);
+  cut = false;
+  run(5s);
+  EXPECT_EQ(relays[0].outbox->entries_waiting(), 0);
+  EXPECT_EQ(saved_with(7), kCars);
+}
+
+TEST_F(MetrosOutbox, GivesSlowDisksOnlyTheNewestTotalsAndStillHasReportsAcknowledged) {
+  for (Relay& relay : relays) relay.store->set_sync_extra(150ms);
+  for (uint64_t total = 1; total <= 10; ++total) {
+    submit_all(total);
+    submit(entry_of(kCars + total, 99, 99), total);
+    run(100ms);
+    ASSERT_LE(relays[0].replica->status().entries_waiting, 20'000);
+  }
+  run(400ms);
+  EXPECT_EQ(reports_saved.size(), 10);
+  run(3s);
+  EXPECT_EQ(saved_with(10), kCars);
+}
+
+TEST_F(MetrosOutbox, SavesAStormOfReportsThoughItAcknowledgesOnlySome) {
+  for (uint64_t total = 1; total <= 5; ++total) {
+    for (uint32_t car = 1; car <= kCars; ++car) submit(entry_of(car, total, total), total * kCars + car);
+    run(50ms);
+    ASSERT_LE(relays[0].replica->status().entries_waiting, 40'000);
+  }
+  run(2s);
+  EXPECT_GT(reports_saved.size(), kCars / 2);
+  EXPECT_EQ(saved_with(5), kCars);
 }
 
 TEST(SqliteOutbox, GivesTheNextRunWhatWasKeptAndNotForgottenAndIsNoPartOfTheLedger) {

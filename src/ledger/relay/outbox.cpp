@@ -19,8 +19,11 @@ constexpr Duration kStallAfter = 2s;
 constexpr Duration kLongStall = 10s;
 constexpr Duration kTicketLife = 10s;
 
-// The most retries and probes that are sent in each kRoundInterval.
-constexpr size_t kRetriesMax = 200;
+// Enough for 200,000 cars while an answer takes 80 ms. Cars wait for their reports, which have as much again.
+constexpr size_t kInFlightMax = 16'000;
+
+// The retries and probes of each kRoundInterval. Each retry that is saved earns two more.
+constexpr size_t kRetriesLeast = 200;
 constexpr size_t kProbesMax = 20;
 
 // A search for entries to retry looks at no more than this many in one shard.
@@ -68,8 +71,12 @@ void Outbox::add(const Row& row, Instant now) {
   const auto [found, is_new] = waiting_.try_emplace(row.key, Waiting{row});
   shards_[row.key.shard()].waiting += is_new ? 1 : 0;
   merge(found->second.row, row);
-  if (!stalled(row.key.shard(), now)) fresh_.push_back(row.key);
+  if (!stalled(row.key.shard(), now)) make_due(found->second);
   plan_to_keep(found->second, now);
+}
+
+void Outbox::make_due(Waiting& waiting) {
+  if (!std::exchange(waiting.due, true)) due_.push_back(waiting.row.key);
 }
 
 void Outbox::plan_to_keep(Waiting& waiting, Instant now) {
@@ -78,10 +85,27 @@ void Outbox::plan_to_keep(Waiting& waiting, Instant now) {
   keep_queue_.emplace_back(waiting.keep_at, waiting.row.key);
 }
 
+size_t Outbox::sendable() const {
+  return std::min({due_.size(), kRoundEntriesFull, kInFlightMax - std::min(in_flight_.size(), kInFlightMax)});
+}
+
+void Outbox::send_due(Instant now) {
+  for (size_t left = sendable(); left > 0; --left, due_.pop_front()) {
+    const auto found = waiting_.find(due_.front());
+    if (found != waiting_.end() && std::exchange(found->second.due, false) &&
+        !stalled(found->first.shard(), now))
+      send(found->second, now);
+  }
+}
+
+void Outbox::await(std::span<const LedgerEntry> entries, InFlight what) {
+  replica_.submit(ticket_next_, entries);
+  in_flight_.emplace_hint(in_flight_.end(), ticket_next_++, std::move(what));
+}
+
 void Outbox::send(Waiting& waiting, Instant now) {
   const LedgerEntry entry = to_entry(waiting.row);
-  replica_.submit(ticket_first_ + in_flight_.size(), {&entry, 1});
-  in_flight_.push_back({.sent = now, .row = waiting.row});
+  await({&entry, 1}, {.sent = now, .row = waiting.row, .retry = std::exchange(waiting.retried, false)});
   waiting.sent = now;
   Instant& since = shards_[waiting.row.key.shard()].unanswered_since;
   since = std::min(since, now);
@@ -91,10 +115,10 @@ void Outbox::send(Waiting& waiting, Instant now) {
 // A report also tells a stalled shard that has nothing else waiting whether it may go on.
 void Outbox::send(const relay::Submission& report, Instant now) {
   const Row first = to_row(report.entries.front());
-  if (stalled(first.key.shard(), now) && shards_[first.key.shard()].waiting > 0)
+  if (in_flight_.size() >= 2 * kInFlightMax ||
+      (stalled(first.key.shard(), now) && shards_[first.key.shard()].waiting > 0))
     return take_on(report.entries, now);
-  replica_.submit(ticket_first_ + in_flight_.size(), report.entries);
-  in_flight_.push_back({now, report.ticket, first, {report.entries.begin(), report.entries.end()}});
+  await(report.entries, {now, report.ticket, first, {report.entries.begin(), report.entries.end()}});
 }
 
 // The other half of the room is for totals that no car has.
@@ -105,12 +129,14 @@ void Outbox::take_on(std::span<const LedgerEntry> reported, Instant now) {
   }
 }
 
-void Outbox::take_on_late_reports(Instant now) {
-  for (; watched_first_ - ticket_first_ < in_flight_.size(); ++watched_first_) {
-    InFlight& oldest = in_flight_[watched_first_ - ticket_first_];
-    if (!oldest.unsaved.empty() && now - oldest.sent < kRetryAfter) return;
+void Outbox::give_up_on_late(Instant now) {
+  for (; !in_flight_.empty(); in_flight_.erase(in_flight_.begin())) {
+    auto& [ticket, oldest] = *in_flight_.begin();
+    if (now - oldest.sent < kRetryAfter) break;
     take_on(std::exchange(oldest.unsaved, {}), now);
+    late_.emplace_hint(late_.end(), ticket, std::move(oldest));
   }
+  while (!late_.empty() && now - late_.begin()->second.sent > kTicketLife) late_.erase(late_.begin());
 }
 
 size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
@@ -121,8 +147,9 @@ size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
   for (size_t left = std::min(state.waiting, kLookedAtMax); left > 0 && count < count_max; --left, ++next) {
     if (next == waiting_.end() || next->first.shard() != shard) next = waiting_.lower_bound(RowKey{{shard}});
     state.retried_last = next->first;
-    if (now - next->second.sent < kRetryAfter) continue;
-    send(next->second, now);
+    if (next->second.due || now - next->second.sent < kRetryAfter) continue;
+    next->second.retried = true;
+    stalled(shard, now) ? send(next->second, now) : make_due(next->second);
     ++count;
   }
   return count;
@@ -130,7 +157,7 @@ size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
 
 // Each round takes up where the last ran out, so every shard has its turn.
 void Outbox::retry_shards(Instant now) {
-  size_t retries = kRetriesMax;
+  size_t retries = kRetriesLeast + 2 * std::exchange(retries_saved_, 0);
   size_t probes = kProbesMax;
   const Shard first = probe_next_;
   for (size_t step = 0; step < kShards; ++step) {
@@ -180,25 +207,21 @@ void Outbox::tick(Instant now) {
   if (now < next_wakeup()) return;
   sent_at_ = now;
   urgent_ = false;
-  for (const RowKey& key : std::exchange(fresh_, {})) {
-    if (const auto found = waiting_.find(key); found != waiting_.end()) send(found->second, now);
-  }
+  send_due(now);
   for (const relay::Submission& report : std::exchange(reports_, {})) send(report, now);
   // A round that went out early does none of the periodic work.
   if (now < last_round_ + kRoundInterval) return;
   last_round_ = now;
-  take_on_late_reports(now);
-  for (; !in_flight_.empty() && now - in_flight_.front().sent > kTicketLife; ++ticket_first_)
-    in_flight_.pop_front();
+  give_up_on_late(now);
   retry_shards(now);
+  send_due(now);
   write_to_disk(now);
 }
 
 Instant Outbox::next_wakeup() const {
-  if (fresh_.size() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
+  if (sendable() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
   if (urgent_) return std::min(sent_at_ + kUrgentInterval, last_round_ + kRoundInterval);
-  const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() &&
-                    watched_first_ - ticket_first_ == in_flight_.size();
+  const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() && in_flight_.empty();
   return idle ? kNever : last_round_ + kRoundInterval;
 }
 
@@ -213,10 +236,10 @@ void Outbox::stop_waiting(const Row& row) {
 std::vector<Ticket> Outbox::take_saved() {
   std::vector<Ticket> reports;
   for (const Ticket ticket : replica_.take_saved()) {
-    if (ticket - ticket_first_ >= in_flight_.size()) continue;
-    InFlight& answered = in_flight_[ticket - ticket_first_];
-    answered.sent = kLongAgo;
-    answered.unsaved = std::vector<LedgerEntry>();
+    const auto found = (late_.contains(ticket) ? late_ : in_flight_).extract(ticket);
+    if (!found) continue;
+    const InFlight& answered = found.mapped();
+    retries_saved_ += answered.retry ? 1 : 0;
     shards_[answered.row.key.shard()].unanswered_since = unanswered_since_ = kNever;
     answered.report != 0 ? reports.push_back(answered.report) : stop_waiting(answered.row);
   }

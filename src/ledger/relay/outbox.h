@@ -4,6 +4,9 @@
 // may lose their disks first, so the totals of a report that is not saved at once are taken on in the same
 // way.
 //
+// The ledger's answers set the pace: only so many entries are unanswered at once. The rest wait here, where
+// a newer total takes the place of the older, so a ledger that is behind is given less to do, and not more.
+//
 // Timers:
 //   round  every 100 ms, so that one datagram to a home carries many entries, or 20 ms if one is urgent
 //   keep   a total that has waited for 200 ms is written to the disk
@@ -14,6 +17,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <memory_resource>
 
 #include "ledger/replica/replica.h"
@@ -43,6 +47,8 @@ class Outbox {
     Instant sent = kLongAgo;
     Instant keep_at = kNever;  // when its newest totals are due on the disk
     bool on_disk = false;      // with some totals, or on its way there
+    bool due = false;          // it is in `due_`
+    bool retried = false;      // and only because it was not saved in time
   };
   struct ShardState {
     size_t waiting = 0;
@@ -55,14 +61,19 @@ class Outbox {
     Ticket report = 0;  // or else it is this row, of the relay's own
     Row row;
     std::vector<LedgerEntry> unsaved{};  // of the report, until they are saved or taken on
+    bool retry = false;
   };
 
   bool stalled(Shard shard, Instant now) const;
   void add(const Row& row, Instant now);
+  void make_due(Waiting& waiting);
+  size_t sendable() const;
+  void send_due(Instant now);
   void send(Waiting& waiting, Instant now);
+  void await(std::span<const LedgerEntry> entries, InFlight what);
   void send(const relay::Submission& report, Instant now);
   void take_on(std::span<const LedgerEntry> reported, Instant now);
-  void take_on_late_reports(Instant now);
+  void give_up_on_late(Instant now);
   void plan_to_keep(Waiting& waiting, Instant now);
   void stop_waiting(const Row& row);
   size_t retry(Shard shard, size_t count_max, Instant now);
@@ -82,15 +93,16 @@ class Outbox {
                   std::pmr::polymorphic_allocator<std::pair<const RowKey, Waiting>>>
       waiting_{tree_memory_};
   std::array<ShardState, kShards> shards_;
-  std::vector<RowKey> fresh_;
+  std::pmr::deque<RowKey> due_{&pool_};  // to be sent, in this order
   std::vector<relay::Submission> reports_;
   std::pmr::deque<std::pair<Instant, RowKey>> keep_queue_{&pool_};  // by Waiting::keep_at
   std::vector<Row> to_keep_;                                        // for which there was no room in memory
   std::vector<Row> to_forget_;
   std::shared_ptr<size_t> unwritten_ = std::make_shared<size_t>();  // rows that the store has yet to keep
-  std::pmr::deque<InFlight> in_flight_{&pool_};
-  Ticket ticket_first_ = 1;
-  Ticket watched_first_ = 1;  // no earlier report has totals left to take on
+  std::pmr::map<Ticket, InFlight> in_flight_{&pool_};
+  std::pmr::map<Ticket, InFlight> late_{&pool_};  // they take no room from others, but an answer still counts
+  Ticket ticket_next_ = 1;
+  size_t retries_saved_ = 0;  // since the last round
   Shard probe_next_ = 0;
   Instant last_round_ = kLongAgo;
   Instant sent_at_ = kLongAgo;  // the last round, early ones included
