@@ -47,7 +47,7 @@ Too many cars were worse than too many repairs. The other socket's queue was ove
 that had 15,000 cars and a third of a core answered 46 and 39% of their heartbeats, against 15 and 16%. It delivered 36 and 35% of repairs, against 46 and 35%.
 
 At 100,000 cars on 8 cores it delivered 95 to 99%, in 0.8 GB. In one of the three runs the ledger's thread took 75% of a core, memory reached 2.2 GB, and 39,310 cars' bills differed from the
-generator's count 2 s after the load. We did not find why. The outbox retries only 2,000 entries a second, so they may merely have been late. With 14,000 cars and both other homes paused for 7 s, every bill was exact afterwards.
+generator's count 2 s after the load. [The cause was found later](outbox-pace.md). The outbox retries only 2,000 entries a second, so they may merely have been late. With 14,000 cars and both other homes paused for 7 s, every bill was exact afterwards.
 So it was with the store's thread starved for 12 s, which doubled the memory. The outbox gave a disk that hung up to 50,000 rows a second without end, and now stops at 20,000.
 
 ## What is left

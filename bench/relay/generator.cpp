@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kReadEvery = 250us;
 constexpr Duration kFirstRepairGap = 100ms;
+constexpr Duration kReceiptsCome = 2s;  // a relay answers no older report
 
 }  // namespace
 
@@ -39,6 +40,9 @@ void Generator::run(const Schedule& schedule) {
     const Instant due = std::min({step_next(now), send_next(now), read_at + kReadEvery});
     if (due > now) std::this_thread::sleep_for(due - now);
   }
+  // Cars that have given up are still sent receipts, and billed for them.
+  while (!steps_.empty() && node::system_now() < schedule.give_up + kReceiptsCome)
+    if (socket_.receive(reader) == 0) std::this_thread::sleep_for(kReadEvery);
 }
 
 Instant Generator::turn_of(size_t convoy, const Schedule::Span& span) const {
