@@ -23,21 +23,6 @@ Result<> can_write_beside(const fs::path& file) {
   return fail("{}: {}", file.parent_path().string(), cause);
 }
 
-// Whether the shards that were stamped after this one show a loss that concerns it too.
-bool later_stamps_are_missing(StampsSeen& seen, const Layout& layout, Shard shard, const AskSite& ask) {
-  const std::vector<Shard> later = seen.stamped_after(shard);
-  std::atomic<bool> missing = false;
-  std::atomic<bool> unread = false;
-  std::ignore = for_each_index(later.size(), kShardThreads, [&](size_t index) {
-    const Result<StampsSeen::Look> look = seen.look(layout, later[index], ask);
-    if (!look) unread = true;
-    if (look && look->unnoticed) missing = true;
-    return Result<>();
-  });
-  if (unread) seen.keep_turn(shard);
-  return missing;
-}
-
 }  // namespace
 
 Witnesses witnesses_of(const fs::path& city_file) {
@@ -81,9 +66,9 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask) const {
         [&](StampsSeen::Look& look) { looks.push_back(std::move(look)); });
   };
   Result<> looked = look_at_all();
-  if (looked &&
-      (std::ranges::any_of(looks, &StampsSeen::Look::unnoticed) ||
-       (filter_.car && later_stamps_are_missing(*file.seen, layout_, shard_of(*filter_.car), ask)))) {
+  if (looked && (std::ranges::any_of(looks, &StampsSeen::Look::unnoticed) ||
+                 (filter_.car &&
+                  file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads)))) {
     file.seen->doubt_every_shard();
     looked = look_at_all();
   }

@@ -6,8 +6,10 @@ import os
 import re
 import shutil
 import signal
+import sqlite3
 import subprocess
 import time
+from contextlib import closing
 from pathlib import Path
 
 from dates import DAY_S, shifted
@@ -15,6 +17,11 @@ from fleet import GENERATED, SIDELINK, FleetTest, until, watching
 
 OWN = shutil.ignore_patterns("data", "archive", "*.db")
 TO_NOON = DAY_S * 3 / 2 - time.time() % DAY_S  # of tomorrow, so that no test meets midnight
+
+
+def run_sql(file: str, statement: str) -> list[tuple[bytes]]:
+    with closing(sqlite3.connect(file, isolation_level=None)) as database:
+        return database.execute(statement).fetchall()
 
 
 class WitnessTest(FleetTest):
@@ -124,6 +131,24 @@ class WitnessTest(FleetTest):
             self.assert_unsure("--car=2")
         today = time.strftime("%Y-%m-%d", time.gmtime())
         self.assertIn("In 256 shards", self.sidelink("ledger", "doubt", f"--until={today}"))
+
+    def test_one_cars_bill_heeds_a_missing_stamp_of_a_shard_that_was_stamped_before_its_own(self) -> None:
+        """Copies of different moments can lack car 1's stamp, and have car 2's later one."""
+        self.billed("--car=1")
+        for relay in self.relays:
+            relay.stop()
+        files = [str(file) for file in self.folder.glob("data/relay-*/ledger.db")]
+        stamps = "SELECT key FROM closed WHERE substr(key, 2, 3) = x'070001' AND substr(key, 5) > x'00000002'"
+        (shard,) = {key[:1] for file in files for (key,) in run_sql(file, stamps)}
+        self.start_again()
+        self.billed("--car=2")
+        for relay in self.relays:
+            relay.stop()
+        for file in files:
+            for table in ("closed", "closed_car_digests", "closed_day_digests"):
+                run_sql(file, f"DELETE FROM {table} WHERE substr(key, 1, 1) = x'{shard.hex()}'")
+        self.start_again()
+        self.assert_unsure("--car=2")
 
     def test_stamps_are_found_whichever_link_leads_to_the_city_file_and_wherever_it_leads_next(self) -> None:
         for name in ("used", "new", "moved"):

@@ -55,6 +55,11 @@ void get_set(ByteReader& in, std::set<Id>& ids) {
   for (uint64_t left = in.get_varint(); left > 0 && in.ok(); --left) ids.insert(ids.end(), in.get<Id>());
 }
 
+uint64_t count_in(const std::vector<Row>& stamps, const RowKey& key) {
+  const auto found = std::ranges::find(stamps, key, &Row::key);
+  return found == stamps.end() ? 0 : found->up;
+}
+
 void add_beginnings(std::set<uint64_t>& ids, const std::vector<Row>& rows) {
   for (const Row& row : rows) {
     if (is_beginning(row.key)) ids.insert(mark_of(row.key).serial);
@@ -103,7 +108,6 @@ Result<> StampsSeen::read_file() {
     }
     get_set(in, shard.statements);
     get_set(in, shard.events);
-    if (current) shard.turn = in.get_varint();
   }
   return in.finished() ? Result<>() : fail("{}: it is damaged", path_.string());
 }
@@ -119,15 +123,13 @@ Result<> StampsSeen::save() const {
   ByteWriter out(bytes);
   out.put_bytes(bytes_of(kHeading));
   out.put(all.random_);
-  const uint64_t this_turn = 1 + std::ranges::max_element(all.shards_, {}, &Seen::turn)->turn;
   for (size_t shard = 0; shard < kShards; ++shard) {
-    auto& [stamps, statements, events, turn] = all.shards_[shard];
-    const auto& [added, given_up, keeps_turn] = changes_[shard];
+    auto& [stamps, statements, events] = all.shards_[shard];
+    const auto& [added, given_up] = changes_[shard];
     for (const auto& [name, stamp] : given_up.stamps) stamps.erase(name);
     for (const StreamId statement : given_up.statements) statements.erase(statement);
     for (const auto& [name, stamp] : added.stamps) {
       if (stamp.count > stamps[name].count) stamps[name] = stamp;
-      if (!keeps_turn) turn = this_turn;
     }
     statements.insert(added.statements.begin(), added.statements.end());
     events.insert(added.events.begin(), added.events.end());
@@ -139,16 +141,42 @@ Result<> StampsSeen::save() const {
     }
     put_set(out, statements);
     put_set(out, events);
-    out.put_varint(turn);
   }
   out.put_bytes(wire::sha256(bytes));
   return write_file_atomically(path_, std::string(bytes.begin(), bytes.end()));
 }
 
-bool StampsSeen::shows_a_loss(const Seen& seen, const ColdStart& start) {
-  return !seen.events.contains(start.id) && std::ranges::any_of(seen.stamps, [&](const auto& named) {
-    const auto& [count, homes] = named.second;
-    return (!start.home || homes.empty() || homes.contains(*start.home)) && start.lacked(named.first, count);
+Result<std::vector<Row>> StampsSeen::read_stamps(const Layout& layout, Shard shard, const AskSite& ask,
+                                                 std::set<RowKey> keys) const {
+  keys.insert(stamp_key(shard, kBeginnings));
+  for (const auto& [name, count] : shards_[shard].stamps) keys.insert(stamp_key(shard, name));
+  std::vector<Row> rows;
+  std::vector<Row> not_written_back;  // a stamp must not reach a home ahead of what it stands for
+  return merge_rows(layout, {layout.fingerprint(), shard}, std::vector(keys.begin(), keys.end()), ask,
+                    append_to(rows), &not_written_back)
+      .map([&] { return std::move(rows); });
+}
+
+bool StampsSeen::shows_a_loss(Shard shard, const std::vector<Row>& stamps) const {
+  const Seen& seen = shards_[shard];
+  std::vector<ColdStart> starts;
+  for (const Row& row : stamps) {
+    if (is_beginning(row.key) && !seen.events.contains(mark_of(row.key).serial)) starts.emplace_back(row);
+  }
+  for (const auto& [name, stamp] : seen.stamps) {
+    if (count_in(stamps, stamp_key(shard, name)) < stamp.count) return true;
+    for (const ColdStart& start : starts) {
+      const bool took_it = !start.home || stamp.homes.empty() || stamp.homes.contains(*start.home);
+      if (took_it && start.lacked(name, stamp.count)) return true;
+    }
+  }
+  return false;
+}
+
+Result<bool> StampsSeen::is_unnoticed(const Layout& layout, Shard shard, const AskSite& ask) const {
+  const auto is_old = [&](const Loss& loss) { return shards_[shard].events.contains(id_of(loss)); };
+  return read_losses(layout, shard, ask).map([&](const Losses& recorded) {
+    return std::ranges::all_of(recorded.all(), is_old);
   });
 }
 
@@ -168,10 +196,6 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
 
   look.epoch = epoch;
   const Seen& seen = shards_[shard];
-  std::set<RowKey> keys{look.next_stamp.key, stamp_key(shard, kBeginnings)};
-  for (const auto& [known, count] : seen.stamps) keys.insert(stamp_key(shard, known));
-  std::vector<Row> rows;
-  std::vector<Row> not_written_back;  // a stamp must not reach a home ahead of what it stands for
   const AskSite ask_and_note = [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
     if (answer && !answer->referral && homes.contains(home) &&
@@ -179,27 +203,19 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
       look.homes[home] = life_of(home, *answer);
     return answer;
   };
-  const Result<> read =
-      merge_rows(layout, {layout.fingerprint(), shard}, std::vector(keys.begin(), keys.end()), ask_and_note,
-                 append_to(rows), &not_written_back);
-  if (!read) return fail(read.error());
-  std::map<uint32_t, uint64_t> held;
-  for (const Row& row : rows) held[stamp_name(row.key)] = row.up;
+  const Result<std::vector<Row>> rows = read_stamps(layout, shard, ask_and_note, {look.next_stamp.key});
+  if (!rows) return fail(rows.error());
   // It passes a count that was lost too, or a copy from before that loss would seem to have it.
   const uint32_t next = stamp_name(look.next_stamp.key);
-  look.next_stamp.up = 1 + std::max(held[next], seen.stamps.contains(next) ? seen.stamps.at(next).count : 0);
+  look.next_stamp.up = 1 + std::max(count_in(*rows, look.next_stamp.key),
+                                    seen.stamps.contains(next) ? seen.stamps.at(next).count : 0);
 
-  add_beginnings(look.events, rows);
-  const auto went_on = [&](const Row& row) {
-    return is_beginning(row.key) && shows_a_loss(seen, ColdStart(row));
-  };
-  const auto is_missing = [&](const auto& stamp) { return held[stamp.first] < stamp.second.count; };
-  if (std::ranges::any_of(rows, went_on) || std::ranges::any_of(seen.stamps, is_missing)) {
+  add_beginnings(look.events, *rows);
+  if (shows_a_loss(shard, *rows)) {
     look.lost =
         new_loss(shard, look.days, [&](StreamId statement) { return seen.statements.contains(statement); });
-    return read_losses(layout, shard, ask).map([&](const Losses& recorded) {
-      look.unnoticed = std::ranges::all_of(
-          recorded.all(), [&](const Loss& loss) { return seen.events.contains(id_of(loss)); });
+    return is_unnoticed(layout, shard, ask).map([&](bool unnoticed) {
+      look.unnoticed = unnoticed;
       return std::move(look);
     });
   }
@@ -211,16 +227,15 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   });
 }
 
-// Each of them was checked against those before it in its turn.
-std::vector<Shard> StampsSeen::stamped_after(Shard shard) const {
-  constexpr size_t kShardsMax = 8;
-  std::vector<Shard> later;
-  for (size_t other = 0; other < kShards; ++other) {
-    if (shards_[other].turn > shards_[shard].turn) later.push_back(static_cast<Shard>(other));
-  }
-  std::ranges::stable_sort(later, std::greater{}, [&](Shard other) { return shards_[other].turn; });
-  later.resize(std::min(later.size(), kShardsMax));
-  return later;
+bool StampsSeen::shows_a_loss_elsewhere(const Layout& layout, Shard shard, const AskSite& ask,
+                                        size_t threads) const {
+  return !for_each_shard({}, threads, [&](Shard other) -> Result<> {
+    if (other == shard || shards_[other].stamps.empty()) return {};
+    const Result<std::vector<Row>> stamps = read_stamps(layout, other, ask);
+    if (stamps && shows_a_loss(other, *stamps) && is_unnoticed(layout, other, ask).value_or(false))
+      return fail("one is enough");
+    return {};
+  });
 }
 
 void StampsSeen::doubt_every_shard() {
@@ -289,7 +304,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   }
   const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());
-  auto& [added, given_up, keeps_turn] = changes_[look.shard];
+  auto& [added, given_up] = changes_[look.shard];
   added.stamps.erase(kNeverWritten);
   added.stamps[stamp_name(look.next_stamp.key)] = {look.next_stamp.up, took_it};
   if (!look.lost.rows().empty()) given_up.stamps = shards_[look.shard].stamps;

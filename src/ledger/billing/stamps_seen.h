@@ -45,10 +45,8 @@ class StampsSeen {
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
   Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask) const;
-  // A few shards that were stamped after this one. Disks that were put back in between show only there.
-  std::vector<Shard> stamped_after(Shard shard) const;
-  // One of those could not be read, so this shard's next stamp does not stand for theirs.
-  void keep_turn(Shard shard) { changes_[shard].keeps_turn = true; }
+  // Whether a look at any other shard that answers would be `unnoticed`. One car's bill must ask this.
+  bool shows_a_loss_elsewhere(const Layout& layout, Shard shard, const AskSite& ask, size_t threads) const;
   void doubt_every_shard();  // in all later looks, until each is stamped again
 
   // Stamps the shard, or else remembers the loss that the look shows.
@@ -67,15 +65,17 @@ class StampsSeen {
     std::map<uint32_t, Count> stamps;  // by name
     std::set<StreamId> statements;
     std::set<uint64_t> events;  // the ids of beginnings, starts and recorded losses
-    uint64_t turn = 0;          // of the command that last stamped it
   };
   struct Change {
     Seen added;
     Seen given_up;
-    bool keeps_turn = false;
   };
 
-  static bool shows_a_loss(const Seen& seen, const ColdStart& start);
+  // This machine's stamps, the beginnings and the starts, and the branches of `keys`.
+  Result<std::vector<Row>> read_stamps(const Layout& layout, Shard shard, const AskSite& ask,
+                                       std::set<RowKey> keys = {}) const;
+  bool shows_a_loss(Shard shard, const std::vector<Row>& stamps) const;
+  Result<bool> is_unnoticed(const Layout& layout, Shard shard, const AskSite& ask) const;
   Result<> read_file();
   Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask);
 
