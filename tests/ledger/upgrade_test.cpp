@@ -1,6 +1,9 @@
 // Cities with relays, files and recorded losses of earlier releases.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
+#include "ledger/open_store.h"
+#include "ledger/sqlite/schema.h"
+#include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -54,11 +57,34 @@ TEST(OldRelays, OneOf050IsSentNothingThatItCannotReadAndNoShardMovesBesideIt) {
   EXPECT_TRUE(city.run_until([&] { return shards_of_the_dead().none(); }, 20s));
 }
 
-TEST(OldFiles, OneInTheMiddleOfAChangeIsRefused) {
-  ModelCity city(3, 1);
-  city.nodes[site(0)].disk.membership.in_old_change = true;
-  EXPECT_THAT(city.start(site(0)).error().message,
-              testing::HasSubstr("finish that change with that release"));
+// Those releases put the earlier sites after the present ones.
+void begin_an_old_change(const std::filesystem::path& file) {
+  Database database(file, Database::Access::kWrite, {});
+  Bytes sites;
+  Statement(database, "SELECT sites FROM membership WHERE id = 0").each([&](const Statement& result) {
+    ByteWriter(sites).put_bytes(result.blob(0));
+    return false;
+  });
+  ByteWriter(sites).put(site(0));
+  Statement(database, "REPLACE INTO membership VALUES (0, ?, ?)").run(sites, checksum(sites));
+}
+
+TEST(OldFiles, OneInTheMiddleOfAChangeIsRefusedAndLeftAsItsReleaseWroteIt) {
+  for (const char* files :
+       {VERSION_1_FILES, VERSION_2_FILES, VERSION_3_FILES, VERSION_4_FILES, VERSION_5_FILES}) {
+    SCOPED_TRACE(files);
+    const ScratchFolder folder;
+    std::filesystem::copy(files, folder.path(), std::filesystem::copy_options::recursive);
+    const std::filesystem::path relay = folder / "killed-relay";
+    begin_an_old_change(relay / "ledger.db");
+    const std::string before = read_file(relay / "ledger.db").value();
+    const auto refusal = [](const auto& result) { return result ? "" : result.error().message; };
+    EXPECT_THAT(refusal(open_sqlite_store({relay})),
+                testing::HasSubstr("finish that change with that release"));
+    EXPECT_FALSE(restore_all(folder / "backup.db", relay));
+    EXPECT_TRUE(read_file(relay / "ledger.db").value() == before);
+    EXPECT_GT(restore_all(relay / "ledger.db", folder / "new").value().rows, 0);
+  }
 }
 
 TEST(OldFiles, TooManyEmptyDisksAreALossThoughTheSurvivorsHaveJustBeenUpgraded) {

@@ -96,6 +96,8 @@ class MetrosTest(FleetTest):
         self.assertEqual(self.billed("--backup=part.db", "--car=1"), self.billed("--car=1"))
         for only in ("--by=car", "--car=2"):
             self.assertIn("when the backup was made", self.ask("ledger", "--backup=part.db", only)[1])
+        stated_format = int.from_bytes((self.folder / "part.db").read_bytes()[60:64], "big")
+        self.assertGreater(stated_format, 5, "release 0.5.0 would take it for a whole backup")
         self.sidelink("ledger", "restore", "part.db", "--site=0", "--data=data/new", expect=1)
 
         for relay in down:

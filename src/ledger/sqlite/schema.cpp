@@ -114,6 +114,19 @@ void check_version(int64_t version) {
                                   version, kFileVersion));
 }
 
+// The sites before such a change follow the present ones. Only the release that began it knows which entries
+// have yet to move, so the file must stay one that it can open.
+void refuse_unfinished_change(const Database& database) {
+  Statement(database, "SELECT * FROM membership WHERE id = 0").each([](const Statement& result) {
+    ByteReader in = checked_blob(result);
+    in.get_bytes(in.get<uint16_t>() * sizeof(SiteId));
+    if (in.remaining() == 0) return false;
+    throw DatabaseError(SQLITE_MISMATCH,
+                        "an earlier release left it in the middle of a change of sites, and it is unchanged; "
+                        "finish that change with that release, and then upgrade");
+  });
+}
+
 }  // namespace
 
 int open_schema(Database& database, Database::Access access) {
@@ -134,6 +147,7 @@ int open_schema(Database& database, Database::Access access) {
   const int64_t version = database.value_of("PRAGMA user_version");
   check_version(version);
   if (writing) check_tables(database, version);
+  if (access != Database::Access::kRead && version < kFileVersion) refuse_unfinished_change(database);
   if (!writing && version < kFirstVersionWithRecent &&
       database.value_of("SELECT count(*) FROM sqlite_schema WHERE name = 'recent'") == 0) {
     database.execute("PRAGMA temp_store = MEMORY");
