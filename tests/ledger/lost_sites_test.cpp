@@ -336,14 +336,14 @@ TEST(KnownBugOfRetiring, AnAdditionThatIsUndoneNeedsNoPersonAndEveryLostDiskIsNa
   });
 }
 
-TEST(KnownBugOfRetiring, ADeadSitesShardsHaveMovedWithinThreeSeconds) {
+TEST(Retiring, ADeadSitesShardsHaveMovedWithinThreeSeconds) {
   ModelCity city(6, 1);
   ASSERT_TRUE(comes_up(city) && saves(city, site(0), many_entries(2000)));
   city.stop(site(5));
   give_file(city, first_sites(5));
   const Instant began = city.now;
   ASSERT_TRUE(settles(city));
-  known_bug([&] { EXPECT_LE(to_seconds(city.now - began), 3); });
+  EXPECT_LE(to_seconds(city.now - began), 3);
 }
 
 TEST(LostSites, ThreeEmptyDisksOfFourWaitForTheOneThatRemembers) {

@@ -44,13 +44,16 @@ class Stamps : public Closing {
     for (const auto& [id, node] : city_.nodes) disks[id] = node.disk;
     return disks;
   }
-  void put_back(Disks disks) {
+  void start_on(Disks disks) {
     city_.acknowledged.clear();
     for (const SiteId id : first_sites(5)) city_.stop(id);
     city_.run_for(1s);
     city_.links.clear();
     for (auto& [id, node] : city_.nodes) node.disk = disks[id];
     for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
+  }
+  void put_back(Disks disks) {
+    start_on(std::move(disks));
     ASSERT_TRUE(comes_up(city_, 10s));
   }
   // As release 0.5.0 wrote them.
@@ -228,6 +231,34 @@ TEST_F(Stamps, ANewerDiskThatJoinsDisksThatWereAllPutBackHidesNoLoss) {
   city_.stop(site(4));
   save({count(0, Side::kCar, 100, 0)});
   put_back(older);
+  Disks mixed = snapshot();
+  mixed[site(4)] = survivor;
+  put_back(mixed);
+  ASSERT_EQ(total(0, 0).billed.up, 0);
+  EXPECT_TRUE(doubts());
+}
+
+// Each disk fills just as it has stored the others' new lives, which leaves only its start to be written.
+TEST_F(Stamps, NorIfThoseStartedOnFullDisks) {
+  const Disks older = snapshot();
+  EXPECT_FALSE(doubts());
+  city_.run_for(45s);
+  const MemoryDisk survivor = city_.nodes[site(4)].disk;
+  city_.stop(site(4));
+  save({count(0, Side::kCar, 100, 0)});
+  start_on(older);
+  const auto fill_disks = [&] {
+    for (auto& [id, node] : city_.nodes) {
+      if (std::ranges::equal(node.disk.membership.incarnations, older.at(id).membership.incarnations,
+                             std::not_equal_to{}))
+        node.store->set_full(true);
+    }
+    return false;
+  };
+  for (int turn = 0; turn < 6; ++turn) city_.run_until(fill_disks, 500ms);
+  for (auto& [id, node] : city_.nodes) node.store->set_full(false);
+  city_.run_for(5s);
+  ASSERT_TRUE(city_.all_ready());
   Disks mixed = snapshot();
   mixed[site(4)] = survivor;
   put_back(mixed);

@@ -2,7 +2,6 @@
 
 from changing_fleet import ChangingFleet
 from fleet import until
-from known_bug import known_bug
 
 
 class RefoundingTest(ChangingFleet):
@@ -42,7 +41,7 @@ class RefoundingTest(ChangingFleet):
         self.sidelink("recover", "--without", "0", "--accept-loss")
         self.assertIn("loss was accepted", self.ask("ledger")[1]["warning"])
 
-    def test_known_bug_a_disk_that_returns_after_a_further_change_is_turned_away(self) -> None:
+    def test_a_disk_that_returns_after_a_further_change_is_taken_in(self) -> None:
         self.found(sites=1, cars=1)
         self.stop_all()
         disk = self.folder / "data" / "relay-0"
@@ -56,7 +55,4 @@ class RefoundingTest(ChangingFleet):
         self.destroy(0)
         mislaid.rename(disk)
         self.start_sites([0])
-        relay = self.running[0]
-        until("it joins or waits", lambda: relay.ready() or "without site" in relay.call("GET", "/ready")[1])
-        with known_bug():
-            self.assertTrue(relay.ready())
+        self.settle()

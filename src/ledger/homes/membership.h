@@ -13,7 +13,6 @@ struct Membership {
   std::vector<Epoch> epochs;                  // of every shard, once they are not those
   std::vector<SiteIncarnation> incarnations;  // its own site's too, by site
   DiskRecord record;
-  bool in_old_change = false;  // a release before 0.6.0 left it in the middle of a change of sites
 
   friend bool operator==(const Membership&, const Membership&) = default;
 };

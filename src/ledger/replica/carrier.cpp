@@ -69,12 +69,13 @@ bool Carrier::is_done(const Order& order, Work& work) {
 
 // It has to reach enough homes to be filled, too.
 bool Carrier::copy(const Order& order, Work& work) {
-  const std::vector<SiteId> homes = sources(order);
+  std::vector<SiteId> homes = sources(order);
   const bool due = !work.copied || context_.now - work.copy_began >= kCopyLasts;
   if (due && !work.copying && !homes.empty() && work.tried.empty()) {
     work.copying = true;
     work.copy_began = context_.now;
-    paced_.start(order.shard, *work.tried.insert(homes[context_.entropy.next() % homes.size()]).first, {});
+    homes = context_.in_turn(std::move(homes), context_.entropy.next());
+    paced_.start(order.shard, *work.tried.insert(homes.front()).first, {});
   }
   return work.copied && homes.size() >= quorum_of(context_.layout.epoch(order.shard), order) &&
          !context_.record_failed;

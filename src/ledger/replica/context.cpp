@@ -137,6 +137,13 @@ ShardSet Context::serving() const {
   return shards;
 }
 
+std::vector<SiteId> Context::in_turn(std::vector<SiteId> sites, uint64_t turn) const {
+  if (!sites.empty()) std::ranges::rotate(sites, sites.begin() + static_cast<ptrdiff_t>(turn % sites.size()));
+  std::ranges::stable_partition(sites,
+                                [&](SiteId site) { return std::ranges::binary_search(plan.sites(), site); });
+  return sites;
+}
+
 void Context::promise(Shard shard, const Promise& more) {
   Promise& own = record.promises[shard];
   record_news |= more.ballot > own.ballot || more.accepted_in > own.accepted_in;
@@ -239,7 +246,7 @@ const Sightings& Context::sightings_of(SiteId site) const {
   return found == record.seen.end() ? kNone : found->second;
 }
 
-// A full disk can still answer for what it holds.
+// A full disk can still answer for what it holds, but not before it has the row of a cold start.
 bool Context::hold(Shard shard) {
   record_news |= !record.held[shard] || record.outdated[shard] || record.caught_up_in != incarnation;
   record.held.set(shard);
@@ -249,9 +256,9 @@ bool Context::hold(Shard shard) {
   record.caught_up_in = incarnation;
   const auto start = start_rows.lower_bound(shard_range(shard).first);
   const bool started = start == start_rows.end() || start->first.shard() != shard;
-  record_news |= !started;
-  return record_on_disk.held[shard] && !record_on_disk.outdated[shard] &&
-         ((started && record_on_disk.caught_up_in == incarnation) || record_failed);
+  record_news |= !started && !record_failed;
+  return record_on_disk.held[shard] && !record_on_disk.outdated[shard] && started &&
+         (record_on_disk.caught_up_in == incarnation || record_failed);
 }
 
 std::vector<Incarnation> Context::lives_witnessed() const {

@@ -54,6 +54,8 @@ class Context {
 
   bool ready() const { return caught_up == at_home; }
   ShardSet serving() const;  // it votes and answers for these: they have caught up, and are not sealed
+  // From the one at `turn` on, but retired sites last: they may have been stopped a moment ago.
+  std::vector<SiteId> in_turn(std::vector<SiteId> sites, uint64_t turn) const;
   void promise(Shard shard, const Promise& more);
 
   // Until a ledger is known to have been founded, the layout is only the city file's.

@@ -89,8 +89,7 @@ bool Mover::can_be_filled(Shard shard, std::span<const SiteId> homes) const {
 }
 
 Duration Mover::patience(Shard shard) const {
-  std::vector<SiteId> homes = context_.layout.epoch(shard).homes;
-  std::ranges::rotate(homes, homes.begin() + static_cast<ptrdiff_t>(shard % homes.size()));
+  const std::vector<SiteId> homes = context_.in_turn(context_.layout.epoch(shard).homes, shard);
   const size_t before = count_caught_up(shard, {homes.begin(), std::ranges::find(homes, context_.self)});
   return kPatience + kTurn * static_cast<int>(before);
 }

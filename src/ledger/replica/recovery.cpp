@@ -181,13 +181,9 @@ bool Recovery::is_vouched_for(Shard shard) const {
 }
 
 std::vector<SiteId> Recovery::sources_of(Shard shard) const {
-  const Progress& progress = progress_[shard];
-  const std::span<const SiteId> homes = context_.layout.homes(shard);
-  std::vector<SiteId> sources(homes.begin(), homes.end());
+  std::vector<SiteId> sources = context_.layout.epoch(shard).homes;
   std::erase(sources, context_.self);
-  if (!sources.empty())
-    std::ranges::rotate(sources, sources.begin() + static_cast<ptrdiff_t>(progress.turn % sources.size()));
-  return sources;
+  return context_.in_turn(std::move(sources), progress_[shard].turn);
 }
 
 // Called only between a shard's pulls, so a pull during which a home restarted is forgotten too.
@@ -342,7 +338,10 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
   if (job.rows.empty()) {
     const auto holds = [&](SiteId site) { return disk_of(site, shard) == Disk::kSound; };
     progress.begins = !holds(context_.self) && std::ranges::none_of(sources, holds);
-    if (!context_.start_rows.contains(beginning(shard))) progress.start_rows = Progress::StartRows::kDue;
+    // With every other home's word, there is none left that could bring a stamp back.
+    const bool cold = progress.begins || progress.vouched.size() < sources.size();
+    if (cold && !context_.start_rows.contains(beginning(shard)))
+      progress.start_rows = Progress::StartRows::kDue;
     return true;
   }
   normalize(job.rows);

@@ -20,10 +20,6 @@ Result<> admit(SiteId self, const Membership& known, const Plan& plan) {
         "this is site {0}, but its data folder was written or restored for site {1}; give it its own folder, "
         "or empty this one and restore with --site {0}",
         raw(self), raw(*known.record.site));
-  if (known.in_old_change)
-    return fail(
-        "an earlier release left its ledger in the middle of a change of sites; finish that change with that "
-        "release, or give this relay an empty data folder");
   return check_domains(plan.city());
 }
 
@@ -165,24 +161,23 @@ void Replica::handle(SiteId from, Message message) {
   }
 }
 
-// A relay that knows of no ledger joins the first that it hears of. So does a disk that returns to find that
-// the city has begun again without it.
+// A relay that knows of no ledger joins the first that it hears of. A disk that returns to find that the city
+// has begun again without it joins too.
 void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) {
   const bool guessed_right = message.layout == context_.layout.fingerprint();
   const bool founded =
       hello.ledger ? hello.ledger->founded : guessed_right && hello.more && hello.more->claim.held.any();
-  const bool began_again =
-      !guessed_right && message.layout == context_.plan.fingerprint() && context_.caught_up.none();
-  if (founded && (!context_.founded() || began_again) && context_.plan.has(from)) {
+  const auto join = [&] {
     context_.join(message.layout);
-    if (!guessed_right) {
-      acceptor_.abandon_rounds();
-      roster_.greet_afresh();
-      roster_.watch(from);
-      restart_recovery();
-    }
-  }
+    if (guessed_right) return;
+    acceptor_.abandon_rounds();
+    roster_.greet_afresh();
+    roster_.watch(from);
+    restart_recovery();
+  };
+  if (founded && !context_.founded() && context_.plan.has(from)) join();
   if (roster_.on_hello(from, message, hello)) recovery_.plan_again();
+  if (founded && context_.caught_up.none() && roster_.prevails(message.layout)) join();
 }
 
 // No earlier life of a founder counts from now on, since the founder will not learn what that one stores.
@@ -375,11 +370,8 @@ void Replica::remember() {
   context_.submit(std::move(job), [this, rows, written = std::move(membership)](const StoreOutcome& outcome) {
     --remembering_;
     context_.record_failed = remember_failed_ = !outcome.ok;
-    // A start that came after its home's next stamp would seem to have lacked that.
-    for (const Row& row : rows) {
-      if (outcome.ok || context_.record_on_disk.held[row.key.shard()]) context_.start_rows.erase(row.key);
-    }
     if (!outcome.ok) return;
+    for (const Row& row : rows) context_.start_rows.erase(row.key);
     context_.note_on_disk(written);
     roster_.note_on_disk(written.incarnations);
     recovery_.on_record_written();

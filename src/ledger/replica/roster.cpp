@@ -176,6 +176,7 @@ void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const 
 void Roster::note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told) {
   peer.claim = more.claim;
   times_[site] = more.time;
+  if (peer.layout != context_.layout.fingerprint()) return;  // it is no witness of this ledger
   begun_ |= more.begun & agreed(peer);
   if (more.put_back_from) context_.sight(context_.self, *more.put_back_from);
   context_.check_starts(more.last_heard);
@@ -339,6 +340,37 @@ std::vector<SiteId> Roster::yet_to_agree(std::span<const SiteId> sites, const Sh
     return site != context_.self && (!reached_.contains(site) || (peers_.at(site).ahead & on).any());
   });
   return wanted;
+}
+
+bool Roster::prevails(uint64_t ledger) {
+  const uint64_t own = context_.layout.fingerprint();
+  if (ledger == own) return false;
+  const ShardSet held = context_.claim().held;
+  const ShardSet shards = context_.at_home | context_.plan.shards_of(context_.self);
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (shards.any() ? !shards[shard] : shard != raw(context_.self) % kShards) continue;
+    std::set<SiteId> homes(context_.plan.homes(shard).begin(), context_.plan.homes(shard).end());
+    homes.insert(context_.layout.homes(shard).begin(), context_.layout.homes(shard).end());
+    std::map<uint64_t, std::pair<size_t, size_t>> strength{{own, {0, held[shard]}}};  // serving, and holding
+    bool all_heard = true;
+    for (const SiteId site : homes) {
+      if (site == context_.self || !context_.plan.has(site)) continue;
+      watch(site);
+      const Peer& peer = peers_[site];
+      if (peer.knows_us && context_.now - peer.heard < kSilenceMax) {
+        strength[peer.layout].first += peer.caught_up[shard] ? 1 : 0;
+        strength[peer.layout].second += peer.claim.held[shard] ? 1 : 0;
+      } else {
+        all_heard = false;
+      }
+    }
+    if (strength[ledger].second >= context_.plan.majority(shard) && strength[ledger] > strength[own])
+      return true;
+    if (all_heard && strength[ledger].second > 0 &&
+        std::pair(strength[ledger], ledger) > std::pair(strength[own], own))
+      return true;
+  }
+  return false;
 }
 
 bool Roster::reached_all_fellow_homes() const { return std::ranges::includes(reached_, fellow_homes_); }

@@ -63,6 +63,9 @@ class Roster {
   std::optional<SiteId> of_last_release() const;                // one that was heard lately
   // Of those sites, the ones that have yet to agree with the layout in this replica's life.
   std::vector<SiteId> yet_to_agree(std::span<const SiteId> sites, const ShardSet& on = ~ShardSet()) const;
+  // Whether that other ledger has taken the place of ours among the homes of some shard: a majority hold it
+  // there; or all are heard, and it has more that serve, or else more that hold it.
+  bool prevails(uint64_t ledger);
   bool reached_all_fellow_homes() const;  // in this replica's life
   // A peer has seen this site and a majority of its homes with it.
   bool begun(Shard shard) const { return begun_[shard]; }

@@ -208,7 +208,6 @@ Membership LedgerFile::membership() {
   bool has_caught_up = true;
   read_record(kSites, [&](ByteReader& in) {
     for (auto count = in.get<uint16_t>(); count > 0; --count) membership.sites.push_back(in.get<SiteId>());
-    membership.in_old_change = in.remaining() > 0;
   });
   read_record(kDetails, [&](ByteReader& in) { has_caught_up = decode_details(in, membership); });
   const bool has_record =
@@ -220,7 +219,6 @@ Membership LedgerFile::membership() {
 }
 
 void LedgerFile::set_membership(const Membership& membership) {
-  if (membership.in_old_change) return;  // its own release must still be able to finish that
   Bytes bytes;
   ByteWriter out(bytes);
   out.put(static_cast<uint16_t>(membership.sites.size()));
