@@ -412,18 +412,13 @@ TEST(KnownBugOfRetiring, AHealedCityMakesProgressThoughARetiredRelayDiedAtOnce) 
 
 TEST(LedgerModel, TheSameWhileChangesOverlapAndShardsHeal) { search(20, &Storm::upheave); }
 
-// A disk is lost only once the relays of earlier ones are ready. No entry goes missing, but bills are in
-// doubt.
-TEST(KnownBugOfOverlappingChanges, DisksThatAreLostWithinTheCoverRaiseNoDoubt) {
-  std::string doubts;
-  // About one seed in a hundred shows it, and any change of timing makes that another.
-  for (uint64_t seed = 2003; seed < 2500 && doubts.empty(); ++seed) {
+// In these, the founders of an epoch lost their disks in turn while it was being decided.
+TEST(LedgerModel, DisksThatAreLostWithinTheCoverWhileShardsMoveRaiseNoDoubt) {
+  for (const uint64_t seed : {2003, 2050, 2107}) {
     Storm storm(seed);
     storm.upheave(12s);
-    ASSERT_NO_FATAL_FAILURE(storm.heal());
-    doubts = storm.doubts();
+    storm.heal_and_demand_progress();
   }
-  known_bug([&] { EXPECT_EQ(doubts, ""); });
 }
 
 }  // namespace

@@ -39,6 +39,11 @@ constexpr uint8_t kTold = 32;
 constexpr uint8_t kSinceOurRelease = 64;
 constexpr uint8_t kHasLedger = 128;
 
+// Of Hello::Ledger.
+constexpr uint8_t kFounded = 1;
+constexpr uint8_t kAllMet = 2;
+constexpr uint8_t kHasSeals = 4;
+
 // Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
 using Unused = uint32_t;
 
@@ -56,9 +61,11 @@ void put(ByteWriter& out, const Hello& hello) {
                                (hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
                                (hello.ledger ? kHasLedger : 0)));
   if (hello.ledger) {
-    out.put(static_cast<uint8_t>(hello.ledger->founded));
-    out.put(static_cast<uint8_t>(hello.ledger->all_met));
+    out.put(static_cast<uint8_t>((hello.ledger->founded ? kFounded : 0) |
+                                 (hello.ledger->all_met ? kAllMet : 0) |
+                                 (hello.ledger->sealed.any() ? kHasSeals : 0)));
     out.put(hello.ledger->digest);
+    if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
   }
   if (!hello.more) return;
   put_shards(out, hello.more->claim.held);
@@ -80,8 +87,11 @@ void get(ByteReader& in, Hello& hello) {
   const auto flags = in.get<uint8_t>();
   if ((flags & kSinceOurRelease) == 0)
     hello.release = (flags & kSinceLastRelease) != 0 ? Release::kLast : Release::kTooOld;
-  if ((flags & kHasLedger) != 0)
-    hello.ledger = {in.get<uint8_t>() != 0, in.get<uint8_t>() != 0, in.get<uint32_t>()};
+  if ((flags & kHasLedger) != 0) {
+    const auto state = in.get<uint8_t>();
+    hello.ledger = {(state & kFounded) != 0, (state & kAllMet) != 0, in.get<uint32_t>()};
+    if ((state & kHasSeals) != 0) hello.ledger->sealed = get_shards(in);
+  }
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
   if (in.remaining() == 0) return;

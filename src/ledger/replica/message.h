@@ -38,6 +38,7 @@ struct Hello {
     bool founded = false;  // its fingerprint is no mere guess from the city file
     bool all_met = false;  // some relay has found every site to agree with it
     uint32_t digest = 0;   // of its epochs
+    ShardSet sealed{};     // of those that have caught up
   };
   std::optional<Ledger> ledger{};
 };

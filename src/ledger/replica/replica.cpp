@@ -427,8 +427,9 @@ Result<Answer> Replica::answer(const Question& question) const {
 LedgerStatus Replica::status() const {
   const std::vector<SiteId>& peers = roster_.fellow_homes();
   Recovery::Missing missing = recovery_.missing();
-  return {.shards = (context_.at_home | context_.unknown).count(),
-          .shards_caught_up = context_.caught_up.count(),
+  const ShardSet undecided = roster_.may_count_on_an_earlier_life();
+  return {.shards = (context_.at_home | context_.unknown | undecided).count(),
+          .shards_caught_up = (context_.caught_up & ~undecided).count(),
           .peers = peers.size(),
           .peers_reachable = static_cast<size_t>(
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),

@@ -26,6 +26,7 @@ Roster::Roster(Context& context, std::span<const SiteIncarnation> remembered) : 
 void Roster::greet_afresh(Instant from) {
   for (auto& [site, peer] : peers_) peer.knows_us = false;
   reached_.clear();
+  never_seen_open_.set();
   too_old_.clear();
   news_ = true;
   silent_until_ = from;
@@ -34,8 +35,8 @@ void Roster::greet_afresh(Instant from) {
 }
 
 void Roster::follow_layout() {
-  ShardSet shards = context_.at_home;
-  if (context_.unknown.any()) shards |= context_.unknown & context_.plan.shards_of(context_.self);
+  planned_ = context_.plan.shards_of(context_.self);
+  ShardSet shards = context_.at_home | (context_.unknown & planned_);
   if (shards.none()) shards.set(raw(context_.self) % kShards);
   std::set<SiteId> fellows;
   for (size_t shard = 0; shard < kShards; ++shard) {
@@ -167,6 +168,8 @@ void Roster::check_all_met(const Hello& hello) {
 
 void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello) {
   peer.epochs = message.epochs;
+  peer.sealed = hello.ledger ? hello.ledger->sealed : ShardSet();
+  greeted_ = true;
   compare_epochs(peer);
   if (!hello.ledger || peer.layout != context_.layout.fingerprint()) return;
   const bool forked = agreed(peer).all() && hello.ledger->digest != context_.digest;
@@ -224,14 +227,38 @@ void Roster::greet(SiteId site) {
                   context_.wall(context_.now),
                   put_back_from(site, peer),
                   peer.last_heard};
-  if (peer.release == Release::kOurs) hello.ledger = {context_.founded(), context_.all_met, context_.digest};
+  if (peer.release == Release::kOurs)
+    hello.ledger = {context_.founded(), context_.all_met, context_.digest,
+                    context_.caught_up & ~context_.serving()};
   context_.send(site, hello, hello.ledger ? context_.numbers : EpochNumbers{});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
   next_wake_ = std::min(next_wake_, watch->second.hello_due);
 }
 
+ShardSet Roster::may_count_on_an_earlier_life() const {
+  return never_seen_open_ & (context_.at_home | context_.unknown | planned_);
+}
+
+// A home has copied any seal that a majority had, so it need ask nobody.
+void Roster::note_open_shards(bool peers_have_spoken) {
+  if (never_seen_open_.none()) return;
+  never_seen_open_ &= ~context_.serving();
+  const ShardSet coming = may_count_on_an_earlier_life() & ~context_.at_home;
+  for (size_t shard = 0; shard < kShards && peers_have_spoken; ++shard) {
+    if (!coming[shard]) continue;
+    size_t open = 0;
+    for (const SiteId home : context_.layout.homes(shard)) {
+      watch(home);
+      open += caught_up(home, shard) && !peers_.at(home).sealed[shard] ? 1 : 0;
+    }
+    never_seen_open_[shard] = open < context_.layout.majority(shard);
+  }
+  if (context_.founded() && may_count_on_an_earlier_life().none()) never_seen_open_.reset();
+}
+
 void Roster::tick() {
+  note_open_shards(std::exchange(greeted_, false) || context_.now >= next_wake_);
   if (context_.now < next_wake_) return;
   next_wake_ = kNever;
   std::erase_if(watches_, [&](const auto& watch) {

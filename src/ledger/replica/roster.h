@@ -70,6 +70,9 @@ class Roster {
   // A peer has seen this site and a majority of its homes with it.
   bool begun(Shard shard) const { return begun_[shard]; }
   size_t shards_without_majority() const;  // of this replica's, counting only homes that it reaches
+  // Of the shards that are here or are to come, those that this life has yet to see without a seal. Their
+  // next epochs may name a founder whose disk is gone, so this disk still counts as lost.
+  ShardSet may_count_on_an_earlier_life() const;
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 
  private:
@@ -82,6 +85,7 @@ class Roster {
     ShardSet ahead, behind;  // of our epochs
     Instant told = kLongAgo;
     ShardSet caught_up;
+    ShardSet sealed;
     Claim claim;
     std::optional<Release> release{};  // once it has been heard
     Instant heard = kLongAgo;
@@ -100,6 +104,7 @@ class Roster {
   void note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
   std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
+  void note_open_shards(bool peers_have_spoken);
   void greet(SiteId site);
 
   Context& context_;
@@ -111,6 +116,9 @@ class Roster {
   std::set<SiteId> too_old_;
   ShardSet begun_;               // as peers have said
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
+  ShardSet planned_;             // for this site
+  ShardSet never_seen_open_;
+  bool greeted_ = false;  // since the last tick
   bool news_ = true;
   size_t turn_ = 0;
   Instant silent_until_ = kLongAgo;
