@@ -35,6 +35,7 @@ class Outflows : public testing::TestWithParam<bool> {
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "cannot make a network namespace";
     far_ = this_namespace();
     relay_ = UdpSocket::open({.bind = {.port = 9}, .billed = true}).value();
+    flooder_ = UdpSocket::open({.billed = true, .offload = false}).value();
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);
     if (std::system(
             fmt::format(
@@ -77,6 +78,18 @@ class Outflows : public testing::TestWithParam<bool> {
     other->flush();
   }
 
+  // One datagram leaves by a link whose driver stamps nothing.
+  void omit_a_stamp() {
+    shell(
+        "ip link add mute up type bridge && tc qdisc add dev modem root pfifo &&"
+        "tc qdisc add dev modem clsact &&"
+        "tc filter add dev modem egress u32 match u32 0 0 action mirred egress redirect dev mute");
+    send(100);
+    ASSERT_EQ(settled().size(), sent_);
+    diverted_.insert(sent_);
+    shell("tc qdisc del dev modem clsact && tc qdisc del dev modem root");
+  }
+
   // In bursts, at up to 2 Mbps.
   void overload() {
     SeededEntropy entropy(GetParam() ? 3 : 4);
@@ -106,7 +119,7 @@ class Outflows : public testing::TestWithParam<bool> {
 
   void expect_those_that_left_to_arrive() {
     const std::multiset<uint64_t> left = settled();
-    std::multiset<uint64_t> arrived;
+    std::multiset<uint64_t> arrived = diverted_;
     await([&] {
       for (const Arrival& arrival : relay_->receive().arrivals) arrived.insert(arrival.bytes[0]);
       return arrived.size() >= left.size();
@@ -119,10 +132,12 @@ class Outflows : public testing::TestWithParam<bool> {
   Descriptor far_;
   Address to_ = *parse_address(GetParam() ? "[fd09::1]:9" : "10.9.0.1:9");
   std::unique_ptr<UdpSocket> relay_;
+  std::unique_ptr<UdpSocket> flooder_;
   std::unique_ptr<UdpSocket> socket_;
   uint8_t sent_ = 0;
   size_t refused_ = 0;
   std::vector<Fate> fates_;
+  std::multiset<uint64_t> diverted_;  // which left by another link
 };
 
 TEST_P(Outflows, LeaveOutWhatAQueueRefuses) {
@@ -240,6 +255,55 @@ TEST_P(Outflows, LeaveOutWhatAQueueHeldWhenItWasReplaced) {
   expect_those_that_left_to_arrive();
 }
 
+TEST_P(Outflows, LeaveOutWhatAReplacedQueueNeverSentThoughTheDriverOmitsStamps) {
+  shell(
+      "for a in 10.0.0.1 fd00::1; do ip neigh replace $a lladdr 2:0:0:0:0:1 dev modem; done &&"
+      "ip address flush dev modem scope link");
+  omit_a_stamp();
+  // The kernel's own multicast would share the queue.
+  shell(
+      "tc qdisc add dev modem clsact && tc filter add dev modem egress protocol ipv6 u32 match ip6 dst "
+      "ff00::/8 "
+      "action mirred egress redirect dev mute && tc qdisc add dev modem root tbf rate 8bit burst 1000 limit "
+      "100k");
+  for (int i = 0; i < 10; ++i) send(400);
+  const std::jthread meanwhile([] { shell("tc qdisc replace dev modem root pfifo"); });
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LeaveOutWhatIsPushedOutWhileArrivalsOverflowTheSocket) {
+  socket_ =
+      UdpSocket::open({.bind = {.port = 7}, .buffer_bytes = 20'000, .billed = true, .counted = true}).value();
+  const auto fill = [&] {
+    for (int i = 0; i < 80; ++i)
+      flooder_->send(*parse_address(GetParam() ? "[fd00::2]:7" : "10.0.0.2:7"), Bytes(1));
+    flooder_->flush();
+  };
+  fill();
+  const std::jthread flood([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) fill();
+  });
+  push_one_out();
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, AreAnsweredAtTheirSocketsOwnAddressAndPort) {
+  shell(
+      "tc qdisc add dev modem root pfifo && for a in 10.0.0.3/24 fd00::3/64; do ip address add $a dev modem "
+      "nodad; done");
+  for (const char* bind : {GetParam() ? "[fd00::2]:7" : "10.0.0.3:7", "[::]:8"}) {
+    relay_->receive();
+    socket_ = UdpSocket::open({.bind = *parse_address(bind), .billed = true, .counted = true}).value();
+    send(100);
+    EXPECT_FALSE(UdpSocket::open({.bind = *parse_address(bind)}));
+    EXPECT_TRUE(await([&, answers = size_t{0}]() mutable {
+      for (const Arrival& each : relay_->receive().arrivals) relay_->send(each.from, each.bytes);
+      relay_->flush();
+      return (answers += socket_->receive().arrivals.size()) > 0;
+    }));
+  }
+}
+
 TEST_P(Outflows, CountWhatWaitedForAGatewayOnlyIfThatAnswers) {
   far("ip address flush dev cell to 10.0.0.1; ip address flush dev cell to fd00::1");
   shell("ip neigh flush dev modem");
@@ -308,15 +372,8 @@ TEST_P(Ipv4Outflows, CountTheFragmentsThatAQueueTookBeforeItRefusedOne) {
   }
 }
 
-// The first datagram leaves by a link whose driver stamps nothing.
 TEST_P(Ipv4Outflows, LimitWhatIsPushedOutOfAQueueIsBilledIfTheDriverOmitsStamps) {
-  shell(
-      "ip link add mute up type bridge && tc qdisc add dev modem root pfifo && tc qdisc add dev modem clsact "
-      "&&"
-      "tc filter add dev modem egress u32 match u32 0 0 action mirred egress redirect dev mute");
-  send(100);
-  ASSERT_EQ(settled().size(), sent_);
-  shell("tc qdisc del dev modem clsact && tc qdisc del dev modem root");
+  omit_a_stamp();
   push_one_out();
   EXPECT_EQ(settled().size(), sent_);
 }

@@ -28,6 +28,7 @@ size_t LinkQueue::read(Instant now) {
   uint32_t late_drops = 0;
   exists_ = drops_late_ = false;
   whole_ = true;
+  roots_.clear();
   netlink::dump(netlink::open(), RTM_GETQDISC, [&](ByteView message) {
     const auto head = netlink::head_of<tcmsg>(message);
     if (!below_.contains(head.tcm_ifindex) || head.tcm_parent == TC_H_INGRESS) return;
@@ -37,6 +38,7 @@ size_t LinkQueue::read(Instant now) {
     if (head.tcm_parent == TC_H_ROOT) {
       whole.packets += counts.packets;
       whole.qlen += counts.qlen;
+      if (kind != "noqueue") roots_.emplace_back(head.tcm_ifindex, counts.packets);
     }
     whole_ &= std::ranges::count(kWholeKinds, kind) > 0;
     exists_ |= kind != "noqueue";
@@ -53,9 +55,15 @@ size_t LinkQueue::read(Instant now) {
 }
 
 size_t LinkQueue::room(size_t held, Instant now) {
-  if (full_ ? now == read_at_ : room_ > 0) return room_;
+  const bool recount = held == 0 && !stamps_all(now) && now > read_at_ + kRateOver;
+  if (!recount && (full_ ? now == read_at_ : room_ > 0)) return room_;
   // The kernel also holds what the driver has taken, and the queue also holds what others have sent.
-  held = std::min(held, read(read_at_ = now));
+  const size_t queued = read(read_at_ = now);
+  if (held == 0 && roots_.size() == 1) {
+    sent_before_ = roots_.front().second;
+    entered_ = 0;
+  }
+  held = std::min(held, queued);
   room_ = drops_late_ ? share_ - std::min(share_, held) : SIZE_MAX;
   full_ = room_ == 0;
   return room_;
@@ -65,7 +73,16 @@ void LinkQueue::note_changed(unsigned interface, Instant now) {
   if (interface != 0 && !below_.empty() && !below_.contains(interface)) return;
   below_.clear();
   dropped_by_ = now;
-  room_ = 0;
+  room_ = entered_ = sent_before_ = 0;
+}
+
+size_t LinkQueue::never_sent_by(ByteView deleted, Instant now) const {
+  const netlink::Message<tcmsg> queue(deleted);
+  if (stamps_all(now) || roots_.size() != 1 || queue.head.tcm_ifindex != roots_.front().first ||
+      queue.head.tcm_parent != TC_H_ROOT || !queue.has(TCA_STATS))
+    return 0;
+  const uint32_t sent = netlink::head_of<tc_stats>(queue[TCA_STATS]).packets - sent_before_;
+  return entered_ - std::min<size_t>(entered_, sent);
 }
 
 bool LinkQueue::stamps_all(Instant now) const { return now >= unstamped_at_ + kOmissionKeptFor; }

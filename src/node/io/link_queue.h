@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace sidelink::node {
@@ -17,6 +18,10 @@ class LinkQueue {
   // none for the same `now`, so that no datagram overtakes another.
   size_t room(size_t held, Instant now);
   void note_taken() { room_ -= room_ > 0 ? 1 : 0; }
+  void note_entered() { ++entered_; }
+  // The least number of ours that a queue held as it was deleted, by the count of packets in that news. It is
+  // 0 where stamps can tell which they were.
+  size_t never_sent_by(ByteView deleted, Instant now) const;
   void note_changed(unsigned interface, Instant now);  // 0 for any. That may discard what its queue holds
   size_t read(Instant now);                            // asks the kernel, and gives how many packets it holds
   bool exists() const { return exists_; }
@@ -39,6 +44,9 @@ class LinkQueue {
   size_t share_ = 1;   // how many of ours it may hold
   uint32_t sent_ = 0;  // by the queue, for anyone, until `measured_at_`
   Instant measured_at_ = kLongAgo;
+  std::vector<std::pair<int, uint32_t>> roots_;  // each queue's interface, and the packets that it has sent
+  uint32_t sent_before_ = 0;                     // by the only one, before `entered_` of ours entered it
+  size_t entered_ = 0;
   uint32_t late_drops_ = 0;
   Instant dropped_by_ = kLongAgo;  // its last late drop was no later
   Instant unstamped_at_ = kLongAgo;

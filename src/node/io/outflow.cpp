@@ -6,6 +6,7 @@
 
 #include "node/io/clock.h"
 #include "node/io/netlink.h"
+#include "node/io/socket_options.h"
 
 namespace sidelink::node {
 namespace {
@@ -14,11 +15,13 @@ namespace {
 constexpr size_t kOverheadBytesMin = 576;
 // It keeps 208 kB for a neighbour that it waits for, and drops the oldest beyond that without a word.
 constexpr size_t kWaitingMax = 48;
+constexpr size_t kStampsUnreadMax = 48;  // which the smallest usual buffer holds
 constexpr size_t kExitsMax = 100'000;
 // A route's MTU changes without news. A relay has too many to ask again, and is sent no such changes.
 constexpr size_t kExitsAskedAgainMax = 64;
 // A busy socket's queue is never empty. No datagram waits this long while later ones pass it.
 constexpr Duration kOvertakenMax = 2s;
+constexpr Duration kStoodAfter = 1ms;
 // An answer can be overtaken by news, so a wait is confirmed this often.
 constexpr Duration kAskGap = 20ms;
 constexpr std::array<uint16_t, 6> kLinkNews{RTM_NEWLINK,  RTM_DELLINK,   RTM_NEWQDISC,
@@ -52,6 +55,7 @@ void Outflow::read_news() {
         note_neighbour(body, header.nlmsg_type == RTM_DELNEIGH);
       else
         stale |= header.nlmsg_type >= RTM_BASE;
+      if (header.nlmsg_type == RTM_DELQDISC) note_queue_deleted(body);
       // News of links and of queues have the interface in the same place.
       if (std::ranges::count(kLinkNews, header.nlmsg_type) > 0)
         note_changed(netlink::head_of<ifinfomsg>(body).ifi_index);
@@ -60,6 +64,17 @@ void Outflow::read_news() {
     exits_.clear();
     mtus_.clear();
     clear_.clear();
+  }
+}
+
+void Outflow::note_queue_deleted(ByteView message) {
+  for (auto& [interface, link] : links_) {
+    size_t unsent = link.never_sent_by(message, system_now());
+    for (auto each = queue_.rbegin(); each != queue_.rend() && unsent > 0; ++each) {
+      if (each->hop.interface != interface) continue;
+      each->discarded = true;
+      --unsent;
+    }
   }
 }
 
@@ -88,8 +103,13 @@ void Outflow::end_wait(const Hop& hop, bool dropped) {
     if (dropped)
       settle(datagram, false);
     else
-      queue_bytes_ += queue_.emplace_back(datagram).bytes;
+      enqueue(datagram);
   }
+}
+
+void Outflow::enqueue(const Datagram& datagram) {
+  link(datagram.hop).note_entered();
+  queue_bytes_ += queue_.emplace_back(datagram).bytes;
 }
 
 Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface, Instant now) {
@@ -119,7 +139,10 @@ void Outflow::note_taken(const Datagram& datagram) {
   if (const auto waiting = waiting_.find(hop); waiting != waiting_.end())
     waiting->second.push_back(datagram);
   else
-    queue_bytes_ += queue_.emplace_back(datagram).bytes;
+    enqueue(datagram);
+  if (datagram.head.empty()) return;
+  stamped_[is_ipv4(datagram.to) ? 0 : 1] = true;
+  if ((stamps_unread_ += datagram.count) >= kStampsUnreadMax) read_stamps();
 }
 
 // That is only done when its interface has gone.
@@ -127,6 +150,7 @@ void Outflow::note_socket_closed() {
   while (!waiting_.empty()) end_wait(waiting_.begin()->first, true);
   for (const Datagram& datagram : std::exchange(queue_, {})) settle(datagram, false);
   queue_bytes_ = 0;
+  outlets_ = {};
   exits_.clear();
 }
 
@@ -145,6 +169,19 @@ void Outflow::read_errors(const Descriptor& socket) {
       std::copy_n(packets[i].begin(), std::min<size_t>(errors[i].msg_len, packets[i].size()),
                   stamps_.emplace_back().begin());
   }
+}
+
+void Outflow::read_stamps() {
+  stamps_unread_ = 0;
+  for (size_t i = 0; i < outlets_.size(); ++i)
+    if (stamped_[i] && outlets_[i]) read_errors(outlets_[i]);
+}
+
+size_t Outflow::held_bytes(const Descriptor& socket) const {
+  size_t bytes = bytes_in_kernel(socket);
+  for (size_t i = 0; i < outlets_.size(); ++i)
+    bytes += stamped_[i] && outlets_[i] ? bytes_in_kernel(outlets_[i]) : 0;
+  return bytes;
 }
 
 // An ICMP error quotes a datagram without its headers, so it matches none.
@@ -171,9 +208,11 @@ bool Outflow::is_gone(const Datagram& oldest, size_t held_bytes, Instant now) {
   return some_gone && (!stamp_due || held_bytes == 0 || now - oldest.sent > kOvertakenMax);
 }
 
-void Outflow::review(const Descriptor& socket, size_t held_bytes) {
+void Outflow::review(const Descriptor& socket) {
+  const size_t held = held_bytes(socket);
   const Instant now = system_now();
-  if (std::ranges::any_of(queue_, [](const Datagram& each) { return !each.head.empty(); })) {
+  read_stamps();
+  if ((stamped_[0] && !outlets_[0]) || (stamped_[1] && !outlets_[1])) {
     read_errors(socket);
     std::array<uint32_t, SK_MEMINFO_VARS> memory{};
     socklen_t size = sizeof memory;
@@ -182,12 +221,12 @@ void Outflow::review(const Descriptor& socket, size_t held_bytes) {
   }
   match_stamps();
   std::optional<unsigned> asked, read;  // the last links whose carrier and queue were looked at
-  for (bool carries = false; !queue_.empty() && is_gone(queue_.front(), held_bytes, now);
-       queue_.pop_front()) {
+  for (bool carries = false; !queue_.empty() && is_gone(queue_.front(), held, now); queue_.pop_front()) {
     const Datagram& oldest = queue_.front();
     const unsigned interface = oldest.hop.interface;
     const bool unstamped = !oldest.head.empty() && !oldest.stamped && oldest.sent > overflowed_by_;
-    if (unstamped && link(oldest.hop).stamps_all(now) && std::exchange(read, interface) != interface) {
+    if (unstamped && (link(oldest.hop).stamps_all(now) || now - oldest.sent > kStoodAfter) &&
+        std::exchange(read, interface) != interface) {
       link(oldest.hop).read(now);  // which waits for a change that is under way
       const size_t before = queue_.size();
       read_news();
@@ -195,7 +234,8 @@ void Outflow::review(const Descriptor& socket, size_t held_bytes) {
     }
     if (std::exchange(asked, interface) != interface) carries = state_of(interface).carries;
     queue_bytes_ -= oldest.bytes;
-    settle(oldest, carries && !(unstamped && link(oldest.hop).explains_missing_stamp(oldest.sent, now)));
+    settle(oldest, carries && !(unstamped && (oldest.discarded ||
+                                              link(oldest.hop).explains_missing_stamp(oldest.sent, now))));
   }
   if (!waiting_.empty() && system_now() - asked_at_ >= kAskGap) ask_about_neighbours(system_now());
 }

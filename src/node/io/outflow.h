@@ -33,10 +33,12 @@ class Outflow {
     absl::InlinedVector<uint8_t, kHeadBytes> head;  // by which its stamp is known, if one was asked for
     size_t count = 1;  // of a run that was sent as one, whose tickets follow each other
     bool stamped = false;
+    bool discarded = false;  // with its queue
   };
 
   static Result<Outflow> open();
 
+  Descriptor& outlet(bool ipv4) { return outlets_[ipv4 ? 0 : 1]; }  // for what is stamped: see open_outlet()
   void read_news();  // before each send, so that nothing older is laid to its datagrams
   void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit stamps
   void expect(const Address& to) const { exits_.prefetch_entry(to.ip); }
@@ -48,8 +50,9 @@ class Outflow {
   void note_taken(const Datagram& datagram);
   void note_socket_closed();
   void settle(const Datagram& datagram, bool left);
-  // `held_bytes` is what the kernel now holds of the socket's, with its own overhead.
-  void review(const Descriptor& socket, size_t held_bytes);
+  // These look at the outlets too.
+  size_t held_bytes(const Descriptor& socket) const;
+  void review(const Descriptor& socket);
   void take_fates(std::vector<Fate>& out);
 
   bool holds_any() const { return !queue_.empty() || !waiting_.empty(); }
@@ -60,7 +63,10 @@ class Outflow {
   Outflow(Routes routes, Descriptor news) : routes_(std::move(routes)), news_(std::move(news)) {}
 
   LinkQueue& link(const Hop& hop) { return links_.try_emplace(hop.interface, hop.interface).first->second; }
+  void enqueue(const Datagram& datagram);
+  void read_stamps();
   void match_stamps();
+  void note_queue_deleted(ByteView message);
   bool is_gone(const Datagram& oldest, size_t held_bytes, Instant now);
   void note_neighbour(ByteView message, bool deleted);
   void ask_about_neighbours(Instant now);
@@ -68,6 +74,9 @@ class Outflow {
 
   Routes routes_;
   Descriptor news_;  // of neighbours, links, routes and rules
+  std::array<Descriptor, 2> outlets_;
+  std::array<bool, 2> stamped_{};  // whether a stamp was ever asked for in that outlet's family
+  size_t stamps_unread_ = 0;
   absl::flat_hash_map<unsigned, LinkQueue> links_;
   PrefetchMap<std::array<uint8_t, 16>, Exit> exits_;  // by destination
   Instant exits_since_ = kLongAgo;
@@ -77,7 +86,7 @@ class Outflow {
   std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
   size_t queue_bytes_ = 0;
   std::vector<std::array<uint8_t, 192>> stamps_;  // each has the beginning of its packet
-  uint32_t overflows_ = 0;                        // of the socket's buffer, which lose stamps too
+  uint32_t overflows_ = 0;  // of a socket without an outlet, such as the radio's, which lose stamps too
   Instant overflowed_by_ = kLongAgo;
   std::vector<Fate> fates_;
   Instant asked_at_ = kLongAgo;

@@ -1,6 +1,8 @@
 #include "node/io/socket_options.h"
 
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include "node/io/socket_address.h"
 
@@ -52,12 +54,35 @@ void tune(const Descriptor& socket, const UdpOptions& options) {
   if (options.offload) set_option(socket, SOL_UDP, UDP_GRO, 1);
 }
 
+size_t bytes_in_kernel(const Descriptor& socket) {
+  int bytes = 0;
+  return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 ? bytes : 0;
+}
+
 bool can_segment(const Descriptor& socket) { return set_option(socket, SOL_UDP, UDP_SEGMENT, 0); }
 
 Descriptor open_socket(int family) {
   Descriptor socket(::socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket && family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   return socket;
+}
+
+// A socket that is bound to a multicast address sends from the address of its route. Nobody joins these
+// groups, which are set aside for documentation.
+Descriptor open_outlet(const Descriptor& beside, uint16_t port, int family, const UdpOptions& options) {
+  Descriptor outlet = open_socket(family);
+  int shared = 0;
+  socklen_t size = sizeof shared;
+  getsockopt(beside.get(), SOL_SOCKET, SO_REUSEPORT, &shared, &size);
+  for (const Descriptor* each : {&beside, &std::as_const(outlet)})
+    set_option(*each, SOL_SOCKET, SO_REUSEPORT, 1);
+  tune(outlet, options);
+  const Address group{parse_address(family == AF_INET ? "233.252.0.0:1" : "[ff0e::db8:0:0]:1")->ip, port};
+  SocketAddress name{};
+  const bool bound = bind_to_interface(outlet, options.interface) &&
+                     bind(outlet.get(), &name.any, to_socket_address(group, family, name)) == 0;
+  set_option(beside, SOL_SOCKET, SO_REUSEPORT, shared);
+  return bound ? std::move(outlet) : Descriptor();
 }
 
 }  // namespace sidelink::node

@@ -26,4 +26,10 @@ void tune(const Descriptor& socket, const UdpOptions& options);
 // A kernel before 4.18 cannot, and would send a run of datagrams as a single long one.
 bool can_segment(const Descriptor& socket);
 
+size_t bytes_in_kernel(const Descriptor& socket);  // that it has sent, with the kernel's overhead
+
+// A socket that sends from the port of `beside`, and to which nothing arrives. Transmit stamps wait in their
+// socket's receive buffer, so those of any other socket are lost while arrivals fill it.
+Descriptor open_outlet(const Descriptor& beside, uint16_t port, int family, const UdpOptions& options);
+
 }  // namespace sidelink::node

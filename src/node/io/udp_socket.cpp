@@ -1,10 +1,8 @@
 #include "node/io/udp_socket.h"
 
 #include <linux/net_tstamp.h>
-#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/udp.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
@@ -176,11 +174,6 @@ Address any_like(const Address& address) {
   return is_ipv4(address) ? from_socket_address({.v4 = {.sin_family = AF_INET}}) : Address{};
 }
 
-size_t bytes_in_kernel(const Descriptor& socket) {
-  int bytes = 0;
-  return ioctl(socket.get(), SIOCOUTQ, &bytes) == 0 ? bytes : 0;
-}
-
 bool means_no_network(int error) {
   return error == ENETUNREACH || error == ENETDOWN || error == ENODEV || error == ENXIO ||
          error == EADDRNOTAVAIL || error == EHOSTUNREACH;
@@ -273,6 +266,10 @@ Result<> UdpSocket::take(Descriptor socket) {
   ++bindings_;
   family_ = name.any.sa_family;
   local_ = from_socket_address(name);
+  if (outflow_ && options_.billed) {
+    for (const int family : {AF_INET, AF_INET6})
+      outflow_->outlet(family == AF_INET) = open_outlet(socket_, local_.port, family, options_);
+  }
   fragments_allowed_ = options_.billed;
   up_ = has_carrier(interface());
   if (options_.serves && !is_destination(local_)) {
@@ -344,7 +341,7 @@ bool UdpSocket::send_billed(const Address& to, ByteView bytes, Instant send_by, 
 
 void UdpSocket::take_fates(std::vector<Fate>& out) {
   if (!outflow_) return;
-  if (outflow_->holds_any()) outflow_->review(socket_, bytes_in_kernel(socket_));
+  if (outflow_->holds_any()) outflow_->review(socket_);
   if (kept_ > 0 && kept_ == queued_.size()) send_queued();
   outflow_->take_fates(out);
 }
@@ -443,9 +440,14 @@ bool UdpSocket::may_go(const Queued& queued, Instant now) {
 }
 
 // Peers answer to a server's listed address, so its socket for the other family only ever sends.
-const Descriptor& UdpSocket::socket_for(const Address& to) {
+const Descriptor& UdpSocket::socket_for(const Queued& queued) {
+  const Address& to = queued.to;
   const bool both = family_ == AF_INET6 && local_.ip == Address{}.ip;
-  if (!options_.serves || both || is_ipv4(to) == is_ipv4(local_)) return socket_;
+  if (both || is_ipv4(to) == is_ipv4(local_)) {
+    const bool stamped = outflow_ && outflow_->outlet(is_ipv4(to)) && outflow_->wants_stamp(queued.exit.hop);
+    return stamped ? outflow_->outlet(is_ipv4(to)) : socket_;
+  }
+  if (!options_.serves) return socket_;
   if (!other_family_) {
     other_family_ = open_socket(is_ipv4(to) ? AF_INET : AF_INET6);
     if (!bind_to_interface(other_family_, interface())) other_family_ = Descriptor();
@@ -459,20 +461,21 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
   const Queued& head = queued_[batch.starts[place]];
   const Queued& tail = queued_[batch.starts[place + 1] - 1];
   const int own_family = is_ipv4(head.to) ? AF_INET : AF_INET6;
-  const int family = &socket_for(head.to) == &socket_ ? family_ : own_family;
+  const Descriptor* const socket = &socket_for(head);
+  const int family = socket == &socket_ ? family_ : own_family;
   batch.vectors[place] = {queued_bytes_.data() + head.offset, tail.offset + tail.size - head.offset};
   msghdr& header = batch.messages[place].msg_hdr;
   header = {&batch.names[place], to_socket_address(head.to, family, batch.names[place]),
             &batch.vectors[place], 1};
   Control& control = batch.controls[place];
   if (length > 1) add_item(header, control, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
-  batch.stamped[place] =
-      head.ticket && &socket_for(head.to) == &socket_ && outflow_->wants_stamp(head.exit.hop);
+  batch.stamped[place] = head.ticket && socket != &other_family_ && outflow_->wants_stamp(head.exit.hop);
   if (batch.stamped[place])
     add_item(header, control, SOL_SOCKET, SO_TIMESTAMPING, int{SOF_TIMESTAMPING_TX_SOFTWARE});
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
-  const std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
+  std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
+  if (socket != &socket_ && socket != &other_family_ && is_destination(local_)) source = local_;
   if (const unsigned way = *way_to(head.to, now); source || way != 0)
     add_origin(header, control, source.value_or(is_multicast(local_) ? any_like(local_) : local_), way,
                own_family);
@@ -488,11 +491,11 @@ std::optional<Fate::Part> UdpSocket::Queued::first_fragments(uint64_t count) con
 
 // One system call's worth, from queued_[first] on. Returns where the next should begin.
 size_t UdpSocket::send_some(size_t first, Instant now) {
-  const Descriptor& socket = socket_for(queued_[first].to);
+  const Descriptor& socket = socket_for(queued_[first]);
   size_t count = 0;
   const auto joins = [&](Queued& next) {
-    return next.send_by >= now && way_to(next.to, now) && &socket_for(next.to) == &socket &&
-           count < room_for(next) && !next.is_cut_up() && !queued_[first].is_cut_up();
+    return next.send_by >= now && way_to(next.to, now) && count < room_for(next) &&
+           &socket_for(next) == &socket && !next.is_cut_up() && !queued_[first].is_cut_up();
   };
   Messages batch;
   batch.starts[0] = first;
@@ -627,7 +630,8 @@ void UdpSocket::move_to(const std::string& interface) {
 }
 
 size_t UdpSocket::queued_bytes() const {
-  return bytes_in_kernel(socket_) + (kept_ > 0 ? queued_bytes_.size() : 0);
+  return (outflow_ ? outflow_->held_bytes(socket_) : bytes_in_kernel(socket_)) +
+         (kept_ > 0 ? queued_bytes_.size() : 0);
 }
 
 }  // namespace sidelink::node

@@ -111,7 +111,7 @@ class UdpSocket final : public Port {
   size_t run_length(size_t first, Instant now);
   bool may_go(const Queued& queued, Instant now);
   const Result<unsigned>& way_to(const Address& to, Instant now);
-  const Descriptor& socket_for(const Address& to);
+  const Descriptor& socket_for(const Queued& queued);
   void compose(Messages& batch, size_t place, Instant now);
   size_t room_for(Queued& queued);
   void send_queued();
