@@ -70,6 +70,25 @@ Life life_of(const SiteFaults& faults, SiteId relay, Instant from) {
   return life;
 }
 
+// The lab adds up the delays of a disk's faults that are in force together.
+Duration sync_extra_at(const SiteFaults& faults, SiteId disk, Instant at) {
+  Duration sum{};
+  for (const SiteFault& fault : faults.injected())
+    if (fault.site == disk && fault.at <= at && at < fault.until) sum += fault.sync_extra;
+  return sum;
+}
+
+// Until when each of that disk's syncs takes a second or more.
+Instant slow_until(const SiteFaults& faults, SiteId disk, Instant from) {
+  Instant until = kNever;
+  for (const SiteFault& fault : faults.injected()) {
+    if (fault.site == disk && fault.until > from && sync_extra_at(faults, disk, fault.until) < kSecond)
+      until = std::min(until, fault.until);
+  }
+  // A sync that begins just before the end is still slow.
+  return until == kNever ? kNever : until + sync_extra_at(faults, disk, until - 1us);
+}
+
 // When that relay cannot write to the disk at that site, or what it writes there is later lost.
 Spans out_of_reach(const SiteFaults& faults, SiteId relay, const Life& life, SiteId disk,
                    Instant kept_until) {
@@ -84,11 +103,10 @@ Spans out_of_reach(const SiteFaults& faults, SiteId relay, const Life& life, Sit
     if (is_cut || (is_paused && relay != disk)) spans.emplace_back(fault.at, fault.until);
     if (fault.site != disk) continue;
     if (fault.trouble == kKilled || fault.trouble == kFullDisk) spans.emplace_back(fault.at, fault.until);
-    if (fault.trouble == kSlowDisk && fault.sync_extra >= kSecond) {
-      const Instant synced = relay == disk ? std::max(fault.at, life.from) + 2 * fault.sync_extra : kNever;
-      // A sync that begins just before the fault ends is still slow.
-      const Instant over = fault.until == kNever ? kNever : fault.until + fault.sync_extra;
-      spans.emplace_back(fault.at, std::min(over, synced));
+    if (const Duration extra = fault.trouble == kSlowDisk ? sync_extra_at(faults, disk, fault.at) : 0us;
+        extra >= kSecond) {
+      const Instant synced = relay == disk ? std::max(fault.at, life.from) + 2 * extra : kNever;
+      spans.emplace_back(fault.at, std::min(slow_until(faults, disk, fault.at), synced));
     }
     if (fault.trouble != kKilled || fault.at > kept_until) continue;
     if (fault.disk_lost_from != kNever) spans.emplace_back(fault.disk_lost_from, fault.at);
