@@ -197,6 +197,14 @@ void Admission::on_attach_saved(uint32_t session, Instant now) {
 void Admission::answer(const OwedAnswer& owed, bool unsaved, Instant now) {
   Session* session = sessions_.find(owed.session);
   if (session == nullptr || now - owed.arrived > kReceiptWaitMax + kWaitMax) return;
+  // A network may have held the attach over midnight, which later ones of that run can show.
+  session->day = accounts_.day_after_midnight(session->day, now);
+  for (const Sessions::Member& member : sessions_.members(session->stream)) {
+    const Session& other = *member.session;
+    if (other.car == session->car && other.writer == session->writer &&
+        other.attach_number > session->attach_number && other.day == session->day + std::chrono::days{1})
+      session->day = other.day;
+  }
   wire::Reply reply = sessions_.status(*session, now);
   reply.greeting = {++salt_last_, context_.wall};
   reply.strangers = owed.stranger;

@@ -4,7 +4,6 @@
 
 #include "lab/record/archive.h"
 #include "sim/judged_run.h"
-#include "support/known_bug.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -106,8 +105,8 @@ TEST(Tries, OfAStrangerAreBilledThoughItsSenderItsRelayAndItsDiskAreAllLost) {
   }
 }
 
-TEST(Limit, WhatALoneViewerSendsToADeadRelayGoesUnbilledIfItThenLosesItsDisk) {
-  EXPECT_THAT(unbilled_after_a_search(3, "")[0], testing::AllOf(testing::Gt(0), testing::Lt(2000)));
+TEST(Limit, WhatALoneViewerSendsWhileNoRelayWorksGoesUnbilledIfItThenLosesItsDisk) {
+  EXPECT_THAT(unbilled_after_a_search(1, "")[0], testing::AllOf(testing::Gt(0), testing::Lt(2000)));
 }
 
 TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
@@ -118,10 +117,71 @@ TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
   EXPECT_THAT(std::vector(unbilled.begin() + 1, unbilled.end()), testing::Each(0));
 }
 
-// Its tries reach sound relays for seconds, and could tell those of all but the last.
-TEST(KnownBug, ALoneViewersTriesDoNotTellWhatItSentToADeadRelay) {
-  const int64_t unbilled = unbilled_after_a_search(3, "")[0];
-  known_bug([&] { EXPECT_LT(unbilled, 200); });
+TEST(Tries, OfALoneViewerTellSoundRelaysWhatItSentToADeadOne) {
+  for (const int sites : {2, 3, 9}) {
+    for (const int seed : {1, 2, 3})
+      EXPECT_LT(unbilled_after_a_search(sites, "", seed)[0], 200) << sites << " sites, seed " << seed;
+  }
+}
+
+TEST(Deposits, AreNotLeftBehindForTheSakeOfARecordThatNobodyHas) {
+  expect_no_breach(R"(
+    duration_s = 14
+    cellular.overhead_bytes = 48
+    city.sites = 1
+    video = {bitrate_mbps = 0.25, built_in = true}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0.1, do = "kill", site = [0], for_s = 7},
+              {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 0.2, disk = "old", ms = 7000}])",
+                   "ledger.incomplete", 5);
+}
+
+TEST(Deposits, GoWithAThinStreamsOnlyQuestionOnceTheirCarHasMissedARepeat) {
+  expect_no_breach(R"(
+    duration_s = 5.6
+    city.sites = 1
+    video.bitrate_mbps = 0.25
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0], join_s = [0, 0]}]
+    events = [{at_s = 0.1, do = "kill", site = [0], for_s = 3},
+              {at_s = 3.7, do = "kill_car", convoy = 0, car = 1, for_s = 0.2, disk = "old", ms = 3700}])",
+                   "ledger.incomplete", 5);
+}
+
+TEST(HeldAttaches, AreAnsweredUnderTheNewDayByARelayThatHasJustStartedWithAWrongClock) {
+  expect_no_breach(R"(
+    duration_s = 26
+    midnight_at_s = 13
+    city.sites = 3
+    video.bitrate_mbps = 0.25
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 1, do = "relay_clock_step", site = [0], ms = 86400000},
+              {at_s = 1, do = "stall_uplink", convoy = 0, car = 1, for_s = 22.5},
+              {at_s = 20, do = "kill", site = [0], for_s = 3.5}])",
+                   "ledger.wrong_day", 5);
+}
+
+// The lab adds their delays.
+TEST(SlowDisks, ThatOverlapAreJudgedAsOneOfTheirSum) {
+  const auto ledger = [](const std::string& slow) {
+    return judged_run(scenario_from(fmt::format(R"(
+      duration_s = 10
+      city.sites = 1
+      convoys = [{{count = 1, cars = 2, sites = [0]}}]
+      events = [{}
+                {{at_s = 2.2, do = "cut", site = [0], from = "cars", one_way = true, for_s = 3}},
+                {{at_s = 3.7, do = "kill", site = [0], for_s = 0.2, disk = "power_loss"}}])",
+                                                slow)),
+                      1)
+        .summary["ledger"];
+  };
+  const auto slow = [](int ms) {
+    return fmt::format(R"({{at_s = 2.2, do = "slow_disk", site = [0], for_s = 3, ms = {}}},)", ms);
+  };
+  const auto one = ledger(slow(1500));
+  EXPECT_GT(one["set_aside_bytes"], 0);
+  EXPECT_EQ(ledger(slow(600) + slow(900)), one);
 }
 
 TEST(FramesDue, IncludeThoseThatAViewerNeverHeardOf) {

@@ -74,14 +74,19 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   if (delivery.kind == wire::Kind::kAttached || answered_at_ != kLongAgo) answered_at_ = delivery.arrived;
 }
 
-// The question does not wait until the counts can be paid for too.
+// The question does not wait until the counts can be paid for too. A small purse seldom holds enough for a
+// deposit and a record, so they take turns at what is kept for the record, if the fleet has any.
 bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
   UsageLog& usage = link_.usage();
-  const ByteView deposit = purse_ ? usage.spares().orphan(now) : ByteView();
+  // The next chance is seconds away, so one missed repeat is enough.
+  const ByteView deposit = purse_ ? usage.spares().orphan(now, 3 * kDepositGap / 2) : ByteView();
+  const bool deposits_turn = !deposit.empty() && (!context_.fleet_has_records() || left_deposit_);
   if (purse_ || usage.stranded()) {
     std::vector<wire::ReportEntry> counts = usage.newest_unsaved_bytes();
     counts.resize(usage.stranded() ? std::min(counts.size(), kCountsInAttachMax) : 0);
-    if (link_.attach(route, now, std::move(counts), deposit)) {
+    if (link_.attach({route.place, route.allowance, deposits_turn ? 0 : route.kept}, now, std::move(counts),
+                     deposit)) {
+      left_deposit_ = false;
       deposit_.emplace(deposit.begin(), deposit.end());
       if (usage.stranded() || !deposit.empty()) reported_at_ = now;
       return true;
@@ -89,6 +94,7 @@ bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
   }
   if ((purse_ && now < due_) || !link_.attach(route, now)) return false;
   deposit_.reset();
+  left_deposit_ = !deposit.empty();
   return true;
 }
 

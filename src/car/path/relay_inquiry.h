@@ -46,6 +46,7 @@ class RelayInquiry {
   Instant answered_at_ = kLongAgo;
   Instant reported_at_ = kLongAgo;
   std::optional<Bytes> deposit_;  // that the last attach had, if it had all that we needed to tell
+  bool left_deposit_ = false;     // the last attach could not pay for one
   Instant asked_at_ = kLongAgo;
   Instant earned_at_ =
       kNever;  // when the video will have lasted kFailoverMax for each question, and one more

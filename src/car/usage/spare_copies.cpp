@@ -11,8 +11,6 @@ constexpr uint8_t kFormat = 1;
 // The ledger has the totals too, so they are not worth more of a flash disk's life.
 constexpr Duration kTotalsStoreGap = 10s;
 
-constexpr Duration kOrphanedAfter = 4 * kDepositGap;
-
 // A relay may only have been busy, or all may be of release 0.5.0 for weeks.
 constexpr Duration kPauseMin = 1s;
 constexpr Duration kPauseMax = 10min;
@@ -72,10 +70,10 @@ void SpareCopies::keep(std::pair<CarId, WriterId> run, Kept kept) {
   }));
 }
 
-ByteView SpareCopies::orphan(Instant now) const {
+ByteView SpareCopies::orphan(Instant now, Duration silent) const {
   if (now - refused_at_ < pause_) return {};
   for (const auto& [run, kept] : deposits_) {
-    if (!kept.bytes.empty() && now - kept.heard >= kOrphanedAfter) return kept.bytes;
+    if (!kept.bytes.empty() && now - kept.heard >= silent) return kept.bytes;
   }
   return {};
 }

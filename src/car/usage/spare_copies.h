@@ -27,7 +27,8 @@ class SpareCopies {
   void add_due(std::vector<wire::ReportEntry>& entries, size_t count_max, WallTime time) const;
 
   void keep(const wire::Deposit& deposit, ByteView bytes, Instant now);
-  ByteView orphan(Instant now) const;                              // a deposit to hand in, or nothing
+  // A deposit to hand in, whose car has been silent for so long, or nothing.
+  ByteView orphan(Instant now, Duration silent = 4 * kDepositGap) const;
   void note_handed_in(ByteView deposit, bool taken, Instant now);  // if not, it is offered again later
 
   // Nothing if too little has changed since the last call to be worth a write.
