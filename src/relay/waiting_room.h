@@ -14,7 +14,7 @@ namespace sidelink::relay {
 
 class WaitingRoom {
  public:
-  static constexpr size_t kTryBytesMax = 88;  // with the count of one other leg
+  static constexpr size_t kTryBytesMax = 72;
 
   struct Try {
     StreamId stream{};

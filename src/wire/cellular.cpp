@@ -200,6 +200,32 @@ std::optional<Message> if_ok(const ByteReader& in, Message& message) {
   return std::move(message);
 }
 
+// Tries are many, and their credit is small, so a near site's bits share a varint with its count.
+constexpr uint64_t kNearSites = 8;
+
+Origin get_origin(ByteReader& in) {
+  Origin origin{CarId{get_small_varint(in)}, in.get<WriterId>(), get_total(in)};
+  if (in.remaining() == 0) return origin;
+  const uint64_t both = get_total(in);
+  origin.other_site_bits =
+      both % kNearSites != 0 ? static_cast<uint16_t>(both % kNearSites) : in.get<uint16_t>();
+  origin.other_up = both / kNearSites;
+  return origin;
+}
+
+Bytes bytes_of(const Origin& origin) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.put_varint(raw(origin.sender));
+  out.put(origin.writer);
+  out.put_varint(origin.counted_up);
+  if (origin.other_site_bits == 0) return bytes;
+  const bool near = origin.other_site_bits < kNearSites;
+  out.put_varint(origin.other_up * kNearSites + (near ? origin.other_site_bits : 0));
+  if (!near) out.put(origin.other_site_bits);
+  return bytes;
+}
+
 }  // namespace
 
 std::optional<CellularDatagram> parse_cellular(ByteView datagram) {
@@ -244,8 +270,7 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
   get_options(in, [&](Option type, ByteView value) {
     ByteReader held(value);
     if (type == Option::kTariff) heartbeat.tariff = get_tariff(held);
-    if (type == Option::kOrigin)
-      message.origin = {CarId{get_small_varint(held)}, held.get<WriterId>(), get_total(held)};
+    if (type == Option::kOrigin) message.origin = get_origin(held);
     if (type == Option::kDeposit) heartbeat.deposit = value;
     if (type == Option::kConcerns) heartbeat.concerns = get_concerns(held);
     if (type == Option::kCell) heartbeat.cell = held.get<CellId>();
@@ -287,14 +312,7 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
     put_tariff(value, *heartbeat.tariff);
     put_option(out, Option::kTariff, tariff);
   }
-  if (message.origin) {
-    Bytes origin;
-    ByteWriter value(origin);
-    value.put_varint(raw(message.origin->sender));
-    value.put(message.origin->writer);
-    value.put_varint(message.origin->counted_up);
-    put_option(out, Option::kOrigin, origin);
-  }
+  if (message.origin) put_option(out, Option::kOrigin, bytes_of(*message.origin));
   if (heartbeat.cell) {
     Bytes cell;
     ByteWriter(cell).put(*heartbeat.cell);

@@ -64,6 +64,11 @@ struct Origin {
   CarId sender{};
   WriterId writer{};        // the receiver's run
   uint64_t counted_up = 0;  // its count of its earlier uplinks on this leg
+  // While no relay answers, also its count of that stream's and day's uplinks to one other site.
+  uint16_t other_site_bits = 0;  // in which that site's number differs from this one's; 0 if there is none
+  uint64_t other_up = 0;
+
+  SiteId other_site(SiteId here) const { return static_cast<SiteId>(raw(here) ^ other_site_bits); }
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.

@@ -170,18 +170,14 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   heartbeat.tariff = sessions_.tariff_to_tell(place, message.probe && message.probe->trying);
   if (message.probe && (message.probe->trying || heartbeat.closing)) message.origin = sessions_.origin(place);
   const StreamId stream_on_day = on_day(place.stream, usage_.today());
+  if (message.origin) usage_.add_other_leg(*message.origin, stream_on_day, place.site);
   const size_t header_bytes = datagram->size();
   ByteWriter out(*datagram);
   wire::put_message(out, stream_on_day, message);
-  const bool reports = entries_max > 0 && session != nullptr;
-  if (reports) {
+  if (entries_max > 0 && session != nullptr) {
     heartbeat.report =
         usage_.report(stream_on_day, place.site, datagram->size() + wire::kTagBytes, entries_max,
                       heartbeat.closing ? std::nullopt : std::optional(session->name));
-  } else if (message.origin && message.probe->trying) {
-    heartbeat.report = usage_.other_leg(place.stream, place.site);
-  }
-  if (heartbeat.report) {
     datagram->resize(header_bytes);
     wire::put_message(out, stream_on_day, message);
   }
@@ -190,13 +186,12 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
       !route.allowance.try_spend(context_.tariff_up(place.site).billed(size),
                                  caused_bytes(message, context_.prices(route.allowance)), now, route.kept))
     return false;
-  if (reports) {
+  if (heartbeat.report) {
     usage_.note_reported(*heartbeat.report, session->name, heartbeat.deposit);
     sessions_.note_reported(place);
-  } else if (heartbeat.report) {
-    usage_.note_told(*heartbeat.report, place.site);
   }
-  if (reports && in_rhythm) {
+  if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
+  if (heartbeat.report && in_rhythm) {
     reported_at_ = now;
     ++unacknowledged_;
   }

@@ -268,24 +268,23 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
   reported_to_.emplace_front(first.stream, first.site);
 }
 
-std::optional<wire::UsageReport> UsageLog::other_leg(StreamId stream, SiteId site) const {
-  std::optional<wire::UsageReport> report;
+void UsageLog::add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const {
+  if (!stranded_) return;
   uint64_t most = 0;
   for (const auto& [key, totals] : totals_) {
+    if (key.site == site || key != key_of(stream_on_day, key.site)) continue;
     const uint64_t untold = totals.up - (totals.up_told.contains(site) ? totals.up_told.at(site) : 0);
-    if (!stranded_ || key.site == site || key.writer != context_.writer || !same_stream(key.stream, stream))
-      continue;
-    const uint64_t news =
-        std::min(untold, totals.up + totals.down - std::min(totals.up + totals.down, totals.bytes_saved));
-    if (news > std::exchange(most, std::max(most, news)))
-      report = wire::UsageReport{report_number_, {entry_of(key, {totals.up, totals.down})}};
+    const uint64_t news = std::min(untold, totals.up + totals.down - totals.bytes_saved);
+    if (news <= most) continue;
+    most = news;
+    origin.other_site_bits = raw(key.site) ^ raw(site);
+    origin.other_up = totals.up;
   }
-  return report;
 }
 
-void UsageLog::note_told(const wire::UsageReport& other_leg, SiteId site) {
-  report_number_ = (report_number_ + 1) % wire::kReportNumbers;
-  for (const wire::ReportEntry& entry : other_leg.entries) totals_.at(key_of(entry)).up_told[site] = entry.up;
+void UsageLog::note_told(const wire::Origin& origin, StreamId stream_on_day, SiteId site) {
+  if (origin.other_site_bits != 0)
+    totals_.at(key_of(stream_on_day, origin.other_site(site))).up_told[site] = origin.other_up;
 }
 
 void UsageLog::note_taken(const wire::Reply& reply, ByteView deposit) {

@@ -45,10 +45,10 @@ class UsageLog {
   // session. They come first in its reports, since this car may have the only count of them.
   size_t news_count(StreamId stream_on_day, SiteId site, WriterId session) const;
   void note_reported(const wire::UsageReport& report, WriterId session, ByteView deposit = {});
-  // For a try, while no relay answers: the stream's leg at another site of which that one has been told
-  // least. A car cannot tell a dead relay from one that only lacks its sender. No acknowledgement is awaited.
-  std::optional<wire::UsageReport> other_leg(StreamId stream, SiteId site) const;
-  void note_told(const wire::UsageReport& other_leg, SiteId site);
+  // While no relay answers, adds the leg of which that one has been told least. A car cannot tell a dead
+  // relay from one that only lacks its sender.
+  void add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const;
+  void note_told(const wire::Origin& origin, StreamId stream_on_day, SiteId site);
   void note_reply(const wire::Reply& reply);
 
   // What the next uplink of that stream to that site would bring the car's count to, but for its own bytes.

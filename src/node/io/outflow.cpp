@@ -142,7 +142,8 @@ void Outflow::note_taken(const Datagram& datagram) {
     enqueue(datagram);
   if (datagram.head.empty()) return;
   stamped_[is_ipv4(datagram.to) ? 0 : 1] = true;
-  if ((stamps_unread_ += datagram.count) >= kStampsUnreadMax) read_stamps();
+  stamps_unread_ += datagram.count;
+  if (stamps_unread_ >= kStampsUnreadMax) read_stamps();
 }
 
 // That is only done when its interface has gone.
@@ -150,7 +151,7 @@ void Outflow::note_socket_closed() {
   while (!waiting_.empty()) end_wait(waiting_.begin()->first, true);
   for (const Datagram& datagram : std::exchange(queue_, {})) settle(datagram, false);
   queue_bytes_ = 0;
-  outlets_ = {};
+  for (Descriptor& outlet : outlets_) outlet = Descriptor();
   exits_.clear();
 }
 
