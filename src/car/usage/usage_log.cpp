@@ -269,7 +269,7 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
 }
 
 void UsageLog::add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const {
-  if (!stranded_) return;
+  if (now_ - kUnansweredMax <= unanswered_since_) return;
   uint64_t most = 0;
   for (const auto& [key, totals] : totals_) {
     if (key.site == site || key != key_of(stream_on_day, key.site)) continue;
