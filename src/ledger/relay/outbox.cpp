@@ -100,7 +100,7 @@ void Outbox::send_due(Instant now) {
 
 void Outbox::await(std::span<const LedgerEntry> entries, InFlight what) {
   replica_.submit(ticket_next_, entries);
-  in_flight_.emplace_hint(in_flight_.end(), ticket_next_++, std::move(what));
+  in_flight_.try_emplace(in_flight_.end(), ticket_next_++)->second = std::move(what);
 }
 
 void Outbox::send(Waiting& waiting, Instant now) {
