@@ -4,7 +4,7 @@ project(sidelink_examples LANGUAGES CXX)
 
 find_package(sidelink REQUIRED)
 
-foreach(example sender row_sender receiver display)
+foreach(example sender row_sender receiver display see_through)
   add_executable(${example} ${example}.cpp)
   target_link_libraries(${example} PRIVATE sidelink::sidelink)
 endforeach()

@@ -14,6 +14,7 @@ from pathlib import Path
 FORMATS = {"I420": "yuv420p", "NV12": "nv12", "YUY2": "yuyv422"}
 WAYS = [(way, name, way) for name in FORMATS for way in ("library", "element")]
 WARM_UP = 30
+CAMERA = "[camera]\nfocal = [1, 2]\ncentre = [0.5, 0.5]\nposition = [0, 0, 1]\noutline = [2, 2, 1, 1, 2]"
 
 
 def measure(build: Path, fleet: Path, way: tuple[str, str, str], pictures: int) -> list[float]:
@@ -37,12 +38,14 @@ def main() -> None:
     parser.add_argument("--build", type=Path, default=Path(__file__).resolve().parents[2] / "build/release")
     parser.add_argument("--pictures", type=int, default=300)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--camera", action="store_true", help="frames carry a calibration, for an overlay")
     options = parser.parse_args()
     build = options.build.resolve()
     with tempfile.TemporaryDirectory() as folder:
         fleet = Path(folder, "fleet")
         subprocess.check_output([build / "sidelink", "init", fleet, "--sites", "3", "--cars", "2"])
-        for car, more in (1, ""), (2, '[[outputs]]\nname = "ahead"\nwatch = 1\nraw = "ahead.y4m"'):
+        output = '[[outputs]]\nname = "ahead"\nwatch = 1\nraw = "ahead.y4m"'
+        for car, more in (1, CAMERA * options.camera), (2, output):
             (fleet / f"car-{car}.toml").write_text(
                 f'city = "city.toml"\nidentity = "car-{car}.key"\ndata = "data-{car}"\n'
                 f'http = "127.0.0.1:{11700 + car}"\n[direct]\nlisten = "127.0.0.1:{11700 + car}"\n'

@@ -145,6 +145,12 @@ bool sidelink_sent_coverage(SidelinkVehicle* vehicle, SidelinkCoverage* coverage
 // count, your pictures are judged by their pixels, and your encoder's frames are marked as unverified.
 bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uint32_t count, int bits);
 
+enum { SIDELINK_OWN_BYTES_MAX = 128 };
+// Sends those bytes with one frame, for sidelink_frame_scene(). Call it before you send the picture or the
+// frame with that capture time.
+bool sidelink_set_frame_bytes(SidelinkVehicle* vehicle, int64_t capture_ns, const uint8_t* bytes,
+                              size_t size);
+
 // Streams the config file's source. One that has neither opened nor failed in 10 s goes on being tried.
 bool sidelink_start_streaming(SidelinkVehicle* vehicle);
 // Or encodes your picture, on this thread, and streams it. The first call starts the stream.
@@ -256,6 +262,32 @@ bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* de
 // Call it from on_show if you do not show the frame, as when its deadline passed while you copied it. It then
 // does not count as shown: in the driver's record, the status, or the timer for a lost view.
 bool sidelink_drop_frame(const SidelinkFrame* frame);
+
+// The sender's [camera]. Metres are from the road under its GNSS antenna.
+typedef struct SidelinkCamera {
+  float focal[2];       // as shares of the picture's width and of its height
+  float centre[2];      // likewise, from its top left corner
+  float distortion[5];  // Brown and Conrady's k1, k2, p1, p2 and k3
+  float position[3];    // metres forward, right and up
+  float angles[3];      // degrees turned to the right, then up, then clockwise
+  float outline[5];     // metres to the vehicle's front, back, left, right and top
+} SidelinkCamera;
+
+// What an overlay needs. It is authenticated with its frame, and is the sender's own word.
+typedef struct SidelinkScene {
+  int64_t capture_ns;  // on our clock. It is early by about the radio's delay, and never late
+  bool has_location;
+  SidelinkLocation location;  // the sender's, moved on to the capture
+  double accuracy;            // its standard error in metres
+  bool has_camera;
+  SidelinkCamera camera;
+  size_t own_size;
+  uint8_t own[SIDELINK_OWN_BYTES_MAX];
+} SidelinkScene;
+
+// Call it from the callback that was given the frame. While a car of 0.5.0 sends or watches the stream, there
+// is only the capture time.
+bool sidelink_frame_scene(const SidelinkFrame* frame, SidelinkScene* scene);
 
 // The callbacks come one at a time, on a thread that serves only this viewer, and must be quick. Any may be
 // NULL. For each frame, on_decode comes if the frame is for your decoder; then the clock is read, and either

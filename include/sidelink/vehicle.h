@@ -72,6 +72,7 @@ void mask(std::span<uint8_t> i420, const SidelinkCoverage& coverage);
 
 // For Viewer::on_frame: whose camera the frame is from, what it covers, and any warning for the driver.
 SidelinkFrameDetails frame_details();
+SidelinkScene frame_scene();  // likewise: what an overlay needs
 
 class Vehicle {
  public:

@@ -21,6 +21,7 @@ inline constexpr size_t kPacketVideoBytes = 1100;  // the video that one packet 
 inline constexpr size_t kSmallestFramePackets = 4;
 inline constexpr size_t kSmallestFrameBytes = kSmallestFramePackets * kPacketVideoBytes;
 inline constexpr size_t kPiecesMax = 256;
+inline constexpr size_t kAnnexBytesMax = 255;
 inline constexpr size_t kReceiversMax = 3;
 
 // Counts a source's frames, one by one, and wraps.
@@ -60,6 +61,7 @@ struct SourceFrame {
   Bytes bytes;
   bool more = false;  // another piece of this frame follows
   Coverage coverage;  // only the last piece's counts
+  Bytes annex;        // likewise. It is no video, and earns no budget; see wire/annex.h
 };
 
 // What a source may know of its receivers when it encodes the next frame.
@@ -98,6 +100,7 @@ struct ReceivedFrame {
   bool repaired = false;  // a packet of it came as a repair
   Coverage coverage;
   std::vector<uint32_t> piece_ends;  // where each of the sender's pieces ends in `bytes`; empty if only one
+  Bytes annex;
 };
 
 // What became of a frame that was handed over.

@@ -23,6 +23,8 @@ void put_degrees(ByteWriter& out, double degrees) {
 
 double get_degrees(ByteReader& in) { return static_cast<int32_t>(in.get<uint32_t>()) / kPositionUnits; }
 
+}  // namespace
+
 void put_pose(ByteWriter& out, const Pose& pose) {
   put_degrees(out, pose.latitude);
   put_degrees(out, pose.longitude);
@@ -44,8 +46,6 @@ Pose get_pose(ByteReader& in) {
   pose.heading_error = in.get<uint8_t>();
   return pose;
 }
-
-}  // namespace
 
 Bytes sign_offer(const Offer& offer, const Identity& identity) {
   Bytes datagram = begin_direct(Kind::kOffer, offer.stream);

@@ -75,4 +75,8 @@ struct Welcome {
 Bytes encode(const Welcome& welcome);
 std::optional<Welcome> parse_welcome(ByteView payload);
 
+// Its `at` goes as an age before the instant 0.
+void put_pose(ByteWriter& out, const Pose& pose);
+Pose get_pose(ByteReader& in);
+
 }  // namespace sidelink::wire

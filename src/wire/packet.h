@@ -14,7 +14,7 @@ inline constexpr size_t kPayloadBytesMax = 1156;  // leaves room to wrap a packe
 static_assert(kPacketVideoBytes + kPieceWrapBytesMax <= kPayloadBytesMax);
 
 inline constexpr size_t kPacketsMax =
-    (kFrameBytesMax + kPiecesMax * kPieceWrapBytesMax) / kPayloadBytesMax + 1;
+    (kFrameBytesMax + kPiecesMax * kPieceWrapBytesMax + 1 + kAnnexBytesMax) / kPayloadBytesMax + 1;
 
 struct PacketHeader {
   static constexpr uint16_t kNoPiece = 0x7ff;

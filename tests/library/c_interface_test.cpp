@@ -103,6 +103,7 @@ class CInterface : public testing::Test {
       std::vector<uint8_t> frame(advice_.bytes);
       frame[0] = sent_;
       frame[1] = sent_++ - distance;
+      before_sending_(capture, frame[0]);
       if (!sidelink_send_encoded(sender_, frame.data(), frame.size(), capture, distance))
         return testing::AssertionFailure() << sidelink_error();
     }
@@ -124,6 +125,7 @@ class CInterface : public testing::Test {
   SidelinkVehicle* receiver_ = nullptr;
   SidelinkAdvice advice_{};
   uint8_t sent_ = 0;
+  std::function<void(int64_t capture, uint8_t number)> before_sending_ = [](int64_t, uint8_t) {};
 };
 
 TEST_F(CInterface, AFrameThatTheViewerDropsDoesNotCountAsShown) {
@@ -141,6 +143,29 @@ TEST_F(CInterface, AFrameThatTheViewerDropsDoesNotCountAsShown) {
   EXPECT_TRUE(stream_until([&] { return !status_of(receiver_).watches[0].view_lost; }));
   const SidelinkFrame other{};
   EXPECT_THAT(refusal(sidelink_drop_frame(&other)), HasSubstr("only in the callback"));
+}
+
+TEST_F(CInterface, OwnBytesAndTheCaptureTimeBelongToTheirFrame) {
+  static std::array<std::atomic<int64_t>, 256> captures;
+  before_sending_ = [&](int64_t capture, uint8_t number) {
+    captures[number] = capture;
+    const std::vector<uint8_t> own(129, number);
+    EXPECT_THAT(refusal(sidelink_set_frame_bytes(sender_, capture, own.data(), 129)), HasSubstr("up to 128"));
+    EXPECT_TRUE(number % 2 == 0 || sidelink_set_frame_bytes(sender_, capture, own.data(), 128));
+  };
+  SidelinkViewer viewer = decoder_.viewer(1 << SIDELINK_CODEC_AV1);
+  viewer.on_show = [](void* user, const SidelinkFrame* frame) {
+    SidelinkScene scene{};
+    EXPECT_TRUE(sidelink_frame_scene(frame, &scene));
+    const uint8_t number = frame->bytes[0];
+    EXPECT_EQ(std::vector(scene.own, scene.own + scene.own_size),
+              std::vector<uint8_t>(number % 2 * 128, number));
+    EXPECT_NEAR(scene.capture_ns - captures[number], -7'000'000, 8'000'000);
+    EXPECT_FALSE(scene.has_camera || scene.has_location);
+    ++static_cast<Decoder*>(user)->shown;
+  };
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_) && sidelink_watch(receiver_, 1, &viewer));
+  EXPECT_TRUE(stream_until([&] { return decoder_.shown >= 10; }));
 }
 
 TEST_F(CInterface, ACamerasPictureIsRefusedUnlessItsPlanesHoldIt) {

@@ -1,5 +1,5 @@
 # `sidelink car`, `relay` and `status` as their users run them: real processes, in real time.
-foreach(example sender row_sender receiver display h264_sender h264_receiver)
+foreach(example sender row_sender receiver display see_through h264_sender h264_receiver)
   add_executable(example_${example} ${PROJECT_SOURCE_DIR}/examples/${example}.cpp)
   target_link_libraries(example_${example} PRIVATE sidelink::sidelink)
 endforeach()

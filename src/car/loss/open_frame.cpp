@@ -87,6 +87,7 @@ void OpenFrame::unwrap_into(ReceivedFrame& frame) {
   for (size_t offset = 0; offset < bytes_.size();) {
     const wire::Piece piece = piece_at(offset);
     offset += piece.size();
+    if (piece.last) frame.annex.assign(piece.annex.begin(), piece.annex.end());
     std::memmove(bytes_.data() + video_bytes, piece.video.data(), piece.video.size());
     video_bytes += piece.video.size();
     frame.coverage = piece.coverage;

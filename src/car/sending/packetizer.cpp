@@ -43,20 +43,21 @@ void Packetizer::begin(const SourceFrame& frame, std::span<const CarId> receiver
   packet_count_ = 0;
 }
 
-void Packetizer::append(const SourceFrame& piece) {
+void Packetizer::append(const SourceFrame& piece, ByteView annex) {
   wire::FrameLabel label = frame_.label;
   label.piece = static_cast<uint16_t>(piece_starts_.size());
   const size_t start = piece_starts_.emplace_back(frame_.pieces.size());
   ByteWriter out(frame_.pieces);
-  wire::put_piece(out, {static_cast<uint8_t>(label.piece), !piece.more, piece.coverage, piece.bytes},
-                  receivers_.size());
+  wire::put_piece(
+      out, {static_cast<uint8_t>(label.piece), !piece.more, piece.coverage, piece.bytes, {}, {}, annex},
+      receivers_.size());
   const size_t tagged_bytes = frame_.pieces.size() - start;
   for (const CarId receiver : receivers_)
     out.put_bytes(tagger(receiver).tag(label, ByteView(frame_.pieces).subspan(start, tagged_bytes)));
 }
 
-SealedPackets Packetizer::add(const SourceFrame& piece) {
-  append(piece);
+SealedPackets Packetizer::add(const SourceFrame& piece, ByteView annex) {
+  append(piece, annex);
   const size_t rounding = piece.more ? 0 : wire::kPayloadBytesMax - 1;
   const auto count = static_cast<uint16_t>((frame_.pieces.size() + rounding) / wire::kPayloadBytesMax);
   if (piece.more && count < kFirstPacketsMin) return {};

@@ -21,7 +21,7 @@ class Packetizer {
 
   // Takes the frame's next piece, and gives the packets that are now full, once there are a few. The last
   // piece gives all the rest.
-  SealedPackets add(const SourceFrame& piece);
+  SealedPackets add(const SourceFrame& piece, ByteView annex = {});
 
   // Fills in that receiver's keys, and its tags for the frames that were finished just before it came.
   void add_keys(CarId receiver, wire::Welcome& welcome);
@@ -32,7 +32,7 @@ class Packetizer {
     Bytes pieces;  // end to end, with their tags
   };
 
-  void append(const SourceFrame& piece);
+  void append(const SourceFrame& piece, ByteView annex);
   wire::Key tag_key(CarId receiver) const;
   wire::FrameTagger& tagger(CarId receiver);
 

@@ -181,7 +181,8 @@ void Sender::begin_packets(const SourceFrame& frame, Instant now) {
 }
 
 void Sender::transmit(const SourceFrame& piece, Instant now) {
-  SealedPackets made = packetizer_.add(piece);
+  const bool annexed = !piece.annex.empty() && !audience_.has_car_before_0_6(now);
+  SealedPackets made = packetizer_.add(piece, annexed ? ByteView(piece.annex) : ByteView());
   for (const ByteView packet : made.packets) {
     Bytes& datagram = context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kVideo, stream_));
     ByteWriter(datagram).put_bytes(packet);

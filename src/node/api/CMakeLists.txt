@@ -10,7 +10,8 @@ target_compile_features(sidelink_api PUBLIC cxx_std_20)
 target_include_directories(sidelink_api PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
 target_link_libraries(sidelink_api PRIVATE sidelink_car_node)
-target_link_options(sidelink_api PRIVATE -Wl,--exclude-libs,ALL)
+target_link_options(sidelink_api PRIVATE -Wl,--exclude-libs,ALL,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_property(TARGET sidelink_api PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # See own_log.cpp. The symbol is spdlog::default_logger_raw().
 target_link_options(sidelink_api PRIVATE -Wl,--wrap=_ZN6spdlog18default_logger_rawEv)
 target_sources(sidelink_api PRIVATE own_log.cpp)

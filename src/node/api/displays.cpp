@@ -59,8 +59,11 @@ struct SidelinkDisplay {
   }
 
   void show(const node::Loan& loan) {
-    const ReceivedFrame frame{
-        .sender = loan.sender, .codec = Codec::kVp8, .deadline = loan.deadline, .coverage = loan.coverage};
+    const ReceivedFrame frame{.sender = loan.sender,
+                              .codec = Codec::kVp8,
+                              .deadline = loan.deadline,
+                              .coverage = loan.coverage,
+                              .annex = Bytes(loan.annex.begin(), loan.annex.begin() + loan.annex_size)};
     const media::Picture picture = car_->picture_of(loan);
     screen_.annotate({.warning = loan.warning.data()});
     size_ = loan.size;

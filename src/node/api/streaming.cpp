@@ -84,6 +84,17 @@ bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uin
   });
 }
 
+bool sidelink_set_frame_bytes(SidelinkVehicle* vehicle, int64_t capture_ns, const uint8_t* bytes,
+                              size_t size) {
+  return attempt({vehicle, bytes}, [&]() -> Result<> {
+    if (size > wire::kOwnBytesMax)
+      return fail("a frame takes up to {} bytes of your own, not {}", wire::kOwnBytesMax, size);
+    return capture_of(capture_ns).map([&](Instant capture) {
+      vehicle->service->set_frame_bytes(capture, Bytes(bytes, bytes + size));
+    });
+  });
+}
+
 bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, int64_t capture_ns) {
   return sidelink_send_rows(vehicle, image, capture_ns, nullptr, nullptr);
 }

@@ -73,6 +73,12 @@ SidelinkFrameDetails frame_details() {
   return details;
 }
 
+SidelinkScene frame_scene() {
+  SidelinkScene scene{};
+  check(sidelink_frame_scene(frame_shown, &scene));
+  return scene;
+}
+
 struct Vehicle::State {
   std::mutex watching;
   std::map<uint32_t, std::unique_ptr<Viewer>> viewers;  // by car; they outlive the vehicle, which calls them

@@ -12,6 +12,7 @@ struct Calling {
   SidelinkFrameDetails details{};
   bool* reads_details = nullptr;
   bool dropped = false;
+  ByteView annex;
 };
 thread_local Calling calling;
 
@@ -41,6 +42,12 @@ Result<SidelinkFrameDetails> ViewerScreen::details_of(const SidelinkFrame* frame
   return calling.details;
 }
 
+Result<ByteView> ViewerScreen::annex_of(const SidelinkFrame* frame) {
+  if (frame != calling.frame)
+    return fail("a frame's scene can be read only in the callback that was given it");
+  return calling.annex;
+}
+
 Result<> ViewerScreen::drop(const SidelinkFrame* frame) {
   if (frame != calling.frame) return fail("a frame can be dropped only in the callback that was given it");
   calling.dropped = true;
@@ -60,6 +67,7 @@ auto ViewerScreen::call(Callback callback, const ReceivedFrame& frame, const med
                           .deadline_ns = nanoseconds_of(node::to_steady(frame.deadline))};
   calling = {
       &out, {raw(frame.sender), plain_coverage(frame.coverage), notes_.warning.c_str()}, &reads_details_};
+  calling.annex = frame.annex;
   const absl::Cleanup forget = [] { calling.frame = nullptr; };
   return callback(viewer_.user, &out);
 }

@@ -50,6 +50,25 @@ bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const Sidelink
   });
 }
 
+bool sidelink_frame_scene(const SidelinkFrame* frame, SidelinkScene* scene) {
+  static_assert(SIDELINK_OWN_BYTES_MAX == wire::kOwnBytesMax);
+  return attempt({frame, scene}, [&] {
+    return ViewerScreen::annex_of(frame).map(wire::parse_annex).map([&](const wire::Annex& annex) {
+      const int64_t capture_ns = frame->deadline_ns - std::chrono::nanoseconds(kFrameDeadline).count();
+      const Pose pose = annex.pose.value_or(Pose{});
+      *scene = {
+          .capture_ns = capture_ns,
+          .has_location = annex.pose.has_value(),
+          .location = {pose.latitude, pose.longitude, pose.heading.value_or(NAN), pose.speed, capture_ns},
+          .accuracy = pose.accuracy,
+          .has_camera = annex.camera.has_value(),
+          .camera = std::bit_cast<SidelinkCamera>(annex.camera.value_or(wire::CameraNumbers{})),
+          .own_size = annex.own.size()};
+      std::ranges::copy(annex.own, scene->own);
+    });
+  });
+}
+
 bool sidelink_drop_frame(const SidelinkFrame* frame) {
   return attempt({frame}, [&] { return ViewerScreen::drop(frame); });
 }

@@ -147,6 +147,7 @@ Result<> CarService::start_core() {
                    car::Config{member_files_.identity, city, config_.policy, state.entries},
                    [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
+  process_->annex_with([this](Instant capture) { return annexes_.of(capture, fixes_.newest()); });
   watches_.emplace(loop, *process_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.revocations_given);
@@ -395,6 +396,10 @@ Result<> CarService::send_picture(const media::Picture& picture, Instant capture
     return pictures->send(picture, capture, {.direct = config_.video.sensor.direct, .count = count},
                           await_rows);
   });
+}
+
+void CarService::set_frame_bytes(Instant capture, const Bytes& bytes) {
+  ask_at_once(network_.loop(), [&] { annexes_.add_own(capture, bytes); });
 }
 
 Result<> CarService::start_encoded(const OwnEncoder& encoder) {

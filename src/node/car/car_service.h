@@ -18,6 +18,7 @@
 #include "node/car/links/radio.h"
 #include "node/car/links/site_choice.h"
 #include "node/car/position/gpsd.h"
+#include "node/car/source/annexes.h"
 #include "node/car/source/encoded_feed.h"
 #include "node/car/source/feed_keeper.h"
 #include "node/record/driver_record.h"
@@ -85,6 +86,7 @@ class CarService {
   Result<> start_streaming(Duration patience = kOpeningPatience);
   Result<> send_picture(const media::Picture& picture, Instant capture, media::Count count,
                         const std::function<int(int)>& await_rows);
+  void set_frame_bytes(Instant capture, const Bytes& bytes);
   Result<> start_encoded(const OwnEncoder& encoder);
   Result<> use_encoded(const std::function<Result<>(EncodedFeed&)>& use);
   void stop_streaming();
@@ -137,6 +139,7 @@ class CarService {
   // The loop's, once it runs.
   MemberFiles member_files_;
   car::Fixes fixes_;
+  Annexes annexes_{config_.camera};
   SiteChoice choice_;
   SiteId site_ = kNoSite;
   bool reloaded_ = true;

@@ -170,6 +170,28 @@ OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>
   return output;
 }
 
+wire::CameraNumbers read_camera(const TomlTable& table) {
+  wire::CameraNumbers all{};
+  std::map<std::string_view, const float*> read;
+  for (float* next = all.data(); const wire::CameraField& field : wire::kCameraFields) {
+    const std::vector<double> numbers = table.numbers(field.key, field.min, field.max);
+    if (numbers.size() == field.count)
+      std::ranges::copy(numbers, next);
+    else if (field.required || table.has(field.key))
+      table.reject(field.key, fmt::format("needs {} numbers", field.count));
+    read[field.key] = std::exchange(next, next + field.count);
+  }
+  const float* outline = read["outline"];
+  const float* position = read["position"];
+  if (std::min({outline[0] + outline[1], outline[2] + outline[3], outline[4]}) < 0.5)
+    table.reject("outline", "a vehicle is at least 0.5 m long, wide and high");
+  if (position[2] <= 0 ||
+      std::max({position[0] - outline[0], -position[0] - outline[1], -position[1] - outline[2],
+                position[1] - outline[3], position[2] - outline[4]}) > 1)
+    table.reject("position", "the camera must be above the road, and within 1 m of the outline");
+  return all;
+}
+
 void read_device(const TomlTable& table, const std::string& address_key, const std::string& link_key,
                  const std::string& heading, CarConfig& config) {
   const Device device{optional_address(table, address_key), table.text(link_key, ""), heading + link_key};
@@ -196,6 +218,7 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   read_direct(file->table("direct"), config);
   read_cellular(file->table("cellular"), config);
   config.video = read_video(file->table("video"));
+  if (file->has("camera")) config.camera = read_camera(file->table("camera"));
   config.video.encoder.horizon_file = config.member.data / "horizon";
   config.video.encoder.sketches_file = config.member.data / "pictures-seen";
   for (const TomlTable& table : file->tables("outputs")) {

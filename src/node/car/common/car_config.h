@@ -8,6 +8,7 @@
 #include "node/io/cellular_fence.h"
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"
+#include "wire/annex.h"
 
 namespace sidelink::node {
 
@@ -73,6 +74,7 @@ struct CarConfig {
   std::vector<Device> devices;  // all that the car talks to, but for relays
   car::Policy policy;
   VideoConfig video;
+  std::optional<wire::CameraNumbers> camera;
   std::vector<OutputConfig> outputs;
   // Where to write traces of the links, which the lab can replay. None is set by default, because the traces
   // grow for as long as the car drives. Set it on a test drive. See journal/processes.md.

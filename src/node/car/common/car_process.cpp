@@ -75,7 +75,10 @@ Result<> CarProcess::send_frame(const SourceFrame& frame) {
   follow_modem();
   const Port::Unaired unaired = links_.direct.take_unaired();
   core_.note_unaired(unaired.video_bytes, unaired.dead, now());
-  Result<> outcome = core_.send_frame(frame, now());
+  std::optional<SourceFrame> annexed;
+  if (Bytes annex = annex_of_ && !frame.more ? annex_of_(frame.capture) : Bytes(); !annex.empty())
+    annexed.emplace(frame).annex = std::move(annex);
+  Result<> outcome = core_.send_frame(annexed ? *annexed : frame, now());
   transmit();
   if (!frame.more) links_.cellular.look_at_network();
   follow_modem();

@@ -51,6 +51,8 @@ class CarProcess {
   // The handler takes each piece that comes before its frame is whole, so that decoding can begin.
   void on_piece(std::function<void(ReceivedPiece)> handler) { on_piece_ = std::move(handler); }
 
+  void annex_with(std::function<Bytes(Instant capture)> maker) { annex_of_ = std::move(maker); }
+
   bool key_wanted() const { return core_.key_wanted(now_); }
 
   bool radio_too_slow() const { return links_.direct_too_slow(); }
@@ -79,6 +81,7 @@ class CarProcess {
   std::shared_ptr<const wire::City> city_;
   FrameHandler on_frame_;
   std::function<void(ReceivedPiece)> on_piece_;
+  std::function<Bytes(Instant)> annex_of_;
   Instant now_;
   Instant shared_time_due_;
   Duration suspended_ = clock_.suspended();

@@ -13,6 +13,7 @@
 #include "node/io/ask.h"
 #include "node/io/clock.h"
 #include "node/io/loop_thread.h"
+#include "wire/annex.h"
 
 namespace sidelink::node {
 namespace {
@@ -98,6 +99,8 @@ class RawOutput final : public Screen {
                                   const Receipt& later) override {
     if (picture == nullptr) return ViewTrouble::kUndecoded;
     if (!has_reader_) return ViewTrouble::kNoPlayer;
+    // A calibration does not hold for a picture with bars.
+    const bool barred = picture->width() * size_.height != picture->height() * size_.width;
     media::Picture scaled;
     if (picture->size() != size_) picture = &(scaled = media::scaled_with_bars(*picture, size_));
     std::shared_ptr<Pages> pages;
@@ -106,6 +109,8 @@ class RawOutput final : public Screen {
       lender_.take_returns(task_);
       if (!lender_.has_display()) return false;
       Loan loan{.deadline = frame.deadline, .sender = frame.sender, .coverage = frame.coverage};
+      const Bytes annex = barred ? wire::without_camera(frame.annex) : frame.annex;
+      loan.annex_size = std::ranges::copy(annex, loan.annex.begin()).out - loan.annex.begin();
       notes_.warning.copy(loan.warning.data(), loan.warning.size() - 1);
       lender_.lend(*picture, loan, later);
       lost_at_ = system_now() + media::kViewLostAfter;

@@ -54,7 +54,8 @@ Result<ReceivedFrame> Renderer::encode_again(const ReceivedFrame& frame, const m
                          .reference = plain.key ? std::nullopt : std::optional(before),
                          .deadline = frame.deadline,
                          .bytes = std::move(plain.bytes),
-                         .coverage = coverage};
+                         .coverage = coverage,
+                         .annex = frame.annex};
   });
 }
 

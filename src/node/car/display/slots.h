@@ -17,7 +17,7 @@ inline constexpr uint32_t kSlots = 8;
 
 // One message each way for every picture, in the machine's byte order. The first loan brings the memory.
 struct Loan {
-  uint32_t version = 1;
+  uint32_t version = 2;
   uint32_t slot = 0;
   media::PictureSize size;
   Instant met;                  // when the car accepted this display
@@ -25,13 +25,15 @@ struct Loan {
   CarId sender{};
   Coverage coverage;
   std::array<char, 206> warning{};
+  uint8_t annex_size = 0;
+  std::array<uint8_t, kAnnexBytesMax> annex{};
 };
 struct LoanReturn {
   uint32_t slot = 0;
   uint32_t shown = 0;
   Instant at;
 };
-static_assert(sizeof(Loan) == 256 && sizeof(LoanReturn) == 16);
+static_assert(sizeof(Loan) == 512 && sizeof(LoanReturn) == 16);
 
 using SlotMemory = std::shared_ptr<uint8_t>;
 

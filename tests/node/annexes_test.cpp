@@ -1,0 +1,39 @@
+#include "node/car/source/annexes.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/piece.h"
+
+namespace sidelink::node {
+namespace {
+
+constexpr wire::CameraNumbers kCamera{1, 1, 0.5, 0.5};
+constexpr Instant kFixed{100s};
+const Pose kEastward{.latitude = 36.85, .longitude = -76.29, .heading = 90, .speed = 20, .at = kFixed};
+
+TEST(Annexes, ThePoseIsThatOfTheCaptureAndAnOldFixGivesNone) {
+  const Annexes annexes(kCamera);
+  const wire::Annex annex = wire::parse_annex(annexes.of(kFixed + 500ms, kEastward));
+  ASSERT_TRUE(annex.pose);
+  EXPECT_NEAR(offset_between(kEastward.position(), annex.pose->position()).east, 10, 0.02);
+  EXPECT_EQ(annex.camera, kCamera);
+  EXPECT_FALSE(wire::parse_annex(annexes.of(kFixed + 3s, kEastward)).pose);
+  EXPECT_TRUE(Annexes(std::nullopt).of(kFixed, kEastward).empty());
+}
+
+TEST(Annexes, TheLargestLiesUnderItsPiecesTagsAndOneThatIsCutShortOrSenselessHoldsNothing) {
+  const Bytes annex = wire::encode_annex({kEastward, kCamera, Bytes(wire::kOwnBytesMax, 7)});
+  Bytes bytes;
+  ByteWriter out(bytes);
+  wire::put_piece(out, {.last = true, .annex = annex}, 0);
+  const std::optional<wire::Piece> piece = wire::parse_piece(bytes);
+  ASSERT_TRUE(piece);
+  EXPECT_TRUE(std::ranges::equal(piece->annex, annex));
+  EXPECT_FALSE(std::ranges::search(piece->tagged, annex).empty());
+  for (size_t size = 0; size < annex.size(); ++size)
+    EXPECT_FALSE(wire::parse_annex(ByteView(annex).first(size)).pose);
+  EXPECT_FALSE(wire::parse_annex(wire::encode_annex({.camera = wire::CameraNumbers{NAN, 1}})).camera);
+}
+
+}  // namespace
+}  // namespace sidelink::node

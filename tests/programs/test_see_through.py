@@ -1,0 +1,37 @@
+"""The manual's overlay: a truck's [camera], and the example that draws its view."""
+
+import re
+import subprocess
+
+from fleet import SIDELINK, FleetTest, until, watching
+from test_players import ROOT
+
+(CAMERA,) = re.findall(r"```toml\n(\[camera\].*?)```", (ROOT / "docs/integration.md").read_text(), re.S)
+ROAD = '[video]\nsource = "road"\nwidth = 640\nheight = 360\nautostart = true\n'
+
+
+class SeeThrough(FleetTest):
+    def test_the_view_fills_the_outline_of_the_truck(self) -> None:
+        self.found_city(cars=2)
+        truck = self.loopback_car(1, ROAD + CAMERA).start()
+        self.loopback_car(2, watching(1) + 'raw = "view.y4m"\nwidth = 640\nheight = 360').start()
+        words = "view.y4m 36.85 -76.29 360 view.pgm".split()
+        with subprocess.Popen([SIDELINK.with_name("example_see_through"), *words], cwd=self.folder) as run:
+            times = iter(range(0, 10**6, 120))
+            until("it has drawn", lambda: truck.api(
+                "PUT", "position", latitude=36.85 + 20 / 111_320, longitude=-76.29, heading=360, speed=0,
+                time_ms=next(times)) and run.poll() is not None)
+        self.assertEqual(run.returncode, 0)
+        row = (self.folder / "view.pgm").read_bytes()[-640 * 200:][:640]
+        drawn = [x for x, pixel in enumerate(row) if pixel != 215]
+        # Its back is 10 m away and 2.5 m wide, at a focal length of 600 pixels.
+        self.assertAlmostEqual(drawn[0], 320 - 75, delta=2)
+        self.assertAlmostEqual(drawn[-1], 320 + 75, delta=2)
+        self.assertGreater(len(set(row)), 5)
+
+    def test_a_calibration_that_makes_no_sense_is_refused(self) -> None:
+        self.found_city(cars=2)
+        for key, wrong in (("focal", "[900, 900]"), ("centre", "[0.5]"), ("angles", "[nan, 0, 0]"),
+                           ("outline", "[1, 1, 0, 0, 2]"), ("position", "[30, 0, 2]")):
+            car = self.loopback_car(1, re.sub(f"{key} = .*", f"{key} = {wrong}", CAMERA))
+            self.assertIn(key, self.sidelink("car", str(car.config), expect=2))
