@@ -4,7 +4,8 @@
 Each car has cores of its own. Its camera is a mock V4L2 device that plays a real clip, its links are the
 simulator's, its relays are real, and its raw output is timed from outside. Pictures are scored after the run.
 With readout_ms in the scenario, the sender gives its pictures to the program's library row by row. With
-shared_clock_ms, the cars' kernel seems to be synchronised that well.
+shared_clock_ms, the cars' kernel seems to be synchronised that well. With --peers, GStreamer and SRT carry
+generated frames over the same links at the same time, on two cores of their own.
 
 It needs an idle machine, `make benchmarks`, ffmpeg, and the right to make a network namespace. With
 --program it measures another build, such as an earlier release. A build that has no shared memory for its
@@ -38,6 +39,8 @@ from run_folder import run_folder  # noqa: E402
 INTERVAL_NS = 33_333_333
 SITES = 3
 PICTURES_MAX = 240
+PEERS = {"gstreamer": "GStreamer", "srt": "SRT"}
+PEER_CORES = 2
 STAGES = ("first_packet", "last_packet", "whole", "shown", "asked", "repaired", "after_repair", "pipe",
           "oldest")
 
@@ -99,9 +102,14 @@ class Totals:
     def named(self, prefix: str) -> dict[str, float]:
         return {name.removeprefix(prefix): n for name, n in self.sums.items() if name.startswith(prefix)}
 
+    def verdict(self) -> str:
+        peers = "".join(f", {name} {self.missed(peer + '_'):.2f}" for peer, name in PEERS.items()
+                        if f"{peer}_due" in self.sums)
+        return f"missed {self.missed():.2f}% (sim {self.missed('sim_'):.2f}{peers}) of {self.sums['due']:.0f}"
+
     def line(self) -> str:
         cellular = 100 * self.sums["billed_bytes"] / max(self.sums["frame_bytes"], 1)
-        return (f"missed {self.missed():.2f}% (sim {self.missed('sim_'):.2f}) of {self.sums['due']:.0f}, "
+        return (f"{self.verdict()}, "
                 f"{self.sums['late']:.0f} late, {self.sums['ended_late']:.0f} ended late, "
                 f"{self.sums['misplaced']:.0f} misplaced, "
                 f"damaged {100 * self.mean('damaged'):.2f}%, cellular {cellular:.2f}%, "
@@ -231,14 +239,41 @@ class Fleet:
         return {"phase_ns": phase_ns, "displays": displays}
 
 
+def start_peers(drive: Drive, stack: ExitStack, index: int, group: Any,
+                cores: list[int]) -> dict[str, subprocess.Popen[bytes]]:
+    """One convoy's stream through each peer, with the settings that bench/peers/tune.py found."""
+    tunings = json.loads((ROOT / "bench/peers/tunings.json").read_text())
+    subject = "real-street" if group["receivers"] == 1 else "real-street:1"
+    mode = "resend" if drive.options.direct_resend else "direct"
+    started = {}
+    for peer, name in PEERS.items():
+        tuning = tunings.get(f"{subject}, {name}, {mode}, 8%", {})
+        command: list[Any] = ["taskset", "--cpu-list", ",".join(map(str, cores)), BUILD / "peer_stream",
+                              drive.scenario, f"--peer={peer}", f"--convoy={index}", f"--seed={drive.seed}"]
+        command += [f"--set={key}={value}" for key, value in tuning.items()]
+        command += ["--direct-resend"] * drive.options.direct_resend
+        started[peer] = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        stack.callback(started[peer].kill)
+        time.sleep(0.1)  # SRT sets its playout clock from its handshake, which a crowd would delay.
+    return started
+
+
+def peer_scores(peer: str, process: subprocess.Popen[bytes]) -> dict[str, list[float]]:
+    counts = json.loads(process.communicate()[0] or sys.exit(f"{PEERS[peer]} failed"))
+    return {f"{peer}_due": [counts["frames"], 1],
+            f"{peer}_shown": [counts["frames"] - counts["missed_at_socket"], 1],
+            f"{peer}_lagging": [counts["datagrams_lagging"], counts["datagrams"]]}
+
+
 def run_real(drive: Drive) -> Any:
     convoys = [(rank, group) for group in drive.settings()["convoys"] for rank in range(group["count"])]
     cars = sum(group["receivers"] + 1 for _, group in convoys)
     *free, street_core = sorted(os.sched_getaffinity(0))
+    peer_cores = [free.pop(0) for _ in free[:PEER_CORES * drive.options.peers]]
     sender_cores, receiver_cores = drive.options.cores
     relay_cores = len(free) - len(convoys) * sender_cores - (cars - len(convoys)) * receiver_cores
     if relay_cores < 1:
-        sys.exit(f"{cars} cars need {len(free) + 2 - relay_cores} cores: lower --convoys or --cores")
+        sys.exit(f"{cars} cars need {1 - relay_cores} more cores: lower --convoys or --cores")
     with ExitStack() as stack:
         fleet = Fleet(drive, stack, iter(free[relay_cores:]))
         fleet.start_city(cars, free[:relay_cores])
@@ -249,6 +284,8 @@ def run_real(drive: Drive) -> Any:
             time.sleep(0.2)  # An output makes its socket on a thread of its own.
             for display in convoy["displays"]:
                 display["slots"] = not drive.options.pipe and Path(display["pipe"] + ".slots").exists()
+        peers = [start_peers(drive, stack, index, group, peer_cores) if peer_cores else {}
+                 for index, (_, group) in enumerate(convoys)]
         orders = json.dumps({"scenario": str(drive.scenario), "seed": drive.seed, "film": drive.film,
                              "core": street_core, "convoys": started})
         command: list[Any] = ["nice", f"--adjustment={drive.options.nice}", BUILD / "real_street", orders]
@@ -258,6 +295,8 @@ def run_real(drive: Drive) -> Any:
         result = json.loads(street.stdout)
         for index, scores in enumerate(result["convoys"]):
             scores.update(fleet.counters(index))
+            for peer, process in peers[index].items():
+                scores.update(peer_scores(peer, process))
             if "shown" not in scores:
                 sys.exit(f"convoy {index} showed no frame")
     return {**result, "read_from": "shared memory" if started[0]["displays"][0]["slots"] else "the pipe"}
@@ -297,12 +336,15 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
         print(f"{name}: {total.line()}\n  missed, in points: {total.causes()}")
         print(f"  as the street saw it: {total.points(total.named('missed '))}")
         print(f"  in sim: {total.points(total.named('sim missed '))}")
+        if options.peers:
+            lagging = max(total.mean(f"{peer}_lagging") for peer in PEERS)
+            print(f"  up to {100 * lagging:.2f}% of a peer's datagrams were carried over 1 ms late")
     print(f"the emulator was {lateness:.3f} ms late at p99, in the worst run")
     if lateness > 0.1:
         print("that is over 0.1 ms: the machine was not idle, and these figures are too high")
     print(f"{options.program}, read from {real['read_from']}:")
     for name, total in totals.items():
-        print(f"{name}: missed {total.missed():.2f}% (sim {total.missed('sim_'):.2f})")
+        print(f"{name}: {total.verdict()}")
     shown, due = (sum(total.sums[key] for total in totals.values()) for key in ("shown", "due"))
     print(f"all: missed {100 - 100 * shown / due:.2f}%")
 
@@ -314,6 +356,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, nargs="+", default=[7001])
     parser.add_argument("--adaptive", choices=["off", "on"], nargs="+", default=["off", "on"])
     parser.add_argument("--direct-resend", action="store_true", help="resend on the direct link first")
+    parser.add_argument("--peers", action="store_true", help="run GStreamer and SRT beside the cars")
     parser.add_argument("--pipe", action="store_true", help="read the pipe, as another maker's player does")
     parser.add_argument("--library", action="store_true", help="give whole pictures to the library")
     parser.add_argument("--busy", action="store_true", help="keep half of each car's cores busy")
