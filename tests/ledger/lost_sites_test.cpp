@@ -336,6 +336,29 @@ TEST(KnownBugOfRetiring, AnAdditionThatIsUndoneNeedsNoPersonAndEveryLostDiskIsNa
   });
 }
 
+// Until site 5 returns, the others see just what they see in the test above.
+TEST(Retiring, ARelayThatWasOnlyDownAsItWasRetiredCostsNoEntryAndRaisesNoDoubt) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  give_file(city, first_sites(6));
+  ASSERT_TRUE(settles(city));
+  for (const size_t i : {2, 3, 4}) city.links[{site(5), site(i)}].cut = true;
+  city.submit(site(5), many_entries(100));
+  city.tick(site(5));
+  city.run_for(200ms);
+  ASSERT_THAT(city.acknowledged, testing::Not(IsEmpty()));
+  for (const size_t i : {5, 0, 1}) city.stop(site(i));
+  for (const size_t i : {0, 1}) city.nodes[site(i)].disk = {};
+  city.links.clear();
+  give_file(city, first_sites(5));
+  city.run_for(60s);
+  city.check_everything();
+  EXPECT_THAT(city.violations, IsEmpty());
+  ASSERT_TRUE(city.start(site(5)) && settles(city));
+  EXPECT_GE(count_entries(city, first_sites(5)).value(), city.acknowledged.size());
+  EXPECT_EQ(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(), "");
+}
+
 TEST(Retiring, ADeadSitesShardsHaveMovedWithinThreeSeconds) {
   ModelCity city(6, 1);
   ASSERT_TRUE(comes_up(city) && saves(city, site(0), many_entries(2000)));
