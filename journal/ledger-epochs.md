@@ -97,7 +97,7 @@ hellos, and one healing move a second for each relay, it is 1.9 times. We did no
 The seeded model found one wrong guess of ours. A retired relay with an empty disk had no shards by its file, and so was ready before it had learnt which it still had.
 
 A check from outside found another: with every old site dead and revoked, new relays began a second ledger. So one retired site always stays in the file.
-It also found that old disks were turned away by a grown city that had begun again on empty ones. Such a disk now joins the ledger that the city file names, as a lost one, and its rows are merged.
+It also found that old disks were turned away by a grown city that had begun again on empty ones. Such a disk now [joins](ledger-founders.md#which-ledger-a-returning-disk-joins) as a lost one, and its rows are merged.
 
 On four busy cores, `bench/ledger/growth.py` grew 60 real relays to 200 in 46 s and 366 moves, with one dead and eight cars driving, and every bill was exact. That is one run.
 

@@ -97,7 +97,11 @@ each 37 stamps, for each home and shard. A relay that restarts beside a sound ma
 Homes that begin a shard on files salvaged from damaged ones do find stamps. They wrote a beginning, which doubted a sound restore, and now write a start.
 
 A needless doubt is still possible. A home's start must reach only homes that are not read, that home must then lose its disk, and no home that is read
-may have started with the same lives. A full disk writes no row.
+may have started with the same lives.
+
+At first a full disk went on without its row, and a newer disk could then hide the loss. A home now waits for that row (bf599af3). This costs little, since it already
+had to store the others' new lives. A home for which every other has vouched writes none, so that one or two relays still answer on a full disk. Serving the row from
+memory was weighed on paper, and would lose it at the next restart.
 
 ## A missing stamp doubted only its own shard
 
@@ -106,10 +110,11 @@ have, the doubt stays with that shard, or three lost disks among 600 would spoil
 
 | how one car's bill learns of it | outcome |
 | --- | --- |
-| It looks at every shard, or stamps every shard | On paper. It would call all 600 relays, and wait for each that is paused. |
-| It also looks at the eight shards stamped last, if that was after its own | Chosen. Each of those looked at the ones before it, and after a bill of the whole fleet there are none. |
+| It looks at every shard, or stamps every shard | Chosen in the end, to look (d7d83024). It calls every relay that has a stamp, and waits for any that is paused. |
+| It also looks at the eight shards stamped last, if that was after its own | Built first, and still in 07527001. Each of those looked at the ones before it, and after a bill of the whole fleet there are none. |
 
-With copies from different moments, one car's bill can miss an older stamp that the fleet's bill finds. It also passes over a shard that does not answer.
+With copies from different moments, the eight missed an older stamp that the fleet's bill found. Reading only the stamps of all the others took the command from 169 to 267 ms,
+as medians of ten runs, with three relays on a loaded machine. It has not been timed on a large fleet. Like the fleet's bill, it passes over a shard that does not answer.
 
 ## A link to the city file
 

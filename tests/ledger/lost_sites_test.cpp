@@ -343,8 +343,7 @@ TEST(Retiring, ARelayThatWasOnlyDownAsItWasRetiredCostsNoEntryAndRaisesNoDoubt) 
   give_file(city, first_sites(6));
   ASSERT_TRUE(settles(city));
   for (const size_t i : {2, 3, 4}) city.links[{site(5), site(i)}].cut = true;
-  city.submit(site(5), many_entries(100));
-  city.tick(site(5));
+  for (const LedgerEntry& entry : many_entries(100)) city.submit(site(5), {entry});
   city.run_for(200ms);
   ASSERT_THAT(city.acknowledged, testing::Not(IsEmpty()));
   for (const size_t i : {5, 0, 1}) city.stop(site(i));

@@ -421,5 +421,13 @@ TEST(LedgerModel, DisksThatAreLostWithinTheCoverWhileShardsMoveRaiseNoDoubt) {
   }
 }
 
+// Site 5 is to found an epoch, and is ready on an empty disk while that is being decided.
+TEST(KnownBugOfOverlappingChanges, DisksThatAreLostWithinTheCoverRaiseNoDoubt) {
+  Storm storm(77'003'127);
+  storm.upheave(12s);
+  ASSERT_NO_FATAL_FAILURE(storm.heal());
+  known_bug([&] { EXPECT_EQ(storm.doubts(), ""); });
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

@@ -1,0 +1,44 @@
+# Founders, retired relays and returning disks
+
+These mend faults of the [epochs](ledger-epochs.md).
+
+## A relay is not ready while a move may count on its earlier disk
+
+**Problem.** About one storm of overlapping changes in a hundred ended in doubt. In the trace of seed 2050, an epoch was decided many seconds after its founders had been filled.
+Four of them had meanwhile lost their disks in turn, and three had called themselves ready: old homes by catching up in the old epoch, and newcomers by having no shard. We had
+guessed that the count was too strict. It was right, and "ready" was false.
+
+| option | outcome |
+| --- | --- |
+| Refuse a proposal whose founders have restarted | On paper. Paxos must finish a proposal that may have been chosen. |
+| Count a founder as sound if it has caught up in the sealed epoch since | On paper. Its earlier life may have voted in the new one. |
+| A new life is ready only once it has seen each shard without a seal that it has, or that its city file gives it | Chosen (830e22e2). Hellos name their sender's seals. |
+| The same for every shard of the fleet | On paper. Every relay would greet every other, and one dead shard would keep all from being ready. |
+
+Seeds 2003 to 2502 now all hold, where 2003, 2050 and 2107 had failed. Of about 800 fresh ones, 77003127 still ends in doubt, with no entry missing. There a founder is ready
+too early, probably because its own city file no longer gives it the shard. A stand-in for a dead home has the same gap. The homes could tell such a founder; that is not built.
+
+`bench/ledger/seeds.sh` ran 4,800 fresh seeds of the six storms in seven minutes with eight jobs, and found only that one. A seed's profile is flat, with a quarter in the allocator,
+so we found no cheap way to make it quicker. Spin's search of five homes, two movers and a death did not finish in 400 s.
+
+## A dead retired site delayed its own moves
+
+It counts as alive for 2.5 s. With retired homes last among the movers, its shards left in 3.7 s in place of 5. With them last among the sources of copies too, it takes under 3 s.
+
+## A retired relay that is down is still waited for
+
+Release 0.5.0 took it for a lost disk. But a relay that is gone looks just like one that was only down as it was retired, and that one may have the last copy of an entry after two lost disks.
+Going on would then cost a doubt within the cover, or a low sure bill if those disks were put back unseen. A test now keeps that case. A shard could acknowledge meanwhile,
+under a doubt that the relay's return or `recover` ends. That would also end J30, and is not built.
+
+## Which ledger a returning disk joins
+
+It used to join the ledger whose fingerprint the city file gave. After a further change no ledger had that, and the disk stayed out. After a change back the old ledger had it,
+and one old disk drew in every relay that restarted. Now the homes of a shard decide (bf599af3): a relay that has caught up on nothing joins the ledger in which a majority hold it. If all
+are heard, it joins the one with more that serve, or else more that hold. Of 14 histories, 11 failed before, and one afterwards. In that one the old disks testified that the
+others had been put back, so a disk of another ledger is no longer a witness.
+
+## A file in the middle of an old change
+
+It was migrated and then refused, so no release could run on it. It is now refused first (17819f04), and can still be read or restored from. Opening it as a lost disk was
+weighed on paper: a fleet that was all upgraded in such a change would be in doubt for good, where finishing the change with the old release costs nothing.
