@@ -646,12 +646,12 @@ TEST(Liveness, SketchesFindADimLoopThatIsEncodedAnew) {
   EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts;
 }
 
-TEST(KnownBug, SketchesMissSomeBlendsOfShuffledPictures) {
+TEST(Liveness, BlendsOfShuffledPicturesAreFoundAfterARestart) {
   const std::vector<Picture> road = film("road", 60);
   std::vector<Picture> camera;
   for (size_t n = 0; n < 30; ++n) camera.push_back(blend(road[n * n % 59], road[(n + 1) * (n + 1) % 59]));
   const std::string verdicts = lives(camera, kAmplyCompressed, memory_of(road));
-  known_bug([&] { EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts; });
+  EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts;
 }
 
 TEST(Limit, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {

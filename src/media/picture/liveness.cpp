@@ -29,6 +29,9 @@ constexpr size_t kEchoBeyond = 3;  // pictures
 constexpr double kEchoMax = 0.71;
 constexpr double kEchoAndRiseMax = 0.8;
 constexpr size_t kRunMax = 15;  // pictures before the newest that are compared with sketches
+constexpr size_t kShuffledWithin = 3 * kBuffersMax;
+constexpr size_t kInOrder = 4;
+constexpr double kInOrderShare = 0.9;  // raises a doubt, which any disorder keeps
 
 }  // namespace
 
@@ -125,6 +128,19 @@ bool Liveness::recalls_newest() {
   return memory_.has_nearer(run, recent, seen_.back().sketches_before);
 }
 
+// A driver may be shuffling buffers of which an earlier run has left only sketches. So until each could have
+// come again, the last pictures must lie in their order: the older, the less like the newest.
+bool Liveness::begins_out_of_order() const {
+  if (seen_.back().sketches_before == 0 || seen_.size() > kShuffledWithin) return false;
+  double farthest = 0;
+  for (size_t back = 1; back <= kInOrder && back < seen_.size(); ++back) {
+    const double distance = seen_[0].edges.distance(seen_[back].edges);
+    if (distance < (doubted_ > 0 ? 1 : kInOrderShare) * farthest) return true;
+    farthest = std::max(farthest, distance);
+  }
+  return false;
+}
+
 // Whether an old picture has been blended into it.
 bool Liveness::echoes(const Nearest& nearest) {
   std::vector<const Edges*> recent, old;
@@ -169,7 +185,7 @@ Life Liveness::judge_edges(double bits) {
     nearest.resize(kComparedMax);
   }
   const bool echoed = echoes(nearest);
-  bool jumped = recalls_newest() || echoed;
+  bool jumped = recalls_newest() || echoed || begins_out_of_order();
   Life life = Life::kLive;
   for (const auto& [distance, back] : nearest) {
     const Edges& old = seen_[back].edges;

@@ -60,6 +60,7 @@ class Liveness {
   double distance_from_blends(const Nearest& nearest, bool recent) const;
   void note_doubt(bool raised, bool kept);
   bool recalls_newest();
+  bool begins_out_of_order() const;
   bool echoes(const Nearest& nearest);
 
   Instant uncounted_since_ = kNever;
