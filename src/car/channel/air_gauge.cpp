@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -22,8 +20,8 @@ constexpr double kLoadMax = 0.7;
 constexpr double kNearlyFull = 0.85;  // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.
-const double kRationShare = TRIAL(RATION, 0.6);
-const Duration kSavedFor = from_seconds(TRIAL(SAVED, 15));
+constexpr double kRationShare = 0.6;
+constexpr Duration kSavedFor = 15s;
 
 }  // namespace
 

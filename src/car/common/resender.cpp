@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -12,7 +10,7 @@ constexpr Duration kNeedMemory = 10s;
 constexpr Duration kRequestWait = 300us;  // from when a copy is overdue until the next request, at the least
 
 // A receiver's deadline is early by the way back, so a copy needs most of a round trip.
-Instant send_by(const Race& race) { return race.needed_by - from_ms(to_ms(race.round_trip) * TRIAL(LAST, 0.6667)); }
+Instant send_by(const Race& race) { return race.needed_by - race.round_trip * 2 / 3; }
 
 // As a ration runs low, it is kept for the packets that save the most frames.
 double depth_for(double frames_per_packet) {
@@ -45,7 +43,7 @@ double Resender::chance(size_t packets, const Race& race, Instant now) const {
   const Duration round = (race.round_trip + race.spacing) * 5 / 4 + wait;
   const double spare_ms = to_ms(send_by(race) - now) - count / 2 * to_ms(race.spacing);
   if (spare_ms < 0) return 0;
-  const double rounds = std::max(1.0, 0.5 + TRIAL(ROUNDS, 1) * spare_ms / to_ms(round));
+  const double rounds = std::max(1.0, 0.5 + spare_ms / to_ms(round));
   return std::pow(1 - std::pow(race.loss, rounds), count);
 }
 

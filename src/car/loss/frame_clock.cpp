@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -73,7 +71,7 @@ FrameClock::Guess FrameClock::guess(uint32_t ahead) const {
 Instant FrameClock::next_overdue(Instant now) const {
   if (!lag_ || interval_weight_ == 0) return kNever;
   // In an outage the frame is all but sure to be lost, and its request has the long way to go.
-  const double patience = burst_loss_ == 0 ? 1 : 1 - kHaste * std::pow(burst_loss_, TRIAL(HASTE, 8));
+  const double patience = burst_loss_ == 0 ? 1 : 1 - kHaste * std::pow(burst_loss_, 8);
   // One straggler makes a frame of one packet look lost, while a longer frame would soon show another.
   const double alone = 1 / std::pow(std::max(count_, 1), 2);
   const double straggling =

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -236,7 +234,7 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
 // it. A stream of short frames can buy few packets, so each costs at least its share of a frame.
 double LossDetector::needless_packet_cost() const {
   const double receivers = 1 + companions_;
-  if (model_.loss_now() > 0) return TRIAL(BCOST, kPacketCostInBurst) * receivers;
+  if (model_.loss_now() > 0) return kPacketCostInBurst * receivers;
   const double demand = kBilledPerByte * receivers * model_.usual_loss();
   const double budget = assembler_.context().policy().budget_share;
   const double load = demand < budget ? demand / budget : 1;

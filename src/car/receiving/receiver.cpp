@@ -1,7 +1,5 @@
 #include "car/receiving/receiver.h"
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -315,7 +313,7 @@ wire::Feedback Receiver::compose_request(Instant now) {
   // sender must hear of the repairs that a slow relay would make late, or it would never look for another.
   const RoundTrip& trip = path_.round_trip();
   Duration journey_min = trip.known() ? std::min<Duration>(trip.mean() / 2, 10ms) : 4ms;
-  if (router_.expects_resend()) journey_min = std::min(journey_min, from_ms(to_ms(router_.round_trip()) * TRIAL(ASK, 0.75)));
+  if (router_.expects_resend()) journey_min = std::min(journey_min, router_.round_trip() * 3 / 4);
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
   companions_.choose_helper(feedback.requests, router_.expects_resend() ? detector_.loss_now() : 0, now);
   if (feedback.requests.empty()) return feedback;
@@ -358,7 +356,7 @@ void Receiver::ask(bool fresh, Instant now) {
       if (path_.request(seal(paid), paid.notice_wanted, kept, now))
         context_.counters.add(Counter::kRequestsOverCellular);
     }
-    if (TRIAL(WAKE, 1)) path_.wake_modem(feedback.requests.back().frame, now);
+    path_.wake_modem(feedback.requests.back().frame, now);
   }
   if (!policy.request_copy && !policy.direct_resend) return;
   send_request(feedback, router_.take_copies(feedback, sender, now), now);

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -80,7 +78,7 @@ int RequestRouter::packets_in(const wire::Feedback& request) const {
 }
 
 bool RequestRouter::is_dead(const Heard& sender, Instant now) const {
-  return (now - sender.last_direct) * frame_clock_.count() > int(TRIAL(DEAD, kDeadPackets)) * frame_clock_.interval();
+  return (now - sender.last_direct) * frame_clock_.count() > kDeadPackets * frame_clock_.interval();
 }
 
 // A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many. On a
@@ -102,7 +100,7 @@ void RequestRouter::note_round_trip(Duration took) {
   round_trips_.push_back(std::clamp<Duration>(took, 0us, kFrameDeadline));
   std::vector sorted(round_trips_.begin(), round_trips_.end());
   std::ranges::sort(sorted);
-  round_trip_ = from_ms(to_ms(sorted[sorted.size() / 2]) * TRIAL(SLOW, kSlowOverMedian));
+  round_trip_ = from_ms(to_ms(sorted[sorted.size() / 2]) * kSlowOverMedian);
 }
 
 // While resends come, a request is repeated until its frame is whole or too late. A round cannot begin until
@@ -123,7 +121,7 @@ std::optional<int> RequestRouter::take_round(const wire::Feedback& request, cons
   if (contends)
     gap_ms = to_ms(round_trip_ + packets_in(request) * detector_.spacing() +
                    (context_.channel.is_crowded(now) ? kUrgentWaitMax / 2 : kRepeatGap));
-  repeat_at_ = now + from_ms(gap_ms * (contends ? TRIAL(CGAP, 1) : TRIAL(GAP, 1)) * std::pow(1 - loss, contends ? TRIAL(CPOW, 0.5) : TRIAL(POW, 0.5)));
+  repeat_at_ = now + from_ms(gap_ms * std::sqrt(1 - loss));
   return copies;
 }
 

@@ -1,7 +1,5 @@
 #include "car/sending/buyer.h"
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -42,8 +40,8 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     // A frame that comes a little late still serves those that refer to it, unless the burst takes them too.
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
     const double value =
-        ((ask->radio_chance > 0 ? 1 + (worth(ask->since_shown) - 1) * TRIAL(FREEZE, 1) : worth(ask->since_shown)) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
-    if (ask->chance < TRIAL(CMIN, kChanceMin)) {
+        (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
+    if (ask->chance < kChanceMin) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
     }
@@ -106,7 +104,7 @@ bool Buyer::worth_shrinking(Duration interval, Instant now) {
 
 double Buyer::market_price(Instant now) {
   const bool burst = std::ranges::any_of(links_, in_burst);
-  const Duration taken = burst ? from_ms(TRIAL(TAKES, 1000)) : 0us;
+  const Duration taken = burst ? kBurstTakes : 0us;
   Market::Supply supply{};
   for (size_t i = 0; i < supply.size(); ++i) {
     const Duration horizon = Market::kHorizons[i];
@@ -120,7 +118,7 @@ double Buyer::market_price(Instant now) {
 double Buyer::price(const SentFrame& frame, const Asks& asks, Instant now) {
   const double market = market_price(now);
   if (std::ranges::any_of(asks, [](const Ask* ask) { return ask->radio_chance > 0; }))
-    return std::min(market, std::ranges::all_of(asks, &Ask::in_burst) ? TRIAL(PRICE, 1e5) : kPriceBesideResends);
+    return std::min(market, kPriceBesideResends);
   if (!std::ranges::all_of(asks, &Ask::in_burst)) return market;
   // The burst has more frames to come, and the smallest never costs more than this.
   if (can_shrink_) return std::min(market, 2 * kSmallestFramePackets * leg_bytes());

@@ -1,7 +1,5 @@
 #include "car/sending/granter.h"
 
-#include "car/common/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -206,7 +204,7 @@ double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;
   const bool failed_twice = !ask.in_burst && race.made - ask.first_made > race.round_trip * 5 / 2;
   const double trusted =
-      std::max(1 - kDoubtPerMiss * std::max(ask.in_burst && TRIAL(TRUST, 0) ? 0 : ask.misses - kMissesBorne, failed_twice && TRIAL(TWICE, 1) ? 1 : 0), 0.0);
+      std::max(1 - kDoubtPerMiss * std::max(ask.misses - kMissesBorne, failed_twice ? 1 : 0), 0.0);
   const double chance = std::min(resender_.chance(ask.wanted.size(), race, now), trusted);
   if (ask.helped || (ask.whole && race.made - race.round_trip < frame.first_sent)) return chance;
   std::vector<Resender::Packet> packets;
