@@ -67,9 +67,9 @@ class Host:
         self._stack.callback(process.kill)
         return process
 
-    def ask(self, port: int, path: str, method: str = "GET") -> str:
+    def ask(self, port: int, path: str, method: str = "GET", body: bytes = b"{}") -> str:
         """Asks a server on its loopback, and waits for one that is not ready yet."""
-        request = urllib.request.Request(f"http://127.0.0.1:{port}{path}", b"{}" if method == "PUT" else None,
+        request = urllib.request.Request(f"http://127.0.0.1:{port}{path}", body if method == "PUT" else None,
                                          {"Content-Type": "application/json"}, method=method)
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         give_up = time.monotonic() + _PATIENCE_S

@@ -5,7 +5,7 @@
 // Its standard input begins with `SEED FADE_SHARE RELAYS CARS`, and then `RADIO MODEM X Y` for each car.
 // RELAYS, RADIO and MODEM are TUN devices that it has inherited, and X and Y are in metres. After that, each
 // byte of input asks for a line of JSON with the packets carried and the simulator's lateness since the last
-// such line. It ends when its input does.
+// such line, or a `b` for each radio's busy milliseconds. It ends when its input does.
 #include <ns3/simulator.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -35,14 +35,23 @@ void report(const Radios& radios, std::vector<double> lateness_ms) {
   std::cout << "]}" << std::endl;
 }
 
+void report_busy(const Radios& radios) {
+  for (const double ms : radios.busy_ms()) std::cout << std::llround(ms) << ' ';
+  std::cout << std::endl;
+}
+
 void run(Radios& radios) {
   std::vector<double> lateness_ms;
   for (;;) {
     lateness_ms.push_back(radios.keep_pace().count());
     if (pollfd input{STDIN_FILENO, POLLIN, 0};
         lateness_ms.size() % kStepsPerLook == 0 && poll(&input, 1, 0) > 0) {
-      if (char asked = 0; read(STDIN_FILENO, &asked, 1) <= 0) return;
-      report(radios, std::exchange(lateness_ms, {}));
+      char asked = 0;
+      if (read(STDIN_FILENO, &asked, 1) <= 0) return;
+      if (asked == 'b')
+        report_busy(radios);
+      else
+        report(radios, std::exchange(lateness_ms, {}));
     }
     ns3::Simulator::Stop(ns3::MicroSeconds(kStepMicroseconds));
     ns3::Simulator::Run();

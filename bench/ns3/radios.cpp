@@ -90,6 +90,10 @@ void finish_abandoned_reception(ns3::WifiPhy* phy, Ptr<const ns3::Packet>, ns3::
   if (phy->IsStateRx()) phy->GetState()->SwitchFromRxEndOk();
 }
 
+void count_busy(double* busy_ms, ns3::Time, ns3::Time lasted, WifiPhyState state) {
+  if (state != WifiPhyState::IDLE) *busy_ms += lasted.GetSeconds() * 1000;
+}
+
 }  // namespace
 
 Radios::Radios(const std::vector<int>& devices, const std::vector<Place>& places, double fade_share,
@@ -101,6 +105,7 @@ Radios::Radios(const std::vector<int>& devices, const std::vector<Place>& places
       sending_until_ms_(devices.size()),
       hearing_until_ms_(devices.size()),
       carried_(devices.size(), std::vector<uint64_t>(devices.size())),
+      busy_ms_(devices.size()),
       reader_(devices, [this](size_t car, IpPacket bytes) {
         const std::scoped_lock lock(mutex_);
         sent_.push_back({car, Clock::now(), std::move(bytes)});
@@ -124,6 +129,8 @@ Radios::Radios(const std::vector<int>& devices, const std::vector<Place>& places
         [this, car](const Ptr<const ns3::WifiPsdu>& frame, const auto&...) { hear(car, *frame); }));
     radio->GetPhy()->TraceConnectWithoutContext(
         "PhyRxDrop", ns3::MakeBoundCallback(finish_abandoned_reception, ns3::PeekPointer(radio->GetPhy())));
+    radio->GetPhy()->GetState()->TraceConnectWithoutContext(
+        "State", ns3::MakeBoundCallback(count_busy, &busy_ms_[car]));
   }
   zero_ = Clock::now();
 }

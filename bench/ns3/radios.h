@@ -33,6 +33,8 @@ class Radios {
   // Packets since the start. carried()[i][i] is what car i sent, and carried()[i][j] what car j heard of
   // that.
   const std::vector<std::vector<uint64_t>>& carried() const { return carried_; }
+  // For how long each radio has sent, or sensed the channel busy.
+  const std::vector<double>& busy_ms() const { return busy_ms_; }
 
  private:
   struct Sent {
@@ -54,6 +56,7 @@ class Radios {
   std::vector<double> sending_until_ms_;
   std::vector<double> hearing_until_ms_;
   std::vector<std::vector<uint64_t>> carried_;
+  std::vector<double> busy_ms_;
   Clock::time_point zero_;
   std::mutex mutex_;
   std::vector<Sent> sent_;  // under that lock

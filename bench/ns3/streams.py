@@ -32,7 +32,7 @@ PERIOD_MS = 1000 / FPS
 SITES = 3
 RELAY_HTTP, CAR_HTTP = 9700, 9741
 WIDTH, HEIGHT, PICTURES_MAX = 1280, 720, 240
-CAMERA = '[video]\nsource = "/dev/full"\nautostart = true\n'
+CAMERA = '[video]\nsource = "/dev/full"\nautostart = true\ndirect_sensor = true\n'
 START_GAP_S, WARM_UP_S = 0.5, 4
 
 Process = subprocess.Popen[bytes]
@@ -120,6 +120,24 @@ def start_convoy(convoy: Convoy, folder: Path, phase_ms: float, options: argpars
                       f"FILM_PHASE_NS={phase_ms * 1e6:.0f}", f"FILM_DELAY_NS={options.camera_ms * 1e6:.0f}"]
         car.process = start_member(car.host, options.program, folder, "car", car.number, links + video,
                                    camera)
+        if car is not convoy[0]:
+            car.host.start([options.display, folder / f"dash-{car.number}.y4m", "86400"],
+                           folder / f"display-{car.number}.log")
+
+
+def drive(convoys: list[Convoy], air: Bridge, seconds: float) -> None:
+    """Lets the time pass, and tells each car twice a second how busy its radio has found the channel."""
+    def read() -> tuple[float, list[int]]:
+        return time.monotonic(), [int(ms) for ms in tell(air, "b").split()]
+
+    now, busy = read()
+    end = now + seconds
+    while now < end:
+        time.sleep(0.5)
+        then, before, (now, busy) = now, busy, read()
+        for car in (car for convoy in convoys for car in convoy):
+            share = min((busy[car.number - 1] - before[car.number - 1]) / (now - then) / 1000, 1)
+            car.host.ask(CAR_HTTP, "/v1/channel", "PUT", json.dumps({"busy": share}).encode())
 
 
 def measure(convoys: list[Convoy], air: Bridge, seconds: float) -> float:
@@ -129,7 +147,7 @@ def measure(convoys: list[Convoy], air: Bridge, seconds: float) -> float:
         return json.loads(tell(air, "?")), counters
 
     air_before, before = sample()
-    time.sleep(seconds)
+    drive(convoys, air, seconds)
     air_after, after = sample()
 
     def per_second(car: Car, name: str) -> float:
@@ -183,7 +201,7 @@ def run_once(options: argparse.Namespace, seed: int, folder: Path) -> float:
             time.sleep(START_GAP_S)
             for car in receivers:
                 car.host.ask(CAR_HTTP, f"/v1/watching/{sender.number}", "PUT")
-        time.sleep(WARM_UP_S)
+        drive(convoys, air, WARM_UP_S)
         missed = measure(convoys, air, options.seconds)
     return missed
 
@@ -196,6 +214,7 @@ def parse_options() -> argparse.Namespace:
     add("--program", type=Path, default=build / "release/sidelink", help="the sidelink to run")
     add("--air", type=Path, default=build / "ns3/air", help="the bridge to ns-3")
     add("--camera", type=Path, default=build / "release/film_camera.so", help="the mock camera")
+    add("--display", type=Path, default=build / "release/example_display", help="each receiver's screen")
     add("--clip", type=Path, required=True, help="a video file, which the cameras see")
     add("--camera-ms", type=float, default=8, help="from the sensor until a picture is in memory")
     add("--fade-percent", type=float, default=2, help="of each link's time, in fades of a millisecond")
@@ -218,11 +237,11 @@ def parse_options() -> argparse.Namespace:
         parser.error(f"give each stream a phase from 0 to {PERIOD_MS:.1f} ms")
     if not (0 <= options.camera_ms <= 40 and 0 <= options.fade_percent <= 100):
         parser.error("give a camera of 0 to 40 ms, and fades of 0 to 100%")
-    for file in options.program, options.air, options.camera, options.clip:
+    for file in options.program, options.air, options.camera, options.display, options.clip:
         if not file.is_file():
             parser.error(f"there is no {file}")
     options.program, options.air = options.program.resolve(), options.air.resolve()
-    options.camera = options.camera.resolve()
+    options.camera, options.display = options.camera.resolve(), options.display.resolve()
     return options
 
 
