@@ -57,9 +57,40 @@ because a receiver that joins again starts its counter again under the same stre
 - Our first model trusted the radio where it failed often, and one receiver of `shared-channel` (seed 501) had no rescue for 17 s. A receiver now reports the frames that it has missed since
   cellular last saved one, and each beyond two takes a tenth off the radio's chance.
 
+## Deep bursts, and what beacons pay
+
+With one receiver, nearly every miss is in a burst. Bursts that take 30, 50, 70, 85 and 97% of packets cost 1, 9, 44, 76 and 87% of their frames. A round takes about 6.5 ms, so a frame has five,
+and a deep burst spends its windows' budget early. Three quarters of the repair bytes prove needless, so we guessed that a better price would save many frames. It saves none.
+Commit 2b42296d has each trial as a switch. These are of a street with three times the bursts, on seeds 1 and 2, which misses 2.96%.
+
+| each by itself | missed |
+| --- | --- |
+| at most 8 or 14 kB for a frame in a burst | 3.35, 3.20 |
+| freezes count for less; a burst is expected to take 0.3 or 2.5 s of income | 2.99; 3.00, 3.03 |
+| the radio is trusted in bursts, after two failed rounds, or for 1.4 times the rounds | 2.96, 2.97, 3.01 |
+| no repair under a chance of 0.4; a later last round; a larger ration; more patience with a dead link | 2.97; 2.99; 2.97; 2.95 |
+| earlier requests for whole frames, or for gaps; no waking of modems | 3.01, 3.01; 2.97 |
+| requests twice as close, or closer by the loss | 2.94, 2.90, and a quarter more freezing |
+| a copy is overdue at 1.05 times the median round trip | 2.89 |
+
+The last two together took six seeds from 3.30 to 3.17, with a tenth more freezing and more air. None was kept. The whole of `real-street` misses 1.21 and 0.65 on seeds 770001 to 770006.
+With cellular alone it misses 5.10 and 7.13 there, where 0.5.0 misses 5.12 and 7.23.
+
+Beacons pay for air, however it is rationed. On seeds 1 to 3:
+
+| missed frames, and the rise in lost beacons | three streams | a road |
+| --- | --- | --- |
+| cellular alone | 11.1 | 17.0 |
+| **a ration of 60% of the room** | 1.4, +0.43 | 5.3, +1.21 |
+| 30% | 2.5, +0.30 | 7.0, +0.83 |
+| 15% | 6.7, +0.13 | 10.6, +0.36 |
+| streams keep to 62% of the channel | 6.9, +0.31 | 8.8, +0.71 |
+
+Only the third keeps a road under half a point, and it gives up half of the gain everywhere. A car would have to know that it has hidden neighbours.
+
 ## What is left
 
 - One receiver misses 1.3%, and cellular saves it only a quarter of a point.
 - Beacons pay a little, though the load stays under the share: 0.6 points beside three streams, and 1.4 on a road. Making streams pay for resends out of their own video was not tried.
 - On scattered loss, 4% of the stream's bytes still go over cellular and save almost nothing. The likely cause is the repair that is bought once two rounds have failed.
-- The spiral was not tried in ns-3, and the survey was never read from a real driver.
+- Cars in ns-3 now get its busy share, but the spiral was not tried there, and the survey was never read from a real driver.

@@ -78,6 +78,21 @@ Demanding that the picture also change by a tenth more than the last did, or tha
 A sketch that is only a little nearer now matches if the 16 before it suit the last 16 pictures better forward than backward. A share of 0.85 cost no healthy picture against 84,000 sketches, and 0.93 cost 92.
 Shuffled buffers have no order, and a blend of two is like no single sketch. That stays open, and more memory would mend it.
 
+## Order after a restart
+
+We had guessed that only more memory would find shuffled buffers after a restart. But their lack of order is itself the evidence: among a live camera's last four pictures, the older is the
+less like the newest. That is demanded only for a run's first 96 pictures, after which each buffer has come again and full edges find it. These are 29 H.264 cameras of seed 31, of which only five shuffle.
+
+| a doubt is raised if an older picture is nearer, by a share of | stale called live | healthy ones withheld, of 3,190 after a restart |
+| --- | ---: | ---: |
+| never | 35 | 729 |
+| 1 | 0 | 1,497 |
+| 0.95 | 7 | 1,021 |
+| 0.9 | 10 | 784 |
+| **0.9, and 1 keeps it** | 1 | 884 |
+
+So a restart costs about five more healthy pictures. The share was chosen on that set. A fresh one, seed 101, passed none of 4,656 stale pictures with or without the rule, so it confirms nothing.
+
 ## A slice that runs on
 
 OpenH264 stops at a picture's last macroblock, and does not say how many bits it used. A second decoder that must fail on the slice less one bit would tell, but it doubles

@@ -29,3 +29,5 @@ A question holds for 0.8 s and for eight frames, whichever is longer. A player a
   them would end all video for programs that follow 0.5.0's manual. So `sidelink_mask()` draws the label before the picture is encoded, which serves 0.5.0's
   example and viewers of 0.5.0 too. It has no vehicle and its structure cannot grow, so it asks whether any encoder of the process lacks a count.
   With no count, no mask and no warning read, there is nothing to draw on: `KnownBugOfOwnDecoders` shows that.
+  Withholding those frames is one line in `ViewerScreen::show`. We weighed it again and left it: every program of 0.5.0 with its own encoder and decoder would lose all of its
+  video, from healthy cameras too, and such programs must keep working.
