@@ -86,7 +86,7 @@ less like the newest. That is demanded only for a run's first 96 pictures, after
 | a doubt is raised if an older picture is nearer, by a share of | stale called live | healthy ones withheld, of 3,190 after a restart |
 | --- | ---: | ---: |
 | never | 35 | 729 |
-| 1 | 0 | 1,497 |
+| 1 | 0 | 1,467 |
 | 0.95 | 7 | 1,021 |
 | 0.9 | 10 | 784 |
 | **0.9, and 1 keeps it** | 1 | 884 |
