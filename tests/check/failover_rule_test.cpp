@@ -61,7 +61,9 @@ TEST(FailoverRule, ASourceBelowItsFloorIsOwedAPathToo) {
 TEST(FailoverRule, MovesToANeighbourAreCountedByWhatExplainsThem) {
   Drive drive = drive_with(kKill);
   const auto beat = [&](Duration when, SiteId relay) {
-    drive.send(at(when), kReceiver, Direction::kUp, CellularKind::kHeartbeat, 60).relay = relay;
+    drive.send(at(when), kSender, Direction::kUp, CellularKind::kUpload, 60).relay = relay;
+    for (const SiteId called : {kHome, kNeighbour})
+      drive.send(at(when), kSender, Direction::kUp, CellularKind::kHeartbeat, 60).relay = called;
   };
   for (const Duration when : {100ms, 1000ms, 3000ms}) {
     beat(when, kNeighbour);

@@ -91,11 +91,12 @@ const char* use_of(const MeteredDatagram& datagram) {
   }
 }
 
-// A failover is a car's taking up a relay other than its own site's.
+// A failover is a sender's moving its repairs to a relay other than its own site's. Its calls show nothing,
+// since they alternate between two relays.
 void count_failovers(const Convoy& convoy, const SiteFaults& faults, FailoverSums& figures) {
   std::map<CarId, SiteId> relays;
   for (const MeteredDatagram& datagram : convoy.all<MeteredDatagram>()) {
-    if (datagram.direction != Direction::kUp || datagram.kind != CellularKind::kHeartbeat) continue;
+    if (!is_grant(datagram)) continue;
     SiteId& relay = relays.try_emplace(datagram.car, kNoSite).first->second;
     const SiteId left = std::exchange(relay, datagram.relay);
     if (left == datagram.relay) continue;
