@@ -21,6 +21,9 @@ The cars are of 07527001, on an otherwise idle machine. Frames have a fixed size
 - The lead is steady in points, at 1.9 to 3.5, and not as a ratio. Bursts that the cap cannot pay for add alike to all four figures. With three receivers `sim` itself is only 1.32 times better on these seeds.
 - Real cars miss 0.6 points more than `sim`. The first packet took 1.15 to 1.24 ms, and 1.33 on the busy host. The last repair took 0.93 to 1.06, and 1.18.
 - With resends and three receivers, three seeds are 1.6 to 5.5 points worse than `sim`, and the others within 0.1. A steady delay would not do that. The cause is not found.
+  It is not the host: on another machine, with only that convoy's cars, 932003 missed 9.40% and 932004 2.84%. The first lost frames that were not whole in time, and the second mostly frames that were never heard.
+  Nor is it the size of real frames: at 4.1 and 4.2 Mbps, `sim` is at most 0.06 points worse. We have not tested one difference: `sim` gives cars a reading of the channel's busy share, and this benchmark does not.
+- With resends, the benchmark's `repaired` and `after_repair` times mean nothing, since it notes only cellular arrivals. Its counts of frames do not use them.
 
 ## Where a camera's time goes
 
