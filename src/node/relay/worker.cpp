@@ -131,9 +131,9 @@ void Worker::leave_mail() {
 }
 
 size_t Worker::turn() {
-  const size_t grants = pump_->serve(*sockets_.grants).count;
+  const size_t grants = pump_->serve_in_bulk(*sockets_.grants);
   const Instant began = pump_->now();
-  const size_t count = grants + pump_->serve(*sockets_.rest).count;
+  const size_t count = grants + pump_->serve_in_bulk(*sockets_.rest);
   const Instant now = pump_->now();
   if (count == 0 && now < relay_.next_wakeup()) return 0;
   // After a stall, the timers must not judge cars silent whose datagrams are still waiting.
