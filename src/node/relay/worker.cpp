@@ -166,6 +166,7 @@ Instant Worker::cycle() {
     poller_.note(count, began, pump_->now());
     more = count > 0 || polls();
   }
+  busy_.store(poller_.busy(), std::memory_order_relaxed);
   pump_->settle();
   if (has_news_ && pump_->now() >= mailed_at_ + kMailGap) leave_mail();
   const Instant port_due = pump_->follow_port();
