@@ -6,6 +6,7 @@
 #include "ledger/memory/memory_store.h"
 #include "ledger/model_city.h"
 #include "ledger/open_store.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -91,6 +92,20 @@ TEST_F(OutboxTest, RowsThatWereMeantForALostFileHoldUpNoLaterOnes) {
   submit(entry_of(20'001, 1, 1));
   run(1s);
   EXPECT_TRUE(relays[0].disk.outbox.contains(to_row(entry_of(20'001, 1, 1)).key));
+}
+
+struct KnownBugOfOutbox : OutboxTest {};
+
+TEST_F(KnownBugOfOutbox, AnEntryBeyondAMillionIsCountedAndIsSavedWithoutARestart) {
+  constexpr uint32_t kEntries = 1'000'001;
+  turns = 8;
+  for (uint32_t car = 1; car <= kEntries; ++car) submit(entry_of(car, 1, 1));
+  const size_t counted = relays[0].outbox->entries_waiting();
+  for (int second = 0; second < 120 && relays[0].outbox->entries_waiting() > 0; ++second) run(1s);
+  run(1s);
+  ASSERT_LE(relays[0].disk.outbox.size(), 1);
+  known_bug([&] { EXPECT_EQ(counted, kEntries); });
+  known_bug([&] { EXPECT_EQ(relays[0].disk.outbox.size(), 0); });
 }
 
 TEST_F(OutboxTest, WhatIsSavedAtOnceNeverTouchesTheDisksOutbox) {
