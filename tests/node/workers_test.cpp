@@ -62,18 +62,6 @@ TEST(Cores, FollowTheTightestQuotaOfEitherVersionOfCgroups) {
               testing::ElementsAre(0, 1, 7, 14, 16));
 }
 
-TEST(CoreSplit, GivesTheLedgerTheCoresThatWorkersLeaveIfThoseAreFew) {
-  cpu_set_t all{};
-  for (size_t core = 4; core < 20; core += 2) CPU_SET(core, &all);
-  const CoreSplit split = CoreSplit::of(all, 7).value();
-  EXPECT_EQ(CPU_COUNT(&split.workers), 7);
-  cpu_set_t either{};
-  CPU_XOR(&either, &split.workers, &split.ledger);
-  EXPECT_TRUE(CPU_EQUAL(&either, &all));
-  EXPECT_FALSE(CoreSplit::of(all, 8));
-  EXPECT_FALSE(CoreSplit::of(all, 3));  // as under a quota, beside others who would choose the same cores
-}
-
 TEST(Poller, PollsOnlyWhileItIsBusyAndHasItsCoreToItself) {
   Poller poller;
   Instant now{1h};

@@ -1,5 +1,7 @@
 #include "node/relay/cores.h"
 
+#include <sched.h>
+
 #include <fstream>
 
 namespace sidelink::node {
@@ -31,25 +33,5 @@ size_t usable_cores(const std::filesystem::path& root) {
   }
   return std::max<size_t>(cores, 1);
 }
-
-std::optional<CoreSplit> CoreSplit::of(const cpu_set_t& all, size_t workers) {
-  const size_t count = CPU_COUNT(&all);
-  if (count <= workers || count - workers > ledgers_cores(count)) return {};
-  CoreSplit split{all};
-  for (size_t core = 0, given = 0; core < CPU_SETSIZE; ++core) {
-    if (!CPU_ISSET(core, &all)) continue;
-    cpu_set_t& share = given++ < workers ? split.workers : split.ledger;
-    CPU_SET(core, &share);
-  }
-  return split;
-}
-
-cpu_set_t cores_of(pid_t thread) {
-  cpu_set_t cores{};
-  sched_getaffinity(thread, sizeof cores, &cores);
-  return cores;
-}
-
-void keep_to(const cpu_set_t& cores) { sched_setaffinity(0, sizeof cores, &cores); }
 
 }  // namespace sidelink::node

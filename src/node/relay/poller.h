@@ -26,7 +26,6 @@ class Poller {
     counted_ = 0;
   }
 
-  bool busy() const { return busy_; }
   bool polls(Instant now) const { return busy_ && now >= shared_until_; }
 
  private:

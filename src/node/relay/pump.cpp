@@ -10,10 +10,6 @@ namespace {
 // current.
 constexpr Duration kBacklogAge = 20ms;
 constexpr int kBatchesMax = 256;
-// Frames arrive mixed, so one batch has only a few packets of each, and a run costs the kernel about as much
-// as one packet. Where a queue stands anyway, several batches are answered together.
-constexpr Duration kBulkAge = 1ms;
-constexpr int kBulkBatches = 8;
 constexpr Duration kPortPoll = 20ms;
 
 }  // namespace
@@ -48,7 +44,7 @@ void Pump::feed(const Arrival& arrival) {
   relay_.on_datagram(arrival.from, arrival.bytes, arrived, now_);
 }
 
-Pump::Read Pump::read(Port& from) {
+Pump::Read Pump::serve(Port& from) {
   read_clock();
   const Batch batch = from.receive();
   if (!batch.arrivals.empty()) {
@@ -59,20 +55,8 @@ Pump::Read Pump::read(Port& from) {
   for (const Arrival& arrival : batch.arrivals)
     if (!elsewhere_ || !elsewhere_(arrival)) feed(arrival);
   if (batch.drained) waited_ = {};
+  transmit();
   return {batch.arrivals.size(), batch.drained};
-}
-
-Pump::Read Pump::serve(Port& from) {
-  const Read batch = read(from);
-  transmit();
-  return batch;
-}
-
-size_t Pump::serve_in_bulk(Port& from) {
-  size_t count = read(from).count;
-  for (int batches = 1; waited_ >= kBulkAge && batches < kBulkBatches; ++batches) count += read(from).count;
-  transmit();
-  return count;
 }
 
 Pump::Read Pump::catch_up(Port& from) {

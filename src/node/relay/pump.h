@@ -37,7 +37,6 @@ class Pump {
   Instant read_clock() { return now_ = std::max(now_, clock_.now()); }
 
   Read serve(Port& from);                      // one batch, with its answers
-  size_t serve_in_bulk(Port& from);            // the same, or several if they have waited
   Read catch_up(Port& from);                   // as many as leave now() at a time when little was unread
   Duration waited() const { return waited_; }  // the last datagram, if more were behind it
   void feed(const Arrival& arrival);
@@ -50,7 +49,6 @@ class Pump {
 
  private:
   auto settler();
-  Read read(Port& from);
 
   const Clock& clock_;
   relay::Relay& relay_;

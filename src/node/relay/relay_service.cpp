@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
-#include <unistd.h>
 
 #include "base/version.h"
 #include "ledger/query/losses.h"
@@ -126,11 +125,8 @@ Result<> RelayService::start_core() {
   }
   socket_ = std::move(*socket);
 
-  const auto on_ready = [this, ledgers_thread = gettid()] {
-    keep_to(cores_of(ledgers_thread));  // and so off those of busy workers
-    loop_.post([this] { process_->wake(); });
-  };
-  auto store = ledger::open_sqlite_store({.folder = config_.member.data, .on_ready = on_ready});
+  auto store = ledger::open_sqlite_store(
+      {.folder = config_.member.data, .on_ready = [this] { loop_.post([this] { process_->wake(); }); }});
   if (!store) return blame(config_.member.file, "data", store.error());
   store_ = std::move(*store);
 

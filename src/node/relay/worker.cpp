@@ -131,9 +131,9 @@ void Worker::leave_mail() {
 }
 
 size_t Worker::turn() {
-  const size_t grants = pump_->serve_in_bulk(*sockets_.grants);
+  const size_t grants = pump_->serve(*sockets_.grants).count;
   const Instant began = pump_->now();
-  const size_t count = grants + pump_->serve_in_bulk(*sockets_.rest);
+  const size_t count = grants + pump_->serve(*sockets_.rest).count;
   const Instant now = pump_->now();
   if (count == 0 && now < relay_.next_wakeup()) return 0;
   // After a stall, the timers must not judge cars silent whose datagrams are still waiting.
@@ -166,7 +166,6 @@ Instant Worker::cycle() {
     poller_.note(count, began, pump_->now());
     more = count > 0 || polls();
   }
-  busy_.store(poller_.busy(), std::memory_order_relaxed);
   pump_->settle();
   if (has_news_ && pump_->now() >= mailed_at_ + kMailGap) leave_mail();
   const Instant port_due = pump_->follow_port();

@@ -47,7 +47,6 @@ class Worker {
   void replace(Sockets sockets);
   void drain();
   std::future<void> survey();
-  bool busy() const { return busy_; }
   relay::Guarded<Mail>& mail() { return mail_; }
 
  private:
@@ -73,7 +72,6 @@ class Worker {
   bool has_news_ = false;
   bool draining_ = false;
   bool checker_started_ = false;
-  std::atomic<bool> busy_ = false;
   std::atomic<size_t> taken_waiting_ = 0;
   relay::Guarded<Mail> mail_;
   LoopThread checker_;  // of strangers' keys

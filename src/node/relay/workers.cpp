@@ -99,20 +99,6 @@ void Workers::inform() {
   if (system_now() - prodded_at_ < kProdEvery) return;
   prodded_at_ = system_now();
   change([job = Busy::all().begin("a worker's turn")](relay::Relay&) {});  // for the watchdog
-  follow_load();
-}
-
-void Workers::follow_load() {
-  const auto keep = [this](const cpu_set_t& ours, const cpu_set_t& theirs) {
-    keep_to(ours);
-    change([theirs](relay::Relay&) { keep_to(theirs); });
-  };
-  if (!std::ranges::all_of(workers_, &Worker::busy)) {
-    if (const auto ended = std::exchange(split_, std::nullopt)) keep(ended->all, ended->all);
-  } else if (!split_) {
-    split_ = CoreSplit::of(cores_of(0), workers_.size());
-    if (split_) keep(split_->ledger, split_->workers);
-  }
 }
 
 void Workers::follow_interface() {

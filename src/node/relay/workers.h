@@ -3,7 +3,6 @@
 #pragma once
 
 #include "ledger/relay/relay_with_ledger.h"
-#include "node/relay/cores.h"
 #include "node/relay/worker.h"
 
 namespace sidelink::node {
@@ -38,7 +37,6 @@ class Workers {
 
   Result<> open_sockets();
   void follow_interface();
-  void follow_load();
   bool pass_on(const Arrival& arrival, std::optional<size_t> reader);
 
   const Clock& clock_;
@@ -49,7 +47,6 @@ class Workers {
   std::array<std::atomic<Instant>, ledger::kShards> lags_after_;
   std::vector<std::vector<uint64_t>> saved_;  // by worker
   Instant prodded_at_ = kLongAgo;
-  std::optional<CoreSplit> split_;  // while it is in force
   bool drained_ = false;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
