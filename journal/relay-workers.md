@@ -54,3 +54,23 @@ So it was with the store's thread starved for 12 s, which doubled the memory. Th
 
 A full worker spent 42% of its time in user space, about 3 µs a datagram on a busy machine, where 1.5 was wanted. No function has over 4%: it is waiting for sessions, keys and accounts. Numbering IPv4 datagrams
 takes 3%, and is the price of letting them be cut up. AF_XDP was not built. No real network card was tried; there each downlink also costs a transmit stamp.
+
+## Two changes that lost: bulk answers and a split of the cores
+
+Full workers spend 76% of their time in the kernel. 9a1cc62c answered up to eight batches together where a queue stood, so that frames left in longer runs.
+ad16810a kept the ledger's threads off the cores of busy workers. Both together took turns with the code before them on a quiet virtual machine, under
+`bench/relay/capacity.py --only compare --cores 4 --rates 200000 --seconds 2`. Each cell has the three runs in order. No repair or bill was wrong.
+
+| | before | with both |
+| --- | --- | --- |
+| single packets, thousands for each CPU-second | 93, 116, 121 | 106, 96, 118 |
+| coturn in the same runs | 105, 117, 116 | 118, 127, 117 |
+| hold p99 of single packets, ms | 7.6, 6.5, 6.8 | 8.8, 9.2, 8.4 |
+| packets in frames of 15, thousands for each CPU-second | 142, 176, 179 | 179, 193, 190 |
+| hold p99 of frames, ms | 4.7, 4.0, 3.9 | 5.7, 4.6, 4.7 |
+
+The machine waited for its host for 5.3 CPU-seconds in the first run before, 1.5 in the second with both, and under 0.5 in the others.
+At the median, frames gained 8%. Single packets, which ordinary repairs are closer to, lost 8%, within the spread, and their p99 grew by 2 ms. So both changes were taken out.
+
+Neither was measured alone. The split was meant for many cars below overload, which these runs do not test. Pinning by hand with 70,000 cars on a busy machine
+gave a p99 of 11.3, 7.9 and 4.3 ms against 12.8, 12.6 and 9.5, so it deserves a quiet run of its own.
