@@ -184,15 +184,6 @@ std::string essence_of(const City& city) {
 
 std::string signed_part(const City& city) { return "sidelink city 1\n" + essence_of(city); }
 
-std::optional<PublicKey> signer_of(const City& city, const Trust& judge) {
-  for (const FleetKey& each : judge.keys()) {
-    if (city.signature && judge.is_newest(each.key) &&
-        verify(each.key, bytes_of(signed_part(city)), *city.signature))
-      return each.key;
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<City> load_city(const std::filesystem::path& path) {
@@ -214,7 +205,6 @@ Result<City> load_city(const std::filesystem::path& path) {
   for (size_t i = 0; i < tables.size() && file->ok(); ++i) check_site(city, city.sites[i], tables[i]);
   std::ranges::sort(city.sites, {}, &Site::id);
   return file->finish().and_then([&] { return read_retired(*file, city); }).map([&] {
-    if (const auto signer = signer_of(city, city.trust)) city.trust.vouch(signer);
     return std::move(city);
   });
 }
@@ -239,7 +229,11 @@ uint64_t digest_of(const City& city) { return content_hash(bytes_of(essence_of(c
 
 void sign(City& city, const Fleet& fleet) { city.signature = fleet.keys().sign(bytes_of(signed_part(city))); }
 
-bool is_signed(const City& city, const Trust& judge) { return signer_of(city, judge).has_value(); }
+bool is_signed(const City& city, const Trust& judge) {
+  return city.signature && std::ranges::any_of(judge.keys(), [&](const FleetKey& each) {
+           return judge.is_newest(each.key) && verify(each.key, bytes_of(signed_part(city)), *city.signature);
+         });
+}
 
 Result<Identity> load_identity(const std::filesystem::path& path) {
   const Result<TomlTable> file = load_secret_file(path);

@@ -123,11 +123,6 @@ void Trust::catch_up_with(const Trust& other) {
   for (const auto& [record, signer] : other.records_->all()) {
     if (!records_->all().contains(record) && !is_needless(record, *records_)) changed().add(record, signer);
   }
-  if (!records_->of_keys().empty()) changed().take_vouchers(*other.records_);
-}
-
-void Trust::vouch(const std::optional<PublicKey>& key) {
-  if (!records_->of_keys().empty() && !keys().empty()) changed().vouch(key.value_or(keys().back().key));
 }
 
 bool Trust::extends(const Trust& other) const {
@@ -187,10 +182,10 @@ std::optional<Bytes> Trust::news_for(const Concerns& concerns, Bearer bearer) co
       return record;
   }
   for (const auto& [role, id, serial] : concerns.members) {
-    const RecordSet::Revoked* member = records_->provably_revoked(role, id);
-    if (member == nullptr || serial >= member->serial_min) continue;
-    for (const auto* each : records_->numbered(member->number)) {
-      if (record_fingerprint(each->first) == member->fingerprint &&
+    if (!revoked(role, id, serial)) continue;
+    const RecordSet::Revoked& member = *records_->revoked(role, id);
+    for (const auto* each : records_->numbered(member.number)) {
+      if (record_fingerprint(each->first) == member.fingerprint &&
           (bearer == Bearer::kKnown || is_newest(each->second.key.key)))
         return each->first;
     }
@@ -222,15 +217,11 @@ std::vector<Bytes> Trust::records_to_newest_key() const {
 }
 
 std::vector<Bytes> Trust::contested_revocations() const {
-  std::vector<Bytes> found;
-  for (const auto& each : records_->all()) {
-    const auto& [record, signer] = each;
-    if (record_kind(record) != RecordKind::kRevoke || records_->superseded(record)) continue;
-    const bool of_relay = revocation_in(record).role == Role::kRelay;
-    if (records_->numbered(record_number(record)).size() > 1 ||
-        (!is_newest(signer.key.key) && (of_relay || records_->is_late(each))))
-      found.push_back(record);
-  }
+  std::vector<Bytes> found = records();
+  std::erase_if(found, [&](const Bytes& record) {
+    return record_kind(record) != RecordKind::kRevoke ||
+           records_->numbered(record_number(record)).size() == 1 || records_->superseded(record);
+  });
   return found;
 }
 

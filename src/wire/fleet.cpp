@@ -11,7 +11,6 @@ Fleet::Fleet(Entropy& entropy)
 
 Fleet::Fleet(const SigningKeys& keys, Trust trust) : keys_(keys), trust_(std::move(trust)) {
   SIDELINK_ASSERT(trust_.is_newest(keys_.public_key));
-  trust_.vouch(keys_.public_key);
 }
 
 Identity Fleet::issue(Role role, uint32_t id, Entropy& entropy, WallTime expiry) const {
@@ -47,9 +46,10 @@ void Fleet::revoke_before(uint32_t serial_min, Role role, std::span<const uint32
 }
 
 void Fleet::repeat_contested() {
+  if (trust_.record_count() == trust_.last_record_number()) return;
   for (const Bytes& record : trust_.contested_revocations())
     publish(RecordKind::kRevoke, record_body(record));
-  if (trust_.record_count() != trust_.last_record_number()) trust_.drop_repeated();
+  trust_.drop_repeated();
 }
 
 void Fleet::rotate_key(Entropy& entropy) {
@@ -58,10 +58,7 @@ void Fleet::rotate_key(Entropy& entropy) {
   keys_ = next;
 }
 
-void Fleet::retire_old_keys() {
-  publish(RecordKind::kRetireOldKeys, {});
-  trust_.vouch(keys_.public_key);
-}
+void Fleet::retire_old_keys() { publish(RecordKind::kRetireOldKeys, {}); }
 
 void Fleet::publish(RecordKind kind, ByteView body) {
   Bytes record;

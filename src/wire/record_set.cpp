@@ -20,52 +20,20 @@ void RecordSet::add(const Bytes& record, const Key& signer) {
   if (!all_.emplace(record, signer).second) return;
   while (!numbered(gapless_until_ + 1).empty()) ++gapless_until_;
   const RecordKind kind = record_kind(record);
-  count(record, signer);
+  if (kind == RecordKind::kRevoke) {
+    const auto [role, serial_min, ids] = revocation_in(record);
+    const uint32_t number = record_number(record), fingerprint = record_fingerprint(record);
+    for (const uint32_t id : ids) {
+      Revoked& member = revoked_[{role, id}];
+      if (serial_min != member.serial_min) ++member.times;
+      if (std::pair(serial_min, number) > std::pair(member.serial_min, member.number))
+        member = {serial_min, member.times, number, fingerprint};
+    }
+  }
   if (kind != RecordKind::kAddKey && kind != RecordKind::kRetireOldKeys) return;
   of_keys_.emplace(record, signer);
   if (kind == RecordKind::kAddKey) add_key(record, signer);
   find_keys_in_force();
-  count_again();
-}
-
-void RecordSet::count(const Bytes& record, const Key& signer) {
-  const bool provable = rank(signer.key.key) > 0;
-  if (record_kind(record) != RecordKind::kRevoke || (!provable && rank(signer.voucher) == 0)) return;
-  const Revocation said = revocation_in(record);
-  const auto raise = [&](Revoked& member) {
-    if (said.serial_min != member.serial_min) ++member.times;
-    if (std::pair(said.serial_min, record_number(record)) > std::pair(member.serial_min, member.number))
-      member = {said.serial_min, member.times, record_number(record), record_fingerprint(record)};
-  };
-  for (const uint32_t id : said.ids) {
-    raise(revoked_[{said.role, id}]);
-    if (provable) raise(provably_revoked_[{said.role, id}]);
-  }
-}
-
-void RecordSet::count_again() {
-  revoked_.clear();
-  provably_revoked_.clear();
-  for (const auto& [record, signer] : all_) count(record, signer);
-}
-
-size_t RecordSet::rank(const PublicKey& key) const {
-  const auto found = std::ranges::find(in_force_, key, &FleetKey::key);
-  return found == in_force_.end() ? 0 : found - in_force_.begin() + 1;
-}
-
-void RecordSet::vouch(const PublicKey& key) {
-  for (auto& [record, signer] : all_) signer.voucher = key;
-  count_again();
-}
-
-void RecordSet::take_vouchers(const RecordSet& other) {
-  for (const auto& [record, signer] : other.all_) {
-    const auto own = all_.find(record);
-    if (own != all_.end() && rank(signer.voucher) > rank(own->second.voucher))
-      own->second.voucher = signer.voucher;
-  }
-  count_again();
 }
 
 void RecordSet::add_key(const Bytes& record, const Key& parent) {
@@ -107,18 +75,6 @@ std::vector<const RecordSet::Records::value_type*> RecordSet::numbered(uint32_t 
 const RecordSet::Revoked* RecordSet::revoked(Role role, uint32_t id) const {
   const auto found = revoked_.find(std::pair(role, id));
   return found == revoked_.end() ? nullptr : &found->second;
-}
-
-const RecordSet::Revoked* RecordSet::provably_revoked(Role role, uint32_t id) const {
-  const auto found = provably_revoked_.find(std::pair(role, id));
-  return found == provably_revoked_.end() ? nullptr : &found->second;
-}
-
-bool RecordSet::is_late(const Records::value_type& record) const {
-  return std::ranges::any_of(keys_, [&](const Key& each) {
-    return each.generation >= record.second.generation && each.key != record.second.key &&
-           each.added_by < record_number(record.first);
-  });
 }
 
 bool RecordSet::superseded(const Bytes& record) const {

@@ -1,7 +1,5 @@
 // The fleet's records, and what they add up to. Each stands alone, so any two sets merge by union, in any
 // order, and none can hide another. Trust checks who may bring a record; this only checks who signed it.
-//
-// A revocation counts while a key in force stands behind it: its signer, or one that has vouched for it.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -18,7 +16,6 @@ class RecordSet {
     uint32_t generation = 0;  // two folders that each rotate one key give two keys of the next generation
     uint32_t added_by = 0;    // the record's number
     PublicKey parent{};
-    PublicKey voucher{};  // of a record that this key signed
   };
   struct Revoked {
     uint32_t serial_min = 0;
@@ -35,8 +32,6 @@ class RecordSet {
 
   std::optional<Key> signer_of(ByteView record) const;
   void add(const Bytes& record, const Key& signer);
-  void vouch(const PublicKey& key);  // for every record so far
-  void take_vouchers(const RecordSet& other);
 
   const Records& all() const { return all_; }
   const Records& of_keys() const { return of_keys_; }
@@ -48,18 +43,12 @@ class RecordSet {
   const std::vector<FleetKey>& keys_in_force() const { return in_force_; }
 
   const Revoked* revoked(Role role, uint32_t id) const;
-  const Revoked* provably_revoked(Role role, uint32_t id) const;  // by a record that needs no voucher
-  // Whether a key that followed its signer may have been made in a folder that lacked it.
-  bool is_late(const Records::value_type& record) const;
   // Whether it is a revocation, and later records void all that it does.
   bool superseded(const Bytes& record) const;
 
  private:
   void add_key(const Bytes& record, const Key& parent);
   void find_keys_in_force();
-  size_t rank(const PublicKey& key) const;  // 0 unless it is in force, and higher for a newer one
-  void count(const Bytes& record, const Key& signer);
-  void count_again();
 
   FleetKey root_;
   std::vector<Key> keys_;
@@ -67,7 +56,7 @@ class RecordSet {
   Records all_;
   Records of_keys_;
   uint32_t gapless_until_ = 0;
-  absl::flat_hash_map<std::pair<Role, uint32_t>, Revoked> revoked_, provably_revoked_;
+  absl::flat_hash_map<std::pair<Role, uint32_t>, Revoked> revoked_;
 };
 
 }  // namespace sidelink::wire

@@ -182,7 +182,6 @@ std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& confi
   auto city = std::make_shared<wire::City>(running);
   const Result<wire::City> on_disk = wire::load_city(config.city);
   if (on_disk && check_signers(*on_disk, running.trust, config)) city->trust.catch_up_with(on_disk->trust);
-  city->trust.vouch();
   return city;
 }
 
@@ -234,7 +233,6 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (credential.role != role)
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
   if (const Result<> ours = check_origin(*city, *identity, config); !ours) return fail(ours.error());
-  if (!wire::is_signed(*city, city->trust)) city->trust.vouch();  // it counts as it stands
   if (running != nullptr) {
     if (const uint32_t id = running->identity.credential.id; credential.id != id)
       return fail("{}: is for {} {}, and this is {} {}", name, name_of(role), credential.id, name_of(role),
@@ -258,7 +256,6 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     if (const Result<> restored = restore_kept_records(config, *city); !restored)
       return fail(restored.error());
   }
-  if (role == wire::Role::kRelay) city->trust.vouch();
   Result<wire::CredentialList> list = load_list(config);
   if (!list) return fail(list.error());
   if (role != wire::Role::kRelay) {
