@@ -31,3 +31,9 @@ A car now stores the changes of keys even if its city file has them. Otherwise a
 
 A car still obeys a retired key's revocation from its relay or its own files. In one world a thief signed it today. In another the operator signed the same
 bytes before the rotation, in a folder that was then replaced by a backup, which renewed the stolen car. The car sees the same in both, and to show no picture is the safe mistake. We first listed this as a limit. The review rejected that, since the chain of 0.5.0 refused such a record, so it is a known bug.
+
+## Vouching, which lost
+
+Commit 80b61708 voided a retired key's revocations unless a key in force had vouched for them. That ended a thief's power to make cars shun members. But a folder that lacks a revocation
+and finishes a rotation renews the stolen car, and cars then served it until an operator mended the folder. The test of forks had to be weakened to pass. A car sees the same bytes in both
+cases, and shutting a member out is the safer error, so the change was taken back, and the strict test with it restored.

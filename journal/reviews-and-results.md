@@ -29,6 +29,7 @@
 - [The fifth review of the tests that changed since 0.4.0](review-of-replaced-tests-5.md)
 - [The review of what changed since 0.5.0](review-0.6.0.md)
 - [The review of the tests that the metros' redesigns changed](review-metros.md)
+- [The review of the retired keys and of the bills' fixes](review-delivery.md)
 - [A run without handoffs](a-run-without-handoffs.md)
 
 ## Results and studies

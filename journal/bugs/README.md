@@ -503,3 +503,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [What recordings, forgers and altered members can still do](../bugs-left-in-security.md)
 - [A probe that was answered twice let a late repair through](seed-503-two-answers-one-number.md)
 - [A silent waiter held a free place](silent-waiter-held-a-free-place.md)
+- [Held attaches that came out of order broke the cap](held-attaches-out-of-order.md)

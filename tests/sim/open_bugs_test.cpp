@@ -432,5 +432,303 @@ TEST(KnownBug, AThinStreamsAnsweredAttachGoesUnbilledIfItsRelayAndItsCarLoseThei
   known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]"))); });
 }
 
+TEST(KnownBug, ABillIsShortAfterARelayIsEmptiedAndItsCarsArePutBack) {
+  const Scenario scenario = scenario_from(R"(
+    seed = 10000000074
+    duration_s = 18.317999999999998
+    midnight_at_s = 20
+    direct_resend = false
+    [city]
+    sites = 4
+    domains = 0
+    metros = 1
+    metro_delay_ms = [5, 40]
+    backhaul_delay_ms = 1
+    backhaul_loss = 0
+    cells_per_site = 1
+    cell_uplink_mbps = 200
+    cell_downlink_mbps = 600
+    close_at_s = [0, 0]
+    heal_after_s = 0
+    day_s = 0.1
+    days_from_s = 8.997
+    [[convoys]]
+    count = 1
+    receivers = 1
+    chain = false
+    channel = 0
+    road_spacing_m = 0
+    road_speed_kmh = [0, 0]
+    beacons = false
+    cellular_alone = false
+    cell = 0
+    names_cell = true
+    handoff_every_s = [0, 0]
+    handoff_gap_s = [0.1, 0.8]
+    trip_share = 0
+    trip_s = [1, 3]
+    trips_end_s = 0
+    start_s = [0, 0]
+    join_s = [0, 0]
+    session_s = [0, 0]
+    idle_s = [1, 5]
+    clock_offset_ms = [-500, 500]
+    clock_drift_ppm = [-80, 80]
+    shared_clock_ms = 0
+    cars = 2
+    sites = [2]
+    [convoys.video]
+    bitrate_mbps = 6
+    fps = 30
+    size_spread = 0.1
+    capture_ms = 0
+    readout_ms = 0
+    encode_ms = 0
+    built_in = false
+    triggered = false
+    keyframe_every = 0
+    keyframe_on_request = false
+    stock_player = false
+    keyframe_ratio = 3
+    width = 1280
+    height = 720
+    adaptive = true
+    [convoys.direct]
+    rate_mbps = 24
+    delay_ms = [1.5, 3]
+    reorder_share = 0.02
+    reorder_ms = [1, 4]
+    duplicate_share = 0.05
+    fade_loss = 0.05
+    fade_ms = 1
+    burst_loss = 0
+    burst_s = [1, 4]
+    burst_level = [0.2, 1]
+    shared = 0.5
+    at_receiver = 0
+    channel_share = 0.7
+    turns = true
+    priority = true
+    crowding = 0
+    [convoys.cellular]
+    leg_delay_ms = [1.5, 20]
+    hold_ms = 0
+    spike_ms = 120
+    spike_share = 0.05
+    spike_length_ms = [50, 350]
+    loss = 0.001
+    duplicate_share = 0.05
+    overhead_bytes = 48
+    handoff_outage_ms = [20, 50]
+    handoff_new_address = false
+    silent_outages = false
+    drx_inactivity_ms = 0
+    drx_on_ms = 10
+    drx_short_cycle_ms = 40
+    drx_short_cycles = 4
+    drx_long_cycle_ms = 320
+    [[convoys]]
+    count = 2
+    receivers = 2
+    chain = true
+    channel = 0
+    road_spacing_m = 0
+    road_speed_kmh = [0, 0]
+    beacons = false
+    cellular_alone = false
+    cell = 0
+    names_cell = true
+    handoff_every_s = [0, 0]
+    handoff_gap_s = [0.1, 0.8]
+    trip_share = 0
+    trip_s = [1, 3]
+    trips_end_s = 0
+    start_s = [0, 3]
+    join_s = [0, 0]
+    session_s = [0, 0]
+    idle_s = [0.05, 1]
+    clock_offset_ms = [-3600000, 3600000]
+    clock_drift_ppm = [0, 0]
+    shared_clock_ms = 0
+    cars = 4
+    sites = [2, 2]
+    [convoys.video]
+    bitrate_mbps = 2
+    fps = 29.97
+    size_spread = 0.1
+    capture_ms = 0
+    readout_ms = 0
+    encode_ms = 4
+    built_in = false
+    triggered = false
+    keyframe_every = 0
+    keyframe_on_request = false
+    stock_player = false
+    keyframe_ratio = 3
+    width = 1280
+    height = 720
+    adaptive = false
+    [convoys.direct]
+    rate_mbps = 24
+    delay_ms = [1.5, 3]
+    reorder_share = 0.02
+    reorder_ms = [1, 4]
+    duplicate_share = 0
+    fade_loss = 0.005
+    fade_ms = 1
+    burst_loss = 0.02
+    burst_s = [1, 4]
+    burst_level = [0.2, 1]
+    shared = 0.5
+    at_receiver = 0
+    channel_share = 0.7
+    turns = true
+    priority = true
+    crowding = 0
+    [convoys.cellular]
+    leg_delay_ms = [3, 40]
+    hold_ms = 100
+    spike_ms = 120
+    spike_share = 0.01
+    spike_length_ms = [50, 350]
+    loss = 0.005
+    duplicate_share = 0
+    overhead_bytes = 48
+    handoff_outage_ms = [0, 0]
+    handoff_new_address = true
+    silent_outages = false
+    drx_inactivity_ms = 0
+    drx_on_ms = 10
+    drx_short_cycle_ms = 40
+    drx_short_cycles = 4
+    drx_long_cycle_ms = 320
+    [[events]]
+    at_s = 0
+    do = "cut"
+    for_s = 5.997
+    site = [0, 1, 3]
+    one_way = false
+    held = false
+    from = "cars"
+    [[events]]
+    at_s = 0.5
+    do = "cut"
+    for_s = 0.212
+    site = [0, 1, 2, 3]
+    one_way = false
+    held = false
+    from = "cars"
+    [[events]]
+    at_s = 0.914
+    do = "pause"
+    for_s = 0.681
+    site = [3]
+    [[events]]
+    at_s = 0.914
+    do = "pause"
+    for_s = 1.781
+    site = [3]
+    [[events]]
+    at_s = 0.914
+    do = "cut"
+    for_s = 0.688
+    site = [0]
+    one_way = false
+    held = true
+    from = "all"
+    [[events]]
+    at_s = 1.1
+    do = "cut"
+    for_s = 0.212
+    site = [0, 1, 2, 3]
+    one_way = false
+    held = false
+    from = "cars"
+    [[events]]
+    at_s = 1.584
+    do = "kill"
+    for_s = 0.009
+    site = [2]
+    disk = "empty"
+    [[events]]
+    at_s = 1.7
+    do = "cut"
+    for_s = 0.212
+    site = [0, 1, 2, 3]
+    one_way = false
+    held = false
+    from = "cars"
+    [[events]]
+    at_s = 2.3
+    do = "cut"
+    for_s = 0.212
+    site = [0, 1, 2, 3]
+    one_way = false
+    held = false
+    from = "cars"
+    [[events]]
+    at_s = 2.78
+    do = "full_disk"
+    for_s = 1.642
+    site = [0, 1, 3]
+    [[events]]
+    at_s = 2.788
+    do = "replace"
+    for_s = 2.859
+    site = [2]
+    [[events]]
+    at_s = 2.919
+    do = "kill"
+    for_s = 0.354
+    site = [0, 1]
+    disk = "kept"
+    [[events]]
+    at_s = 2.975
+    do = "cut"
+    for_s = 4.124
+    site = [0]
+    one_way = false
+    held = false
+    from = [1, 3]
+    [[events]]
+    at_s = 3.217
+    do = "kill"
+    for_s = 0.017
+    site = [2]
+    disk = "empty"
+    [[events]]
+    at_s = 4.4
+    do = "cut"
+    for_s = 1.597
+    site = [2]
+    one_way = false
+    held = false
+    from = "relays"
+    [[events]]
+    at_s = 5.997
+    do = "kill"
+    for_s = 5.223
+    site = [2]
+    disk = "kept"
+    [[events]]
+    at_s = 5.997
+    do = "kill_car"
+    for_s = 0.05
+    convoy = 0
+    car = 1
+    ms = 1597
+    disk = "old"
+    [[events]]
+    at_s = 6.655
+    do = "kill_car"
+    for_s = 0.103
+    convoy = 0
+    car = 0
+    ms = 3623
+    disk = "old")");
+  const std::string verdict = judged_run(scenario, 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]"))); });
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim
