@@ -106,10 +106,6 @@ class Trust {
   bool apply_revocations(ByteView record, Bearer bearer = Bearer::kKnown);
   // Applies the records that `other` has and this lacks, as when a city file is reloaded.
   void catch_up_with(const Trust& other);
-  // A retired key's revocations count for nothing, unless a key in force vouches for them, as it does by
-  // signing a city file. A relay and the fleet's folder vouch for all that they take, in the newest key's
-  // name.
-  void vouch(const std::optional<PublicKey>& key = {});
   bool extends(const Trust& other) const;  // it is the same fleet's, and has nothing to catch up with
   bool doubts(const Trust& other) const;   // `other` has news from a key that this knows to be retired
 
@@ -126,9 +122,7 @@ class Trust {
   uint32_t revocation_version() const;  // no number up to this one is missing
   std::optional<Bytes> revocations_after(uint32_t version) const;
   std::vector<Bytes> records_to_newest_key() const;
-  // The revocations that the newest key must repeat. Such a member may have missed one whose number another
-  // record has. And an older key's must outlast it if what they void does: a relay's key in a stale city
-  // file, or a credential that a later key renewed in a folder that lacked them.
+  // The revocations that such a member may have missed, since another record has their number.
   std::vector<Bytes> contested_revocations() const;
   void drop_repeated();  // those, once later records say the same
 
