@@ -9,7 +9,7 @@ install(TARGETS sidelink_api EXPORT sidelink INCLUDES DESTINATION ${CMAKE_INSTAL
 install(DIRECTORY include/sidelink TYPE INCLUDE)
 
 set(config_folder ${CMAKE_INSTALL_LIBDIR}/cmake/sidelink)
-write_basic_package_version_file(sidelink-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(sidelink-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT sidelink NAMESPACE sidelink:: FILE sidelink-config.cmake DESTINATION ${config_folder})
 install(FILES ${PROJECT_BINARY_DIR}/sidelink-config-version.cmake DESTINATION ${config_folder})
 
