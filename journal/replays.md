@@ -93,6 +93,10 @@ less like the newest. That is demanded only for a run's first 96 pictures, after
 
 So a restart costs about five more healthy pictures. The share was chosen on that set. A fresh one, seed 101, passed none of 4,656 stale pictures with or without the rule, so it confirms nothing.
 
+The same buffers can also be shuffled two minutes into a run, when they too are only sketches. We had listed that as a guess. A test then showed 14 of 30 such blends
+as live, since the sketches raised a doubt and nothing kept it. Order is now also demanded for the first 96 pictures of a doubt, and none of the 30 passes.
+The cost to healthy pictures was not measured, since no clip of the benchmark lasts two minutes. By the table, we expect about five for each doubt.
+
 ## A slice that runs on
 
 OpenH264 stops at a picture's last macroblock, and does not say how many bits it used. A second decoder that must fail on the slice less one bit would tell, but it doubles

@@ -119,6 +119,40 @@ TEST_F(KnownBugOfSharing, NoStreamBeginsBesideOneThatABurstHidesAltogether) {
   known_bug([&] { EXPECT_EQ(channel.standing(), Standing::kWaiting); });
 }
 
+// Two cars start their cameras together beside one free place, and hear each other's offers a frame late.
+bool both_take_the_last_place(const std::array<StreamId, 2>& names) {
+  SharedChannel first({}, 1);
+  SharedChannel second({}, 2);
+  const std::array<SharedChannel*, 2> cars{&first, &second};
+  Instant now{1h};
+  for (size_t own = 0; SharedChannel * car : cars) {
+    car->set_source(kFullRate, true);
+    car->note_offered(names[own++]);
+    car->note_listening(now);
+  }
+  for (; now < Instant{1h + 5s}; now += kPeriod) {
+    const std::array claims{first.claim(now), second.claim(now)};
+    for (uint32_t own = 0; own < 2; ++own) {
+      SharedChannel& car = *cars[own];
+      for (uint32_t other = 1; other < kPlaces; ++other)
+        car.note_offer(CarId{other}, StreamId{other}, {Standing::kSending, 5s, kUsualNeed}, now, now);
+      car.note_offer(CarId{20}, names[1 - own], claims[1 - own], now, now);
+      car.note_picture(now, now);
+      car.note_wanted(now);
+    }
+    if (first.has_place() && second.has_place()) return true;
+  }
+  return false;
+}
+
+TEST_F(KnownBugOfSharing, TwoStreamsThatBeginTogetherDoNotBothTakeTheLastPlace) {
+  int both = 0;
+  for (uint32_t name = 11; name < 200'000; name += 4096)
+    both += both_take_the_last_place({StreamId{10}, StreamId{name}}) ? 1 : 0;
+  ASSERT_LT(both, 25) << "most pairs of names listen for times that are over a frame apart";
+  known_bug([&] { EXPECT_EQ(both, 0); });
+}
+
 TEST_F(Sharing, AFreePlaceIsNotLeftForLongToAStreamWhoseOffersHaveStopped) {
   hear_offers(30, 1, Standing::kWaiting, 5s);
   now += 1s;

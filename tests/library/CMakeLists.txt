@@ -1,5 +1,6 @@
+find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
-sidelink_tests(library sidelink::sidelink sidelink_media spdlog::spdlog)
+sidelink_tests(library sidelink::sidelink sidelink_media spdlog::spdlog OpenSSL::Crypto)
 target_sources(library_tests PRIVATE ${PROJECT_SOURCE_DIR}/examples/h264_encoder.cpp)
 target_include_directories(library_tests PRIVATE ${PROJECT_SOURCE_DIR}/examples)
 target_compile_definitions(library_tests PRIVATE SIDELINK_PROGRAM="$<TARGET_FILE:sidelink>")

@@ -1,6 +1,7 @@
 // The library as a car's software calls it, between two cars on loopback.
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <openssl/err.h>
 #include <sidelink/sidelink.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -740,6 +741,11 @@ TEST_F(CInterface, RefusesBadCallsWithTheCause) {
 
   const SidelinkImage image{16, 16, bytes.data(), 100};
   EXPECT_THAT(refusal(sidelink_send_image(receiver_, &image, now)), HasSubstr("384 bytes, not 100"));
+}
+
+// OpenSSL has its texts only once somebody has initialised it, which this program has not.
+TEST(KnownBugOfTheLibrary, LoadingItLeavesOpenSslAsItWas) {
+  known_bug([] { EXPECT_EQ(ERR_lib_error_string(ERR_PACK(ERR_LIB_EVP, 0, 0)), nullptr); });
 }
 
 }  // namespace

@@ -654,6 +654,17 @@ TEST(Liveness, BlendsOfShuffledPicturesAreFoundAfterARestart) {
   EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts;
 }
 
+TEST(Liveness, ShuffledPicturesOfOverTwoMinutesAgoAreFound) {
+  const std::vector<Picture> road = film("road", 120);
+  std::vector<Picture> camera(3600, Picture({16, 16}));
+  camera.insert(camera.begin(), road.begin(), road.begin() + 60);
+  camera.insert(camera.end(), road.begin() + 60, road.end());
+  for (size_t n = 0; n < 30; ++n) camera.push_back(blend(road[n * n % 59], road[(n + 1) * (n + 1) % 59]));
+  for (size_t n = 0; n < 30; ++n) camera.push_back(with_noise({road[n * n % 59]})[0]);
+  const std::string verdicts = judge(camera).substr(3700);
+  EXPECT_EQ(verdicts, std::string(20, '.') + std::string(60, 's'));
+}
+
 TEST(Limit, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {
   const std::vector<Picture> road = film("road", 40);
   std::vector<Picture> twice = road;

@@ -128,10 +128,12 @@ bool Liveness::recalls_newest() {
   return memory_.has_nearer(run, recent, seen_.back().sketches_before);
 }
 
-// A driver may be shuffling buffers of which an earlier run has left only sketches. So until each could have
-// come again, the last pictures must lie in their order: the older, the less like the newest.
+// A driver may be shuffling buffers of which only sketches are left. So from the start of a run or of a doubt
+// until each could have come again, the last pictures must lie in their order: the older, the less like the
+// newest.
 bool Liveness::begins_out_of_order() const {
-  if (seen_.back().sketches_before == 0 || seen_.size() > kShuffledWithin) return false;
+  const size_t since_start = doubted_ > 0 ? std::min<size_t>(doubt_age_, seen_.size()) : seen_.size();
+  if (seen_.back().sketches_before == 0 || since_start > kShuffledWithin) return false;
   double farthest = 0;
   for (size_t back = 1; back <= kInOrder && back < seen_.size(); ++back) {
     const double distance = seen_[0].edges.distance(seen_[back].edges);
