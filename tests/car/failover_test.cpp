@@ -192,8 +192,6 @@ TEST_F(Failover, ADeadRelayIsLeftWithinASecondWheneverItDies) {
         return false;
       };
       EXPECT_THAT(answered_within(1s), ElementsAre(kNear, kFar)) << "phase " << to_ms(phase);
-      // With nothing to repair, only every second round can show that the relay is dead.
-      if (!lossy) trip->run(500ms);
       for (const CarId car : {kSender, kNear, kFar})
         EXPECT_EQ(trip->car(car).relay(), SiteId{1}) << "phase " << to_ms(phase);
       EXPECT_EQ(attaches, 0);
@@ -201,10 +199,8 @@ TEST_F(Failover, ADeadRelayIsLeftWithinASecondWheneverItDies) {
   }
 }
 
-using KnownBugOfFailovers = Failover;
-
 // Each of a stream's two relays has every second round, so the phases cover both.
-TEST_F(KnownBugOfFailovers, ADeadRelayIsLeftWithinASecondInEitherRound) {
+TEST_F(Failover, ADeadRelayIsLeftWithinASecondInEitherRound) {
   Duration longest{};
   for (Duration phase{}; phase < 1600ms; phase += 100ms) {
     for (const bool lossy : {false, true}) {
@@ -215,8 +211,7 @@ TEST_F(KnownBugOfFailovers, ADeadRelayIsLeftWithinASecondInEitherRound) {
       longest = std::max(longest, time_until_all_use(SiteId{1}));
     }
   }
-  EXPECT_LE(to_ms(longest), 2000);
-  known_bug([&] { EXPECT_LE(to_ms(longest), 1000); });
+  EXPECT_LE(to_ms(longest), 1000);
 }
 
 TEST_F(Failover, AnOldAnswerThatComesLateDoesNotTakeAReceiverBackToTheRelayThatWasLeft) {
@@ -501,9 +496,7 @@ TEST_F(SlowRelays, AreAllPassedOverAtOnce) {
   }
 }
 
-using KnownBugOfSlowRelays = SlowRelays;
-
-TEST_F(KnownBugOfSlowRelays, TheyArePassedOverWithinOneRoundAndAMove) {
+TEST_F(SlowRelays, ArePassedOverWithinOneRoundAndAMove) {
   Duration longest{};
   for (const SiteId quick : kNeighbours) {
     for (Duration phase{}; phase < 2 * car::kRoundGap; phase += 170ms) {
@@ -515,8 +508,7 @@ TEST_F(KnownBugOfSlowRelays, TheyArePassedOverWithinOneRoundAndAMove) {
       longest = std::max(longest, time_until_all_use(quick));
     }
   }
-  EXPECT_LE(to_ms(longest), 2000);
-  known_bug([&] { EXPECT_LE(to_ms(longest), to_ms(car::kRoundGap + 560ms)); });
+  EXPECT_LE(to_ms(longest), to_ms(car::kRoundGap + 560ms));
 }
 
 TEST_F(SlowRelays, AreNotMovedToForBeingTheSendersOwn) {

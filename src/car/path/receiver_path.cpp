@@ -78,8 +78,9 @@ void ReceiverPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   wakeup_ = now;
   if (answer.is_sounding()) return;
   if (!answer.echo) {
-    if (answer.elsewhere == kNoSite) return;
-    named_ = answer.elsewhere;
+    // A notice that reaches a searching receiver shows where its sender is.
+    if (answer.elsewhere == kNoSite && (answer.notice.empty() || !searching(now))) return;
+    named_ = answer.elsewhere == kNoSite ? via : answer.elsewhere;
     summoned_ = true;
     return;
   }

@@ -47,6 +47,7 @@ class SenderPath {
   void begin(Instant now);  // unless the stream is too thin for its present cars' headers
   void end(Instant now);
   void set_receivers(std::span<const ReceiverNews> receivers, Instant now);
+  void set_income(double bytes_per_s) { income_ = std::max(bytes_per_s, 1.0); }
   void on_delivery(const RelayLink::Delivery& delivery, Instant now);
   void tick(Instant now);
   Instant next_wakeup() const;
@@ -98,6 +99,7 @@ class SenderPath {
     bool fresh = false;             // an attach has been answered, and no call has followed
     Instant asked = kNever;         // the oldest call that has no reply
     Instant called = kLongAgo;
+    Instant granted = kLongAgo;
     Duration took{};  // by the last round trip
     bool unfit = false;
     Instant call_at = kNever;  // outside the rounds
@@ -185,6 +187,7 @@ class SenderPath {
   const StreamId stream_;
   Allowance& budget_;
   const double nominal_;
+  double income_ = 1;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
   std::map<SiteId, Way> ways_;
   std::map<CarId, Peer> peers_;
@@ -197,6 +200,7 @@ class SenderPath {
   Instant attached_ = kLongAgo;  // to any relay
   Instant searched_ = kLongAgo;  // the last try at a relay that its receiver does not keep
   Instant summoned_ = kLongAgo;
+  Instant ration_paid_ = kLongAgo;  // the tries that could have waited are earned by then
   uint16_t soundings_count_ = 0;
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;

@@ -17,6 +17,12 @@ constexpr Duration kSpareGapMax = 30s;
 // Of the stream's income, for a search that has outlasted a failover's time. Each receiver has its part.
 constexpr double kLongSearchShare = 0.25;
 
+// A slow cell makes every relay seem poor, and looking for a better one must not take the rescues' money. So
+// that has this share of what the stream now earns, saved up for so long, or twice that if no echo is in
+// time.
+constexpr double kBetteringShare = 0.08;
+constexpr Duration kRationSaved = 12s;
+
 }  // namespace
 
 // The sender's own relay is the nearest, and receivers share their uploads if they share a relay.
@@ -101,23 +107,25 @@ bool SenderPath::can_wait(const Peer& peer, size_t rank, Instant now) const {
 void SenderPath::try_next(Instant now) {
   // Relays that are kept go before a search, and those that answer poorly or not at all go
   // last.
-  std::tuple first{true, true, true, kNever, size_t{0}, kNoSite};
+  std::tuple first{true, true, true, kNever, size_t{0}, kNoSite, true};
   for (const Peer& peer : values(peers_)) {
     for (size_t rank = 0; rank < peer.ranking.size(); ++rank) {
       const SiteId site = peer.ranking[rank];
       const Instant due = try_due(peer, rank, now);
       if (!is_due(due, now) || (can_wait(peer, rank, now) && budget_.spare(now) < kTwoRepairsBytes)) continue;
+      const bool betters = peer.best > kNone && !peer.missed();
+      if (betters && !is_due(ration_paid_ - (peer.best == kSlow ? 2 : 1) * kRationSaved, now)) continue;
       const bool open = is_open(site, now);
       const bool searches =
           rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
       if (is_due(open ? summoned_ + kSummonsGap : attached_ + kTryGap, now) &&
           (!searches || is_due(search_due(peer, now), now)))
-        first = std::min(
-            first, {ways_[site].attached >= std::max(peer.fell_at, ways_[site].open_until),
-                    ways_[site].poor() && (ways_[site].fresh || !peer.missed()), searches, due, rank, site});
+        first = std::min(first, {ways_[site].attached >= std::max(peer.fell_at, ways_[site].open_until),
+                                 ways_[site].poor() && (ways_[site].fresh || !peer.missed()), searches, due,
+                                 rank, site, betters});
     }
   }
-  const auto [ignored, poor, searches, due, rank, site] = first;
+  const auto [ignored, poor, searches, due, rank, site, betters] = first;
   if (site == kNoSite) return;
 
   is_due(now + kSummonsGap, now);
@@ -132,6 +140,10 @@ void SenderPath::try_next(Instant now) {
     try_at(site, now);
   }
   if (searches) searched_ = now;
+  const auto bytes = static_cast<double>(try_bytes(context_.prices(budget_), 1));
+  if (betters)
+    ration_paid_ = std::max(ration_paid_, now) +
+                   std::min(from_seconds(bytes / (kBetteringShare * income_)), kRationSaved / 4);
 }
 
 // One call serves all the receivers whose turn at that relay is near. A blind one is told over cellular, and

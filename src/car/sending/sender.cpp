@@ -519,6 +519,7 @@ void Sender::update_path(Instant now) {
                          .of_size = lateness.of_size});
   }
   path_.set_receivers(receivers, now);
+  path_.set_income(budget_.income_per_s());
   budget_.set_upkeep(path_bytes_per_s(context_.prices(budget_), receivers.size()),
                      failover_bytes(context_.prices(budget_), receivers.size()));
 }
