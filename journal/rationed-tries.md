@@ -1,4 +1,4 @@
-# Tries for a quicker relay are rationed, and the relay in use is called between rounds
+# Tries for a quicker relay are rationed
 
 **Status.** It stands, and amends [two relays](two-relays.md).
 
@@ -7,14 +7,19 @@ in 27 s. Jitter made every relay seem poor, and tries were paced by the nominal 
 
 | change | its own gain, on the seeds that we tuned on |
 | --- | --- |
-| Tries for a receiver that echoes reach have 8% of the present income | Seeds 991001086, 991001438, 991001984, 991002493 and 991002822 pass |
-| The relay in use is called after 840 ms without a call or a repair | A quiet stream leaves a dead relay within 1 s, where it took 1.5 s |
-| A slow reply to that call is a failed echo | It leaves a slow one within 1.28 s |
-| A searching receiver tries the relay through which a notice came | Seed 991000346 passes (measured with the change above) |
+| Tries for a receiver that echoes reach have 8% of the present income | Seeds 991001086, 991001438, 991001984, 991002493 and 991002822 pass. Twenty such streams of 0.5 Mbps have an upkeep of 3.8% in place of 5.1%, and 44 rescues in place of 18 |
+| A searching receiver tries the relay through which a notice came | Seed 991000346 passes (measured with the call below) |
 
-The first two moved upkeep on 30 s of `street`, seed 7001, from 0.313% to 0.314%.
+At first every try was charged to the ration, so a failover used it up and a thin stream stayed at a slow relay. That form was not committed.
 
-**What failed.** At first every try was charged to the ration, so a failover used it up and a thin stream stayed at a slow relay. That form was not committed.
+## A call between rounds lost
 
-**What remains.** Seeds 991000373 and 991000830 still lack rescues. In the second, receivers' uplinks are the largest cost, and many wake the modem for a repair
-that is then refused. Rationing those is the next thing to try.
+The relay in use has only every second round, so a stream with nothing to repair takes up to 1.5 s to leave a dead one. The commit "Ration tries for a quicker
+relay, and call the one in use between rounds" called it after 840 ms of quiet, and took a slow reply for a failed echo. A dead relay was then left within 1 s.
+
+But a quiet stream made 21 calls in 10 s in place of 14, and got 7 more replies, which the test of a round's cost refuses. A sender whose uplinks came out of a
+modem in reverse order was also still searching 2 s after the last. And the gain is in the status alone: such a stream has a round trip through its other relay
+within one round anyway, and its first lost repair brings a call at once.
+
+Giving the relay in use five rounds of six would fit the same cost only with rounds of 800 ms, by our arithmetic. That makes the first round trip after a
+failure 80 ms later for every stream, so we did not build it.

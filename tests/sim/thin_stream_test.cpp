@@ -43,6 +43,18 @@ TEST(ThinStream, FailsOverInTimeWhenThreeRelaysFailTogether) {
                    "failover.no_repair_path", 20);
 }
 
+// Such legs make every relay seem poor. With no ration on tries, the path took over 5% of the video's bytes.
+TEST(ThinStream, LeavesHalfItsBudgetToRescuesThoughEveryRelaySeemsSlow) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 20
+    city.sites = 5
+    video.bitrate_mbps = 0.5
+    direct.fade_loss = 0.05
+    cellular.leg_delay_ms = [3, 40]
+    convoys = [{count = 20}])"));
+  EXPECT_LT(judgement.summary["cellular"]["control_share"], 0.04);
+}
+
 // Nothing is lost but in short fades, and no packet is overtaken, so jitter alone makes a request needless.
 TEST(ThinStream, LearnsHowLateTheSecondOfTwoPacketsCanBe) {
   const check::Judgement judgement = judged_run(scenario_from(R"(

@@ -94,7 +94,6 @@ PathStatus SenderPath::status(Instant now) const {
 
 void SenderPath::note_granted(CarId car, SiteId site, FrameNumber frame, Instant now) {
   peers_.at(car).echoes.note_granted(site, frame, now);
-  ways_[site].granted = now;
 }
 
 void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant as_of, Instant now) {
@@ -173,9 +172,6 @@ void SenderPath::tick(Instant now) {
     const bool serves = std::ranges::count(values(peers_), site, &Peer::route) > 0;
     // A relay must hear from the car's new address before it can send anything more.
     if (moved && is_open(site, now) && (std::exchange(way.asked, kNever) != kNever || serves))
-      way.call_at = now;
-    // The relay in use has only every second round, so it is called between them unless a repair tests it.
-    if (serves && is_due(std::max(way.called, way.granted) + kRoundGap + kRepeatGap / 2, now))
       way.call_at = now;
     paid = collect(site, now) && paid;
     // No relay serves a receiver that has been revoked.

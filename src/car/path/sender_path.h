@@ -99,7 +99,6 @@ class SenderPath {
     bool fresh = false;             // an attach has been answered, and no call has followed
     Instant asked = kNever;         // the oldest call that has no reply
     Instant called = kLongAgo;
-    Instant granted = kLongAgo;
     Duration took{};  // by the last round trip
     bool unfit = false;
     Instant call_at = kNever;  // outside the rounds

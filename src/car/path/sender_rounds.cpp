@@ -90,17 +90,11 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   way.unfit = reply.unfit;
   way.took = delivery.round_trip.value_or(way.took);
   if (delivery.asked >= way.asked) way.asked = delivery.asked >= way.called ? kNever : way.called;
-  // No echo follows a call between rounds, so its reply stands for one.
-  const bool held_up =
-      !attached && delivery.message.probes.empty() &&
-      delivery.round_trip >=
-          std::max<Duration>(kFrameDeadline, round_trip().mean() + 2 * round_trip().deviation());
   for (Peer& peer : values(peers_)) {
     if (attached) peer.seats[site].heard = kLongAgo;  // the relay may have restarted
     if ((attached || strangers) && !reply.unfit) peer.seats[site].tried = kLongAgo;
     if (strangers) peer.seats[site].introduced = false;
     if (reply.refused_late || attached) peer.echoes.excuse_repairs(site);
-    if (held_up && site == peer.route) peer.echoes.note_failed(site, delivery.asked, Grade::kSlow, now);
     if (reply.unfit) peer.echoes.lower(site, Grade::kDoubtful, now);
   }
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery, now);
