@@ -33,7 +33,7 @@ run_arm64_units = $(EMULATE_ARM64) build/arm64/media_tests --gtest_brief=1 --gte
 run_arm64_stream = cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
   SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 
-.PHONY: all demo test test-arm64 arm64-programs earlier test-upgrade sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-ns3 clean help
+.PHONY: all demo test test-arm64 arm64-programs earlier test-upgrade sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-metro bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -102,6 +102,9 @@ bench-peers: benchmarks  ## Compare with GStreamer and SRT; ARGS=--help lists th
 
 bench-relay: benchmarks build/tools/coturn  ## Load a relay, beside coturn; ARGS=--help lists the options
 	bench/relay/capacity.py $(ARGS)
+
+bench-metro: benchmarks  ## Take one of a metro's two relays away under load; ARGS=--help lists the options
+	bench/relay/metro.py run $(ARGS)
 
 bench-ns3: benchmarks  ## Run real cars on one 802.11p channel in ns-3, as root; ARGS=--help lists the options
 	@packages/install ns3

@@ -2,12 +2,14 @@
 
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
+#include <sys/epoll.h>
 
 #include <cstring>
 
 #include "node/io/clock.h"
 #include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
+#include "wire/cellular.h"
 
 namespace sidelink::bench {
 namespace {
@@ -15,6 +17,7 @@ namespace {
 using node::set_option;
 
 constexpr uint32_t kFirstAddress = 0x7f01'0000;
+constexpr size_t kSharedPorts = 64;
 constexpr size_t kBatch = 32;
 constexpr size_t kRunMax = 40;
 constexpr size_t kRunBytesMax = 1 << 16;
@@ -56,46 +59,76 @@ Address car_address(uint32_t car, uint16_t port) {
   return node::from_socket_address({.v4 = {AF_INET, htons(port), {htonl(kFirstAddress + car)}}});
 }
 
-Result<> CarSocket::open(uint16_t relay_port, bool offload) {
-  relay_port_ = relay_port;
+Result<> CarSocket::open(bool loopback, bool offload) {
+  loopback_ = loopback;
   offload_ = offload;
   arrivals_.resize(kBatch * kRunBytesMax);
-  socket_ = node::open_socket(AF_INET);
-  if (!set_option(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes))
-    set_option(socket_, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
+  if (!loopback) poll_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
+  while (sockets_.size() < (loopback ? 1 : kSharedPorts))
+    if (Result<> added = add_socket(); !added) return added;
+  return {};
+}
+
+Result<> CarSocket::add_socket() {
+  epoll_event readable{EPOLLIN, {.u64 = sockets_.size()}};
+  const Descriptor& socket = sockets_.emplace_back(node::open_socket(AF_INET));
+  for (const auto& [forced, plain] :
+       {std::pair(SO_RCVBUFFORCE, SO_RCVBUF), std::pair(SO_SNDBUFFORCE, SO_SNDBUF)})
+    if (!set_option(socket, SOL_SOCKET, forced, kBufferBytes))
+      set_option(socket, SOL_SOCKET, plain, kBufferBytes);
   node::SocketAddress name{.v4 = {AF_INET}};
   socklen_t length = sizeof name.v4;
-  if (!node::bind_to_interface(socket_, "lo") || !set_option(socket_, IPPROTO_IP, IP_PKTINFO, 1) ||
-      !set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
-      !set_option(socket_, SOL_UDP, UDP_GRO, int{offload}) || bind(socket_.get(), &name.any, length) != 0 ||
-      getsockname(socket_.get(), &name.any, &length) != 0)
+  if (!(loopback_ ? node::bind_to_interface(socket, "lo")
+                  : epoll_ctl(poll_.get(), EPOLL_CTL_ADD, socket.get(), &readable) == 0) ||
+      !set_option(socket, IPPROTO_IP, IP_PKTINFO, 1) || !set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
+      !set_option(socket, SOL_UDP, UDP_GRO, int{offload_}) || bind(socket.get(), &name.any, length) != 0 ||
+      getsockname(socket.get(), &name.any, &length) != 0)
     return fail("cannot open the cars' socket: {}", last_error());
   port_ = ntohs(name.v4.sin_port);
   return {};
 }
 
-void CarSocket::send(uint32_t car, ByteView datagram) {
-  if (!offload_ || car != run_car_ || datagram.size() != run_size_ || run_.size() == kRunMax * run_size_)
+void CarSocket::send(uint32_t car, const Address& to, ByteView datagram) {
+  if (!offload_ || car != run_car_ || to != run_to_ || datagram.size() != run_size_ ||
+      run_.size() == kRunMax * run_size_)
     flush();
   run_car_ = car;
+  run_to_ = to;
   run_size_ = datagram.size();
   run_.insert(run_.end(), datagram.begin(), datagram.end());
 }
 
+// What a network refuses is lost, as in a cell, and its car has counted it.
 void CarSocket::flush() {
   if (run_.empty()) return;
-  sockaddr_in relay{AF_INET, htons(relay_port_), {htonl(INADDR_LOOPBACK)}};
+  node::SocketAddress relay{};
   iovec bytes{run_.data(), run_.size()};
   Control control{};
-  msghdr message{&relay, sizeof relay, &bytes, 1, &control};
-  put_control(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = {htonl(kFirstAddress + run_car_)}});
+  msghdr message{&relay, node::to_socket_address(run_to_, AF_INET, relay), &bytes, 1, &control};
+  if (loopback_)
+    put_control(message, IPPROTO_IP, IP_PKTINFO,
+                in_pktinfo{.ipi_spec_dst = {htonl(kFirstAddress + run_car_)}});
   if (run_.size() > run_size_) put_control(message, SOL_UDP, UDP_SEGMENT, run_size_);
-  const ssize_t sent = sendmsg(socket_.get(), &message, 0);
-  SIDELINK_ASSERT(sent == std::ssize(run_));
+  const ssize_t sent = sendmsg(sockets_[run_car_ % sockets_.size()].get(), &message, 0);
+  SIDELINK_ASSERT(sent == std::ssize(run_) || !loopback_);
   run_.clear();
 }
 
+uint32_t CarSocket::car_of(size_t index, ByteView datagram) const {
+  const uint32_t first = car_firsts_.at(wire::parse_cellular(datagram).value().stream);
+  return first + (index - first) % kSharedPorts;
+}
+
 size_t CarSocket::receive(const Reader& reader) {
+  if (loopback_) return receive(0, reader);
+  std::array<epoll_event, kSharedPorts> ready{};
+  const int count = epoll_wait(poll_.get(), ready.data(), ready.size(), 0);
+  size_t received = 0;
+  for (int i = 0; i < count; ++i) received += receive(ready[i].data.u64, reader);
+  return received;
+}
+
+size_t CarSocket::receive(size_t index, const Reader& reader) {
   std::array<mmsghdr, kBatch> messages{};
   std::array<iovec, kBatch> buffers{};
   std::array<Control, kBatch> controls{};
@@ -103,7 +136,7 @@ size_t CarSocket::receive(const Reader& reader) {
     buffers[i] = {&arrivals_[i * kRunBytesMax], kRunBytesMax};
     messages[i].msg_hdr = {nullptr, 0, &buffers[i], 1, &controls[i], sizeof(Control)};
   }
-  const int count = recvmmsg(socket_.get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+  const int count = recvmmsg(sockets_[index].get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
   const auto ahead = wall_ahead();
   for (int i = 0; i < count; ++i) {
     msghdr& message = messages[i].msg_hdr;
@@ -112,17 +145,23 @@ size_t CarSocket::receive(const Reader& reader) {
     const Instant arrived(std::chrono::round<Duration>(stamp.tv_sec * 1s + stamp.tv_nsec * 1ns - ahead));
     const in_addr to = get_control<in_pktinfo>(message, IPPROTO_IP, IP_PKTINFO).ipi_addr;
     const size_t size = get_control(message, SOL_UDP, UDP_GRO, static_cast<int>(run.size()));
-    for (size_t at = 0; at < run.size(); at += size)
-      reader(ntohl(to.s_addr) - kFirstAddress, run.subspan(at, std::min(size, run.size() - at)), arrived);
+    for (size_t at = 0; at < run.size(); at += size) {
+      const ByteView datagram = run.subspan(at, std::min(size, run.size() - at));
+      reader(loopback_ ? ntohl(to.s_addr) - kFirstAddress : car_of(index, datagram), datagram, arrived);
+    }
   }
   return std::max(count, 0);
 }
 
 uint64_t CarSocket::dropped() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> figures{};
-  socklen_t length = sizeof figures;
-  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &length);
-  return figures[SK_MEMINFO_DROPS];
+  uint64_t all = 0;
+  for (const Descriptor& socket : sockets_) {
+    std::array<uint32_t, SK_MEMINFO_VARS> figures{};
+    socklen_t length = sizeof figures;
+    getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &length);
+    all += figures[SK_MEMINFO_DROPS];
+  }
+  return all;
 }
 
 }  // namespace sidelink::bench

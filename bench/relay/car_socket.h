@@ -1,15 +1,19 @@
-// One socket on loopback for any number of cars. Car N has the address 127.1.0.0 + N, so a relay can no more
-// merge datagrams for two cars than it could on a real network.
+// The network of any number of cars. On loopback they have one socket, and car N has the address 127.1.0.0 +
+// N, so a relay can no more merge datagrams for two cars than it could on a real network. For a relay on
+// another machine they share this one's address and some ports, and a downlink's stream tells whose it is.
 //
 // Nobody waits on it, because on loopback the relay would pay for waking the reader. The kernel's stamps keep
 // the timing exact.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 
 #include "base/address.h"
 #include "base/bytes.h"
 #include "base/descriptor.h"
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -22,20 +26,28 @@ class CarSocket {
   using Reader = std::function<void(uint32_t car, ByteView datagram, Instant arrived)>;
 
   // With `offload`, a car's datagrams of one size cross loopback as one, both ways (GSO and GRO).
-  Result<> open(uint16_t relay_port, bool offload);
+  Result<> open(bool loopback, bool offload);
   uint16_t port() const { return port_; }
+  void expect(StreamId stream, uint32_t car_first) { car_firsts_[stream] = car_first; }
 
-  void send(uint32_t car, ByteView datagram);
+  void send(uint32_t car, const Address& to, ByteView datagram);
   void flush();
   size_t receive(const Reader& reader);  // one batch. Gives its size
   uint64_t dropped() const;              // because it was not read in time
 
  private:
-  Descriptor socket_;
+  Result<> add_socket();
+  size_t receive(size_t index, const Reader& reader);
+  uint32_t car_of(size_t index, ByteView datagram) const;
+
+  std::vector<Descriptor> sockets_;  // a car's is its number modulo their count
+  Descriptor poll_;
+  absl::flat_hash_map<StreamId, uint32_t> car_firsts_;
   uint16_t port_ = 0;
-  uint16_t relay_port_ = 0;
+  bool loopback_ = true;
   bool offload_ = false;
   uint32_t run_car_ = 0;
+  Address run_to_;
   uint16_t run_size_ = 0;  // of each datagram
   Bytes run_;
   Bytes arrivals_;

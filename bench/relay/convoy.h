@@ -8,6 +8,7 @@
 #include "base/tariff.h"
 #include "relay/car_socket.h"
 #include "relay/meter.h"
+#include "wire/city.h"
 #include "wire/fleet.h"
 
 namespace sidelink::bench {
@@ -26,6 +27,7 @@ class Convoy {
   struct Setup {
     CarSocket& socket;
     Meter& meter;
+    Address relay;  // for a protocol that has no city file
     uint32_t car_first = 0;
     uint32_t cell = 0;
   };
@@ -44,10 +46,14 @@ class Convoy {
   virtual Instant close() { return kNever; }
   // Whether no relay has acknowledged its last count. A real car would store it, and hand it in later.
   virtual bool holds_count(size_t /*car*/) const { return false; }
+  virtual Usage acknowledged(size_t /*car*/) const { return {}; }
+  virtual uint64_t downlinks_lost(size_t /*car*/) const { return 0; }  // in bytes, as far as relays told it
 
   virtual void beat(size_t /*car*/, bool /*report*/) {}
   virtual void repair(const Repair& repair) = 0;
   virtual void ask(size_t /*receiver*/) {}  // feedback to the sender, and a notice back
+  // Due a reply's time after each heartbeat and repair. True if it is due again as long after this.
+  virtual bool watch() { return false; }
 
   void receive(size_t car, ByteView datagram, Instant arrived) {
     usage_[car].down += datagram.size() + kIpv4HeaderBytes;
@@ -56,36 +62,43 @@ class Convoy {
 
   uint32_t number_of(size_t car) const { return setup_.car_first + car; }
   const Usage& usage(size_t car) const { return usage_[car]; }
-  Instant first_repaired() const { return first_repaired_; }
+  // When timely repairs came.
+  Instant repaired_last() const { return repaired_.empty() ? kLongAgo : repaired_.back(); }
+  Instant first_repaired(Instant after = kLongAgo) const {
+    const auto found = std::ranges::upper_bound(repaired_, after);
+    return found == repaired_.end() ? kNever : *found;
+  }
 
- protected:
-  virtual void on_datagram(size_t car, ByteView datagram, Instant arrived) = 0;
-
-  void send(size_t car, ByteView datagram, Instant now) {
+  // For its protocol.
+  void send(size_t car, const Address& to, ByteView datagram, Instant now) {
     usage_[car].up += datagram.size() + kIpv4HeaderBytes;
     meter().datagrams_up += meter().covers(now);
-    setup_.socket.send(number_of(car), datagram);
+    setup_.socket.send(number_of(car), to, datagram);
   }
+  void send(size_t car, ByteView datagram, Instant now) { send(car, setup_.relay, datagram, now); }
   void flush() { setup_.socket.flush(); }
   void on_repair(size_t car, ByteView payload, Instant arrived) {
-    if (meter().deliver(payload, number_of(car), arrived))
-      first_repaired_ = std::min(first_repaired_, arrived);
+    if (meter().deliver(payload, number_of(car), arrived) && arrived > repaired_last())
+      repaired_.push_back(arrived);
   }
   Address address_of(size_t car) const { return car_address(number_of(car), setup_.socket.port()); }
   uint32_t cell() const { return setup_.cell; }
   Meter& meter() { return setup_.meter; }
 
  private:
+  virtual void on_datagram(size_t car, ByteView datagram, Instant arrived) = 0;
+
   Setup setup_;
   std::array<Usage, kConvoyCars> usage_;
-  Instant first_repaired_ = kNever;
+  std::vector<Instant> repaired_;
 };
 
 // The same in every process, so that a car can be listed before it comes.
 wire::Identity identity_of(uint32_t car, const wire::Fleet& fleet);
 
-std::unique_ptr<Convoy> sidelink_convoy(const Convoy::Setup& setup, const wire::Fleet& fleet, SiteId site,
-                                        const wire::PublicKey& relay_key);
+// Its repairs take the first of the sites while that works.
+std::unique_ptr<Convoy> sidelink_convoy(const Convoy::Setup& setup, const wire::Fleet& fleet,
+                                        std::span<const wire::Site> sites);
 std::unique_ptr<Convoy> turn_convoy(const Convoy::Setup& setup);
 std::unique_ptr<Convoy> bare_convoy(const Convoy::Setup& setup);
 

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "car/path/timing.h"
 #include "node/io/clock.h"
 
 namespace sidelink::bench {
@@ -37,7 +38,7 @@ void Generator::run(const Schedule& schedule) {
       }
       now = read_at = node::system_now();
     }
-    const Instant due = std::min({step_next(now), send_next(now), read_at + kReadEvery});
+    const Instant due = std::min({step_next(now), send_next(now), watch_next(now), read_at + kReadEvery});
     if (due > now) std::this_thread::sleep_for(due - now);
   }
   // Cars that have given up are still sent receipts, and billed for them.
@@ -54,10 +55,15 @@ void Generator::plan(Step step, const Schedule::Span& span) {
     steps_.emplace(turn_of(convoy, span), convoy, step);
 }
 
+bool Generator::is_active(size_t convoy, Instant now) const {
+  return now < std::min(schedule_.quiet, turn_of(convoy, schedule_.closing));
+}
+
 // A stream that has had no repair yet keeps asking, so that its first shows how soon it could have one.
-Instant Generator::take(Step step, Convoy& convoy, Instant now) const {
+Instant Generator::take(Step step, size_t index, Instant now) {
+  Convoy& convoy = *convoys_[index];
   if (step == Step::kClose) return convoy.close();
-  if (now >= schedule_.closing.from) return kNever;
+  if (!is_active(index, now)) return kNever;
   if (step == Step::kConnect) return convoy.connect();
   if (convoy.first_repaired() != kNever) return kNever;
   if (!convoy.connected()) return now + kFirstRepairGap / 10;
@@ -69,30 +75,46 @@ Instant Generator::step_next(Instant now) {
   const auto [due, convoy, step] = steps_.top();
   if (due > now) return due;
   steps_.pop();
-  if (const Instant next = take(step, *convoys_[convoy], now); next != kNever)
-    steps_.emplace(next, convoy, step);
+  if (const Instant next = take(step, convoy, now); next != kNever) steps_.emplace(next, convoy, step);
+  return due;
+}
+
+void Generator::plan_watch(Convoy& convoy, Instant now) {
+  if (schedule_.watched) watches_.emplace_back(now + car::kAnswerWait + 1ms, &convoy);
+}
+
+Instant Generator::watch_next(Instant now) {
+  if (watches_.empty() || now >= schedule_.quiet) return kNever;
+  const auto [due, convoy] = watches_.front();
+  if (due > now) return due;
+  watches_.pop_front();
+  if (convoy->watch()) plan_watch(*convoy, now);
   return due;
 }
 
 Convoy* Generator::draw_convoy(Instant now) {
   const size_t index = std::ranges::lower_bound(weights_, draw().unit() * weights_.back()) - weights_.begin();
   Convoy& convoy = *convoys_[index];
-  return now >= turn_of(index, schedule_.repairing) && convoy.connected() ? &convoy : nullptr;
+  const bool begun = now >= turn_of(index, schedule_.repairing) && convoy.connected();
+  return begun && is_active(index, now) ? &convoy : nullptr;
 }
 
-void Generator::beat() {
+void Generator::beat(Instant now) {
   const size_t cars = convoys_.size() * kConvoyCars;
   const size_t car = beats_ % cars;
   const uint64_t round = beats_++ / cars;
   // The cars are spread through the rounds, so that reports do not come in waves.
   const double reports = dice_.of("place")[car].unit() + static_cast<double>(round) * traffic_.report_share;
   Convoy& convoy = *convoys_[car % convoys_.size()];
-  if (convoy.connected()) convoy.beat(car / convoys_.size(), std::fmod(reports, 1) < traffic_.report_share);
+  if (convoy.connected() && is_active(car % convoys_.size(), now)) {
+    convoy.beat(car / convoys_.size(), std::fmod(reports, 1) < traffic_.report_share);
+    if (car / convoys_.size() == kSender) plan_watch(convoy, now);
+  }
   beat_next_s_ += 1 / (traffic_.heartbeats_per_s * static_cast<double>(cars));
 }
 
 Instant Generator::send_next(Instant now) {
-  if (now >= schedule_.closing.from) return kNever;
+  if (now >= schedule_.quiet) return kNever;
   const double next_s = std::min({beat_next_s_, feedback_next_s_, repair_next_s_});
   const Instant due = schedule_.connecting.from + from_seconds(next_s);
   if (due > now) return due;
@@ -101,14 +123,16 @@ Instant Generator::send_next(Instant now) {
   const auto gap_s = [&](double rate) { return draw().exponential(1 / (rate * weights_.back())); };
   const size_t receiver = 1 + draw().below(kReceiversMax);
   if (next_s == beat_next_s_) {
-    beat();
+    beat(now);
   } else if (next_s == feedback_next_s_) {
     if (Convoy* convoy = draw_convoy(now)) convoy->ask(receiver);
     feedback_next_s_ += gap_s(traffic_.feedback_per_s);
   } else {
     const auto packets = static_cast<uint16_t>(traffic_.repair_packets + draw().unit());
-    if (Convoy* convoy = draw_convoy(now))
+    if (Convoy* convoy = draw_convoy(now)) {
       convoy->repair({packets, receiver, draw().chance(traffic_.released_share)});
+      plan_watch(*convoy, now);
+    }
     repair_next_s_ += gap_s(traffic_.repairs_per_s);
   }
   return due;

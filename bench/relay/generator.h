@@ -30,7 +30,9 @@ struct Schedule {
   Span connecting;
   Span repairing;  // each begins once its turn has come and it is connected
   Span measured;
+  Instant quiet;  // from then on, convoys only close
   Span closing;
+  bool watched = false;  // see Convoy::watch()
   Instant give_up;
 };
 
@@ -53,11 +55,14 @@ class Generator {
 
   Instant turn_of(size_t convoy, const Schedule::Span& span) const;
   void plan(Step step, const Schedule::Span& span);
-  Instant take(Step step, Convoy& convoy, Instant now) const;
-  // Both give when theirs is due, and do it if it is.
+  bool is_active(size_t convoy, Instant now) const;
+  Instant take(Step step, size_t index, Instant now);
+  void plan_watch(Convoy& convoy, Instant now);
+  // These three give when theirs is due, and do it if it is.
   Instant step_next(Instant now);
   Instant send_next(Instant now);
-  void beat();
+  Instant watch_next(Instant now);
+  void beat(Instant now);
   lab::Dice draw() { return dice_[++draws_]; }
   Convoy* draw_convoy(Instant now);
 
@@ -70,6 +75,7 @@ class Generator {
   std::vector<double> weights_;  // summed up to each
   Schedule schedule_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> steps_;
+  std::deque<std::pair<Instant, Convoy*>> watches_;
   Duration lag_max_{};
 
   // Seconds since the start. Microseconds would round away the gaps between events.

@@ -1,5 +1,5 @@
-// Loads one relay on this machine for a fixed time. It prints a line as the measured time begins and ends,
-// and then what came back, as JSON. capacity.py starts the relays and chooses the loads.
+// Loads one relay, or a metro's two, for a fixed time. It prints a line as the measured time begins and ends,
+// and then what came back, as JSON. capacity.py and metro.py start the relays and choose the loads.
 #include <CLI/CLI.hpp>
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -25,6 +25,9 @@ struct Options {
   std::filesystem::path fleet;
   uint32_t streams = 100;
   uint32_t newcomers = 0;
+  uint32_t twins = 0;
+  uint32_t ending = 0;
+  uint32_t first = 0;
   bool warm = false;
   double cars_per_s = 2500;
   uint32_t threads = 2;
@@ -34,31 +37,52 @@ struct Options {
   uint64_t seed = 1;
   Traffic traffic;
 
-  uint32_t all_streams() const { return streams + newcomers; }
+  uint32_t all_streams() const { return streams + newcomers + twins + ending; }
+  bool two_relays() const { return twins + ending > 0; }
 };
 
-using MakeConvoy = std::function<std::unique_ptr<Convoy>(const Convoy::Setup&)>;
+// Each kind of stream has threads and figures of its own.
+enum class Kind : uint8_t { kOwn, kNewcomers, kTwins, kEnding };
+struct Group {
+  Kind kind{};
+  uint32_t streams = 0;
+  size_t threads = 0;
+};
+
+struct Target {
+  std::vector<wire::Site> sites;  // none, if the relay is not sidelink's
+  std::optional<wire::Fleet> fleet;
+};
 
 void in_parallel(size_t count, const std::function<void(size_t)>& work) {
   std::vector<std::jthread> threads(count);
   for (size_t index = 0; index < count; ++index) threads[index] = std::jthread(work, index);
 }
 
-Result<std::pair<wire::Site, wire::Fleet>> open_fleet(const std::filesystem::path& folder) {
-  const auto city = wire::load_city(folder / "city.toml");
+Result<Target> open_target(const Options& options) {
+  if (options.relay != "sidelink") return Target{};
+  const auto city = wire::load_city(options.fleet / "city.toml");
   if (!city) return fail(city.error());
-  const auto fleet = wire::load_fleet(folder / "fleet.key", city->trust);
+  const auto fleet = wire::load_fleet(options.fleet / "fleet.key", city->trust);
   if (!fleet) return fail(fleet.error());
-  return std::pair(city->sites.front(), *fleet);
+  const ptrdiff_t relays = options.two_relays() ? 2 : 1;
+  if (std::ssize(city->sites) < relays) return fail("--twins and --ending need a city of two sites or more");
+  return Target{{city->sites.begin(), city->sites.begin() + relays}, *fleet};
+}
+
+uint32_t first_car_of(uint32_t stream, const Options& options) {
+  return 1 + (options.first + stream) * kConvoyCars;
 }
 
 Result<> print_credentials(const Options& options) {
-  const auto fleet = open_fleet(options.fleet);
-  if (!fleet) return fail(fleet.error());
+  const auto target = open_target(options);
+  if (!target) return fail(target.error());
+  if (!target->fleet) return fail("--list needs --relay=sidelink");
   std::vector<wire::Listed> lines(options.all_streams() * kConvoyCars);
   in_parallel(options.threads, [&](size_t thread) {
     for (size_t car = thread; car < lines.size(); car += options.threads) {
-      const wire::Credential credential = identity_of(car + 1, fleet->second).credential;
+      const wire::Credential credential =
+          identity_of(first_car_of(0, options) + car, *target->fleet).credential;
       lines[car] = {credential, credential.expiry};
     }
   });
@@ -66,13 +90,12 @@ Result<> print_credentials(const Options& options) {
   return {};
 }
 
-Result<MakeConvoy> convoy_maker(const Options& options) {
-  if (options.relay != "sidelink") return options.relay == "coturn" ? turn_convoy : bare_convoy;
-  const auto fleet = open_fleet(options.fleet);
-  if (!fleet) return fail(fleet.error());
-  return [site = fleet->first, fleet = fleet->second](const Convoy::Setup& setup) {
-    return sidelink_convoy(setup, fleet, site.id, site.key);
-  };
+std::unique_ptr<Convoy> make_convoy(const Convoy::Setup& setup, Kind kind, const Target& target,
+                                    const Options& options) {
+  if (!target.fleet) return options.relay == "coturn" ? turn_convoy(setup) : bare_convoy(setup);
+  std::vector<wire::Site> sites = target.sites;
+  if (kind == Kind::kTwins || kind == Kind::kEnding) std::ranges::reverse(sites);
+  return sidelink_convoy(setup, *target.fleet, sites);
 }
 
 // One stream in 1,000 needs a hundred times the repairs, and those of one cell in 50 five times. The mean
@@ -89,22 +112,48 @@ std::vector<double> draw_weights(const Options& options) {
   return weights;
 }
 
-nlohmann::json summarise_flow(std::span<Generator> generators, size_t message) {
+// Of those seconds of the measured time.
+nlohmann::json summarise_flow(std::span<Generator> generators, Message message, size_t first = 0,
+                              size_t end = SIZE_MAX) {
   uint64_t sent = 0;
   std::vector<double> delays;
   for (Generator& generator : generators) {
-    const Meter::Flow& flow = generator.meter().flows[message];
-    sent += flow.sent;
-    for (const Duration delay : flow.delays) delays.push_back(to_ms(delay));
+    const auto& seconds = generator.meter().seconds;
+    for (size_t second = first; second < std::min(end, seconds.size()); ++second) {
+      const Meter::Flow& flow = seconds[second][raw(message)];
+      sent += flow.sent;
+      for (const Duration delay : flow.delays) delays.push_back(to_ms(delay));
+    }
   }
   const auto at = [&](double share) { return delays.empty() ? 0 : quantile(delays, share); };
   return {{"sent", sent}, {"arrived", delays.size()}, {"p50_ms", at(0.5)}, {"p99_ms", at(0.99)}};
 }
 
-nlohmann::json summarise(std::span<Generator> generators, Instant began) {
+// The longest silence of these streams' first relay, and how long after its last word the slowest of them had
+// a timely repair again. A repair that comes sooner than a grant's life may still have been that relay's.
+nlohmann::json summarise_outage(std::span<Generator> generators, Instant began) {
+  auto [from, length] = generators.front().meter().longest_silence();
+  for (Generator& generator : generators) from = std::min(from, generator.meter().longest_silence().first);
+  std::vector<double> waits;
+  size_t never = 0;
+  for (Generator& generator : generators) {
+    for (const auto& convoy : generator.convoys()) {
+      const Instant repaired = convoy->first_repaired(from + kGrantLife);
+      repaired == kNever ? void(++never) : waits.push_back(to_seconds(repaired - from));
+    }
+  }
+  const auto at = [&](double share) { return waits.empty() ? 0 : quantile(waits, share); };
+  return {{"from_s", to_seconds(from - began)},
+          {"length_s", to_seconds(length)},
+          {"never_repaired", never},
+          {"repaired_p50_s", at(0.5)},
+          {"repaired_max_s", at(1)}};
+}
+
+nlohmann::json summarise(std::span<Generator> generators, const Schedule::Span& measured) {
   std::map<std::string, uint64_t> counts;
-  std::vector<std::array<uint64_t, 4>> usage;
-  Instant repaired = began;
+  std::vector<std::array<uint64_t, 6>> usage;
+  Instant repaired = measured.from;
   Duration lag{};
   for (Generator& generator : generators) {
     counts["datagrams_up"] += generator.meter().datagrams_up;
@@ -115,78 +164,97 @@ nlohmann::json summarise(std::span<Generator> generators, Instant began) {
       const bool live = convoy->first_repaired() != kNever;
       counts["live_streams"] += live;
       if (live) repaired = std::max(repaired, convoy->first_repaired());
-      for (size_t car = 0; car < kConvoyCars && convoy->connected(); ++car)
-        usage.push_back({convoy->number_of(car), convoy->usage(car).up, convoy->usage(car).down,
-                         convoy->holds_count(car)});
+      for (size_t car = 0; car < kConvoyCars && convoy->connected(); ++car) {
+        const auto [up, down] = convoy->usage(car);
+        const Convoy::Usage acknowledged = convoy->acknowledged(car);
+        usage.push_back({convoy->number_of(car), up, down + convoy->downlinks_lost(car), acknowledged.up,
+                         acknowledged.down, convoy->holds_count(car)});
+      }
     }
   }
   nlohmann::json summary = counts;
   for (size_t message = 0; message < kMessageNames.size(); ++message)
-    summary[kMessageNames[message]] = summarise_flow(generators, message);
+    summary[kMessageNames[message]] = summarise_flow(generators, static_cast<Message>(message));
+  for (size_t second = 0; second * 1s < measured.length; ++second)
+    summary["repairs_by_second"].push_back(summarise_flow(generators, Message::kRepair, second, second + 1));
+  summary["outage"] = summarise_outage(generators, measured.from);
   summary["usage"] = usage;
   summary["lag_ms_max"] = to_ms(lag);
-  summary["last_first_repair_s"] = to_seconds(repaired - began);
+  summary["last_first_repair_s"] = to_seconds(repaired - measured.from);
   return summary;
 }
 
-// The first `usual` generators have the relay's own streams, and the rest the newcomers.
-void run(std::span<Generator> generators, size_t usual, const Options& options) {
-  const auto pace = [&](uint32_t streams) {
-    return from_seconds(streams / options.cars_per_s * kConvoyCars);
-  };
-  Schedule own{.connecting = {node::system_now(), pace(options.all_streams())}};
-  own.repairing = {own.connecting.end(), kWarmUp / 2};
-  own.measured = {own.repairing.end() + kWarmUp, from_seconds(options.seconds)};
-  own.closing = {own.measured.end(), own.connecting.length / 4};
-  own.give_up = own.closing.end() + kClosingMax;
-  Schedule theirs = own;
-  theirs.repairing = {own.measured.from, kNoticing};
-  if (!options.warm) theirs.connecting = theirs.repairing;
+Schedule schedule_of(Kind kind, Instant start, const Options& options) {
+  const double connecting_s = options.all_streams() / options.cars_per_s * kConvoyCars;
+  Schedule all{.connecting = {start, from_seconds(connecting_s)}, .watched = options.two_relays()};
+  all.repairing = {all.connecting.end(), kWarmUp / 2};
+  all.measured = {all.repairing.end() + kWarmUp, from_seconds(options.seconds)};
+  all.quiet = all.measured.end();
+  all.closing = {all.quiet, all.connecting.length / 4};
+  all.give_up = all.closing.end() + kClosingMax;
+  if (kind == Kind::kEnding) all.closing = all.measured;
+  if (kind == Kind::kNewcomers) all.repairing = {all.measured.from, kNoticing};
+  if (kind == Kind::kNewcomers && !options.warm) all.connecting = all.repairing;
+  return all;
+}
 
+void run(std::span<Generator> generators, std::span<const Group> groups, const Options& options) {
+  const Instant start = node::system_now();
+  const Schedule::Span measured = schedule_of(Kind::kOwn, start, options).measured;
+  std::vector<Schedule> schedules;
+  for (const Group& group : groups)
+    schedules.insert(schedules.end(), group.threads, schedule_of(group.kind, start, options));
   in_parallel(generators.size() + 1, [&](size_t index) {
-    if (index < generators.size()) return generators[index].run(index < usual ? own : theirs);
-    for (const Instant edge : {own.measured.from, own.measured.end()}) {
+    if (index < generators.size()) return generators[index].run(schedules[index]);
+    for (const Instant edge : {measured.from, measured.end()}) {
       std::this_thread::sleep_for(edge - node::system_now());
       std::cout << '\n' << std::flush;
     }
   });
-  nlohmann::json groups = nlohmann::json::array({summarise(generators.first(usual), own.measured.from)});
-  if (options.newcomers > 0) groups.push_back(summarise(generators.subspan(usual), own.measured.from));
-  std::cout << groups << '\n';
+  nlohmann::json summaries = nlohmann::json::array();
+  for (const Group& group : groups) {
+    summaries.push_back(summarise(generators.first(group.threads), measured));
+    generators = generators.subspan(group.threads);
+  }
+  std::cout << summaries << '\n';
 }
 
 Result<> load(const Options& options) {
-  const auto make_convoy = convoy_maker(options);
-  if (!make_convoy) return fail(make_convoy.error());
-  // Where each thread's streams begin and end.
-  std::vector<uint32_t> edges{0};
-  const auto share_out = [&](uint32_t streams) {
+  const auto target = open_target(options);
+  if (!target) return fail(target.error());
+  std::vector<Group> groups{{Kind::kOwn, options.streams},
+                            {Kind::kNewcomers, options.newcomers},
+                            {Kind::kTwins, options.twins},
+                            {Kind::kEnding, options.ending}};
+  std::erase_if(groups, [](const Group& group) { return group.streams == 0; });
+  std::vector<uint32_t> edges{0};  // where each thread's streams begin and end
+  std::vector<Kind> kinds;
+  for (auto& [kind, streams, threads] : groups) {
     const uint32_t first = edges.back();
-    const uint32_t threads =
-        std::min(streams, std::max(1U, options.threads * streams / options.all_streams()));
+    const auto share = std::lround(static_cast<double>(options.threads) * streams / options.all_streams());
+    threads = std::clamp<size_t>(share, 1, streams);
     for (uint32_t thread = 1; thread <= threads; ++thread)
       edges.push_back(first + streams * thread / threads);
-    return threads;
-  };
-  const size_t usual = share_out(options.streams);
-  share_out(options.newcomers);
+    kinds.insert(kinds.end(), threads, kind);
+  }
 
+  const bool loopback = target->sites.empty() || is_loopback(target->sites.front().address);
   std::vector<Generator> generators;
-  while (generators.size() + 1 < edges.size()) {
+  while (generators.size() < kinds.size()) {
     Generator& generator = generators.emplace_back(options.traffic, mix(options.seed) + generators.size());
-    if (auto opened = generator.socket().open(options.port, options.offload); !opened) return opened;
+    if (auto opened = generator.socket().open(loopback, options.offload); !opened) return opened;
   }
   const std::vector<double> weights = draw_weights(options);
   in_parallel(generators.size(), [&](size_t index) {
     Generator& generator = generators[index];
     for (uint32_t stream = edges[index]; stream < edges[index + 1]; ++stream) {
-      const auto car = static_cast<uint32_t>(1 + stream * kConvoyCars);
-      generator.add(
-          (*make_convoy)({generator.socket(), generator.meter(), car, 1 + stream / kStreamsPerCell}),
-          weights[stream]);
+      const Convoy::Setup setup{generator.socket(), generator.meter(), loopback_address(options.port),
+                                first_car_of(stream, options),
+                                1 + (options.first + stream) / kStreamsPerCell};
+      generator.add(make_convoy(setup, kinds[index], *target, options), weights[stream]);
     }
   });
-  run(generators, usual, options);
+  run(generators, groups, options);
   return {};
 }
 
@@ -205,16 +273,23 @@ int main(int argc, char** argv) {
   bench::Options options;
   bool forward = false;
   bool list = false;
-  CLI::App app("Load for a relay that listens on 127.0.0.1.");
+  CLI::App app("Load for the first relays of a fleet, or for another kind of relay on 127.0.0.1.");
   app.add_flag("--forward", forward, "be the bare forwarder instead");
   app.add_flag("--list", list, "only print the cars' lines for credentials.csv");
-  app.add_option("--port", options.port, "the relay's")->required();
+  app.add_option("--port", options.port, "of a relay that is not sidelink's");
   app.add_option("--relay", options.relay)->check(CLI::IsMember({"sidelink", "coturn", "bare"}));
   app.add_option("--fleet", options.fleet, "a folder that `sidelink init` made. The relay is its first site");
   app.add_option("--streams", options.streams, "each has four cars")->check(CLI::Range(1, 250'000));
   app.add_option("--newcomers", options.newcomers, "more streams, which come as the measured time begins")
       ->check(CLI::Range(0, 250'000));
   app.add_option("--warm", options.warm, "whether those have sessions at this relay by then");
+  app.add_option("--twins", options.twins,
+                 "more streams, whose repairs take the second site. All then use both")
+      ->check(CLI::Range(0, 250'000));
+  app.add_option("--ending", options.ending, "more of those, which end one by one during the measured time")
+      ->check(CLI::Range(0, 250'000));
+  app.add_option("--first", options.first, "the first stream's number, for one of several loads")
+      ->check(CLI::Range(0, 1'000'000));
   app.add_option("--cars-per-s", options.cars_per_s, "how fast cars connect")->check(CLI::Range(100.0, 1e6));
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));
   app.add_option("--seconds", options.seconds)->check(CLI::Range(0.1, 600.0));

@@ -18,6 +18,21 @@ ByteView noise(uint64_t payload, size_t size) {
 
 }  // namespace
 
+Meter::Flow& Meter::flow(Message message, Instant at) {
+  const size_t second = (at - from) / 1s;
+  if (second >= seconds.size()) seconds.resize(second + 1);
+  return seconds[second][static_cast<size_t>(message)];
+}
+
+void Meter::heard_first_relay(Instant at) {
+  if (covers(heard_) && at - heard_ > silence_.second) silence_ = {heard_, at - heard_};
+  heard_ = std::max(heard_, at);
+}
+
+std::pair<Instant, Duration> Meter::longest_silence() const {
+  return covers(heard_) && until - heard_ > silence_.second ? std::pair(heard_, until - heard_) : silence_;
+}
+
 uint64_t Meter::put_payload(Bytes& datagram, size_t size) {
   payload_size_ = size;
   ByteWriter out(datagram);

@@ -24,12 +24,18 @@ class Meter {
     uint64_t sent = 0;
     std::deque<Duration> delays;  // from just before the send call to the kernel's stamp on the result
   };
+  using Flows = std::array<Flow, kMessageNames.size()>;
 
   bool covers(Instant at) const { return from <= at && at < until; }
-  void sent(Message message, Instant at) { flows[static_cast<size_t>(message)].sent += covers(at); }
-  void arrived(Message message, Instant sent_at, Instant at) {
-    if (covers(sent_at)) flows[static_cast<size_t>(message)].delays.push_back(at - sent_at);
+  void sent(Message message, Instant at) {
+    if (covers(at)) ++flow(message, at).sent;
   }
+  void arrived(Message message, Instant sent_at, Instant at) {
+    if (covers(sent_at)) flow(message, sent_at).delays.push_back(at - sent_at);
+  }
+  void heard_first_relay(Instant at);
+  // When the longest silence of the convoys' first relay began, and its length.
+  std::pair<Instant, Duration> longest_silence() const;
 
   // Appends a payload like no other, and gives its number.
   uint64_t put_payload(Bytes& datagram, size_t size);
@@ -39,11 +45,15 @@ class Meter {
 
   Instant from = kNever;
   Instant until = kNever;
-  std::array<Flow, kMessageNames.size()> flows;
+  std::deque<Flows> seconds;  // of the window
   uint64_t datagrams_up = 0;
   uint64_t wrong = 0;  // downlinks that no relay should have sent, at any time
 
  private:
+  Flow& flow(Message message, Instant at);
+
+  Instant heard_ = kLongAgo;
+  std::pair<Instant, Duration> silence_{};
   uint64_t payloads_ = 0;
   size_t payload_size_ = 0;
   absl::btree_map<std::pair<uint64_t, uint32_t>, Instant> granted_;  // a hash table would stall as it grew

@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from run_folder import run_folder  # noqa: E402
+from run_folder import run_folder as run_folder  # noqa: E402
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 LOAD = BUILD / "release/relay_load"
@@ -68,11 +68,18 @@ def free_ports(count: int) -> list[int]:
     return ports
 
 
+def load_command(options: dict[str, Any], program: Path = LOAD) -> list[str]:
+    return [str(program), *(f"--{key}={value}" for key, value in options.items())]
+
+
+def pinned(command: list[str], cores: list[int]) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
+
+
 @contextmanager
 def process(command: list[str], folder: Path, cores: list[int]) -> Iterator[int]:
-    pinned = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
     with tempfile.TemporaryFile("w+") as log:
-        with subprocess.Popen(pinned, cwd=folder, stdout=log, stderr=log) as child:
+        with subprocess.Popen(pinned(command, cores), cwd=folder, stdout=log, stderr=log) as child:
             try:
                 yield child.pid
             finally:
@@ -87,13 +94,19 @@ def make_fleet(relay: Relay, folder: Path, ports: list[int], generator: list[str
     addresses = ",".join(f"127.0.0.1:{port}" for port in ports[:SITES])
     subprocess.run([relay.program, "init", folder, "--cars", "0", "--addresses", addresses], check=True,
                    capture_output=True)
+    return prepare_relays(relay, folder, ports[SITES:], generator)
+
+
+def prepare_relays(relay: Relay, folder: Path, http_ports: list[int], generator: list[str],
+                   large: int = 1) -> list[list[str]]:
+    """Gives their commands. The first `large` of them get the settings."""
     if relay.listed:
         with (folder / "credentials.csv").open("a") as file:
             subprocess.run([*generator, "--list"], check=True, stdout=file)
     configs = [folder / f"relay-{site}.toml" for site in range(SITES)]
-    for config, port in zip(configs, ports[SITES:]):
-        lines = [f'http = "127.0.0.1:{port}"', *(relay.settings if config == configs[0] else ())]
-        config.write_text(re.sub(r"(?m)^http = .*", "\n".join(lines), config.read_text()))
+    for config, port in zip(configs, http_ports):
+        lines = [f'http = "127.0.0.1:{port}"', *(relay.settings if config in configs[:large] else ())]
+        config.write_text("\n".join([*lines, re.sub(r"(?m)^http = .*", "", config.read_text())]))
     return [[str(relay.program), "relay", str(config)] for config in configs]
 
 
@@ -120,23 +133,43 @@ def memory_peak_mb(pid: int) -> float:
     return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) * 1024 / 1e6
 
 
-def count_misbilled(relay: Relay, folder: Path, groups: list[Any]) -> int | None:
-    query = subprocess.run([relay.program, "ledger", "--format", "csv"], cwd=folder, text=True,
-                           stdout=subprocess.PIPE)
+def sure_bill(program: Path, folder: Path) -> dict[int, tuple[int, int]] | None:
+    """Each car's bytes up and down."""
+    query = subprocess.run([program, "ledger", "--format", "csv"], cwd=folder, text=True,
+                           capture_output=True)
     if query.returncode != 0:
+        for line in query.stderr.splitlines():
+            print(line if len(line) < 400 else f"{line[:200]} ... {line[-200:]}", file=sys.stderr)
         return None
-    bill = {row["car"]: (int(row["up_bytes"]), int(row["down_bytes"]))
-            for row in csv.DictReader(query.stdout.splitlines())}
-    return sum(bill.get(str(car)) != (up, down) for group in groups for car, up, down, _ in group["usage"])
+    return {int(row["car"]): (int(row["up_bytes"]), int(row["down_bytes"]))
+            for row in csv.DictReader(query.stdout.splitlines()) if row["car"].isdigit()}
 
 
-def has_unsaved_entries(port: int) -> bool:
-    """A relay that is too busy to say may have some."""
+def count_misbilled(relay: Relay, folder: Path, groups: list[Any]) -> int | None:
+    bill = sure_bill(relay.program, folder)
+    if bill is None:
+        return None
+    return sum(bill.get(car) != (up, down) for group in groups for car, up, down, *_ in group["usage"])
+
+
+def metric(port: int, name: str) -> float | None:
+    """None if the relay is too busy to say."""
     with closing(HTTPConnection("127.0.0.1", port, timeout=5)) as connection, suppress(OSError):
         connection.request("GET", "/metrics")
-        return not re.search(rb"(?m)^sidelink_relay_ledger_entries_waiting\S* 0$",
-                             connection.getresponse().read())
-    return True
+        if found := re.search(rf"(?m)^sidelink_relay_{name}(?:{{.*}})? (\S+)$",
+                              connection.getresponse().read().decode()):
+            return float(found[1])
+    return None
+
+
+def await_saving(ports: list[int]) -> float:
+    """Waits until those relays have nothing unsaved, and gives when one last had."""
+    began = behind = time.monotonic()
+    while time.monotonic() < min(behind + QUIET_S, began + PATIENCE_S):
+        if any(metric(port, "ledger_entries_waiting") != 0 for port in ports):
+            behind = time.monotonic()
+        time.sleep(0.1)
+    return behind
 
 
 def settle(relay: Relay, folder: Path, groups: list[Any], port: int) -> tuple[int | None, float]:
@@ -144,11 +177,8 @@ def settle(relay: Relay, folder: Path, groups: list[Any], port: int) -> tuple[in
 
     It waits until the relay has nothing unsaved, and then for as long as each bill is better than the last.
     """
-    began = behind = time.monotonic()
-    while time.monotonic() < min(behind + QUIET_S, began + PATIENCE_S):
-        if has_unsaved_entries(port):
-            behind = time.monotonic()
-        time.sleep(0.1)
+    began = time.monotonic()
+    behind = await_saving([port])
     misbilled = count_misbilled(relay, folder, groups)
     while misbilled != 0 and time.monotonic() < began + PATIENCE_S:
         time.sleep(QUIET_S)
@@ -173,8 +203,7 @@ def run(relay: Relay, load: dict[str, float]) -> Outcome:
         folder = Path(stack.enter_context(run_folder(BUILD)))
         ports = free_ports(2 * SITES)
         options = load | {"relay": relay.kind, "fleet": folder, "port": ports[0], "threads": len(for_load)}
-        command = ["taskset", "--cpu-list", ",".join(map(str, for_load)), str(LOAD),
-                   *(f"--{key}={value}" for key, value in options.items())]
+        command = pinned(load_command(options), for_load)
         pid, *homes = (stack.enter_context(process(each, folder, for_homes if site else own))
                        for site, each in enumerate(commands_for(relay, folder, ports, command)))
         time.sleep(0.5)
