@@ -32,4 +32,4 @@ So no count was lost, and there were two faults.
 
 **Wrong guess.** We expected cars that gave up to be billed too little, for uplinks that the kernel had dropped. Each had got a late enough report through.
 
-**Left.** Beyond a million waiting entries, further ones go to the disk and wait there for a restart. A metro's relay gets there far sooner than the two hours that a small site takes.
+**Left then.** Beyond a million waiting entries, further ones went to the disk and waited there for a restart. [They are now shelved](outbox-shelf.md).

@@ -6,7 +6,6 @@
 #include "ledger/memory/memory_store.h"
 #include "ledger/model_city.h"
 #include "ledger/open_store.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -94,18 +93,75 @@ TEST_F(OutboxTest, RowsThatWereMeantForALostFileHoldUpNoLaterOnes) {
   EXPECT_TRUE(relays[0].disk.outbox.contains(to_row(entry_of(20'001, 1, 1)).key));
 }
 
-struct KnownBugOfOutbox : OutboxTest {};
-
-TEST_F(KnownBugOfOutbox, AnEntryBeyondAMillionIsCountedAndIsSavedWithoutARestart) {
+TEST_F(OutboxTest, AnEntryBeyondAMillionIsCountedAndIsSavedWithoutARestart) {
   constexpr uint32_t kEntries = 1'000'001;
   turns = 8;
   for (uint32_t car = 1; car <= kEntries; ++car) submit(entry_of(car, 1, 1));
-  const size_t counted = relays[0].outbox->entries_waiting();
+  EXPECT_EQ(relays[0].outbox->entries_waiting(), kEntries);
   for (int second = 0; second < 120 && relays[0].outbox->entries_waiting() > 0; ++second) run(1s);
   run(1s);
-  ASSERT_LE(relays[0].disk.outbox.size(), 1);
-  known_bug([&] { EXPECT_EQ(counted, kEntries); });
-  known_bug([&] { EXPECT_EQ(relays[0].disk.outbox.size(), 0); });
+  EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
+}
+
+// One car has so many streams that its shard cannot hold them all in memory.
+struct ShelvedEntries : OutboxTest {
+  static constexpr uint32_t kEntries = 3 * kOutboxShardRows;
+
+  static LedgerEntry entry(uint32_t stream, uint64_t total) { return entry_of(1, total, total, stream); }
+
+  void fill() {
+    cut = true;
+    for (uint32_t stream = 0; stream < kEntries; ++stream) submit(entry(stream, 100));
+    run(35s);
+  }
+  void expect_all_saved() {
+    cut = false;
+    run(10s);
+    EXPECT_EQ(relays[0].outbox->entries_waiting(), 0);
+    EXPECT_EQ(relays[0].disk.outbox.size(), 0);
+    for (uint32_t stream = 0; stream < kEntries; ++stream)
+      ASSERT_EQ(relays[1].disk.totals[to_row(entry(stream, 100)).key].down, 100) << stream;
+  }
+};
+
+TEST_F(ShelvedEntries, LeaveMemoryAreCountedAndAreSavedWithoutARestart) {
+  fill();
+  EXPECT_EQ(relays[0].outbox->entries_in_memory(), kOutboxShardRows);
+  EXPECT_EQ(relays[0].outbox->entries_waiting(), kEntries);
+  expect_all_saved();
+}
+
+TEST_F(ShelvedEntries, AreSavedAfterARestartThatReadsOnlySome) {
+  fill();
+  relays[0].disk.totals.clear();
+  relays[0].start(SiteId{0}, entropy);
+  EXPECT_EQ(relays[0].outbox->entries_in_memory(), kOutboxShardRows);
+  expect_all_saved();
+}
+
+TEST_F(ShelvedEntries, AreNotLoweredByOlderTotalsThatComeLate) {
+  fill();
+  for (uint32_t stream = 0; stream < kEntries; ++stream) submit(entry(stream, 50));
+  run(1s);
+  relays[0].disk.totals.clear();
+  expect_all_saved();
+}
+
+TEST_F(ShelvedEntries, StayInMemoryWhileTheDiskIsFull) {
+  relays[0].store->set_full(true);
+  fill();
+  EXPECT_EQ(relays[0].outbox->entries_in_memory(), kEntries);
+  relays[0].store->set_full(false);
+  expect_all_saved();
+}
+
+TEST_F(OutboxTest, EntriesInAFileThatIsOpenedLateAreSavedWithoutARestart) {
+  const Row row = to_row(entry_of(1, 10, 20));
+  relays[0].disk.outbox[row.key] = row;
+  relays[0].outbox->recall_all();
+  run(30s);
+  EXPECT_EQ(relays[1].disk.totals[row.key], row);
+  EXPECT_THAT(relays[0].disk.outbox, IsEmpty());
 }
 
 TEST_F(OutboxTest, WhatIsSavedAtOnceNeverTouchesTheDisksOutbox) {
@@ -246,6 +302,30 @@ TEST(SqliteOutbox, GivesTheNextRunWhatWasKeptAndNotForgottenAndIsNoPartOfTheLedg
   OpenStore store(folder.path());
   EXPECT_THAT(store->take_outbox(), ElementsAre(newer));
   EXPECT_THAT(rows_in(*store), IsEmpty());
+}
+
+TEST(SqliteOutbox, NeverLowersATotalAndIsReadInPages) {
+  const ScratchFolder folder;
+  std::vector<Row> rows(kOutboxShardRows + 2);
+  for (uint32_t stream = 0; stream < rows.size(); ++stream)
+    rows[stream] = to_row(entry_of(1, 30, 40, stream));
+  normalize(rows);
+  Row older = rows.back();
+  older.down = 4;
+  {
+    OpenStore store(folder.path());
+    ASSERT_TRUE(store.run({.kind = StoreJob::Kind::kKeep, .outbox = rows}).ok);
+    ASSERT_TRUE(store.run({.kind = StoreJob::Kind::kKeep, .outbox = {older}}).ok);
+    ASSERT_TRUE(store.run({.kind = StoreJob::Kind::kForget, .outbox = {older}}).ok);
+  }
+  OpenStore store(folder.path());
+  EXPECT_EQ(store->take_outbox(), std::vector(rows.begin(), rows.end() - 2));
+  const auto recall = [&](const Row& first, size_t limit) {
+    const Listing listing{{first.key, all_keys().last}, Level::kEntry, limit};
+    return store.run({.kind = StoreJob::Kind::kRecall, .listing = listing}).page.rows;
+  };
+  EXPECT_THAT(recall(rows[1], 2), ElementsAre(rows[1], rows[2]));
+  EXPECT_THAT(recall(rows.back(), 2), ElementsAre(rows.back()));
 }
 
 }  // namespace

@@ -11,6 +11,14 @@ void visit_range(const MemoryDisk& disk, const KeyRange& range, Visitor visit) {
   }
 }
 
+std::vector<Row> recall(const MemoryDisk& disk, const KeyRange& range, size_t limit) {
+  std::vector<Row> rows;
+  for (auto it = disk.outbox.lower_bound(range.first);
+       it != disk.outbox.end() && range.holds(it->first) && rows.size() < limit; ++it)
+    rows.push_back(it->second);
+  return rows;
+}
+
 }  // namespace
 
 void MemoryStore::set_sync_extra(Duration extra, Instant now) {
@@ -23,7 +31,7 @@ void MemoryStore::set_sync_extra(Duration extra, Instant now) {
 }
 
 void MemoryStore::submit(StoreJob job, Instant now) {
-  if (job.kind != StoreJob::Kind::kList && now > sync_start_) {
+  if (job.kind != StoreJob::Kind::kList && job.kind != StoreJob::Kind::kRecall && now > sync_start_) {
     sync_start_ = std::max(now, sync_end_);
     sync_end_ = sync_start_ + sync_time_ + sync_extra_;
   }
@@ -44,7 +52,8 @@ Result<> MemoryStore::save(std::vector<Row> rows) {
 
 std::vector<Row> MemoryStore::take_outbox() {
   std::vector<Row> rows;
-  for (const auto& [key, row] : disk_.outbox) rows.push_back(row);
+  for (size_t shard = 0; shard < kShards; ++shard)
+    std::ranges::move(recall(disk_, shard_range(shard), kOutboxShardRows), std::back_inserter(rows));
   return rows;
 }
 
@@ -80,6 +89,8 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
     for (const Row& row : sweeper_.step()) disk_.totals.erase(row.key);
   }
   if (job.kind == StoreJob::Kind::kList) return {true, list(job.listing)};
+  if (job.kind == StoreJob::Kind::kRecall)
+    return {true, {.rows = recall(disk_, job.listing.range, job.listing.limit)}};
   if (full_) return {false};
   ++disk_.commits;
   if (job.kind == StoreJob::Kind::kRemember && job.generation.value_or(generation_) == generation_)
@@ -88,9 +99,11 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
     merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
     sweeper_.note_written(row.key);
   }
-  for (const Row& row : job.outbox) {
+  for (Row row : job.outbox) {
+    const auto kept = disk_.outbox.find(row.key);
+    const bool larger_there = kept != disk_.outbox.end() && merge(row, kept->second);
     if (job.kind == StoreJob::Kind::kKeep) disk_.outbox[row.key] = row;
-    if (job.kind == StoreJob::Kind::kForget) disk_.outbox.erase(row.key);
+    if (job.kind == StoreJob::Kind::kForget && !larger_there) disk_.outbox.erase(row.key);
   }
   return {true};
 }

@@ -26,22 +26,26 @@ constexpr size_t kInFlightMax = 16'000;
 constexpr size_t kRetriesLeast = 200;
 constexpr size_t kProbesMax = 20;
 
-// A search for entries to retry looks at no more than this many in one shard.
-constexpr size_t kLookedAtMax = 64;
+// A search for entries to retry passes over no more than this many in one shard.
+constexpr size_t kPassedMax = 64;
 
 constexpr size_t kKeptMax = 5000;
 // While the disk is this far behind, totals wait here, where a newer one takes no more memory.
 constexpr size_t kUnwrittenMax = 4 * kKeptMax;
 
-// About two hours of a full site. Further entries go straight to the disk, and wait there for a restart.
-constexpr size_t kWaitingMax = 1'000'000;
+constexpr Duration kShelveAfter = 30s;
+constexpr size_t kRecalledMax = kOutboxShardRows / 2;  // in one round
+// Cars have their reports' totals too, so those are taken on only while fewer entries than this wait.
+constexpr size_t kTakenOnMax = 500'000;
+// About 2 GB. Only a relay that can reach neither a majority nor its own disk gets there.
+constexpr size_t kHeldMax = 8'000'000;
 
 }  // namespace
 
 Outbox::Outbox(Replica& replica, const std::vector<Row>& kept) : replica_(replica) {
   for (const Row& row : kept) {
-    waiting_.insert_or_assign(row.key, Waiting{.row = row, .on_disk = true});
-    ++shards_[row.key.shard()].waiting;
+    hold(row, kLongAgo).on_disk = true;
+    if (shards_[row.key.shard()].waiting == kOutboxShardRows) set_shelved(row.key.shard(), 1, row.key);
   }
 }
 
@@ -66,13 +70,22 @@ void Outbox::submit(relay::Submission submission, Instant now) {
   for (const LedgerEntry& entry : submission.entries) add(to_row(entry), now);
 }
 
-void Outbox::add(const Row& row, Instant now) {
-  if (waiting_.size() >= kWaitingMax && !waiting_.contains(row.key)) return to_keep_.push_back(row);
+Outbox::Waiting& Outbox::hold(const Row& row, Instant now) {
   const auto [found, is_new] = waiting_.try_emplace(row.key, Waiting{row});
   shards_[row.key.shard()].waiting += is_new ? 1 : 0;
   merge(found->second.row, row);
-  if (!stalled(row.key.shard(), now)) make_due(found->second);
-  plan_to_keep(found->second, now);
+  found->second.added = now;
+  return found->second;
+}
+
+void Outbox::add(const Row& row, Instant now) {
+  if (waiting_.size() >= kHeldMax && !waiting_.contains(row.key)) {
+    ++refused_;
+    return;
+  }
+  Waiting& waiting = hold(row, now);
+  if (!stalled(row.key.shard(), now)) make_due(waiting);
+  plan_to_keep(waiting, now);
 }
 
 void Outbox::make_due(Waiting& waiting) {
@@ -121,10 +134,9 @@ void Outbox::send(const relay::Submission& report, Instant now) {
   await(report.entries, {now, report.ticket, first, {report.entries.begin(), report.entries.end()}});
 }
 
-// The other half of the room is for totals that no car has.
 void Outbox::take_on(std::span<const LedgerEntry> reported, Instant now) {
   for (const LedgerEntry& entry : reported) {
-    if (entry.key.side != Side::kStanding && entry.up + entry.down > 0 && waiting_.size() < kWaitingMax / 2)
+    if (entry.key.side != Side::kStanding && entry.up + entry.down > 0 && entries_waiting() < kTakenOnMax)
       add(to_row(entry), now);
   }
 }
@@ -144,7 +156,8 @@ size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
   if (state.waiting == 0) return 0;
   size_t count = 0;
   auto next = waiting_.upper_bound(state.retried_last);
-  for (size_t left = std::min(state.waiting, kLookedAtMax); left > 0 && count < count_max; --left, ++next) {
+  for (size_t seen = 0; seen < std::min(state.waiting, count + kPassedMax) && count < count_max;
+       ++seen, ++next) {
     if (next == waiting_.end() || next->first.shard() != shard) next = waiting_.lower_bound(RowKey{{shard}});
     state.retried_last = next->first;
     if (next->second.due || now - next->second.sent < kRetryAfter) continue;
@@ -179,28 +192,90 @@ void Outbox::write_to_disk(Instant now) {
   if (!to_forget_.empty())
     replica_.use_store({.kind = StoreJob::Kind::kForget, .outbox = std::exchange(to_forget_, {})},
                        [](StoreOutcome&) {});
-  for (; !keep_queue_.empty() && now >= keep_queue_.front().first && to_keep_.size() < kKeptMax &&
+  std::vector<Row> to_keep;
+  for (; !keep_queue_.empty() && now >= keep_queue_.front().first && to_keep.size() < kKeptMax &&
          *unwritten_ < kUnwrittenMax;
        keep_queue_.pop_front()) {
     const auto found = waiting_.find(keep_queue_.front().second);
     if (found == waiting_.end() || now < found->second.keep_at) continue;
     found->second.keep_at = kNever;
     found->second.on_disk = true;
-    to_keep_.push_back(found->second.row);
+    to_keep.push_back(found->second.row);
   }
-  if (to_keep_.empty()) return;
+  if (to_keep.empty()) return;
   // They count until the continuation is gone, since it is not called if the store's file is lost.
-  *unwritten_ += to_keep_.size();
+  *unwritten_ += to_keep.size();
   const std::shared_ptr<void> counted(nullptr,
-                                      [all = unwritten_, rows = to_keep_.size()](void*) { *all -= rows; });
-  const auto if_failed = [this, counted, rows = to_keep_](StoreOutcome& outcome) {
+                                      [all = unwritten_, rows = to_keep.size()](void*) { *all -= rows; });
+  const auto if_failed = [this, counted, rows = to_keep](StoreOutcome& outcome) {
     if (outcome.ok) return;
     for (const Row& row : rows) {
       const auto found = waiting_.find(row.key);
       if (found != waiting_.end()) plan_to_keep(found->second, last_round_);
     }
   };
-  replica_.use_store({.kind = StoreJob::Kind::kKeep, .outbox = std::exchange(to_keep_, {})}, if_failed);
+  replica_.use_store({.kind = StoreJob::Kind::kKeep, .outbox = std::move(to_keep)}, if_failed);
+}
+
+void Outbox::set_shelved(Shard shard, size_t count, std::optional<RowKey> recall_from) {
+  ShardState& state = shards_[shard];
+  shelved_ += count - std::exchange(state.shelved, count);
+  shards_to_recall_ += (recall_from ? 1 : 0) - (state.recall_from ? 1 : 0);
+  state.recall_from = recall_from;
+}
+
+void Outbox::recall_all() {
+  for (size_t shard = 0; shard < kShards; ++shard)
+    set_shelved(shard, shards_[shard].shelved, shard_range(shard).first);
+}
+
+// They are written once more, since the file that they were kept in may have been lost.
+void Outbox::shelve(Shard shard, Instant now) {
+  const size_t excess = std::min(shards_[shard].waiting - kOutboxShardRows, kKeptMax);
+  std::vector<Row> rows;
+  for (auto next = waiting_.lower_bound(RowKey{{shard}});
+       next != waiting_.end() && next->first.shard() == shard && rows.size() < excess; ++next) {
+    if (next->second.added + kShelveAfter < now) rows.push_back(next->second.row);
+  }
+  if (rows.empty()) return;
+  const auto let_go = [this, shard, rows, job = tending_](StoreOutcome& outcome) {
+    if (!outcome.ok) return;
+    ShardState& state = shards_[shard];
+    const size_t before = state.waiting;
+    for (const Row& row : rows) {
+      const auto found = waiting_.find(row.key);
+      if (found == waiting_.end() || found->second.row != row) continue;
+      waiting_.erase(found);
+      --state.waiting;
+    }
+    set_shelved(shard, state.shelved + before - state.waiting, shard_range(shard).first);
+  };
+  replica_.use_store({.kind = StoreJob::Kind::kKeep, .outbox = std::move(rows)}, let_go);
+}
+
+void Outbox::recall(Shard shard) {
+  const Listing listing{{*shards_[shard].recall_from, shard_range(shard).last}, Level::kEntry, kRecalledMax};
+  const auto take = [this, shard, job = tending_](StoreOutcome& outcome) {
+    if (!outcome.ok) return;
+    const ShardState& state = shards_[shard];
+    const std::vector<Row>& rows = outcome.page.rows;
+    const size_t before = state.waiting;
+    for (const Row& row : rows) hold(row, last_round_).on_disk = true;
+    if (rows.size() < kRecalledMax) return set_shelved(shard, 0, std::nullopt);
+    const size_t left = state.shelved - std::min(state.shelved, state.waiting - before);
+    set_shelved(shard, std::max<size_t>(left, 1), rows.back().key);
+  };
+  replica_.use_store({.kind = StoreJob::Kind::kRecall, .listing = listing}, take);
+}
+
+// The shards take turns, with one job at a time.
+void Outbox::tend_shelf(Instant now) {
+  if (tending_.use_count() > 1 || (shards_to_recall_ == 0 && waiting_.size() <= kOutboxShardRows)) return;
+  for (size_t step = 0; step < kShards; ++step) {
+    const ShardState& state = shards_[++tended_last_];
+    if (state.waiting > kOutboxShardRows) return shelve(tended_last_, now);
+    if (state.recall_from && state.waiting + kRecalledMax <= kOutboxShardRows) return recall(tended_last_);
+  }
 }
 
 void Outbox::tick(Instant now) {
@@ -216,12 +291,14 @@ void Outbox::tick(Instant now) {
   retry_shards(now);
   send_due(now);
   write_to_disk(now);
+  tend_shelf(now);
 }
 
 Instant Outbox::next_wakeup() const {
   if (sendable() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
   if (urgent_) return std::min(sent_at_ + kUrgentInterval, last_round_ + kRoundInterval);
-  const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() && in_flight_.empty();
+  const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() && in_flight_.empty() &&
+                    shards_to_recall_ == 0;
   return idle ? kNever : last_round_ + kRoundInterval;
 }
 

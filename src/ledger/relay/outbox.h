@@ -7,6 +7,9 @@
 // The ledger's answers set the pace: only so many entries are unanswered at once. The rest wait here, where
 // a newer total takes the place of the older, so a ledger that is behind is given less to do, and not more.
 //
+// A long outage leaves more entries than memory should hold. Those of a shard that are beyond its share, and
+// have stopped changing, are shelved: only the disk has them, until the shard has room to recall them.
+//
 // Timers:
 //   round  every 100 ms, so that one datagram to a home carries many entries, or 20 ms if one is urgent
 //   keep   a total that has waited for 200 ms is written to the disk
@@ -34,8 +37,13 @@ class Outbox {
   void tick(Instant now);            // before the replica's
   std::vector<Ticket> take_saved();  // after it; gives the tickets of cars' reports
   Instant next_wakeup() const;
+  void recall_all();  // the store has opened a file, whose entries may be unknown here
 
-  size_t entries_waiting() const { return waiting_.size(); }
+  // A shelved entry that comes again is counted twice for a while. Those that an earlier run shelved count as
+  // one for each shard, until they are recalled.
+  size_t entries_waiting() const { return waiting_.size() + shelved_; }
+  size_t entries_in_memory() const { return waiting_.size(); }
+  uint64_t entries_refused() const { return refused_; }
   size_t shards_stalled() const;
   // No majority has lately taken a total of that car's shard, or of any, though one was sent.
   bool lags(CarId car, Instant now) const { return now > lags_after(shard_of(car)); }
@@ -44,6 +52,7 @@ class Outbox {
  private:
   struct Waiting {
     Row row;
+    Instant added = kLongAgo;  // or added to
     Instant sent = kLongAgo;
     Instant keep_at = kNever;  // when its newest totals are due on the disk
     bool on_disk = false;      // with some totals, or on its way there
@@ -51,7 +60,9 @@ class Outbox {
     bool retried = false;      // and only because it was not saved in time
   };
   struct ShardState {
-    size_t waiting = 0;
+    size_t waiting = 0;  // in memory
+    size_t shelved = 0;
+    std::optional<RowKey> recall_from;  // the disk may have entries from here on that memory lacks
     RowKey retried_last;
     Instant unanswered_since = kNever;
     Instant probed = kLongAgo;
@@ -65,6 +76,7 @@ class Outbox {
   };
 
   bool stalled(Shard shard, Instant now) const;
+  Waiting& hold(const Row& row, Instant now);
   void add(const Row& row, Instant now);
   void make_due(Waiting& waiting);
   size_t sendable() const;
@@ -79,6 +91,10 @@ class Outbox {
   size_t retry(Shard shard, size_t count_max, Instant now);
   void retry_shards(Instant now);
   void write_to_disk(Instant now);
+  void set_shelved(Shard shard, size_t count, std::optional<RowKey> recall_from);
+  void shelve(Shard shard, Instant now);
+  void recall(Shard shard);
+  void tend_shelf(Instant now);
 
   Replica& replica_;
   // Entries come and go in rounds, which are too large for the allocator's quick path.
@@ -96,11 +112,15 @@ class Outbox {
   std::pmr::deque<RowKey> due_{&pool_};  // to be sent, in this order
   std::vector<relay::Submission> reports_;
   std::pmr::deque<std::pair<Instant, RowKey>> keep_queue_{&pool_};  // by Waiting::keep_at
-  std::vector<Row> to_keep_;                                        // for which there was no room in memory
   std::vector<Row> to_forget_;
   std::shared_ptr<size_t> unwritten_ = std::make_shared<size_t>();  // rows that the store has yet to keep
   std::pmr::map<Ticket, InFlight> in_flight_{&pool_};
   std::pmr::map<Ticket, InFlight> late_{&pool_};  // they take no room from others, but an answer still counts
+  size_t shelved_ = 0;
+  size_t shards_to_recall_ = 0;
+  Shard tended_last_ = 0;
+  std::shared_ptr<void> tending_ = std::make_shared<bool>();  // a job on the shelf holds a copy until it ends
+  uint64_t refused_ = 0;
   Ticket ticket_next_ = 1;
   size_t retries_saved_ = 0;  // since the last round
   Shard probe_next_ = 0;

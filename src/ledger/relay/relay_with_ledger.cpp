@@ -33,6 +33,8 @@ void RelayWithLedger::tick_ledger(Instant now) {
   output.ledger_messages.clear();
   for (const auto& [site, time] : replica_->take_peers_times()) relay_.note_peers_time(site, time, now);
 
+  if (const uint64_t generation = store_.generation(); std::exchange(generation_, generation) != generation)
+    outbox_.recall_all();
   outbox_.tick(now);
   replica_->tick(now);
   for (const Ticket ticket : outbox_.take_saved())
@@ -47,6 +49,7 @@ Instant RelayWithLedger::next_wakeup() const {
 LedgerStatus RelayWithLedger::ledger_status() const {
   LedgerStatus status = replica_->status();
   status.entries_waiting = outbox_.entries_waiting();
+  status.counters.entries_refused += outbox_.entries_refused();
   status.shards_stalled = outbox_.shards_stalled();
   return status;
 }

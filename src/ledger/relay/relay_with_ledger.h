@@ -50,12 +50,15 @@ class RelayWithLedger {
  private:
   RelayWithLedger(std::unique_ptr<Replica> replica, Store& store, relay::Config config, Entropy& entropy,
                   WallTime wall, Instant now)
-      : replica_(std::move(replica)),
+      : store_(store),
+        replica_(std::move(replica)),
         outbox_(*replica_, store.take_outbox()),
         relay_(std::move(config), entropy, wall, now) {
     replica_->set_clock([this](Instant at) { return relay_.agreed_time(at); });
   }
 
+  const Store& store_;
+  uint64_t generation_ = store_.generation();
   std::unique_ptr<Replica> replica_;
   Outbox outbox_;
   relay::Relay relay_;

@@ -30,14 +30,18 @@ struct Page {
   uint16_t days_swept = 0;
 };
 
+// A relay holds this many of each shard's unsaved entries in memory, which makes a million in all.
+inline constexpr size_t kOutboxShardRows = 4096;
+
 struct StoreJob {
   enum class Kind : uint8_t {
     kSave,  // merge `rows`, which are fresh and will change again, and sync
     kCopy,  // the same for rows copied in bulk from another home
     kList,  // read `listing`. One at Level::kDay sees every earlier job; deeper ones see at least what it saw
     kRemember,  // keep `membership`
-    kKeep,      // put the rows of `outbox` in the relay's outbox, each in place of any with its key
-    kForget,    // take them out of it
+    kKeep,      // merge the rows of `outbox` into the relay's outbox
+    kForget,    // take them out of it, but for any that has larger totals there
+    kRecall,    // read the outbox's first rows in the range of `listing`
   };
   Kind kind = Kind::kSave;
   std::vector<Row> rows;
@@ -80,7 +84,8 @@ class Store : public RowSource {
 
   // As it was when the file was last opened. It is empty while there is none to use.
   virtual Membership membership() const = 0;
-  virtual std::vector<Row> take_outbox() = 0;  // as it was at the start; only once
+  // The first kOutboxShardRows of each shard, as they were at the start; only once.
+  virtual std::vector<Row> take_outbox() = 0;
   // Rises when the store gives its file up, and when it opens one that may have changed behind its back. Any
   // thread may read these three.
   virtual uint64_t generation() const = 0;

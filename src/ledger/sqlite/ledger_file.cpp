@@ -161,24 +161,47 @@ void LedgerFile::read_log(const std::function<void(uint64_t, std::span<const Row
   });
 }
 
-std::vector<Row> LedgerFile::outbox() {
+std::vector<Row> LedgerFile::outbox(const KeyRange& range, size_t limit) {
   std::vector<Row> rows;
-  Statement(database_, "SELECT * FROM outbox").each([&](const Statement& result) {
-    std::ranges::move(logged_batch(result), std::back_inserter(rows));
-    return true;
-  });
+  Statement(database_, "SELECT * FROM outbox WHERE key BETWEEN ? AND ? ORDER BY key")
+      .each(
+          [&](const Statement& result) {
+            std::ranges::move(logged_batch(result), std::back_inserter(rows));
+            return rows.size() < limit;
+          },
+          range.first.bytes, range.last.bytes);
+  return rows;
+}
+
+std::vector<Row> LedgerFile::outbox_at_start() {
+  std::vector<Row> rows;
+  for (size_t shard = 0; shard < kShards; ++shard)
+    std::ranges::move(outbox(shard_range(shard), kOutboxShardRows), std::back_inserter(rows));
   return rows;
 }
 
 void LedgerFile::change_outbox(const StoreJob& job) {
+  if (job.outbox.empty()) return;
   const bool keeping = job.kind == StoreJob::Kind::kKeep;
+  Statement find(database_, "SELECT * FROM outbox WHERE key = ?");
   Statement change(database_,
                    keeping ? "REPLACE INTO outbox VALUES (?, ?, ?)" : "DELETE FROM outbox WHERE key = ?");
-  for (const Row& row : job.outbox) {
-    Bytes bytes;
-    ByteWriter out(bytes);
-    put_rows(out, {&row, 1});
-    keeping ? change.run(row.key.bytes, bytes, checksum(bytes)) : change.run(row.key.bytes);
+  for (Row row : job.outbox) {
+    bool larger_there = false;
+    find.each(
+        [&](const Statement& result) {
+          for (const Row& kept : logged_batch(result)) larger_there = ledger::merge(row, kept);
+          return false;
+        },
+        row.key.bytes);
+    if (keeping) {
+      Bytes bytes;
+      ByteWriter out(bytes);
+      put_rows(out, {&row, 1});
+      change.run(row.key.bytes, bytes, checksum(bytes));
+    } else if (!larger_there) {
+      change.run(row.key.bytes);
+    }
   }
 }
 

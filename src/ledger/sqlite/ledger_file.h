@@ -41,7 +41,8 @@ class LedgerFile {
   void read_log(const std::function<void(uint64_t id, std::span<const Row>)>& visit);
   void drop_log_before(uint64_t id) { drop_log_.run(id); }
 
-  std::vector<Row> outbox();
+  std::vector<Row> outbox(const KeyRange& range = all_keys(), size_t limit = SIZE_MAX);
+  std::vector<Row> outbox_at_start();       // as Store::take_outbox()
   void change_outbox(const StoreJob& job);  // of kind kKeep or kForget
 
   bool is_a_relays();  // a relay has run on it, or it was restored for one

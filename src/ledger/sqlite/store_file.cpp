@@ -66,7 +66,7 @@ void StoreFile::read_without_room() {
     if (std::error_code error; !std::filesystem::exists(file_, error) && !error) return;
     if (Database(file_, kAlone, vfs_).value_of("SELECT count(*) FROM sqlite_schema") == 0) return;
     LedgerFile file(file_, kAlone, vfs_);
-    outbox_ = file.outbox();
+    outbox_ = file.outbox_at_start();
     adopt(file.membership(), file.commits());
   } catch (const DatabaseError&) {
     unseen_ = true;

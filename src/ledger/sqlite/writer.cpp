@@ -74,6 +74,8 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
   file_.expect_commits(commits_);
   for (const StoreJob& job : jobs) {
     StoreOutcome& outcome = outcomes.emplace_back(StoreOutcome{true});
+    if (job.kind == StoreJob::Kind::kRecall)
+      outcome.page.rows = file_.outbox(job.listing.range, job.listing.limit);
     if (job.kind != StoreJob::Kind::kList) continue;
     outcome.page = file_.list(job.listing);
     sweeper_.describe(job.listing.range.first.shard(), outcome.page);

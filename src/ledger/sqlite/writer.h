@@ -18,7 +18,7 @@ class Writer {
   Writer(const std::filesystem::path& path, const std::string& vfs);
 
   Membership membership() { return file_.membership(); }
-  std::vector<Row> outbox() { return file_.outbox(); }
+  std::vector<Row> outbox() { return file_.outbox_at_start(); }
   uint64_t commits() const { return commits_; }
 
   // Also folds what is due, so an empty batch is useful too.
