@@ -7,25 +7,12 @@
 #include <deque>
 #include <optional>
 
-#include "lab/link/propagation.h"
+#include "lab/link/medium.h"
 
 namespace sidelink::lab {
 
-class Contention {
+class Contention final : public Medium {
  public:
-  enum Category : uint8_t { kVoice, kBestEffort };
-
-  // A datagram that is off the air, or was dropped for waiting too long. A car's datagrams of one category
-  // come in the order given.
-  struct Outcome {
-    uint32_t from = 0;
-    Category category{};
-    RunTime start{};
-    RunTime end{};
-    bool dropped = false;
-    std::vector<uint32_t> heard_by;  // ascending
-  };
-
   // What one datagram takes of the channel, with the mean wait for access.
   static Duration mean_time(const DirectSpec& spec, size_t bytes);
 
@@ -33,16 +20,16 @@ class Contention {
 
   Contention(const DirectSpec& spec, Propagation propagation, Dice dice);
 
-  const Propagation& propagation() const { return propagation_; }
+  const Propagation& propagation() const override { return propagation_; }
 
-  // The datagram reaches that car's radio then, or right behind those that it was given earlier.
-  void offer(uint32_t from, RunTime at, size_t bytes, Category category = kBestEffort);
+  void offer(uint32_t from, RunTime at, size_t bytes, Category category) override;
+  void offer(uint32_t from, RunTime at, size_t bytes) { offer(from, at, bytes, kBestEffort); }
 
   // For how long that car has sensed the channel busy or has sent, up to the last time that it fell idle.
-  Duration busy_time(uint32_t car) const { return stations_[car].busy_time; }
+  Duration busy_time(uint32_t car) const override { return stations_[car].busy_time; }
 
-  RunTime next_event() const { return next_; }
-  std::optional<Outcome> step();  // runs the next event
+  RunTime next_event() const override { return next_; }
+  std::optional<Outcome> step() override;
 
  private:
   static constexpr uint32_t kNobody = UINT32_MAX;

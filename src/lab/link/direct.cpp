@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/frame.h"
+#include "lab/link/nr_pool.h"
 
 namespace sidelink::lab {
 namespace {
@@ -18,8 +19,10 @@ Duration span_of(Dice dice, Range ms) { return Duration(static_cast<int64_t>(dic
 }  // namespace
 
 Duration airtime_of(const DirectSpec& spec, size_t datagram_bytes) {
-  const double bits = static_cast<double>(datagram_bytes + kDirectOverheadBytes) * 8;
-  return std::max(1us, Duration(std::llround(bits / spec.rate_mbps)));
+  const size_t header_bytes = spec.nr_v2x ? NrPool::kHeaderBytes : kDirectOverheadBytes;
+  const double bits = static_cast<double>(datagram_bytes + header_bytes) * 8;
+  const double rate_mbps = spec.nr_v2x ? NrPool(*spec.nr_v2x).rate_mbps() : spec.rate_mbps;
+  return std::max(1us, Duration(std::llround(bits / rate_mbps)));
 }
 
 DirectConditions::DirectConditions(const Scenario& scenario, const ConvoyPlan& plan)

@@ -88,6 +88,9 @@ class CarWorker final : public Worker {
       worker.tunnel_.send({car, kNoSite, datagram});
       if (!worker.mortal_ || wire::kind_of(datagram) != wire::Kind::kVideo) worker.tunnel_.flush();
     }
+    void reserve(Duration period, size_t bytes) override {
+      worker.context_.parent.send({{"is", "reserve"}, {"car", car}, {"period", period.count()}, {"bytes", bytes}});
+    }
     // At once, because the car may go on to spend milliseconds in its codec.
     void send_cellular(SiteId relay, ByteView datagram) override {
       worker.tunnel_.send({car, relay, datagram});

@@ -29,6 +29,8 @@ class RemoteCars::Car final : public CarPort {
     on_sent_();
   }
 
+  void reserved(Duration period, size_t bytes) { convoy_.car_reserved(position_, period, bytes); }
+
   void receive_direct(RunTime arrival, ByteView datagram) override {
     receive_cellular(arrival, kNoSite, datagram);
   }
@@ -125,6 +127,8 @@ void RemoteCars::hear(const ControlMessage& message) {
   const std::string kind = message.at("is");
   if (kind == "figures") counts_ = message.at("counts");
   if (kind == "held") held_ = entries_from_message(message.at("entries"));
+  if (kind == "reserve")
+    cars_.at(message.at("car").get<CarId>())->reserved(Duration(message.at("period").get<int64_t>()), message.at("bytes"));
   if (kind == "ready" && !std::exchange(ready_, true)) on_change_();
 }
 

@@ -77,6 +77,19 @@ void visit_direct(auto& direct, auto&& key) {
   key("crowding", direct.crowding, Limits{0, 1000});
 }
 
+void visit_nr_v2x(auto& radio, auto&& key) {
+  key("bandwidth_mhz", radio.bandwidth_mhz, Limits{10, 40});
+  key("subcarrier_khz", radio.subcarrier_khz, Limits{15, 60});
+  key("mcs", radio.mcs, Limits{0, 28});
+  key("lead_ms", radio.lead_ms, Limits{0.25, 4});
+  key("window_ms", radio.window_ms, Limits{1, 100});
+  key("short_window_ms", radio.short_window_ms, Limits{1, 100});
+  key("keep_chance", radio.keep_chance, Limits{0, 0.8});
+  key("timing_lost_share", radio.timing_lost_share, kShare);
+  key("timing_lost_s", radio.timing_lost_s, kDuration);
+  key("described", radio.described);
+}
+
 void visit_cellular(auto& cellular, auto&& key) {
   key("leg_delay_ms", cellular.leg_delay_ms, kMs);
   key("hold_ms", cellular.hold_ms, kMs);

@@ -90,11 +90,22 @@ void read_video(const TomlTable& table, VideoSpec& video) {
   }
 }
 
+void read_nr_v2x(const TomlTable& table, NrSpec& radio) {
+  visit_nr_v2x(radio, KeyReader(table));
+  if (radio.bandwidth_mhz % 10 != 0) table.reject("bandwidth_mhz", "must be 10, 20, 30 or 40");
+  if (radio.subcarrier_khz != 15 && radio.subcarrier_khz % 30 != 0)
+    table.reject("subcarrier_khz", "must be 15, 30 or 60");
+  if (radio.lead_ms > std::min(radio.window_ms, radio.short_window_ms))
+    reject_any(table, {"lead_ms", "window_ms", "short_window_ms"}, "a window cannot end before lead_ms");
+}
+
 void read_radio(const TomlTable& parent, Group& group) {
   read_video(parent.table("video"), group.video);
 
   const TomlTable direct = parent.table("direct");
   visit_direct(group.direct, KeyReader(direct));
+  if (std::optional<NrSpec>& radio = group.direct.nr_v2x; direct.has("nr_v2x"))
+    read_nr_v2x(direct.table("nr_v2x"), radio ? *radio : radio.emplace());
   read_traces(direct, TraceKind::kDirect, group.direct.traces);
   if (group.direct.burst_loss > group.direct.burst_level.mean())
     reject_any(direct, {"burst_loss", "burst_level"}, "burst_loss cannot be above the mean of burst_level");
@@ -138,11 +149,12 @@ void check_channel(const TomlTable& table, const Group& group) {
   if (group.road_speed_kmh.high > 0 && group.road_spacing_m == 0)
     table.reject("road_speed_kmh", "needs a road; set road_spacing_m");
   if (group.channel == 0) {
+    if (group.direct.nr_v2x) table.reject("channel", "must be 1 or more for NR-V2X");
     if (group.road_spacing_m > 0 || group.beacons)
       table.reject(group.beacons ? "beacons" : "road_spacing_m", "needs a shared channel; set channel");
   } else if (std::min(group.channel, group.count) * group.cars > kChannelCarsMax) {
     table.reject("channel", fmt::format("a channel may have {} cars at most", kChannelCarsMax));
-  } else if (group.direct.rate_mbps > kChannelMbpsMax) {
+  } else if (!group.direct.nr_v2x && group.direct.rate_mbps > kChannelMbpsMax) {
     table.reject("channel", fmt::format("802.11p carries {} Mbps at most; lower rate_mbps", kChannelMbpsMax));
   } else if (group.direct.crowding > 0) {
     table.reject("channel", "a shared channel makes its own crowding; set crowding = 0");
@@ -259,6 +271,7 @@ void read_groups(const TomlTable& top, Scenario& scenario) {
   read_radio(top, scenario.groups.front());
   const Group defaults = scenario.groups.front();
   const std::vector<TomlTable> tables = top.tables("convoys");
+  if (tables.empty() && defaults.direct.nr_v2x) top.reject("convoys", "NR-V2X needs a group with a channel");
   if (tables.empty()) return;
   scenario.groups.clear();
   uint64_t cars = 0;

@@ -120,6 +120,20 @@ struct CitySpec {
   }
 };
 
+// The radio of a shared channel, if it is NR-V2X.
+struct NrSpec {
+  uint32_t bandwidth_mhz = 40;
+  uint32_t subcarrier_khz = 30;
+  uint32_t mcs = 22;
+  double lead_ms = 1;          // the selection window's start, T1
+  double window_ms = 10;       // and its end, T2, for video
+  double short_window_ms = 5;  // for the cars' other datagrams
+  double keep_chance = 0.8;
+  double timing_lost_share = 0;
+  Range timing_lost_s{0.5, 2};
+  bool described = true;  // false: the cars are told only to take no turns, like cars of 0.5.0
+};
+
 struct DirectSpec {
   double rate_mbps = 24;
   Range delay_ms{1.5, 3.0};
@@ -137,6 +151,7 @@ struct DirectSpec {
   double channel_share = 0.7;  // the next two are settings of the cars on a shared channel
   bool turns = true;
   bool priority = true;
+  std::optional<NrSpec> nr_v2x;
   Traces traces;
 };
 

@@ -59,6 +59,10 @@ void write_group(const Group& group, const KeyWriter& key) {
   key.heading("[convoys.direct]");
   visit_direct(group.direct, key);
   key.traces(group.direct.traces);
+  if (group.direct.nr_v2x) {
+    key.heading("[convoys.direct.nr_v2x]");
+    visit_nr_v2x(*group.direct.nr_v2x, key);
+  }
   key.heading("[convoys.cellular]");
   visit_cellular(group.cellular, key);
   key.traces(group.cellular.traces);

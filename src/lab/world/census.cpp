@@ -5,6 +5,7 @@
 
 #include "base/frame.h"
 #include "lab/link/contention.h"
+#include "lab/link/direct.h"
 #include "lab/record/least_rate.h"
 
 namespace sidelink::lab {
@@ -20,6 +21,10 @@ constexpr double kUpkeepLoad = 0.012;
 constexpr double kReckoningError = 0.05;
 
 constexpr size_t kPacketBytes = 1200;
+
+Duration packet_time(const DirectSpec& spec) {
+  return spec.nr_v2x ? airtime_of(spec, kPacketBytes) : Contention::mean_time(spec, kPacketBytes);
+}
 
 uint32_t sum(std::span<const uint32_t> slots) { return std::accumulate(slots.begin(), slots.end(), 0U); }
 bool is_steady(std::span<const uint32_t> slots) { return std::ranges::count(slots, 0) == 0; }
@@ -42,7 +47,7 @@ Census::Census(const Group& group, const Propagation& propagation, double budget
 
 double Census::load_of(double frame_bytes) const {
   const double packets_per_s = std::ceil(frame_bytes / kPacketVideoBytes) * group_.video.fps;
-  return packets_per_s * to_seconds(Contention::mean_time(group_.direct, kPacketBytes)) + kUpkeepLoad;
+  return packets_per_s * to_seconds(packet_time(group_.direct)) + kUpkeepLoad;
 }
 
 double Census::nominal_load() const {
@@ -81,7 +86,7 @@ record::Crowd Census::around(uint32_t car) const {
   crowd.full = taken > 0 && taken + cars_[car].load > (1 - kReckoningError) * share;
   const double video_load = std::max(0.0, share / (crowd.streams_in_earshot + 1.0) - kUpkeepLoad);
   crowd.equal_bytes_per_s = static_cast<uint64_t>(
-      video_load / to_seconds(Contention::mean_time(group_.direct, kPacketBytes)) * kPacketVideoBytes);
+      video_load / to_seconds(packet_time(group_.direct)) * kPacketVideoBytes);
   return crowd;
 }
 

@@ -42,6 +42,7 @@ class EmulatedConvoy::Host final : public CarHost {
 
   RunTime now() override { return convoy_.network_.now(); }
   void send_direct(ByteView datagram) override { convoy_.car_sent_direct(position_, now(), datagram); }
+  void reserve(Duration period, size_t bytes) override { convoy_.car_reserved(position_, period, bytes); }
   void send_cellular(SiteId relay, ByteView datagram) override {
     convoy_.car_sent_cellular(position_, now(), relay, datagram);
   }
@@ -208,6 +209,10 @@ void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView d
   }
   broadcast(position, sent, datagram, airing.start,
             [&](uint32_t to) { return channel_.receive(position, to, airing, airtime_excess); });
+}
+
+void EmulatedConvoy::car_reserved(uint32_t position, Duration period, size_t bytes) {
+  if (shared_radio_ != nullptr) shared_radio_->reserve(plan_.index, position, period, bytes);
 }
 
 double EmulatedConvoy::loss_chance(uint32_t position, RunTime time) {

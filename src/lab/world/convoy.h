@@ -37,6 +37,7 @@ class EmulatedConvoy {
 
   // For a car elsewhere. `sent` may lie a little in the past.
   void car_sent_direct(uint32_t position, RunTime sent, ByteView datagram);
+  void car_reserved(uint32_t position, Duration period, size_t bytes);
   void car_sent_cellular(uint32_t position, RunTime sent, SiteId relay, ByteView datagram);
 
   // On a shared channel, the SharedRadio carries the direct datagrams, and makes these calls.
@@ -45,6 +46,7 @@ class EmulatedConvoy {
     return std::max(a, b) - std::min(a, b) <= group_.receivers;
   }
   double loss_chance(uint32_t position, RunTime time);  // on the street, between that car and its neighbour
+  bool lost(uint32_t from, uint32_t to, RunTime time) { return channel_.conditions().lost(from, to, time); }
   // `heard` says for each position when it would arrive but for the street, or kEndOfTime.
   void aired(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air,
              std::span<const RunTime> heard);

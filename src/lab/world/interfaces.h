@@ -51,6 +51,7 @@ class CarHost {
 
   virtual RunTime now() = 0;  // read afresh before each send and each showing
   virtual void send_direct(ByteView datagram) = 0;
+  virtual void reserve(Duration /*period*/, size_t /*bytes*/) {}  // for video, on a radio with slots
   virtual void send_cellular(SiteId relay, ByteView datagram) = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "lab/world/shared_radio.h"
 
+#include "lab/link/contention.h"
+#include "lab/link/nr_channel.h"
 #include "lab/scenario/keys.h"
 #include "lab/world/convoy.h"
 #include "wire/joining.h"
@@ -8,11 +10,24 @@ namespace sidelink::lab {
 namespace {
 
 constexpr Range kBeaconGapMs{95, 105};
+constexpr size_t kBeaconPayloadBytes = 300;
 constexpr double kBeaconBytes = 338;  // with the link's header
 constexpr double kBeaconMbps = 6;
 constexpr double kBeaconReachM = 100;  // within which it is counted as due
 
 enum Purpose : uint8_t { kToRadio, kToSocket, kFade, kBeacon };
+
+std::unique_ptr<Medium> medium_of(const Group& group, uint32_t convoys, Dice dice) {
+  Propagation propagation(group, convoys, dice);
+  if (group.direct.nr_v2x) return std::make_unique<NrChannel>(*group.direct.nr_v2x, std::move(propagation), dice);
+  return std::make_unique<Contention>(group.direct, std::move(propagation), dice);
+}
+
+Medium::Category category_of(const DirectSpec& spec, ByteView datagram) {
+  if (!spec.nr_v2x) return spec.priority && wire::is_request(datagram) ? Medium::kVoice : Medium::kBestEffort;
+  if (datagram.empty()) return Medium::kSafety;
+  return wire::kind_of(datagram) == wire::Kind::kVideo ? Medium::kBestEffort : Medium::kVoice;
+}
 
 }  // namespace
 
@@ -22,12 +37,14 @@ SharedRadio::SharedRadio(const Scenario& scenario, ConvoyRange convoys, record::
       first_convoy_(convoys.first),
       recorder_(recorder),
       dice_(Dice(scenario.seed).of("shared radio")[convoys.first]),
-      channel_(group_.direct, Propagation(group_, convoys.count, dice_), dice_),
+      channel_(medium_of(group_, convoys.count, dice_)),
       lookahead_(std::max(1us, from_ms(group_.direct.delay_ms.low / 2))),
-      queued_(channel_.propagation().cars()),
+      queued_(channel_->propagation().cars()),
       arrival_last_(queued_.size()) {
-  for (uint32_t car = 0; group_.beacons && car < queued_.size(); ++car)
+  for (uint32_t car = 0; group_.beacons && car < queued_.size(); ++car) {
     beacons_.add(from_ms(dice_[kBeacon][car].unit() * kBeaconGapMs.mean()), car);
+    channel_->reserve(car, Medium::kSafety, from_ms(kBeaconGapMs.mean()), kBeaconPayloadBytes);
+  }
 }
 
 void SharedRadio::add(EmulatedConvoy& convoy) {
@@ -44,19 +61,20 @@ void SharedRadio::send(uint32_t convoy, uint32_t position, RunTime sent, ByteVie
 }
 
 void SharedRadio::queue(uint32_t car, RunTime sent, ByteView datagram, size_t bytes) {
-  const Contention::Category category =
-      group_.direct.priority && wire::is_request(datagram) ? Contention::kVoice : Contention::kBestEffort;
+  const Medium::Category category = category_of(group_.direct, datagram);
   queued_[car][category].push_back({sent, Bytes(datagram.begin(), datagram.end())});
-  channel_.offer(car, sent + socket_delay(dice_[kToRadio][car][sent.count()]), bytes, category);
+  channel_->offer(car, sent + socket_delay(dice_[kToRadio][car][sent.count()]), bytes, category);
 }
 
-// A beacon takes as long as at its own low rate, but needs as clear a channel as video does.
+// On 802.11p a beacon takes as long as at its own low rate, but needs as clear a channel as video does. On
+// NR-V2X it keeps to the period of its reservation.
 void SharedRadio::send_beacon() {
   const RunTime now = beacons_.next();
   const uint32_t car = beacons_.take();
   const double bytes = kBeaconBytes * group_.direct.rate_mbps / kBeaconMbps - Contention::kHeaderBytes;
-  queue(car, now, {}, static_cast<size_t>(std::max(bytes, 1.0)));
-  const RunTime next = now + from_ms(dice_[kBeacon][car][now.count()].within(kBeaconGapMs));
+  const bool slotted = group_.direct.nr_v2x.has_value();
+  queue(car, now, {}, slotted ? kBeaconPayloadBytes : static_cast<size_t>(std::max(bytes, 1.0)));
+  const RunTime next = now + from_ms(slotted ? kBeaconGapMs.mean() : dice_[kBeacon][car][now.count()].within(kBeaconGapMs));
   if (next < scenario_.duration()) beacons_.add(next, car);
 }
 
@@ -77,9 +95,9 @@ void SharedRadio::take_census() {
       census_at_ + record::kCrowdSlot <= scenario_.duration() ? census_at_ + record::kCrowdSlot : kEndOfTime;
 }
 
-void SharedRadio::count_beacon(const Contention::Outcome& outcome, RunTime sent) {
+void SharedRadio::count_beacon(const Medium::Outcome& outcome, RunTime sent) {
   const auto near = [&](uint32_t car) {
-    return car != outcome.from && channel_.propagation().distance_m(outcome.from, car) < kBeaconReachM;
+    return car != outcome.from && channel_->propagation().distance_m(outcome.from, car) < kBeaconReachM;
   };
   const ConvoyPlan& plan = convoys_[outcome.from / group_.cars]->plan();
   record::Beacon beacon{recorded(sent), plan.cars[outcome.from % group_.cars].id};
@@ -90,7 +108,7 @@ void SharedRadio::count_beacon(const Contention::Outcome& outcome, RunTime sent)
 
 // The street's fades and bursts come on top. A car of another convoy meets them as often as the sender's
 // nearest listener does.
-void SharedRadio::deliver(const Contention::Outcome& outcome, const Queued& queued) {
+void SharedRadio::deliver(const Medium::Outcome& outcome, const Queued& queued) {
   EmulatedConvoy& home = *convoys_[outcome.from / group_.cars];
   const uint32_t position = outcome.from % group_.cars;
   const bool video = wire::kind_of(queued.datagram) == wire::Kind::kVideo;
@@ -107,7 +125,8 @@ void SharedRadio::deliver(const Contention::Outcome& outcome, const Queued& queu
     const RunTime arrival = std::max(arrival_last_[car], outcome.end + socket_delay(dice[kToSocket][car]));
     arrival_last_[car] = arrival;
     if (&convoy == &home && home.are_linked(position, seat)) {
-      at_home.at(seat) = arrival;
+      const auto lost = [&](RunTime part) { return home.lost(position, seat, part); };
+      if (std::ranges::none_of(outcome.earlier, lost)) at_home.at(seat) = arrival;
     } else if (!dice[kFade][car].chance(street_loss)) {
       convoy.overhear(seat, arrival, queued.datagram);
       if (video) census_.note_video_heard(outcome.from, car);
@@ -120,9 +139,9 @@ void SharedRadio::advance(RunTime now) {
   while (next_wakeup() <= now) {
     if (census_at_ == next_wakeup()) {
       take_census();
-    } else if (beacons_.next() <= channel_.next_event()) {
+    } else if (beacons_.next() <= channel_->next_event()) {
       send_beacon();
-    } else if (const std::optional<Contention::Outcome> outcome = channel_.step()) {
+    } else if (const std::optional<Medium::Outcome> outcome = channel_->step()) {
       std::deque<Queued>& queue = queued_[outcome->from][outcome->category];
       const Queued& queued = queue.front();
       queued.datagram.empty() ? count_beacon(*outcome, queued.sent) : deliver(*outcome, queued);

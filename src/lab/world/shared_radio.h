@@ -2,7 +2,7 @@
 // contention for the air to every car that hears it, and adds the cars' safety beacons if the group has them.
 #pragma once
 
-#include "lab/link/contention.h"
+#include "lab/link/medium.h"
 #include "lab/record/recorder.h"
 #include "lab/scenario/plan.h"
 #include "lab/world/agenda.h"
@@ -22,13 +22,16 @@ class SharedRadio {
   void add(EmulatedConvoy& convoy);  // each of its convoys, in order, before the first advance()
 
   void send(uint32_t convoy, uint32_t position, RunTime sent, ByteView datagram);
+  void reserve(uint32_t convoy, uint32_t position, Duration period, size_t bytes) {
+    channel_->reserve((convoy - first_convoy_) * group_.cars + position, Medium::kBestEffort, period, bytes);
+  }
   Duration busy_time(uint32_t convoy, uint32_t position) const {
-    return channel_.busy_time((convoy - first_convoy_) * group_.cars + position);
+    return channel_->busy_time((convoy - first_convoy_) * group_.cars + position);
   }
 
   // Gives the convoys what is off the air by then, which may bring their next wake-ups forward.
   void advance(RunTime now);
-  RunTime next_wakeup() const { return std::min({channel_.next_event(), beacons_.next(), census_at_}); }
+  RunTime next_wakeup() const { return std::min({channel_->next_event(), beacons_.next(), census_at_}); }
 
   // Nothing that a car sends reaches its radio sooner, so the convoys can be run this far out of step.
   Duration lookahead() const { return lookahead_; }
@@ -43,20 +46,20 @@ class SharedRadio {
   void queue(uint32_t car, RunTime sent, ByteView datagram, size_t bytes);
   void send_beacon();
   void take_census();
-  void count_beacon(const Contention::Outcome& outcome, RunTime sent);
-  void deliver(const Contention::Outcome& outcome, const Queued& queued);
+  void count_beacon(const Medium::Outcome& outcome, RunTime sent);
+  void deliver(const Medium::Outcome& outcome, const Queued& queued);
 
   const Scenario& scenario_;
   const Group& group_;
   uint32_t first_convoy_;
   record::Recorder& recorder_;
   Dice dice_;
-  Contention channel_;
-  Census census_{group_, channel_.propagation(), scenario_.policy.budget_percent / 100};
+  std::unique_ptr<Medium> channel_;
+  Census census_{group_, channel_->propagation(), scenario_.policy.budget_percent / 100};
   RunTime census_at_ = record::kCrowdSlot;
   Duration lookahead_;
   std::vector<EmulatedConvoy*> convoys_;
-  std::vector<std::array<std::deque<Queued>, 2>> queued_;  // for each car and category
+  std::vector<std::array<std::deque<Queued>, Medium::kCategories>> queued_;  // for each car and category
   std::vector<RunTime> arrival_last_;  // the same: a socket keeps the order of what its radio hears
   Agenda<uint32_t> beacons_;
 };
