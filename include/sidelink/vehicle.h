@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "sidelink/radio.h"
 #include "sidelink/sidelink.h"
 
 #pragma GCC visibility push(default)
@@ -78,6 +79,7 @@ class Vehicle {
  public:
   // Takes the same file as `sidelink car`.
   explicit Vehicle(const std::string& config_path);
+  Vehicle(const std::string& config_path, const SidelinkRadio& radio);  // on its maker's sockets
   ~Vehicle();
   Vehicle(const Vehicle&) = delete;
   Vehicle& operator=(const Vehicle&) = delete;
@@ -99,7 +101,8 @@ class Vehicle {
                     std::chrono::nanoseconds gnss_time);
   void set_cell(const std::string& name);  // see sidelink_set_cell()
   void set_service(bool available);
-  void set_channel_busy(double share);  // see sidelink_set_channel_busy()
+  void set_channel_busy(double share);          // see sidelink_set_channel_busy()
+  void set_radio_suspended(const char* cause);  // see sidelink_set_radio_suspended()
 
   // The evidence that the picture with that capture time is live: see sidelink_set_sensor_count().
   void set_sensor_count(std::chrono::steady_clock::time_point capture, uint32_t count, int bits);

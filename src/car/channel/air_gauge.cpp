@@ -17,7 +17,8 @@ constexpr double kSensedShare = 0.7;
 
 // Collisions grow quickly above this load, whatever share the streams are allowed.
 constexpr double kLoadMax = 0.7;
-constexpr double kNearlyFull = 0.85;  // of the share
+constexpr double kLoadMaxInSlots = 0.3;  // where nothing announces a resend, and nobody listens first
+constexpr double kNearlyFull = 0.85;     // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.
 constexpr double kRationShare = 0.6;
@@ -26,7 +27,10 @@ constexpr Duration kSavedFor = 15s;
 }  // namespace
 
 AirGauge::AirGauge(const ChannelSettings& settings)
-    : airtime_(settings.rate_mbps), share_(std::min(settings.share, kLoadMax)) {}
+    : airtime_(settings),
+      share_(std::min(settings.share, settings.slots
+                                          ? (getenv("LOAD") ? atof(getenv("LOAD")) : kLoadMaxInSlots)
+                                          : kLoadMax)) {}
 
 void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.

@@ -1,10 +1,11 @@
-// How much of the channel's time datagrams and frames take, on 802.11p at best effort.
+// How much of the channel's time datagrams and frames take, on 802.11p at best effort or in slots.
 #pragma once
 
 #include <algorithm>
 #include <cmath>
 
 #include "base/frame.h"
+#include "car/channel/settings.h"
 #include "wire/format.h"
 
 namespace sidelink::car {
@@ -14,6 +15,10 @@ class Airtime {
   explicit Airtime(double rate_mbps)
       : byte_us_(8 / rate_mbps),
         fixed_us_(kAccessUs * std::min(1.0, kNarrowChannelMbps / rate_mbps) + kLinkHeaderBytes * byte_us_) {}
+
+  explicit Airtime(const ChannelSettings& settings) : Airtime(settings.rate_mbps) {
+    if (settings.slots) fixed_us_ = Slots::kHeaderBytes * byte_us_;
+  }
 
   // With the usual wait for access.
   Duration of_datagram(size_t bytes) const { return span(fixed_us_ + static_cast<double>(bytes) * byte_us_); }

@@ -92,7 +92,7 @@ wire::Need OwnStream::need() const {
 }
 
 wire::Need OwnStream::need_if_obedient() const {
-  const double most = load_of((full_bytes_per_s_ > 0 ? full_bytes_per_s_ : usual_bytes_per_s_) * period_s_);
+  const double most = load_of(bytes_per_s() * period_s_);
   // One whose usual frames are already the smallest still says that it narrows, so that it queues like any
   // other.
   return {narrows_ ? std::min(load_of(least_frame_bytes()), most - kLoadStep) : most, most, period()};

@@ -9,7 +9,7 @@ namespace sidelink::car {
 
 class OwnStream {
  public:
-  explicit OwnStream(double rate_mbps) : airtime_(rate_mbps) {}
+  explicit OwnStream(const ChannelSettings& settings) : airtime_(settings) {}
 
   // `full_bytes_per_s` is 0 if the source does not declare it. It is never narrowed below
   // `least_bytes_per_s`, nor below one packet a frame.
@@ -24,6 +24,7 @@ class OwnStream {
   bool allow(Instant capture, size_t bytes);
 
   Duration period() const { return from_seconds(period_s_); }
+  double bytes_per_s() const { return full_bytes_per_s_ > 0 ? full_bytes_per_s_ : usual_bytes_per_s_; }
   wire::Need need() const;
   wire::Need need_if_obedient() const;
   // The rate at which it takes that load, or none if its full rate takes no more.

@@ -2,6 +2,11 @@
 
 #include <utility>
 
+#define X(n)                                              \
+  ([] {                                                   \
+    static const int v = getenv(n) ? atoi(getenv(n)) : 0; \
+    return v;                                             \
+  }())
 namespace sidelink::car {
 namespace {
 
@@ -169,6 +174,10 @@ Instant SharedChannel::steadied(Instant ready) const {
 }
 
 bool SharedChannel::hold(const SourceFrame& piece, uint8_t index, Instant now) {
+  if (slot_plan_ && !piece.more) {
+    slot_plan_->note_frame(piece.capture, now);
+    slot_plan_->review(period(), fair_bytes_per_s(now).value_or(own_.bytes_per_s()) * to_seconds(period()));
+  }
   Instant ready = now;
   if (pieces_.empty()) {
     if (index == 0) ready_ = kNever;
@@ -269,6 +278,7 @@ bool SharedChannel::keep_for_gap(const Bytes& datagram, Duration wait_max, Insta
 
 void SharedChannel::pass(std::vector<Bytes>& datagrams, size_t first, Instant now) {
   if (first < datagrams.size()) mark_video(std::span(datagrams).subspan(first), now);
+  if (slot_plan_ && !X("NOFILL")) slot_plan_->fill_blocks(datagrams, first, now);
   if (!gap_has_come(kept_wait_, now)) return;
   std::ranges::move(std::exchange(kept_, {}), std::back_inserter(datagrams));
 }
@@ -297,13 +307,18 @@ bool SharedChannel::hears_offers(Instant now) const {
 ChannelStatus SharedChannel::status(Instant now) const {
   const auto waiting =
       std::ranges::count_if(neighbours_.all(), [&](const Neighbour& each) { return each.waits(now); });
-  return {place_.standing(),
-          streams_on_air(now),
-          static_cast<size_t>(waiting) + (place_.standing() == wire::Standing::kWaiting ? 1 : 0),
-          has_place() ? fair_bytes_per_s(now) : std::nullopt,
-          has_place() ? own_.turn().start - own_.turn().ready : 0us,
-          dropped_,
-          capture_shift(now)};
+  ChannelStatus status{place_.standing(),
+                       streams_on_air(now),
+                       static_cast<size_t>(waiting) + (place_.standing() == wire::Standing::kWaiting ? 1 : 0),
+                       has_place() ? fair_bytes_per_s(now) : std::nullopt,
+                       has_place() ? own_.turn().start - own_.turn().ready : 0us,
+                       dropped_,
+                       capture_shift(now)};
+  if (slot_plan_ && has_place()) {
+    if (!X("NORES")) status.reservation = slot_plan_->reservation();
+    status.fit = slot_plan_->fit();
+  }
+  return status;
 }
 
 }  // namespace sidelink::car

@@ -13,6 +13,7 @@
 #include "car/channel/place.h"
 #include "car/channel/settings.h"
 #include "car/channel/short_messages.h"
+#include "car/channel/slot_plan.h"
 #include "car/channel/turns.h"
 #include "wire/direct.h"
 
@@ -88,7 +89,9 @@ class SharedChannel {
   // Takes the datagrams from `first` on that the protocol has just made. It marks video, and adds those that
   // were kept, if their gap has come.
   void pass(std::vector<Bytes>& datagrams, size_t first, Instant now);
-  Instant next_wakeup() const { return std::min(turn_at_, kept_wait_.at); }
+  Instant next_wakeup() const {
+    return std::min({turn_at_, kept_wait_.at, slot_plan_ ? slot_plan_->next_wakeup() : kNever});
+  }
 
   // For a receiver. Until frame_due(), its sender's next frame may only be waiting for its turn.
   Instant frame_due(StreamId stream, Instant now) const;
@@ -112,7 +115,8 @@ class SharedChannel {
   Duration draw(Duration most);
 
   ChannelSettings settings_;
-  OwnStream own_{settings_.rate_mbps};
+  OwnStream own_{settings_};
+  std::optional<SlotPlan> slot_plan_{settings_.slots};
   SeededEntropy jitter_;
   Neighbours neighbours_;
   Place place_{neighbours_, settings_.share};

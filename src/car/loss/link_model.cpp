@@ -14,6 +14,8 @@ constexpr Duration kUnseenFrom = 1ms;
 // Only a needless repair shows that reordering is shared, so that is remembered for this many times longer.
 constexpr double kSharingMemory = 6;
 
+constexpr double kBlockLossMin = 0.002;
+
 }  // namespace
 
 void LinkModel::Lateness::observe(Duration lateness) {
@@ -76,6 +78,10 @@ double LinkModel::chance_stalled(Run run, Duration waited) const {
 // Weighs every way to split the run: some packets at its start are only late, some at its end, and those
 // between are lost.
 LinkModel::Odds LinkModel::odds(Run run, Duration waited) const {
+  if (clumped_) {
+    const double late = run.ends_frame ? chance_stalled(run, waited) : chance_overtaken(waited);
+    return {late, std::max({usual_loss(), loss_now(), kBlockLossMin}), late * run.length};
+  }
   constexpr int kEdgeMax = 6;
   const int length = run.length;
   const int edge = std::min(length, kEdgeMax);

@@ -19,6 +19,9 @@ struct Run {
 
 class LinkModel {
  public:
+  // `clumped`: packets travel in blocks, so a run of them is late or lost as one.
+  explicit LinkModel(bool clumped = false) : clumped_(clumped) {}
+
   // A packet came this long after it was passed.
   void observe_late(Duration lateness) { overtaken_.observe(lateness); }
 
@@ -89,6 +92,7 @@ class LinkModel {
   Odds odds(Run run, Duration waited) const;
   double chance_stalled(Run run, Duration waited) const;
 
+  bool clumped_;
   Lateness overtaken_;
   Lateness stalled_;
   LossPattern losses_;

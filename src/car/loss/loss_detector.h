@@ -19,6 +19,7 @@
 #include "car/loss/assembler.h"
 #include "car/loss/frame_clock.h"
 #include "car/loss/link_model.h"
+#include "car/loss/slot_clock.h"
 
 namespace sidelink::car {
 
@@ -45,6 +46,9 @@ class LossDetector {
 
   // Whether a datagram of ours could collide with a frame that is still on the air.
   bool could_collide(Instant now) const;
+
+  // On a radio with slots: whether a datagram that it is given now could go in a slot of the stream's video.
+  bool video_is_due(Instant now) const;
 
   int companions() const { return companions_; }
   Duration spacing() const { return model_.spacing(); }
@@ -87,6 +91,7 @@ class LossDetector {
     void grow_to(const wire::PacketHeader& header);
   };
 
+  const std::optional<Slots>& slots() const { return assembler_.context().policy().channel.slots; }
   Track& track(FrameNumber number, Instant now);
   Instant end_due(const Track& frame) const;
   void observe_pace(Track& frame, const wire::PacketHeader& header, Instant arrived);
@@ -102,12 +107,14 @@ class LossDetector {
 
   Assembler& assembler_;
   FrameClock& frame_clock_;
-  LinkModel model_;
+  LinkModel model_{slots().has_value() && !getenv("NOCLUMP")};
   // The model's losses before it counted that frame, which was only guessed at, and those guessed since.
   std::optional<std::pair<FrameNumber, LossPattern>> before_guess_;
   std::vector<Track> tracks_;
   std::deque<std::pair<FrameNumber, uint16_t>> vain_doubts_;  // the last packets that were doubted, and came
   int companions_ = 0;
+  Instant frame_ended_at_ = kLongAgo;
+  SlotClock slot_clock_;
   Instant wakeup_ = kNever;
 };
 

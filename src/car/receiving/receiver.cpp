@@ -12,6 +12,8 @@ constexpr int kYoungFeedbacks = 5;
 constexpr Duration kYouth = 300ms;
 constexpr Duration kDirectTrip = 2500us;
 
+constexpr Duration kSlotsWaitMore = 20ms;  // than kRoutineWaitMax, so that a frame ends in the wait
+
 constexpr size_t kStreamsLeftKept = 16;
 
 bool is_genuine(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key) {
@@ -276,6 +278,10 @@ void Receiver::keep_sender_told(Instant now) {
   if (news && every == 1) feedback_wait_.begin(now, kRoutineWaitMax);
   if (!feedback_wait_.is_begun() && (news || now >= feedback_at_))
     feedback_wait_.begin(channel.next_gap(now), kRoutineWaitMax);
+  // On a radio with slots it waits for the end of a frame, unless that is lost.
+  const Instant patience = feedback_wait_.is_begun() ? feedback_wait_.latest + kSlotsWaitMore : kLongAgo;
+  if (context_.policy().channel.slots && feedback_wait_.is_begun())
+    feedback_wait_.at = detector_.video_is_due(now) && detector_.loss_now() == 0 ? patience : now;
   if (now >= feedback_wait_.at &&
       (!detector_.could_collide(now) || channel.gap_has_come(feedback_wait_, now))) {
     feedback_wait_ = {};
@@ -328,6 +334,7 @@ wire::Feedback Receiver::compose_request(Instant now) {
 
 void Receiver::send_request(const wire::Feedback& request, int copies, Instant now) {
   if (router_.keep_for_gap(request, now)) return;
+  if (context_.policy().channel.slots) copies = std::min(copies, 1);  // more would share its block
   for (; copies > 0; --copies) send_direct(request, now);
 }
 

@@ -28,7 +28,9 @@ NrChannel::NrChannel(const NrSpec& spec, Propagation propagation, Dice dice)
       choices_(dice.of("choices")) {
   const Range lost_ms{spec.timing_lost_s.low * 1e3, spec.timing_lost_s.high * 1e3};
   for (uint32_t car = 0; car < propagation_.cars(); ++car)
-    stations_.push_back({Timeline(dice.of("timing")[car], {spec.timing_lost_share, lost_ms, false})});
+    stations_.push_back({Timeline(dice.of("timing")[car], {spec.timing_lost_share, lost_ms, false}),
+                         {},
+                         NrSensing(spec.threshold_dbm)});
 }
 
 void NrChannel::offer(uint32_t from, RunTime at, size_t bytes, Category category) {
@@ -58,7 +60,8 @@ std::optional<NrResource> NrChannel::select(uint32_t car, uint32_t width, int64_
   std::vector<int64_t> own;
   for (const Flow& flow : stations_[car].flows)
     for (const Grant& grant : flow.grants) own.push_back(grant.resource.slot);
-  return stations_[car].sensing.select({slot_ + lead_, slot_last, width, pool_.subchannels(), own}, draw(car));
+  return stations_[car].sensing.select({slot_ + lead_, slot_last, width, pool_.subchannels(), own},
+                                       draw(car));
 }
 
 void NrChannel::drop_until(Flow& flow, int64_t slot) {
@@ -122,8 +125,7 @@ bool NrChannel::add_grant(uint32_t car, Category category, size_t bytes, int64_t
   const std::optional<NrResource> resource =
       select(car, sizes.width_for(reserves ? std::max(bytes, flow.reserved_bytes) : bytes), slot_last);
   if (!resource) return false;
-  flow.grants.push_back(
-      {*resource, reserves ? flow.period : 0, reserves ? draw_uses(car, flow.period) : 0});
+  flow.grants.push_back({*resource, reserves ? flow.period : 0, reserves ? draw_uses(car, flow.period) : 0});
   return true;
 }
 
@@ -149,7 +151,8 @@ void NrChannel::run_station(uint32_t car, std::vector<Block>& blocks) {
   for (const Category category : {kSafety, kVoice, kBestEffort}) {
     Flow& flow = station.flows.at(category);
     if (suspended) flow.grants.clear();
-    drop_until(flow, suspended ? slot_ : slot_ - 1 - std::max(windows_.at(category), kFrameDeadline / pool_.slot()));
+    drop_until(
+        flow, suspended ? slot_ : slot_ - 1 - std::max(windows_.at(category), kFrameDeadline / pool_.slot()));
     check_grants(car, category);
     cover_queue(car, category);
     use_grant(car, category, blocks);
@@ -182,7 +185,8 @@ void NrChannel::listen(uint32_t car, std::vector<Block>& blocks) {
     for (const double total : under(block)) unwanted += (total - powers[index]) / width;
     if (powers[index] < kControlMargin * unwanted) continue;
     if (block.period > 0)
-      station.sensing.note({{slot + block.period, first, width}, powers[index], block.category == kSafety}, slot);
+      station.sensing.note({{slot + block.period, first, width}, powers[index], block.category == kSafety},
+                           slot);
     if (powers[index] >= pool(block.category).margin() * unwanted) block.heard_by.push_back(car);
   }
 }
@@ -194,7 +198,8 @@ void NrChannel::unload(const Block& block) {
     Waiting& datagram = queue.front();
     Outcome& outcome = datagram.outcome;
     if (outcome.earlier.empty()) outcome.heard_by = block.heard_by;
-    std::erase_if(outcome.heard_by, [&](uint32_t car) { return !std::ranges::binary_search(block.heard_by, car); });
+    std::erase_if(outcome.heard_by,
+                  [&](uint32_t car) { return !std::ranges::binary_search(block.heard_by, car); });
     if (datagram.bytes_left > room) {
       datagram.bytes_left -= room;
       return outcome.earlier.push_back(now());

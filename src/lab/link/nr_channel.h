@@ -39,7 +39,7 @@ class NrChannel final : public Medium {
   };
   struct Grant {
     NrResource resource;
-    int64_t period = 0;     // in slots; 0 if it is used once
+    int64_t period = 0;  // in slots; 0 if it is used once
     int64_t uses_left = 0;
     bool announced = false;
     bool idle = false;  // its last occasion found nothing to send

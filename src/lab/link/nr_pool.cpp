@@ -24,7 +24,6 @@ int bits_per_symbol(uint32_t mcs) { return mcs < 10 ? 2 : mcs < 17 ? 4 : 6; }
 constexpr std::array<std::array<uint32_t, 4>, 3> kResourceBlocks{
     {{52, 106, 160, 216}, {24, 51, 78, 106}, {11, 24, 38, 51}}};
 
-constexpr double kShareOfShannon = 0.6;  // that a receiver reaches, as in TR 36.942, annex A
 constexpr double kNoiseDbmPerHz = -174 + 7;  // with the noise figure of the lab's 802.11p radio
 
 }  // namespace
@@ -33,7 +32,8 @@ NrPool::NrPool(const NrSpec& spec, uint32_t mcs)
     : slot_(15'000us / spec.subcarrier_khz),
       subchannels_(kResourceBlocks.at(spec.subcarrier_khz / 30).at(spec.bandwidth_mhz / 10 - 1) /
                    kSubchannelBlocks),
-      bits_per_element_(bits_per_symbol(mcs) * kCodeRates.at(mcs) / 1024.0) {}
+      bits_per_element_(bits_per_symbol(mcs) * kCodeRates.at(mcs) / 1024.0),
+      margin_(std::exp2(bits_per_element_ / spec.shannon_share) - 1) {}
 
 size_t NrPool::block_bytes(uint32_t width) const {
   return static_cast<size_t>((width * kSubchannelElements - kControlElements) * bits_per_element_ / 8) -
@@ -45,8 +45,6 @@ uint32_t NrPool::width_for(size_t bytes) const {
   while (width < subchannels_ && block_bytes(width) < bytes) ++width;
   return width;
 }
-
-double NrPool::margin() const { return std::exp2(bits_per_element_ / kShareOfShannon) - 1; }
 
 double NrPool::noise() const {
   return from_decibels(kNoiseDbmPerHz) * kSubchannelBlocks * 12 * 15e3 / to_ms(slot_);

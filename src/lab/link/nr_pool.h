@@ -20,13 +20,14 @@ class NrPool {
   uint32_t width_for(size_t bytes) const;  // all, if they do not fit
   double rate_mbps() const { return 8e-3 * static_cast<double>(block_bytes()) / to_ms(slot_); }
 
-  double margin() const;  // by which a signal must exceed noise and interference
-  double noise() const;   // in one subchannel, in milliwatts
+  double margin() const { return margin_; }  // by which a signal must exceed noise and interference
+  double noise() const;                      // in one subchannel, in milliwatts
 
  private:
   Duration slot_;
   uint32_t subchannels_;
   double bits_per_element_;
+  double margin_;
 };
 
 }  // namespace sidelink::lab

@@ -7,9 +7,7 @@
 namespace sidelink::lab {
 namespace {
 
-// A reservation counts from -110 dBm in each of a subchannel's 120 subcarriers. That rises by 3 dB until a
-// fifth of the candidates are left.
-const double kThreshold = 120 * from_decibels(-110);
+// The threshold rises by 3 dB until this many of the candidates are left.
 constexpr size_t kLeftOneIn = 5;
 
 }  // namespace
@@ -20,10 +18,13 @@ uint32_t NrResource::overlap(const NrResource& other) const {
   return slot == other.slot && from < until ? until - from : 0;
 }
 
+// A subchannel has 120 subcarriers.
+NrSensing::NrSensing(double threshold_dbm) : threshold_(120 * from_decibels(threshold_dbm)) {}
+
 void NrSensing::note(const Announcement& heard, int64_t slot_now) {
   if (heard_.size() == heard_.capacity())
     std::erase_if(heard_, [&](const Announcement& each) { return each.resource.slot < slot_now; });
-  if (heard.power >= kThreshold) heard_.push_back(heard);
+  if (heard.power >= threshold_) heard_.push_back(heard);
 }
 
 bool NrSensing::is_taken(const NrResource& resource, bool only_by_safety) const {
@@ -41,14 +42,15 @@ std::optional<NrResource> NrSensing::select(const Wish& wish, Dice dice) const {
     if (each.resource.slot < wish.slot_first || each.resource.slot > wish.slot_last) continue;
     for (Announcement& candidate :
          std::span(candidates).subspan((each.resource.slot - wish.slot_first) * places, places))
-      if (candidate.resource.overlap(each.resource) > 0) candidate.power = std::max(candidate.power, each.power);
+      if (candidate.resource.overlap(each.resource) > 0)
+        candidate.power = std::max(candidate.power, each.power);
   }
   std::erase_if(candidates, [&](const Announcement& each) {
     return std::ranges::count(wish.own_slots, each.resource.slot) > 0;
   });
   if (candidates.empty()) return {};
 
-  double threshold = kThreshold;
+  double threshold = threshold_;
   const auto is_free = [&](const Announcement& each) { return each.power < threshold; };
   while (std::ranges::count_if(candidates, is_free) * kLeftOneIn < candidates.size()) threshold *= 2;
   std::erase_if(candidates, [&](const Announcement& each) { return !is_free(each); });

@@ -34,6 +34,8 @@ class NrSensing {
     std::span<const int64_t> own_slots;  // a radio sends one block at a time
   };
 
+  explicit NrSensing(double threshold_dbm);
+
   void note(const Announcement& heard, int64_t slot_now);
 
   // None if the radio itself sends in every slot of the window.
@@ -41,6 +43,7 @@ class NrSensing {
   bool is_taken(const NrResource& resource, bool only_by_safety) const;
 
  private:
+  double threshold_;
   std::vector<Announcement> heard_;
 };
 

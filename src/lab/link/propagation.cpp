@@ -9,17 +9,16 @@ namespace {
 
 constexpr double kPowerAtOneMetreDbm = 23 - 47.86;  // what is sent, less the loss of free space at 5.9 GHz
 constexpr double kFreeSpaceM = 100;
-constexpr double kFarExponent = 3.8;
 constexpr double kShadowingDb = 3;
 
 constexpr double kLaneM = 3.5;
 constexpr uint32_t kSideBySideMax = 24;
 constexpr Duration kDrivingStep = 100ms;
 
-double mean_power_dbm(double distance_m) {
+double mean_power_dbm(double distance_m, const PathLaw& law) {
   const double near = std::clamp(distance_m, 1.0, kFreeSpaceM);
   const double far = std::max(distance_m / kFreeSpaceM, 1.0);
-  return kPowerAtOneMetreDbm - 20 * std::log10(near) - 10 * kFarExponent * std::log10(far);
+  return kPowerAtOneMetreDbm + law.gain_db - 20 * std::log10(near) - 10 * law.far_exponent * std::log10(far);
 }
 
 double standard_normal(Dice dice) {
@@ -53,8 +52,9 @@ const float* Propagation::fades_at(double distance_m) {
   return kTables.at(distance_m < 50 ? 0 : distance_m < 150 ? 1 : 2).data();
 }
 
-Propagation::Propagation(const Group& group, uint32_t convoys, Dice dice)
-    : loop_m_(group.road_spacing_m > 0 ? std::ceil(convoys / 2.0) * group.road_spacing_m : INFINITY),
+Propagation::Propagation(const Group& group, uint32_t convoys, Dice dice, PathLaw law)
+    : law_(law),
+      loop_m_(group.road_spacing_m > 0 ? std::ceil(convoys / 2.0) * group.road_spacing_m : INFINITY),
       step_at_(group.road_speed_kmh.high > 0 ? kDrivingStep : kEndOfTime) {
   for (uint32_t convoy = 0; convoy < convoys; ++convoy)
     place_convoy(group, convoy, convoys, dice.of("places"));
@@ -72,7 +72,7 @@ void Propagation::measure_paths() {
     for (uint32_t to = from; to < cars(); ++to) {
       const double distance = distance_m(from, to);
       Path& path = paths_[from * cars() + to];
-      path.power = static_cast<float>(from_decibels(mean_power_dbm(distance) + path.shadow_db));
+      path.power = static_cast<float>(from_decibels(mean_power_dbm(distance, law_) + path.shadow_db));
       path.fades = fades_at(distance);
       paths_[to * cars() + from] = path;
     }

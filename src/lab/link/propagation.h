@@ -10,12 +10,19 @@ namespace sidelink::lab {
 
 inline double from_decibels(double decibels) { return std::pow(10.0, decibels / 10); }
 
+// Scenarios use the defaults. The others are for comparing with published results.
+struct PathLaw {
+  double gain_db = 0;
+  double far_exponent = 3.8;
+  bool fades = true;
+};
+
 // Cars are numbered through the channel's convoys, front to back.
 class Propagation {
  public:
   // The convoys are along the group's road if it has one. Otherwise a few stand side by side in eight
   // lanes, and many queue in the four arms of a crossing.
-  Propagation(const Group& group, uint32_t convoys, Dice dice);
+  Propagation(const Group& group, uint32_t convoys, Dice dice, PathLaw law = {});
 
   void drive_until(RunTime now);  // in steps of a few metres; time never goes back
 
@@ -25,7 +32,7 @@ class Propagation {
   // Of one transmission at one listener. Each has a fade of its own, which `dice` decides.
   float power(uint32_t from, uint32_t to, Dice dice) const {
     const Path& path = paths_[from * cars() + to];
-    return path.power * path.fades[dice.below(kFadeSteps)];
+    return law_.fades ? path.power * path.fades[dice.below(kFadeSteps)] : path.power;
   }
 
  private:
@@ -46,6 +53,7 @@ class Propagation {
   void place_convoy(const Group& group, uint32_t convoy, uint32_t convoys, Dice dice);
   void measure_paths();
 
+  PathLaw law_;
   double loop_m_;  // a road has no ends, where it would be less crowded: it joins up after this far
   std::vector<Place> places_;
   std::vector<Path> paths_;

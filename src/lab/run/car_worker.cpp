@@ -89,7 +89,8 @@ class CarWorker final : public Worker {
       if (!worker.mortal_ || wire::kind_of(datagram) != wire::Kind::kVideo) worker.tunnel_.flush();
     }
     void reserve(Duration period, size_t bytes) override {
-      worker.context_.parent.send({{"is", "reserve"}, {"car", car}, {"period", period.count()}, {"bytes", bytes}});
+      worker.context_.parent.send(
+          {{"is", "reserve"}, {"car", car}, {"period", period.count()}, {"bytes", bytes}});
     }
     // At once, because the car may go on to spend milliseconds in its codec.
     void send_cellular(SiteId relay, ByteView datagram) override {

@@ -128,7 +128,8 @@ void RemoteCars::hear(const ControlMessage& message) {
   if (kind == "figures") counts_ = message.at("counts");
   if (kind == "held") held_ = entries_from_message(message.at("entries"));
   if (kind == "reserve")
-    cars_.at(message.at("car").get<CarId>())->reserved(Duration(message.at("period").get<int64_t>()), message.at("bytes"));
+    cars_.at(message.at("car").get<CarId>())
+        ->reserved(Duration(message.at("period").get<int64_t>()), message.at("bytes"));
   if (kind == "ready" && !std::exchange(ready_, true)) on_change_();
 }
 

@@ -81,10 +81,12 @@ void visit_nr_v2x(auto& radio, auto&& key) {
   key("bandwidth_mhz", radio.bandwidth_mhz, Limits{10, 40});
   key("subcarrier_khz", radio.subcarrier_khz, Limits{15, 60});
   key("mcs", radio.mcs, Limits{0, 28});
+  key("shannon_share", radio.shannon_share, Limits{0.1, 1});
   key("lead_ms", radio.lead_ms, Limits{0.25, 4});
   key("window_ms", radio.window_ms, Limits{1, 100});
   key("short_window_ms", radio.short_window_ms, Limits{1, 100});
   key("keep_chance", radio.keep_chance, Limits{0, 0.8});
+  key("threshold_dbm", radio.threshold_dbm, Limits{-128, 0});
   key("timing_lost_share", radio.timing_lost_share, kShare);
   key("timing_lost_s", radio.timing_lost_s, kDuration);
   key("described", radio.described);

@@ -125,10 +125,12 @@ struct NrSpec {
   uint32_t bandwidth_mhz = 40;
   uint32_t subcarrier_khz = 30;
   uint32_t mcs = 22;
+  double shannon_share = 0.6;  // of the bound, that a receiver reaches; as in TR 36.942, annex A
   double lead_ms = 1;          // the selection window's start, T1
   double window_ms = 10;       // and its end, T2, for video
   double short_window_ms = 5;  // for the cars' other datagrams
   double keep_chance = 0.8;
+  double threshold_dbm = -110;  // in each subcarrier, from which another's reservation is avoided
   double timing_lost_share = 0;
   Range timing_lost_s{0.5, 2};
   bool described = true;  // false: the cars are told only to take no turns, like cars of 0.5.0

@@ -85,8 +85,8 @@ record::Crowd Census::around(uint32_t car) const {
   const double share = group_.direct.channel_share;
   crowd.full = taken > 0 && taken + cars_[car].load > (1 - kReckoningError) * share;
   const double video_load = std::max(0.0, share / (crowd.streams_in_earshot + 1.0) - kUpkeepLoad);
-  crowd.equal_bytes_per_s = static_cast<uint64_t>(
-      video_load / to_seconds(packet_time(group_.direct)) * kPacketVideoBytes);
+  crowd.equal_bytes_per_s =
+      static_cast<uint64_t>(video_load / to_seconds(packet_time(group_.direct)) * kPacketVideoBytes);
   return crowd;
 }
 

@@ -46,7 +46,12 @@ void EmulatedCar::start(RunTime due) {
   car::Config config = product_.car_config(context_.plan.id);
   roll_back(now);
   config.held_entries = context_.options.held_entries;
-  process_.emplace(clock_, node::CarLinks{radio_, {Address{}}, modem_}, std::move(config),
+  node::CarLinks links{radio_, {Address{}}, modem_};
+  if (config.policy.channel.slots)
+    links.reserve = [this](const car::Reservation& wanted) {
+      context_.host.reserve(wanted.period, wanted.bytes);
+    };
+  process_.emplace(clock_, std::move(links), std::move(config),
                    context_.options.entropy != nullptr ? *context_.options.entropy : seeded_,
                    [this](const ReceivedFrame& frame) { show(frame); });
   if (!spares_.empty()) process_->change().restore_spares(spares_);

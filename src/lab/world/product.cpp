@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/number.h"
+#include "lab/link/nr_pool.h"
 #include "lab/scenario/draw.h"
 #include "lab/scenario/keys.h"
 #include "lab/scenario/plan.h"
@@ -50,6 +51,14 @@ Result<> assign(const std::map<std::string, Setting>& settings, const std::strin
 // a chain each car has such a radio, so the streams that it overhears take nothing from it.
 car::ChannelSettings channel_settings(const Group& group) {
   const DirectSpec& direct = group.direct;
+  if (const std::optional<NrSpec>& radio = direct.nr_v2x) {
+    const NrPool pool(*radio);
+    car::ChannelSettings settings{pool.rate_mbps(), direct.channel_share, false};
+    if (radio->described)
+      settings.set_slots(
+          {pool.slot(), pool.block_bytes(), from_ms(radio->window_ms), from_ms(radio->short_window_ms)});
+    return settings;
+  }
   if (group.channel > 0) return {direct.rate_mbps, direct.channel_share, direct.turns, direct.priority};
   return {std::max(direct.rate_mbps, car::ChannelSettings{}.rate_mbps),
           1,

@@ -19,7 +19,8 @@ enum Purpose : uint8_t { kToRadio, kToSocket, kFade, kBeacon };
 
 std::unique_ptr<Medium> medium_of(const Group& group, uint32_t convoys, Dice dice) {
   Propagation propagation(group, convoys, dice);
-  if (group.direct.nr_v2x) return std::make_unique<NrChannel>(*group.direct.nr_v2x, std::move(propagation), dice);
+  if (group.direct.nr_v2x)
+    return std::make_unique<NrChannel>(*group.direct.nr_v2x, std::move(propagation), dice);
   return std::make_unique<Contention>(group.direct, std::move(propagation), dice);
 }
 
@@ -74,7 +75,8 @@ void SharedRadio::send_beacon() {
   const double bytes = kBeaconBytes * group_.direct.rate_mbps / kBeaconMbps - Contention::kHeaderBytes;
   const bool slotted = group_.direct.nr_v2x.has_value();
   queue(car, now, {}, slotted ? kBeaconPayloadBytes : static_cast<size_t>(std::max(bytes, 1.0)));
-  const RunTime next = now + from_ms(slotted ? kBeaconGapMs.mean() : dice_[kBeacon][car][now.count()].within(kBeaconGapMs));
+  const RunTime next =
+      now + from_ms(slotted ? kBeaconGapMs.mean() : dice_[kBeacon][car][now.count()].within(kBeaconGapMs));
   if (next < scenario_.duration()) beacons_.add(next, car);
 }
 

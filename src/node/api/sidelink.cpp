@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "node/api/calls.h"
+#include "sidelink/radio.h"
 
 namespace sidelink {
 namespace {
@@ -47,18 +48,40 @@ using namespace sidelink::api;
 const char* sidelink_error() { return error_last.c_str(); }
 int64_t sidelink_now_ns() { return nanoseconds_of(std::chrono::steady_clock::now()); }
 
-SidelinkVehicle* sidelink_open(const char* config_path) {
+static SidelinkVehicle* open_vehicle(const char* config_path, std::optional<node::GivenSockets> sockets) {
   SidelinkVehicle* vehicle = nullptr;
   attempt({config_path}, [&] {
     spdlog::default_logger_raw();  // The log's thread starts here, where a failure can be reported.
-    return node::load_car_config(config_path, false).and_then([&](node::CarConfig config) {
-      const media::PictureFitter fitter(config.video.encoder.format.size);
-      return node::CarService::open(std::move(config)).map([&](node::CarService::Handle service) {
-        vehicle = new SidelinkVehicle{std::move(service), fitter};
-      });
-    });
+    return node::load_car_config(config_path, false, std::move(sockets))
+        .and_then([&](node::CarConfig config) {
+          const media::PictureFitter fitter(config.video.encoder.format.size);
+          return node::CarService::open(std::move(config)).map([&](node::CarService::Handle service) {
+            vehicle = new SidelinkVehicle{std::move(service), fitter};
+          });
+        });
   });
   return vehicle;
+}
+
+SidelinkVehicle* sidelink_open(const char* config_path) { return open_vehicle(config_path, {}); }
+
+SidelinkVehicle* sidelink_open_on_radio(const char* config_path, const SidelinkRadio* radio) {
+  if (!attempt({radio}, [] { return Result<>(); })) return nullptr;
+  node::GivenSockets sockets{radio->video_socket, radio->message_socket, radio->receive_socket,
+                             radio->payload_bytes_max};
+  if (radio->on_reserve != nullptr) {
+    sockets.reserve = [given = *radio](const car::Reservation& wanted) {
+      given.on_reserve(given.context, std::chrono::nanoseconds(wanted.period).count(), wanted.bytes);
+    };
+  }
+  return open_vehicle(config_path, std::move(sockets));
+}
+
+bool sidelink_set_radio_suspended(SidelinkVehicle* vehicle, const char* cause) {
+  return attempt({vehicle}, [&] {
+    return vehicle->service->set_radio_suspended(cause != nullptr ? std::optional<std::string>(cause)
+                                                                  : std::nullopt);
+  });
 }
 
 void sidelink_close(SidelinkVehicle* vehicle) { delete vehicle; }

@@ -91,6 +91,12 @@ Vehicle::Vehicle(const std::string& config_path) : state_(std::make_unique<State
   check(state_->vehicle != nullptr);
 }
 
+Vehicle::Vehicle(const std::string& config_path, const SidelinkRadio& radio)
+    : state_(std::make_unique<State>()) {
+  state_->vehicle.reset(sidelink_open_on_radio(config_path.c_str(), &radio));
+  check(state_->vehicle != nullptr);
+}
+
 Vehicle::~Vehicle() = default;
 
 SidelinkVehicle* Vehicle::handle() { return state_->vehicle.get(); }
@@ -106,6 +112,7 @@ void Vehicle::set_location(const Location& location, double metres_per_second, C
 
 void Vehicle::set_cell(const std::string& name) { check(sidelink_set_cell(handle(), name.c_str())); }
 void Vehicle::set_service(bool available) { check(sidelink_set_service(handle(), available)); }
+void Vehicle::set_radio_suspended(const char* cause) { check(sidelink_set_radio_suspended(handle(), cause)); }
 void Vehicle::set_channel_busy(double share) { check(sidelink_set_channel_busy(handle(), share)); }
 void Vehicle::set_location(const Location& location) { set_location(location, -1, Clock::now()); }
 

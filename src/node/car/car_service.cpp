@@ -8,6 +8,7 @@
 #include "node/car/display/raw_output.h"
 #include "node/car/display/rtp_output.h"
 #include "node/car/health/channel_status.h"
+#include "node/car/links/given_radio.h"
 #include "node/car/local_api.h"
 #include "node/car/source/camera.h"
 #include "node/car/source/picture_stream.h"
@@ -48,6 +49,11 @@ Result<std::unique_ptr<Screen>> open_output(const OutputConfig& config, const st
   if (config.rtp) return open_rtp_output(config, data);
   if (!config.raw.empty()) return open_raw_output(config.raw, config.raw_size);
   return std::make_unique<Screen>();
+}
+
+Result<std::unique_ptr<DirectLink>> open_direct(EventLoop& loop, const CarConfig& config) {
+  if (config.given_sockets) return GivenRadio::open(*config.given_sockets);
+  return Radio::open(loop, config.direct, config.direct_to, config.video.encoder.bitrate_mbps);
 }
 
 std::vector<Address> relay_addresses(const wire::City& city) {
@@ -104,8 +110,7 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
 }
 
 Result<> CarService::open_links() {
-  auto direct =
-      Radio::open(network_.loop(), config_.direct, config_.direct_to, config_.video.encoder.bitrate_mbps);
+  auto direct = open_direct(network_.loop(), config_);
   if (!direct) return blame(config_.member.file, "direct", direct.error());
   auto cellular = Modem::open(config_.cellular, relay_addresses(*member_files_.city), config_.translator);
   if (!cellular) return blame(config_.member.file, "cellular", cellular.error());
@@ -140,12 +145,13 @@ Result<> CarService::start_core() {
   for (const Bytes& record : state.revocations) city->trust.apply_revocations(record);
 
   EventLoop& loop = network_.loop();
-  process_.emplace(loop, clock_,
-                   CarLinks{recorder_ ? recorder_->direct() : *direct_, config_.direct_to,
-                            recorder_ ? recorder_->cellular() : *cellular_,
-                            [this] { return direct_->too_slow(); }, [this] { return direct_->down(); }},
-                   car::Config{member_files_.identity, city, config_.policy, state.entries},
-                   [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
+  process_.emplace(
+      loop, clock_,
+      CarLinks{recorder_ ? recorder_->direct() : *direct_, config_.direct_to,
+               recorder_ ? recorder_->cellular() : *cellular_, [this] { return direct_->too_slow(); },
+               [this] { return direct_->down(); }, config_.given_sockets.value_or(GivenSockets{}).reserve},
+      car::Config{member_files_.identity, city, config_.policy, state.entries},
+      [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
   process_->annex_with([this](Instant capture) { return annexes_.of(capture, fixes_.newest()); });
   watches_.emplace(loop, *process_);
@@ -336,6 +342,13 @@ void CarService::set_service(bool available) {
     cellular_->set_service(available);
     process_->wake();
   });
+}
+
+Result<> CarService::set_radio_suspended(std::optional<std::string> cause) {
+  auto* radio = dynamic_cast<GivenRadio*>(direct_.get());
+  if (radio == nullptr) return fail("only a radio whose sockets were given to the car can be suspended");
+  network_.loop().post([radio, cause = std::move(cause)] { radio->set_suspended(cause); });
+  return {};
 }
 
 Result<> CarService::set_channel_busy(double share) {

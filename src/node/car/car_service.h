@@ -76,6 +76,7 @@ class CarService {
   Result<> set_site(std::optional<SiteId> site);  // none: go by the position again
   Result<> set_cell(std::string_view name);       // empty: likewise
   void set_service(bool available);               // as the car's software knows it from the modem
+  Result<> set_radio_suspended(std::optional<std::string> cause);  // only on given sockets
   Result<> set_channel_busy(double share);
   Result<> set_fix(const car::Fix& fix);
   std::string output_trouble() const;  // why an RTP output has no link. It asks the kernel, and not the loop
@@ -145,7 +146,7 @@ class CarService {
   bool reloaded_ = true;
   bool late_renewal_seen_ = false;  // a reload has been started for it
   bool closing_ = false;
-  std::unique_ptr<Radio> direct_;
+  std::unique_ptr<DirectLink> direct_;
   std::unique_ptr<Modem> cellular_;
   std::optional<DriveRecorder> recorder_;
   std::optional<CarProcess> process_;

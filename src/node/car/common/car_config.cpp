@@ -13,6 +13,15 @@ constexpr int kLinkScope = 2;  // of an IPv6 multicast address
 constexpr uint16_t kHttpPort = 9741;
 constexpr std::string_view kGroup = "[ff02::5344]:7401";
 
+car::Slots read_slots(const TomlTable& table) {
+  const auto span = [&](const char* key, double most) {
+    return from_ms(table.number(key, TomlTable::kRequired, 0.25, most));
+  };
+  return {span("slot_ms", 1),
+          static_cast<size_t>(table.integer("block_bytes", TomlTable::kRequired, 100, 100'000)),
+          span("window_ms", 100), span("short_window_ms", 100)};
+}
+
 void read_direct(const TomlTable& table, CarConfig& config) {
   config.direct.interface = table.text("interface", "");
   config.radio_mbps = table.number("rate_mbps", config.radio_mbps, 1, 1000);
@@ -21,6 +30,14 @@ void read_direct(const TomlTable& table, CarConfig& config) {
   channel.share = table.number("channel_percent", channel.share * 100, 5, 100) / 100;
   channel.turns = table.boolean("turns", channel.turns);
   config.direct.voice_priority = channel.priority = table.boolean("priority", channel.priority);
+  if (table.has("slots")) {
+    for (const char* key : {"rate_mbps", "turns"})
+      if (table.has(key)) table.reject(key, "follows from [direct.slots], so leave it out");
+    channel.set_slots(read_slots(table.table("slots")));
+    config.radio_mbps = channel.rate_mbps;
+  } else if (config.given_sockets && config.given_sockets->reserve) {
+    table.reject("slots", "a radio that takes reservations must be described in [direct.slots]");
+  }
   config.policy.adaptive = table.boolean("adaptive", config.policy.adaptive);
   config.policy.shared_clock = table.boolean("shared_clock", config.policy.shared_clock);
   config.policy.radio_delay_min =
@@ -28,6 +45,10 @@ void read_direct(const TomlTable& table, CarConfig& config) {
   config.policy.direct_resend = table.boolean("resend", config.policy.direct_resend);
   config.policy.resend_airtime_share =
       table.number("resend_airtime_percent", config.policy.resend_airtime_share * 100, 0, 100) / 100;
+  if (config.given_sockets) {
+    config.direct_to = {Address{}};
+    return;
+  }
   if (table.has("peers")) {
     if (table.has("group")) table.reject("group", "give either group or peers");
     for (const std::string& text : table.texts("peers")) {
@@ -203,7 +224,8 @@ void read_device(const TomlTable& table, const std::string& address_key, const s
 
 }  // namespace
 
-Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_by_default) {
+Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_by_default,
+                                  std::optional<GivenSockets> given_sockets) {
   const Result<TomlTable> file = TomlTable::load(path);
   if (!file) return fail(file.error());
   CarConfig config;
@@ -215,6 +237,7 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   config.gpsd_device = file->text("gpsd_device", "");
   if (!config.gpsd && file->has("gpsd_device")) file->reject("gpsd_device", "goes with gpsd");
   config.keep_video_minutes = file->integer("keep_video_minutes", 0, 0, 60);
+  config.given_sockets = std::move(given_sockets);
   read_direct(file->table("direct"), config);
   read_cellular(file->table("cellular"), config);
   config.video = read_video(file->table("video"));

@@ -63,11 +63,21 @@ struct OutputConfig {
   std::optional<TomlTable> table;  // that it was read from
 };
 
+// A radio's sockets that the car's own software has opened. include/sidelink/radio.h describes them.
+struct GivenSockets {
+  int video = -1;
+  int messages = -1;
+  int receiving = -1;
+  size_t payload_bytes_max = 0;
+  std::function<void(const car::Reservation&)> reserve;
+};
+
 struct CarConfig {
   MemberConfig member;
   std::optional<SiteId> site;
   UdpOptions direct;
   std::vector<Address> direct_to;
+  std::optional<GivenSockets> given_sockets;  // in place of those two
   double radio_mbps = 24;
   UdpOptions cellular;
   std::string translator;       // the modem's, if it is named
@@ -89,6 +99,7 @@ struct CarConfig {
 
 // A car that is a program of its own serves HTTP unless told not to; one inside other software, only if told
 // to.
-Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_by_default);
+Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_by_default,
+                                  std::optional<GivenSockets> given_sockets = {});
 
 }  // namespace sidelink::node

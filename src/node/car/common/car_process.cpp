@@ -79,6 +79,7 @@ Result<> CarProcess::send_frame(const SourceFrame& frame) {
   if (Bytes annex = annex_of_ && !frame.more ? annex_of_(frame.capture) : Bytes(); !annex.empty())
     annexed.emplace(frame).annex = std::move(annex);
   Result<> outcome = core_.send_frame(annexed ? *annexed : frame, now());
+  if (links_.reserve && !frame.more) follow_reservation();
   transmit();
   if (!frame.more) links_.cellular.look_at_network();
   follow_modem();
@@ -160,6 +161,11 @@ void CarProcess::follow_modem() {
 void CarProcess::follow_bearers() {
   if (const Bearers bearers = links_.cellular.bearers(); bearers != bearers_)
     core_.set_bearers(bearers_ = bearers);
+}
+
+void CarProcess::follow_reservation() {
+  const car::Reservation wanted = core_.channel(now_).reservation;
+  if (wanted.bytes > 0 && wanted != reservation_) links_.reserve(reservation_ = wanted);
 }
 
 // Cellular goes first: it is little, and it has deadlines.

@@ -18,6 +18,7 @@ struct CarLinks {
   Port& cellular;                  // relays are at their addresses in the city
   std::function<bool()> direct_too_slow = [] { return false; };
   std::function<std::string()> direct_down = [] { return ""; };  // why; empty if it is not
+  std::function<void(const car::Reservation&)> reserve;  // only for a radio with slots; told of each change
 };
 
 class CarProcess {
@@ -73,6 +74,7 @@ class CarProcess {
   void follow_shared_time();
   void follow_modem();
   void follow_bearers();
+  void follow_reservation();
   auto settler();
   void transmit();
 
@@ -88,6 +90,7 @@ class CarProcess {
   car::Car core_;
   bool modem_up_ = true;
   Bearers bearers_;
+  car::Reservation reservation_;
   Tickets<car::Charge> tickets_{links_.cellular};
   Instant backlog_since_ = kNever;
   std::vector<ReceivedFrame> frames_;

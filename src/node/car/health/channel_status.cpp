@@ -29,4 +29,11 @@ void add_channel_metrics(Metrics& out, const car::ChannelStatus& channel) {
               static_cast<double>(channel.datagrams_dropped));
 }
 
+std::string_view explain(car::RadioFit fit) {
+  if (fit == car::RadioFit::kFits) return "";
+  return fit == car::RadioFit::kNoFrame
+             ? "the radio leaves no time for a frame: it needs a shorter selection window, or larger blocks"
+             : "the radio leaves no time for a repair: it needs shorter selection windows";
+}
+
 }  // namespace sidelink::node

@@ -12,5 +12,6 @@ namespace sidelink::node {
 std::string explain_channel(const car::ChannelStatus& channel);
 
 void add_channel_metrics(Metrics& out, const car::ChannelStatus& channel);
+std::string_view explain(car::RadioFit fit);  // empty if it fits
 
 }  // namespace sidelink::node

@@ -21,14 +21,14 @@ constexpr Duration kRateJudgedOver = 1s;
 constexpr Duration kBusyMin = kRateJudgedOver / 20;  // a shorter time says little about the rate
 constexpr double kRateMargin = 1.2;                  // for headers, feedback and uneven frames
 
+}  // namespace
+
 size_t video_bytes_in(ByteView datagram) {
   constexpr size_t kWrapBytes = wire::kPacketHeaderBytes + wire::kTagBytes;
   const std::optional<wire::DirectDatagram> parsed = wire::parse_direct(datagram);
   return parsed && parsed->kind == wire::Kind::kVideo ? std::max(parsed->body.size(), kWrapBytes) - kWrapBytes
                                                       : 0;
 }
-
-}  // namespace
 
 Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& options,
                                            const std::vector<Address>& destinations, double stream_mbps) {

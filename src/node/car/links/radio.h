@@ -8,12 +8,13 @@
 
 #include <deque>
 
+#include "node/car/links/direct_link.h"
 #include "node/io/event_loop.h"
 #include "node/io/udp_socket.h"
 
 namespace sidelink::node {
 
-class Radio final : public Port {
+class Radio final : public DirectLink {
  public:
   // It sends only to `destinations`. `stream_mbps` is what each of them must be able to get.
   static Result<std::unique_ptr<Radio>> open(EventLoop& loop, const UdpOptions& options,
@@ -28,10 +29,9 @@ class Radio final : public Port {
   Unaired take_unaired() override;
   PortCounters counters() const override;
 
-  // Each text is empty if there is no such trouble.
-  const std::string& down() const { return down_; }
-  const std::string& trouble() const { return down_.empty() ? slow_ : down_; }
-  bool too_slow() const { return !slow_.empty(); }
+  const std::string& down() const override { return down_; }
+  const std::string& trouble() const override { return down_.empty() ? slow_ : down_; }
+  bool too_slow() const override { return !slow_.empty(); }
 
  private:
   struct Waiting {

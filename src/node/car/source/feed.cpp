@@ -147,14 +147,15 @@ Instant StreamHandle::review() {
     state_.tell(diagnosis.text, now);
     return now + kReviewEvery;
   }
-  if (car_.radio_too_slow()) troubles.own = SenderTrouble::kRadio;
+  const car::ChannelStatus channel = car_.core().channel(car_.now());
+  if (car_.radio_too_slow() || channel.fit == car::RadioFit::kNoFrame) troubles.own = SenderTrouble::kRadio;
   for (const auto& [receiver, heard] : troubles.receivers)
     if (const ViewTrouble view = heard.current(now);
         diagnosis.trouble == SenderTrouble::kNone && view != ViewTrouble::kNone)
       diagnosis.text =
           fmt::format("car {} has shown {} for 2 s: {}", raw(receiver), how_much_shown(view), describe(view));
-  if (std::string text = explain_channel(car_.core().channel(car_.now())); !text.empty())
-    diagnosis.text = std::move(text);
+  if (diagnosis.text.empty() || channel.fit == car::RadioFit::kNoFrame) diagnosis.text = explain(channel.fit);
+  if (std::string text = explain_channel(channel); !text.empty()) diagnosis.text = std::move(text);
   state_.tell(diagnosis.text, now);
   return now + kReviewEvery;
 }

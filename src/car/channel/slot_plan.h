@@ -1,0 +1,38 @@
+// Fits a car's video to a radio with slots. Such a radio sends a block at a moment of its own choosing, full
+// or not, so video is handed over a block at a time. It also works out what to reserve, and whether the
+// radio's windows leave time for a frame and for its repair. See journal/nr-v2x.md.
+#pragma once
+
+#include <vector>
+
+#include "base/frame.h"
+#include "car/channel/settings.h"
+
+namespace sidelink::car {
+
+class SlotPlan {
+ public:
+  explicit SlotPlan(const Slots& slots) : slots_(slots) {}
+
+  void note_frame(Instant capture, Instant ready);
+
+  // Keeps back the video among the datagrams from `first` on, until it fills a block or ends its frame.
+  void fill_blocks(std::vector<Bytes>& datagrams, size_t first, Instant now);
+  Instant next_wakeup() const { return kept_until_; }
+
+  // For frames of that size. It stays the same until they have changed by much, because each new reservation
+  // begins unannounced.
+  void review(Duration period, double frame_bytes);
+  const Reservation& reservation() const { return reservation_; }
+  RadioFit fit() const;
+
+ private:
+  Slots slots_;
+  Reservation reservation_;
+  Duration age_{};  // of a usual frame, when its last piece is ready
+  std::vector<Bytes> kept_;
+  Instant kept_until_ = kNever;
+  size_t block_fill_ = 0;
+};
+
+}  // namespace sidelink::car

@@ -1,0 +1,20 @@
+// A car's direct radio, on sockets of our own or on its maker's.
+#pragma once
+
+#include <string>
+
+#include "node/io/port.h"
+
+namespace sidelink::node {
+
+class DirectLink : public Port {
+ public:
+  // Each text is empty if there is no such trouble.
+  virtual const std::string& down() const = 0;
+  virtual const std::string& trouble() const { return down(); }
+  virtual bool too_slow() const { return false; }
+};
+
+size_t video_bytes_in(ByteView datagram);
+
+}  // namespace sidelink::node
