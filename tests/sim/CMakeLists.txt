@@ -13,3 +13,4 @@ endfunction()
 foreach(first 1 51 101 151)
   search_seeds(${first} ${seeds_per_test})
 endforeach()
+search_seeds(10000000000 8)  # from here on, half of the seeds draw NR-V2X

@@ -27,10 +27,7 @@ constexpr Duration kSavedFor = 15s;
 }  // namespace
 
 AirGauge::AirGauge(const ChannelSettings& settings)
-    : airtime_(settings),
-      share_(std::min(settings.share, settings.slots
-                                          ? (getenv("LOAD") ? atof(getenv("LOAD")) : kLoadMaxInSlots)
-                                          : kLoadMax)) {}
+    : airtime_(settings), share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
 
 void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.

@@ -2,11 +2,6 @@
 
 #include <utility>
 
-#define X(n)                                              \
-  ([] {                                                   \
-    static const int v = getenv(n) ? atoi(getenv(n)) : 0; \
-    return v;                                             \
-  }())
 namespace sidelink::car {
 namespace {
 
@@ -278,7 +273,7 @@ bool SharedChannel::keep_for_gap(const Bytes& datagram, Duration wait_max, Insta
 
 void SharedChannel::pass(std::vector<Bytes>& datagrams, size_t first, Instant now) {
   if (first < datagrams.size()) mark_video(std::span(datagrams).subspan(first), now);
-  if (slot_plan_ && !X("NOFILL")) slot_plan_->fill_blocks(datagrams, first, now);
+  if (slot_plan_) slot_plan_->fill_blocks(datagrams, first, now);
   if (!gap_has_come(kept_wait_, now)) return;
   std::ranges::move(std::exchange(kept_, {}), std::back_inserter(datagrams));
 }
@@ -315,7 +310,7 @@ ChannelStatus SharedChannel::status(Instant now) const {
                        dropped_,
                        capture_shift(now)};
   if (slot_plan_ && has_place()) {
-    if (!X("NORES")) status.reservation = slot_plan_->reservation();
+    status.reservation = slot_plan_->reservation();
     status.fit = slot_plan_->fit();
   }
   return status;

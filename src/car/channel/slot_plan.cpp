@@ -35,7 +35,7 @@ void SlotPlan::fill_blocks(std::vector<Bytes>& datagrams, size_t first, Instant 
     }
     const wire::PacketHeader header = wire::parse_packet(wire::parse_direct(datagram).value().body).value();
     block_fill_ = (header.index == 0 ? 0 : block_fill_) + datagram.size() + Slots::kHeaderBytes;
-    if (block_fill_ > slots_.block_bytes && !getenv("WHOLE")) release();
+    if (block_fill_ > slots_.block_bytes) release();
     block_fill_ %= slots_.block_bytes;
     kept_.push_back(std::move(datagram));
     kept_until_ = std::min(kept_until_, header.is_last() ? now : now + slots_.window);

@@ -2,11 +2,6 @@
 
 #include <cmath>
 
-#define X(n)                                              \
-  ([] {                                                   \
-    static const int v = getenv(n) ? atoi(getenv(n)) : 0; \
-    return v;                                             \
-  }())
 namespace sidelink::car {
 namespace {
 
@@ -59,7 +54,7 @@ void LossDetector::Track::grow_to(const wire::PacketHeader& header) {
 
 // Gives the time at which the frame's last packet is overdue. No packet follows it to reveal its loss.
 Instant LossDetector::end_due(const Track& frame) const {
-  if (slots() && !X("NOCLUMP")) {
+  if (slots()) {
     const Instant by_window = frame.highest_at + slots()->window;
     const Instant usual = slot_clock_.end_of(frame.capture, frame.highest_at).value_or(by_window);
     // A frame that is still coming after that was given to the radio late.
@@ -108,15 +103,14 @@ void LossDetector::on_repair(const wire::PacketHeader& header) {
 // whether it was overtaken.
 void LossDetector::observe_pace(Track& frame, const wire::PacketHeader& header, Instant arrived) {
   if (header.is_last()) frame_ended_at_ = arrived;
-  if (slots() && !X("NOCLUMP")) {
+  if (slots()) {
     if (!header.is_last()) return;
     model_.observe_spacing(0us);
     // Stalls are counted by the packet.
     const Duration late = arrived - slot_clock_.end_of(header.capture, arrived).value_or(arrived);
     for (int packet = 0; packet < header.count; ++packet) model_.observe_stall(late);
-    slot_clock_.observe_end(header.capture, arrived, X("ONEIN") ? X("ONEIN") : 50);
-    frame_clock_.observe_end(header, slot_clock_.end_of(header.capture, arrived).value() - X("EARLY") * 1ms,
-                             0us);
+    slot_clock_.observe_end(header.capture, arrived);
+    frame_clock_.observe_end(header, slot_clock_.end_of(header.capture, arrived).value(), 0us);
   } else if (header.is_last()) {
     if (frame.unpaused_packets > 0) model_.observe_spacing(frame.unpaused_time / frame.unpaused_packets);
     // In a frame of two packets it is all that there is to learn from.
@@ -198,15 +192,13 @@ bool LossDetector::could_collide(Instant now) const {
 }
 
 bool LossDetector::video_is_due(Instant now) const {
-  return slots() && !X("NOQUIET") && now - frame_ended_at_ > slots()->short_window / 2;
+  return slots() && now - frame_ended_at_ > slots()->short_window / 2;
 }
 
 // A request that collides with a packet takes it from every receiver, and most doubts are settled by the time
 // that the frame ends. A lone receiver tells no doubts and harms nobody else, so it gains by asking at once.
 bool LossDetector::waits_for_end(const Track& frame, const Race& race, Instant now) const {
-  if (companions_ == 0 || frame.highest < 0 || frame.arrived.back() ||
-      !(could_collide(now) || (slots() && X("WAITEND"))))
-    return false;
+  if (companions_ == 0 || frame.highest < 0 || frame.arrived.back() || !could_collide(now)) return false;
   const Instant end = end_due(frame);
   return now < end && chance_in_time(race.journey, race.deadline - end) >=
                           kChanceKept * chance_in_time(race.journey, race.deadline - now);
@@ -262,7 +254,6 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
 // Bytes are cheap while the usual losses leave much of the budget idle, and grow dear quickly as they near
 // it. A stream of short frames can buy few packets, so each costs at least its share of a frame.
 double LossDetector::needless_packet_cost() const {
-  if (X("COST")) return X("COST") / 100.0;
   const double receivers = 1 + companions_;
   if (model_.loss_now() > 0) return kPacketCostInBurst * receivers;
   const double demand = kBilledPerByte * receivers * model_.usual_loss();

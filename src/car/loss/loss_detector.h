@@ -107,7 +107,7 @@ class LossDetector {
 
   Assembler& assembler_;
   FrameClock& frame_clock_;
-  LinkModel model_{slots().has_value() && !getenv("NOCLUMP")};
+  LinkModel model_{slots().has_value()};
   // The model's losses before it counted that frame, which was only guessed at, and those guessed since.
   std::optional<std::pair<FrameNumber, LossPattern>> before_guess_;
   std::vector<Track> tracks_;

@@ -12,7 +12,7 @@ namespace sidelink::car {
 
 class SlotClock {
  public:
-  void observe_end(wire::Stamp capture, Instant end, size_t kLaterOneIn) {
+  void observe_end(wire::Stamp capture, Instant end) {
     if (lags_.size() == kFramesKept) lags_.erase(lags_.begin());
     const wire::Stamp newest = lags_.emplace_back(wire::Stamp{} + (wire::stamp(end) - capture));
     std::vector<wire::Stamp> ranked = lags_;
@@ -28,6 +28,7 @@ class SlotClock {
 
  private:
   static constexpr size_t kFramesKept = 100;
+  static constexpr int kLaterOneIn = 50;
 
   std::vector<wire::Stamp> lags_;  // as stamps, because they span two cars' clocks and may wrap
   Duration lag_{};

@@ -8,7 +8,7 @@ constexpr double kChanceMin = 0.1;
 
 // Late repairs are billed too. Even with budget to spare, only this share of it may be expected to go on
 // them, and only half of what is left of that on any one frame.
-const double kWasteShare = getenv("WASTE") ? atof(getenv("WASTE")) : 0.19;
+constexpr double kWasteShare = 0.19;
 
 // A stream's income is the budget that its video earns. A burst that is under way is expected to take the
 // income of this long, by small frames that earn nothing or by large repairs.

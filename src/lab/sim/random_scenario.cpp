@@ -18,6 +18,9 @@ constexpr double kTenureAndWarningS = 35;
 constexpr double kHoldLonger = 12;
 constexpr double kHoldSequel = 4;
 
+// Lower seeds never draw that radio, so that those which tests and known issues name keep their scenarios.
+constexpr uint64_t kNrV2xSeedMin = 10'000'000'000;
+
 // Draws in sequence: one seed only ever has to give one scenario.
 class RandomScenario {
  public:
@@ -42,6 +45,7 @@ class RandomScenario {
       if (overhead_bytes == 48 && group.video.bitrate_mbps == 1) group.video.bitrate_mbps = 0.7;
     }
     draw_channel();
+    draw_nr_v2x();
     for (uint32_t stories = pick({0U, 1U, 2U, 3U, 4U, 6U}); stories > 0; --stories) draw_story();
     for (uint32_t stories = pick({0U, 0U, 1U, 2U}); stories > 0; --stories) draw_path_story();
     add_ledger_stories(scenario_, trouble_s_, fragile_);
@@ -106,6 +110,23 @@ class RandomScenario {
     if (!dice[9].chance(0.4)) return;
     trouble_s_ += kTenureAndWarningS;
     scenario_.duration_s += kTenureAndWarningS;
+  }
+
+  void draw_nr_v2x() {
+    const Dice dice = dice_.of("nr-v2x");
+    if (scenario_.seed < kNrV2xSeedMin || !dice[0].chance(0.5)) return;
+    Group& group = scenario_.groups.front();
+    group.channel = std::max(group.channel, 1U);
+    group.beacons = dice[1].chance(0.5);
+    group.direct.crowding = 0;
+    group.direct.nr_v2x = {.bandwidth_mhz = dice[2].chance(0.5) ? 20U : 40U,
+                           .subcarrier_khz = dice[3].chance(0.2) ? 15U : 30U,
+                           .mcs = dice[4].chance(0.3) ? 16U : 22U,
+                           .window_ms = dice[5].chance(0.3) ? 20.0 : 10.0,
+                           .short_window_ms = dice[6].chance(0.3) ? 10.0 : 5.0,
+                           .timing_lost_share = dice[7].chance(0.2) ? 0.02 : 0,
+                           .timing_lost_s = {0.1, 0.5},
+                           .described = dice[8].chance(0.9)};
   }
 
   void draw_city() {

@@ -1,0 +1,33 @@
+#include "car/channel/slot_plan.h"
+
+#include <gtest/gtest.h>
+
+namespace sidelink::car {
+namespace {
+
+RadioFit fit_of(const Slots& slots) {
+  SlotPlan plan(slots);
+  for (int frame = 0; frame < 60; ++frame) plan.note_frame(Instant{}, Instant{14ms});
+  plan.review(33'333us, 16'667);
+  return plan.fit();
+}
+
+TEST(SlotPlan, NamesWhatARadioLeavesNoTimeFor) {
+  EXPECT_EQ(fit_of({}), RadioFit::kFits);
+  EXPECT_EQ(fit_of({.window = 20ms, .short_window = 20ms}), RadioFit::kNoRepair);
+  EXPECT_EQ(fit_of({.window = 100ms}), RadioFit::kNoFrame);
+  EXPECT_EQ(fit_of({.slot = 1ms, .block_bytes = 500}), RadioFit::kNoFrame);
+}
+
+TEST(SlotPlan, KeepsItsReservationUntilFramesHaveChangedByMuch) {
+  SlotPlan plan(Slots{});
+  plan.review(33'333us, 16'000);
+  const Reservation first = plan.reservation();
+  plan.review(33'400us, 17'000);
+  EXPECT_EQ(plan.reservation(), first);
+  plan.review(33'400us, 8'000);
+  EXPECT_EQ(plan.reservation().bytes, first.bytes / 2);
+}
+
+}  // namespace
+}  // namespace sidelink::car
