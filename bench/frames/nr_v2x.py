@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Missed frames on NR-V2X beside 802.11p, in virtual time: nr_v2x.py SIDELINK [--seeds N...] [--only WORD...]"""
+"""Missed frames on NR-V2X beside 802.11p, in virtual time."""
 import argparse
 import json
 import re
@@ -11,7 +11,7 @@ from statistics import mean
 from typing import Any
 
 SCENARIO = (Path(__file__).parents[2] / "scenarios/nr-v2x.toml").read_text()
-MODES = [["--repair", "off"], [], ["--direct-resend", "on"]]
+MODES: list[list[str]] = [["--repair", "off"], [], ["--direct-resend", "on"]]
 
 
 def changed(text: str = SCENARIO, **keys: float) -> str:
@@ -48,8 +48,8 @@ def cases() -> dict[str, str]:
 def simulate(program: str, text: str, options: list[str]) -> Any:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "s.toml").write_text(text)
-        subprocess.run([program, "sim", f"{folder}/s.toml", "--out", f"{folder}/out", "--threads", "1", *options],
-                       capture_output=True)
+        subprocess.run([program, "sim", f"{folder}/s.toml", "--out", f"{folder}/out", "--threads", "1",
+                        *options], capture_output=True)
         return json.loads(Path(folder, "out/summary.json").read_text())
 
 
@@ -58,17 +58,20 @@ def main() -> None:
     parser.add_argument("program")
     parser.add_argument("--seeds", nargs="+", default=["1"])
     parser.add_argument("--duration", default="120")
+    parser.add_argument("--convoys", type=int, default=60)
     parser.add_argument("--only", nargs="+", default=[""], help="the cases whose names begin so")
     args = parser.parse_args()
     print("| case | missed: no repair | cellular | both paths | damaged | spurious | violations |")
     with ThreadPoolExecutor(8) as pool:
-        runs = {name: [[pool.submit(simulate, args.program, text, [*mode, "--seed", seed, "--duration", args.duration])
+        runs = {name: [[pool.submit(simulate, args.program, changed(text, count=args.convoys),
+                                    [*mode, "--seed", seed, "--duration", args.duration])
                         for seed in args.seeds] for mode in MODES]
                 for name, text in cases().items() if name.startswith(tuple(args.only))}
         for name, futures in runs.items():
             modes = [[run.result() for run in mode] for mode in futures]
             shares = [mean(run["frames"]["missed_share"] for run in mode) for mode in modes]
-            shares.append(shares[1] + mean(run["frames"]["rescued"] / run["frames"]["due"] for run in modes[1]))
+            rescued = mean(run["frames"]["rescued"] / run["frames"]["due"] for run in modes[1])
+            shares.append(shares[1] + rescued)
             shares.append(mean(run["cellular"]["spurious_share"] or 0 for run in modes[1]))
             violations = sum(sum(run["violations"].values()) for mode in modes for run in mode)
             print(f"| {name} |", *(f"{share:.2%} |" for share in shares), violations, "|", flush=True)
