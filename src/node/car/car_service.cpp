@@ -52,8 +52,9 @@ Result<std::unique_ptr<Screen>> open_output(const OutputConfig& config, const st
 }
 
 Result<std::unique_ptr<DirectLink>> open_direct(EventLoop& loop, const CarConfig& config) {
-  if (config.given_sockets) return GivenRadio::open(*config.given_sockets);
-  return Radio::open(loop, config.direct, config.direct_to, config.video.encoder.bitrate_mbps);
+  const double stream_mbps = config.video.encoder.bitrate_mbps;
+  if (config.given_sockets) return GivenRadio::open(loop, *config.given_sockets, stream_mbps);
+  return Radio::open(loop, config.direct, config.direct_to, stream_mbps);
 }
 
 std::vector<Address> relay_addresses(const wire::City& city) {

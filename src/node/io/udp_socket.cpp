@@ -199,6 +199,9 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const UdpOptions& options) {
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::adopt(Descriptor socket, const UdpOptions& options) {
   std::unique_ptr<UdpSocket> adopted(new UdpSocket(options));
+  // Its owner chose its link, so no socket of ours can take its place.
+  adopted->beside_ = true;
+  if (!options.interface.empty()) adopted->interface_index_ = if_nametoindex(options.interface.c_str());
   tune(socket, options);
   return adopted->take(std::move(socket)).map([&] { return std::move(adopted); });
 }

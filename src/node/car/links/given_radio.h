@@ -1,41 +1,47 @@
-// A direct radio whose maker's software has opened the sockets, as for C-V2X. The radio queues and schedules
-// for itself, so each datagram goes to it at once: video on one socket, and all else on the other.
+// A direct radio whose maker's software has opened the sockets, as for C-V2X. Video goes on one socket and
+// all else on the other, and each is watched like a radio of our own, so video that never left earns no
+// budget.
 #pragma once
 
-#include "base/trouble.h"
 #include "node/car/common/car_config.h"
-#include "node/car/links/direct_link.h"
+#include "node/car/links/radio.h"
 
 namespace sidelink::node {
 
 class GivenRadio final : public DirectLink {
  public:
-  static Result<std::unique_ptr<GivenRadio>> open(const GivenSockets& given);  // on copies of the descriptors
+  // On copies of the descriptors.
+  static Result<std::unique_ptr<GivenRadio>> open(EventLoop& loop, const GivenSockets& given,
+                                                  double stream_mbps);
 
   int descriptor() const override { return listener_->descriptor(); }
   Batch receive() override { return listener_->receive(); }
   void send(const Address& to, ByteView bytes, Instant send_by) override;
-  void flush() override {}
+  void flush() override;
+  size_t queued_bytes() const override { return video_.radio->queued_bytes(); }
   Unaired take_unaired() override;
   PortCounters counters() const override;
-  const std::string& down() const override { return suspended_.empty() ? refusal_ : suspended_; }
-  const std::string& trouble() const override;
-  bool too_slow() const override;
+  const std::string& down() const override;
+  const std::string& trouble() const override { return down().empty() ? video_.radio->trouble() : down(); }
+  bool too_slow() const override { return video_.radio->too_slow(); }
 
   void set_suspended(const std::optional<std::string>& cause);  // nothing is sent while there is one
 
  private:
-  GivenRadio() = default;
+  struct Flow {
+    Address to;
+    std::unique_ptr<Radio> radio;
+  };
 
-  Descriptor video_;
-  Descriptor messages_;
+  GivenRadio() = default;
+  static Result<Flow> open_flow(EventLoop& loop, int socket, std::string_view name, double stream_mbps);
+
+  Flow video_;
+  Flow messages_;
   std::unique_ptr<UdpSocket> listener_;
-  PortCounters sent_;
-  size_t unaired_bytes_ = 0;
   std::string suspended_;
-  std::string refusal_;
-  int refused_by_ = -1;  // only that socket can show that the refusal is over
-  Recurring full_;
+  uint64_t withheld_ = 0;  // datagrams, while it was suspended
+  size_t withheld_video_bytes_ = 0;
 };
 
 }  // namespace sidelink::node

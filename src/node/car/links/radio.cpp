@@ -54,6 +54,15 @@ Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& op
       new Radio(loop, options.interface, std::move(*listener), std::move(lanes), stream_mbps));
 }
 
+std::unique_ptr<Radio> Radio::over(EventLoop& loop, std::unique_ptr<UdpSocket> counted, const Address& to,
+                                   double stream_mbps) {
+  std::string interface = counted->interface();
+  std::vector<Lane> lanes(1);
+  lanes.front().to = to;
+  lanes.front().socket = std::move(counted);
+  return std::unique_ptr<Radio>(new Radio(loop, std::move(interface), {}, std::move(lanes), stream_mbps));
+}
+
 Radio::Radio(EventLoop& loop, std::string interface, std::unique_ptr<UdpSocket> listener,
              std::vector<Lane> lanes, double stream_mbps)
     : interface_(std::move(interface)),

@@ -19,6 +19,9 @@ class Radio final : public DirectLink {
   // It sends only to `destinations`. `stream_mbps` is what each of them must be able to get.
   static Result<std::unique_ptr<Radio>> open(EventLoop& loop, const UdpOptions& options,
                                              const std::vector<Address>& destinations, double stream_mbps);
+  // On a socket that is already open, and sends to that one address.
+  static std::unique_ptr<Radio> over(EventLoop& loop, std::unique_ptr<UdpSocket> counted, const Address& to,
+                                     double stream_mbps);
 
   int descriptor() const override { return listener().descriptor(); }
   Batch receive() override { return listener().receive(); }
