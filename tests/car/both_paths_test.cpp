@@ -1,4 +1,6 @@
 // Resends on the direct link, beside repairs over cellular.
+#include <random>
+
 #include "support/known_bug.h"
 #include "support/trip_test.h"
 
@@ -94,6 +96,7 @@ TEST_F(Resend, StopsWhileTheRadioReadsABusyChannelAndThenResumes) {
 
 TEST_F(Resend, OverheardAirtimeStandsInForReadingsThatStop) {
   start(1, 54);
+  trip->packet_spacing = 320us;
   const auto status = [&] { return trip->car(kNear).channel(trip->now()); };
   run_with_busy_share(0.7, 3s);
   EXPECT_TRUE(status().load_is_read);
@@ -101,6 +104,17 @@ TEST_F(Resend, OverheardAirtimeStandsInForReadingsThatStop) {
   trip->run(5s);
   EXPECT_FALSE(status().load_is_read);
   EXPECT_NEAR(status().load, 0.21, 0.02);  // 21 packets of 0.32 ms in every 33
+}
+
+// Requests are repeated closely on a link that has no waits for access, and take little of its time.
+TEST_F(Resend, ABurstsOwnRequestsDoNotPassForACrowd) {
+  start();
+  trip->run(1s);
+  std::mt19937 dice(1);
+  trip->drops = [&](const Datagram& datagram) {
+    return datagram.kind() == Kind::kUpload || (packet_in(datagram) && dice() % 4 == 0);
+  };
+  EXPECT_LE(trip->run_counting_missed(4s), 2);
 }
 
 }  // namespace

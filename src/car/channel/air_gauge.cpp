@@ -39,7 +39,9 @@ void AirGauge::note_reading(double busy_share, Instant now) {
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
 
 void AirGauge::note_datagram(size_t bytes, Instant now) {
-  counted_ += airtime_.of_datagram(bytes);
+  // Where nothing waits for access, the count is what the radio would have read.
+  counted_ +=
+      waits_for_access_ ? airtime_.of_datagram(bytes) : from_ms(to_ms(airtime_.bare(bytes)) / kSensedShare);
   slot_began_ = std::min(slot_began_, now);
   const Duration slot = now - slot_began_;
   if (slot < kSlot) return;

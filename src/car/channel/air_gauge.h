@@ -19,6 +19,8 @@ class AirGauge {
   void note_reading(double busy_share, Instant now);
   // Each that the car sends or hears. They stand in for readings that do not come.
   void note_datagram(size_t bytes, Instant now);
+  // How far apart a receiver hears a frame's full packets, which shows whether datagrams wait for access.
+  void note_spacing(Duration spacing) { waits_for_access_ = airtime_.shows_access(spacing); }
 
   double load() const { return load_; }  // with the waits for access, as the streams' share is
   bool has_readings(Instant now) const;
@@ -35,6 +37,7 @@ class AirGauge {
 
   Airtime airtime_;
   double share_;
+  bool waits_for_access_ = true;
   double reading_ = 0;
   Instant read_at_ = kLongAgo;
   Instant slot_began_ = kNever;

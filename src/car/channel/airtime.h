@@ -23,6 +23,11 @@ class Airtime {
   // With the usual wait for access.
   Duration of_datagram(size_t bytes) const { return span(fixed_us_ + static_cast<double>(bytes) * byte_us_); }
 
+  // With no wait.
+  Duration bare(size_t bytes) const {
+    return span((kLinkHeaderBytes + static_cast<double>(bytes)) * byte_us_);
+  }
+
   // Whether full packets that come this far apart can have waited for access. Those that cross a cable, or a
   // radio that has the air to itself, come at the bare rate.
   bool shows_access(Duration spacing) const {

@@ -120,6 +120,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   }
   if (kind == wire::Kind::kVideo) {
     detector_.on_original(*header, arrived);
+    context_.air.note_spacing(detector_.spacing());
     inquiry_.on_video(packet.size(), arrived);
   }
   wakeup_ = kLongAgo;
