@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include "node/io/clock.h"
+#include "wire/cellular.h"
 #include "wire/direct.h"
 
 namespace sidelink::bench {
@@ -34,6 +35,13 @@ void note_requests(Convoy& convoy, uint32_t receiver, ByteView sealed, RunTime s
     RunTime& asked = convoy.passages[frame->second].receivers[receiver].asked;
     asked = std::min(asked, sent);
   }
+}
+
+void note_arrival(Convoy& convoy, uint32_t receiver, ByteView packet, RunTime arrival) {
+  const wire::PacketHeader header = wire::parse_packet(packet).value();
+  Passage& passage = convoy.passages.at(convoy.frames_by_number.at(header.frame));
+  RunTime& first = passage.receivers[receiver].arrivals.try_emplace(header.index, arrival).first->second;
+  first = std::min(first, arrival);
 }
 
 }  // namespace
@@ -129,6 +137,8 @@ void Links::broadcast(const Car& car, const node::Arrival& datagram) {
     const RunTime arrival = convoy.radio.receive(car.position, to, airing, 0).arrival;
     if (arrival == lab::kEndOfTime) continue;
     hold(convoy.zero + arrival, *air_, with_port(car_address(convoy, to), kRadioPort), datagram.bytes);
+    if (to > 0 && (passage != nullptr || parsed.kind == wire::Kind::kResend))
+      note_arrival(convoy, to - 1, parsed.body, arrival);
     if (passage == nullptr) continue;
     Passage::AtReceiver& heard = passage->receivers[to - 1];
     ++heard.packets;
@@ -170,7 +180,7 @@ void Links::carry_down(const Car& car, const node::Arrival& datagram) {
   hold(convoy.zero + arrival, *sites_.at(raw(relay)),
        with_port(car_address(convoy, car.position), kModemPort), datagram.bytes);
   if (wire::kind_of(datagram.bytes) == wire::Kind::kRepair)
-    convoy.repairs[car.position - 1].push_back(arrival);
+    note_arrival(convoy, car.position - 1, wire::parse_cellular(datagram.bytes).value().body, arrival);
 }
 
 // In `sim` a sender makes its first offer as its camera starts. Ours has been running for a while, and would

@@ -24,9 +24,10 @@ using lab::RunTime;
 // What the links saw of one frame.
 struct Passage {
   struct AtReceiver {
-    size_t packets = 0;  // that came on the direct link
+    size_t packets = 0;  // that came on the direct link when they were first sent
     RunTime heard_last{};
     RunTime asked = lab::kEndOfTime;
+    std::map<uint16_t, RunTime> arrivals;  // of each packet's first copy, by any way
   };
 
   RunTime sent_first = lab::kEndOfTime;
@@ -49,7 +50,6 @@ struct Convoy {
   std::vector<lab::CellularLeg> legs;
   std::map<int64_t, Passage> passages;
   std::map<FrameNumber, int64_t> frames_by_number;
-  std::array<std::vector<RunTime>, kReceiversMax> repairs;  // when each came
   size_t billed_bytes = 0;
 };
 

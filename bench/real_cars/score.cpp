@@ -28,15 +28,13 @@ void add_stages(const Convoy& convoy, size_t receiver, int64_t frame, RunTime sh
   const Passage& passage = convoy.passages.at(frame);
   const Passage::AtReceiver& heard = passage.receivers[receiver];
   const RunTime capture = convoy.capture(frame);
-  if (heard.packets == passage.packets && heard.heard_last <= shown) {
+  RunTime repaired{};
+  for (const auto& [index, arrival] : heard.arrivals) repaired = std::max(repaired, arrival);
+  if (heard.packets == passage.packets && heard.heard_last == repaired) {
     sums.add("whole_ms", to_ms(heard.heard_last - capture));
     sums.add("shown_ms", to_ms(shown - capture));
     return;
   }
-  const std::vector<RunTime>& repairs = convoy.repairs[receiver];
-  RunTime repaired = heard.heard_last;
-  for (const RunTime arrival : repairs)
-    if (arrival <= shown) repaired = std::max(repaired, arrival);
   sums.add("after_repair_ms", to_ms(shown - repaired));
   if (heard.asked < shown) sums.add("asked_ms", to_ms(heard.asked - capture));
   sums.add("repaired_ms", to_ms(repaired - capture));
@@ -49,6 +47,11 @@ std::string why_missed(const Convoy& convoy, size_t receiver, int64_t frame) {
   if (passage == convoy.passages.end()) return "unsent";
   const Passage::AtReceiver& heard = passage->second.receivers[receiver];
   if (heard.packets >= passage->second.packets) return "undamaged";
+  const auto in_time = [&](const auto& each) {
+    return each.second - convoy.capture(frame) <= kFrameDeadline;
+  };
+  if (std::cmp_equal(std::ranges::count_if(heard.arrivals, in_time), passage->second.packets))
+    return "whole just too late";
   return heard.asked - convoy.capture(frame) > kFrameDeadline ? "not asked for" : "asked for";
 }
 
