@@ -9,6 +9,9 @@
 namespace sidelink::gstreamer {
 namespace {
 
+// A source is paused after its sink, and may stamp a picture in between.
+constexpr GstClockTime kPausingTime = 50 * GST_MSECOND;
+
 struct Sink {
   static inline GstElementClass* parent = nullptr;
 
@@ -66,6 +69,10 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
     return gst_base_sink_wait_preroll(base);
   const std::optional<GstClockTimeDiff> lead = running_lead(GST_ELEMENT(base));
   if (!lead) return refuse(base, "the pipeline has no clock, so capture times are not known");
+  // Running time stands still in a pause, so a picture from before one would seem that much younger.
+  const GstClockTime paused_at = gst_element_get_start_time(GST_ELEMENT(base));
+  if (GST_CLOCK_TIME_IS_VALID(paused_at) && paused_at > 0 && running < paused_at + kPausingTime)
+    return GST_FLOW_OK;
   const int64_t capture_ns =
       std::min(static_cast<int64_t>(running) - *lead + gst_base_sink_get_ts_offset(base), sidelink_now_ns());
 

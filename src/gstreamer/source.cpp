@@ -30,11 +30,12 @@ struct Source {
   // Under the object's lock.
   bool playing;
   bool ending;
+  bool pushing_road;
   std::optional<bool> timely;  // what the pipeline has said of the last buffer
   bool reported;               // by the sink
   int64_t stamp;               // of the last buffer
 
-  // The display's thread's, while there is one.
+  // Under the pad's stream lock, while there is a display.
   GstVideoInfo info;
   bool ended;
   bool sink_reports;  // Then its silence means that a filter has dropped the buffer to catch up.
@@ -81,8 +82,11 @@ GstBuffer* copy_of(const SidelinkImage& image, const GstVideoInfo& info) {
 
 // Whether the pipeline took the picture. One without a deadline is a notice, which is pushed even in a pause:
 // a paused sink shows it in place of the last road.
-bool push(Source& source, const SidelinkImage& image, std::optional<int64_t> deadline_ns) {
-  const auto [playing, ending] = locked(source, [&] { return std::pair(source.playing, source.ending); });
+bool push_locked(Source& source, const SidelinkImage& image, std::optional<int64_t> deadline_ns) {
+  const auto [playing, ending] = locked(source, [&] {
+    source.pushing_road = deadline_ns && source.playing && !source.ending;
+    return std::pair(source.playing, source.ending);
+  });
   if (source.ended || (deadline_ns && !playing)) return false;
   const bool road = deadline_ns && !ending;
   announce(source, image);
@@ -121,6 +125,26 @@ bool push(Source& source, const SidelinkImage& image, std::optional<int64_t> dea
          });
 }
 
+bool push(Source& source, const SidelinkImage& image, std::optional<int64_t> deadline_ns) {
+  [[maybe_unused]] g_autoptr(GRecMutexLocker) lock =
+      g_rec_mutex_locker_new(GST_PAD_GET_STREAM_LOCK(source.pad));
+  const bool taken = push_locked(source, image, deadline_ns);
+  locked(source, [&] { source.pushing_road = false; });
+  return taken;
+}
+
+// A sink that is paused with a road in its hands would keep it on the screen, hold up the notice that is to
+// replace it, and show it again later. A recording is left alone, because a flush empties its file.
+void take_road_back(Source& source) {
+  g_autoptr(GstQuery) recording = gst_query_new_uri();
+  if (gst_pad_peer_query(source.pad, recording)) return;
+  gst_pad_push_event(source.pad, gst_event_new_flush_start());
+  [[maybe_unused]] g_autoptr(GRecMutexLocker) lock =
+      g_rec_mutex_locker_new(GST_PAD_GET_STREAM_LOCK(source.pad));
+  gst_pad_push_event(source.pad, gst_event_new_flush_stop(FALSE));
+  source.info = {};  // so that the stream is announced again
+}
+
 bool open_display(Source& source) {
   source.info = {};
   source.ended = source.sink_reports = false;
@@ -148,7 +172,11 @@ bool open_display(Source& source) {
 GstStateChangeReturn change_state(GstElement* element, GstStateChange change) {
   Source& source = source_of(element);
   const GstState next = GST_STATE_TRANSITION_NEXT(change);
-  locked(source, [&] { source.playing = next == GST_STATE_PLAYING; });
+  const bool pushing_road = locked(source, [&] {
+    source.playing = next == GST_STATE_PLAYING;
+    return source.pushing_road;
+  });
+  if (change == GST_STATE_CHANGE_PLAYING_TO_PAUSED && pushing_road) take_road_back(source);
   if (next == GST_STATE_PLAYING && source.display == nullptr && !open_display(source))
     return GST_STATE_CHANGE_FAILURE;
   const GstStateChangeReturn outcome = Source::parent->change_state(element, change);

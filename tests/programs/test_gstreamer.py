@@ -5,8 +5,10 @@ import re
 import signal
 import statistics
 import subprocess
+import sys
 import threading
 import time
+from collections.abc import Callable
 
 from fleet import until, watching
 from plugin import with_plugin
@@ -63,6 +65,16 @@ class Elements(CameraTest):
         until("the road is shown", lambda: len(roads()) >= count)
         return roads()
 
+    def pausing(self, pipeline: str) -> tuple[Callable[[str], object], list[str]]:
+        """A way to give orders to pausing.py, and the lines that it prints."""
+        program = self.enterContext(subprocess.Popen(
+            [sys.executable, ROOT / "tests/programs/pausing.py", pipeline], cwd=self.folder,
+            env=with_plugin(), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1))
+        self.addCleanup(program.kill)
+        said: list[str] = []
+        threading.Thread(target=said.extend, args=[map(str.strip, program.stdout or ())], daemon=True).start()
+        return lambda order: print(order, file=program.stdin), said
+
     def test_each_format_arrives_in_its_true_colours(self) -> None:
         self.loopback_car(1, OWN_PICTURES)
         self.loopback_car(2, watching(1) + RAW).start()
@@ -117,6 +129,45 @@ class Elements(CameraTest):
         self.player.send_signal(signal.SIGINT)
         self.assertEqual(self.player.wait(30), 0)
         until("the screen is black", lambda: set(self.seen[-1][0]) == {16, 128})
+
+    def test_a_picture_from_before_a_pause_is_not_sent(self) -> None:
+        sender = self.loopback_car(1, OWN_PICTURES)
+        receiver = self.loopback_car(2, watching(1)).start()
+        pipeline = self.sending().removeprefix("gst-launch-1.0").replace(" ! ", " name=here ! ", 1)
+        order, said = self.pausing(f"{pipeline} name=sink")
+        receiver.await_more("frames_received_total", 5)
+        order("hold")
+        until("it pauses", lambda: said.count("held") >= 2)
+        sent, pauses = sender.metric("frames_sent_total"), said.count("held")
+        until("it pauses again", lambda: said.count("held") >= pauses + 5)
+        self.assertEqual(sender.metric("frames_sent_total"), sent)
+        order("play")
+        receiver.await_more("frames_received_total", 5)
+
+    def test_a_pause_leaves_no_road_on_the_screen(self) -> None:
+        self.loopback_car(1, OWN_PICTURES)
+        self.loopback_car(2, watching(1) + RAW).start()
+        self.launch(self.sending())
+        source = "sidelinksrc raw=ahead.y4m name=here ! videoconvert qos=false"
+        order, said = self.pausing(f"{source} ! fakesink name=sink sync=true signal-handoffs=true")
+        until("the road is shown", lambda: "road" in said)
+        order("stay")
+        until("the screen is blank", lambda: "paused" in said and said[-1] == "notice")
+        order("play")
+        until("the road is back", lambda: said[-3:] == ["road"] * 3)
+
+    def test_a_pause_empties_no_recording(self) -> None:
+        self.loopback_car(1, OWN_PICTURES)
+        self.loopback_car(2, watching(1) + RAW).start()
+        self.launch(self.sending())
+        order, said = self.pausing(
+            "sidelinksrc raw=ahead.y4m name=here ! videoconvert ! filesink name=sink location=drive.yuv")
+        recording = self.folder / "drive.yuv"
+        until("pictures are recorded", lambda: recording.exists() and recording.stat().st_size > 0)
+        order("stay")
+        until("it pauses", lambda: "paused" in said)
+        time.sleep(0.5)
+        self.assertGreater(recording.stat().st_size, 0)
 
     def test_what_makes_no_sense_is_refused_with_the_cause(self) -> None:
         for pipeline, cause in (("sidelinksrc ! fakesink", "set `raw`"),
