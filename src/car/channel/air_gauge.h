@@ -19,8 +19,8 @@ class AirGauge {
   void note_reading(double busy_share, Instant now);
   // Each that the car sends or hears. They stand in for readings that do not come.
   void note_datagram(size_t bytes, Instant now);
-  // How far apart a receiver hears a frame's full packets, which shows whether datagrams wait for access.
-  void note_spacing(Duration spacing) { waits_for_access_ = airtime_.shows_access(spacing); }
+  // Where datagrams do not contend for the air, requests are repeated closely, and wait for no access.
+  void note_contention(bool contends) { waits_for_access_ = contends; }
 
   double load() const { return load_; }  // with the waits for access, as the streams' share is
   bool has_readings(Instant now) const;

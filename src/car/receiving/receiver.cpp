@@ -120,7 +120,7 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   }
   if (kind == wire::Kind::kVideo) {
     detector_.on_original(*header, arrived);
-    context_.air.note_spacing(detector_.spacing());
+    if (context_.policy().direct_resend) context_.air.note_contention(detector_.could_collide(arrived));
     inquiry_.on_video(packet.size(), arrived);
   }
   wakeup_ = kLongAgo;

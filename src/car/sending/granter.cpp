@@ -126,7 +126,9 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
   if (!feedback.requests.empty() && feedback.counter == watcher.channel.newest() &&
       std::exchange(fortune.rescues, feedback.rescues) != feedback.rescues)
     fortune.hunger.note_rescue(watcher.last_heard);
-  if (feedback.resends) context_.air.note_spacing(feedback.resends->spacing);
+  if (feedback.resends)
+    context_.air.note_contention(
+        context_.channel.could_collide(feedback.resends->spacing, watcher.last_heard));
   if (feedback.resends && feedback.resends->helper != CarId{}) fortune.helped_at = watcher.last_heard;
   for (const wire::Request& request : feedback.requests) {
     const auto frame = std::ranges::find(frames_, request.frame, &SentFrame::number);
