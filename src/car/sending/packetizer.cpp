@@ -5,7 +5,7 @@ namespace {
 
 // The longer a frame is on the air, the likelier it is to meet a fade. Sending its first packet and then
 // pausing for the encoder costs more in that way than its head start gains.
-const uint16_t kFirstPacketsMin = getenv("TRIAL_ONE_PACKET") ? 1 : 2;
+constexpr uint16_t kFirstPacketsMin = 2;
 
 }  // namespace
 

@@ -113,7 +113,6 @@ Result<EncodedFrame> FrameEncoding::send(const SourceFrame& header, const PieceS
     held.clear();
   }
   tools_.unfinished = false;
-  if (!scene_.by_rows) std::ignore = pictures_.readout.await_all();
   reconstruct_sent_tile(0);
   reconstruct_sent_tile(1);
   return EncodedFrame{.coverage = coverage, .bytes = static_cast<size_t>(spent_)};
@@ -183,7 +182,6 @@ FrameEncoding::LaterTry FrameEncoding::try_later(size_t place, double spent) {
 
 Result<> FrameEncoding::await_rows(size_t place) {
   TilePlan& plan = tiles_[place];
-  if (!scene_.by_rows && place < 2) return {};
   return pictures_.readout.await(bottom_of(plan.tile.window)).map([&] {
     if (!scene_.by_rows) return;
     guessed_ += plan.bytes(planned_);

@@ -94,11 +94,6 @@ std::vector<Tile> cut_full(PictureSize size, Window band, Sending sending) {
   }
   // The radio waits for a packet's worth, and the middle of the road is the likeliest to fill one alone.
   std::vector<Span> parts = divide(columns, many * 4);
-  static const bool eighths = getenv("TRIAL_EIGHTHS");
-  if (parts.size() == 4 && eighths) {
-    const std::vector<Span> cut = divide(columns, 8);
-    parts = {cut[3], cut[4], cut[2], cut[5], parts[0], parts[3]};
-  }
   if (parts.size() == 4) parts = {parts[1], parts[0], {parts[2].first, size.width}};
   for (const Span part : parts) tiles.push_back({window_of(part, core)});
   add_strips({core.end, size.height}, 1);

@@ -57,7 +57,7 @@ struct TileEncoder::State {
     const Picture* basis = reference ? references.find(*reference) : nullptr;
     Readout readout(picture, basis, request.await_rows, difficulty);
     const bool by_rows = static_cast<bool>(request.await_rows);
-    if (Result<> begun = readout.await((by_rows || getenv("TRIAL_LAZY")) && !resized ? 0 : size.height); !begun) {
+    if (Result<> begun = readout.await(by_rows && !resized ? 0 : size.height); !begun) {
       size = {0, 0};
       return fail(begun.error());
     }

@@ -84,8 +84,6 @@ class V4l2Camera final : public LiveCamera {
   // during it. Short waits keep an unnoticed stall short.
   bool await_buffer() {
     if (wait_for(device_->descriptor(), POLLIN, kLongAgo)) return true;
-    if (getenv("TRIAL_SPIN") && !wait_for(device_->descriptor(), POLLIN, heard_ + 32ms))
-      while (system_now() < heard_ + 35ms && !wait_for(device_->descriptor(), POLLIN, kLongAgo)) continue;
     const Duration wait = stamped_ ? kWaitMax : kLookEvery;
     for (const Instant until = system_now() + kWaitMax; (empty_at_ = system_now()) < until;) {
       if (!wait_for(device_->descriptor(), POLLIN, empty_at_ + wait)) continue;

@@ -10,8 +10,6 @@
 
 namespace sidelink::node {
 
-thread_local std::function<void()> offer_later;
-
 Result<std::unique_ptr<PictureStream>> PictureStream::open(EventLoop& loop, CarProcess& car, Feed& feed,
                                                            const media::EncoderSettings& settings) {
   Result<std::unique_ptr<media::TileEncoder>> encoder = media::TileEncoder::create(settings);
@@ -79,11 +77,9 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
     };
   }
   Result<> sent;
-  int pieces = 0;
   const Result<media::EncodedFrame> encoded = encoder_->encode(picture, request, [&](SourceFrame piece) {
     if (!piece.more && finishes && !finishes(piece.coverage)) return;
     if (Result<> outcome = stream_.send(std::move(piece)); !outcome) sent = std::move(outcome);
-    if (offer_later && ++pieces == 2) std::exchange(offer_later, nullptr)();
   });
   if (!encoded) return fail(encoded.error());
   empty_ = encoded->empty;
@@ -116,14 +112,12 @@ Result<> PictureStream::send_live(const media::Picture& picture, Instant capture
     const int rows = await_rows ? await_rows(wanted) : wanted;
     if (rows < picture.height() || life.valid()) return rows;
     life = std::async(std::launch::deferred, [&] { return liveness_.judge(picture, capture, from); });
-    if (!getenv("TRIAL_LATE_JUDGE") || await_rows || suspect_) judging_.offer([life] { life.wait(); });
-    else offer_later = [this, life] { judging_.offer([life] { life.wait(); }); };
+    judging_.offer([life] { life.wait(); });
     return rows;
   };
   // The other thread must have done with the picture, however this ends.
   const absl::Cleanup join = [&] {
     if (life.valid()) life.wait();
-    offer_later = nullptr;
   };
   bool decided = false;
   const auto admitted = [&] {
