@@ -137,14 +137,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
     auto message = parser_->release();
     const bool head = message.method() == beast::http::verb::head;
     const std::string_view target = message.target();
+    const size_t path_size = std::min(target.find('?'), target.size());
     Request request{head ? "GET" : std::string(message.method_string()),
-                    std::string(target.substr(0, target.find('?'))),
+                    std::string(target.substr(0, path_size)),
                     std::string(message[beast::http::field::host]),
                     std::move(message.body()),
                     peer_,
                     local_,
                     tls_ ? SSL_get0_peer_certificate(tls_->native_handle()) : nullptr,
-                    time_unread()};
+                    time_unread(),
+                    std::string(target.substr(path_size))};
     asio::post(shared_.answering, [self = shared_from_this(), request = std::move(request), head,
                                    keep_alive = message.keep_alive(),
                                    work = asio::make_work_guard(shared_.network)]() mutable {

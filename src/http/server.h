@@ -29,6 +29,7 @@ struct Request {
   Address local;                      // that the peer connected to
   const X509* certificate = nullptr;  // the client's
   Duration waited{};                  // unread in the socket, as while this process was paused
+  std::string query;                  // with its question mark
 };
 
 struct Response {

@@ -1,4 +1,4 @@
-// The folders version-1 to version-4 hold what releases 0.1.0 to 0.4.0 recorded of their scenario.toml, and
+// The folders version-1 to version-5 hold what releases 0.1.0 to 0.5.0 recorded of their scenario.toml, and
 // the summaries that they gave. Never make them again with a later release.
 #include "base/file.h"
 #include "check/drive.h"
@@ -37,6 +37,10 @@ TEST(ReleasedRecords, ThoseOfVersion3AreJudgedAsTheirReleaseJudgedThem) {
 
 TEST(ReleasedRecords, ThoseOfVersion4AreJudgedAsTheirReleaseJudgedThem) {
   expect_judged_as_then("version-4", {"/failover_ms_max"});
+}
+
+TEST(ReleasedRecords, ThoseOfVersion5AreJudgedAsTheirReleaseJudgedThem) {
+  expect_judged_as_then("version-5", {"/failover_ms_max"});
 }
 
 }  // namespace

@@ -112,6 +112,23 @@ TEST_F(Reader, CannotWriteWhatNoRelayHas) {
   EXPECT_EQ(total_for(reader), (Traffic{11, 5}));
 }
 
+TEST_F(Reader, ACommandOf050IsToldWhyItCannotFollowAShard) {
+  const Epoch moved = layout_of(city).epoch(0);
+  servers[0] = QueryServer::start({.listen = loopback_address(0),
+                                   .identity = fleet.issue(Role::kRelay, 0, entropy),
+                                   .trust = fleet.trust(),
+                                   .answer = [&](const Question&) { return Answer{.referral = moved}; }})
+                   .value();
+  city.sites[0].query = loopback_address(servers[0]->port());
+  const Question question{.want = Question::Want::kDigests};
+  std::string batch;
+  put_part(batch, encode(question));
+  EXPECT_THAT(post(writer, kQuestionPath, encode(question)), HasSubstr("a command of 0.5.0 cannot follow"));
+  EXPECT_THAT(post(writer, kBatchPath, batch), HasSubstr("a command of 0.5.0 cannot follow"));
+  const QueryClient ours(city, writer);
+  EXPECT_EQ(ours.ask()(site(0), question).value().referral, moved);
+}
+
 TEST_F(Reader, AVoucherCountsOnlyAsARelayInForceMadeIt) {
   put(0, entry_of(1, 10, 5));
   const Question wanted = write_of(to_row(entry_of(1, 99, 99)));

@@ -74,6 +74,16 @@ TEST(StateFile, OpensTheThirdReleasesFileWhole) {
   EXPECT_EQ(up, 101'668 + 312 + 40'685 + 22'220) << "that drive's legs, and its adjustment";
 }
 
+TEST(StateFile, OpensTheFifthReleasesFileWhole) {
+  const ScratchFolder folder;
+  std::filesystem::copy(std::filesystem::path(VERSION_1_FILES) / "../version-5/state", folder.path());
+  const CarState state = StateFile::open(folder.path(), CarId{2}, kFleet)->state();
+  std::pair<uint64_t, uint64_t> counted;
+  for (const LedgerEntry& entry : state.entries)
+    if (entry.key.side == Side::kCar) counted = {counted.first + entry.up, counted.second + entry.down};
+  EXPECT_THAT(counted, testing::Pair(1'393, 25'008));
+}
+
 TEST(StateFile, NeverBelievesADamagedFileAndKeepsIt) {
   const ScratchFolder folder;
   ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(some_state()));

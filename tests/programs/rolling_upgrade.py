@@ -1,8 +1,10 @@
 """A fleet of the last release is upgraded one member at a time, under load, in either order.
 
-The last release makes the fleet and its configs. The kernel loses some video, and counts the cellular bytes.
+It follows the changelog's steps. The last release makes the fleet and its configs. The kernel loses some
+video, and counts the cellular bytes.
 """
 
+import functools
 import json
 import os
 import socket
@@ -50,6 +52,16 @@ class RollingUpgrade(FleetTest):
         listing = json.loads(subprocess.check_output("nft -j list counter ip street cellular".split()))
         return int(listing["nftables"][-1]["counter"]["bytes"])
 
+    def earlier(self, *words: str, expect: int = 0) -> str:
+        done = subprocess.run([EARLIER, *words], cwd=self.folder, capture_output=True, text=True)
+        self.assertEqual(done.returncode, expect, done.stdout + done.stderr)
+        return done.stdout if expect == 0 else done.stderr
+
+    def expect_a_sure_bill_that_has_grown(self) -> None:
+        before, self.last_bill = self.last_bill, self.billed()
+        self.assertGreater(self.last_bill, before)
+        self.assertLessEqual(self.last_bill, self.metered())
+
     def upgrade(self, member: Member) -> None:
         self.assertEqual(member.stop(), 0)
         member.program = [str(SIDELINK)]
@@ -70,18 +82,33 @@ class RollingUpgrade(FleetTest):
         self.await_video_and_repairs(cars)
         return cars
 
+    def upgrade_the_operator(self, cars: list[Member]) -> None:
+        self.earlier("ledger", "backup", "earlier.db")
+        self.backed_up = self.earlier("ledger", "--backup=earlier.db", "--format=csv")
+        self.last_bill = json.loads(self.earlier("ledger", "--format=json"))["total"]["bytes"]
+        self.sidelink("sign-city")
+        for member in self.relays + cars:
+            member.reload()
+        self.await_video_and_repairs(cars)
+        self.sidelink("status")
+        self.expect_a_sure_bill_that_has_grown()
+
     def upgrade_relays(self, cars: list[Member]) -> None:
         for relay in self.relays:
             blanks = [car.metric("views_lost_total") for car in cars]
             self.upgrade(relay)
             self.await_video_and_repairs(cars)
             self.assertEqual([car.metric("views_lost_total") for car in cars], blanks)
-        until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
+            until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
+            self.expect_a_sure_bill_that_has_grown()
+        self.assertTrue((self.folder / "stamps-seen").exists())
+        (self.folder / "bills-seen.txt").unlink()
 
     def upgrade_cars(self, cars: list[Member]) -> None:
         for car in cars:
             self.upgrade(car)
             self.await_video_and_repairs(cars)
+            self.expect_a_sure_bill_that_has_grown()
 
     def expect_exact_bill(self, cars: list[Member]) -> None:
         for car in cars:
@@ -93,6 +120,18 @@ class RollingUpgrade(FleetTest):
         time.sleep(3)
         print(f"billed {self.billed()} bytes of {self.metered()}")
         self.assertAlmostEqual(self.billed(), self.metered(), delta=self.metered() / 1000)
+        self.assertEqual(self.sidelink("ledger", "--backup=earlier.db", "--format=csv"), self.backed_up)
+
+    def expect_a_change_of_sites_to_keep_the_bill(self) -> None:
+        before = self.billed()
+        self.sidelink("site", "add", "3", f"--address=127.0.0.1:{free_port()}", "--position=0,0")
+        self.member("relay", 3).start()
+        for relay in self.relays:
+            relay.reload()
+        status = functools.partial(subprocess.run, [SIDELINK, "status"], cwd=self.folder, capture_output=True)
+        until("the shards have moved", lambda: status().returncode == 0)
+        self.assertEqual(self.billed(), before)
+        self.assertIn("a command of 0.5.0 cannot follow", self.earlier("ledger", expect=1))
 
     def expect_revocation_to_hold(self, relays_run: str, cars_run: str) -> None:
         def thief_sees_nothing() -> bool:
@@ -136,12 +175,15 @@ class RollingUpgrade(FleetTest):
 
     def test_relays_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
         cars = self.start_earlier_fleet()
+        self.upgrade_the_operator(cars)
         self.upgrade_relays(cars)
         self.upgrade_cars(cars)
         self.expect_exact_bill(cars)
+        self.expect_a_change_of_sites_to_keep_the_bill()
 
     def test_cars_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
         cars = self.start_earlier_fleet()
+        self.upgrade_the_operator(cars)
         self.upgrade_cars(cars)
         self.upgrade_relays(cars)
         self.expect_exact_bill(cars)

@@ -67,6 +67,14 @@ class FromVersion3(FleetTest):
         self.assertIn("Renewed 7 credentials", self.sidelink("renew"))
 
 
+class FromVersion5(FromVersion3):
+    version = 5
+
+    def test_the_drivers_record_reads_as_it_did(self) -> None:
+        data = Path(__file__).parents[1] / "node/version-5"
+        self.assertEqual(self.sidelink("seen", str(data)), (data / "seen.txt").read_text())
+
+
 class FromVersion2(FromVersion3):
     """It also had an older wire."""
 

@@ -127,7 +127,9 @@ class QueryClient::Session {
   std::vector<Result<std::string>> send(SiteId id, std::span<const std::string_view> questions) {
     std::string batch;
     for (const std::string_view question : questions) put_part(batch, std::string(question));
-    const auto post = [&](httplib::SSLClient& http) { return http.Post(kBatchPath, batch, kBodyType); };
+    const auto post = [&](httplib::SSLClient& http) {
+      return http.Post(std::string(kBatchPath) + kFollowsShards, batch, kBodyType);
+    };
     Result<std::vector<Result<std::string>>> parts = call(id, post).and_then(decode_parts);
     if (!parts) return {questions.size(), fail(parts.error())};
     return std::move(*parts);

@@ -76,7 +76,7 @@ struct QueryServer::State {
       return done ? http::Response{} : refuse(kBadRequest, done.error().message);
     }
     if (request.method == "POST" && request.path == kBatchPath)
-      return answer_batch(credential->role, request.body);
+      return answer_batch(credential->role, request.body, request.query == kFollowsShards);
     const bool vouching = request.path == kVouchPath;
     const bool vouched = request.path == kVouchedPath;
     if (request.method != "POST" || (request.path != kQuestionPath && !vouching && !vouched))
@@ -86,12 +86,12 @@ struct QueryServer::State {
                                                  : question_from(credential->role, request.body);
     if (!question) return refuse(kBadRequest, question.error().message);
     Result<std::string> body =
-        vouching ? make_voucher(*question, identity(), options.answer) : body_for(*question);
+        vouching ? make_voucher(*question, identity(), options.answer) : body_for(*question, vouched);
     if (!body) return refuse(kUnavailable, body.error().message);
     return {.body = std::move(*body), .type = kBodyType};
   }
 
-  http::Response answer_batch(wire::Role asker, std::string_view batch) const {
+  http::Response answer_batch(wire::Role asker, std::string_view batch, bool follows) const {
     const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
     if (!parts) return refuse(kBadRequest, parts.error().message);
     // The writes go first and side by side, so that one sync carries them all.
@@ -100,10 +100,11 @@ struct QueryServer::State {
       Result<Question> question =
           part.and_then([&](std::string_view body) { return question_from(asker, body); });
       const bool writes = question && question->want == Question::Want::kWrite;
-      bodies.push_back(std::async(
-          writes ? std::launch::async : std::launch::deferred, [this, question = std::move(question)] {
-            return question.and_then([&](const Question& each) { return body_for(each); });
-          }));
+      bodies.push_back(std::async(writes ? std::launch::async : std::launch::deferred,
+                                  [this, follows, question = std::move(question)] {
+                                    return question.and_then(
+                                        [&](const Question& each) { return body_for(each, follows); });
+                                  }));
     }
     for (const auto& body : bodies) {
       if (body.wait_for(0s) != std::future_status::deferred) body.wait();
@@ -118,8 +119,13 @@ struct QueryServer::State {
     return {.body = std::move(reply), .type = kBodyType};
   }
 
-  Result<std::string> body_for(const Question& question) const {
-    Result<std::string> body = options.answer(question).map([](const Answer& made) { return encode(made); });
+  Result<std::string> body_for(const Question& question, bool client_follows) const {
+    Result<std::string> body =
+        options.answer(question).and_then([&](const Answer& made) -> Result<std::string> {
+          if (made.referral && !client_follows)
+            return fail("the shard's homes have changed, which a command of 0.5.0 cannot follow; upgrade it");
+          return encode(made);
+        });
     if (body && body->size() >= kLargeBytes) malloc_trim(0);
     return body;
   }
