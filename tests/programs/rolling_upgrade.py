@@ -27,6 +27,8 @@ SENDERS = set(WATCHES.values())
 @unittest.skipUnless(os.path.exists(EARLIER), "the last release is not built, which `make earlier` does")
 @unittest.skipUnless(os.geteuid() == 0 and len(socket.if_nameindex()) == 1, "it needs root and a namespace")
 class RollingUpgrade(FleetTest):
+    last_bill = 0
+
     def setUp(self) -> None:
         super().setUp()
         ports = [free_port() for _ in range(3)]
