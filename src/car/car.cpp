@@ -169,10 +169,22 @@ struct Car::Parts {
 
   void on_direct(ByteView datagram, Instant arrived, Instant now);
 
+  void note_peers_runs() {
+    if (sender) {
+      for (const Watcher& each : sender->audience().watchers())
+        usage.spares().note_run(each.car, each.writer);
+    }
+    for (const Watch& watch : watches) {
+      if (const OfferBoard::Entry* heard = offers.find(watch.sender()))
+        usage.spares().note_run(watch.sender(), heard->offer.writer);
+    }
+  }
+
   void enforce_trust(Instant now) {
     if (now - dealings_reviewed_at >= kTryGap) {
       dealings_reviewed_at = now;
       review_dealings(context, sender, watches, offers, link, now);
+      note_peers_runs();
     }
     if (trust_version_enforced == context.trust.record_count()) return;
     trust_version_enforced = context.trust.record_count();

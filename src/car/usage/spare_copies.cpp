@@ -70,6 +70,12 @@ void SpareCopies::keep(std::pair<CarId, WriterId> run, Kept kept) {
   }));
 }
 
+void SpareCopies::note_run(CarId car, WriterId writer) {
+  for (auto& [run, kept] : deposits_) {
+    if (run.first == car && run.second != writer) kept.heard = kLongAgo;
+  }
+}
+
 ByteView SpareCopies::orphan(Instant now, Duration silent) const {
   if (now - refused_at_ < pause_) return {};
   for (const auto& [run, kept] : deposits_) {

@@ -27,6 +27,7 @@ class SpareCopies {
   void add_due(std::vector<wire::ReportEntry>& entries, size_t count_max, WallTime time) const;
 
   void keep(const wire::Deposit& deposit, ByteView bytes, Instant now);
+  void note_run(CarId car, WriterId writer);  // so its other runs are over, and will withdraw nothing
   // A deposit to hand in, whose car has been silent for so long, or nothing.
   ByteView orphan(Instant now, Duration silent = 4 * kDepositGap) const;
   void note_handed_in(ByteView deposit, bool taken, Instant now);  // if not, it is offered again later
