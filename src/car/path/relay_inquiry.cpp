@@ -92,7 +92,9 @@ bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
       return true;
     }
   }
-  if ((purse_ && now < due_) || !link_.attach(route, now)) return false;
+  // It still needs the receipt: no report will follow to find out that the relay has saved nothing.
+  const AttachedCounts none = purse_ ? AttachedCounts(std::in_place) : std::nullopt;
+  if ((purse_ && now < due_) || !link_.attach(route, now, none)) return false;
   deposit_.reset();
   left_deposit_ = !deposit.empty();
   return true;
