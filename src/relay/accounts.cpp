@@ -86,9 +86,17 @@ void Accounts::carry_on(const Payer& payer, const wire::CellularDatagram& uplink
   account.reported_until = std::max(account.reported_until, uplink.counter + 1);
 }
 
+void Accounts::confirm(WallTime time, Instant now) {
+  Commons& commons = context_.commons;
+  const std::optional<WallTime> before = commons.confirmed.read(now);
+  if (before && time > *before + kClocksAgreeWithin && !commons.unstepped.read(now))
+    commons.unstepped.set(*before, now);
+  commons.confirmed.set(time, now);
+}
+
 void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instant now) {
   context_.commons.agreed.set(check.agreed, now);
-  if (clocks_agree(check.agreed, context_.wall)) context_.commons.confirmed.set(context_.wall, now);
+  if (clocks_agree(check.agreed, context_.wall)) confirm(context_.wall, now);
   if (!check.own_is_wrong) return;
   context_.counters.add(Counter::kCarClocksWrong);
   context_.commons.car_with_wrong_clock = car;
@@ -96,18 +104,23 @@ void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instan
 
 void Accounts::note_peers_time(SiteId site, WallTime time, Instant now) {
   if (clocks_agree(time, context_.wall)) {
-    context_.commons.confirmed.set(context_.wall, now);
+    confirm(context_.wall, now);
   } else if (last_peer_ != site && clocks_agree(time, last_peers_time_.read(now).value_or(WallTime{}))) {
-    context_.commons.confirmed.set(time, now);
+    confirm(time, now);
   }
   last_peer_ = site;
   last_peers_time_.set(time, now);
 }
 
-// A car's report may have been held up as well, and its time is then behind.
+// A day ends at midnight, or when the clocks are stepped past it. An attach from longer ago may be a replay,
+// whose answer must merge with the first. A car's report may have been held up as well, and is then behind.
 Day Accounts::day_after_midnight(Day day, Instant now) const {
-  const WallTime time = std::max(context_.commons.agreed.read(now).value_or(WallTime{}),
-                                 context_.commons.confirmed.read(now).value_or(WallTime{}));
+  const Commons& commons = context_.commons;
+  const WallTime confirmed = commons.confirmed.read(now).value_or(WallTime{});
+  const std::optional<WallTime> unstepped = commons.unstepped.read(now);
+  if (unstepped && day_of(*unstepped - kMidnightSpan) <= day && day < day_of(confirmed))
+    return day_of(confirmed);
+  const WallTime time = std::max(commons.agreed.read(now).value_or(WallTime{}), confirmed);
   return day_of(time - kMidnightSpan) == day ? day_of(time) : day;
 }
 

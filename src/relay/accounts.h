@@ -40,8 +40,7 @@ class Accounts {
   // sent to it names day_for() the last that it chose. Sizes are as billed. A downlink is counted
   // only once it is known to have left, since the ledger never takes a total back.
   Day day_for(Day named) const { return named == kNoDay ? day_of(context_.wall) : named; }
-  Day day_after_midnight(Day day,
-                         Instant now) const;  // the next, if that one has just ended by two clocks
+  Day day_after_midnight(Day day, Instant now) const;  // today, if two clocks say that it has just ended
   void count_sent(const Charge& charge, Instant now) {
     count(charge.payer, charge.stream, 0, charge.bytes, now);
   }
@@ -119,6 +118,7 @@ class Accounts {
   Account& count(const Payer& payer, StreamId stream_on_day, uint64_t up, uint64_t down, Instant now);
   bool may_grow(const Key& key, const Account& account, Instant now) const;
   void count_video(Video& known, const Video& reported);
+  void confirm(WallTime time, Instant now);
   void note_clock_check(CarId car, const wire::ClockCheck& check, Instant now);
   void hand_over(Key key, Instant now);
   Instant round_due() const;

@@ -45,6 +45,7 @@ struct Commons {
 
   RecentTime agreed;     // by the last car that reported one
   RecentTime confirmed;  // a relay's clock that another clock has agreed with
+  RecentTime unstepped;  // what that would read, had it not lately jumped ahead
   std::atomic<CarId> car_with_wrong_clock{};
   SharedMap<WriterId> outdated_runs;  // that have reported a release before kOldestServed
   SharedMap<KnownCar> known_cars;

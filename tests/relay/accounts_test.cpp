@@ -84,6 +84,23 @@ TEST(Accounts, ASilentCarsDownlinksMoveOnAtMidnightByTheCarsClocksAlone) {
   EXPECT_EQ(accounts.day_after_midnight(kDay - std::chrono::days{9}, now + 3s), kDay - std::chrono::days{9});
 }
 
+TEST(Accounts, DaysThatTheClocksHaveJustBeenSteppedPastHaveJustEnded) {
+  using std::chrono::days;
+  constexpr Day kDay{std::chrono::year{2027} / 1 / 5};
+  SeededEntropy entropy(1);
+  relay::Context context{.entropy = entropy};
+  relay::Accounts accounts(context);
+  const Instant now{};
+  for (const int skipped : {0, 2, 9})
+    accounts.note_peers_time(SiteId{1}, context.wall = kDay + days{skipped} + 5h, now);
+  for (const int named : {0, 2, 8, 9})
+    EXPECT_EQ(accounts.day_after_midnight(kDay + days{named}, now), kDay + days{9});
+  for (const int named : {-1, 10})
+    EXPECT_EQ(accounts.day_after_midnight(kDay + days{named}, now), kDay + days{named});
+  accounts.note_peers_time(SiteId{1}, context.wall += 11min, now + 11min);
+  EXPECT_EQ(accounts.day_after_midnight(kDay, now + 11min), kDay);
+}
+
 TEST(Accounts, ACarWasLastSeenAtTheTimeOnWhichTheClocksAgree) {
   constexpr Day kDay{std::chrono::year{2027} / 1 / 5};
   SeededEntropy entropy(1);
