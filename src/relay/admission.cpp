@@ -8,10 +8,6 @@ namespace {
 constexpr size_t kAttachesMax = 4096;
 constexpr size_t kInvitationsMax = 16'384;
 
-// Just under the least time between two attaches of one stream.
-constexpr Duration kAttachGapMin = 55ms;
-constexpr double kAnswersAheadMax = 3;
-
 // The pause after preparing a car. It leaves half of the core to others, such as the ledger's thread.
 constexpr Duration kPreparingGap = 200us;
 constexpr int kListedPerTick = 64;
@@ -102,27 +98,6 @@ void Admission::drop_first_attach() {
   if (known_attaches_ > 0) --known_attaches_;
 }
 
-// None if an answer would come faster than the car can have paid for it. Only a newer attach shows that time
-// has passed for the car, so this holds in whatever order they come.
-std::optional<AttachPace> Admission::pace_of(const wire::Attach& attach, const Uplink& uplink) {
-  for (const Sessions::Member& member : sessions_.members(uplink.parsed.stream)) {
-    if (member.car != attach.car || member.session->is_seat() || member.session->writer != attach.writer)
-      continue;
-    AttachPace& pace = member.session->attach_pace;
-    if (attach.number > pace.number) {
-      const double earned = to_seconds(uplink.moment.arrived - pace.arrived) /
-                            to_seconds((attach.number - pace.number) * kAttachGapMin);
-      const bool in_burst = earned < 0.5;
-      pace = {attach.number, uplink.moment.arrived,
-              std::max(pace.answers_ahead - (in_burst ? 0 : earned), -1.0)};
-    }
-    if (pace.answers_ahead + 1 > kAnswersAheadMax) return {};
-    ++pace.answers_ahead;
-    return pace;
-  }
-  return AttachPace{attach.number, uplink.moment.arrived};
-}
-
 // The answer is billed without waiting for the session's proof, since only the relay knows of one that is
 // lost.
 void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
@@ -145,10 +120,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
     accounts_.count_attach(payer, parsed.stream_on_day(), day_stands ? billed(uplink, said) : 0,
                            attach.counted_up, now);
   };
-  // A network that has held a car's attaches delivers them all at once. The car waits for none of their
-  // answers, and its stream's budget has kept room for only so many.
-  const std::optional<AttachPace> pace = pace_of(attach, uplink);
-  if (!pace) {
+  if (!paces_.allows_answer(parsed.stream, attach, uplink.moment.arrived)) {
     context_.counters.add(Counter::kAttachesShed);
     return count({attach.car, 0, name, attach.writer});
   }
@@ -164,7 +136,6 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .revocation_version = attach.revocation_version,
                                     .writer = attach.writer,
                                     .attach_number = attach.number,
-                                    .attach_pace = *pace,
                                     .credential = proof->credential,
                                     .relay_key = proof->secret.relay_key},
                                    now);

@@ -6,6 +6,7 @@
 // leaves that work to another thread once more than a few cars need it.
 #pragma once
 
+#include "relay/attach_paces.h"
 #include "relay/forwarder.h"
 #include "relay/key_checks.h"
 #include "relay/strays.h"
@@ -78,7 +79,6 @@ class Admission {
   bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
   void queue(const WaitingInvitation& waiting);
   void reply(const OwedReply& owed, Instant now);
-  std::optional<AttachPace> pace_of(const wire::Attach& attach, const Uplink& uplink);
   void attach(const Uplink& uplink, const wire::Attach& attach);
   uint64_t billed(const Uplink& uplink, const std::optional<Tariff>& said) const;
   void count_unanswered(const Uplink& uplink, const wire::Attach& attach);
@@ -103,6 +103,7 @@ class Admission {
   Sessions& sessions_;
   Forwarder& forwarder_;
   KnownCars known_cars_{context_.config, context_.wall};
+  AttachPaces paces_;
   uint64_t room_key_ = context_.entropy.next();
   WaitingRoom waiting_room_{room_key_};
   WaitingRoom proved_tries_{room_key_, 16};  // which no forgery can push out

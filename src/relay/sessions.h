@@ -37,13 +37,6 @@ struct HeldProbe {
   Bytes feedback;
 };
 
-// Of the newest attach that a relay has had from one car for one stream.
-struct AttachPace {
-  uint32_t number = 0;
-  Instant arrived = kLongAgo;
-  double answers_ahead = 0;  // of the pace at which the car can have sent them
-};
-
 struct Session {
   uint32_t id = 0;
   CarId car{};
@@ -80,7 +73,6 @@ struct Session {
   bool served = false;  // it counts toward `cars_max`: it has neither been closed nor fallen silent
   WriterId writer{};
   uint32_t attach_number = 0;
-  AttachPace attach_pace;
   wire::Credential credential;
   wire::PublicKey relay_key{};             // from which its channel's keys came
   std::optional<wire::Concerns> concerns;  // a car of 0.5.0 tells none, and wants every record

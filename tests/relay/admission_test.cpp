@@ -607,6 +607,29 @@ TEST(HeldAttach, IsAnsweredUnderTheNewDayOnceTwoRelaysClocksAgreeOnIt) {
   EXPECT_FALSE(moves(wrong, {right}));
 }
 
+// A relay that has forgotten an attach gets the same bytes in a replay, whose answer must merge with the
+// first.
+TEST(Limit, AnAttachThatIsHeldUntilOverAMinuteAfterMidnightIsAnsweredUnderItsOwnDay) {
+  const Day day = kFirstPlausibleDay + std::chrono::days(9);
+  const LoneAttach prompt(day, day + 23h, {day + 23h});
+  const LoneAttach held(day, day + 24h + 2min, {day + 24h + 2min});
+  EXPECT_EQ(day_of(held.entry.key.stream), day);
+  EXPECT_EQ(held.entry.down, prompt.entry.down);
+}
+
+TEST_F(Crowd, AttachesThatComeNewestFirstGetFourAnswersThoughTheirSessionsLapseMeanwhile) {
+  const Identity sender = car(1);
+  std::vector<Bytes> held(40);
+  for (Bytes& each : held) each = attach_of(sender);
+  for (; !held.empty(); held.pop_back()) {
+    feed(held.back());
+    relay.tick(now);
+    for (int second = 0; held.size() % 8 == 1 && second < 5; ++second) relay.tick(now += 1s);
+  }
+  EXPECT_EQ(take_sends().size(), 4);
+  EXPECT_TRUE(is_answered_at_once(attach_of(sender)));
+}
+
 TEST(UndatedAttach, IsCountedAndAnsweredAsUndatedSoThatAReplayOnAnyDayMerges) {
   const LoneAttach attach(kNoDay, kWall);
   EXPECT_EQ(day_of(attach.entry.key.stream), kNoDay);
