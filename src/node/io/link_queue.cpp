@@ -64,7 +64,8 @@ size_t LinkQueue::room(size_t held, Instant now) {
     entered_ = 0;
   }
   held = std::min(held, queued);
-  room_ = drops_late_ ? share_ - std::min(share_, held) : SIZE_MAX;
+  const size_t share = stamps_all(now) ? share_ : 1;
+  room_ = drops_late_ ? share - std::min(share, held) : SIZE_MAX;
   full_ = room_ == 0;
   return room_;
 }
@@ -89,6 +90,7 @@ bool LinkQueue::stamps_all(Instant now) const { return now >= unstamped_at_ + kO
 
 bool LinkQueue::explains_missing_stamp(Instant sent, Instant now) {
   if (stamps_all(now) && dropped_by_ > sent) return true;
+  if (stamps_all(now)) room_ = 0;
   unstamped_at_ = now;
   return false;
 }

@@ -1,6 +1,7 @@
 // What a counted socket knows of one link's queue. Some queues drop what they have taken, and tell nobody:
 // CoDel once a flow's datagrams stand for 5 ms, and others when they are full. Such a queue is left only what
-// it sends in 2 ms, or else one datagram.
+// it sends in 2 ms, or else one datagram. While no stamp could show a drop it is left just one, which none of
+// them drops unless another program's are there too.
 #pragma once
 
 #include <set>
