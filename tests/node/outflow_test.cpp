@@ -128,6 +128,24 @@ class Outflows : public testing::TestWithParam<bool> {
     EXPECT_LT(left.size(), sent_) << "none was dropped";
   }
 
+  void push_one_out_of_a_flooded_socket(UdpOptions options) {
+    options.bind.port = 7;
+    options.buffer_bytes = 20'000;
+    options.counted = true;
+    socket_ = UdpSocket::open(options).value();
+    const auto fill = [&] {
+      for (int i = 0; i < 80; ++i)
+        flooder_->send(*parse_address(GetParam() ? "[fd00::2]:7" : "10.0.0.2:7"), Bytes(1));
+      flooder_->flush();
+    };
+    fill();
+    const std::jthread flood([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) fill();
+    });
+    push_one_out();
+    expect_those_that_left_to_arrive();
+  }
+
   Descriptor home_ = this_namespace();
   Descriptor far_;
   Address to_ = *parse_address(GetParam() ? "[fd09::1]:9" : "10.9.0.1:9");
@@ -165,6 +183,19 @@ TEST_P(Outflows, LoseNothingToAQueueThatDropsItsOldest) {
   // The kernel sends a few of its own.
   ASSERT_TRUE(queue_behind("rate 300kbit burst 1500", "pfifo_head_drop limit 6"));
   overload();
+  expect_those_that_left_to_arrive();
+}
+
+// The link is fast for long enough to be trusted with many datagrams at once, and then is not.
+TEST_P(Outflows, LoseNothingToAQueueOfTheirOwnThoughTheDriverOmitsStamps) {
+  omit_a_stamp();
+  ASSERT_TRUE(queue_behind("rate 100kbit burst 22000", "pfifo_head_drop limit 4"));
+  for (const int bytes : {10, 1200}) {
+    std::this_thread::sleep_for(21ms);
+    for (const int end = sent_ + (bytes == 10 ? 200 : 50); sent_ < end; ++sent_)
+      socket_->send_billed(to_, Bytes(bytes, sent_ + 1), kNever, sent_ + 1);
+    socket_->flush();
+  }
   expect_those_that_left_to_arrive();
 }
 
@@ -272,19 +303,11 @@ TEST_P(Outflows, LeaveOutWhatAReplacedQueueNeverSentThoughTheDriverOmitsStamps) 
 }
 
 TEST_P(Outflows, LeaveOutWhatIsPushedOutWhileArrivalsOverflowTheSocket) {
-  socket_ =
-      UdpSocket::open({.bind = {.port = 7}, .buffer_bytes = 20'000, .billed = true, .counted = true}).value();
-  const auto fill = [&] {
-    for (int i = 0; i < 80; ++i)
-      flooder_->send(*parse_address(GetParam() ? "[fd00::2]:7" : "10.0.0.2:7"), Bytes(1));
-    flooder_->flush();
-  };
-  fill();
-  const std::jthread flood([&](const std::stop_token& stop) {
-    while (!stop.stop_requested()) fill();
-  });
-  push_one_out();
-  expect_those_that_left_to_arrive();
+  push_one_out_of_a_flooded_socket({.billed = true});
+}
+
+TEST_P(Outflows, LeaveOutWhatIsPushedOutWhileArrivalsOverflowARadiosSocket) {
+  push_one_out_of_a_flooded_socket({.interface = "modem"});
 }
 
 TEST_P(Outflows, AreAnsweredAtTheirSocketsOwnAddressAndPort) {
@@ -302,6 +325,27 @@ TEST_P(Outflows, AreAnsweredAtTheirSocketsOwnAddressAndPort) {
       return (answers += socket_->receive().arrivals.size()) > 0;
     }));
   }
+}
+
+TEST_P(Outflows, OfARadioReachItsGroupThroughAQueueAndDoNotComeBack) {
+  shell("tc qdisc add dev modem root pfifo");
+  const Address group = *parse_address(GetParam() ? "[ff02::77]:7" : "239.0.0.77:7");
+  const Descriptor near = this_namespace();
+  ASSERT_EQ(setns(far_.get(), CLONE_NEWNET), 0);
+  relay_ = UdpSocket::open({.bind = {.port = 7}, .interface = "cell", .group = group}).value();
+  ASSERT_EQ(setns(near.get(), CLONE_NEWNET), 0);
+  socket_ =
+      UdpSocket::open({.bind = {.port = 7}, .interface = "modem", .group = group, .counted = true}).value();
+  send(2000, group);
+  EXPECT_EQ(settled().size(), sent_);
+  std::vector<std::pair<uint16_t, size_t>> heard;
+  await([&] {
+    for (const Arrival& each : relay_->receive().arrivals)
+      heard.emplace_back(each.from.port, each.bytes.size());
+    return !heard.empty();
+  });
+  EXPECT_THAT(heard, ElementsAre(testing::Pair(7, 2000)));
+  EXPECT_THAT(socket_->receive().arrivals, IsEmpty());
 }
 
 TEST_P(Outflows, CountWhatWaitedForAGatewayOnlyIfThatAnswers) {

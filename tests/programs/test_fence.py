@@ -202,6 +202,12 @@ class Fence(NamespaceTest):
         self.assertGreater(self.strays(), before)
 
     def test_a_firewalls_mark_takes_no_video_to_the_modem(self) -> None:
+        self.check_marked_video_stays_on_a_radio_with("noqueue")
+
+    def test_a_firewalls_mark_takes_no_stamped_video_to_the_modem(self) -> None:
+        self.check_marked_video_stays_on_a_radio_with("pfifo")
+
+    def check_marked_video_stays_on_a_radio_with(self, queue: str) -> None:
         self.city()
         receiver = self.peer(2, MODEM + watching(1) + 'rtp = "10.54.0.1:5004"\ninterface = "radio0"\n')
         host = self.host("car1")
@@ -212,6 +218,7 @@ class Fence(NamespaceTest):
             self.shell(
                 car.prefix,
                 f"""ip route add default via 10.53.{number}.1 table 7; ip rule add fwmark 1 table 7
+                tc qdisc add dev radio0 root {queue}
                 nft 'add table ip steer; add chain ip steer out {{ type route hook output priority 0; }}'
                 nft add rule ip steer out meta l4proto udp meta mark set 1""",
             )

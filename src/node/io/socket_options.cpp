@@ -77,6 +77,10 @@ Descriptor open_outlet(const Descriptor& beside, uint16_t port, int family, cons
   for (const Descriptor* each : {&beside, &std::as_const(outlet)})
     set_option(*each, SOL_SOCKET, SO_REUSEPORT, 1);
   tune(outlet, options);
+  if (options.group) {
+    set_option(outlet, IPPROTO_IP, IP_MULTICAST_LOOP, 0);
+    set_option(outlet, IPPROTO_IPV6, IPV6_MULTICAST_LOOP, 0);
+  }
   const Address group{parse_address(family == AF_INET ? "233.252.0.0:1" : "[ff0e::db8:0:0]:1")->ip, port};
   SocketAddress name{};
   const bool bound = bind_to_interface(outlet, options.interface) &&

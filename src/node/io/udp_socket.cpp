@@ -269,11 +269,7 @@ Result<> UdpSocket::take(Descriptor socket) {
   ++bindings_;
   family_ = name.any.sa_family;
   local_ = from_socket_address(name);
-  if (outflow_ && options_.billed) {
-    for (const int family : {AF_INET, AF_INET6})
-      outflow_->outlet(family == AF_INET) = open_outlet(socket_, local_.port, family, options_);
-  }
-  fragments_allowed_ = options_.billed;
+  open_outlets();
   up_ = has_carrier(interface());
   if (options_.serves && !is_destination(local_)) {
     reply_addresses_ = std::make_shared<ReplyAddresses>();
@@ -281,6 +277,13 @@ Result<> UdpSocket::take(Descriptor socket) {
                        : set_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   }
   return {};
+}
+
+void UdpSocket::open_outlets() {
+  fragments_allowed_ = options_.billed;
+  if (!outflow_) return;
+  for (const int family : {AF_INET, AF_INET6})
+    outflow_->outlet(family == AF_INET) = open_outlet(socket_, local_.port, family, options_);
 }
 
 Address UdpSocket::local_address() const { return local_; }
@@ -423,7 +426,10 @@ const Result<unsigned>& UdpSocket::way_to(const Address& to, Instant now) {
   if (options_.one_peer && way.interface && if_indextoname(*way.interface, name.data()) != nullptr) {
     options_.interface = name.data();
     options_.bind.port = local_.port;
-    if (interface_index_ == 0 && bind_to_interface(socket_, interface())) interface_index_ = *way.interface;
+    if (interface_index_ == 0 && bind_to_interface(socket_, interface())) {
+      interface_index_ = *way.interface;
+      open_outlets();
+    }
     if (!attach()) way.interface = fail("cannot use \"{}\": {}", interface(), bind_error_);
   }
   return way.interface;
@@ -478,7 +484,8 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
   std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
-  if (socket != &socket_ && socket != &other_family_ && is_destination(local_)) source = local_;
+  if (socket != &socket_ && socket != &other_family_ && is_destination(local_) && !is_multicast(local_))
+    source = local_;
   if (const unsigned way = *way_to(head.to, now); source || way != 0)
     add_origin(header, control, source.value_or(is_multicast(local_) ? any_like(local_) : local_), way,
                own_family);
@@ -585,8 +592,12 @@ bool UdpSocket::mend(const Queued& refused, size_t run, int error) {
 // Lets datagrams be fragmented, for a path that has turned out too narrow for a whole one. Gives false if
 // that was allowed already.
 bool UdpSocket::allow_fragments() {
-  return !std::exchange(fragments_allowed_, true) &&
-         set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_WANT});
+  const auto allow = [](const Descriptor& each) {
+    return set_option(each, IPPROTO_IP, IP_MTU_DISCOVER, int{IP_PMTUDISC_WANT});
+  };
+  if (std::exchange(fragments_allowed_, true)) return false;
+  if (outflow_ && outflow_->outlet(true)) allow(outflow_->outlet(true));
+  return allow(socket_);
 }
 
 // Connecting a UDP socket asks the kernel for a route and sends nothing, so it is never billed.

@@ -119,6 +119,7 @@ class UdpSocket final : public Port {
   size_t send_some(size_t first, Instant now);
   int hand_over(const Descriptor& socket, Messages& batch, size_t count);
   bool mend(const Queued& refused, size_t run, int error);
+  void open_outlets();
   bool allow_fragments();
   bool attach();
   bool has_route(const Address& to) const;
