@@ -4,6 +4,7 @@
 
 #include "lab/record/archive.h"
 #include "sim/judged_run.h"
+#include "support/known_bug.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -122,6 +123,12 @@ TEST(Tries, OfALoneViewerTellSoundRelaysWhatItSentToADeadOne) {
     for (const int seed : {1, 2, 3})
       EXPECT_LT(unbilled_after_a_search(sites, "", seed)[0], 200) << sites << " sites, seed " << seed;
   }
+}
+
+// The last of its credit goes to its own relay, where its sender is likeliest to return.
+TEST(KnownBugOfTries, ALoneViewersLastAtItsDeadRelayGoUnbilledIfItThenLosesItsDisk) {
+  const int64_t unbilled = unbilled_after_a_search(9, "")[0];
+  known_bug([&] { EXPECT_EQ(unbilled, 0); });
 }
 
 TEST(Deposits, AreNotLeftBehindForTheSakeOfARecordThatNobodyHas) {
