@@ -175,7 +175,9 @@ struct Car::Parts {
         usage.spares().note_run(each.car, each.writer);
     }
     for (const Watch& watch : watches) {
-      if (const OfferBoard::Entry* heard = offers.find(watch.sender()))
+      const OfferBoard::Entry* heard = offers.find(watch.sender());
+      if (heard != nullptr && watch.receiver() != nullptr &&
+          watch.receiver()->stream() == heard->offer.stream)
         usage.spares().note_run(watch.sender(), heard->offer.writer);
     }
   }

@@ -346,7 +346,7 @@ TEST(FoundSeed, AThinStreamsAnsweredAttachIsBilledThoughItsRelayAndItsCarLoseThe
   EXPECT_THAT(judged_run(scenario, 1).verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]")));
 }
 
-TEST(FoundSeed, ARestartedCarsDepositIsHandedInBeforeItsKeeperLosesItsDiskToo) {
+TEST(FoundSeed, ARestartedCarHasItsDepositBackBeforeItsKeeperLosesItsDiskToo) {
   const Scenario scenario = scenario_from(R"(
     seed = 10000000074
     duration_s = 18.317999999999998

@@ -144,6 +144,21 @@ TEST(Deposits, AreNotLeftBehindForTheSakeOfARecordThatNobodyHas) {
                    "ledger.incomplete", 5);
 }
 
+TEST(Deposits, OutliveTwoCarsThatLoseTheirDisksOneAfterTheOther) {
+  for (const int first : {0, 1}) {
+    expect_no_breach(fmt::format(R"(
+      duration_s = 14
+      city.sites = 3
+      direct = {{fade_loss = 0, burst_loss = 0}}
+      convoys = [{{count = 1, cars = 2, sites = [0]}}]
+      events = [{{at_s = 2, do = "kill", site = [0, 1, 2], for_s = 7}},
+                {{at_s = 6, do = "kill_car", convoy = 0, car = {}, for_s = 0.1, disk = "old", ms = 5000}},
+                {{at_s = 8, do = "kill_car", convoy = 0, car = {}, for_s = 0.1, disk = "old", ms = 7000}}])",
+                                 first, 1 - first),
+                     "ledger.incomplete", 3);
+  }
+}
+
 TEST(Deposits, GoWithAThinStreamsOnlyQuestionOnceTheirCarHasMissedARepeat) {
   expect_no_breach(R"(
     duration_s = 5.6
@@ -342,6 +357,26 @@ TEST(UnacknowledgedBytes, OfAThinStreamAreBilledThoughTheirCarAndALoneRelayLoseT
               {at_s = 5, do = "kill", site = [0], for_s = 1, disk = "empty"},
               {at_s = 5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5000}])",
                    "ledger.incomplete", 5);
+}
+
+// The other car keeps its disk, but hears no deposit.
+TEST(Limit, UnacknowledgedBytesGoUnbilledIfNoCarHearsTheirCarAndItAndALoneRelayLoseThem) {
+  const auto short_bytes = [](double blackout) {
+    return judged_run(scenario_from(fmt::format(R"(
+      duration_s = 16
+      city.sites = 3
+      direct.burst_loss = 0
+      convoys = [{{count = 1, cars = 2, sites = [0]}}]
+      events = [{{at_s = 3, do = "kill", site = [1, 2], for_s = 6}},
+                {{at_s = 5, do = "blackout", site = 0, for_s = 3.5, level = {}}},
+                {{at_s = 8, do = "kill", site = [0], for_s = 1, disk = "empty"}},
+                {{at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5000}}])",
+                                                blackout)),
+                      1)
+        .summary["ledger"]["short_bytes"];
+  };
+  EXPECT_EQ(short_bytes(0.05), 0);
+  EXPECT_GT(short_bytes(1), 0);
 }
 
 // The relays are back for a second, but only a message for the bill's sake could have used it.

@@ -25,25 +25,46 @@ void Depositor::tick(std::span<const StreamId> streams, Instant now) {
   ticked_at_ = now;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
+  if (now - given_back_at_ >= kDepositGap / 2) {
+    if (const ByteView kept = usage_.spares().take_one_to_give_back(); !kept.empty()) {
+      given_back_at_ = now;
+      send(kept, now);
+    }
+  }
   if (now - sent_at_ < kDepositGap || (withdrawals_owed_ == 0 && !usage_.stranded())) return;
   sent_at_ = now;
   withdrawals_owed_ = usage_.stranded() ? kWithdrawals : withdrawals_owed_ - 1;
   if (streams_.empty()) return;
   wire::Deposit deposit{context_.id(), context_.writer, ++number_};
   if (usage_.stranded()) deposit.entries = usage_.newest_unsaved_bytes();
-  const Bytes bytes = wire::sign_deposit(deposit, context_.config.identity);
+  send(wire::sign_deposit(deposit, context_.config.identity), now);
+}
+
+void Depositor::send(ByteView deposit, Instant now) {
   for (const auto& [stream, left] : streams_) {
     if (now - left > kSentAfterStream) continue;
     Bytes datagram = wire::begin_direct(wire::Kind::kDeposit, stream, {});
-    ByteWriter(datagram).put_bytes(bytes);
+    ByteWriter(datagram).put_bytes(deposit);
     context_.send_in_gap(datagram, kRoutineWaitMax, now);
   }
+}
+
+void Depositor::take_back(const wire::Deposit& deposit) {
+  if (taken_back_.contains({deposit.writer, deposit.number})) return;
+  taken_back_.add({deposit.writer, deposit.number});
+  std::vector<LedgerEntry> entries;
+  for (const wire::ReportEntry& entry : deposit.entries)
+    entries.push_back(entry.of(deposit.car, deposit.writer));
+  usage_.restore(entries);
 }
 
 void Depositor::on_deposit(StreamId stream, ByteView bytes, Instant now) {
   if (!streams_.contains(stream) || now - forged_at_ < kPauseAfterForgery) return;
   if (const auto deposit = wire::check_deposit(bytes, context_.trust, context_.wall)) {
-    if (deposit->car != context_.id()) usage_.spares().keep(*deposit, bytes, now);
+    if (deposit->car != context_.id())
+      usage_.spares().keep(*deposit, bytes, now);
+    else if (deposit->writer != context_.writer)
+      take_back(*deposit);
   } else {
     forged_at_ = now;
     context_.counters.add(Counter::kUnauthentic);

@@ -1,7 +1,11 @@
 // While no relay takes a car's counts, only its own disk has them. So it then leaves them with the other cars
-// of its streams, over the free direct link, and keeps theirs.
+// of its streams, over the free direct link, and keeps theirs. A car that has restarted is given its own
+// back.
 #pragma once
 
+#include <set>
+
+#include "base/recent_set.h"
 #include "car/usage/usage_log.h"
 
 namespace sidelink::car {
@@ -15,6 +19,9 @@ class Depositor {
   void on_deposit(StreamId stream, ByteView bytes, Instant now);
 
  private:
+  void send(ByteView deposit, Instant now);
+  void take_back(const wire::Deposit& deposit);
+
   Context& context_;
   UsageLog& usage_;
   std::map<StreamId, Instant> streams_;  // when the car was last in each
@@ -22,6 +29,9 @@ class Depositor {
   uint32_t number_ = 0;
   int withdrawals_owed_ = 0;
   Instant sent_at_ = kLongAgo;
+  Instant given_back_at_ = kLongAgo;
+  RecentSet<std::set<std::pair<WriterId, uint32_t>>> taken_back_{
+      kDepositsKeptMax};  // a repeat costs no report
   Instant forged_at_ = kLongAgo;
 };
 

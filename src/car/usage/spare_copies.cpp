@@ -15,6 +15,8 @@ constexpr Duration kTotalsStoreGap = 10s;
 constexpr Duration kPauseMin = 1s;
 constexpr Duration kPauseMax = 10min;
 
+constexpr int kReturns = 3;
+
 // A time that lies a day ahead was a wrong clock's.
 bool is_due(WallTime acknowledged, WallTime time) {
   return std::chrono::abs(time - acknowledged) >= kRetoldAfter;
@@ -72,8 +74,17 @@ void SpareCopies::keep(std::pair<CarId, WriterId> run, Kept kept) {
 
 void SpareCopies::note_run(CarId car, WriterId writer) {
   for (auto& [run, kept] : deposits_) {
-    if (run.first == car && run.second != writer) kept.heard = kLongAgo;
+    if (run.first == car && run.second != writer && !kept.returns_owed) kept.returns_owed = kReturns;
   }
+}
+
+ByteView SpareCopies::take_one_to_give_back() {
+  for (auto& [run, kept] : deposits_) {
+    if (kept.bytes.empty() || kept.returns_owed.value_or(0) == 0) continue;
+    --*kept.returns_owed;
+    return kept.bytes;
+  }
+  return {};
 }
 
 ByteView SpareCopies::orphan(Instant now, Duration silent) const {

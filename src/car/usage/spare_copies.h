@@ -27,7 +27,9 @@ class SpareCopies {
   void add_due(std::vector<wire::ReportEntry>& entries, size_t count_max, WallTime time) const;
 
   void keep(const wire::Deposit& deposit, ByteView bytes, Instant now);
-  void note_run(CarId car, WriterId writer);  // so its other runs are over, and will withdraw nothing
+  // That car runs as `writer` now, and may have lost the counts of its other runs with its disk.
+  void note_run(CarId car, WriterId writer);
+  ByteView take_one_to_give_back();  // or nothing. Each is given a few times, since the radio may lose it
   // A deposit to hand in, whose car has been silent for so long, or nothing.
   ByteView orphan(Instant now, Duration silent = 4 * kDepositGap) const;
   void note_handed_in(ByteView deposit, bool taken, Instant now);  // if not, it is offered again later
@@ -45,6 +47,7 @@ class SpareCopies {
     uint32_t number = 0;
     Bytes bytes;  // empty once its car has withdrawn it
     Instant heard = kLongAgo;
+    std::optional<int> returns_owed;  // once its car has restarted
   };
 
   bool merge(const LedgerEntry& entry, WallTime time);
