@@ -53,6 +53,7 @@ void Depositor::take_back(const wire::Deposit& deposit) {
   if (taken_back_.contains({deposit.writer, deposit.number})) return;
   taken_back_.add({deposit.writer, deposit.number});
   std::vector<LedgerEntry> entries;
+  entries.reserve(deposit.entries.size());
   for (const wire::ReportEntry& entry : deposit.entries)
     entries.push_back(entry.of(deposit.car, deposit.writer));
   usage_.restore(entries);
