@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "car/common/config.h"
 #include "node/car/links/modem.h"
+#include "node/io/socket_options.h"
 #include "node/io/tickets.h"
 
 namespace sidelink::node {
@@ -346,6 +347,18 @@ TEST_P(Outflows, OfARadioReachItsGroupThroughAQueueAndDoNotComeBack) {
   });
   EXPECT_THAT(heard, ElementsAre(testing::Pair(7, 2000)));
   EXPECT_THAT(socket_->receive().arrivals, IsEmpty());
+}
+
+TEST_P(Outflows, OfAGivenSocketLeaveByThatSocket) {
+  shell("tc qdisc add dev modem root pfifo");
+  Descriptor given = open_socket(AF_INET6);
+  const Descriptor makers(dup(given.get()));
+  socket_ = UdpSocket::adopt(std::move(given), {.counted = true}).value();
+  send(100);
+  EXPECT_EQ(settled().size(), sent_);
+  shutdown(makers.get(), SHUT_WR);
+  send(100);
+  EXPECT_EQ(refused_, 1);
 }
 
 TEST_P(Outflows, CountWhatWaitedForAGatewayOnlyIfThatAnswers) {

@@ -86,7 +86,7 @@ class Outflow {
   std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
   size_t queue_bytes_ = 0;
   std::vector<std::array<uint8_t, 192>> stamps_;  // each has the beginning of its packet
-  uint32_t overflows_ = 0;  // of a socket that could get no outlet, which lose stamps too
+  uint32_t overflows_ = 0;  // of a socket without an outlet, such as a maker's, which lose stamps too
   Instant overflowed_by_ = kLongAgo;
   std::vector<Fate> fates_;
   Instant asked_at_ = kLongAgo;

@@ -200,7 +200,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const UdpOptions& options) {
 Result<std::unique_ptr<UdpSocket>> UdpSocket::adopt(Descriptor socket, const UdpOptions& options) {
   std::unique_ptr<UdpSocket> adopted(new UdpSocket(options));
   // Its owner chose its link, so no socket of ours can take its place.
-  adopted->beside_ = true;
+  adopted->beside_ = adopted->adopted_ = true;
   if (!options.interface.empty()) adopted->interface_index_ = if_nametoindex(options.interface.c_str());
   tune(socket, options);
   return adopted->take(std::move(socket)).map([&] { return std::move(adopted); });
@@ -281,7 +281,7 @@ Result<> UdpSocket::take(Descriptor socket) {
 
 void UdpSocket::open_outlets() {
   fragments_allowed_ = options_.billed;
-  if (!outflow_) return;
+  if (!outflow_ || adopted_) return;
   for (const int family : {AF_INET, AF_INET6})
     outflow_->outlet(family == AF_INET) = open_outlet(socket_, local_.port, family, options_);
 }

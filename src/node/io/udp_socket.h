@@ -133,6 +133,7 @@ class UdpSocket final : public Port {
   unsigned interface_index_ = 0;  // as it was when the socket was bound to it
   size_t bindings_ = 0;
   bool beside_ = false;
+  bool adopted_ = false;  // so it has no outlets
   bool polled_ = false;
   std::shared_ptr<ReplyAddresses> reply_addresses_;
   std::optional<Outflow> outflow_;
