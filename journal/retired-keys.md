@@ -30,7 +30,10 @@ A car now stores the changes of keys even if its city file has them. Otherwise a
 ## What is left
 
 A car still obeys a retired key's revocation from its relay or its own files. In one world a thief signed it today. In another the operator signed the same
-bytes before the rotation, in a folder that was then replaced by a backup, which renewed the stolen car. The car sees the same in both, and to show no picture is the safe mistake. We first listed this as a limit. The review rejected that, since the chain of 0.5.0 refused such a record, so it is a known bug.
+bytes before the rotation, in a folder that was then replaced by a backup, which renewed the stolen car. The car sees the same in both, and to show no picture is the safe mistake. So whatever rule a car follows is wrong in one of the two.
+
+One review called this a bug, since the chain of 0.5.0 refused such a record. But that chain also refused the operator's, which is how a fork hid a revocation. After the trial
+below, [a second review](review-delivery.md) accepted the proof, and it is now among the [requirements](../docs/requirements.md#what-software-cannot-see).
 
 ## Vouching, which lost
 

@@ -86,12 +86,10 @@ allows only what a fleet without records needs.
 A car first began an exchange for any offer under an unknown fleet key. `Outsider.ForgeriesDoNothingAndGetNoAnswer` caught that one flipped bit then drew an answer.
 The offer must now at least be signed by the key that it carries.
 
-## What delivery can build on
+## What is left
 
-- Relays merge with `Trust::catch_up_with`; `records(beyond)` is the difference. Compare digests by ranges of record numbers. No order or quorum is needed. Until then a relay knows only what its own files brought.
-- A refused reload still takes the file's records as `Bearer::kKnown`. `apply` and relay-to-relay fetching must do so only for a proved operator or relay, or anyone with an old fleet key could use it.
-- City files and settings do not merge: order them by signed version. Settings fit as one more field of `Concerns` (the version held) and one more case in `news_for`; unknown
-  record kinds are kept, and bytes after the concerns are ignored. A record has at most 190 bytes.
+[Delivery](delivery.md) has been built on this.
+
 - Give the lab's fleet a record, so that searches pay for concerns as real fleets do. The meter must then mark questions, for the thin rule.
 - With the last peers of 0.5.0, delete `revocation_version`, `revocations_after`, `contested_revocations`, `drop_repeated`, `repeat_contested` and `RecordLog`'s writing.
 - A new repair path need only call `RelayLink::fetch_revocations` on each session in use.

@@ -26,6 +26,7 @@ struct CarStanding {
     friend bool operator==(const Signed&, const Signed&) = default;
   };
   std::optional<Signed> by_later_key;
+  uint32_t settings_version = 0;  // of its slip. It is kept in a count that a standing has no other use for
 
   friend bool operator==(const CarStanding&, const CarStanding&) = default;
 };
@@ -36,7 +37,8 @@ inline LedgerEntry to_entry(const CarStanding& standing, uint8_t issuer = 0) {
                   .side = Side::kStanding,
                   .writer = WriterId{uint64_t{issuer} << 32 | standing.serial}},
           .up = static_cast<uint64_t>(standing.expiry.time_since_epoch().count()),
-          .down = hours << kVersionBits | raw(standing.version)};
+          .down = hours << kVersionBits | raw(standing.version),
+          .video = {.stream_bytes = standing.settings_version}};
 }
 
 inline CarStanding to_standing(const LedgerEntry& entry) {
@@ -47,7 +49,8 @@ inline CarStanding to_standing(const LedgerEntry& entry) {
           .expiry = expiry,
           .version = Version{static_cast<uint32_t>(entry.down % (1 << kVersionBits))},
           .seen = std::chrono::sys_time<std::chrono::hours>{std::chrono::hours(entry.down >> kVersionBits)},
-          .by_later_key = issuer == 0 ? std::nullopt : std::optional(CarStanding::Signed{issuer, expiry})};
+          .by_later_key = issuer == 0 ? std::nullopt : std::optional(CarStanding::Signed{issuer, expiry}),
+          .settings_version = static_cast<uint32_t>(entry.video.stream_bytes)};
 }
 
 }  // namespace sidelink

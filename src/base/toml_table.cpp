@@ -299,6 +299,13 @@ std::vector<std::string> TomlTable::texts(std::string_view key) const {
   return place_->list<std::string>(key, to_text);
 }
 
+std::vector<std::string> TomlTable::words(std::string_view key) const {
+  return place_->list<std::string>(key, [](const toml::node& node) -> decltype(to_text(node)) {
+    if (node.is_integer()) return std::to_string(node.as_integer()->get());
+    return to_text(node);
+  });
+}
+
 std::vector<std::filesystem::path> TomlTable::paths(std::string_view key) const {
   std::vector<std::filesystem::path> resolved;
   for (const std::string& item : texts(key)) resolved.push_back(place_->resolve(item));

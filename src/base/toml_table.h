@@ -51,6 +51,7 @@ class TomlTable {
   std::vector<int64_t> integers(std::string_view key, int64_t min = INT64_MIN, int64_t max = INT64_MAX) const;
   std::vector<double> numbers(std::string_view key, double min = -kNumberMax, double max = kNumberMax) const;
   std::vector<std::string> texts(std::string_view key) const;
+  std::vector<std::string> words(std::string_view key) const;  // texts, or integers in decimal
   std::vector<std::filesystem::path> paths(std::string_view key) const;
 
   TomlTable table(std::string_view key) const;                // [key]; an empty one if it is absent

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "car/dealings.h"
+#include "car/fleet_settings.h"
 #include "car/receiving/watch.h"
 #include "car/sending/piece_order.h"
 #include "car/sending/sender.h"
@@ -32,6 +33,11 @@ struct Car::Parts {
   // This is empty when the credentials in use must be checked again.
   std::optional<size_t> trust_version_enforced;
   Instant dealings_reviewed_at = kLongAgo;
+  const Policy own_policy = context.policy();
+  wire::Settings settings;
+  uint32_t slip_changes_followed = 0;
+  std::vector<wire::FleetKey> slips_checked_under = context.trust.keys();
+  std::optional<Position> asked_for_sites_at;
 
   // It is whole before any part that reads it is made.
   static Context context_of(Config config, Entropy& entropy, WallTime wall) {
@@ -182,11 +188,49 @@ struct Car::Parts {
     }
   }
 
+  // A stream's cars have agreed on how it is paid for, so settings change only between streams.
+  void follow_settings(Instant now) {
+    if (slip_changes_followed == context.slip_changes) return;
+    const auto is_live = [&](const Watch& each) {
+      const OfferBoard::Entry* offered = offers.find(each.sender());  // a restart may end one unannounced
+      return each.receiver() != nullptr && !each.receiver()->ended() &&
+             (offered == nullptr || offered->offer.stream == each.receiver()->stream());
+    };
+    if ((source && sender && sender->watched()) || std::ranges::any_of(watches, is_live)) return;
+    slip_changes_followed = context.slip_changes;
+    const wire::Settings next =
+        without_pinned(context.slips.settings_of(context.id()).value_or(wire::Settings()), own_policy);
+    if (std::exchange(settings, next) == next) return;
+    end_stream(now);
+    context.config.policy = with_settings(own_policy, settings);
+    if (source) declare_source();
+  }
+
+  void declare_source() {
+    context.channel.set_source(source->nominal_bytes_per_s, context.policy().adaptive,
+                               least_bytes_per_s({context.own_header_bytes}, context.policy()));
+    context.channel.expect_bytes_per_s(source->full_bytes_per_s());
+  }
+
+  void review_slips() {
+    constexpr double kAskAgainMetres = 3000;
+    if (context.pose &&
+        (!asked_for_sites_at ||
+         offset_between(*asked_for_sites_at, context.pose->position()).length() > kAskAgainMetres)) {
+      asked_for_sites_at = context.pose->position();
+      ++context.dealings_version;
+    }
+    if (std::exchange(slips_checked_under, context.trust.keys()) == context.trust.keys()) return;
+    ++context.slip_changes;
+    for (const Bytes& slip : std::exchange(context.slips, {}).all()) context.learn(slip);
+  }
+
   void enforce_trust(Instant now) {
     if (now - dealings_reviewed_at >= kTryGap) {
       dealings_reviewed_at = now;
       review_dealings(context, sender, watches, offers, link, now);
       note_peers_runs();
+      review_slips();
     }
     if (trust_version_enforced == context.trust.record_count()) return;
     trust_version_enforced = context.trust.record_count();
@@ -252,11 +296,9 @@ void Car::note_clock_broken(Instant now) {
 }
 
 void Car::start_streaming(const SourceInfo& source) {
+  parts_->follow_settings(parts_->ticked_at);
   parts_->source = source;
-  Context& context = parts_->context;
-  context.channel.set_source(source.nominal_bytes_per_s, context.policy().adaptive,
-                             least_bytes_per_s({context.own_header_bytes}, context.policy()));
-  context.channel.expect_bytes_per_s(source.full_bytes_per_s());
+  parts_->declare_source();
 }
 
 void Car::stop_streaming(Instant now) {
@@ -424,6 +466,7 @@ void Car::tick(Instant now) {
   parts.ticked_at = now;
   parts.usage.advance(now);
   parts.enforce_trust(now);
+  parts.follow_settings(now);
   parts.send_held_pieces(now);
   if (parts.sender && now >= parts.sender->ends_at()) parts.end_stream(now);
   parts.link.tick(now);
@@ -495,7 +538,15 @@ std::vector<LedgerEntry> Car::entries_to_store() { return parts_->usage.to_store
 void Car::restore(const std::vector<LedgerEntry>& entries, const std::vector<Bytes>& revocations) {
   parts_->usage.restore(entries);
   for (const Bytes& record : revocations) parts_->context.trust.apply_revocations(record);
+  for (const Bytes& record : revocations) {
+    if (wire::is_slip(record)) parts_->context.learn(record);
+  }
+  parts_->follow_settings(parts_->ticked_at);
 }
+
+const wire::Slips& Car::slips() const { return parts_->context.slips; }
+uint32_t Car::slip_changes() const { return parts_->context.slip_changes; }
+const wire::Settings& Car::settings() const { return parts_->settings; }
 
 std::optional<Bytes> Car::spares_to_store(bool last, Instant now) {
   return parts_->usage.spares().to_store(last, now);

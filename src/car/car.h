@@ -112,6 +112,9 @@ class Car {
   const std::optional<wire::Credential>& renewal() const;
   WriterId writer() const;
   const wire::Trust& trust() const;  // with the revocations learnt from relays
+  const wire::Slips& slips() const;  // to be stored with those, and laid over the city file
+  uint32_t slip_changes() const;
+  const wire::Settings& settings() const;  // those of the fleet's that are in force
   const Counters<Counter>& counters() const;
 
  private:

@@ -3,7 +3,8 @@
 
 #include "base/number.h"
 #include "cli/member_templates.h"
-#include "cli/sites_file.h"
+#include "fleet/sites.h"
+#include "fleet/sites_file.h"
 
 namespace sidelink::cli {
 namespace {
@@ -22,34 +23,13 @@ struct Options {
 
 constexpr size_t kSitesDefault = 3;
 
-// A trial on this machine stands on a grid. Real addresses say nothing of where their sites are, so each of
-// those may fail over to any other.
-Result<> place_sites(std::vector<wire::Site>& sites, const std::vector<double>& degrees) {
-  const Result<Position> first = degrees.empty() ? Position{} : parse_position(degrees);
-  if (!first) return fail(first.error());
-  const auto on_loopback = [](const wire::Site& site) { return site.address.ip == loopback_address(0).ip; };
-  if (std::ranges::all_of(sites, on_loopback)) {
-    for (wire::Site& spot : wire::grid_sites(sites.size(), *first)) {
-      sites[raw(spot.id)].position = spot.position;
-      sites[raw(spot.id)].neighbours = std::move(spot.neighbours);
-    }
-    return {};
-  }
-  if (!degrees.empty()) sites[0].position = *first;
-  for (wire::Site& site : sites) {
-    for (size_t step = 1; step < sites.size(); ++step)
-      site.neighbours.push_back(sites[(raw(site.id) + step) % sites.size()].id);
-  }
-  return {};
-}
-
 Result<std::vector<wire::Site>> plan_sites(const Options& options) {
   const std::optional<size_t> asked = parse_number<size_t>(options.sites);
   if (!asked && !options.sites.empty()) {
     if (!options.addresses.empty() || !options.position.empty())
       return fail(
           "a file of sites has their addresses and positions, so leave out --addresses and --position");
-    return load_sites(options.sites);
+    return fleet::load_sites(options.sites);
   }
   const std::vector<std::string> addresses =
       options.addresses.empty() ? std::vector<std::string>{"127.0.0.1:7400"} : options.addresses;
@@ -60,7 +40,7 @@ Result<std::vector<wire::Site>> plan_sites(const Options& options) {
   std::vector<wire::Site> sites(count);
   for (size_t i = 0; i < count; ++i) {
     sites[i].id = static_cast<SiteId>(i);
-    Result<Address> address = parse_site_address(addresses[i % given], sites[i].host);
+    Result<Address> address = fleet::parse_site_address(addresses[i % given], sites[i].host);
     if (!address) return fail(address.error());
     if (address->port + i / given > UINT16_MAX)
       return fail("--addresses: {} ports do not fit after {}", count, address->port);
@@ -69,15 +49,15 @@ Result<std::vector<wire::Site>> plan_sites(const Options& options) {
       return fail("--addresses lists {} twice", to_string(*address));
     sites[i].address = sites[i].query = *address;
   }
-  return place_sites(sites, options.position).map([&] { return sites; });
+  const Result<Position> first = options.position.empty() ? Position{} : parse_position(options.position);
+  if (!first) return fail(first.error());
+  fleet::place_sites(sites, options.position.empty() ? std::nullopt : std::optional(*first));
+  return sites;
 }
 
 Result<> enrol_members(FleetFolder& folder, const Options& options) {
-  for (wire::Site& site : folder.city().sites) {
-    if (Result<> done =
-            folder.issue(site, options.days).and_then([&] { return write_relay_config(folder, site); });
-        !done)
-      return done;
+  for (const wire::Site& site : folder.city().sites) {
+    if (Result<> done = write_relay_config(folder, site); !done) return done;
   }
   std::vector<uint32_t> cars(options.cars);
   std::iota(cars.begin(), cars.end(), 1);
@@ -97,10 +77,10 @@ Result<int> run(const Options& options) {
     return fail("a trial on one machine has at most {} cars; for real cars, give --radio", kTrialCarsMax);
   Result<FleetFolder> folder = FleetFolder::create(options.folder);
   if (!folder) return fail(folder.error());
-  folder->city().sites = *sites;
-  folder->city().even_placement = sites->size() > kPlainSitesMax;
-  if (const Result<> done = enrol_members(*folder, options).and_then([&] { return folder->save(); }); !done)
-    return fail(done.error());
+  const Result<> done = set_sites(*folder, *sites, options.days)
+                            .and_then([&] { return enrol_members(*folder, options); })
+                            .and_then([&] { return folder->save(); });
+  if (!done) return fail(done.error());
 
   fmt::print("Made a fleet in {} (sites: {}, cars: {}). Its credentials last {} days.\n",
              options.folder.string(), sites->size(), options.cars, options.days);
@@ -116,7 +96,7 @@ Result<int> run(const Options& options) {
   if (folder->city().nearest({}) == kNoSite)
     fmt::print(
         "Not every site has a position, so a car cannot find its nearest. To give them, use --sites FILE.\n");
-  warn_of_weak_spots(folder->city());
+  fleet::warn_of_weak_spots(folder->city());
   return kExitOk;
 }
 

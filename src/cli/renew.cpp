@@ -13,27 +13,15 @@ struct Options {
 };
 
 Result<int> renew_list(FleetFolder& folder, int days) {
-  std::vector<Result<wire::Credential>> all;
-  for (const auto& [member, listed] : folder.credentials().members()) {
-    if (!folder.fleet().trust().revoked(member.first, member.second, listed.credential.serial))
-      all.emplace_back(listed.credential);
-  }
-  std::ignore = for_each_index(all.size(), fleet::kKeyFilesAtOnce, [&](size_t i) {
-    all[i] = renew(folder, *all[i], days);
-    return Result<>();
-  });
+  const std::vector<Result<wire::Credential>> all = renew_all(folder, days);
   size_t failures = 0;
   for (const Result<wire::Credential>& each : all) {
-    if (each) {
-      folder.credentials().add(*each);
-    } else if (++failures <= fleet::kListedMax) {
-      fmt::print(stderr, "sidelink: {}\n", each.error().message);
-    }
+    if (!each && ++failures <= fleet::kListedMax) fmt::print(stderr, "sidelink: {}\n", each.error().message);
   }
   if (const Result<> saved = folder.save_credentials(); !saved) return fail(saved.error());
   fmt::print(
       "Renewed {} credentials, good until {} or later.\n"
-      "Put {} beside each relay's city file, and send the relay SIGHUP. Cars take theirs as they drive.\n",
+      "Deliver {} with `sidelink apply`. Cars take theirs as they drive.\n",
       all.size() - failures, wire::date_of(fleet::expiry_after(days)), folder.credentials_path().string());
   if (failures > 0) return fail("credentials not renewed: {}", failures);
   return kExitOk;

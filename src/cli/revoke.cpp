@@ -18,7 +18,7 @@ Result<int> run(const Options& options) {
   folder->revoke(wire::role_named(options.role).value(), *ids);
   if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
   fmt::print(
-      "Revoked {} of role {}. It takes effect once the relays have {} (version {}).\n"
+      "Revoked {} of role {}. It takes effect once the relays have {} (version {}): run `sidelink apply`.\n"
       "Cars in a stream then learn of it from their relays within seconds.\n",
       ids->size(), options.role, folder->city_path().string(), folder->city().version);
   return kExitOk;

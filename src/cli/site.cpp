@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include "cli/member_templates.h"
-#include "cli/sites_file.h"
-#include "wire/neighbours.h"
+#include "fleet/sites.h"
+#include "fleet/sites_file.h"
 
 namespace sidelink::cli {
 namespace {
@@ -40,7 +40,7 @@ Result<> add(FleetFolder& folder, const Options& options) {
   if (options.address.empty() || options.position.empty())
     return fail("a new site needs --address and --position");
   std::string host;
-  const Result<Address> address = parse_site_address(options.address, host);
+  const Result<Address> address = fleet::parse_site_address(options.address, host);
   if (!address) return fail(address.error());
   const Result<wire::Position> position = parse_position(options.position);
   if (!position) return fail(position.error());
@@ -48,90 +48,25 @@ Result<> add(FleetFolder& folder, const Options& options) {
     return fail("--domain {}", named.error().message);
   if (const Result<> named = wire::check_domain_name(options.metro); !named)
     return fail("--metro {}", named.error().message);
-  std::vector<wire::Site>& sites = folder.city().sites;
-  if (folder.site(number)) return fail("there is a site {} already", number);
-  if (std::ranges::count(sites, *address, &wire::Site::address) > 0)
-    return fail("another site is at {}", options.address);
-  if (sites.size() == wire::kSitesMax) return fail("a city has at most {} sites", wire::kSitesMax);
-
-  wire::Site site{.id = SiteId{number},
-                  .address = *address,
-                  .position = *position,
-                  .query = *address,
-                  .domain = options.domain,
-                  .metro = options.metro,
-                  .host = host};
-  for (const uint16_t id : options.neighbours) {
-    const Result<wire::Site*> neighbour = folder.site(id);
-    if (!neighbour) return fail(neighbour.error());
-    wire::make_neighbours(site, **neighbour);
-  }
-  if (options.neighbours.empty()) {
-    if (folder.city().nearest(*position) == kNoSite)
-      return fail("not every site has a position, so give --neighbours");
-    std::vector<wire::Site> all = sites;
-    all.push_back(site);
-    for (const SiteId id : wire::sites_next_to(all, sites.size()))
-      wire::make_neighbours(site, **folder.site(raw(id)));
-  }
-  return folder.issue(site, options.days).and_then([&] {
-    sites.insert(std::ranges::upper_bound(sites, site.id, {}, &wire::Site::id), site);
-    return write_relay_config(folder, site);
-  });
-}
-
-Result<> retire_one(FleetFolder& folder, uint16_t number) {
-  const Result<wire::Site*> found = folder.site(number);
-  if (!found) return fail(found.error());
-  std::vector<wire::Site>& sites = folder.city().sites;
-  if (sites.size() == 1) return fail("site {} is the only one, and holds the whole ledger", number);
-  const wire::Site gone = **found;
-  std::erase(sites, gone);
-  for (wire::Site& site : sites) std::erase(site.neighbours, gone.id);
-  // A site whose only neighbour has gone would leave its cars nowhere to fail over to.
-  for (wire::Site& site : sites) {
-    if (!site.neighbours.empty()) continue;
-    for (const SiteId id : gone.neighbours) wire::make_neighbours(site, **folder.site(raw(id)));
-  }
-  return {};
+  const wire::Site site{.id = SiteId{number},
+                        .address = *address,
+                        .position = *position,
+                        .query = *address,
+                        .domain = options.domain,
+                        .metro = options.metro,
+                        .host = host};
+  return add_site(folder, site, options.neighbours, options.days);
 }
 
 Result<> retire(FleetFolder& folder, const Options& options) {
-  const Result<std::vector<SiteId>> ids = ids_of(options);
-  if (!ids) return fail(ids.error());
-  for (const SiteId id : *ids) {
-    if (Result<> done = retire_one(folder, raw(id)); !done) return done;
-  }
-  return {};
+  return ids_of(options).and_then([&](const std::vector<SiteId>& ids) { return retire_sites(folder, ids); });
 }
 
-Result<> set_sites(FleetFolder& folder, const Options& options) {
+Result<> set(FleetFolder& folder, const Options& options) {
   if (options.sites.size() > 1) return fail("`site set` takes one file");
-  Result<std::vector<wire::Site>> sites = load_sites(options.sites.front());
-  if (!sites) return fail(sites.error());
-  const wire::City old = folder.city();
-  folder.city().sites = std::move(*sites);
-  for (wire::Site& site : folder.city().sites) {
-    if (const wire::Site* known = old.find_relay(site.id)) {
-      site.key = known->key;
-      site.key_serial = known->key_serial;
-    } else if (Result<> added = folder.issue(site, options.days).and_then([&] {
-                 return write_relay_config(folder, site);
-               });
-               !added) {
-      return added;
-    }
-  }
-  return {};
-}
-
-// Of the sites that only the first city has.
-std::vector<uint16_t> numbers_beyond(const wire::City& city, const wire::City& other) {
-  std::vector<uint16_t> numbers;
-  for (const wire::Site& site : city.sites) {
-    if (other.find(site.id) == nullptr) numbers.push_back(raw(site.id));
-  }
-  return numbers;
+  return fleet::load_sites(options.sites.front()).and_then([&](const std::vector<wire::Site>& sites) {
+    return set_sites(folder, sites, options.days);
+  });
 }
 
 Result<int> run(const Options& options) {
@@ -142,18 +77,19 @@ Result<int> run(const Options& options) {
   if (!folder) return fail(folder.error());
   wire::City& city = folder->city();
   const wire::City old = city;
-  const auto change = options.change == "add" ? add : (options.change == "retire" ? retire : set_sites);
+  const auto change = options.change == "add" ? add : (options.change == "retire" ? retire : set);
   if (const Result<> changed = change(*folder, options); !changed) return fail(changed.error());
-  const std::vector<uint16_t> added = numbers_beyond(city, old);
-  const std::vector<uint16_t> retired = numbers_beyond(old, city);
-  std::erase_if(city.retired, [&](const wire::Site& site) { return city.find(site.id) != nullptr; });
-  for (const uint16_t number : retired) city.retired.push_back(*old.find(SiteId{number}));
-  city.even_placement |= old.sites.size() <= kPlainSitesMax && city.sites.size() > kPlainSitesMax;
+  const std::vector<uint16_t> added = fleet::numbers_beyond(city, old);
+  const std::vector<uint16_t> retired = fleet::numbers_beyond(old, city);
+  for (const uint16_t number : added) {
+    if (const Result<> written = write_relay_config(*folder, *city.find(SiteId{number})); !written)
+      return fail(written.error());
+  }
   if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
-  warn_of_weak_spots(city);
+  fleet::warn_of_weak_spots(city);
 
-  fmt::print("Wrote {} (version {}). Give it to every relay that runs, and then to the cars.\n",
-             folder->city_path().string(), city.version);
+  fmt::print("Wrote {} (version {}). Deliver it with `sidelink apply`.\n", folder->city_path().string(),
+             city.version);
   for (const uint16_t number : added)
     fmt::print("Start the new relay with: sidelink relay {}\n",
                folder->config_path(wire::Role::kRelay, number).string());

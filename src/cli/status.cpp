@@ -34,6 +34,17 @@ std::string how_city_differs(const node::RelayStatus& status, const wire::City& 
                                      : fmt::format("{}, and refused a reload: {}", how, status.reload_error);
 }
 
+std::map<std::string, uint32_t> newest_editions(const std::vector<RelayReport>& reports) {
+  std::map<std::string, uint32_t> newest;
+  for (const RelayReport& report : reports) {
+    if (!report.status) continue;
+    for (const auto& [part, stamp] : report.status->editions)
+      newest[part] = std::max(newest[part], stamp.first);
+  }
+  newest.erase("city");  // which is judged by the one in use
+  return newest;
+}
+
 // Troubles that a relay cannot see for itself.
 void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
   std::map<uint16_t, std::string> twins;
@@ -41,6 +52,7 @@ void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
     if (report.status) twins.insert(report.status->twins.begin(), report.status->twins.end());
   }
   const std::string digest = fmt::format("{:016x}", wire::digest_of(city));
+  const auto newest = newest_editions(reports);
   for (RelayReport& report : reports) {
     const auto twin = twins.find(raw(report.site));
     if (twin != twins.end() && !report.status) report.status = fail("{}; {}", report.reason(), twin->second);
@@ -48,6 +60,11 @@ void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
     std::string& trouble = report.status->trouble;
     if (twin != twins.end()) trouble = twin->second;
     if (trouble.empty()) trouble = how_city_differs(*report.status, city, digest);
+    for (const auto& [part, stamp] : report.status->editions) {
+      if (trouble.empty() && newest.contains(part) && stamp.first < newest.at(part))
+        trouble =
+            fmt::format("it lacks version {} of the {}; `sidelink apply` says why", newest.at(part), part);
+    }
     if (trouble.empty() && report.status->shards_without_majority > 0)
       trouble = fmt::format("it reaches too few other relays to save entries of {} of its shards",
                             report.status->shards_without_majority);
@@ -110,10 +127,12 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
 // Each relay counts its own part of the city's cars.
 void print_cars(const std::vector<RelayReport>& reports) {
   std::map<std::string, uint64_t> by_version;
+  std::map<uint32_t, uint64_t> by_settings;
   uint64_t expiring = 0;
   for (const RelayReport& report : reports) {
     if (!report.status) continue;
     for (const auto& [version, cars] : report.status->cars_by_version) by_version[version] += cars;
+    for (const auto& [version, cars] : report.status->cars_by_settings) by_settings[version] += cars;
     expiring += report.status->cars_expiring;
   }
   const bool partial = std::ranges::any_of(
@@ -121,6 +140,13 @@ void print_cars(const std::vector<RelayReport>& reports) {
   const char* bound = partial ? "at least " : "";
   for (const auto& [version, cars] : by_version)
     fmt::print("Cars seen with version {}: {}{}\n", version, bound, cars);
+  if (const uint32_t newest = newest_editions(reports)["settings"]; newest > 0) {
+    by_settings.try_emplace(newest);
+    for (const auto& [version, cars] : by_settings)
+      fmt::print("Cars seen with {}: {}{}\n",
+                 version == 0 ? "no settings" : fmt::format("version {} of the settings", version), bound,
+                 cars);
+  }
   if (expiring > 0)
     fmt::print("Cars that expire soon: {}{}; `sidelink expiring` lists them\n", bound, expiring);
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -17,7 +18,6 @@ namespace {
 
 using wire::kFleetKeyName;
 
-constexpr const char* kCityName = "city.toml";
 constexpr const char* kKnownKeysName = "known-keys.csv";
 // Release 0.4.0 leaves a new fleet key here if it is interrupted after the city file has announced it.
 constexpr const char* kNextFleetKeyName = "fleet.next.key";
@@ -61,42 +61,59 @@ Result<FleetFolder> FleetFolder::open(const std::filesystem::path& path) {
   if (!fleet) return fail(fleet.error());
   remove_key_drafts(path);
   FleetFolder folder(path, std::move(*change), std::move(*city), std::move(*fleet));
-  return folder.load_known_keys()
-      .and_then([&] { return folder.load_credentials(); })
-      .and_then([&] { return folder.list_key_files(); })
-      .map([&] { return std::move(folder); });
+  return folder.load_lists().and_then([&] { return folder.list_key_files(); }).map([&] {
+    return std::move(folder);
+  });
 }
 
 // The list cannot be the folder's only memory. It keeps a revoked credential only until its member has new
 // keys, and it is copied about, so it may be lost or give way to an older one.
-Result<> FleetFolder::load_known_keys() {
-  if (std::error_code error; !std::filesystem::exists(known_keys_path(), error) && !error) return {};
-  return wire::read_credentials(known_keys_path()).map([&](const std::vector<wire::Listed>& lines) {
-    for (const wire::Listed& line : lines) remember(line);
+Result<> FleetFolder::load_lists() {
+  const auto is_missing = [](const std::filesystem::path& path) {
+    std::error_code error;
+    return !std::filesystem::exists(path, error) && !error;
+  };
+  auto reading = std::async(std::launch::async, [&] {
+    return is_missing(credentials_path()) ? wire::CredentialList()
+                                          : wire::load_credential_list(credentials_path());
+  });
+  const auto known =
+      is_missing(known_keys_path()) ? std::vector<wire::Listed>() : wire::read_credentials(known_keys_path());
+  if (!known) return fail(known.error());
+  for (const wire::Listed& line : *known) remember(line);
+  return reading.get().map([&](const wire::CredentialList& list) {
+    const auto same = [](const auto& left, const auto& right) {
+      const auto values = [](const wire::Listed& line) {
+        return std::tie(line.credential, line.first_expiry, line.old_key_expiry, line.void_expiry);
+      };
+      return values(left.second) == values(right.second);
+    };
+    credentials_.set_records(list.records());
+    const bool undated = list.records().empty() && fleet_.trust().keys().size() > 1;
+    lists_changed_ = undated || list.members().empty() ||
+                     !std::ranges::equal(credentials_.members(), list.members(), same);
+    if (lists_changed_) take_credentials(list);
   });
 }
 
-Result<> FleetFolder::load_credentials() {
-  if (std::error_code error; !std::filesystem::exists(credentials_path(), error) && !error) return {};
-  return wire::load_credential_list(credentials_path()).map([&](const wire::CredentialList& list) {
-    std::vector<wire::Credential> foreign;
-    // Release 0.4.0 does not list the old key's last date. While its rotation is under way, any credential
-    // before the new key's is taken for the old one's.
-    const bool undated = list.records().empty() && fleet_.trust().keys().size() > 1;
-    for (auto [member, line] : list.members()) {
-      const wire::Credential& held = line.credential;
-      if (undated && held.issuer == fleet_.trust().newest_issuer()) line.old_key_expiry = held.expiry - 1s;
-      const wire::Listed* known = credentials_.find(held.role, held.id);
-      if ((known != nullptr && known->credential == held) || fleet_.trust().once_issued(held) ||
-          fleet_.trust().revoked(held.role, held.id, held.serial))
-        remember(line);
-      else
-        foreign.push_back(held);
-    }
-    if (foreign.empty()) return;
-    fmt::print(stderr, "sidelink: passed over in {}, since this fleet never signed them: {}\n",
-               credentials_path().string(), name_members(foreign));
-  });
+void FleetFolder::take_credentials(const wire::CredentialList& list) {
+  std::vector<wire::Credential> foreign;
+  // Release 0.4.0 does not list the old key's last date. While its rotation is under way, any credential
+  // before the new key's is taken for the old one's.
+  const bool undated = list.records().empty() && fleet_.trust().keys().size() > 1;
+  for (auto [member, line] : list.members()) {
+    const wire::Credential& held = line.credential;
+    if (undated && held.issuer == fleet_.trust().newest_issuer()) line.old_key_expiry = held.expiry - 1s;
+    const wire::Listed* known = credentials_.find(held.role, held.id);
+    if ((known != nullptr && known->credential == held) || fleet_.trust().once_issued(held) ||
+        fleet_.trust().revoked(held.role, held.id, held.serial))
+      remember(line);
+    else
+      foreign.push_back(held);
+  }
+  if (foreign.empty()) return;
+  fmt::print(stderr, "sidelink: passed over in {}, since this fleet never signed them: {}\n",
+             credentials_path().string(), name_members(foreign));
 }
 
 void FleetFolder::remember(const wire::Listed& line) {
@@ -122,13 +139,18 @@ void FleetFolder::note_revoked(const wire::Listed& listed) {
 // A member that the list lacks would never be renewed. The list may have been lost, or an earlier release may
 // have been interrupted before it wrote it.
 Result<> FleetFolder::list_key_files() {
-  std::set<std::filesystem::path> listed;
-  for (const auto& [member, line] : credentials_.members()) {
-    if (!fleet_.trust().revoked(member.first, member.second, line.credential.serial))
-      listed.insert(key_path(member.first, member.second));
-  }
+  const auto is_listed = [&](wire::Role role, uint32_t id) {
+    const wire::Listed* line = credentials_.find(role, id);
+    return line != nullptr && !fleet_.trust().revoked(role, id, line->credential.serial);
+  };
   std::vector<std::filesystem::path> files = files_at(path_, is_key_file_name);
-  std::erase_if(files, [&](const std::filesystem::path& file) { return listed.contains(file); });
+  std::erase_if(files, [&](const std::filesystem::path& file) {
+    const std::string name = file.stem();
+    const size_t dash = name.find('-');
+    const std::optional<uint32_t> id = parse_number<uint32_t>(std::string_view(name).substr(dash + 1));
+    const std::optional<wire::Role> role = wire::role_named(name.substr(0, dash));
+    return role && id && name.substr(dash + 1) == std::to_string(*id) && is_listed(*role, *id);
+  });
   std::vector<Result<wire::Identity>> found(files.size());
   std::ignore = for_each_index(files.size(), kKeyFilesAtOnce, [&](size_t i) {
     found[i] = wire::load_identity(files[i]);
@@ -137,11 +159,13 @@ Result<> FleetFolder::list_key_files() {
   std::error_code error;
   const bool anew = !std::filesystem::exists(credentials_path(), error);
   bool changed = anew;
+  std::set<std::pair<wire::Role, uint32_t>> added;
   for (size_t i = 0; i < files.size(); ++i) {
     if (found[i] && fleet_.trust().once_issued(found[i]->credential)) {
       const wire::Credential& own = found[i]->credential;
-      if (listed.contains(key_path(own.role, own.id))) continue;
-      credentials_.add(own);
+      if (is_listed(own.role, own.id) && !added.contains({own.role, own.id})) continue;
+      added.emplace(own.role, own.id);
+      credentials().add(own);
       changed = true;
     } else if (anew) {
       fmt::print(stderr, "sidelink: left out of {}: {}\n", wire::kCredentialListName,
@@ -152,17 +176,22 @@ Result<> FleetFolder::list_key_files() {
 }
 
 Result<> FleetFolder::save_credentials() {
+  lists_changed_ = true;
+  return draft_lists().and_then([&] { return change_.commit(); });
+}
+
+Result<> FleetFolder::draft_lists() {
+  std::vector<Bytes> records = fleet_.trust().records_to_newest_key();
+  if (!lists_changed_ && records == credentials_.records()) return {};
   wait_for_serials();
-  credentials_.set_records(fleet_.trust().records_to_newest_key());
+  credentials_.set_records(std::move(records));
   std::vector<wire::Listed> known;
   known.reserve(revoked_keys_.size() + credentials_.members().size());
   for (const auto& [member, line] : revoked_keys_) known.push_back(line);
   for (const auto& [member, line] : credentials_.members()) known.push_back(line);
-  return write_file_atomically(draft_of(credentials_path()), wire::to_csv(credentials_))
-      .and_then([&] {
-        return write_file_atomically(draft_of(kKnownKeysName), wire::to_csv(known, credentials_.records()));
-      })
-      .and_then([&] { return change_.commit(); });
+  return write_file_atomically(draft_of(credentials_path()), wire::to_csv(credentials_)).and_then([&] {
+    return write_file_atomically(draft_of(kKnownKeysName), wire::to_csv(known, credentials_.records()));
+  });
 }
 
 std::filesystem::path FleetFolder::credentials_path() const {
@@ -203,7 +232,7 @@ Result<> FleetFolder::write_key_file(const wire::Identity& identity) const {
 Result<wire::Identity> FleetFolder::issue(wire::Role role, uint32_t id, int days,
                                           const std::optional<wire::ExchangeKeys>& previous) {
   return write_new_keys(role, id, days, previous).map([&](const wire::Identity& identity) {
-    credentials_.add(identity.credential);
+    credentials().add(identity.credential);
     return identity;
   });
 }
@@ -213,7 +242,7 @@ Result<> FleetFolder::issue_all(wire::Role role, const std::vector<uint32_t>& id
   return for_each_index(ids.size(), kKeyFilesAtOnce, [&](size_t i) {
     return write_new_keys(role, ids[i], days, {}).map([&](const wire::Identity& identity) {
       const std::scoped_lock lock(mutex);
-      credentials_.add(identity.credential);
+      credentials().add(identity.credential);
     });
   });
 }
@@ -301,7 +330,9 @@ Result<> FleetFolder::save() {
 
 Result<> FleetFolder::sign_city() {
   wire::sign(city_, fleet_);
-  return wire::save_city(draft_of(kCityName), city_).and_then([&] { return save_credentials(); });
+  return wire::save_city(draft_of(kCityName), city_).and_then([&] { return draft_lists(); }).and_then([&] {
+    return change_.commit();
+  });
 }
 
 WallTime expiry_after(int days) {

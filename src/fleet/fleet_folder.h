@@ -14,6 +14,7 @@
 
 namespace sidelink::fleet {
 
+inline constexpr const char* kCityName = "city.toml";
 inline constexpr int kValidDays = 90;
 inline constexpr size_t kMembersAtOnceMax = 100'000;
 inline constexpr size_t kListedMax = 20;      // for more members, a command prints a summary
@@ -27,7 +28,10 @@ class FleetFolder {
 
   wire::Fleet& fleet() { return fleet_; }
   const wire::Fleet& fleet() const { return fleet_; }
-  wire::CredentialList& credentials() { return credentials_; }
+  wire::CredentialList& credentials() {
+    lists_changed_ = true;
+    return credentials_;
+  }
   const wire::CredentialList& credentials() const { return credentials_; }
   wire::City& city() { return city_; }
   std::filesystem::path city_path() const;
@@ -67,8 +71,9 @@ class FleetFolder {
         saved_city_(city_),
         fleet_(std::move(fleet)) {}
 
-  Result<> load_known_keys();
-  Result<> load_credentials();
+  Result<> load_lists();
+  void take_credentials(const wire::CredentialList& list);
+  Result<> draft_lists();
   Result<> list_key_files();
   void remember(const wire::Listed& line);
   void note_revoked(const wire::Listed& listed);
@@ -83,6 +88,7 @@ class FleetFolder {
   wire::City saved_city_;
   wire::Fleet fleet_;
   wire::CredentialList credentials_;
+  bool lists_changed_ = true;  // a large fleet's take seconds to write, which a revocation must not wait for
   std::multimap<std::pair<wire::Role, uint32_t>, wire::Listed> revoked_keys_;
 };
 

@@ -24,6 +24,12 @@ void list_renewed_file(FleetFolder& folder, const wire::Credential& in_file) {
   folder.credentials().add(outlasted ? renewed(folder.fleet(), listed->credential, 0) : in_file);
 }
 
+Result<wire::Credential> renew_listed(const FleetFolder& folder, const wire::Credential& listed, int days) {
+  const std::string source =
+      fmt::format("{}: {} {}", folder.credentials_path().string(), name_of(listed.role), listed.id);
+  return folder.check_ours(listed, source).map([&] { return renewed(folder.fleet(), listed, days); });
+}
+
 }  // namespace
 
 Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path, int days) {
@@ -34,10 +40,20 @@ Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::p
   return identity;
 }
 
-Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days) {
-  const std::string source =
-      fmt::format("{}: {} {}", folder.credentials_path().string(), name_of(listed.role), listed.id);
-  return folder.check_ours(listed, source).map([&] { return renewed(folder.fleet(), listed, days); });
+std::vector<Result<wire::Credential>> renew_all(FleetFolder& folder, int days) {
+  std::vector<Result<wire::Credential>> all;
+  for (const auto& [member, listed] : folder.credentials().members()) {
+    if (!folder.fleet().trust().revoked(member.first, member.second, listed.credential.serial))
+      all.emplace_back(listed.credential);
+  }
+  std::ignore = for_each_index(all.size(), kKeyFilesAtOnce, [&](size_t i) {
+    all[i] = renew_listed(folder, *all[i], days);
+    return Result<>();
+  });
+  for (const Result<wire::Credential>& each : all) {
+    if (each) folder.credentials().add(*each);
+  }
+  return all;
 }
 
 Result<> save_renewed(FleetFolder& folder, const std::vector<std::filesystem::path>& paths,

@@ -6,7 +6,8 @@
 namespace sidelink::fleet {
 
 Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path, int days);
-Result<wire::Credential> renew(const FleetFolder& folder, const wire::Credential& listed, int days);
+// Every listed member that is not revoked, in the list. The caller saves it.
+std::vector<Result<wire::Credential>> renew_all(FleetFolder& folder, int days);
 
 // A file in the fleet's folder changes together with the list. Any other is written only after the list,
 // since a member whose credential outlasts the listed one would be offered no renewal. If that fails, `made`

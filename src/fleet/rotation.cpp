@@ -70,8 +70,9 @@ Result<NextStep> begin_relays(FleetFolder& folder, const std::vector<Rotation>& 
   }
   return folder.save().map([] {
     return NextStep(
-        "Give each of these relays its new key file first, and then the city file to every relay and car.\n"
-        "Old keys that were not revoked still work; once cars have the file, run this again with --finish.");
+        "Give each of these relays its new key file first, and then run `sidelink apply`.\n"
+        "Old keys that were not revoked still work; once cars know the new ones, run this again with "
+        "--finish.");
   });
 }
 
@@ -89,7 +90,7 @@ Result<NextStep> finish_relays(FleetFolder& folder, std::vector<Rotation>& relay
   for (const auto& [serial, ids] : by_serial) folder.fleet().revoke_before(serial, Role::kRelay, ids);
   return folder.save().map([] {
     return NextStep(
-        "The old keys are void. Give each of these relays its key file, and the city file to every relay.");
+        "The old keys are void. Run `sidelink apply`, and give each of these relays its key file.");
   });
 }
 
@@ -103,7 +104,7 @@ Result<NextStep> rotate_fleet(FleetFolder& folder, bool finish) {
     folder.credentials().note_old_keys_retired();
     return folder.save().map([] {
       return NextStep(
-          "Give the city file to every relay. A car that has not taken its renewal then needs "
+          "Run `sidelink apply`. A car that has not taken its renewal then needs "
           "credentials.csv.");
     });
   }
@@ -111,7 +112,7 @@ Result<NextStep> rotate_fleet(FleetFolder& folder, bool finish) {
   folder.fleet().rotate_key(entropy);
   return folder.save().map([] {
     return NextStep(
-        "Back up the new fleet.key, and give the city file to every relay. Then renew every credential,\n"
+        "Back up the new fleet.key, and run `sidelink apply`. Then renew every credential,\n"
         "and once all are in use, run this again with --finish.");
   });
 }

@@ -13,6 +13,7 @@
 #include "base/tariff.h"
 #include "wire/city.h"
 #include "wire/credential_list.h"
+#include "wire/slips.h"
 
 namespace sidelink::relay {
 
@@ -42,8 +43,9 @@ struct Config {
     size_t count = 1;
   };
   std::optional<Worker> worker;
-  std::shared_ptr<Commons> commons;  // the same for all of them. A lone Relay makes its own
-  uint32_t identity_number = 0;      // how often `identity` has been set since the start
+  std::shared_ptr<Commons> commons;          // the same for all of them. A lone Relay makes its own
+  uint32_t identity_number = 0;              // how often `identity` has been set since the start
+  std::shared_ptr<const wire::Slips> slips;  // may be null
 };
 
 // A session, as its accounts know it.

@@ -160,11 +160,8 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   }
   if (!heartbeat.reply_wanted) return true;
 
-  const wire::Trust& trust = context.config.city->trust;
-  std::optional<Bytes> record;
-  if (heartbeat.revocations_after)
-    record = session.concerns ? trust.news_for(*session.concerns)
-                              : trust.revocations_after(*heartbeat.revocations_after);
+  const std::optional<Bytes> record =
+      heartbeat.revocations_after ? sessions.take_news(session) : std::nullopt;
   // A renewal may be signed by a fleet key that only a record announces, so the records go first.
   Bytes renewal;
   if (heartbeat.revocations_after && !record)
@@ -194,6 +191,11 @@ void Relay::set_credentials(std::shared_ptr<const wire::CredentialList> credenti
   parts_->context.config.credentials = std::move(credentials);
   parts_->sessions.review_renewals();
   parts_->admission.review_list();
+}
+
+void Relay::set_slips(std::shared_ptr<const wire::Slips> slips) {
+  parts_->context.config.slips = std::move(slips);
+  parts_->sessions.end_invalid();
 }
 
 void Relay::set_identity(const wire::Identity& identity) {

@@ -22,6 +22,7 @@ class Relay {
   void set_city(const std::shared_ptr<const wire::City>& city, Instant now);  // ends revoked sessions at once
   void set_trust(const wire::Trust& trust);  // the same, for its records alone
   void set_credentials(std::shared_ptr<const wire::CredentialList> credentials);
+  void set_slips(std::shared_ptr<const wire::Slips> slips);
   void set_identity(const wire::Identity& identity);  // ends the sessions of a key that it no longer has
 
   // Only for speed: these are about to be fed to it.

@@ -5,6 +5,7 @@
 namespace sidelink::relay {
 namespace {
 
+constexpr uint8_t kRecordsAskedMax = 64;
 // Each session is looked at this often, so one that is never proved lasts at least this long.
 constexpr Duration kRoundPeriod = 2s;
 
@@ -114,10 +115,7 @@ wire::Reply Sessions::status(const Session& session, Instant now) const {
   wire::Reply reply{
       .unfit = context_.draining || context_.backlog.starved(now) ||
                !context_.config.city->trust.still_valid(context_.config.identity.credential, context_.wall),
-      .more_revocations =
-          session.renewal_waits ||
-          (session.concerns ? session.record_waits
-                            : context_.config.city->trust.revocation_version() > session.revocation_version),
+      .more_revocations = session.renewal_waits || has_news(session),
       .echo = session.echo,
       .held = now - session.echo_arrived};
   if (!session.is_seat()) reply.status = {wire::stamp(now), context_.room(session.cell->room(now))};
@@ -260,16 +258,46 @@ void Sessions::review_renewals() {
 void Sessions::end_invalid() {
   for (const auto& [due, id] : rounds_) {
     Session* session = find(id);
-    if (session != nullptr && !end_if_invalid(*session) && session->concerns)
-      session->record_waits = context_.config.city->trust.news_for(*session->concerns).has_value();
+    if (session == nullptr || end_if_invalid(*session) || !session->concerns) continue;
+    session->records_asked = 0;
+    session->record_waits = news_for(*session).has_value();
   }
 }
 
 void Sessions::note_concerns(Session& session, const wire::Concerns& concerns, uint32_t counter) const {
   if (counter < session.concerns_counter) return;
+  const auto version_in = [](const wire::Concerns& told) {
+    return told.holdings ? told.holdings->settings_version : 0;
+  };
+  if (version_in(concerns) > (session.concerns ? version_in(*session.concerns) : 0))
+    context_.output.submissions.emplace_back().entries.push_back(to_entry(CarStanding{
+        .car = session.car, .serial = session.credential.serial, .settings_version = version_in(concerns)}));
   session.concerns = concerns;
   session.concerns_counter = counter;
-  session.record_waits = context_.config.city->trust.news_for(concerns).has_value();
+  session.record_waits = news_for(session).has_value();
+}
+
+// Revocations and keys go before slips. A car that keeps refusing a slip is not made to pay for it for ever.
+std::optional<Bytes> Sessions::news_for(const Session& session) const {
+  const wire::Trust& trust = context_.config.city->trust;
+  if (!session.concerns) return trust.revocations_after(session.revocation_version);
+  if (std::optional<Bytes> record = trust.news_for(*session.concerns)) return record;
+  const auto& held = session.concerns->holdings;
+  if (!held || !context_.config.slips || session.records_asked == kRecordsAskedMax) return {};
+  return context_.config.slips->news_for(session.car, *held);
+}
+
+// A car that has told no concerns may not know that the fleet has slips. If it asks without any, it is of
+// 0.5.0.
+bool Sessions::has_news(const Session& session) const {
+  if (session.concerns) return session.record_waits;
+  return context_.config.city->trust.revocation_version() > session.revocation_version ||
+         (context_.config.slips && session.records_asked == 0);
+}
+
+std::optional<Bytes> Sessions::take_news(Session& session) const {
+  if (session.records_asked < kRecordsAskedMax) ++session.records_asked;
+  return news_for(session);
 }
 
 void Sessions::end_under_withdrawn_keys() {

@@ -60,6 +60,7 @@ struct Session {
   bool deposit_saved = false;  // with that
   uint32_t revocation_version = 0;
   bool record_waits = false;  // that bears on its concerns
+  uint8_t records_asked = 0;  // since there was last any news
   bool refused_late = false;
   bool renewal_waits = false;
 
@@ -124,6 +125,7 @@ class Sessions {
   void erase(uint32_t id);
   void end_invalid();  // and sees which of the others a new record concerns
   void note_concerns(Session& session, const wire::Concerns& concerns, uint32_t counter) const;
+  std::optional<Bytes> take_news(Session& session) const;  // for a car that asks
   void end_under_withdrawn_keys();  // whoever has a relay's key can pass for any car under it
   void review_renewals();           // after the list of credentials has changed
   void tick(Instant now);
@@ -136,6 +138,9 @@ class Sessions {
   bool end_if_invalid(const Session& session);
   Bytes begin(const Session& session, wire::Kind kind) const;
   void seal_and_send(Session& session, Send send);
+
+  std::optional<Bytes> news_for(const Session& session) const;
+  bool has_news(const Session& session) const;
 
   Context& context_;
   Accounts& accounts_;

@@ -184,10 +184,7 @@ std::string essence_of(const City& city) {
 
 std::string signed_part(const City& city) { return "sidelink city 1\n" + essence_of(city); }
 
-}  // namespace
-
-Result<City> load_city(const std::filesystem::path& path) {
-  const Result<TomlTable> file = TomlTable::load(path);
+Result<City> read_city(const Result<TomlTable>& file) {
   if (!file) return fail(file.error());
   check_format(*file);
   City city;
@@ -207,6 +204,14 @@ Result<City> load_city(const std::filesystem::path& path) {
   return file->finish().and_then([&] { return read_retired(*file, city); }).map([&] {
     return std::move(city);
   });
+}
+
+}  // namespace
+
+Result<City> load_city(const std::filesystem::path& path) { return read_city(TomlTable::load(path)); }
+
+Result<City> parse_city(std::string_view text, const std::filesystem::path& name) {
+  return read_city(TomlTable::parse(text, name));
 }
 
 Result<> save_city(const std::filesystem::path& path, const City& city) {

@@ -10,6 +10,7 @@
 namespace sidelink::wire {
 
 Result<City> load_city(const std::filesystem::path& path);
+Result<City> parse_city(std::string_view text, const std::filesystem::path& name);
 Result<> save_city(const std::filesystem::path& path, const City& city);
 // The same for two cities that differ at most in the addresses for queries, which may lead through tunnels.
 uint64_t digest_of(const City& city);

@@ -1,5 +1,7 @@
 #include "wire/concerns.h"
 
+#include "wire/fields.h"
+
 namespace sidelink::wire {
 namespace {
 
@@ -16,7 +18,44 @@ size_t get_count(ByteReader& in, size_t most) {
   return in.ok() ? count : 0;
 }
 
+constexpr double kDegreeSteps = 100;
+
+uint16_t steps_of(double degrees) {
+  return static_cast<uint16_t>(std::lround((degrees + 180) * kDegreeSteps));
+}
+double degrees_of(uint16_t steps) { return steps / kDegreeSteps - 180; }
+
+void put_holdings(ByteWriter& out, const Holdings& held) {
+  out.put_varint(held.settings_version);
+  out.put_varint(held.city_version);
+  out.put(held.home);
+  put_flags(out, held.position.has_value());
+  if (held.position) {
+    out.put(steps_of(held.position->latitude));
+    out.put(steps_of(held.position->longitude));
+  }
+  out.put(static_cast<uint8_t>(held.sites.size()));
+  for (const auto& [site, version] : held.sites) {
+    out.put(site);
+    out.put_varint(version);
+  }
+}
+
+Holdings get_holdings(ByteReader& in) {
+  Holdings held{narrowed(in, in.get_varint()), narrowed(in, in.get_varint()), in.get<SiteId>()};
+  bool placed = false;
+  get_flags(in, placed);
+  if (placed) held.position = Position{degrees_of(in.get<uint16_t>()), degrees_of(in.get<uint16_t>())};
+  held.sites.resize(get_count(in, Holdings::kSitesMax));
+  for (auto& each : held.sites) each = {in.get<SiteId>(), narrowed(in, in.get_varint())};
+  return held;
+}
+
 }  // namespace
+
+Position Holdings::rounded(const Position& position) {
+  return {degrees_of(steps_of(position.latitude)), degrees_of(steps_of(position.longitude))};
+}
 
 void put_concerns(ByteWriter& out, const Concerns& concerns) {
   out.put(static_cast<uint8_t>(concerns.members.size()));
@@ -27,6 +66,7 @@ void put_concerns(ByteWriter& out, const Concerns& concerns) {
   out.put(static_cast<uint8_t>(concerns.key_records.size()));
   for (const uint32_t fingerprint : concerns.key_records) out.put(fingerprint);
   out.put_varint(concerns.key_records_after);
+  if (concerns.holdings) put_holdings(out, *concerns.holdings);
 }
 
 Concerns get_concerns(ByteReader& in) {
@@ -40,6 +80,8 @@ Concerns get_concerns(ByteReader& in) {
   concerns.key_records.resize(get_count(in, Concerns::kKeyRecordsMax));
   for (uint32_t& fingerprint : concerns.key_records) fingerprint = in.get<uint32_t>();
   concerns.key_records_after = narrowed(in, in.get_varint());
+  ByteReader rest = in;  // between cars, it is padding
+  if (Holdings held = get_holdings(rest); rest.ok()) concerns.holdings = std::move(held);
   return concerns;
 }
 

@@ -2,13 +2,28 @@
 // key. Whoever holds records picks those that bear on it, so the fleet's history costs the car nothing.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/ids.h"
+#include "base/position.h"
 
 namespace sidelink::wire {
 
 enum class Role : uint8_t;
+
+// The slips that a car has, and where it is.
+struct Holdings {
+  static constexpr size_t kSitesMax = 16;
+  static Position rounded(const Position& position);  // to about a kilometre, as it is sent
+
+  uint32_t settings_version = 0;
+  uint32_t city_version = 0;  // of its file
+  SiteId home = kNoSite;
+  std::optional<Position> position{};
+  std::vector<std::pair<SiteId, uint32_t>> sites{};  // the nearest, and their versions
+};
 
 struct Concerns {
   // One set of a member's keys.
@@ -25,6 +40,7 @@ struct Concerns {
   std::vector<Member> members;
   std::vector<uint32_t> key_records;  // the fingerprints of the newest that the car has
   uint32_t key_records_after = 0;     // it needs none up to this number
+  std::optional<Holdings> holdings;   // only for a relay
 };
 
 void put_concerns(ByteWriter& out, const Concerns& concerns);

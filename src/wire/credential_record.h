@@ -8,9 +8,11 @@
 namespace sidelink::wire {
 
 enum class RecordKind : uint8_t {
-  kRevoke,         // u8 role, u32 the least serial that stays good, then u32 ids
-  kAddKey,         // the next fleet key
-  kRetireOldKeys,  // no body: only the newest key stays in force
+  kRevoke,          // u8 role, u32 the least serial that stays good, then u32 ids
+  kAddKey,          // the next fleet key
+  kRetireOldKeys,   // no body: only the newest key stays in force
+  kSettings = 128,  // this and the later kinds are slips: see slips.h
+  kSite,
 };
 
 inline constexpr size_t kRecordBytesMin = 5 + sizeof(Signature);

@@ -9,6 +9,7 @@
 #include "base/pose.h"
 #include "car/channel/settings.h"
 #include "wire/city.h"
+#include "wire/slips.h"
 
 namespace sidelink::car {
 
@@ -32,6 +33,8 @@ struct Policy {
   double budget_share = 0.08;
   size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram; see Tariff::of()
   ChannelSettings channel;
+  std::vector<wire::Setting> pinned;  // the fleet's settings leave these alone
+  bool asks_without_repair = false;   // it was the fleet that turned `repair` off, and may turn it on again
 };
 
 struct Config {

@@ -27,6 +27,8 @@ struct Context {
   std::vector<wire::Concerns::Member> dealings;  // whose revocation the car must hear of
   uint32_t dealings_version = 0;                 // grows when they gain a member
   bool relays_have_records = false;
+  wire::Slips slips;
+  uint32_t slip_changes = 0;
   std::optional<wire::Credential> renewal;  // from a relay. It waits here until the driver has stored it
   std::optional<Pose> pose;
   size_t radio_queue_bytes = 0;  // as the driver last said
@@ -47,6 +49,13 @@ struct Context {
 
   CarId id() const { return CarId{config.identity.credential.id}; }
   bool fleet_has_records() const { return relays_have_records || trust.record_count() > 0; }
+  void learn(ByteView record) {
+    if (!wire::is_signed_slip(record, trust))
+      trust.apply_revocations(record);
+    else if (slips.add(record))
+      ++slip_changes;
+  }
+  size_t records_learnt() const { return trust.record_count() + slip_changes; }
   const Policy& policy() const { return config.policy; }
   SenderTrouble own_trouble() const {
     // While frames are shown, nothing hides the warning that they may be frozen.

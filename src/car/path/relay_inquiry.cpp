@@ -22,6 +22,8 @@ int64_t question_bytes(const Prices& prices) {
   return static_cast<int64_t>(2 * message_bytes(prices) + wire::kRevocationOptionBytesMax) + 80;
 }
 
+bool may_ask(const Policy& policy) { return policy.repair || policy.asks_without_repair; }
+
 }  // namespace
 
 // A sender of 0.5.0 names no share, and is taken to have our cap.
@@ -29,14 +31,14 @@ void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now
   if (!welcome.repairs)
     return begin_without_path(
         welcome.inquiry_share.value_or(inquiry_share(context_.policy().budget_share, kUsualFloorShare)), now);
-  if (!context_.policy().repair) return;
+  if (!may_ask(context_.policy())) return;
   purse_.reset();
   lent_ = &lent;
   due_ = now + kSilenceMax;
 }
 
 void RelayInquiry::begin_without_path(double share, Instant now) {
-  if (!context_.policy().repair || purse_) return;
+  if (!may_ask(context_.policy()) || purse_) return;
   purse_.emplace(share);
   due_ = now + kSilenceMax;
 }

@@ -214,15 +214,19 @@ void RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   const RelaySession::Question& last = session->question;
   const bool told = last.answered && last.dealings_version == context_.dealings_version;
   if (!context_.fleet_has_records() || (told && !session->more_revocations)) return;
-  const bool fruitless = !last.answered || last.records_held == trust.record_count();
+  const bool fruitless = !last.answered || last.records_held == context_.records_learnt();
   if (fruitless && now - last.sent < kRepeatGap) return;
 
   wire::UpMessage message{{.reply_wanted = true, .concerns = trust.concerns(context_.dealings)}};
+  const wire::City& city = *context_.config.city;
+  std::optional<Position> position = city.find(home_) != nullptr ? city.find(home_)->position : std::nullopt;
+  if (context_.pose) position = context_.pose->position();
+  message.heartbeat.concerns->holdings = context_.slips.holdings(city.version, home_, position);
   RelaySession::Question question{.sent = now, .dealings_version = context_.dealings_version};
   if (in_one_question || (session->more_revocations && last.sent != kLongAgo)) {
     message.heartbeat.revocations_after = trust.revocation_version();
     message.heartbeat.expiry_held = context_.renewal.value_or(context_.config.identity.credential).expiry;
-    question.records_held = trust.record_count();
+    question.records_held = context_.records_learnt();
   }
   if (send(route, message, 0, now)) sessions_.note_asked(route.place, question);
 }
@@ -252,7 +256,7 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   std::optional<Delivery> delivery = sessions_.open(datagram, arrived);
   if (!delivery) return {};
   const wire::Reply& reply = delivery->message.reply;
-  if (!reply.revocations.empty()) context_.trust.apply_revocations(reply.revocations);
+  if (!reply.revocations.empty()) context_.learn(reply.revocations);
   if (!reply.renewal.empty()) {
     const wire::Credential held = context_.renewal.value_or(context_.config.identity.credential);
     if (const auto renewed = wire::unpack_renewal(reply.renewal, held, context_.trust))

@@ -351,7 +351,7 @@ void Sender::answer_joins(Instant now) {
   if (watched()) path_.begin(now);
   const double floor_share = source_.floor_bytes_per_s / std::max(source_.full_bytes_per_s(), 1.0);
   const double share = inquiry_share(context_.policy().budget_share, std::min(floor_share, 1.0));
-  if (path_.thin()) inquiry_.begin_without_path(share, now);
+  if (path_.thin() || (watched() && !context_.policy().repair)) inquiry_.begin_without_path(share, now);
   audience_.answer_joins({.codec = source_.codec,
                           .timing = timing,
                           .inquiry_share = path_.repairs() ? std::nullopt : std::optional(share)},

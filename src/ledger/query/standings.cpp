@@ -11,6 +11,7 @@ Result<Standings> read_standings(const Layout& layout, const AskSite& ask, size_
   const auto take = [&](const std::vector<Row>& rows) {
     const std::scoped_lock lock(mutex);
     for (const Row& row : rows) {
+      if (row.up == 0 && row.down == 0) continue;  // so far only its settings are known
       const CarStanding read = to_standing(to_entry(row));
       CarStanding& kept = standings.try_emplace(read.car, read).first->second;
       if (read.serial > kept.serial)

@@ -92,10 +92,18 @@ Row to_row(const LedgerEntry& entry) {
   const Section section = entry.key.side == Side::kStanding ? Section::kStandings : Section::kEntries;
   Row row{to_key(entry.key, section), std::min(entry.up, kTotalMax), std::min(entry.down, kTotalMax)};
   for (const auto count : kVideoCounts) row.video.*count = std::min(entry.video.*count, kTotalMax);
+  // Only the section of entries stores counts. Payloads merge by the largest too.
+  if (section == Section::kStandings && row.video != Video{})
+    ByteWriter(row.payload).put(static_cast<uint32_t>(std::exchange(row.video, {}).stream_bytes));
   return row;
 }
 
-LedgerEntry to_entry(const Row& row) { return {to_entry_key(row.key), row.up, row.down, row.video}; }
+LedgerEntry to_entry(const Row& row) {
+  LedgerEntry entry{to_entry_key(row.key), row.up, row.down, row.video};
+  if (row.key.section() == Section::kStandings)
+    entry.video.stream_bytes = ByteReader(row.payload).get<uint32_t>();
+  return entry;
+}
 
 uint64_t digest(const Row& row) {
   const auto [high, middle, low] = words_of(row.key);

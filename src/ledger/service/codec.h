@@ -13,6 +13,7 @@ inline constexpr const char* kStatusPath = "/v1/status";
 inline constexpr const char* kWriteOffPath = "/v3/write-off";
 inline constexpr const char* kVouchPath = "/v1/vouch";  // see voucher.h
 inline constexpr const char* kVouchedPath = "/v1/vouched";
+inline constexpr const char* kDeliveryPath = "/v1/delivery";  // see fleet/depot.h
 inline constexpr const char* kBodyType = "application/octet-stream";
 inline constexpr size_t kQuestionBytesMax = 4096 + std::max(kCarDaysMax * kKeyBytes, kWriteBytesMax);
 

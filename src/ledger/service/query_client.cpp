@@ -36,6 +36,13 @@ class QueryClient::Session {
     for (const wire::Site& site : client.city_.retired) sites_[site.id];
   }
 
+  // For deliveries to one site. They hold no secret.
+  Session(const QueryClient& client, SiteId site, Lapsed lapsed)
+      : client_(client), certificate_(client.identity_, client.city_.trust.key_records()), lapsed_(lapsed) {
+    std::signal(SIGPIPE, SIG_IGN);
+    sites_[site].delivers = true;
+  }
+
   Result<std::string> call(SiteId id, const std::function<httplib::Result(httplib::SSLClient&)>& request) {
     const wire::Site* site = client_.city_.find_relay(id);
     if (site == nullptr) return fail("it is not in the city file");
@@ -55,6 +62,8 @@ class QueryClient::Session {
       lane.next_try = ended + kFailureStandsFor * (ended - began);
       return fail(lane.failure);
     }
+    if (response->status == kNotFound && lane.delivers)
+      return fail("it runs release 0.5.0, so copy the files to it, or upgrade it");
     if (response->status == kNotFound)
       return fail("it runs a release before 0.5.0, which is refused; upgrade it");
     if (response->status != kOk)
@@ -102,6 +111,7 @@ class QueryClient::Session {
     std::mutex mutex;
     std::array<std::atomic<bool>, kShards> has_answered{};
     std::array<std::atomic<int>, kShards> pauses{};
+    bool delivers = false;
     Admit admit;
     const char* refusal = nullptr;  // why the credential of whoever answers was not accepted
     std::unique_ptr<httplib::SSLClient> http;
@@ -180,8 +190,11 @@ class QueryClient::Session {
   }
 
   void open(Lane& lane, const wire::Site& site) const {
-    lane.admit = [this, &lane, id = site.id](const wire::Credential& credential) {
-      lane.refusal = refusal_of(credential, id, client_.city_.trust);
+    lane.admit = [this, &lane, id = site.id](const wire::Credential& credential, const X509*) {
+      const wire::Trust& trust = client_.city_.trust;
+      const bool excused = lapsed_ == Lapsed::kServed && credential.role == wire::Role::kRelay &&
+                           credential.id == raw(id) && trust.once_issued(credential);
+      lane.refusal = excused ? nullptr : refusal_of(credential, id, trust);
       return lane.refusal == nullptr;
     };
     lane.http = std::make_unique<httplib::SSLClient>(ip_to_string(site.query), site.query.port);
@@ -198,6 +211,7 @@ class QueryClient::Session {
 
   const QueryClient& client_;
   Certificate certificate_;
+  Lapsed lapsed_ = Lapsed::kRefused;
   std::map<SiteId, Lane> sites_;
 };
 
@@ -222,6 +236,13 @@ Result<> QueryClient::write_off(SiteId site, const WriteOff& order) const {
     return http.Post(kWriteOffPath, encode(order), kBodyType);
   };
   return Session(*this).call(site, post).map([](const std::string&) {});
+}
+
+std::function<Result<std::string>(const std::string&)> QueryClient::depot(SiteId site, Lapsed lapsed) const {
+  return [site, session = std::make_shared<Session>(*this, site, lapsed)](const std::string& request) {
+    return session->call(
+        site, [&](httplib::SSLClient& http) { return http.Post(kDeliveryPath, request, kBodyType); });
+  };
 }
 
 Result<std::string> QueryClient::status(SiteId site) const {

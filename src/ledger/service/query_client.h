@@ -24,6 +24,10 @@ class QueryClient {
   Result<std::string> status(SiteId site) const;
   // Tells one relay to catch up without the missing sites.
   Result<> write_off(SiteId site, const WriteOff& order) const;
+  // Sends requests to one relay's depot. This client must outlive it. A relay whose credential has lapsed
+  // must be given its renewal, but what it says is not to be built on.
+  enum class Lapsed : uint8_t { kRefused, kServed };
+  std::function<Result<std::string>(const std::string&)> depot(SiteId site, Lapsed lapsed) const;
 
  private:
   class Session;

@@ -64,10 +64,24 @@ struct QueryServer::State {
            trust().accepts(credential, wall_time_now());
   }
 
+  // A relay that was down during a rotation can learn of the new key only from those that it has signed.
+  bool may_deliver(const wire::Credential& credential, const X509* shown) {
+    return options.deliver &&
+           (credential.role == wire::Role::kOperator || credential.role == wire::Role::kRelay) &&
+           with_keys_in(shown, trust()).accepts(credential, wall_time_now());
+  }
+
   http::Response answer(const http::Request& request) {
     // A connection can outlive its credential.
     const auto credential = credential_in(request.certificate);
+    if (credential && request.path == kDeliveryPath && may_deliver(*credential, request.certificate)) {
+      Result<std::string> reply = options.deliver(*credential, request.body);
+      if (!reply) return refuse(kBadRequest, reply.error().message);
+      return {.body = std::move(*reply), .type = kBodyType};
+    }
     if (!credential || !may_ask(*credential)) return refuse(kForbidden, "the credential is no longer valid");
+    if (request.path == kDeliveryPath && credential->role == wire::Role::kReader)
+      return refuse(kForbidden, kOnlyReads);
     if (request.method == "GET" && request.path == kStatusPath)
       return {.body = options.status ? options.status() : "{}"};
     if (request.method == "POST" && request.path == kWriteOffPath && options.write_off) {
@@ -133,7 +147,9 @@ struct QueryServer::State {
   std::mutex mutex;  // guards the trust, the identity and the certificate
   Options options;
   Certificate certificate;
-  const Admit admit = [this](const wire::Credential& credential) { return may_ask(credential); };
+  const Admit admit = [this](const wire::Credential& credential, const X509* shown) {
+    return may_ask(credential) || may_deliver(credential, shown);
+  };
   std::unique_ptr<http::Server> server;
 };
 

@@ -1,5 +1,6 @@
 // What a relay serves to operators: ledger questions, its status and the write-off of a site, over TLS on
-// threads of its own. Only a holder of an operator's or a reader's credential gets in.
+// threads of its own. Only a holder of an operator's or a reader's credential gets in. Other relays may only
+// deliver.
 #pragma once
 
 #include <memory>
@@ -18,6 +19,7 @@ class QueryServer {
     std::function<Result<Answer>(const Question&)> answer;  // RelayWithLedger::answer
     std::function<std::string()> status;                    // what QueryClient::status() gets; optional
     std::function<Result<>(const WriteOff&)> write_off;     // optional
+    std::function<Result<std::string>(const wire::Credential&, std::string_view)> deliver;  // optional
   };
 
   static Result<std::unique_ptr<QueryServer>> start(Options options);

@@ -8,13 +8,37 @@
 namespace sidelink::ledger {
 namespace {
 
-// The credential travels in the certificate's free-text extension, in base 64.
-constexpr int kExtension = NID_netscape_comment;
+// Both travel in extensions for free text, in base 64.
+constexpr int kOfCredential = NID_netscape_comment;
+constexpr int kOfKeyRecords = NID_netscape_ca_policy_url;
 using Text = std::unique_ptr<ASN1_STRING, decltype(&ASN1_STRING_free)>;
 
+// A history that has forked has a few that lead nowhere. A stranger's must cost no more than those.
+constexpr int kUselessRecordsMax = 4;
+
+void add_extension(X509* certificate, int kind, const Bytes& bytes) {
+  const std::string encoded = absl::Base64Escape(std::string(bytes.begin(), bytes.end()));
+  const Text text(ASN1_IA5STRING_new(), ASN1_STRING_free);
+  SIDELINK_ASSERT(text && ASN1_STRING_set(text.get(), encoded.c_str(), -1) == 1 &&
+                  X509_add1_ext_i2d(certificate, kind, text.get(), 0, 0) == 1);
+}
+
+// Empty if it is missing or damaged.
+Bytes extension_of(const X509* certificate, int kind) {
+  const Text text(static_cast<ASN1_STRING*>(X509_get_ext_d2i(certificate, kind, nullptr, nullptr)),
+                  ASN1_STRING_free);
+  if (!text) return {};
+  const auto* encoded = reinterpret_cast<const char*>(ASN1_STRING_get0_data(text.get()));
+  std::string decoded;
+  if (!absl::Base64Unescape({encoded, static_cast<size_t>(ASN1_STRING_length(text.get()))}, &decoded))
+    return {};
+  return {decoded.begin(), decoded.end()};
+}
+
 int judge(X509_STORE_CTX* chain, void* admit) {
-  const std::optional<wire::Credential> credential = credential_in(X509_STORE_CTX_get0_cert(chain));
-  if (credential && (*static_cast<const Admit*>(admit))(*credential)) return 1;
+  const X509* certificate = X509_STORE_CTX_get0_cert(chain);
+  const std::optional<wire::Credential> credential = credential_in(certificate);
+  if (credential && (*static_cast<const Admit*>(admit))(*credential, certificate)) return 1;
   X509_STORE_CTX_set_error(chain, X509_V_ERR_CERT_REJECTED);
   return 0;
 }
@@ -28,7 +52,7 @@ void demand_credential(SSL_CTX& context, const Admit& admit) {
   SSL_CTX_set_cert_verify_callback(&context, judge, const_cast<Admit*>(&admit));
 }
 
-Certificate::Certificate(const wire::Identity& identity)
+Certificate::Certificate(const wire::Identity& identity, const std::vector<Bytes>& key_records)
     : key_(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, identity.signing_secret.data(),
                                         identity.signing_secret.size()),
            EVP_PKEY_free),
@@ -36,17 +60,21 @@ Certificate::Certificate(const wire::Identity& identity)
   Bytes credential;
   ByteWriter out(credential);
   wire::put_credential(out, identity.credential);
-  const std::string encoded = absl::Base64Escape(std::string(credential.begin(), credential.end()));
-  const Text text(ASN1_IA5STRING_new(), ASN1_STRING_free);
+  Bytes records;
+  for (ByteWriter of_records(records); const Bytes& record : key_records) {
+    of_records.put_varint(record.size());
+    of_records.put_bytes(record);
+  }
 
   X509* certificate = certificate_.get();
-  SIDELINK_ASSERT(key_ && certificate && text && ASN1_STRING_set(text.get(), encoded.c_str(), -1) == 1);
+  SIDELINK_ASSERT(key_ && certificate);
+  add_extension(certificate, kOfCredential, credential);
+  if (!records.empty()) add_extension(certificate, kOfKeyRecords, records);
   X509_set_version(certificate, X509_VERSION_3);
   // These dates must be there, but it is the credential's expiry that counts.
   X509_gmtime_adj(X509_getm_notBefore(certificate), 0);
   X509_gmtime_adj(X509_getm_notAfter(certificate), 0);
   SIDELINK_ASSERT(X509_set_pubkey(certificate, key_.get()) == 1 &&
-                  X509_add1_ext_i2d(certificate, kExtension, text.get(), 0, 0) == 1 &&
                   X509_sign(certificate, key_.get(), nullptr) > 0);
 }
 
@@ -60,16 +88,10 @@ void Certificate::show_on(SSL& connection) const {
 
 std::optional<wire::Credential> credential_in(const X509* certificate) {
   if (certificate == nullptr) return std::nullopt;
-  const Text text(static_cast<ASN1_STRING*>(X509_get_ext_d2i(certificate, kExtension, nullptr, nullptr)),
-                  ASN1_STRING_free);
   const EVP_PKEY* key = X509_get0_pubkey(certificate);
-  if (!text || key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519) return std::nullopt;
+  if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519) return std::nullopt;
 
-  const auto* encoded = reinterpret_cast<const char*>(ASN1_STRING_get0_data(text.get()));
-  std::string decoded;
-  if (!absl::Base64Unescape({encoded, static_cast<size_t>(ASN1_STRING_length(text.get()))}, &decoded))
-    return std::nullopt;
-  const Bytes bytes(decoded.begin(), decoded.end());
+  const Bytes bytes = extension_of(certificate, kOfCredential);
   ByteReader in(bytes);
   const wire::Credential credential = wire::get_credential(in);
 
@@ -79,6 +101,19 @@ std::optional<wire::Credential> credential_in(const X509* certificate) {
       held != credential.signing_key)
     return std::nullopt;
   return credential;
+}
+
+wire::Trust with_keys_in(const X509* certificate, wire::Trust trust) {
+  const Bytes bytes = extension_of(certificate, kOfKeyRecords);
+  const std::vector<Bytes> known = trust.key_records();
+  int useless = 0;
+  for (ByteReader in(bytes); in.ok() && in.remaining() > 0 && useless < kUselessRecordsMax;) {
+    const ByteView record = in.get_bytes(in.get_varint());
+    if (std::ranges::count(known, Bytes(record.begin(), record.end())) == 0 &&
+        !trust.apply_revocations(record, wire::Trust::Bearer::kAnyone))
+      ++useless;
+  }
+  return trust;
 }
 
 WallTime wall_time_now() {

@@ -11,7 +11,7 @@
 namespace sidelink::ledger {
 
 // Decides whether the holder of a credential may be the other end.
-using Admit = std::function<bool(const wire::Credential&)>;
+using Admit = std::function<bool(const wire::Credential&, const X509* certificate)>;
 
 // Makes the context demand a certificate that `admit` passes. `admit` must outlive the context.
 void demand_credential(SSL_CTX& context, const Admit& admit);
@@ -19,7 +19,8 @@ void demand_credential(SSL_CTX& context, const Admit& admit);
 // What a connection shows of itself.
 class Certificate {
  public:
-  explicit Certificate(const wire::Identity& identity);
+  // The fleet's changes of keys let a relay that has missed them check the credential all the same.
+  explicit Certificate(const wire::Identity& identity, const std::vector<Bytes>& key_records = {});
 
   void show_on(SSL_CTX& context) const;
   void show_on(SSL& connection) const;
@@ -31,6 +32,8 @@ class Certificate {
 
 // The credential in a certificate, if it names the certificate's own key. It is not yet judged.
 std::optional<wire::Credential> credential_in(const X509* certificate);
+// With those of the certificate's changes of keys that follow from the newest key that `trust` has.
+wire::Trust with_keys_in(const X509* certificate, wire::Trust trust);
 
 WallTime wall_time_now();
 

@@ -5,6 +5,7 @@
 #include "base/background.h"
 #include "base/detached.h"
 #include "base/file.h"
+#include "car/fleet_settings.h"
 #include "node/car/display/raw_output.h"
 #include "node/car/display/rtp_output.h"
 #include "node/car/health/channel_status.h"
@@ -102,10 +103,6 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
         [car](std::string text) {
           car->network_.loop().post([car, text = std::move(text)] { car->gpsd_trouble_ = text; });
         });
-  if (CarService* car = service.get();
-      car->config_.policy.direct_resend && !car->config_.direct.interface.empty())
-    car->survey_.emplace(car->config_.direct.interface,
-                         [car](double share) { std::ignore = car->set_channel_busy(share); });
   service->driver_record_.start();
   return service;
 }
@@ -169,6 +166,8 @@ Result<> CarService::start_core() {
           [this] { network_.loop().post([this] { process_->change().stop_streaming(process_->now()); }); }});
   files_.start();
   trouble_task_.emplace(loop, [this] { return look_for_trouble(); });
+  process_->change().restore({}, state.revocations);
+  follow_settings();
   follow_site();
   loop.post(run_promptly);  // A loss must be asked for while a tile is being decoded on the same core.
   network_.start();
@@ -182,6 +181,7 @@ Instant CarService::look_for_trouble() {
                       clock_.now());
   if (const auto& renewal = core.renewal()) keep_renewal(*renewal);
   follow_late_renewal();
+  follow_settings();
   path_monitor_.look(core, process_->troubles().repairs, cellular_->counters().datagrams_in);
   log_change(shared_clock_logged_, core.shared_clock_state());
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", clock_.now());
@@ -307,24 +307,51 @@ Result<> CarService::reload() {
     if (!loaded) return;
     member_files_ = *loaded;
     late_renewal_seen_ = false;
-    cellular_->set_relays(relay_addresses(*loaded->city));
-    process_->set_city(loaded->city);
+    follow_city();
     if (loaded->identity.credential != running.identity.credential)
       process_->change().set_identity(loaded->identity);
-    follow_site();
   });
   return loaded.map([](const MemberFiles&) {});
 }
 
+void CarService::follow_city() {
+  city_ = std::make_shared<const wire::City>(process_->core().slips().laid_over(*member_files_.city));
+  cellular_->set_relays(relay_addresses(*city_));
+  process_->set_city(city_);
+  follow_site();
+}
+
+// The core follows the rest by itself.
+void CarService::follow_settings() {
+  if (closing_) return;
+  const car::Car& core = process_->core();
+  if (std::exchange(slip_changes_, core.slip_changes()) != core.slip_changes()) follow_city();
+  const auto given = core.settings().find(wire::Setting::kBitrateMbps);
+  const double mbps = given == core.settings().end() ? config_.video.encoder.bitrate_mbps : given->second;
+  if (bitrate_mbps_.exchange(mbps) != mbps) {
+    direct_->set_stream_mbps(mbps);
+    feeds_->reopen();
+  }
+  if (!survey_ && !config_.direct.interface.empty() &&
+      with_settings(config_.policy, core.settings()).direct_resend)
+    survey_.emplace(config_.direct.interface,
+                    [this](double share) { std::ignore = set_channel_busy(share); });
+}
+
+CarConfig CarService::config_in_force() const {
+  CarConfig config = config_;
+  config.video.encoder.bitrate_mbps = bitrate_mbps_;
+  return config;
+}
+
 void CarService::follow_site() {
-  const SiteId site = choice_.site(*member_files_.city);
+  const SiteId site = choice_.site(*city_);
   if (site != site_) process_->change().set_site(site_ = site, process_->now());
 }
 
 Result<> CarService::set_site(std::optional<SiteId> site) {
   return ask(network_.loop(), [&]() -> Result<> {
-    if (site && member_files_.city->find(*site) == nullptr)
-      return fail("the city has no site {}", raw(*site));
+    if (site && city_->find(*site) == nullptr) return fail("the city has no site {}", raw(*site));
     choice_.name(site);
     follow_site();
     return {};
@@ -372,7 +399,7 @@ Result<> CarService::set_fix(const car::Fix& fix) {
       if (!was_disbelieved && fixes_.disbelieved(process_->now()))
         spdlog::warn("ignoring fixes that repeat with no new GNSS time, or do not agree with their speed");
       process_->change().set_pose(pose);
-      choice_.move_to({fix.latitude, fix.longitude}, *member_files_.city);
+      choice_.move_to({fix.latitude, fix.longitude}, *city_);
       follow_site();
     });
   });
@@ -391,7 +418,7 @@ Result<> CarService::set_horizon(std::optional<media::Horizon> horizon) {
 FeedKeeper::Opened CarService::open_source(const std::stop_token& stop, bool awaited) {
   if (config_.video.rtp) return open_rtp_input(network_.loop(), *process_, config_, camera_gate_);
   // A car that starts by itself may be up before its camera, and can watch others without one.
-  return open_camera(network_.loop(), *process_, config_, own_,
+  return open_camera(network_.loop(), *process_, config_in_force(), own_,
                      {stop, awaited && !config_.video.autostart, camera_memory_});
 }
 
@@ -403,7 +430,9 @@ Result<> CarService::start_streaming(Duration patience) {
 
 Result<> CarService::send_picture(const media::Picture& picture, Instant capture, media::Count count,
                                   const media::RowWaiter& await_rows) {
-  const auto open = [this] { return PictureFeed::open(network_.loop(), *process_, config_.video.encoder); };
+  const auto open = [this] {
+    return PictureFeed::open(network_.loop(), *process_, config_in_force().video.encoder);
+  };
   return feeds_->use_own(open, [&](Feed* feed) -> Result<> {
     auto* pictures = dynamic_cast<PictureFeed*>(feed);
     if (pictures == nullptr) return fail("another source is streaming; stop that first");
@@ -546,6 +575,8 @@ CarStatus CarService::snapshot() {
                    .entries_held = core.held_entries().size(),
                    .clock_trouble = clock_monitor_.trouble(),
                    .gpsd_trouble = gpsd_trouble_,
+                   .settings_version = core.slips().settings_version(),
+                   .settings = core.settings(),
                    .watches = watches_->status()};
   // A record that has no room stops no video and loses no bill, so it leaves the car ready.
   if (const Result<> disk = disk_health().and_then([this] { return driver_record_.written(); }); !disk)

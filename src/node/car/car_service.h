@@ -52,6 +52,8 @@ struct CarStatus {
   std::string clock_trouble;
   std::string disk_trouble;
   std::string gpsd_trouble;
+  uint32_t settings_version = 0;
+  wire::Settings settings;
   std::vector<WatchStatus> watches;
   std::optional<FollowerStatus> ahead;
 };
@@ -122,6 +124,9 @@ class CarService {
   std::optional<Target> shown_on(const Outlet& outlet) const;
   CarStatus snapshot();
   void follow_site();
+  void follow_city();
+  void follow_settings();
+  CarConfig config_in_force() const;  // from any thread
   Instant look_for_trouble();
   void follow_late_renewal();
   void keep_renewal(const wire::Credential& renewal);
@@ -139,6 +144,9 @@ class CarService {
 
   // The loop's, once it runs.
   MemberFiles member_files_;
+  std::shared_ptr<const wire::City> city_ = member_files_.city;  // with the sites that it has learnt
+  uint32_t slip_changes_ = 0;
+  std::atomic<double> bitrate_mbps_ = config_.video.encoder.bitrate_mbps;
   car::Fixes fixes_;
   Annexes annexes_{config_.camera};
   SiteChoice choice_;
@@ -171,7 +179,7 @@ class CarService {
   std::optional<FeedKeeper> feeds_;
   std::unique_ptr<HttpServer> http_;
   std::optional<Gpsd> gpsd_;
-  std::optional<ChannelSurvey> survey_;
+  std::optional<ChannelSurvey> survey_;  // the loop's, until the car is closing
   std::atomic<bool> reload_waits_ = false;
   LoopThread files_;
 };

@@ -28,6 +28,15 @@ HttpReply reply(const Json& body) {
 std::string text_of(StreamId stream) { return fmt::format("{:016x}", raw(stream)); }
 Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
+Json named(const wire::Settings& settings) {
+  Json all = Json::object();
+  for (const wire::SettingRule& rule : wire::kSettingRules) {
+    if (const auto given = settings.find(rule.setting); given != settings.end())
+      all[std::string(rule.name)] = rule.is_switch ? Json(given->second != 0) : Json(given->second);
+  }
+  return all;
+}
+
 const char* text_of(Codec codec) { return kCodecNames.at(static_cast<size_t>(codec)); }
 
 Json json_of(const std::optional<Coverage>& coverage) {
@@ -119,6 +128,8 @@ HttpReply status(CarService& service) {
                 {"disk_trouble", text_or_null(now.disk_trouble)},
                 {"output_trouble", text_or_null(service.output_trouble())},
                 {"gpsd_trouble", text_or_null(now.gpsd_trouble)},
+                {"settings_version", now.settings_version},
+                {"settings", named(now.settings)},
                 {"channel", json_of(now.channel)},
                 {"streaming", streaming},
                 {"ahead", ahead},

@@ -13,6 +13,7 @@ namespace sidelink::node {
 struct CarCensus {
   uint64_t expiring = 0;
   std::map<std::string, uint64_t> by_version;  // of those that have been seen
+  std::map<uint32_t, uint64_t> by_settings;
 
   void add_metrics(Metrics& out) const;
 };

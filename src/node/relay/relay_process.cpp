@@ -44,6 +44,10 @@ void RelayProcess::change(const std::function<void(relay::Relay&)>& work) {
   if (workers_) workers_->change(work);
 }
 
+void RelayProcess::set_slips(const std::shared_ptr<const wire::Slips>& slips) {
+  change([slips](relay::Relay& each) { each.set_slips(slips); });
+}
+
 void RelayProcess::set_credentials(const std::shared_ptr<const wire::CredentialList>& list) {
   const auto set = [list](relay::Relay& each) { each.set_credentials(list); };
   workers_ ? workers_->change(set) : set(core_->relay());

@@ -31,6 +31,7 @@ class RelayProcess {
   std::vector<Address> take_old_version_senders();
   std::vector<uint64_t> take_undated_answered() { return core_->relay().take_undated_answered(); }
   void set_credentials(const std::shared_ptr<const wire::CredentialList>& list);
+  void set_slips(const std::shared_ptr<const wire::Slips>& slips);
   void set_trust(const wire::Trust& trust);
   void set_identity(const wire::Identity& identity);
 

@@ -4,6 +4,7 @@
 #include <net/if.h>
 
 #include "base/version.h"
+#include "fleet/sites.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/read.h"
 #include "ledger/sqlite/sqlite_store.h"
@@ -88,11 +89,19 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, MemberFiles memb
       answered_keeper_(loop, [this] { return keep_answered(); }) {}
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config) {
-  Result<MemberFiles> member_files = load_member_files(config.member, wire::Role::kRelay, Clock().wall());
+  fleet::Editions stored = load_editions(config.member.data);
+  Delivered delivered;
+  for (auto& edition : stored) {
+    if (edition && !add_edition(delivered, *edition)) edition.reset();
+  }
+  Result<MemberFiles> member_files =
+      load_member_files(config.member, wire::Role::kRelay, Clock().wall(), nullptr, {}, delivered);
   if (!member_files) return fail(member_files.error());
   std::unique_ptr<RelayService> service(new RelayService(loop, std::move(config), *member_files));
+  if (delivered.root == member_files->city->trust.root().key) service->delivered_ = delivered;
   const Result<> started =
       service->check_listed(*member_files).and_then([&] { return service->start_core(); }).and_then([&] {
+        service->start_deliveries(stored);
         return service->start_servers();
       });
   if (!started) return fail(started.error());
@@ -160,7 +169,8 @@ Result<> RelayService::start_servers() {
        .trust = member_files_.city->trust,
        .answer = [this](const ledger::Question& question) { return process_->core().answer(question); },
        .status = tell_status,
-       .write_off = write_off});
+       .write_off = write_off,
+       .deliver = std::bind_front(&Deliveries::answer, &*deliveries_)});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
@@ -182,9 +192,10 @@ std::string RelayService::describe() const {
 
 void RelayService::reload() {
   if (++reloads_asked_ > 1) return;
-  files_.loop().post([this, running = member_files_] {
+  delivered_during_reload_ = false;
+  files_.loop().post([this, running = member_files_, delivered = delivered_] {
     const Result<MemberFiles> loaded =
-        load_member_files(config_.member, wire::Role::kRelay, clock_.wall(), &running);
+        load_member_files(config_.member, wire::Role::kRelay, clock_.wall(), &running, {}, delivered);
     loop_.post([this, loaded, if_refused = with_records_on_disk(config_.member, *running.city)] {
       finish_reload(loaded, if_refused);
     });
@@ -193,18 +204,77 @@ void RelayService::reload() {
 
 void RelayService::finish_reload(const Result<MemberFiles>& loaded,
                                  const std::shared_ptr<const wire::City>& if_refused) {
-  reloaded_ = loaded.and_then([this](const MemberFiles& next) { return adopt(next); });
-  if (!reloaded_) {
-    member_files_.city = if_refused;
-    process_->set_trust(if_refused->trust);
-    queries_->set_trust(if_refused->trust);
-    const auto keys = member_files_.identity.exchange_public_keys();
-    drop_void_key(member_files_.identity, if_refused->trust);
-    if (keys != member_files_.identity.exchange_public_keys()) process_->set_identity(member_files_.identity);
+  if (delivered_during_reload_) {
+    reloads_asked_ = 0;
+    return reload();
   }
+  reloaded_ = loaded.and_then([this](const MemberFiles& next) { return adopt(next); });
+  if (!reloaded_) take_records(if_refused);
   keep_city_in_use();
   log_reload(reloaded_);
   if (std::exchange(reloads_asked_, 0) > 1) reload();
+}
+
+void RelayService::take_records(const std::shared_ptr<const wire::City>& city) {
+  member_files_.city = city;
+  process_->set_trust(city->trust);
+  queries_->set_trust(city->trust);
+  const auto keys = member_files_.identity.exchange_public_keys();
+  drop_void_key(member_files_.identity, city->trust);
+  if (keys != member_files_.identity.exchange_public_keys()) process_->set_identity(member_files_.identity);
+  deliveries_->follow(member_files_);
+}
+
+void RelayService::start_deliveries(const fleet::Editions& stored) {
+  const auto use = [this](const Delivered& news) {
+    const Result<wire::City> own = news.city ? wire::load_city(config_.member.city) : fail("unread");
+    const Result<> safe = own ? fleet::check_outgrows_safely(*own, *news.city) : Result<>();
+    return ask(loop_, kLoopPatience, [this, news, safe] { return use_delivery(news, safe); })
+        .value_or(fail("the event loop is not answering"));
+  };
+  const auto use_records = [this](const wire::City& other) {
+    return ask(loop_, kLoopPatience,
+               [this, other] {
+                 take_delivered_records(other);
+                 return Result<>();
+               })
+        .value_or(fail("the event loop is not answering"));
+  };
+  const auto use_slips = [this](const auto& slips) {
+    loop_.post([this, slips] { process_->set_slips(slips); });
+  };
+  // It goes by way of the loop, which has stopped before the disk's thread does.
+  const auto on_data_disk = [this](const auto& job) {
+    loop_.post([this, job] { data_disk_.loop().post(job); });
+  };
+  deliveries_.emplace(config_.member.data, stored, member_files_,
+                      Deliveries::Calls{use, use_records, use_slips, on_data_disk});
+}
+
+Result<> RelayService::use_delivery(const Delivered& news, const Result<>& safe) {
+  Result<> used = safe.and_then([&] { return with_delivery(config_.member, member_files_, news); })
+                      .and_then([this](const MemberFiles& next) { return adopt(next); });
+  if (!used) {
+    if (news.city) take_delivered_records(*news.city);
+    return used;
+  }
+  delivered_during_reload_ = true;
+  delivered_.root = news.root;
+  if (news.credentials) delivered_.credentials = news.credentials;
+  if (news.city) {
+    delivered_.city = news.city;
+    keep_city_in_use();
+  }
+  return {};
+}
+
+// A city that is refused is offered again and again, and must not keep a reload from ending.
+void RelayService::take_delivered_records(const wire::City& other) {
+  const auto both = with_records_of(other, *member_files_.city);
+  if (both->trust.record_count() == member_files_.city->trust.record_count()) return;
+  delivered_during_reload_ = true;
+  take_records(both);
+  keep_city_in_use();
 }
 
 // No answer waits for this. A failure costs only what a lost disk would, and the ledger tells of a bad disk.
@@ -234,7 +304,8 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
     return fail("{}: this site's address has changed, which takes a restart", name);
   if (const Result<> taken = process_->set_city(member_files.city); !taken)
     return fail("{}: {}", name, taken.error().message);
-  process_->set_credentials(member_files.credentials);
+  if (member_files.credentials != member_files_.credentials)
+    process_->set_credentials(member_files.credentials);
   queries_->set_trust(member_files.city->trust);
   if (member_files.identity.credential != member_files_.identity.credential ||
       member_files.identity.exchange_public_keys() != member_files_.identity.exchange_public_keys()) {
@@ -242,6 +313,7 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
     queries_->set_identity(member_files.identity);
   }
   member_files_ = member_files;
+  deliveries_->follow(member_files_);
   census_taker_.wake();
   return {};
 }
@@ -339,6 +411,8 @@ RelayStatus RelayService::status() const {
           .version = to_string(this_version()),
           .cars_by_version = census_.by_version,
           .cars_expiring = census_.expiring,
+          .cars_by_settings = census_.by_settings,
+          .editions = deliveries_->stamps(),
           .cars_counted = counted_cars_,
           .city_version = member_files_.city->version,
           .city_digest = fmt::format("{:016x}", wire::digest_of(*member_files_.city)),
@@ -376,6 +450,7 @@ Metrics RelayService::metrics() const {
   out.member_files(member_files_, reloaded_.has_value());
   clock_monitor_.add_metrics(out);
   census_.add_metrics(out);
+  deliveries_->add_metrics(out);
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", traffic.hold);
   out.gauge("workers", "Threads that serve cars, beside the ledger's", traffic.work.size() - 1);
   for (size_t thread = 0; thread < traffic.work.size(); ++thread)

@@ -8,6 +8,7 @@
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
 #include "node/relay/car_census.h"
+#include "node/relay/deliveries.h"
 #include "node/relay/ledger_alarms.h"
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
@@ -46,6 +47,10 @@ class RelayService {
   Result<> start_servers();
   Result<> adopt(const MemberFiles& member_files);
   void finish_reload(const Result<MemberFiles>& loaded, const std::shared_ptr<const wire::City>& if_refused);
+  void take_records(const std::shared_ptr<const wire::City>& city);
+  void start_deliveries(const fleet::Editions& stored);
+  Result<> use_delivery(const Delivered& news, const Result<>& safe);
+  void take_delivered_records(const wire::City& other);
   void keep_city_in_use();
   const wire::Site& site() const { return *member_files_.city->find_relay(site_); }
 
@@ -67,6 +72,8 @@ class RelayService {
   MemberFiles member_files_;
   const SiteId site_;
   Result<> reloaded_;
+  Delivered delivered_;
+  bool delivered_during_reload_ = false;
   size_t reloads_asked_ = 0;  // and not finished. One is under way, and the rest need only one more
   std::unique_ptr<UdpSocket> socket_;
   std::unique_ptr<ledger::Store> store_;
@@ -85,6 +92,7 @@ class RelayService {
   Task census_taker_;
   std::atomic<bool> keeping_answered_ = false;  // a write is under way
   Task answered_keeper_;
+  std::optional<Deliveries> deliveries_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;
   LoopThread files_;      // for reloads, which a data folder that hangs must not hold up

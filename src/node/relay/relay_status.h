@@ -15,7 +15,9 @@ struct RelayStatus {
   std::string version;
   std::map<std::string, uint64_t> cars_by_version;  // its part of the city's cars, as is the next
   uint64_t cars_expiring = 0;
-  bool cars_counted = true;  // since its ledger first caught up
+  std::map<uint32_t, uint64_t> cars_by_settings;
+  std::map<std::string, std::pair<uint32_t, uint64_t>> editions;  // the version and digest of each
+  bool cars_counted = true;                                       // since its ledger first caught up
   uint32_t city_version = 0;
   std::string city_digest;
   uint32_t city_records = 0;
@@ -50,6 +52,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, c
                                                 shards, shards_caught_up, entries_waiting, moving,
                                                 disk_failing, file_damaged, shards_without_majority,
                                                 cars_counted, missing, past_cover, shards_stranded, twins,
-                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes)
+                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
+                                                cars_by_settings, editions)
 
 }  // namespace sidelink::node

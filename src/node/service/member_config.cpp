@@ -144,7 +144,70 @@ Result<> restore_kept_records(const MemberConfig& config, wire::City& city) {
   });
 }
 
+Result<> check_follows(const wire::City& city, const wire::City& running, wire::Role role,
+                       const MemberConfig& config) {
+  if (city.trust.root() != running.trust.root())
+    return fail("{}: is another fleet's city", config.city.string());
+  if (role == wire::Role::kRelay) {
+    if (Result<> good = check_signers(city, running.trust, config); !good) return good;
+  }
+  if (city.version < running.version)
+    return fail("{}: version {} is older than the one in use, {}", config.city.string(), city.version,
+                running.version);
+  if (role != wire::Role::kRelay || city.trust.extends(running.trust)) return {};
+  return fail(
+      "{}: lacks revocations that are in force, so it was made from an older copy. Only its own "
+      "revocations are taken; `sidelink apply --overwrite` merges them",
+      config.city.string());
+}
+
+// Those addresses are not signed, and in the operator's file they may lead through tunnels.
+wire::City with_own_queries(wire::City delivered, const wire::City& own) {
+  for (std::vector<wire::Site>* sites : {&delivered.sites, &delivered.retired}) {
+    for (wire::Site& site : *sites) {
+      const wire::Site* known = own.find_relay(site.id);
+      if (known != nullptr && known->address_for_relays() == site.address_for_relays())
+        site.query = known->query;
+    }
+  }
+  return delivered;
+}
+
+// It is copied only if the relay's own file has something newer.
+std::shared_ptr<const wire::CredentialList> merged(
+    const std::shared_ptr<const wire::CredentialList>& delivered, wire::CredentialList own) {
+  if (!delivered) return std::make_shared<const wire::CredentialList>(std::move(own));
+  std::shared_ptr<wire::CredentialList> both;
+  for (const auto& [member, line] : own.members()) {
+    const wire::Listed* other = delivered->find(member.first, member.second);
+    if (other != nullptr && std::pair(other->credential.serial, other->credential.expiry) >=
+                                std::pair(line.credential.serial, line.credential.expiry))
+      continue;
+    if (!both) both = std::make_shared<wire::CredentialList>(*delivered);
+    both->add(line);
+  }
+  return both ? both : delivered;
+}
+
 }  // namespace
+
+Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles running, const Delivered& news) {
+  if (news.city) {
+    if (news.city->version == running.city->version &&
+        wire::digest_of(*news.city) != wire::digest_of(*running.city))
+      return fail("another city file of version {} is in use", news.city->version);
+    const MemberConfig named{.city = "the delivered city file", .data = config.data};
+    if (const Result<> next = check_follows(*news.city, *running.city, wire::Role::kRelay, named); !next)
+      return fail(next.error());
+    running.city = std::make_shared<const wire::City>(with_own_queries(*news.city, *running.city));
+  }
+  if (news.credentials) running.credentials = news.credentials;
+  wire::Credential& own = running.identity.credential;
+  if (const wire::Listed* listed = running.credentials->find(own.role, own.id))
+    take_if_better(own, listed->credential, running.city->trust);
+  drop_void_key(running.identity, running.city->trust);
+  return running;
+}
 
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default) {
   MemberConfig config{
@@ -179,9 +242,12 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
 
 std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config,
                                                        const wire::City& running) {
+  return with_records_of(wire::load_city(config.city).value_or(running), running);
+}
+
+std::shared_ptr<const wire::City> with_records_of(const wire::City& refused, const wire::City& running) {
   auto city = std::make_shared<wire::City>(running);
-  const Result<wire::City> on_disk = wire::load_city(config.city);
-  if (on_disk && check_signers(*on_disk, running.trust, config)) city->trust.catch_up_with(on_disk->trust);
+  if (check_signers(refused, running.trust, {})) city->trust.catch_up_with(refused.trust);
   return city;
 }
 
@@ -190,13 +256,14 @@ void drop_void_key(wire::Identity& identity, const wire::Trust& trust) {
   if (own.serial > 0 && trust.revoked(own.role, own.id, own.serial - 1)) identity.previous_exchange.reset();
 }
 
-// The copy is what an operator starts again from, so an older file gives it nothing but records.
+// An older file gives the copy nothing but records.
 void keep_city(const MemberConfig& config, const wire::City& city) {
   if (city.trust.revocation_version() == 0) return;
   Result<wire::City> kept = wire::load_city(kept_city_path(config));
   const Result<wire::City> on_disk = wire::load_city(config.city);
   if (kept && city.trust.extends(kept->trust) &&
-      (kept->version > city.version || !on_disk || !on_disk->trust.extends(kept->trust))) {
+      (kept->version > city.version ||
+       !(wire::is_signed(city, city.trust) || (on_disk && on_disk->trust.extends(kept->trust))))) {
     kept->trust = city.trust;
   } else {
     kept = city;
@@ -221,7 +288,8 @@ void log_reload(const Result<>& outcome) {
 
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
                                       const MemberFiles* running,
-                                      const std::function<void(wire::Trust&)>& add_learnt) {
+                                      const std::function<void(wire::Trust&)>& add_learnt,
+                                      Delivered delivered) {
   Result<wire::City> city = wire::load_city(config.city);
   if (!city) return fail(city.error());
   Result<wire::Identity> identity = wire::load_identity(config.identity);
@@ -233,31 +301,26 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (credential.role != role)
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
   if (const Result<> ours = check_origin(*city, *identity, config); !ours) return fail(ours.error());
+  if (delivered.root != city->trust.root().key) delivered = {};
+  if (delivered.city && delivered.city->version > city->version) {
+    const auto both = with_records_of(*city, *delivered.city);
+    // If the relay's own file has a later fleet key, the delivery may be a thief's.
+    if (wire::is_signed(*delivered.city, both->trust)) *city = with_own_queries(*both, *city);
+  }
   if (running != nullptr) {
     if (const uint32_t id = running->identity.credential.id; credential.id != id)
       return fail("{}: is for {} {}, and this is {} {}", name, name_of(role), credential.id, name_of(role),
                   id);
-    if (city->trust.root() != running->city->trust.root())
-      return fail("{}: is another fleet's city", config.city.string());
-    if (role == wire::Role::kRelay) {
-      if (const Result<> good = check_signers(*city, running->city->trust, config); !good)
-        return fail(good.error());
-    }
-    if (city->version < running->city->version)
-      return fail("{}: version {} is older than the one in use, {}", config.city.string(), city->version,
-                  running->city->version);
-    if (role == wire::Role::kRelay && !city->trust.extends(running->city->trust))
-      return fail(
-          "{}: lacks revocations that are in force, so it was made from an older copy. Only its own "
-          "revocations are taken; start again from {}, and repeat those there",
-          config.city.string(), kept_city_path(config).string());
+    if (const Result<> next = check_follows(*city, *running->city, role, config); !next)
+      return fail(next.error());
     city->trust.catch_up_with(running->city->trust);
   } else if (role == wire::Role::kRelay) {
     if (const Result<> restored = restore_kept_records(config, *city); !restored)
       return fail(restored.error());
   }
-  Result<wire::CredentialList> list = load_list(config);
-  if (!list) return fail(list.error());
+  Result<wire::CredentialList> own_list = load_list(config);
+  if (!own_list) return fail(own_list.error());
+  auto list = merged(delivered.credentials, std::move(*own_list));
   if (role != wire::Role::kRelay) {
     for (const Bytes& record : list->records()) city->trust.apply_revocations(record);
   }
@@ -280,9 +343,9 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   }
   drop_void_key(*identity, city->trust);
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
-  if (role == wire::Role::kCar) *list = {};
-  return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity,
-                     std::make_shared<const wire::CredentialList>(std::move(*list)), late, revocations_given};
+  if (role == wire::Role::kCar) list = std::make_shared<const wire::CredentialList>();
+  return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity, list, late,
+                     revocations_given};
 }
 
 }  // namespace sidelink::node

@@ -36,6 +36,13 @@ struct MemberFiles {
   wire::Trust revocations_given;  // without the records from the data folder, which may fail to be read
 };
 
+// What `sidelink apply` has brought a relay. It counts where it is newer than the relay's own files.
+struct Delivered {
+  wire::PublicKey root{};
+  std::shared_ptr<const wire::City> city;  // each may be null
+  std::shared_ptr<const wire::CredentialList> credentials;
+};
+
 MemberConfig read_member_config(const TomlTable& file, std::optional<Address> http_default);
 std::optional<Address> optional_address(const TomlTable& table, std::string_view key);
 size_t read_overhead_bytes(const TomlTable& table);
@@ -50,9 +57,13 @@ tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_v
 // the records that a starting car has stored, and is called only if a credential's fleet key is unknown.
 Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role role, WallTime wall,
                                       const MemberFiles* running = nullptr,
-                                      const std::function<void(wire::Trust&)>& add_learnt = {});
+                                      const std::function<void(wire::Trust&)>& add_learnt = {},
+                                      Delivered delivered = {});
+// A running relay's files after a delivery. Its own credential may be void until the next one.
+Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles running, const Delivered& news);
 // For a reload that is refused: signed records prove themselves, whatever is wrong with the rest.
 std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config, const wire::City& running);
+std::shared_ptr<const wire::City> with_records_of(const wire::City& refused, const wire::City& running);
 // The record that ends a rotation ends the relay's old key, whichever key file it has.
 void drop_void_key(wire::Identity& identity, const wire::Trust& trust);
 // A relay keeps a copy of the city in use in its data folder, whose records no later start goes back on.

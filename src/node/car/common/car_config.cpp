@@ -240,6 +240,13 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   config.given_sockets = std::move(given_sockets);
   read_direct(file->table("direct"), config);
   read_cellular(file->table("cellular"), config);
+  for (const std::string& name : file->texts("pin")) {
+    const auto* rule = std::ranges::find(wire::kSettingRules, name, &wire::SettingRule::name);
+    if (rule == wire::kSettingRules.end())
+      file->reject("pin", fmt::format("{} is not a setting that the fleet can change", toml_quoted(name)));
+    else
+      config.policy.pinned.push_back(rule->setting);
+  }
   config.video = read_video(file->table("video"));
   if (file->has("camera")) config.camera = read_camera(file->table("camera"));
   config.video.encoder.horizon_file = config.member.data / "horizon";

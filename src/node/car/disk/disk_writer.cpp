@@ -92,8 +92,11 @@ Result<> DiskWriter::keep_spares(std::optional<Bytes> spares) {
 void DiskWriter::write(bool last) {
   if (!taken_in_) return;
   const wire::Trust& trust = car_.core().trust();
-  if (std::exchange(record_count_, trust.record_count()) != trust.record_count())
+  if (const size_t count = trust.record_count() + car_.core().slip_changes();
+      std::exchange(record_count_, count) != count) {
     learnt_ = trust.records(given_);
+    std::ranges::move(car_.core().slips().all(), std::back_inserter(learnt_));
+  }
   CarState state{
       .entries = car_.entries_to_store(), .revocations = learnt_, .files_recovered = files_recovered_};
 

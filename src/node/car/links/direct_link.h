@@ -13,6 +13,7 @@ class DirectLink : public Port {
   virtual const std::string& down() const = 0;
   virtual const std::string& trouble() const { return down(); }
   virtual bool too_slow() const { return false; }
+  virtual void set_stream_mbps(double mbps) = 0;
 };
 
 size_t video_bytes_in(ByteView datagram);

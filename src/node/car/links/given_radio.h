@@ -24,6 +24,7 @@ class GivenRadio final : public DirectLink {
   const std::string& down() const override;
   const std::string& trouble() const override { return down().empty() ? video_.radio->trouble() : down(); }
   bool too_slow() const override { return video_.radio->too_slow(); }
+  void set_stream_mbps(double mbps) override { video_.radio->set_stream_mbps(mbps); }
 
   void set_suspended(const std::optional<std::string>& cause);  // nothing is sent while there is one
 

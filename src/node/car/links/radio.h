@@ -35,6 +35,7 @@ class Radio final : public DirectLink {
   const std::string& down() const override { return down_; }
   const std::string& trouble() const override { return down_.empty() ? slow_ : down_; }
   bool too_slow() const override { return !slow_.empty(); }
+  void set_stream_mbps(double mbps) override { stream_mbps_ = mbps; }
 
  private:
   struct Waiting {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/car/source/picture_stream.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -127,8 +129,18 @@ Result<> FeedKeeper::open_own(Wish& wish, const std::function<Opened()>& open) {
     return fail(opened.error());
   }
   wish.feed = std::move(*opened);
+  wish.encodes = dynamic_cast<PictureFeed*>(wish.feed.get()) != nullptr;
   calls_.on_open(wish.source = wish.feed->state());
   return {};
+}
+
+void FeedKeeper::reopen() {
+  const Lock lock(mutex_);
+  if (wanted_ && wanted_->encodes) return withdraw();
+  if (!wanted_ || !wanted_->configured || !wanted_->promised) return;
+  withdraw();
+  wanted_ = std::make_shared<Wish>();
+  wanted_->configured = wanted_->promised = true;
 }
 
 void FeedKeeper::stop(Duration patience) {

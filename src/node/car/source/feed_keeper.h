@@ -38,6 +38,8 @@ class FeedKeeper {
   // empty, that first makes one, on this thread. `use` is given null if there is no such feed.
   Result<> use_own(const std::function<Opened()>& open, const std::function<Result<>(Feed*)>& use);
 
+  // For a new rate. It does not wait, and leaves alone a caller's feed that has no encoder of ours.
+  void reopen();
   void stop(Duration patience);  // waits for that long for the feed to go
   void end();                    // stops without waiting, and refuses all later starts
   void finish();                 // the same, and waits for the feed to go
@@ -50,6 +52,7 @@ class FeedKeeper {
   struct Wish {
     bool configured = false;
     bool promised = false;  // someone has been told that it will stream
+    bool encodes = false;   // it is a caller's, whose next picture would open it again
     std::optional<Error> failure;
     Instant retry_at = kLongAgo;
     std::shared_ptr<SourceState> source;

@@ -1,15 +1,16 @@
-#include "cli/sites_file.h"
+#include "fleet/sites_file.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
+#include <netdb.h>
 
 #include "base/csv.h"
 #include "base/number.h"
-#include "cli/fleet_options.h"
 #include "ledger/homes/placement.h"
 #include "wire/neighbours.h"
 
-namespace sidelink::cli {
+namespace sidelink::fleet {
 namespace {
 
 // Reads one row's cells by their columns' names, and keeps the first error.
@@ -125,6 +126,38 @@ Result<> add_site(RowReader row, std::vector<wire::Site>& sites) {
 
 }  // namespace
 
+Result<Address> look_up(const std::string& host, const Address& known) {
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* first = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &first); error != 0)
+    return fail("the name '{}' cannot be looked up: {}", host, gai_strerror(error));
+  std::vector<Address> found;
+  for (const addrinfo* each = first; each != nullptr; each = each->ai_next) {
+    std::array<char, NI_MAXHOST> ip{};
+    getnameinfo(each->ai_addr, each->ai_addrlen, ip.data(), ip.size(), nullptr, 0, NI_NUMERICHOST);
+    const std::string text = each->ai_family == AF_INET ? ip.data() : fmt::format("[{}]", ip.data());
+    if (const auto address = parse_address(fmt::format("{}:{}", text, known.port))) found.push_back(*address);
+  }
+  freeaddrinfo(first);
+  if (found.empty()) return fail("the name '{}' has no address that can be used", host);
+  return std::ranges::min(
+      found, {}, [&](const Address& each) { return std::tuple(each != known, !is_ipv4(each), each.ip); });
+}
+
+Result<Address> parse_site_address(const std::string& text, std::string& host) {
+  Result<Address> address = parse_address(text);
+  const size_t colon = text.find(':');
+  const std::string name = text.substr(0, colon);
+  const std::optional<uint16_t> port = parse_number<uint16_t>(text.substr(colon + 1));
+  // The last part of a name begins with a letter, so a mistyped number is never looked up.
+  if (!address && port && absl::ascii_isalpha(name[name.rfind('.') + 1])) {
+    host = name;
+    address = look_up(host, {.port = *port});
+  }
+  if (address && !is_destination(*address)) return fail("'{}' is not an address that cars can send to", text);
+  return address;
+}
+
 Result<std::vector<wire::Site>> load_sites(const std::filesystem::path& path) {
   std::vector<wire::Site> sites;
   const Result<> read = CsvFile::load(path, "address").and_then([&](CsvFile file) {
@@ -156,4 +189,4 @@ void warn_of_weak_spots(const wire::City& city) {
                fmt::join(alone, ", "));
 }
 
-}  // namespace sidelink::cli
+}  // namespace sidelink::fleet

@@ -1,0 +1,72 @@
+# Delivering the fleet's files, and settings for cars
+
+**Decision.** Whatever relays need is an edition: a signed list of the hashes of its chunks. An operator and a relay hand one over with the same
+code. Whatever a car needs is a record of at most 190 bytes, which it fetches and stores as it does a revocation.
+
+**Status.** It stands. The other options below were weighed on paper, and not built.
+
+## The problem
+
+An operator copied files to every relay and sent signals. A renewal for 400,000 cars meant 53 GB from one machine, and a setting meant editing each car.
+
+## Among relays
+
+| option | objection |
+| --- | --- |
+| Rows in the ledger. | A shard has five homes and needs a majority. Every relay needs these, also while most are down. |
+| Messages on the UDP backhaul. | It would need flow control of its own for 60 MB, on the thread that saves bills. |
+| Each credential and record merges alone, by digests of ranges. | A relay would check 400,000 signatures before it could pass a list on, and the city file would need a second mechanism. |
+| Differences from the version before. | A relay that was down needs a history, or else everything. |
+| Signed lists of chunks, over the TLS port for queries. | Relays must now reach each other's TCP port. This was built. |
+
+A chunk ends where an item's own hash says so, and therefore one new car changes one chunk. There are four editions and not one, so that a revocation never waits behind a
+list. A depot lets one giver at a time send, or six neighbours would each send it everything.
+
+A relay that was down during a rotation cannot check the certificate of any other. So it lets in a credential from a later key than it knows, for deliveries only. The head
+carries the chain of keys, and must be signed by the newest.
+
+We first meant `apply` to merge an older folder by itself. But merging raises the version, and the old folder's sites would then replace the newer ones unasked. So its
+revocations go out at once, and the rest waits for `--overwrite`.
+
+## To cars
+
+| option | objection |
+| --- | --- |
+| The relay works out a car's values, and says so. | A stolen relay could raise every cap. |
+| A signed slip for each car. | Each change would take 400,000 signatures, and move 35 MB to every relay. |
+| Slips for the fleet, for groups and for cars, which the car lays over each other. | A car must also learn that it has left a group, and has no single version. |
+| `apply` works out the values, and signs one slip for each set of values, with ranges of cars. | Every car fetches one slip at each change, even if its values stay. This was built. |
+
+Settings take effect between streams. To change the cap within one would change what sender and viewers have agreed on, and to end the stream would blank every
+picture in the fleet at one moment. The cost is that a car which is always in some stream waits for its next start.
+
+`repair = false` used to mean no cellular at all, so the fleet could never have undone it. When it comes from the fleet, the car still asks, as the cars of a thin stream do.
+
+The version that a car holds goes into its standing in the ledger, as the row's payload. So `status` counts each car once, and no stored format changed. We first put it in
+one of the row's video counts. Only entries store those, so the row then failed its checksum, which the tests in memory missed and the first run of real relays showed.
+
+## Measured
+
+`bench/delivery/run.py` with 400,000 cars and 200 real relays on one machine of 32 cores, over loopback, three times. No car was streaming, and `cars_max` was 2,000, a
+relay's share. Each time is the whole of `apply`, until it has seen the change at every relay.
+
+| change | the command before it | `apply` | bytes to and from all relays, without TLS and HTTP |
+| --- | --- | --- | --- |
+| a revocation | 4.3, 2.2, 2.4 s | 3.2, 2.7, 3.0 s | 1.5 MB |
+| a setting | | 1.9, 1.7, 1.8 s | 0.2 MB |
+| the first list | | 49, 17, 19 s | 12.5 GB |
+| a whole renewal | 8.6, 9.9 s | 19, 21 s | 12.6 GB |
+| one new car | 3.2, 3.4 s | 8.7, 9.4 s | 47, 42 MB |
+
+The host starved the first run of CPU. There `apply` gave up on two relays during the first list, which caught up by themselves, and the run met its limit of 100 s during the renewal.
+
+A renewal is 63 MB for each relay, so almost nothing was sent twice. Only 69 of each credential's 154 bytes are new, which leaves half to gain. Counted from the start of
+`revoke`, a revocation takes 4.9 to 7.5 s, against the 5 s wanted. Both commands read the whole list, which a revocation does not need. One new car is slow because each relay builds its list anew.
+
+## What is not done
+
+- A car still has two special cases for choosing the relay at which it asks, in `ReceiverPath` and `SenderPath`.
+- A car whose file names no relay that still answers learns nothing. Other cars could pass it slips on the direct link.
+- A car that loses its disk is counted with the version that it had, until it fetches that again.
+- A relay writes a whole edition to its disk for a change of one chunk.
+- The fault search has no settings.

@@ -1,0 +1,230 @@
+#include "fleet/depot.h"
+
+#include <set>
+
+namespace sidelink::fleet {
+namespace {
+
+enum class Verb : uint8_t {
+  kStamps,
+  kStampsInUse,
+  kIsSaved,
+  kSiteSlips,
+  kRecords,
+  kOffer,
+  kChunks,
+  kTakeRecords
+};
+enum class Progress : uint8_t { kTaken, kBusy, kLacking };  // the last has some chunks' indexes after it
+
+// A giver that has been silent for so long loses its turn. With turns, no chunk is sent twice.
+constexpr Duration kTurnLasts = 2s;
+constexpr size_t kNamedAtOnceMax = 64;
+constexpr size_t kRequestBytesMax = 2 * kChunkBytesMax;
+constexpr const char* kMalformed = "the message is damaged, or from a later release";
+
+Result<std::string> send(const DepotCall& call, const Bytes& request) {
+  return call({request.begin(), request.end()});
+}
+
+Result<Stamps> stamps_in(const std::string& reply) {
+  ByteReader in(bytes_of(reply));
+  Stamps stamps;
+  for (Stamp& stamp : stamps) stamp = {in.get<uint32_t>(), in.get<uint64_t>()};
+  if (!in.ok()) return fail("{}", kMalformed);
+  return stamps;
+}
+
+}  // namespace
+
+Editions Depot::held() const {
+  const std::scoped_lock lock(mutex_);
+  return held_;
+}
+
+Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Instant now) {
+  const auto text = [](const Bytes& bytes) { return std::string(bytes.begin(), bytes.end()); };
+  ByteReader in(bytes_of(request));
+  const auto verb = in.get<Verb>();
+  if (verb == Verb::kOffer) return on_offer(giver, in, now).map(text);
+  if (verb == Verb::kChunks) return on_chunks(giver, in, now).map(text);
+  if (verb == Verb::kTakeRecords) return on_records(in).map(text);
+  if (!in.finished() || verb > Verb::kRecords) return fail("{}", kMalformed);
+  if (verb == Verb::kIsSaved)
+    return calls_.saved().map([&](bool is) { return text({static_cast<uint8_t>(is)}); });
+  Bytes reply;
+  ByteWriter out(reply);
+  if (verb == Verb::kSiteSlips) {
+    const auto sites = held()[raw(Part::kSites)];
+    for (const Chunk& chunk : sites ? sites->chunks : std::vector<Chunk>()) out.put_bytes(*chunk);
+    return text(reply);
+  }
+  if (verb != Verb::kRecords) {
+    Stamps stamps = stamps_of(held());
+    if (verb == Verb::kStampsInUse) stamps[raw(Part::kCity)] = calls_.city_in_use();
+    for (const auto& [version, digest] : stamps) {
+      out.put(version);
+      out.put(digest);
+    }
+    return text(reply);
+  }
+  for (const Bytes& record : calls_.trust().records()) {
+    out.put_varint(record.size());
+    out.put_bytes(record);
+  }
+  return text(reply);
+}
+
+Result<Bytes> Depot::on_records(ByteReader& in) const {
+  wire::Trust trust = calls_.trust();
+  bool all_good = true;
+  while (in.remaining() > 0) {
+    const ByteView record = in.get_bytes(in.get_varint());
+    if (!in.ok()) return fail("{}", kMalformed);
+    all_good &= trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
+  }
+  return calls_.take_records(trust).and_then([&]() -> Result<Bytes> {
+    if (!all_good) return fail("a record is not signed by the fleet's newest key");
+    return {};
+  });
+}
+
+Result<Bytes> Depot::on_offer(uint64_t giver, ByteReader& in, Instant now) {
+  Head head = get_head(in);
+  if (!in.finished()) return fail("{}", kMalformed);
+  if (const Result<> good = check_head(head, calls_.trust()); !good) return fail(good.error());
+  Arrival& arrival = arrivals_[raw(head.part)];
+  const std::unique_lock lock(arrival.mutex, std::try_to_lock);
+  if (!lock) return Bytes{raw(Progress::kBusy)};
+  const auto own = held()[raw(head.part)];  // which changes only under that lock
+  if (own && own->head.stamp == head.stamp) return Bytes{raw(Progress::kTaken)};
+  if (own && head.stamp.version <= own->head.stamp.version)
+    return fail("version {} is not newer than the one in use, {}", head.stamp.version,
+                own->head.stamp.version);
+  if (giver != arrival.giver && now - arrival.heard < kTurnLasts &&
+      head.stamp.version <= arrival.head.stamp.version)
+    return Bytes{raw(Progress::kBusy)};
+  for (size_t i = 0; own && i < own->chunks.size(); ++i) arrival.chunks[own->head.hashes[i]] = own->chunks[i];
+  std::map<wire::Digest, Chunk> wanted;
+  for (const wire::Digest& hash : head.hashes) wanted[hash] = arrival.chunks[hash];
+  arrival.chunks = std::move(wanted);
+  arrival.head = std::move(head);
+  arrival.giver = giver;
+  arrival.heard = now;
+  return go_on(arrival);
+}
+
+Result<Bytes> Depot::on_chunks(uint64_t giver, ByteReader& in, Instant now) {
+  const auto part = in.get<uint8_t>();
+  const auto digest = in.get<uint64_t>();
+  if (!in.ok() || part >= kParts.size()) return fail("{}", kMalformed);
+  Arrival& arrival = arrivals_[part];
+  const std::scoped_lock lock(arrival.mutex);
+  if (giver != arrival.giver || arrival.heard == kLongAgo || digest != arrival.head.stamp.digest)
+    return Bytes{raw(Progress::kBusy)};
+  while (in.remaining() > 0) {
+    const ByteView chunk = in.get_bytes(in.get_varint());
+    const auto place = arrival.chunks.find(wire::sha256(chunk));
+    if (!in.ok() || place == arrival.chunks.end()) return fail("a part of it is not as it was signed");
+    if (!std::exchange(place->second, std::make_shared<const Bytes>(chunk.begin(), chunk.end())))
+      arrival.heard = now;
+  }
+  return go_on(arrival);
+}
+
+Result<Bytes> Depot::go_on(Arrival& arrival) {
+  const Head& head = arrival.head;
+  Bytes reply{raw(Progress::kLacking)};
+  std::vector<Chunk> chunks;
+  for (size_t i = 0, named = 0; i < head.hashes.size() && named < kNamedAtOnceMax; ++i) {
+    if (chunks.emplace_back(arrival.chunks.at(head.hashes[i]))) continue;
+    ByteWriter(reply).put_varint(i);
+    ++named;
+  }
+  if (reply.size() > 1) return reply;
+  arrival.heard = kLongAgo;
+  const auto whole = std::make_shared<const Edition>(Edition{head, std::move(chunks)});
+  return calls_.take(whole).map([&] {
+    {
+      const std::scoped_lock lock(mutex_);
+      held_[raw(head.part)] = whole;
+    }
+    calls_.on_change();
+    return Bytes{raw(Progress::kTaken)};
+  });
+}
+
+Result<Stamps> stamps_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kStamps)}).and_then(stamps_in);
+}
+
+Result<Stamps> stamps_in_use_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kStampsInUse)}).and_then(stamps_in);
+}
+
+Result<bool> is_saved_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kIsSaved)}).map([](const std::string& reply) { return reply == "\1"; });
+}
+
+Result<wire::Slips> site_slips_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kSiteSlips)}).map([](const std::string& reply) {
+    wire::Slips slips;
+    add_slips({.chunks = {std::make_shared<const Bytes>(reply.begin(), reply.end())}}, slips);
+    return slips;
+  });
+}
+
+Result<std::vector<Bytes>> records_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kRecords)}).map([](const std::string& reply) {
+    std::vector<Bytes> records;
+    for (ByteReader in(bytes_of(reply)); in.ok() && in.remaining() > 0;) {
+      const ByteView record = in.get_bytes(in.get_varint());
+      records.emplace_back(record.begin(), record.end());
+    }
+    return records;
+  });
+}
+
+Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std::function<bool()>& wanted) {
+  Bytes request{raw(Verb::kOffer)};
+  ByteWriter out(request);
+  put_head(out, edition.head);
+  for (size_t round = 0; round <= edition.chunks.size() && wanted(); ++round) {
+    const Result<std::string> reply = send(call, request);
+    if (!reply) return fail(reply.error());
+    ByteReader in(bytes_of(*reply));
+    const auto progress = in.get<Progress>();
+    if (!in.ok()) return fail("{}", kMalformed);
+    if (progress != Progress::kLacking) return progress == Progress::kTaken;
+    request = {raw(Verb::kChunks), raw(edition.head.part)};
+    out.put(edition.head.stamp.digest);
+    while (in.remaining() > 0) {
+      const uint64_t index = in.get_varint();
+      if (!in.ok() || index >= edition.chunks.size()) return fail("{}", kMalformed);
+      const Bytes& chunk = *edition.chunks[index];
+      if (request.size() + chunk.size() > kRequestBytesMax) break;
+      out.put_varint(chunk.size());
+      out.put_bytes(chunk);
+    }
+  }
+  return false;
+}
+
+Result<> hand_over_records(const wire::Trust& trust, const DepotCall& call) {
+  const Result<std::vector<Bytes>> theirs = records_at(call);
+  if (!theirs) return fail(theirs.error());
+  const std::set<Bytes> known(theirs->begin(), theirs->end());
+  std::vector<Bytes> news = trust.records();
+  std::erase_if(news, [&](const Bytes& record) { return known.contains(record); });
+  for (std::span left(news); !left.empty();) {
+    Bytes request{raw(Verb::kTakeRecords)};
+    for (ByteWriter out(request); !left.empty() && request.size() < kChunkBytesMax; left = left.subspan(1)) {
+      out.put_varint(left[0].size());
+      out.put_bytes(left[0]);
+    }
+    if (const Result<std::string> reply = send(call, request); !reply) return fail(reply.error());
+  }
+  return {};
+}
+
+}  // namespace sidelink::fleet

@@ -1,0 +1,64 @@
+// How an edition gets to a relay, from an operator or from another relay alike. The giver offers the head,
+// the relay's depot names the chunks that it lacks, and the giver sends those. Chunks that have come are
+// kept, so any giver can go on where another broke off. Neither end knows of sockets.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "fleet/edition.h"
+
+namespace sidelink::fleet {
+
+// Any thread may call it.
+class Depot {
+ public:
+  struct Calls {
+    std::function<wire::Trust()> trust;
+    std::function<Result<>(const std::shared_ptr<const Edition>&)> take;  // puts it to use, or refuses it
+    std::function<void()> on_change;
+    std::function<Stamp()> city_in_use;
+    std::function<Result<>(const wire::Trust&)> take_records;
+    std::function<Result<bool>()> saved;  // whether all that was taken is on the disk by now
+  };
+
+  Depot(Editions held, Calls calls) : calls_(std::move(calls)), held_(std::move(held)) {}
+
+  Result<std::string> answer(uint64_t giver, std::string_view request, Instant now);
+  Editions held() const;
+
+ private:
+  struct Arrival {
+    std::mutex mutex;
+    Head head;
+    std::map<wire::Digest, Chunk> chunks;  // null until it has come
+    uint64_t giver = 0;
+    Instant heard = kLongAgo;
+  };
+
+  Result<Bytes> on_offer(uint64_t giver, ByteReader& in, Instant now);
+  Result<Bytes> on_chunks(uint64_t giver, ByteReader& in, Instant now);
+  Result<Bytes> on_records(ByteReader& in) const;
+  Result<Bytes> go_on(Arrival& arrival);
+
+  const Calls calls_;
+  std::array<Arrival, kParts.size()> arrivals_;
+  mutable std::mutex mutex_;
+  Editions held_;
+};
+
+// The giver's end. A call sends one request to a depot, and gives its answer.
+using DepotCall = std::function<Result<std::string>(const std::string&)>;
+
+Result<Stamps> stamps_at(const DepotCall& call);
+Result<Stamps> stamps_in_use_at(const DepotCall& call);  // its city may have come as a file
+Result<bool> is_saved_at(const DepotCall& call);
+Result<wire::Slips> site_slips_at(const DepotCall& call);
+Result<std::vector<Bytes>> records_at(const DepotCall& call);
+// False if another giver is at work there, or if `wanted` has turned false.
+Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std::function<bool()>& wanted);
+// Only revocations and changes of keys, from a city file that is not to be used.
+Result<> hand_over_records(const wire::Trust& trust, const DepotCall& call);
+
+}  // namespace sidelink::fleet

@@ -1,0 +1,70 @@
+// Turns the files of a fleet's folder into editions. The folder remembers those that it last made, so the
+// same files give the same editions, and a folder that is behind the relays can tell.
+#pragma once
+
+#include "fleet/edition.h"
+#include "fleet/folder_change.h"
+#include "fleet/settings_file.h"
+
+namespace sidelink::fleet {
+
+// Who delivers a folder's files. The fleet's key signs a credential for the occasion, so no operator's key
+// need be at hand, or be in force.
+struct Courier {
+  wire::City city;
+  wire::Identity identity;
+};
+Result<Courier> courier_of(const std::filesystem::path& folder);
+
+class Publication {
+ public:
+  // Reads and checks all the files. The folder stays locked while this lives.
+  static Result<Publication> read(const std::filesystem::path& folder, bool overwrite);
+  // `at_relays` is what each relay that answers has. If one is ahead of the folder, that part is left out,
+  // unless the folder is to overwrite them. Then `told` are the sites as cars may have been told of them.
+  void sign(const std::vector<Stamps>& at_relays, wire::Slips told);
+
+  const wire::City& city() const { return city_; }
+  const Editions& editions() const { return editions_; }
+  bool is_behind() const { return behind_; }
+  const std::optional<SettingsPlan>& settings() const { return settings_; }
+
+  Result<> remember();  // before any relay is given them
+
+ private:
+  Publication(std::filesystem::path folder, FolderChange change, wire::City city, wire::Fleet fleet,
+              bool overwrite)
+      : folder_(std::move(folder)),
+        change_(std::move(change)),
+        city_(std::move(city)),
+        fleet_(std::move(fleet)),
+        overwrite_(overwrite) {}
+
+  std::filesystem::path path_of(Part part) const;
+  Result<> load_last();
+  Result<> read_settings();
+  Result<> read_list();
+  // `make` gives the part as it would be under some version.
+  void issue(Part part, const std::function<Edition(uint32_t)>& make, const std::vector<Stamps>& at_relays);
+
+  std::filesystem::path folder_;
+  FolderChange change_;
+  wire::City city_;
+  wire::Fleet fleet_;
+  bool overwrite_;
+  std::optional<SettingsPlan> settings_;
+  Edition credentials_;
+  Editions last_;
+  Editions editions_;
+  bool behind_ = false;
+};
+
+// For a folder from a backup: takes in the records that relays have, and puts the city's version above
+// theirs.
+Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>& records,
+                  uint32_t city_version);
+
+// What the records of `trust` do that are not among `known`, in a few lines.
+std::vector<std::string> describe_news(const wire::Trust& trust, const std::vector<Bytes>& known);
+
+}  // namespace sidelink::fleet

@@ -1,0 +1,75 @@
+#include "fleet/survey.h"
+
+#include <future>
+#include <set>
+
+#include "wire/city_file.h"
+
+namespace sidelink::fleet {
+namespace {
+
+constexpr Duration kStragglersWait = 300ms;
+
+}  // namespace
+
+bool is_ahead(const Stamp& theirs, const Stamp& ours) {
+  return theirs.version >= ours.version && theirs != ours;
+}
+
+Survey::Survey(Depots relays) : relays_(std::move(relays)) {
+  for (const auto& each : relays_) threads_.emplace_back([this, site = each.first] { ask(site); });
+}
+
+void Survey::ask(SiteId site) {
+  const Result<Stamps> in_use = stamps_in_use_at(relays_.at(site));
+  const std::scoped_lock lock(mutex_);
+  ++ended_;
+  if (in_use) answers_[site] = *in_use;
+  changed_.notify_all();
+}
+
+std::map<SiteId, Stamps> Survey::answers() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return ended_ == relays_.size() || !answers_.empty(); });
+  changed_.wait_for(lock, kStragglersWait, [&] { return ended_ == relays_.size(); });
+  return answers_;
+}
+
+Fleetwide Survey::compare_with(const wire::City& city) {
+  Fleetwide all;
+  const Stamp own{city.version, wire::digest_of(city)};
+  std::set<uint64_t> read;
+  std::set<Bytes> records;
+  for (const auto& [site, held] : answers()) {
+    const Stamp theirs = all.stamps.emplace_back(held)[raw(Part::kCity)];
+    all.city_version_max = std::max(all.city_version_max, theirs.version);
+    all.city_is_ahead |= is_ahead(theirs, own);
+    if (theirs == own || read.contains(theirs.digest)) continue;
+    if (const auto found = records_at(relays_.at(site))) {
+      read.insert(theirs.digest);
+      records.insert(found->begin(), found->end());
+    }
+  }
+  all.records = read.empty() ? city.trust.records() : std::vector(records.begin(), records.end());
+  wire::Trust both = city.trust;
+  for (const Bytes& record : records) both.apply_revocations(record);
+  all.city_is_ahead |= !city.trust.extends(both);
+  return all;
+}
+
+Result<wire::Slips> Survey::newest_sites() {
+  const std::map<SiteId, Stamps> all = answers();
+  const auto newest = std::ranges::max_element(
+      all, {}, [](const auto& each) { return each.second[raw(Part::kSites)].version; });
+  return newest == all.end() ? wire::Slips() : site_slips_at(relays_.at(newest->first));
+}
+
+size_t Survey::give_records(const wire::Trust& trust) const {
+  std::vector<std::future<Result<>>> outcomes;
+  outcomes.reserve(relays_.size());
+  for (const auto& each : relays_)
+    outcomes.push_back(std::async(std::launch::async, [&] { return hand_over_records(trust, each.second); }));
+  return std::ranges::count_if(outcomes, [](auto& each) { return each.get().has_value(); });
+}
+
+}  // namespace sidelink::fleet

@@ -1,0 +1,45 @@
+// What the relays have, as against a fleet's folder, before anything is delivered.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "fleet/depot.h"
+
+namespace sidelink::fleet {
+
+using Depots = std::map<SiteId, DepotCall>;
+
+// Of the relays that answer, all together.
+struct Fleetwide {
+  std::vector<Stamps> stamps;  // each with the city that is in use, which may have come as a file
+  std::vector<Bytes> records;
+  uint32_t city_version_max = 0;
+  bool city_is_ahead = false;
+};
+
+// It begins to ask them all at once. A revocation must not wait for those that are dead.
+class Survey {
+ public:
+  explicit Survey(Depots relays);
+
+  Fleetwide compare_with(const wire::City& city);
+  Result<wire::Slips> newest_sites();
+  // Gives each relay the folder's records, and nothing else. Says how many have them now.
+  size_t give_records(const wire::Trust& trust) const;
+
+ private:
+  void ask(SiteId site);
+  std::map<SiteId, Stamps> answers();
+
+  const Depots relays_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<SiteId, Stamps> answers_;
+  size_t ended_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+bool is_ahead(const Stamp& theirs, const Stamp& ours);
+
+}  // namespace sidelink::fleet

@@ -1,0 +1,239 @@
+#include "node/relay/deliveries.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/background.h"
+#include "ledger/service/query_client.h"
+#include "node/io/clock.h"
+#include "wire/city_file.h"
+
+namespace sidelink::node {
+namespace {
+
+using fleet::Part;
+
+constexpr std::array kDistances{1, -2, 7, 23, 71, 227};
+constexpr Duration kRoamEvery = 2s;
+constexpr Duration kAnswerWait = 2s;
+constexpr Duration kRetryAfter = 300ms;
+constexpr int kTriesMax = 10;
+constexpr int kNiceness = 10;
+
+std::filesystem::path path_of(const std::filesystem::path& data, Part part) {
+  return data / fmt::format("delivered-{}", name_of(part));
+}
+
+fleet::Editions of_fleet(fleet::Editions editions, const wire::Trust& trust) {
+  for (auto& each : editions) {
+    if (each && each->head.root != trust.root().key) each.reset();
+  }
+  return editions;
+}
+
+}  // namespace
+
+fleet::Editions load_editions(const std::filesystem::path& data) {
+  fleet::Editions editions;
+  for (const Part part : fleet::kParts) {
+    const auto loaded = fleet::load_edition(path_of(data, part));
+    if (!loaded) spdlog::warn("{}; other relays will bring it again", loaded.error().message);
+    editions[raw(part)] = loaded.value_or(nullptr);
+  }
+  return editions;
+}
+
+Result<> add_edition(Delivered& delivered, const fleet::Edition& edition) {
+  delivered.root = edition.head.root;
+  if (edition.head.part == Part::kCredentials)
+    delivered.credentials = std::make_shared<const wire::CredentialList>(fleet::credentials_in(edition));
+  if (edition.head.part != Part::kCity) return {};
+  return fleet::city_in(edition).map(
+      [&](wire::City city) { delivered.city = std::make_shared<const wire::City>(std::move(city)); });
+}
+
+Deliveries::Deliveries(std::filesystem::path data, const fleet::Editions& stored, const MemberFiles& files,
+                       Calls calls)
+    : data_(std::move(data)),
+      calls_(std::move(calls)),
+      depot_(of_fleet(stored, files.city->trust), depot_calls()),
+      own_{files.city, files.identity} {
+  for (const auto& edition : depot_.held()) {
+    if (!edition) continue;
+    take_slips(edition);
+    note_change();
+  }
+}
+
+fleet::Depot::Calls Deliveries::depot_calls() {
+  const auto city_in_use = [this] {
+    const Own self = own();
+    return fleet::Stamp{self.city->version, wire::digest_of(*self.city)};
+  };
+  return {.trust = [this] { return own().city->trust; },
+          .take = std::bind_front(&Deliveries::take, this),
+          .on_change = [this] { note_change(); },
+          .city_in_use = city_in_use,
+          .take_records = [this](const wire::Trust& trust) { return calls_.use_records({.trust = trust}); },
+          .saved = [this] { return saved(); }};
+}
+
+// All are told before any is waited for.
+Deliveries::~Deliveries() {
+  for (std::jthread& courier : couriers_) courier.request_stop();
+}
+
+void Deliveries::follow(const MemberFiles& files) {
+  const std::scoped_lock lock(mutex_);
+  own_ = {files.city, files.identity};
+}
+
+Deliveries::Own Deliveries::own() const {
+  const std::scoped_lock lock(mutex_);
+  return own_;
+}
+
+Result<std::string> Deliveries::answer(const wire::Credential& giver, std::string_view request) {
+  Result<std::string> reply =
+      depot_.answer(uint64_t{raw(giver.role)} << 32 | giver.id, request, system_now());
+  bytes_ += request.size() + (reply ? reply->size() : 0);
+  return reply;
+}
+
+Result<> Deliveries::take(const std::shared_ptr<const fleet::Edition>& edition) {
+  const Part part = edition->head.part;
+  const std::string name = fmt::format("version {} of the {}", edition->head.stamp.version, name_of(part));
+  Delivered news;
+  Result<> used = add_edition(news, *edition);
+  if (used && (news.city || news.credentials)) used = calls_.use(news);
+  if (!used) {
+    const std::string refusal = fmt::format("refused {}: {}", name, used.error().message);
+    if (std::exchange(refusals_[raw(part)], refusal) != refusal) spdlog::error(refusal);
+    return used;
+  }
+  take_slips(edition);
+  spdlog::info("took {}", name);
+  const std::scoped_lock lock(mutex_);
+  save(edition);
+  return {};
+}
+
+// Nothing waits for the disk, but `sidelink apply` does not count this relay until it is done. The caller
+// has the lock.
+void Deliveries::save(const std::shared_ptr<const fleet::Edition>& edition) {
+  Saving& saving = savings_[raw(edition->head.part)];
+  saving.edition = edition;
+  ++saving.waiting;
+  calls_.on_data_disk([this, &saving, edition] {
+    const Result<> outcome = fleet::save_edition(path_of(data_, edition->head.part), *edition);
+    if (!outcome)
+      spdlog::error("{}; after a restart, other relays must bring it again", outcome.error().message);
+    const std::scoped_lock lock(mutex_);
+    --saving.waiting;
+    saving.outcome = outcome;
+  });
+}
+
+// What has failed is tried again.
+Result<bool> Deliveries::saved() {
+  const std::scoped_lock lock(mutex_);
+  if (std::ranges::any_of(savings_, &Saving::waiting)) return false;
+  Result<> first_failure;
+  for (const Saving& saving : savings_) {
+    if (saving.outcome) continue;
+    if (first_failure) first_failure = saving.outcome;
+    save(saving.edition);
+  }
+  return first_failure.map([] { return true; });
+}
+
+void Deliveries::take_slips(const std::shared_ptr<const fleet::Edition>& edition) {
+  const Part part = edition->head.part;
+  if (part != Part::kSettings && part != Part::kSites) return;
+  const std::scoped_lock lock(slips_mutex_);
+  of_slips_[raw(part)] = edition;
+  const auto slips = std::make_shared<wire::Slips>();
+  for (const auto& each : of_slips_) {
+    if (each) fleet::add_slips(*each, *slips);
+  }
+  calls_.use_slips(slips);
+}
+
+void Deliveries::note_change() {
+  const std::scoped_lock lock(mutex_);
+  ++changes_;
+  changed_.notify_all();
+  if (!couriers_.empty()) return;
+  for (const int distance : kDistances)
+    couriers_.emplace_back([this, distance](const std::stop_token& stop) { push(distance, stop); });
+  couriers_.emplace_back([this](const std::stop_token& stop) { roam(stop); });
+}
+
+void Deliveries::pause(Duration span, uint64_t changes_seen, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, stop, span, [&] { return changes_ != changes_seen; });
+}
+
+void Deliveries::push(int distance, const std::stop_token& stop) {
+  run_in_background("courier", kNiceness);
+  int tries = 0;
+  for (uint64_t seen = 0; !stop.stop_requested(); pause(tries < kTriesMax ? kRetryAfter : 1h, seen, stop)) {
+    if (const uint64_t changes = changes_; std::exchange(seen, changes) != changes) tries = 0;
+    if (tries < kTriesMax) tries = visit(distance, stop) ? kTriesMax : tries + 1;
+  }
+}
+
+void Deliveries::roam(const std::stop_token& stop) {
+  run_in_background("courier", kNiceness);
+  for (auto distance = static_cast<uint32_t>(SystemEntropy().next()); !stop.stop_requested(); ++distance) {
+    std::ignore = visit(distance, stop);
+    pause(kRoamEvery, changes_, stop);
+  }
+}
+
+// A change breaks off whatever is being sent, so that a revocation never waits behind a list.
+bool Deliveries::visit(int64_t distance, const std::stop_token& stop) {
+  const uint64_t changes = changes_;
+  const fleet::Editions held = depot_.held();
+  const Own self = own();
+  std::vector<const wire::Site*> ring;
+  for (const auto* sites : {&self.city->sites, &self.city->retired}) {
+    for (const wire::Site& site : *sites) ring.push_back(&site);
+  }
+  const wire::Site* own_site = self.city->find_relay(static_cast<SiteId>(self.identity.credential.id));
+  const int64_t size = std::ssize(ring);
+  const wire::Site* peer =
+      ring[(std::ranges::find(ring, own_site) - ring.begin() + distance % size + size) % size];
+  if (peer == own_site || self.city->trust.revoked(wire::Role::kRelay, raw(peer->id), peer->key_serial))
+    return true;
+
+  const ledger::QueryClient client({.sites = {*peer}, .trust = self.city->trust}, self.identity, kAnswerWait);
+  const fleet::DepotCall call = client.depot(peer->id, ledger::QueryClient::Lapsed::kServed);
+  const Result<fleet::Stamps> theirs = fleet::stamps_at(call);
+  if (!theirs) return false;
+  const auto wanted = [&] { return changes_ == changes && !stop.stop_requested(); };
+  bool has_all = true;
+  for (const auto& edition : held) {
+    if (edition && edition->head.stamp.version > (*theirs)[raw(edition->head.part)].version)
+      has_all &= fleet::hand_over(*edition, call, wanted).value_or(false);
+  }
+  return has_all;
+}
+
+std::map<std::string, std::pair<uint32_t, uint64_t>> Deliveries::stamps() const {
+  std::map<std::string, std::pair<uint32_t, uint64_t>> named;
+  const fleet::Stamps held = fleet::stamps_of(depot_.held());
+  for (const Part part : fleet::kParts)
+    named[std::string(name_of(part))] = {held[raw(part)].version, held[raw(part)].digest};
+  return named;
+}
+
+void Deliveries::add_metrics(Metrics& out) const {
+  out.counter("delivery_bytes", "Bytes of deliveries to this relay and of its answers, without headers",
+              bytes_.load());
+  const fleet::Stamps held = fleet::stamps_of(depot_.held());
+  for (const Part part : fleet::kParts)
+    out.gauge("delivered_version", "The newest version that `sidelink apply` has brought",
+              held[raw(part)].version, {{"part", std::string(name_of(part))}});
+}
+
+}  // namespace sidelink::node

@@ -1,0 +1,33 @@
+// What an operator can set for cars from afar. A new setting needs a name in the enum, a row in the table,
+// and a line where the car uses it: see car/fleet_settings.cpp.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string_view>
+
+namespace sidelink::wire {
+
+// The numbers are on the wire. A car passes over one that it does not know.
+enum class Setting : uint8_t { kRepair, kResend, kAdaptive, kBitrateMbps, kBudgetPercent };
+
+struct SettingRule {
+  Setting setting{};
+  std::string_view name;
+  bool is_switch = true;
+  double min = 0;
+  double max = 1;
+};
+
+inline constexpr std::array kSettingRules{
+    SettingRule{Setting::kRepair, "repair"},
+    SettingRule{Setting::kResend, "resend"},
+    SettingRule{Setting::kAdaptive, "adaptive"},
+    SettingRule{Setting::kBitrateMbps, "bitrate_mbps", false, 0.1, 50},
+    SettingRule{Setting::kBudgetPercent, "budget_percent", false, 1, 100},
+};
+
+using Settings = std::map<Setting, double>;  // to a thousandth, and never negative
+
+}  // namespace sidelink::wire

@@ -1,0 +1,66 @@
+// Slips are the fleet's records that replace one another: some cars' settings, or one site. They travel and
+// are stored as revocations are, but only the highest version counts.
+//
+// A slip is: u32 version, u8 kind, the kind's body, and a fleet key's signature.
+#pragma once
+
+#include "wire/city.h"
+#include "wire/settings.h"
+
+namespace sidelink::wire {
+
+struct CarRange {
+  uint32_t first = 0;
+  uint32_t last = 0;
+};
+
+// As many slips as it takes to name those cars, which must be in ascending order.
+std::vector<Bytes> settings_slips(const Settings& values, std::span<const CarRange> cars, uint32_t version,
+                                  const SigningKeys& fleet);
+// `version` is the city's. It has room for 18 neighbours at least, or 56 with ids under 128, and leaves out
+// the rest.
+Bytes site_slip(const Site& site, uint32_t version, const SigningKeys& fleet);
+
+bool is_slip(ByteView record);
+bool is_signed_slip(ByteView record, const Trust& trust);  // by a key in force
+
+// The newest slips. A relay has them all, and a car its own. It checks no signature.
+class Slips {
+ public:
+  struct OfSite {
+    uint32_t version = 0;
+    Site site;
+    Bytes bytes;
+  };
+
+  bool add(ByteView slip);  // true if it was well formed and new
+  std::vector<Bytes> all() const;
+
+  uint32_t settings_version() const { return settings_version_; }
+  std::optional<Settings> settings_of(CarId car) const;
+  const std::map<SiteId, OfSite>& sites() const { return sites_; }
+  City laid_over(City city) const;  // with the sites that have changed since its version
+
+  // A car says what it holds, and a relay gives one slip that it lacks.
+  Holdings holdings(uint32_t city_version, SiteId home, const std::optional<Position>& position) const;
+  std::optional<Bytes> news_for(CarId car, const Holdings& held) const;
+
+ private:
+  struct OfCars {
+    Settings values;
+    Bytes bytes;
+  };
+
+  bool add_settings(uint32_t version, ByteView slip);
+  bool add_site(uint32_t version, ByteView slip);
+  const OfCars* find(CarId car) const;
+  std::vector<const OfSite*> around(const Holdings& held, size_t count) const;
+
+  uint32_t settings_version_ = 0;
+  std::vector<OfCars> settings_;
+  std::map<uint32_t, std::pair<uint32_t, size_t>> ranges_;  // by last car: the first, and which of the above
+  uint32_t site_version_max_ = 0;
+  std::map<SiteId, OfSite> sites_;
+};
+
+}  // namespace sidelink::wire
