@@ -199,7 +199,7 @@ void put_rows(ByteWriter& out, std::span<const Row> rows) {
   }
 }
 
-std::vector<Row> get_rows(ByteReader& in, const KeyRange& range) {
+std::vector<Row> get_rows(ByteReader& in, const KeyRange& range, ShardsByDay* all) {
   std::vector<Row> rows;
   for (RowKey before; in.remaining() > 0;) {
     Row row{before = get_key(in, before, Level::kEntry)};
@@ -207,6 +207,7 @@ std::vector<Row> get_rows(ByteReader& in, const KeyRange& range) {
     row.up = up_and_extra / 2;
     row.down = in.get_varint();
     if (up_and_extra % 2 == 1) get_extra(in, row);
+    if (all != nullptr) (*all)[row.key.day()].set(row.key.shard());
     if (!range.holds(row.key)) continue;
     if (!is_possible(row)) in.reject();
     rows.push_back(std::move(row));

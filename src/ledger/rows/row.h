@@ -11,6 +11,7 @@
 
 #include <array>
 #include <cstring>
+#include <map>
 #include <vector>
 
 #include "base/bytes.h"
@@ -175,7 +176,9 @@ void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level lev
 RowKey get_key(ByteReader& in, const RowKey& before, Level level);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
 // Reads to the end of the input, and gives the rows in the range. An impossible one rejects the input.
-std::vector<Row> get_rows(ByteReader& in, const KeyRange& range = all_keys());
+// `all` is told where every row belongs, in the range or not.
+using ShardsByDay = std::map<std::chrono::sys_days, ShardSet>;
+std::vector<Row> get_rows(ByteReader& in, const KeyRange& range = all_keys(), ShardsByDay* all = nullptr);
 // A row's video and payload. It takes no bytes if the row has neither.
 void put_extra(ByteWriter& out, const Row& row);
 void get_extra(ByteReader& in, Row& row);

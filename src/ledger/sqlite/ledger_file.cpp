@@ -67,43 +67,17 @@ Page LedgerFile::list(const Listing& listing) {
   return page.take();
 }
 
-std::vector<Row> LedgerFile::logged_rows(const KeyRange& range) {
-  std::vector<Row> logged;
-  // Only entries are logged.
-  if (range.first.shard() == range.last.shard() && range.first.section() != Section::kEntries) return logged;
-  if (!log_read_for_.holds(range.first) || !log_read_for_.holds(range.last)) {
-    log_read_for_ = {shard_range(range.first.shard()).first, shard_range(range.last.shard()).last};
-    log_read_.clear();
-  }
-  const int64_t oldest = database_.value_of("SELECT coalesce(min(id), -1) FROM log");
-  log_read_.erase(log_read_.begin(), oldest < 0 ? log_read_.end() : log_read_.lower_bound(oldest));
-  Statement(database_, "SELECT * FROM log WHERE id > ? ORDER BY id")
-      .each(
-          [&](const Statement& result) {
-            std::vector<Row> rows = logged_batch(result, log_read_for_);
-            log_read_[result.number(0)] = std::move(rows);
-            return true;
-          },
-          log_read_.empty() ? uint64_t{0} : log_read_.rbegin()->first);
-  for (const auto& [id, rows] : log_read_)
-    std::ranges::copy_if(rows, std::back_inserter(logged),
-                         [&](const Row& row) { return range.holds(row.key); });
-  normalize(logged);
-  return logged;
-}
-
 std::vector<RowKey> LedgerFile::days(const KeyRange& range) {
   const Transaction snapshot(database_);
-  std::set<RowKey> keys;
+  std::set<RowKey> keys = log_.days(range);
   for (const Summary& day : list({range, Level::kDay, SIZE_MAX}).summaries) keys.insert(day.key);
-  for (const Row& row : logged_rows(range)) keys.insert(branch(row.key, Level::kDay).first);
   return {keys.begin(), keys.end()};
 }
 
 void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit) {
   if (ranges.empty()) return;
   const Transaction snapshot(database_);
-  const std::vector<Row> logged = logged_rows({ranges.front().first, ranges.back().last});
+  const std::vector<Row> logged = log_.rows({ranges.front().first, ranges.back().last});
 
   auto next = logged.begin();
   for (const KeyRange& range : ranges) {

@@ -1,8 +1,7 @@
 // A relay's ledger file, or a backup: its rows, its log and its membership. schema.h has the format.
 #pragma once
 
-#include <map>
-
+#include "ledger/sqlite/log_reader.h"
 #include "ledger/sqlite/row_table.h"
 
 namespace sidelink::ledger {
@@ -65,15 +64,12 @@ class LedgerFile {
   bool read_record(uint64_t id, const std::function<void(ByteReader&)>& read);
   void write_record(uint64_t id, const Bytes& bytes);
   void check_day(const RowKey& key);
-  std::vector<Row> logged_rows(const KeyRange& range);
 
   Database database_;
   int version_found_;
   RowTable entries_, closed_;
   Statement append_log_, drop_log_, read_record_, write_record_;
-  // A query asks several questions about one shard, so the log's batches are read only once for all of them.
-  KeyRange log_read_for_ = shard_range(0);
-  std::map<uint64_t, std::vector<Row>> log_read_;
+  LogReader log_{database_};
 };
 
 }  // namespace sidelink::ledger

@@ -169,9 +169,9 @@ ByteReader checked_blob(const Statement& result) {
   return ByteReader(bytes);
 }
 
-std::vector<Row> logged_batch(const Statement& result, const KeyRange& range) {
+std::vector<Row> logged_batch(const Statement& result) {
   ByteReader in = checked_blob(result);
-  return get_rows(in, range);
+  return get_rows(in);
 }
 
 }  // namespace sidelink::ledger

@@ -27,6 +27,6 @@ int open_schema(Database& database, Database::Access access);
 // The log, the outbox and the membership have the columns (id, bytes, checksum).
 uint64_t checksum(ByteView bytes);
 ByteReader checked_blob(const Statement& result);
-std::vector<Row> logged_batch(const Statement& result, const KeyRange& range = all_keys());
+std::vector<Row> logged_batch(const Statement& result);
 
 }  // namespace sidelink::ledger

@@ -1,0 +1,59 @@
+// What queries read of the entries that a store has only logged so far.
+#include <gmock/gmock.h>
+
+#include "ledger/model_city.h"
+#include "ledger/sqlite/ledger_file.h"
+#include "support/scratch_folder.h"
+
+namespace sidelink::ledger {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct LogReaderTest : testing::Test {
+  static constexpr uint32_t kCars = 2000;
+  static constexpr uint64_t kBatches = 4;
+
+  static Row row_of(uint32_t car, uint64_t total) { return to_row(entry_of(car, total, total)); }
+
+  void SetUp() override {
+    for (uint64_t id = 1; id <= kBatches; ++id) {
+      std::vector<Row> rows(kCars);
+      for (uint32_t car = 0; car < kCars; ++car) rows[car] = row_of(car + 1, id);
+      file.append_log(id, rows);
+    }
+  }
+
+  ScratchFolder folder;
+  LedgerFile file{folder.path() / "ledger.db", Database::Access::kWrite};
+  LogReader log{file.database()};
+};
+
+TEST_F(LogReaderTest, AWatchOnEveryShardsDaysReadsEachBatchOnce) {
+  const Day day = row_of(1, 1).key.day();
+  for (uint32_t car = 1; car <= kCars; ++car) {
+    const Shard shard = shard_of(CarId{car});
+    const KeyRange today = branch(car_day_key(shard, Section::kEntries, day), Level::kDay);
+    ASSERT_THAT(log.days(shard_range(shard)), ElementsAre(today.first));
+    const KeyRange earlier{shard_range(shard).first,
+                           branch(car_day_key(shard, Section::kEntries, day - kOneDay), Level::kDay).last};
+    ASSERT_THAT(log.rows(earlier), IsEmpty());
+    ASSERT_THAT(log.days(earlier), IsEmpty());
+  }
+  EXPECT_EQ(log.batches_read(), kBatches);
+}
+
+TEST_F(LogReaderTest, GivesAnyShardsNewestRowsAsBatchesComeAndGo) {
+  const auto rows_of = [&](uint32_t car) { return log.rows(branch(row_of(car, 1).key, Level::kCar)); };
+  for (uint32_t car = 1; car <= 20; ++car) ASSERT_THAT(rows_of(car), ElementsAre(row_of(car, kBatches)));
+  file.append_log(kBatches + 1, std::vector{row_of(1, 50)});
+  EXPECT_THAT(rows_of(2), ElementsAre(row_of(2, kBatches)));
+  EXPECT_THAT(rows_of(1), ElementsAre(row_of(1, 50)));
+  file.drop_log_before(kBatches + 1);
+  EXPECT_THAT(rows_of(2), IsEmpty());
+  EXPECT_THAT(rows_of(1), ElementsAre(row_of(1, 50)));
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
