@@ -32,4 +32,14 @@ So no count was lost, and there were two faults.
 
 **Wrong guess.** We expected cars that gave up to be billed too little, for uplinks that the kernel had dropped. Each had got a late enough report through.
 
+**Settled later on a small relay.** The known issues still said that a loss was not ruled out, since no run had shown both generators on one fault. So two workers on one core got 32,000 cars,
+about four times what they serve. The other two homes were paused from the end of the load until 1.5 s before the cars gave up. The two generators took turns, on a busy machine.
+
+| the generator | cars that gave up | bills above its count, in downlinks only | bills below its count |
+| --- | --- | --- | --- |
+| stops reading when it gives up | 32,000 and 32,000 | 18,285 and 0 | 0 and 0 |
+| reads for 2 s more | 31,428 and 13,132 | 0 and 0 | 0 and 0 |
+
+Without the pause no car gave up, and both agreed with every bill. So the difference was the generator's. It now reads on after every run, since a repeated report can have a late receipt too.
+
 **Left then.** Beyond a million waiting entries, further ones went to the disk and waited there for a restart. [They are now shelved](outbox-shelf.md).

@@ -41,8 +41,8 @@ void Generator::run(const Schedule& schedule) {
     const Instant due = std::min({step_next(now), send_next(now), watch_next(now), read_at + kReadEvery});
     if (due > now) std::this_thread::sleep_for(due - now);
   }
-  // Cars that have given up are still sent receipts, and billed for them.
-  while (!steps_.empty() && node::system_now() < schedule.give_up + kReceiptsCome)
+  // Cars that have given up, or had to repeat a report, are still sent receipts, and billed for them.
+  for (const Instant until = node::system_now() + kReceiptsCome; node::system_now() < until;)
     if (socket_.receive(reader) == 0) std::this_thread::sleep_for(kReadEvery);
 }
 
