@@ -21,7 +21,7 @@ in a new run. It was waiting out 1.6 s of silence.
 
 | option | result |
 | --- | --- |
-| Hand the deposit in at once (the commit "Hand in a deposit at once when its car has restarted") | The seed passed. But it spends about 300 bytes just as a path is being set up, even if the disk was kept. Seed 183, a stream at the least rate, then broke `failover.rescues_stopped`. |
+| Hand the deposit in at once (1c0b397c) | The seed passed. But it spends about 300 bytes just as a path is being set up, even if the disk was kept. Seed 183, a stream at the least rate, then broke `failover.rescues_stopped`. |
 | Give it back to its car on the radio (chosen) | Both seeds pass, and no cellular byte is spent unless counts were lost or are not yet acknowledged. It also works with no relay: two cars that lose their disks 2 s apart in an outage were 3,795 bytes short, and are now exact. |
 
 A car takes each such deposit in once, so that replays cost it no reports. A car of 0.5.0 ignores it.
@@ -39,6 +39,12 @@ attach seemed 114 days old, and only a day that ended within the last minute is 
 
 Moving every old attach's answer to today lost on paper. A relay that has forgotten an attach cannot tell a replay from one that was held, and would bill a second
 answer. A wrong day is the smaller error, so an attach that is held for over a minute past midnight is now among the limits.
+
+## Seed 11200001024: a last report that was cut short
+
+A fresh search found it. A stream at the least rate could pay for four entries in its last report, and took the oldest days. The leg that it left out was the largest, and that relay
+had just lost its disk. The car lost its own 2 s later, and 600 bytes with it. Such a report now takes the largest legs, and that bill is exact.
+The car still deposits nothing for the legs that are left out. That would cost every keeper a hand-in after such streams, and we did not build it.
 
 ## What had no test
 
@@ -61,6 +67,6 @@ The radio's outlets had to follow its socket in three things: no looping back of
 - Seed 820000800, with thin streams, lacks 384 bytes that a relay with a full disk sent to a car as it restarted. The relay lived two more seconds, and could have told the
   car's next run. That needs a new field in replies, so it is a known bug.
 - Relays of 0.5.0 answer every held attach. No car can mend that and still attach after a long outage.
-- Seeds 810001175, 810002407 and 11100001981 of the search are short by 24,939, 470 and 499 bytes. In each, the radio was blacked out from before a deposit of those
+- Seeds 810001175, 810002407, 11100001981 and 11200001148 of the search are short by 24,939, 470, 499 and 208 bytes. In each, the radio was blacked out from before a deposit of those
   bytes was due until their car was killed. The car's disk went back, and the relay was dead, or was cut off and then emptied. No count was left anywhere.
   The limits had spoken of all of a stream's cars, and now speak of those that hear the car. The checker still fails such seeds.

@@ -643,5 +643,152 @@ TEST(FoundSeed, ARestartedCarHasItsDepositBackBeforeItsKeeperLosesItsDiskToo) {
   EXPECT_THAT(judged_run(scenario, 1).verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]")));
 }
 
+TEST(FoundSeed, ALastReportThatIsCutShortHasTheLargestLegs) {
+  const Scenario scenario = scenario_from(R"(
+    seed = 11200001024
+    duration_s = 19.128999999999998
+    midnight_at_s = 12
+    direct_resend = false
+    [city]
+    sites = 3
+    domains = 0
+    metros = 1
+    metro_delay_ms = [5, 40]
+    backhaul_delay_ms = 1
+    backhaul_loss = 0.001
+    cells_per_site = 1
+    cell_uplink_mbps = 200
+    cell_downlink_mbps = 600
+    close_at_s = [11.572, 11.634]
+    heal_after_s = 0
+    day_s = 0.2
+    days_from_s = 0
+    [[convoys]]
+    count = 7
+    receivers = 1
+    chain = false
+    channel = 7
+    road_spacing_m = 0
+    road_speed_kmh = [0, 0]
+    beacons = false
+    cellular_alone = false
+    cell = 0
+    names_cell = true
+    handoff_every_s = [0, 0]
+    handoff_gap_s = [0.1, 0.8]
+    trip_share = 0
+    trip_s = [1, 3]
+    trips_end_s = 0
+    start_s = [0, 0]
+    join_s = [0, 1]
+    session_s = [0.2, 4]
+    idle_s = [1, 5]
+    clock_offset_ms = [-500, 500]
+    clock_drift_ppm = [0, 0]
+    shared_clock_ms = 0.1
+    cars = 2
+    sites = [2, 0]
+    [convoys.video]
+    bitrate_mbps = 0.5
+    fps = 29.97
+    size_spread = 0.1
+    capture_ms = 0
+    readout_ms = 0
+    encode_ms = 4
+    built_in = false
+    triggered = false
+    keyframe_every = 30
+    keyframe_on_request = false
+    stock_player = true
+    keyframe_ratio = 3
+    width = 1280
+    height = 720
+    adaptive = true
+    [convoys.direct]
+    rate_mbps = 24
+    delay_ms = [0.3, 0.9]
+    reorder_share = 0.02
+    reorder_ms = [1, 8]
+    duplicate_share = 0
+    fade_loss = 0.005
+    fade_ms = 1
+    burst_loss = 0
+    burst_s = [1, 4]
+    burst_level = [0.2, 1]
+    shared = 0.5
+    at_receiver = 0
+    channel_share = 0.7
+    turns = true
+    priority = true
+    crowding = 0
+    [convoys.cellular]
+    leg_delay_ms = [1.5, 20]
+    hold_ms = 1000
+    spike_ms = 120
+    spike_share = 0.01
+    spike_length_ms = [50, 350]
+    loss = 0.005
+    duplicate_share = 0.05
+    overhead_bytes = 28
+    handoff_outage_ms = [0, 0]
+    handoff_new_address = false
+    silent_outages = false
+    drx_inactivity_ms = 0
+    drx_on_ms = 10
+    drx_short_cycle_ms = 40
+    drx_short_cycles = 4
+    drx_long_cycle_ms = 320
+    [[events]]
+    at_s = 0.561
+    do = "lag"
+    for_s = 1.914
+    site = [2]
+    ms = 50
+    [[events]]
+    at_s = 3.006
+    do = "cut"
+    for_s = 0.918
+    site = [2]
+    one_way = true
+    held = true
+    from = [0, 1]
+    [[events]]
+    at_s = 3.529
+    do = "kill"
+    for_s = 0.007
+    site = [2]
+    disk = "old"
+    [[events]]
+    at_s = 4.058
+    do = "cut"
+    for_s = 2.741
+    site = [2]
+    one_way = false
+    held = false
+    from = "relays"
+    [[events]]
+    at_s = 4.356
+    do = "clock_step"
+    for_s = 2.747
+    convoy = 0
+    car = 0
+    ms = 2
+    [[events]]
+    at_s = 6.679
+    do = "kill_car"
+    for_s = 1.881
+    convoy = 0
+    car = 0
+    ms = 3416
+    disk = "old"
+    [[events]]
+    at_s = 6.799
+    do = "kill"
+    for_s = 2.75
+    site = [2]
+    disk = "kept")");
+  EXPECT_THAT(judged_run(scenario, 1).verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]")));
+}
+
 }  // namespace
 }  // namespace sidelink::lab::sim

@@ -186,7 +186,8 @@ size_t UsageLog::news_count(StreamId stream_on_day, SiteId site, WriterId sessio
 }
 
 // Gives the entries for a report. `first` leads, then comes the news, and then the other unacknowledged
-// entries. Each group has those of the same stream, and then those of the oldest days.
+// entries. Each group has those of the same stream, and then those of the oldest days. No report follows
+// a closing one, so if that cannot hold all the news, it takes the largest.
 std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
                                                  std::optional<WriterId> staying_in) const {
   std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
@@ -200,6 +201,12 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
   const auto of_stream = [&](const wire::ReportEntry& entry) {
     return same_stream(entry.stream, first.stream);
   };
+  if (!staying_in && entries.size() > count_max) {
+    std::ranges::stable_sort(entries.begin() + 1, entries.end(), std::greater{},
+                             [&](const wire::ReportEntry& entry) {
+                               return entry.up + entry.down - totals_.at(key_of(entry)).bytes_saved;
+                             });
+  }
   std::ranges::stable_partition(entries, of_stream);
   std::ranges::stable_partition(others, of_stream);
   entries.insert(entries.end(), others.begin(), others.end());
