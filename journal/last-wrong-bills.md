@@ -70,3 +70,14 @@ The radio's outlets had to follow its socket in three things: no looping back of
 - Seeds 810001175, 810002407, 11100001981 and 11200001148 of the search are short by 24,939, 470, 499 and 208 bytes. In each, the radio was blacked out from before a deposit of those
   bytes was due until their car was killed. The car's disk went back, and the relay was dead, or was cut off and then emptied. No count was left anywhere.
   The limits had spoken of all of a stream's cars, and now speak of those that hear the car. The checker still fails such seeds.
+- In seeds 11200001822 and 11200001979 a relay answered a held attach under the day before. One had started 3 ms earlier, and the other was alone and had restarted. Neither had
+  heard another clock, so a delay looked like an error of its own. That was already a limit.
+
+## The search
+
+| build | seeds | `ledger` | `budget`, `once`, `late_sent`, `frames` |
+| --- | --- | --- | --- |
+| before these changes | 3,000 from 11100000000 | 1 | 0 |
+| with all but the last report's order | 2,000 from 11200000000 | 4, of which that order mended one | 0 |
+
+All five are named above. They are too few to show a change in the rate.
