@@ -45,8 +45,8 @@ died with the relay, 61 to 200 bytes each. A real car keeps that count and hands
 with both relays up. So the second question stays open. The thinned runs have half the heartbeats and an eighteenth of the repairs, and as many reports. Their streams find a dead relay
 only by a call every 2 s, which is why they are slower.
 
-**The run that lost 45%** was losing 20 to 45% before the fault, and under 1% from its 13th second on. It did not record the relay's own hold. Our guess is that the new virtual machines were touching
-their memory for the first time. The next run did record it, and had 1 to 5 ms inside the relay. We did not prove the guess.
+**The run that lost 45%** was losing 20 to 45% before the fault, and little from its 13th second on. It did not record the relay's own hold. Our guess is that the new virtual machines were touching
+their memory for the first time. The next run did record it, and its p99 inside the relay stayed under 5 ms. We did not prove the guess.
 
 **The ledger** of the survivor saved 43,000 entries a second, and up to 122,000 while every car handed in its counts for the dead relay. The returned relay caught up in 12 to 14 s, and in 2 s with 6,000 cars.
 With 5 workers at most 11,000 entries waited, against 56,000 with 7, but the hold was no better. One run of each settles nothing, so the default stays.
