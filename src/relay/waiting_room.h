@@ -14,7 +14,8 @@ namespace sidelink::relay {
 
 class WaitingRoom {
  public:
-  static constexpr size_t kTryBytesMax = 72;
+  // A try may have a short report, and its receiver cannot know that a restarted relay has lost its seat.
+  static constexpr size_t kTryBytesMax = 160;
 
   struct Try {
     StreamId stream{};

@@ -26,7 +26,7 @@ TEST(Reserve, TheHungrierAReceiverIsTheMoreOfItItMayHave) {
     if (frame < 90) continue;
     ASSERT_GE(budget.available_for_rescue(1, now), 2500) << frame;
     ASSERT_LT(budget.available_for_rescue(0.5, now), budget.available_for_rescue(0.9, now));
-    ASSERT_EQ(budget.available_for_rescue(1, now), budget.spare(now));
+    ASSERT_EQ(budget.available_for_rescue(1, now), budget.spare(now) + 1700);
   }
 }
 

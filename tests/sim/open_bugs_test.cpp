@@ -1,6 +1,7 @@
 // Runs of the whole product that break a promise today. The README's known issues name each test.
 #include <gmock/gmock.h>
 
+#include "lab/sim/random_scenario.h"
 #include "sim/judged_run.h"
 #include "support/known_bug.h"
 
@@ -74,6 +75,61 @@ TEST(KnownBug, OneOfAThinStreamsReceiversGoesSecondsWithoutARescue) {
     direct.fade_loss = 0.15
     convoys = [{count = 4, sites = [4], start_s = [0, 3]}])",
                       "failover.rescues_stopped", 80);
+}
+
+TEST(KnownBug, BriefStreamsAtTheLeastRateEndBeforeTheyHaveEarnedARescue) {
+  expect_known_breach(R"(
+    duration_s = 20
+    city.sites = 3
+    video.bitrate_mbps = 0.5
+    direct.fade_loss = 0.05
+    convoys = [{count = 6, sites = [0], session_s = [0.2, 2], idle_s = [0.5, 1]}]
+    events = [{at_s = 1, do = "kill", site = [0], for_s = 19}])",
+                      "failover.no_rescues", 5);
+}
+
+TEST(KnownBug, AStreamAtTheLeastRateRunsOutOfBudgetInAFailoverAmidHandoffsAndSpikes) {
+  expect_known_breach(R"(
+    duration_s = 13
+    city.sites = 5
+    video.bitrate_mbps = 0.5
+    direct.fade_loss = 0.1
+    cellular = {leg_delay_ms = [3, 40], hold_ms = 1000, spike_share = 0.1}
+    convoys = [{count = 20, sites = [0], handoff_every_s = [1, 3]}]
+    events = [{at_s = 8, do = "kill", site = [0, 1, 2], for_s = 5},
+              {at_s = 8, do = "kill", site = [3, 4], for_s = 1.5}])",
+                      "failover.no_repair_path", 40);
+}
+
+// Six senders of 6 Mbps come and go on a channel of three places.
+TEST(KnownBug, AStreamWaitsASecondThoughOnlyOneOtherIsOnTheAir) {
+  const std::string verdict = judged_run(random_scenario(991000770), 1).verdict;
+  known_bug(
+      [&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("waited_though_channel_had_room"))); });
+}
+
+// The lab charges up to twice `decode_ms` for a dense frame, and the checker allows it once.
+TEST(KnownBug, TheCheckerBlamesACarForAFrameThatTheLabDecodedTooSlowly) {
+  expect_known_breach(R"(
+    duration_s = 5
+    video = {bitrate_mbps = 0.25, built_in = true, capture_ms = 10, encode_ms = 29, decode_ms = 4}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 4}])",
+                      "failover.direct_video_interrupted", 20);
+}
+
+// The viewer hands them in with its next question, so a run of 14 s passes.
+TEST(KnownBug, TheCheckerCallsABillShortWhileAThinStreamsViewerStillKeepsItsSendersCounts) {
+  expect_known_breach(R"(
+    duration_s = 9
+    cellular.overhead_bytes = 48
+    city.sites = 1
+    video = {bitrate_mbps = 0.25, built_in = true}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0.1, do = "kill", site = [0], for_s = 7},
+              {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 0.2, disk = "old", ms = 7000}])",
+                      "ledger.incomplete");
 }
 
 TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "lab/sim/random_scenario.h"
 #include "sim/judged_run.h"
 
 namespace sidelink::lab::sim {
@@ -53,6 +54,51 @@ TEST(ThinStream, LeavesHalfItsBudgetToRescuesThoughEveryRelaySeemsSlow) {
     cellular.leg_delay_ms = [3, 40]
     convoys = [{count = 20}])"));
   EXPECT_LT(judgement.summary["cellular"]["control_share"], 0.04);
+}
+
+// The others' rescues leave nothing spare, and it has had no money for a second relay.
+TEST(ThinStream, AReceiverLeavesARelayThatLosesTheOthersRepairs) {
+  expect_no_breach(R"(
+    duration_s = 8
+    city.sites = 3
+    video.bitrate_mbps = 1
+    direct = {fade_loss = 0.05, burst_loss = 0.3, shared = 0}
+    cellular.overhead_bytes = 100
+    convoys = [{count = 30, sites = [0]}]
+    events = [{at_s = 0, do = "kill", site = [1, 2], for_s = 4},
+              {at_s = 4.5, do = "drop_repairs", site = [0], for_s = 3.5}])",
+                   "failover.no_repair_path", 1);
+}
+
+// In this seed, answers go out at a relay that loses repairs just as the other relay is being called.
+TEST(ThinStream, RoundsAlternateThoughACallToTheOtherRelayIsUnderWay) {
+  const check::Judgement judgement = judged_run(random_scenario(810000638), 1);
+  EXPECT_EQ(judgement.summary["violations"]["failover"], 0) << judgement.verdict;
+}
+
+// The search must leave enough to use that relay, which must keep tries that have reports in them.
+TEST(ThinStream, FailsOverInTimeToARelayThatHasJustRestarted) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    seed = 4
+    duration_s = 15
+    city.sites = 5
+    video.bitrate_mbps = 0.5
+    direct.fade_loss = 0.1
+    cellular.spike_share = 0.05
+    convoys = [{count = 16, sites = [0], handoff_every_s = [2, 5]}]
+    events = [{at_s = 8, do = "kill", site = [0, 1, 2], for_s = 6},
+              {at_s = 8, do = "kill", site = [3, 4], for_s = 1.5}])"));
+  EXPECT_LE(judgement.summary["failover_ms_max"], 2000);
+}
+
+// While a failover's bytes were kept from overdue receivers too, these streams had 37 rescues.
+TEST(ThinStream, HasMoreThanOneRescueInItsFirstThreeSecondsOnAverage) {
+  const check::Judgement judgement = judged_run(scenario_from(R"(
+    duration_s = 3
+    video.bitrate_mbps = 0.5
+    direct = {fade_loss = 0.15, burst_loss = 0}
+    convoys = [{count = 40}])"));
+  EXPECT_GE(judgement.summary["frames"]["rescued"], 44);
 }
 
 // Nothing is lost but in short fades, and no packet is overtaken, so jitter alone makes a request needless.

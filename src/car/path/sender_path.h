@@ -152,6 +152,7 @@ class SenderPath {
   Duration reply_wait(const Way& way) const {
     return std::clamp(5 * way.took / 4, round_trip().wait(), kFailoverMax / 2);
   }
+  bool replies(const Way& way, Instant now) const { return now - reply_wait(way) < way.asked; }
   Duration gathering_time() const { return round_trip().wait() / 2; }  // for probes to reach the relay
   bool is_due(Instant at, Instant now);  // and if it is not, the path wakes up then
   bool is_open(SiteId site, Instant now) const;
@@ -164,7 +165,7 @@ class SenderPath {
   void note_missing(SiteId site, Instant asked, Instant now);
   static void miss(Peer& peer, Instant now);
   static void appoint(Peer& peer, const Appointment& next);
-  SiteId next_site(const Peer& peer, SiteId via) const;
+  SiteId next_site(const Peer& peer, SiteId via, Instant now) const;
   bool post_answers(SiteId site, const wire::Answers& answers, int64_t kept, Instant now,
                     bool reply_wanted = false);
   void nudge(Peer& peer, Instant now);
@@ -174,6 +175,7 @@ class SenderPath {
   // sender_tries.cpp
   Instant try_due(const Peer& peer, size_t rank, Instant now) const;
   bool is_preferred(SiteId site) const;
+  bool owes_a_repair(SiteId site) const;
   Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;
   bool can_wait(const Peer& peer, size_t rank, Instant now) const;

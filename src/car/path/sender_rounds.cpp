@@ -149,12 +149,12 @@ std::optional<SiteId> SenderPath::owes_answers() const {
 }
 
 // The relay of its two that has gone longer without an echo, unless that one is of no use for repairs.
-SiteId SenderPath::next_site(const Peer& peer, SiteId via) const {
+SiteId SenderPath::next_site(const Peer& peer, SiteId via, Instant now) const {
   for (size_t rank = 0; peer.news.alternates && rank < peer.kept(); ++rank) {
     const SiteId site = peer.ranking[rank];
+    const Way& way = ways_.at(site);
     const Grade least = rank == 0 && peer.echoes.grade(via) == Grade::kSlow ? Grade::kSlow : Grade::kDoubtful;
-    if (site != via && ways_.at(site).asked == kNever && (rank == 0 || !ways_.at(site).unfit) &&
-        peer.echoes.grade(site) >= least)
+    if (site != via && replies(way, now) && (rank == 0 || !way.unfit) && peer.echoes.grade(site) >= least)
       return site;
   }
   return via;
@@ -185,7 +185,7 @@ wire::Answers SenderPath::answers_owed(SiteId site, Instant now) const {
       continue;
     }
     const bool joins = peer.news.alternates && peer.echoes.grade(round.site) >= Grade::kShaken;
-    const SiteId there = joins ? round.site : next_site(peer, site);
+    const SiteId there = joins ? round.site : next_site(peer, site, now);
     answer.elsewhere = there == site ? kNoSite : there;
     answer.probe_gap = std::max({next - now, round_trip().wait(), round_trip().lead()});
   }

@@ -30,6 +30,12 @@ bool SenderPath::is_preferred(SiteId site) const {
   return site == link_.home() || std::ranges::count(values(peers_), site, &Peer::route) > 0;
 }
 
+// A relay that has lost one receiver's repair may lose the others' too.
+bool SenderPath::owes_a_repair(SiteId site) const {
+  return std::ranges::any_of(values(peers_),
+                             [&](const Peer& each) { return each.echoes.owes_a_repair(site); });
+}
+
 Instant SenderPath::tried_at(const Peer& peer, SiteId site) const {
   return std::max(peer.seats.at(site).tried, ways_.at(site).attached);
 }
@@ -72,9 +78,9 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   }
   if (grade == kGood) return kept && tried < peer.fell_at - kAnswerWait ? peer.fell_at : kNever;
   const auto since = [&](SiteId each) { return std::max(peer.echoes.fell_at(each), moved_); };
-  const Duration gap_max = peer.echoes.owes_a_repair(peer.route) ? 2 * kRoundGap
-                           : kept || is_preferred(site)          ? kKeptGapMax
-                                                                 : kSpareGapMax;
+  const Duration gap_max = owes_a_repair(peer.route)    ? 2 * kRoundGap
+                           : kept || is_preferred(site) ? kKeptGapMax
+                                                        : kSpareGapMax;
   if (grade == kShaken) return site == peer.route ? repeat(since(site) + kRepeatGap, kRoundGap) : kNever;
   if (is_preferred(site))
     return kept && grade == kDoubtful && peer.news.alternates ? kNever : repeat(since(site), gap_max);
@@ -99,7 +105,7 @@ Instant SenderPath::search_due(const Peer& peer, Instant now) const {
 
 // Such a try leaves the rescues of the receivers that are served.
 bool SenderPath::can_wait(const Peer& peer, size_t rank, Instant now) const {
-  if (peer.best == kGood && !peer.missed()) return true;
+  if (peer.best == kGood && !peer.missed()) return !owes_a_repair(peer.route);
   return now >= peer.fell_at + kFailoverMax && !(rank == 0 && peer.missed()) &&
          std::ranges::count(values(peers_), kGood, &Peer::best) > 0;
 }
@@ -129,11 +135,11 @@ void SenderPath::try_next(Instant now) {
   if (site == kNoSite) return;
 
   is_due(now + kSummonsGap, now);
-  // An attach leaves enough to finish the tries that are under way.
+  // An attach leaves enough to finish the tries that are under way, and one that is repeated its own too.
   const int64_t failover = failover_bytes(context_.prices(budget_), peers_.size());
   if (!is_open(site, now)) {
     const bool under_way = status(now).state != PathState::kSearching;
-    if (!link_.attach({place(site), budget_, under_way ? failover / (ignored ? 1 : 3) : 0}, now)) return;
+    if (!link_.attach({place(site), budget_, ignored ? failover : under_way ? failover / 3 : 0}, now)) return;
     ways_[site].attached = attached_ = now;
     ways_[site].open_until = kLongAgo;
   } else {

@@ -172,7 +172,8 @@ int64_t Budget::available_for_repairs(Instant now) const {
 int64_t Budget::available_for_rescue(double hunger, Instant now) const {
   const double for_retries = std::max(0.0, kRetryBytes - (income_per_s() - upkeep_bytes_per_s_));
   const double least = static_cast<double>(available_for_repairs(now)) - for_retries;
-  return static_cast<int64_t>(hunger > 0 ? std::lerp(least, static_cast<double>(spare(now)), hunger) : least);
+  if (hunger == 0) return static_cast<int64_t>(least);
+  return static_cast<int64_t>(std::lerp(least, static_cast<double>(spare(now) + failover_bytes_), hunger));
 }
 
 int64_t Budget::available_for_shrinking(Instant now) const {

@@ -50,7 +50,8 @@ class Budget final : public Allowance {
   // For repairs: less, so that upkeep and a failover can always be paid for.
   int64_t available_for_repairs(Instant now) const;
   int64_t spare(Instant now) const override;  // that, and what is kept for overdue rescues
-  // For one frame's repair: all of spare() at a `hunger` of 1, and none of the reserves at 0.
+  // For one frame's repair: none of the reserves at a `hunger` of 0. At 1 it is spare() and a failover's
+  // bytes, since upkeep has those again every few seconds.
   int64_t available_for_rescue(double hunger, Instant now) const;
 
   // As available_for_repairs(), but ignoring the cap over the stream's life. A small frame earns less than
