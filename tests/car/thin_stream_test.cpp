@@ -119,7 +119,7 @@ TEST_F(Recovery, ANewThinStreamFindsTheOneQuickRelayOfNineInTime) {
 
 // Each receiver loses a packet of every third frame, and no two lose the same. So twenty chances take 2 s,
 // and a rescue is owed every 4 s. The stream can pay for about one a second.
-struct KnownBugOfThinStreams : Recovery {
+struct ThreeHungryReceivers : Recovery {
   void SetUp() override {
     begin(thin_plan(0.5, 0.9));
     trip->add_car(CarId{4}, kSender, SiteId{0});
@@ -148,10 +148,8 @@ struct KnownBugOfThinStreams : Recovery {
   }
 };
 
-TEST_F(KnownBugOfThinStreams, OneOfTheReceiversGoesSecondsWithoutARescue) {
-  const Duration took = time_to_rescue_after(3);
-  EXPECT_LT(took, 20s);
-  known_bug([&] { EXPECT_LE(took, 4s); });
+TEST_F(ThreeHungryReceivers, OneIsRescuedInTimeThoughThreeOfItsRepairsComeLate) {
+  EXPECT_LE(time_to_rescue_after(3), 4s);
 }
 
 using KnownBugOfRepairs = Recovery;

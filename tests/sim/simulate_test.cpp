@@ -13,7 +13,6 @@
 #include "lab/sim/healed.h"
 #include "lab/sim/random_scenario.h"
 #include "lab/sim/thread_team.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::lab::sim {
@@ -85,7 +84,7 @@ TEST_F(Simulate, CellularStillRescuesFramesWhenStreamsThatShareAChannelResend) {
   // It saves a fifth of the frames that the radio does not, at the least.
   EXPECT_GT(judgement.summary["frames"]["rescued"].get<int>(), missed_after_joining(judgement) / 4);
   const auto& frames = judgement.summary["frames"];
-  known_bug([&] { EXPECT_GT(frames["rescued"].get<int>(), frames["resent"].get<int>() / 20); });
+  EXPECT_GT(frames["rescued"].get<int>(), frames["resent"].get<int>() / 20);
   scenario.policy.repair = false;
   EXPECT_LT(missed_after_joining(judgement), missed_after_joining(judge(scenario)));
 }

@@ -101,6 +101,12 @@ TEST(ThinStream, HasMoreThanOneRescueInItsFirstThreeSecondsOnAverage) {
   EXPECT_GE(judgement.summary["frames"]["rescued"], 44);
 }
 
+// In this seed both relays wake from a pause and say that they are unfit, while an old echo is still graded.
+TEST(UnfitRelays, AreUsedAtOnceByAReceiverThatHasNoOther) {
+  const check::Judgement judgement = judged_run(random_scenario(830001287), 1);
+  EXPECT_EQ(judgement.summary["violations"]["failover"], 0) << judgement.verdict;
+}
+
 // Nothing is lost but in short fades, and no packet is overtaken, so jitter alone makes a request needless.
 TEST(ThinStream, LearnsHowLateTheSecondOfTwoPacketsCanBe) {
   const check::Judgement judgement = judged_run(scenario_from(R"(

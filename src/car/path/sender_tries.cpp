@@ -163,7 +163,7 @@ void SenderPath::try_at(SiteId site, Instant now) {
     if (rank == peer.ranking.size() || try_due(peer, rank, now) > now + kRepeatGap / 2) continue;
     Seat& seat = peer.seats[site];
     seat.tried = now;
-    if (way.unfit && peer.best > kSlow && site != peer.route) {
+    if (way.unfit && peer.best > kSlow && peer.route != kNoSite && site != peer.route) {
       if (!way.fresh && std::ranges::count(values(peers_), site, &Peer::route) == 0) way.open_until = now;
       continue;
     }
