@@ -24,6 +24,12 @@ Two more faults showed at a relay that answers but loses repairs, for a receiver
   1 Mbps, the slowest failover fell from 3.07 s to 1.70 s.
 - **Its rounds stopped alternating** whenever a call to its other relay was under way. Only an overdue reply now has that effect, which mends seed 810000638.
 
+A third showed at full rate, in seed 830001287. Relays that woke from a pause said that they were unfit, and were left in peace for 1.4 s because an old echo still had its grade.
+They are now spared only while another relay carries that receiver's repairs.
+
+On whole runs of seed 57201, before that last change, these rules and the ration took missed frames from 5.63% to 5.62% on `street`, 5.88% to 5.87% on `handoff`, and left `faults` at 7.47%.
+Upkeep stayed at 0.27% and 0.37%, so `street` still misses its aim of 0.25%. The slowest failover on `faults` rose from 959 to 1,050 ms.
+
 ## What lost, and wrong guesses
 
 None of these was committed. Each was a change of one line.

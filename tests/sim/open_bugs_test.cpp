@@ -101,6 +101,12 @@ TEST(KnownBug, AStreamAtTheLeastRateRunsOutOfBudgetInAFailoverAmidHandoffsAndSpi
                       "failover.no_repair_path", 40);
 }
 
+// The sender's uplinks are held for 22 s, and its only relay restarts meanwhile.
+TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
+  const std::string verdict = judged_run(random_scenario(830001527), 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[failover.no_repair_path]"))); });
+}
+
 // Six senders of 6 Mbps come and go on a channel of three places.
 TEST(KnownBug, AStreamWaitsASecondThoughOnlyOneOtherIsOnTheAir) {
   const std::string verdict = judged_run(random_scenario(991000770), 1).verdict;
