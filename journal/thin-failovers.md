@@ -45,3 +45,17 @@ None of these was committed. Each was a change of one line.
 We hoped for one large waste. On the loads that we broke down, no kind of message was over a sixth of the bytes.
 
 ## The last search
+
+Of 3,000 fresh seeds from 840000000 on, 10 failed, and 7 of those on promise 5. **That is no measurable gain over the 1 in 300 with which we began.** The build before the rule on unfit relays
+broke it in 14 of about 2,600 seeds from 830000000 on, of which 5 were unavoidable. The rules above win on the harsh load, but the search's failures have many roots, each of them rare.
+
+| seeds, by their last four digits | clause | cause |
+| --- | --- | --- |
+| 1075, 1444 | `no_repair_path` | streams of 0.5 Mbps amid a blackout and several failed relays; not traced further |
+| 0103, 2318 | `no_rescues`, `rescues_stopped` | streams that a shared channel had narrowed to under 1 Mbps |
+| 0516, 2932 | `no_path_before_joining` | a slow join, which the search does not call unavoidable |
+| 1665 | `started_on_full_channel` | not traced; it failed before these changes too |
+| 0369, 1817 | `ledger.incomplete` | the same |
+| 2607 | `ledger.wrong_day` | uplinks that were held over midnight; it failed before too |
+
+Seed 830001527 shows one more kind. After a long hold the attaches are a second apart, since their answers took so long, and one was lost. Bounding that gap is the next thing to try.

@@ -18,6 +18,12 @@ void expect_known_breach(const std::string& text, const std::string& clause, uin
   known_bug([&] { EXPECT_THAT(verdict, kept); });
 }
 
+// That seed of the fault search is expected to break that clause.
+void expect_known_breach_in_search(uint64_t seed, const std::string& clause) {
+  const std::string verdict = judged_run(random_scenario(seed), 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[" + clause + "]"))); });
+}
+
 TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCounts) {
   expect_known_breach(R"(
     duration_s = 12
@@ -103,15 +109,26 @@ TEST(KnownBug, AStreamAtTheLeastRateRunsOutOfBudgetInAFailoverAmidHandoffsAndSpi
 
 // The sender's uplinks are held for 22 s, and its only relay restarts meanwhile.
 TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
-  const std::string verdict = judged_run(random_scenario(830001527), 1).verdict;
-  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[failover.no_repair_path]"))); });
+  expect_known_breach_in_search(830001527, "failover.no_repair_path");
 }
 
 // Six senders of 6 Mbps come and go on a channel of three places.
 TEST(KnownBug, AStreamWaitsASecondThoughOnlyOneOtherIsOnTheAir) {
-  const std::string verdict = judged_run(random_scenario(991000770), 1).verdict;
-  known_bug(
-      [&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("waited_though_channel_had_room"))); });
+  expect_known_breach_in_search(991000770, "failover.waited_though_channel_had_room");
+}
+
+TEST(KnownBug, AFourthStreamBeginsOnAChannelOfThreePlaces) {
+  expect_known_breach_in_search(840001665, "failover.started_on_full_channel");
+}
+
+// Two senders are killed within half a second, and their disks go back by about two seconds.
+TEST(KnownBug, ABillIsShortAfterTwoCarsArePutBackAmidRelayFaults) {
+  expect_known_breach_in_search(840000369, "ledger.incomplete");
+}
+
+// The sender's uplinks are held from 16 s before midnight until 4 s after it.
+TEST(KnownBug, BytesOfAModemThatHoldsItsUplinksOverMidnightAreBilledToTheWrongDay) {
+  expect_known_breach_in_search(840002607, "ledger.wrong_day");
 }
 
 // The lab charges up to twice `decode_ms` for a dense frame, and the checker allows it once.
@@ -124,7 +141,7 @@ TEST(KnownBug, TheCheckerBlamesACarForAFrameThatTheLabDecodedTooSlowly) {
                       "failover.direct_video_interrupted", 20);
 }
 
-// The viewer hands them in with its next question, so a run of 14 s passes.
+// The counts are billed once the sender is back, so a run of 20 s passes.
 TEST(KnownBug, TheCheckerCallsABillShortWhileAThinStreamsViewerStillKeepsItsSendersCounts) {
   expect_known_breach(R"(
     duration_s = 9
@@ -134,7 +151,7 @@ TEST(KnownBug, TheCheckerCallsABillShortWhileAThinStreamsViewerStillKeepsItsSend
     direct = {fade_loss = 0, burst_loss = 0}
     convoys = [{count = 1, cars = 2, sites = [0]}]
     events = [{at_s = 0.1, do = "kill", site = [0], for_s = 7},
-              {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 0.2, disk = "old", ms = 7000}])",
+              {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 3, disk = "old", ms = 7000}])",
                       "ledger.incomplete");
 }
 
