@@ -42,7 +42,7 @@ None of these was committed. Each was a change of one line.
 | Hunger is full after 18 misses in place of 28 | As good as the failover's bytes in a failover, but no gain under steady loss (17 against 16), and beside them a loss (14 against 7). |
 | Receivers never wake their modems | No change at all, though we had blamed those uplinks. |
 
-We hoped for one large waste. On the loads that we broke down, no kind of message was over a sixth of the bytes.
+We hoped for one large waste. On the loads that we broke down, no kind of the path's messages was over a sixth of the cellular bytes.
 
 ## The last search
 
