@@ -22,11 +22,26 @@ An operator copied files to every relay and sent signals. A renewal for 400,000 
 A chunk ends where an item's own hash says so, and therefore one new car changes one chunk. There are four editions and not one, so that a revocation never waits behind a
 list. A depot lets one giver at a time send, or six neighbours would each send it everything.
 
-A relay that was down during a rotation cannot check the certificate of any other. So it lets in a credential from a later key than it knows, for deliveries only. The head
-carries the chain of keys, and must be signed by the newest.
+A relay that was down during a rotation cannot check the credential of any other. At first it let in, for deliveries only, any credential that claimed a later key. But anyone
+can claim that, and a stranger could then hold a connection, read the records, and keep a depot's turn by replaying a head. Now the certificate carries the changes of keys,
+and the handshake fails unless they lead from the relay's newest key to the credential.
+
+`apply` signs itself a credential with the fleet's key. It used an operator's key at first, which had to be renewed from the list, and which a revocation of that operator took away in mid-change.
 
 We first meant `apply` to merge an older folder by itself. But merging raises the version, and the old folder's sites would then replace the newer ones unasked. So its
-revocations go out at once, and the rest waits for `--overwrite`.
+revocations go out at once, and the rest waits for `--overwrite`. They went as a whole city that the relays were expected to refuse, until we saw that two revocations in a
+backup overtake one new site. They now go alone.
+
+## What review found
+
+| fault | rule now |
+| --- | --- |
+| `apply` counted a relay that had not yet saved the change, so a power cut could undo a confirmed revocation. | It asks each relay whether all is on its disk. Passing on still does not wait for that. |
+| A city of one site grew to five by `apply`. That relay lost its disk, began a new ledger from its first file, and acknowledged 245 to 390 bytes that no bill had. | A relay refuses new sites while one covered loss could take all those of its own file. Rewriting that file was the other option, but a packaged relay may not write there. |
+| After `--overwrite`, cars kept the lost folder's sites, whose slips had higher versions. | The new slips are made against those that the relays have. |
+| A rate of 0.1 Mbps left a sender no bytes with which to hear of the next settings. | Such a file is refused. |
+| A viewer whose sender restarted at once was never between streams, and a program's own pictures kept the old rate. | An offer of another stream ends the old one for this purpose, and that feed is opened again. |
+| A city that was refused again and again restarted any reload that was under way. | Only a change does. |
 
 ## To cars
 
@@ -60,8 +75,10 @@ relay's share. Each time is the whole of `apply`, until it has seen the change a
 
 The host starved the first run of CPU. There `apply` gave up on two relays during the first list, which caught up by themselves, and the run met its limit of 100 s during the renewal.
 
-A renewal is 63 MB for each relay, so almost nothing was sent twice. Only 69 of each credential's 154 bytes are new, which leaves half to gain. Counted from the start of
-`revoke`, a revocation takes 4.9 to 7.5 s, against the 5 s wanted. Both commands read the whole list, which a revocation does not need. One new car is slow because each relay builds its list anew.
+A renewal is 63 MB for each relay, so almost nothing was sent twice. Only 69 of each credential's 154 bytes are new, which leaves half to gain. One new car is slow because each relay builds its list anew.
+
+Counted from the start of `revoke`, a revocation took 4.9 to 7.5 s, against the 5 s wanted. `revoke` made a path for each of 400,000 members, read two lists in turn, and wrote both
+again unchanged. Without that it took 1.2 s in place of 3.9, in one run of each on a busy machine. `apply` now reads its list while the relays answer.
 
 ## What is not done
 
@@ -70,3 +87,5 @@ A renewal is 63 MB for each relay, so almost nothing was sent twice. Only 69 of 
 - A car that loses its disk is counted with the version that it had, until it fetches that again.
 - A relay writes a whole edition to its disk for a change of one chunk.
 - The fault search has no settings.
+- A relay on an empty disk goes by its own files until a courier comes. It answered an operator who had been revoked since for 1.9 s.
+- Revocations from an older folder reach only the relays that are up, until `--overwrite`.

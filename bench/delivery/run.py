@@ -67,7 +67,7 @@ def measure(program: Path, fleet: Path, relays: int, name: str, *first: str) -> 
     if first:
         sidelink(program, fleet, *first)
     signed = time.monotonic()
-    said = subprocess.run([program, "apply", "--timeout", "60"], cwd=fleet, capture_output=True, text=True)
+    said = subprocess.run([program, "apply", "--timeout", "200"], cwd=fleet, capture_output=True, text=True)
     ended = time.monotonic()
     moved = (total("delivery_bytes_total", relays) - before) / 1e6
     outcome = (said.stdout + said.stderr).splitlines()[-2 if said.returncode else -1:]
@@ -96,9 +96,10 @@ def main() -> None:
                 time.sleep(0.5)
             print(f"{ready:.0f} of {count} relays are ready")
             measure(program, fleet, count, "first delivery")
-            measure(program, fleet, count, "revocation", "revoke", "car", "7")
-            (fleet / "settings.toml").write_text("budget_percent = 6\n")
-            measure(program, fleet, count, "setting")
+            for repeat in range(1, 4):
+                measure(program, fleet, count, "revocation", "revoke", "car", str(repeat))
+                (fleet / "settings.toml").write_text(f"budget_percent = {4 + repeat}\n")
+                measure(program, fleet, count, "setting")
             measure(program, fleet, count, "renewal", "renew", "--days", "120")
             measure(program, fleet, count, "one new car", "enrol", "car", "0")
         finally:
