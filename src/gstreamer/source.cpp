@@ -31,11 +31,12 @@ struct Source {
   bool playing;
   bool ending;
   bool pushing_road;
+  GList* flushing;             // pads
   std::optional<bool> timely;  // what the pipeline has said of the last buffer
   bool reported;               // by the sink
   int64_t stamp;               // of the last buffer
 
-  // Under the pad's stream lock, while there is a display.
+  // The display's thread's, while there is one.
   GstVideoInfo info;
   bool ended;
   bool sink_reports;  // Then its silence means that a filter has dropped the buffer to catch up.
@@ -82,7 +83,7 @@ GstBuffer* copy_of(const SidelinkImage& image, const GstVideoInfo& info) {
 
 // Whether the pipeline took the picture. One without a deadline is a notice, which is pushed even in a pause:
 // a paused sink shows it in place of the last road.
-bool push_locked(Source& source, const SidelinkImage& image, std::optional<int64_t> deadline_ns) {
+bool push_picture(Source& source, const SidelinkImage& image, std::optional<int64_t> deadline_ns) {
   const auto [playing, ending] = locked(source, [&] {
     source.pushing_road = deadline_ns && source.playing && !source.ending;
     return std::pair(source.playing, source.ending);
@@ -125,24 +126,35 @@ bool push_locked(Source& source, const SidelinkImage& image, std::optional<int64
          });
 }
 
+GList* take_flushing(Source& source) {
+  return locked(source, [&] { return std::exchange(source.flushing, nullptr); });
+}
+
+// A flush ends only here, when no road is on its way any more.
 bool push(Source& source, const SidelinkImage& image, std::optional<int64_t> deadline_ns) {
-  [[maybe_unused]] g_autoptr(GRecMutexLocker) lock =
-      g_rec_mutex_locker_new(GST_PAD_GET_STREAM_LOCK(source.pad));
-  const bool taken = push_locked(source, image, deadline_ns);
+  g_autolist(GstPad) pads = take_flushing(source);
+  for (const GList* each = pads; each != nullptr; each = each->next) {
+    gst_pad_push_event(GST_PAD(each->data), gst_event_new_flush_stop(FALSE));
+    source.info = {};  // so that the stream is announced again
+  }
+  const bool taken = push_picture(source, image, deadline_ns);
   locked(source, [&] { source.pushing_road = false; });
   return taken;
 }
 
 // A sink that is paused with a road in its hands would keep it on the screen, hold up the notice that is to
-// replace it, and show it again later. A recording is left alone, because a flush empties its file.
-void take_road_back(Source& source) {
+// replace it, and show it again later. A branch that records is left alone, because a flush empties its file.
+gboolean flush_screens(GstPad* pad, gpointer element) {
+  Source& source = source_of(element);
   g_autoptr(GstQuery) recording = gst_query_new_uri();
-  if (gst_pad_peer_query(source.pad, recording)) return;
-  gst_pad_push_event(source.pad, gst_event_new_flush_start());
-  [[maybe_unused]] g_autoptr(GRecMutexLocker) lock =
-      g_rec_mutex_locker_new(GST_PAD_GET_STREAM_LOCK(source.pad));
-  gst_pad_push_event(source.pad, gst_event_new_flush_stop(FALSE));
-  source.info = {};  // so that the stream is announced again
+  g_autoptr(GstPad) next = gst_pad_get_peer(pad);
+  if (!gst_pad_peer_query(pad, recording)) {
+    gst_pad_push_event(pad, gst_event_new_flush_start());
+    locked(source, [&] { source.flushing = g_list_prepend(source.flushing, gst_object_ref(pad)); });
+  } else if (next != nullptr) {
+    gst_pad_forward(next, flush_screens, element);
+  }
+  return FALSE;  // to go on with the other branches
 }
 
 bool open_display(Source& source) {
@@ -176,12 +188,13 @@ GstStateChangeReturn change_state(GstElement* element, GstStateChange change) {
     source.playing = next == GST_STATE_PLAYING;
     return source.pushing_road;
   });
-  if (change == GST_STATE_CHANGE_PLAYING_TO_PAUSED && pushing_road) take_road_back(source);
+  if (change == GST_STATE_CHANGE_PLAYING_TO_PAUSED && pushing_road) flush_screens(source.pad, element);
   if (next == GST_STATE_PLAYING && source.display == nullptr && !open_display(source))
     return GST_STATE_CHANGE_FAILURE;
   const GstStateChangeReturn outcome = Source::parent->change_state(element, change);
   if (change == GST_STATE_CHANGE_PAUSED_TO_READY) {  // The pad is flushing by now, so no push waits.
     sidelink_close_display(std::exchange(source.display, nullptr));
+    g_list_free_full(take_flushing(source), gst_object_unref);
     locked(source, [&] {
       source.ending = false;
       source.stamp = 0;

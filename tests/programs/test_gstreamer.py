@@ -145,11 +145,18 @@ class Elements(CameraTest):
         receiver.await_more("frames_received_total", 5)
 
     def test_a_pause_leaves_no_road_on_the_screen(self) -> None:
+        self.pause_with_a_road_on_its_way()
+
+    def test_a_pause_leaves_no_road_on_a_screen_beside_a_recording(self) -> None:
+        self.pause_with_a_road_on_its_way("tee name=t ! queue ! filesink location=drive.yuv async=false t. !")
+
+    def pause_with_a_road_on_its_way(self, between: str = "") -> None:
         self.loopback_car(1, OWN_PICTURES)
         self.loopback_car(2, watching(1) + RAW).start()
-        self.launch(self.sending())
-        source = "sidelinksrc raw=ahead.y4m name=here ! videoconvert qos=false"
+        source = f"sidelinksrc raw=ahead.y4m name=here ! {between} videoconvert qos=false"
         order, said = self.pausing(f"{source} ! fakesink name=sink sync=true signal-handoffs=true")
+        until("the view is lost", lambda: "notice" in said)
+        self.launch(self.sending())
         until("the road is shown", lambda: "road" in said)
         order("stay")
         until("the screen is blank", lambda: "paused" in said and said[-1] == "notice")
