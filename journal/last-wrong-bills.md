@@ -72,6 +72,11 @@ The radio's outlets had to follow its socket in three things: no looping back of
   The limits had spoken of all of a stream's cars, and now speak of those that hear the car. The checker still fails such seeds.
 - In seeds 11200001822 and 11200001979 a relay answered a held attach under the day before. One had started 3 ms earlier, and the other was alone and had restarted. Neither had
   heard another clock, so a delay looked like an error of its own. That was already a limit.
+- Seed 840000369 lacks 3,680 bytes of one sender. Its lone relay lost power and then paused, and 2.4 s later the car's disk went back. Throughout, a burst lost 86% of
+  its datagrams, so its four deposits had an even chance of all being lost. Deposits are not recorded, so that last step is inferred. Repeating each four times would leave
+  one chance in ten, for four times the airtime and signature checks whenever a metro's relays fail. We did not try it.
+- Seeds 830000053, 830000812, 840002607 and 10000100166 seemed to put up to 4 kB of uplinks on the wrong day. That was a misreading: the checker's figure for a day is an upper bound, and
+  only the downlinks passed it, by one to four answers of 93 bytes. Each relay had restarted while the attaches were held. Three had heard no other clock since. The first had peers, and we did not trace it further.
 
 ## The search
 
