@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include <cstdlib>
+#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 
