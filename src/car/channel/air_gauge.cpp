@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 
@@ -29,7 +27,7 @@ constexpr Duration kSavedFor = 15s;
 }  // namespace
 
 AirGauge::AirGauge(const ChannelSettings& settings)
-    : airtime_(settings), share_(std::min(settings.share, settings.slots ? KNOB(LOAD, 0.3) : kLoadMax)) {}
+    : airtime_(settings), share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
 
 void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 
@@ -134,7 +132,7 @@ std::optional<double> SharedChannel::fair_bytes_per_s(Instant now) const {
   // Anyone can start a rumour, so those count only as far as our own receivers report damage.
   const double even = place_.fair_load(need, settings_.share, Hearsay::kSigned, now);
   const double repairing =
-      place_.fair_load(need, std::min(settings_.share, KNOB(RS, 0.53)), Hearsay::kAny, now);
+      place_.fair_load(need, std::min(settings_.share, kRepairingShare), Hearsay::kAny, now);
   const bool alone = neighbours_.count_on_air(now) + neighbours_.count_beyond(0, Hearsay::kAny, now) == 0;
   const double damage = (damaged_share_ - kDamageBorne) / (kDamageFull - kDamageBorne);
   return own_.bytes_per_s_at(std::lerp(even, repairing, alone ? 0 : std::clamp(damage, 0.0, 1.0)));
@@ -239,7 +237,7 @@ Instant SharedChannel::next_gap(Instant now) {
 bool SharedChannel::admits(Sort sort, Ration& ration, Instant now) {
   const auto streams = static_cast<int64_t>(streams_on_air(now));
   if (streams <= 1) return true;
-  const std::array gaps{from_ms(KNOB(GAP, 16)) * streams, from_ms(KNOB(GAP, 16)) * streams,
+  const std::array gaps{kRequestGap * streams, kRequestGap * streams,
                         std::min(kFeedbackGap * streams, kFeedbackGapMax),
                         std::min(kNoticeGap * streams, kNoticeGapMax)};
   const Duration gap = gaps.at(raw(sort));
@@ -293,7 +291,6 @@ bool SharedChannel::could_collide(Duration spacing, Instant now) const {
 // different numbers of streams. The encoder can refer only to a frame that all of them have acknowledged.
 uint32_t SharedChannel::frames_per_feedback(Instant now) const {
   const size_t streams = streams_on_air(now);
-  if (streams <= 1 && KNOB(FB, 0)) return KNOB(FB, 0);
   return streams <= 1 ? 1 : streams <= 3 ? 3 : 6;
 }
 

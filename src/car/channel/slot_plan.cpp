@@ -6,8 +6,6 @@
 #include "wire/direct.h"
 #include "wire/packet.h"
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 
@@ -256,7 +254,6 @@ double LossDetector::judge_run(Track& frame, int begin, int end, const Race& rac
 // Bytes are cheap while the usual losses leave much of the budget idle, and grow dear quickly as they near
 // it. A stream of short frames can buy few packets, so each costs at least its share of a frame.
 double LossDetector::needless_packet_cost() const {
-  if (KNOB(COST, 0)) return KNOB(COST, 0);
   const double receivers = 1 + companions_;
   if (model_.loss_now() > 0) return kPacketCostInBurst * receivers;
   const double demand = kBilledPerByte * receivers * model_.usual_loss();

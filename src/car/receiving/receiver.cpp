@@ -1,7 +1,5 @@
 #include "car/receiving/receiver.h"
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 
@@ -336,7 +334,6 @@ wire::Feedback Receiver::compose_request(Instant now) {
 }
 
 void Receiver::send_request(const wire::Feedback& request, int copies, Instant now) {
-  if (KNOB(CH, 0) && context_.channel.is_crowded(now) && !router_.expects_resend() && detector_.requests(from_ms(to_ms(journey().mean) * KNOB(CH, 0)), now).empty()) return;
   if (router_.keep_for_gap(request, now)) return;
   if (context_.policy().channel.slots) copies = std::min(copies, 1);  // more would share its block
   for (; copies > 0; --copies) send_direct(request, now);

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 
@@ -111,7 +109,7 @@ std::optional<int> RequestRouter::take_round(const wire::Feedback& request, cons
                                              Instant now) {
   if (!expects_resend() || (is_dead(sender, now) && !sender.helped)) return {};
   const double loss = sender.helped ? 0 : std::min(detector_.loss_now(), 0.95);
-  const bool contends = detector_.could_collide(now) || (context_.policy().channel.slots && KNOB(CONT, 0) && (loss == 0 || KNOB(CONT, 0) > 1));
+  const bool contends = detector_.could_collide(now);
   const int copies =
       copies_sent_ > 0 || contends || loss == 0 ? 1 : std::min(copies_needed() / 2, kFirstCopiesMax);
   // A burst leaves a fifth of the savings to fades.
@@ -122,7 +120,7 @@ std::optional<int> RequestRouter::take_round(const wire::Feedback& request, cons
   // Where a request can collide with the copies that it asks for, it leaves them time.
   if (contends)
     gap_ms = to_ms(round_trip_ + packets_in(request) * detector_.spacing() +
-                   (context_.channel.is_crowded(now) ? kUrgentWaitMax / 2 : from_ms(KNOB(RG, 2))));
+                   (context_.channel.is_crowded(now) ? kUrgentWaitMax / 2 : kRepeatGap));
   repeat_at_ = now + from_ms(gap_ms * std::sqrt(1 - loss));
   return copies;
 }
@@ -134,7 +132,6 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
   const int all = copies(request, sender, now);
   const int copies_now = std::max((all - copies_sent_ + 1) / 2, copies_sent_ == 0 ? copies_least() : 1);
   copies_sent_ += copies_now;
-  if (context_.policy().channel.slots && KNOB(NOREP, 0) && detector_.loss_now() == 0) return copies_now;
   if (copies_sent_ < all) {
     repeat_at_ = now + kCopyGap * (1 << batches_sent_++);
   } else if (is_open_ended(request.requests.back()) && frame_clock_.count() > 1 &&
@@ -149,7 +146,6 @@ bool RequestRouter::keep_for_gap(const wire::Feedback& request, Instant now) {
   if (!channel.is_crowded(now)) return false;
   const wire::Request& newest = request.requests.back();
   const bool paid = std::exchange(in_rounds_, false);
-  if (context_.policy().channel.slots && !paid && KNOB(LESS, 0) && (!newest.doubtful.empty() || (newest.frame == kept_.frame) || is_open_ended(newest) || newest.packets.size() > KNOB(LESS, 0))) return true;
   if (wait_.is_begun() ||
       !(paid ||
         channel.admits(is_lesser(newest, kept_) ? Sort::kLesserRequest : Sort::kRequest, ration_, now)))

@@ -1,7 +1,5 @@
 #include "car/sending/buyer.h"
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::car {
 namespace {
 
@@ -43,7 +41,7 @@ Asks Buyer::choose(const SentFrame& frame, const Asks& asks, Instant now) {
     const double later = ask->in_burst ? std::min(frame.dependants, 2.0) : frame.dependants;
     const double value =
         (worth(ask->since_shown) * ask->chance + later * std::sqrt(ask->chance)) * (1 - ask->radio_chance);
-    if (ask->chance < KNOB(CMIN, 0.1)) {
+    if (ask->chance < kChanceMin) {
       ask->refuse(Counter::kRefusedLate, context_.counters);
       continue;
     }
@@ -155,7 +153,7 @@ double Buyer::draw(const SentFrame& frame) const {
 
 void Buyer::learn_from(const SentFrame& frame, Instant now) {
   const double earned = context_.policy().budget_share * static_cast<double>(frame.sealed_bytes);
-  waste_left_ = std::min(waste_left_ + KNOB(WASTE, 0.19) * earned, KNOB(WASTE, 0.19) * income(3 * kBudgetWindow));
+  waste_left_ = std::min(waste_left_ + kWasteShare * earned, kWasteShare * income(3 * kBudgetWindow));
 
   for (const Ask& ask : frame.asks) {
     double bytes = 0;

@@ -2,10 +2,6 @@
 
 #include <bit>
 
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
-namespace sidelink::lab { __attribute__((weak)) void tally(const std::string& k, double v); }
-#define T(k) if (sidelink::lab::tally) sidelink::lab::tally(k, 1)
 namespace sidelink::car {
 namespace {
 
@@ -420,7 +416,6 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
   // A receiver that asks for a frame that does not exist has taken a stalled camera for a dead link. After
   // a pause of ours many such requests are waiting, and one notice answers them all.
   const bool misled = asks_ahead && arrived >= watcher->last_notice;
-  if (direct && feedback->notice_wanted) { T(feedback->searching ? "kind N searching" : "kind N wanted"); } else if (direct && misled) { T("kind N misled"); }
   if (direct && (feedback->notice_wanted || misled)) notify(*watcher, now);
   if (!direct && feedback->notice_wanted) watcher->wants_notice = true;
 }
@@ -487,13 +482,12 @@ void Sender::notify(Watcher& watcher, Instant now) {
   if (!context_.channel.is_crowded(now)) return send_notice(watcher, {}, now);
   if (watcher.notice_waits || !context_.channel.admits(Sort::kNotice, notice_ration_, now)) return;
   watcher.notice_waits = true;
-  if (KNOB(NALL, 0)) for (Watcher* each : audience_.welcomed(now)) each->notice_waits = true;
   notice_wait_.begin(now, kRoutineWaitMax);
 }
 
 // A swamped radio drops whatever follows a frame, and a receiver cannot look for a path without credit.
 void Sender::notify_ahead(Instant now) {
-  if (KNOB(NOAH, 0) || !path_.repairs() || !context_.channel.is_crowded(now)) return;
+  if (!path_.repairs() || !context_.channel.is_crowded(now)) return;
   const std::vector<Watcher*> welcomed = audience_.welcomed(now);
   Watcher* watcher = welcomed.empty() ? nullptr : welcomed[mix(frame_count_) % welcomed.size()];
   if (watcher && path_.misses(watcher->car) && context_.channel.admits(Sort::kNotice, notice_ration_, now))
@@ -578,7 +572,7 @@ void Sender::tick(Instant now) {
   inquiry_.tick(now);
   if (!path_ticks) return;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (path_.take_news(watcher->car)) { T("kind N news"); notify(*watcher, now); }
+    if (path_.take_news(watcher->car)) notify(*watcher, now);
     if (const auto sounding = path_.sounding_owed(watcher->car, now)) sound(*watcher, *sounding, now);
   }
 }

@@ -4,17 +4,7 @@
 
 #include "base/frame.h"
 
-#include <map>
-#include <mutex>
-#include <cstdlib>
-#define KNOB(n, d) ([] { static const double v = getenv(#n) ? atof(getenv(#n)) : d; return v; }())
 namespace sidelink::lab {
-void tally(const std::string& k, double v) {
-  static struct T { std::map<std::string, double> m; std::mutex x; ~T() { for (auto& [a, b] : m) fprintf(stderr, "TALLY %s %.0f\n", a.c_str(), b); } } t;
-  static const bool on = getenv("TALLY");
-  if (!on) return;
-  std::lock_guard l(t.x); t.m[k] += v;
-}
 namespace {
 
 constexpr uint32_t kSafetyMcs = 11;
@@ -86,10 +76,8 @@ void NrChannel::drop_until(Flow& flow, int64_t slot) {
 void NrChannel::check_grants(uint32_t car, Category category) {
   Station& station = stations_[car];
   std::erase_if(station.flows.at(category).grants, [&](const Grant& grant) {
-    if (grant.resource.slot != slot_ + lead_) return false;
-    const auto in_its_slot = [&](const Grant& other) { return other.resource.slot == grant.resource.slot; };
-    if (KNOB(SELF, 1) && category != kSafety && std::ranges::any_of(station.flows[kSafety].grants, in_its_slot)) return true;
-    return !(grant.announced && category == kSafety) && station.sensing.is_taken(grant.resource, grant.announced);
+    return grant.resource.slot == slot_ + lead_ && !(grant.announced && category == kSafety) &&
+           station.sensing.is_taken(grant.resource, grant.announced);
   });
 }
 
@@ -150,7 +138,7 @@ void NrChannel::use_grant(uint32_t car, Category category, std::vector<Block>& b
   if (used && grant->period > 0 && --grant->uses_left == 0 && draw(car).chance(keep_chance_))
     grant->uses_left = draw_uses(car, grant->period);
   const bool goes_on = grant->period > 0 && grant->uses_left > 0 && (used || !grant->idle);
-  if (used) blocks.push_back({car, category, grant->resource, goes_on ? grant->period : 0, {}, grant->announced});
+  if (used) blocks.push_back({car, category, grant->resource, goes_on ? grant->period : 0});
   grant->announced = used;
   grant->idle = !used;
   grant->resource.slot += grant->period;
@@ -248,19 +236,6 @@ std::optional<Medium::Outcome> NrChannel::step() {
   for (uint32_t car = 0; car < stations_.size(); ++car)
     if (stations_[car].due == slot_) run_station(car, blocks);
   for (uint32_t car = 0; !blocks.empty() && car < stations_.size(); ++car) listen(car, blocks);
-  for (const Block& block : blocks) {
-    const auto name = [](const Block& b) { return std::string(b.category == kSafety ? "beacon" : b.category == kVoice ? "short" : b.period || b.was ? "video" : "extra") + (b.was ? "+" : "-"); };
-    tally("blocks " + name(block), 1);
-    tally("width " + name(block), block.resource.width);
-    if (block.category != kBestEffort) continue;
-    for (uint32_t to = block.from + 1; to < block.from + 4 && to < stations_.size(); ++to) {
-      if (std::ranges::count(block.heard_by, to)) continue;
-      std::string why = "noise";
-      for (const Block& o : blocks)
-        if (&o != &block && (o.from == to || o.resource.overlap(block.resource))) why = name(o) + (o.from / 4 == block.from / 4 ? " own" : " other");
-      tally("lost " + name(block) + " by " + why, 1 / 3.0);
-    }
-  }
   for (const Block& block : blocks) unload(block);
   due_ = kNoSlot;
   for (Station& station : stations_) {

@@ -64,7 +64,6 @@ class NrChannel final : public Medium {
     NrResource resource;
     int64_t period;  // that it announces
     std::vector<uint32_t> heard_by;
-    bool was = false;
   };
 
   const NrPool& pool(Category category) const { return category == kSafety ? safety_pool_ : pool_; }

@@ -6,9 +6,7 @@
 #include "lab/world/convoy.h"
 #include "wire/joining.h"
 
-#include "wire/direct.h"
 namespace sidelink::lab {
-void tally(const std::string& k, double v);
 namespace {
 
 constexpr Range kBeaconGapMs{95, 105};
@@ -65,13 +63,6 @@ void SharedRadio::send(uint32_t convoy, uint32_t position, RunTime sent, ByteVie
 
 void SharedRadio::queue(uint32_t car, RunTime sent, ByteView datagram, size_t bytes) {
   const Medium::Category category = category_of(group_.direct, datagram);
-  if (auto d = wire::parse_direct(datagram)) {
-    std::string k = "kind " + std::to_string(int(d->kind));
-    if (d->kind == wire::Kind::kFeedback) { auto f = wire::parse_feedback(d->body); k = "kind feedback"; if (f && !f->requests.empty()) k = std::string("kind request") + (f->burst_loss > 0 ? " burst" : "") + (f->requests.back().whole ? " whole" : f->requests.back().doubtful == f->requests.back().packets ? " doubt" : ""); }
-    if (d->kind == wire::Kind::kNotice) k = "kind notice";
-    if (d->kind == wire::Kind::kResend) k = "kind resend";
-    tally(k, 1);
-  } else if (!datagram.empty()) tally("kind other", 1);
   queued_[car][category].push_back({sent, Bytes(datagram.begin(), datagram.end())});
   channel_->offer(car, sent + socket_delay(dice_[kToRadio][car][sent.count()]), bytes, category);
 }
