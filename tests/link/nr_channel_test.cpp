@@ -42,6 +42,22 @@ TEST(NrChannel, ARadioWithoutTimingDropsAllThatItIsGiven) {
   EXPECT_TRUE(run_until(channel, 1s).at(0).dropped);
 }
 
+TEST(NrChannel, ARadiosReservationsNeverShareASlotThoughTheirPeriodsDiffer) {
+  NrChannel channel = convoy();
+  channel.reserve(0, Medium::kBestEffort, 33ms, 17'000);
+  channel.reserve(0, Medium::kSafety, 100ms, 300);
+  std::array<std::set<RunTime>, Medium::kCategories> slots;
+  for (RunTime time{}; time < 60s; time += 1ms) {
+    if (time % 33ms == 0us) channel.offer(0, time, 17'000, Medium::kBestEffort);
+    if (time % 100ms == 0us) channel.offer(0, time, 300, Medium::kSafety);
+    for (const Medium::Outcome& sent : run_until(channel, time + 1ms))
+      slots.at(sent.category).insert(sent.start);
+  }
+  EXPECT_EQ(slots[Medium::kSafety].size(), 600);
+  for (const RunTime beacon : slots[Medium::kSafety])
+    EXPECT_FALSE(slots[Medium::kBestEffort].contains(beacon));
+}
+
 // With three slots to choose from, a collision that did not persist would recur one time in three.
 TEST(NrChannel, RadiosThatReserveOneSlotAreDeafToEachOtherAndKeepColliding) {
   int collisions = 0;

@@ -72,11 +72,15 @@ void NrChannel::drop_until(Flow& flow, int64_t slot) {
 }
 
 // At the last moment, a grant that nobody has heard of gives way to any reservation (re-evaluation), and one
-// that was announced gives way to a beacon's (pre-emption).
+// that was announced gives way to a beacon's (pre-emption). So does one that has drifted into the slot of its
+// own radio's beacon, since a radio sends one block at a time.
 void NrChannel::check_grants(uint32_t car, Category category) {
   Station& station = stations_[car];
   std::erase_if(station.flows.at(category).grants, [&](const Grant& grant) {
-    return grant.resource.slot == slot_ + lead_ && !(grant.announced && category == kSafety) &&
+    if (grant.resource.slot != slot_ + lead_) return false;
+    if (category == kSafety) return !grant.announced && station.sensing.is_taken(grant.resource, false);
+    const auto in_its_slot = [&](const Grant& own) { return own.resource.slot == grant.resource.slot; };
+    return std::ranges::any_of(station.flows[kSafety].grants, in_its_slot) ||
            station.sensing.is_taken(grant.resource, grant.announced);
   });
 }
