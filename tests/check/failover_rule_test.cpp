@@ -227,6 +227,25 @@ TEST(FailoverRule, InTimeLeavesRoomForTheLinksLeastDelayAndOnRealProcessesTwoMil
   }
 }
 
+TEST(FailoverRule, InTimeLeavesRoomForJustWhatTheSimulatorChargesForDecoding) {
+  Drive drive = drive_with(kKill);
+  drive.round_trip(at(2500ms));
+  drive.lose(100);
+  GroupInfo& group = drive.run.groups.front();
+  group.decode_time = 2ms;
+  group.fps = 30;
+  Instant& arrival = drive.of<DirectFrame>(100).receptions[0].stragglers[0].arrival;
+  for (const auto& [own_encoder, size, latest] :
+       {std::tuple{false, 2.0, 46500us}, {true, 0.5, 46500us}, {true, 1.0, 46500us}, {true, 2.0, 45400us}}) {
+    group.own_encoder = own_encoder;
+    group.video_bytes_per_s = drive.of<Captured>(100).bytes * group.fps / size;
+    arrival = capture_of(100) + latest - 1us;
+    EXPECT_THAT(drive.broken(), only(kDirectInterrupted)) << size;
+    arrival += 2us;
+    EXPECT_THAT(drive.broken(), nothing()) << size;
+  }
+}
+
 TEST(FailoverRule, NewStreamsStart) {
   Drive drive = drive_with({at(0s), kHome, SiteTrouble::kKilled, at(15s)});
   drive.round_trip(at(1500ms));

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "lab/check/rules.h"
+#include "lab/record/codec_work.h"
 #include "wire/clock_bound.h"
 
 namespace sidelink::lab::check {
@@ -115,9 +116,18 @@ Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& 
              : std::min(best - least_delay(convoy), shared ? kFrameDeadline : kOwnRadioDoubtMax);
 }
 
+// The simulator charges more than the scenario's time for decoding a frame of more than the usual bytes.
+Duration decode_excess(const Convoy& convoy, const Frame& frame) {
+  const GroupInfo& group = convoy.group();
+  if (is_real(convoy) || !group.own_encoder) return {};
+  const double work = codec_work_of(1, frame.captured->bytes / group.frame_bytes());
+  return from_ms(to_ms(group.decode_time) * std::max(work - 1, 0.0));
+}
+
 void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
-  const Duration margin = time_to_show(convoy, viewing);
+  const Duration usual_margin = time_to_show(convoy, viewing);
   for (const Frame& frame : viewing.frames) {
+    const Duration margin = usual_margin + decode_excess(convoy, frame);
     if (frame.delivery(viewing.receiver).shown != kNever || frame.capture() < viewing.first_shown ||
         frame.deadline() > viewing.closed || !showable(frame, viewing.receiver, margin) ||
         !is_judged(convoy, viewing, frame, faults) ||

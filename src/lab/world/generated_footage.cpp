@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "base/hash.h"
+#include "lab/record/codec_work.h"
 #include "lab/world/footage.h"
 #include "media/codec/layout.h"
 #include "media/codec/settings.h"
@@ -13,11 +14,6 @@ namespace {
 
 // A piece's first byte holds its area, in these parts of the picture.
 constexpr double kAreaParts = 240;
-
-// Of our codec's time, measured on real roads at the usual rate. The rest goes by area. Bytes cost time
-// mostly because fewer blocks are skipped, so there is a limit to how much slower a dense tile is.
-constexpr double kWorkByBytes = 0.55;
-constexpr double kDenseWorkMax = 2;
 
 media::GeneratorSettings settings_of(const VideoSpec& video) {
   media::GeneratorSettings settings{video.bitrate_mbps,   video.fps,
@@ -96,7 +92,7 @@ double codec_work(const VideoSpec& video, ByteView piece) {
   if (video.file.empty() && !video.built_in) return 1;
   const double area = video.file.empty() ? piece[0] / kAreaParts : media::area_of_piece(piece);
   const double bytes = static_cast<double>(piece.size()) * video.fps / video.bytes_per_s();
-  return std::min(std::lerp(area, bytes, kWorkByBytes), kDenseWorkMax * area);
+  return record::codec_work_of(area, bytes);
 }
 
 }  // namespace sidelink::lab
