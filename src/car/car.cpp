@@ -321,7 +321,7 @@ void Car::note_unaired(size_t video_bytes, bool dead, Instant now) {
   Parts& parts = *parts_;
   parts.radio_dead_since = dead ? std::min(parts.radio_dead_since, now) : kNever;
   if (!parts.sender || !parts.sender->begun()) return;
-  if (video_bytes > 0) parts.sender->note_unaired(video_bytes);
+  parts.sender->note_unaired(video_bytes, dead);
   if (dead && now - parts.radio_dead_since > kCaptureGapMax) parts.end_stream(now);
 }
 

@@ -49,6 +49,8 @@ class Granter {
   void keep(SealedPackets made, Instant now);
   void finish_frame(Instant capture, size_t bytes, Instant now);
   void forget_all() { frames_.clear(); }
+  // A packet goes on the direct link first, so none is repaired while the radio takes nothing.
+  void set_radio_dead(bool dead) { radio_dead_ = dead; }
 
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct, Instant made);
   void note_answer(const Watcher& watcher, SiteId via, uint32_t counter, Instant now);
@@ -107,6 +109,7 @@ class Granter {
   std::optional<Duration> encode_time_;  // from capture to sending a frame's last piece, smoothed
   Instant last_capture_ = kLongAgo;
   Duration last_gap_{};
+  bool radio_dead_ = false;
   Instant small_last_ = kLongAgo;
 };
 

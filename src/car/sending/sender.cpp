@@ -170,7 +170,9 @@ void Sender::earn(size_t bytes, Instant now) {
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
 }
 
-void Sender::note_unaired(size_t video_bytes) {
+void Sender::note_unaired(size_t video_bytes, bool radio_dead) {
+  granter_.set_radio_dead(radio_dead);
+  if (video_bytes == 0) return;
   budget_.take_back(video_bytes);
   unaired_bytes_ += video_bytes;
 }

@@ -22,7 +22,7 @@ class Sender {
   void skip_frame(Instant now);
   ReferenceState references(Instant capture);
   bool key_wanted(Instant capture) const;
-  void note_unaired(size_t video_bytes);
+  void note_unaired(size_t video_bytes, bool radio_dead);
   void stop() { stopped_ = true; }  // no frame will follow
   void end(Instant now);
 
