@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/judged_run.h"
+#include "support/known_bug.h"
 
 namespace sidelink::lab::sim {
 namespace {
@@ -26,6 +27,46 @@ TEST(NrV2x, ALoneStreamsOwnMessagesKeepOutOfItsSlots) {
 
 TEST(NrV2x, ReservationsKeepStreamsApart) {
   EXPECT_LT(missed_on_clean_air(3, ""), missed_on_clean_air(3, "described = false") / 2);
+}
+
+auto frames_on_the_street(int streams, bool resend, bool adaptive) {
+  const Scenario scenario = scenario_from(fmt::format(R"(
+    duration_s = 10
+    direct_resend = {}
+    video = {{built_in = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5, adaptive = {}}}
+    direct = {{delay_ms = [0.3, 0.9], burst_loss = 0, nr_v2x = {{}}}}
+    convoys = [{{count = 6, channel = {}, beacons = true, start_s = [0, 1]}}])",
+                                                      resend, adaptive, streams));
+  const check::Judgement judgement = judged_run(scenario, 1);
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  return judgement.summary["frames"];
+}
+
+TEST(NrV2x, RepeatedRequestsLeaveTheirResendsTime) {
+  EXPECT_LT(frames_on_the_street(1, true, false)["missed_share"].get<double>(), 0.008);
+}
+
+TEST(NrV2x, SixStreamsShrinkUntilTheirBlocksSeldomCollide) {
+  EXPECT_LT(frames_on_the_street(6, false, true)["missed_share"].get<double>(), 0.15);
+}
+
+TEST(KnownBugOfSlots, CellularRescuesAThirdOfTheDamagedFrames) {
+  for (const int streams : {1, 6}) {
+    const auto frames = frames_on_the_street(streams, false, false);
+    const int rescued = frames["rescued"];
+    const int missed = frames["due"].get<int>() - frames["shown"].get<int>();
+    known_bug([&] { EXPECT_GE(3 * rescued, rescued + missed); });
+  }
+}
+
+TEST(NrV2x, ALongWindowMakesNoRequestPassForANewerOne) {
+  expect_no_breach(R"(
+    duration_s = 2
+    direct_resend = true
+    video = {built_in = true, bitrate_mbps = 1}
+    direct = {delay_ms = [0.3, 0.9], fade_loss = 0.1, nr_v2x = {subcarrier_khz = 15, lead_ms = 4, short_window_ms = 20}}
+    convoys = [{count = 20, channel = 1}])",
+                   "once.blind_resend", 3);
 }
 
 TEST(NrV2x, PromisesHoldWhileRadiosLoseTheirTiming) {

@@ -26,6 +26,7 @@ constexpr double kDamageBorne = 0.02;
 constexpr double kDamageFull = 0.05;
 constexpr double kDamageMemory = 128;  // frames
 constexpr double kRepairingShare = 0.53;
+constexpr double kRepairingShareInSlots = 0.14;  // where blocks collide long before the channel is full
 
 // At voice priority a request goes between two packets of a frame. A gap is still safer, if one is this near.
 constexpr Duration kGapWorthWaiting = 2500us;
@@ -131,8 +132,8 @@ std::optional<double> SharedChannel::fair_bytes_per_s(Instant now) const {
   const wire::Need need = own_.need_if_obedient();
   // Anyone can start a rumour, so those count only as far as our own receivers report damage.
   const double even = place_.fair_load(need, settings_.share, Hearsay::kSigned, now);
-  const double repairing =
-      place_.fair_load(need, std::min(settings_.share, kRepairingShare), Hearsay::kAny, now);
+  const double share = settings_.slots ? kRepairingShareInSlots : kRepairingShare;
+  const double repairing = place_.fair_load(need, std::min(settings_.share, share), Hearsay::kAny, now);
   const bool alone = neighbours_.count_on_air(now) + neighbours_.count_beyond(0, Hearsay::kAny, now) == 0;
   const double damage = (damaged_share_ - kDamageBorne) / (kDamageFull - kDamageBorne);
   return own_.bytes_per_s_at(std::lerp(even, repairing, alone ? 0 : std::clamp(damage, 0.0, 1.0)));

@@ -13,14 +13,21 @@ namespace sidelink::car {
 struct Race {
   static constexpr Duration kRoundTripUnknown = 7ms;
 
+  // Until it is measured. If this were too short, a request could pass for one made after our last copy.
+  static Duration round_trip_guess(const ChannelSettings& radio) {
+    return kRoundTripUnknown + (radio.slots ? 3 * radio.slots->short_window / 2 : 0us);
+  }
+
   Instant made;       // when the request would have come, had it been as quick as the quickest
   Instant needed_by;  // at the receiver, for decoding
   double loss = 0;    // the chance that a copy is lost
   Duration round_trip = kRoundTripUnknown;
   Duration spacing = 700us;
+  bool told = false;  // of those two, by the receiver
 
   void take_link(const wire::Feedback& feedback) {
     if (!feedback.resends) return;
+    told = true;
     round_trip = feedback.resends->round_trip;
     spacing = feedback.resends->spacing;
   }

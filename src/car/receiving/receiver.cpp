@@ -334,8 +334,10 @@ wire::Feedback Receiver::compose_request(Instant now) {
 }
 
 void Receiver::send_request(const wire::Feedback& request, int copies, Instant now) {
-  if (router_.keep_for_gap(request, now)) return;
-  if (context_.policy().channel.slots) copies = std::min(copies, 1);  // more would share its block
+  const bool slots = context_.policy().channel.slots.has_value();
+  const bool timely = !slots || !detector_.requests(path_.round_trip().mean() + decode_time_, now).empty();
+  if (router_.keep_for_gap(request, timely, now)) return;
+  if (slots) copies = std::min(copies, 1);  // more would share its block
   for (; copies > 0; --copies) send_direct(request, now);
 }
 

@@ -41,6 +41,8 @@ constexpr double kPlentyPerS = 300;
 constexpr int kFirstCopiesMax = 8;
 constexpr size_t kRequestBytes = 80;
 
+constexpr Duration kLongShotGap = 1s;
+
 bool is_open_ended(const wire::Request& request) { return request.whole || request.rest; }
 
 // A request that only repeats the last, has doubts, or is large, is less likely to rescue a frame.
@@ -109,7 +111,7 @@ std::optional<int> RequestRouter::take_round(const wire::Feedback& request, cons
                                              Instant now) {
   if (!expects_resend() || (is_dead(sender, now) && !sender.helped)) return {};
   const double loss = sender.helped ? 0 : std::min(detector_.loss_now(), 0.95);
-  const bool contends = detector_.could_collide(now);
+  const bool contends = context_.policy().channel.slots || detector_.could_collide(now);
   const int copies =
       copies_sent_ > 0 || contends || loss == 0 ? 1 : std::min(copies_needed() / 2, kFirstCopiesMax);
   // A burst leaves a fifth of the savings to fades.
@@ -141,16 +143,31 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
   return copies_now;
 }
 
-bool RequestRouter::keep_for_gap(const wire::Feedback& request, Instant now) {
+// In slots there are no gaps, and any request can destroy a block that nothing has announced. So it must have
+// a fair chance of a rescue. Now and then another goes, which tells the sender of damage and of a slow relay.
+bool RequestRouter::admits(const wire::Feedback& request, bool timely, Instant now) {
+  const wire::Request& newest = request.requests.back();
+  const std::optional<Slots>& slots = context_.policy().channel.slots;
+  if (!slots)
+    return context_.channel.admits(is_lesser(newest, kept_) ? Sort::kLesserRequest : Sort::kRequest, ration_,
+                                   now);
+  // A block also holds parts of a packet on each side.
+  const auto block_packets = static_cast<int>(slots->block_bytes / wire::kDatagramBytesMax) + 2;
+  const bool promising = timely && newest.doubtful.empty() && newest.frame != kept_.frame &&
+                         packets_in(request) <= block_packets;
+  if (!promising) {
+    if (!newest.doubtful.empty() || now - long_shot_at_ < kLongShotGap) return false;
+    long_shot_at_ = now;
+  }
+  return context_.channel.admits(Sort::kRequest, ration_, now);
+}
+
+bool RequestRouter::keep_for_gap(const wire::Feedback& request, bool timely, Instant now) {
   SharedChannel& channel = context_.channel;
   if (!channel.is_crowded(now)) return false;
-  const wire::Request& newest = request.requests.back();
   const bool paid = std::exchange(in_rounds_, false);
-  if (wait_.is_begun() ||
-      !(paid ||
-        channel.admits(is_lesser(newest, kept_) ? Sort::kLesserRequest : Sort::kRequest, ration_, now)))
-    return true;
-  kept_ = newest;
+  if (wait_.is_begun() || !(paid || admits(request, timely, now))) return true;
+  kept_ = request.requests.back();
   wait_.begin(now, channel.request_wait_max(now));
   return true;
 }

@@ -41,7 +41,8 @@ class RequestRouter {
   int take_burst_news();
 
   // On a crowded channel a request has no copies. True if it is to wait for a gap, or is over its ration.
-  bool keep_for_gap(const wire::Feedback& request, Instant now);
+  // `timely`: a repair over cellular would usually be in time.
+  bool keep_for_gap(const wire::Feedback& request, bool timely, Instant now);
   bool gap_has_come(Instant now) { return context_.channel.gap_has_come(wait_, now); }
   Instant next_wakeup() const { return std::min(repeat_at_, wait_.at); }
 
@@ -53,6 +54,7 @@ class RequestRouter {
 
   int copies_needed() const;
   int packets_in(const wire::Feedback& request) const;
+  bool admits(const wire::Feedback& request, bool timely, Instant now);
   bool is_dead(const Heard& sender, Instant now) const;
   std::optional<int> take_round(const wire::Feedback& request, const Heard& sender, Instant now);
   int copies(const wire::Feedback& request, const Heard& sender, Instant now) const;
@@ -67,12 +69,13 @@ class RequestRouter {
 
   GapWait wait_;
   Ration ration_;
+  Instant long_shot_at_ = kLongAgo;
   wire::Request kept_;  // the newest of the last request that was kept
 
   Ration rounds_ration_;
   bool in_rounds_ = false;  // that ration has paid for the newest request
   std::deque<Duration> round_trips_;
-  Duration round_trip_ = Race::kRoundTripUnknown;
+  Duration round_trip_ = Race::round_trip_guess(context_.policy().channel);
 
   bool in_burst_told_ = false;
   int losses_unresent_ = 0;  // in a row

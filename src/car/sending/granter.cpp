@@ -203,6 +203,7 @@ void Granter::weigh_misses(Ask& ask, Instant now) {
 double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   if (!ask.direct || !(ask.helped || resender_.has_room())) return 0;
   Race& race = ask.race;
+  if (!race.told) race.round_trip = Race::round_trip_guess(context_.policy().channel);
   const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
   race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;
   const bool failed_twice = !ask.in_burst && race.made - ask.first_made > race.round_trip * 5 / 2;
@@ -260,7 +261,7 @@ void Granter::decide(Instant now) {
 
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
-  if (ask.unreachable || !path_.route(ask.car)) return Counter::kRefusedNoPath;
+  if (radio_dead_ || ask.unreachable || !path_.route(ask.car)) return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
   if (frame.deadline - now <= journey_min(ask)) return Counter::kRefusedLate;
   return {};
