@@ -138,10 +138,12 @@ Drive withholding(Duration spare) {
   return drive;
 }
 
-// The margin is 4 ms for the feedback, and 20 microseconds of drift.
+// The margin is 4 ms for the feedback, and 25 microseconds for drift and rounding.
 TEST(ChannelRule, AFrameMayBeWithheldOnlyForTheWaitThatItsFeedbackHad) {
   EXPECT_THAT(withholding(4000us).broken(), nothing());
   EXPECT_EQ(withholding(4000us).judge().summary["set_aside"][0]["clause"], "clock_in_doubt");
+  EXPECT_THAT(withholding(4024us).broken(), nothing());
+  EXPECT_THAT(withholding(4025us).broken(), only(kDirectInterrupted));
   EXPECT_THAT(withholding(4050us).broken(), only(kDirectInterrupted));
 
   Drive unshared = withholding(4000us);
