@@ -59,6 +59,16 @@ TEST(KnownBugOfSlots, CellularRescuesAThirdOfTheDamagedFrames) {
   }
 }
 
+TEST(KnownBugOfSlots, EveryReceiverOnACrowdedChannelHasRescues) {
+  const Scenario scenario = scenario_from(R"(
+    duration_s = 15
+    video = {encode_ms = 8, adaptive = true}
+    direct = {delay_ms = [0.3, 0.9], nr_v2x = {bandwidth_mhz = 20, mcs = 16}}
+    convoys = [{count = 18, channel = 6, beacons = true}])");
+  const check::Judgement judgement = judged_run(scenario, 1);
+  known_bug([&] { EXPECT_EQ(judgement.verdict.find("[failover.rescues_stopped]"), std::string::npos); });
+}
+
 TEST(NrV2x, ALongWindowMakesNoRequestPassForANewerOne) {
   expect_no_breach(R"(
     duration_s = 2

@@ -41,15 +41,16 @@ constexpr double kPlentyPerS = 300;
 constexpr int kFirstCopiesMax = 8;
 constexpr size_t kRequestBytes = 80;
 
+constexpr int kCheapPacketsMax = 2;
 constexpr Duration kLongShotGap = 1s;
 
 bool is_open_ended(const wire::Request& request) { return request.whole || request.rest; }
 
 // A request that only repeats the last, has doubts, or is large, is less likely to rescue a frame.
 bool is_lesser(const wire::Request& request, const wire::Request& last) {
-  constexpr size_t kCheapPacketsMax = 2;
   return (request.frame == last.frame && request.packets == last.packets && last.doubtful.empty()) ||
-         is_open_ended(request) || !request.doubtful.empty() || request.packets.size() > kCheapPacketsMax;
+         is_open_ended(request) || !request.doubtful.empty() ||
+         std::ssize(request.packets) > kCheapPacketsMax;
 }
 
 }  // namespace
@@ -153,8 +154,10 @@ bool RequestRouter::admits(const wire::Feedback& request, bool timely, Instant n
                                    now);
   // A block also holds parts of a packet on each side.
   const auto block_packets = static_cast<int>(slots->block_bytes / wire::kDatagramBytesMax) + 2;
-  const bool promising = timely && newest.doubtful.empty() && newest.frame != kept_.frame &&
-                         packets_in(request) <= block_packets;
+  const int packets = packets_in(request);
+  const bool promising =
+      packets <= kCheapPacketsMax ||
+      (packets <= block_packets && timely && newest.doubtful.empty() && newest.frame != kept_.frame);
   if (!promising) {
     if (!newest.doubtful.empty() || now - long_shot_at_ < kLongShotGap) return false;
     long_shot_at_ = now;
