@@ -12,6 +12,8 @@ TEST_F(DeadRadio, WhatItNeverTookIsNotRepaired) {
     const FrameNumber frame = trip->run_to_next_frame();
     trip->car(kSender).note_unaired(0, dead, trip->now());
     lose(frame, 3, 3);
+    trip->run(500us);
+    trip->car(kSender).note_unaired(0, false, trip->now());
     trip->run(100ms);
     EXPECT_EQ(trip->packets_repaired(kNear, frame).empty(), dead);
   }

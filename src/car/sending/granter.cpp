@@ -97,6 +97,7 @@ void Granter::keep(SealedPackets made, Instant now) {
   quota_.note_sent(made.packets.size(), now);
   if (!made.packets.empty()) frames_.back().first_sent = std::min(frames_.back().first_sent, now);
   resender_.note_queued(made.packets.size(), now);
+  frames_.back().unaired |= radio_dead_;
   frames_.back().add(std::move(made));
 }
 
@@ -261,7 +262,7 @@ void Granter::decide(Instant now) {
 
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
-  if (radio_dead_ || ask.unreachable || !path_.route(ask.car)) return Counter::kRefusedNoPath;
+  if (frame.unaired || ask.unreachable || !path_.route(ask.car)) return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
   if (frame.deadline - now <= journey_min(ask)) return Counter::kRefusedLate;
   return {};

@@ -49,7 +49,7 @@ class Granter {
   void keep(SealedPackets made, Instant now);
   void finish_frame(Instant capture, size_t bytes, Instant now);
   void forget_all() { frames_.clear(); }
-  // A packet goes on the direct link first, so none is repaired while the radio takes nothing.
+  // A packet goes on the direct link first, so no frame is repaired that a dead radio was given a part of.
   void set_radio_dead(bool dead) { radio_dead_ = dead; }
 
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct, Instant made);

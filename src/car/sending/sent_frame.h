@@ -73,6 +73,7 @@ struct SentFrame {
   double dependants = 0;  // later frames that are lost with it
   absl::InlinedVector<Ask, kReceiversMax> asks;
   bool has_news = false;
+  bool unaired = false;
   bool finished = false;  // its last piece has been sent
   // If it ended later than usual, a request made before this for all of it, or for the rest, is premature.
   Instant unseen_until;
