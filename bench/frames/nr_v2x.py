@@ -35,6 +35,9 @@ def cases() -> dict[str, str]:
         **{f"802.11p x{streams}": changed(old_radio, channel=streams) for streams in (1, 3, 6)},
         **{f"adaptive {name} x{streams}": added("video", "adaptive = true", changed(text, channel=streams))
            for name, text in (("NR-V2X", SCENARIO), ("802.11p", old_radio)) for streams in (1, 3, 6)},
+        "short windows": changed(window_ms=5, short_window_ms=2),
+        "least windows": changed(lead_ms=0.5, window_ms=2, short_window_ms=1),
+        "MCS 24": changed(mcs=24),
         "20 MHz": changed(bandwidth_mhz=20),
         "weaker receivers": added("direct.nr_v2x", "shannon_share = 0.4"),
         "MCS 13": changed(mcs=13),
