@@ -18,7 +18,6 @@ constexpr Duration kStartWithin = 1s;
 // In this time a receiver must send this many feedbacks, and a sender that hears as many must send a notice.
 constexpr Duration kExchangeWithin = 2s;
 constexpr int kFeedbacksLeast = 4;
-constexpr Duration kBoundRounding = 2us;  // of clocks that are read in whole microseconds
 
 // Nothing records how long a real codec took, and a slow one must not fail every run.
 bool is_real(const Convoy& convoy) { return convoy.run().mode != "sim"; }
@@ -91,8 +90,8 @@ bool neglected_clocks(const Convoy& convoy, const Viewing& viewing, const Frame&
 
 // The messages that bound the two clocks may all have been slow, above all on a shared channel. A receiver
 // learns a bound when a feedback of its own has reached the sender, and a later notice has come back. The
-// bound is loose by that feedback's delay, and by the drift until the deadline. This is how much the best
-// such bound of this viewing's exceeds the link's least delay.
+// bound is loose by that feedback's delay, and by the drift since. This is how much the best such bound of
+// this viewing's exceeds the link's least delay when the frame is whole.
 Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   const bool shared = convoy.channel().is_shared();
   if (!shared && is_real(convoy)) return {};
@@ -111,9 +110,7 @@ Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& 
     if (message.car != viewing.receiver || message.stream != frame.sent->stream || message.at < viewing.from)
       continue;
     if (const Instant heard = arrival_at(message, sender); heard <= echoed)
-      best =
-          std::min(best, heard - message.at + (frame.deadline() - heard) / wire::ClockBound::kDriftDivisor +
-                             kBoundRounding);
+      best = std::min(best, heard - message.at + (whole - heard) / wire::ClockBound::kDriftDivisor);
   }
   return best == kFrameDeadline
              ? 0us
