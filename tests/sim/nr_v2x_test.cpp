@@ -25,6 +25,16 @@ TEST(NrV2x, ALoneStreamsOwnMessagesKeepOutOfItsSlots) {
   EXPECT_GT(missed_on_clean_air(1, "described = false"), 0.01);
 }
 
+TEST(NrV2x, RequestsKeepOutOfAFrameOfMoreBlocksThanCanBeReserved) {
+  const auto frames = judged_run(scenario_from(R"(
+    duration_s = 10
+    direct = {delay_ms = [0.3, 0.9], reorder_share = 0.1, fade_loss = 0, burst_loss = 0, nr_v2x = {bandwidth_mhz = 20}}
+    convoys = [{count = 6, channel = 1}])"),
+                                 1)
+                          .summary["frames"];
+  EXPECT_LT(frames["missed_share"].get<double>(), 0.02);
+}
+
 TEST(NrV2x, ReservationsKeepStreamsApart) {
   EXPECT_LT(missed_on_clean_air(3, ""), missed_on_clean_air(3, "described = false") / 2);
 }
@@ -61,9 +71,9 @@ TEST(KnownBugOfSlots, CellularRescuesAThirdOfTheDamagedFrames) {
 
 TEST(KnownBugOfSlots, EveryReceiverOnACrowdedChannelHasRescues) {
   const Scenario scenario = scenario_from(R"(
-    duration_s = 15
-    video = {encode_ms = 8, adaptive = true}
-    direct = {delay_ms = [0.3, 0.9], nr_v2x = {bandwidth_mhz = 20, mcs = 16}}
+    duration_s = 20
+    video = {bitrate_mbps = 1, adaptive = true}
+    direct.nr_v2x = {bandwidth_mhz = 20, short_window_ms = 10}
     convoys = [{count = 18, channel = 6, beacons = true}])");
   const check::Judgement judgement = judged_run(scenario, 1);
   known_bug([&] { EXPECT_EQ(judgement.verdict.find("[failover.rescues_stopped]"), std::string::npos); });

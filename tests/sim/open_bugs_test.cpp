@@ -131,14 +131,14 @@ TEST(KnownBug, BytesOfAModemThatHoldsItsUplinksOverMidnightAreBilledToTheWrongDa
   expect_known_breach_in_search(840002607, "ledger.wrong_day");
 }
 
-// The lab charges up to twice `decode_ms` for a dense frame, and the checker allows it once.
-TEST(KnownBug, TheCheckerBlamesACarForAFrameThatTheLabDecodedTooSlowly) {
-  expect_known_breach(R"(
+// The lab charges up to twice `decode_ms` for a dense frame.
+TEST(DenseFrames, TheCheckerBlamesNoCarForAFrameThatTheLabDecodedSlowly) {
+  expect_no_breach(R"(
     duration_s = 5
     video = {bitrate_mbps = 0.25, built_in = true, capture_ms = 10, encode_ms = 29, decode_ms = 4}
     direct = {fade_loss = 0, burst_loss = 0}
     convoys = [{count = 4}])",
-                      "failover.direct_video_interrupted", 20);
+                   "failover.direct_video_interrupted", 20);
 }
 
 // The counts are billed once the sender is back, so a run of 20 s passes.

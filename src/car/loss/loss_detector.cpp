@@ -23,6 +23,8 @@ constexpr double kChanceKept = 0.5;
 
 constexpr double kWaitCostPerMs = 0.001;  // in frames: even with time to spare, sooner is better
 
+constexpr size_t kBlocksReserved = 4;  // by one radio, at most
+
 constexpr size_t kVainDoubtsKept = 32;
 
 }  // namespace
@@ -198,8 +200,13 @@ bool LossDetector::video_is_due(Instant now) const {
 // A request that collides with a packet takes it from every receiver, and most doubts are settled by the time
 // that the frame ends. A lone receiver tells no doubts and harms nobody else, so it gains by asking at once.
 bool LossDetector::waits_for_end(const Track& frame, const Race& race, Instant now) const {
-  if (companions_ == 0 || frame.highest < 0 || frame.arrived.back() || !could_collide(now)) return false;
+  if (frame.highest < 0 || frame.arrived.back()) return false;
   const Instant end = end_due(frame);
+  // In slots, a request keeps clear only of the blocks that were announced.
+  if (slots())
+    return now < end &&
+           frame_clock_.count() * wire::kDatagramBytesMax > kBlocksReserved * slots()->block_bytes;
+  if (companions_ == 0 || !could_collide(now)) return false;
   return now < end && chance_in_time(race.journey, race.deadline - end) >=
                           kChanceKept * chance_in_time(race.journey, race.deadline - now);
 }
