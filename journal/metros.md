@@ -75,6 +75,20 @@ throughout, and handed everything in at the end. The bill was within 0.000% of t
 `bench/ledger/founding.py` had 150 real relays ready in 5.7 s on four busy cores. On the same four, 600 were not ready in 60 s, and used every cycle and 3.9 GB.
 An earlier try that polled `sidelink status` failed for 180 s.
 
+## 400,000 cars
+
+`scenarios/ten-metros.toml` ran at three sizes, on a machine that was busy with other work. Each kept every promise at its first try.
+
+| cars | seconds simulated | CPU seconds | memory | missed frames | slowest failover |
+| --- | --- | --- | --- | --- | --- |
+| 4,000 | 20 | 354 | 0.7 GB | 7.53% | 372 ms |
+| 40,000 | 15 | 2,206 | 6.1 GB | 7.75% | 765 ms |
+| 400,000 | 15 | 20,707 | 59 GB | 7.77% | 900 ms |
+
+We had feared a cost that grows faster than the cars, and the first seconds looked like it. The profile was flat, and the machine was merely full. The heap is diffuse too,
+at about 120 kB a car in many small parts, so we changed nothing. The one step that does not scale is `put_heap_on_huge_pages`: at 50 GB it held the whole run on one thread for minutes.
+The run is short because of its cost. Only 6 s follow the loss, so no shard is healed in it.
+
 ## A slower backup
 
 Watching each request from a thread of its own slowed `ledger backup`, which still asked shard by shard. It now reads 64 shards side by side, as
