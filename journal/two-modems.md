@@ -1,6 +1,6 @@
 # Two modems gave wrong bills, so a car has one
 
-**Status.** Lost. Commit 71004559 has the code, and is not on the main line. A named modem still never fails over to another.
+**Status.** Lost. `git show cffd3fd2:journal/two-modems.patch` gives the code, as a patch on d5f1fe91. A named modem still never fails over to another.
 
 With [two relays](two-relays.md), another modem is only another address, so the paths did not change. A car kept to one modem until it went down, or brought nothing for
 550 ms while an answer was owed. The idle one was not probed, since that would be billed.
