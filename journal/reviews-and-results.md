@@ -30,6 +30,7 @@
 - [The review of what changed since 0.5.0](review-0.6.0.md)
 - [The review of the tests that the metros' redesigns changed](review-metros.md)
 - [The review of the retired keys and of the bills' fixes](review-delivery.md)
+- [The review of what changed before the release of 0.6.0](review-release.md)
 - [A run without handoffs](a-run-without-handoffs.md)
 
 ## Results and studies
@@ -52,3 +53,4 @@
 - [What the fixes since 0.5.0 cost](costs-0.6.0.md)
 - [The check from outside, for 0.6.0](outside-check-0.6.0.md)
 - [The check from outside, after the metros' redesigns](outside-check-metros.md)
+- [The check from outside, for the release of 0.6.0](outside-check-release.md)

@@ -1,0 +1,43 @@
+# Review of the rules and tests that changed before the release of 0.6.0
+
+**Covered.** Every change to an existing checker rule, test, promise or condition from dd6f48e7 to 48e0e565, and the changed copies of the old cases on real programs.
+The reviewer is a model that wrote none of it, and went by the diff unless a figure is given. No existing scenario or CI step changed.
+Most new tests were not read, and nor was the model of NR-V2X.
+
+## Looser, and accepted
+
+| what | verdict |
+| --- | --- |
+| `direct_video_interrupted` allows more time for decoding | The old rule demanded frames that the simulator's own charge made stale. The new allowance is an upper bound on that charge, of at most one more `decode_ms`, in `sim` only. A test pins both sides. |
+| The doubt about the sender's clock | It counts only that viewing's feedbacks. That is right after a restart, which loses the earlier ones. After a mere rejoin it is a choice. A test pins both sides. |
+| `Reserve.TheHungrier...` | It is still exact, but an overdue rescue may now spend a failover's 1,700 bytes. That was measured against 01850aec, with the path's other changes, on seeds from 5001. The known scene of a thin failover broke the 2 s in 20 of 60 seeds before, and in 10 after. An early failover at 0.5 Mbps took 1,307 ms at worst before, and 1,300 after. |
+| The case `new_sites_vouch_for_empty_shards`, with `undo` | `status` need not pass once six of nine relays are stopped. The copy had dropped that check for its control too, and it is back there. A new variant demands a sure bill. |
+
+## As strict, or stricter
+
+- `Forks.AnyHistoriesMerge...` has lost its excuse. Three tests of vouching went with that code.
+- Six expected failures became plain tests with their scenes and limits: three wrong bills, whose scenarios are byte for byte the same, the millionth entry, a hungry receiver, and rescues beside resends.
+- The expected failure of slow decoding became a plain test of the same scene, which passes by the looser rule above.
+- The rolling upgrade also checks readiness and a sure bill after each relay. The tests of outflows, marks and paused pipelines gained variants.
+- The page of promises was reworded, with the same figures and exceptions. The table of conditions was regrouped, with the same rows.
+- The search draws NR-V2X only from seed 10000000000, so older seeds keep their scenarios.
+- The other copies of cases follow the manual: they sign the city file, delete `stamps-seen` after a whole restore, and declare the camera's old default delay.
+  Two have inputs that are now valid: a texture that does not repeat, and fixes with their true time. No limit, duration or seed changed.
+
+## Conditions that are new or wider
+
+| condition | verdict |
+| --- | --- |
+| A retired key's revocations are obeyed | It stands, since a car cannot tell them from the operator's. It was a known issue, and nothing was mended. |
+| A car that nobody hears loses its disk with its only relay | It stands: no count is left. A test shows both sides. |
+| A relay has heard another clock since its start | It stands, and only the day is wrong. |
+| No attach is held until over a minute after midnight | Partly a choice. The proof covers only a relay that has forgotten the attach, and the minute is ours. Only the day of 93 bytes is wrong. |
+| Relays of 0.5.0 answer every held attach | It stands as a fault of that release. Its test is of the budget alone, and runs no such relay. |
+| A shared queue under a driver without stamps | Narrower than before. |
+| C-V2X needs 40 MHz and short windows | These are figures of a model and of this design, and no proof. |
+
+## Moved, and not mended
+
+Three lines left the known issues with no fix and no expected failure. The overlay's data is missing beside a car of 0.5.0, which the manual says.
+The check from outside can call a timely repair late on separate machines, and never runs under the sanitizers, which its own page says.
+Two wrong answers were first met with a line in the manual. The paused pipeline that records has since been mended, and the relay on an empty disk has an expected failure.
