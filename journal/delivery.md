@@ -39,6 +39,7 @@ backup overtake one new site. They now go alone.
 | `apply` counted a relay that had not yet saved the change, so a power cut could undo a confirmed revocation. | It asks each relay whether all is on its disk. Passing on still does not wait for that. |
 | A city of one site grew to five by `apply`. That relay lost its disk, began a new ledger from its first file, and acknowledged 245 to 390 bytes that no bill had. | A relay refuses new sites while one covered loss could take all those of its own file. Rewriting that file was the other option, but a packaged relay may not write there. |
 | After `--overwrite`, cars kept the lost folder's sites, whose slips had higher versions. | The new slips are made against those that the relays have. |
+| `--overwrite` dropped a site that the backup had never had. Nobody told its relay, and its cars stayed there with no repairs. | Such a folder is refused. A site that serves no cars is not noticed. |
 | A rate of 0.1 Mbps left a sender no bytes with which to hear of the next settings. | Such a file is refused. |
 | A viewer whose sender restarted at once was never between streams, and a program's own pictures kept the old rate. | An offer of another stream ends the old one for this purpose, and that feed is opened again. |
 | A city that was refused again and again restarted any reload that was under way. | Only a change does. |
@@ -87,5 +88,5 @@ again unchanged. Without that it took 1.2 s in place of 3.9, in one run of each 
 - A car that loses its disk is counted with the version that it had, until it fetches that again.
 - A relay writes a whole edition to its disk for a change of one chunk.
 - The fault search has no settings.
-- A relay on an empty disk goes by its own files until a courier comes. It answered an operator who had been revoked since for 1.9 s.
+- A relay on an empty disk goes by its own files until a courier comes. It answered an operator who had been revoked since for 1.8 to 5.8 s.
 - Revocations from an older folder reach only the relays that are up, until `--overwrite`.

@@ -75,6 +75,9 @@ Result<fleet::Editions> publish(const Options& options, fleet::Survey& survey, b
   if (!*made) return fail(made->error());
   const fleet::Fleetwide relays = survey.compare_with((*made)->city());
   any_answers = !relays.stamps.empty();
+  const Result<wire::Slips> told = options.overwrite ? survey.newest_sites() : wire::Slips();
+  if (!told) return fail("the relays' sites cannot be read, so run this again: {}", told.error().message);
+  if (const Result<> whole = fleet::check_has_all((*made)->city(), *told); !whole) return fail(whole.error());
   if (relays.city_is_ahead && options.overwrite && !options.dry_run) {
     made.reset();
     made.emplace(fleet::catch_up(options.folder, relays.records, relays.city_version_max).and_then([&] {
@@ -83,8 +86,6 @@ Result<fleet::Editions> publish(const Options& options, fleet::Survey& survey, b
     if (!*made) return fail(made->error());
   }
   fleet::Publication& files = **made;
-  const Result<wire::Slips> told = options.overwrite ? survey.newest_sites() : wire::Slips();
-  if (!told) return fail("the relays' sites cannot be read, so run this again: {}", told.error().message);
   files.sign(relays.stamps, *told);
   if (!options.overwrite && (relays.city_is_ahead || files.is_behind()))
     return fail(refuse_older(files.city(), survey, options.dry_run));

@@ -189,6 +189,19 @@ Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>&
   return opened->save();
 }
 
+Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays) {
+  for (const auto& [id, slip] : at_relays.sites()) {
+    if (slip.site.serves_cars && city.find_relay(id) == nullptr &&
+        !city.trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
+      return fail(
+          "the relays have site {} at {}, which this folder lacks. Add it again with `sidelink site add`, "
+          "and "
+          "give its relay the new key file",
+          raw(id), to_string(slip.site.address));
+  }
+  return {};
+}
+
 std::vector<std::string> describe_news(const wire::Trust& trust, const std::vector<Bytes>& known) {
   const std::set<Bytes> old(known.begin(), known.end());
   std::vector<std::string> lines;

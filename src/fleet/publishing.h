@@ -64,6 +64,9 @@ class Publication {
 Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>& records,
                   uint32_t city_version);
 
+// A site that left the city without being retired would hand nothing over, and its cars would stay with it.
+Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays);
+
 // What the records of `trust` do that are not among `known`, in a few lines.
 std::vector<std::string> describe_news(const wire::Trust& trust, const std::vector<Bytes>& known);
 
