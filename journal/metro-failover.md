@@ -10,6 +10,18 @@ which `sim` tests. They attach to a silent relay every 720 ms for as long as it 
 
 A running total that is reported again hides the loss of an earlier one. So a twentieth more streams end one by one during the run, and their acknowledged counts are never repeated.
 
+## On one machine
+
+Beside other work, on ten cores, the load of 40,000 cars itself ran 18 s late, so those runs measured nothing but bills. With all 32 cores quiet, three runs kept every limit: the slowest stream
+had a repair after 0.84 s, and the survivor's own lost none. [The benchmarks](../docs/benchmarks.md#a-metro-that-loses-a-relay) have the rest. They came after the mend below, and no quiet run came before it.
+The slowest are quiet streams, which find the silence only with their next call.
+
+A relay that is starved of cores keeps its counts, but not its pace. Two of them shared three busy cores with 16,000 cars. Their stores, which have a low priority, fell so far behind
+that almost no report was acknowledged for 40 s, and 144,000 entries waited at one. Every bill was exact afterwards. We left the priority alone, since a store that took a worker's core would make repairs late.
+
+**Overload is still a miss.** With four times its cars, one worker delivered 44 to 70% of its peak, where 90% was wanted. With eight times the repairs it delivered 73 to 97%. Our guess is that
+four times the sessions and accounts no longer fit the processor's caches, and that their rounds take the worker's time whatever it sheds. We had no quiet cores on which to profile it.
+
 ## The question for separate machines
 
 A killed process leaves its writes in the page cache, and loopback has no transmit queue, no loss and one clock. So two things are open after the runs on one machine:
