@@ -81,6 +81,18 @@ A renewal is 63 MB for each relay, so almost nothing was sent twice. Only 69 of 
 Counted from the start of `revoke`, a revocation took 4.9 to 7.5 s, against the 5 s wanted. `revoke` made a path for each of 400,000 members, read two lists in turn, and wrote both
 again unchanged. Without that it took 1.2 s in place of 3.9, in one run of each on a busy machine. `apply` now reads its list while the relays answer.
 
+One more run, on a quiet machine and with `apply` waiting for the relays' disks, gave these. A revocation thus takes 3.4 to 3.7 s in all.
+
+| change | the command before it | `apply` | bytes |
+| --- | --- | --- | --- |
+| a revocation | 0.6, 0.5, 0.6 s | 2.9, 2.9, 3.1 s | 3.5 MB |
+| a setting | | 1.6, 1.6, 1.7 s | 0.2 MB |
+| the first list | | 21 s | 12.5 GB |
+| a whole renewal | 9.0 s | 24 s | 12.5 GB |
+| one new car | 2.5 s | 12 s | 47 MB |
+
+A run before it, on ten cores that other work shared, had only 6 relays ready after 15 s, and was stopped as memory ran short.
+
 ## What is not done
 
 - A car still has two special cases for choosing the relay at which it asks, in `ReceiverPath` and `SenderPath`.
