@@ -29,5 +29,25 @@ TEST(Census, TheLeastRateFollowsTheCapAndTheHeaders) {
   EXPECT_LT(places_of(group, 0.02), 5);
 }
 
+TEST(Census, AStreamIsCountedThroughAShortBreakUnlessItHasGivenUpItsPlace) {
+  const Group group;
+  const Propagation propagation(group, 2, Dice(1));
+  Census census(group, propagation, 0.08);
+  const auto send = [&] {
+    census.note_video(1, 1200);
+    census.note_video_heard(1, 0);
+  };
+  for (int slot = 0; slot < 4; ++slot) {
+    census.next_slot();
+    send();
+  }
+  census.note_claim(1, {wire::Standing::kSending});
+  EXPECT_EQ(census.places_around(0).streams_heard, 1);
+  census.note_claim(1, {wire::Standing::kIdle});
+  EXPECT_EQ(census.places_around(0).streams_heard, 0);
+  send();
+  EXPECT_EQ(census.places_around(0).streams_heard, 1) << "video counts, whatever its car claims";
+}
+
 }  // namespace
 }  // namespace sidelink::lab

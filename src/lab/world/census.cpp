@@ -57,6 +57,7 @@ double Census::nominal_load() const {
 void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].video_bytes.front() += bytes;
   ++cars_[car].video_datagrams.front();
+  cars_[car].left = false;
 }
 
 // A claim is believed only within what the promises allow, or a large one would excuse any wait.
@@ -65,6 +66,7 @@ void Census::note_claim(uint32_t car, const wire::Claim& claim) {
       std::max(load_of(smallest_frame_bytes_max_), group_.video.adapts() ? 0 : nominal_load());
   cars_[car].load = std::clamp(claim.need.load_least, load_of(kSmallestFrameBytes), most);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
+  cars_[car].left = claim.standing < wire::Standing::kSending;
 }
 
 record::Crowd Census::around(uint32_t car) const {
@@ -102,7 +104,7 @@ record::Places Census::places_around(uint32_t car) const {
     if (sum(each.waiting_offers) > 0 && propagation_.distance_m(car, other) <= kRangeM)
       ++places.streams_waiting;
     const Slots& heard = heard_[other * cars_.size() + car];
-    if (!judged || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
+    if (!judged || each.left || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
     load = std::min(load, each.load);
   }

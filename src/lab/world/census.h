@@ -30,7 +30,8 @@ class Census {
     Slots video_bytes{};
     Slots video_datagrams{};
     Slots waiting_offers{};
-    double load = 0;  // of its smallest frames
+    double load = 0;    // of its smallest frames
+    bool left = false;  // since its last video, it has said that it has no place
   };
 
   double load_of(double frame_bytes) const;
