@@ -333,7 +333,10 @@ bool Car::key_wanted(Instant now) const {
 ReferenceState Car::references(Instant capture) {
   if (parts_->context.channel.in_late_turn(capture)) parts_->context.radio_queue_bytes = 0;
   std::optional<Sender>& sender = parts_->sender;
-  return sender && sender->continues(capture) ? sender->references(capture) : ReferenceState{};
+  if (sender && sender->continues(capture)) return sender->references(capture);
+  // A stream's first picture has its full size, and must not be held against the last stream's share.
+  parts_->context.channel.allow(capture, 0);
+  return {};
 }
 
 Result<> Car::send_frame(const SourceFrame& frame, Instant now) {

@@ -24,6 +24,11 @@ void expect_known_breach_in_search(uint64_t seed, const std::string& clause) {
   known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[" + clause + "]"))); });
 }
 
+void expect_no_breach_in_search(uint64_t seed, const std::string& clause) {
+  EXPECT_THAT(judged_run(random_scenario(seed), 1).verdict,
+              testing::Not(testing::HasSubstr("[" + clause + "]")));
+}
+
 TEST(KnownBug, DeliveredBytesGoUnbilledIfTheCarsAndTheirLoneRelayAllLoseTheirCounts) {
   expect_known_breach(R"(
     duration_s = 12
@@ -73,6 +78,12 @@ TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
                       "failover.no_path_before_joining", 20);
 }
 
+// Each has heard some of the stream, and then loses the offers for most of its 2 s.
+TEST(KnownBug, AViewerThatJoinsInABurstHasItsPathLate) {
+  expect_known_breach_in_search(840000516, "failover.no_path_before_joining");
+  expect_known_breach_in_search(840002932, "failover.no_path_before_joining");
+}
+
 TEST(KnownBug, OneOfAThinStreamsReceiversGoesSecondsWithoutARescue) {
   expect_known_breach(R"(
     duration_s = 25
@@ -113,12 +124,13 @@ TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
 }
 
 // Six senders of 6 Mbps come and go on a channel of three places.
-TEST(KnownBug, AStreamWaitsASecondThoughOnlyOneOtherIsOnTheAir) {
-  expect_known_breach_in_search(991000770, "failover.waited_though_channel_had_room");
+TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
+  expect_no_breach_in_search(991000770, "failover.waited_though_channel_had_room");
 }
 
-TEST(KnownBug, AFourthStreamBeginsOnAChannelOfThreePlaces) {
-  expect_known_breach_in_search(840001665, "failover.started_on_full_channel");
+// One car leaves its place, a second sends one frame in it, and the first is back within 350 ms.
+TEST(ShortStreams, OneThatTakesAPlaceJustLeftDoesNotBeginOnAFullChannel) {
+  expect_no_breach_in_search(840001665, "failover.started_on_full_channel");
 }
 
 // Two senders are killed within half a second, and their disks go back by about two seconds.
