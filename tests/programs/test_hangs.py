@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -98,13 +99,18 @@ class Hangs(FleetTest):
             relay.stop()
         car.await_more("cellular_bytes_total", 100)
         self.assertEqual(car.stop(), 0)
+        # The sender would give those counts back on the radio, so it is made to forget them.
+        sender = self.members[len(self.relays)]
+        sender.stop(signal.SIGKILL)
+        shutil.rmtree(self.folder / "data" / sender.name)
+        sender.start()
         player = f'[[outputs]]\nname = "side"\nrtp = "127.0.0.1:{free_port()}"\nsdp = "side.sdp"\n'
         car.config.write_text(car.config.read_text() + player)
         for trigger in "reads", "disk":
             (self.folder / trigger).touch()
         car.start()
         car.await_more("frames_shown_total", 10)
-        until("it offers video", lambda: self.members[len(self.relays)].api("GET", "offers"))
+        until("it offers video", lambda: sender.api("GET", "offers"))
         until("the status says why", lambda: "opening the data folder" in car.call("GET", "/v1/status")[1])
         self.assertFalse(car.ready())
         car.api("DELETE", "watching/1")

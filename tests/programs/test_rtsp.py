@@ -39,7 +39,13 @@ class Rtsp(FleetTest):
         self.assertGreater(len(pictures), 10, "the ball moves")
 
         camera.kill()
-        trouble = until("the car says why", lambda: sender.api("GET", "status")["streaming"]["trouble"])
+
+        # A ball on black is no evidence of life, so the car may still be saying that.
+        def new_trouble() -> str:
+            text = sender.api("GET", "status")["streaming"]["trouble"] or ""
+            return "" if "marked as unverified" in text else text
+
+        trouble = until("the car says why", new_trouble)
         self.assertIn(f"rtsp://127.0.0.1:{self.port}/main", trouble)
         until("the view is lost", lambda: receiver.api("GET", "status")["watching"][0]["view_lost"])
         self.start_camera()
