@@ -25,6 +25,27 @@ bool is_uplink_of(CarId car, const Datagram& datagram) {
   return wire::is_uplink(datagram.kind()) && Street::car_at(datagram.from) == car;
 }
 
+// Rounds alternate between two relays, and every other one has a report. A request can shift that rhythm.
+struct ARequestAfter : TripTest, testing::WithParamInterface<int> {};
+
+TEST_P(ARequestAfter, LeavesFramesCountedAtTheSiteWhereTheCarIs) {
+  begin(stream_of(4, 2));
+  trip->hand_off(kFar, SiteId{0});
+  trip->run(3s + GetParam() * 1ms);
+  lose(trip->run_to_next_frame(), 0, 0);
+  trip->run(4s);
+  const auto shown_at = [&](uint16_t site) {
+    return trip->core(SiteId{site}).relay().counters()[relay::Counter::kFramesShown];
+  };
+  const uint64_t here = shown_at(0);
+  const uint64_t elsewhere = shown_at(1);
+  trip->run(10s);
+  EXPECT_NEAR(shown_at(0) - here, 606, 90);
+  EXPECT_EQ(shown_at(1), elsewhere);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ms, ARequestAfter, testing::Range(0, 1500, 250));
+
 struct Outage {
   double mbps;
   Duration length;

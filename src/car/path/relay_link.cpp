@@ -128,14 +128,16 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;
   const bool is_call = message.kind() == wire::Kind::kHeartbeat;
   const Duration gap = is_call ? 2 * kReportGap : unacknowledged_ > 1 ? kRepeatGap : kReportGap;
-  const bool reports = session != nullptr && !is_try && now - reported_at_ >= gap;
+  // A long or early report must not take what a search for a relay needs.
+  const bool spare =
+      route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
+  // Frames count under the site of the last report, so the rhythm returns to the rounds of the car's own.
+  const bool returns = spare && !is_call && route.place.site == home_ && reported_away_;
+  const bool reports = session != nullptr && !is_try && (now - reported_at_ >= gap || returns);
   // An acknowledgement may take two rounds. A car that has missed one pays for a receipt.
   // So does one whose report has had to wait, as it does while the car keeps trying new relays.
   const bool waited = !is_call && reported_at_ != kLongAgo && now - reported_at_ > 2 * kReportGap;
   message.heartbeat.receipt_wanted = reports && (waited || unacknowledged_ > 1);
-  // A long report must not take what a search for a relay needs.
-  const bool spare =
-      route.allowance.available(now) >= context_.prices(route.allowance).for_headers(kCreditKept);
   if (reports && send(route, message, spare ? wire::kReportEntriesMax : kShortReportEntries, now))
     return true;
   message.heartbeat.receipt_wanted = false;
@@ -193,6 +195,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
   if (heartbeat.report && in_rhythm) {
     reported_at_ = now;
+    reported_away_ = place.site != home_;
     ++unacknowledged_;
   }
   sessions_.send(place, std::move(*datagram), now);

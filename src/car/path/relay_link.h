@@ -90,6 +90,7 @@ class RelayLink {
   Instant unseated_since_ = kLongAgo;  // the first try without a seat since the last report
   Instant handed_in_at_ = kLongAgo;
   Instant reported_at_ = kLongAgo;
+  bool reported_away_ = false;
   int unacknowledged_ = 0;  // reports since the last acknowledgement
 };
 
