@@ -57,8 +57,9 @@ struct Feedback {
 
   // From a receiver that takes part in resends.
   struct Resends {
-    Duration round_trip{};  // on the direct link, which few exceed. A copy is overdue after that long
-    Duration spacing{};     // between the full packets of a frame
+    // On the direct link, which few exceed. A copy is overdue after that long. It is 0 until it is measured.
+    Duration round_trip{};
+    Duration spacing{};  // between the full packets of a frame
     uint8_t misses =
         0;  // gaps in its video outside bursts, since cellular last saved a frame that resends did not
     CarId helper{};      // the receiver that is to answer the requests, if it is not the sender

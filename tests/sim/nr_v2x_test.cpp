@@ -89,6 +89,17 @@ TEST(NrV2x, ALongWindowMakesNoRequestPassForANewerOne) {
                    "once.blind_resend", 3);
 }
 
+TEST(NrV2x, ANewViewerOnAnUndescribedRadioGetsNoSecondCopyByAGuess) {
+  expect_no_breach(R"(
+    duration_s = 2
+    direct_resend = true
+    direct.delay_ms = [0.3, 0.9]
+    direct.fade_loss = 0.1
+    direct.nr_v2x = {subcarrier_khz = 15, lead_ms = 4, short_window_ms = 10, described = false}
+    convoys = [{count = 20, channel = 1, join_s = [0, 1.5]}])",
+                   "once.blind_resend", 1);
+}
+
 TEST(NrV2x, PromisesHoldWhileRadiosLoseTheirTiming) {
   EXPECT_GT(missed_on_clean_air(1, "timing_lost_share = 0.05, timing_lost_s = [0.2, 1]"), 0.02);
 }

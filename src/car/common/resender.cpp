@@ -54,7 +54,8 @@ bool Resender::answer(FrameNumber frame, std::span<const Packet> packets, const 
   size_t bytes = 0;
   for (const Packet& packet : packets) {
     const auto last = copies_.find({frame, packet.index});
-    if (last != copies_.end() && race.made - race.round_trip < last->second.left) continue;
+    if (last != copies_.end() && (!race.measured || race.made - race.round_trip < last->second.left))
+      continue;
     due.push_back(packet);
     bytes += packet.bytes.size();
   }

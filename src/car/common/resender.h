@@ -13,7 +13,7 @@ namespace sidelink::car {
 struct Race {
   static constexpr Duration kRoundTripUnknown = 7ms;
 
-  // Until it is measured. If this were too short, a request could pass for one made after our last copy.
+  // Until it is measured. It may be too short, so it never shows that a copy is overdue.
   static Duration round_trip_guess(const ChannelSettings& radio) {
     return kRoundTripUnknown + (radio.slots ? 3 * radio.slots->short_window / 2 : 0us);
   }
@@ -23,13 +23,14 @@ struct Race {
   double loss = 0;    // the chance that a copy is lost
   Duration round_trip = kRoundTripUnknown;
   Duration spacing = 700us;
-  bool told = false;  // of those two, by the receiver
+  bool measured = false;  // the round trip, by the receiver
 
   void take_link(const wire::Feedback& feedback) {
     if (!feedback.resends) return;
-    told = true;
-    round_trip = feedback.resends->round_trip;
     spacing = feedback.resends->spacing;
+    if (feedback.resends->round_trip == 0us) return;
+    measured = true;
+    round_trip = feedback.resends->round_trip;
   }
 };
 

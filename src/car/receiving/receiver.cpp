@@ -400,7 +400,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
   delivered_told_ = assembler_.delivered_count();
   const bool accompanied = detector_.companions() > 0;
   if (router_.expects_resend() && (accompanied || !feedback.requests.empty())) {
-    feedback.resends = {router_.round_trip(), detector_.spacing(), needed_repairs_.misses()};
+    feedback.resends = {router_.measured_round_trip(), detector_.spacing(), needed_repairs_.misses()};
     feedback.counter = channel_.counter();
     if (accompanied) companions_.sign(feedback, now);
   }

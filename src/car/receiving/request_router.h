@@ -27,6 +27,7 @@ class RequestRouter {
   // A notice took this long, as read through the bound on the sender's clock, which adds the way back.
   void note_round_trip(Duration took);
   Duration round_trip() const { return round_trip_; }  // on the direct link; few take longer
+  Duration measured_round_trip() const { return round_trips_.empty() ? 0us : std::max(round_trip_, 1us); }
 
   void note_fresh_loss();
   bool worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const;

@@ -204,7 +204,7 @@ void Granter::weigh_misses(Ask& ask, Instant now) {
 double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   if (!ask.direct || !(ask.helped || resender_.has_room())) return 0;
   Race& race = ask.race;
-  if (!race.told) race.round_trip = Race::round_trip_guess(context_.policy().channel);
+  if (!race.measured) race.round_trip = Race::round_trip_guess(context_.policy().channel);
   const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
   race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;
   const bool failed_twice = !ask.in_burst && race.made - ask.first_made > race.round_trip * 5 / 2;
