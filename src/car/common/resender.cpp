@@ -43,7 +43,7 @@ double Resender::chance(size_t packets, const Race& race, Instant now) const {
   const Duration round = (race.round_trip + race.spacing) * 5 / 4 + wait;
   const double spare_ms = to_ms(send_by(race) - now) - count / 2 * to_ms(race.spacing);
   if (spare_ms < 0) return 0;
-  const double rounds = std::max(1.0, 0.5 + spare_ms / to_ms(round));
+  const double rounds = race.measured ? std::max(1.0, 0.5 + spare_ms / to_ms(round)) : 1;
   return std::pow(1 - std::pow(race.loss, rounds), count);
 }
 
