@@ -85,8 +85,15 @@ TEST_F(Simulate, CellularStillRescuesFramesWhenStreamsThatShareAChannelResend) {
   EXPECT_GT(judgement.summary["frames"]["rescued"].get<int>(), missed_after_joining(judgement) / 4);
   const auto& frames = judgement.summary["frames"];
   EXPECT_GT(frames["rescued"].get<int>(), frames["resent"].get<int>() / 20);
-  scenario.policy.repair = false;
-  EXPECT_LT(missed_after_joining(judgement), missed_after_joining(judge(scenario)));
+  // Collisions differ so much between two runs that one seed cannot show the net gain.
+  const auto missed_in_many_runs = [&](bool repair) {
+    scenario.policy.repair = repair;
+    int missed = 0;
+    for (scenario.seed = 1; scenario.seed <= 32; ++scenario.seed)
+      missed += missed_after_joining(judge(scenario));
+    return missed;
+  };
+  EXPECT_LT(missed_in_many_runs(true), missed_in_many_runs(false));
 }
 
 TEST_F(Simulate, ModemsThatSleepCostHardlyAnyRescues) {
