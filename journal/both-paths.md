@@ -51,11 +51,19 @@ On `busy-street`, requests that leave time for the copies that they ask for took
 link by the gaps in its feedback, so it goes on asking the sender when the burst is its own. If every burst struck a receiver, there would be nothing to gain. Requests carry an HMAC and not a tag of GCM,
 because a receiver that joins again starts its counter again under the same stream key.
 
-## Two rules that the checker forced
+## Rules that the checker forced
 
+- A new viewer told its guess of the round trip, 7 ms, as if it had measured it. On a slower radio, a repeated request then passed for one made after the last copy was overdue
+  (seed 12300000858 of the search). Three short runs on slow radios had 60 such copies. A packet now gets no second copy until a round trip has been measured, and they have none.
+  They miss 0.8 points more, 0.1 more and 0.6 fewer. Viewers of 0.5.0 measure nothing, so they get one copy. We had earlier only made the guess longer for radios with slots, which missed
+  those that nobody has described. Taking the welcome as a first sample lost on paper, since a repeated join makes it too long for any resend.
+  That seed now breaks failover instead: a car restarts in a deep burst, and has no path to one sender for 3.6 s.
 - Helpers answered requests for whole frames that had only been slow to leave. Such a request now counts only if it was made after the packet could have come.
 - Our first model trusted the radio where it failed often, and one receiver of `shared-channel` (seed 501) had no rescue for 17 s. A receiver now reports the frames that it has missed since
   cellular last saved one, and each beyond two takes a tenth off the radio's chance.
+
+One test demanded that cellular lower the missed frames of seven resending streams, on one seed. That was false for 18 of 64 seeds, both before and after the first of those rules,
+which happened to turn the test's own. It now sums 32 seeds. Over all 64, cellular lowered the count from 7,103 to 5,485 before, and from 6,035 to 4,956 after.
 
 ## Deep bursts, and what beacons pay
 

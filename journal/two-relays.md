@@ -61,3 +61,12 @@ over 1 s, because the time is a round and about 200 ms. Shorter rounds would bre
 Cars asked for revocations only at the relay that served their repairs, and the check from outside found two ways in which none did. A sender whose only viewer
 was revoked had no such relay, and never asked. A viewer whose sender was revoked tried the relay of the last round, whose replies also put off its own question.
 Each now asks at a relay that answers. Our tests had revoked only one of several viewers, and always in the same round.
+
+## Frames were counted at the wrong site
+
+A car files its frames under the site of its last report. Reports go with every other round, and rounds alternate between two relays, so the reports could settle on the second one for good.
+`ledger --video --by site` and the relays' metrics then put a car's frames in a neighbouring site. Bytes were right. A test of real processes failed now and then, and one of six trials showed why.
+
+A car that has just reported elsewhere now reports again in its own site's next round, if it has credit to spare. On 24 convoys for 40 s, upkeep rose from 0.297% to 0.302% on `street`, and from
+0.407% to 0.414% on `handoff`. The frames of that one round still go to the other site. Waiting a round would cost nothing, but would leave counts unreported for longer.
+Filing under the car's own site regardless would have emptied the metrics, since a relay counts only its own entries.
