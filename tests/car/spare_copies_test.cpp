@@ -114,6 +114,26 @@ TEST_F(Spares, NoneIsDepositedWhileRelaysWorkOrHandedInAfterAnOutageThatEveryCar
   EXPECT_EQ(handed_in, 0);
 }
 
+TEST_F(Spares, ADepositIsRepeatedOnlyUntilAKeeperHasIt) {
+  begin(plan());
+  int lost_copies = 0;
+  std::map<Bytes, int> copies;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.kind() != Kind::kDeposit) return wire::is_uplink(datagram.kind());
+    const auto deposit =
+        wire::check_deposit(wire::parse_direct(datagram.bytes)->body, trip->city.trust, kStart);
+    if (!deposit || deposit->car != kSender) return false;
+    return ++copies[Bytes(datagram.bytes.begin(), datagram.bytes.end())] <= 2 * lost_copies;  // two viewers
+  };
+  for (const int lost : {0, 5}) {
+    lost_copies = lost;
+    trip->run(3s);
+    const auto is_sent_once_more = [&](const auto& each) { return each.second == 2 * (lost + 1); };
+    EXPECT_GE(std::ranges::count_if(copies, is_sent_once_more), 3) << lost;
+    EXPECT_THAT(copies, testing::Each(testing::Pair(testing::_, testing::Le(2 * (lost + 1)))));
+  }
+}
+
 TEST_F(Spares, ADepositIsBilledThoughItsCredentialHasExpiredSince) {
   for (const bool repair : {true, false}) {
     trip.emplace(plan());

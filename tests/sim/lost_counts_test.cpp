@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/record/archive.h"
+#include "lab/sim/random_scenario.h"
 #include "sim/judged_run.h"
 #include "support/known_bug.h"
 
@@ -129,6 +130,12 @@ TEST(Tries, OfALoneViewerTellSoundRelaysWhatItSentToADeadOne) {
 TEST(KnownBugOfTries, ALoneViewersLastAtItsDeadRelayGoUnbilledIfItThenLosesItsDisk) {
   const int64_t unbilled = unbilled_after_a_search(9, "")[0];
   known_bug([&] { EXPECT_EQ(unbilled, 0); });
+}
+
+// Two senders are killed within half a second, and their disks go back by about two seconds.
+TEST(Deposits, ReachAKeeperThroughABurstBeforeTwoCarsArePutBackAmidRelayFaults) {
+  EXPECT_THAT(judged_run(random_scenario(840000369), 1).verdict,
+              testing::Not(testing::HasSubstr("[ledger.incomplete]")));
 }
 
 TEST(Deposits, AreNotLeftBehindForTheSakeOfARecordThatNobodyHas) {

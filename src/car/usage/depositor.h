@@ -19,7 +19,9 @@ class Depositor {
   void on_deposit(StreamId stream, ByteView bytes, Instant now);
 
  private:
+  void renew(Instant now);
   void send(ByteView deposit, Instant now);
+  void send_on(StreamId stream, ByteView body, Instant now);
   void take_back(const wire::Deposit& deposit);
 
   Context& context_;
@@ -28,7 +30,9 @@ class Depositor {
   Instant ticked_at_ = kLongAgo;
   uint32_t number_ = 0;
   int withdrawals_owed_ = 0;
-  Instant sent_at_ = kLongAgo;
+  Instant signed_at_ = kLongAgo;
+  Bytes unheard_;  // that deposit, until a keeper has given its receipt
+  Instant copied_at_ = kLongAgo;
   Instant given_back_at_ = kLongAgo;
   RecentSet<std::set<std::pair<WriterId, uint32_t>>> taken_back_{
       kDepositsKeptMax};  // a repeat costs no report
