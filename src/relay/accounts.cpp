@@ -74,6 +74,7 @@ uint64_t Accounts::down_count(const Payer& payer, StreamId stream_on_day) const 
 // A replay has the same name, and so the same account, whose totals merge with any that were saved before.
 void Accounts::count_attach(const Payer& payer, StreamId stream_on_day, size_t bytes, uint64_t counted_before,
                             Instant now) {
+  if (day_of(stream_on_day) == day_of(context_.wall)) context_.commons.seconded = day_of(context_.wall);
   if (counted_before + bytes == 0 || accounts_.contains(key_of(payer, stream_on_day))) return;
   Account& account = count(payer, stream_on_day, bytes, 0, now);
   account.cars_up = counted_before + bytes;
@@ -120,8 +121,14 @@ Day Accounts::day_after_midnight(Day day, Instant now) const {
   const std::optional<WallTime> unstepped = commons.unstepped.read(now);
   if (unstepped && day_of(*unstepped - kMidnightSpan) <= day && day < day_of(confirmed))
     return day_of(confirmed);
-  const WallTime time = std::max(commons.agreed.read(now).value_or(WallTime{}), confirmed);
+  WallTime time = std::max(commons.agreed.read(now).value_or(WallTime{}), confirmed);
+  if (time == WallTime{} && commons.seconded.load() == day_of(context_.wall)) time = context_.wall;
   return day_of(time - kMidnightSpan) == day ? day_of(time) : day;
+}
+
+bool Accounts::doubts_day(Day day, Instant now) const {
+  return day != kNoDay && day != day_of(context_.wall) && !context_.commons.confirmed.read(now) &&
+         !context_.commons.agreed.read(now);
 }
 
 WallTime Accounts::agreed_time(Instant now) const {

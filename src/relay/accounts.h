@@ -41,6 +41,7 @@ class Accounts {
   // only once it is known to have left, since the ledger never takes a total back.
   Day day_for(Day named) const { return named == kNoDay ? day_of(context_.wall) : named; }
   Day day_after_midnight(Day day, Instant now) const;  // today, if two clocks say that it has just ended
+  bool doubts_day(Day day, Instant now) const;  // our clock says otherwise, and no other has been heard
   void count_sent(const Charge& charge, Instant now) {
     count(charge.payer, charge.stream, 0, charge.bytes, now);
   }

@@ -22,6 +22,10 @@ constexpr Duration kReplyWaitMax = 15ms;
 // count the answer.
 constexpr Duration kReceiptWaitMax = 120ms;
 
+// A relay that has just started hears its peers' clocks within this time. Attaches that were held together
+// also come within it, and the later ones name the new day.
+constexpr Duration kSecondClockWait = 20ms;
+
 }  // namespace
 
 void Admission::on_attach(const Uplink& uplink) {
@@ -178,6 +182,8 @@ void Admission::answer(const OwedAnswer& owed, bool unsaved, Instant now) {
         other.attach_number > session->attach_number && other.day == session->day + std::chrono::days{1})
       session->day = other.day;
   }
+  if (now - owed.arrived < kSecondClockWait && accounts_.doubts_day(session->day, now))
+    return undated_.push_back({owed, unsaved, now + kSecondClockWait});
   wire::Reply reply = sessions_.status(*session, now);
   reply.greeting = {++salt_last_, context_.wall};
   reply.strangers = owed.stranger;
@@ -448,6 +454,8 @@ void Admission::tick(bool behind, Instant now) {
   for (; !replies_.empty() && ready(replies_.front()); replies_.pop_front()) reply(replies_.front(), now);
   for (; !answers_.empty() && now - answers_.front().arrived >= kReceiptWaitMax; answers_.pop_front())
     answer(answers_.front(), true, now);
+  for (; !undated_.empty() && now >= undated_.front().due; undated_.pop_front())
+    answer(undated_.front().owed, undated_.front().unsaved, now);
 }
 
 Instant Admission::work_due() const {
@@ -458,7 +466,8 @@ Instant Admission::work_due() const {
 }
 
 Instant Admission::next_wakeup() const {
-  return std::min(work_due(), answers_.empty() ? kNever : answers_.front().arrived + kReceiptWaitMax);
+  return std::min({work_due(), answers_.empty() ? kNever : answers_.front().arrived + kReceiptWaitMax,
+                   undated_.empty() ? kNever : undated_.front().due});
 }
 
 }  // namespace sidelink::relay

@@ -72,6 +72,11 @@ class Admission {
     bool stranger = false;
     bool with_deposit = false;
   };
+  struct UndatedAnswer {
+    OwedAnswer owed;
+    bool unsaved = false;
+    Instant due;
+  };
 
   void answer(const OwedAnswer& owed, bool unsaved, Instant now);
   void answer_once_saved(OwedAnswer owed, const Uplink& uplink, const wire::Attach& attach);
@@ -115,7 +120,8 @@ class Admission {
   absl::flat_hash_map<SeatKey, WaitingInvitation> invitations_;
   std::deque<SeatKey> invitations_order_;
   std::deque<OwedReply> replies_;
-  std::deque<OwedAnswer> answers_;  // that wait for the ledger
+  std::deque<OwedAnswer> answers_;     // that wait for the ledger
+  std::deque<UndatedAnswer> undated_;  // and for a second clock
   bool attach_was_last_ = false;
   bool awaits_checks_ = false;               // nobody can be let in until another thread has checked them
   std::optional<uint32_t> listed_next_ = 0;  // the id from which the list is yet to be prepared

@@ -43,9 +43,10 @@ struct Commons {
   explicit Commons(const std::vector<uint64_t>& undated_answered = {}, uint64_t key = 0)
       : answered(AnsweredAttaches(undated_answered)), unproved(WaitingRoom(key)) {}
 
-  RecentTime agreed;     // by the last car that reported one
-  RecentTime confirmed;  // a relay's clock that another clock has agreed with
-  RecentTime unstepped;  // what that would read, had it not lately jumped ahead
+  RecentTime agreed;            // by the last car that reported one
+  RecentTime confirmed;         // a relay's clock that another clock has agreed with
+  RecentTime unstepped;         // what that would read, had it not lately jumped ahead
+  std::atomic<Day> seconded{};  // the last day that both our clock and an attach named
   std::atomic<CarId> car_with_wrong_clock{};
   SharedMap<WriterId> outdated_runs;  // that have reported a release before kOldestServed
   SharedMap<KnownCar> known_cars;

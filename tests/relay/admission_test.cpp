@@ -582,6 +582,8 @@ struct LoneAttach : Crowd {
         {.car = CarId{1}, .credential = sender.credential, .counted_up = counted_up, .keeps_day = keeps_day});
     feed(datagram);
     relay.tick(now);
+    waited = relay.output().sends.empty();
+    if (waited) relay.tick(now += 20ms);
     relay.note_left(take_sends().at(0).charge.value(), now);
     run(1s);
     first = relay.output().submissions.front().entries.at(0);
@@ -590,6 +592,7 @@ struct LoneAttach : Crowd {
   void TestBody() override {}
 
   Bytes datagram;
+  bool waited = false;
   LedgerEntry first;
   LedgerEntry entry;  // the last
 };
@@ -605,6 +608,14 @@ TEST(HeldAttach, IsAnsweredUnderTheNewDayOnceTwoRelaysClocksAgreeOnIt) {
   EXPECT_TRUE(moves(wrong, {right, right}));
   EXPECT_FALSE(moves(right, {wrong, wrong}));
   EXPECT_FALSE(moves(wrong, {right}));
+}
+
+TEST(HeldAttach, WaitsOnlyAtARelayThatHasAnotherDateAndKnowsNoOtherClock) {
+  const Day day = kFirstPlausibleDay + std::chrono::days(9);
+  EXPECT_TRUE(LoneAttach(day, day + 24h).waited);
+  EXPECT_FALSE(LoneAttach(day, day + 23h).waited);
+  EXPECT_FALSE(LoneAttach(day, day + 24h, {day + 24h}).waited);
+  EXPECT_FALSE(LoneAttach(kNoDay, day + 24h).waited);
 }
 
 // A relay that has forgotten an attach gets the same bytes in a replay, whose answer must merge with the

@@ -191,6 +191,15 @@ TEST(HeldAttaches, AreAnsweredUnderTheNewDayByARelayThatHasJustStartedWithAWrong
                    "ledger.wrong_day", 5);
 }
 
+// A modem holds uplinks over midnight, and their relay restarts meanwhile. In the last two it has peers, and
+// starts just as the attaches come.
+TEST(HeldAttaches, AreAnsweredUnderTheNewDayByARelayThatHasHeardNoOtherClockYet) {
+  for (const uint64_t seed : {840002607UL, 830000812UL, 11200001979UL, 10000100166UL, 11200001822UL}) {
+    EXPECT_THAT(judged_run(random_scenario(seed), 1).verdict,
+                testing::Not(testing::HasSubstr("[ledger.wrong_day]")));
+  }
+}
+
 // The lab adds their delays.
 TEST(SlowDisks, ThatOverlapAreJudgedAsOneOfTheirSum) {
   const auto ledger = [](const std::string& slow) {

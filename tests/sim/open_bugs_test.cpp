@@ -133,11 +133,6 @@ TEST(ShortStreams, OneThatTakesAPlaceJustLeftDoesNotBeginOnAFullChannel) {
   expect_no_breach_in_search(840001665, "failover.started_on_full_channel");
 }
 
-// The sender's uplinks are held from 16 s before midnight until 4 s after it.
-TEST(KnownBug, BytesOfAModemThatHoldsItsUplinksOverMidnightAreBilledToTheWrongDay) {
-  expect_known_breach_in_search(840002607, "ledger.wrong_day");
-}
-
 // The lab charges up to twice `decode_ms` for a dense frame.
 TEST(DenseFrames, TheCheckerBlamesNoCarForAFrameThatTheLabDecodedSlowly) {
   expect_no_breach(R"(
