@@ -17,11 +17,6 @@ struct Deposit {
 
 inline constexpr size_t kDepositBytesMax = 800;
 
-// A keeper answers with the end of the signature. Whoever forges that only stops the repeats, and could as
-// well jam them.
-inline constexpr size_t kDepositReceiptBytes = 8;
-inline ByteView receipt_for(ByteView deposit) { return deposit.last(kDepositReceiptBytes); }
-
 Bytes sign_deposit(const Deposit& deposit, const Identity& identity);
 // Nothing unless a car of the fleet signed it. It takes public-key work.
 std::optional<Deposit> check_deposit(ByteView bytes, const Trust& trust, WallTime now);

@@ -114,23 +114,27 @@ TEST_F(Spares, NoneIsDepositedWhileRelaysWorkOrHandedInAfterAnOutageThatEveryCar
   EXPECT_EQ(handed_in, 0);
 }
 
-TEST_F(Spares, ADepositIsRepeatedOnlyUntilAKeeperHasIt) {
+TEST_F(Spares, ACarDepositsMoreOftenOnlyInABurst) {
   begin(plan());
-  int lost_copies = 0;
-  std::map<Bytes, int> copies;
+  std::map<CarId, std::set<uint32_t>> made;
+  SeededEntropy dice(1);
+  bool burst = false;
   trip->drops = [&](const Datagram& datagram) {
-    if (datagram.kind() != Kind::kDeposit) return wire::is_uplink(datagram.kind());
-    const auto deposit =
-        wire::check_deposit(wire::parse_direct(datagram.bytes)->body, trip->city.trust, kStart);
-    if (!deposit || deposit->car != kSender) return false;
-    return ++copies[Bytes(datagram.bytes.begin(), datagram.bytes.end())] <= 2 * lost_copies;  // two viewers
+    if (!wire::is_direct(datagram.kind())) return wire::is_uplink(datagram.kind());
+    if (const auto deposit =
+            wire::check_deposit(wire::parse_direct(datagram.bytes)->body, trip->city.trust, kStart))
+      made[deposit->car].insert(deposit->number);
+    return burst && dice.next() % 7 != 0;
   };
-  for (const int lost : {0, 5}) {
-    lost_copies = lost;
-    trip->run(3s);
-    const auto is_sent_once_more = [&](const auto& each) { return each.second == 2 * (lost + 1); };
-    EXPECT_GE(std::ranges::count_if(copies, is_sent_once_more), 3) << lost;
-    EXPECT_THAT(copies, testing::Each(testing::Pair(testing::_, testing::Le(2 * (lost + 1)))));
+  for (const bool bad : {false, true, false}) {
+    burst = bad;
+    trip->run(2s);
+    made.clear();
+    trip->run(2s);
+    for (const CarId car : {kSender, kNear, kFar}) {
+      EXPECT_GE(made[car].size(), bad ? 60 : 4);
+      EXPECT_LE(made[car].size(), bad ? 80 : 5);
+    }
   }
 }
 

@@ -6,9 +6,11 @@ namespace {
 // A keeper that hears none of them only hands in a deposit needlessly.
 constexpr int kWithdrawals = 2;
 
-// Until a keeper gives its receipt. A burst that loses six datagrams in seven still lets a copy through in
-// nineteen seconds of twenty.
-constexpr Duration kCopyGap = kDepositGap / 8;
+// A burst may lose six datagrams in seven. Among other streams, collisions look like a light burst, and more
+// deposits would add to them.
+Duration deposit_gap(double loss, bool crowded) {
+  return loss <= (crowded ? 0.6 : 0.3) ? kDepositGap : crowded ? 50ms : 25ms;
+}
 
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
@@ -22,12 +24,13 @@ constexpr Duration kKeptAfterStream = 15s;
 Instant Depositor::next_wakeup() const {
   const auto listens = [&](const auto& each) { return ticked_at_ - each.second < kSentAfterStream; };
   const bool owed = withdrawals_owed_ > 0 || usage_.awaits_relay();
-  if (!owed || std::ranges::none_of(streams_, listens)) return kNever;
-  return unheard_.empty() ? ticked_at_ + kDepositGap / 4 : copied_at_ + kCopyGap;
+  return owed && std::ranges::any_of(streams_, listens) ? ticked_at_ + std::min(gap_, kDepositGap / 4)
+                                                        : kNever;
 }
 
-void Depositor::tick(std::span<const StreamId> streams, Instant now) {
+void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
   ticked_at_ = now;
+  gap_ = usage_.stranded() ? deposit_gap(loss, context_.channel.is_crowded(now)) : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
   if (now - given_back_at_ >= kDepositGap / 2) {
@@ -36,36 +39,22 @@ void Depositor::tick(std::span<const StreamId> streams, Instant now) {
       send(kept, now);
     }
   }
-  if (!usage_.stranded() || streams_.empty()) unheard_.clear();
-  if (now - signed_at_ >= kDepositGap && (withdrawals_owed_ > 0 || usage_.stranded())) {
-    renew(now);
-  } else if (!unheard_.empty() && now - copied_at_ >= kCopyGap) {
-    copied_at_ = now;
-    send(unheard_, now);
-  }
-}
-
-void Depositor::renew(Instant now) {
-  signed_at_ = copied_at_ = now;
+  if (now - sent_at_ < gap_ || (withdrawals_owed_ == 0 && !usage_.stranded())) return;
+  sent_at_ = now;
   withdrawals_owed_ = usage_.stranded() ? kWithdrawals : withdrawals_owed_ - 1;
   if (streams_.empty()) return;
   wire::Deposit deposit{context_.id(), context_.writer, ++number_};
   if (usage_.stranded()) deposit.entries = usage_.newest_unsaved_bytes();
-  const Bytes bytes = wire::sign_deposit(deposit, context_.config.identity);
-  unheard_ = deposit.entries.empty() ? Bytes() : bytes;
-  send(bytes, now);
+  send(wire::sign_deposit(deposit, context_.config.identity), now);
 }
 
 void Depositor::send(ByteView deposit, Instant now) {
   for (const auto& [stream, left] : streams_) {
-    if (now - left <= kSentAfterStream) send_on(stream, deposit, now);
+    if (now - left > kSentAfterStream) continue;
+    Bytes datagram = wire::begin_direct(wire::Kind::kDeposit, stream, {});
+    ByteWriter(datagram).put_bytes(deposit);
+    context_.send_in_gap(datagram, kRoutineWaitMax, now);
   }
-}
-
-void Depositor::send_on(StreamId stream, ByteView body, Instant now) {
-  Bytes datagram = wire::begin_direct(wire::Kind::kDeposit, stream, {});
-  ByteWriter(datagram).put_bytes(body);
-  context_.send_in_gap(datagram, kRoutineWaitMax, now);
 }
 
 void Depositor::take_back(const wire::Deposit& deposit) {
@@ -79,18 +68,12 @@ void Depositor::take_back(const wire::Deposit& deposit) {
 }
 
 void Depositor::on_deposit(StreamId stream, ByteView bytes, Instant now) {
-  if (bytes.size() == wire::kDepositReceiptBytes) {
-    if (!unheard_.empty() && std::ranges::equal(bytes, wire::receipt_for(unheard_))) unheard_.clear();
-    return;
-  }
   if (!streams_.contains(stream) || now - forged_at_ < kPauseAfterForgery) return;
   if (const auto deposit = wire::check_deposit(bytes, context_.trust, context_.wall)) {
-    if (deposit->car != context_.id()) {
+    if (deposit->car != context_.id())
       usage_.spares().keep(*deposit, bytes, now);
-      if (!deposit->entries.empty()) send_on(stream, wire::receipt_for(bytes), now);
-    } else if (deposit->writer != context_.writer) {
+    else if (deposit->writer != context_.writer)
       take_back(*deposit);
-    }
   } else {
     forged_at_ = now;
     context_.counters.add(Counter::kUnauthentic);

@@ -14,14 +14,13 @@ class Depositor {
  public:
   Depositor(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
-  void tick(std::span<const StreamId> streams, Instant now);  // those that the car is in
+  // `streams` are those that the car is in, and `loss` is what a burst takes of its best link in them.
+  void tick(std::span<const StreamId> streams, double loss, Instant now);
   Instant next_wakeup() const;
   void on_deposit(StreamId stream, ByteView bytes, Instant now);
 
  private:
-  void renew(Instant now);
   void send(ByteView deposit, Instant now);
-  void send_on(StreamId stream, ByteView body, Instant now);
   void take_back(const wire::Deposit& deposit);
 
   Context& context_;
@@ -30,9 +29,8 @@ class Depositor {
   Instant ticked_at_ = kLongAgo;
   uint32_t number_ = 0;
   int withdrawals_owed_ = 0;
-  Instant signed_at_ = kLongAgo;
-  Bytes unheard_;  // that deposit, until a keeper has given its receipt
-  Instant copied_at_ = kLongAgo;
+  Instant sent_at_ = kLongAgo;
+  Duration gap_ = kDepositGap;
   Instant given_back_at_ = kLongAgo;
   RecentSet<std::set<std::pair<WriterId, uint32_t>>> taken_back_{
       kDepositsKeptMax};  // a repeat costs no report
