@@ -136,6 +136,19 @@ TEST(LedgerRule, WhatACarStillHoldsIsSetAside) {
   EXPECT_THAT(drive.broken(), only(kIncomplete));
 }
 
+TEST(LedgerRule, SoIsWhatAnotherCarKeepsOfItUntilARelayAnswersThatCar) {
+  Drive drive = drive_with_report();
+  answer(drive, at(9s), 0, true);
+  for (int copy = 0; copy < 2; ++copy)
+    drive.add(record::KeptEntry{at(9s), kReceiver, kSender, {kStream, kHome, 25'000, 0}});
+  drive.add(HeldEntry{at(9s), kSender, {kStream, kHome, 25'000, 0}});
+  EXPECT_THAT(drive.broken(), only(kIncomplete)) << "copies do not add up";
+  drive.add(record::KeptEntry{at(9s), kReceiver, kSender, {kStream, kHome, 50'000, 0}});
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.send(at(5s), kReceiver, Direction::kDown, CellularKind::kOther, 1);
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.incomplete"));
+}
+
 TEST(LedgerRule, SoIsAKilledCarsLastSecondAndNoMore) {
   Drive drive = drive_with_report();
   answer(drive, at(9s), 0, true);

@@ -165,6 +165,20 @@ TEST(Deposits, AreNotLeftBehindForTheSakeOfARecordThatNobodyHas) {
                    "ledger.incomplete", 5);
 }
 
+// The counts are billed once the sender is back, so a run of 20 s passes.
+TEST(Deposits, ThatAThinStreamsViewerStillKeepsAsTheRunEndsAreSetAside) {
+  expect_no_breach(R"(
+    duration_s = 9
+    cellular.overhead_bytes = 48
+    city.sites = 1
+    video = {bitrate_mbps = 0.25, built_in = true}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 0.1, do = "kill", site = [0], for_s = 7},
+              {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 3, disk = "old", ms = 7000}])",
+                   "ledger.incomplete", 1);
+}
+
 TEST(Deposits, OutliveTwoCarsThatLoseTheirDisksOneAfterTheOther) {
   for (const int first : {0, 1}) {
     expect_no_breach(fmt::format(R"(

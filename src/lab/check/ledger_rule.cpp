@@ -217,6 +217,27 @@ class CarLedger {
     return std::min(amount(held, line), unentered_that_car_saw(line));
   }
 
+  // The least that the line would gain from another car's deposit, if that car has had no chance to hand it
+  // in.
+  uint64_t still_kept(const Line& line) const {
+    uint64_t most = 0;
+    for (const KeptEntry& entry : convoy_.all<KeptEntry>()) {
+      const LedgerRow& row = entry.totals;
+      if (entry.owner != car_ || line_of(row.stream, row.site, line.direction) != line) continue;
+      const auto last =
+          std::ranges::find_if(datagrams_.rbegin(), datagrams_.rend(),
+                               [&](const MeteredDatagram* each) { return line_of(*each) == line; });
+      const bool answered =
+          std::ranges::any_of(convoy_.all<MeteredDatagram>(), [&](const MeteredDatagram& each) {
+            return each.car == entry.car && each.direction == Direction::kDown && each.at > (*last)->at;
+          });
+      const uint64_t total = line.direction == Direction::kUp ? row.up : row.down;
+      if (!answered)
+        most = std::max(most, total - std::min(total, entered({row.stream, row.site}, line.direction)));
+    }
+    return std::min(most, unentered_that_car_saw(line));
+  }
+
   // No entry of a car's can make up for a downlink that never reached it.
   uint64_t unentered_that_car_saw(const Line& line) const {
     uint64_t acknowledged = 0;
@@ -243,7 +264,8 @@ class CarLedger {
           fmt::format("{} bytes of {}{} {}", bytes, convoy_.name_of(car_),
                       line.site == kNoSite ? "" : fmt::format(" at site {}", raw(line.site)), why));
     };
-    set_aside(kStillHeld, settled_->at, still_held(line), "are still held by the car");
+    set_aside(kStillHeld, settled_->at, std::max(still_held(line), still_kept(line)),
+              "are still held by a car");
     for (const bool last_second : {true, false}) {
       uint64_t bytes = 0;
       Instant first = kNever;

@@ -250,6 +250,15 @@ struct HeldEntry {
   SIDELINK_FIELDS(at, car, totals)
 };
 
+// An entry of `owner` in a deposit that another car still keeps then.
+struct KeptEntry {
+  Instant at;
+  CarId car{};
+  CarId owner{};
+  LedgerRow totals;
+  SIDELINK_FIELDS(at, car, owner, totals)
+};
+
 // The disk with which a car ended the run lacks what it counted in this span, because it was put back to
 // another copy.
 struct CountsLost {

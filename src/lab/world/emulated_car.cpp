@@ -174,6 +174,8 @@ void EmulatedCar::record_held_entries() {
   for (const LedgerEntry& entry : process_ ? car()->held_entries() : context_.options.held_entries)
     record_held(entry, recorded(context_.host.now()), context_.recorder);
   for (const record::CountsLost& span : counts_lost_) context_.recorder.add(span);
+  record_kept(product_.car_config(context_.plan.id).city->trust, context_.plan.id, spares_,
+              recorded(context_.host.now()), context_.recorder);
 }
 
 }  // namespace sidelink::lab

@@ -1,5 +1,6 @@
 #include "lab/world/ledger_audit.h"
 
+#include "car/usage/spare_copies.h"
 #include "lab/world/closing_plan.h"
 #include "lab/world/interfaces.h"
 #include "lab/world/product.h"
@@ -45,6 +46,20 @@ void record_held(const LedgerEntry& entry, Instant at, record::Recorder& recorde
   recorder.add(record::HeldEntry{at, key.car, {key.stream, key.site, up, down}});
   recorder.add(record::HeldVideo{
       {at, key.car, video.due, video.shown, video.rescued, video.stream_bytes, key.stream, key.site}});
+}
+
+void record_kept(const wire::Trust& trust, CarId keeper, ByteView stored_spares, Instant at,
+                 record::Recorder& recorder) {
+  car::SpareCopies spares(keeper, trust.root().key);
+  spares.restore(stored_spares);
+  for (ByteView bytes; !(bytes = spares.orphan(at)).empty(); spares.note_handed_in(bytes, true, at)) {
+    const wire::Deposit deposit = wire::check_deposit(bytes, trust, WallTime{}).value_or(wire::Deposit());
+    for (const wire::ReportEntry& entry : deposit.entries) {
+      if (entry.side == Side::kCar)
+        recorder.add(
+            record::KeptEntry{at, keeper, deposit.car, {entry.stream, entry.site, entry.up, entry.down}});
+    }
+  }
 }
 
 LedgerAudit::LedgerAudit(const Scenario& scenario, record::Recorder& recorder, std::function<RunTime()> now,

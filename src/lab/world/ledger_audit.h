@@ -23,6 +23,8 @@ bool keeps_a_disk_away(const Scenario& scenario);
 
 // Records an entry that its car has had no acknowledgement for.
 void record_held(const LedgerEntry& entry, Instant at, record::Recorder& recorder);
+void record_kept(const wire::Trust& trust, CarId keeper, ByteView stored_spares, Instant at,
+                 record::Recorder& recorder);  // other cars' deposits
 
 class LedgerAudit {
  public:
