@@ -138,6 +138,41 @@ TEST_F(Spares, ACarDepositsMoreOftenOnlyInABurst) {
   }
 }
 
+// Entries of another day and run are long, so fourteen cost more than is kept for a last report.
+TEST_F(Spares, LegsThatALastReportCannotPayForAreLeftWithAnotherCar) {
+  for (const uint16_t legs : {0, 14}) {
+    begin(plan());
+    car::Car& sender = trip->car(kSender);
+    const StreamId stream = sender.own_stream().value();
+    std::set<SiteId> reported, deposited;
+    trip->drops = [&](const Datagram& datagram) {
+      if (datagram.kind() == Kind::kDeposit) {
+        const auto deposit =
+            wire::check_deposit(wire::parse_direct(datagram.bytes)->body, trip->city.trust, kStart);
+        deposited.clear();
+        for (const wire::ReportEntry& entry : deposit.value().entries) deposited.insert(entry.site);
+      } else if (wire::carries_heartbeat(datagram.kind())) {
+        const auto report = wire::parse_up_message(*wire::parse_cellular(datagram.bytes))->heartbeat.report;
+        for (const wire::ReportEntry& entry : report.value_or(wire::UsageReport()).entries)
+          reported.insert(entry.site);
+      }
+      return false;
+    };
+    trip->camera.on = false;
+    sender.stop_streaming(trip->now());
+    for (uint16_t site = 10; site < 10 + legs; ++site)
+      sender.restore({{{kSender, on_day(stream, day_of(kStart - 24h)), SiteId{site}, Side::kCar, WriterId{4}},
+                       230,
+                       200,
+                       {.due = 90000, .shown = 80000, .rescued = 20000, .stream_bytes = 9000000}}},
+                     {});
+    trip->run(4s);
+    for (uint16_t site = 10; site < 10 + legs; ++site)
+      EXPECT_NE(reported.contains(SiteId{site}), deposited.contains(SiteId{site})) << site;
+    EXPECT_EQ(deposited.empty(), legs == 0);
+  }
+}
+
 TEST_F(Spares, ADepositIsBilledThoughItsCredentialHasExpiredSince) {
   for (const bool repair : {true, false}) {
     trip.emplace(plan());

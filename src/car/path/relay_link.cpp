@@ -249,10 +249,17 @@ int64_t RelayLink::last_report_bytes(const Allowance& allowance) const {
 void RelayLink::leave(const Route& route, Instant now) {
   std::erase(streams_, route.place.stream);
   const int64_t fund = std::min(last_report_bytes(route.allowance), route.allowance.available(now));
-  if (fund <= 0 || sessions_.find(route.place) == nullptr) return;
+  if (fund <= 0 || sessions_.find(route.place) == nullptr)
+    return usage_.note_closed(route.place.stream, route.place.site);
   route.allowance.spend(fund);
   last_reports_.push_back({route.place, {}, now, now});
   last_reports_.back().fund.renew(fund, now);
+}
+
+void RelayLink::end_last_reports(const auto& is_over) {
+  for (const LastReport& report : last_reports_)
+    if (is_over(report)) usage_.note_closed(report.place.stream, report.place.site);
+  std::erase_if(last_reports_, is_over);
 }
 
 std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Instant arrived) {
@@ -268,15 +275,14 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   usage_.note_reply(reply);
   if (!reply.saved_report) return delivery;
   unacknowledged_ = 0;
-  std::erase_if(last_reports_, [&](const LastReport& report) {
+  end_last_reports([&](const LastReport& report) {
     return report.place == delivery->place && delivery->asked >= report.began;
   });
   return delivery;
 }
 
 void RelayLink::tick(Instant now) {
-  std::erase_if(last_reports_,
-                [&](const LastReport& report) { return now - report.began >= kLastReportsTake; });
+  end_last_reports([&](const LastReport& report) { return now - report.began >= kLastReportsTake; });
   for (LastReport& report : last_reports_) {
     if (now < report.due) continue;
     // It should include every uplink before it, and those are counted only once they have left.

@@ -71,6 +71,7 @@ class RelayLink {
     Instant due;
   };
 
+  void end_last_reports(const auto& is_over);
   bool post_try_with_report(Route route, wire::UpMessage& message, Instant now);
   bool post_parting_try(const Route& route, wire::UpMessage& message, Instant now);
   bool hand_in_deposit(Route route, const wire::UpMessage& message, Instant now);

@@ -305,6 +305,13 @@ void UsageLog::note_reply(const wire::Reply& reply) {
   if (reply.saved_report) note_saved(reply);
 }
 
+void UsageLog::note_closed(StreamId stream, SiteId site) {
+  const EntryKey last = key_of(on_day(stream, today()), site);
+  for (const auto& [key, totals] : totals_) {
+    if (same_stream(key.stream, stream) && is_news(key, totals, last, {})) stranded_ = true;
+  }
+}
+
 void UsageLog::note_saved(const wire::Reply& reply) {
   const auto report = std::ranges::find(reports_, *reply.saved_report, &wire::UsageReport::number);
   if (report == reports_.end()) return;

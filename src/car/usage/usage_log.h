@@ -49,6 +49,8 @@ class UsageLog {
   // relay from one that only lacks its sender.
   void add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const;
   void note_told(const wire::Origin& origin, StreamId stream_on_day, SiteId site);
+  // That stream has had its last report, at that site. Its other legs are stranded if they did not fit.
+  void note_closed(StreamId stream, SiteId site);
   void note_reply(const wire::Reply& reply);
 
   // What the next uplink of that stream to that site would bring the car's count to, but for its own bytes.
