@@ -6,11 +6,10 @@ namespace {
 // A keeper that hears none of them only hands in a deposit needlessly.
 constexpr int kWithdrawals = 2;
 
-// A burst may lose six datagrams in seven. Among other streams, collisions look like a light burst, and more
-// deposits would add to them.
-Duration deposit_gap(double loss, bool crowded) {
-  return loss <= (crowded ? 0.6 : 0.3) ? kDepositGap : crowded ? 50ms : 25ms;
-}
+// A burst may lose six datagrams in seven. But among other streams, more deposits would add to the
+// collisions.
+constexpr double kHeavyLoss = 0.3;
+constexpr Duration kGapInBurst = 25ms;
 
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
@@ -30,7 +29,8 @@ Instant Depositor::next_wakeup() const {
 
 void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
   ticked_at_ = now;
-  gap_ = usage_.stranded() ? deposit_gap(loss, context_.channel.is_crowded(now)) : kDepositGap;
+  const bool hurried = usage_.stranded() && loss > kHeavyLoss && !context_.channel.is_crowded(now);
+  gap_ = hurried ? kGapInBurst : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
   if (now - given_back_at_ >= kDepositGap / 2) {
