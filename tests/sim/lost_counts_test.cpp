@@ -132,26 +132,6 @@ TEST(KnownBugOfTries, ALoneViewersLastAtItsDeadRelayGoUnbilledIfItThenLosesItsDi
   known_bug([&] { EXPECT_EQ(unbilled, 0); });
 }
 
-// Two senders are killed within half a second, and their disks go back by about two seconds.
-TEST(Deposits, ReachAKeeperThroughABurstBeforeTwoCarsArePutBackAmidRelayFaults) {
-  EXPECT_THAT(judged_run(random_scenario(840000369), 1).verdict,
-              testing::Not(testing::HasSubstr("[ledger.incomplete]")));
-}
-
-TEST(Deposits, OfEitherCarGetThroughARadioThatLosesSixDatagramsInSeven) {
-  for (const int car : {0, 1}) {
-    expect_no_breach(fmt::format(R"(
-      duration_s = 12
-      city.sites = 3
-      convoys = [{{count = 1, cars = 2, sites = [0]}}]
-      events = [{{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4}},
-                {{at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.86}},
-                {{at_s = 6.5, do = "kill_car", convoy = 0, car = {}, for_s = 1, disk = "old", ms = 3500}}])",
-                                 car),
-                     "ledger.incomplete", 10);
-  }
-}
-
 TEST(Deposits, AreNotLeftBehindForTheSakeOfARecordThatNobodyHas) {
   expect_no_breach(R"(
     duration_s = 14

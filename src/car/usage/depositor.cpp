@@ -6,11 +6,6 @@ namespace {
 // A keeper that hears none of them only hands in a deposit needlessly.
 constexpr int kWithdrawals = 2;
 
-// A burst may lose six datagrams in seven. But among other streams, more deposits would add to the
-// collisions.
-constexpr double kHeavyLoss = 0.3;
-constexpr Duration kGapInBurst = 25ms;
-
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
 
@@ -23,14 +18,11 @@ constexpr Duration kKeptAfterStream = 15s;
 Instant Depositor::next_wakeup() const {
   const auto listens = [&](const auto& each) { return ticked_at_ - each.second < kSentAfterStream; };
   const bool owed = withdrawals_owed_ > 0 || usage_.awaits_relay();
-  return owed && std::ranges::any_of(streams_, listens) ? ticked_at_ + std::min(gap_, kDepositGap / 4)
-                                                        : kNever;
+  return owed && std::ranges::any_of(streams_, listens) ? ticked_at_ + kDepositGap / 4 : kNever;
 }
 
-void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
+void Depositor::tick(std::span<const StreamId> streams, Instant now) {
   ticked_at_ = now;
-  const bool hurried = usage_.stranded() && loss > kHeavyLoss && !context_.channel.is_crowded(now);
-  gap_ = hurried ? kGapInBurst : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
   if (now - given_back_at_ >= kDepositGap / 2) {
@@ -39,7 +31,7 @@ void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now
       send(kept, now);
     }
   }
-  if (now - sent_at_ < gap_ || (withdrawals_owed_ == 0 && !usage_.stranded())) return;
+  if (now - sent_at_ < kDepositGap || (withdrawals_owed_ == 0 && !usage_.stranded())) return;
   sent_at_ = now;
   withdrawals_owed_ = usage_.stranded() ? kWithdrawals : withdrawals_owed_ - 1;
   if (streams_.empty()) return;

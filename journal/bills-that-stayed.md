@@ -1,0 +1,49 @@
+# A second look at the wrong bills that stayed
+
+**Decision.** A relay that knows no other clock waits 20 ms for one before it answers an attach of another date. A car deposits the legs that its last report
+left out. The checker counts a deposit that is still kept as held. Three bugs of [last-wrong-bills.md](last-wrong-bills.md) stay.
+
+## Held attaches
+
+**Wrong guess.** We had said that these relays could not do better. But held attaches come together, and the relay answered the first a few milliseconds before one that
+named the new day. That attach is a second clock. In seeds 10000100166 and 11200001822 the relay had peers, but had started under 10 ms earlier.
+
+Those two now pass, as do 830000812, 840002607 and 11200001979. Seed 830000053 already passed before this change, so we could not trace it. An attach that comes alone
+to a relay with no other clock remains a limit. The wait ends for good once a peer's clock agrees or a car reports the time.
+
+## A last report that is cut short
+
+Its acknowledgement told the car that all was saved, so it deposited nothing. In the new test, 7 of 14 legs were then on its own disk alone. A stream that ends with
+unacknowledged legs besides its last now strands the car. Each keeper pays for a hand-in, but only after such a stream.
+
+## The checker
+
+It saw only the entries that their owner held. Counting every kept deposit would have passed a keeper that never hands one in, so a deposit counts only if no relay
+has sent its keeper anything since those bytes.
+
+## Deposits in a burst: built, and left out
+
+A trace of seed 840000369 confirmed the cause: the keeper heard the first deposit, and none of the next five. Every design below mends that seed.
+
+The trials lose 86% on the radio while all relays are dead, and then put one car's disk back. The cost is in points of missed frames, while no relay works and six streams share a channel.
+
+| design | short bills in 100 trials | cost on 802.11p | cost on NR-V2X |
+| --- | --- | --- | --- |
+| every 400 ms (kept) | 62 | | |
+| repeated every 50 ms until a keeper gives a receipt | 5 | 3.5, in 4 seeds | 2.4, in 4 seeds |
+| every 50 ms while every link loses over 30% | 10 | 0.24 ± 0.07 | 0.3 ± 0.3 |
+| the same, over 60% | 20 | 0.03 ± 0.08 | -0.2 ± 0.5 |
+| every 25 ms over 30%, and only with no other stream on the air | 3 | not measured; 0.03 for a lone stream | not measured; 0.05 for a lone stream |
+
+**Wrong guess.** We thought that receipts would be free on a good radio. On a shared channel they were the dearest design.
+
+The last design is the one to take up. It is the commit "Deposit more often only on a channel without other streams". We left it out because it fails
+`ThinStream.AReceiverLeavesARelayThatLosesTheOthersRepairs`. That scenario breaks some rule of failover in 17 of 24 seeds, with the change and without it, but
+not in the same 17, and the test runs only the first. That failover has to be mended first.
+
+## What else stays
+
+- **A lone viewer's last tries.** The last three go to its own relay, 1.25 s apart, and use up its credit. A disk that is lost after them leaves 378 bytes unbilled, and up to 529 with two dead relays. Telling
+  another relay of each would take the credit of three other tries. Having tries name the last reported leg first costs nothing, but gained nothing with one dead relay.
+- **Downlinks to a restarting car.** They are its viewers' urgent requests, which the relay passes to the dead run for about 250 ms. The next run's stream may be on
+  another worker, so telling it takes a shared table, a request that the car has paid for, and a new option. It would not help a car that stays off. We did not build it.
