@@ -120,7 +120,10 @@ TEST(KnownBug, AStreamAtTheLeastRateRunsOutOfBudgetInAFailoverAmidHandoffsAndSpi
 
 // The sender's uplinks are held for 22 s, and its only relay restarts meanwhile.
 TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
-  expect_known_breach_in_search(830001527, "failover.no_repair_path");
+  Scenario scenario = random_scenario(830001527);
+  scenario.midnight_at = 100s;  // a midnight delays the answers, which hides the bug in this seed
+  const std::string verdict = judged_run(scenario, 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[failover.no_repair_path]"))); });
 }
 
 // Six senders of 6 Mbps come and go on a channel of three places.
