@@ -47,3 +47,9 @@ not in the same 17, and the test runs only the first. That failover has to be me
   another relay of each would take the credit of three other tries. Having tries name the last reported leg first costs nothing, but gained nothing with one dead relay.
 - **Downlinks to a restarting car.** They are its viewers' urgent requests, which the relay passes to the dead run for about 250 ms. The next run's stream may be on
   another worker, so telling it takes a shared table, a request that the car has paid for, and a new option. It would not help a car that stays off. We did not build it.
+
+## The search
+
+Of 1,200 seeds from 12300000000, 14 failed before these changes and 17 after. None broke a rule of the ledger or the cap. The three new ones, which end in 078, 328 and 413,
+broke rules of failover. With 24 seeds each, their scenarios broke such a rule in 26 runs before and 21 after, and missed the same share of frames within 0.13 points.
+On `scenarios/street.toml`, upkeep (0.2675%) and missed frames are exactly as before.
