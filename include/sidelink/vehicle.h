@@ -72,6 +72,8 @@ struct Viewer {
 void mask(std::span<uint8_t> i420, const SidelinkCoverage& coverage);
 
 // For Viewer::on_frame: whose camera the frame is from, what it covers, and any warning for the driver.
+// Unverified H.264 goes to on_reference until a viewer has called this, so call it there too if you draw
+// that.
 SidelinkFrameDetails frame_details();
 SidelinkScene frame_scene();  // likewise: what an overlay needs
 

@@ -25,7 +25,7 @@ SidelinkImage plain_image(const Image& image) {
   return {image.width, image.height, image.i420.data(), image.i420.size()};
 }
 
-thread_local const SidelinkFrame* frame_shown = nullptr;
+thread_local const SidelinkFrame* frame_given = nullptr;
 
 const Viewer& viewer_of(void* user) { return *static_cast<const Viewer*>(user); }
 
@@ -35,11 +35,12 @@ void on_show(void* user, const SidelinkFrame* frame) {
     out.image = {image->width, image->height, {image->i420, image->size}};
   else
     out.h264 = {frame->bytes, frame->size};
-  frame_shown = frame;
+  frame_given = frame;
   if (viewer_of(user).on_frame) viewer_of(user).on_frame(out);
 }
 
 void on_late(void* user, const SidelinkFrame* frame) {
+  frame_given = frame;
   if (frame->codec == SIDELINK_CODEC_H264 && viewer_of(user).on_reference)
     viewer_of(user).on_reference({frame->bytes, frame->size});
 }
@@ -69,13 +70,13 @@ void mask(std::span<uint8_t> i420, const SidelinkCoverage& coverage) {
 
 SidelinkFrameDetails frame_details() {
   SidelinkFrameDetails details{};
-  check(sidelink_frame_details(frame_shown, &details));
+  check(sidelink_frame_details(frame_given, &details));
   return details;
 }
 
 SidelinkScene frame_scene() {
   SidelinkScene scene{};
-  check(sidelink_frame_scene(frame_shown, &scene));
+  check(sidelink_frame_scene(frame_given, &scene));
   return scene;
 }
 

@@ -30,8 +30,11 @@ std::string explain_view(CarId sender, car::WatchState state, ViewTrouble own, S
         "car {} offers video but does not answer: it cannot hear us, rejects our credential, or makes no key "
         "frame in time",
         raw(sender));
-  return fmt::format("{} of car {} has been shown for 2 s: {}{}{}", how_much_shown(own), raw(sender),
-                     describe(own), said.empty() ? "" : "; ", said);
+  const std::string_view advice = own == ViewTrouble::kUnlabelled
+                                      ? "; with your own decoder, call sidelink_frame_details() in on_decode"
+                                      : "";
+  return fmt::format("{} of car {} has been shown for 2 s: {}{}{}{}", how_much_shown(own), raw(sender),
+                     describe(own), advice, said.empty() ? "" : "; ", said);
 }
 
 }  // namespace sidelink::node
