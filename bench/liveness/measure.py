@@ -135,14 +135,14 @@ def film(case: Case, sensor: memoryview, to: Path) -> None:
     Path(f"{to}.part").rename(to)
 
 
-def judge(case: Case, sent: Path, program: str, restart: int) -> None:
+def judge(case: Case, sent: Path, options: argparse.Namespace) -> None:
     uncompressed = case.options[-1] == RAW[-1]
     reader = [*FFMPEG, "-f", case.options[-1], *["-s", f"{WIDTH}x{HEIGHT}"] * uncompressed, "-i", str(sent)]
     origin = "direct" if case.encoder == "direct" else "uncompressed" if uncompressed else ""
     origin = origin or str(sent.stat().st_size // len(case.order))
     decode = [*reader, "-fps_mode", "passthrough", *RAW, "-"]
     with subprocess.Popen(decode, stdout=subprocess.PIPE) as decoder:
-        command = [program, str(WIDTH), str(HEIGHT), str(case.fps), origin, str(restart)]
+        command = [options.judge, *map(str, (WIDTH, HEIGHT, case.fps, origin, options.restart, options.age))]
         case.verdicts = subprocess.check_output(command, stdin=decoder.stdout, text=True).strip()
     assert len(case.verdicts) == len(case.order), case.name
     picture = Path(f"{sent}.png")
@@ -162,7 +162,7 @@ def run(options: argparse.Namespace, clip: str, light: str, scene: str) -> list[
             if len(sensor()) < HEALTHY * PICTURE_BYTES:
                 raise SystemExit(f"{clip} has under {HEALTHY} pictures")
             film(case, sensor(), sent)
-        judge(case, sent, options.judge, options.restart)
+        judge(case, sent, options)
     return cases
 
 
@@ -188,6 +188,8 @@ def main() -> None:
     parser.add_argument("--judge", default="build/release/liveness_judge")
     parser.add_argument("--restart", type=int, default=0, metavar="PICTURE",
                         help=f"restart the car there; faults begin at {HEALTHY}")
+    parser.add_argument("--age", type=int, default=0, metavar="PICTURE",
+                        help="leave only sketches of all before it; -1 is a new car's first two minutes")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4)
     options = parser.parse_args()
