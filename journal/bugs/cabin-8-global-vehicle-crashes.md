@@ -11,6 +11,7 @@
 **What lost, and wrong guesses.** The first fix passed the tester's script, but our test still crashed now and then: `OPENSSL_init_crypto` with no
 option does nothing. The test now lets the car run on for a second after the statics have gone.
 
-**Cost.** None.
+**Cost.** We first loaded OpenSSL's texts, so a program's own options against those, or against cleaning up at exit, came too late. The library now gives only
+`OPENSSL_INIT_NO_ATEXIT`, which has no opposite. That still allocates, so `CRYPTO_set_mem_functions()` comes too late.
 
 **Test.** `Ends.test_a_global_vehicle_closes_at_exit_while_no_relay_answers`.

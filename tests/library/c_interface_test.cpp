@@ -769,8 +769,12 @@ TEST_F(CInterface, RefusesBadCallsWithTheCause) {
 }
 
 // OpenSSL has its texts only once somebody has initialised it, which this program has not.
+const char* const kTextAtTheStart = ERR_lib_error_string(ERR_PACK(ERR_LIB_EVP, 0, 0));
+
+TEST(TheLibrary, LoadingItLeavesOpenSslsOptionsToTheProgram) { EXPECT_EQ(kTextAtTheStart, nullptr); }
+
 TEST(KnownBugOfTheLibrary, LoadingItLeavesOpenSslAsItWas) {
-  known_bug([] { EXPECT_EQ(ERR_lib_error_string(ERR_PACK(ERR_LIB_EVP, 0, 0)), nullptr); });
+  known_bug([] { EXPECT_EQ(CRYPTO_set_mem_functions(nullptr, nullptr, nullptr), 1); });
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ namespace {
 // What is made as the library loads outlasts the program's static objects, one of which may close a vehicle.
 [[gnu::constructor]] void outlast_the_program() {
   spdlog::default_logger();
-  OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr);  // with no option, it does nothing
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);  // no option of the program's says the opposite
 }
 
 static_assert(SIDELINK_WATCHES_MAX == car::kWatchesMax);
