@@ -95,7 +95,28 @@ So a restart costs about five more healthy pictures. The share was chosen on tha
 
 The same buffers can also be shuffled two minutes into a run, when they too are only sketches. We had listed that as a guess. A test then showed 14 of 30 such blends
 as live, since the sketches raised a doubt and nothing kept it. Order is now also demanded for the first 96 pictures of a doubt, and none of the 30 passes.
-The cost to healthy pictures was not measured, since no clip of the benchmark lasts two minutes. By the table, we expect about five for each doubt.
+
+## The benchmark saw only a new car
+
+No clip lasts two minutes, so the benchmark never met the rules that need older sketches, although a real car nearly always has some. Its judge now begins with 4,000 blank pictures.
+`--age` puts those later, which leaves only sketches of what came before. Healthy pictures below are of seed 111, at 2 to 4 Mbps. The stale ones are of seed 121 with `--age 140`,
+from a copy of the script in which all 88 cameras shuffle, at 1 to 4 Mbps, and 51 blend or interlace.
+
+| order is demanded | withheld by day, of 5,508 | at night, of 1,160 | dimmed, of 2,592 | stale called live, of 6,600 |
+| --- | ---: | ---: | ---: | ---: |
+| never, in a new car | 5 | 3 | 675 | |
+| only after a restart | 17 | 3 | 754 | 700 |
+| also in a doubt in which a sketch has matched | 17 | 3 | 754 | 508 |
+| **also in any doubt** | 39 | 3 | 763 | 456 |
+
+So that rule costs 0.4 points by day, which takes us past the aim of 0.5%. All of it is under flicker, whose pictures are never in order, so a chance doubt can last its full 96 pictures.
+The narrower rule cost nothing, but passed 52 more stale pictures, and so it lost. We did not trace the step between the first two rows, and the blank pictures may cause it.
+
+The larger finding is the last column. Of those 456, 451 come from cameras that blend or interlace, and the worst passed 63 of its 75. The same cameras passed 29 with a full memory, and 225 after
+a restart. Our earlier figures of 0.07% and 0.05% came from sets with few such cameras.
+
+We then tried a doubt whenever a picture changes by 1.15 to 1.8 times the most of the last 40, with and without disorder, laid over the stored verdicts. All 16 settings cost pictures by day.
+The mildest left 384 stale ones for 63 more healthy ones in both sets, and the strictest left 129 for 2,558. So the bug stays open.
 
 ## A slice that runs on
 

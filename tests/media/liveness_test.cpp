@@ -665,6 +665,17 @@ TEST(Liveness, ShuffledPicturesOfOverTwoMinutesAgoAreFound) {
   EXPECT_EQ(verdicts, std::string(20, '.') + std::string(60, 's'));
 }
 
+TEST(KnownBug, BlendsOfShuffledPicturesOfOverTwoMinutesAgoPassUnderAWiper) {
+  std::vector<Picture> road = lit(film("road", 90), wiper);
+  for (size_t n = 0; n <= 30; ++n) road.push_back(road[n * n % 59]);
+  std::vector<Picture> camera;
+  for (size_t n = 1; n < road.size(); ++n) camera.push_back(blend(road[n - 1], road[n]));
+  camera = encoded(camera, "500k");
+  camera.insert(camera.begin() + 60, 3600, Picture({16, 16}));
+  const std::string verdicts = judge(camera, 500).substr(3690);
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(30, 's')); });
+}
+
 TEST(Limit, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {
   const std::vector<Picture> road = film("road", 40);
   std::vector<Picture> twice = road;
