@@ -23,6 +23,18 @@ reader's stream. With a camera of 35 to 45 ms and no fault but a busy machine, f
 minute. A player that does not open the pipe again would then keep that road for good, which is worse, so we undid it. A pause just after the last
 byte is as late, and no writer can see it.
 
+Reviews then showed that finishing is a choice, so we measured the cut again. It takes two lines: a road is stalled at its deadline, and the output wakes then.
+The known bug's test then holds. ffmpeg read 2,700 pictures at 720p, on four cores.
+
+| time left for a picture | busy loops on those cores | streams that ended, and pictures shown | the same with 4 ms more allowance |
+| --- | ---: | --- | --- |
+| 25 ms, but 0 to 15 for a tenth | 0 | 0 and 2,636 | 0 and 2,594 |
+| the same | 4 | 0 and 2,606 | 0 and 2,592 |
+| 0 to 15 ms | 0 | 0 and 2,202 | 0 and 1,514 |
+| the same | 8 | 2 and 1,901 | 0 and 976 |
+
+We had expected far more ends, so the cut is probably the right fix. It is not made yet, because about ten readers in our tests and benchmarks do not open the pipe again, and must learn to first.
+
 **Cost.** At 1280 by 720 a frame must be ready 2.2 ms before its deadline, where it was 0.75. The frames that this costs have not been measured.
 
 **Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`. `KnownBugOfPipes.AReaderThatPausesInsideAPictureFinishesItLate` shows the pause.
