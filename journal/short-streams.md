@@ -31,3 +31,8 @@ violations went from 15 to 8, 7 and 13. Streams of 0.5 Mbps with 15% fades had 1
 Missed frames vary by nearly three points from seed to seed, so that column decides nothing. The rule left two thirds of the violations, and spent more bytes on no more rescues, so it was not kept.
 
 A broken `rescues_stopped` was once seen on `busy-street` with seed 960002. It did not come again with resends on or off, on the whole scenario or on the smaller one of `both_paths.py`.
+
+## The next search
+
+Of 2,100 fresh seeds (300 from 857000000 on, and 1,800 from 857001000 on), 10 failed, so the rate is as it was. Two failures of promise 5 were of new kinds, and have rows in the known issues.
+In 857001305 a new viewer's clock bound was 45 ms loose until its first notice came, which the checker does not allow for. We did not trace 857001111.

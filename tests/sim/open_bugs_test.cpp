@@ -84,6 +84,15 @@ TEST(KnownBug, AViewerThatJoinsInABurstHasItsPathLate) {
   expect_known_breach_in_search(840002932, "failover.no_path_before_joining");
 }
 
+// It restarts 39 ms before the radio goes out for 2.5 s, and its relay is paused meanwhile.
+TEST(KnownBug, AViewerOfASlowStreamThatRestartsIntoABlackoutHasItsPathLate) {
+  expect_known_breach_in_search(857001111, "failover.no_repair_path");
+}
+
+TEST(KnownBug, TheCheckerAllowsNoDoubtOfClocksBeforeAViewersFirstNotice) {
+  expect_known_breach_in_search(857001305, "failover.direct_video_interrupted");
+}
+
 TEST(KnownBug, OneOfAThinStreamsReceiversGoesSecondsWithoutARescue) {
   expect_known_breach(R"(
     duration_s = 25
