@@ -100,5 +100,5 @@ A run before it, on ten cores that other work shared, had only 6 relays ready af
 - A car that loses its disk is counted with the version that it had, until it fetches that again.
 - A relay writes a whole edition to its disk for a change of one chunk.
 - The fault search has no settings.
-- A relay on an empty disk goes by its own files until a courier comes. It answered an operator who had been revoked since for 1.8 to 5.8 s.
+- A relay on an empty disk [asks for revocations as it starts](asking-at-the-start.md), but has its own sites and credentials until a courier comes.
 - Revocations from an older folder reach only the relays that are up, until `--overwrite`.

@@ -33,7 +33,7 @@ Each mended one was tried again.
 3. **Acknowledged bytes were lost in a city that had grown by `apply`.** A relay on an empty disk went by its first city file, of one site, and acknowledged alone. A sure bill lacked 245 bytes. Mended: such a relay refuses the growth until it has the file.
 4. **Video that a maker's socket never sent earned budget.** Behind a short queue, cellular took 9.3% of what was aired. Mended.
 5. **A suspended radio's frames went over cellular,** though they had never been on the air: 54 kB in three suspensions. Mended. I first called it harmless, but it breaks the clause `unknown_packet`.
-6. **A relay on an empty disk is ready, and answers a revoked operator,** for 1.8 to 5.8 s. This is open, with an expected failure.
+6. **A relay on an empty disk is ready, and answers a revoked operator,** for 1.8 to 5.8 s. It was [mended](asking-at-the-start.md) after this check.
 7. **A rate of 0.1 Mbps could not be undone,** because the sender could no longer pay to ask. `apply` now refuses it.
 
 Reading suggested three more: deliveries that were confirmed before they were saved, a rate that did not reach the library's pictures, and stale sites after `--overwrite`.

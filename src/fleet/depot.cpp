@@ -154,6 +154,11 @@ Result<Bytes> Depot::go_on(Arrival& arrival) {
   });
 }
 
+bool asks_only_for_records(std::string_view request) {
+  const auto verb = ByteReader(bytes_of(request)).get<Verb>();
+  return verb == Verb::kStampsInUse || verb == Verb::kRecords;
+}
+
 Result<Stamps> stamps_at(const DepotCall& call) {
   return send(call, {raw(Verb::kStamps)}).and_then(stamps_in);
 }

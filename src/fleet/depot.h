@@ -48,6 +48,9 @@ class Depot {
   Editions held_;
 };
 
+bool asks_only_for_records(
+    std::string_view request);  // or for the stamps that say whether there are new ones
+
 // The giver's end. A call sends one request to a depot, and gives its answer.
 using DepotCall = std::function<Result<std::string>(const std::string&)>;
 

@@ -15,10 +15,11 @@ using wire::Role;
 struct DeliveryAdmission : testing::Test {
   // `told` is what the giver says of the fleet's keys.
   Result<std::string> give(const wire::Identity& giver, const wire::Trust& told,
-                           QueryClient::Lapsed lapsed = QueryClient::Lapsed::kServed) const {
+                           QueryClient::Lapsed lapsed = QueryClient::Lapsed::kServed,
+                           const std::string& request = "") const {
     wire::City city{.sites = wire::grid_sites(1), .trust = told};
     city.sites[0].query = loopback_address(server->port());
-    return QueryClient(city, giver).depot(SiteId{0}, lapsed)("");
+    return QueryClient(city, giver).depot(SiteId{0}, lapsed)(request);
   }
   Result<std::string> give(const wire::Fleet& by, Role role) {
     return give(by.issue(role, 1, entropy), by.trust());
@@ -30,7 +31,8 @@ struct DeliveryAdmission : testing::Test {
       QueryServer::start({.listen = loopback_address(0),
                           .identity = fleet.issue(Role::kRelay, 0, entropy),
                           .trust = fleet.trust(),
-                          .deliver = [](const wire::Credential&, std::string_view) { return "taken"; }})
+                          .deliver = [](const wire::Credential&, std::string_view) { return "taken"; },
+                          .is_public = [](std::string_view request) { return request == "public"; }})
           .value();
 };
 
@@ -70,6 +72,23 @@ TEST_F(DeliveryAdmission, RefusesARetiredKeyAndAllThatItAdds) {
   server->set_trust(fleet.trust());
   for (int rotations = 0; rotations < 3; ++rotations, thief.rotate_key(entropy))
     EXPECT_FALSE(give(thief, Role::kOperator)) << rotations;
+}
+
+TEST_F(DeliveryAdmission, LetsARelayThatHasMissedARotationAskOnlyForWhatIsPublic) {
+  const wire::Fleet before = fleet;
+  const auto ask = [&](const wire::Fleet& by, Role role, uint32_t id) {
+    return give(by.issue(role, id, entropy), before.trust(), QueryClient::Lapsed::kServed, "public");
+  };
+  fleet.revoke(Role::kRelay, 2);
+  fleet.rotate_key(entropy);
+  fleet.retire_old_keys();
+  server->set_identity(fleet.issue(Role::kRelay, 0, entropy));
+  server->set_trust(fleet.trust());
+  EXPECT_EQ(ask(before, Role::kRelay, 1), "taken");
+  EXPECT_FALSE(give(before, Role::kRelay));
+  EXPECT_FALSE(ask(before, Role::kRelay, 2));
+  EXPECT_FALSE(ask(before, Role::kOperator, 1));
+  EXPECT_FALSE(ask(wire::Fleet(entropy), Role::kRelay, 1));
 }
 
 }  // namespace

@@ -8,7 +8,6 @@ from pathlib import Path
 
 from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
 from homes import CITY, LIST, HomesTest
-from known_bug import known_bug
 
 MANUAL = Path(__file__).parents[2] / "docs/changes.md"
 PARTS = ("city", "settings", "sites", "credentials")
@@ -216,7 +215,7 @@ class Apply(HomesTest):
         self.apply()
         self.assertTrue(obstacle.is_file())
 
-    def test_known_bug_a_relay_on_an_empty_disk_admits_the_revoked_until_a_delivery_comes(self) -> None:
+    def test_a_relay_on_an_empty_disk_refuses_the_revoked_before_any_delivery_comes(self) -> None:
         self.down.start()
         relay, port = self.relays[0], f"127.0.0.1:{free_port()}"
         stolen = re.sub(r'query = ".*"', f'query = "{port}"', (self.folder / CITY).read_text(), count=1)
@@ -228,8 +227,7 @@ class Apply(HomesTest):
         relay.start()
         self.assertIn(port, stolen)
         (self.folder / CITY).write_text(stolen)
-        with known_bug():
-            self.assertNotRegex(self.status().stdout, r"\n +0 +(not )?ready")
+        self.assertNotRegex(self.status().stdout, r"\n +0 +(not )?ready")
 
 
 class NewSite(FleetTest):

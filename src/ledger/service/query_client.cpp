@@ -190,10 +190,10 @@ class QueryClient::Session {
   }
 
   void open(Lane& lane, const wire::Site& site) const {
-    lane.admit = [this, &lane, id = site.id](const wire::Credential& credential, const X509*) {
+    lane.admit = [this, &lane, id = site.id](const wire::Credential& credential, const X509* shown) {
       const wire::Trust& trust = client_.city_.trust;
       const bool excused = lapsed_ == Lapsed::kServed && credential.role == wire::Role::kRelay &&
-                           credential.id == raw(id) && trust.once_issued(credential);
+                           credential.id == raw(id) && with_keys_in(shown, trust).once_issued(credential);
       lane.refusal = excused ? nullptr : refusal_of(credential, id, trust);
       return lane.refusal == nullptr;
     };

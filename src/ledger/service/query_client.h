@@ -25,7 +25,8 @@ class QueryClient {
   // Tells one relay to catch up without the missing sites.
   Result<> write_off(SiteId site, const WriteOff& order) const;
   // Sends requests to one relay's depot. This client must outlive it. A relay whose credential has lapsed
-  // must be given its renewal, but what it says is not to be built on.
+  // must be given its renewal, but what it says is not to be built on. The same goes for one whose fleet key
+  // is later than any that this client knows.
   enum class Lapsed : uint8_t { kRefused, kServed };
   std::function<Result<std::string>(const std::string&)> depot(SiteId site, Lapsed lapsed) const;
 

@@ -40,7 +40,8 @@ Result<Question> question_from(wire::Role asker, std::string_view body) {
 }  // namespace
 
 struct QueryServer::State {
-  explicit State(Options given) : options(std::move(given)), certificate(options.identity) {}
+  explicit State(Options given)
+      : options(std::move(given)), certificate(options.identity, options.trust.key_records()) {}
 
   static int show_certificate(SSL* connection, void* self) {
     auto& state = *static_cast<State*>(self);
@@ -71,10 +72,17 @@ struct QueryServer::State {
            with_keys_in(shown, trust()).accepts(credential, wall_time_now());
   }
 
+  // One that has missed a whole rotation may only read, since a thief of the retired key can pass for it.
+  bool may_catch_up(const wire::Credential& credential) {
+    return options.is_public && credential.role == wire::Role::kRelay && trust().once_issued(credential);
+  }
+
   http::Response answer(const http::Request& request) {
     // A connection can outlive its credential.
     const auto credential = credential_in(request.certificate);
-    if (credential && request.path == kDeliveryPath && may_deliver(*credential, request.certificate)) {
+    if (credential && request.path == kDeliveryPath &&
+        (may_deliver(*credential, request.certificate) ||
+         (may_catch_up(*credential) && options.is_public(request.body)))) {
       Result<std::string> reply = options.deliver(*credential, request.body);
       if (!reply) return refuse(kBadRequest, reply.error().message);
       return {.body = std::move(*reply), .type = kBodyType};
@@ -148,7 +156,7 @@ struct QueryServer::State {
   Options options;
   Certificate certificate;
   const Admit admit = [this](const wire::Credential& credential, const X509* shown) {
-    return may_ask(credential) || may_deliver(credential, shown);
+    return may_ask(credential) || may_deliver(credential, shown) || may_catch_up(credential);
   };
   std::unique_ptr<http::Server> server;
 };
@@ -183,14 +191,15 @@ uint16_t QueryServer::port() const { return state_->server->address().port; }
 
 void QueryServer::set_trust(const wire::Trust& trust) {
   const std::scoped_lock lock(state_->mutex);
+  if (trust.key_records() != state_->options.trust.key_records())
+    state_->certificate = Certificate(state_->options.identity, trust.key_records());
   state_->options.trust = trust;
 }
 
 void QueryServer::set_identity(const wire::Identity& identity) {
-  Certificate certificate(identity);
   const std::scoped_lock lock(state_->mutex);
   state_->options.identity = identity;
-  state_->certificate = std::move(certificate);
+  state_->certificate = Certificate(identity, state_->options.trust.key_records());
 }
 
 }  // namespace sidelink::ledger

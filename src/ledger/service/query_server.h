@@ -20,6 +20,8 @@ class QueryServer {
     std::function<std::string()> status;                    // what QueryClient::status() gets; optional
     std::function<Result<>(const WriteOff&)> write_off;     // optional
     std::function<Result<std::string>(const wire::Credential&, std::string_view)> deliver;  // optional
+    // Which of those requests a relay may make although the fleet key that signed it is retired; optional.
+    std::function<bool(std::string_view)> is_public{};
   };
 
   static Result<std::unique_ptr<QueryServer>> start(Options options);

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 #include <net/if.h>
+#include <spdlog/spdlog.h>
 
 #include "base/version.h"
 #include "fleet/sites.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/read.h"
+#include "ledger/service/query_client.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
 #include "node/io/usage.h"
@@ -22,6 +24,7 @@ constexpr Duration kSampleEvery = 5s;
 constexpr Duration kAlarmsEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kKeepAnsweredEvery = 500ms;
+constexpr Duration kPeerAnswerWait = 1s;
 constexpr Duration kCensusEvery = 10s;
 constexpr Duration kCensusRetry = 200ms;  // while the ledger is catching up
 
@@ -139,6 +142,7 @@ Result<> RelayService::start_core() {
   if (!store) return blame(config_.member.file, "data", store.error());
   store_ = std::move(*store);
 
+  catch_up_on_records();
   relay::Config core = config_.core;
   core.site = site_;
   core.identity = member_files_.identity;
@@ -151,6 +155,25 @@ Result<> RelayService::start_core() {
   process_ = std::move(*process);
   samples_.fill(sample());
   return {};
+}
+
+// Nobody is served before this. Cars' datagrams wait in the socket meanwhile.
+void RelayService::catch_up_on_records() {
+  const auto city = std::make_shared<wire::City>(*member_files_.city);
+  const auto client = std::make_shared<ledger::QueryClient>(*city, member_files_.identity, kPeerAnswerWait);
+  const auto connect = [client](SiteId peer) {
+    return client->depot(peer, ledger::QueryClient::Lapsed::kServed);
+  };
+  const std::vector<SiteId> peers = fleet::peers_to_ask(*city, site_, SystemEntropy().next());
+  const auto [trust, peers_heard] = inquiry_.emplace(*city, peers, connect).findings();
+  if (peers_heard == 0 && !peers.empty())
+    spdlog::info("no other relay answers yet, so this one starts with the revocations that it has");
+  if (const size_t missed = trust.record_count() - city->trust.record_count(); missed > 0)
+    spdlog::info("other relays had {} more records of revocations and fleet keys, which are now in force",
+                 missed);
+  city->trust = trust;
+  member_files_.city = city;
+  drop_void_key(member_files_.identity, trust);
 }
 
 Result<> RelayService::start_servers() {
@@ -170,7 +193,8 @@ Result<> RelayService::start_servers() {
        .answer = [this](const ledger::Question& question) { return process_->core().answer(question); },
        .status = tell_status,
        .write_off = write_off,
-       .deliver = std::bind_front(&Deliveries::answer, &*deliveries_)});
+       .deliver = std::bind_front(&Deliveries::answer, &*deliveries_),
+       .is_public = fleet::asks_only_for_records});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();

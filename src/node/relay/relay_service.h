@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "fleet/inquiry.h"
 #include "ledger/service/query_server.h"
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
@@ -44,6 +45,7 @@ class RelayService {
   RelayService(EventLoop& loop, RelayConfig config, MemberFiles member_files);
   Result<> check_listed(const MemberFiles& member_files) const;
   Result<> start_core();
+  void catch_up_on_records();
   Result<> start_servers();
   Result<> adopt(const MemberFiles& member_files);
   void finish_reload(const Result<MemberFiles>& loaded, const std::shared_ptr<const wire::City>& if_refused);
@@ -75,6 +77,7 @@ class RelayService {
   Delivered delivered_;
   bool delivered_during_reload_ = false;
   size_t reloads_asked_ = 0;  // and not finished. One is under way, and the rest need only one more
+  std::optional<fleet::Inquiry> inquiry_;
   std::unique_ptr<UdpSocket> socket_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;

@@ -1,0 +1,99 @@
+"""A relay starts without the newest revocations. No delivery can reach it, so it knows only what it asks."""
+
+import re
+import shutil
+import signal
+import subprocess
+import time
+
+from fleet import SIDELINK, free_port, until
+from homes import CITY, HomesTest
+
+
+class MissedRevocations(HomesTest):
+    car_count = 2
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.relay, *self.peers = self.relays
+        self.data = self.home(self.relay) / "data"
+        self.port = f"127.0.0.1:{free_port()}"
+        self.thief = self.folder.with_name("thief")
+        self.thief.mkdir()
+        shutil.copy(self.folder / "operator-1.key", self.thief)
+        city = (self.folder / CITY).read_text()
+        (self.thief / CITY).write_text(re.sub(r'query = ".*"', f'query = "{self.port}"', city, count=1))
+        for relay in self.relays:
+            relay.start()
+        until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
+        self.relay.config.write_text(f'query_listen = "{self.port}"\n{self.relay.config.read_text()}')
+
+    def revoke(self, apply_exits: int) -> None:
+        self.sidelink("revoke", "operator", "1")
+        self.sidelink("revoke", "car", "1")
+        self.sidelink("apply", expect=apply_exits)
+
+    def answers_the_thief(self) -> bool:
+        said = subprocess.run([SIDELINK, "status"], cwd=self.thief, capture_output=True, text=True).stdout
+        return bool(re.search(r"\n +0 +(not )?ready", said))
+
+    def test_one_that_was_down_admits_no_revoked_car_or_operator(self) -> None:
+        self.relay.stop()
+        self.revoke(apply_exits=1)
+        self.relay.start()
+        self.assertFalse(self.answers_the_thief())
+        for peer in self.peers:
+            peer.stop(signal.SIGKILL)
+        for car in self.cars:
+            car.start()
+        counts = ("attaches_total", "unauthentic_total")
+        until("the stolen car tries it", lambda: any(map(self.relay.metric, counts)))
+        self.assertEqual(self.relay.metric("attaches_total"), 0)
+
+    def test_an_old_disk_learns_from_the_one_peer_that_answers_and_keeps_that(self) -> None:
+        old = self.data.with_name("old")
+        self.relay.send(signal.SIGSTOP)
+        shutil.copytree(self.data, old)
+        self.relay.send(signal.SIGCONT)
+        self.revoke(apply_exits=0)
+        self.relay.stop()
+        shutil.rmtree(self.data)
+        old.rename(self.data)
+        for peer in self.peers:
+            peer.send(signal.SIGSTOP)
+            self.relay.start()
+            self.assertFalse(self.answers_the_thief())
+            self.assertEqual(self.relay.stop(), 0)
+
+    def test_an_empty_disk_learns_though_its_files_are_from_before_a_rotation(self) -> None:
+        self.sidelink("rotate", "fleet")
+        self.sidelink("renew", "--days", "200")
+        self.sidelink("apply")
+        self.sidelink("rotate", "fleet", "--finish")
+        self.sidelink("apply")
+        self.relay.stop()
+        shutil.rmtree(self.data)
+        self.relay.start()
+        self.assertFalse(self.answers_the_thief())
+
+    def test_cars_are_back_within_2_s_though_no_peer_answers(self) -> None:
+        for car in self.cars:
+            car.start()
+        until("the viewer has a seat", lambda: self.relay.metric("seats_total"))
+        self.cars[1].await_more("frames_received_total", 60)
+        for peer in self.peers:
+            peer.send(signal.SIGSTOP)
+        self.relay.stop(signal.SIGKILL)
+        began = time.monotonic()
+        self.relay.start()
+        until("it has one again", lambda: self.relay.metric("seats_total"))
+        self.assertLess(time.monotonic() - began, 2)
+
+    def test_limit_a_relay_that_no_peer_answers_admits_those_whose_revocation_it_missed(self) -> None:
+        self.relay.stop()
+        self.revoke(apply_exits=1)
+        for peer in self.peers:
+            peer.send(signal.SIGSTOP)
+        self.relay.start()
+        self.assertTrue(self.answers_the_thief())
+        until("it says so", lambda: "no other relay answers" in self.relay.log.read_text())
