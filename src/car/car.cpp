@@ -203,6 +203,7 @@ struct Car::Parts {
     if (std::exchange(settings, next) == next) return;
     end_stream(now);
     context.config.policy = with_settings(own_policy, settings);
+    if (!context.policy().direct_resend) context.air = AirGauge(context.policy().channel);  // with no room
     if (source) declare_source();
   }
 
