@@ -30,6 +30,20 @@ The first plan used the couriers' connections as they were. But `apply` never ch
 It would have refused every peer's certificate, and every peer would have refused its own. So the server's certificate now carries the changes of keys too, and a relay's
 credential from a retired key may read the stamps and the records, which are no secret. It can give nothing, and cannot take a depot's turn.
 
+## Measured
+
+These are the seconds from starting a relay on an empty disk until `/health` answers, over loopback on five cores. The two builds alternated, three times each.
+
+| city | before | now |
+| --- | --- | --- |
+| 40 sites, all running | 0.05 to 0.07 | 0.15 to 0.19 |
+| 40 sites, all others paused | 0.04 to 0.05 | 0.55 |
+| 40 sites, of which three run and have 80,000 more revocations | 0.04 to 0.05, without them | 0.24 to 0.35, with them |
+| 600 sites, of which none runs | 0.19 | 0.36 to 0.40 |
+| 600 sites, of which one runs | 0.15 to 0.20 | 0.34 to 0.45 |
+
+Just after the start, the relay held 2 to 9 MB more, and 14 MB more with those revocations. We did not start 600 relays together.
+
 ## What is left
 
 - A relay that nobody answers cannot tell a missed revocation from none. That is among the [requirements](../docs/requirements.md#keys). One that was paused or cut off still waits for a courier.

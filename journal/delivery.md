@@ -42,6 +42,7 @@ backup overtake one new site. They now go alone.
 | `--overwrite` dropped a site that the backup had never had. Nobody told its relay, and its cars stayed there with no repairs. | Such a folder is refused. A site that serves no cars is not noticed. |
 | A rate of 0.1 Mbps left a sender no bytes with which to hear of the next settings. | Such a file is refused. |
 | A viewer whose sender restarted at once was never between streams, and a program's own pictures kept the old rate. | An offer of another stream ends the old one for this purpose, and that feed is opened again. |
+| A car went on resending after the fleet had turned that off, since its gauge kept the room that it had last measured. | The gauge is reset. |
 | A city that was refused again and again restarted any reload that was under way. | Only a change does. |
 
 ## To cars
