@@ -204,6 +204,27 @@ TEST_F(Stamps, OneIsWrittenOnlyToTheHomesThatItIsNamedFor) {
   EXPECT_FALSE(city_.nodes[home(3)].disk.totals.contains(look.next_stamp.key));
 }
 
+TEST_F(Stamps, OneIsLeftThoughOtherHomesAnswerFromAnyQuestionOn) {
+  const SiteId first = layout_.homes(kShard)[kShard % 5];
+  const Disks unstamped = snapshot();
+  for (const bool returns : {false, true}) {
+    for (int change_at = 0; change_at < 6; ++change_at) {
+      SCOPED_TRACE(fmt::format("returns {}, at question {}", returns, change_at));
+      std::atomic<int> asked = 0;
+      const AskSite ask = [&](SiteId home, const Question& question) -> Result<Answer> {
+        if (!returns && !question.last_resort) return fail("{}", kPassedOver);
+        const bool down = home == first && (asked++ < change_at) == returns;
+        return down ? fail("down") : city_.ask()(home, question);
+      };
+      StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+      EXPECT_TRUE(seen.note(layout_, seen.look(layout_, kShard, ask).value(), ask) && seen.save());
+      put_back(unstamped);
+      EXPECT_TRUE(doubts());
+      std::filesystem::remove(folder_ / "ours");
+    }
+  }
+}
+
 TEST_F(Stamps, ACityThatBeganAnewIsNoticedThoughOldDisksReturnBeforeAnyBill) {
   for (const int on : {0, 1, 2, 3}) {
     EXPECT_FALSE(doubts(on));

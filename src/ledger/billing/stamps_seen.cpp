@@ -14,6 +14,7 @@ constexpr std::string_view kHeadingOfFormat1 = "sidelink stamps 1\n";
 constexpr size_t kChecksumBytes = 32;
 
 constexpr uint32_t kNeverWritten = 0;  // a stamp of this name keeps its shard in doubt
+constexpr int kLooksMax = 8;
 
 uint64_t id_of(const Loss& loss) {
   return mix(static_cast<uint64_t>(loss.when.time_since_epoch().count()) << 16 | raw(loss.site));
@@ -182,7 +183,6 @@ Result<bool> StampsSeen::is_unnoticed(const Layout& layout, Shard shard, const A
 
 // The days are read first, so that stamps which are still there vouch for their statements.
 Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask) const {
-  const EpochNumber epoch = layout.epoch(shard).number;
   std::set<SiteId> homes;
   Result<ClosedDays> days = read_closed_days(layout, shard, [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
@@ -194,7 +194,6 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   for (const SiteId home : homes) name += mix(raw(home));
   Look look{shard, std::move(*days), Losses(), {stamp_key(shard, static_cast<uint32_t>(mix(name)))}};
 
-  look.epoch = epoch;
   const Seen& seen = shards_[shard];
   const AskSite ask_and_note = [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
@@ -273,9 +272,10 @@ Result<> StampsSeen::stamp_once_named(const Layout& layout, const Look& look, Da
   });
 }
 
-// Where a home that was read takes no write, as on a full disk, the others get a stamp of another name.
+// The homes that were read may make no majority: one takes no write, as on a full disk, or others answered a
+// part of the look, or the shard has moved. It then looks again, for a stamp of another name.
 Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::vector<Row>& with,
-                           const AskSite& ask) {
+                           const AskSite& ask, int looks) {
   std::vector<Row> rows = with;
   rows.push_back(look.next_stamp);
   std::set<SiteId> failed;
@@ -284,7 +284,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
       write_rows(layout, look.shard, rows, [&](SiteId home, const Question& question) -> Result<Answer> {
         if (!look.homes.contains(home)) return fail("it was not read");
         Result<Answer> answer = ask(home, question);
-        if (answer && answer->referral) return answer;
+        if (answer ? answer->referral.has_value() : answer.error().message == kPassedOver) return answer;
         // The look has not seen the start of a home that has restarted since.
         if (answer && life_of(home, *answer) != look.homes.at(home)) answer = fail("it has restarted");
         (answer ? took_it : failed).insert(home);
@@ -295,12 +295,11 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
       return failed.contains(home) ? Result<Answer>(fail("it took no write")) : ask(home, question);
     };
     Result<Look> again = this->look(layout, look.shard, ask_others);
-    const bool has_moved = layout.epoch(look.shard).number != look.epoch;
-    if ((failed.empty() && !has_moved) || !again || (look.lost.rows().empty() && !again->lost.rows().empty()))
+    if (looks == kLooksMax || !again || (look.lost.rows().empty() && !again->lost.rows().empty()))
       return written;
     again->lost = look.lost;
     again->days = look.days;
-    return raise(layout, *again, with, ask_others);
+    return raise(layout, *again, with, ask_others, looks + 1);
   }
   const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());

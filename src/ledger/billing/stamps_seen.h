@@ -40,7 +40,6 @@ class StampsSeen {
     std::set<uint64_t> events{};
     // The relays have noticed nothing here, so their silence about other shards means nothing either.
     bool unnoticed = false;
-    EpochNumber epoch = kUnknownEpoch;  // in which the look began
 
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
@@ -77,7 +76,8 @@ class StampsSeen {
   bool shows_a_loss(Shard shard, const std::vector<Row>& stamps) const;
   Result<bool> is_unnoticed(const Layout& layout, Shard shard, const AskSite& ask) const;
   Result<> read_file();
-  Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask);
+  Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask,
+                 int looks = 1);
 
   std::filesystem::path path_;
   uint64_t random_ = 0;   // is drawn with the file
