@@ -97,6 +97,7 @@ void Accounts::confirm(WallTime time, Instant now) {
 
 void Accounts::note_clock_check(CarId car, const wire::ClockCheck& check, Instant now) {
   context_.commons.agreed.set(check.agreed, now);
+  context_.commons.clock_error = context_.wall - check.agreed;
   if (clocks_agree(check.agreed, context_.wall)) confirm(context_.wall, now);
   if (!check.own_is_wrong) return;
   context_.counters.add(Counter::kCarClocksWrong);
@@ -133,6 +134,11 @@ bool Accounts::doubts_day(Day day, Instant now) const {
 
 WallTime Accounts::agreed_time(Instant now) const {
   return context_.commons.agreed.read(now).value_or(context_.wall);
+}
+
+std::chrono::seconds Accounts::clock_error(Instant now) const {
+  const std::chrono::seconds error = context_.wall - agreed_time(now);
+  return std::chrono::abs(error - context_.commons.clock_error.load()) <= kClocksAgreeWithin ? error : 0s;
 }
 
 void Accounts::note_session_ended(uint32_t id) { opened_.erase(id); }

@@ -74,6 +74,9 @@ class Accounts {
 
   void note_peers_time(SiteId site, WallTime time, Instant now);
   WallTime agreed_time(Instant now) const;  // as a car last reported it, or else by our own clock
+  // How far our clock is ahead of that. It is zero once ours has been stepped, since the others may have
+  // been.
+  std::chrono::seconds clock_error(Instant now) const;
 
  private:
   struct Key {

@@ -47,6 +47,8 @@ struct Commons {
   RecentTime confirmed;         // a relay's clock that another clock has agreed with
   RecentTime unstepped;         // what that would read, had it not lately jumped ahead
   std::atomic<Day> seconded{};  // the last day that both our clock and an attach named
+  // How far our clock was ahead of `agreed` when that was reported.
+  std::atomic<std::chrono::seconds> clock_error{};
   std::atomic<CarId> car_with_wrong_clock{};
   SharedMap<WriterId> outdated_runs;  // that have reported a release before kOldestServed
   SharedMap<KnownCar> known_cars;

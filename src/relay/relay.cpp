@@ -288,6 +288,8 @@ void Relay::note_peers_time(SiteId site, WallTime time, Instant now) {
 
 WallTime Relay::agreed_time(Instant now) const { return parts_->accounts.agreed_time(now); }
 
+std::chrono::seconds Relay::clock_error(Instant now) const { return parts_->accounts.clock_error(now); }
+
 CarId Relay::car_with_wrong_clock() const { return parts_->context.commons.car_with_wrong_clock; }
 
 WriterId Relay::incarnation() const { return parts_->context.incarnation; }

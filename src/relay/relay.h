@@ -54,7 +54,8 @@ class Relay {
 
   void note_peers_time(SiteId site, WallTime time, Instant now);
   WallTime agreed_time(Instant now) const;  // as its cars have reported it, or else by its own clock
-  CarId car_with_wrong_clock() const;       // the last one counted
+  std::chrono::seconds clock_error(Instant now) const;  // how far its own is known to be ahead
+  CarId car_with_wrong_clock() const;                   // the last one counted
   WriterId incarnation() const;
   std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
   Load load(Instant now) const;

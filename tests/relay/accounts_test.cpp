@@ -101,6 +101,21 @@ TEST(Accounts, DaysThatTheClocksHaveJustBeenSteppedPastHaveJustEnded) {
   EXPECT_EQ(accounts.day_after_midnight(kDay, now + 11min), kDay);
 }
 
+TEST(Accounts, ACarsReportJudgesTheRelaysClockAsItReadThen) {
+  constexpr WallTime kNoon = Day{std::chrono::year{2027} / 1 / 5} + 12h;
+  SeededEntropy entropy(1);
+  relay::Context context{.entropy = entropy, .wall = kNoon};
+  relay::Accounts accounts(context);
+  const Instant now{};
+  accounts.submit_report({}, {}, {}, {.clock = wire::ClockCheck{kNoon}}, {}, now);
+  context.wall = kNoon + 24h + 30s;
+  EXPECT_EQ(accounts.clock_error(now + 30s), 0s) << "every clock may have been stepped";
+  accounts.submit_report({}, {}, {}, {.clock = wire::ClockCheck{kNoon + 30s}}, {}, now + 30s);
+  EXPECT_EQ(accounts.clock_error(now + 30s), 24h);
+  context.wall = kNoon + 40s;
+  EXPECT_EQ(accounts.clock_error(now + 40s), 0s) << "it has been set right";
+}
+
 TEST(Accounts, ACarWasLastSeenAtTheTimeOnWhichTheClocksAgree) {
   constexpr Day kDay{std::chrono::year{2027} / 1 / 5};
   SeededEntropy entropy(1);

@@ -357,10 +357,9 @@ Instant RelayService::review_alarms() {
   (void)store_->timely();  // which logs a disk that hangs
   alarms_.review(site_, process_->core().ledger_status(), twins());
   const Instant now = clock_.now();
-  const WallTime wall = clock_.wall();
-  clock_monitor_.look(wall, wall - process_->core().relay().agreed_time(now),
-                      member_files_.identity.credential, member_files_.city->trust, now);
   const relay::Relay& relay = process_->core().relay();
+  clock_monitor_.look(clock_.wall(), relay.clock_error(now), member_files_.identity.credential,
+                      member_files_.city->trust, now);
   const auto counters = process_->traffic().counters;
   clock_monitor_.look_at_cars(counters[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(), now);
   for (const Address& old : process_->take_old_version_senders()) {
