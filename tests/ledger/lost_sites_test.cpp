@@ -318,7 +318,8 @@ TEST(LostSites, ASiteWhoseAdditionIsUndoneCountsAsALostDisk) {
   write_off_everywhere(city, {site(5)}, city.wall);
   ASSERT_TRUE(settles(city));
   EXPECT_THAT(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(),
-              testing::HasSubstr("loss was accepted (site 5"));
+              testing::AllOf(testing::HasSubstr("loss was accepted (site 5"),
+                             testing::HasSubstr("(site 0, site 1, site 5)")));
 }
 
 TEST(KnownBugOfRetiring, AnAdditionThatIsUndoneNeedsNoPersonAndEveryLostDiskIsNamed) {
@@ -356,6 +357,51 @@ TEST(Retiring, ARelayThatWasOnlyDownAsItWasRetiredCostsNoEntryAndRaisesNoDoubt) 
   ASSERT_TRUE(city.start(site(5)) && settles(city));
   EXPECT_GE(count_entries(city, first_sites(5)).value(), city.acknowledged.size());
   EXPECT_EQ(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(), "");
+}
+
+// Three homes acknowledge an entry. One is then retired while it is down, and two are put back. To those
+// that run, this is just what two restarts look like.
+class PutBackBesideARetiredRelay : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(comes_up(city));
+    city.run_for(2s);
+    for (const SiteId id : sites) {
+      if (id != retired && id != homes[0] && id != homes[1]) cut_off(city, id, true);
+    }
+    const std::array copies{city.nodes[homes[0]].disk, city.nodes[homes[1]].disk};
+    ASSERT_TRUE(saves(city, retired, {entry_of(7, 10)}));
+    for (const SiteId id : {retired, homes[0], homes[1]}) city.stop(id);
+    city.run_for(100ms);
+    city.links.clear();
+    for (const size_t i : {0, 1}) city.nodes[homes[i]].disk = copies[i];
+    std::erase(sites, retired);
+    give_file(city, sites);
+    city.run_for(60s);
+    ASSERT_FALSE(entries());
+  }
+
+  Result<std::vector<LedgerEntry>> entries() const { return read_entries(Layout(sites), car, city.ask()); }
+  std::string warning() const { return read_doubts(Layout(sites), car, city.ask()).value().warning(); }
+
+  ModelCity city{6, 1};
+  const Filter car{.car = CarId{7}};
+  std::vector<SiteId> sites = first_sites(6);
+  const std::vector<SiteId> homes = Layout(sites).epoch(shard_of(CarId{7})).homes;
+  const SiteId retired = homes[4];
+};
+
+TEST_F(PutBackBesideARetiredRelay, WaitingForItSavesTheEntry) {
+  ASSERT_TRUE(city.start(retired) && settles(city));
+  EXPECT_THAT(entries().value(), testing::SizeIs(1));
+  EXPECT_EQ(warning(), "");
+}
+
+TEST_F(PutBackBesideARetiredRelay, LimitDoingWithoutItGivesASureBillThatIsLow) {
+  write_off_everywhere(city, {retired});
+  ASSERT_TRUE(settles(city));
+  EXPECT_THAT(entries().value(), IsEmpty());
+  EXPECT_EQ(warning(), "");
 }
 
 TEST(Retiring, ADeadSitesShardsHaveMovedWithinThreeSeconds) {

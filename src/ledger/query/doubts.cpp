@@ -10,7 +10,8 @@ namespace sidelink::ledger {
 std::string Doubts::warning() const {
   std::vector<std::string> reasons;
   if (!losses.empty())
-    reasons.push_back(describe(losses) + (endless ? fmt::format(". {}", kNameTheLastDay) : ""));
+    reasons.push_back(describe(losses, lost_together) +
+                      (endless ? fmt::format(". {}", kNameTheLastDay) : ""));
   if (!unsettled.archives.empty()) reasons.push_back(describe(unsettled.archives));
   if (!unsettled.overbilled.empty())
     reasons.push_back(fmt::format(
@@ -69,6 +70,7 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
             !losses.touches(loss, before[shard].days, filter.day_first, filter.day_last))
           continue;
         doubts.losses.insert(loss);
+        doubts.lost_together.merge(std::set(losses.lost_together(loss)));
         doubts.endless |= !losses.last_day(loss);
       }
     });

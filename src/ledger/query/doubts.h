@@ -13,6 +13,7 @@ inline constexpr std::string_view kNameTheLastDay =
 struct Doubts {
   std::set<Loss> losses;  // that may have touched the bill
   bool endless = false;   // one of them has no last day yet
+  std::set<SiteId> lost_together;
   Unsettled unsettled;
   std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
 

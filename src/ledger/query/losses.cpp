@@ -20,6 +20,7 @@ enum class Fact : uint32_t {
   kCopiedBy = 1 << 16,  // the site's own has the life that it is back in
   kOldDate = 2 << 16,   // of format 5: `up` is that home's time, and `down` a majority of the homes
   kStillOpen = 4 << 16,
+  kLostBeside = 5 << 16,  // that home's disk was lost too, when this loss was accepted
 };
 
 constexpr uint32_t kSubjectBits = 0xffff;
@@ -58,6 +59,10 @@ Row emptied_row(Shard shard, SiteId site, uint64_t random) {
 
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, uint64_t disks_wanted) {
   return with_life({key_of(shard, {when, site}, Fact::kAccepted), disks_wanted}, life);
+}
+
+Row lost_beside_row(const Row& accepted, SiteId home) {
+  return {key_of(accepted.key.shard(), loss_of(accepted), Fact::kLostBeside, raw(home)), 1};
 }
 
 Losses::Losses(std::vector<Row> rows) : rows_(std::move(rows)) {
@@ -110,6 +115,9 @@ void Losses::Facts::read(const Loss& loss, const Row& row) {
       break;
     case Fact::kStillOpen:
       still_open.insert(Day{std::chrono::days(subject)});
+      break;
+    case Fact::kLostBeside:
+      lost_together.insert({loss.site, SiteId{subject}});
       break;
   }
 }
@@ -271,9 +279,10 @@ std::vector<SiteId> Losses::to_copy(SiteId home) const {
   return sites;
 }
 
-std::string describe(const std::set<Loss>& losses) {
+std::string describe(const std::set<Loss>& losses, const std::set<SiteId>& lost_together) {
   std::set<std::string> accepted;
   std::set<uint16_t> emptied;
+  for (const SiteId site : lost_together) emptied.insert(raw(site));
   bool unstamped = false;
   for (const Loss& loss : losses) {
     if (loss.accepted) {

@@ -41,6 +41,8 @@ inline constexpr uint32_t kLastStatedTag = 2 * kFirstStatedTag - 1;
 Row emptied_row(Shard shard, SiteId site, uint64_t random);
 // `life` is the last in which the site is known to have caught up.
 Row accepted_row(Shard shard, SiteId site, WallTime when, Incarnation life, uint64_t disks_wanted);
+// Only for the warning: a home that was back without what it had held.
+Row lost_beside_row(const Row& accepted, SiteId home);
 
 // One shard's losses.
 class Losses {
@@ -50,6 +52,8 @@ class Losses {
   std::set<Loss> all() const;
   std::set<Loss> made_up(const Layout& layout) const;
   std::optional<Day> last_day(const Loss& loss) const { return facts_.at(loss).last_day; }
+  // With an accepted loss's own site, if any home was lost beside it.
+  const std::set<SiteId>& lost_together(const Loss& loss) const { return facts_.at(loss).lost_together; }
   bool touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const;
   // Whether any does that is not made up.
   bool touch(const Layout& layout, const ClosedDays& days, Day first, Day last) const;
@@ -92,6 +96,7 @@ class Losses {
     Incarnation life_lost{};
     Incarnation life_back{};
     std::set<SiteId> copied_by;  // its own site is among them once it is back
+    std::set<SiteId> lost_together;
     bool replaced = false;
     bool made_up = false;
 
@@ -106,7 +111,7 @@ class Losses {
   std::map<Loss, Facts> facts_;
 };
 
-std::string describe(const std::set<Loss>& losses);
+std::string describe(const std::set<Loss>& losses, const std::set<SiteId>& lost_together = {});
 
 // One car's day, as each home that answers has it. Nothing is written back.
 std::vector<Row> read_from_every_home(const Layout& layout, const RowKey& car_day, const AskSite& ask);

@@ -312,8 +312,10 @@ std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sou
   }
   std::vector<Row> rows;
   for (const SiteId site : absent) {
-    if (is_given_up(site) && wanted_back > 0)
-      rows.push_back(accepted_row(shard, site, *loss_accepted_, last_life_with(site, shard), wanted_back));
+    if (!is_given_up(site) || wanted_back == 0) continue;
+    const Row accepted = accepted_row(shard, site, *loss_accepted_, last_life_with(site, shard), wanted_back);
+    rows.push_back(accepted);
+    for (const SiteId home : lost.emptied) rows.push_back(lost_beside_row(accepted, home));
   }
   if (rows.empty() && lost.majority) {
     const uint64_t random = context_.entropy.next();
