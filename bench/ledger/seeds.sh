@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
-# Searches the ledger's model with fresh seeds, shared equally among its six storms, and prints each failure.
+# Searches the ledger's model with fresh seeds, shared equally among its eight storms, and prints each failure.
 #
 #   bench/ledger/seeds.sh build/release/ledger_tests [COUNT [FIRST [JOBS]]]
 #
 # The search that takes spin too long for the tests is `tests/model/check.py epochs N=5 MOVERS=2 DEATHS=1`.
 set -euo pipefail
 export tests=$1 batch=25
+export GLIBC_TUNABLES=glibc.malloc.tcache_count=20000:glibc.malloc.mxfast=0 # a seed otherwise spends a quarter of its time in malloc
 count=${2:-100000} first=${3:-$((SRANDOM * 1000))} jobs=${4:-$(nproc)}
-storms=(AndAHealedCityMakesProgress OneAfterAnother AfterAnUpgrade AndMissingSites OperatorsMeddle AndShardsHeal)
+storms=(AndAHealedCityMakesProgress OneAfterAnother AfterAnUpgrade AndMissingSites OperatorsMeddle AndShardsHeal
+  RetiredRelaysDieAtOnce WithoutADoubtIsNeverLow)
 
 search() {
   local report

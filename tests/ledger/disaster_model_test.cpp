@@ -106,9 +106,19 @@ class Disasters {
     }
   }
 
+  // For as long as the real client waits for one home.
+  void wait_while_moving(const Filter& filter) {
+    const auto stands = [&] {
+      const auto entries = read_entries(Layout(sites_), filter, city_.ask());
+      return entries || entries.error().message.find(kMoving) == std::string::npos;
+    };
+    city_.run_until(stands, 3s);
+  }
+
   void check() {
     for (uint32_t car = 0; car < kCars; ++car) {
       const Filter filter{day(today_), day(today_), CarId{car}};
+      wait_while_moving(filter);
       const auto doubts = read_doubts(Layout(sites_), filter, city_.ask());
       const auto entries = read_entries(Layout(sites_), filter, city_.ask());
       ASSERT_TRUE((doubts && entries) || !missing_.empty());
@@ -130,6 +140,10 @@ class Disasters {
 
 TEST(LedgerModel, PastTheCoverABillWithoutADoubtIsNeverLow) {
   for_each_seed(30, [](uint64_t seed) { Disasters(seed).run(); });
+}
+
+TEST(LedgerModel, PastTheCoverABillThatMeetsAMoveOnlyWaits) {
+  for (const uint64_t seed : {510'000'181, 510'000'379, 510'001'196}) Disasters(seed).run();
 }
 
 // Three homes of one shard lose every disk, and get older copies back one at a time, while the timer closes
