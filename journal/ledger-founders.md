@@ -31,6 +31,26 @@ Release 0.5.0 took it for a lost disk. But a relay that is gone looks just like 
 Going on would then cost a doubt within the cover, or a low sure bill if those disks were put back unseen. A test now keeps that case. A shard could acknowledge meanwhile,
 under a doubt that the relay's return or `recover` ends. That would also end J30, and is not built.
 
+The counterexample is in the two tests of `PutBackBesideARetiredRelay`. The homes are A to E.
+
+1. C and D are cut off, and A, B and E acknowledge an entry.
+2. E stops, and is retired. A and B are put back to just before the entry, which is within the cover.
+3. A to D now hold what they would if the entry had never been written, and A and B had only restarted.
+
+If they wait and E returns, the entry is billed. If they do without E, a sure bill lacks it. Spin finds the same for three homes, as `FEWER_IN_A_COLD_START`. So the rule of 0.5.0 cannot come back.
+It was safe only because a retirement then used up one of the two disks that are covered.
+
+We looked for stalls that this argument does not explain. Of 450 storms, 46 retired a relay that died at once, and 42 of those ended waiting. In each, the dead relay was still a home, and too few of the
+others had caught up to vouch. Those storms restart about two relays a second, and the shards need up to 3 s to leave.
+
+| option, weighed on paper | why it lost |
+| --- | --- |
+| Accept the loss unasked, if the other two disks are known to be lost | It does nothing for mere restarts, and gives doubtful bills within the cover while E is only down. |
+| Accept it unasked in every case | Bills that `recover` makes exact would be in doubt for good, unless a new row could end such a doubt. A sure bill would still need a person. |
+
+**The warning** of an accepted loss named only the site that was done without. It now names the other lost disks too, from rows that 0.5.0 passes over. Recording those as losses of their own would have kept the doubt
+after the missing disk's return.
+
 ## Which ledger a returning disk joins
 
 It used to join the ledger whose fingerprint the city file gave. After a further change no ledger had that, and the disk stayed out. After a change back the old ledger had it,

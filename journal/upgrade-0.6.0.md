@@ -13,7 +13,7 @@ The test replaced members and compared one bill at the end. It skipped the backu
 | The changelog forbade the commands of 0.5.0 in step 1, and needed two of them in step 3. It did not say where cars could go first. | The steps are in a new order, which the test follows. |
 | After a change of sites, 0.5.0's `ledger` said that an answer was malformed. | Our commands add `?follows` to their requests, which relays of 0.5.0 ignore. Any other client is told in words that it must be upgraded. A new path would have needed a second try at old relays. |
 | No test opened 0.5.0's records, car state or driver's record. Its fleet folder was opened only where that release is built. | Each is now kept beside those of the earlier releases. The ledgers of all five were there. |
-| Once, a bill exited 0 and warned that it could leave no stamp in one shard, since its two reads had been answered by different homes. | Not mended. The next bill left its stamps, so the changelog asks for one without a warning before `bills-seen.txt` goes. |
+| Once, a bill exited 0 and warned that it could leave no stamp in one shard, since its two reads had been answered by different homes. | A test that changes the homes at each question in turn showed it. A stamp was tried again only after a refused write or a move, and now is after any failure, up to eight times. Keeping both reads to the same homes would have failed the bill when one died. |
 
 A larger fleet was upgraded by a script that is not kept: 7 relays and 16 cars in four streams of 4 Mbps, over four dates. One day was closed by 0.5.0, one by our command on old
 relays, and one on mixed relays. After each step every viewer had new frames and a rescue, and each car's bill was sure, no lower than before, and no higher than the kernel's count.
@@ -27,7 +27,10 @@ relays, and one on mixed relays. After each step every viewer had new frames and
 | the larger | cars first | 15,733,081 | 15,733,081 |
 
 In the larger fleet each car's bill was exact, and the closed days did not change. Another run of it with cars first ended before its last bill, because two relays still called their
-own clocks wrong 30 s after the script had stepped every clock by a day. A relay keeps the time that a car last reported, which is the likely cause. The script then overlooked that warning.
+own clocks wrong 30 s after the script had stepped every clock by a day. The script then overlooked that warning.
+
+A relay keeps for ten minutes the time that a car last reported, and a unit test gave the same warning from that. A report now judges the clock only until that is stepped. So a clock that
+jumps alone is named at the next report, and not at once. Asking the other relays lost on paper, because their hellos carry their cars' old times too. Dates are chosen as before.
 
 **Two failures of the test.** In 2 of its 7 upgrades, a view was lost while a relay was replaced. Both shared their cores with other real-time runs, and the second fell in the time of stolen cores.
 A run that also watched for stalls saw almost none, and lost no view in nine restarts of relays. Nor was one lost at 28 restarts in the larger fleet. So we blame the machine, which is not proved. The demand stays.
