@@ -87,9 +87,12 @@ class DatesTest(FleetTest):
             for car in reversed(cars):
                 car.stop()
 
+        def shown() -> float:
+            return sum(relay.metric("frames_shown_total") for relay in self.relays)
+
         def reported(frames: int) -> Callable[[], bool]:
-            goal = self.relays[0].metric("frames_shown_total") + frames
-            return lambda: self.relays[0].metric("frames_shown_total") > goal
+            goal = shown() + frames
+            return lambda: shown() > goal
 
         self.start_relays([shifted(noon)] * 3)
         self.sidelink("ledger", "backup", "all.db")
