@@ -21,6 +21,10 @@ too early, probably because its own city file no longer gives it the shard. A st
 `bench/ledger/seeds.sh` ran 4,800 fresh seeds of the six storms in seven minutes with eight jobs, and found only that one. A seed's profile is flat, with a quarter in the allocator,
 so we found no cheap way to make it quicker. Spin's search of five homes, two movers and a death did not finish in 400 s.
 
+In a later search of eight storms, 42,200 fresh seeds held, and none lost an entry or gave a low sure bill. Four of about 5,200 storms of overlapping changes ended in doubt, and were not traced:
+530003537, 530008347, 530026138 and 530029949. Ten past the cover failed because the model's bill did not wait for a moving shard, as the real one does. They hold now that it does.
+In single runs, a larger cache in malloc made seeds about 1.4 times as quick, and a profile-guided build about 1.5 times as quick again.
+
 ## A dead retired site delayed its own moves
 
 It counts as alive for 2.5 s. With retired homes last among the movers, its shards left in 3.7 s in place of 5. With them last among the sources of copies too, it takes under 3 s.
