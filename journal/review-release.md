@@ -41,3 +41,24 @@ Most new tests were not read, and nor was the model of NR-V2X.
 Three lines left the known issues with no fix and no expected failure. The overlay's data is missing beside a car of 0.5.0, which the manual says.
 The check from outside can call a timely repair late on separate machines, and never runs under the sanitizers, which its own page says.
 Two wrong answers were first met with a line in the manual. The paused pipeline that records has since been mended, and the relay on an empty disk has an expected failure.
+
+## The last changes
+
+A second model, which also wrote none of it, read a2e44da3 to febe1df0. It went by the diff unless a figure is given, ran no test suite, and did not read every new test.
+
+**One serious objection.** Since e40333a8, a program that has its own encoder and decoder, and follows 0.5.0's header, is shown no frame.
+The library cars of the check from outside showed 87 of 87 frames before it, and none of 87 with it. It also blanks viewers that draw the warning from `on_show`,
+and pictures that their sender has labelled. The library's tests were changed to make the new calls, and the rigs of the old cases were not.
+
+| what | verdict |
+| --- | --- |
+| The census leaves out a car that has given up its place. | It stands, since video counts whatever is claimed. The seed and its clause are unchanged. |
+| `still_held` covers deposits that another car keeps. | It is looser, and promise 4 allows entries that a car still holds. But it asks whether a relay answered the keeper, and not whether one was in reach. |
+| Cellular's gain beside resends is summed over 32 seeds. | It is as strict, and still close to chance. Seeds 101 to 196 missed 7,315 frames against 8,123, a gain of 8.4 a seed with a standard error of 8.2. |
+| The tests of a hung disk, an RTSP camera and a refilled ledger were changed. | Their final demands are the same. Each waited for something that a sound product need not do. |
+| The ledger's model waits for a moving shard. | It is as strict, since the real client waits too, and no demand on a bill changed. |
+| The lost attach's expected failure has no midnight. | It stands. It demands the same breach, and its row stays. |
+| The expected failures of short streams, held attaches and an empty disk now pass. | They keep their scenes and demands. OpenSSL's old check passes too, and a new one shows what is left. |
+| A relay that nobody answers admits revoked members. | The proof holds while no informed peer is in reach. The half second is a choice, and so is a resumed relay's wait for a courier. |
+| A dead retired relay is waited for. | The counterexample holds for sure bills, but not for acknowledgements, so the row rightly stays a known issue. |
+| The copies of the old cases | The verdicts above stand. |
