@@ -62,3 +62,5 @@ and pictures that their sender has labelled. The library's tests were changed to
 | A relay that nobody answers admits revoked members. | The proof holds while no informed peer is in reach. The half second is a choice, and so is a resumed relay's wait for a courier. |
 | A dead retired relay is waited for. | The counterexample holds for sure bills, but not for acknowledgements, so the row rightly stays a known issue. |
 | The copies of the old cases | The verdicts above stand. |
+
+The rule of e40333a8 was taken out after this review, and its known issue restored.

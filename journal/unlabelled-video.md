@@ -25,17 +25,17 @@ A question holds for 0.8 s and for eight frames, whichever is longer. A player a
 
 - A player that takes over the port within that time gets those frames unlabelled.
 - A program that reads the details and ignores the warning cannot be told from one that draws it.
-- A viewer of 0.5.0 with its own decoder still gets an own encoder's unverified frames, as it always did. For its sake `sidelink_mask()` draws the label before the picture
-  is encoded. That call has no vehicle and its structure cannot grow, so it asks whether any encoder of the process lacks a count.
+- An own encoder's frames in other codecs still reach a program that reads no warning. With no sensor's count every such frame is unverified, so withholding
+  them would end all video for programs that follow 0.5.0's manual. So `sidelink_mask()` draws the label before the picture is encoded, which serves 0.5.0's
+  example and viewers of 0.5.0 too. It has no vehicle and its structure cannot grow, so it asks whether any encoder of the process lacks a count.
+  With no count, no mask and no warning read, there is nothing to draw on: `KnownBugOfOwnDecoders` shows that.
+  Withholding those frames is one line in `ViewerScreen::show`. We weighed it again and left it: every program of 0.5.0 with its own encoder and decoder would lose all of its
+  video, from healthy cameras too, and such programs must keep working.
 
-## Every codec
+## Withholding in every codec lost
 
-At first the rule held only for H.264. With no sensor's count every frame of an own encoder is unverified, so we twice declined to end all video for programs that follow
-0.5.0's manual. But the car knew that those frames were unverified and unlabelled, as [a review](review-metros.md) said. Now the rule holds for every frame that sidelink has not decoded.
+We then built it (e40333a8), and took it out after [the review](review-release.md). An unchanged program of 0.5.0 with its own encoder and decoder showed 0 of 87 frames of a healthy camera.
+It also blanked two kinds of program that had misled nobody: a viewer that draws the warning in `on_show`, and a sender that masks, as 0.5.0's examples do. The car sees no pixels, so it cannot
+exempt masked frames. The known issue stays.
 
-| option | outcome |
-| --- | --- |
-| **Withhold until the viewer has read a frame's details** | Chosen. One call at either end restores the video, and the status names the viewer's. |
-| Exempt frames that were masked | Not built. It would spare 0.5.0's pair of examples, whose pictures were labelled already. But the car sees no pixels, so it could only guess that the masked picture was the encoded one. |
-
-We also found that a viewer in C++ could never meet the rule for video that is always unverified. It could read details only of a frame that it was shown, and can now do so in `on_reference`.
+One find of that trial is kept. A viewer in C++ could read details only of a frame that it was shown, so it never got H.264 that is always unverified. It can now read them in `on_reference`.

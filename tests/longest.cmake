@@ -13,4 +13,5 @@ set_tests_properties(
   RtpInput.ACavlcSliceThatIsCutShortIsNotPassed
   SharedChannel.StreamsThatKeepBeginningHoldNoOtherUp
   SharedChannel.TheLedgerHasTheFramesThatWereDueWhileStreamsCameAndWent
+  Simulate.CellularStillRescuesFramesWhenStreamsThatShareAChannelResend
   PROPERTIES COST 300)

@@ -98,8 +98,7 @@ class CInterface : public testing::Test {
     for (int picture = 0; picture < 900 && !done(); ++picture) {
       std::this_thread::sleep_for(33ms);
       const int64_t capture = sidelink_now_ns();
-      if ((counts_ && !sidelink_set_sensor_count(sender_, capture, ++exposures_, 32)) ||
-          !sidelink_advise(sender_, capture, &advice_))
+      if (!sidelink_advise(sender_, capture, &advice_))
         return testing::AssertionFailure() << sidelink_error();
       if (!advice_.watched) continue;
       const uint32_t distance = advice_.safe == 0 ? 0 : std::countr_zero(advice_.safe) + 1;
@@ -127,8 +126,6 @@ class CInterface : public testing::Test {
   SidelinkVehicle* sender_ = nullptr;
   SidelinkVehicle* receiver_ = nullptr;
   SidelinkAdvice advice_{};
-  bool counts_ = true;
-  uint32_t exposures_ = 0;
   uint8_t sent_ = 0;
   std::function<void(int64_t capture, uint8_t number)> before_sending_ = [](int64_t, uint8_t) {};
 };
@@ -262,18 +259,12 @@ struct Marks {
   SidelinkViewer viewer() {
     return {.user = this,
             .codecs = 1 << SIDELINK_CODEC_AV1,
-            .on_decode =
-                [](void*, const SidelinkFrame* frame) {
-                  SidelinkFrameDetails details{};
-                  return sidelink_frame_details(frame, &details);
-                },
-            .on_show =
-                [](void* user, const SidelinkFrame* frame) {
-                  SidelinkFrameDetails details{};
-                  EXPECT_TRUE(sidelink_frame_details(frame, &details));
-                  auto& marks = *static_cast<Marks*>(user);
-                  ++(std::string_view(details.warning).empty() ? marks.live : marks.unverified);
-                }};
+            .on_show = [](void* user, const SidelinkFrame* frame) {
+              SidelinkFrameDetails details{};
+              EXPECT_TRUE(sidelink_frame_details(frame, &details));
+              auto& marks = *static_cast<Marks*>(user);
+              ++(std::string_view(details.warning).empty() ? marks.live : marks.unverified);
+            }};
   }
 };
 
@@ -317,10 +308,9 @@ TEST_F(CInterface, OnlyTheSensorsCountProvesAStillSceneOrAnEncodersFramesLive) {
 }
 
 // Its encoder gives no count, so every frame is unverified.
-class OwnDecoder : public CInterface, public testing::WithParamInterface<SidelinkCodec> {
+class OwnDecoder : public CInterface {
  protected:
   void watch(SidelinkCodec codec) {
-    counts_ = false;
     const SidelinkEncoder encoder{.codec = codec, .chained = true};
     const SidelinkViewer viewer{
         .user = this,
@@ -343,8 +333,8 @@ class OwnDecoder : public CInterface, public testing::WithParamInterface<Sidelin
   std::atomic<int> shown_ = 0;
 };
 
-TEST_P(OwnDecoder, ShowsUnverifiedFramesOnlyOnceItReadsTheWarning) {
-  watch(GetParam());
+TEST_F(OwnDecoder, ShowsUnverifiedH264OnlyOnceItReadsTheWarning) {
+  watch(SIDELINK_CODEC_H264);
   EXPECT_TRUE(stream_until([&] {
     return shown_ > 0 ||
            testing::Value(status_of(receiver_).watches[0].reason, HasSubstr("sidelink_frame_details()"));
@@ -355,9 +345,6 @@ TEST_P(OwnDecoder, ShowsUnverifiedFramesOnlyOnceItReadsTheWarning) {
   stop();
 }
 
-INSTANTIATE_TEST_SUITE_P(Codecs, OwnDecoder,
-                         testing::Values(SIDELINK_CODEC_H264, SIDELINK_CODEC_VP8, SIDELINK_CODEC_AV1));
-
 // It has no on_decode.
 TEST_F(CInterface, AViewerInCppReadsTheWarningOfAFrameThatIsWithheld) {
   sidelink_close(std::exchange(receiver_, nullptr));
@@ -366,13 +353,12 @@ TEST_F(CInterface, AViewerInCppReadsTheWarningOfAFrameThatIsWithheld) {
   receiver.watch(1,
                  {.on_frame = [&](const VideoFrame&) { labelled += *frame_details().warning != 0 ? 1 : 0; },
                   .on_reference = [](std::span<const uint8_t>) { frame_details(); }});
-  counts_ = false;
   const SidelinkEncoder encoder{.codec = SIDELINK_CODEC_H264, .chained = true};
   ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder));
   EXPECT_TRUE(stream_until([&] { return labelled > 5; }));
 }
 
-TEST_F(CInterface, MaskingLabelsAPictureThatHasNoCount) {
+TEST_F(OwnDecoder, NeedsNoWarningForAPictureThatWasMasked) {
   const SidelinkEncoder encoder{.codec = SIDELINK_CODEC_AV1};
   const SidelinkCoverage whole{320, 180, 0, 0, 320, 180};
   const auto marks = [&] {
@@ -390,6 +376,14 @@ TEST_F(CInterface, MaskingLabelsAPictureThatHasNoCount) {
   }
   ASSERT_TRUE(sidelink_stop_streaming(sender_));
   EXPECT_FALSE(marks());
+}
+
+using KnownBugOfOwnDecoders = OwnDecoder;
+
+TEST_F(KnownBugOfOwnDecoders, WithNoCountNoMaskAndNoWarningReadNothingCanBeLabelled) {
+  watch(SIDELINK_CODEC_AV1);
+  known_bug([&] { EXPECT_EQ(shown_, 0); });
+  stop();
 }
 
 TEST_F(CInterface, AnOldBufferIsNotShownEvenTheFirstTime) {
@@ -581,7 +575,6 @@ TEST_F(CInterface, AnEncoderNarrowsAndSendsPiecesWhichADecoderTakes) {
   for (int picture = 0; picture < 900 && decoder.shown < 10; ++picture) {
     std::this_thread::sleep_for(33ms);
     const int64_t capture = sidelink_now_ns();
-    ASSERT_TRUE(sidelink_set_sensor_count(sender_, capture, picture, 32));
     ASSERT_TRUE(sidelink_advise(sender_, capture, &advice_));
     if (!advice_.watched) continue;
     ASSERT_TRUE(sidelink_advise_coverage(sender_, &size, 0.05, &coverage)) << sidelink_error();
