@@ -1,6 +1,7 @@
 // Runs of the whole product that break a promise today. The README's known issues name each test.
 #include <gmock/gmock.h>
 
+#include "lab/sim/healed.h"
 #include "lab/sim/random_scenario.h"
 #include "sim/judged_run.h"
 #include "support/known_bug.h"
@@ -148,6 +149,26 @@ TEST(ShortStreams, OneThatTakesAPlaceJustLeftDoesNotBeginOnAFullChannel) {
 // Two senders are killed within half a second, and their disks go back by about two seconds.
 TEST(KnownBug, ABillIsShortAfterTwoCarsArePutBackAmidRelayFaults) {
   expect_known_breach_in_search(840000369, "ledger.incomplete");
+}
+
+TEST(KnownBug, BillsAreShortAfterAViewerAndARelayLoseTheirDisks) {
+  expect_known_breach_in_search(857000219, "ledger.incomplete");
+  expect_known_breach_in_search(857002273, "ledger.incomplete");
+}
+
+TEST(KnownBug, TheLedgerLacksTheFramesOfBriefThinStreams) {
+  expect_known_breach_in_search(857002164, "ledger.video_figures");
+}
+
+TEST(KnownBug, AViewerGetsNoAcknowledgementAfterFaultsHaveEnded) {
+  const ScratchFolder folder;
+  const Scenario scenario = random_scenario(857001278);
+  ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
+  size_t stalls = 0;
+  ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+    stalls += find_stalls(scenario, convoy).size();
+  }));
+  known_bug([&] { EXPECT_EQ(stalls, 0); });
 }
 
 // The lab charges up to twice `decode_ms` for a dense frame.
