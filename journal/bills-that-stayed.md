@@ -53,3 +53,19 @@ not in the same 17, and the test runs only the first. That failover has to be me
 Of 1,200 seeds from 12300000000, 14 failed before these changes and 17 after. None broke a rule of the ledger or the cap. The three new ones, which end in 078, 328 and 413,
 broke rules of failover. With 24 seeds each, their scenarios broke such a rule in 26 runs before and 21 after, and missed the same share of frames within 0.13 points.
 On `scenarios/street.toml`, upkeep (0.2675%) and missed frames are exactly as before.
+
+## Four seeds of a later search
+
+None lost an acknowledged byte. None is mended yet, or has a test of its own.
+
+- **857001278: a late invitation unseats a viewer.** This is a new bug, and the bill is exact. The viewer had restarted, and a lag of 198 ms ended just as its sender invited the new run.
+  An invitation of the old run came 8 ms after that one, and `Admission::find_seat` gave the seat back to the dead run. A sender invites nobody whom it has heard at that relay within 15 s,
+  so with one relay the viewer had no repair path for 15.3 s. The rules of failover passed the run. In a trial, only a session's newest datagram could replace another run's seat, and the seed passed.
+- **857002273: a try tells only of its own day.** This is a new bug. A viewer lost 586 bytes of uplinks in an outage, and the day changed just after it. Its sender was killed
+  0.7 s after the first deposit was due, and we infer that it had stored none. The viewer's tries reached two working relays, but had only the new day's totals. Its disk went back 2 s after the outage.
+  With the change of day put off, the bill is exact. A try that a relay has answered should be followed by a report, if an earlier day has unacknowledged bytes.
+- **857000219: repairs before a greeting.** This is [a documented limit](../docs/ledger.md#limits), and [case A of 0.4.0](search-0.4.0.md#short-bills), which is mended only if the greeting comes later. The sender's answer to a try was lost, so the relay never greeted the viewer.
+  It still passed on eight repairs, 8,850 bytes, which the viewer had no key to open or count. It lost power 45 ms later, with the only count. The promise leaves that second aside, but `car_kept_its_count`
+  takes a car to count all that reaches it. A relay should greet a seat before it sends it a repair.
+- **857002164: a wish within a pause.** This is a false alarm. The streams were too thin for cellular, and the cars still held 350 of the 417 frames due. The other 67 were of a viewing that began and ended
+  while its car was paused, which is among the limits. `add_ledger_video` does not allow for those, and its slack is 64 frames.
