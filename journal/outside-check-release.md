@@ -57,3 +57,31 @@ A repeat that holds does not clear a run that failed. One more run timed out in 
 - The content of pictures: distant cars, frozen cameras, the car ahead, RTP and RTSP. Also turns on a full channel, and wrong clocks of frames.
 - Backups, restores, `reconcile`, and the packages.
 - `pin`, groups of cars on running cars, and the fleet's `resend` and `adaptive`.
+
+## A second check, on quieter cores
+
+Another model that wrote none of the code built the loads again, and ran them at a2e44da3, 852bcbdb and 43c7fbf3. Each had one or two cores, and most had faults for 150 s.
+A sleeping thread on those cores woke up to 2.3 ms late at the 99th percentile, and 50 ms late at worst. No run lost an acknowledged byte, gave a wrong bill or showed a wrong frame.
+
+| load | runs that held | figures |
+| --- | --- | --- |
+| Convoys under kills, pauses, cuts, and old and empty disks, with resends on and off, cars of 0.5.0, and changes by `apply` | 9 of 14 | The longest wait for a path was 1.55 s, the worst window was 7.38%, and no bill lacked over 0.05%. |
+| Changes of sites and domains, thefts, twins and closes, amid lost disks | 4 of 6 | No bill lacked over 0.05%. |
+| Power cuts, and damaged, full and slow disks | 3 of 3 | Each had only 9 to 21 sure bills. |
+| Closes that overlap and are killed | 1 of 2 | Both bills were exact. |
+| Thefts, renewals and rotations by `apply` | 3 of 3 | There was no complaint. |
+| Backups amid kills, `reconcile`, and the manual's restore after four or all five disks are lost | 3 of 3 | Cars refilled the lost day, and the total equalled the kernel's count. |
+
+These are the eight that did not hold. I stopped two more, which had the fault of the first row.
+
+| seeds | what failed | the cause |
+| --- | --- | --- |
+| 301, 302 | A program for 0.5.0, with its own encoder and decoder, showed no frame on the new library. | Since e40333a8 it must call `sidelink_frame_details()`, as the changelog and its log say. With that call, both seeds held. |
+| 101, 104 | A resend and a repair seemed unasked. | The meter dropped requests that came before their frame. With those kept, the same records hold. But each request was made just before its frame left, so the answer was needless. A sender that is held up would do that, which is not proved. |
+| 106 | `apply` exited 1, since two relays had not answered. | I had put 11 relays and eight cars on one core. Both relays took the file within a second of that, and the seed held on two cores. |
+| 108, 204, 205 | My scripts failed. | One ran out of time after it had held, one closed a day that had not begun, and one spoilt the city file. The last two held once they were mended. |
+
+From a fresh clone, `make demo`, the README's `sim` and the 3,072 tests in virtual time passed, with four skipped. The tests in real time were not run there.
+
+The [changed copies of the cases](upgrade-0.6.0.md#the-cases) were made again, and two of the rigs' decoders now make that call too. The changed cases held, as did all of `closing`, `keys`, `fleet` and `operator` at a2e44da3.
+fleet-5, which has 100 relays, first failed on one shared core, where `status` could not reach some of them. It held on the four cores that its runner gives it.
