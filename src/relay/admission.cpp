@@ -199,9 +199,16 @@ void Admission::answer(const OwedAnswer& owed, bool unsaved, Instant now) {
   context_.send({.to = session->address, .bytes = std::move(datagram), .charge = charge});
 }
 
-void Admission::on_invitations(const Session& sender, const wire::Invitations& invitations, Moment moment) {
+void Admission::on_invitations(const Session& sender, const wire::Invitations& invitations, bool overtaken,
+                               Moment moment) {
   OwedReply owed{.session = sender.id, .arrived = moment.arrived};
   for (const wire::Invitation& invitation : invitations) {
+    const auto is_another_run = [&](const Sessions::Member& member) {
+      return member.car == invitation.car && member.sender == sender.car &&
+             member.session->writer != invitation.writer;
+    };
+    // A call that was held up may name a run of that car which has since ended.
+    if (overtaken && std::ranges::any_of(sessions_.members(sender.stream), is_another_run)) continue;
     owed.strangers = !on_invitation(sender, invitation, moment) || owed.strangers;
     const SeatKey key{sender.stream, sender.car, invitation.car};
     if (invitations_.contains(key)) owed.awaits = key;

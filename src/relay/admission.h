@@ -22,7 +22,8 @@ class Admission {
   void on_attach(const Uplink& uplink);
 
   // Seats those cars, and then replies, so that the reply can bring their tries.
-  void on_invitations(const Session& sender, const wire::Invitations& invitations, Moment moment);
+  void on_invitations(const Session& sender, const wire::Invitations& invitations, bool overtaken,
+                      Moment moment);
 
   // For a probe that no session could open. If it is a try for a seat, the seat gets new keys and is given
   // back. Any other is counted if it proves itself, and a try waits for an invitation.

@@ -151,16 +151,19 @@ TEST(KnownBug, ABillIsShortAfterTwoCarsArePutBackAmidRelayFaults) {
   expect_known_breach_in_search(840000369, "ledger.incomplete");
 }
 
-TEST(KnownBug, BillsAreShortAfterAViewerAndARelayLoseTheirDisks) {
+TEST(KnownBug, RepairsBeforeAGreetingGoUnbilledIfTheirRelayLosesPowerAtOnce) {
   expect_known_breach_in_search(857000219, "ledger.incomplete");
+}
+
+TEST(KnownBug, AViewersTriesTellNothingOfTheDayBefore) {
   expect_known_breach_in_search(857002273, "ledger.incomplete");
 }
 
-TEST(KnownBug, TheLedgerLacksTheFramesOfBriefThinStreams) {
+TEST(KnownBug, TheCheckerDemandsTheFramesOfAViewingWithinAPause) {
   expect_known_breach_in_search(857002164, "ledger.video_figures");
 }
 
-TEST(KnownBug, AViewerGetsNoAcknowledgementAfterFaultsHaveEnded) {
+TEST(Invitations, ALateOneForAnEndedRunUnseatsNoViewer) {
   const ScratchFolder folder;
   const Scenario scenario = random_scenario(857001278);
   ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
@@ -168,7 +171,7 @@ TEST(KnownBug, AViewerGetsNoAcknowledgementAfterFaultsHaveEnded) {
   ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
     stalls += find_stalls(scenario, convoy).size();
   }));
-  known_bug([&] { EXPECT_EQ(stalls, 0); });
+  EXPECT_EQ(stalls, 0);
 }
 
 // The lab charges up to twice `decode_ms` for a dense frame.
