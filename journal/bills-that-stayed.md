@@ -56,11 +56,11 @@ On `scenarios/street.toml`, upkeep (0.2675%) and missed frames are exactly as be
 
 ## Four seeds of a later search
 
-None lost an acknowledged byte. None is mended yet, or has a test of its own.
+None lost an acknowledged byte. The first is mended, and the others have expected failures.
 
 - **857001278: a late invitation unseats a viewer.** This is a new bug, and the bill is exact. The viewer had restarted, and a lag of 198 ms ended just as its sender invited the new run.
   An invitation of the old run came 8 ms after that one, and `Admission::find_seat` gave the seat back to the dead run. A sender invites nobody whom it has heard at that relay within 15 s,
-  so with one relay the viewer had no repair path for 15.3 s. The rules of failover passed the run. In a trial, only a session's newest datagram could replace another run's seat, and the seed passed.
+  so with one relay the viewer had no repair path for 15.3 s. The rules of failover passed the run. Now only a session's newest datagram can replace another run's seat.
 - **857002273: a try tells only of its own day.** This is a new bug. A viewer lost 586 bytes of uplinks in an outage, and the day changed just after it. Its sender was killed
   0.7 s after the first deposit was due, and we infer that it had stored none. The viewer's tries reached two working relays, but had only the new day's totals. Its disk went back 2 s after the outage.
   With the change of day put off, the bill is exact. A try that a relay has answered should be followed by a report, if an earlier day has unacknowledged bytes.

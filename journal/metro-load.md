@@ -18,5 +18,8 @@ and each connected car's bill with its own count.
 **The bottleneck** is a worker's 9.3 µs for each packet in and out, since four workers deliver 3.76 times as many as one. On loopback that includes the delivery into the cars' sockets.
 The median hold at 62,000 cars is 0.05 ms, so the tail comes from stalls or bursts. We did not trace them. The virtual CPUs also waited 4 to 8 s for their host in each series.
 
+A later series, of a2e44da3 beside 0.5.0, met the limit: 54,000 cars had a p99 of 0.99, 0.68 and 0.72 ms, where 0.5.0 had 0.75, 0.92 and 1.02 with 8,500. That is 6.4 times the cars.
+An earlier series on another machine gave 1.8, 10.9 and 1.6 ms for those 54,000. We did not find out whether the host or the code made the difference.
+
 **Overload.** One worker was given 44,000 cars, about three times what it serves well. It sent 93,000 repairs a second, where it sends 114,000 with almost no other traffic.
 It answered only 3% of heartbeats, and 802 of 11,000 streams had no repair. That was before its queue for heartbeats was shortened.

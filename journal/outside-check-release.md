@@ -76,7 +76,7 @@ These are the eight that did not hold. I stopped two more, which had the fault o
 
 | seeds | what failed | the cause |
 | --- | --- | --- |
-| 301, 302 | A program for 0.5.0, with its own encoder and decoder, showed no frame on the new library. | Since e40333a8 it must call `sidelink_frame_details()`, as the changelog and its log say. With that call, both seeds held. |
+| 301, 302 | A program for 0.5.0, with its own encoder and decoder, showed no frame on the new library. | Since e40333a8 it must call `sidelink_frame_details()`, as the changelog and its log say. With that call, both seeds held. That rule was later [taken out](unlabelled-video.md#withholding-in-every-codec-lost). |
 | 101, 104 | A resend and a repair seemed unasked. | The meter dropped requests that came before their frame. With those kept, the same records hold. But each request was made just before its frame left, so the answer was needless. A sender that is held up would do that, which is not proved. |
 | 106 | `apply` exited 1, since two relays had not answered. | I had put 11 relays and eight cars on one core. Both relays took the file within a second of that, and the seed held on two cores. |
 | 108, 204, 205 | My scripts failed. | One ran out of time after it had held, one closed a day that had not begun, and one spoilt the city file. The last two held once they were mended. |

@@ -25,6 +25,20 @@ The cars are of 07527001, on an otherwise idle machine. Frames have a fixed size
   Nor is it the size of real frames: at 4.1 and 4.2 Mbps, `sim` is at most 0.06 points worse. We have not tested one difference: `sim` gives cars a reading of the channel's busy share, and this benchmark does not.
 - With resends, the benchmark's `repaired` and `after_repair` times mean nothing, since it notes only cellular arrivals. Its counts of frames do not use them.
 
+## The gap with resends
+
+The untested difference was the likely cause. A car with no reading counts the datagrams that it hears, and added a wait for access to each, also on a link that has none. So it took the channel for
+fuller than it was, and held resends back. Since 88ca9823 it adds no wait where a frame's packets come too closely for one. That change was not timed by itself.
+
+| with resends, three receivers, seeds 932003 and 932004 | missed, % |
+| --- | --- |
+| 0.5.0 | 12.05, 11.94, 12.21 |
+| 07527001 | 5.63 |
+| a2e44da3 | 2.11, 2.25, 1.86 |
+| `sim` | 1.89 |
+
+On [six fresh seeds](../docs/benchmarks.md#against-gstreamer-and-srt), real cars then missed no more than `sim`, to within 0.06 points. They missed 2.53% of all frames and GStreamer 4.74%, which is 1.87 times and still under the limit of 2.
+
 ## Where a camera's time goes
 
 These are medians of `bench/cameras/latency.py` at 720p on a shared machine, and shares of a profile.

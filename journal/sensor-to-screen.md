@@ -64,3 +64,6 @@ horizon's rows, until 4.4 ms after the first row. That is our guess at why equip
 
 The next things to try are converting and measuring only the band before the first tile, and warming the encoder's caches just before a picture is due.
 Of the [ways in and out](../docs/benchmarks.md#each-way-in-and-out), H.264 High, MJPEG and VP8 over RTP are the slowest, and none was changed here.
+
+Those and others were then tried, and 99f547c4 keeps them as a patch: measuring only the band first, eighths in place of quarters, sending a lone first packet, judging after the second piece, and
+spinning while a picture is due. None saved frames, so none was kept. Their figures were lost with the machine that made them.
