@@ -64,3 +64,23 @@ scenario keys runs as a scenario.
 - Some comments in the ledger's recovery and the relay's accounts are whole sentences, and still need the surrounding design to be understood. They were not
   rewritten, because a wrong paraphrase is worse than a dense truth.
 - The new text has not been tried on a second fresh reader.
+
+## A first hour, in 0.6.0
+
+By 0.6.0 the manual had 36,000 words, because each mended bug had left its exact rule on a user's page. Nothing told a newcomer which parts to read.
+
+The long pages now open with what to do, and say where a first reading may stop. The README gives an operator a path of about 6,000 words, and an integrator one of about 4,900.
+A rule stayed in the manual if a user can act on it or will see its effect. The other rules moved to docs/development, most of them word for word. Deleting those would have
+made the whole shorter, but they are true, and are what explains a surprise.
+
+| words | before | after |
+| --- | ---: | ---: |
+| integration.md | 4,600 | 3,400 |
+| ledger.md | 4,000 | 2,700 |
+| video.md | 3,400 | 2,300 |
+| configuration.md | 2,300 | 2,200 |
+| operations.md | 2,300 | 2,300 |
+| channel.md | 1,200 | 900 |
+
+Configuration and operations are mostly tables for look-up, so they were put in order and hardly cut. Running the commands showed that the daily backup failed on its second
+day as it was written, since `ledger backup` overwrites no file. The new text has not been tried on a fresh reader.
