@@ -25,7 +25,8 @@ struct Race {
   Duration spacing = 700us;
   bool measured = false;  // the round trip, by the receiver
 
-  void take_link(const wire::Feedback& feedback) {
+  void take_link(const wire::Feedback& feedback, const ChannelSettings& radio) {
+    if (!measured) round_trip = round_trip_guess(radio);
     if (!feedback.resends) return;
     spacing = feedback.resends->spacing;
     if (feedback.resends->round_trip == 0us) return;

@@ -93,8 +93,8 @@ void Companions::on_feedback(CarId car, ByteView sealed, Instant arrived, Instan
 
 void Companions::pass_on(const wire::Feedback& feedback, Instant made, Instant now) {
   for (const wire::Request& request : feedback.requests) {
-    Race race{.made = made, .round_trip = Race::round_trip_guess(context_.policy().channel)};
-    race.take_link(feedback);
+    Race race{.made = made};
+    race.take_link(feedback, context_.policy().channel);
     std::vector<Resender::Packet> packets;
     for (const Kept& kept : kept_) {
       if (kept.frame != request.frame || !names(request, kept.index)) continue;

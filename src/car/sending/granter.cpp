@@ -141,7 +141,8 @@ void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback
         (request.whole || request.rest) &&
         (!frame->finished || feedback.sent - watcher.clock.to_peer(wire::stamp(frame->unseen_until)) < 0us);
     if (premature) context_.counters.add(Counter::kRefusedPremature);
-    if (!premature || request.rest) frame->take(watcher.car, feedback, request, direct, premature, made);
+    if (!premature || request.rest)
+      frame->take(watcher.car, feedback, request, direct, premature, made, context_.policy().channel);
   }
 }
 
@@ -204,7 +205,6 @@ void Granter::weigh_misses(Ask& ask, Instant now) {
 double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
   if (!ask.direct || !(ask.helped || resender_.has_room())) return 0;
   Race& race = ask.race;
-  if (!race.measured) race.round_trip = Race::round_trip_guess(context_.policy().channel);
   const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
   race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;
   const bool failed_twice = !ask.in_burst && race.made - ask.first_made > race.round_trip * 5 / 2;

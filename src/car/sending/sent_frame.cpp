@@ -18,7 +18,7 @@ void SentFrame::add(SealedPackets made) {
 }
 
 void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct,
-                     bool premature, Instant made) {
+                     bool premature, Instant made, const ChannelSettings& radio) {
   auto ask = std::ranges::find(asks, car, &Ask::car);
   if (ask == asks.end()) {
     if (asks.size() == kAsksMax) return;
@@ -52,7 +52,7 @@ void SentFrame::take(CarId car, const wire::Feedback& feedback, const wire::Requ
   ask->since_shown = feedback.since_shown;
   ask->race.made = made;
   ask->race.needed_by = deadline - feedback.decode_time;
-  ask->race.take_link(feedback);
+  ask->race.take_link(feedback, radio);
   ask->first_made = std::min(ask->first_made, made);
   ask->helped = feedback.resends && feedback.resends->helper != CarId{};
   ask->misses = feedback.resends ? feedback.resends->misses : 5;

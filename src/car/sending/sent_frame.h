@@ -82,7 +82,7 @@ struct SentFrame {
 
   // If it is `premature`, only the packets that the receiver knows of are taken.
   void take(CarId car, const wire::Feedback& feedback, const wire::Request& request, bool direct,
-            bool premature, Instant made);
+            bool premature, Instant made, const ChannelSettings& radio);
 
   // A doubt that all the stream's receivers share is a loss.
   void settle_doubts(size_t receivers);
