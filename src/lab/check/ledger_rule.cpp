@@ -220,16 +220,16 @@ class CarLedger {
   // The least that the line would gain from another car's deposit, if that car has had no chance to hand it
   // in.
   uint64_t still_kept(const Line& line) const {
+    Instant last_at = kLongAgo;
+    for (const MeteredDatagram* datagram : datagrams_)
+      if (line_of(*datagram) == line) last_at = datagram->at;
     uint64_t most = 0;
     for (const KeptEntry& entry : convoy_.all<KeptEntry>()) {
       const LedgerRow& row = entry.totals;
       if (entry.owner != car_ || line_of(row.stream, row.site, line.direction) != line) continue;
-      const auto last =
-          std::ranges::find_if(datagrams_.rbegin(), datagrams_.rend(),
-                               [&](const MeteredDatagram* each) { return line_of(*each) == line; });
       const bool answered =
           std::ranges::any_of(convoy_.all<MeteredDatagram>(), [&](const MeteredDatagram& each) {
-            return each.car == entry.car && each.direction == Direction::kDown && each.at > (*last)->at;
+            return each.car == entry.car && each.direction == Direction::kDown && each.at > last_at;
           });
       const uint64_t total = line.direction == Direction::kUp ? row.up : row.down;
       if (!answered)
