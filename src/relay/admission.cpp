@@ -199,19 +199,14 @@ void Admission::answer(const OwedAnswer& owed, bool unsaved, Instant now) {
   context_.send({.to = session->address, .bytes = std::move(datagram), .charge = charge});
 }
 
-void Admission::on_invitations(const Session& sender, const wire::Invitations& invitations, bool overtaken,
+void Admission::on_invitations(const Session& sender, const wire::Invitations& invitations, uint32_t counter,
                                Moment moment) {
   OwedReply owed{.session = sender.id, .arrived = moment.arrived};
   for (const wire::Invitation& invitation : invitations) {
-    const auto is_another_run = [&](const Sessions::Member& member) {
-      return member.car == invitation.car && member.sender == sender.car &&
-             member.session->writer != invitation.writer;
-    };
-    // A call that was held up may name a run of that car which has since ended.
-    if (overtaken && std::ranges::any_of(sessions_.members(sender.stream), is_another_run)) continue;
-    owed.strangers = !on_invitation(sender, invitation, moment) || owed.strangers;
-    const SeatKey key{sender.stream, sender.car, invitation.car};
-    if (invitations_.contains(key)) owed.awaits = key;
+    const WaitingInvitation waiting{
+        sender.stream, sender.car, invitation, {sender.attach_number, counter}, moment.arrived};
+    owed.strangers = !on_invitation(waiting, moment.now) || owed.strangers;
+    if (invitations_.contains(waiting.key())) owed.awaits = waiting.key();
   }
   if (!owed.awaits) return reply(owed, moment.now);
   replies_.push_back(owed);
@@ -226,36 +221,35 @@ void Admission::reply(const OwedReply& owed, Instant now) {
 }
 
 // False if the relay does not know the car, and the invitation has no credential.
-bool Admission::on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment) {
-  WaitingInvitation waiting{sender.stream, sender.car, invitation, moment.arrived};
-  if (invitation.car == sender.car) return true;
-  const SeatKey key{sender.stream, sender.car, invitation.car};
+bool Admission::on_invitation(WaitingInvitation waiting, Instant now) {
+  wire::Invitation& invitation = waiting.invitation;
+  if (invitation.car == waiting.sender) return true;
   // A sender repeats its invitation without the credential, and the repeat takes the place of the first.
-  if (const auto queued = invitations_.find(key); queued != invitations_.end()) {
-    if (!invitation.credential) waiting.invitation.credential = queued->second.invitation.credential;
-    if (waiting.invitation.credential == queued->second.invitation.credential)
-      waiting.check = queued->second.check;
+  if (const auto queued = invitations_.find(waiting.key()); queued != invitations_.end()) {
+    if (!invitation.credential) invitation.credential = queued->second.invitation.credential;
+    if (invitation.credential == queued->second.invitation.credential) waiting.check = queued->second.check;
+    waiting.call = std::max(waiting.call, queued->second.call);
     queued->second = waiting;
     return true;
   }
-  if (!invitation.credential || known_cars_.is_ready(*invitation.credential))
-    return seat(waiting, moment.now);
+  if (!invitation.credential || known_cars_.is_ready(*invitation.credential)) return seat(waiting, now);
   queue(waiting);
   return true;
 }
 
 void Admission::queue(const WaitingInvitation& waiting) {
   if (invitations_.size() >= kInvitationsMax) return context_.counters.add(Counter::kAttachesShed);
-  const SeatKey key{waiting.stream, waiting.sender, waiting.invitation.car};
-  if (invitations_.emplace(key, waiting).second) invitations_order_.push_back(key);
+  if (invitations_.emplace(waiting.key(), waiting).second) invitations_order_.push_back(waiting.key());
   waiting_room_.make_room_for(invitations_.size());
 }
 
-// A seat of an earlier run of that car is of no more use.
+// Of two runs of a car, the seat is for the one that its sender invited last, in whatever order the calls
+// come. So this ends the seat of an earlier run, and gives that of a later one.
 Session* Admission::find_seat(const WaitingInvitation& waiting) {
   for (const Sessions::Member& member : sessions_.members(waiting.stream)) {
     if (member.car != waiting.invitation.car || member.sender != waiting.sender) continue;
-    if (member.session->writer == waiting.invitation.writer) return member.session;
+    if (member.session->writer == waiting.invitation.writer || member.session->invited_by > waiting.call)
+      return member.session;
     sessions_.erase(member.session->id);
     break;
   }
@@ -264,11 +258,12 @@ Session* Admission::find_seat(const WaitingInvitation& waiting) {
 
 bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
   const wire::Invitation& invitation = waiting.invitation;
+  Session* seat = find_seat(waiting);
+  if (seat != nullptr && seat->writer != invitation.writer) return true;
   if (invitation.credential && !waiting.check.failed()) known_cars_.introduce(*invitation.credential);
   const std::optional<KnownCar> car = known_cars_.find(invitation.car);
   if (!car) return false;
   count_unproved(invitation.car, now);
-  Session* seat = find_seat(waiting);
   if (seat == nullptr) {
     seat = sessions_.add({.car = invitation.car,
                           .sender = waiting.sender,
@@ -278,6 +273,7 @@ bool Admission::seat(const WaitingInvitation& waiting, Instant now) {
   }
   if (seat == nullptr) return true;
   seat->credential = car->credential;
+  seat->invited_by = std::max(seat->invited_by, waiting.call);
   seat->counter_min = std::max(seat->counter_min, invitation.counter_min);
   if (!seat->proved) seat->last_heard = now;
 
@@ -307,7 +303,11 @@ Session* Admission::on_unopened_probe(const Uplink& uplink) {
     Session& seat = *member.session;
     if (member.car != uplink.parsed.car || !seat.is_seat()) continue;
     if (known_cars_.lacks_secrets(seat.car))
-      queue({seat.stream, seat.sender, {.car = seat.car, .writer = seat.writer}, uplink.moment.arrived});
+      queue({seat.stream,
+             seat.sender,
+             {.car = seat.car, .writer = seat.writer},
+             seat.invited_by,
+             uplink.moment.arrived});
     else if (open_with_new_keys(seat, uplink))
       return &seat;
   }

@@ -21,8 +21,8 @@ class Admission {
 
   void on_attach(const Uplink& uplink);
 
-  // Seats those cars, and then replies, so that the reply can bring their tries.
-  void on_invitations(const Session& sender, const wire::Invitations& invitations, bool overtaken,
+  // Seats those cars, and then replies, so that the reply can bring their tries. `counter` is the call's.
+  void on_invitations(const Session& sender, const wire::Invitations& invitations, uint32_t counter,
                       Moment moment);
 
   // For a probe that no session could open. If it is a try for a seat, the seat gets new keys and is given
@@ -49,15 +49,17 @@ class Admission {
     Instant arrived;
     KeyCheck check;
   };
+  using SeatKey = std::tuple<StreamId, CarId, CarId, WriterId>;  // stream, sender, receiver and its run
   struct WaitingInvitation {
     StreamId stream{};
     CarId sender{};
     wire::Invitation invitation;
+    CallOrder call;
     Instant arrived;
     KeyCheck check;
-  };
 
-  using SeatKey = std::tuple<StreamId, CarId, CarId>;  // the stream, its sender and the receiver
+    SeatKey key() const { return {stream, sender, invitation.car, invitation.writer}; }
+  };
 
   struct OwedReply {
     uint32_t session = 0;
@@ -82,7 +84,7 @@ class Admission {
   void answer(const OwedAnswer& owed, bool unsaved, Instant now);
   void answer_once_saved(OwedAnswer owed, const Uplink& uplink, const wire::Attach& attach);
   void count_unproved(CarId car, Instant now);
-  bool on_invitation(const Session& sender, const wire::Invitation& invitation, Moment moment);
+  bool on_invitation(WaitingInvitation waiting, Instant now);
   void queue(const WaitingInvitation& waiting);
   void reply(const OwedReply& owed, Instant now);
   void attach(const Uplink& uplink, const wire::Attach& attach);

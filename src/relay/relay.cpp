@@ -155,8 +155,7 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   if (message->probe) forwarder.on_probe(session, *message->probe, moment);
   for (const wire::Answer& answer : message->answers) forwarder.on_answer(session, answer, moment);
   if (!message->invitations.empty()) {
-    admission.on_invitations(session, message->invitations, datagram.counter != session.channel->newest(),
-                             moment);
+    admission.on_invitations(session, message->invitations, datagram.counter, moment);
     return true;
   }
   if (!heartbeat.reply_wanted) return true;

@@ -37,6 +37,9 @@ struct HeldProbe {
   Bytes feedback;
 };
 
+// Puts a sender's calls in the order in which it made them: its attach's number, and then the counter.
+using CallOrder = std::pair<uint32_t, uint32_t>;
+
 struct Session {
   uint32_t id = 0;
   CarId car{};
@@ -65,6 +68,7 @@ struct Session {
   bool renewal_waits = false;
 
   // Of a seat.
+  CallOrder invited_by;           // the newest call that named this run
   uint32_t counter_min = 0;       // older probes are replays
   std::optional<HeldProbe> held;  // the newest that wants an answer, until it has one
   SiteId home = kNoSite;          // as its last try said

@@ -85,13 +85,17 @@ struct Crowd : testing::Test {
     return post(sender, message);
   }
 
-  std::optional<wire::Reply> post(Sender& sender, const wire::UpMessage& message) {
+  static Bytes seal(Sender& sender, const wire::UpMessage& message) {
     Bytes datagram = wire::begin_cellular(
         {message.kind(), sender.stream, kNoSite, {}, sender.channel.counter(), day_of(kWall)});
     ByteWriter out(datagram);
     wire::put_message(out, on_day(sender.stream, day_of(kWall)), message);
     sender.channel.seal(datagram);
-    feed(datagram);
+    return datagram;
+  }
+
+  std::optional<wire::Reply> post(Sender& sender, const wire::UpMessage& message) {
+    feed(seal(sender, message));
     const std::vector<wire::Reply> replies = take(wire::Kind::kReply);
     return replies.empty() ? std::nullopt : std::optional(replies.front());
   }
@@ -482,6 +486,60 @@ struct StrayUplinks : Crowd {
   static constexpr WriterId kRun{77};
   Identity receiver = car(2);
 };
+
+// The receiver has restarted, and a call that invites its ended run is held up.
+struct LateInvitation : StrayUplinks {
+  LateInvitation() { receiver = car(3); }  // which is not listed, so its first invitations queue
+
+  Bytes call_for(WriterId run) {
+    return seal(sender,
+                {.invitations = {{.car = CarId{3}, .writer = run, .credential = receiver.credential}}});
+  }
+
+  bool seats_the_new_run() {
+    run(1ms);
+    feed(try_of(receiver, 0, 0, CarId{3}));
+    return relay.counters()[Counter::kSeats] == 1;
+  }
+
+  static constexpr WriterId kEndedRun{78};
+  Identity sender_car = car(1);
+  Sender sender = attach(sender_car);
+};
+
+TEST_F(LateInvitation, TakesNoSeatFromANewerOne) {
+  const Bytes late = call_for(kEndedRun);
+  feed(call_for(kRun));
+  run(1ms);
+  feed(late);
+  EXPECT_TRUE(seats_the_new_run());
+}
+
+TEST_F(LateInvitation, ReplacesNoNewerOneThatStillQueues) {
+  const Bytes late = call_for(kEndedRun);
+  feed(call_for(kRun));
+  feed(late);
+  EXPECT_TRUE(seats_the_new_run());
+}
+
+TEST_F(LateInvitation, IsLateThoughItIsTheNewestOfAnEarlierSession) {
+  post(sender, {});
+  const Bytes late = call_for(kEndedRun);
+  sender = attach(sender_car);
+  feed(call_for(kRun));
+  run(1ms);
+  feed(late);
+  EXPECT_TRUE(seats_the_new_run());
+}
+
+TEST_F(LateInvitation, OfTheNewRunStillReplacesTheEndedOne) {
+  feed(call_for(kEndedRun));
+  run(1ms);
+  const Bytes late = call_for(kRun);
+  post(sender, {});
+  feed(late);
+  EXPECT_TRUE(seats_the_new_run());
+}
 
 TEST_F(StrayUplinks, NoFloodOfForgedTriesPushesOutOneThatProvesItself) {
   feed(try_of(receiver, 0, 0));
