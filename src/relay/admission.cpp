@@ -337,6 +337,7 @@ bool Admission::open_with_new_keys(Session& seat, const Uplink& uplink) {
     seat.channel = std::move(channel);
     seat.relay_key = relay_key;
     seat.name = ++salt_last_;
+    seat.awaits_greeting = true;
     seat.counter_min = counter;
     sessions_.note_opened(seat, uplink);
     return true;

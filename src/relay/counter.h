@@ -17,7 +17,7 @@
   X(kCacheMisses, "cache_misses", "Packets released that never reached the cache") \
   X(kCacheFull, "cache_full", "Uploads not cached for lack of space") \
   X(kRefusedLate, "refused_late", "Repairs not sent because their time had passed") \
-  X(kNoRoute, "no_route", "Messages for a car that is not served here") \
+  X(kNoRoute, "no_route", "Messages for a car that is not served here, or has no keys for them yet") \
   X(kStale, "stale", "Datagrams that waited too long to be answered") \
   X(kAttachesShed, "attaches_shed", "Attaches and invitations dropped under load") \
   X(kHandshakesShed, "handshakes_shed", "Handshakes between relays dropped unchecked, as in a flood") \

@@ -43,7 +43,6 @@ void Forwarder::repair(const Session& from, const Cache::Claim& claim, ByteView 
   for (const CarId receiver : claim.receivers) {
     Session* seat = route(from, receiver);
     if (seat == nullptr) continue;
-    context_.counters.add(Counter::kRepairs);
     sessions_.send_repair(*seat, packet, {.send_by = claim.send_by, .arrived = moment.arrived}, moment.now);
   }
 }

@@ -145,6 +145,8 @@ Bytes Sessions::begin(const Session& session, wire::Kind kind) const {
 }
 
 void Sessions::send(Session& session, const wire::DownMessage& message, Send send) {
+  if (message.reply.greeting) session.awaits_greeting = false;
+  if (session.awaits_greeting) return context_.counters.add(Counter::kNoRoute);
   send.bytes = begin(session, message.kind());
   ByteWriter out(send.bytes);
   wire::put_message(out, message);
@@ -152,6 +154,8 @@ void Sessions::send(Session& session, const wire::DownMessage& message, Send sen
 }
 
 void Sessions::send_repair(Session& session, ByteView packet, Send send, Instant now) {
+  if (session.awaits_greeting) return context_.counters.add(Counter::kNoRoute);
+  context_.counters.add(Counter::kRepairs);
   session.day = accounts_.day_after_midnight(session.day, now);
   send.bytes = begin(session, wire::Kind::kRepair);
   ByteWriter(send.bytes).put_bytes(packet);

@@ -50,9 +50,10 @@ struct Session {
   Tariff tariff{0};              // as its car has said
   uint64_t uncounted_bytes = 0;  // of its downlinks that are not known to have left
   Instant last_heard;
-  Day day{};            // which its downlinks name
-  bool routed = false;  // it is proved, and has neither been closed nor given way to a newer session
-  uint64_t name = 0;    // of its accounts: the name of a sender's attach, or a seat's salt
+  Day day{};                     // which its downlinks name
+  bool routed = false;           // it is proved, and has neither been closed nor given way to a newer session
+  bool awaits_greeting = false;  // a seat's car can neither open nor count anything before that
+  uint64_t name = 0;             // of its accounts: the name of a sender's attach, or a seat's salt
 
   std::shared_ptr<SharedGauge> cell;  // of a sender
 
@@ -108,6 +109,7 @@ class Sessions {
   wire::Reply take_reply(Session& session, Instant now) const;
   wire::Reply status(const Session& session, Instant now) const;  // only the part that is about the relay
 
+  // Both drop what would go to a seat before its greeting.
   void send(Session& session, const wire::DownMessage& message, Send send);
   void send_repair(Session& session, ByteView packet, Send send, Instant now);
   // For a datagram of that size to that car, on the day that its downlinks name.

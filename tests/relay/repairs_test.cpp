@@ -43,6 +43,25 @@ struct Relays : TripTest {
   static CarId receiver_of(CarId sender) { return CarId{raw(sender) + 1}; }
 };
 
+// The sender has its receivers' tries, so it grants repairs, but its answers do not reach the relay.
+TEST_F(Relays, SendASeatNothingBeforeItsGreeting) {
+  begin({.relays = 1});
+  trip->start_relay(kFirst);
+  lose(trip->camera.next, 0, 0);  // so that the sender notices at once
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.kind() == Kind::kAnswerUp && count(kFirst, Counter::kSeats) > 0) lose_a_packet_of_every(2);
+    return datagram.kind() == Kind::kAnswerUp;
+  };
+  trip->run(1500ms);
+  ASSERT_GT(count(kFirst, Counter::kUploads), 0);
+  for (const CarId car : {kNear, kFar}) EXPECT_EQ(trip->car(car).counters()[car::Counter::kUnauthentic], 0);
+
+  trip->drops = [](const Datagram&) { return false; };
+  const uint64_t before = count(kFirst, Counter::kRepairs);
+  trip->run(2s);
+  EXPECT_GT(count(kFirst, Counter::kRepairs), before);
+}
+
 struct MovingRelays : HandoffTest {};
 INSTANTIATE_TEST_SUITE_P(, MovingRelays, HandoffTest::all(), HandoffTest::name);
 

@@ -151,8 +151,8 @@ TEST(KnownBug, ABillIsShortAfterTwoCarsArePutBackAmidRelayFaults) {
   expect_known_breach_in_search(840000369, "ledger.incomplete");
 }
 
-TEST(KnownBug, RepairsBeforeAGreetingGoUnbilledIfTheirRelayLosesPowerAtOnce) {
-  expect_known_breach_in_search(857000219, "ledger.incomplete");
+TEST(Greetings, NoRepairGoesUnbilledIfAnAnswerIsLostAndItsRelayThenLosesPower) {
+  expect_no_breach_in_search(857000219, "ledger.incomplete");
 }
 
 TEST(KnownBug, AViewersTriesTellNothingOfTheDayBefore) {
