@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "wire/credential_record.h"
+
 namespace sidelink::fleet {
 namespace {
 
@@ -13,7 +15,8 @@ enum class Verb : uint8_t {
   kRecords,
   kOffer,
   kChunks,
-  kTakeRecords
+  kTakeRecords,
+  kRecordsDigest
 };
 enum class Progress : uint8_t { kTaken, kBusy, kLacking };  // the last has some chunks' indexes after it
 
@@ -35,6 +38,44 @@ Result<Stamps> stamps_in(const std::string& reply) {
   return stamps;
 }
 
+std::string digest_of(const std::vector<Bytes>& records) {
+  wire::Digest digest{};
+  for (const Bytes& record : records) digest = wire::sha256(digest, record);
+  return {digest.begin(), digest.end()};
+}
+
+std::vector<Bytes> without(std::vector<Bytes> records, const std::vector<Bytes>& others) {
+  const std::set<Bytes> known(others.begin(), others.end());
+  std::erase_if(records, [&](const Bytes& record) { return known.contains(record); });
+  return records;
+}
+
+Result<> send_records(std::span<const Bytes> left, const DepotCall& call) {
+  while (!left.empty()) {
+    Bytes request{raw(Verb::kTakeRecords)};
+    for (ByteWriter out(request); !left.empty() && request.size() < kChunkBytesMax; left = left.subspan(1)) {
+      out.put_varint(left[0].size());
+      out.put_bytes(left[0]);
+    }
+    if (const Result<std::string> reply = send(call, request); !reply) return fail(reply.error());
+  }
+  return {};
+}
+
+// Those of our records that a relay which has `theirs` lacks, and will believe.
+std::vector<Bytes> news_for(const std::vector<Bytes>& theirs, const wire::Trust& own) {
+  wire::Trust judge(own.root());
+  for (const Bytes& record : theirs) {
+    if (record.size() >= wire::kRecordBytesMin && wire::record_kind(record) != wire::RecordKind::kRevoke)
+      judge.apply_revocations(record);
+  }
+  std::vector<Bytes> news;
+  for (const Bytes& record : without(own.records(), theirs)) {
+    if (judge.apply_revocations(record, wire::Trust::Bearer::kAnyone)) news.push_back(record);
+  }
+  return news;
+}
+
 }  // namespace
 
 Editions Depot::held() const {
@@ -49,7 +90,8 @@ Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Inst
   if (verb == Verb::kOffer) return on_offer(giver, in, now).map(text);
   if (verb == Verb::kChunks) return on_chunks(giver, in, now).map(text);
   if (verb == Verb::kTakeRecords) return on_records(in).map(text);
-  if (!in.finished() || verb > Verb::kRecords) return fail("{}", kMalformed);
+  if (!in.finished() || verb > Verb::kRecordsDigest) return fail("{}", kMalformed);
+  if (verb == Verb::kRecordsDigest) return digest_of(calls_.trust().records());
   if (verb == Verb::kIsSaved)
     return calls_.saved().map([&](bool is) { return text({static_cast<uint8_t>(is)}); });
   Bytes reply;
@@ -76,17 +118,46 @@ Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Inst
 }
 
 Result<Bytes> Depot::on_records(ByteReader& in) const {
-  wire::Trust trust = calls_.trust();
-  bool all_good = true;
+  std::vector<Bytes> given;
   while (in.remaining() > 0) {
     const ByteView record = in.get_bytes(in.get_varint());
     if (!in.ok()) return fail("{}", kMalformed);
-    all_good &= trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
+    given.emplace_back(record.begin(), record.end());
   }
+  wire::Trust trust = calls_.trust();
+  bool all_good = true;
+  for (const Bytes& record : without(std::move(given), trust.records()))  // another giver may have been first
+    all_good &= trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
   return calls_.take_records(trust).and_then([&]() -> Result<Bytes> {
     if (!all_good) return fail("a record is not signed by the fleet's newest key");
     return {};
   });
+}
+
+Result<> Depot::merge_records(SiteId peer, const DepotCall& call) {
+  const auto ask_digest = [&] { return send(call, {raw(Verb::kRecordsDigest)}); };
+  const Result<std::string> their_digest = ask_digest();
+  if (!their_digest) return fail(their_digest.error());
+  wire::Trust trust = calls_.trust();
+  const std::vector<Bytes> own = trust.records();
+  const std::string own_digest = digest_of(own);
+  if (const std::scoped_lock lock(mutex_);
+      own_digest == *their_digest || in_vain_[peer] == own_digest + *their_digest)
+    return {};
+  const Result<std::vector<Bytes>> theirs = records_at(call);
+  if (!theirs) return fail(theirs.error());
+  for (const Bytes& record : *theirs) trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
+  if (trust.record_count() > own.size()) {
+    if (Result<> taken = calls_.take_records(trust); !taken) return taken;
+  }
+  if (const std::vector<Bytes> news = news_for(*theirs, trust); !news.empty()) {
+    const Result<std::string> after = send_records(news, call).and_then(ask_digest);
+    if (!after) return fail(after.error());
+    if (*after != *their_digest) return {};
+  }
+  const std::scoped_lock lock(mutex_);
+  in_vain_[peer] = own_digest + *their_digest;
+  return {};
 }
 
 Result<Bytes> Depot::on_offer(uint64_t giver, ByteReader& in, Instant now) {
@@ -216,20 +287,8 @@ Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std:
 }
 
 Result<> hand_over_records(const wire::Trust& trust, const DepotCall& call) {
-  const Result<std::vector<Bytes>> theirs = records_at(call);
-  if (!theirs) return fail(theirs.error());
-  const std::set<Bytes> known(theirs->begin(), theirs->end());
-  std::vector<Bytes> news = trust.records();
-  std::erase_if(news, [&](const Bytes& record) { return known.contains(record); });
-  for (std::span left(news); !left.empty();) {
-    Bytes request{raw(Verb::kTakeRecords)};
-    for (ByteWriter out(request); !left.empty() && request.size() < kChunkBytesMax; left = left.subspan(1)) {
-      out.put_varint(left[0].size());
-      out.put_bytes(left[0]);
-    }
-    if (const Result<std::string> reply = send(call, request); !reply) return fail(reply.error());
-  }
-  return {};
+  return records_at(call).and_then(
+      [&](const std::vector<Bytes>& theirs) { return send_records(without(trust.records(), theirs), call); });
 }
 
 }  // namespace sidelink::fleet

@@ -1,6 +1,7 @@
 // How an edition gets to a relay, from an operator or from another relay alike. The giver offers the head,
 // the relay's depot names the chunks that it lacks, and the giver sends those. Chunks that have come are
 // kept, so any giver can go on where another broke off. Neither end knows of sockets.
+// Revocations and changes of keys also travel alone, since one from an older folder is in no edition.
 #pragma once
 
 #include <functional>
@@ -10,6 +11,9 @@
 #include "fleet/edition.h"
 
 namespace sidelink::fleet {
+
+// A call sends one request to a depot, and gives its answer.
+using DepotCall = std::function<Result<std::string>(const std::string&)>;
 
 // Any thread may call it.
 class Depot {
@@ -27,6 +31,8 @@ class Depot {
 
   Result<std::string> answer(uint64_t giver, std::string_view request, Instant now);
   Editions held() const;
+  // Takes the records that only the peer has, and gives it those that it lacks.
+  Result<> merge_records(SiteId peer, const DepotCall& call);
 
  private:
   struct Arrival {
@@ -46,14 +52,15 @@ class Depot {
   std::array<Arrival, kParts.size()> arrivals_;
   mutable std::mutex mutex_;
   Editions held_;
+  // Both digests when a merge last gave that peer nothing. Sets can differ for good, by a record that one end
+  // does not believe or need.
+  std::map<SiteId, std::string> in_vain_;
 };
 
 bool asks_only_for_records(
     std::string_view request);  // or for the stamps that say whether there are new ones
 
-// The giver's end. A call sends one request to a depot, and gives its answer.
-using DepotCall = std::function<Result<std::string>(const std::string&)>;
-
+// The giver's end.
 Result<Stamps> stamps_at(const DepotCall& call);
 Result<Stamps> stamps_in_use_at(const DepotCall& call);  // its city may have come as a file
 Result<bool> is_saved_at(const DepotCall& call);

@@ -35,6 +35,7 @@ Inquiry::Findings Inquiry::findings(Duration silence_wait, Duration records_wait
   next_peer_ = peers_.size();
   changed_.wait_for(lock, records_wait, [&] { return unread_ == 0; });
   over_ = true;
+  findings_.cut_short = asking_ > 0;
   changed_.notify_all();
   return findings_;
 }

@@ -23,6 +23,7 @@ class Inquiry {
   struct Findings {
     wire::Trust trust;  // the city's own, and all that was heard
     size_t peers_heard = 0;
+    bool cut_short = false;  // some peers had yet to answer
   };
 
   Inquiry(const wire::City& city, std::vector<SiteId> peers, std::function<DepotCall(SiteId)> connect);

@@ -110,6 +110,77 @@ TEST_F(Delivery, OfRecordsAloneTakesOnlyThoseOfTheNewestKey) {
   EXPECT_FALSE(trust.revoked(wire::Role::kCar, 3, 0));
 }
 
+// A relay that has no edition.
+struct Holder {
+  explicit Holder(wire::Trust first) : trust(std::move(first)) {}
+
+  // Gives the bytes that it took.
+  size_t visit(Holder& peer) {
+    size_t bytes = 0;
+    EXPECT_TRUE(depot.merge_records(SiteId{1}, [&](const std::string& request) {
+      Result<std::string> reply = peer.depot.answer(1, request, {});
+      bytes += request.size() + reply.value_or("").size();
+      return reply;
+    }));
+    return bytes;
+  }
+
+  wire::Trust trust;
+  Depot depot{{},
+              {.trust = [this] { return trust; },
+               .take_records =
+                   [this](const wire::Trust& more) {
+                     trust.catch_up_with(more);
+                     return Result<>();
+                   }}};
+};
+
+constexpr size_t kIdleVisitBytes = 1 + sizeof(wire::Digest);
+
+TEST_F(Delivery, OneVisitMergesTheRevocationsOfTwoFolders) {
+  wire::Fleet backup = fleet;
+  fleet.revoke(wire::Role::kCar, 1);
+  backup.revoke(wire::Role::kCar, 2);
+  Holder visitor(fleet.trust()), peer(backup.trust());
+  visitor.visit(peer);
+  for (const Holder* each : {&visitor, &peer})
+    EXPECT_TRUE(each->trust.revoked(wire::Role::kCar, 1, 0) && each->trust.revoked(wire::Role::kCar, 2, 0));
+  EXPECT_EQ(visitor.visit(peer), kIdleVisitBytes);
+}
+
+TEST_F(Delivery, APeerWhoseDiskWentBackIsGivenItsRevocationsAgain) {
+  fleet.revoke(wire::Role::kCar, 1);
+  Holder visitor(fleet.trust());
+  for (int life = 0; life < 2; ++life) {
+    Holder peer(trust);
+    visitor.visit(peer);
+    EXPECT_TRUE(peer.trust.revoked(wire::Role::kCar, 1, 0));
+  }
+}
+
+TEST_F(Delivery, AVisitSpreadsNothingFromAKeyThatHasASuccessorAndReadsThatOnlyOnce) {
+  wire::Fleet thief = fleet;
+  thief.revoke(wire::Role::kCar, 3);
+  thief.rotate_key(entropy);
+  thief.retire_old_keys();
+  fleet.rotate_key(entropy);
+  Holder sound(fleet.trust()), fooled(thief.trust());
+  sound.visit(fooled);
+  fooled.visit(sound);
+  EXPECT_EQ(sound.trust.records(), fleet.trust().records());
+  EXPECT_EQ(sound.visit(fooled), kIdleVisitBytes);
+  EXPECT_EQ(fooled.visit(sound), kIdleVisitBytes);
+}
+
+TEST_F(Delivery, OfRecordsSucceedsThoughAnotherGiverWasFirst) {
+  fleet.revoke(wire::Role::kCar, 1);
+  EXPECT_TRUE(hand_over_records(fleet.trust(), [&](const std::string& request) {
+    Result<std::string> reply = depot.answer(1, request, now);
+    trust = fleet.trust();
+    return reply;
+  }));
+}
+
 TEST_F(Delivery, NoDamagedRequestChangesAnything) {
   const Edition edition = [&] {
     Edition made = edition_of(Part::kSites, {Bytes(100, 1)});

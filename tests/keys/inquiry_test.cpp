@@ -57,7 +57,8 @@ TEST_F(Inquiries, CostFewCallsInALargeCityAndBelieveNoSinglePeer) {
       return ++calls == 2 && ++reads == 1 ? "" : honest(request);
     };
   });
-  const auto [trust, heard] = inquiry.findings(kLong, kLong);
+  const auto [trust, heard, cut_short] = inquiry.findings(kLong, kLong);
+  EXPECT_FALSE(cut_short);
   EXPECT_TRUE(trust.revoked(Role::kCar, 7, 0));
   EXPECT_EQ(heard, Inquiry::kAskedAtOnce);
   EXPECT_EQ(reads, 2);

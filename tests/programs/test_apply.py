@@ -1,7 +1,9 @@
 """The manual's procedures with `sidelink apply`. One car is parked, and one relay is down, throughout."""
 
+import csv
 import re
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -44,8 +46,8 @@ class Apply(HomesTest):
         self.parked.start().await_more("frames_received_total", 15)
         until("the parked car uses cellular", lambda: self.parked.metric("cellular_bytes_total") > 2000)
 
-    def hand_key_to(self, relay: Member) -> None:
-        shutil.copy(self.folder / f"{relay.name}.key", self.home(relay))
+    def hand_key_to(self, member: Member) -> None:
+        shutil.copy(self.folder / f"{member.name}.key", self.home(member))
 
     def versions(self) -> list[float]:
         names = ["city_version", *(f'delivered_version{{part="{part}"}}' for part in PARTS)]
@@ -105,6 +107,89 @@ class Apply(HomesTest):
         for relay in self.relays[:2]:
             relay.stop(9)
         self.assertEqual(self.relays[0].start().metric("city_version"), 4)
+
+    def revoke_the_operator_from_a_backup(self) -> None:
+        backup = self.folder.with_name("backup")
+        shutil.copytree(self.folder, backup, ignore=shutil.ignore_patterns("data"))
+        self.sidelink("revoke", "car", "4")
+        self.sidelink("apply", expect=1)
+        self.sidelink("revoke", "operator", "1", "--fleet", str(backup))
+        self.sidelink("apply", "--fleet", str(backup), expect=2)
+
+    def test_relays_pass_a_backups_revocation_to_one_that_was_out_of_reach(self) -> None:
+        self.down.start().send(signal.SIGSTOP)
+        self.revoke_the_operator_from_a_backup()
+        self.down.send(signal.SIGCONT)
+        self.await_one_city_that_refuses_the_operator()
+
+    def test_a_relay_that_was_down_takes_the_city_though_it_lacks_a_backups_revocation(self) -> None:
+        self.revoke_the_operator_from_a_backup()
+        self.down.start()
+        self.await_one_city_that_refuses_the_operator()
+
+    def await_one_city_that_refuses_the_operator(self) -> None:
+        until("all agree", lambda: len({relay.metric("city_digest") for relay in self.relays}) == 1)
+        self.assertNotRegex(self.status().stdout, r"\d +(not )?ready")
+
+    def cars_yet_to_renew(self) -> list[str]:
+        said = self.sidelink("expiring", "--days", "3650", "--format", "csv")
+        return [row["car"] for row in csv.DictReader(said.splitlines()) if row["renewed_until"]]
+
+    def test_expiring_names_the_parked_car_until_it_has_its_renewal(self) -> None:
+        self.apply("revoke", "car", "4")
+        self.assertEqual(self.expiring(30), {})
+        self.assertEqual(self.expiring(100), dict.fromkeys("123", "renewal"))
+        self.apply("renew", "--days", "120")
+        self.assertEqual(self.expiring(100), dict.fromkeys("123", "drive"))
+        for car in (self.sender, self.viewer):
+            car.start()
+        until("the cars that drive are renewed", lambda: self.expiring(100) == {"3": "drive"})
+
+        self.apply("rotate", "fleet")
+        self.apply("renew")
+        until("the new key has renewed them", lambda: self.cars_yet_to_renew() == ["3"])
+        self.apply("rotate", "fleet", "--finish")
+        self.assertEqual(self.expiring(30), {"3": "file"})
+        shutil.copy(self.folder / LIST, self.home(self.parked))
+        self.end_the_wait()
+        until("no car is left", lambda: self.expiring(100) == {})
+
+    def test_key_files_are_renewed_and_a_lost_list_is_made_again(self) -> None:
+        self.sidelink("revoke", "car", "1-4")
+        self.apply("enrol", "car", "1-3", "--days", "10")
+        for relay in self.relays:
+            shutil.copy(self.home(relay) / f"{relay.name}.key", self.folder)
+        for car in self.cars[:3]:
+            (self.home(car) / LIST).unlink()
+            self.hand_key_to(car)
+        for car in (self.sender, self.viewer):
+            car.start()
+        self.assertEqual(self.expiring(30), dict.fromkeys("123", "renewal"))
+
+        self.sidelink("renew", "car-2.key")
+        self.hand_key_to(self.viewer)
+        self.viewer.reload()
+        until("that car has left the list", lambda: self.expiring(30) == dict.fromkeys("13", "renewal"))
+
+        (self.folder / LIST).unlink()
+        self.apply("renew")
+        until("only the parked car is left", lambda: self.expiring(30) == {"3": "drive"})
+
+        self.apply("rotate", "fleet")
+        self.apply("renew", ".")
+        until("the new key has renewed those that drive", lambda: self.cars_yet_to_renew() == ["3"])
+        for member in (*self.relays[:2], self.sender, self.viewer):
+            self.hand_key_to(member)
+            member.reload()
+        self.apply("rotate", "fleet", "--finish")
+        self.viewer.await_more("frames_received_total", 30)
+        self.hand_key_to(self.parked)
+        shutil.copy(self.folder / LIST, self.home(self.parked))
+        self.hand_key_to(self.down)
+        self.assertRegex(self.sidelink("relay", str(self.down.config), expect=2), "the newest city file$")
+        shutil.copy(self.folder / CITY, self.home(self.down))
+        self.end_the_wait()
+        until("no car is left", lambda: self.expiring(30) == {})
 
     def test_a_relay_that_lacks_its_new_key_file_is_named_and_catches_up_once_it_has_it(self) -> None:
         relay = self.relays[1]

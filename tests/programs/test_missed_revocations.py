@@ -1,13 +1,16 @@
-"""A relay starts without the newest revocations. No delivery can reach it, so it knows only what it asks."""
+"""A relay lacks the newest revocations. No delivery can reach it, so it knows only what it asks."""
 
 import re
 import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from fleet import SIDELINK, free_port, until
 from homes import CITY, HomesTest
+from known_bug import known_bug
 
 
 class MissedRevocations(HomesTest):
@@ -75,6 +78,54 @@ class MissedRevocations(HomesTest):
         shutil.rmtree(self.data)
         self.relay.start()
         self.assertFalse(self.answers_the_thief())
+
+    def test_one_whose_peers_were_slow_as_it_started_goes_on_asking(self) -> None:
+        self.relay.stop()
+        self.revoke(apply_exits=1)
+        for peer in self.peers:
+            peer.send(signal.SIGSTOP)
+        self.relay.start()
+        self.peers[0].send(signal.SIGCONT)
+        self.await_the_thiefs_refusal()
+
+    def await_the_thiefs_refusal(self) -> None:
+        until("the thief is refused", lambda: not self.answers_the_thief())
+        until("the log says why", lambda: "more records of revocations" in self.relay.log.read_text())
+
+    def test_one_that_was_paused_fetches_the_revocation_of_an_older_folder(self) -> None:
+        backup = self.folder.with_name("backup")
+        shutil.copytree(self.folder, backup, ignore=shutil.ignore_patterns("data"))
+        self.sidelink("revoke", "car", "2")
+        self.sidelink("apply")
+        self.relay.stop()
+        self.relay.start()
+        until("the key works", self.answers_the_thief)
+        self.relay.send(signal.SIGSTOP)
+        self.folder = backup
+        self.revoke(apply_exits=2)
+        self.relay.send(signal.SIGCONT)
+        self.await_the_thiefs_refusal()
+
+    def test_known_bug_a_relay_that_wakes_admits_the_revoked_until_it_has_asked(self) -> None:
+        self.sidelink("apply")
+        self.relay.stop()
+        self.relay.start()
+        connected = f":{int(self.port.split(':')[1]):04X} 01 "
+
+        def thief_is_first() -> bool:
+            self.relay.send(signal.SIGSTOP)
+            shutil.copy(self.folder / "operator-1.key", self.thief)
+            self.revoke(apply_exits=1)
+            self.sidelink("enrol", "operator", "1")
+            with ThreadPoolExecutor() as pool:
+                answered = pool.submit(self.answers_the_thief)
+                until("the thief waits", lambda: connected in Path("/proc/net/tcp").read_text())
+                self.relay.send(signal.SIGCONT)
+                return answered.result()
+
+        admitted = any(thief_is_first() for _ in range(8))
+        with known_bug():
+            self.assertFalse(admitted)
 
     def test_cars_are_back_within_2_s_though_no_peer_answers(self) -> None:
         for car in self.cars:

@@ -60,7 +60,7 @@ Deliveries::Deliveries(std::filesystem::path data, const fleet::Editions& stored
   for (const auto& edition : depot_.held()) {
     if (!edition) continue;
     take_slips(edition);
-    note_change();
+    send_couriers();
   }
 }
 
@@ -69,11 +69,17 @@ fleet::Depot::Calls Deliveries::depot_calls() {
     const Own self = own();
     return fleet::Stamp{self.city->version, wire::digest_of(*self.city)};
   };
+  const auto take_records = [this](const wire::Trust& trust) {
+    const size_t before = own().city->trust.record_count();
+    return calls_.use_records({.trust = trust}).map([&] {
+      if (own().city->trust.record_count() != before) send_couriers();
+    });
+  };
   return {.trust = [this] { return own().city->trust; },
           .take = std::bind_front(&Deliveries::take, this),
-          .on_change = [this] { note_change(); },
+          .on_change = [this] { send_couriers(); },
           .city_in_use = city_in_use,
-          .take_records = [this](const wire::Trust& trust) { return calls_.use_records({.trust = trust}); },
+          .take_records = take_records,
           .saved = [this] { return saved(); }};
 }
 
@@ -158,11 +164,10 @@ void Deliveries::take_slips(const std::shared_ptr<const fleet::Edition>& edition
   calls_.use_slips(slips);
 }
 
-void Deliveries::note_change() {
+void Deliveries::send_couriers() {
   const std::scoped_lock lock(mutex_);
-  ++changes_;
   changed_.notify_all();
-  if (!couriers_.empty()) return;
+  if (++changes_ > 1) return;
   for (const int distance : kDistances)
     couriers_.emplace_back([this, distance](const std::stop_token& stop) { push(distance, stop); });
   couriers_.emplace_back([this](const std::stop_token& stop) { roam(stop); });
@@ -178,20 +183,24 @@ void Deliveries::push(int distance, const std::stop_token& stop) {
   int tries = 0;
   for (uint64_t seen = 0; !stop.stop_requested(); pause(tries < kTriesMax ? kRetryAfter : 1h, seen, stop)) {
     if (const uint64_t changes = changes_; std::exchange(seen, changes) != changes) tries = 0;
-    if (tries < kTriesMax) tries = visit(distance, stop) ? kTriesMax : tries + 1;
+    if (tries == kTriesMax) continue;
+    const Visit outcome = visit(distance, stop);
+    tries = outcome == Visit::kDone || outcome == Visit::kSkipped ? kTriesMax : tries + 1;
   }
 }
 
+// It rests only once it has been answered, since a relay that is cut off may be missing a revocation.
 void Deliveries::roam(const std::stop_token& stop) {
   run_in_background("courier", kNiceness);
   for (auto distance = static_cast<uint32_t>(SystemEntropy().next()); !stop.stop_requested(); ++distance) {
-    std::ignore = visit(distance, stop);
-    pause(kRoamEvery, changes_, stop);
+    const Visit outcome = visit(distance, stop);
+    pause(outcome == Visit::kDone || outcome == Visit::kUnfinished ? kRoamEvery : kRetryAfter, changes_,
+          stop);
   }
 }
 
 // A change breaks off whatever is being sent, so that a revocation never waits behind a list.
-bool Deliveries::visit(int64_t distance, const std::stop_token& stop) {
+Deliveries::Visit Deliveries::visit(int64_t distance, const std::stop_token& stop) {
   const uint64_t changes = changes_;
   const fleet::Editions held = depot_.held();
   const Own self = own();
@@ -204,19 +213,24 @@ bool Deliveries::visit(int64_t distance, const std::stop_token& stop) {
   const wire::Site* peer =
       ring[(std::ranges::find(ring, own_site) - ring.begin() + distance % size + size) % size];
   if (peer == own_site || self.city->trust.revoked(wire::Role::kRelay, raw(peer->id), peer->key_serial))
-    return true;
+    return Visit::kSkipped;
 
   const ledger::QueryClient client({.sites = {*peer}, .trust = self.city->trust}, self.identity, kAnswerWait);
   const fleet::DepotCall call = client.depot(peer->id, ledger::QueryClient::Lapsed::kServed);
   const Result<fleet::Stamps> theirs = fleet::stamps_at(call);
-  if (!theirs) return false;
+  if (!theirs) return Visit::kUnanswered;
   const auto wanted = [&] { return changes_ == changes && !stop.stop_requested(); };
   bool has_all = true;
-  for (const auto& edition : held) {
-    if (edition && edition->head.stamp.version > (*theirs)[raw(edition->head.part)].version)
-      has_all &= fleet::hand_over(*edition, call, wanted).value_or(false);
+  for (const Part part : fleet::kParts) {
+    const auto& edition = held[raw(part)];
+    const bool is_new = edition && edition->head.stamp.version > (*theirs)[raw(part)].version;
+    const Result<bool> has = is_new ? fleet::hand_over(*edition, call, wanted) : Result<bool>(true);
+    has_all &= has.value_or(false);
+    const bool is_on_its_way = has && !*has;
+    if (part == Part::kCity && !is_on_its_way && wanted())
+      has_all &= depot_.merge_records(peer->id, call).has_value();
   }
-  return has_all;
+  return has_all ? Visit::kDone : Visit::kUnfinished;
 }
 
 std::map<std::string, std::pair<uint32_t, uint64_t>> Deliveries::stamps() const {

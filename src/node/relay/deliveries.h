@@ -2,6 +2,7 @@
 //
 // A new edition goes at once to the relays at a few fixed distances in the city's list, so it reaches all in
 // a few steps. Each relay also visits one other every two seconds, in turn, which finds any that was down.
+// At every visit, the two also merge their revocations.
 #pragma once
 
 #include <condition_variable>
@@ -32,6 +33,7 @@ class Deliveries {
 
   // Any thread may call these.
   void follow(const MemberFiles& files);
+  void send_couriers();
   Result<std::string> answer(const wire::Credential& giver, std::string_view request);
   std::map<std::string, std::pair<uint32_t, uint64_t>> stamps() const;
   void add_metrics(Metrics& out) const;
@@ -41,6 +43,8 @@ class Deliveries {
     std::shared_ptr<const wire::City> city;
     wire::Identity identity;
   };
+
+  enum class Visit : uint8_t { kSkipped, kUnanswered, kUnfinished, kDone };
 
   struct Saving {
     size_t waiting = 0;
@@ -54,10 +58,9 @@ class Deliveries {
   void save(const std::shared_ptr<const fleet::Edition>& edition);
   Result<bool> saved();
   void take_slips(const std::shared_ptr<const fleet::Edition>& edition);
-  void note_change();
   void push(int distance, const std::stop_token& stop);
   void roam(const std::stop_token& stop);
-  bool visit(int64_t distance, const std::stop_token& stop);  // whether that relay now lacks nothing
+  Visit visit(int64_t distance, const std::stop_token& stop);
   void pause(Duration span, uint64_t changes_seen, const std::stop_token& stop);
 
   const std::filesystem::path data_;
@@ -72,7 +75,7 @@ class Deliveries {
   std::condition_variable_any changed_;
   Own own_;
   std::array<Saving, fleet::kParts.size()> savings_;
-  std::vector<std::jthread> couriers_;  // none until there is something to carry
+  std::vector<std::jthread> couriers_;  // none until there is something to carry or to fetch
 };
 
 }  // namespace sidelink::node

@@ -165,7 +165,8 @@ void RelayService::catch_up_on_records() {
     return client->depot(peer, ledger::QueryClient::Lapsed::kServed);
   };
   const std::vector<SiteId> peers = fleet::peers_to_ask(*city, site_, SystemEntropy().next());
-  const auto [trust, peers_heard] = inquiry_.emplace(*city, peers, connect).findings();
+  const auto [trust, peers_heard, cut_short] = inquiry_.emplace(*city, peers, connect).findings();
+  inquiry_cut_short_ = cut_short;
   if (peers_heard == 0 && !peers.empty())
     spdlog::info("no other relay answers yet, so this one starts with the revocations that it has");
   if (const size_t missed = trust.record_count() - city->trust.record_count(); missed > 0)
@@ -253,7 +254,7 @@ void RelayService::start_deliveries(const fleet::Editions& stored) {
   const auto use = [this](const Delivered& news) {
     const Result<wire::City> own = news.city ? wire::load_city(config_.member.city) : fail("unread");
     const Result<> safe = own ? fleet::check_outgrows_safely(*own, *news.city) : Result<>();
-    return ask(loop_, kLoopPatience, [this, news, safe] { return use_delivery(news, safe); })
+    return ask(loop_, kLoopPatience, [this, news, own, safe] { return use_delivery(news, own, safe); })
         .value_or(fail("the event loop is not answering"));
   };
   const auto use_records = [this](const wire::City& other) {
@@ -273,10 +274,15 @@ void RelayService::start_deliveries(const fleet::Editions& stored) {
   };
   deliveries_.emplace(config_.member.data, stored, member_files_,
                       Deliveries::Calls{use, use_records, use_slips, on_data_disk});
+  if (inquiry_cut_short_) deliveries_->send_couriers();
 }
 
-Result<> RelayService::use_delivery(const Delivered& news, const Result<>& safe) {
-  Result<> used = safe.and_then([&] { return with_delivery(config_.member, member_files_, news); })
+Result<> RelayService::use_delivery(const Delivered& news, const Result<wire::City>& own_file,
+                                    const Result<>& safe) {
+  const wire::Trust& in_force = member_files_.city->trust;
+  wire::Trust of_files = own_file && in_force.extends(own_file->trust) ? own_file->trust : in_force;
+  if (delivered_.city) of_files.catch_up_with(delivered_.city->trust);
+  Result<> used = safe.and_then([&] { return with_delivery(config_.member, member_files_, news, of_files); })
                       .and_then([this](const MemberFiles& next) { return adopt(next); });
   if (!used) {
     if (news.city) take_delivered_records(*news.city);
@@ -295,9 +301,11 @@ Result<> RelayService::use_delivery(const Delivered& news, const Result<>& safe)
 // A city that is refused is offered again and again, and must not keep a reload from ending.
 void RelayService::take_delivered_records(const wire::City& other) {
   const auto both = with_records_of(other, *member_files_.city);
-  if (both->trust.record_count() == member_files_.city->trust.record_count()) return;
+  const size_t more = both->trust.record_count() - member_files_.city->trust.record_count();
+  if (more == 0) return;
   delivered_during_reload_ = true;
   take_records(both);
+  spdlog::info("took {} more records of revocations and fleet keys", more);
   keep_city_in_use();
 }
 

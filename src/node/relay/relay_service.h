@@ -51,7 +51,7 @@ class RelayService {
   void finish_reload(const Result<MemberFiles>& loaded, const std::shared_ptr<const wire::City>& if_refused);
   void take_records(const std::shared_ptr<const wire::City>& city);
   void start_deliveries(const fleet::Editions& stored);
-  Result<> use_delivery(const Delivered& news, const Result<>& safe);
+  Result<> use_delivery(const Delivered& news, const Result<wire::City>& own_file, const Result<>& safe);
   void take_delivered_records(const wire::City& other);
   void keep_city_in_use();
   const wire::Site& site() const { return *member_files_.city->find_relay(site_); }
@@ -78,6 +78,7 @@ class RelayService {
   bool delivered_during_reload_ = false;
   size_t reloads_asked_ = 0;  // and not finished. One is under way, and the rest need only one more
   std::optional<fleet::Inquiry> inquiry_;
+  bool inquiry_cut_short_ = false;
   std::unique_ptr<UdpSocket> socket_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;

@@ -78,6 +78,9 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
     return fail(
         "{}: the fleet key that signed this credential is retired; put a list from `sidelink renew` at {}",
         name, list_path(config).string());
+  if (is_from_unknown_key(credential, trust) && credential.role == wire::Role::kRelay)
+    return fail("{}: signed by a fleet key that {} does not know; copy the newest city file", name,
+                config.city.string());
   if (is_from_unknown_key(credential, trust))
     return fail(
         "{}: signed by a fleet key that {} does not know; copy the newest city file, or put the fleet's {} "
@@ -144,8 +147,8 @@ Result<> restore_kept_records(const MemberConfig& config, wire::City& city) {
   });
 }
 
-Result<> check_follows(const wire::City& city, const wire::City& running, wire::Role role,
-                       const MemberConfig& config) {
+Result<> check_follows(const wire::City& city, const wire::City& running, const wire::Trust& needed,
+                       wire::Role role, const MemberConfig& config) {
   if (city.trust.root() != running.trust.root())
     return fail("{}: is another fleet's city", config.city.string());
   if (role == wire::Role::kRelay) {
@@ -154,7 +157,7 @@ Result<> check_follows(const wire::City& city, const wire::City& running, wire::
   if (city.version < running.version)
     return fail("{}: version {} is older than the one in use, {}", config.city.string(), city.version,
                 running.version);
-  if (role != wire::Role::kRelay || city.trust.extends(running.trust)) return {};
+  if (role != wire::Role::kRelay || city.trust.extends(needed)) return {};
   return fail(
       "{}: lacks revocations that are in force, so it was made from an older copy. Only its own "
       "revocations are taken; `sidelink apply --overwrite` merges them",
@@ -191,15 +194,18 @@ std::shared_ptr<const wire::CredentialList> merged(
 
 }  // namespace
 
-Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles running, const Delivered& news) {
+Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles running, const Delivered& news,
+                                  const wire::Trust& of_files) {
   if (news.city) {
-    if (news.city->version == running.city->version &&
-        wire::digest_of(*news.city) != wire::digest_of(*running.city))
+    wire::City city = with_own_queries(*news.city, *running.city);
+    city.trust.catch_up_with(running.city->trust);
+    if (city.version == running.city->version && wire::digest_of(city) != wire::digest_of(*running.city))
       return fail("another city file of version {} is in use", news.city->version);
     const MemberConfig named{.city = "the delivered city file", .data = config.data};
-    if (const Result<> next = check_follows(*news.city, *running.city, wire::Role::kRelay, named); !next)
+    if (const Result<> next = check_follows(*news.city, *running.city, of_files, wire::Role::kRelay, named);
+        !next)
       return fail(next.error());
-    running.city = std::make_shared<const wire::City>(with_own_queries(*news.city, *running.city));
+    running.city = std::make_shared<const wire::City>(std::move(city));
   }
   if (news.credentials) running.credentials = news.credentials;
   wire::Credential& own = running.identity.credential;
@@ -311,7 +317,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     if (const uint32_t id = running->identity.credential.id; credential.id != id)
       return fail("{}: is for {} {}, and this is {} {}", name, name_of(role), credential.id, name_of(role),
                   id);
-    if (const Result<> next = check_follows(*city, *running->city, role, config); !next)
+    if (const Result<> next = check_follows(*city, *running->city, running->city->trust, role, config); !next)
       return fail(next.error());
     city->trust.catch_up_with(running->city->trust);
   } else if (role == wire::Role::kRelay) {

@@ -59,8 +59,10 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                                       const MemberFiles* running = nullptr,
                                       const std::function<void(wire::Trust&)>& add_learnt = {},
                                       Delivered delivered = {});
-// A running relay's files after a delivery. Its own credential may be void until the next one.
-Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles running, const Delivered& news);
+// A running relay's files after a delivery. Its own credential may be void until the next one. A city that
+// lacks records `of_files` is from an older folder, and is refused. Those that came alone are added to it.
+Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles running, const Delivered& news,
+                                  const wire::Trust& of_files);
 // For a reload that is refused: signed records prove themselves, whatever is wrong with the rest.
 std::shared_ptr<const wire::City> with_records_on_disk(const MemberConfig& config, const wire::City& running);
 std::shared_ptr<const wire::City> with_records_of(const wire::City& refused, const wire::City& running);
