@@ -46,7 +46,6 @@ Just after the start, the relay held 2 to 9 MB more, and 14 MB more with those r
 
 ## What is left
 
-- A relay that nobody answers cannot tell a missed revocation from none. That is among the [requirements](../docs/requirements.md#keys). One that was paused or cut off still waits for a courier.
+- A relay that nobody answers cannot tell a missed revocation from none. That is among the [requirements](../docs/requirements.md#keys). One that was paused or cut off [now asks too](merging-at-every-visit.md).
 - A record is believed only if its key had no successor by then. So a revocation that an old folder signed after a rotation comes only with the delivery.
-- A relay that has taken a revocation which the delivered city lacks refuses that city, until `apply` brings one that has it.
 - A relay that learns that its own credential's key is retired, and is restarted in the seconds before its renewal comes, needs `credentials.csv` to start.

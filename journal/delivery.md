@@ -102,4 +102,3 @@ A run before it, on ten cores that other work shared, had only 6 relays ready af
 - A relay writes a whole edition to its disk for a change of one chunk.
 - The fault search has no settings.
 - A relay on an empty disk [asks for revocations as it starts](asking-at-the-start.md), but has its own sites and credentials until a courier comes.
-- Revocations from an older folder reach only the relays that are up, until `--overwrite`.

@@ -204,6 +204,44 @@ class Apply(HomesTest):
         relay.reload()
         self.end_the_wait()
 
+    def test_the_keys_of_all_relays_are_rotated(self) -> None:
+        def hand_out_keys() -> None:
+            for relay in self.relays:
+                self.hand_key_to(relay)
+            for relay in self.relays[:2]:
+                relay.reload()
+
+        for relay in self.relays:
+            shutil.copy(self.home(relay) / f"{relay.name}.key", self.folder)
+        self.sidelink("rotate", "relay", "0-2")
+        hand_out_keys()
+        self.apply()
+        for car in self.cars:
+            shutil.copy(self.folder / CITY, self.home(car))
+        self.apply("rotate", "relay", "0-2", "--finish")
+        hand_out_keys()
+        self.assertIn("different key", self.sidelink("relay", str(self.down.config), expect=2))
+        shutil.copy(self.folder / CITY, self.home(self.down))
+        self.end_the_wait()
+
+    def test_a_lost_folders_backup_is_given_the_site_that_it_lacks_and_overwrites(self) -> None:
+        self.apply()
+        backup = self.folder.with_name("backup")
+        shutil.copytree(self.folder, backup, ignore=shutil.ignore_patterns("data"))
+        add = ("site", "add", "3", "--address", f"127.0.0.1:{free_port()}", "--position", "0.01,0.01")
+        self.sidelink(*add)
+        added = self.member("relay", 3).start()
+        self.sidelink("apply", expect=1)
+
+        self.folder = backup
+        self.assertIn("something newer", self.sidelink("apply", expect=2))
+        self.sidelink(*add)
+        self.hand_key_to(added)
+        shutil.copy(backup / CITY, self.home(added))
+        added.reload()
+        self.assertIn("3 of 4 relays", self.sidelink("apply", "--overwrite", expect=1))
+        self.end_the_wait()
+
     def test_a_stolen_relay_gets_new_keys_and_cars_with_the_old_file_use_it(self) -> None:
         relay = self.relays[0]
         self.sidelink("revoke", "relay", "0")
