@@ -54,6 +54,18 @@ Of 1,200 seeds from 12300000000, 14 failed before these changes and 17 after. No
 broke rules of failover. With 24 seeds each, their scenarios broke such a rule in 26 runs before and 21 after, and missed the same share of frames within 0.13 points.
 On `scenarios/street.toml`, upkeep (0.2675%) and missed frames are exactly as before.
 
+## Short reports that leave out a leg
+
+Seed 861000489 is a new bug. A sender in a blackout reported to all five relays in turn. Relay 4 was cut off from the others and had a full disk. It lost power, and the car's disk then went back.
+Of the 4,031 bytes that the checker misses, 4,014 are that leg's. In the 1.75 s before the power cut, the car sent the other relays 32 reports, and none named that leg.
+
+These reports hold three legs, and `UsageLog::unsaved` takes the news in the order of sites. A leg is news again whenever the relay changes, so the lowest sites took the room each time.
+
+**Wrong guess.** We had suspected the blackout and the power cut alone, which would be a limit. But the other legs were billed from reports as late as 0.2 s before that cut.
+
+As a trial, we let every report take the largest news first, as a closing one does. The seed then passes, 104 bytes short. Over 12 seeds of its scenario, the bills that are
+over 4,000 bytes short fall from three to none, and the worst from 7,184 bytes to 672. We have not measured its effect on anything else, so it is not yet taken.
+
 ## Four seeds of a later search
 
 None lost an acknowledged byte. The first is mended, and the others have expected failures.

@@ -14,7 +14,7 @@ which only it could count, and then lost power. We ran three designs on the 600 
 | the same, but a repair makes it greet the seat at once | 16 | 412,226 | 76,296 | 1.1308% | 1 |
 | the kept one, and the sender grants nothing until an echo has followed its last invitation | 172 | 412,144 ± 362 | 76,160 | 1.1305% | 1 |
 
-The failed run is 861000489 each time, whose bill is 4,031 bytes short. Two cars' disks go back in a blackout, while every relay loses power. We did not trace it.
+The failed run is 861000489 each time, whose bill is 4,031 bytes short. Its cause is [in the car's reports](bills-that-stayed.md#short-reports-that-leave-out-a-leg).
 
 **Wrong guess.** We expected the early greeting to rescue frames, and it rescued none. Nobody has surely paid for it either, so it could break the cap.
 
