@@ -54,8 +54,7 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
 
 std::optional<SiteId> SenderPath::route(CarId car) const {
   const SiteId site = peers_.contains(car) && link_.online() ? peers_.at(car).route : kNoSite;
-  return session(site) == nullptr || !peers_.at(car).seats.at(site).keyed ? std::nullopt
-                                                                          : std::optional(site);
+  return session(site) == nullptr ? std::nullopt : std::optional(site);
 }
 
 SiteId SenderPath::named(CarId car) const {
@@ -112,7 +111,6 @@ void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Insta
   Peer& peer = peers_.at(car);
   const std::optional<Echoes::Echo> echo = peer.echoes.note_arrival(number, arrived, peer.news.allowed, now);
   if (!echo) return;
-  peer.seats[echo->site].keyed = true;
   wakeup_ = now;
   if (ways_[echo->site].unfit) peer.echoes.lower(echo->site, Grade::kDoubtful, now);
   // A receiver follows the answer to its newest probe.

@@ -120,7 +120,6 @@ class SenderPath {
     std::optional<Owed> owed;
     uint32_t counter_min = 0;
     Instant invited = kNever;  // the first time
-    bool keyed = false;        // an answer has reached it since its last invitation, so it can open repairs
     bool introduced = false;   // the relay should have its credential
   };
   struct Peer {

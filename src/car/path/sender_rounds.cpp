@@ -67,7 +67,6 @@ bool SenderPath::call(SiteId site, Instant now) {
     Seat& seat = peers_.at(invitation.car).seats[site];
     seat.invited = std::min(seat.invited, now);
     seat.introduced = true;
-    seat.keyed = false;
   }
   Way& way = ways_[site];
   way.asked = std::min(way.asked, now);
