@@ -20,6 +20,8 @@ The failed run is 861000489 each time, whose bill is 4,031 bytes short. Its caus
 
 **What stays.** A relay cannot tell that its greeting was lost until the viewer tries again. If that seed's cut is made one-way, 8,774 bytes still go unbilled.
 The last design mends that too, since the sender hears at once whether an answer has arrived. It changes over a quarter of the runs, and is not yet taken.
+It is the commit "Grant no repair until an echo shows that its viewer has keys", which the next one reverts. With it, 172 of the 600 runs differ, 137 fewer frames are rescued,
+and 81 ± 362 fewer are missed. It fails `Billing.ACarCountsTheDownlinksThatCameBeforeItsGreeting` and `Relays.SendASeatNothingBeforeItsGreeting`.
 
 ## Late invitations
 
