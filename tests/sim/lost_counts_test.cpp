@@ -64,6 +64,23 @@ TEST(Tries, AreBilledThoughNoRelayHasSeatedTheirCarAndItForgetsThem) {
                    "ledger.incomplete", 10);
 }
 
+TEST(Tries, ThatWereLostBeforeMidnightAreBilledThoughTheirLoneCarForgetsThem) {
+  for (const double midnight : {5.5, 6.0, 6.5}) {
+    expect_no_breach(fmt::format(R"(
+      duration_s = 14
+      midnight_at_s = {}
+      city.sites = 3
+      video.bitrate_mbps = 1
+      direct = {{fade_loss = 0, burst_loss = 0}}
+      convoys = [{{count = 1, cars = 2, sites = [0], cellular.loss = 0}}]
+      events = [{{at_s = 4, do = "cut", site = [0, 1, 2], from = "cars", for_s = 2}},
+                {{at_s = 4, do = "kill_car", convoy = 0, car = 0, for_s = 9}},
+                {{at_s = 9, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 9000}}])",
+                                 midnight),
+                     "ledger.incomplete", 5);
+  }
+}
+
 // By site, for a viewer that loses its sender and relay 0 at 8 s, and then its disk. The relays of odd seeds
 // have no list of credentials.
 std::vector<int64_t> unbilled_after_a_search(int sites, const std::string& events, int seed = 1) {

@@ -176,10 +176,16 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   const size_t header_bytes = datagram->size();
   ByteWriter out(*datagram);
   wire::put_message(out, stream_on_day, message);
-  if (entries_max > 0 && session != nullptr) {
+  const bool reports = entries_max > 0 && session != nullptr;
+  if (reports) {
     heartbeat.report =
         usage_.report(stream_on_day, place.site, datagram->size() + wire::kTagBytes, entries_max,
                       heartbeat.closing ? std::nullopt : std::optional(session->name));
+  } else if (message.origin) {
+    heartbeat.report =
+        usage_.report_of_other_days(stream_on_day, place.site, datagram->size() + wire::kTagBytes);
+  }
+  if (heartbeat.report) {
     datagram->resize(header_bytes);
     wire::put_message(out, stream_on_day, message);
   }
@@ -188,12 +194,14 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
       !route.allowance.try_spend(context_.tariff_up(place.site).billed(size),
                                  caused_bytes(message, context_.prices(route.allowance)), now, route.kept))
     return false;
-  if (heartbeat.report) {
+  if (reports) {
     usage_.note_reported(*heartbeat.report, session->name, heartbeat.deposit);
     sessions_.note_reported(place);
+  } else if (heartbeat.report) {
+    usage_.note_reported({heartbeat.report->number}, {});
   }
   if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
-  if (heartbeat.report && in_rhythm) {
+  if (reports && in_rhythm) {
     reported_at_ = now;
     reported_away_ = place.site != home_;
     ++unacknowledged_;

@@ -29,6 +29,9 @@ constexpr Duration kUnacknowledgedMax = 3s;
 // Yesterday's totals take a third of a report at most, and about 100 bytes.
 constexpr size_t kRetoldPerReportMax = 3;
 
+// Each adds about nine bytes to a try, which a search's credit must pay for.
+constexpr size_t kOtherDaysLegsMax = 2;
+
 // It grows whenever any of the totals does.
 uint64_t sum_of(const auto& totals) {
   uint64_t sum = totals.up + totals.down;
@@ -243,17 +246,42 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   const wire::Credential& own = context_.config.identity.credential;
   const CarStanding standing{.serial = own.serial, .expiry = own.expiry, .version = this_version()};
   if (standing != standing_saved_ || now_ - standing_saved_at_ > kStandingGap) report.standing = standing;
+  count_carrier(report, carrier_bytes);
+  return report;
+}
 
+std::optional<wire::UsageReport> UsageLog::report_of_other_days(StreamId stream_on_day, SiteId site,
+                                                                size_t carrier_bytes) const {
+  if (!stranded_) return {};
+  std::vector<wire::ReportEntry> entries;
+  for (const auto& [key, totals] : totals_) {
+    if (key.writer == context_.writer && same_stream(key.stream, stream_on_day) &&
+        key.stream != stream_on_day && totals.up + totals.down > totals.bytes_saved)
+      entries.push_back(entry_of(key, {totals.up, totals.down}));
+  }
+  if (entries.empty()) return {};
+  std::ranges::stable_sort(entries, std::greater{}, [&](const wire::ReportEntry& entry) {
+    return std::pair(entry.site == site, entry.up + entry.down - totals_.at(key_of(entry)).bytes_saved);
+  });
+  entries.resize(std::min(entries.size(), kOtherDaysLegsMax));
+  entries.insert(entries.begin(), entry_of(key_of(stream_on_day, site), {counted_up(stream_on_day, site)}));
+  wire::UsageReport report{report_number_, std::move(entries)};
+  count_carrier(report, carrier_bytes);
+  return report;
+}
+
+// Adds the datagram that will carry the report to its first entry.
+void UsageLog::count_carrier(wire::UsageReport& report, size_t carrier_bytes) const {
   wire::ReportEntry& first = report.entries.front();
   const uint64_t up_before = first.up;
-  const Tariff tariff = context_.tariff_up(site);
+  const Tariff tariff = context_.tariff_up(first.site);
   // The size of a total depends on its value, so go round until the two agree.
   for (size_t assumed = 0;;) {
     first.up = up_before + tariff.billed(carrier_bytes + assumed);
     Bytes bytes;
     ByteWriter out(bytes);
-    wire::put_usage_report(out, report, stream_on_day);
-    if (std::exchange(assumed, bytes.size()) == bytes.size()) return report;
+    wire::put_usage_report(out, report, first.stream);
+    if (std::exchange(assumed, bytes.size()) == bytes.size()) return;
   }
 }
 

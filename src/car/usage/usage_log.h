@@ -49,6 +49,10 @@ class UsageLog {
   // relay from one that only lacks its sender.
   void add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const;
   void note_told(const wire::Origin& origin, StreamId stream_on_day, SiteId site);
+  // An origin tells only of its own day. So a stranded car's try has this report, if its stream has
+  // unacknowledged bytes of another day. It has bytes alone, and its acknowledgement changes nothing here.
+  std::optional<wire::UsageReport> report_of_other_days(StreamId stream_on_day, SiteId site,
+                                                        size_t carrier_bytes) const;
   // That stream has had its last report, at that site. Its other legs are stranded if they did not fit.
   void note_closed(StreamId stream, SiteId site);
   void note_reply(const wire::Reply& reply);
@@ -102,6 +106,7 @@ class UsageLog {
                std::optional<WriterId> session) const;
   std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
                                          std::optional<WriterId> staying_in) const;
+  void count_carrier(wire::UsageReport& report, size_t carrier_bytes) const;
   wire::ReportEntry entry_of(const EntryKey& key, const Totals& totals) const;
 
   Context& context_;
