@@ -96,6 +96,23 @@ struct Car::Parts {
     return all;
   }
 
+  // One car that hears us well is enough to keep a deposit.
+  void tick_depositor(Instant now) {
+    std::optional<double> least;
+    const auto add_link = [&](Instant heard, double loss) {
+      least = std::min(least.value_or(1), now - heard > kBlindAfter ? 1 : loss);
+    };
+    if (sender) {
+      for (const Watcher& each : sender->audience().watchers())
+        add_link(each.last_direct, each.state.burst_loss);
+    }
+    for (const Watch& watch : watches) {
+      if (const Receiver* receiver = watch.receiver(); receiver != nullptr && !receiver->ended())
+        add_link(receiver->last_in_range(), receiver->burst_loss());
+    }
+    depositor.tick(streams(), least.value_or(0), now);
+  }
+
   // The path that is doing worst, of all the car's streams.
   PathStatus worst_path() const {
     PathStatus worst = sender ? sender->path().status(ticked_at) : PathStatus{};
@@ -130,7 +147,7 @@ struct Car::Parts {
     open_stream().send_piece(piece, index, now);
     count_stream_bytes();
     // No timer wakes a thin sender.
-    if (sender->path().thin()) depositor.tick(streams(), now);
+    if (sender->path().thin()) tick_depositor(now);
   }
 
   // Sends the pieces that were held back for their turn on the channel, once it has come.
@@ -478,7 +495,7 @@ void Car::tick(Instant now) {
     if (parts.sender) parts.sender->tick(now);
     parts.count_stream_bytes();
     for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
-    parts.depositor.tick(parts.streams(), now);
+    parts.tick_depositor(now);
   });
 }
 

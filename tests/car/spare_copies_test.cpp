@@ -114,6 +114,30 @@ TEST_F(Spares, NoneIsDepositedWhileRelaysWorkOrHandedInAfterAnOutageThatEveryCar
   EXPECT_EQ(handed_in, 0);
 }
 
+TEST_F(Spares, ACarDepositsMoreOftenOnlyInABurst) {
+  begin(plan());
+  std::map<CarId, std::set<uint32_t>> made;
+  SeededEntropy dice(1);
+  bool burst = false;
+  trip->drops = [&](const Datagram& datagram) {
+    if (!wire::is_direct(datagram.kind())) return wire::is_uplink(datagram.kind());
+    if (const auto deposit =
+            wire::check_deposit(wire::parse_direct(datagram.bytes)->body, trip->city.trust, kStart))
+      made[deposit->car].insert(deposit->number);
+    return burst && dice.next() % 7 != 0;
+  };
+  for (const bool bad : {false, true, false}) {
+    burst = bad;
+    trip->run(2s);
+    made.clear();
+    trip->run(2s);
+    for (const CarId car : {kSender, kNear, kFar}) {
+      EXPECT_GE(made[car].size(), bad ? 60 : 4);
+      EXPECT_LE(made[car].size(), bad ? 80 : 5);
+    }
+  }
+}
+
 // Entries of another day and run are long, so fourteen cost more than is kept for a last report.
 TEST_F(Spares, LegsThatALastReportCannotPayForAreLeftWithAnotherCar) {
   for (const uint16_t legs : {0, 14}) {

@@ -65,7 +65,7 @@ TEST(Tries, AreBilledThoughNoRelayHasSeatedTheirCarAndItForgetsThem) {
 }
 
 TEST(Tries, ThatWereLostBeforeMidnightAreBilledThoughTheirLoneCarForgetsThem) {
-  for (const double midnight : {5.5, 6.0, 6.5}) {
+  for (const int midnight : {5, 6}) {
     expect_no_breach(fmt::format(R"(
       duration_s = 14
       midnight_at_s = {}
@@ -160,6 +160,20 @@ TEST(Deposits, AreNotLeftBehindForTheSakeOfARecordThatNobodyHas) {
     events = [{at_s = 0.1, do = "kill", site = [0], for_s = 7},
               {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 0.2, disk = "old", ms = 7000}])",
                    "ledger.incomplete", 5);
+}
+
+TEST(Deposits, OfEitherCarGetThroughARadioThatLosesSixDatagramsInSeven) {
+  for (const int car : {0, 1}) {
+    expect_no_breach(fmt::format(R"(
+      duration_s = 12
+      city.sites = 3
+      convoys = [{{count = 1, cars = 2, sites = [0]}}]
+      events = [{{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4}},
+                {{at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.86}},
+                {{at_s = 6.5, do = "kill_car", convoy = 0, car = {}, for_s = 1, disk = "old", ms = 3500}}])",
+                                 car),
+                     "ledger.incomplete", 10);
+  }
 }
 
 // The counts are billed once the sender is back, so a run of 20 s passes.

@@ -147,8 +147,8 @@ TEST(ShortStreams, OneThatTakesAPlaceJustLeftDoesNotBeginOnAFullChannel) {
 }
 
 // Two senders are killed within half a second, and their disks go back by about two seconds.
-TEST(KnownBug, ABillIsShortAfterTwoCarsArePutBackAmidRelayFaults) {
-  expect_known_breach_in_search(840000369, "ledger.incomplete");
+TEST(Deposits, ReachAKeeperThroughABurstBeforeTwoCarsArePutBackAmidRelayFaults) {
+  expect_no_breach_in_search(840000369, "ledger.incomplete");
 }
 
 TEST(Greetings, NoRepairGoesUnbilledIfAnAnswerIsLostAndItsRelayThenLosesPower) {

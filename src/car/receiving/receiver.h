@@ -50,6 +50,7 @@ class Receiver {
   bool ended() const { return over_at_ != kNever; }
   Instant over_at() const { return over_at_; }  // the notice of the end may overtake the last frame
   Instant last_in_range() const { return last_direct_; }
+  double burst_loss() const { return detector_.loss_now(); }
   Instant last_heard() const { return last_heard_; }  // on either link
   // Long ago if it must join again.
   Instant last_notice() const { return clock_.wants_join() ? kLongAgo : last_notice_; }

@@ -6,6 +6,13 @@ namespace {
 // A keeper that hears none of them only hands in a deposit needlessly.
 constexpr int kWithdrawals = 2;
 
+// A burst may lose six datagrams in seven. Among other streams, collisions look like a light burst, and more
+// deposits would add to them.
+Duration deposit_gap(double loss, bool crowded) {
+  if (crowded) return loss > 0.6 ? 50ms : kDepositGap;
+  return loss > 0.3 ? 25ms : kDepositGap;
+}
+
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
 
@@ -18,11 +25,14 @@ constexpr Duration kKeptAfterStream = 15s;
 Instant Depositor::next_wakeup() const {
   const auto listens = [&](const auto& each) { return ticked_at_ - each.second < kSentAfterStream; };
   const bool owed = withdrawals_owed_ > 0 || usage_.awaits_relay();
-  return owed && std::ranges::any_of(streams_, listens) ? ticked_at_ + kDepositGap / 4 : kNever;
+  return owed && std::ranges::any_of(streams_, listens) ? ticked_at_ + std::min(gap_, kDepositGap / 4)
+                                                        : kNever;
 }
 
-void Depositor::tick(std::span<const StreamId> streams, Instant now) {
+void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
   ticked_at_ = now;
+  // A relay that answers has a count of its own, and the requests for its repairs need the air.
+  gap_ = usage_.unanswered() ? deposit_gap(loss, context_.channel.is_crowded(now)) : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
   if (now - given_back_at_ >= kDepositGap / 2) {
@@ -31,7 +41,7 @@ void Depositor::tick(std::span<const StreamId> streams, Instant now) {
       send(kept, now);
     }
   }
-  if (now - sent_at_ < kDepositGap || (withdrawals_owed_ == 0 && !usage_.stranded())) return;
+  if (now - sent_at_ < gap_ || (withdrawals_owed_ == 0 && !usage_.stranded())) return;
   sent_at_ = now;
   withdrawals_owed_ = usage_.stranded() ? kWithdrawals : withdrawals_owed_ - 1;
   if (streams_.empty()) return;

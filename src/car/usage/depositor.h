@@ -14,7 +14,8 @@ class Depositor {
  public:
   Depositor(Context& context, UsageLog& usage) : context_(context), usage_(usage) {}
 
-  void tick(std::span<const StreamId> streams, Instant now);  // those that the car is in
+  // `streams` are those that the car is in, and `loss` is what a burst takes of its best link in them.
+  void tick(std::span<const StreamId> streams, double loss, Instant now);
   Instant next_wakeup() const;
   void on_deposit(StreamId stream, ByteView bytes, Instant now);
 
@@ -29,6 +30,7 @@ class Depositor {
   uint32_t number_ = 0;
   int withdrawals_owed_ = 0;
   Instant sent_at_ = kLongAgo;
+  Duration gap_ = kDepositGap;
   Instant given_back_at_ = kLongAgo;
   RecentSet<std::set<std::pair<WriterId, uint32_t>>> taken_back_{
       kDepositsKeptMax};  // a repeat costs no report

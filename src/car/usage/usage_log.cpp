@@ -74,9 +74,10 @@ void UsageLog::advance(Instant now) {
   now_ = now;
   context_.calendar.update(context_.wall, now);
   if (today() != kNoDay) file_waiting_video();
-  if (now - kUnansweredMax > unanswered_since_ || now - kUnacknowledgedMax > unacknowledged_since_)
-    stranded_ = true;
+  if (unanswered() || now - kUnacknowledgedMax > unacknowledged_since_) stranded_ = true;
 }
+
+bool UsageLog::unanswered() const { return now_ - kUnansweredMax > unanswered_since_; }
 
 void UsageLog::note_relay_time(WallTime time) {
   context_.calendar.note_relay_time(time, now_);
@@ -304,7 +305,7 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
 }
 
 void UsageLog::add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const {
-  if (now_ - kUnansweredMax <= unanswered_since_) return;
+  if (!unanswered()) return;
   uint64_t most = 0;
   for (const auto& [key, totals] : totals_) {
     if (key.site == site || key != key_of(stream_on_day, key.site)) continue;

@@ -65,6 +65,7 @@ class UsageLog {
 
   // Relays have stopped answering, acknowledging or saving, and have taken nothing since.
   bool stranded() const { return stranded_; }
+  bool unanswered() const;  // for longer than a working path takes
   bool awaits_relay() const { return stranded_ || unacknowledged_since_ != kNever; }
   std::vector<wire::ReportEntry> newest_unsaved_bytes() const;  // as many as a report holds
   // A relay has our counts. Its reply says whether it has the deposit too, if one went with them.
