@@ -15,6 +15,8 @@ constexpr Duration kSearchGapMax = 1250ms;
 // Fifteen tries take about two thirds of a full credit.
 constexpr Duration kSparingAfter = 15 * kTryGap;
 
+constexpr int64_t kTwoTriesBytes = 160;
+
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
 
@@ -155,6 +157,14 @@ bool ReceiverPath::affords_reply(int64_t credit) const {
   return credit > context_.prices(credit_).for_headers(kCreditKept) * 3 / 4;
 }
 
+// The relay that had most of the tries may be dead, and then only this car has counted them. So the last try
+// that the credit or its lease allows goes to another.
+bool ReceiverPath::can_only_report(SiteId own, Instant now) const {
+  const RelaySession* session = link_.sessions().find(place(own));
+  return now > overdue_at_ + kFailoverMax && (session == nullptr || !session->answered_try) &&
+         credit_.available(now + kSweepGap) < context_.prices(credit_).for_headers(kTwoTriesBytes);
+}
+
 // Gives when it is next due.
 Instant ReceiverPath::search(Instant now) {
   if (now < try_at_) return try_at_;
@@ -171,6 +181,14 @@ Instant ReceiverPath::search(Instant now) {
     if (sites.empty() || !affords_reply(credit_.available(now))) return alone_from;
   }
   if (sites.empty()) return now + kSearchGapMax;
+  if (sites.size() > 1 && can_only_report(sites.front(), now)) {
+    if (std::exchange(owes_last_try_, false)) {
+      wire::Probe probe = new_try();
+      probe.credit_wanted = true;
+      link_.post_last_try({place(sites[1]), credit_}, {.probe = probe}, now);
+    }
+    return now + kTryGap;
+  }
   // The last of the credit is for where the sender is likeliest to be, and must last until it lapses.
   const bool sparing = now > overdue_at_ + kSparingAfter && sites.size() > 2 &&
                        credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
@@ -180,6 +198,11 @@ Instant ReceiverPath::search(Instant now) {
   return send_try(site, false, now) ? try_at_ : now + kTryGap / 2;
 }
 
+wire::Probe ReceiverPath::new_try() const {
+  const auto spent = static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax));
+  return {.answer_wanted = true, .trying = {{spent, link_.home(), context_.trust.revocation_version()}}};
+}
+
 // A try at the relay that last answered does more. The first has the relay pass it on at once, in case only
 // an answer was lost; later ones are safer if the relay keeps them. If the credit allows, it asks for the
 // relay's own reply, which shows that the relay is up though the sender is silent, and brings any news of a
@@ -187,12 +210,11 @@ Instant ReceiverPath::search(Instant now) {
 bool ReceiverPath::send_try(SiteId site, bool summoned, Instant now) {
   const int64_t credit = site == via_ && !summoned ? credit_.available(now) : 0;
   const bool asks_relay = affords_reply(credit);
-  const wire::Probe::Try trying{static_cast<uint32_t>(std::min<int64_t>(credit_.spent(), kCreditSpentMax)),
-                                link_.home(), context_.trust.revocation_version()};
-  const wire::Probe probe{
-      .answer_wanted = true, .trying = trying, .urgent = credit > 0 && now < overdue_at_ + kSearchGapMin};
+  wire::Probe probe = new_try();
+  probe.urgent = credit > 0 && now < overdue_at_ + kSearchGapMin;
   if (!post(site, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe}, 0, now)) return false;
   tried_[site] = now;
+  owes_last_try_ = true;
   try_at_ = now + kTryGap;
   if (asks_relay) relay_silent_from_ = std::min(relay_silent_from_, now + round_trip().wait());
   return true;

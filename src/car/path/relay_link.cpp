@@ -153,6 +153,10 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   return send(route, message, 0, now);
 }
 
+bool RelayLink::post_last_try(const Route& route, wire::UpMessage message, Instant now) {
+  return send(route, message, wire::kReportEntriesMax, now) || send(route, message, 0, now);
+}
+
 void RelayLink::report_if_overdue(const Route& route, Instant now) {
   wire::UpMessage message;
   if (sessions_.find(route.place) != nullptr && (unacknowledged_ > 0 || now - reported_at_ >= 2 * kReportGap))

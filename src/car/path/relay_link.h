@@ -39,6 +39,9 @@ class RelayLink {
   bool attach(const Route& route, Instant now, AttachedCounts counts = {}, ByteView deposit = {});
   bool post(const Route& route, wire::UpMessage message, Instant now);
 
+  // A try that no other may follow. It has a report, if that can be paid for.
+  bool post_last_try(const Route& route, wire::UpMessage message, Instant now);
+
   // For a path that has just come back, whose next message is a round away.
   void report_if_overdue(const Route& route, Instant now);
 
