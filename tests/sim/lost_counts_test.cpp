@@ -83,20 +83,22 @@ TEST(Tries, ThatWereLostBeforeMidnightAreBilledThoughTheirLoneCarForgetsThem) {
 
 // By site, for a viewer that loses its sender and relay 0 at 8 s, and then its disk. The relays of odd seeds
 // have no list of credentials.
-std::vector<int64_t> unbilled_after_a_search(int sites, const std::string& events, int seed = 1) {
+std::vector<int64_t> unbilled_after_a_search(int sites, const std::string& events, int seed = 1,
+                                             double search_s = 4.5) {
   const ScratchFolder folder;
   EXPECT_TRUE(simulate(scenario_from(fmt::format(R"(
     seed = {}
-    duration_s = 18
+    duration_s = {}
     city.sites = {}
     video.bitrate_mbps = 1
     direct = {{fade_loss = 0, burst_loss = 0}}
     convoys = [{{count = 1, cars = 2, sites = [0], cellular.loss = 0}}]
     events = [{}
-              {{at_s = 8, do = "kill", site = [0], for_s = 5}},
-              {{at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = 10}},
-              {{at_s = 12.5, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 12500}}])",
-                                                 seed, sites, events)),
+              {{at_s = 8, do = "kill", site = [0], for_s = {}}},
+              {{at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = {}}},
+              {{at_s = {}, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = {}}}])",
+                                                 seed, search_s + 13.5, sites, events, search_s + 0.5,
+                                                 search_s + 5.5, 8 + search_s, 1000 * (8 + search_s))),
                        {folder / "out", 1}));
   const auto records = record::Archive::open(folder / "out").value().read_convoy(0).value();
   constexpr CarId kViewer{2};
@@ -143,7 +145,15 @@ TEST(Tries, OfALoneViewerTellSoundRelaysWhatItSentToADeadOne) {
   }
 }
 
-// The last of its credit goes to its own relay, where its sender is likeliest to return.
+TEST(Tries, OfALoneViewerAreAllBilledOnceItsSearchHasEnded) {
+  for (const int sites : {2, 3, 9}) {
+    for (const int seed : {1, 2, 3})
+      EXPECT_THAT(unbilled_after_a_search(sites, "", seed, 12), testing::Each(0))
+          << sites << " sites, seed " << seed;
+  }
+}
+
+// Its search is still under way, and the credit that is left is for its own relay.
 TEST(KnownBugOfTries, ALoneViewersLastAtItsDeadRelayGoUnbilledIfItThenLosesItsDisk) {
   const int64_t unbilled = unbilled_after_a_search(9, "")[0];
   known_bug([&] { EXPECT_EQ(unbilled, 0); });
@@ -174,6 +184,32 @@ TEST(Deposits, OfEitherCarGetThroughARadioThatLosesSixDatagramsInSeven) {
                                  car),
                      "ledger.incomplete", 10);
   }
+}
+
+TEST(Deposits, GetThroughABurstOnASharedChannel) {
+  expect_no_breach(R"(
+    duration_s = 12
+    city.sites = 3
+    convoys = [{count = 2, channel = 2, cars = 2, sites = [0]}]
+    events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
+              {at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.86},
+              {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])",
+                   "ledger.incomplete", 10);
+}
+
+// A few datagrams of each car still arrive, but no deposit need be among them.
+TEST(Limit, ABurstThatLosesEveryDepositLeavesNoCount) {
+  const auto runs = judged_seeds(scenario_from(R"(
+    duration_s = 12
+    city.sites = 3
+    convoys = [{count = 1, cars = 2, sites = [0]}]
+    events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
+              {at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.98},
+              {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])"),
+                                 10);
+  EXPECT_TRUE(std::ranges::any_of(runs, [](const check::Judgement& run) {
+    return run.verdict.find("[ledger.incomplete]") != std::string::npos;
+  }));
 }
 
 // The counts are billed once the sender is back, so a run of 20 s passes.

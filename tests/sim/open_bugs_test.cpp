@@ -170,9 +170,7 @@ TEST(KnownBug, RepairsAfterALostGreetingGoUnbilledIfTheirRelayLosesPowerAtOnce) 
   known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]"))); });
 }
 
-TEST(Tries, TellOfTheDayBefore) {
-  expect_no_breach_in_search(857002273, "ledger.incomplete");
-}
+TEST(Tries, TellOfTheDayBefore) { expect_no_breach_in_search(857002273, "ledger.incomplete"); }
 
 TEST(KnownBug, TheCheckerDemandsTheFramesOfAViewingWithinAPause) {
   expect_known_breach_in_search(857002164, "ledger.video_figures");
