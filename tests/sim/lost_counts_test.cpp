@@ -186,17 +186,6 @@ TEST(Deposits, OfEitherCarGetThroughARadioThatLosesSixDatagramsInSeven) {
   }
 }
 
-TEST(Deposits, GetThroughABurstOnASharedChannel) {
-  expect_no_breach(R"(
-    duration_s = 12
-    city.sites = 3
-    convoys = [{count = 2, channel = 2, cars = 2, sites = [0]}]
-    events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
-              {at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.86},
-              {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])",
-                   "ledger.incomplete", 10);
-}
-
 // A few datagrams of each car still arrive, but no deposit need be among them.
 TEST(Limit, ABurstThatLosesEveryDepositLeavesNoCount) {
   const auto runs = judged_seeds(scenario_from(R"(

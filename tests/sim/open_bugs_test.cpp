@@ -146,6 +146,17 @@ TEST(ShortStreams, OneThatTakesAPlaceJustLeftDoesNotBeginOnAFullChannel) {
   expect_no_breach_in_search(840001665, "failover.started_on_full_channel");
 }
 
+TEST(KnownBug, ABurstOnASharedChannelCanLoseEveryDeposit) {
+  expect_known_breach(R"(
+    duration_s = 12
+    city.sites = 3
+    convoys = [{count = 2, channel = 2, cars = 2, sites = [0]}]
+    events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
+              {at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.86},
+              {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])",
+                   "ledger.incomplete", 10);
+}
+
 // Two senders are killed within half a second, and their disks go back by about two seconds.
 TEST(Deposits, ReachAKeeperThroughABurstBeforeTwoCarsArePutBackAmidRelayFaults) {
   expect_no_breach_in_search(840000369, "ledger.incomplete");

@@ -6,12 +6,10 @@ namespace {
 // A keeper that hears none of them only hands in a deposit needlessly.
 constexpr int kWithdrawals = 2;
 
-// A burst may lose six datagrams in seven. Among other streams, collisions look like a light burst, and more
-// deposits would add to them.
-Duration deposit_gap(double loss, bool crowded) {
-  if (crowded) return loss > 0.6 ? 50ms : kDepositGap;
-  return loss > 0.3 ? 25ms : kDepositGap;
-}
+// A burst may lose six datagrams in seven. But among other streams, more deposits would add to the
+// collisions.
+constexpr double kHeavyLoss = 0.3;
+constexpr Duration kGapInBurst = 25ms;
 
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
@@ -32,7 +30,8 @@ Instant Depositor::next_wakeup() const {
 void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
   ticked_at_ = now;
   // A relay that answers has a count of its own, and the requests for its repairs need the air.
-  gap_ = usage_.unanswered() ? deposit_gap(loss, context_.channel.is_crowded(now)) : kDepositGap;
+  const bool hurried = usage_.unanswered() && loss > kHeavyLoss && !context_.channel.is_crowded(now);
+  gap_ = hurried ? kGapInBurst : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
   if (now - given_back_at_ >= kDepositGap / 2) {
