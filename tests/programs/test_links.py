@@ -1,6 +1,8 @@
 """Radios and modems that are reset, congested, slow, out of coverage or behind a translator."""
 
 import json
+import re
+import subprocess
 import time
 
 from fleet import GENERATED, Member, until, watching
@@ -24,6 +26,22 @@ class Links(NamespaceTest):
         self.assertEqual(car.metric('datagrams_total{link="cellular",direction="out"}'), sent)
         self.shell(car.prefix, mend)
         car.await_more("frames_repaired_total", 1)
+
+    def test_sending_does_not_wait_for_the_kernels_lock_on_all_links(self) -> None:
+        """A question about one link takes it (RTM_GETLINK), and so do RTM_GETQDISC and SIOCGIFADDR."""
+        sender, _ = self.pair(ipv6=False)
+        calls = sender.log.with_suffix(".calls")
+        calls.touch()
+        with subprocess.Popen(["strace", "-qf", "-X", "raw", "-e", "trace=sendmmsg,sendto,ioctl", "-o", calls,
+                               "-p", str(sender.process.pid)]) as tracer:
+            try:
+                until("it has sent often", lambda: calls.read_text().count("sendmmsg(") >= 200)
+            finally:
+                tracer.terminate()
+        self.assertIn("nlmsg_type=0x", calls.read_text())
+        locking = re.findall(r"nlmsg_type=0x12, nlmsg_flags=0x1,|nlmsg_type=0x26,|ioctl\(\d+, 0x8915",
+                             calls.read_text())
+        self.assertLess(len(locking), 10)  # news of a route makes it ask for each link's MTU once more
 
     def test_an_idle_car_hears_offers_after_its_radio_was_away(self) -> None:
         self.build_city(ipv6=True)

@@ -63,13 +63,13 @@ inline ByteView ask(const Descriptor& socket, const nlmsghdr& question, std::spa
   return after(space.first(size), sizeof question);
 }
 
-inline bool ask_for_all(const Descriptor& socket, uint16_t table) {
+inline bool ask_for_all(const Descriptor& socket, uint16_t table, uint8_t family = AF_UNSPEC) {
   struct Question {
     nlmsghdr header;
-    tcmsg of_all_families;
+    tcmsg of_family;
   };
   const uint32_t length = NLMSG_LENGTH(table == RTM_GETQDISC ? sizeof(tcmsg) : sizeof(ifinfomsg));
-  const Question question{{length, table, NLM_F_REQUEST | NLM_F_DUMP}};
+  const Question question{{length, table, NLM_F_REQUEST | NLM_F_DUMP}, {family}};
   return send(socket.get(), &question, length, 0) > 0;
 }
 

@@ -233,7 +233,7 @@ void Outflow::review(const Descriptor& socket) {
       read_news();
       if (queue_.size() > before) break;  // the bytes are out of date
     }
-    if (std::exchange(asked, interface) != interface) carries = state_of(interface).carries;
+    if (std::exchange(asked, interface) != interface) carries = routes_.carries(interface);
     queue_bytes_ -= oldest.bytes;
     settle(oldest, carries && !(unstamped && (oldest.discarded ||
                                               link(oldest.hop).explains_missing_stamp(oldest.sent, now))));

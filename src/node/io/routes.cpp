@@ -7,6 +7,7 @@
 #include <cstring>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "base/bytes.h"
 #include "node/io/netlink.h"
@@ -16,6 +17,7 @@ namespace sidelink::node {
 namespace {
 
 constexpr unsigned kLoopback = 1;
+constexpr unsigned kLowerUp = 1 << 16;  // IFF_LOWER_UP, which <net/if.h> lacks
 
 struct RouteQuestion {
   nlmsghdr header;
@@ -47,6 +49,16 @@ bool is_running(const Descriptor& any_socket, unsigned interface) {
   device.ifr_ifindex = static_cast<int>(interface);
   return ioctl(any_socket.get(), SIOCGIFNAME, &device) == 0 &&
          ioctl(any_socket.get(), SIOCGIFFLAGS, &device) == 0 && (device.ifr_flags & IFF_RUNNING) != 0;
+}
+
+// Whether one family's table has such an entry. A question about one link would wait for the kernel's lock on
+// all links, which any change to any of them holds for tens of milliseconds. From Linux 6.9, these lists do
+// not.
+template <typename Head>
+bool is_listed(const Descriptor& socket, uint16_t table, uint8_t family, const auto& wanted) {
+  bool found = false;
+  const auto take = [&](ByteView entry) { found |= wanted(netlink::head_of<Head>(entry)); };
+  return netlink::ask_for_all(socket, table, family) && netlink::read_table(socket, take) && found;
 }
 
 }  // namespace
@@ -118,9 +130,10 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   const Descriptor probe(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq device{};
   if (!interface.empty()) {
-    // Without an address of its own, an interface would borrow another's.
-    if (family == AF_INET && !ask_about(probe, main_name_of(interface), SIOCGIFADDR, device)) return {};
     if (!ask_about(probe, interface, SIOCGIFINDEX, device)) return {};
+    // Without an address of its own, an interface would borrow another's.
+    const auto own = [&](ifaddrmsg address) { return std::cmp_equal(address.ifa_index, device.ifr_ifindex); };
+    if (family == AF_INET && !is_listed<ifaddrmsg>(netlink_, RTM_GETADDR, AF_INET, own)) return {};
     setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size());
   }
   // An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
@@ -138,6 +151,16 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   if (family == AF_INET) getsockopt(probe.get(), IPPROTO_IP, IP_MTU, &mtu, &length);
   const Source source{is_any(from) ? from_socket_address(name) : from, static_cast<size_t>(mtu)};
   return is_link_local(source.address) && !is_link_local(to) ? std::nullopt : std::optional(source);
+}
+
+// IPv6 lists even the links on which it is switched off, but not those that are too narrow for it.
+bool Routes::carries(unsigned interface) {
+  constexpr unsigned kWorking = IFF_RUNNING | kLowerUp;
+  const auto works = [&](ifinfomsg link) {
+    return std::cmp_equal(link.ifi_index, interface) && (link.ifi_flags & kWorking) == kWorking;
+  };
+  return (interface > kLoopback && is_listed<ifinfomsg>(netlink_, RTM_GETLINK, AF_INET6, works)) ||
+         state_of(interface).carries;
 }
 
 bool is_local(const Address& address) {
@@ -172,12 +195,6 @@ uint64_t fragments_taken() {
   for (std::string name, count; names >> name && table >> count;)
     if (name == "FragCreates") return std::strtoull(count.c_str(), nullptr, 10);
   return 0;
-}
-
-std::string main_name_of(const std::string& interface) {
-  std::array<char, IF_NAMESIZE> name{};
-  const unsigned index = if_nametoindex(interface.c_str());
-  return index != 0 && if_indextoname(index, name.data()) != nullptr ? name.data() : interface;
 }
 
 bool is_translator_address(const Address& address) {

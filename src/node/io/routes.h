@@ -44,6 +44,9 @@ class Routes {
   // Nothing if there is no such route, or no address or carrier to go with it.
   std::optional<Source> source_for(const Address& to, const Address& from, const std::string& interface);
 
+  // As state_of() says, but a link that works is seen without waiting for changes to others.
+  bool carries(unsigned interface);
+
   struct Way {
     unsigned interface = 0;
     std::string name;
@@ -87,9 +90,6 @@ bool has_carrier(const std::string& interface);
 
 // How many IPv4 fragments the machine's links have taken, of any program's.
 uint64_t fragments_taken();
-
-// An interface may also be given by an alternative name. Its addresses are listed only under this one.
-std::string main_name_of(const std::string& interface);
 
 // 464XLAT carries IPv4 over an IPv6 bearer. Its translator has an address in 192.0.0.0/29 (RFC 7335).
 bool is_translator_address(const Address& address);
