@@ -205,7 +205,7 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
   const auto of_stream = [&](const wire::ReportEntry& entry) {
     return same_stream(entry.stream, first.stream);
   };
-  if (entries.size() > count_max) {
+  if (!staying_in && entries.size() > count_max) {
     std::ranges::stable_sort(entries.begin() + 1, entries.end(), std::greater{},
                              [&](const wire::ReportEntry& entry) {
                                return entry.up + entry.down - totals_.at(key_of(entry)).bytes_saved;
