@@ -64,3 +64,25 @@ and pictures that their sender has labelled. The library's tests were changed to
 | The copies of the old cases | The verdicts above stand. |
 
 The rule of e40333a8 was taken out after this review, and its known issue restored.
+
+## The changes after 0bce6011
+
+A third model, which wrote none of it, read the code and tests from 0bce6011 to 19f73272, and the changes that keep a test's cores awake and list links without the kernel's lock.
+It did not read the shortened manual. Nothing needs to be reverted. No promise changed, and no existing test has a new limit, duration or seed.
+
+| what | verdict |
+| --- | --- |
+| `still_kept` finds a line's last datagram once. | It is as strict, since it finds the same one. |
+| The planted refusal of repairs | Only its context changed. |
+| Seeds 840000369, 857000219 and 857002273 now pass. | They keep their clause. The first two bugs are only narrowed, and each rightly keeps a row and has a new expected failure. |
+| A burst that loses every deposit of a lone stream is a condition. | The proof holds for any finite number of copies, but 40 a second is our choice. With 86% lost, seeds 501 to 540 had 21 short bills before, and have none. |
+| An older folder's revocation reaches a relay that was cut off. | It is mended, and has tests. A delivered city may now lack records that came alone, and those stay in force. |
+| A relay whose peers are slow as it starts is a condition. | This is partly a choice. The promise bounds the wait at 2 s, and the half second is ours. The row says that it then learns from a peer, which needs a delivery in that fleet or a peer that was silent at the start. |
+| A blind viewer's tries are longer, and its last goes elsewhere. | No promise broke before or after, in 240 runs with a blackout and all relays out for 2 to 8 s, half of them over midnight. The author's own figures have one scenario failing in 18 of 60 seeds against 12, which was not measured again. |
+| A test's cores are kept awake. | No demand changed, but the machine is kinder. Real-time tests no longer show what a core that wakes slowly costs. |
+| A link's carrier is read from a list of all links. | Both ways agreed as a link and its peer went down and up. From Python, the list took 15 µs with 3 links and 276 µs with 103, against 22 µs for one link. |
+
+The tests of `apply` passed twice, those of missed revocations three times, and the rolling upgrade from 0.5.0 once.
+
+Two aims for deliveries are not fully shown. The 5 s for 200 relays were measured before relays merged their records, and with no history of revocations, all of which a merge now reads.
+And only the procedures for keys, settings and sites run with a car parked and a relay down. After two of those, that relay must be given the city file by hand.
