@@ -68,7 +68,7 @@ The rule of e40333a8 was taken out after this review, and its known issue restor
 ## The changes after 0bce6011
 
 A third model, which wrote none of it, read the code and tests from 0bce6011 to 19f73272, and the changes that keep a test's cores awake and list links without the kernel's lock.
-It did not read the shortened manual. Nothing needs to be reverted. No promise changed, and no existing test has a new limit, duration or seed.
+It did not read the shortened manual. None of those needs to be reverted. No promise changed, and no existing test has a new limit, duration or seed.
 
 | what | verdict |
 | --- | --- |
@@ -86,3 +86,7 @@ The tests of `apply` passed twice, those of missed revocations three times, and 
 
 Two aims for deliveries are not fully shown. The 5 s for 200 relays were measured before relays merged their records, and with no history of revocations, all of which a merge now reads.
 And only the procedures for keys, settings and sites run with a car parked and a relay down. After two of those, that relay must be given the city file by hand.
+
+**One objection, to a later change.** Letting every report take the largest news first makes seed 861000489 pass, but is not shown to mend its bug. Seeds 1 to 40 of that scenario
+break `ledger.incomplete` 15 times without it, by 4,564 to 14,166 bytes, and 15 times with it, by 3,038 to 8,727. Those failures were not traced, and some may be limits.
+By the code, a car that nobody acknowledges now leaves out its smallest legs in place of its last. So the row must stay among the known issues.
