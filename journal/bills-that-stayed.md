@@ -64,7 +64,10 @@ These reports hold three legs, and `UsageLog::unsaved` takes the news in the ord
 **Wrong guess.** We had suspected the blackout and the power cut alone, which would be a limit. But the other legs were billed from reports as late as 0.2 s before that cut.
 
 As a trial, we let every report take the largest news first, as a closing one does. The seed then passes, 104 bytes short. Over 12 seeds of its scenario, the bills that are
-over 4,000 bytes short fall from three to none, and the worst from 7,184 bytes to 672. We have not measured its effect on anything else, so it is not yet taken.
+over 4,000 bytes short fall from three to none, and the worst from 7,184 bytes to 672.
+
+That trial is f56975a7, and it lost. Twelve seeds had been too few: a reviewer ran 40, and 15 bills were short both with it and without, by 3,038 to 8,727 bytes.
+Those were not traced. By the code, the smallest legs are now left out in place of the last.
 
 ## Four seeds of a later search
 
