@@ -30,6 +30,7 @@ class Links(NamespaceTest):
     def test_sending_does_not_wait_for_the_kernels_lock_on_all_links(self) -> None:
         """A question about one link takes it (RTM_GETLINK), and so do RTM_GETQDISC and SIOCGIFADDR."""
         sender, _ = self.pair(ipv6=False)
+        assert sender.process
         calls = sender.log.with_suffix(".calls")
         calls.touch()
         with subprocess.Popen(["strace", "-qf", "-X", "raw", "-e", "trace=sendmmsg,sendto,ioctl", "-o", calls,
