@@ -1,6 +1,6 @@
 # Two whole frames that were not shown: awake cores, and the kernel's lock on links
 
-**Decision.** Sending asks the kernel only questions that take no lock on all links. Real-time tests keep their cores awake. No rule of the check changed.
+**Decision.** Sending asks the kernel only questions that take no lock on all links. Keeping the tests' cores awake was tried, and taken out. No rule of the check changed.
 
 **Status.** It stands.
 
@@ -16,7 +16,7 @@ A virtual machine gives an idle core back to its host, and waits to have it agai
 | with a loop at `SCHED_IDLE` | 0 to 16 |
 
 Ordinary processes lost little by that loop. Under a light load, their 99th percentile for waking and working fell from 3.0 and 3.7 ms to 2.4 and 2.5. Under a heavy one it was 4.7 and 5.3, against 4.6 and 5.0.
-So `tests/isolated.py` runs such a loop on each core of a test. The tests therefore no longer show what a slowly waking core costs, but the benchmarks still do.
+So a7b3012a ran such a loop on each core of a test. We had measured it on only eight cores. With all 32 awake, two checks from outside failed, one with a lag of 87 ms, and we took it out.
 
 That was not the cause. With 13,637 stalls, most of them injected, the rule broke only once, on the third frame of a stream. One blank was also 4 ms late. The first run on awake cores had only 427 stalls, and broke it in mid-stream.
 We had been about to let the rule excuse stalls, which would have loosened it and mended nothing.

@@ -3,9 +3,6 @@
 
 The cores are shared out through lock files. A machine that has too few for two tests gives each test all of
 them in turn. So does one that allows no network namespace, because the tests' ports could collide there.
-
-The test's cores are kept awake. A virtual machine gives an idle core back to its host, which can take many
-milliseconds to return it. journal/awake-cores.md has the measurements.
 """
 
 import argparse
@@ -19,11 +16,6 @@ from pathlib import Path
 
 _CORES_USUAL = 4
 _WITH_LOOPBACK = ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "-"]
-_YIELD_UNTIL_INPUT_ENDS = """
-import os, select
-while not select.select([0], [], [], 0)[0]:
-    os.sched_yield()
-"""
 
 
 def namespace_prefix() -> list[str]:
@@ -65,14 +57,6 @@ def await_cores(folder: Path, count: int, held: ExitStack) -> list[int]:
     return cores
 
 
-def keep_awake(cores: list[int], held: ExitStack) -> None:
-    """Until `held` closes or we die, each core has a process that gives way to any other at once."""
-    for core in cores:
-        held.enter_context(subprocess.Popen(
-            ["taskset", "--cpu-list", str(core), "chrt", "--idle", "0", sys.executable, "-S", "-c",
-             _YIELD_UNTIL_INPUT_ENDS], stdin=subprocess.PIPE))
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--probe", action="store_true", help="only exit 0 if a test can have its own network")
@@ -86,9 +70,7 @@ def main() -> int:
     available = len(os.sched_getaffinity(0))
     count = options.cores if prefix and available >= options.cores + _CORES_USUAL else available
     with ExitStack() as held:
-        cores = await_cores(options.locks, count, held)
-        os.sched_setaffinity(0, cores)
-        keep_awake(cores, held)
+        os.sched_setaffinity(0, await_cores(options.locks, count, held))
         status = subprocess.call([*prefix, *options.command])
     return status
 
