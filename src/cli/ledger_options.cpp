@@ -57,7 +57,7 @@ Result<int> read_and_use(Source source, const Filter& filter, const Grouping& gr
     return kept = kept.and_then([&] { return read->lines.add(lines); });
   };
   const auto attempt = [&](const Filter& rest) {
-    read.emplace(WholeBill{BillSpool(grouping)});
+    read.emplace(WholeBill{BillSpool(grouping), {}, rest.left_out});
     return read_once(source, rest, grouping, keep).map([&](const std::string& warning) {
       read->warning = joined(source.lacking.warning(), warning);
     });

@@ -52,6 +52,7 @@ int unsure(const Error& error);
 struct WholeBill {
   ledger::BillSpool lines;
   std::string warning;  // if it may be wrong all the same
+  ledger::ShardSet left_out;
 };
 using BillUse = std::function<Result<int>(WholeBill&)>;
 

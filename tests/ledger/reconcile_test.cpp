@@ -54,6 +54,43 @@ TEST(Reconcile, ListsEachKindOfDifferenceAndAllowsForRounding) {
   EXPECT_EQ(reconcile(lines, sims_in(sims).value(), usage, {1000, 0.1}).cars_agreeing, 2);
 }
 
+TEST(Reconcile, SaysNothingOfCarsWhoseShardsWereNotRead) {
+  const std::string sims = "car,sim\n1,a\n2,b\n3,c";
+  const CarrierUsage usage = usage_in("sim,bytes\na,5\nb,7\nc,0", {}, sims).value();
+  const ShardSet left_out = ShardSet().set(shard_of(CarId{1})).set(shard_of(CarId{3}));
+  const Reconciliation result = reconcile({}, sims_in(sims).value(), usage, {}, left_out);
+  EXPECT_EQ(result.cars_agreeing, 0);
+  EXPECT_THAT(render(result.differences, Format::kCsv),
+              testing::EndsWith("finding\n2,b,0,7,7,\"carrier bills more\"\n"));
+}
+
+TEST(Reconcile, ARecordThatIsNotInItsColumnsIsAnErrorThatNamesItsLine) {
+  const std::string header = "sim,day,zone,bytes\n";
+  const std::string record = "a,2027-03-01,Home,3\n";
+  for (const std::string& line : {
+           "\"" + kIccid + R"(,2027-03-01,""Roaming, zone 2"",1250")",
+           "\"" + kIccid + ",2027-03-01,IoT Total,1250\"",
+           kIccid + ";2027-03-01;Home;1250",
+           kIccid + ";2027-03-01;Home;12,5",
+           kIccid + "\t1250",
+           kIccid + "|2027-03-01|Home|1250",
+           kIccid + " 2027-03-01 Home 1250",
+           "," + kIccid + ",1250",
+           std::string("8901 4103 2111 1851 0720;1250"),
+           std::string("89460715123456789;1250"),
+           std::string("other;2027-03-01;Home;1250"),
+           std::string("\",2027-03-01,Home,1250\""),
+       }) {
+    EXPECT_THAT(used(fmt::format("{}{}{}", header, record, line), {.date = "day"}), HasSubstr("f.csv:3:")) << line;
+    EXPECT_THAT(used(fmt::format("{}\n{}{}", line, header, record), {.date = "day"}), HasSubstr("f.csv:1:")) << line;
+  }
+  EXPECT_THAT(used(header + "a,2027-03-01,\"5,1\n" + record + "a,2027-03-01,7\",4", {.date = "day"}),
+              HasSubstr("f.csv:2: zone: this row may hold a record"));
+  for (const std::string& text : {std::string("\"Printed on March 3, 2027, page 1, 2\""), "SIM " + kIccid,
+                                  std::string("Account 123456789 page 2"), "Total " + kIccid + ",,,3"})
+    EXPECT_EQ(used(fmt::format("{}{}{}", header, record, text), {.date = "day"}), "3") << text;
+}
+
 TEST(Reconcile, ARecordWithoutItsSimIsNoTotalForItsPlansName) {
   const std::string first = "sim,plan,bytes\na,IoT Total,3\n";
   EXPECT_THAT(used(first + ",IoT Total,4", kUndated), HasSubstr("f.csv:3: sim: it is empty"));

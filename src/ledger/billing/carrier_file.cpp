@@ -1,6 +1,7 @@
 #include "ledger/billing/carrier_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fnmatch.h>
 
 #include <cmath>
@@ -15,11 +16,22 @@ namespace {
 constexpr size_t kDatesRemembered = 100'000;
 constexpr Period kAllTime{Filter{}.day_first, Filter{}.day_last};
 constexpr ptrdiff_t kSimDigitsMin = 9;  // which is more than a date has
+constexpr size_t kImsiDigitsMin = 14;   // and this, more than an account's or a telephone's number
 
 // An ICCID, an IMSI or a telephone number.
 bool is_sims_number(std::string_view text) {
   if (text.starts_with('+')) text.remove_prefix(1);
   return std::ssize(text) >= kSimDigitsMin && std::ranges::all_of(text, absl::ascii_isdigit);
+}
+
+bool is_amount(const std::string& text) {
+  return std::ranges::any_of(text, absl::ascii_isdigit) &&
+         text.find_first_not_of("0123456789.,'Ee+ ", text.starts_with('-') ? 1 : 0) == std::string::npos;
+}
+
+std::vector<std::string> pieces_of(std::string text, const std::string& separators) {
+  std::erase(text, '"');
+  return absl::StrSplit(text, absl::ByAnyChar(separators));
 }
 
 // A file's amounts are added up under each decimal mark, since the cell that shows which it has may be the
@@ -79,15 +91,18 @@ class Reader {
       title.fields.resize(std::max(title.fields.size(), file_.header().size()));
       if (is_known_sim(title.fields[sim_column_]) && has_usage(title))
         return fail(file_.error(title, sim_column_, "this record is above the header"));
-      note_text(title);
+      if (Result<> noted = take_text(title); !noted) return noted;
     }
     return {};
   }
 
   Result<> take(const CsvRow& row) {
-    if (!is_known_sim(row.fields[sim_column_]) && (!has_usage(row) || is_total(row))) {
-      note_text(row);
-      return {};
+    if (!is_known_sim(row.fields[sim_column_]) && (!has_usage(row) || is_total(row))) return take_text(row);
+    // Two stray quotes make one cell of all the lines between them.
+    for (size_t column = 0; column < row.fields.size(); ++column) {
+      if (const std::string& cell = row.fields[column];
+          cell.find_first_of("\r\n") != std::string::npos && has_sim_and_amount(cell))
+        return hidden_record(row, column);
     }
     const Result<std::string> sim = read_sim(file_, row, sim_column_);
     if (!sim) return fail(sim.error());
@@ -153,14 +168,61 @@ class Reader {
            std::ranges::count(usage_columns_, column) == 0;
   }
 
+  bool has_sim_and_amount(const std::string& text) const {
+    const auto is_sim = [&](const std::string& piece) {
+      return is_known_sim(piece) || (is_sims_number(piece) && piece.size() >= kImsiDigitsMin);
+    };
+    return std::ranges::any_of(std::array{",;\t|\r\n", ",;\t|\r\n= "}, [&](const char* separators) {
+      std::vector<std::string> pieces = pieces_of(text, separators);
+      const auto sim = std::ranges::find_if(pieces, is_sim);
+      if (sim == pieces.end()) return false;
+      pieces.erase(sim);
+      return std::ranges::any_of(pieces, is_amount);
+    });
+  }
+
+  // Its SIM may be unknown, or left out. Prose has a space after each mark.
+  bool is_a_whole_row(const std::string& cell) const {
+    return !is_amount(cell) && std::ranges::any_of(std::array{",", ";", "\t", "|"}, [&](const char* separator) {
+      const std::vector<std::string> pieces = pieces_of(cell, separator);
+      return pieces.size() >= file_.header().size() && !says_total(pieces[sim_column_]) &&
+             std::ranges::any_of(pieces, [](const std::string& piece) {
+               return is_amount(piece) && !piece.starts_with(' ');
+             });
+    });
+  }
+
+  // A record is not in its columns if its line was saved as one cell, has another separator, or is shifted.
+  Result<> take_text(const CsvRow& row) {
+    std::string line;
+    bool totals = false;
+    for (size_t column = 0; column < row.fields.size(); ++column) {
+      totals |= is_totals_amount(row, column) && is_amount(row.fields[column]);
+      line += row.fields[column] + '\t';
+      if (is_a_whole_row(row.fields[column])) return hidden_record(row, column);
+    }
+    if (!totals && has_sim_and_amount(line)) return hidden_record(row, sim_column_);
+    note_text(row);
+    return {};
+  }
+
+  Result<> hidden_record(const CsvRow& row, size_t column) const {
+    return fail(file_.error(row, std::min(column, file_.header().size() - 1),
+                            "this row may hold a record that is not in the header's columns; mend it, or give "
+                            "--skip with one of its cells"));
+  }
+
+  bool is_totals_amount(const CsvRow& row, size_t column) const {
+    return std::ranges::count(usage_columns_, column) != 0 && is_total(row);
+  }
+
   // A title, a heading, a total's label or a footer may name the month of records that have no date, in any
   // language. It is harmless only if it can be read, and is of the period.
   void note_text(const CsvRow& row) {
     ++rows_of_totals_;
     for (size_t column = 0; column < row.fields.size() && !unread_text_; ++column) {
-      const bool amount = std::ranges::count(usage_columns_, column) != 0 && is_total(row);
       const std::string text = besides_total(row.fields[column]);
-      if (amount || text.empty() || is_known_sim(text) || is_in_period(text)) continue;
+      if (is_totals_amount(row, column) || text.empty() || is_known_sim(text) || is_in_period(text)) continue;
       unread_text_ = file_.error(
           row, std::min(column, file_.header().size() - 1),
           fmt::format(

@@ -8,7 +8,7 @@
 namespace sidelink::ledger {
 
 Reconciliation reconcile(const std::vector<BillLine>& lines, const SimMap& sims, const CarrierUsage& usage,
-                         const Tolerance& tolerance) {
+                         const Tolerance& tolerance, const ShardSet& left_out) {
   struct Account {
     uint64_t ledger = 0;
     Usage carrier;
@@ -28,6 +28,7 @@ Reconciliation reconcile(const std::vector<BillLine>& lines, const SimMap& sims,
                                        carrier - static_cast<int64_t>(ledger), std::move(finding)});
   };
   for (const auto& [car, account] : accounts) {
+    if (left_out[shard_of(car)]) continue;
     const auto ledger = static_cast<double>(account.ledger);
     const double gap = static_cast<double>(account.carrier.bytes) - ledger;
     const double rounding =

@@ -18,8 +18,8 @@ struct Reconciliation {
   size_t cars_agreeing = 0;
 };
 
-// `lines` are grouped by car.
+// `lines` are grouped by car. Nothing is said of the cars of shards that they leave out.
 Reconciliation reconcile(const std::vector<BillLine>& lines, const SimMap& sims, const CarrierUsage& usage,
-                         const Tolerance& tolerance);
+                         const Tolerance& tolerance, const ShardSet& left_out = {});
 
 }  // namespace sidelink::ledger
