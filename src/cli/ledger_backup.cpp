@@ -37,7 +37,7 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
       read = read_sections(layout, rest, connect(), take, kShardThreads);
       return read.and_then([&] { return take(witness.unrecorded_losses()); });
     };
-    count = write_backup(out, copy, rest);
+    count = write_backup(out, copy, rest, {member->city->trust.root().key});
     return read;
   });
   if (!done) return unsure(done.error());
@@ -47,18 +47,33 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   return lacking.shards().none() ? code : unsure({lacking.warning()});
 }
 
-Result<int> restore(const LedgerOptions& options, const std::string& data) {
+struct RestoreOptions {
+  std::string data;
+  bool own_shards = false;
+  bool of_this_fleet = false;
+};
+
+Result<int> restore(const LedgerOptions& options, const RestoreOptions& own) {
+  const std::string& data = own.data;
   const Result<wire::City> city = wire::load_city(options.city);
   if (!city) return fail(city.error());
   const SiteId site{options.site.value()};
-  if (city->find(site) == nullptr) return fail("{}: there is no site {}", options.city, raw(site));
-  return restore_backup(options.backup, layout_of(*city), site, data).map([&](const Restored& restored) {
+  if (city->find_relay(site) == nullptr) return fail("{}: there is no site {}", options.city, raw(site));
+  RestoreOrder order{.site = site, .fleet = city->trust.root().key, .of_this_fleet = own.of_this_fleet};
+  if (own.own_shards) order.only = layout_of(*city).shards_of(site);
+  return restore_backup(options.backup, data, order).map([&](const Restored& restored) {
     if (restored.set_aside)
       fmt::print("{}: its ledger.db was damaged, and is now {}; what could be read of it is kept\n", data,
                  restored.set_aside->filename().string());
-    fmt::print("{}: merged the {} rows that are at home on site {}\n", data, restored.rows, raw(site));
+    fmt::print("{}: merged {} rows, of {} of the {} shards\n", data, restored.rows, restored.shards, kShards);
+    const int code =
+        restored.doubt.empty()
+            ? kExitOk
+            : unsure({fmt::format(
+                  "{} may lack bytes, so restore an earlier backup as well. When it was made, {}",
+                  options.backup, restored.doubt)});
     const size_t lacking = narrow_to_backup(options.backup, {}).value_or(Filter{}).left_out.count();
-    if (lacking == 0) return kExitOk;
+    if (lacking == 0) return code;
     return unsure(
         {fmt::format("{} lacks {} shards; restore an earlier backup as well", options.backup, lacking)});
   });
@@ -77,14 +92,20 @@ LedgerAction add_backup(CLI::App& parent, LedgerOptions& options) {
 }
 
 LedgerAction add_restore(CLI::App& parent, LedgerOptions& options) {
-  const auto data = std::make_shared<std::string>();
+  const auto own = std::make_shared<RestoreOptions>();
   CLI::App* app = add_action(parent, "restore", "Merge a backup into the folder of a relay that is stopped",
                              "ledger-2027-01.db --site 0 --data data/relay-0");
   app->add_option("file", options.backup, "The backup")->required()->check(CLI::ExistingFile);
   app->add_option("--site", options.site, "The relay's site")->required();
-  app->add_option("--data", *data, "The relay's folder")->required();
+  app->add_option("--data", own->data, "The relay's folder")->required();
+  app->add_flag("--own-shards", own->own_shards,
+                "For a disk that cannot hold them all: only the shards that the city file or the folder "
+                "gives this site");
+  app->add_flag(
+      "--of-this-fleet", own->of_this_fleet,
+      "Take a file from before 0.7.0, which names no fleet, though it has another statement of a closed day");
   add_city(*app, options);
-  return {app, [data, &options] { return restore(options, *data); }};
+  return {app, [own, &options] { return restore(options, *own); }};
 }
 
 }  // namespace sidelink::cli

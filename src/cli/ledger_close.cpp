@@ -30,6 +30,7 @@ struct Relays {
   Witnesses witnesses;
   std::chrono::seconds clock_lead{};  // of this machine's clock over that of a majority of the relays
   Lacking lacking;
+  FleetMark fleet;
 };
 
 // As by an early close of its month that was interrupted.
@@ -51,7 +52,7 @@ Result<> close_period(Relays& relays, const Options& options, const std::string&
     return check_before_close(relays.layout, relays.connect(), relays.witnesses, days, options.archive)
         .and_then([&] {
           return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
-                                   node::Clock().wall() - relays.clock_lead, days.left_out);
+                                   node::Clock().wall() - relays.clock_lead, days.left_out, relays.fleet);
         })
         .map([&](bool written) { archived = written; });
   };
@@ -153,8 +154,12 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   const Result<WallTime> agreed =
       time_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
-  Relays relays{client.layout(), [&] { return silent.asking_last(client.ask()); }, witnesses_of(shared.city),
-                node::Clock().wall() - *agreed, Lacking(member->credentials)};
+  Relays relays{client.layout(),
+                [&] { return silent.asking_last(client.ask()); },
+                witnesses_of(shared.city),
+                node::Clock().wall() - *agreed,
+                Lacking(member->credentials),
+                member->city->trust.root().key};
   const Day today = day_of(*agreed);
   const bool may_close = period->last < today || (options.early && period->first <= today);
   const Result<bool> allowed = may_close ? true : has_begun_to_close(relays, *period);

@@ -43,8 +43,8 @@ Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& opt
       shared, {.stream = false, .site = false, .day = false}, [&](WholeBill& bill) -> Result<int> {
         const Result<std::vector<BillLine>> read = bill.lines.all();
         if (!read) return fail(read.error());
-        auto [differences, agreeing] =
-            reconcile(*read, *sims, *usage, {options.tolerance_bytes, options.tolerance_percent / 100}, bill.left_out);
+        auto [differences, agreeing] = reconcile(
+            *read, *sims, *usage, {options.tolerance_bytes, options.tolerance_percent / 100}, bill.left_out);
         differences.warning = bill.warning;
         const size_t count = differences.rows.size();
         fmt::print(stderr, "cars that agree: {}; differences: {}\n", agreeing, count);

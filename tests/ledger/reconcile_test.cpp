@@ -81,8 +81,10 @@ TEST(Reconcile, ARecordThatIsNotInItsColumnsIsAnErrorThatNamesItsLine) {
            std::string("other;2027-03-01;Home;1250"),
            std::string("\",2027-03-01,Home,1250\""),
        }) {
-    EXPECT_THAT(used(fmt::format("{}{}{}", header, record, line), {.date = "day"}), HasSubstr("f.csv:3:")) << line;
-    EXPECT_THAT(used(fmt::format("{}\n{}{}", line, header, record), {.date = "day"}), HasSubstr("f.csv:1:")) << line;
+    EXPECT_THAT(used(fmt::format("{}{}{}", header, record, line), {.date = "day"}), HasSubstr("f.csv:3:"))
+        << line;
+    EXPECT_THAT(used(fmt::format("{}\n{}{}", line, header, record), {.date = "day"}), HasSubstr("f.csv:1:"))
+        << line;
   }
   EXPECT_THAT(used(header + "a,2027-03-01,\"5,1\n" + record + "a,2027-03-01,7\",4", {.date = "day"}),
               HasSubstr("f.csv:2: zone: this row may hold a record"));

@@ -1,4 +1,4 @@
-// Files of formats 2 to 4, as the released programs wrote them, open with every figure unchanged.
+// Files of formats 2 to 6, as the released programs wrote them, open with every figure unchanged.
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
 #include "ledger/query/late_entries.h"
@@ -126,6 +126,9 @@ struct Version4 : Released {
 struct Version5 : Released {
   Version5() : Released(VERSION_5_FILES) {}
 };
+struct Version6 : Released {
+  Version6() : Released(VERSION_6_FILES) {}
+};
 
 TEST_F(Version2, ALedgerABackupAndAnArchiveGiveTheReleasedBills) {
   const std::string backup = read_file(folder_ / "backup.db").value();
@@ -199,6 +202,7 @@ TEST_F(Version3, TheArchiveBringsBackTheStreams) {
 
 TEST_F(Version4, ALedgerABackupAndAnArchiveGiveTheReleasedBills) { expect_the_released_bills(); }
 TEST_F(Version5, ALedgerABackupAndAnArchiveGiveTheReleasedBills) { expect_the_released_bills(); }
+TEST_F(Version6, ALedgerABackupAndAnArchiveGiveTheReleasedBills) { expect_the_released_bills(); }
 
 TEST_F(Version4, AnArchiveWithAdjustmentsIsNotBlamedForLackingTheDayBefore) {
   const fs::path archive = folder_ / "archive.db";

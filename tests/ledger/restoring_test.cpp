@@ -456,8 +456,8 @@ TEST_F(Restoring, ABackupWhoseIndexOfDaysIsDamagedIsRefused) {
 
 TEST_F(Restoring, AFolderIsOnlyForTheSiteThatItWasRestoredFor) {
   back_up("all.db");
-  ASSERT_TRUE(restore_backup(folder_ / "all.db", layout_, site(0), folder_ / "relay"));
-  EXPECT_THAT(restore_backup(folder_ / "all.db", layout_, site(1), folder_ / "relay").error().message,
+  ASSERT_TRUE(restore_backup(folder_ / "all.db", folder_ / "relay", {site(0)}));
+  EXPECT_THAT(restore_backup(folder_ / "all.db", folder_ / "relay", {site(1)}).error().message,
               HasSubstr("the folder of site 0"));
   OpenStore store(folder_ / "relay");
   EXPECT_THAT(Replica::start(site(1), Plan(layout_.sites()), *store, city_.entropy).error().message,

@@ -35,7 +35,7 @@ inline Result<std::vector<BillLine>> bill_from_backup(const std::filesystem::pat
 
 inline Result<Restored> restore_all(const std::filesystem::path& backup,
                                     const std::filesystem::path& folder) {
-  return restore_backup(backup, lone_layout(), SiteId{}, folder);
+  return restore_backup(backup, folder, {});
 }
 
 inline Result<Doubts> read_doubts(const Layout& layout, const Filter& filter, const AskSite& ask) {

@@ -183,13 +183,14 @@ class Reader {
 
   // Its SIM may be unknown, or left out. Prose has a space after each mark.
   bool is_a_whole_row(const std::string& cell) const {
-    return !is_amount(cell) && std::ranges::any_of(std::array{",", ";", "\t", "|"}, [&](const char* separator) {
-      const std::vector<std::string> pieces = pieces_of(cell, separator);
-      return pieces.size() >= file_.header().size() && !says_total(pieces[sim_column_]) &&
-             std::ranges::any_of(pieces, [](const std::string& piece) {
-               return is_amount(piece) && !piece.starts_with(' ');
-             });
-    });
+    return !is_amount(cell) &&
+           std::ranges::any_of(std::array{",", ";", "\t", "|"}, [&](const char* separator) {
+             const std::vector<std::string> pieces = pieces_of(cell, separator);
+             return pieces.size() >= file_.header().size() && !says_total(pieces[sim_column_]) &&
+                    std::ranges::any_of(pieces, [](const std::string& piece) {
+                      return is_amount(piece) && !piece.starts_with(' ');
+                    });
+           });
   }
 
   // A record is not in its columns if its line was saved as one cell, has another separator, or is shifted.
@@ -207,9 +208,10 @@ class Reader {
   }
 
   Result<> hidden_record(const CsvRow& row, size_t column) const {
-    return fail(file_.error(row, std::min(column, file_.header().size() - 1),
-                            "this row may hold a record that is not in the header's columns; mend it, or give "
-                            "--skip with one of its cells"));
+    return fail(
+        file_.error(row, std::min(column, file_.header().size() - 1),
+                    "this row may hold a record that is not in the header's columns; mend it, or give "
+                    "--skip with one of its cells"));
   }
 
   bool is_totals_amount(const CsvRow& row, size_t column) const {

@@ -17,8 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<size_t> fill(const fs::path& path, const std::function<Result<>(const RowSink&)>& read,
-                    const Filter& filter) {
-  LedgerFile file(path, Database::Access::kWrite);
+                    const Filter& filter, const Origin& origin) {
+  LedgerFile file(path, Database::Access::kWrite, {}, origin.fleet);
   file.database().execute("PRAGMA journal_mode = DELETE");  // one file, which a read-only folder can hold
   Transaction transaction(file.database());
   if (has_period(filter)) file.set_period(filter.day_first, filter.day_last);
@@ -32,6 +32,7 @@ Result<size_t> fill(const fs::path& path, const std::function<Result<>(const Row
     });
   };
   return read(take).map([&] {
+    if (origin.doubt) file.set_doubt(origin.doubt());
     transaction.commit();
     return count;
   });
@@ -90,13 +91,13 @@ Result<Filter> narrow_to_old_backup(const fs::path& backup, LedgerFile& file, co
 }  // namespace
 
 Result<size_t> write_backup(const fs::path& path, const std::function<Result<>(const RowSink&)>& read,
-                            const Filter& filter) {
+                            const Filter& filter, const Origin& origin) {
   std::error_code error;
   if (fs::exists(path, error)) return fail("{}: it exists already", path.string());
   const fs::path partial = fmt::format("{}.partial-{}", path.string(), gettid());
   remove_partial_files(path, false);
   fs::remove(partial, error);
-  Result<size_t> count = on_file(path, [&] { return fill(partial, read, filter); });
+  Result<size_t> count = on_file(path, [&] { return fill(partial, read, filter, origin); });
   if (count && !rename_unless_taken(partial, path))
     count = fail("{}: {}", path.string(), std::strerror(errno));
   fs::remove(partial, error);
@@ -136,7 +137,10 @@ Result<Filter> narrow_to_backup(const fs::path& backup, Filter filter) {
 
 Result<std::string> doubt_of_backup(const fs::path& backup) {
   return on_file(backup, [&]() -> Result<std::string> {
-    if (!LedgerFile(backup, Database::Access::kRead).is_a_relays()) return {};
+    LedgerFile file(backup, Database::Access::kRead);
+    if (const std::string doubt = file.doubt(); !doubt.empty())
+      return fmt::format("when {} was made, {}", backup.string(), doubt);
+    if (!file.is_a_relays()) return {};
     return fmt::format(
         "{} is one relay's own file, which lacks what only other relays hold; make a backup with `sidelink "
         "ledger backup`",

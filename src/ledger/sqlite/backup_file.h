@@ -43,6 +43,8 @@ class Backup final : public RowSource {
     return on_file(path_, [&] { return Result<std::vector<RowKey>>(file_.days(range)); });
   }
 
+  LedgerFile& file() const { return file_; }
+
  private:
   std::filesystem::path path_;
   mutable LedgerFile file_;

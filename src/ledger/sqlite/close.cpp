@@ -85,7 +85,8 @@ void set_rivals_archive_aside(const fs::path& archive, std::span<const ClosedDay
 }  // namespace
 
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const fs::path& archive,
-                               const Connect& connect, WallTime now, const ShardSet& left_out) {
+                               const Connect& connect, WallTime now, const ShardSet& left_out,
+                               const FleetMark& fleet) {
   const fs::path folder = folder_of(archive);
   if (const Result<> whole = check_archives_restored(layout, folder, connect(), kShardThreads, left_out);
       !whole)
@@ -115,7 +116,7 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
   const Result<size_t> written = write_backup(
       archive,
       [&](const RowSink& take) { return read_sections(layout, period, connect(), take, kShardThreads); },
-      period);
+      period, {fleet});
   if (std::error_code error; !written && !fs::exists(archive, error)) return fail(written.error());
   // An earlier run may have left the file without syncing its name, and its folder may be new.
   return check_archive(archive, known, first, last)

@@ -6,6 +6,7 @@
 
 #include "ledger/query/query.h"
 #include "ledger/rows/closed_days.h"
+#include "ledger/sqlite/fleet_mark.h"
 
 namespace sidelink::ledger {
 
@@ -18,7 +19,7 @@ using Connect = std::function<AskSite()>;
 // out, it closes the others, and gives false: an archive is always whole.
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last,
                                const std::filesystem::path& archive, const Connect& connect,
-                               WallTime now = {}, const ShardSet& left_out = {});
+                               WallTime now = {}, const ShardSet& left_out = {}, const FleetMark& fleet = {});
 
 // The days up to `last` that are still to close or archive: those with entries or adjustments, those that
 // were begun, and any of the last month that follow one of these or a closed day.

@@ -9,11 +9,12 @@ namespace sidelink::ledger {
 namespace {
 
 // The rows of the table `membership`.
-enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod, kMoves = 6 };
+enum RecordId : uint8_t { kSites, kDetails, kDiskRecord, kCommits, kPeriod, kMoves = 6, kFleet, kDoubt };
 
 }  // namespace
 
-LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs)
+LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs,
+                       const FleetMark& own)
     : database_(path, access, vfs),
       version_found_(open_schema(database_, access)),
       entries_(database_, RowTable::Holds::kEntries),
@@ -21,7 +22,12 @@ LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access acces
       append_log_(database_, "INSERT INTO log VALUES (?, ?, ?)"),
       drop_log_(database_, "DELETE FROM log WHERE id < ?"),
       read_record_(database_, "SELECT * FROM membership WHERE id = ?"),
-      write_record_(database_, "REPLACE INTO membership VALUES (?, ?, ?)") {}
+      write_record_(database_, "REPLACE INTO membership VALUES (?, ?, ?)") {
+  if (!own) return;
+  const FleetMark found = fleet();
+  if (are_of_two_fleets(found, own)) throw DatabaseError(SQLITE_MISMATCH, kAnotherFleetsLedger);
+  if (!found && access == Database::Access::kWrite) write_record(kFleet, Bytes(own->begin(), own->end()));
+}
 
 void LedgerFile::each_part(const KeyRange& range,
                            const std::function<bool(RowTable&, const KeyRange&)>& visit) {
@@ -250,6 +256,25 @@ std::optional<std::pair<Day, Day>> LedgerFile::period() {
     days.emplace(first, Day{std::chrono::days(in.get<uint16_t>())});
   });
   return days;
+}
+
+FleetMark LedgerFile::fleet() {
+  FleetMark mark;
+  read_record(kFleet, [&](ByteReader& in) { mark = in.get_array<sizeof(wire::PublicKey)>(); });
+  return mark;
+}
+
+std::string LedgerFile::doubt() {
+  std::string text;
+  read_record(kDoubt, [&](ByteReader& in) {
+    const ByteView bytes = in.get_bytes(in.remaining());
+    text.assign(bytes.begin(), bytes.end());
+  });
+  return text;
+}
+
+void LedgerFile::set_doubt(const std::string& doubt) {
+  if (!doubt.empty()) write_record(kDoubt, Bytes(doubt.begin(), doubt.end()));
 }
 
 void LedgerFile::set_period(Day first, Day last) {

@@ -1,6 +1,7 @@
 // A relay's ledger file, or a backup: its rows, its log and its membership. schema.h has the format.
 #pragma once
 
+#include "ledger/sqlite/fleet_mark.h"
 #include "ledger/sqlite/log_reader.h"
 #include "ledger/sqlite/row_table.h"
 
@@ -11,11 +12,16 @@ struct FileChanged : DatabaseError {
   explicit FileChanged(const std::string& what) : DatabaseError(SQLITE_IOERR, what) {}
 };
 
+inline constexpr const char* kAnotherFleetsLedger =
+    "it is another fleet's ledger, and is left as it is; give this relay its own folder, or an empty one";
+
 // Every call may throw DatabaseError.
 class LedgerFile {
  public:
-  // Writing makes the file if it is missing. An older one is converted as it is opened.
-  LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs = {});
+  // Writing makes the file if it is missing. An older one is converted as it is opened. Given a fleet, it
+  // refuses any other's file, and writing marks one that has no mark.
+  LedgerFile(const std::filesystem::path& path, Database::Access access, const std::string& vfs = {},
+             const FleetMark& own = {});
 
   Database& database() { return database_; }
   int version_found() const { return version_found_; }
@@ -55,6 +61,10 @@ class LedgerFile {
   // The first and last day of a backup that has only those, and states what was due in them.
   std::optional<std::pair<Day, Day>> period();
   void set_period(Day first, Day last);
+  FleetMark fleet();
+  // Why the machine that made a backup could not vouch for it. It is empty if that could.
+  std::string doubt();
+  void set_doubt(const std::string& doubt);
 
  private:
   // Calls `visit` with each part of the range that lies in one table, in order, until it returns false.

@@ -149,22 +149,82 @@ void salvage(const fs::path& damaged, const Backup& backup, LedgerFile& target) 
   transaction.commit();
 }
 
+ShardSet shards_by_its_own_files(const fs::path& folder, const Membership& membership, SiteId site) {
+  ShardSet shards = membership.record.owed | membership.record.filled;
+  if (const std::optional<wire::City> kept = city_kept_in(folder)) shards |= layout_of(*kept).shards_of(site);
+  if (membership.epochs.empty() && !membership.sites.empty())
+    shards |= Layout(membership.sites, membership.homes).shards_of(site);
+  for (size_t shard = 0; shard < membership.epochs.size(); ++shard) {
+    if (membership.epochs[shard].has(site)) shards.set(shard);
+  }
+  return shards;
+}
+
+// No command takes rows out again, so a disk that they cannot fit on is not filled with them.
+Result<> check_room(const fs::path& backup, const fs::path& folder) {
+  const auto size_of = [](const fs::path& file) {
+    std::error_code error;
+    const uintmax_t size = fs::file_size(file, error);
+    return error ? 0 : size;
+  };
+  std::error_code error;
+  const uintmax_t free = fs::space(folder, error).available;
+  if (error || size_of(backup) <= free + size_of(Folder::file_in(folder))) return {};
+  return fail("{}: it has {} MB free, and {} has {} MB; make room, or give --own-shards", folder.string(),
+              free / 1'000'000, backup.string(), size_of(backup) / 1'000'000);
+}
+
+// Without a mark, this is the only sign of another fleet. A day that was closed twice shows it too.
+Result<> check_same_statements(const fs::path& backup, LedgerFile& source, LedgerFile& target) {
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const auto days_in = [&](LedgerFile& file) {
+      std::vector<Row> ballots;
+      file.scan(std::array{ballots_of(shard)}, [&](const Row& row) { ballots.push_back(row); });
+      return ClosedDays(ballots);
+    };
+    const ClosedDays theirs = days_in(source);
+    const ClosedDays ours = days_in(target);
+    for (const Proposal& each : theirs.standing({}, kNoDay)) {
+      const auto knows = [&](const ClosedDays& days, StreamId id) {
+        return std::ranges::count(days.decided(each.day, each.day), id, &Proposal::id) > 0;
+      };
+      if (!ours.closed(each.day) || knows(ours, each.id()) || knows(theirs, ours.statement(each.day)))
+        continue;
+      return fail(
+          "{}: it is too old to name its fleet, and has another statement of {} than this relay. Nothing was "
+          "restored. If it is this fleet's, and that day was closed twice, give --of-this-fleet",
+          backup.string(), to_string(each.day));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<Restored> restore_backup(const fs::path& backup, const Layout& layout, SiteId site,
-                                const fs::path& folder) {
+Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, const RestoreOrder& order) {
+  const SiteId site = order.site;
   const auto source = Backup::open(backup);
   if (!source) return fail(source.error());
+  Restored restored;
+  const Result<FleetMark> mark = on_file(backup, [&] {
+    restored.doubt = (*source)->file().doubt();
+    return Result<FleetMark>((*source)->file().fleet());
+  });
+  if (!mark) return fail(mark.error());
+  if (are_of_two_fleets(*mark, order.fleet))
+    return fail("{}: it is another fleet's, and nothing was restored", backup.string());
   const Result<Folder> claimed = Folder::claim(folder);
   if (!claimed) return fail(claimed.error());
+  if (const Result<> ours = check_fleet_of(folder, order.fleet); !ours) return fail(ours.error());
+  if (const Result<> room = order.only ? Result<>() : check_room(backup, folder); !room)
+    return fail(room.error());
   return on_file(claimed->file(), [&]() -> Result<Restored> {
-    Restored restored;
     if (!is_sound(claimed->file())) {
       const Result<fs::path> aside = claimed->set_file_aside();
       if (!aside) return fail(aside.error());
       restored.set_aside = *aside;
     }
-    LedgerFile target(claimed->file(), Database::Access::kWrite);
+    LedgerFile target(claimed->file(), Database::Access::kWrite, {}, order.fleet);
     Membership membership = target.membership();
     if (membership.record.site.value_or(site) != site)
       return fail("{}: it is the folder of site {}, and not of site {}", folder.string(),
@@ -174,9 +234,16 @@ Result<Restored> restore_backup(const fs::path& backup, const Layout& layout, Si
     target.set_membership(membership);
     transaction.commit();
     if (restored.set_aside) salvage(*restored.set_aside, **source, target);
+    if (order.fleet && !*mark && !order.of_this_fleet) {
+      if (const Result<> same = check_same_statements(backup, (*source)->file(), target); !same)
+        return fail(same.error());
+    }
 
+    const ShardSet shards =
+        order.only ? *order.only | shards_by_its_own_files(folder, membership, site) : ~ShardSet();
+    restored.shards = shards.count();
     for (size_t shard = 0; shard < kShards; ++shard) {
-      if (!layout.is_home(site, shard)) continue;
+      if (!shards[shard]) continue;
       const Result<size_t> rows = restore_shard(**source, shard, claimed->file(), target);
       if (!rows) return fail(rows.error());
       restored.rows += *rows;

@@ -105,8 +105,9 @@ void check_tables(const Database& database, int64_t version) {
 // No later release will take a number that is far from this one's, or a single bit away.
 void check_version(int64_t version) {
   constexpr int64_t kVersionMax = 63;
-  if (version >= 1 && version <= kFileVersion) return;
-  if (version < 1 || version > kVersionMax ||
+  constexpr int64_t kSkipped = 7;
+  if (version >= 1 && version <= kFileVersion && version != kSkipped) return;
+  if (version < kFileVersion || version > kVersionMax ||
       std::has_single_bit(static_cast<uint64_t>(version ^ kFileVersion)))
     throw_damaged(fmt::format("no release writes format {}", version));
   throw DatabaseError(SQLITE_MISMATCH,

@@ -7,7 +7,8 @@
 //   closed, closed_car_digests, closed_day_digests    the same for the rows of closed days
 //   log          batches of entries that are saved, and may not be in `entries` yet
 //   outbox       the relay's own entries, while no majority of their homes has them
-//   membership   the shards' epochs, the disk's record, its count of commits, and a backup's period
+//   membership   the shards' epochs, the disk's record, its count of commits, the fleet's mark, and a
+//                backup's period and doubt
 //
 // Versions 2 and 6 only added tables, and the others only new kinds of rows. So one short
 // transaction migrates a file of any size, and rows of older versions stay as they are.
@@ -18,7 +19,8 @@
 
 namespace sidelink::ledger {
 
-inline constexpr int kFileVersion = 6;
+// There is no version 7, which earlier releases would take for damage. They refuse this one.
+inline constexpr int kFileVersion = 8;
 
 // Brings the database to the present format, and gives the version that it had. A file that is only read
 // stays as it is, and `database` becomes a converted copy if need be.

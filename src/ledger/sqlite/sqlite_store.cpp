@@ -23,7 +23,7 @@ class SqliteStore final : public Store {
  public:
   explicit SqliteStore(SqliteOptions options)
       : options_(std::move(options)),
-        file_(options_.folder, options_.vfs, options_.read_patience),
+        file_(options_.folder, options_.vfs, options_.read_patience, options_.fleet),
         overdue_(options_.write_patience) {}
   ~SqliteStore() override;
 

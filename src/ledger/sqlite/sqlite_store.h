@@ -7,6 +7,7 @@
 #include <string>
 
 #include "ledger/rows/store.h"
+#include "ledger/sqlite/fleet_mark.h"
 
 namespace sidelink::ledger {
 
@@ -18,11 +19,12 @@ struct SqliteOptions {
   std::function<void()> on_ready;
   Duration read_patience = 20s;  // a file whose reads fail for this long counts as damaged
   Duration write_patience = 5s;  // a disk that takes longer over one batch hangs
+  FleetMark fleet{};
 };
 
 // With a damaged file or a full disk it opens all the same, and its jobs fail. A folder that is in use, or a
-// file that it may not write or that is from a newer release, is an error. Destroying the store finishes the
-// jobs that it was given.
+// file that it may not write or that is another fleet's or a newer release's, is an error. Destroying the
+// store finishes the jobs that it was given.
 Result<std::unique_ptr<Store>> open_sqlite_store(SqliteOptions options);
 
 }  // namespace sidelink::ledger

@@ -23,11 +23,13 @@ void try_twice(const Work& work) {
 
 }  // namespace
 
-StoreFile::StoreFile(const std::filesystem::path& folder, std::string vfs, Duration read_patience)
+StoreFile::StoreFile(const std::filesystem::path& folder, std::string vfs, Duration read_patience,
+                     const FleetMark& fleet)
     : path_(made_absolute(folder)),
       file_(Folder::file_in(path_)),
       vfs_(std::move(vfs)),
-      read_patience_(read_patience) {}
+      read_patience_(read_patience),
+      fleet_(fleet) {}
 
 StoreFile::Trouble StoreFile::trouble_of(const DatabaseError& error) {
   if (dynamic_cast<const FileChanged*>(&error) != nullptr) return Trouble::kChange;
@@ -45,9 +47,10 @@ Result<> StoreFile::open() {
     return disk_fault ? Result<>{} : fail(claimed.error());
   }
   folder_ = std::move(*claimed);
+  if (Result<> ours = check_fleet_of(path_, fleet_); !ours) return ours;
   try {
     try_twice([&](bool) {
-      writer_.emplace(file_, vfs_);
+      writer_.emplace(file_, vfs_, fleet_);
       outbox_ = writer_->outbox();
       adopt(writer_->membership(), writer_->commits());
     });
@@ -65,7 +68,7 @@ void StoreFile::read_without_room() {
   try {
     if (std::error_code error; !std::filesystem::exists(file_, error) && !error) return;
     if (Database(file_, kAlone, vfs_).value_of("SELECT count(*) FROM sqlite_schema") == 0) return;
-    LedgerFile file(file_, kAlone, vfs_);
+    LedgerFile file(file_, kAlone, vfs_, fleet_);
     outbox_ = file.outbox_at_start();
     adopt(file.membership(), file.commits());
   } catch (const DatabaseError&) {
@@ -95,7 +98,7 @@ void StoreFile::open_writer() {
     folder_ = std::move(*claimed);
   }
   try {
-    writer_.emplace(file_, vfs_);
+    writer_.emplace(file_, vfs_, fleet_);
     if (unseen_) adopt(writer_->membership(), writer_->commits());
   } catch (const DatabaseError&) {
     writer_.reset();
@@ -203,7 +206,7 @@ std::unique_ptr<LedgerFile> StoreFile::take_reader() {
     idle_readers_.pop_back();
     return file;
   }
-  auto file = std::make_unique<LedgerFile>(file_, Database::Access::kRead, vfs_);
+  auto file = std::make_unique<LedgerFile>(file_, Database::Access::kRead, vfs_, fleet_);
   // A repair that just fails to preempt a scan would otherwise wait for the scheduler's next tick.
   const auto pause = [](void*) {
     std::this_thread::sleep_for(1us);

@@ -5,6 +5,7 @@
 //   it reads wrong twice            it is given up as damaged, and set aside once the replica allows
 //   reads keep failing              the same, but it is taken back if it opens again first
 //   it is deleted or put back       it is opened anew, as a disk that holds nothing for sure
+//   it is another fleet's           it is never used
 //
 // The generation rises whenever the file is given up, and whenever one is opened that the replica has not
 // seen.
@@ -21,7 +22,8 @@ namespace sidelink::ledger {
 
 class StoreFile {
  public:
-  StoreFile(const std::filesystem::path& folder, std::string vfs, Duration read_patience);
+  StoreFile(const std::filesystem::path& folder, std::string vfs, Duration read_patience,
+            const FleetMark& fleet);
 
   // These are for one thread at a time.
   Result<> open();                                       // fails only if no waiting would help
@@ -58,6 +60,7 @@ class StoreFile {
   const std::filesystem::path file_;
   const std::string vfs_;
   const Duration read_patience_;
+  const FleetMark fleet_;
   std::optional<Folder> folder_;
   std::optional<Writer> writer_;  // none while the file cannot be opened
   std::vector<Row> outbox_;

@@ -31,8 +31,8 @@ constexpr Duration kScrubRest = 10min;
 
 }  // namespace
 
-Writer::Writer(const std::filesystem::path& path, const std::string& vfs)
-    : file_(path, Database::Access::kWrite, vfs), commits_(file_.commits()) {
+Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet)
+    : file_(path, Database::Access::kWrite, vfs, fleet), commits_(file_.commits()) {
   file_.read_log([&](uint64_t id, std::span<const Row> rows) {
     note_logged(id, rows, {});
     log_next_ = id + 1;

@@ -15,7 +15,7 @@ namespace sidelink::ledger {
 // Every call may throw DatabaseError, and then has changed nothing.
 class Writer {
  public:
-  Writer(const std::filesystem::path& path, const std::string& vfs);
+  Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet = {});
 
   Membership membership() { return file_.membership(); }
   std::vector<Row> outbox() { return file_.outbox_at_start(); }

@@ -137,8 +137,9 @@ Result<> RelayService::start_core() {
   }
   socket_ = std::move(*socket);
 
-  auto store = ledger::open_sqlite_store(
-      {.folder = config_.member.data, .on_ready = [this] { loop_.post([this] { process_->wake(); }); }});
+  auto store = ledger::open_sqlite_store({.folder = config_.member.data,
+                                          .on_ready = [this] { loop_.post([this] { process_->wake(); }); },
+                                          .fleet = member_files_.city->trust.root().key});
   if (!store) return blame(config_.member.file, "data", store.error());
   store_ = std::move(*store);
 
