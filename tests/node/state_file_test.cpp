@@ -121,6 +121,17 @@ TEST(StateFile, ManyRecordsAreWrittenOnceAndATornLineSpoilsNone) {
   EXPECT_EQ(stored_revocations(folder.path()), state.revocations);
 }
 
+TEST(StateFile, RecordsThatAnEarlierRunLeftUnsyncedAreWrittenAgain) {
+  const ScratchFolder folder;
+  CarState state{some_state().entries};
+  for (uint8_t i = 0; i < 100; ++i) state.revocations.emplace_back(190, i);
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(state));
+  Result<StateFile> file = StateFile::open(folder.path(), kCar, kFleet);
+  std::filesystem::resize_file(folder / "revocations", 0);  // they were only in the kernel's cache
+  ASSERT_TRUE(file->save(state));
+  EXPECT_EQ(stored_revocations(folder.path()), state.revocations);
+}
+
 TEST(StateFile, RefusesASecondUserAndAnotherCarsBytes) {
   const ScratchFolder folder;
   {

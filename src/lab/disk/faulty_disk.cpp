@@ -10,11 +10,12 @@ namespace sidelink::lab {
 
 struct FaultyDisk::State {
   sqlite3_vfs vfs{};
-  sqlite3_vfs* real = sqlite3_vfs_find(nullptr);
+  sqlite3_vfs* real = sqlite3_vfs_find("unix-excl");  // as a relay's store has
   std::string name;
   std::atomic<Duration> sync_extra{};
   std::atomic<bool> full = false;
   std::atomic<bool> syncs_ignored = false;
+  std::atomic<int> failing_syncs = 0;
 };
 
 namespace {
@@ -24,6 +25,7 @@ struct File {
   sqlite3_file base;
   FaultyDisk::State* disk;
   const char* name;  // none for a temporary file
+  int kind;  // SQLite's flags of its opening
   UndoLog* undo;     // opened at the first write or sync
 };
 
@@ -51,7 +53,7 @@ bool note_replaced(sqlite3_file* file, sqlite3_int64 offset, sqlite3_int64 count
   if (!old.empty() &&
       pass<&Methods::xRead>(file, old.data(), static_cast<int>(old.size()), offset) != SQLITE_OK)
     return false;
-  return undo_of(file).note(size, offset, old);
+  return undo_of(file).note({static_cast<uint64_t>(size), static_cast<uint64_t>(offset), static_cast<uint64_t>(count), old});
 }
 
 int write_file(sqlite3_file* file, const void* bytes, int count, sqlite3_int64 offset) {
@@ -68,9 +70,15 @@ int sync_file(sqlite3_file* file, int flags) {
   const FaultyDisk::State& disk = *ours(file).disk;
   if (disk.syncs_ignored) return SQLITE_OK;
   std::this_thread::sleep_for(disk.sync_extra.load());
+  if ((disk.failing_syncs & ours(file).kind) != 0) {
+    undo_of(file).note_failed_sync();
+    return SQLITE_IOERR_FSYNC;
+  }
   const int code = pass<&Methods::xSync>(file, flags);
-  return code == SQLITE_OK && ours(file).name != nullptr && !undo_of(file).clear() ? SQLITE_IOERR_FSYNC
-                                                                                   : code;
+  if (code != SQLITE_OK || ours(file).name == nullptr) return code;
+  sqlite3_int64 size = 0;
+  const bool noted = pass<&Methods::xFileSize>(file, &size) == SQLITE_OK && undo_of(file).note_sync(size);
+  return noted ? SQLITE_OK : SQLITE_IOERR_FSYNC;
 }
 
 int close_file(sqlite3_file* file) {
@@ -101,7 +109,7 @@ constexpr Methods kMethods{
 int open_file(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, int* flags_out) {
   auto* disk = reinterpret_cast<FaultyDisk::State*>(vfs);
   const int code = disk->real->xOpen(disk->real, name, real(file), flags, flags_out);
-  ours(file) = {{code == SQLITE_OK ? &kMethods : nullptr}, disk, name, nullptr};
+  ours(file) = {{code == SQLITE_OK ? &kMethods : nullptr}, disk, name, flags, nullptr};
   return code;
 }
 
@@ -130,6 +138,9 @@ FaultyDisk::~FaultyDisk() { sqlite3_vfs_unregister(&state_->vfs); }
 const std::string& FaultyDisk::vfs() const { return state_->name; }
 void FaultyDisk::set_sync_extra(Duration extra) { state_->sync_extra = extra; }
 void FaultyDisk::set_full(bool full) { state_->full = full; }
+void FaultyDisk::set_syncs_failing(bool of_log, bool of_database) {
+  state_->failing_syncs = (of_log ? SQLITE_OPEN_WAL : 0) | (of_database ? SQLITE_OPEN_MAIN_DB : 0);
+}
 void FaultyDisk::set_syncs_ignored(bool ignored) { state_->syncs_ignored = ignored; }
 
 Result<> cut_power(const std::filesystem::path& folder) {

@@ -24,6 +24,8 @@ class FaultyDisk {
 
   void set_sync_extra(Duration extra);
   void set_full(bool full);
+  // As on Linux, what a failed sync did not save can still be read, and no later sync saves it.
+  void set_syncs_failing(bool of_log, bool of_database);
   // Syncs do nothing, as if the store never asked for them. It shows that a power loss then loses entries.
   void set_syncs_ignored(bool ignored);
 
