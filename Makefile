@@ -1,7 +1,9 @@
 # The front door. Each target installs the Debian packages that it lacks, and leaves the rest to CMake.
 
 JOBS ?= $(shell nproc)
-LAST_RELEASE := dfdec98e
+# The last release, and the oldest whose members still work beside this one's.
+RELEASE_earlier := 6a8c07d9
+RELEASE_oldest := dfdec98e
 
 # The tests check the metrics and the alert rules with promtool, and take positions from gpsd.
 TEST_TOOLS := build/tools/prometheus build/tools/gpsd
@@ -83,9 +85,11 @@ arm64-programs: build/arm64/build.ninja
 	@packages/install test
 	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS) media_tests
 
-earlier: build/earlier  ## Build the last release from the history, after which `make test` also upgrades a fleet of it
-	CMAKE_CXX_COMPILER_LAUNCHER=$$(command -v ccache) CCACHE_BASEDIR=$(CURDIR)/build/earlier CCACHE_NOHASHDIR=1 \
-	  $(MAKE) -C build/earlier
+earlier: build/earlier build/oldest  ## Build two earlier releases from the history, after which `make test` also upgrades fleets of them
+	for release in $^; do \
+	  CMAKE_CXX_COMPILER_LAUNCHER=$$(command -v ccache) CCACHE_BASEDIR=$(CURDIR)/$$release CCACHE_NOHASHDIR=1 \
+	    $(MAKE) -C $$release || exit; \
+	done
 
 test-upgrade: all earlier  ## Upgrade a running fleet of the last release, one member at a time, as root
 	@packages/install test
@@ -122,9 +126,9 @@ build/%/build.ninja: CMakePresets.json
 	@packages/install build
 	cmake --preset $* --log-level=WARNING
 
-build/earlier:
-	@git cat-file -e $(LAST_RELEASE) || { echo "This clone lacks the last release, $(LAST_RELEASE)." >&2; exit 1; }
-	git archive --prefix=$@/ $(LAST_RELEASE) | tar -x
+build/earlier build/oldest:
+	@git cat-file -e $(RELEASE_$(@F)) || { echo "This clone lacks the release $(RELEASE_$(@F))." >&2; exit 1; }
+	git archive --prefix=$@/ $(RELEASE_$(@F)) | tar -x
 
 build/arm64/build.ninja: build/sysroot-arm64/shlibs
 

@@ -99,9 +99,27 @@ Result<> write_file_atomically(const std::filesystem::path& path, std::string_vi
     unlink(draft.c_str());
     return failure;
   }
-  const Descriptor folder(
-      open(path.has_parent_path() ? path.parent_path().c_str() : ".", O_RDONLY | O_CLOEXEC));
-  if (!folder || fsync(folder.get()) != 0) return system_failure(path, "sync its folder");
+  return sync_folder(path.has_parent_path() ? path.parent_path() : ".");
+}
+
+Result<> sync_folder(const std::filesystem::path& path) {
+  const Descriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // Some file systems have no such step for a folder, and say so with EINVAL.
+  if (folder && (fsync(folder.get()) == 0 || errno == EINVAL)) return {};
+  return system_failure(path, "sync the folder");
+}
+
+std::error_code make_lasting_folder(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path made;
+  for (const std::filesystem::path& name : path) {
+    if (std::filesystem::create_directory(made /= name, error) && !sync_folder(made / "..")) {
+      std::filesystem::remove(made, error);
+      return std::make_error_code(std::errc::io_error);
+    }
+    if (error)
+      return error == std::errc::file_exists ? std::make_error_code(std::errc::not_a_directory) : error;
+  }
   return {};
 }
 

@@ -31,6 +31,10 @@ Result<> drop_byte_order_mark(const std::filesystem::path& path, std::string& te
 // Synced before it returns. After a crash the file is the old one or the new one, never a mix.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view content,
                                FileAccess access = FileAccess::kEveryone);
+// Makes the names in a folder durable.
+Result<> sync_folder(const std::filesystem::path& path);
+// Makes a folder and its missing parents, with durable names. One whose name cannot be synced is not left.
+std::error_code make_lasting_folder(const std::filesystem::path& path);
 // Gives a file the owner and the group's rights of the one that it will replace, as the function above does.
 void inherit_access(const std::filesystem::path& old, const std::filesystem::path& replacement);
 // Removes what such crashes have left in a folder in which nobody is writing.

@@ -48,6 +48,22 @@ TEST_F(FailedSync, WhatIsSavedAfterARestartSurvivesAPowerCut) {
   EXPECT_TRUE(rows_after_a_power_cut() == some_rows(300, 3));
 }
 
+TEST_F(FailedSync, NoQueryIsGivenWhatItLeft) {
+  const auto expect_only_saved_rows = [&] {
+    (void)file_->read([](LedgerFile& reader, bool) {
+      reader.scan(kEverything, [](const Row& row) { EXPECT_EQ(row.up, 1); });
+    });
+  };
+  start();
+  ASSERT_TRUE(save(some_rows(1, 1)));
+  disk_.set_syncs_failing(true, true);
+  ASSERT_FALSE(save(some_rows(1, 2)));
+  expect_only_saved_rows();
+  file_.reset();
+  start();
+  expect_only_saved_rows();
+}
+
 TEST_F(FailedSync, PagesOfACheckpointThatAReaderHeldBackAreWrittenAgain) {
   start();
   std::vector<Row> rows = some_rows(3000, 1);
@@ -94,15 +110,16 @@ TEST(StoreFiles, NoneIsMapped) {
   EXPECT_THAT(read_file("/proc/self/maps").value(), testing::Not(testing::HasSubstr(folder.path().string())));
 }
 
-TEST(StoreFiles, NothingIsSavedBehindALogThatWasPutBack) {
-  const ScratchFolder folder;
-  OpenStore store(folder.path());
-  ASSERT_TRUE(store.run({.rows = some_rows(10, 1)}).ok);
-  const std::string log = read_file(folder / "ledger.db-wal").value();
-  ASSERT_TRUE(store.run({.rows = some_rows(10, 2)}).ok);
-  fs::resize_file(folder / "ledger.db-wal", log.size());
-  store.run({.rows = some_rows(10, 3)});
-  EXPECT_GT(store->generation(), 0);
+using PutBackLog = FailedSync;
+
+TEST_F(PutBackLog, NothingIsSavedBehindIt) {
+  start();
+  ASSERT_TRUE(save(some_rows(10, 1)));
+  const uintmax_t earlier = fs::file_size(folder_ / "live/ledger.db-wal");
+  ASSERT_TRUE(save(some_rows(10, 2)));
+  fs::resize_file(folder_ / "live/ledger.db-wal", earlier);
+  EXPECT_FALSE(save(some_rows(10, 3)));
+  EXPECT_GT(file_->generation(), 0);
 }
 
 }  // namespace

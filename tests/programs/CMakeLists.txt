@@ -30,9 +30,15 @@ endforeach()
 
 sidelink_python_test(programs.on_two_cores 2 ${CMAKE_CURRENT_SOURCE_DIR} test_rotation)
 
-sidelink_python_test(programs.rolling_upgrade 4 ${CMAKE_CURRENT_SOURCE_DIR} rolling_upgrade)
-set_property(TEST programs.rolling_upgrade programs.test_apply_beside_earlier APPEND PROPERTY
+sidelink_python_test(programs.rolling_upgrade 4 ${CMAKE_CURRENT_SOURCE_DIR} rolling_upgrade.FromTheLastRelease)
+sidelink_python_test(programs.rolling_upgrade_from_oldest 4 ${CMAKE_CURRENT_SOURCE_DIR}
+  rolling_upgrade.FromTheOldestRelease)
+set_property(TEST programs.rolling_upgrade programs.rolling_upgrade_from_oldest APPEND PROPERTY
+  ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests)
+set_property(TEST programs.rolling_upgrade APPEND PROPERTY
   ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/earlier/build/release/sidelink)
+set_property(TEST programs.rolling_upgrade_from_oldest programs.test_apply_beside_earlier APPEND PROPERTY
+  ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/oldest/build/release/sidelink)
 
 foreach(mock mock_camera mock_hangs mock_time_daemon)
   add_library(${mock} MODULE ${mock}.cpp)

@@ -1,18 +1,23 @@
-"""A fleet of the last release is upgraded one member at a time, under load, in either order.
+"""A fleet of an earlier release is upgraded one member at a time, under load, in either order.
 
-It follows the changelog's steps. The last release makes the fleet and its configs. The kernel loses some
+It follows the changelog's steps. That release makes the fleet and its configs. The kernel loses some
 video, and counts the cellular bytes.
 """
 
 import functools
 import json
 import os
+import shutil
 import socket
 import subprocess
 import time
 import unittest
+from contextlib import closing
+from datetime import datetime
 
+from aired import Viewing, loss_rule
 from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
+from outside import capture
 from scripted_camera import Camera, shoot
 
 EARLIER = os.environ["SIDELINK_EARLIER"]
@@ -22,11 +27,15 @@ VIDEO = '[video]\nsource = "road"\nwidth = 640\nheight = 360\nbitrate_mbps = 1.5
 # Car 1 also has an audience of both releases.
 WATCHES = {1: 3, 4: 1, 2: 1, 3: 2, 5: 1}
 SENDERS = set(WATCHES.values())
+CONTROL_SENDER, CONTROL_VIEWER = 6, 7
+REPLACEMENTS_MAX = 3
 
 
-@unittest.skipUnless(os.path.exists(EARLIER), "the last release is not built, which `make earlier` does")
+@unittest.skipUnless(os.path.exists(EARLIER), "the earlier release is not built, which `make earlier` does")
 @unittest.skipUnless(os.geteuid() == 0 and len(socket.if_nameindex()) == 1, "it needs root and a namespace")
 class RollingUpgrade(FleetTest):
+    """Its two subclasses are run, each with its own release."""
+
     last_bill = 0
 
     def setUp(self) -> None:
@@ -34,9 +43,10 @@ class RollingUpgrade(FleetTest):
         ports = [free_port() for _ in range(3)]
         addresses = ",".join(f"127.0.0.1:{port}" for port in ports)
         subprocess.run([EARLIER, "init", self.folder, "--cars", "5", "--addresses", addresses], check=True)
-        self.direct = {car: f"127.0.0.1:{free_port()}" for car in WATCHES}
+        self.radios = {car: free_port() for car in (*WATCHES, CONTROL_SENDER, CONTROL_VIEWER)}
+        self.direct = {car: f"127.0.0.1:{self.radios[car]}" for car in WATCHES}
         relays = ", ".join(map(str, ports))
-        radios = ", ".join(address.split(":")[1] for address in self.direct.values())
+        losses = "\n".join(loss_rule(self.radios[car], car) for car in WATCHES)
         subprocess.run("ip link set lo gso_max_segs 1".split(), check=True)  # or a batch has only one header
         subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""
             table ip street {{
@@ -45,7 +55,7 @@ class RollingUpgrade(FleetTest):
                 type filter hook input priority 0;
                 udp dport {{ {relays} }} udp sport != {{ {relays} }} counter name cellular
                 udp sport {{ {relays} }} udp dport != {{ {relays} }} counter name cellular
-                udp dport {{ {radios} }} udp length > 600 numgen random mod 100 < 2 drop
+                {losses}
               }}
             }}""")
         self.addCleanup(subprocess.check_call, "nft delete table ip street".split())
@@ -95,16 +105,65 @@ class RollingUpgrade(FleetTest):
         self.sidelink("status")
         self.expect_a_sure_bill_that_has_grown()
 
-    def upgrade_relays(self, cars: list[Member]) -> None:
-        for relay in self.relays:
-            blanks = [car.metric("views_lost_total") for car in cars]
+    def start_the_control_stream(self) -> list[Member]:
+        """It runs the earlier release, so no slowness of this one can excuse itself."""
+        folder = self.folder.with_name("control")
+        nowhere = f"127.0.0.1:{free_port()}"
+        subprocess.run([EARLIER, "init", folder, "--cars", "7", "--addresses", nowhere], check=True)
+        radio = '[cellular]\nrepair = false\n[direct]\nlisten = "127.0.0.1:{}"\npeers = ["127.0.0.1:{}"]\n'
+        sender, viewer = self.radios[CONTROL_SENDER], self.radios[CONTROL_VIEWER]
+        pair = [Member(folder, "car", CONTROL_SENDER, radio.format(sender, viewer) + VIDEO, ()),
+                Member(folder, "car", CONTROL_VIEWER,
+                       radio.format(viewer, sender) + watching(CONTROL_SENDER), ())]
+        self.members += pair
+        for car in pair:
+            car.program = [EARLIER]
+            car.start()
+        pair[1].await_more("frames_shown_total", 30)
+        return pair
+
+    def blanks_since(self, car: Member, began: float) -> list[float]:
+        lines = [line.split("\t") for line in self.sidelink("seen", f"data/{car.name}").splitlines()]
+        times = [datetime.fromisoformat(line[0]).timestamp() for line in lines if line[2:3] == ["lost"]]
+        return [at for at in times if at >= began]
+
+    def replace_and_judge(self, relay: Member, cars: list[Member]) -> bool:
+        """Fails if video was interrupted, and gives False if that was only while the machine was slow."""
+        path = self.folder / "radio.pcap"
+        ports = " or ".join(f"udp dst port {port}" for port in self.radios.values())
+        with closing(capture.Capture("lo", 400, ports, path)):
+            began = time.time()
+            before = [car.metric("views_lost_total") for car in cars]
             self.upgrade(relay)
             self.await_video_and_repairs(cars)
-            self.assertEqual([car.metric("views_lost_total") for car in cars], blanks)
+            blanks = [car.metric("views_lost_total") - count for car, count in zip(cars, before)]
+            time.sleep(1.1)  # tcpdump takes its packets once a second
+        packets = list(capture.read(path, 0))
+        breaks = []
+        for car, count, (number, sender) in zip(cars, blanks, WATCHES.items()):
+            viewing = Viewing(packets, self.radios[sender], self.radios[number], number)
+            breaks += [(at, f"{car.name} dropped frame {frame}")
+                       for at, frame in viewing.whole_frames_dropped()]
+            if count:
+                until("its record has the blanks", lambda: len(self.blanks_since(car, began)) >= count)
+                breaks += [(at, f"{car.name} lost its view") for at in self.blanks_since(car, began)]
+        control = Viewing(packets, self.radios[CONTROL_SENDER], self.radios[CONTROL_VIEWER], None)
+        if breaks:
+            kept = shutil.copytree(self.folder, SIDELINK.parent / "kept" / f"upgrade-{began:.0f}")
+            print(f"as {relay.name} was replaced: {breaks}. The capture and the records are in {kept}")
+        self.assertEqual([what for at, what in breaks if not control.was_late_before(at)], [])
+        return not breaks
+
+    def upgrade_relays(self, cars: list[Member]) -> None:
+        control = self.start_the_control_stream()
+        for relay in self.relays:
+            self.assertTrue(any(self.replace_and_judge(relay, cars) for _ in range(REPLACEMENTS_MAX)),
+                            "video was interrupted at every replacement, and the machine was slow each time")
             until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
             self.expect_a_sure_bill_that_has_grown()
+        for car in control:
+            self.assertEqual(car.stop(), 0)
         self.assertTrue((self.folder / "stamps-seen").exists())
-        (self.folder / "bills-seen.txt").unlink()
 
     def upgrade_cars(self, cars: list[Member]) -> None:
         for car in cars:
@@ -133,7 +192,6 @@ class RollingUpgrade(FleetTest):
         status = functools.partial(subprocess.run, [SIDELINK, "status"], cwd=self.folder, capture_output=True)
         until("the shards have moved", lambda: status().returncode == 0)
         self.assertEqual(self.billed(), before)
-        self.assertIn("a command of 0.5.0 cannot follow", self.earlier("ledger", expect=1))
 
     def expect_revocation_to_hold(self, relays_run: str, cars_run: str) -> None:
         def thief_sees_nothing() -> bool:
@@ -160,21 +218,6 @@ class RollingUpgrade(FleetTest):
     def test_our_cars_learn_of_a_revocation_from_earlier_relays(self) -> None:
         self.expect_revocation_to_hold(relays_run=EARLIER, cars_run=str(SIDELINK))
 
-    def test_an_earlier_car_gets_no_unverified_video_that_it_could_not_label(self) -> None:
-        port, camera = free_port(), Camera(shoot())
-        self.addCleanup(camera.close)
-        video = f'[video]\nautostart = true\nrtp = "127.0.0.1:{port}"\ncapture_delay_ms = 0\n'
-        sender = self.loopback_car(1, video + "reencode = false\nrequire_reports = false").start()
-        camera.send_to(port)
-        viewer = self.loopback_car(2, watching(1))
-        viewer.program = [EARLIER]
-        viewer.start()
-        until("the sender says why", lambda: "a car of 0.5.0" in sender.log.read_text())
-        until("the viewer says why", lambda: "may have frozen" in viewer.call("GET", "/v1/status")[1])
-        self.assertEqual(viewer.metric("frames_shown_total"), 0)
-        self.upgrade(viewer)
-        viewer.await_more("frames_shown_total", 10)
-
     def test_relays_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
         cars = self.start_earlier_fleet()
         self.upgrade_the_operator(cars)
@@ -189,3 +232,34 @@ class RollingUpgrade(FleetTest):
         self.upgrade_cars(cars)
         self.upgrade_relays(cars)
         self.expect_exact_bill(cars)
+
+
+class FromTheLastRelease(RollingUpgrade):
+    def expect_a_change_of_sites_to_keep_the_bill(self) -> None:
+        super().expect_a_change_of_sites_to_keep_the_bill()
+        self.assertEqual(json.loads(self.earlier("ledger", "--format=json"))["total"]["bytes"], self.billed())
+
+
+class FromTheOldestRelease(RollingUpgrade):
+    def upgrade_relays(self, cars: list[Member]) -> None:
+        super().upgrade_relays(cars)
+        (self.folder / "bills-seen.txt").unlink()
+
+    def expect_a_change_of_sites_to_keep_the_bill(self) -> None:
+        super().expect_a_change_of_sites_to_keep_the_bill()
+        self.assertIn("a command of 0.5.0 cannot follow", self.earlier("ledger", expect=1))
+
+    def test_an_earlier_car_gets_no_unverified_video_that_it_could_not_label(self) -> None:
+        port, camera = free_port(), Camera(shoot())
+        self.addCleanup(camera.close)
+        video = f'[video]\nautostart = true\nrtp = "127.0.0.1:{port}"\ncapture_delay_ms = 0\n'
+        sender = self.loopback_car(1, video + "reencode = false\nrequire_reports = false").start()
+        camera.send_to(port)
+        viewer = self.loopback_car(2, watching(1))
+        viewer.program = [EARLIER]
+        viewer.start()
+        until("the sender says why", lambda: "a car of 0.5.0" in sender.log.read_text())
+        until("the viewer says why", lambda: "may have frozen" in viewer.call("GET", "/v1/status")[1])
+        self.assertEqual(viewer.metric("frames_shown_total"), 0)
+        self.upgrade(viewer)
+        viewer.await_more("frames_shown_total", 10)

@@ -1,4 +1,4 @@
-"""`sidelink apply` in a fleet that still has a relay and a car of the last release."""
+"""`sidelink apply` in a fleet that still has a relay and a car of release 0.5.0."""
 
 import os
 import shutil
@@ -10,8 +10,8 @@ from homes import CITY, HomesTest
 EARLIER = os.environ["SIDELINK_EARLIER"]
 
 
-@unittest.skipUnless(os.path.exists(EARLIER), "the last release is not built, which `make earlier` does")
-class BesideTheLastRelease(HomesTest):
+@unittest.skipUnless(os.path.exists(EARLIER), "release 0.5.0 is not built, which `make earlier` does")
+class BesideTheOldestRelease(HomesTest):
     def test_its_relay_is_named_and_its_car_is_served_and_learns_of_a_revocation(self) -> None:
         sender, viewer, old_viewer = self.cars
         old_viewer.program = self.relays[2].program = [EARLIER]

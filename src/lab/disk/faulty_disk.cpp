@@ -25,7 +25,7 @@ struct File {
   sqlite3_file base;
   FaultyDisk::State* disk;
   const char* name;  // none for a temporary file
-  int kind;  // SQLite's flags of its opening
+  int kind;          // SQLite's flags of its opening
   UndoLog* undo;     // opened at the first write or sync
 };
 
@@ -53,7 +53,8 @@ bool note_replaced(sqlite3_file* file, sqlite3_int64 offset, sqlite3_int64 count
   if (!old.empty() &&
       pass<&Methods::xRead>(file, old.data(), static_cast<int>(old.size()), offset) != SQLITE_OK)
     return false;
-  return undo_of(file).note({static_cast<uint64_t>(size), static_cast<uint64_t>(offset), static_cast<uint64_t>(count), old});
+  return undo_of(file).note(
+      {static_cast<uint64_t>(size), static_cast<uint64_t>(offset), static_cast<uint64_t>(count), old});
 }
 
 int write_file(sqlite3_file* file, const void* bytes, int count, sqlite3_int64 offset) {

@@ -20,13 +20,16 @@ constexpr uint64_t kFailedSync = UINT64_MAX;  // as a note's size
 std::vector<Note> notes_in(const std::string& content) {
   std::vector<Note> notes;
   for (ByteReader in(bytes_of(content)); in.remaining() > 0;) {
-    const Note note{in.get<uint64_t>(), in.get<uint64_t>(), in.get<uint64_t>(), in.get_bytes(in.get<uint64_t>())};
+    const Note note{in.get<uint64_t>(), in.get<uint64_t>(), in.get<uint64_t>(),
+                    in.get_bytes(in.get<uint64_t>())};
     if (in.ok()) notes.push_back(note);
   }
   return notes;
 }
 
-Places places(uint64_t first, uint64_t count) { return Places(Places::interval_type::right_open(first, first + count)); }
+Places places(uint64_t first, uint64_t count) {
+  return Places(Places::interval_type::right_open(first, first + count));
+}
 
 }  // namespace
 
@@ -39,7 +42,8 @@ UndoLog::~UndoLog() { close(descriptor_); }
 bool UndoLog::note(const Note& note) const {
   Bytes record;
   ByteWriter out(record);
-  for (const uint64_t number : {note.size, note.offset, note.count, uint64_t{note.bytes.size()}}) out.put(number);
+  for (const uint64_t number : {note.size, note.offset, note.count, uint64_t{note.bytes.size()}})
+    out.put(number);
   out.put_bytes(note.bytes);
   return write(descriptor_, record.data(), record.size()) == static_cast<ssize_t>(record.size());
 }

@@ -1,5 +1,6 @@
 #include "ledger/sqlite/database.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 
@@ -10,13 +11,25 @@ namespace {
 
 constexpr int kBusyTimeoutMs = 5000;
 
+void skip_closing_checkpoint(sqlite3* database) {
+  sqlite3_db_config(database, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+}
+
 void check(sqlite3* database, int code) {
   if (code == SQLITE_OK) return;
   // SQLite reports a read that fails with EIO as a malformed file, and keeps no note of the errno.
   const bool misread = errno == EIO && ((code & 0xff) == SQLITE_CORRUPT || code == SQLITE_IOERR_CORRUPTFS ||
                                         code == SQLITE_IOERR_READ);
   if (misread) throw DatabaseError(SQLITE_IOERR_READ, "the disk failed a read", true);
+  if (database == nullptr) throw DatabaseError(code, sqlite3_errstr(code));
+  // That checkpoint would leave out the pages that it takes for written, and delete the log that has them.
+  if (code == SQLITE_IOERR_FSYNC) skip_closing_checkpoint(database);
   throw DatabaseError(code, sqlite3_errmsg(database));
+}
+
+const char* vfs_name(const std::string& given, Database::Access access) {
+  if (!given.empty()) return given.c_str();
+  return access == Database::Access::kRead ? "unix" : "unix-excl";
 }
 
 // SQLite maps its index of the log after writing one byte to each 4 kB of it. With smaller blocks that leaves
@@ -57,8 +70,7 @@ Database::Database(const std::filesystem::path& path, Access access, const std::
   errno = 0;
   // Absolute, so that no name is taken for a URI or for ":memory:".
   const int code = sqlite3_open_v2(made_absolute(path).c_str(), &opened,
-                                   mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_EXRESCODE,
-                                   vfs.empty() ? nullptr : vfs.c_str());
+                                   mode | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_EXRESCODE, vfs_name(vfs, access));
   handle_.reset(opened);
   if (code != SQLITE_OK) {
     const int cause = sqlite3_system_errno(opened);
@@ -67,7 +79,39 @@ Database::Database(const std::filesystem::path& path, Access access, const std::
     check(opened, forbidden ? SQLITE_PERM : code);
   }
   sqlite3_busy_timeout(opened, kBusyTimeoutMs);
-  if (access == Access::kReadAlone) execute("PRAGMA locking_mode = EXCLUSIVE");
+  if (access == Access::kReadAlone) skip_closing_checkpoint(opened);
+  // SQLite opens for reading what it may not write, and that connection never writes afterwards.
+  if (access == Access::kWrite && sqlite3_db_readonly(opened, "main") != 0) {
+    if (eaccess(path.c_str(), W_OK) != 0 && errno == EROFS)
+      throw DatabaseError(SQLITE_IOERR, "its disk is read-only");
+    check(nullptr, SQLITE_READONLY);
+  }
+}
+
+void rewrite_log(const std::filesystem::path& database, const std::string& vfs) {
+  constexpr sqlite3_int64 kBytesAtOnce = 1 << 16;  // SQLite writes no more in one call
+  std::error_code error;
+  const std::string path = std::filesystem::canonical(database, error);  // as SQLite does
+  const std::string log_path = path + "-wal";
+  if (error || eaccess(log_path.c_str(), W_OK) != 0) return;  // then there is none that could be added to
+  const std::unique_ptr<const char, decltype(&sqlite3_free_filename)> names(
+      sqlite3_create_filename(path.c_str(), "", log_path.c_str(), 0, nullptr), sqlite3_free_filename);
+  sqlite3_vfs* files = sqlite3_vfs_find(vfs_name(vfs, Database::Access::kWrite));
+  Bytes room(files->szOsFile);
+  auto* log = reinterpret_cast<sqlite3_file*>(room.data());
+  errno = 0;
+  check(nullptr, files->xOpen(files, sqlite3_filename_wal(names.get()), log,
+                              SQLITE_OPEN_READWRITE | SQLITE_OPEN_WAL, nullptr));
+  const absl::Cleanup closing = [&] { log->pMethods->xClose(log); };
+  sqlite3_int64 size = 0;
+  check(nullptr, log->pMethods->xFileSize(log, &size));
+  Bytes bytes(kBytesAtOnce);
+  for (sqlite3_int64 offset = 0; offset < size; offset += kBytesAtOnce) {
+    const int count = static_cast<int>(std::min(kBytesAtOnce, size - offset));
+    check(nullptr, log->pMethods->xRead(log, bytes.data(), count, offset));
+    check(nullptr, log->pMethods->xWrite(log, bytes.data(), count, offset));
+  }
+  check(nullptr, log->pMethods->xSync(log, SQLITE_SYNC_FULL));
 }
 
 Database Database::temporary_copy() const {
@@ -94,6 +138,20 @@ Bytes Database::header() const {
           SQLITE_OK ||
       file->pMethods == nullptr || file->pMethods->xRead(file, bytes.data(), kHeaderBytes, 0) != SQLITE_OK)
     bytes.clear();
+  return bytes;
+}
+
+Bytes Database::log_frame(int number) {
+  constexpr int kLogHeaderBytes = 32;
+  constexpr int kFrameHeaderBytes = 24;
+  const int64_t offset = kLogHeaderBytes + (number - 1) * (kFrameHeaderBytes + value_of("PRAGMA page_size"));
+  sqlite3_file* log = nullptr;
+  check(handle(),
+        sqlite3_file_control(handle(), "main", SQLITE_FCNTL_JOURNAL_POINTER, static_cast<void*>(&log)));
+  Bytes bytes(kFrameHeaderBytes);
+  const int code = log->pMethods->xRead(log, bytes.data(), kFrameHeaderBytes, offset);
+  if (code == SQLITE_IOERR_SHORT_READ) return {};
+  check(nullptr, code);
   return bytes;
 }
 

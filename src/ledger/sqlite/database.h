@@ -18,6 +18,7 @@ class DatabaseError : public std::runtime_error {
 
   bool damaged() const;                      // what was read cannot be right
   bool misread() const { return misread_; }  // the disk failed a read, which says nothing of what is on it
+  bool unsynced() const { return code_ == SQLITE_IOERR_FSYNC; }
   // The file is not this process's to use, and no waiting will change that.
   bool forbidden() const {
     return kind() == SQLITE_PERM || kind() == SQLITE_READONLY || kind() == SQLITE_MISMATCH;
@@ -36,7 +37,9 @@ class Database {
  public:
   enum class Access : uint8_t {
     kRead,
-    kReadAlone,  // shuts other connections out, and so needs no room on the disk for sharing with them
+    // These two shut other processes out, and so map no file to share with them. A store to a mapped file is
+    // SIGBUS if its disk copies on write and is full.
+    kReadAlone,
     kWrite,
   };
 
@@ -47,13 +50,19 @@ class Database {
   void execute(const char* sql);
   int64_t value_of(const char* sql);                                  // the first column of the first row
   void forget_pages() const { sqlite3_db_release_memory(handle()); }  // so that they are read again
-  Bytes header() const;    // the first 100 bytes of its file, or none if that is shorter
-  bool has_moved() const;  // its name now leads to another file, or to none
+  Bytes header() const;         // the first 100 bytes of its file, or none if that is shorter
+  Bytes log_frame(int number);  // the header of that frame of SQLite's log, or none if the log is shorter
+  bool has_moved() const;       // its name now leads to another file, or to none
   sqlite3* handle() const { return handle_.get(); }
 
  private:
   std::unique_ptr<sqlite3, decltype(&sqlite3_close_v2)> handle_{nullptr, sqlite3_close_v2};
 };
+
+// A sync proves only what it wrote. What a failed one left in SQLite's log can be read until the power goes,
+// and every later frame would go with it. So this writes all of the log again. Nothing may have the file
+// open.
+void rewrite_log(const std::filesystem::path& database, const std::string& vfs);
 
 // It is prepared when it is first run.
 class Statement {

@@ -14,14 +14,6 @@ namespace sidelink::ledger {
 
 namespace fs = std::filesystem;
 
-Result<> sync_folder(const fs::path& path) {
-  const Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  // Some file systems have no such step for a folder, and say so with EINVAL.
-  if (folder && (fsync(folder.get()) == 0 || errno == EINVAL)) return {};
-  const std::string cause = last_error();
-  return fail("{}: cannot sync the folder: {}", path.string(), cause);
-}
-
 // NFS lacks the first way, and FAT the second.
 bool rename_unless_taken(const fs::path& from, const fs::path& to) {
   return renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0 ||
@@ -49,8 +41,7 @@ Result<Folder> Folder::claim(const fs::path& path, bool* disk_fault) {
     if (disk_fault != nullptr) *disk_fault = is_disk_fault(cause) && cause != EROFS;
     return fail(std::move(error));
   };
-  std::error_code error;
-  const bool made = fs::create_directories(path, error);
+  const std::error_code error = make_lasting_folder(path);
   Folder folder;
   folder.path_ = path;
   if (!error) folder.lock_.reset(opendir(path.c_str()));
@@ -60,9 +51,6 @@ Result<Folder> Folder::claim(const fs::path& path, bool* disk_fault) {
   }
   if (flock(dirfd(folder.lock_.get()), LOCK_EX | LOCK_NB) != 0)
     return fail("{}: a running relay is using this folder", path.string());
-  // SQLite syncs the folder's own list of files, but a new folder's name lives in its parent.
-  if (const Result<> synced = made ? sync_folder(path / "..") : Result<>(); !synced)
-    return failure(EIO, synced.error());
   return folder;
 }
 

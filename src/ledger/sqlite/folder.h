@@ -7,12 +7,10 @@
 #include <memory>
 #include <vector>
 
-#include "base/result.h"
+#include "base/file.h"
 
 namespace sidelink::ledger {
 
-// Makes the names in a folder durable.
-Result<> sync_folder(const std::filesystem::path& path);
 // Says whether it could.
 bool rename_unless_taken(const std::filesystem::path& from, const std::filesystem::path& to);
 

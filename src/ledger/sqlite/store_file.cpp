@@ -50,14 +50,16 @@ Result<> StoreFile::open() {
   if (Result<> ours = check_fleet_of(path_, fleet_); !ours) return ours;
   try {
     try_twice([&](bool) {
-      writer_.emplace(file_, vfs_, fleet_);
+      close();
+      open_writer();
       outbox_ = writer_->outbox();
       adopt(writer_->membership(), writer_->commits());
     });
   } catch (const DatabaseError& error) {
-    writer_.reset();
+    close();
     if (error.forbidden()) return fail("{}: {}", file_.string(), error.what());
     error.damaged() ? handle(Trouble::kDamage, error.what()) : read_without_room();
+    if (error.unsynced()) readable_ = false;
   }
   return {};
 }
@@ -98,7 +100,9 @@ void StoreFile::open_writer() {
     folder_ = std::move(*claimed);
   }
   try {
+    rewrite_log(file_, vfs_);
     writer_.emplace(file_, vfs_, fleet_);
+    if (!unseen_ && writer_->commits() < commits_) throw FileChanged("it has had fewer commits");
     if (unseen_) adopt(writer_->membership(), writer_->commits());
   } catch (const DatabaseError&) {
     writer_.reset();
@@ -118,6 +122,7 @@ void StoreFile::write(const std::function<void(Writer&)>& work) {
       commits_ = writer_->commits();
     });
   } catch (const DatabaseError& error) {
+    if (error.unsynced()) close();
     handle(trouble_of(error), error.what());
   }
 }
@@ -179,10 +184,16 @@ void StoreFile::give_up() {
   readable_ = false;
   unseen_ = true;
   ++generation_;
+  close();
+  found_by_reader_ = Trouble::kNone;
+}
+
+// A new reader would find the commit whose sync has failed, so none may come until the log is written again.
+void StoreFile::close() {
+  readable_ = false;
   const std::scoped_lock alone(file_mutex_);
   idle_readers_.clear();
   writer_.reset();
-  found_by_reader_ = Trouble::kNone;
 }
 
 // The replica has known since the damage was found that this disk holds nothing.
@@ -206,7 +217,7 @@ std::unique_ptr<LedgerFile> StoreFile::take_reader() {
     idle_readers_.pop_back();
     return file;
   }
-  auto file = std::make_unique<LedgerFile>(file_, Database::Access::kRead, vfs_, fleet_);
+  auto file = std::make_unique<LedgerFile>(file_, Database::Access::kReadAlone, vfs_, fleet_);
   // A repair that just fails to preempt a scan would otherwise wait for the scheduler's next tick.
   const auto pause = [](void*) {
     std::this_thread::sleep_for(1us);

@@ -2,6 +2,7 @@
 //
 //   what happens                    what is done
 //   the disk is full, or fails      jobs fail, and each batch tries again
+//   a sync fails                    it is opened anew, which writes all of SQLite's log again
 //   it reads wrong twice            it is given up as damaged, and set aside once the replica allows
 //   reads keep failing              the same, but it is taken back if it opens again first
 //   it is deleted or put back       it is opened anew, as a disk that holds nothing for sure
@@ -47,6 +48,7 @@ class StoreFile {
 
   static Trouble trouble_of(const DatabaseError& error);
   void open_writer();
+  void close();
   void read_without_room();
   void adopt(Membership membership, uint64_t commits);
   void handle(Trouble trouble, const std::string& cause);

@@ -39,11 +39,27 @@ Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const 
   });
   file_.database().execute("PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 67108864");
   // This replaces SQLite's own checkpoint, which would come between a commit and its outcomes.
-  const auto count_pages = [](void* pages, sqlite3*, const char*, int count) {
-    *static_cast<int*>(pages) = count;
+  const auto note_commit = [](void* writer, sqlite3*, const char*, int pages) {
+    static_cast<Writer*>(writer)->wal_pages_ = pages;
+    static_cast<Writer*>(writer)->committed_ = true;
     return SQLITE_OK;
   };
-  sqlite3_wal_hook(file_.database().handle(), count_pages, &wal_pages_);
+  sqlite3_wal_hook(file_.database().handle(), note_commit, this);
+}
+
+// SQLite's index of its log is in our memory, so it would add to an older log that was copied over ours.
+void Writer::on_own_log(const std::function<void()>& work) {
+  const auto last_frame = [&](const Bytes& expected) {
+    Bytes found = file_.database().log_frame(wal_pages_);
+    if (found.empty() || (!expected.empty() && found != expected))
+      throw FileChanged("its log lacks the last commit");
+    return found;
+  };
+  Bytes before = std::exchange(last_frame_, {});  // work that fails may have begun the log anew
+  if (!before.empty()) last_frame(before);
+  committed_ = false;
+  work();
+  last_frame_ = committed_ ? last_frame({}) : std::move(before);
 }
 
 void Writer::note_logged(uint64_t id, std::span<const Row> rows, const ShardSet& folded) {
@@ -68,7 +84,7 @@ ShardSet Writer::with_due_folds(ShardSet folds, size_t rows_max) const {
 }
 
 std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
-  write(jobs);
+  on_own_log([&] { write(jobs); });
   std::vector<StoreOutcome> outcomes;
   const Transaction snapshot(file_.database());
   file_.expect_commits(commits_);
@@ -112,8 +128,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
   }
   const bool outbox_changes =
       std::ranges::any_of(jobs, [](const StoreJob& job) { return !job.outbox.empty(); });
-  // A killed process may have left writes that can be read but were never synced. So the first batch always
-  // commits, before anything is concluded from them.
+  // The first batch always commits, so that no job succeeds on a disk that cannot be written.
   if (synced_ && !outbox_changes && saved.empty() && recent.empty() && merged.empty() &&
       membership == nullptr)
     return;
@@ -177,13 +192,19 @@ void Writer::settle() {
 bool Writer::log_too_long() const { return wal_pages_ > kLogPagesMax; }
 
 void Writer::restart_log() {
-  wal_pages_ = 0;
-  file_.database().execute("PRAGMA wal_checkpoint(PASSIVE)");
-  synced_ = false;  // the next commit begins the log anew, and must come before the next reader
-  write({});
+  on_own_log([&] {
+    wal_pages_ = 0;
+    file_.database().execute("PRAGMA wal_checkpoint(PASSIVE)");
+    synced_ = false;  // the next commit begins the log anew, and must come before the next reader
+    write({});
+  });
 }
 
 void Writer::maintain() {
+  on_own_log([&] { tidy(); });
+}
+
+void Writer::tidy() {
   if (wal_pages_ < wal_pages_checkpointed_) wal_pages_checkpointed_ = 0;  // the log has started over
   if (wal_pages_ >= wal_pages_checkpointed_ + kCheckpointPages) {
     wal_pages_checkpointed_ = wal_pages_;

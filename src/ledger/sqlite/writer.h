@@ -45,6 +45,8 @@ class Writer {
   void note_logged(uint64_t id, std::span<const Row> rows, const ShardSet& folded);
   ShardSet with_due_folds(ShardSet folds, size_t rows_max) const;
   void write(std::span<const StoreJob> jobs);
+  void on_own_log(const std::function<void()>& work);
+  void tidy();
   void sweep();
   void settle();
 
@@ -54,8 +56,10 @@ class Writer {
   std::array<Unfolded, kShards> unfolded_;
   uint64_t log_next_ = 1;
   uint64_t commits_;
-  bool synced_ = false;  // since opening
+  bool synced_ = false;     // since opening
+  bool committed_ = false;  // by the work in hand
   int wal_pages_ = 0;
+  Bytes last_frame_;  // the header of the log's last one, if nothing has failed since it was written
   int wal_pages_checkpointed_ = 0;
   RowKey settle_next_;
   size_t settled_ = 0;  // of that key's shard, in this turn

@@ -15,6 +15,13 @@ namespace {
 
 constexpr size_t kRecordsAtOnceMin = 16;
 
+std::string lines_of(const auto& records) {
+  std::string text = "\n";
+  for (const Bytes& record : records)
+    text += absl::Base64Escape(std::string(record.begin(), record.end())) + '\n';
+  return text;
+}
+
 }  // namespace
 
 RecordLog::RecordLog(const std::filesystem::path& folder) : path_(folder / "revocations") {
@@ -28,6 +35,7 @@ RecordLog::RecordLog(const std::filesystem::path& folder) : path_(folder / "revo
   for (const auto line : absl::StrSplit(*text, '\n', absl::SkipEmpty())) {
     if (std::string bytes; absl::Base64Unescape(line, &bytes)) logged_.emplace(bytes.begin(), bytes.end());
   }
+  synced_ = logged_.empty();
 }
 
 std::vector<Bytes> RecordLog::with(const std::vector<Bytes>& records) const {
@@ -38,14 +46,13 @@ std::vector<Bytes> RecordLog::with(const std::vector<Bytes>& records) const {
 }
 
 std::vector<Bytes> RecordLog::take_over(std::vector<Bytes> records) {
+  synced_ = synced_ || write_file_atomically(path_, lines_of(logged_));
+  if (!synced_) return records;
   std::erase_if(records, [&](const Bytes& record) { return logged_.contains(record); });
   if (records.size() < kRecordsAtOnceMin) return records;
-  std::string text = "\n";
-  for (const Bytes& record : records)
-    text += absl::Base64Escape(std::string(record.begin(), record.end())) + '\n';
   const Descriptor file(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  const Descriptor folder(::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!file || !folder || !write_all(file.get(), text) || fsync(file.get()) != 0 || fsync(folder.get()) != 0)
+  if (!file || !write_all(file.get(), lines_of(records)) || fsync(file.get()) != 0 ||
+      !sync_folder(path_.parent_path()))
     return records;
   logged_.insert(records.begin(), records.end());
   return {};

@@ -23,6 +23,7 @@ class RecordLog {
  private:
   std::filesystem::path path_;
   std::set<Bytes> logged_;
+  bool synced_ = true;  // what was only read may be what a failed sync left in the kernel's cache
 };
 
 }  // namespace sidelink::node

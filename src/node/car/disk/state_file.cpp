@@ -131,8 +131,7 @@ std::vector<Bytes> stored_revocations(const std::filesystem::path& folder) {
 
 Result<StateFile> StateFile::open(const std::filesystem::path& folder, CarId car,
                                   const wire::PublicKey& fleet) {
-  std::error_code error;
-  std::filesystem::create_directories(folder, error);
+  std::error_code error = make_lasting_folder(folder);
   if (error && !is_disk_fault(error.value())) return fail("{}: {}", folder.string(), error.message());
   StateFile file;
   file.path_ = folder / kName;
