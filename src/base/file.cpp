@@ -113,7 +113,8 @@ std::error_code make_lasting_folder(const std::filesystem::path& path) {
   std::error_code error;
   std::filesystem::path made;
   for (const std::filesystem::path& name : path) {
-    if (std::filesystem::create_directory(made /= name, error) && !sync_folder(made / "..")) {
+    made /= name;
+    if (std::filesystem::create_directory(made, error) && !sync_folder(made / "..")) {
       std::filesystem::remove(made, error);
       return std::make_error_code(std::errc::io_error);
     }

@@ -4,7 +4,6 @@ A control stream, which has no relay and loses nothing, runs on the same cores. 
 machine is at fault, and there is no verdict.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
@@ -37,21 +36,17 @@ class Frame:
 
 
 class Viewing:
-    """What one radio port sent to another, and what that said it had decoded."""
+    """What came to a viewer's radio port of the stream that it watched, and what it said it had decoded."""
 
-    def __init__(self, packets: Iterable[Packet], sender: int, viewer: int, lossy_car: int | None) -> None:
+    def __init__(self, packets: Iterable[Packet], car: int, port: int, lossy: bool) -> None:
+        heard = [(packet, wire.parse(packet.payload, packet.size - 28)) for packet in packets]
+        feedback = [said for _, said in heard if said.kind == wire.DIRECT_FEEDBACK and said.cars == [car]]
+        streams = {said.stream for said in feedback}
+        assert len(streams) == 1, f"car {car} watched {len(streams)} streams"
+        self.decoded = {number for said in feedback for number in said.decoded}
         self.frames: dict[int, Frame] = {}
-        self.decoded: set[int] = set()
-        sent: dict[tuple[int, int], list[tuple[float, wire.Message]]] = defaultdict(list)
-        for packet in packets:
-            if {packet.source[1], packet.destination[1]} == {sender, viewer}:
-                message = wire.parse(packet.payload, packet.size - 28)
-                sent[packet.source[1], message.kind].append((packet.at, message))
-        for _, message in sent[viewer, wire.DIRECT_FEEDBACK]:
-            self.decoded.update(message.decoded)
-        video = sent[sender, wire.VIDEO]
-        assert video and self.decoded, f"port {viewer} had no video from port {sender}"
-        assert len({message.stream for _, message in video}) == 1, f"the stream of port {sender} ended"
+        video = [(packet.at, said) for packet, said in heard
+                 if said.kind == wire.VIDEO and said.stream in streams and packet.destination[1] == port]
         stamps = [(message.capture_stamp - video[0][1].capture_stamp) % _STAMP_SPAN / 1e6
                   for _, message in video]
         origin = min(at - stamp for (at, _), stamp in zip(video, stamps)) - _LEAVING
@@ -60,7 +55,7 @@ class Viewing:
             frame = self.frames.setdefault(
                 number, Frame(origin + stamp, number - distance if distance else None))
             frame.count = max(frame.count, message.count)
-            if lossy_car is None or (number % 8, index) != (lossy_car % 8, 1):
+            if not lossy or (number % 8, index) != (car % 8, 1):
                 frame.arrivals.setdefault(index, at)
 
     def whole_frames_dropped(self) -> Iterator[tuple[float, int]]:

@@ -140,14 +140,14 @@ class RollingUpgrade(FleetTest):
             time.sleep(1.1)  # tcpdump takes its packets once a second
         packets = list(capture.read(path, 0))
         breaks = []
-        for car, count, (number, sender) in zip(cars, blanks, WATCHES.items()):
-            viewing = Viewing(packets, self.radios[sender], self.radios[number], number)
+        for car, count, number in zip(cars, blanks, WATCHES):
+            viewing = Viewing(packets, number, self.radios[number], lossy=True)
             breaks += [(at, f"{car.name} dropped frame {frame}")
                        for at, frame in viewing.whole_frames_dropped()]
             if count:
                 until("its record has the blanks", lambda: len(self.blanks_since(car, began)) >= count)
                 breaks += [(at, f"{car.name} lost its view") for at in self.blanks_since(car, began)]
-        control = Viewing(packets, self.radios[CONTROL_SENDER], self.radios[CONTROL_VIEWER], None)
+        control = Viewing(packets, CONTROL_VIEWER, self.radios[CONTROL_VIEWER], lossy=False)
         if breaks:
             kept = shutil.copytree(self.folder, SIDELINK.parent / "kept" / f"upgrade-{began:.0f}")
             print(f"as {relay.name} was replaced: {breaks}. The capture and the records are in {kept}")

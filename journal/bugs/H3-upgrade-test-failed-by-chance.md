@@ -1,0 +1,20 @@
+# The test of an upgrade failed by chance
+
+**Found by** a model that tested from outside. It is H3.
+
+**How it showed.** `programs.rolling_upgrade` failed on a nearly idle machine, because one car counted a lost view while a relay was replaced.
+
+**Cause.** That of the one failure is unknown, since the test kept nothing. Its demand was wrong, though. Its own random loss could blank a view, and so could a stall of the machine
+of 80 ms beside one lost frame. The finder saw as many lost views in quiet spells as in 408 restarts.
+
+**Fix.** The test was replaced, along the lines that the finder gave.
+
+- It loses the second packet of every eighth frame, which is still 2%, and cannot blank a view.
+- No view may be lost. Besides that, a capture must show that each frame was decoded which came whole and in time with its reference. The old test overlooked four missed frames in a row.
+- A control stream of the earlier release runs on the same cores, with no relay and no loss. A break gives no verdict only if that stream was late in the 200 ms before it. The relay is then
+  replaced again, and three such replacements fail the test. A repeat restarts the new release, since the ledger's file cannot go back.
+- Any break keeps the capture, the logs and the drivers' records in `build/release/kept`.
+
+The test now upgrades a fleet of 0.6.0, and a second one upgrades a fleet of 0.5.0.
+
+**Test.** With one viewer paused for 160 ms in place of the relay's restart, the new test fails. With every process paused, it gives no verdict.
