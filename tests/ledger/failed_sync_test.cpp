@@ -13,7 +13,7 @@ namespace fs = std::filesystem;
 
 class FailedSync : public testing::Test {
  protected:
-  void start() { ASSERT_TRUE(file_.emplace(folder_ / "live", disk_.vfs(), 1h).open()); }
+  void start() { ASSERT_TRUE(file_.emplace(folder_ / "live", disk_.vfs(), 1h, FleetMark()).open()); }
 
   bool save(std::vector<Row> rows) {
     bool saved = false;

@@ -20,7 +20,9 @@ std::optional<wire::City> city_kept_in(const std::filesystem::path& folder) {
 Result<> check_fleet_of(const std::filesystem::path& folder, const FleetMark& fleet) {
   const std::filesystem::path file = Folder::file_in(folder);
   if (std::error_code error; !fleet || !std::filesystem::exists(file, error)) return {};
-  const auto read_mark = [&] { return Result<FleetMark>(LedgerFile(file, Database::Access::kRead).fleet()); };
+  const auto read_mark = [&] {
+    return Result<FleetMark>(LedgerFile(file, Database::Access::kReadAlone).fleet());
+  };
   const FleetMark mark = on_file(file, read_mark).value_or(FleetMark());
   if (mark) return mark == fleet ? Result<>() : fail("{}: {}", file.string(), kAnotherFleetsLedger);
   const std::optional<wire::City> kept = city_kept_in(folder);
