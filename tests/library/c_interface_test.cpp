@@ -98,7 +98,8 @@ class CInterface : public testing::Test {
     for (int picture = 0; picture < 900 && !done(); ++picture) {
       std::this_thread::sleep_for(33ms);
       const int64_t capture = sidelink_now_ns();
-      if (!sidelink_advise(sender_, capture, &advice_))
+      if ((counts_ && !sidelink_set_sensor_count(sender_, capture, ++exposures_, 32)) ||
+          !sidelink_advise(sender_, capture, &advice_))
         return testing::AssertionFailure() << sidelink_error();
       if (!advice_.watched) continue;
       const uint32_t distance = advice_.safe == 0 ? 0 : std::countr_zero(advice_.safe) + 1;
@@ -126,6 +127,8 @@ class CInterface : public testing::Test {
   SidelinkVehicle* sender_ = nullptr;
   SidelinkVehicle* receiver_ = nullptr;
   SidelinkAdvice advice_{};
+  bool counts_ = true;
+  uint32_t exposures_ = 0;
   uint8_t sent_ = 0;
   std::function<void(int64_t capture, uint8_t number)> before_sending_ = [](int64_t, uint8_t) {};
 };
@@ -259,12 +262,18 @@ struct Marks {
   SidelinkViewer viewer() {
     return {.user = this,
             .codecs = 1 << SIDELINK_CODEC_AV1,
-            .on_show = [](void* user, const SidelinkFrame* frame) {
-              SidelinkFrameDetails details{};
-              EXPECT_TRUE(sidelink_frame_details(frame, &details));
-              auto& marks = *static_cast<Marks*>(user);
-              ++(std::string_view(details.warning).empty() ? marks.live : marks.unverified);
-            }};
+            .on_decode =
+                [](void*, const SidelinkFrame* frame) {
+                  SidelinkFrameDetails details{};
+                  return sidelink_frame_details(frame, &details);
+                },
+            .on_show =
+                [](void* user, const SidelinkFrame* frame) {
+                  SidelinkFrameDetails details{};
+                  EXPECT_TRUE(sidelink_frame_details(frame, &details));
+                  auto& marks = *static_cast<Marks*>(user);
+                  ++(std::string_view(details.warning).empty() ? marks.live : marks.unverified);
+                }};
   }
 };
 
@@ -308,9 +317,10 @@ TEST_F(CInterface, OnlyTheSensorsCountProvesAStillSceneOrAnEncodersFramesLive) {
 }
 
 // Its encoder gives no count, so every frame is unverified.
-class OwnDecoder : public CInterface {
+class OwnDecoder : public CInterface, public testing::WithParamInterface<SidelinkCodec> {
  protected:
   void watch(SidelinkCodec codec) {
+    counts_ = false;
     const SidelinkEncoder encoder{.codec = codec, .chained = true};
     const SidelinkViewer viewer{
         .user = this,
@@ -333,8 +343,8 @@ class OwnDecoder : public CInterface {
   std::atomic<int> shown_ = 0;
 };
 
-TEST_F(OwnDecoder, ShowsUnverifiedH264OnlyOnceItReadsTheWarning) {
-  watch(SIDELINK_CODEC_H264);
+TEST_P(OwnDecoder, ShowsUnverifiedFramesOnlyOnceItReadsTheWarning) {
+  watch(GetParam());
   EXPECT_TRUE(stream_until([&] {
     return shown_ > 0 ||
            testing::Value(status_of(receiver_).watches[0].reason, HasSubstr("sidelink_frame_details()"));
@@ -345,6 +355,33 @@ TEST_F(OwnDecoder, ShowsUnverifiedH264OnlyOnceItReadsTheWarning) {
   stop();
 }
 
+INSTANTIATE_TEST_SUITE_P(Codecs, OwnDecoder,
+                         testing::Values(SIDELINK_CODEC_H264, SIDELINK_CODEC_VP8, SIDELINK_CODEC_AV1));
+
+TEST_F(CInterface, AMovingCarWithholdsFramesThatHaveNoCountAndSaysWhatToCall) {
+  Marks marks;
+  const SidelinkViewer viewer = marks.viewer();
+  ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder_) && sidelink_watch(receiver_, 1, &viewer));
+  const int64_t began = sidelink_now_ns();
+  const auto drive = [&] {
+    const int64_t now = sidelink_now_ns();
+    const SidelinkLocation fix{48 + 20e-9 * static_cast<double>(now - began) / 111'200, 11, 0, 20, now};
+    return sidelink_set_location(sender_, &fix);
+  };
+  EXPECT_TRUE(stream_until([&] { return drive() && marks.live > 10; }));
+  counts_ = false;
+  EXPECT_TRUE(stream_until([&] {
+    return drive() && (marks.unverified > 0 || testing::Value(status_of(sender_).source_trouble, HasSubstr("sidelink_set_sensor_count()")));
+  }));
+  EXPECT_FALSE(advice_.watched);
+  EXPECT_THAT(refusal(sidelink_send_encoded(sender_, &sent_, 1, sidelink_now_ns(), 0)), HasSubstr("withheld"));
+  counts_ = true;
+  marks.live = 0;
+  EXPECT_TRUE(stream_until([&] { return drive() && marks.live > 10; }));
+  EXPECT_EQ(marks.unverified, 0);
+  EXPECT_TRUE(sidelink_stop_watching(receiver_, 1));
+}
+
 // It has no on_decode.
 TEST_F(CInterface, AViewerInCppReadsTheWarningOfAFrameThatIsWithheld) {
   sidelink_close(std::exchange(receiver_, nullptr));
@@ -353,12 +390,13 @@ TEST_F(CInterface, AViewerInCppReadsTheWarningOfAFrameThatIsWithheld) {
   receiver.watch(1,
                  {.on_frame = [&](const VideoFrame&) { labelled += *frame_details().warning != 0 ? 1 : 0; },
                   .on_reference = [](std::span<const uint8_t>) { frame_details(); }});
+  counts_ = false;
   const SidelinkEncoder encoder{.codec = SIDELINK_CODEC_H264, .chained = true};
   ASSERT_TRUE(sidelink_start_encoded(sender_, &encoder));
   EXPECT_TRUE(stream_until([&] { return labelled > 5; }));
 }
 
-TEST_F(OwnDecoder, NeedsNoWarningForAPictureThatWasMasked) {
+TEST_F(CInterface, MaskingLabelsAPictureThatHasNoCount) {
   const SidelinkEncoder encoder{.codec = SIDELINK_CODEC_AV1};
   const SidelinkCoverage whole{320, 180, 0, 0, 320, 180};
   const auto marks = [&] {
@@ -376,14 +414,6 @@ TEST_F(OwnDecoder, NeedsNoWarningForAPictureThatWasMasked) {
   }
   ASSERT_TRUE(sidelink_stop_streaming(sender_));
   EXPECT_FALSE(marks());
-}
-
-using KnownBugOfOwnDecoders = OwnDecoder;
-
-TEST_F(KnownBugOfOwnDecoders, WithNoCountNoMaskAndNoWarningReadNothingCanBeLabelled) {
-  watch(SIDELINK_CODEC_AV1);
-  known_bug([&] { EXPECT_EQ(shown_, 0); });
-  stop();
 }
 
 TEST_F(CInterface, AnOldBufferIsNotShownEvenTheFirstTime) {
@@ -575,6 +605,7 @@ TEST_F(CInterface, AnEncoderNarrowsAndSendsPiecesWhichADecoderTakes) {
   for (int picture = 0; picture < 900 && decoder.shown < 10; ++picture) {
     std::this_thread::sleep_for(33ms);
     const int64_t capture = sidelink_now_ns();
+    ASSERT_TRUE(sidelink_set_sensor_count(sender_, capture, picture, 32));
     ASSERT_TRUE(sidelink_advise(sender_, capture, &advice_));
     if (!advice_.watched) continue;
     ASSERT_TRUE(sidelink_advise_coverage(sender_, &size, 0.05, &coverage)) << sidelink_error();

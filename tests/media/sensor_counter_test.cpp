@@ -43,6 +43,63 @@ TEST(SensorCounter, ASensorThatCountedOnBehindAFrozenLinkIsBelievedWhenTheLinkRe
   }
 }
 
+TEST(SensorCounter, ACountThatJumpsToWhereNoneHasBeenIsBelievedOnceItGoesOn) {
+  for (const uint32_t from : {5001, 40'001}) {
+    SensorCounter counter;
+    counter.judge(0, 16, Instant{});
+    counter.judge(from, 16, Instant{33ms});
+    for (uint32_t n = 1; n < 100; ++n) ASSERT_EQ(counter.judge(from + n, 16, Instant{(n + 1) * 33ms}), Count::kNew) << from;
+  }
+}
+
+class SensorCounterFaults : public testing::Test {
+ protected:
+  uint32_t below(uint32_t bound) { return entropy_.next() % bound; }
+
+  void begin_a_sensor() {
+    counter_ = {};
+    bits_ = std::array{8, 10, 12, 16, 32}[below(5)];
+    step_ = 1 + below(bits_ == 8 ? 3 : 8);  // the camera may pass on only some of its sensor's pictures
+    count_ = entropy_.next();
+    for (uint32_t n = 40 + below(400); n > 0; --n) next();
+  }
+  Count give(uint32_t count, Duration error = {}) {
+    return counter_.judge(static_cast<uint32_t>(count % (uint64_t{1} << bits_)), bits_, (now_ += 33ms) + error);
+  }
+  Count next(Duration error = {}) { return give(count_ += step_, error); }
+
+  SeededEntropy entropy_{1};
+  SensorCounter counter_;
+  int bits_ = 8;
+  uint32_t step_ = 1;
+  uint32_t count_ = 0;
+  Instant now_{1h};
+};
+
+TEST_F(SensorCounterFaults, NoOldBufferIsNewAfterAnyStallAndTheTrueCountsReturn) {
+  for (int trial = 0; trial < 3000; ++trial) {
+    begin_a_sensor();
+    const uint32_t stall = below(600);
+    const uint32_t buffers = 1 + below(32);
+    now_ += stall * 33ms;
+    for (uint32_t n = 0; n < 3 * buffers; ++n) ASSERT_EQ(give(count_ - step_ * below(buffers)), Count::kOld) << trial;
+    if (below(2) == 0) count_ += step_ * (stall + 3 * buffers);  // it has counted on meanwhile
+    // A short count that seems to have gone back must come round first.
+    for (uint32_t n = bits_ > 12 ? 0 : (1 << bits_) / step_; n > 0; --n) next();
+    for (int n = 0; n < 300; ++n) ASSERT_EQ(next(), Count::kNew) << trial;
+  }
+}
+
+TEST_F(SensorCounterFaults, OneWrongTimestampOrCountCostsNoLaterPicture) {
+  for (int trial = 0; trial < 3000; ++trial) {
+    begin_a_sensor();
+    ASSERT_EQ(next(-1ms * below(5000)), Count::kNew) << trial;
+    ASSERT_EQ(next(), Count::kNew) << trial;
+    ASSERT_EQ(give(count_ + 20 * step_ + below(90)), Count::kOld) << trial;
+    for (int n = 0; n < 300; ++n) ASSERT_EQ(next(), Count::kNew) << trial;
+  }
+}
+
 TEST(SensorCounter, BytesThatAreNoCountProveAlmostNothing) {
   SeededEntropy entropy(1);
   SensorCounter counter;

@@ -1,6 +1,10 @@
 #include "node/car/source/lasting_liveness.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <thread>
 
 #include "base/file.h"
 #include "media/sources/road.h"
@@ -31,6 +35,30 @@ TEST(LastingLiveness, TheNextRunKnowsAReplayAfterATornWriteOrAFullFile) {
     EXPECT_GE(live_in_a_run(file, 1), 15);
     EXPECT_EQ(live_in_a_run(file, 2), 0) << bytes;
     EXPECT_EQ(std::filesystem::exists(folder.path() / "pictures-seen.old"), bytes == kNearlyFull);
+  }
+}
+
+// A pipe is as slow as its writer, and this process's memory at address 0 gives EIO.
+TEST(LastingLiveness, NothingIsLiveUntilTheSketchesHaveBeenRead) {
+  for (const bool slow : {true, false}) {
+    const ScratchFolder folder;
+    const std::filesystem::path file = folder / "pictures-seen";
+    const std::filesystem::path older = folder / "pictures-seen.old";
+    ASSERT_GE(live_in_a_run(file, 1), 15);
+    const std::string sketches = read_file(file).value();
+    std::filesystem::remove(file);
+    if (slow) mkfifo(older.c_str(), 0600);
+    if (!slow) std::filesystem::create_symlink("/proc/self/mem", older);
+
+    LastingLiveness liveness(file);
+    media::Road road(media::PictureFormat{{640, 360}});
+    Instant now{};
+    const auto next_is_live = [&] { return liveness.judge(*road.read().value(), now += 33ms, {}) == media::Life::kLive; };
+    for (int n = 0; n < 10; ++n) EXPECT_FALSE(next_is_live());
+    if (!slow) std::filesystem::remove(older);
+    std::ofstream(older) << sketches;
+    for (int n = 10; n < 20; ++n) EXPECT_FALSE(next_is_live());
+    for (int tries = 0; !next_is_live(); std::this_thread::sleep_for(33ms)) ASSERT_LT(++tries, 900);
   }
 }
 

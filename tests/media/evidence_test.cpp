@@ -1,0 +1,105 @@
+// Nothing that befalls a picture on its way from the sensor may add to the evidence that it is live.
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "media/picture/liveness.h"
+#include "media/picture/raw_picture.h"
+#include "media/sources/road.h"
+
+namespace sidelink::media {
+namespace {
+
+constexpr PictureSize kSize{640, 360};
+constexpr PictureSize kShrunk{320, 180};
+
+Instant at(size_t frame) { return Instant{frame * 33'334us}; }
+
+std::vector<Picture> road(size_t frames) {
+  Road source(PictureFormat{kSize});
+  std::vector<Picture> all;
+  while (all.size() < frames) all.push_back(*source.read().value());
+  return all;
+}
+
+Picture with_noise(Picture picture, Entropy& entropy) {
+  for (size_t i = 0; i < picture.bytes().size(); i += 61) picture.bytes()[i] ^= entropy.next() % 4;
+  return picture;
+}
+
+const Picture& fitted(const Picture& picture, PictureFitter& fitter) {
+  RawPicture raw;
+  for (int i = 0; i < Picture::kPlanes; ++i) raw.planes[i] = {picture.row(i, 0), picture.width(i), picture.width(i), picture.height(i)};
+  return *fitter.fit(raw).value();
+}
+
+TEST(Evidence, ALoopIsDeadThoughEachPictureComesSeveralTimes) {
+  const std::vector<Picture> pictures = road(40);
+  for (const size_t copies : {2, 3}) {
+    for (const size_t loop : {4, 32}) {
+      Liveness liveness;
+      for (size_t n = 0; n < 100 * copies; ++n) {
+        const size_t own = n / copies;
+        const Picture& picture = pictures[own < 40 ? own : 40 - loop + (own - 40) % loop];
+        ASSERT_EQ(liveness.judge(picture, at(n), {}) == Life::kDead, own >= 40) << copies << " " << loop << " " << n;
+      }
+    }
+  }
+}
+
+TEST(Evidence, TheSecondCopyOfAReplayedPictureIsNotLiveByItsCount) {
+  const std::vector<Picture> pictures = road(50);
+  Liveness liveness;
+  for (size_t n = 0; n < 200; ++n)
+    ASSERT_EQ(liveness.judge(pictures[n / 2 % 50], at(n), {.count = Count::kNew}) == Life::kLive, n < 100) << n;
+}
+
+// The camera is opened again 3 s into each pass, and its count then seems to rise.
+TEST(Evidence, ACountedLoopOfAStillSceneIsNotForgiven) {
+  const Picture scene = road(1)[0];
+  SeededEntropy entropy(1);
+  Liveness liveness;
+  const auto judge = [&](size_t n, bool old) {
+    return liveness.judge(with_noise(scene, entropy), at(n), {.count = old ? Count::kOld : Count::kNew});
+  };
+  size_t n = 0;
+  for (; n < 900; ++n) ASSERT_EQ(judge(n, n >= 300 && n % 300 < 90) == Life::kLive, n < 300) << n;
+  while (n < 1400) judge(n++, false);
+  EXPECT_EQ(judge(n, false), Life::kLive) << "no loop is longer than all that came before it";
+}
+
+TEST(Evidence, ShrinkingDoesNotGiveAnEncoderMoreBits) {
+  const std::vector<Picture> pictures = road(30);
+  const auto live = [&](PictureSize size, size_t bytes) {
+    PictureFitter fitter(size);
+    Liveness liveness;
+    int count = 0;
+    for (size_t n = 0; n < pictures.size(); ++n)
+      count += liveness.judge(fitted(pictures[n], fitter), at(n), {.compressed = true, .bytes = bytes}) == Life::kLive ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(live(kSize, 4), 0);
+  EXPECT_GE(live(kSize, 4096), 25);
+  for (size_t bytes = 4; bytes <= 4096; bytes *= 2) EXPECT_NEAR(live(kShrunk, bytes), live(kSize, bytes), 3) << bytes;
+}
+
+TEST(Evidence, ADirectSensorsReplayIsKnownAtAnotherSize) {
+  SeededEntropy entropy(1);
+  std::vector<Picture> scene(40, road(1)[0]);
+  for (Picture& picture : scene) picture = with_noise(picture, entropy);
+  for (const auto& [before, after] : {std::pair(kSize, kShrunk), std::pair(kShrunk, kSize)}) {
+    PictureFitter fitter(before);
+    LongMemory memory;
+    Liveness first;
+    for (size_t n = 0; n < 20; ++n) {
+      first.judge(fitted(scene[n], fitter), at(n), {.direct = true});
+      memory.add(*first.new_sketch());
+    }
+    fitter = PictureFitter(after);
+    Liveness second(memory);
+    for (size_t n = 0; n < 40; ++n)
+      ASSERT_EQ(second.judge(fitted(scene[n], fitter), at(n), {.direct = true}) == Life::kLive, n >= 20) << n;
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::media
