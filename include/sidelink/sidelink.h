@@ -142,7 +142,8 @@ bool sidelink_sent_coverage(SidelinkVehicle* vehicle, SidelinkCoverage* coverage
 // to 32 `bits`. Never give a count of your own or a driver's: those go on over a frozen picture. Call it
 // before you send the picture with that capture time, or ask for advice on it. A picture whose count is not
 // beyond all before it is withheld, so call sidelink_stop_streaming() when you reset the sensor. Without a
-// count, your pictures are judged by their pixels, and your encoder's frames are marked as unverified.
+// count, your pictures are judged by their pixels, and your encoder's frames are withheld while the car
+// moves, and are otherwise marked as unverified.
 bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uint32_t count, int bits);
 
 enum { SIDELINK_OWN_BYTES_MAX = 128 };
@@ -257,7 +258,7 @@ typedef struct SidelinkFrameDetails {
 
 // Call it from the callback that was given the frame. The details are valid only during that callback.
 // With a decoder of your own, call it from on_decode, and draw the warning: until a viewer has called it,
-// unverified frames of SIDELINK_CODEC_H264 go to on_late.
+// unverified frames go to on_late.
 bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* details);
 // Call it from on_show if you do not show the frame, as when its deadline passed while you copied it. It then
 // does not count as shown: in the driver's record, the status, or the timer for a lost view.

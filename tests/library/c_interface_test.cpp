@@ -371,10 +371,12 @@ TEST_F(CInterface, AMovingCarWithholdsFramesThatHaveNoCountAndSaysWhatToCall) {
   EXPECT_TRUE(stream_until([&] { return drive() && marks.live > 10; }));
   counts_ = false;
   EXPECT_TRUE(stream_until([&] {
-    return drive() && (marks.unverified > 0 || testing::Value(status_of(sender_).source_trouble, HasSubstr("sidelink_set_sensor_count()")));
+    return drive() && (marks.unverified > 0 || testing::Value(status_of(sender_).source_trouble,
+                                                              HasSubstr("sidelink_set_sensor_count()")));
   }));
   EXPECT_FALSE(advice_.watched);
-  EXPECT_THAT(refusal(sidelink_send_encoded(sender_, &sent_, 1, sidelink_now_ns(), 0)), HasSubstr("withheld"));
+  EXPECT_THAT(refusal(sidelink_send_encoded(sender_, &sent_, 1, sidelink_now_ns(), 0)),
+              HasSubstr("withheld"));
   counts_ = true;
   marks.live = 0;
   EXPECT_TRUE(stream_until([&] { return drive() && marks.live > 10; }));

@@ -28,7 +28,8 @@ Picture with_noise(Picture picture, Entropy& entropy) {
 
 const Picture& fitted(const Picture& picture, PictureFitter& fitter) {
   RawPicture raw;
-  for (int i = 0; i < Picture::kPlanes; ++i) raw.planes[i] = {picture.row(i, 0), picture.width(i), picture.width(i), picture.height(i)};
+  for (int i = 0; i < Picture::kPlanes; ++i)
+    raw.planes[i] = {picture.row(i, 0), picture.width(i), picture.width(i), picture.height(i)};
   return *fitter.fit(raw).value();
 }
 
@@ -40,7 +41,8 @@ TEST(Evidence, ALoopIsDeadThoughEachPictureComesSeveralTimes) {
       for (size_t n = 0; n < 100 * copies; ++n) {
         const size_t own = n / copies;
         const Picture& picture = pictures[own < 40 ? own : 40 - loop + (own - 40) % loop];
-        ASSERT_EQ(liveness.judge(picture, at(n), {}) == Life::kDead, own >= 40) << copies << " " << loop << " " << n;
+        ASSERT_EQ(liveness.judge(picture, at(n), {}) == Life::kDead, own >= 40)
+            << copies << " " << loop << " " << n;
       }
     }
   }
@@ -50,7 +52,8 @@ TEST(Evidence, TheSecondCopyOfAReplayedPictureIsNotLiveByItsCount) {
   const std::vector<Picture> pictures = road(50);
   Liveness liveness;
   for (size_t n = 0; n < 200; ++n)
-    ASSERT_EQ(liveness.judge(pictures[n / 2 % 50], at(n), {.count = Count::kNew}) == Life::kLive, n < 100) << n;
+    ASSERT_EQ(liveness.judge(pictures[n / 2 % 50], at(n), {.count = Count::kNew}) == Life::kLive, n < 100)
+        << n;
 }
 
 // The camera is opened again 3 s into each pass, and its count then seems to rise.
@@ -74,12 +77,16 @@ TEST(Evidence, ShrinkingDoesNotGiveAnEncoderMoreBits) {
     Liveness liveness;
     int count = 0;
     for (size_t n = 0; n < pictures.size(); ++n)
-      count += liveness.judge(fitted(pictures[n], fitter), at(n), {.compressed = true, .bytes = bytes}) == Life::kLive ? 1 : 0;
+      count += liveness.judge(fitted(pictures[n], fitter), at(n), {.compressed = true, .bytes = bytes}) ==
+                       Life::kLive
+                   ? 1
+                   : 0;
     return count;
   };
   EXPECT_EQ(live(kSize, 4), 0);
   EXPECT_GE(live(kSize, 4096), 25);
-  for (size_t bytes = 4; bytes <= 4096; bytes *= 2) EXPECT_NEAR(live(kShrunk, bytes), live(kSize, bytes), 3) << bytes;
+  for (size_t bytes = 4; bytes <= 4096; bytes *= 2)
+    EXPECT_NEAR(live(kShrunk, bytes), live(kSize, bytes), 3) << bytes;
 }
 
 TEST(Evidence, ADirectSensorsReplayIsKnownAtAnotherSize) {

@@ -48,7 +48,8 @@ TEST(SensorCounter, ACountThatJumpsToWhereNoneHasBeenIsBelievedOnceItGoesOn) {
     SensorCounter counter;
     counter.judge(0, 16, Instant{});
     counter.judge(from, 16, Instant{33ms});
-    for (uint32_t n = 1; n < 100; ++n) ASSERT_EQ(counter.judge(from + n, 16, Instant{(n + 1) * 33ms}), Count::kNew) << from;
+    for (uint32_t n = 1; n < 100; ++n)
+      ASSERT_EQ(counter.judge(from + n, 16, Instant{(n + 1) * 33ms}), Count::kNew) << from;
   }
 }
 
@@ -64,7 +65,8 @@ class SensorCounterFaults : public testing::Test {
     for (uint32_t n = 40 + below(400); n > 0; --n) next();
   }
   Count give(uint32_t count, Duration error = {}) {
-    return counter_.judge(static_cast<uint32_t>(count % (uint64_t{1} << bits_)), bits_, (now_ += 33ms) + error);
+    return counter_.judge(static_cast<uint32_t>(count % (uint64_t{1} << bits_)), bits_,
+                          (now_ += 33ms) + error);
   }
   Count next(Duration error = {}) { return give(count_ += step_, error); }
 
@@ -82,7 +84,8 @@ TEST_F(SensorCounterFaults, NoOldBufferIsNewAfterAnyStallAndTheTrueCountsReturn)
     const uint32_t stall = below(600);
     const uint32_t buffers = 1 + below(32);
     now_ += stall * 33ms;
-    for (uint32_t n = 0; n < 3 * buffers; ++n) ASSERT_EQ(give(count_ - step_ * below(buffers)), Count::kOld) << trial;
+    for (uint32_t n = 0; n < 3 * buffers; ++n)
+      ASSERT_EQ(give(count_ - step_ * below(buffers)), Count::kOld) << trial;
     if (below(2) == 0) count_ += step_ * (stall + 3 * buffers);  // it has counted on meanwhile
     // A short count that seems to have gone back must come round first.
     for (uint32_t n = bits_ > 12 ? 0 : (1 << bits_) / step_; n > 0; --n) next();

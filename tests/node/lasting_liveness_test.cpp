@@ -53,7 +53,9 @@ TEST(LastingLiveness, NothingIsLiveUntilTheSketchesHaveBeenRead) {
     LastingLiveness liveness(file);
     media::Road road(media::PictureFormat{{640, 360}});
     Instant now{};
-    const auto next_is_live = [&] { return liveness.judge(*road.read().value(), now += 33ms, {}) == media::Life::kLive; };
+    const auto next_is_live = [&] {
+      return liveness.judge(*road.read().value(), now += 33ms, {}) == media::Life::kLive;
+    };
     for (int n = 0; n < 10; ++n) EXPECT_FALSE(next_is_live());
     if (!slow) std::filesystem::remove(older);
     std::ofstream(older) << sketches;

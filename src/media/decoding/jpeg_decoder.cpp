@@ -122,13 +122,14 @@ Result<const Picture*> JpegDecoder::decode(ByteView jpeg) {
   const jpeg_decompress_struct& state = decoding.state();
   if (state.jpeg_color_space != JCS_YCbCr && state.jpeg_color_space != JCS_GRAYSCALE)
     return fail("a JPEG picture must be YCbCr or grey");
+  RawPicture raw{.signal = {.full_range = true}};
   const Result<> started = check_coded_size(state.image_width, state.image_height).and_then([&] {
-    return decoding.start(
-        divisor_for(static_cast<int>(state.image_width), static_cast<int>(state.image_height), most_));
+    raw.divisor =
+        divisor_for(static_cast<int>(state.image_width), static_cast<int>(state.image_height), most_);
+    return decoding.start(raw.divisor);
   });
   if (!started) return fail(started.error());
 
-  RawPicture raw{.signal = {.full_range = true}};
   for (int i = 0; i < state.num_components; ++i) {
     planes_[i].resize(decoding.stride_of(i) * decoding.rows_of(i) * state.total_iMCU_rows);
     raw.planes[i] = {planes_[i].data(), static_cast<int>(decoding.stride_of(i)),

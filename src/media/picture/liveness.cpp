@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "media/picture/raw_picture.h"
+
 namespace sidelink::media {
 namespace {
 
@@ -36,41 +38,53 @@ constexpr double kInOrderShare = 0.9;  // raises a doubt, which any disorder kee
 }  // namespace
 
 Life Liveness::judge(const Picture& picture, Instant capture, Provenance from) {
+  began_at_ = std::min(began_at_, capture);
   uncounted_since_ = from.count == Count::kOld ? std::min(uncounted_since_, capture) : kNever;
   counted_since_ = from.count == Count::kNew ? std::min(counted_since_, capture) : kNever;
-  count_failed_ = count_failed_ || uncounted_since_ < capture - kCountFailsAfter;
+  if (uncounted_since_ < capture - kCountFailsAfter && !std::exchange(count_failed_, true))
+    failed_at_ = capture;
   if (count_failed_ && from.count == Count::kNew) from.count = Count::kNone;
   remember(picture, capture, from.bytes);
   const bool changed = seen_.size() == 1 || seen_[0].sketch.hash != seen_[1].sketch.hash;
-  if (changed) changed_at_ = capture;
-  const Life life = judge_newest(changed, from);
+  if (changed) note_new_bytes();
+  const Life life = judge_newest(from);
   if (changed) memory_.add(seen_[0].sketch);
-  // In a still scene, all that can tell a sensor that was reset from a loop is that its count keeps rising.
-  if (life == Life::kLive || (life == Life::kStill && counted_since_ < capture - kCountMendsAfter))
-    count_failed_ = false;
+  // In a still scene, all that can tell a sensor that was reset from a loop is that its count keeps rising,
+  // for longer than all that it could replay.
+  const bool outlasted = counted_since_ <= capture &&
+                         capture - counted_since_ > std::max(kCountMendsAfter, failed_at_ - began_at_);
+  if (life == Life::kLive || (life == Life::kStill && outlasted)) count_failed_ = false;
   return life;
 }
 
-Life Liveness::judge_newest(bool changed, const Provenance& from) {
+// A picture that only repeats the one before is as old as that was.
+void Liveness::note_new_bytes() {
   const Seen& now = seen_[0];
-  const bool replayed = changed && memory_.has_bytes_of(now.sketch);
+  changed_at_ = now.capture;
+  replayed_ = memory_.has_bytes_of(now.sketch);
   // A sensor's noise never repeats. A longer loop than a driver's may be a recording that is played on
   // purpose.
-  const auto recent = seen_.begin() + static_cast<ptrdiff_t>(std::min(seen_.size(), kBuffersMax + 1));
-  const auto same = [&](const Seen& old) { return old.sketch.hash == now.sketch.hash; };
-  const bool stuck =
-      changed ? std::any_of(seen_.begin() + 1, recent, same) : now.capture - changed_at_ >= kRepeatsMax;
+  looped_ =
+      replayed_ && std::any_of(seen_.begin() + 1, seen_.end(), [&](const Seen& old) {
+        return old.sketches_before + kBuffersMax >= now.sketches_before && old.sketch.hash == now.sketch.hash;
+      });
+}
+
+Life Liveness::judge_newest(const Provenance& from) {
+  const bool stuck = looped_ || seen_[0].capture - changed_at_ >= kRepeatsMax;
   if (from.count == Count::kOld || (stuck && !from.compressed)) return Life::kDead;
-  if (!replayed && (from.count == Count::kNew || (from.direct && !from.compressed && has_fresh_noise())))
+  if (!replayed_ && (from.count == Count::kNew || (from.direct && !from.compressed && has_fresh_noise())))
     return Life::kLive;
   const Life life =
       judge_edges(from.compressed && seconds_ > 0 ? std::max(bits_ / seconds_, 1e-3) : HUGE_VAL);
-  return replayed ? std::max(life, Life::kOld) : life;
+  return replayed_ ? std::max(life, Life::kOld) : life;
 }
 
 void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
   const double passed = seen_.empty() ? 0 : std::clamp(to_seconds(capture - seen_[0].capture), 0.0, 1.0);
-  bits_ = bits_ * std::exp(-passed) + 8.0 * static_cast<double>(bytes) / picture.width() / picture.height();
+  const Original original = original_of(picture);
+  static_assert(std::tuple_size_v<decltype(original.band_hashes)> == Edges::kBands);
+  bits_ = bits_ * std::exp(-passed) + 8.0 * static_cast<double>(bytes) / original.pixels;
   seconds_ = seconds_ * std::exp(-passed) + passed;
 
   if (seen_.size() == kSeenMax) seen_.pop_back();
@@ -79,13 +93,7 @@ void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
   Sketch& sketch = seen.sketch;
   sketch.outline = seen.edges.outline();
   for (int band = 0; band < Edges::kBands; ++band) {
-    uint64_t hash = 0;
-    for (int plane = 0; plane < Picture::kPlanes; ++plane) {
-      const auto top_of = [&](int each) {
-        return picture.row(plane, each * picture.height(plane) / Edges::kBands);
-      };
-      hash = std::rotl(hash, 1) ^ content_hash({top_of(band), top_of(band + 1)});
-    }
+    const uint64_t hash = original.band_hashes[band];
     seen.band_hashes[band] = static_cast<uint32_t>(hash);
     sketch.noise[band * sketch.noise.size() / Edges::kBands] = static_cast<uint16_t>(hash);
     // The top and bottom ninth often hold a driver's own data, or a clock.

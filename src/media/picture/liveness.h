@@ -54,7 +54,8 @@ class Liveness {
       std::vector<std::pair<int, size_t>>;  // rough distances, with how many pictures back they are
 
   void remember(const Picture& picture, Instant capture, size_t bytes);
-  Life judge_newest(bool changed, const Provenance& from);
+  void note_new_bytes();
+  Life judge_newest(const Provenance& from);
   bool has_fresh_noise() const;
   Life judge_edges(double bits);
   double distance_from_blends(const Nearest& nearest, bool recent) const;
@@ -63,12 +64,16 @@ class Liveness {
   bool begins_out_of_order() const;
   bool echoes(const Nearest& nearest);
 
+  Instant began_at_ = kNever;
+  Instant failed_at_;
   Instant uncounted_since_ = kNever;
   Instant counted_since_ = kNever;
   bool count_failed_ = false;  // so it proves nothing for now
   std::deque<Seen> seen_;      // the newest first
   LongMemory memory_;
   Instant changed_at_;              // when a picture last had other bytes than the one before
+  bool replayed_ = false;           // those had come before
+  bool looped_ = false;             // as lately as from a driver's buffers
   Instant moved_at_;                // when one was last not still
   double bits_ = 0;                 // for each pixel, of late
   double seconds_ = 0;              // in which those came

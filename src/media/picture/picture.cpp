@@ -35,6 +35,7 @@ Picture& Picture::operator=(const Picture& other) {
   size_ = other.size_;
   owned_.assign(other.bytes_.begin(), other.bytes_.end());
   bytes_ = owned_;
+  original = other.original;
   return *this;
 }
 
@@ -42,6 +43,7 @@ Picture& Picture::operator=(Picture&& other) noexcept {
   size_ = std::exchange(other.size_, {0, 0});
   owned_ = std::exchange(other.owned_, {});
   bytes_ = std::exchange(other.bytes_, {});
+  original = std::move(other.original);
   return *this;
 }
 

@@ -1,6 +1,8 @@
 // An uncompressed picture in I420: a plane of brightness, then two of colour at half the width and height.
 #pragma once
 
+#include <array>
+#include <memory>
 #include <span>
 
 #include "base/bytes.h"
@@ -22,6 +24,12 @@ Result<> check_size(PictureSize size);
 struct PictureFormat {
   PictureSize size;
   double fps = 30;
+};
+
+// A picture as its camera gave it. Evidence of life goes by this, so that no size or conversion changes it.
+struct Original {
+  int pixels = 0;
+  std::array<uint64_t, 45> band_hashes{};  // from the top
 };
 
 class Picture {
@@ -48,6 +56,8 @@ class Picture {
   const uint8_t* row(int plane, int y) const { return bytes_.data() + offset(plane, y); }
   std::span<uint8_t> bytes() { return bytes_; }
   ByteView bytes() const { return bytes_; }
+
+  std::shared_ptr<const Original> original;  // none if this is it
 
  private:
   size_t offset(int plane, int y) const {

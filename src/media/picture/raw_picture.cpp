@@ -4,6 +4,7 @@
 #include <libyuv/planar_functions.h>
 #include <libyuv/scale.h>
 
+#include <bit>
 #include <cmath>
 
 #include "media/picture/colour_matrix.h"
@@ -79,7 +80,40 @@ bool deinterleave(const RawPicture& raw, Picture& to) {
   return true;
 }
 
+// Padding is left out.
+uint64_t hash_rows(const RawPlane& plane, int top, int bottom) {
+  const ptrdiff_t bytes = ptrdiff_t{plane.width} * (plane.bits > 8 ? 2 : plane.step);
+  const auto row = [&](int y) { return plane.samples + ptrdiff_t{y} * plane.stride; };
+  if (bytes == plane.stride) return content_hash({row(top), row(bottom)});
+  uint64_t hash = 0;
+  for (int y = top; y < bottom; ++y) hash = std::rotl(hash, 5) + content_hash({row(y), row(y) + bytes});
+  return hash;
+}
+
+Original original_of(const RawPicture& raw) {
+  Original original{raw.planes[0].width * raw.planes[0].height * raw.divisor * raw.divisor};
+  const auto bands = static_cast<int>(original.band_hashes.size());
+  const uint8_t* hashed = nullptr;  // interleaved planes share their bytes
+  for (const RawPlane& plane : raw.planes) {
+    if (plane.samples == nullptr || std::exchange(hashed, plane.samples) == plane.samples) continue;
+    for (int band = 0; uint64_t & hash : original.band_hashes) {
+      hash = std::rotl(hash, 1) ^
+             hash_rows(plane, band * plane.height / bands, (band + 1) * plane.height / bands);
+      ++band;
+    }
+  }
+  return original;
+}
+
 }  // namespace
+
+Original original_of(const Picture& picture) {
+  if (picture.original) return *picture.original;
+  RawPicture raw;
+  for (int i = 0; i < Picture::kPlanes; ++i)
+    raw.planes[i] = {picture.row(i, 0), picture.width(i), picture.width(i), picture.height(i)};
+  return original_of(raw);
+}
 
 PictureSize fit_size(int width, int height, double pixel_aspect, PictureSize most) {
   const double shown_width = width * pixel_aspect;
@@ -115,6 +149,7 @@ Result<const Picture*> PictureFitter::fit(const RawPicture& raw) {
       libyuv::CopyPlane(from.samples, from.stride, to, width, width, height);
   }
   convert_to_bt601(picture_, raw.signal.matrix);
+  picture_.original = std::make_shared<Original>(original_of(raw));
   return &picture_;
 }
 

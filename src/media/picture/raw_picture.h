@@ -21,7 +21,10 @@ struct RawPlane {
 struct RawPicture {
   std::array<RawPlane, Picture::kPlanes> planes;  // Y, Cb, Cr
   VideoSignal signal;
+  int divisor = 1;  // of each side, by a decoder that shrinks
 };
+
+Original original_of(const Picture& picture);
 
 // The largest even size within `most` that shows such a picture in its right shape, with square pixels.
 // Neither side is enlarged.

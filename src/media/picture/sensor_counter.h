@@ -2,7 +2,6 @@
 // old buffer bears an old count. A driver's count of buffers is none: it goes on over a frozen picture.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
@@ -11,33 +10,30 @@ namespace sidelink::media {
 
 enum class Count : uint8_t { kNone, kNew, kOld };
 
+// A count wraps after 8 to 32 bits, so each is both ahead of the newest and behind it. It is new only if it
+// is nearer ahead, and the sensor's own pace explains the step. Where counts have gone back to, all are old
+// until they pass the newest. A count that has never been given is believed once the next one follows on from
+// it.
 class SensorCounter {
  public:
-  // A count, which wraps after 8 to 32 bits, is new if it is beyond every one before it.
-  Count judge(uint32_t count, int bits, Instant capture) {
-    const uint64_t mask = (uint64_t{1} << bits) - 1;
-    const auto ahead = static_cast<double>((count - newest_) & mask);
-    const auto behind = static_cast<double>((newest_ - count) & mask);
-    // The sensor counts on behind a frozen link. But once counts have gone back, a short one that seems to
-    // have wrapped is taken for more of the same loop.
-    const bool reachable = ahead <= kQueuedMax + kRateMax * to_seconds(capture - newest_at_);
-    if (newest_at_ != kLongAgo && (!reachable || behind <= gone_back_)) {
-      gone_back_ = std::max(gone_back_, behind);
-      return Count::kOld;
-    }
-    newest_ = count;
-    newest_at_ = capture;
-    gone_back_ = 0;
-    return Count::kNew;
-  }
+  Count judge(uint32_t count, int bits, Instant capture);
 
  private:
-  static constexpr double kRateMax = 240;
-  static constexpr double kQueuedMax = 4;
+  struct Reading {
+    uint32_t count = 0;
+    Instant at = kLongAgo;
+  };
 
-  uint32_t newest_ = 0;
-  Instant newest_at_ = kLongAgo;
-  double gone_back_ = 0;  // the furthest, since then
+  double reach(Duration time) const;  // how far the sensor may have counted in it
+
+  Reading newest_;
+  Reading last_;
+  uint64_t span_ = 0;       // from the first count to the newest
+  uint64_t gone_back_ = 0;  // the furthest within that, since the newest
+  // The steps that its pace explained.
+  double steps_ = 0;
+  double counted_ = 0;
+  double seconds_ = 0;
 };
 
 }  // namespace sidelink::media

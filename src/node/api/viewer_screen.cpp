@@ -107,7 +107,7 @@ bool ViewerScreen::decode(const ReceivedFrame& frame) {
 std::optional<ViewTrouble> ViewerScreen::show(const ReceivedFrame& frame, const media::Picture* picture,
                                               const node::Receipt& /*later*/) {
   if (viewer_.on_show == nullptr) return node::kShown;
-  if (frame.codec == Codec::kH264 && frame.coverage.still && !reads_details_) {
+  if (picture == nullptr && frame.coverage.still && !reads_details_) {
     skip(frame);
     return ViewTrouble::kUnlabelled;
   }

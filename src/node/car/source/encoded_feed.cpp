@@ -8,6 +8,13 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kReducedHold = 2s;
+constexpr std::string_view kCountNeeded =
+    "the encoder's program must call sidelink_set_sensor_count() for each";
+
+media::Life life_of(media::Count count) {
+  if (count == media::Count::kNone) return media::Life::kUnknown;
+  return count == media::Count::kNew ? media::Life::kLive : media::Life::kDead;
+}
 
 }  // namespace
 
@@ -37,10 +44,11 @@ Advice EncodedFeed::advise(Instant capture, media::Count count) {
   advised_for_ = capture;
   note_count(count);
   if (count == media::Count::kNone && !std::exchange(warned_, true))
-    spdlog::warn("streaming: frames are marked as unverified unless sidelink_set_sensor_count() is called");
-  const bool withheld = count == media::Count::kOld && !stream_.admit(media::Life::kDead);
+    spdlog::warn("streaming: frames are withheld while the car moves, and are otherwise unverified: {}",
+                 kCountNeeded);
+  withheld_ = !stream_.admit(life_of(count), kCountNeeded);
   const std::optional<ReferenceState> state =
-      withheld ? std::nullopt : stream_.references_if_watched(capture);
+      withheld_ ? std::nullopt : stream_.references_if_watched(capture);
   Advice& advice = advice_.emplace(Advice{.watched = state.has_value(), .bytes = usual_bytes_});
   // After such a gap a new stream begins, whose receivers hold nothing.
   if (!state || capture - capture_last_ > kCaptureGapMax) return advice;
@@ -92,6 +100,7 @@ Result<> EncodedFeed::check_start(Instant capture, uint32_t reference_distance) 
 Result<> EncodedFeed::send(ByteView bytes, Instant capture, uint32_t reference_distance, bool more) {
   if (!advice_) return fail("ask for advice before each frame");
   if (count_ == media::Count::kOld) return fail("the sensor's count shows that this picture is an old one");
+  if (withheld_) return fail("this picture is withheld, because the car moves: {}", kCountNeeded);
   Begun frame = begun_.value_or(Begun{capture, reference_distance});
   frame.bytes += bytes.size();
   if (frame.bytes == 0 || frame.bytes > kFrameBytesMax)

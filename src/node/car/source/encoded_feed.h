@@ -36,7 +36,8 @@ class EncodedFeed final : public Feed {
   // mark, and it is not told which vehicle's picture it has.
   static bool any_unverified() { return unverified_feeds_ > 0; }
 
-  // We see no pixels, so only the sensor's count is evidence of life. With none, the frame is marked.
+  // We see no pixels, so only the sensor's count is evidence of life. With none, the frame is withheld or
+  // marked.
   Advice advise(Instant capture, media::Count count);
   // The sharp part of the picture that was last advised on: the band, if that share is under 1. The pixels
   // are needed only while no horizon has been given.
@@ -71,6 +72,7 @@ class EncodedFeed final : public Feed {
   uint64_t sent_ = 0;             // frames
   std::optional<Advice> advice_;  // for the next frame, until that is sent
   media::Count count_ = media::Count::kNew;
+  bool withheld_ = false;
   bool warned_ = false;
   Narrowing cause_ = Narrowing::kNone;
   Narrowing reduced_for_ = Narrowing::kNone;

@@ -102,7 +102,7 @@ void StreamHandle::withhold(Diagnosis cause) {
   });
 }
 
-bool StreamHandle::admit(media::Life life) {
+bool StreamHandle::admit(media::Life life, std::string_view unproved) {
   if (life == media::Life::kLive) {
     freeze_judge_.note_movement();
     return true;
@@ -114,7 +114,8 @@ bool StreamHandle::admit(media::Life life) {
   };
   if (!dead && ask_at_once(loop_, stands)) return true;
   if (life == media::Life::kUnknown) {
-    withhold({SenderTrouble::kCamera, "withheld a picture that is too early or too plain to be proved live"});
+    withhold(
+        {SenderTrouble::kCamera, fmt::format("withheld a picture that cannot be proved live: {}", unproved)});
     return false;
   }
   withhold({SenderTrouble::kFrozenCamera,

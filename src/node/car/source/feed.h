@@ -62,8 +62,11 @@ class StreamHandle {
   // For a picture that must not be shown. Offers go on, and tell the cars behind why.
   void withhold(Diagnosis cause);
   // Whether a picture with that verdict may be shown. Without evidence of life, it may only while the car is
-  // not known to move, and must then be marked. If not, this withholds it.
-  bool admit(media::Life life);
+  // not known to move, and must then be marked. If not, this withholds it. `unproved` says what
+  // a picture with nothing to go by lacks.
+  bool admit(media::Life life,
+             std::string_view unproved =
+                 "it is too early or too plain, or the disk has not yet said which were seen before");
 
   Result<> send_on_loop(const SourceFrame& frame, Duration encoding = {});
 

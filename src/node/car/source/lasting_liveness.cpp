@@ -15,6 +15,7 @@ using media::Sketch;
 static_assert(std::has_unique_object_representations_v<Sketch>);
 
 constexpr Duration kWriteEvery = 200ms;
+constexpr Duration kRecallEvery = 1s;
 constexpr off_t kSketchBytes = sizeof(Sketch);
 constexpr off_t kFullBytes = media::LongMemory::kSketchesMax / 2 * kSketchBytes;
 
@@ -31,24 +32,61 @@ Result<> append(const std::filesystem::path& path, std::string_view sketches) {
   return {};
 }
 
+void add_all(std::string_view sketches, media::LongMemory& memory) {
+  for (; sketches.size() >= sizeof(Sketch); sketches.remove_prefix(sizeof(Sketch))) {
+    Sketch sketch;
+    std::memcpy(&sketch, sketches.data(), sizeof sketch);
+    memory.add(sketch);
+  }
+}
+
+Result<media::LongMemory> recall(const std::filesystem::path& path) {
+  media::LongMemory memory;
+  for (const std::filesystem::path& each : {older(path), path}) {
+    if (std::error_code error; !std::filesystem::exists(each, error) && !error) continue;
+    const Result<std::string> bytes = read_file(each, 2 * kFullBytes);
+    if (!bytes) return fail(bytes.error());
+    add_all(*bytes, memory);
+  }
+  return memory;
+}
+
 }  // namespace
 
-LastingLiveness::LastingLiveness(std::filesystem::path file) : file_(std::move(file)) {
+LastingLiveness::LastingLiveness(std::filesystem::path file)
+    : file_(std::move(file)), recalled_(file_.empty()) {
+  if (recalled_) return;
+  begin_to_recall();
+  if (recalling_.valid()) recalling_.wait_for(kDiskPatience);
+}
+
+void LastingLiveness::begin_to_recall() try {
   // Each stream that began would leave one more thread behind.
-  if (file_.empty() || !disk_questions().within(kDiskPatience)) return;
-  const auto recall = [path = file_] {
-    media::LongMemory memory;
-    for (const std::filesystem::path& each : {older(path), path}) {
-      const std::string bytes = read_file(each, 2 * kFullBytes).value_or("");
-      for (size_t at = 0; at + sizeof(Sketch) <= bytes.size(); at += sizeof(Sketch)) {
-        Sketch sketch;
-        std::memcpy(&sketch, &bytes[at], sizeof sketch);
-        memory.add(sketch);
-      }
+  if (!disk_questions().within(kDiskPatience)) return;
+  recalling_ = run_detached([path = file_, job = disk_questions().begin("asking the disk")]() mutable {
+    const Overdue::Job ending = std::move(job);
+    return recall(path);
+  });
+} catch (const std::system_error& error) {
+  obstacle_ = error.what();
+}
+
+void LastingLiveness::try_to_recall(Instant now) {
+  if (!recalling_.valid() && now - kRecallEvery >= failed_at_) begin_to_recall();
+  if (recalling_.valid() && is_answered(recalling_)) {
+    Result<media::LongMemory> memory = recalling_.get();
+    if (memory) {
+      add_all(unwritten_, *memory);
+      liveness_ = media::Liveness(std::move(*memory));
+      recalled_ = true;
+      return;
     }
-    return memory;
-  };
-  liveness_ = media::Liveness(ask_disk(recall, media::LongMemory()));
+    failed_at_ = now;
+    obstacle_ = memory.error().message;
+  }
+  if (std::exchange(obstacle_logged_, obstacle_) != obstacle_)
+    spdlog::warn("no picture can be proved live until the car has read which ones it has seen: {}",
+                 obstacle_);
 }
 
 LastingLiveness::~LastingLiveness() {
@@ -59,6 +97,7 @@ LastingLiveness::~LastingLiveness() {
 
 media::Life LastingLiveness::judge(const media::Picture& picture, Instant capture,
                                    const media::Provenance& from) {
+  if (!recalled_) try_to_recall(capture);
   const media::Life life = liveness_.judge(picture, capture, from);
   if (const Sketch* sketch = liveness_.new_sketch(); sketch != nullptr && std::ssize(unwritten_) < kFullBytes)
     unwritten_.append(reinterpret_cast<const char*>(sketch), sizeof *sketch);
@@ -66,12 +105,12 @@ media::Life LastingLiveness::judge(const media::Picture& picture, Instant captur
     written_at_ = capture;
     write();
   }
-  return life;
+  return recalled_ ? life : std::max(life, media::Life::kUnknown);
 }
 
 void LastingLiveness::write() try {
   static auto& writes = *new Overdue;  // of all streams, so that a hung disk holds few threads
-  if (file_.empty() || unwritten_.empty() || !writes.within(kWriteEvery)) return;
+  if (file_.empty() || !recalled_ || unwritten_.empty() || !writes.within(kWriteEvery)) return;
   if (writing_.valid()) {
     if (!is_answered(writing_)) return;
     if (const Result<> written = writing_.get(); !written && !std::exchange(warned_, true))

@@ -17,12 +17,20 @@ class LastingLiveness {
   explicit LastingLiveness(std::filesystem::path file);
   ~LastingLiveness();  // gives the last write a moment, and leaves it behind if the disk has hung
 
+  // No picture is live until the file has been read, since any could be a replay.
   media::Life judge(const media::Picture& picture, Instant capture, const media::Provenance& from);
 
  private:
+  void begin_to_recall();
+  void try_to_recall(Instant now);
   void write();
 
   std::filesystem::path file_;
+  bool recalled_;
+  std::future<Result<media::LongMemory>> recalling_;
+  Instant failed_at_ = kLongAgo;
+  std::string obstacle_ = "the disk has not answered yet";
+  std::string obstacle_logged_;
   media::Liveness liveness_;
   std::string unwritten_;
   Instant written_at_ = kLongAgo;

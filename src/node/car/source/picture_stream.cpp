@@ -145,6 +145,7 @@ Result<> PictureFeed::send(const media::Picture& picture, Instant capture, const
     return fail("the picture's last rows did not come");
   if (shrunk_.size() != size) shrunk_ = media::Picture(size);
   media::scale(picture, shrunk_);
+  shrunk_.original = std::make_shared<media::Original>(media::original_of(picture));
   return stream_->send_live(shrunk_, capture, from);
 }
 
