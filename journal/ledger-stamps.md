@@ -62,7 +62,7 @@ are put back may bring an older naming with them. So a person repeats `ledger do
 ## The old file
 
 Sums cannot become stamps. Ignoring them would turn a doubt of 0.5.0 into a sure bill at the upgrade, and refusing to run would break every timer.
-So a shard is compared with its daily sums until it has a first stamp. The finer sums are not read.
+So a shard is compared with its daily sums until it has a first stamp. At first the finer sums were not read, which [dropped a doubt](bugs/tools-3-upgrade-dropped-a-doubt.md).
 
 ## What it costs a restore
 

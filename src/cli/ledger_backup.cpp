@@ -1,6 +1,7 @@
 // sidelink ledger backup, and restore.
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
+#include "cli/sureness.h"
 #include "ledger/query/sections.h"
 #include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/archives.h"
@@ -28,16 +29,24 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   Result<> sure;
   Result<size_t> count;
   const Result<> done = lacking.go_on_without(layout, connect(), *filter, [&](const Filter& rest) {
-    Witness witness(witnesses, layout, rest);
-    sure =
-        witness.vouch(connect()).and_then([&] { return witnesses.check_archives(layout, rest, connect()); });
-    if (!sure && has_period(rest)) return sure;
     Result<> read;
+    std::string doubt;
     const auto copy = [&](const RowSink& take) {
-      read = read_sections(layout, rest, connect(), take, kShardThreads);
-      return read.and_then([&] { return take(witness.unrecorded_losses()); });
+      const auto copy_rows = [&](const Verdict& before) {
+        return (has_period(rest) ? before.vouched() : Result<>()).and_then([&] {
+          return read_sections(layout, rest, connect(), take, kShardThreads);
+        });
+      };
+      return read = judge(witnesses, layout, connect(), rest, Purpose::kRows, copy_rows)
+                        .and_then([&](const Verdict& verdict) {
+                          sure = verdict.vouched();
+                          // Rows of a loss say which days it touches. Any other doubt is of the whole file.
+                          if (!sure && verdict.unrecorded_losses.empty()) doubt = sure.error().message;
+                          if (!verdict.archived) doubt = verdict.archived.error().message;
+                          return !sure && has_period(rest) ? sure : take(verdict.unrecorded_losses);
+                        });
     };
-    count = write_backup(out, copy, rest, {member->city->trust.root().key});
+    count = write_backup(out, copy, rest, {member->city->trust.root().key, [&] { return doubt; }});
     return read;
   });
   if (!done) return unsure(done.error());

@@ -4,8 +4,10 @@
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
+#include "cli/sureness.h"
 #include "ledger/query/read.h"
 #include "ledger/query/silent_sites.h"
+#include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/close.h"
 
 namespace sidelink::cli {
@@ -44,12 +46,39 @@ Result<bool> has_begun_to_close(const Relays& relays, const Period& period) {
   return gather_shards({}, kShardThreads, read, note).map([&] { return begun; });
 }
 
+// `archives` is the folder that the close writes to, and checks by itself.
+Result<> check_before_close(const Relays& relays, const Filter& days, const std::filesystem::path& archives) {
+  const AskSite ask = relays.connect();
+  for (const std::filesystem::path& folder : relays.witnesses.archives) {
+    if (std::error_code error; std::filesystem::equivalent(archives, folder, error)) continue;
+    if (Result<> restored = check_archives_restored(relays.layout, folder, ask, kShardThreads, days.left_out);
+        !restored)
+      return restored;
+  }
+  return judge({.stamps = relays.witnesses.stamps}, relays.layout, ask, days, Purpose::kRows)
+      .and_then(&Verdict::vouched);
+}
+
+// The timer is the only command that runs unasked, so it reports a loss whether or not a day was due.
+int report_losses(const Relays& relays, const Options& options) {
+  Witnesses witnesses = relays.witnesses;
+  std::error_code error;
+  if (std::ranges::none_of(witnesses.archives,
+                           [&](const auto& folder) { return equivalent(folder, options.archive, error); }))
+    witnesses.archives.push_back(options.archive);
+  const Result<Verdict> verdict = judge(witnesses, relays.layout, relays.connect(),
+                                        {.left_out = relays.lacking.shards()}, Purpose::kRows);
+  if (!verdict) return unsure(verdict.error());
+  return verdict->needs_the_operator() ? unsure({"the ledger cannot be sure: " + verdict->warning()})
+                                       : kExitOk;
+}
+
 // Closes a period, and says where its details are.
 Result<> close_period(Relays& relays, const Options& options, const std::string& name, const Period& period) {
   const std::filesystem::path archive = options.archive / (name + ".db");
   bool archived = false;
   const auto attempt = [&](const Filter& days) {
-    return check_before_close(relays.layout, relays.connect(), relays.witnesses, days, options.archive)
+    return check_before_close(relays, days, options.archive)
         .and_then([&] {
           return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
                                    node::Clock().wall() - relays.clock_lead, days.left_out, relays.fleet);
@@ -188,7 +217,8 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
     if (Result<int> code = close_and_report(relays, options, to_string(day), {day, day}); code != kExitOk)
       return code;
   }
-  if (relays.lacking.shards().none()) return kExitOk;
+  const int code = report_losses(relays, options);
+  if (relays.lacking.shards().none()) return code;
   return days.empty() ? unsure({relays.lacking.warning()}) : kExitFailed;
 }
 

@@ -1,6 +1,7 @@
 // sidelink ledger doubt: an operator's word on how far a loss past the cover reaches.
 #include "cli/ledger_options.h"
 #include "cli/operator_files.h"
+#include "ledger/billing/reported_loss.h"
 #include "ledger/query/silent_sites.h"
 #include "node/io/clock.h"
 
@@ -22,6 +23,22 @@ Result<Day> parse_day(const std::string& text) {
   });
 }
 
+int take_the_operators_word(const Layout& layout, Day last, const AskSite& ask) {
+  const Result<size_t> shards = record_operators_word(layout, last, ask, kShardThreads);
+  if (!shards) return unsure(shards.error());
+  if (*shards == 0) {
+    fmt::print("No loss is waiting for its last day: the ledger already has one that reaches {}.\n",
+               to_string(last));
+  } else {
+    fmt::print(
+        "Neither the relays nor this machine had seen a loss, so it is recorded on your word. In {0} shards, "
+        "the "
+        "days up to {1} stay lower bounds, unless they were closed before {1}. Later days are sure.\n",
+        *shards, to_string(last));
+  }
+  return kExitOk;
+}
+
 Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Day> instead_of) {
   const auto member =
       instead_of ? load_writer(shared.city, shared.identity) : load_operator(shared.city, shared.identity);
@@ -34,6 +51,11 @@ Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Da
   if (member->identity.credential.role == wire::Role::kReader) {
     if (const Result<> followed = witness.follow_the_operator(last, ask); !followed)
       return unsure(followed.error());
+    const Result<bool> named = is_named_anywhere(layout, last, ask, kShardThreads);
+    if (!named) return unsure(named.error());
+    if (!*named)
+      return unsure({fmt::format(
+          "no operator has named {} or a later day, and a reader's key records nothing", to_string(last))});
     fmt::print(
         "A reader's key records nothing. This machine now doubts only the days that the ledger does.\n");
     return kExitOk;
@@ -45,13 +67,9 @@ Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Da
   if (done) done = gather_shards({}, kShardThreads, name, [&](bool named) { shards += named ? 1 : 0; });
   if (!done) return unsure({done.error().message + ". Run the command again"});
   if (shards == 0 && instead_of) return fail("no loss has {} as its last day", to_string(*instead_of));
-  if (shards == 0) {
-    fmt::print("No loss is waiting for its last day.\n");
-  } else {
-    fmt::print(
-        "In {} shards, the days up to {} that were open stay lower bounds. Later days are sure again.\n",
-        shards, to_string(last));
-  }
+  if (shards == 0) return take_the_operators_word(layout, last, ask);
+  fmt::print("In {} shards, the days up to {} that were open stay lower bounds. Later days are sure again.\n",
+             shards, to_string(last));
   return kExitOk;
 }
 

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "cli/operator_files.h"
+#include "cli/sureness.h"
 #include "ledger/billing/sliced_bill.h"
-#include "ledger/query/doubts.h"
 #include "ledger/query/read.h"
 #include "ledger/query/silent_sites.h"
 #include "ledger/sqlite/archives.h"
@@ -27,27 +27,21 @@ struct Source {
   Lacking lacking{};
 };
 
-std::string joined(const std::string& one, const std::string& other) {
-  return one + (one.empty() || other.empty() ? "" : "; ") + other;
-}
-
 // Gives the bill's warning. `keep` gets its lines.
 Result<std::string> read_once(const Source& source, const Filter& filter, const Grouping& grouping,
                               const LineSink& keep) {
-  Witness witness(source.witnesses, source.layout, filter);
-  // Disks may go or return while the bill is read, so the stamps must be there both before and after.
-  const auto read = [&] {
-    Result<> done = source.witnesses.check_archives(source.layout, filter, source.ask);
-    if (done) done = witness.look(source.ask);
-    if (done) done = read_bill_in_slices(source.layout, filter, grouping, source.ask, keep, source.threads);
-    return done ? witness.look_and_stamp(source.ask) : done;
+  const auto read = [&](const Verdict& before) {
+    return before.archived.and_then([&] {
+      return read_bill_in_slices(source.layout, filter, grouping, source.ask, keep, source.threads);
+    });
   };
-  const Result<Doubts> doubts = read_with_doubts(source.layout, filter, source.ask, source.threads, read);
-  if (!doubts) return fail(doubts.error());
+  const Result<Verdict> verdict =
+      judge(source.witnesses, source.layout, source.ask, filter, Purpose::kBill, read, source.threads);
+  if (!verdict) return fail(verdict.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
-  if (doubts->half_closed && !source.is_file) return fail(being_closed(*doubts->half_closed));
-  return joined(source.doubt.empty() ? doubts->warning() : source.doubt,
-                doubts->endless ? "" : witness.warning());
+  if (const std::optional<Day> day = verdict->recorded.half_closed; day && !source.is_file)
+    return fail(being_closed(*day));
+  return source.doubt.empty() ? verdict->warning() : source.doubt;
 }
 
 Result<int> read_and_use(Source source, const Filter& filter, const Grouping& grouping, const BillUse& use) {

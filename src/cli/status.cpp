@@ -6,7 +6,9 @@
 #include "cli/command.h"
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
+#include "cli/sureness.h"
 #include "ledger/billing/sheet.h"
+#include "ledger/query/read.h"
 #include "wire/city_file.h"
 
 namespace sidelink::cli {
@@ -181,6 +183,37 @@ void print_json(const std::vector<RelayReport>& reports) {
   fmt::print("{}\n", all.dump(2, ' ', false, Json::error_handler_t::replace));
 }
 
+// Relays that are all ready may still have lost entries. It waits for no relay a second time.
+Result<Verdict> judge_the_ledger(const Options& options, const node::MemberFiles& member,
+                                 const std::vector<RelayReport>& reports) {
+  const ledger::QueryClient client(*member.city, member.identity);
+  const ledger::AskSite ask = client.ask();
+  const auto ask_if_up = [&](SiteId site, const ledger::Question& question) -> Result<ledger::Answer> {
+    const auto report = std::ranges::find(reports, site, &RelayReport::site);
+    if (report != reports.end() && !report->status) return fail(report->status.error());
+    return ask(site, question);
+  };
+  return judge(witnesses_of(options.city), client.layout(), ask_if_up, {}, Purpose::kGlance);
+}
+
+// Says whether the relays know of no loss that needs the operator. The exit code speaks only of them, so it
+// is the same on every machine.
+bool print_doubts(const Result<Verdict>& verdict, std::FILE* out) {
+  if (!verdict) {
+    fmt::print(out, "No bill of the whole fleet can be read now, since {}\n", verdict.error().message);
+    return false;
+  }
+  if (const std::optional<Day> day = verdict->recorded.half_closed)
+    fmt::print(out, "For one day, {}\n", ledger::being_closed(*day).message);
+  if (const std::string warning = verdict->warning(); !warning.empty())
+    fmt::print(out, "{}: {}\n",
+               verdict->needs_the_operator()
+                   ? "Bills are in doubt"
+                   : "Some earlier days stay in doubt, which needs nothing from you",
+               warning);
+  return !verdict->recorded.endless;
+}
+
 Result<int> run(const Options& options) {
   const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
   if (!member) return fail(member.error());
@@ -191,7 +224,9 @@ Result<int> run(const Options& options) {
   add_troubles(reports, *city);
   (options.format == "json" ? print_json : print_table)(reports);
   if (options.format != "json") print_advice(reports, *city);
-  return std::ranges::all_of(reports, &RelayReport::ready) ? kExitOk : kExitFailed;
+  const bool sound =
+      print_doubts(judge_the_ledger(options, *member, reports), options.format == "json" ? stderr : stdout);
+  return sound && std::ranges::all_of(reports, &RelayReport::ready) ? kExitOk : kExitFailed;
 }
 
 Action define(CLI::App& app) {

@@ -18,6 +18,10 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<> can_write_beside(const fs::path& file) {
+  // A running relay has its folder's lock for good, and would take the stamps with it when its disk goes.
+  if (Folder::is_in_use(file.parent_path()))
+    return fail("{} is a relay's data folder; use a copy of the city file that lies elsewhere",
+                file.parent_path().string());
   if (access(file.parent_path().c_str(), W_OK) == 0) return {};
   const std::string cause = last_error();
   return fail("{}: {}", file.parent_path().string(), cause);
@@ -73,7 +77,9 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask) const {
     looked = look_at_all();
   }
   for (const StampsSeen::Look& look : looks) {
-    if (look.doubts(filter_.day_first, filter_.day_last)) file.lost[look.shard] = look.lost;
+    if (!look.doubts(filter_.day_first, filter_.day_last)) continue;
+    file.lost[look.shard] = look.lost;
+    file.on_record[look.shard] = look.on_record;
   }
   return looked.map([&] { return std::move(looks); });
 }
@@ -87,13 +93,14 @@ Result<> Witness::look(const AskSite& ask) {
 
 // It stamps as many as it can. Several commands may run at once.
 Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping) {
-  if (Result<> writable = can_write_beside(file.path); !writable || !file.seen) return writable;
+  if (!file.seen) return {};
+  if (Result<> writable = can_write_beside(file.seen->path()); !writable) return writable;
   std::vector<Result<>> stamped(looks.size());
   std::ignore = for_each_index(looks.size(), kShardThreads, [&](size_t index) {
     stamped[index] = stamping(*file.seen, looks[index]);
     return Result<>();
   });
-  Result<> all = fleet::lock_folder(file.path.parent_path()).and_then([&](const Descriptor&) {
+  Result<> all = fleet::lock_folder(file.seen->path().parent_path()).and_then([&](const Descriptor&) {
     return file.seen->save();
   });
   for (const Result<>& each : stamped) all = all ? each : all;
@@ -117,38 +124,30 @@ Result<> Witness::look_and_stamp(const AskSite& ask) {
   return {};
 }
 
-std::string Witness::warning() const {
-  for (const auto& [path, seen, lost] : files_) {
+std::string Witness::warning(bool only_unrecorded) const {
+  for (const auto& [path, seen, lost, on_record] : files_) {
     if (!seen)
-      return fmt::format("the earlier bills cannot be compared: {}. Mend that, or move the file away",
-                         seen.error().message);
-    if (!lost.empty())
+      return fmt::format(
+          "the earlier bills cannot be compared: {}. Mend that, or move the file away, and then run "
+          "`sidelink "
+          "ledger doubt` if disks may have been lost or put back",
+          seen.error().message);
+    if (lost.size() > (only_unrecorded ? on_record.count() : 0))
       return fmt::format(
           "the relays lack the stamps that an earlier bill had, so disks were lost or put back, and no "
-          "backup "
-          "has what came after it. That puts {} shards in doubt. Bring those disks back if you can, or move "
-          "{} away if it is another city's. {}",
+          "backup has what came after it. That puts {} shards in doubt. Bring those disks back if you can, "
+          "or move {} away if it is another city's. {}",
           lost.size(), path.string(), kNameTheLastDay);
   }
   return {};
 }
 
-Result<> Witness::vouch(const AskSite& ask) {
-  if (Result<> looked = look_and_stamp(ask); !looked) return looked;
-  for (auto& [path, seen, lost] : files_) {
-    for (auto shard = lost.begin(); shard != lost.end();) {
-      const Result<Losses> recorded = read_losses(layout_, shard->first, ask);
-      if (!recorded) return fail(recorded.error());
-      shard = recorded->await_a_last_day(layout_) ? lost.erase(shard) : std::next(shard);
-    }
-  }
-  return warning().empty() ? Result<>() : fail("the ledger cannot be sure: {}", warning());
-}
-
 std::vector<Row> Witness::unrecorded_losses() const {
   std::vector<Row> rows;
   for (const File& file : files_) {
-    for (const auto& [shard, lost] : file.lost) std::ranges::copy(lost.rows(), std::back_inserter(rows));
+    for (const auto& [shard, lost] : file.lost) {
+      if (!file.on_record[shard]) std::ranges::copy(lost.rows(), std::back_inserter(rows));
+    }
   }
   normalize(rows);
   return rows;
@@ -170,21 +169,10 @@ Result<> Witness::stamp_every_shard(const AskSite& ask, const Stamping& stamping
     if (!file.seen) return fail("{}", warning());
     const Result<Looks> looks = look(file, ask);
     if (!looks) return fail(looks.error());
-    if (file.lost.empty() && !can_write_beside(file.path)) continue;
+    if (file.lost.empty() && !can_write_beside(file.seen->path())) continue;
     if (Result<> stamped = stamp(file, *looks, stamping); !stamped) return stamped;
   }
   return {};
-}
-
-Result<> check_before_close(const Layout& layout, const AskSite& ask, const Witnesses& witnesses,
-                            const Filter& days, const fs::path& archives) {
-  for (const fs::path& folder : witnesses.archives) {
-    if (std::error_code error; fs::equivalent(archives, folder, error)) continue;
-    if (Result<> restored = check_archives_restored(layout, folder, ask, kShardThreads, days.left_out);
-        !restored)
-      return restored;
-  }
-  return Witness(witnesses, layout, days).vouch(ask);
 }
 
 }  // namespace sidelink::cli

@@ -25,11 +25,10 @@ class Witness {
 
   Result<> look(const ledger::AskSite& ask);
   Result<> look_and_stamp(const ledger::AskSite& ask);
-  std::string warning() const;  // empty if no look has put those days in doubt
-
-  // Before a backup or a close, whose results outlast the warning. It stamps too, and fails if those days are
-  // in a doubt of which the ledger has no record.
-  Result<> vouch(const ledger::AskSite& ask);
+  // Empty if no look has put those days in doubt. The second passes over shards whose every open day the
+  // ledger doubts by itself.
+  std::string warning() const { return warning(false); }
+  std::string unrecorded_warning() const { return warning(true); }
   std::vector<ledger::Row> unrecorded_losses() const;
 
   // Records in the ledger each loss that it finds, for good.
@@ -42,10 +41,12 @@ class Witness {
     std::filesystem::path path;
     Result<ledger::StampsSeen> seen;
     std::map<ledger::Shard, ledger::Losses> lost{};  // as far as it touches those days
+    ledger::ShardSet on_record{};
   };
   using Looks = std::vector<ledger::StampsSeen::Look>;
   using Stamping = std::function<Result<>(ledger::StampsSeen&, const ledger::StampsSeen::Look&)>;
 
+  std::string warning(bool only_unrecorded) const;
   Result<Looks> look(File& file, const ledger::AskSite& ask) const;
   static Result<> stamp(File& file, const Looks& looks, const Stamping& stamping);
   Result<> stamp_every_shard(const ledger::AskSite& ask, const Stamping& stamping);
@@ -54,11 +55,5 @@ class Witness {
   const ledger::Filter filter_;
   std::vector<File> files_;
 };
-
-// Fails if the witnesses show that the relays lack bytes of those days, or if that cannot be found out.
-// `archives` is the folder that the close writes to, and checks by itself.
-Result<> check_before_close(const ledger::Layout& layout, const ledger::AskSite& ask,
-                            const Witnesses& witnesses, const ledger::Filter& days,
-                            const std::filesystem::path& archives);
 
 }  // namespace sidelink::cli

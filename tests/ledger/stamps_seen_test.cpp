@@ -57,10 +57,10 @@ class Stamps : public Closing {
     ASSERT_TRUE(comes_up(city_, 10s));
   }
   // As release 0.5.0 wrote them.
-  void note_old_sums(const std::map<int, uint64_t>& by_day) {
+  void note_old_sums(const std::map<int, uint64_t>& by_day, const std::string& finer = {}) {
     std::string text =
         "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
-    text += fmt::format("legs {} {} 12345 100\n", to_string(day(0)), kShard);
+    text += finer;
     for (const auto& [on, bytes] : by_day) {
       std::array<uint64_t, kShards> shards{};
       shards[kShard] = bytes;
@@ -460,6 +460,81 @@ TEST_F(Stamps, TakeOverFromSumsThatAgree) {
   EXPECT_FALSE(doubts());
   std::ofstream(folder_ / "bills-seen.txt", std::ios::app) << "0";
   EXPECT_FALSE(StampsSeen::load(folder_ / "other"));
+}
+
+TEST_F(Stamps, LaterBytesHideNoLossFromTheLastReleasesFinerSums) {
+  close_now(0);
+  const LedgerEntry late = count(0, Side::kCar, 10, 0);
+  const LedgerEntry own = count(1, Side::kCar, 100, 0);
+  save({late, own, count(1, Side::kCar, 5000, 0, 2), count(kUndated, Side::kCar, 7, 0)});
+  const auto stream = [](const LedgerEntry& entry) { return mix(mix(raw(entry.key.stream)) + raw(kCar)); };
+  const auto line = [](const char* kind, int on, uint64_t first, uint64_t second) {
+    return fmt::format("{} {} {} {} {}\n", kind, to_string(day(on)), kShard, first, second);
+  };
+  for (const uint64_t lost : {0, 1}) {
+    for (const std::string& finer :
+         {line("legs", 1, mix(stream(own)), 100 + lost), line("streams", 1, stream(own), 100 + lost),
+          line("legs", 0, mix(stream(late)), 10 + lost), line("cars", 1, raw(kCar), 5100 + lost),
+          line("adjustments", 1, 10 + lost, 7), line("adjustments", 1, 10, 7 + lost)}) {
+      std::filesystem::remove(folder_ / "ours");
+      note_old_sums({{1, 101}}, finer);
+      EXPECT_EQ(doubts(), lost > 0) << finer;
+    }
+  }
+}
+
+TEST_F(Stamps, SumsThatFallShortPutTheOtherShardsInDoubtButNotTheirClosedDays) {
+  const Shard other = kShard ^ 1;
+  ASSERT_TRUE(close_days(layout_, other, std::array{day(0)}, city_.entropy, city_.ask()).value());
+  note_old_sums({{1, 100}}, fmt::format("cars {} {} {} 100\n", to_string(day(1)), kShard, raw(kCar)));
+  StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+  EXPECT_TRUE(seen.look(layout_, kShard, city_.ask()).value().unnoticed);
+  EXPECT_TRUE(seen.shows_a_loss_elsewhere(layout_, other, city_.ask(), 1));
+  seen.doubt_every_shard();
+  const StampsSeen::Look look = seen.look(layout_, other, city_.ask()).value();
+  EXPECT_FALSE(look.doubts(day(0), day(0)));
+  EXPECT_TRUE(look.doubts(day(1), day(1)));
+}
+
+TEST_F(Stamps, ALinkedFileStaysBehindItsLinkAndIsMissedIfItIsGone) {
+  EXPECT_FALSE(doubts());
+  std::filesystem::rename(folder_ / "ours", folder_ / "far");
+  std::filesystem::create_symlink("far", folder_ / "ours");
+  const Disks older = snapshot();
+  EXPECT_FALSE(doubts());
+  put_back(older);
+  EXPECT_TRUE(doubts(0, 99, "far"));
+  std::filesystem::remove(folder_ / "far");
+  EXPECT_FALSE(StampsSeen::load(folder_ / "ours"));
+}
+
+TEST_F(Stamps, ABillThatOverlapsTheNamingOfTheDayDoesNotUndoIt) {
+  for (const int on : {0, 1}) {
+    EXPECT_FALSE(doubts(on));
+    put_back({});
+    StampsSeen bill = StampsSeen::load(folder_ / "ours").value();
+    StampsSeen naming = bill;
+    ASSERT_TRUE(bill.note(layout_, bill.look(layout_, kShard, city_.ask()).value(), city_.ask()));
+    ASSERT_TRUE(naming.stamp(layout_, naming.look(layout_, kShard, city_.ask()).value(), city_.ask()));
+    ASSERT_TRUE(on == 0 ? naming.save() && bill.save() : bill.save() && naming.save());
+    ASSERT_TRUE(name_last_day(layout_, kShard, day(on), {}, city_.ask()));
+    EXPECT_TRUE(doubts(on, on));
+    EXPECT_FALSE(doubts(on + 1));
+  }
+}
+
+TEST_F(Stamps, ARecordedLossVouchesForTheDaysThatWereClosedBeforeItAndNoLaterOnes) {
+  EXPECT_FALSE(doubts(0, 99, "office"));
+  close_now(0);
+  const Disks older = snapshot();
+  EXPECT_FALSE(doubts());
+  auto backup = older.at(layout_.homes(kShard)[kShard % 5]).totals;
+  erase_if(backup, [](const auto& row) { return is_stamp(row.first); });
+  lose_every_disk_and_restore(city_, backup);
+  name_the_day(1);
+  close_now(5);  // for all that the office knows, after a second loss
+  EXPECT_FALSE(doubts(0, 0, "office"));
+  for (const int on : {1, 5}) EXPECT_TRUE(doubts(on, on, "office")) << on;
 }
 
 TEST_F(Stamps, WithinTheCoverNothingRaisesADoubt) {

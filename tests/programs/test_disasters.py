@@ -89,3 +89,79 @@ class DisasterTest(ChangingFleet):
         self.assertIn("another fleet's ledger", self.sidelink("relay", "--config=relay-0.toml", expect=2))
         for name in "ledger.db", "ledger.db-wal":
             self.assertTrue((data / name).read_bytes() == (first / "data/relay-0" / name).read_bytes())
+
+    def test_the_manuals_steps_restore_a_changed_fleet_for_every_machine(self) -> None:
+        self.found(sites=4, cars=4)
+        stale = self.machine("etc")
+        self.sidelink("site", "retire", "3")
+        self.sidelink("apply")
+        retired = self.running.pop(3)
+        self.settle()
+        retired.stop()
+        self.sidelink("enrol", "reader", "1")
+        self.sidelink("apply")
+        timer, office, desk = (self.machine(name) for name in ("timer", "office", "desk"))
+        close = ("ledger", "close", "--older-than=1", "--archive=timer/archive", timer)
+        self.stop_relays()
+        self.start_relays_on(0)
+        self.drive(0)
+        for machine in office, desk:
+            self.billed(machine)
+        self.stop_relays()
+        self.start_relays_on(2)
+        self.sidelink("ledger", "backup", "all.db", timer)
+        self.sidelink(*close)
+        closed = self.billed(timer, f"--day={date(0)}")
+        self.drive(0)
+
+        self.stop_relays(lose_disks=True)
+        for site, relay in self.running.items():
+            for file in "all.db", *map(str, self.folder.glob("timer/archive/*.db")):
+                self.restore(file, site, stale)
+            relay.start()
+        self.sidelink("recover", "--without=3", "--accept-loss")
+        self.assertIn("ledger doubt --until", self.sidelink("status", office, expect=1))
+        self.sidelink(*close, expect=1)
+        for options in [timer], [office], [desk, "--identity=reader-1.key"]:
+            self.sidelink("ledger", "doubt", f"--until={date(2)}", *options)
+        for machine in timer, office, desk, self.machine("new"):
+            self.assertEqual(self.billed(machine, f"--day={date(0)}"), closed)
+            self.lower_bound(machine, f"--day={date(2)}")
+            self.billed(machine, f"--day={date(3)}")
+        self.sidelink(*close)
+        self.settle()
+        self.sidelink("status", office)
+
+    def test_a_loss_that_only_this_machine_has_seen_is_told_by_status_the_timer_and_a_backup(self) -> None:
+        self.found(sites=1, cars=2)
+        self.sidelink("ledger", "close", "--older-than=1")
+        self.stop_relays(lose_disks=True)
+        self.start_relays_on(0)
+        self.assertIn("disks were lost", self.sidelink("status"))
+        self.sidelink("ledger", "close", "--older-than=1", expect=1)
+        (self.folder / "stamps-seen").write_text("damaged")
+        self.sidelink("ledger", "backup", "all.db", expect=1)
+        self.lower_bound("--backup=all.db", "--car=1")
+        self.stop_relays()
+        self.restore("all.db", 0, expect=1)
+
+    def test_a_loss_that_only_the_operator_knows_of_is_recorded(self) -> None:
+        self.found(sites=1, cars=2)
+        self.stop_relays()
+        self.start_relays_on(1)
+        self.sidelink("ledger", "close", date(0))
+        self.stop_relays(lose_disks=True)
+        self.restore(f"archive/{date(0)}.db", 0)
+        self.start_relays_on(3)
+        new = self.machine("new")
+        self.sidelink("ledger", "close", date(1), new)
+        for said in "on your word", "already has one":
+            self.assertIn(said, self.sidelink("ledger", "doubt", f"--until={date(2)}", new))
+        for day, code in enumerate((0, 1, 1, 0)):
+            self.sidelink("ledger", f"--day={date(day)}", "--car=1", new, expect=code)
+
+    def test_a_bill_ends_though_its_city_file_is_in_a_running_relays_folder(self) -> None:
+        self.found(sites=1, cars=2)
+        shutil.copy(self.folder / "city.toml", self.folder / "data/relay-0")
+        self.billed("--city=data/relay-0/city.toml")
+        self.assertFalse((self.folder / "data/relay-0/stamps-seen").exists())

@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "base/random.h"
+#include "ledger/billing/reported_loss.h"
 #include "ledger/query/read.h"
 #include "wire/keys.h"
 
@@ -32,17 +33,11 @@ uint64_t hash_of_place(const std::filesystem::path& path) {
   return ByteReader(wire::sha256(bytes_of(place))).get<uint64_t>();
 }
 
-// It touches each day that `was_closed` does not vouch for.
-Losses new_loss(Shard shard, const ClosedDays& days,
-                const std::function<bool(StreamId statement)>& was_closed) {
-  std::vector<Day> open;
-  for (const StreamId statement : days.statements({}, kNoDay)) {
-    if (!was_closed(statement)) open.push_back(day_of(statement));
-  }
-  const Row loss = emptied_row(shard, kNoSite, SystemEntropy().next());
-  std::vector<Row> rows = Losses({loss}).still_open(open, days);
-  rows.push_back(loss);
-  return Losses(std::move(rows));
+// The events also count how often a shard's stamps have been given up.
+uint64_t next_giving_up(const std::set<uint64_t>& events) {
+  uint64_t count = 1;
+  while (events.contains(count)) ++count;
+  return count;
 }
 
 template <typename Id>
@@ -77,15 +72,22 @@ void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout,
 
 Result<StampsSeen> StampsSeen::load(const std::filesystem::path& path) {
   StampsSeen seen;
-  seen.path_ = path;
+  std::error_code error;
+  seen.path_ = std::filesystem::is_symlink(path, error) ? std::filesystem::canonical(path, error) : path;
+  if (seen.path_.empty())
+    return fail("{}: it is a link that leads to no file: {}", path.string(), error.message());
   seen.random_ = SystemEntropy().next();
   if (const Result<> read = seen.read_file(); !read) return fail(read.error());
   seen.machine_ = seen.random_ ^ hash_of_place(path);
-  if (std::ranges::none_of(seen.shards_, [](const Seen& shard) { return shard.stamps.empty(); })) return seen;
+  if (std::ranges::all_of(seen.shards_, is_stamped)) return seen;
   return OldSums::load(path.parent_path() / "bills-seen.txt").map([&](OldSums sums) {
     seen.old_sums_ = std::move(sums);
     return std::move(seen);
   });
+}
+
+bool StampsSeen::is_stamped(const Seen& shard) {
+  return shard.stamps.size() > shard.stamps.count(kNeverWritten);
 }
 
 Result<> StampsSeen::read_file() {
@@ -127,9 +129,12 @@ Result<> StampsSeen::save() const {
   for (size_t shard = 0; shard < kShards; ++shard) {
     auto& [stamps, statements, events] = all.shards_[shard];
     const auto& [added, given_up] = changes_[shard];
+    // Another command has recorded the loss of the stamps that this one missed.
+    const bool outdated = next_giving_up(events) > next_giving_up(shards_[shard].events);
     for (const auto& [name, stamp] : given_up.stamps) stamps.erase(name);
     for (const StreamId statement : given_up.statements) statements.erase(statement);
     for (const auto& [name, stamp] : added.stamps) {
+      if (name == kNeverWritten && outdated) continue;
       if (stamp.count > stamps[name].count) stamps[name] = stamp;
     }
     statements.insert(added.statements.begin(), added.statements.end());
@@ -174,11 +179,32 @@ bool StampsSeen::shows_a_loss(Shard shard, const std::vector<Row>& stamps) const
   return false;
 }
 
-Result<bool> StampsSeen::is_unnoticed(const Layout& layout, Shard shard, const AskSite& ask) const {
-  const auto is_old = [&](const Loss& loss) { return shards_[shard].events.contains(id_of(loss)); };
-  return read_losses(layout, shard, ask).map([&](const Losses& recorded) {
-    return std::ranges::all_of(recorded.all(), is_old);
+std::set<Loss> StampsSeen::new_among(Shard shard, const Losses& recorded) const {
+  std::set<Loss> losses = recorded.all();
+  std::erase_if(losses, [&](const Loss& loss) { return shards_[shard].events.contains(id_of(loss)); });
+  return losses;
+}
+
+// If a loss has been recorded since this machine last looked, that record knows of later closes than it does.
+Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, Day sound_before,
+                                               const AskSite& ask) const {
+  const Result<Losses> recorded = read_losses(layout, look.shard, ask);
+  if (!recorded) return fail(recorded.error());
+  std::set<Loss> news = new_among(look.shard, *recorded);
+  look.unnoticed = news.empty();
+  look.on_record = recorded->await_a_last_day(layout);
+  for (const Loss& loss : recorded->made_up(layout)) news.erase(loss);
+  const auto touch = [&](Day first, Day last) {
+    return std::ranges::any_of(
+        news, [&](const Loss& loss) { return recorded->touches(loss, look.days, first, last); });
+  };
+  look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
+    const Day day = statement.day;
+    // A record says nothing of the days beyond its reach.
+    return day < sound_before || shards_[look.shard].statements.contains(statement.id()) ||
+           (!touch(day, day) && touch(day, Filter().day_last));
   });
+  return look;
 }
 
 // The days are read first, so that stamps which are still there vouch for their statements.
@@ -210,30 +236,25 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
                                     seen.stamps.contains(next) ? seen.stamps.at(next).count : 0);
 
   add_beginnings(look.events, *rows);
-  if (shows_a_loss(shard, *rows)) {
-    look.lost =
-        new_loss(shard, look.days, [&](StreamId statement) { return seen.statements.contains(statement); });
-    return is_unnoticed(layout, shard, ask).map([&](bool unnoticed) {
-      look.unnoticed = unnoticed;
-      return std::move(look);
-    });
-  }
-  if (!seen.stamps.empty()) return look;
-  return old_sums_.first_short_day(layout, shard, look.days, ask).map([&](std::optional<Day> day) {
-    if (day)
-      look.lost = new_loss(shard, look.days, [&](StreamId statement) { return day_of(statement) < *day; });
-    return std::move(look);
-  });
+  const bool missed = shows_a_loss(shard, *rows);
+  if (is_stamped(seen)) return missed ? with_loss(layout, std::move(look), {}, ask) : look;
+  const Result<std::optional<Day>> short_day = old_sums_.first_short_day(layout, shard, look.days, ask);
+  if (!short_day) return fail(short_day.error());
+  if (!missed && !*short_day) return look;
+  return with_loss(layout, std::move(look),
+                   std::min(short_day->value_or(kLastPlausibleDay), old_sums_.first_running_day()), ask);
 }
 
 bool StampsSeen::shows_a_loss_elsewhere(const Layout& layout, Shard shard, const AskSite& ask,
                                         size_t threads) const {
   return !for_each_shard({}, threads, [&](Shard other) -> Result<> {
-    if (other == shard || shards_[other].stamps.empty()) return {};
-    const Result<std::vector<Row>> stamps = read_stamps(layout, other, ask);
-    if (stamps && shows_a_loss(other, *stamps) && is_unnoticed(layout, other, ask).value_or(false))
-      return fail("one is enough");
-    return {};
+    const auto misses_a_stamp = [&](const std::vector<Row>& stamps) { return shows_a_loss(other, stamps); };
+    if (other == shard ||
+        (shards_[other].stamps.empty() ? old_sums_.empty()
+                                       : read_stamps(layout, other, ask).map(misses_a_stamp) != true))
+      return {};
+    const Result<Look> closer = look(layout, other, ask);
+    return closer && closer->unnoticed ? fail("one is enough") : Result<>();
   });
 }
 
@@ -306,8 +327,12 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   auto& [added, given_up] = changes_[look.shard];
   added.stamps.erase(kNeverWritten);
   added.stamps[stamp_name(look.next_stamp.key)] = {look.next_stamp.up, took_it};
-  if (!look.lost.rows().empty()) given_up.stamps = shards_[look.shard].stamps;
   added.events = look.events;
+  if (!look.lost.rows().empty()) {
+    given_up.stamps = shards_[look.shard].stamps;
+    given_up.stamps.try_emplace(kNeverWritten);
+    added.events.insert(next_giving_up(shards_[look.shard].events));
+  }
   // Stamps come and go while the disks of an accepted loss are being copied.
   const std::set<Loss> made_up = losses->made_up(layout);
   for (const Loss& loss : losses->all()) {

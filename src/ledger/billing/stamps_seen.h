@@ -25,8 +25,10 @@ namespace sidelink::ledger {
 // Threads may work on different shards at once.
 class StampsSeen {
  public:
-  // A file that is missing has seen nothing. One that is damaged or cannot be read is an error.
+  // A file that is missing has seen nothing. One that is damaged or cannot be read is an error, and so is a
+  // link to none, as to a disk that is not mounted.
   static Result<StampsSeen> load(const std::filesystem::path& path);
+  const std::filesystem::path& path() const { return path_; }  // behind any link
   // Adds what has changed to the file as it is now. The caller keeps other writers out.
   Result<> save() const;
 
@@ -40,6 +42,7 @@ class StampsSeen {
     std::set<uint64_t> events{};
     // The relays have noticed nothing here, so their silence about other shards means nothing either.
     bool unnoticed = false;
+    bool on_record = false;  // the ledger doubts every open day anyway
 
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
@@ -74,7 +77,9 @@ class StampsSeen {
   Result<std::vector<Row>> read_stamps(const Layout& layout, Shard shard, const AskSite& ask,
                                        std::set<RowKey> keys = {}) const;
   bool shows_a_loss(Shard shard, const std::vector<Row>& stamps) const;
-  Result<bool> is_unnoticed(const Layout& layout, Shard shard, const AskSite& ask) const;
+  static bool is_stamped(const Seen& shard);
+  std::set<Loss> new_among(Shard shard, const Losses& recorded) const;
+  Result<Look> with_loss(const Layout& layout, Look look, Day sound_before, const AskSite& ask) const;
   Result<> read_file();
   Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask,
                  int looks = 1);

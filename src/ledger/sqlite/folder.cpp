@@ -54,6 +54,13 @@ Result<Folder> Folder::claim(const fs::path& path, bool* disk_fault) {
   return folder;
 }
 
+// The operator's commands lock folders in the same way, but only for a moment.
+bool Folder::is_in_use(const fs::path& path) {
+  if (std::error_code error; !fs::exists(file_in(path).string() + "-wal", error)) return false;
+  const Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return folder && flock(folder.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
 Result<fs::path> Folder::set_file_aside() const {
   std::error_code error;
   fs::path aside;

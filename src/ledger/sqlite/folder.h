@@ -25,6 +25,7 @@ class Folder {
  public:
   // Makes it if it is missing. `disk_fault` is set if it fails only because the disk is full or failing.
   static Result<Folder> claim(const std::filesystem::path& path, bool* disk_fault = nullptr);
+  static bool is_in_use(const std::filesystem::path& path);  // by a relay, or a restore
 
   static std::filesystem::path file_in(const std::filesystem::path& path) { return path / "ledger.db"; }
   std::filesystem::path file() const { return file_in(path_); }

@@ -1,0 +1,54 @@
+#include "cli/sureness.h"
+
+#include <absl/strings/strip.h>
+
+namespace sidelink::cli {
+
+using namespace ledger;
+
+namespace {
+
+constexpr const char* kUnsure = "the ledger cannot be sure: ";
+
+}  // namespace
+
+std::string joined(const std::string& one, const std::string& other) {
+  return one + (one.empty() || other.empty() ? "" : "; ") + other;
+}
+
+std::string Verdict::warning() const {
+  const std::string lacking(archived ? "" : absl::StripPrefix(archived.error().message, kUnsure));
+  return joined(lacking, joined(recorded.warning(), recorded.endless ? unrecorded : witnessed));
+}
+
+Result<> Verdict::vouched() const {
+  return unrecorded.empty() ? archived : fail("{}{}", kUnsure, unrecorded);
+}
+
+// Disks may go or return during the reading, so the stamps must be there both before and after it.
+Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const AskSite& ask, Filter filter,
+                      Purpose purpose, const Reading& read, size_t threads) {
+  filter.due_is_stated |= purpose != Purpose::kBill;
+  Witness witness(witnesses, layout, filter);
+  Verdict verdict{.archived = witnesses.check_archives(layout, filter, ask)};
+  const auto look = [&](bool stamps) {
+    return (stamps ? witness.look_and_stamp(ask) : witness.look(ask)).map([&] {
+      verdict.witnessed = witness.warning();
+      verdict.unrecorded = witness.unrecorded_warning();
+      verdict.unrecorded_losses = witness.unrecorded_losses();
+    });
+  };
+  const auto read_between_looks = [&] {
+    Result<> done = read ? look(false).and_then([&] { return read(verdict); }) : Result<>();
+    // A loss that was seen is remembered even if it has stopped the reading.
+    if (!done && verdict.witnessed.empty()) return done;
+    const Result<> looked = look(purpose != Purpose::kGlance);
+    return done ? looked : done;
+  };
+  return read_with_doubts(layout, filter, ask, threads, read_between_looks).map([&](Doubts doubts) {
+    verdict.recorded = std::move(doubts);
+    return std::move(verdict);
+  });
+}
+
+}  // namespace sidelink::cli

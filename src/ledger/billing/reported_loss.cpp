@@ -1,0 +1,63 @@
+#include "ledger/billing/reported_loss.h"
+
+#include "ledger/query/read.h"
+
+namespace sidelink::ledger {
+
+Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
+                     const std::function<bool(const Proposal&)>& was_closed) {
+  std::vector<Day> open;
+  for (const Proposal& statement : days.standing({}, kNoDay)) {
+    if (!was_closed(statement)) open.push_back(statement.day);
+  }
+  const Row loss = emptied_row(shard, kNoSite, random);
+  std::vector<Row> rows = Losses({loss}).still_open(open, days);
+  rows.push_back(loss);
+  return Losses(std::move(rows));
+}
+
+Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
+  bool named = false;
+  const auto read = [&](Shard shard) { return read_losses(layout, shard, ask); };
+  const auto note = [&](const Losses& losses) { named |= losses.named_as_far_as(layout, last); };
+  return gather_shards({}, threads, read, note).map([&] { return named; });
+}
+
+// The day names the loss, so a run that was interrupted is finished by the next.
+Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
+  const uint64_t name = mix(static_cast<uint64_t>(last.time_since_epoch().count()));
+  const Loss word = *Losses({emptied_row(0, kNoSite, name)}).all().begin();
+  Filter lacking;
+  bool named = false;
+  std::optional<Day> made_up;
+  const auto read = [&](Shard shard) { return read_losses(layout, shard, ask); };
+  const auto note = [&](const Losses& losses) {
+    if (losses.all().contains(word)) lacking.left_out.set(losses.rows().front().key.shard());
+    named |= losses.named_as_far_as(layout, last);
+    for (const Loss& loss : losses.made_up(layout)) {
+      if (day_of(loss.when) >= last) made_up = day_of(loss.when);
+    }
+  };
+  if (const Result<> known = gather_shards({}, threads, read, note); !known) return fail(known.error());
+  if (lacking.left_out.none() && named) return 0;
+  if (lacking.left_out.none() && made_up)
+    return fail(
+        "nothing is recorded, since the loss that was accepted on {} has been made up. If other disks were "
+        "lost, "
+        "name a later day than that",
+        to_string(*made_up));
+  const auto record = [&](Shard shard) {
+    return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
+      const Losses loss = reported_loss(shard, name, days, [&](const Proposal& statement) {
+        return statement.manifest && day_of(statement.manifest->made) < last;
+      });
+      std::vector<Row> rows = loss.naming(last, std::nullopt, days);
+      rows.insert(rows.end(), loss.rows().begin(), loss.rows().end());
+      normalize(rows);
+      return write_rows(layout, shard, rows, ask);
+    });
+  };
+  return for_each_shard(lacking, threads, record).map([&] { return kShards - lacking.left_out.count(); });
+}
+
+}  // namespace sidelink::ledger

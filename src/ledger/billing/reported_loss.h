@@ -1,0 +1,19 @@
+// Losses that no relay has recorded, but that an operator's machine has seen, or an operator knows of.
+#pragma once
+
+#include "ledger/query/losses.h"
+
+namespace sidelink::ledger {
+
+// It touches each day that `was_closed` does not vouch for.
+Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
+                     const std::function<bool(const Proposal&)>& was_closed);
+
+// Whether the ledger has a loss with that last day, or a later one, in any shard.
+Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& ask, size_t threads);
+
+// For when no loss is waiting for that last day. Unless the word only repeats an earlier one, this records a
+// loss in every shard, and gives their number. It spares the statements that were made before that day.
+Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSite& ask, size_t threads);
+
+}  // namespace sidelink::ledger
