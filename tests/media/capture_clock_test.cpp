@@ -67,6 +67,25 @@ TEST(CaptureClock, FollowsACameraWhoseClockDriftsForAnHour) {
   }
 }
 
+TEST(KnownBugOfCameraClocks, VideoReturnsAfterTheWallClockStepsBack) {
+  const auto stepped = [](int n) { return nominal(n) - (n >= 200 ? 25 : 0) - (n >= 500 ? 30 : 0); };
+  const std::vector<double> all = ages(2400, nominal, stepped, {}, Reports{stepped, stepped});
+  ASSERT_LT(all[199], 5);
+  known_bug([&] { EXPECT_LT(most_from(all, 800), 20); });
+}
+
+// They say that frames arrive 200 ms before their capture, as those of ffmpeg can.
+TEST(KnownBugOfCameraClocks, ImpossibleReportsVouchForNoFrame) {
+  CaptureClock clock;
+  for (int n = 0; n < 300; ++n) {
+    const Instant arrived{from_ms(nominal(n))};
+    clock.time_of(ticks(nominal(n)), arrived);
+    const auto wall = static_cast<uint64_t>(std::ldexp(3.9e9 + nominal(n) / 1e3, 32));
+    if (n % 150 == 10) clock.on_report({0, wall, ticks(nominal(n) - 205), arrived});
+  }
+  known_bug([&] { EXPECT_NE(clock.doubt(), ""); });
+}
+
 TEST(CaptureClock, ABacklogIsStale) {
   const auto backlog = [](int n) { return n < 10 ? nominal(n) : std::max(nominal(n), 3000.0 + n * 10); };
   for (int n = 0; const double age : ages(200, backlog)) {

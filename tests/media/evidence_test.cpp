@@ -2,9 +2,11 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "media/display/drawing.h"
 #include "media/picture/liveness.h"
 #include "media/picture/raw_picture.h"
 #include "media/sources/road.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -106,6 +108,45 @@ TEST(Evidence, ADirectSensorsReplayIsKnownAtAnotherSize) {
     for (size_t n = 0; n < 40; ++n)
       ASSERT_EQ(second.judge(fitted(scene[n], fitter), at(n), {.direct = true}) == Life::kLive, n >= 20) << n;
   }
+}
+
+// How many pictures of a frozen camera are live, after the first 200 ms.
+int live_of_frozen(const Picture& scene, const std::function<void(Picture&)>& add) {
+  Liveness liveness;
+  int live = 0;
+  for (size_t n = 0; n < 40; ++n) {
+    Picture picture = scene;
+    add(picture);
+    live += liveness.judge(picture, at(n), {}) == Life::kLive && n > 6 ? 1 : 0;
+  }
+  return live;
+}
+
+TEST(KnownBugOfEvidence, HeavyNoiseOnADimFrozenSceneIsNoLife) {
+  Picture dusk = road(1)[0];
+  for (uint8_t& sample : dusk.bytes()) sample = static_cast<uint8_t>(40 + sample / 12);
+  SeededEntropy entropy(1);
+  const auto live_under = [&](uint64_t levels) {
+    return live_of_frozen(dusk, [&](Picture& picture) {
+      for (uint8_t& sample : picture.bytes())
+        sample = static_cast<uint8_t>(sample + entropy.next() % (2 * levels + 1) - levels);
+    });
+  };
+  ASSERT_EQ(live_under(2), 0);
+  known_bug([&] { EXPECT_EQ(live_under(24), 0); });
+}
+
+TEST(KnownBugOfEvidence, FourLinesOfPrintWithinAQuarterOfTheRowsAreNoLife) {
+  SeededEntropy entropy(1);
+  const auto live_under = [&](std::initializer_list<uint16_t> tops) {
+    return live_of_frozen(road(1)[0], [&](Picture& picture) {
+      for (const uint16_t top : tops)
+        for (uint16_t x = 0; x < 320; x += 8)
+          fill(picture, {x, top, 8, 20}, {static_cast<uint8_t>(entropy.next()), 128, 128});
+    });
+  };
+  ASSERT_EQ(live_under({14, 34, 54, 74}), 0);
+  known_bug([&] { EXPECT_EQ(live_under({14, 94, 254, 326}), 0); });
 }
 
 }  // namespace

@@ -206,6 +206,13 @@ TEST(RtpDecoder, IntraRefreshIsJoinedOnceThePictureIsRight) {
   EXPECT_GT(outcome.shown.at(0), 10U);
 }
 
+TEST(RtpDecoder, IntraRefreshThatIsJoinedAtFrameNumberZeroShowsNoDamage) {
+  Film film = shoot(CameraCodec::kH264, "intra-refresh=1:ref=1:keyint=8");
+  for (size_t i = 0; i < 12; ++i) film.frames[i].clear();
+  const Outcome outcome = decode({}, send(film), 39);
+  EXPECT_THAT(shown(outcome, film), Contains(39));
+}
+
 TEST(RtpDecoder, OfAStreamWithBFramesTheOthersAreShown) {
   const Outcome outcome = decode({}, send(shoot(CameraCodec::kH264, "bframes=1:b-adapt=0:b-pyramid=none")));
   EXPECT_THAT(outcome.shown, testing::SizeIs(testing::Ge(18U)));

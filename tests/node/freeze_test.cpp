@@ -32,6 +32,13 @@ TEST(FreezeJudge, ASpeedThatIsLateToFallCostsACarAtALightOnlyThatMoment) {
   EXPECT_EQ(verdicts(judge, {3, 0, 1, 0}), "F...");
 }
 
+TEST(FreezeJudge, TwoFixesShowThatASlowCarMovesHoweverLateTheyCome) {
+  FreezeJudge judge;
+  judge.frozen(Pose{.speed = 3, .at = Instant{1s}}, Instant{1400ms});
+  for (Instant at{2s}; at < Instant{9s}; at += 1s)
+    EXPECT_TRUE(judge.frozen(Pose{.speed = 3, .at = at}, at + 400ms));
+}
+
 TEST(FrozenWarning, TravelsWithItsFrame) {
   for (const Narrowing cause : {Narrowing::kNone, Narrowing::kSlowRadio}) {
     const Coverage coverage{.cause = cause, .still = true};

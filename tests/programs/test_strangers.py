@@ -114,6 +114,17 @@ class Strangers(CameraTest):
         subprocess.check_call(["sh", "-ec", f"ip link delete {NEAR}; {CABLE}"])
         screen.await_more(20)
 
+    def test_a_multicast_camera_is_joined_again_when_its_link_returns_with_the_same_index(self) -> None:
+        self.make_room_for_cameras()
+        subprocess.check_call(["sh", "-ec", CABLE.replace(f"add {NEAR}", f"add {NEAR} index 500")])
+        self.start_cars(f'rtp = "239.1.1.1:{self.port}"\nrtp_from = "10.54.0.2"')
+        self.film_at("10.54.0.2", "239.1.1.1")
+        self.open_screen().await_more(20)
+        subprocess.check_call(["sh", "-ec", f"""ip link set {NEAR} netns {SPACE}
+            ip -n {SPACE} link set {NEAR} netns $$
+            ip address add 10.54.0.1/24 dev {NEAR}; ip link set {NEAR} up"""])
+        self.receiver.await_more("frames_received_total", 20)
+
     def test_a_host_that_is_not_named_must_be_alone_on_a_private_link(self) -> None:
         self.make_room_for_cameras()
         subprocess.check_call(["sh", "-ec", CABLE + "; ip route add 10.54.1.0/24 via 10.54.0.2"])

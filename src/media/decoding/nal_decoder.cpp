@@ -127,9 +127,13 @@ Result<> NalDecoder::begin_picture(const SliceKind& kind) {
     if (!admitted && refused_) return fail("{}", kSlicesWithSao);
     if (!admitted) return fail("{}", opening ? kSetsLost : "waiting for a key frame");
     if (Result<> started = start_decoder(kind, recovery_point); !started) return started;
-    recovering_ = kind.key ? 0 : *h264::parse_recovery_point(recovery_point);
     right_from_ = kNever;
+    sweeps_ = 0;
   }
+  if (opening && right_from_ == kNever && ++sweeps_ <= 2)
+    recovering_ = kind.key ? 0 : *h264::parse_recovery_point(recovery_point);
+  // ffmpeg's pictures can still be wrong after the sweep with which it began.
+  if (recovering_ > 0 && sweeps_ == 1) return {};
   if (recovering_ > 0)
     --recovering_;
   else if (right_from_ == kNever && capture_ != kLongAgo)

@@ -63,8 +63,9 @@ class NalDecoder {
   bool inside_picture_ = false;
   size_t unfinished_bytes_ = 0;  // since the last whole picture
   Instant capture_;
-  Bytes recovery_point_;           // the SEI unit, if the next picture is one
-  uint32_t recovering_ = 0;        // pictures still to come that are partly made up
+  Bytes recovery_point_;     // the SEI unit, if the next picture is one
+  uint32_t sweeps_ = 0;      // of intra refresh, that the decoder has begun before its first right picture
+  uint32_t recovering_ = 0;  // pictures still to come that are partly made up
   Instant right_from_ = kLongAgo;  // the first capture that is not
 };
 

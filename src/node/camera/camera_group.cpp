@@ -13,9 +13,12 @@ constexpr Duration kLookGap = 500ms;
 
 }  // namespace
 
-const Result<>& CameraGroup::attend(Instant now) {
+const Result<>& CameraGroup::attend(Instant heard, Instant now) {
   if (!is_multicast(group_) || now - looked_at_ < kLookGap) return outcome_;
-  looked_at_ = now;
+  if (heard < std::exchange(looked_at_, now)) {
+    member_ = Descriptor();  // first, or its leaving would take the new membership with it
+    joined_on_ = 0;
+  }
   return outcome_ = join().map_error([&](const Error& error) {
     return Error{fmt::format("cannot join the multicast group {}: {}", ip_to_string(group_), error.message)};
   });

@@ -18,7 +18,8 @@ class CameraGroup {
       : group_(group), camera_(camera), interface_(std::move(interface)) {}
 
   // Call it often. An error says why the group is not joined. An address that is no group needs nothing.
-  const Result<>& attend(Instant now);
+  // A link can lose its memberships and keep its index, so the group is joined anew while nothing is `heard`.
+  const Result<>& attend(Instant heard, Instant now);
 
  private:
   Result<> join();

@@ -50,7 +50,7 @@ class RtpPort final : public RtpTransport {
   Result<Batch> receive() override {
     if (std::exchange(changed_, false)) return Batch{kept_arrivals_, false};
     const Instant now = system_now();
-    const Result<>& joined = group_.attend(now);
+    const Result<>& joined = group_.attend(heard_, now);
     const Batch batch = socket_->receive();
     feed_.set_counters(socket_->counters());
     accepted_.clear();
