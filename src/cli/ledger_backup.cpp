@@ -39,11 +39,14 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
       };
       return read = judge(witnesses, layout, connect(), rest, Purpose::kRows, copy_rows)
                         .and_then([&](const Verdict& verdict) {
-                          sure = verdict.vouched();
+                          const Result<> vouched = verdict.vouched();
+                          sure = verdict.recorded.endless
+                                     ? fail("the ledger cannot be sure: {}", verdict.warning())
+                                     : vouched;
                           // Rows of a loss say which days it touches. Any other doubt is of the whole file.
-                          if (!sure && verdict.unrecorded_losses.empty()) doubt = sure.error().message;
+                          if (verdict.unrecorded_losses.empty()) doubt = verdict.unrecorded;
                           if (!verdict.archived) doubt = verdict.archived.error().message;
-                          return !sure && has_period(rest) ? sure : take(verdict.unrecorded_losses);
+                          return !vouched && has_period(rest) ? vouched : take(verdict.unrecorded_losses);
                         });
     };
     count = write_backup(out, copy, rest, {member->city->trust.root().key, [&] { return doubt; }});

@@ -78,10 +78,16 @@ Result<> close_period(Relays& relays, const Options& options, const std::string&
   const std::filesystem::path archive = options.archive / (name + ".db");
   bool archived = false;
   const auto attempt = [&](const Filter& days) {
+    const auto vouch = [&] {
+      return judge({.stamps = relays.witnesses.stamps}, relays.layout, relays.connect(), days,
+                   Purpose::kGlance)
+          .and_then(&Verdict::vouched);
+    };
     return check_before_close(relays, days, options.archive)
         .and_then([&] {
           return close_and_archive(relays.layout, period.first, period.last, archive, relays.connect,
-                                   node::Clock().wall() - relays.clock_lead, days.left_out, relays.fleet);
+                                   node::Clock().wall() - relays.clock_lead, days.left_out, relays.fleet,
+                                   vouch);
         })
         .map([&](bool written) { archived = written; });
   };

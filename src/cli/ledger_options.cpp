@@ -40,7 +40,13 @@ Result<std::string> read_once(const Source& source, const Filter& filter, const 
   if (!verdict) return fail(verdict.error());
   // A backup that overlapped a close has the right totals, and can never be finished.
   if (const std::optional<Day> day = verdict->recorded.half_closed; day && !source.is_file)
-    return fail(being_closed(*day));
+    return verdict->recorded.losses.empty() && verdict->witnessed.empty()
+               ? fail(being_closed(*day))
+               : fail(
+                     "the ledger cannot be sure: {} is closed in only some shards. If it has an archive, "
+                     "restore that, "
+                     "and do not close it again: {}",
+                     to_string(*day), verdict->warning());
   return source.doubt.empty() ? verdict->warning() : source.doubt;
 }
 

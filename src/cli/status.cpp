@@ -203,7 +203,7 @@ bool print_doubts(const Result<Verdict>& verdict, std::FILE* out) {
     fmt::print(out, "No bill of the whole fleet can be read now, since {}\n", verdict.error().message);
     return false;
   }
-  if (const std::optional<Day> day = verdict->recorded.half_closed)
+  if (const std::optional<Day> day = verdict->recorded.half_closed; day && verdict->warning().empty())
     fmt::print(out, "For one day, {}\n", ledger::being_closed(*day).message);
   if (const std::string warning = verdict->warning(); !warning.empty())
     fmt::print(out, "{}: {}\n",

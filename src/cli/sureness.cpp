@@ -21,8 +21,11 @@ std::string Verdict::warning() const {
   return joined(lacking, joined(recorded.warning(), recorded.endless ? unrecorded : witnessed));
 }
 
+// After a loss, a day that is half closed may be one that some shards have forgotten.
 Result<> Verdict::vouched() const {
-  return unrecorded.empty() ? archived : fail("{}{}", kUnsure, unrecorded);
+  const bool unseen =
+      recorded.endless && (recorded.half_closed || !std::ranges::all_of(recorded.losses, &Loss::accepted));
+  return archived && unrecorded.empty() && !unseen ? Result<>() : fail("{}{}", kUnsure, warning());
 }
 
 // Disks may go or return during the reading, so the stamps must be there both before and after it.

@@ -1,5 +1,9 @@
 // Closing, backups and bills after more was lost than the ledger covers: a day that is closed twice, a
 // statement that has yet to arrive, and the periods that a loss puts in doubt.
+#include <sys/resource.h>
+
+#include <csignal>
+
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
@@ -463,6 +467,38 @@ TEST_F(Restoring, AFolderIsOnlyForTheSiteThatItWasRestoredFor) {
   EXPECT_THAT(Replica::start(site(1), Plan(layout_.sites()), *store, city_.entropy).error().message,
               HasSubstr("restored for site 0"));
   EXPECT_TRUE(Replica::start(site(0), Plan(layout_.sites()), *store, city_.entropy));
+}
+
+TEST_F(Restoring, WhatIsSoundInADamagedFileOutlastsRestoresThatRunOutOfRoom) {
+  const Row damaged = to_row(entry_of(77, 0x123456));
+  ASSERT_TRUE(write_backup(folder_ / "all.db", [&](const RowSink& take) { return take({damaged}); }));
+  std::vector<Row> rows = some_rows(5000, 99);
+  rows.push_back(damaged);
+  normalize(rows);
+  OpenStore(folder_ / "relay").run({.kind = StoreJob::Kind::kCopy, .rows = rows});
+  flip_a_total(folder_ / "relay/ledger.db");
+  rlimit room{};
+  getrlimit(RLIMIT_FSIZE, &room);
+  std::signal(SIGXFSZ, SIG_IGN);
+  const rlimit little{100'000, room.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &little);
+  const bool restored = restore_all(folder_ / "all.db", folder_ / "relay").has_value();
+  setrlimit(RLIMIT_FSIZE, &room);
+  ASSERT_FALSE(restored);
+  ASSERT_TRUE(restore_all(folder_ / "all.db", folder_ / "relay"));
+  EXPECT_TRUE(rows_in(*OpenStore(folder_ / "relay")) == rows);
+}
+
+TEST_F(Restoring, DamageThatOnlyAWriteWouldMeetIsMendedToo) {
+  constexpr size_t kPageBytes = 4096;
+  back_up("all.db");
+  const std::filesystem::path file = folder_ / "relay/ledger.db";
+  OpenStore(folder_ / "relay").run({.kind = StoreJob::Kind::kCopy, .rows = some_rows(40)});
+  const size_t page = Database(file, Database::Access::kRead, {})
+                          .value_of("SELECT rootpage FROM sqlite_schema WHERE name = 'car_digests'");
+  overwrite(file, (page - 1) * kPageBytes + 1, "\x80");  // where its first free block lies
+  EXPECT_TRUE(restore_all(folder_ / "all.db", folder_ / "relay").value().set_aside);
+  EXPECT_EQ(rows_in(*OpenStore(folder_ / "relay")), some_rows(40));
 }
 
 TEST_F(Restoring, ADamagedFileIsSetAsideAndWhatIsSoundInItIsKept) {

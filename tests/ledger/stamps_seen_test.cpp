@@ -414,6 +414,22 @@ TEST_F(Stamps, OnlyADayThatWasSeenClosedIsSparedAndNamingTheLastDayTellsEveryMac
   }
 }
 
+TEST_F(Stamps, ALossReachesPastADayThatAnotherMachineClosedEarly) {
+  EXPECT_FALSE(doubts());
+  ASSERT_TRUE(
+      close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(0) + 12h).value());
+  auto backup = city_.nodes[layout_.homes(kShard)[kShard % 5]].disk.totals;
+  erase_if(backup, [](const auto& row) { return is_stamp(row.first); });
+  save({count(0, Side::kCar, 100, 0)});
+  ASSERT_EQ(total(1, 1).billed.up, 100);
+  lose_every_disk_and_restore(city_, backup);
+  name_the_day(0);
+  EXPECT_TRUE(doubts(1, 1));
+  close_now(1);
+  EXPECT_TRUE(doubts(1, 1));
+  EXPECT_FALSE(doubts(2));
+}
+
 TEST_F(Stamps, ACopyFromBeforeANamedLossDoesNotPassForOneFromAfterIt) {
   EXPECT_FALSE(doubts());
   const Disks older = snapshot();

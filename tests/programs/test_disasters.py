@@ -1,9 +1,13 @@
 """The manual's steps for a disaster, and the operator's slips, with a folder for each machine."""
 
+import fcntl
 import json
+import os
 import shutil
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 from changing_fleet import ChangingFleet
 from dates import DAY_S, shifted
@@ -165,3 +169,33 @@ class DisasterTest(ChangingFleet):
         shutil.copy(self.folder / "city.toml", self.folder / "data/relay-0")
         self.billed("--city=data/relay-0/city.toml")
         self.assertFalse((self.folder / "data/relay-0/stamps-seen").exists())
+
+    def test_a_day_that_some_shards_have_lost_is_neither_closed_again_nor_backed_up_as_whole(self) -> None:
+        self.found(sites=6, cars=2)
+        day = date(-3)
+        self.sidelink("ledger", "close", day, "--archive=elsewhere")
+        self.stop_relays()
+        for site in range(5):
+            shutil.rmtree(self.folder / f"data/relay-{site}")
+        self.start_relays_on(0)
+        new = self.machine("new")
+        self.sidelink("ledger", "close", day, "--archive=again", new, expect=1)
+        self.sidelink("ledger", "backup", "again/day.db", f"--day={day}", new, expect=1)
+        self.assertEqual(list(self.folder.glob("again/*")), [])
+        self.sidelink("ledger", "backup", "all.db", new, expect=1)
+        self.assertNotIn("ledger close", self.sidelink("status", new, expect=1))
+
+    def test_no_archive_is_written_if_the_disks_go_back_during_the_close(self) -> None:
+        self.found(sites=1, cars=2)
+        folder = os.open(self.folder, os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX)  # which holds the close up once it has found its stamps in order
+        with subprocess.Popen([SIDELINK, "ledger", "close", date(-3)], cwd=self.folder) as close:
+            try:
+                until("it waits", lambda: f" WRITE {close.pid} " in Path("/proc/locks").read_text())
+                self.stop_relays(lose_disks=True)
+                self.running[0].start()
+                self.settle()
+            finally:
+                os.close(folder)
+        self.assertEqual(close.returncode, 1)
+        self.assertEqual(list(self.folder.glob("archive/*.db")), [])

@@ -15,6 +15,7 @@ enum class Fact : uint32_t {
   kReplaced = 4,  // the site came back without the shard
   kOutsider = 5,  // `up` among the present homes, and `down` among the earlier ones
   kLastDay = 6,   // `up` is the day
+  kDueBy = 7,     // likewise
 
   // The low half of these tags names a home or a day. Format 5 also used the tags 3 and 3 << 16, for clocks.
   kCopiedBy = 1 << 16,  // the site's own has the life that it is back in
@@ -103,6 +104,9 @@ void Losses::Facts::read(const Loss& loss, const Row& row) {
     case Fact::kLastDay:
       last_day = Day{std::chrono::days(row.up)};
       break;
+    case Fact::kDueBy:
+      due_by = Day{std::chrono::days(row.up)};
+      break;
     case Fact::kCopiedBy:
       copied_by.insert(SiteId{subject});
       if (SiteId{subject} == loss.site) life_back = life_in(row);
@@ -133,7 +137,7 @@ Day Losses::Facts::first_open(const ClosedDays& days, Day from) const {
 
 // Late entries that were lost had been due in the first day that was still open.
 Day Losses::Facts::reach(const ClosedDays& days) const {
-  return last_day ? first_open(days, *last_day) : Filter{}.day_last;
+  return last_day ? first_open(days, std::max(*last_day, due_by)) : Filter{}.day_last;
 }
 
 bool Losses::touches(const Loss& loss, const ClosedDays& days, Day first, Day last) const {
@@ -220,12 +224,22 @@ std::vector<Row> Losses::still_open(std::span<const Day> open, const ClosedDays&
 }
 
 std::vector<Row> Losses::naming(Day last, std::optional<Day> instead_of, const ClosedDays& days) const {
+  // A mark that a day was still open is only a guess, unless its closer made it. If that day was closed early
+  // instead, what was lost had been due after it.
+  const auto was_closed_early = [&](Day day) {
+    const Day made = day_of(days.state(day).manifest.value_or(Manifest{}).made);
+    const std::chrono::year_month_day date(day);  // no day can be closed before its month has begun
+    return days.closed(day) && Day{date.year() / date.month() / 1} <= made && made <= last;
+  };
   std::vector<Row> rows;
   for (const auto& [loss, facts] : facts_) {
     if (facts.made_up || facts.last_day != instead_of) continue;
     rows.push_back({key_of(shard(), loss, Fact::kLastDay), number_of(last)});
+    Day due_by = last;
+    while ((loss.site == kNoSite || instead_of) && was_closed_early(due_by)) due_by += kOneDay;
+    if (due_by > last) rows.push_back({key_of(shard(), loss, Fact::kDueBy), number_of(due_by)});
     // No closer has noted the days that were beyond its reach until now.
-    for (Day day = facts.reach(days) + kOneDay; day <= last; day += kOneDay)
+    for (Day day = facts.reach(days) + kOneDay; day <= due_by; day += kOneDay)
       rows.push_back({key_of(shard(), loss, Fact::kStillOpen, number_of(day)), 1});
   }
   normalize(rows);

@@ -86,6 +86,7 @@ class Losses {
   // What the rows say of one loss.
   struct Facts {
     std::optional<Day> last_day;
+    Day due_by{};  // if later than that: the days between may have been closed before the loss
     std::set<Day> still_open;
     // Closers before 0.6.0 noted no days. They gave their statements a later time than this instead.
     WallTime old_closers_from = kLastPlausibleDay;

@@ -86,7 +86,7 @@ void set_rivals_archive_aside(const fs::path& archive, std::span<const ClosedDay
 
 Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const fs::path& archive,
                                const Connect& connect, WallTime now, const ShardSet& left_out,
-                               const FleetMark& fleet) {
+                               const FleetMark& fleet, const std::function<Result<>()>& vouch) {
   const fs::path folder = folder_of(archive);
   if (const Result<> whole = check_archives_restored(layout, folder, connect(), kShardThreads, left_out);
       !whole)
@@ -113,10 +113,11 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
 
   set_rivals_archive_aside(archive, known, first, last);
   const Filter period{.day_first = first, .day_last = last, .section = Section::kBallots};
-  const Result<size_t> written = write_backup(
-      archive,
-      [&](const RowSink& take) { return read_sections(layout, period, connect(), take, kShardThreads); },
-      period, {fleet});
+  const auto read = [&](const RowSink& take) {
+    const Result<> all = read_sections(layout, period, connect(), take, kShardThreads);
+    return all && vouch ? vouch() : all;
+  };
+  const Result<size_t> written = write_backup(archive, read, period, {fleet});
   if (std::error_code error; !written && !fs::exists(archive, error)) return fail(written.error());
   // An earlier run may have left the file without syncing its name, and its folder may be new.
   return check_archive(archive, known, first, last)

@@ -1,5 +1,6 @@
 #include "ledger/sqlite/restore.h"
 
+#include "base/file.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
 #include "ledger/query/read.h"
@@ -83,6 +84,9 @@ bool is_sound(const fs::path& path) {
     file.outbox();
     file.read_log([](uint64_t, std::span<const Row>) {});
     scrub_all(file);
+    // SQLite would otherwise look at a page's free space only when it writes there.
+    if (file.database().value_of("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'") > 0)
+      throw_damaged("its pages do not add up");
   });
 }
 
@@ -147,6 +151,30 @@ void salvage(const fs::path& damaged, const Backup& backup, LedgerFile& target) 
     if (read_remains(*file, shard, take, lost) && whole) target.merge(stamps);
   }
   transaction.commit();
+}
+
+// A damaged file keeps its name until all that can be read of it is in another, so a run that is cut short
+// loses nothing. Gives its new name.
+Result<std::optional<fs::path>> replace_if_damaged(const Folder& folder, const Backup& backup) {
+  const fs::path salvaged = folder.file().string() + ".salvaged";
+  std::optional<fs::path> aside;
+  std::error_code error;
+  if (!fs::exists(folder.file(), error) && !error) {
+    if (!fs::exists(salvaged, error)) return aside;
+  } else {
+    for (const char* suffix : {"", "-wal", "-shm", "-journal"}) fs::remove(salvaged.string() + suffix, error);
+    if (is_sound(folder.file())) return aside;
+    {
+      LedgerFile target(salvaged, Database::Access::kWrite);
+      target.database().execute("PRAGMA journal_mode = DELETE");  // so that it is one file
+      salvage(folder.file(), backup, target);
+    }
+    const Result<fs::path> renamed = folder.set_file_aside();
+    if (!renamed) return fail(renamed.error());
+    aside = *renamed;
+  }
+  if (!rename_unless_taken(salvaged, folder.file())) return fail("{}: {}", salvaged.string(), last_error());
+  return sync_folder(folder_of(salvaged)).map([&] { return aside; });
 }
 
 ShardSet shards_by_its_own_files(const fs::path& folder, const Membership& membership, SiteId site) {
@@ -219,11 +247,9 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
   if (const Result<> room = order.only ? Result<>() : check_room(backup, folder); !room)
     return fail(room.error());
   return on_file(claimed->file(), [&]() -> Result<Restored> {
-    if (!is_sound(claimed->file())) {
-      const Result<fs::path> aside = claimed->set_file_aside();
-      if (!aside) return fail(aside.error());
-      restored.set_aside = *aside;
-    }
+    const Result<std::optional<fs::path>> aside = replace_if_damaged(*claimed, **source);
+    if (!aside) return fail(aside.error());
+    restored.set_aside = *aside;
     LedgerFile target(claimed->file(), Database::Access::kWrite, {}, order.fleet);
     Membership membership = target.membership();
     if (membership.record.site.value_or(site) != site)
@@ -233,7 +259,6 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
     Transaction transaction(target.database());
     target.set_membership(membership);
     transaction.commit();
-    if (restored.set_aside) salvage(*restored.set_aside, **source, target);
     if (order.fleet && !*mark && !order.of_this_fleet) {
       if (const Result<> same = check_same_statements(backup, (*source)->file(), target); !same)
         return fail(same.error());
