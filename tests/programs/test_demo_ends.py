@@ -2,6 +2,7 @@
 
 from demo_rig import DemoRig
 from fleet import free_port, until
+from known_bug import known_bug
 from selenium.webdriver.common.by import By
 
 
@@ -43,6 +44,13 @@ class DemoEnds(DemoRig):
         self.browser.get(report)
         self.assertIn("sidelink report", self.browser.title)
         self.assertIn(f"of {summary['frames']['due']:,} frames", self.text("outcome"))
+
+    def test_known_bug_the_page_gives_the_spend_of_the_stream_that_is_nearest_its_cap(self) -> None:
+        until("the spend is shown", lambda: "over cellular in the last 10 s" in self.text("spend-note"))
+        with known_bug():
+            self.assertIn("worst stream", self.text("spend-note"))
+        self.press("finish")
+        self.end()
 
     def test_every_tab_knows_whether_this_demo_is_finishing(self) -> None:
         first = self.browser.current_window_handle

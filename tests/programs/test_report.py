@@ -8,8 +8,10 @@ from typing import Any
 
 from browser import BrowserTest
 from fleet import SIDELINK
+from known_bug import known_bug
 from selenium.webdriver.common.by import By
 
+BRIEF = "duration_s = 4\nconvoys = [{ count = 2, sites = [0] }]\n"
 FAULTS = """
 duration_s = 12
 city = { sites = 3 }
@@ -137,3 +139,38 @@ class Report(BrowserTest):
         self.assertEqual(self.text("fault-list").splitlines(), [
             "1.0 to 2.0 s: the relay is killed, at site 0. Its disk keeps all that was synced.",
             "4.0 to 5.0 s: the relay loses power, at every site. Its disk loses all that was not synced."])
+
+    def test_known_bug_every_fault_is_listed(self) -> None:
+        self.simulate(BRIEF + 'events = [{ at_s = 1, do = "relay_clock_step", site = 0, ms = 60000 }]')
+        with known_bug():
+            self.assertNotEqual(self.text("fault-note"), "None was injected.")
+
+    def test_known_bug_no_fault_outlasts_the_run(self) -> None:
+        self.simulate(BRIEF + 'events = [{ at_s = 3, do = "blackout", site = 0, for_s = 4 }]')
+        with known_bug():
+            self.assertNotIn("to 7.0 s", self.text("fault-list"))
+
+    def test_known_bug_a_promise_names_the_waits_for_a_channel_that_it_counts(self) -> None:
+        self.simulate(BRIEF)
+        headings = " ".join(each.text for each in self.browser.find_elements(By.CSS_SELECTOR, "#promises th"))
+        self.assertIn("If a relay fails", headings)
+        with known_bug():
+            self.assertIn("channel", headings)
+
+    def test_known_bug_the_ideal_is_no_worse_than_a_run_with_resends(self) -> None:
+        self.simulate(BRIEF, "--direct-resend", "on", "--duration", "60")
+        _, run, ideal, _ = self.browser.execute_script(
+            "return Chart.getChart('ceiling').data.datasets[0].data")
+        with known_bug():
+            self.assertLessEqual(ideal, run)
+
+    def test_known_bug_groups_have_the_frames_that_resends_saved(self) -> None:
+        self.assertGreater(self.simulate(BRIEF, "--direct-resend", "on")["frames"]["resent"], 0)
+        with known_bug():
+            self.assertRegex(self.text("groups"), "Saved by a resend")
+
+    def test_known_bug_frames_that_never_came_have_no_figures(self) -> None:
+        frames = self.simulate(BRIEF + 'events = [{ at_s = 0, do = "blackout", site = 0 }]')["frames"]
+        self.assertEqual(frames["shown"], 0)
+        with known_bug():
+            self.assertNotRegex(self.text("tiles"), r"First frame in\n\d+ ms")
