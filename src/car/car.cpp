@@ -34,7 +34,8 @@ struct Car::Parts {
   std::optional<size_t> trust_version_enforced;
   Instant dealings_reviewed_at = kLongAgo;
   const Policy own_policy = context.policy();
-  wire::Settings settings;
+  wire::Settings settings_given;
+  wire::Settings settings;  // in force
   uint32_t slip_changes_followed = 0;
   std::vector<wire::FleetKey> slips_checked_under = context.trust.keys();
   std::optional<Position> asked_for_sites_at;
@@ -217,14 +218,17 @@ struct Car::Parts {
     slip_changes_followed = context.slip_changes;
     const wire::Settings next =
         without_pinned(context.slips.settings_of(context.id()).value_or(wire::Settings()), own_policy);
-    if (std::exchange(settings, next) == next) return;
+    if (std::exchange(settings_given, next) == next) return;
     end_stream(now);
+    settings = next;
     context.config.policy = with_settings(own_policy, settings);
     if (!context.policy().direct_resend) context.air = AirGauge(context.policy().channel);  // with no room
     if (source) declare_source();
   }
 
   void declare_source() {
+    settings = fitted_to(*source, settings_given, own_policy, {context.own_header_bytes});
+    context.config.policy = with_settings(own_policy, settings);
     context.channel.set_source(source->nominal_bytes_per_s, context.policy().adaptive,
                                least_bytes_per_s({context.own_header_bytes}, context.policy()));
     context.channel.expect_bytes_per_s(source->full_bytes_per_s());

@@ -96,11 +96,11 @@ std::string text_of(const std::vector<wire::CarRange>& cars) {
 // Such a car could hear of no revocation, nor of the settings that would undo these. A cap that is not given
 // is taken to be the usual one.
 Result<> check_can_ask(const SettingsPlan& plan, const std::filesystem::path& path) {
-  constexpr double kUsualPercent = 8, kMbpsMinAtThat = 0.16;
+  constexpr double kUsualPercent = 8;
   for (const auto& [values, cars] : plan) {
     const auto rate = values.find(wire::Setting::kBitrateMbps),
                cap = values.find(wire::Setting::kBudgetPercent);
-    const double mbps_min = kMbpsMinAtThat * (cap == values.end() ? 1 : kUsualPercent / cap->second);
+    const double mbps_min = std::max(wire::kFleetMbpsMin, cap == values.end() ? 0 : wire::kAskingMbps * kUsualPercent / cap->second);
     if (rate != values.end() && rate->second < mbps_min)
       return fail(
           "{}: bitrate_mbps: {} could never pay to ask a relay for news; under their cap that takes {:.3g}",

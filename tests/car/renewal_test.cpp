@@ -54,13 +54,16 @@ class Renewal : public Reports {
 };
 
 TEST_F(Renewal, ReachesEveryCarOnceAndCostsNoFrame) {
+  const auto sent_by_both = [&] {
+    return count(relay::Counter::kRenewalsSent) + trip->core(SiteId{1}).relay().counters()[relay::Counter::kRenewalsSent];
+  };
   for (const WallTime expiry : {kStart + 2000h, kStart + 4000h}) {
-    const uint64_t sent = count(relay::Counter::kRenewalsSent);
+    const uint64_t sent = sent_by_both();
     hand_to_relays(trip->fleet, expiry);
     EXPECT_EQ(trip->run_counting_missed(4s), 0);
     for (const CarId id : kCars) adopt(id, expiry);
     EXPECT_EQ(trip->run_counting_missed(5s), 0);
-    EXPECT_EQ(count(relay::Counter::kRenewalsSent) - sent, kCars.size());
+    EXPECT_EQ(sent_by_both() - sent, kCars.size());
     const ledger::Standings standings = ledger::read_standings(ledger::layout_of(trip->city), ask()).value();
     for (const CarId id : kCars) {
       EXPECT_EQ(standings.at(id).expiry, expiry);

@@ -246,7 +246,8 @@ TEST_F(Spares, AViewerOfASenderWithoutRepairsPilesUpNoEntriesAndStopsAtOnce) {
   trip->start_car(trip->car_identities.at(kSender), car::Policy{.repair = false});
   trip->run(120s);
   ASSERT_GT(trip->sent[Kind::kAttach], 20);
-  EXPECT_LE(trip->car(kNear).held_entries().size(), 5);
+  std::map<SiteId, size_t> held;
+  for (const LedgerEntry& entry : trip->car(kNear).held_entries()) EXPECT_LE(++held[entry.key.site], 5);
   EXPECT_EQ(trip->sent[Kind::kDeposit], 0);
   trip->car(kNear).unwatch(kSender, trip->now());
   EXPECT_TRUE(trip->car(kNear).closed());

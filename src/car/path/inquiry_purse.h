@@ -7,6 +7,8 @@
 
 namespace sidelink::car {
 
+inline constexpr double kUsualFloorShare = 0.25;
+
 // The share of its video that each car of such a stream may spend. At worst all four have saved up at 110% of
 // the nominal rate, the source falls to its floor, and new receivers take the seats and earn anew.
 constexpr double inquiry_share(double budget_share, double floor_share) {

@@ -6,7 +6,6 @@ namespace sidelink::car {
 namespace {
 
 constexpr Duration kSilenceMax = kFailoverMax + 500ms;
-constexpr Duration kInquiryGap = 5s;
 constexpr Duration kRepeatAfter = 900ms;
 constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that nothing has followed
 
@@ -14,8 +13,6 @@ constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that no
 constexpr size_t kBacklogMax = 512;
 
 constexpr size_t kCountsInAttachMax = 6;
-
-constexpr double kUsualFloorShare = 0.25;
 
 // A question with a usual list of concerns, and a reply with a record.
 int64_t question_bytes(const Prices& prices) {
@@ -34,6 +31,7 @@ void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now
   if (!may_ask(context_.policy())) return;
   purse_.reset();
   lent_ = &lent;
+  news_.begin(now);
   due_ = now + kSilenceMax;
 }
 
@@ -67,6 +65,7 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   if (delivery.place.stream != stream_ || delivery.kind == wire::Kind::kRepair) return;
   const bool own = delivery.place.sender == context_.id();
   due_ = delivery.arrived + (own ? kInquiryGap : kSilenceMax);
+  news_.note_heard(delivery.place.site, delivery.arrived);
   seated_ = seated_ || !own;
   if (!own) return;
   if (deposit_ && delivery.kind == wire::Kind::kAttached && delivery.asked == asked_at_)
@@ -137,18 +136,30 @@ void RelayInquiry::introduce(Instant now) {
   due_ = now + kFailoverMax;
 }
 
+// The sender chooses the path's relays, and a revoked one keeps to those that do not know.
+void RelayInquiry::ask_beside_path(Instant now) {
+  if (purse_ || now - looked_beside_at_ < kRepeatGap) return;
+  looked_beside_at_ = now;
+  if (news_.heard_lately(now) == 0 || !news_.is_due(now)) return;
+  const SiteId site = news_.next(link_.candidates(stream_), now);
+  if (site == kNoSite || news_.heard_lately(site, now)) return;
+  const int64_t kept = context_.prices(*lent_).for_headers(kCreditKept) / 2;
+  if (link_.attach({{site, stream_, context_.id()}, *lent_, kept}, now)) news_.note_asked(site, now);
+}
+
 void RelayInquiry::tick(Instant now) {
   if ((!purse_ && lent_ == nullptr) || !link_.online()) return;
   if (now - video_at_ > kBlindAfter) return introduce(now);
   Allowance& funds = purse_ ? static_cast<Allowance&>(*purse_) : *lent_;
   if (now - answered_at_ < kSessionLasts) use_session(funds, now);
-  if (!is_due(now)) return;
-  const std::vector<SiteId> sites = link_.candidates(stream_);
+  if (!is_due(now)) return ask_beside_path(now);
+  const SiteId site = news_.next(link_.candidates(stream_), now);
   // Credit is soon lent again, but a purse may not fill before the session is over.
   const int64_t kept = purse_ ? question_bytes(context_.prices(funds)) : 0;
-  if (sites.empty()) {
+  if (site == kNoSite) {
     due_ = now + kInquiryGap;
-  } else if (attach({{sites[unanswered_ % sites.size()], stream_, context_.id()}, funds, kept}, now)) {
+  } else if (attach({{site, stream_, context_.id()}, funds, kept}, now)) {
+    news_.note_asked(site, now);
     ++unanswered_;
     asked_at_ = now;
     if (purse_) earned_at_ += kFailoverMax;

@@ -2,10 +2,12 @@
 // sender that has been revoked cannot open one.
 //
 // A car whose video flows, and that has had no word from any relay for longer than a failover takes,
-// therefore attaches by itself as a sender would, and asks about the members that it deals with.
+// therefore attaches by itself as a sender would, and asks about the members that it deals with. A receiver
+// that has a path does the same at the relays that its path leaves out.
 #pragma once
 
 #include "car/path/inquiry_purse.h"
+#include "car/path/news_schedule.h"
 #include "car/path/relay_link.h"
 #include "wire/joining.h"
 
@@ -30,6 +32,7 @@ class RelayInquiry {
  private:
   bool is_due(Instant now) const;
   bool attach(const RelayLink::Route& route, Instant now);
+  void ask_beside_path(Instant now);
   void introduce(Instant now);
   void use_session(Allowance& funds, Instant now);
 
@@ -38,6 +41,8 @@ class RelayInquiry {
   const StreamId stream_;
   Credit* lent_ = nullptr;             // in a stream that has a path
   std::optional<InquiryPurse> purse_;  // in one that has none
+  NewsSchedule news_;
+  Instant looked_beside_at_ = kLongAgo;
   Instant video_at_ = kLongAgo;
   Instant due_ = kNever;
   bool seated_ = false;  // by any relay, in this stream

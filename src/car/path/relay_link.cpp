@@ -246,6 +246,12 @@ void RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   if (send(route, message, 0, now)) sessions_.note_asked(route.place, question);
 }
 
+void RelayLink::fetch_if_answering(const Route& route, Instant now) {
+  const RelaySession* session = sessions_.find(route.place);
+  if (session != nullptr && session->last_heard > std::max(session->question.sent, now - kRoundGap))
+    fetch_revocations(route, now);
+}
+
 void RelayLink::enter(StreamId stream) {
   std::erase_if(last_reports_, [&](const LastReport& report) { return report.place.stream == stream; });
   streams_.push_back(stream);

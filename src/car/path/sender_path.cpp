@@ -18,6 +18,7 @@ void SenderPath::begin(Instant now) {
                                           : PathState::kThin;
   if (repairs()) link_.enter(stream_);
   counted_home_ = link_.home();
+  news_.begin(now);
   wakeup_ = now;
 }
 
@@ -167,22 +168,33 @@ void SenderPath::tick(Instant now) {
     for (Peer& peer : values(peers_)) peer.echoes.excuse_handoff();
   }
   bool paid = !owes_answers();
-  const bool none_serves = std::ranges::count(values(peers_), kNoSite, &Peer::route) == std::ssize(peers_);
+  const bool needless = std::ranges::none_of(values(peers_), [](const Peer& peer) { return peer.sought() && !peer.ranking.empty(); });
   for (auto& [site, way] : ways_) {
     const bool serves = std::ranges::count(values(peers_), site, &Peer::route) > 0;
     // A relay must hear from the car's new address before it can send anything more.
     if (moved && is_open(site, now) && (std::exchange(way.asked, kNever) != kNever || serves))
       way.call_at = now;
+    if (way.fresh && (needless || site == asked_for_news_)) way.call_at = now;
     paid = collect(site, now) && paid;
-    // No relay serves a receiver that has been revoked.
-    if (serves || (none_serves && is_open(site, now)))
-      link_.fetch_revocations({place(site), budget_, failover_bytes(context_.prices(budget_), peers_.size())},
-                              now);
+    const RelayLink::Route route{place(site), budget_, failover_bytes(context_.prices(budget_), peers_.size())};
+    serves ? link_.fetch_revocations(route, now) : link_.fetch_if_answering(route, now);
   }
   rank(now);
   // What has been begun is paid for first.
   if (paid) try_next(now);
+  if (paid && news_.is_due(now)) ask_for_news(now);
   for (Peer& peer : values(peers_)) nudge(peer, now);
+}
+
+// Rounds and tries are only for receivers that have cellular, and a stolen car need not.
+void SenderPath::ask_for_news(Instant now) {
+  const SiteId site = news_.next(link_.candidates(stream_), now);
+  if (site == kNoSite || news_.heard_lately(site, now)) return;
+  if (is_open(site, now)) {
+    if (call(site, now)) news_.note_asked(site, now);
+  } else if (attach(site, failover_bytes(context_.prices(budget_), peers_.size()), now)) {
+    asked_for_news_ = site;
+  }
 }
 
 // One failed echo moves no repairs until another could have come. Receivers share their uploads if they share

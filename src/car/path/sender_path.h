@@ -5,6 +5,7 @@
 
 #include "car/common/path_state.h"
 #include "car/path/echoes.h"
+#include "car/path/news_schedule.h"
 #include "car/path/relay_link.h"
 #include "car/path/upkeep.h"
 
@@ -159,6 +160,7 @@ class SenderPath {
   void rank(Instant now);
   void choose_route(Peer& peer, Instant now);
   void count_move(SiteId site);
+  void ask_for_news(Instant now);
 
   // sender_rounds.cpp
   void on_probe(const wire::Probe& probe, const RelayLink::Delivery& delivery, Instant now);
@@ -179,6 +181,7 @@ class SenderPath {
   Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;
   bool can_wait(const Peer& peer, size_t rank, Instant now) const;
+  bool attach(SiteId site, int64_t kept, Instant now);
   void try_next(Instant now);
   void try_at(SiteId site, Instant now);
   void summon(Peer& peer, SiteId site, Instant now);
@@ -195,6 +198,8 @@ class SenderPath {
   // A receiver cannot say which answer to a probe has come, so only a sole answer times a relay's clock.
   std::map<WriterId, uint32_t> unanswered_from_;  // the counters of each receiver's run
   std::optional<std::pair<CarId, uint16_t>> timed_;
+  NewsSchedule news_;
+  SiteId asked_for_news_ = kNoSite;  // by an attach, which a call must follow
   SiteId counted_home_ = kNoSite;
   SiteId counted_ = kNoSite;     // the last relay that served every receiver
   Instant moved_ = kLongAgo;     // to another cell

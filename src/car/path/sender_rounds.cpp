@@ -85,6 +85,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   // A call that was lost may have had credentials.
   const bool strangers = reply.strangers || (attached && way.asked != kNever);
   if (attached) way = {.attached = way.attached, .fresh = true};
+  news_.note_heard(site, delivery.arrived);
   way.open_until =
       std::max(way.open_until, delivery.asked + (way.fresh ? kUnusedSessionLasts : kSessionLasts));
   way.unfit = reply.unfit;

@@ -110,6 +110,15 @@ bool SenderPath::can_wait(const Peer& peer, size_t rank, Instant now) const {
          std::ranges::count(values(peers_), kGood, &Peer::best) > 0;
 }
 
+bool SenderPath::attach(SiteId site, int64_t kept, Instant now) {
+  if (!link_.attach({place(site), budget_, kept}, now)) return false;
+  ways_[site].attached = attached_ = now;
+  ways_[site].open_until = kLongAgo;
+  news_.note_asked(site, now);
+  asked_for_news_ = kNoSite;
+  return true;
+}
+
 void SenderPath::try_next(Instant now) {
   // Relays that are kept go before a search, and those that answer poorly or not at all go
   // last.
@@ -139,9 +148,7 @@ void SenderPath::try_next(Instant now) {
   const int64_t failover = failover_bytes(context_.prices(budget_), peers_.size());
   if (!is_open(site, now)) {
     const bool under_way = status(now).state != PathState::kSearching;
-    if (!link_.attach({place(site), budget_, ignored ? failover : under_way ? failover / 3 : 0}, now)) return;
-    ways_[site].attached = attached_ = now;
-    ways_[site].open_until = kLongAgo;
+    if (!attach(site, ignored ? failover : under_way ? failover / 3 : 0, now)) return;
   } else {
     try_at(site, now);
   }

@@ -1,0 +1,132 @@
+// Cars hear of revocations whatever their peers' modems do, and whichever relay hides them. The fixture's meter
+// checks the cap throughout.
+#include "support/trip_test.h"
+
+namespace sidelink::test {
+namespace {
+
+using wire::Role;
+
+constexpr size_t kFullBytes = 16'500, kLeastBytes = 2100, kThinBytes = 1500;
+
+class News : public TripTest {
+ protected:
+  void set_out(size_t frame_bytes, size_t relays = 2, double floor_share = 0.9) {
+    Plan plan{.relays = relays, .all_neighbours = true, .step = 500us};
+    plan.camera.bytes = [=](FrameNumber) { return frame_bytes; };
+    plan.camera.fixed_bytes_per_s = static_cast<double>(frame_bytes) / 0.033;
+    plan.camera.floor_bytes_per_s = floor_share * plan.camera.fixed_bytes_per_s;
+    trip.emplace(plan);
+    trip->hand_off(kFar, SiteId{0});
+  }
+
+  void unplug_viewers() {
+    for (const CarId car : {kNear, kFar}) trip->start_car(trip->car_identities.at(car), {{.repair = false}});
+  }
+
+  void revoke_only_at(SiteId site, Role role, uint32_t id) {
+    trip->fleet.revoke(role, id);
+    trip->core(site).relay().set_trust(trip->fleet.trust());
+  }
+
+  bool has_video(CarId car) {
+    const size_t before = trip->frames_shown(car);
+    trip->run(1s);
+    return trip->frames_shown(car) > before;
+  }
+};
+
+class NewsAtRate : public News, public testing::WithParamInterface<size_t> {};
+
+TEST_P(NewsAtRate, ARevokedViewerWithoutCellularLosesThePicture) {
+  set_out(GetParam());
+  unplug_viewers();
+  trip->run(20s);
+  ASSERT_TRUE(has_video(kNear));
+  trip->fleet.revoke(Role::kCar, raw(kNear));
+  trip->publish();
+  trip->run(7s);
+  EXPECT_FALSE(has_video(kNear));
+  EXPECT_TRUE(has_video(kFar));
+}
+
+TEST_P(NewsAtRate, ASenderFindsTheOneRelayThatIsUp) {
+  set_out(GetParam(), 4);
+  unplug_viewers();
+  for (const SiteId site : {SiteId{0}, SiteId{1}, SiteId{2}}) trip->stop_relay(site);
+  trip->run(20s);
+  revoke_only_at(SiteId{3}, Role::kCar, raw(kNear));
+  trip->run(9s);
+  EXPECT_FALSE(has_video(kNear));
+}
+
+TEST_P(NewsAtRate, TheirOwnRelayCannotHideAViewersRevocation) {
+  set_out(GetParam());
+  trip->run(6s);
+  revoke_only_at(SiteId{1}, Role::kCar, raw(kNear));
+  trip->run(11s);
+  EXPECT_FALSE(has_video(kNear));
+  EXPECT_TRUE(has_video(kFar));
+}
+
+TEST_P(NewsAtRate, TheirOwnRelayCannotHideASendersRevocation) {
+  set_out(GetParam());
+  trip->run(6s);
+  ASSERT_TRUE(has_video(kNear));
+  revoke_only_at(SiteId{1}, Role::kCar, raw(kSender));
+  trip->run(11s);
+  EXPECT_FALSE(has_video(kNear));
+  EXPECT_FALSE(has_video(kFar));
+}
+
+TEST_P(NewsAtRate, TheirOwnRelayCannotHideThatItIsRevoked) {
+  set_out(GetParam());
+  trip->run(6s);
+  revoke_only_at(SiteId{1}, Role::kRelay, 0);
+  trip->run(11s);
+  for (const CarId car : {kSender, kNear, kFar}) {
+    EXPECT_TRUE(trip->car(car).trust().revoked(Role::kRelay, 0, 0)) << raw(car);
+    EXPECT_NE(trip->car(car).relay(), SiteId{0}) << raw(car);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Frames, NewsAtRate, testing::Values(kFullBytes, kLeastBytes, kThinBytes));
+
+TEST_F(News, BothRelaysOfAPathCannotHideARevocationForGood) {
+  for (const CarId stolen : {kSender, kNear}) {
+    for (const SiteId informed : {SiteId{1}, SiteId{2}}) {
+      set_out(2 * kLeastBytes, 3);
+      trip->run(6s);
+      revoke_only_at(informed, Role::kCar, raw(stolen));
+      trip->run(30s);
+      EXPECT_FALSE(has_video(kNear)) << raw(stolen) << " at " << raw(informed);
+    }
+  }
+}
+
+TEST_F(News, ASenderWhoseViewersHaveNoCellularDoesNotBlameItsOwn) {
+  set_out(kFullBytes, 3);
+  unplug_viewers();
+  trip->run(3s);
+  for (int look = 0; look < 100; ++look) {
+    trip->run(250ms);
+    ASSERT_EQ(trip->car(kSender).path_state(), car::PathState::kWaiting) << look;
+  }
+}
+
+TEST_F(News, NoCapOfTheFleetsKeepsCarsFromAsking) {
+  for (const auto& [frame_bytes, cap_in_force] : {std::pair(4125, 1.6), {1650, 4.0}, {16'500, 1.0}}) {
+    set_out(frame_bytes, 2, 0.25);
+    const std::array everyone{wire::CarRange{0, UINT32_MAX}};
+    for (const CarId car : {kSender, kNear, kFar})
+      trip->car(car).restore({}, wire::settings_slips({{wire::Setting::kBudgetPercent, 1}}, everyone, 1, trip->fleet.keys()));
+    trip->fleet.revoke(Role::kCar, raw(kNear));
+    trip->publish();
+    trip->run(12s);
+    EXPECT_FALSE(has_video(kNear)) << frame_bytes;
+    EXPECT_DOUBLE_EQ(trip->car(kSender).settings().at(wire::Setting::kBudgetPercent), cap_in_force);
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::test
