@@ -1,4 +1,6 @@
 // `sidelink apply`: delivers the city file, the settings and the credentials of the fleet's folder.
+#include <future>
+
 #include "cli/fleet_options.h"
 #include "fleet/following.h"
 #include "fleet/publishing.h"
@@ -22,11 +24,36 @@ struct Options {
 
 fleet::Depots depots_of(const wire::City& city, const ledger::QueryClient& client, Lapsed lapsed) {
   fleet::Depots depots;
-  for (const wire::Site& site : city.sites) {
-    if (!city.trust.revoked(wire::Role::kRelay, raw(site.id), site.key_serial))
-      depots[site.id] = client.depot(site.id, lapsed);
+  for (const auto* sites : {&city.sites, &city.retired}) {
+    for (const wire::Site& site : *sites) depots[site.id] = client.depot(site.id, lapsed);
   }
   return depots;
+}
+
+bool is_revoked(const wire::City& city, SiteId site) {
+  return city.trust.revoked(wire::Role::kRelay, raw(site), city.find_relay(site)->key_serial);
+}
+
+// A site whose key the folder has revoked still counts if its relay answers with a newer one.
+fleet::Depots depots_that_count(const wire::City& city, const ledger::QueryClient& client, fleet::Survey& survey) {
+  fleet::Depots depots = depots_of(city, client, Lapsed::kServed);
+  std::erase_if(depots, [&](const auto& each) { return is_revoked(city, each.first) && !survey.has_answered(each.first); });
+  for (const wire::Site& site : city.sites) {
+    if (!depots.contains(site.id))
+      fmt::print("site {0} is left out, since its relay is revoked. `sidelink rotate relay {0}` gives it new keys.\n", raw(site.id));
+  }
+  return depots;
+}
+
+// One whose software is unaltered then sends its cars away. Nothing that it says is believed.
+void tell_revoked_relays(const fleet::Courier& courier) {
+  wire::City lenient = courier.city;
+  lenient.trust = wire::Trust(courier.city.trust.root());
+  for (const Bytes& record : courier.city.trust.key_records()) lenient.trust.apply_revocations(record);
+  const ledger::QueryClient client(lenient, courier.identity, kAnswerWait);
+  fleet::Depots depots = depots_of(lenient, client, Lapsed::kServed);
+  std::erase_if(depots, [&](const auto& each) { return !is_revoked(courier.city, each.first); });
+  fleet::give_revocations(courier.city.trust, depots);
 }
 
 void print_plan(const fleet::Publication& made, const fleet::Fleetwide& relays) {
@@ -51,36 +78,52 @@ void print_plan(const fleet::Publication& made, const fleet::Fleetwide& relays) 
   std::fflush(stdout);
 }
 
-// A key may be stolen on the day that the folder is lost, so even an older folder's revocations go out.
-Error refuse_older(const wire::City& city, const fleet::Survey& survey, bool dry_run) {
-  if (!dry_run)
-    fmt::print("{} of {} relays have this folder's revocations.\n", survey.give_records(city.trust),
-               city.sites.size());
-  return {
-      "the relays have something newer than this folder, so nothing but its revocations is applied. Use the "
-      "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
-      "revocations, and replaces the rest with this folder's"};
+void name_lacking(const std::map<SiteId, std::string>& lacking, const wire::City& city) {
+  for (const auto& [site, cause] : lacking) {
+    fmt::print("site {}: {}\n", raw(site), cause);
+    if (city.find(site) == nullptr)
+      fmt::print("  It is retired, and counts until `sidelink revoke relay {}`.\n", raw(site));
+  }
 }
 
-int report(const std::map<SiteId, std::string>& lacking, size_t relays) {
-  for (const auto& [site, cause] : lacking) fmt::print("site {}: {}\n", raw(site), cause);
+// A key may be stolen on the day that the folder is lost or a file is mistyped, so revocations go out whatever is
+// refused.
+void give_only_revocations(const fleet::Courier& courier, const ledger::QueryClient& client, fleet::Survey& survey) {
+  const fleet::Depots depots = depots_that_count(courier.city, client, survey);
+  const auto lacking = fleet::give_revocations(courier.revocations_beside(survey.compare_with(courier.city).records), depots);
+  name_lacking(lacking, courier.city);
+  fmt::print("{} of {} relays have this folder's revocations.\n", depots.size() - lacking.size(), depots.size());
+  std::fflush(stdout);
+}
+
+int report(const std::map<SiteId, std::string>& lacking, size_t relays, const wire::City& city) {
+  if (relays == 0) {
+    fmt::print("Every relay is revoked, so nothing was delivered.\n");
+    return kExitFailed;
+  }
+  name_lacking(lacking, city);
   fmt::print("{} of {} relays have everything.{}\n", relays - lacking.size(), relays,
              lacking.empty() ? "" : " Those that have it go on offering it to the others.");
   return lacking.empty() ? kExitOk : kExitFailed;
 }
 
+struct Published {
+  wire::City city;
+  fleet::Editions editions;
+};
+
 // The files are read while the relays answer.
-Result<fleet::Editions> publish(const Options& options, fleet::Survey& survey, bool& any_answers) {
+Result<Published> publish(const Options& options, fleet::Survey& survey, bool& any_answers) {
   std::optional made(fleet::Publication::read(options.folder, options.overwrite));
   if (!*made) return fail(made->error());
   const fleet::Fleetwide relays = survey.compare_with((*made)->city());
   any_answers = !relays.stamps.empty();
   const Result<wire::Slips> told = options.overwrite ? survey.newest_sites() : wire::Slips();
   if (!told) return fail("the relays' sites cannot be read, so run this again: {}", told.error().message);
-  if (const Result<> whole = fleet::check_has_all((*made)->city(), *told); !whole) return fail(whole.error());
+  if (const Result<> whole = fleet::check_has_all((*made)->city(), *told, relays.records); !whole) return fail(whole.error());
   if (relays.city_is_ahead && options.overwrite && !options.dry_run) {
     made.reset();
-    made.emplace(fleet::catch_up(options.folder, relays.records, relays.city_version_max).and_then([&] {
+    made.emplace(fleet::catch_up(options.folder, relays.records, relays.city_version_max, *told).and_then([&] {
       return fleet::Publication::read(options.folder, true);
     }));
     if (!*made) return fail(made->error());
@@ -88,9 +131,11 @@ Result<fleet::Editions> publish(const Options& options, fleet::Survey& survey, b
   fleet::Publication& files = **made;
   files.sign(relays.stamps, *told);
   if (!options.overwrite && (relays.city_is_ahead || files.is_behind()))
-    return fail(refuse_older(files.city(), survey, options.dry_run));
+    return fail("the relays have something newer than this folder, so nothing but its revocations is applied. Use the "
+      "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
+      "revocations, and replaces the rest with this folder's");
   if (any_answers) print_plan(files, relays);
-  return (options.dry_run ? Result<>() : files.remember()).map([&] { return files.editions(); });
+  return (options.dry_run ? Result<>() : files.remember()).map([&] { return Published{files.city(), files.editions()}; });
 }
 
 Result<int> run(const Options& options) {
@@ -98,12 +143,16 @@ Result<int> run(const Options& options) {
   if (!courier) return fail(courier.error());
   const ledger::QueryClient client(courier->city, courier->identity, kAnswerWait);
   fleet::Survey survey(depots_of(courier->city, client, Lapsed::kRefused));
-  const fleet::Depots depots = depots_of(courier->city, client, Lapsed::kServed);
+  std::future<void> telling;
+  if (!options.dry_run) telling = std::async(std::launch::async, tell_revoked_relays, std::cref(*courier));
   bool any_answers = false;
-  const Result<fleet::Editions> editions = publish(options, survey, any_answers);
-  if (!editions) return fail(editions.error());
-  if (!options.dry_run)
-    return report(fleet::deliver(*editions, depots, from_seconds(options.timeout_s)), depots.size());
+  const Result<Published> made = publish(options, survey, any_answers);
+  if (!made && !options.dry_run) give_only_revocations(*courier, client, survey);
+  if (!made) return fail(made.error());
+  if (!options.dry_run) {
+    const fleet::Depots depots = depots_that_count(made->city, client, survey);
+    return report(fleet::deliver(made->editions, depots, from_seconds(options.timeout_s)), depots.size(), made->city);
+  }
   if (!any_answers) fmt::print("The files are sound, and no relay answers.\n");
   return any_answers ? kExitOk : kExitFailed;
 }

@@ -15,13 +15,26 @@ Result<int> run(const Options& options) {
   if (!ids) return fail(ids.error());
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
-  folder->revoke(wire::role_named(options.role).value(), *ids);
+  const wire::Role role = wire::role_named(options.role).value();
+  std::vector<wire::Credential> unknown, namesakes;
+  for (const uint32_t id : *ids) {
+    if (folder->knows(role, id)) continue;
+    unknown.push_back({role, id});
+    const wire::Role other = role == wire::Role::kOperator ? wire::Role::kReader : wire::Role::kOperator;
+    if (role >= wire::Role::kOperator && folder->knows(other, id)) namesakes.push_back({other, id});
+  }
+  // A folder from a backup may never have seen the member, so the record is signed in any case.
+  folder->revoke(role, *ids);
   if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
+  if (!unknown.empty())
+    fmt::print("This folder has never enrolled {}. Any such keys from another copy of it are now void.\n", fleet::name_members(unknown));
+  if (!namesakes.empty())
+    fmt::print("Not revoked: {}. If you meant that role, run this again with it.\n", fleet::name_members(namesakes));
   fmt::print(
       "Revoked {} of role {}. It takes effect once the relays have {} (version {}): run `sidelink apply`.\n"
       "Cars in a stream then learn of it from their relays within seconds.\n",
-      ids->size(), options.role, folder->city_path().string(), folder->city().version);
-  return kExitOk;
+      ids->size() - unknown.size(), options.role, folder->city_path().string(), folder->city().version);
+  return namesakes.empty() ? kExitOk : kExitFailed;
 }
 
 Action define(CLI::App& app) {

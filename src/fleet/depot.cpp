@@ -78,6 +78,12 @@ std::vector<Bytes> news_for(const std::vector<Bytes>& theirs, const wire::Trust&
 
 }  // namespace
 
+void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs) {
+  for (const Bytes& record : theirs) trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
+  if (trust.keys().size() < 2 || !without(trust.key_records(), theirs).empty()) return;
+  for (const Bytes& record : theirs) trust.apply_revocations(record, wire::Trust::Bearer::kPeer);
+}
+
 Editions Depot::held() const {
   const std::scoped_lock lock(mutex_);
   return held_;
@@ -129,7 +135,7 @@ Result<Bytes> Depot::on_records(ByteReader& in) const {
   for (const Bytes& record : without(std::move(given), trust.records()))  // another giver may have been first
     all_good &= trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
   return calls_.take_records(trust).and_then([&]() -> Result<Bytes> {
-    if (!all_good) return fail("a record is not signed by the fleet's newest key");
+    if (!all_good) return fail("a record is not signed by the fleet's newest key, as this relay knows it");
     return {};
   });
 }
@@ -146,7 +152,7 @@ Result<> Depot::merge_records(SiteId peer, const DepotCall& call) {
     return {};
   const Result<std::vector<Bytes>> theirs = records_at(call);
   if (!theirs) return fail(theirs.error());
-  for (const Bytes& record : *theirs) trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
+  take_from_peer(trust, *theirs);
   if (trust.record_count() > own.size()) {
     if (Result<> taken = calls_.take_records(trust); !taken) return taken;
   }
@@ -230,6 +236,8 @@ bool asks_only_for_records(std::string_view request) {
   return verb == Verb::kStampsInUse || verb == Verb::kRecords;
 }
 
+bool ends_a_delivery(std::string_view request) { return ByteReader(bytes_of(request)).get<Verb>() == Verb::kIsSaved; }
+
 Result<Stamps> stamps_at(const DepotCall& call) {
   return send(call, {raw(Verb::kStamps)}).and_then(stamps_in);
 }
@@ -286,9 +294,10 @@ Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std:
   return false;
 }
 
-Result<> hand_over_records(const wire::Trust& trust, const DepotCall& call) {
-  return records_at(call).and_then(
-      [&](const std::vector<Bytes>& theirs) { return send_records(without(trust.records(), theirs), call); });
+Result<> hand_over_revocations(const wire::Trust& trust, const DepotCall& call) {
+  return records_at(call).and_then([&](const std::vector<Bytes>& theirs) {
+    return send_records(without(without(trust.records(), trust.key_records()), theirs), call);
+  });
 }
 
 }  // namespace sidelink::fleet

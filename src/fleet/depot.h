@@ -59,6 +59,11 @@ class Depot {
 
 bool asks_only_for_records(
     std::string_view request);  // or for the stamps that say whether there are new ones
+bool ends_a_delivery(std::string_view request);
+
+// Takes the records of a relay that we have dialled. An earlier fleet key's revocations count only if that relay
+// has all our changes of keys, since one that lacks them may be following a thief of that key.
+void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs);
 
 // The giver's end.
 Result<Stamps> stamps_at(const DepotCall& call);
@@ -68,7 +73,7 @@ Result<wire::Slips> site_slips_at(const DepotCall& call);
 Result<std::vector<Bytes>> records_at(const DepotCall& call);
 // False if another giver is at work there, or if `wanted` has turned false.
 Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std::function<bool()>& wanted);
-// Only revocations and changes of keys, from a city file that is not to be used.
-Result<> hand_over_records(const wire::Trust& trust, const DepotCall& call);
+// From a city file that is not to be used. Its changes of keys stay behind.
+Result<> hand_over_revocations(const wire::Trust& trust, const DepotCall& call);
 
 }  // namespace sidelink::fleet

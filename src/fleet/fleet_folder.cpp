@@ -18,7 +18,6 @@ namespace {
 
 using wire::kFleetKeyName;
 
-constexpr const char* kKnownKeysName = "known-keys.csv";
 // Release 0.4.0 leaves a new fleet key here if it is interrupted after the city file has announced it.
 constexpr const char* kNextFleetKeyName = "fleet.next.key";
 constexpr std::chrono::seconds kSerialWaitMax{3};  // further ahead, it is the clock that was wrong

@@ -15,6 +15,7 @@
 namespace sidelink::fleet {
 
 inline constexpr const char* kCityName = "city.toml";
+inline constexpr const char* kKnownKeysName = "known-keys.csv";
 inline constexpr int kValidDays = 90;
 inline constexpr size_t kMembersAtOnceMax = 100'000;
 inline constexpr size_t kListedMax = 20;      // for more members, a command prints a summary
@@ -52,6 +53,7 @@ class FleetFolder {
   // not revoked them. It may have expired.
   Result<> check_ours(const wire::Credential& credential, const std::filesystem::path& source) const;
 
+  bool knows(wire::Role role, uint32_t id) const { return credentials_.find(role, id) != nullptr; }
   void revoke(wire::Role role, const std::vector<uint32_t>& ids);
   // A credential for each of the member's sets of keys that was revoked, as far as this folder knows.
   std::vector<wire::Credential> revoked_keys(wire::Role role, uint32_t id) const;

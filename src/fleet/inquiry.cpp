@@ -47,6 +47,7 @@ void Inquiry::ask_until_heard() {
     lock.unlock();
     heard = ask(peer);
     lock.lock();
+    if (heard) ++findings_.peers_heard;
   }
   --asking_;
   changed_.notify_all();
@@ -58,7 +59,6 @@ bool Inquiry::ask(SiteId peer) {
   if (!in_use) return false;
   const uint64_t digest = (*in_use)[raw(Part::kCity)].digest;
   std::unique_lock lock(mutex_);
-  ++findings_.peers_heard;
   if (digest == own_digest_) return true;
 
   Holders& holders = by_digest_[digest];
@@ -85,7 +85,7 @@ bool Inquiry::read_records(const DepotCall& call) {
   const Result<std::vector<Bytes>> records = records_at(call);
   if (!records) return false;
   wire::Trust theirs = own_trust_;
-  for (const Bytes& record : *records) theirs.apply_revocations(record, wire::Trust::Bearer::kAnyone);
+  take_from_peer(theirs, *records);
   const std::scoped_lock lock(mutex_);
   if (!findings_.trust.doubts(theirs)) findings_.trust.catch_up_with(theirs);
   return true;

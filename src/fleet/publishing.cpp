@@ -11,6 +11,9 @@
 namespace sidelink::fleet {
 namespace {
 
+// No member has it, since no serial is ahead of the time at which it was issued.
+constexpr uint32_t kCourierSerial = UINT32_MAX;
+
 // A slip keeps its version until its site changes, so a car fetches only those that its file lacks. A site
 // that has left the city keeps a slip, which says that it serves no cars.
 std::vector<Bytes> site_slips(const wire::City& city, const wire::Slips& before,
@@ -43,6 +46,26 @@ Result<> check_list(const wire::CredentialList& list, const wire::Trust& trust) 
   return {};
 }
 
+// The folder's own copy has all that it has signed. It keeps revoked keys too, so its last expiry never goes back.
+Result<bool> is_older(const wire::CredentialList& list, const std::filesystem::path& own_copy, WallTime expiry_max,
+                      WallTime last_applied) {
+  std::error_code error;
+  const auto known = std::filesystem::exists(own_copy, error) ? wire::read_credentials(own_copy) : std::vector<wire::Listed>();
+  if (!known) return fail(known.error());
+  for (const wire::Listed& line : *known) {
+    const wire::Credential& held = line.credential;
+    const wire::Listed* listed = list.find(held.role, held.id);
+    if (listed == nullptr || std::pair(listed->credential.serial, listed->credential.expiry) < std::pair(held.serial, held.expiry)) return true;
+    expiry_max = std::max(expiry_max, held.expiry);
+  }
+  return expiry_max < last_applied;
+}
+
+wire::Trust with_records(wire::Trust trust, const std::vector<Bytes>& records) {
+  for (const Bytes& record : records) trust.apply_revocations(record);
+  return trust;
+}
+
 struct Original {
   FolderChange change;
   std::string text;
@@ -59,9 +82,6 @@ Result<Original> read_original(const std::filesystem::path& folder) {
   if (!text) return fail("{} (--fleet names the folder that `sidelink init` made)", text.error().message);
   const Result<wire::City> city = wire::parse_city(*text, path);
   if (!city) return fail(city.error());
-  if (!wire::is_signed(*city, city->trust))
-    return fail("{}: is not signed as it stands; raise its version, and run `sidelink sign-city`",
-                path.string());
   return wire::load_fleet(folder / wire::kFleetKeyName, city->trust).map([&](const wire::Fleet& fleet) {
     return Original{std::move(*change), *text, *city, fleet};
   });
@@ -73,8 +93,25 @@ Result<Courier> courier_of(const std::filesystem::path& folder) {
   return read_original(folder).map([](const Original& read) {
     SystemEntropy entropy;
     const auto id = static_cast<uint32_t>(entropy.next());
-    return Courier{read.city, read.fleet.issue(wire::Role::kOperator, id, entropy, expiry_after(kValidDays))};
+    wire::Identity identity = read.fleet.issue(wire::Role::kOperator, id, entropy);
+    identity.credential.serial = kCourierSerial;
+    identity.credential = read.fleet.renew(identity.credential, expiry_after(kValidDays));
+    return Courier{read.city, identity, read.fleet.keys()};
   });
+}
+
+bool is_courier(const wire::Credential& credential) {
+  return credential.role == wire::Role::kOperator && credential.serial == kCourierSerial;
+}
+
+wire::Trust Courier::revocations_beside(const std::vector<Bytes>& at_relays) const {
+  const wire::Trust both = with_records(city.trust, at_relays);
+  if (both.contested_revocations().empty() ||
+      !with_records(wire::Trust(both.root()), at_relays).is_newest(fleet_keys.public_key) || !both.is_newest(fleet_keys.public_key))
+    return city.trust;
+  wire::Fleet fleet(fleet_keys, both);
+  fleet.repeat_contested();
+  return fleet.trust();
 }
 
 std::filesystem::path Publication::path_of(Part part) const {
@@ -113,7 +150,10 @@ void Publication::issue(Part part, const std::function<Edition(uint32_t)>& make,
 
 Result<> Publication::read_settings() {
   const std::filesystem::path path = (folder_ / kSettingsName).lexically_normal();
-  if (std::error_code error; !last_[raw(Part::kSettings)] && !std::filesystem::exists(path, error)) return {};
+  if (std::error_code error; !std::filesystem::exists(path, error)) {
+    if (!last_[raw(Part::kSettings)]) return {};
+    return fail("{}: is missing, though settings have been applied. An empty file returns every car to its config", path.string());
+  }
   return load_settings(path).map([&](const SettingsPlan& plan) { settings_ = plan; });
 }
 
@@ -123,7 +163,9 @@ Result<> Publication::read_list() {
   if (Result<> good = check_list(*list, city_.trust); !good) return good;
   credentials_ = edition_of(*list);
   const auto& last = last_[raw(Part::kCredentials)];
-  if (!last || credentials_.head.expiry_max >= last->head.expiry_max || overwrite_) return {};
+  if (!last || credentials_.head.stamp.digest == last->head.stamp.digest || overwrite_) return {};
+  const Result<bool> older = is_older(*list, folder_ / kKnownKeysName, credentials_.head.expiry_max, last->head.expiry_max);
+  if (!older || !*older) return older.map([](bool) {});
   return fail(
       "{}: is older than the list that was last applied; `sidelink sign-city` mends it, and --overwrite "
       "sends it as it is",
@@ -133,6 +175,9 @@ Result<> Publication::read_list() {
 Result<Publication> Publication::read(const std::filesystem::path& folder, bool overwrite) {
   Result<Original> original = read_original(folder);
   if (!original) return fail(original.error());
+  if (!wire::is_signed(original->city, original->city.trust))
+    return fail("{}: is not signed as it stands; raise its version, and run `sidelink sign-city`",
+                (folder / kCityName).lexically_normal().string());
   Publication made(folder, std::move(original->change), original->city, original->fleet, overwrite);
   Edition of_city = edition_of(made.city_, original->text);
   of_city.sign(made.city_.version, made.fleet_);
@@ -149,7 +194,8 @@ void Publication::sign(const std::vector<Stamps>& at_relays, wire::Slips told) {
   };
   // A folder from before the first settings would otherwise leave the relays' in force.
   const auto has_settings = [](const Stamps& each) { return each[raw(Part::kSettings)].version > 0; };
-  if (!settings_ && std::ranges::any_of(at_relays, has_settings))
+  lacks_settings_file_ = !settings_ && std::ranges::any_of(at_relays, has_settings);
+  if (lacks_settings_file_)
     settings_ = SettingsPlan{{{}, {{0, UINT32_MAX}}}};
   if (settings_) issue(Part::kSettings, of_settings, at_relays);
   if (const auto& last = last_[raw(Part::kSites)]) add_slips(*last, told);
@@ -163,6 +209,10 @@ void Publication::sign(const std::vector<Stamps>& at_relays, wire::Slips told) {
 // Only the sites' chunks are read again.
 Result<> Publication::remember() {
   bool changed = false;
+  if (lacks_settings_file_) {
+    Result<> made = write_file_atomically(change_.draft_of(folder_ / kSettingsName), "# Every car goes by its own config.\n");
+    if (!made) return made;
+  }
   for (const Part part : {Part::kSettings, Part::kSites, Part::kCredentials}) {
     const auto& edition = editions_[raw(part)];
     if (!edition || edition->head.stamp == stamps_of(last_)[raw(part)]) continue;
@@ -175,28 +225,34 @@ Result<> Publication::remember() {
 }
 
 Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>& records,
-                  uint32_t city_version) {
+                  uint32_t city_version, const wire::Slips& sites) {
   Result<FleetFolder> opened = FleetFolder::open(folder);
   if (!opened) return fail(opened.error());
-  wire::Trust trust = opened->fleet().trust();
-  for (const Bytes& record : records) trust.apply_revocations(record);
+  const wire::Trust trust = with_records(opened->fleet().trust(), records);
   const wire::SigningKeys keys = opened->fleet().keys();
   if (!trust.is_newest(keys.public_key))
     return fail("the relays have a later fleet key than this folder's {}; use the folder that has it",
                 wire::kFleetKeyName);
   opened->fleet() = wire::Fleet(keys, trust);
   opened->city().version = std::max(opened->city().version, city_version);
+  for (std::vector<wire::Site>* listed : {&opened->city().sites, &opened->city().retired}) {
+    for (wire::Site& site : *listed) {
+      const auto told = sites.sites().find(site.id);
+      if (told == sites.sites().end() || told->second.site.key_serial <= site.key_serial || !wire::is_signed_slip(told->second.bytes, trust)) continue;
+      site.key = told->second.site.key;
+      site.key_serial = told->second.site.key_serial;
+    }
+  }
   return opened->save();
 }
 
-Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays) {
+// A slip does not say whether its site keeps the ledger, or has handed it over. Only a revocation does.
+Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays, const std::vector<Bytes>& records) {
+  const wire::Trust trust = with_records(city.trust, records);
   for (const auto& [id, slip] : at_relays.sites()) {
-    if (slip.site.serves_cars && city.find_relay(id) == nullptr &&
-        !city.trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
+    if (city.find_relay(id) == nullptr && !trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
       return fail(
-          "the relays have site {} at {}, which this folder lacks. Add it again with `sidelink site add`, "
-          "and "
-          "give its relay the new key file",
+          "the relays have site {0} at {1}, which this folder lacks. Add it again with `sidelink site add`, and give its relay the new key file and the city file. If it was retired and has handed everything over, run `sidelink revoke relay {0}`",
           raw(id), to_string(slip.site.address));
   }
   return {};

@@ -31,7 +31,7 @@ void Survey::ask(SiteId site) {
 std::map<SiteId, Stamps> Survey::answers() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [&] { return ended_ == relays_.size() || !answers_.empty(); });
-  changed_.wait_for(lock, kStragglersWait, [&] { return ended_ == relays_.size(); });
+  if (!std::exchange(waited_, true)) changed_.wait_for(lock, kStragglersWait, [&] { return ended_ == relays_.size(); });
   return answers_;
 }
 
@@ -64,12 +64,15 @@ Result<wire::Slips> Survey::newest_sites() {
   return newest == all.end() ? wire::Slips() : site_slips_at(relays_.at(newest->first));
 }
 
-size_t Survey::give_records(const wire::Trust& trust) const {
-  std::vector<std::future<Result<>>> outcomes;
-  outcomes.reserve(relays_.size());
-  for (const auto& each : relays_)
-    outcomes.push_back(std::async(std::launch::async, [&] { return hand_over_records(trust, each.second); }));
-  return std::ranges::count_if(outcomes, [](auto& each) { return each.get().has_value(); });
+std::map<SiteId, std::string> give_revocations(const wire::Trust& trust, const Depots& relays) {
+  std::map<SiteId, std::future<Result<>>> outcomes;
+  for (const auto& [site, call] : relays)
+    outcomes[site] = std::async(std::launch::async, hand_over_revocations, trust, call);
+  std::map<SiteId, std::string> lacking;
+  for (auto& [site, outcome] : outcomes) {
+    if (const Result<> given = outcome.get(); !given) lacking[site] = given.error().message;
+  }
+  return lacking;
 }
 
 }  // namespace sidelink::fleet

@@ -25,8 +25,7 @@ class Survey {
 
   Fleetwide compare_with(const wire::City& city);
   Result<wire::Slips> newest_sites();
-  // Gives each relay the folder's records, and nothing else. Says how many have them now.
-  size_t give_records(const wire::Trust& trust) const;
+  bool has_answered(SiteId site) { return answers().contains(site); }
 
  private:
   void ask(SiteId site);
@@ -37,8 +36,12 @@ class Survey {
   std::condition_variable changed_;
   std::map<SiteId, Stamps> answers_;
   size_t ended_ = 0;
+  bool waited_ = false;  // for stragglers
   std::vector<std::jthread> threads_;
 };
+
+// Gives each relay the revocations, and nothing else. Names those that lack one in the end, and why.
+std::map<SiteId, std::string> give_revocations(const wire::Trust& trust, const Depots& relays);
 
 bool is_ahead(const Stamp& theirs, const Stamp& ours);
 

@@ -100,8 +100,9 @@ class Trust {
   Expired expired() const;
 
   // A fleet key that has a successor may have been stolen. So what it signed is believed only from a file or
-  // a relay, where it may come from a fleet's folder that was put back from a backup.
-  enum class Bearer : uint8_t { kKnown, kAnyone };
+  // a relay, where it may come from a fleet's folder that was put back from a backup. One relay takes
+  // from another, its peer, only such a key's revocations, and only until the key is retired.
+  enum class Bearer : uint8_t { kKnown, kPeer, kAnyone };
   // True if the record was genuine and new. Live sessions then need still_valid() again.
   bool apply_revocations(ByteView record, Bearer bearer = Bearer::kKnown);
   // Applies the records that `other` has and this lacks, as when a city file is reloaded.

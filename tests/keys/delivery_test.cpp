@@ -103,10 +103,12 @@ TEST_F(Delivery, OfRecordsAloneTakesOnlyThoseOfTheNewestKey) {
   trust = fleet.trust();
   backup.revoke(wire::Role::kCar, 2);
   backup.rotate_key(entropy);
-  ASSERT_TRUE(hand_over_records(backup.trust(), call));
+  ASSERT_TRUE(hand_over_revocations(backup.trust(), call));
   EXPECT_TRUE(trust.revoked(wire::Role::kCar, 1, 0) && trust.revoked(wire::Role::kCar, 2, 0));
+  EXPECT_EQ(trust.keys(), fleet.trust().keys());
+  trust.catch_up_with(backup.trust());
   thief.revoke(wire::Role::kCar, 3);
-  EXPECT_THAT(hand_over_records(thief.trust(), call).error().message, HasSubstr("newest key"));
+  EXPECT_THAT(hand_over_revocations(thief.trust(), call).error().message, HasSubstr("newest key"));
   EXPECT_FALSE(trust.revoked(wire::Role::kCar, 3, 0));
 }
 
@@ -172,9 +174,24 @@ TEST_F(Delivery, AVisitSpreadsNothingFromAKeyThatHasASuccessorAndReadsThatOnlyOn
   EXPECT_EQ(fooled.visit(sound), kIdleVisitBytes);
 }
 
+TEST_F(Delivery, AVisitFetchesAnEarlierKeysRevocationUntilThatKeyIsRetired) {
+  wire::Fleet backup = fleet;
+  backup.revoke(wire::Role::kCar, 3);
+  backup.rotate_key(entropy);
+  fleet.rotate_key(entropy);
+  for (const bool retired : {false, true}) {
+    if (retired) fleet.retire_old_keys();
+    Holder visitor(fleet.trust()), given_the_file(fleet.trust());
+    given_the_file.trust.catch_up_with(backup.trust());
+    visitor.visit(given_the_file);
+    EXPECT_EQ(visitor.trust.revoked(wire::Role::kCar, 3, 0), !retired);
+    EXPECT_EQ(visitor.trust.keys(), fleet.trust().keys());
+  }
+}
+
 TEST_F(Delivery, OfRecordsSucceedsThoughAnotherGiverWasFirst) {
   fleet.revoke(wire::Role::kCar, 1);
-  EXPECT_TRUE(hand_over_records(fleet.trust(), [&](const std::string& request) {
+  EXPECT_TRUE(hand_over_revocations(fleet.trust(), [&](const std::string& request) {
     Result<std::string> reply = depot.answer(1, request, now);
     trust = fleet.trust();
     return reply;

@@ -103,7 +103,7 @@ TEST_F(Inquiries, EndThoughPeersFallSilent) {
 
 TEST_F(Inquiries, CanGiveNothing) {
   fleet.revoke(Role::kCar, 7);
-  EXPECT_EQ(hand_over_records(fleet.trust(), peer_with(city.trust)).error().message, "refused");
+  EXPECT_EQ(hand_over_revocations(fleet.trust(), peer_with(city.trust)).error().message, "refused");
   EXPECT_EQ(hand_over({}, peer_with(city.trust), [] { return true; }).error().message, "refused");
 }
 

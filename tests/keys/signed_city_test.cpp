@@ -105,5 +105,17 @@ TEST_F(SignedCity, AFleetThatHasNeverSignedGoesOnUntilItDoes) {
   EXPECT_THAT(refusal(), HasSubstr("it is not signed"));
 }
 
+TEST_F(SignedCity, AMemberThatHasUsedASignedFileTakesNoUnsignedOne) {
+  edit("car/car.key", "# city-must-be-signed: yes\n", "");
+  const node::MemberConfig config{folder / "car/city.toml", folder / "car/car.key", folder / "car/data"};
+  const WallTime now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const node::MemberFiles running = node::load_member_files(config, Role::kCar, now).value();
+  edit("car/city.toml", "# signature: .*\n", "");
+  EXPECT_FALSE(node::load_member_files(config, Role::kCar, now, &running));
+  ASSERT_TRUE(node::load_member_files(config, Role::kCar, now));
+  node::note_signed_city(config.data, running);
+  EXPECT_FALSE(node::load_member_files(config, Role::kCar, now));
+}
+
 }  // namespace
 }  // namespace sidelink::wire

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from fleet import SIDELINK, free_port, until
 from homes import CITY, HomesTest
-from known_bug import known_bug
 
 
 class MissedRevocations(HomesTest):
@@ -106,7 +105,7 @@ class MissedRevocations(HomesTest):
         self.relay.send(signal.SIGCONT)
         self.await_the_thiefs_refusal()
 
-    def test_known_bug_a_relay_that_wakes_admits_the_revoked_until_it_has_asked(self) -> None:
+    def test_a_relay_that_wakes_asks_its_peers_before_it_admits_an_operator(self) -> None:
         self.sidelink("apply")
         self.relay.stop()
         self.relay.start()
@@ -123,9 +122,29 @@ class MissedRevocations(HomesTest):
                 self.relay.send(signal.SIGCONT)
                 return answered.result()
 
-        admitted = any(thief_is_first() for _ in range(8))
-        with known_bug():
-            self.assertFalse(admitted)
+        self.assertFalse(any(thief_is_first() for _ in range(8)))
+
+    def test_one_that_no_file_reached_learns_from_peers_in_a_fleet_that_only_copies(self) -> None:
+        self.relay.stop()
+        self.relay.start()
+        self.sidelink("revoke", "operator", "1")
+        shutil.copy(self.folder / CITY, self.home(self.peers[0]))
+        self.peers[0].reload()
+        self.await_the_thiefs_refusal()
+
+    def test_one_that_no_peer_answers_writes_sites_off_only_after_an_apply(self) -> None:
+        for relay in self.relays:
+            relay.stop()
+        shutil.rmtree(self.data)
+        self.relay.config.write_text(self.relay.config.read_text().split("\n", 1)[1])
+        self.relay.start()
+        recover = (SIDELINK, "recover", "--without", "1", "2", "--accept-loss", "--wait", "20")
+        until("it misses its peers", lambda: self.relay.metric("ledger_sites_missing") == 2)
+        refused = subprocess.run(recover, cwd=self.folder, capture_output=True, text=True)
+        self.assertNotEqual(refused.returncode, 0)
+        self.assertIn("whether this key has been revoked", refused.stdout + refused.stderr)
+        self.sidelink("apply", expect=1)
+        self.sidelink(*recover[1:])
 
     def test_cars_are_back_within_2_s_though_no_peer_answers(self) -> None:
         for car in self.cars:

@@ -87,7 +87,9 @@ struct QueryServer::State {
       if (!reply) return refuse(kBadRequest, reply.error().message);
       return {.body = std::move(*reply), .type = kBodyType};
     }
+    const Result<> current = options.catch_up ? options.catch_up(request.path == kWriteOffPath) : Result<>();
     if (!credential || !may_ask(*credential)) return refuse(kForbidden, "the credential is no longer valid");
+    if (!current) return refuse(kUnavailable, current.error().message);
     if (request.path == kDeliveryPath && credential->role == wire::Role::kReader)
       return refuse(kForbidden, kOnlyReads);
     if (request.method == "GET" && request.path == kStatusPath)

@@ -22,6 +22,8 @@ class QueryServer {
     std::function<Result<std::string>(const wire::Credential&, std::string_view)> deliver;  // optional
     // Which of those requests a relay may make although the fleet key that signed it is retired; optional.
     std::function<bool(std::string_view)> is_public{};
+    // Brings the trust up to date before an operator or a reader is judged, or refuses the request; optional.
+    std::function<Result<>(bool for_write_off)> catch_up{};
   };
 
   static Result<std::unique_ptr<QueryServer>> start(Options options);

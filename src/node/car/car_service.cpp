@@ -58,6 +58,14 @@ Result<std::unique_ptr<DirectLink>> open_direct(EventLoop& loop, const CarConfig
   return Radio::open(loop, config.direct, config.direct_to, stream_mbps);
 }
 
+void mark_signed_city(const std::filesystem::path& data, const MemberFiles& files) {
+  const auto mark = [data, files] {
+    note_signed_city(data, files);
+    return true;
+  };
+  if (files.signed_city_unasked) ask_disk(mark, false);
+}
+
 std::vector<Address> relay_addresses(const wire::City& city) {
   std::vector<Address> addresses(city.sites.size());
   std::ranges::transform(city.sites, addresses.begin(), &wire::Site::address);
@@ -103,6 +111,7 @@ Result<CarService::Handle> CarService::open(CarConfig config) {
         [car](std::string text) {
           car->network_.loop().post([car, text = std::move(text)] { car->gpsd_trouble_ = text; });
         });
+  mark_signed_city(service->config_.member.data, service->member_files_);
   service->driver_record_.start();
   return service;
 }
@@ -302,6 +311,7 @@ Result<> CarService::reload() {
   });
   const Result<MemberFiles> loaded =
       load_member_files(config_.member, wire::Role::kCar, clock_.wall(), &running);
+  if (loaded) mark_signed_city(config_.member.data, *loaded);
   ask(loop, [&] {
     reloaded_ = loaded.has_value();
     if (!loaded) return;

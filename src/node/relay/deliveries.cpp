@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/background.h"
+#include "fleet/publishing.h"
 #include "ledger/service/query_client.h"
 #include "node/io/clock.h"
 #include "wire/city_file.h"
@@ -16,6 +17,8 @@ constexpr std::array kDistances{1, -2, 7, 23, 71, 227};
 constexpr Duration kRoamEvery = 2s;
 constexpr Duration kAnswerWait = 2s;
 constexpr Duration kRetryAfter = 300ms;
+constexpr Duration kInquiryAnswerWait = 1s;
+constexpr auto kAppliedHolds = 10min;
 constexpr int kTriesMax = 10;
 constexpr int kNiceness = 10;
 
@@ -51,17 +54,33 @@ Result<> add_edition(Delivered& delivered, const fleet::Edition& edition) {
       [&](wire::City city) { delivered.city = std::make_shared<const wire::City>(std::move(city)); });
 }
 
+std::unique_ptr<fleet::Inquiry> inquire_of_peers(const wire::City& city, const wire::Identity& relay) {
+  const auto client = std::make_shared<ledger::QueryClient>(city, relay, kInquiryAnswerWait);
+  return std::make_unique<fleet::Inquiry>(
+      city, fleet::peers_to_ask(city, static_cast<SiteId>(relay.credential.id), SystemEntropy().next()),
+      [client](SiteId peer) { return client->depot(peer, ledger::QueryClient::Lapsed::kServed); });
+}
+
 Deliveries::Deliveries(std::filesystem::path data, const fleet::Editions& stored, const MemberFiles& files,
                        Calls calls)
     : data_(std::move(data)),
       calls_(std::move(calls)),
       depot_(of_fleet(stored, files.city->trust), depot_calls()),
-      own_{files.city, files.identity} {
+      own_{files.city, files.identity},
+      vigil_({[this] {
+                const Own self = own();
+                return inquire_of_peers(*self.city, self.identity);
+              },
+              [this](const wire::Trust& trust) {
+                if (!own().city->trust.extends(trust)) std::ignore = calls_.use_records({.trust = trust});
+              }}) {
   for (const auto& edition : depot_.held()) {
     if (!edition) continue;
     take_slips(edition);
     send_couriers();
   }
+  if (files.city->trust.record_count() > 0) send_couriers();
+  roamer_ = std::jthread([this](const std::stop_token& stop) { roam(stop); });
 }
 
 fleet::Depot::Calls Deliveries::depot_calls() {
@@ -69,12 +88,7 @@ fleet::Depot::Calls Deliveries::depot_calls() {
     const Own self = own();
     return fleet::Stamp{self.city->version, wire::digest_of(*self.city)};
   };
-  const auto take_records = [this](const wire::Trust& trust) {
-    const size_t before = own().city->trust.record_count();
-    return calls_.use_records({.trust = trust}).map([&] {
-      if (own().city->trust.record_count() != before) send_couriers();
-    });
-  };
+  const auto take_records = [this](const wire::Trust& trust) { return calls_.use_records({.trust = trust}); };
   return {.trust = [this] { return own().city->trust; },
           .take = std::bind_front(&Deliveries::take, this),
           .on_change = [this] { send_couriers(); },
@@ -85,12 +99,27 @@ fleet::Depot::Calls Deliveries::depot_calls() {
 
 // All are told before any is waited for.
 Deliveries::~Deliveries() {
+  roamer_.request_stop();
   for (std::jthread& courier : couriers_) courier.request_stop();
 }
 
 void Deliveries::follow(const MemberFiles& files) {
-  const std::scoped_lock lock(mutex_);
-  own_ = {files.city, files.identity};
+  std::unique_lock lock(mutex_);
+  const Own before = std::exchange(own_, {files.city, files.identity});
+  lock.unlock();
+  if (files.city->trust.record_count() != before.city->trust.record_count()) send_couriers();
+}
+
+Result<> Deliveries::catch_up(bool for_write_off) {
+  vigil_.await_if_woken();
+  if (!for_write_off) return {};
+  if (const std::optional<wire::Trust> original = calls_.read_original()) return calls_.use_records({.trust = *original});
+  const Own self = own();
+  const bool alone = fleet::peers_to_ask(*self.city, static_cast<SiteId>(self.identity.credential.id), 0).empty();
+  if (alone || vigil_.ask_now() || system_now() - applied_at_.load() < kAppliedHolds) return {};
+  return fail(
+      "no other relay answers it, so it cannot know whether this key has been revoked. Start another relay, or run `sidelink apply` and then this again within {} minutes",
+      kAppliedHolds.count());
 }
 
 Deliveries::Own Deliveries::own() const {
@@ -101,6 +130,7 @@ Deliveries::Own Deliveries::own() const {
 Result<std::string> Deliveries::answer(const wire::Credential& giver, std::string_view request) {
   Result<std::string> reply =
       depot_.answer(uint64_t{raw(giver.role)} << 32 | giver.id, request, system_now());
+  if (fleet::is_courier(giver) && fleet::ends_a_delivery(request)) applied_at_ = system_now();
   bytes_ += request.size() + (reply ? reply->size() : 0);
   return reply;
 }

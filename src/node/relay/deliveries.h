@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "fleet/depot.h"
+#include "node/relay/vigil.h"
 #include "node/service/member_config.h"
 #include "node/service/metrics.h"
 
@@ -16,6 +17,8 @@ namespace sidelink::node {
 
 fleet::Editions load_editions(const std::filesystem::path& data);  // a damaged one will come again
 Result<> add_edition(Delivered& delivered, const fleet::Edition& edition);
+// Begins to ask that relay's peers for their records.
+std::unique_ptr<fleet::Inquiry> inquire_of_peers(const wire::City& city, const wire::Identity& relay);
 
 class Deliveries {
  public:
@@ -25,6 +28,7 @@ class Deliveries {
     std::function<Result<>(const wire::City&)> use_records;
     std::function<void(std::shared_ptr<const wire::Slips>)> use_slips;
     std::function<void(std::function<void()>)> on_data_disk;
+    std::function<std::optional<wire::Trust>()> read_original;  // if the relay runs in the fleet's folder
   };
 
   Deliveries(std::filesystem::path data, const fleet::Editions& stored, const MemberFiles& files,
@@ -33,7 +37,8 @@ class Deliveries {
 
   // Any thread may call these.
   void follow(const MemberFiles& files);
-  void send_couriers();
+  // Before an operator is judged. For a write-off, it fails unless something shows that no revocation is missing.
+  Result<> catch_up(bool for_write_off);
   Result<std::string> answer(const wire::Credential& giver, std::string_view request);
   std::map<std::string, std::pair<uint32_t, uint64_t>> stamps() const;
   void add_metrics(Metrics& out) const;
@@ -53,6 +58,7 @@ class Deliveries {
   };
 
   Own own() const;
+  void send_couriers();
   Result<> take(const std::shared_ptr<const fleet::Edition>& edition);
   fleet::Depot::Calls depot_calls();
   void save(const std::shared_ptr<const fleet::Edition>& edition);
@@ -75,7 +81,10 @@ class Deliveries {
   std::condition_variable_any changed_;
   Own own_;
   std::array<Saving, fleet::kParts.size()> savings_;
-  std::vector<std::jthread> couriers_;  // none until there is something to carry or to fetch
+  std::atomic<Instant> applied_at_ = kLongAgo;
+  std::vector<std::jthread> couriers_;  // none until there is something to carry
+  std::jthread roamer_;
+  Vigil vigil_;
 };
 
 }  // namespace sidelink::node

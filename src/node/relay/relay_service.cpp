@@ -8,7 +8,6 @@
 #include "fleet/sites.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/read.h"
-#include "ledger/service/query_client.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
 #include "node/io/usage.h"
@@ -24,7 +23,6 @@ constexpr Duration kSampleEvery = 5s;
 constexpr Duration kAlarmsEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kKeepAnsweredEvery = 500ms;
-constexpr Duration kPeerAnswerWait = 1s;
 constexpr Duration kCensusEvery = 10s;
 constexpr Duration kCensusRetry = 200ms;  // while the ledger is catching up
 
@@ -161,14 +159,9 @@ Result<> RelayService::start_core() {
 // Nobody is served before this. Cars' datagrams wait in the socket meanwhile.
 void RelayService::catch_up_on_records() {
   const auto city = std::make_shared<wire::City>(*member_files_.city);
-  const auto client = std::make_shared<ledger::QueryClient>(*city, member_files_.identity, kPeerAnswerWait);
-  const auto connect = [client](SiteId peer) {
-    return client->depot(peer, ledger::QueryClient::Lapsed::kServed);
-  };
-  const std::vector<SiteId> peers = fleet::peers_to_ask(*city, site_, SystemEntropy().next());
-  const auto [trust, peers_heard, cut_short] = inquiry_.emplace(*city, peers, connect).findings();
-  inquiry_cut_short_ = cut_short;
-  if (peers_heard == 0 && !peers.empty())
+  inquiry_ = inquire_of_peers(*city, member_files_.identity);
+  const auto [trust, peers_heard, cut_short] = inquiry_->findings();
+  if (peers_heard == 0 && city->sites.size() > 1)
     spdlog::info("no other relay answers yet, so this one starts with the revocations that it has");
   if (const size_t missed = trust.record_count() - city->trust.record_count(); missed > 0)
     spdlog::info("other relays had {} more records of revocations and fleet keys, which are now in force",
@@ -196,7 +189,8 @@ Result<> RelayService::start_servers() {
        .status = tell_status,
        .write_off = write_off,
        .deliver = std::bind_front(&Deliveries::answer, &*deliveries_),
-       .is_public = fleet::asks_only_for_records});
+       .is_public = fleet::asks_only_for_records,
+       .catch_up = std::bind_front(&Deliveries::catch_up, &*deliveries_)});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
@@ -274,8 +268,7 @@ void RelayService::start_deliveries(const fleet::Editions& stored) {
     loop_.post([this, job] { data_disk_.loop().post(job); });
   };
   deliveries_.emplace(config_.member.data, stored, member_files_,
-                      Deliveries::Calls{use, use_records, use_slips, on_data_disk});
-  if (inquiry_cut_short_) deliveries_->send_couriers();
+                      Deliveries::Calls{use, use_records, use_slips, on_data_disk, [this] { return records_of_original(config_.member); }});
 }
 
 Result<> RelayService::use_delivery(const Delivered& news, const Result<wire::City>& own_file,
@@ -325,7 +318,10 @@ Instant RelayService::keep_answered() {
 }
 
 void RelayService::keep_city_in_use() {
-  data_disk_.loop().post([this, city = member_files_.city] { keep_city(config_.member, *city); });
+  data_disk_.loop().post([this, files = member_files_] {
+    keep_city(config_.member, *files.city);
+    note_signed_city(config_.member.data, files);
+  });
 }
 
 Result<> RelayService::adopt(const MemberFiles& member_files) {

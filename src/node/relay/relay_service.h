@@ -77,8 +77,7 @@ class RelayService {
   Delivered delivered_;
   bool delivered_during_reload_ = false;
   size_t reloads_asked_ = 0;  // and not finished. One is under way, and the rest need only one more
-  std::optional<fleet::Inquiry> inquiry_;
-  bool inquiry_cut_short_ = false;
+  std::unique_ptr<fleet::Inquiry> inquiry_;
   std::unique_ptr<UdpSocket> socket_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/file.h"
 #include "node/io/ask_disk.h"
 #include "node/service/clock_monitor.h"
 #include "node/service/stored_renewal.h"
@@ -12,6 +13,8 @@
 
 namespace sidelink::node {
 namespace {
+
+constexpr const char* kSignedMarkName = "city-must-be-signed";
 
 std::filesystem::path list_path(const MemberConfig& config) {
   return config.credentials.empty() ? config.city.parent_path() / wire::kCredentialListName
@@ -112,9 +115,28 @@ LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& cr
 }
 
 // The file beside the fleet's key is the original, and every other is a copy that someone may have altered.
-Result<> check_origin(const wire::City& city, const wire::Identity& identity, const MemberConfig& config) {
-  if (city.signature ? wire::is_signed(city, city.trust) : !identity.needs_signed_city) return {};
-  if (wire::load_fleet(config.city.parent_path() / wire::kFleetKeyName, city.trust)) return {};
+bool is_original(const wire::City& city, const MemberConfig& config) {
+  return wire::load_fleet(config.city.parent_path() / wire::kFleetKeyName, city.trust).has_value();
+}
+
+// A disk that does not answer may have the mark.
+bool has_used_signed_city(const MemberConfig& config, const MemberFiles* running) {
+  if (running != nullptr) return running->signed_city_unasked || running->identity.needs_signed_city;
+  const auto look = [path = config.data / kSignedMarkName] {
+    std::error_code ignored;
+    return std::filesystem::exists(path, ignored);
+  };
+  return !config.data.empty() && ask_disk(look, true);
+}
+
+// A relay may have had its signed city only by delivery. Its own file may then stay as it was, and is not used.
+Result<> check_origin(const wire::City& city, const wire::Identity& identity, const MemberConfig& config,
+                      const MemberFiles* running, const wire::City* delivered) {
+  const auto may_be_unsigned = [&] {
+    return !identity.needs_signed_city &&
+           (delivered != nullptr ? city.version <= delivered->version : !has_used_signed_city(config, running));
+  };
+  if ((city.signature && wire::is_signed(city, city.trust)) || is_original(city, config) || (!city.signature && may_be_unsigned())) return {};
   return fail("{}: {}. Run `sidelink sign-city` in the fleet's folder, and copy the file from there",
               config.city.string(),
               city.signature ? "it has been changed since it was signed" : "it is not signed");
@@ -279,6 +301,19 @@ void keep_city(const MemberConfig& config, const wire::City& city) {
                   saved.error().message);
 }
 
+void note_signed_city(const std::filesystem::path& data, const MemberFiles& files) {
+  std::error_code error;
+  if (!files.signed_city_unasked || data.empty() || std::filesystem::exists(data / kSignedMarkName, error)) return;
+  std::filesystem::create_directories(data, error);
+  if (const Result<> saved = write_file_atomically(data / kSignedMarkName, "yes\n"); !saved)
+    spdlog::error("{}; until a reload writes it, the next start would take an unsigned city file", saved.error().message);
+}
+
+std::optional<wire::Trust> records_of_original(const MemberConfig& config) {
+  const Result<wire::City> city = wire::load_city(config.city);
+  return city && is_original(*city, config) ? std::optional(city->trust) : std::nullopt;
+}
+
 RenewalRead read_renewal(const std::filesystem::path& data, wire::Trust known) {
   auto found = read_with_retries([&] { return load_renewal(data, known); },
                                  [](const auto& read) { return read.has_value(); });
@@ -306,12 +341,14 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (role == wire::Role::kOperator && credential.role == wire::Role::kReader) role = credential.role;
   if (credential.role != role)
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
-  if (const Result<> ours = check_origin(*city, *identity, config); !ours) return fail(ours.error());
   if (delivered.root != city->trust.root().key) delivered = {};
-  if (delivered.city && delivered.city->version > city->version) {
+  if (const Result<> ours = check_origin(*city, *identity, config, running, delivered.city.get()); !ours) return fail(ours.error());
+  const bool signed_unasked = (city->signature && !identity->needs_signed_city) || (running != nullptr && running->signed_city_unasked);
+  if (delivered.city && (delivered.city->version > city->version || (delivered.city->version == city->version && !city->signature))) {
     const auto both = with_records_of(*city, *delivered.city);
     // If the relay's own file has a later fleet key, the delivery may be a thief's.
     if (wire::is_signed(*delivered.city, both->trust)) *city = with_own_queries(*both, *city);
+    else if (!city->signature && !is_original(*city, config)) return fail("{}: it is not signed", config.city.string());
   }
   if (running != nullptr) {
     if (const uint32_t id = running->identity.credential.id; credential.id != id)
@@ -351,7 +388,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar) list = std::make_shared<const wire::CredentialList>();
   return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity, list, late,
-                     revocations_given};
+                     revocations_given, signed_unasked};
 }
 
 }  // namespace sidelink::node

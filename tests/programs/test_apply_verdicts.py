@@ -1,0 +1,103 @@
+"""What `sidelink apply` delivers when it refuses a folder, and over which relays it counts its success."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+from fleet import SIDELINK, until
+from homes import CITY, HomesTest
+
+
+class Verdicts(HomesTest):
+    car_count = 2
+
+    def setUp(self) -> None:
+        super().setUp()
+        for relay in self.relays:
+            shutil.copy(self.home(relay) / f"{relay.name}.key", self.folder)
+            relay.start()
+        self.sidelink("enrol", "operator", "2", "--days", "365")
+        self.sidelink("apply")
+        self.backup = self.copy("backup")
+        self.thief = self.copy("thief")
+
+    def copy(self, name: str) -> Path:
+        copy = self.folder.with_name(name)
+        shutil.copytree(self.folder, copy, ignore=shutil.ignore_patterns("data"))
+        return copy
+
+    def relays_that_serve_the_thief(self) -> int:
+        words = ("status", "--format", "json", "--identity", "operator-2.key")
+        said = subprocess.run([SIDELINK, *words], cwd=self.thief, capture_output=True).stdout
+        return sum(each["state"] != "no answer" for each in json.loads(said))
+
+    def test_a_revocation_passes_a_mistyped_file(self) -> None:
+        self.assertEqual(self.relays_that_serve_the_thief(), 3)
+        (self.folder / "settings.toml").write_text("resend = 3\n")
+        self.sidelink("revoke", "operator", "2")
+        self.sidelink("apply", expect=2)
+        self.assertEqual(self.relays_that_serve_the_thief(), 0)
+
+    def test_the_key_that_lasts_longest_is_replaced(self) -> None:
+        self.sidelink("revoke", "operator", "2")
+        self.sidelink("enrol", "operator", "2")
+        self.sidelink("apply")
+        self.assertEqual(self.relays_that_serve_the_thief(), 0)
+
+    def test_a_refused_folder_changes_no_fleet_key(self) -> None:
+        self.sidelink("enrol", "reader", "1")
+        self.sidelink("apply")
+        self.sidelink("rotate", "fleet", "--fleet", str(self.backup))
+        self.sidelink("apply", "--fleet", str(self.backup), expect=2)
+        self.sidelink("revoke", "operator", "2")
+        self.sidelink("apply")
+
+    def test_a_backups_revocation_gets_a_number_of_its_own(self) -> None:
+        self.sidelink("revoke", "car", "1")
+        self.sidelink("apply")
+        self.sidelink("revoke", "car", "2", "--fleet", str(self.backup))
+        self.sidelink("apply", "--fleet", str(self.backup), expect=2)
+        self.assertRegex(self.relays[0].log.read_text(), "took [23] more records")
+        self.assertIn("3 of 3", self.sidelink("apply", "--overwrite", "--fleet", str(self.backup)))
+
+    def test_a_backup_from_before_the_first_settings_goes_on_working(self) -> None:
+        (self.folder / "settings.toml").write_text("resend = true\n")
+        self.sidelink("apply")
+        self.folder = self.backup
+        self.sidelink("apply", "--overwrite")
+        self.sidelink("apply")
+
+    def test_a_backup_takes_the_keys_that_the_relays_have_had_since(self) -> None:
+        self.sidelink("rotate", "relay", "0-2")
+        for relay in self.relays:
+            shutil.copy(self.folder / f"{relay.name}.key", self.home(relay))
+            relay.reload()
+        self.sidelink("apply")
+        self.sidelink("rotate", "relay", "0-2", "--finish")
+        self.sidelink("apply")
+        self.folder = self.backup
+        self.assertIn("3 of 3", self.sidelink("apply", "--overwrite"))
+
+    def test_a_revoked_relay_is_told_and_named_and_no_relay_is_no_success(self) -> None:
+        until("it is ready", self.relays[0].ready)
+        self.sidelink("revoke", "relay", "0")
+        self.assertRegex(self.sidelink("apply"), "site 0 is left out.*\n2 of 2")
+        self.assertFalse(self.relays[0].ready())
+        self.sidelink("revoke", "relay", "1-2")
+        self.sidelink("apply", expect=1)
+
+    def test_revoke_counts_nobody_whom_the_folder_never_enrolled(self) -> None:
+        self.assertRegex(self.sidelink("revoke", "car", "2", "9"), "never enrolled car 9.*\nRevoked 1 ")
+        self.assertIn("Not revoked: operator 2", self.sidelink("revoke", "reader", "2", expect=1))
+
+    def test_members_with_old_key_files_remember_that_the_city_was_signed(self) -> None:
+        self.relays[0].stop()
+        for role, member in ("relay", self.relays[0]), ("car", self.cars[0]):
+            key, city = self.home(member) / f"{member.name}.key", self.home(member) / CITY
+            key.write_text(key.read_text().replace("# city-must-be-signed: yes\n", ""))
+            member.start()
+            until("it has made a note", lambda: any(self.home(member).rglob("city-must-be-signed")))
+            member.stop()
+            city.write_text(city.read_text().replace("# signature:", "# once"))
+            self.assertIn("not signed", self.sidelink(role, str(member.config), expect=2))
