@@ -239,6 +239,10 @@ void RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   message.heartbeat.concerns->holdings = context_.slips.holdings(city.version, home_, position);
   RelaySession::Question question{.sent = now, .dealings_version = context_.dealings_version};
   if (in_one_question || (session->more_revocations && last.sent != kLongAgo)) {
+    // Two relays would send the same record.
+    const RelaySession* other = sessions_.find(fetched_last_);
+    if (other != nullptr && !other->question.answered && now - other->question.sent < kAnswerWait) return;
+    fetched_last_ = route.place;
     message.heartbeat.revocations_after = trust.revocation_version();
     message.heartbeat.expiry_held = context_.renewal.value_or(context_.config.identity.credential).expiry;
     question.records_held = context_.records_learnt();

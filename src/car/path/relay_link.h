@@ -92,6 +92,7 @@ class RelayLink {
   std::vector<StreamId> streams_;
   std::vector<LastReport> last_reports_;
   StreamAt tried_last_;
+  StreamAt fetched_last_;
   int parting_reports_owed_ = 0;
   Instant unseated_since_ = kLongAgo;  // the first try without a seat since the last report
   Instant handed_in_at_ = kLongAgo;
