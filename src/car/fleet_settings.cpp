@@ -11,11 +11,13 @@ using enum wire::Setting;
 wire::Settings without_pinned(wire::Settings settings, const Policy& own) {
   for (const wire::Setting each : own.pinned) settings.erase(each);
   if (!own.repair) settings.erase(kRepair);
-  if (settings.contains(kBitrateMbps) && settings.at(kBitrateMbps) < wire::kFleetMbpsMin) settings.erase(kBitrateMbps);
+  if (settings.contains(kBitrateMbps) && settings.at(kBitrateMbps) < wire::kFleetMbpsMin)
+    settings.erase(kBitrateMbps);
   return settings;
 }
 
-wire::Settings fitted_to(const SourceInfo& source, wire::Settings settings, const Policy& own, const Prices& prices) {
+wire::Settings fitted_to(const SourceInfo& source, wire::Settings settings, const Policy& own,
+                         const Prices& prices) {
   if (!settings.contains(kBudgetPercent) || source.floor_bytes_per_s <= 0) return settings;
   const double needed = inquiry_share(Policy().budget_share, kUsualFloorShare) * wire::kAskingMbps * 1e6 / 8 *
                         message_bytes(prices) / message_bytes({kIpv4HeaderBytes});

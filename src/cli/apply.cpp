@@ -35,12 +35,18 @@ bool is_revoked(const wire::City& city, SiteId site) {
 }
 
 // A site whose key the folder has revoked still counts if its relay answers with a newer one.
-fleet::Depots depots_that_count(const wire::City& city, const ledger::QueryClient& client, fleet::Survey& survey) {
+fleet::Depots depots_that_count(const wire::City& city, const ledger::QueryClient& client,
+                                fleet::Survey& survey) {
   fleet::Depots depots = depots_of(city, client, Lapsed::kServed);
-  std::erase_if(depots, [&](const auto& each) { return is_revoked(city, each.first) && !survey.has_answered(each.first); });
+  std::erase_if(depots, [&](const auto& each) {
+    return is_revoked(city, each.first) && !survey.has_answered(each.first);
+  });
   for (const wire::Site& site : city.sites) {
     if (!depots.contains(site.id))
-      fmt::print("site {0} is left out, since its relay is revoked. `sidelink rotate relay {0}` gives it new keys.\n", raw(site.id));
+      fmt::print(
+          "site {0} is left out, since its relay is revoked. `sidelink rotate relay {0}` gives it new "
+          "keys.\n",
+          raw(site.id));
   }
   return depots;
 }
@@ -86,13 +92,16 @@ void name_lacking(const std::map<SiteId, std::string>& lacking, const wire::City
   }
 }
 
-// A key may be stolen on the day that the folder is lost or a file is mistyped, so revocations go out whatever is
-// refused.
-void give_only_revocations(const fleet::Courier& courier, const ledger::QueryClient& client, fleet::Survey& survey) {
+// A key may be stolen on the day that the folder is lost or a file is mistyped, so revocations go out
+// whatever is refused.
+void give_only_revocations(const fleet::Courier& courier, const ledger::QueryClient& client,
+                           fleet::Survey& survey) {
   const fleet::Depots depots = depots_that_count(courier.city, client, survey);
-  const auto lacking = fleet::give_revocations(courier.revocations_beside(survey.compare_with(courier.city).records), depots);
+  const auto lacking =
+      fleet::give_revocations(courier.revocations_beside(survey.compare_with(courier.city).records), depots);
   name_lacking(lacking, courier.city);
-  fmt::print("{} of {} relays have this folder's revocations.\n", depots.size() - lacking.size(), depots.size());
+  fmt::print("{} of {} relays have this folder's revocations.\n", depots.size() - lacking.size(),
+             depots.size());
   std::fflush(stdout);
 }
 
@@ -120,22 +129,28 @@ Result<Published> publish(const Options& options, fleet::Survey& survey, bool& a
   any_answers = !relays.stamps.empty();
   const Result<wire::Slips> told = options.overwrite ? survey.newest_sites() : wire::Slips();
   if (!told) return fail("the relays' sites cannot be read, so run this again: {}", told.error().message);
-  if (const Result<> whole = fleet::check_has_all((*made)->city(), *told, relays.records); !whole) return fail(whole.error());
+  if (const Result<> whole = fleet::check_has_all((*made)->city(), *told, relays.records); !whole)
+    return fail(whole.error());
   if (relays.city_is_ahead && options.overwrite && !options.dry_run) {
     made.reset();
-    made.emplace(fleet::catch_up(options.folder, relays.records, relays.city_version_max, *told).and_then([&] {
-      return fleet::Publication::read(options.folder, true);
-    }));
+    made.emplace(
+        fleet::catch_up(options.folder, relays.records, relays.city_version_max, *told).and_then([&] {
+          return fleet::Publication::read(options.folder, true);
+        }));
     if (!*made) return fail(made->error());
   }
   fleet::Publication& files = **made;
   files.sign(relays.stamps, *told);
   if (!options.overwrite && (relays.city_is_ahead || files.is_behind()))
-    return fail("the relays have something newer than this folder, so nothing but its revocations is applied. Use the "
-      "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
-      "revocations, and replaces the rest with this folder's");
+    return fail(
+        "the relays have something newer than this folder, so nothing but its revocations is applied. Use "
+        "the "
+        "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
+        "revocations, and replaces the rest with this folder's");
   if (any_answers) print_plan(files, relays);
-  return (options.dry_run ? Result<>() : files.remember()).map([&] { return Published{files.city(), files.editions()}; });
+  return (options.dry_run ? Result<>() : files.remember()).map([&] {
+    return Published{files.city(), files.editions()};
+  });
 }
 
 Result<int> run(const Options& options) {
@@ -151,7 +166,8 @@ Result<int> run(const Options& options) {
   if (!made) return fail(made.error());
   if (!options.dry_run) {
     const fleet::Depots depots = depots_that_count(made->city, client, survey);
-    return report(fleet::deliver(made->editions, depots, from_seconds(options.timeout_s)), depots.size(), made->city);
+    return report(fleet::deliver(made->editions, depots, from_seconds(options.timeout_s)), depots.size(),
+                  made->city);
   }
   if (!any_answers) fmt::print("The files are sound, and no relay answers.\n");
   return any_answers ? kExitOk : kExitFailed;

@@ -27,9 +27,11 @@ Result<int> run(const Options& options) {
   folder->revoke(role, *ids);
   if (const Result<> saved = folder->save(); !saved) return fail(saved.error());
   if (!unknown.empty())
-    fmt::print("This folder has never enrolled {}. Any such keys from another copy of it are now void.\n", fleet::name_members(unknown));
+    fmt::print("This folder has never enrolled {}. Any such keys from another copy of it are now void.\n",
+               fleet::name_members(unknown));
   if (!namesakes.empty())
-    fmt::print("Not revoked: {}. If you meant that role, run this again with it.\n", fleet::name_members(namesakes));
+    fmt::print("Not revoked: {}. If you meant that role, run this again with it.\n",
+               fleet::name_members(namesakes));
   fmt::print(
       "Revoked {} of role {}. It takes effect once the relays have {} (version {}): run `sidelink apply`.\n"
       "Cars in a stream then learn of it from their relays within seconds.\n",

@@ -236,7 +236,9 @@ bool asks_only_for_records(std::string_view request) {
   return verb == Verb::kStampsInUse || verb == Verb::kRecords;
 }
 
-bool ends_a_delivery(std::string_view request) { return ByteReader(bytes_of(request)).get<Verb>() == Verb::kIsSaved; }
+bool ends_a_delivery(std::string_view request) {
+  return ByteReader(bytes_of(request)).get<Verb>() == Verb::kIsSaved;
+}
 
 Result<Stamps> stamps_at(const DepotCall& call) {
   return send(call, {raw(Verb::kStamps)}).and_then(stamps_in);

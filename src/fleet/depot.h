@@ -61,8 +61,8 @@ bool asks_only_for_records(
     std::string_view request);  // or for the stamps that say whether there are new ones
 bool ends_a_delivery(std::string_view request);
 
-// Takes the records of a relay that we have dialled. An earlier fleet key's revocations count only if that relay
-// has all our changes of keys, since one that lacks them may be following a thief of that key.
+// Takes the records of a relay that we have dialled. An earlier fleet key's revocations count only if that
+// relay has all our changes of keys, since one that lacks them may be following a thief of that key.
 void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs);
 
 // The giver's end.

@@ -46,16 +46,20 @@ Result<> check_list(const wire::CredentialList& list, const wire::Trust& trust) 
   return {};
 }
 
-// The folder's own copy has all that it has signed. It keeps revoked keys too, so its last expiry never goes back.
-Result<bool> is_older(const wire::CredentialList& list, const std::filesystem::path& own_copy, WallTime expiry_max,
-                      WallTime last_applied) {
+// The folder's own copy has all that it has signed. It keeps revoked keys too, so its last expiry never goes
+// back.
+Result<bool> is_older(const wire::CredentialList& list, const std::filesystem::path& own_copy,
+                      WallTime expiry_max, WallTime last_applied) {
   std::error_code error;
-  const auto known = std::filesystem::exists(own_copy, error) ? wire::read_credentials(own_copy) : std::vector<wire::Listed>();
+  const auto known = std::filesystem::exists(own_copy, error) ? wire::read_credentials(own_copy)
+                                                              : std::vector<wire::Listed>();
   if (!known) return fail(known.error());
   for (const wire::Listed& line : *known) {
     const wire::Credential& held = line.credential;
     const wire::Listed* listed = list.find(held.role, held.id);
-    if (listed == nullptr || std::pair(listed->credential.serial, listed->credential.expiry) < std::pair(held.serial, held.expiry)) return true;
+    if (listed == nullptr ||
+        std::pair(listed->credential.serial, listed->credential.expiry) < std::pair(held.serial, held.expiry))
+      return true;
     expiry_max = std::max(expiry_max, held.expiry);
   }
   return expiry_max < last_applied;
@@ -107,7 +111,8 @@ bool is_courier(const wire::Credential& credential) {
 wire::Trust Courier::revocations_beside(const std::vector<Bytes>& at_relays) const {
   const wire::Trust both = with_records(city.trust, at_relays);
   if (both.contested_revocations().empty() ||
-      !with_records(wire::Trust(both.root()), at_relays).is_newest(fleet_keys.public_key) || !both.is_newest(fleet_keys.public_key))
+      !with_records(wire::Trust(both.root()), at_relays).is_newest(fleet_keys.public_key) ||
+      !both.is_newest(fleet_keys.public_key))
     return city.trust;
   wire::Fleet fleet(fleet_keys, both);
   fleet.repeat_contested();
@@ -152,7 +157,9 @@ Result<> Publication::read_settings() {
   const std::filesystem::path path = (folder_ / kSettingsName).lexically_normal();
   if (std::error_code error; !std::filesystem::exists(path, error)) {
     if (!last_[raw(Part::kSettings)]) return {};
-    return fail("{}: is missing, though settings have been applied. An empty file returns every car to its config", path.string());
+    return fail(
+        "{}: is missing, though settings have been applied. An empty file returns every car to its config",
+        path.string());
   }
   return load_settings(path).map([&](const SettingsPlan& plan) { settings_ = plan; });
 }
@@ -164,7 +171,8 @@ Result<> Publication::read_list() {
   credentials_ = edition_of(*list);
   const auto& last = last_[raw(Part::kCredentials)];
   if (!last || credentials_.head.stamp.digest == last->head.stamp.digest || overwrite_) return {};
-  const Result<bool> older = is_older(*list, folder_ / kKnownKeysName, credentials_.head.expiry_max, last->head.expiry_max);
+  const Result<bool> older =
+      is_older(*list, folder_ / kKnownKeysName, credentials_.head.expiry_max, last->head.expiry_max);
   if (!older || !*older) return older.map([](bool) {});
   return fail(
       "{}: is older than the list that was last applied; `sidelink sign-city` mends it, and --overwrite "
@@ -195,8 +203,7 @@ void Publication::sign(const std::vector<Stamps>& at_relays, wire::Slips told) {
   // A folder from before the first settings would otherwise leave the relays' in force.
   const auto has_settings = [](const Stamps& each) { return each[raw(Part::kSettings)].version > 0; };
   lacks_settings_file_ = !settings_ && std::ranges::any_of(at_relays, has_settings);
-  if (lacks_settings_file_)
-    settings_ = SettingsPlan{{{}, {{0, UINT32_MAX}}}};
+  if (lacks_settings_file_) settings_ = SettingsPlan{{{}, {{0, UINT32_MAX}}}};
   if (settings_) issue(Part::kSettings, of_settings, at_relays);
   if (const auto& last = last_[raw(Part::kSites)]) add_slips(*last, told);
   const Edition sites = edition_of(Part::kSites, site_slips(city_, told, fleet_.keys()));
@@ -210,7 +217,8 @@ void Publication::sign(const std::vector<Stamps>& at_relays, wire::Slips told) {
 Result<> Publication::remember() {
   bool changed = false;
   if (lacks_settings_file_) {
-    Result<> made = write_file_atomically(change_.draft_of(folder_ / kSettingsName), "# Every car goes by its own config.\n");
+    Result<> made = write_file_atomically(change_.draft_of(folder_ / kSettingsName),
+                                          "# Every car goes by its own config.\n");
     if (!made) return made;
   }
   for (const Part part : {Part::kSettings, Part::kSites, Part::kCredentials}) {
@@ -238,7 +246,9 @@ Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>&
   for (std::vector<wire::Site>* listed : {&opened->city().sites, &opened->city().retired}) {
     for (wire::Site& site : *listed) {
       const auto told = sites.sites().find(site.id);
-      if (told == sites.sites().end() || told->second.site.key_serial <= site.key_serial || !wire::is_signed_slip(told->second.bytes, trust)) continue;
+      if (told == sites.sites().end() || told->second.site.key_serial <= site.key_serial ||
+          !wire::is_signed_slip(told->second.bytes, trust))
+        continue;
       site.key = told->second.site.key;
       site.key_serial = told->second.site.key_serial;
     }
@@ -247,12 +257,15 @@ Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>&
 }
 
 // A slip does not say whether its site keeps the ledger, or has handed it over. Only a revocation does.
-Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays, const std::vector<Bytes>& records) {
+Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays,
+                       const std::vector<Bytes>& records) {
   const wire::Trust trust = with_records(city.trust, records);
   for (const auto& [id, slip] : at_relays.sites()) {
     if (city.find_relay(id) == nullptr && !trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
       return fail(
-          "the relays have site {0} at {1}, which this folder lacks. Add it again with `sidelink site add`, and give its relay the new key file and the city file. If it was retired and has handed everything over, run `sidelink revoke relay {0}`",
+          "the relays have site {0} at {1}, which this folder lacks. Add it again with `sidelink site add`, "
+          "and give its relay the new key file and the city file. If it was retired and has handed "
+          "everything over, run `sidelink revoke relay {0}`",
           raw(id), to_string(slip.site.address));
   }
   return {};

@@ -15,8 +15,8 @@ struct Courier {
   wire::Identity identity;
   wire::SigningKeys fleet_keys;
 
-  // The folder's revocations, for relays that have those records. Cars of 0.5.0 take only one record of each number,
-  // so any that shares its number is repeated under a new one.
+  // The folder's revocations, for relays that have those records. Cars of 0.5.0 take only one record of each
+  // number, so any that shares its number is repeated under a new one.
   wire::Trust revocations_beside(const std::vector<Bytes>& at_relays) const;
 };
 Result<Courier> courier_of(const std::filesystem::path& folder);
@@ -66,13 +66,14 @@ class Publication {
   bool lacks_settings_file_ = false;
 };
 
-// For a folder from a backup: takes in the records and the relays' newer keys, and puts the city's version above
-// theirs.
+// For a folder from a backup: takes in the records and the relays' newer keys, and puts the city's version
+// above theirs.
 Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>& records,
                   uint32_t city_version, const wire::Slips& sites);
 
 // A site that left the city without being retired would hand nothing over, and its cars would stay with it.
-Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays, const std::vector<Bytes>& records);
+Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays,
+                       const std::vector<Bytes>& records);
 
 // What the records of `trust` do that are not among `known`, in a few lines.
 std::vector<std::string> describe_news(const wire::Trust& trust, const std::vector<Bytes>& known);

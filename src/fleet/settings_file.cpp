@@ -100,7 +100,8 @@ Result<> check_can_ask(const SettingsPlan& plan, const std::filesystem::path& pa
   for (const auto& [values, cars] : plan) {
     const auto rate = values.find(wire::Setting::kBitrateMbps),
                cap = values.find(wire::Setting::kBudgetPercent);
-    const double mbps_min = std::max(wire::kFleetMbpsMin, cap == values.end() ? 0 : wire::kAskingMbps * kUsualPercent / cap->second);
+    const double mbps_min = std::max(
+        wire::kFleetMbpsMin, cap == values.end() ? 0 : wire::kAskingMbps * kUsualPercent / cap->second);
     if (rate != values.end() && rate->second < mbps_min)
       return fail(
           "{}: bitrate_mbps: {} could never pay to ask a relay for news; under their cap that takes {:.3g}",

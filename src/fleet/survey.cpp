@@ -31,7 +31,8 @@ void Survey::ask(SiteId site) {
 std::map<SiteId, Stamps> Survey::answers() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [&] { return ended_ == relays_.size() || !answers_.empty(); });
-  if (!std::exchange(waited_, true)) changed_.wait_for(lock, kStragglersWait, [&] { return ended_ == relays_.size(); });
+  if (!std::exchange(waited_, true))
+    changed_.wait_for(lock, kStragglersWait, [&] { return ended_ == relays_.size(); });
   return answers_;
 }
 

@@ -114,7 +114,9 @@ bool Trust::apply_revocations(ByteView record, Bearer bearer) {
   if (records_->all().contains(bytes)) return false;
   const std::optional<RecordSet::Key> signer = records_->signer_of(record);
   if (!signer || (bearer == Bearer::kAnyone && !is_newest(signer->key.key))) return false;
-  if (bearer == Bearer::kPeer && (record_kind(record) != RecordKind::kRevoke || std::ranges::count(keys(), signer->key) == 0)) return false;
+  if (bearer == Bearer::kPeer &&
+      (record_kind(record) != RecordKind::kRevoke || std::ranges::count(keys(), signer->key) == 0))
+    return false;
   changed().add(bytes, *signer);
   return true;
 }

@@ -28,8 +28,8 @@ inline constexpr std::array kSettingRules{
     SettingRule{Setting::kBudgetPercent, "budget_percent", false, 1, 100},
 };
 
-// Under this rate the built-in encoder's streams keep ending before they can pay for a question to a relay, so
-// the car would never hear of the next settings.
+// Under this rate the built-in encoder's streams keep ending before they can pay for a question to a relay,
+// so the car would never hear of the next settings.
 inline constexpr double kFleetMbpsMin = 0.4;
 // What pays for such questions at the usual cap and floor, over IPv4, with a quarter to spare.
 inline constexpr double kAskingMbps = 0.2;

@@ -55,7 +55,8 @@ class Renewal : public Reports {
 
 TEST_F(Renewal, ReachesEveryCarOnceAndCostsNoFrame) {
   const auto sent_by_both = [&] {
-    return count(relay::Counter::kRenewalsSent) + trip->core(SiteId{1}).relay().counters()[relay::Counter::kRenewalsSent];
+    return count(relay::Counter::kRenewalsSent) +
+           trip->core(SiteId{1}).relay().counters()[relay::Counter::kRenewalsSent];
   };
   for (const WallTime expiry : {kStart + 2000h, kStart + 4000h}) {
     const uint64_t sent = sent_by_both();

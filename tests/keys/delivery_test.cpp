@@ -279,6 +279,7 @@ TEST_F(Delivery, AFaultInTheSettingsIsNamed) {
   for (const auto& [text, cause] : std::map<std::string, std::string>{
            {"budget_percent = -1", "budget_percent"},
            {"repiar = false", "repiar"},
+           {"bitrate_mbps = 0.16", "all cars could never pay"},
            {"bitrate_mbps = 0.1", "all cars could never pay"},
            {"bitrate_mbps = 1\n[[cars]]\nid = 4\nbudget_percent = 1", "cars 4 could never pay"},
            {"[[groups]]\nname = 'a'\ncars = ['9-1']", "'9-1' is not"},

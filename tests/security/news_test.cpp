@@ -1,5 +1,5 @@
-// Cars hear of revocations whatever their peers' modems do, and whichever relay hides them. The fixture's meter
-// checks the cap throughout.
+// Cars hear of revocations whatever their peers' modems do, and whichever relay hides them. The fixture's
+// meter checks the cap throughout.
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -119,7 +119,8 @@ TEST_F(News, NoCapOfTheFleetsKeepsCarsFromAsking) {
     set_out(frame_bytes, 2, 0.25);
     const std::array everyone{wire::CarRange{0, UINT32_MAX}};
     for (const CarId car : {kSender, kNear, kFar})
-      trip->car(car).restore({}, wire::settings_slips({{wire::Setting::kBudgetPercent, 1}}, everyone, 1, trip->fleet.keys()));
+      trip->car(car).restore(
+          {}, wire::settings_slips({{wire::Setting::kBudgetPercent, 1}}, everyone, 1, trip->fleet.keys()));
     trip->fleet.revoke(Role::kCar, raw(kNear));
     trip->publish();
     trip->run(12s);

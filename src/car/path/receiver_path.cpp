@@ -144,7 +144,8 @@ void ReceiverPath::tick(const std::function<Bytes()>& feedback, Instant now) {
       {place(knows ? via_ : relay_), credit_, searching(now) ? credit_.available(now) / 2 : probe_bytes},
       now);
   if (via_ != relay_ && !searching(now))
-    link_.fetch_if_answering({place(via_), credit_, context_.prices(credit_).for_headers(kCreditKept) / 2}, now);
+    link_.fetch_if_answering({place(via_), credit_, context_.prices(credit_).for_headers(kCreditKept) / 2},
+                             now);
 }
 
 Instant ReceiverPath::due(SiteId site) const {

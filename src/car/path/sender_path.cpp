@@ -168,7 +168,8 @@ void SenderPath::tick(Instant now) {
     for (Peer& peer : values(peers_)) peer.echoes.excuse_handoff();
   }
   bool paid = !owes_answers();
-  const bool needless = std::ranges::none_of(values(peers_), [](const Peer& peer) { return peer.sought() && !peer.ranking.empty(); });
+  const bool needless = std::ranges::none_of(
+      values(peers_), [](const Peer& peer) { return peer.sought() && !peer.ranking.empty(); });
   for (auto& [site, way] : ways_) {
     const bool serves = std::ranges::count(values(peers_), site, &Peer::route) > 0;
     // A relay must hear from the car's new address before it can send anything more.
@@ -176,7 +177,8 @@ void SenderPath::tick(Instant now) {
       way.call_at = now;
     if (way.fresh && (needless || site == asked_for_news_)) way.call_at = now;
     paid = collect(site, now) && paid;
-    const RelayLink::Route route{place(site), budget_, failover_bytes(context_.prices(budget_), peers_.size())};
+    const RelayLink::Route route{place(site), budget_,
+                                 failover_bytes(context_.prices(budget_), peers_.size())};
     serves ? link_.fetch_revocations(route, now) : link_.fetch_if_answering(route, now);
   }
   rank(now);

@@ -113,12 +113,15 @@ void Deliveries::follow(const MemberFiles& files) {
 Result<> Deliveries::catch_up(bool for_write_off) {
   vigil_.await_if_woken();
   if (!for_write_off) return {};
-  if (const std::optional<wire::Trust> original = calls_.read_original()) return calls_.use_records({.trust = *original});
+  if (const std::optional<wire::Trust> original = calls_.read_original())
+    return calls_.use_records({.trust = *original});
   const Own self = own();
-  const bool alone = fleet::peers_to_ask(*self.city, static_cast<SiteId>(self.identity.credential.id), 0).empty();
+  const bool alone =
+      fleet::peers_to_ask(*self.city, static_cast<SiteId>(self.identity.credential.id), 0).empty();
   if (alone || vigil_.ask_now() || system_now() - applied_at_.load() < kAppliedHolds) return {};
   return fail(
-      "no other relay answers it, so it cannot know whether this key has been revoked. Start another relay, or run `sidelink apply` and then this again within {} minutes",
+      "no other relay answers it, so it cannot know whether this key has been revoked. Start another relay, "
+      "or run `sidelink apply` and then this again within {} minutes",
       kAppliedHolds.count());
 }
 

@@ -37,7 +37,8 @@ class Deliveries {
 
   // Any thread may call these.
   void follow(const MemberFiles& files);
-  // Before an operator is judged. For a write-off, it fails unless something shows that no revocation is missing.
+  // Before an operator is judged. For a write-off, it fails unless something shows that no revocation is
+  // missing.
   Result<> catch_up(bool for_write_off);
   Result<std::string> answer(const wire::Credential& giver, std::string_view request);
   std::map<std::string, std::pair<uint32_t, uint64_t>> stamps() const;

@@ -268,7 +268,8 @@ void RelayService::start_deliveries(const fleet::Editions& stored) {
     loop_.post([this, job] { data_disk_.loop().post(job); });
   };
   deliveries_.emplace(config_.member.data, stored, member_files_,
-                      Deliveries::Calls{use, use_records, use_slips, on_data_disk, [this] { return records_of_original(config_.member); }});
+                      Deliveries::Calls{use, use_records, use_slips, on_data_disk,
+                                        [this] { return records_of_original(config_.member); }});
 }
 
 Result<> RelayService::use_delivery(const Delivered& news, const Result<wire::City>& own_file,

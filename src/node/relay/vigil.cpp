@@ -11,7 +11,9 @@ constexpr Duration kPauseMin = 1s;
 }  // namespace
 
 Vigil::Vigil(Calls calls)
-    : calls_(std::move(calls)), awake_at_(system_now()), thread_([this](const std::stop_token& stop) { keep(stop); }) {}
+    : calls_(std::move(calls)),
+      awake_at_(system_now()),
+      thread_([this](const std::stop_token& stop) { keep(stop); }) {}
 
 void Vigil::await_if_woken() {
   std::unique_lock lock(mutex_);

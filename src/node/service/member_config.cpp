@@ -129,14 +129,17 @@ bool has_used_signed_city(const MemberConfig& config, const MemberFiles* running
   return !config.data.empty() && ask_disk(look, true);
 }
 
-// A relay may have had its signed city only by delivery. Its own file may then stay as it was, and is not used.
+// A relay may have had its signed city only by delivery. Its own file may then stay as it was, and is not
+// used.
 Result<> check_origin(const wire::City& city, const wire::Identity& identity, const MemberConfig& config,
                       const MemberFiles* running, const wire::City* delivered) {
   const auto may_be_unsigned = [&] {
-    return !identity.needs_signed_city &&
-           (delivered != nullptr ? city.version <= delivered->version : !has_used_signed_city(config, running));
+    return !identity.needs_signed_city && (delivered != nullptr ? city.version <= delivered->version
+                                                                : !has_used_signed_city(config, running));
   };
-  if ((city.signature && wire::is_signed(city, city.trust)) || is_original(city, config) || (!city.signature && may_be_unsigned())) return {};
+  if ((city.signature && wire::is_signed(city, city.trust)) || is_original(city, config) ||
+      (!city.signature && may_be_unsigned()))
+    return {};
   return fail("{}: {}. Run `sidelink sign-city` in the fleet's folder, and copy the file from there",
               config.city.string(),
               city.signature ? "it has been changed since it was signed" : "it is not signed");
@@ -303,10 +306,12 @@ void keep_city(const MemberConfig& config, const wire::City& city) {
 
 void note_signed_city(const std::filesystem::path& data, const MemberFiles& files) {
   std::error_code error;
-  if (!files.signed_city_unasked || data.empty() || std::filesystem::exists(data / kSignedMarkName, error)) return;
+  if (!files.signed_city_unasked || data.empty() || std::filesystem::exists(data / kSignedMarkName, error))
+    return;
   std::filesystem::create_directories(data, error);
   if (const Result<> saved = write_file_atomically(data / kSignedMarkName, "yes\n"); !saved)
-    spdlog::error("{}; until a reload writes it, the next start would take an unsigned city file", saved.error().message);
+    spdlog::error("{}; until a reload writes it, the next start would take an unsigned city file",
+                  saved.error().message);
 }
 
 std::optional<wire::Trust> records_of_original(const MemberConfig& config) {
@@ -342,13 +347,18 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (credential.role != role)
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
   if (delivered.root != city->trust.root().key) delivered = {};
-  if (const Result<> ours = check_origin(*city, *identity, config, running, delivered.city.get()); !ours) return fail(ours.error());
-  const bool signed_unasked = (city->signature && !identity->needs_signed_city) || (running != nullptr && running->signed_city_unasked);
-  if (delivered.city && (delivered.city->version > city->version || (delivered.city->version == city->version && !city->signature))) {
+  if (const Result<> ours = check_origin(*city, *identity, config, running, delivered.city.get()); !ours)
+    return fail(ours.error());
+  const bool signed_unasked = (city->signature && !identity->needs_signed_city) ||
+                              (running != nullptr && running->signed_city_unasked);
+  if (delivered.city && (delivered.city->version > city->version ||
+                         (delivered.city->version == city->version && !city->signature))) {
     const auto both = with_records_of(*city, *delivered.city);
     // If the relay's own file has a later fleet key, the delivery may be a thief's.
-    if (wire::is_signed(*delivered.city, both->trust)) *city = with_own_queries(*both, *city);
-    else if (!city->signature && !is_original(*city, config)) return fail("{}: it is not signed", config.city.string());
+    if (wire::is_signed(*delivered.city, both->trust))
+      *city = with_own_queries(*both, *city);
+    else if (!city->signature && !is_original(*city, config))
+      return fail("{}: it is not signed", config.city.string());
   }
   if (running != nullptr) {
     if (const uint32_t id = running->identity.credential.id; credential.id != id)
@@ -387,8 +397,12 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   drop_void_key(*identity, city->trust);
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar) list = std::make_shared<const wire::CredentialList>();
-  return MemberFiles{std::make_shared<const wire::City>(std::move(*city)), *identity, list, late,
-                     revocations_given, signed_unasked};
+  return MemberFiles{std::make_shared<const wire::City>(std::move(*city)),
+                     *identity,
+                     list,
+                     late,
+                     revocations_given,
+                     signed_unasked};
 }
 
 }  // namespace sidelink::node

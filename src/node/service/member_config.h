@@ -34,7 +34,8 @@ struct MemberFiles {
   std::shared_ptr<const wire::CredentialList> credentials;  // a car keeps none
   LateRenewal late_renewal;  // if it is under way or has failed. A reload takes in one that has succeeded
   wire::Trust revocations_given;  // without the records from the data folder, which may fail to be read
-  bool signed_city_unasked = false;  // its city file has been signed, though its key file does not demand that
+  bool signed_city_unasked =
+      false;  // its city file has been signed, though its key file does not demand that
 };
 
 // What `sidelink apply` has brought a relay. It counts where it is newer than the relay's own files.
@@ -71,7 +72,8 @@ std::shared_ptr<const wire::City> with_records_of(const wire::City& refused, con
 void drop_void_key(wire::Identity& identity, const wire::Trust& trust);
 // A relay keeps a copy of the city in use in its data folder, whose records no later start goes back on.
 void keep_city(const MemberConfig& config, const wire::City& city);
-// Leaves a mark in the data folder, by which no later start takes an unsigned city file. It waits for the disk.
+// Leaves a mark in the data folder, by which no later start takes an unsigned city file. It waits for the
+// disk.
 void note_signed_city(const std::filesystem::path& data, const MemberFiles& files);
 // Those of the member's city file as it is now, if that lies beside the fleet's key.
 std::optional<wire::Trust> records_of_original(const MemberConfig& config);

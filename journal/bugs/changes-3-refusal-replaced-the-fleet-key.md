@@ -1,0 +1,13 @@
+# A refused `apply` replaced the fleet's key
+
+**Found by** a model that tested from outside. It is changes-3.
+
+**How it showed.** After `rotate fleet` in an old copy, the right folder could deliver nothing.
+
+**Cause.** The refusal handed over all records.
+
+**Fix.** `hand_over_revocations` leaves out changes of keys.
+
+**Test.** `test_a_refused_folder_changes_no_fleet_key` in `test_apply_verdicts.py`.
+
+**Cost.** A revocation that an undelivered key has signed waits until the folder is accepted. The command names each relay that lacks it.
