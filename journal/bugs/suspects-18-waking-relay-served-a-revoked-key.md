@@ -6,7 +6,7 @@
 
 **Cause.** It asked its peers only at its next visit.
 
-**Fix.** `Vigil` notices a pause of a second, and asks as a start does. Operators' requests wait for that. Cars do not, so a revoked one is served until the answer has come.
+**Fix.** `Vigil` notices a pause of 60 ms, and the next operator's request waits until the peers have been asked. A first version went by one second, and the test's pauses were shorter. After a second's pause the relay also visits peers at once. Cars do not wait, so a revoked one is served until an answer has come.
 
 **Test.** `test_a_relay_that_wakes_asks_its_peers_before_it_admits_an_operator`, which was an expected failure.
 

@@ -383,7 +383,7 @@ class NewSite(FleetTest):
         self.assertIn("site 3 at", self.sidelink(*overwrite, expect=2))
         self.sidelink("site", "retire", "3")
         self.assertIn("4 of 4 relays", self.sidelink("apply"))
-        self.assertIn("site 3 at", self.sidelink(*overwrite, expect=2))  # it serves no cars, but may hold shards
+        self.assertIn("site 3 at", self.sidelink(*overwrite, expect=2))  # it may still hold shards
         self.sidelink("revoke", "relay", "3")
         self.sidelink("apply")
         self.assertIn("3 of 3 relays", self.sidelink(*overwrite))

@@ -99,5 +99,6 @@ class Verdicts(HomesTest):
             member.start()
             until("it has made a note", lambda: any(self.home(member).rglob("city-must-be-signed")))
             member.stop()
-            city.write_text(city.read_text().replace("# signature:", "# once"))
+            newer = city.read_text().replace("\nversion = ", "\nversion = 9")
+            city.write_text(newer.replace("# signature:", "# once"))
             self.assertIn("not signed", self.sidelink(role, str(member.config), expect=2))

@@ -104,6 +104,16 @@ TEST_F(News, BothRelaysOfAPathCannotHideARevocationForGood) {
   }
 }
 
+TEST_F(News, TheSearchForARevokedViewerDoesNotStarveTheQuestion) {
+  set_out(kLeastBytes, 9);
+  trip->car(kFar).unwatch(kSender, trip->now());
+  trip->fleet.revoke(Role::kCar, raw(kNear));
+  trip->publish();
+  ASSERT_TRUE(has_video(kNear));
+  trip->run(4s);
+  EXPECT_FALSE(has_video(kNear));
+}
+
 TEST_F(News, ASenderWhoseViewersHaveNoCellularDoesNotBlameItsOwn) {
   set_out(kFullBytes, 3);
   unplug_viewers();

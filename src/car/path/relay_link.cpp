@@ -221,16 +221,16 @@ void RelayLink::close(const Route& route, bool in_rhythm, Instant now) {
   while (entries_max > 0 && !send(route, message, entries_max, now, in_rhythm)) entries_max /= 2;
 }
 
-void RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_question) {
+bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_question) {
   const RelaySession* session = sessions_.find(route.place);
-  if (session == nullptr) return;
+  if (session == nullptr) return true;
   const wire::Trust& trust = context_.trust;
   if (session->more_revocations) context_.relays_have_records = true;
   const RelaySession::Question& last = session->question;
   const bool told = last.answered && last.dealings_version == context_.dealings_version;
-  if (!context_.fleet_has_records() || (told && !session->more_revocations)) return;
+  if (!context_.fleet_has_records() || (told && !session->more_revocations)) return true;
   const bool fruitless = !last.answered || last.records_held == context_.records_learnt();
-  if (fruitless && now - last.sent < kRepeatGap) return;
+  if (fruitless && now - last.sent < kRepeatGap) return true;
 
   wire::UpMessage message{{.reply_wanted = true, .concerns = trust.concerns(context_.dealings)}};
   const wire::City& city = *context_.config.city;
@@ -241,19 +241,20 @@ void RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   if (in_one_question || (session->more_revocations && last.sent != kLongAgo)) {
     // Two relays would send the same record.
     const RelaySession* other = sessions_.find(fetched_last_);
-    if (other != nullptr && !other->question.answered && now - other->question.sent < kAnswerWait) return;
+    if (other != nullptr && !other->question.answered && now - other->question.sent < kAnswerWait) return true;
     fetched_last_ = route.place;
     message.heartbeat.revocations_after = trust.revocation_version();
     message.heartbeat.expiry_held = context_.renewal.value_or(context_.config.identity.credential).expiry;
     question.records_held = context_.records_learnt();
   }
-  if (send(route, message, 0, now)) sessions_.note_asked(route.place, question);
+  if (!send(route, message, 0, now)) return false;
+  sessions_.note_asked(route.place, question);
+  return true;
 }
 
-void RelayLink::fetch_if_answering(const Route& route, Instant now) {
+bool RelayLink::fetch_if_answering(const Route& route, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
-  if (session != nullptr && session->last_heard > std::max(session->question.sent, now - kRoundGap))
-    fetch_revocations(route, now);
+  return session == nullptr || session->last_heard <= std::max(session->question.sent, now - kRoundGap) || fetch_revocations(route, now);
 }
 
 void RelayLink::enter(StreamId stream) {

@@ -50,9 +50,10 @@ class RelayLink {
 
   // Tells the relay whom this car deals with, unless it knows, and fetches a record or a renewal that waits.
   // A session's first question pays for none, unless the car may be unable to afford a second.
-  void fetch_revocations(const Route& route, Instant now, bool in_one_question = false);
+  // False if it could not be paid for.
+  bool fetch_revocations(const Route& route, Instant now, bool in_one_question = false);
   // The same at a relay that carries no repairs, and so may die unnoticed: once for each word from it.
-  void fetch_if_answering(const Route& route, Instant now);
+  bool fetch_if_answering(const Route& route, Instant now);
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
   void enter(StreamId stream);

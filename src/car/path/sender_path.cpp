@@ -177,9 +177,7 @@ void SenderPath::tick(Instant now) {
       way.call_at = now;
     if (way.fresh && (needless || site == asked_for_news_)) way.call_at = now;
     paid = collect(site, now) && paid;
-    const RelayLink::Route route{place(site), budget_,
-                                 failover_bytes(context_.prices(budget_), peers_.size())};
-    serves ? link_.fetch_revocations(route, now) : link_.fetch_if_answering(route, now);
+    paid = fetch_news(site, serves, now) && paid;
   }
   rank(now);
   // What has been begun is paid for first.
@@ -188,13 +186,24 @@ void SenderPath::tick(Instant now) {
   for (Peer& peer : values(peers_)) nudge(peer, now);
 }
 
+// A question gives way to a failover, but no longer than one takes. The search for a revoked receiver never ends,
+// and would take every byte.
+bool SenderPath::fetch_news(SiteId site, bool serves, Instant now) {
+  if (now - short_at_ > kFailoverMax) short_since_ = now;
+  const bool overdue = now - short_since_ >= kFailoverMax;
+  const RelayLink::Route route{place(site), budget_, overdue ? 0 : failover_bytes(context_.prices(budget_), peers_.size())};
+  if (serves ? link_.fetch_revocations(route, now) : link_.fetch_if_answering(route, now)) return true;
+  short_at_ = now;
+  return !overdue;
+}
+
 // Rounds and tries are only for receivers that have cellular, and a stolen car need not.
 void SenderPath::ask_for_news(Instant now) {
   const SiteId site = news_.next(link_.candidates(stream_), now);
   if (site == kNoSite || news_.heard_lately(site, now)) return;
   if (is_open(site, now)) {
     if (call(site, now)) news_.note_asked(site, now);
-  } else if (attach(site, failover_bytes(context_.prices(budget_), peers_.size()), now)) {
+  } else if (attach(site, news_.heard_lately(now) == 0 ? 0 : failover_bytes(context_.prices(budget_), peers_.size()), now)) {
     asked_for_news_ = site;
   }
 }

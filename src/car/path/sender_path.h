@@ -160,6 +160,7 @@ class SenderPath {
   void rank(Instant now);
   void choose_route(Peer& peer, Instant now);
   void count_move(SiteId site);
+  bool fetch_news(SiteId site, bool serves, Instant now);  // false if tries must wait for it
   void ask_for_news(Instant now);
 
   // sender_rounds.cpp
@@ -200,6 +201,8 @@ class SenderPath {
   std::optional<std::pair<CarId, uint16_t>> timed_;
   NewsSchedule news_;
   SiteId asked_for_news_ = kNoSite;  // by an attach, which a call must follow
+  Instant short_since_ = kLongAgo;  // of money for a question
+  Instant short_at_ = kLongAgo;
   SiteId counted_home_ = kNoSite;
   SiteId counted_ = kNoSite;     // the last relay that served every receiver
   Instant moved_ = kLongAgo;     // to another cell

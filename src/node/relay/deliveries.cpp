@@ -73,7 +73,7 @@ Deliveries::Deliveries(std::filesystem::path data, const fleet::Editions& stored
               },
               [this](const wire::Trust& trust) {
                 if (!own().city->trust.extends(trust)) std::ignore = calls_.use_records({.trust = trust});
-              }}) {
+              }, [this] { send_couriers(); }}) {
   for (const auto& edition : depot_.held()) {
     if (!edition) continue;
     take_slips(edition);
@@ -100,6 +100,7 @@ fleet::Depot::Calls Deliveries::depot_calls() {
 // All are told before any is waited for.
 Deliveries::~Deliveries() {
   roamer_.request_stop();
+  const std::scoped_lock lock(mutex_);
   for (std::jthread& courier : couriers_) courier.request_stop();
 }
 

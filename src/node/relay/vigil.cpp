@@ -5,56 +5,40 @@
 namespace sidelink::node {
 namespace {
 
-constexpr Duration kLookEvery = 200ms;
-constexpr Duration kPauseMin = 1s;
+constexpr Duration kLookEvery = 20ms;
+constexpr Duration kPauseMin = 60ms;  // no revocation is made and delivered sooner
+constexpr Duration kLongPause = 1s;
+constexpr Duration kInquiryEndsIn = 5s;
 
 }  // namespace
 
 Vigil::Vigil(Calls calls)
-    : calls_(std::move(calls)),
-      awake_at_(system_now()),
-      thread_([this](const std::stop_token& stop) { keep(stop); }) {}
+    : calls_(std::move(calls)), looked_at_(system_now()), thread_([this](const std::stop_token& stop) {
+        pthread_setname_np(pthread_self(), "vigil");
+        for (; !stop.stop_requested(); std::this_thread::sleep_for(kLookEvery)) last_woken();
+      }) {}
 
-void Vigil::await_if_woken() {
-  std::unique_lock lock(mutex_);
-  const Instant came = system_now();
-  if (came - awake_at_ < kPauseMin) return;
-  changed_.wait(lock, [&] { return came - awake_at_ < kPauseMin; });
+Instant Vigil::last_woken() {
+  const std::scoped_lock lock(clock_mutex_);
+  const Instant now = system_now();
+  const Duration gap = now - std::exchange(looked_at_, now);
+  if (gap >= kPauseMin) woke_at_ = now;
+  if (gap >= kLongPause) calls_.on_long_pause();
+  return woke_at_;
 }
 
-bool Vigil::ask_now() {
-  std::unique_lock lock(mutex_);
-  const Instant came = wanted_at_ = system_now();
-  changed_.notify_all();
-  changed_.wait(lock, [&] { return asked_at_ >= came; });
-  return answered_;
-}
+void Vigil::await_if_woken() { ask_unless_asked_since(last_woken()); }
 
-void Vigil::keep(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "vigil");
-  std::unique_ptr<fleet::Inquiry> last;  // whose silent peers are still being waited for
-  std::unique_lock lock(mutex_);
-  while (!stop.stop_requested()) {
-    const bool wanted = changed_.wait_for(lock, stop, kLookEvery, [&] { return wanted_at_ > asked_at_; });
-    const Instant began = system_now();
-    if (!wanted && began - awake_at_ < kPauseMin) {
-      awake_at_ = began;
-      continue;
-    }
-    lock.unlock();
-    std::unique_ptr<fleet::Inquiry> inquiry = calls_.inquire();
-    const fleet::Inquiry::Findings found = inquiry->findings();
-    calls_.take_records(found.trust);
-    lock.lock();
-    // One that took longer than it may was itself paused.
-    awake_at_ = std::min(system_now(), began + fleet::Inquiry::kSilenceWait + fleet::Inquiry::kRecordsWait);
-    asked_at_ = began;
-    answered_ = found.peers_heard > 0;
-    changed_.notify_all();
-    lock.unlock();
-    last = std::move(inquiry);
-    lock.lock();
-  }
+bool Vigil::ask_now() { return ask_unless_asked_since(system_now()); }
+
+bool Vigil::ask_unless_asked_since(Instant since) {
+  const std::scoped_lock lock(asking_mutex_);
+  if (asked_at_ >= since) return answered_;
+  while (!inquiries_.empty() && system_now() - inquiries_.front().first > kInquiryEndsIn) inquiries_.pop_front();
+  asked_at_ = system_now();
+  const fleet::Inquiry::Findings found = inquiries_.emplace_back(asked_at_, calls_.inquire()).second->findings();
+  calls_.take_records(found.trust);
+  return answered_ = found.peers_heard > 0;
 }
 
 }  // namespace sidelink::node

@@ -2,16 +2,18 @@
 // wakes from a pause, and before it lets an operator write sites off.
 #pragma once
 
+#include <deque>
+
 #include "fleet/inquiry.h"
 
 namespace sidelink::node {
 
 class Vigil {
  public:
-  // They are called from its thread.
   struct Calls {
     std::function<std::unique_ptr<fleet::Inquiry>()> inquire;
     std::function<void(const wire::Trust&)> take_records;
+    std::function<void()> on_long_pause;
   };
 
   explicit Vigil(Calls calls);
@@ -21,15 +23,18 @@ class Vigil {
   bool ask_now();  // whether any peer answered
 
  private:
-  void keep(const std::stop_token& stop);
+  Instant last_woken();
+  bool ask_unless_asked_since(Instant since);
 
   const Calls calls_;
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  Instant awake_at_;  // it has missed nothing by a pause up to then
-  Instant wanted_at_ = kLongAgo;
-  Instant asked_at_ = kLongAgo;  // by the last inquiry that has ended
+  std::mutex clock_mutex_;
+  Instant looked_at_;
+  Instant woke_at_ = kLongAgo;
+  std::mutex asking_mutex_;
+  Instant asked_at_ = kLongAgo;
   bool answered_ = false;
+  // With when each began. To end one is to wait for its silent peers.
+  std::deque<std::pair<Instant, std::unique_ptr<fleet::Inquiry>>> inquiries_;
   std::jthread thread_;
 };
 
