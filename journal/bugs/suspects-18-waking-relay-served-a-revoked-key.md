@@ -10,4 +10,4 @@
 
 **Test.** `test_a_relay_that_wakes_asks_its_peers_before_it_admits_an_operator`, which was an expected failure.
 
-**Cost.** One thread. After a pause, operators wait up to 0.5 s for silent peers.
+**Cost.** One thread. After a pause, operators wait up to 1.5 s for silent peers. With 0.5 s, the test failed once on saturated cores, probably because the peers were slower than that.

@@ -241,7 +241,8 @@ bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   if (in_one_question || (session->more_revocations && last.sent != kLongAgo)) {
     // Two relays would send the same record.
     const RelaySession* other = sessions_.find(fetched_last_);
-    if (other != nullptr && !other->question.answered && now - other->question.sent < kAnswerWait) return true;
+    if (other != nullptr && !other->question.answered && now - other->question.sent < kAnswerWait)
+      return true;
     fetched_last_ = route.place;
     message.heartbeat.revocations_after = trust.revocation_version();
     message.heartbeat.expiry_held = context_.renewal.value_or(context_.config.identity.credential).expiry;
@@ -254,7 +255,8 @@ bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
 
 bool RelayLink::fetch_if_answering(const Route& route, Instant now) {
   const RelaySession* session = sessions_.find(route.place);
-  return session == nullptr || session->last_heard <= std::max(session->question.sent, now - kRoundGap) || fetch_revocations(route, now);
+  return session == nullptr || session->last_heard <= std::max(session->question.sent, now - kRoundGap) ||
+         fetch_revocations(route, now);
 }
 
 void RelayLink::enter(StreamId stream) {

@@ -186,12 +186,13 @@ void SenderPath::tick(Instant now) {
   for (Peer& peer : values(peers_)) nudge(peer, now);
 }
 
-// A question gives way to a failover, but no longer than one takes. The search for a revoked receiver never ends,
-// and would take every byte.
+// A question gives way to a failover, but no longer than one takes. The search for a revoked receiver never
+// ends, and would take every byte.
 bool SenderPath::fetch_news(SiteId site, bool serves, Instant now) {
   if (now - short_at_ > kFailoverMax) short_since_ = now;
   const bool overdue = now - short_since_ >= kFailoverMax;
-  const RelayLink::Route route{place(site), budget_, overdue ? 0 : failover_bytes(context_.prices(budget_), peers_.size())};
+  const RelayLink::Route route{place(site), budget_,
+                               overdue ? 0 : failover_bytes(context_.prices(budget_), peers_.size())};
   if (serves ? link_.fetch_revocations(route, now) : link_.fetch_if_answering(route, now)) return true;
   short_at_ = now;
   return !overdue;
@@ -203,7 +204,10 @@ void SenderPath::ask_for_news(Instant now) {
   if (site == kNoSite || news_.heard_lately(site, now)) return;
   if (is_open(site, now)) {
     if (call(site, now)) news_.note_asked(site, now);
-  } else if (attach(site, news_.heard_lately(now) == 0 ? 0 : failover_bytes(context_.prices(budget_), peers_.size()), now)) {
+  } else if (attach(
+                 site,
+                 news_.heard_lately(now) == 0 ? 0 : failover_bytes(context_.prices(budget_), peers_.size()),
+                 now)) {
     asked_for_news_ = site;
   }
 }

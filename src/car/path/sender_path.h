@@ -201,7 +201,7 @@ class SenderPath {
   std::optional<std::pair<CarId, uint16_t>> timed_;
   NewsSchedule news_;
   SiteId asked_for_news_ = kNoSite;  // by an attach, which a call must follow
-  Instant short_since_ = kLongAgo;  // of money for a question
+  Instant short_since_ = kLongAgo;   // of money for a question
   Instant short_at_ = kLongAgo;
   SiteId counted_home_ = kNoSite;
   SiteId counted_ = kNoSite;     // the last relay that served every receiver

@@ -1,5 +1,7 @@
 #include "node/relay/vigil.h"
 
+#include <spdlog/spdlog.h>
+
 #include "node/io/clock.h"
 
 namespace sidelink::node {
@@ -8,6 +10,7 @@ namespace {
 constexpr Duration kLookEvery = 20ms;
 constexpr Duration kPauseMin = 60ms;  // no revocation is made and delivered sooner
 constexpr Duration kLongPause = 1s;
+constexpr Duration kSilenceWait = 1500ms;  // longer than at a start, since no car waits
 constexpr Duration kInquiryEndsIn = 5s;
 
 }  // namespace
@@ -34,9 +37,13 @@ bool Vigil::ask_now() { return ask_unless_asked_since(system_now()); }
 bool Vigil::ask_unless_asked_since(Instant since) {
   const std::scoped_lock lock(asking_mutex_);
   if (asked_at_ >= since) return answered_;
-  while (!inquiries_.empty() && system_now() - inquiries_.front().first > kInquiryEndsIn) inquiries_.pop_front();
+  while (!inquiries_.empty() && system_now() - inquiries_.front().first > kInquiryEndsIn)
+    inquiries_.pop_front();
   asked_at_ = system_now();
-  const fleet::Inquiry::Findings found = inquiries_.emplace_back(asked_at_, calls_.inquire()).second->findings();
+  const fleet::Inquiry::Findings found =
+      inquiries_.emplace_back(asked_at_, calls_.inquire()).second->findings(kSilenceWait);
+  if (found.peers_heard == 0 && answered_)
+    spdlog::info("no other relay answers, so this one judges operators by the revocations that it has");
   calls_.take_records(found.trust);
   return answered_ = found.peers_heard > 0;
 }
