@@ -58,6 +58,7 @@ struct Driver {
   Curve late_s = steady(0);               // Its fixes are that much older than they say.
   Curve clock_s = steady(0);              // Its receiver's clock is ahead by that much.
   bool gives_time = true;                 // if the receivers have one
+  bool synchronised = false;  // its wall clock
   std::pair<Duration, Duration> holds{};  // Meanwhile it repeats its position, at 0.1 knots.
 };
 
@@ -136,7 +137,8 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
           } else if (time < driver.hangs_at) {
             given[car] = fix_of(driver, seconds - 0.1 - driver.late_s(seconds));
           }
-          EXPECT_TRUE(fixes[car].take(given[car], now));
+          const GnssTime present{(kStartByGnss + time) % 24h};
+          EXPECT_TRUE(fixes[car].take(given[car], now, driver.synchronised ? std::optional(present) : std::nullopt));
         }
         if (car == 0 || (time >= driver.unheard.first && time < driver.unheard.second)) continue;
         std::optional<Pose>& pose = offered[car];
@@ -144,7 +146,7 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
         if (pose && pose->expired(now)) pose.reset();
         offers.push_back({.car = CarId{static_cast<uint32_t>(car)}, .pose = pose});
       }
-      ahead.update(fixes[0].newest(), offers, now);
+      ahead.update(fixes[0], offers, now);
       const int car = static_cast<int>(raw(ahead.choice().value_or(CarId{})));
       EXPECT_EQ(car == kNone, ahead.doubt() != CarAhead::Doubt::kNone);
       if (car != kNone)
@@ -370,15 +372,23 @@ TEST(UntimedFixes, OfASourceThatHangsFromItsStartExpire) {
 }
 
 // In the second drive our fixes are prompt, we are 25 m further back, and the day is a second younger.
-TEST_P(Limit, ASteadyLagThatNoOtherClockShowsIsTakenForAPlaceFurtherBack) {
+TEST_P(Limit, WithNoSecondClockNoCarThatGivesNoTimeIsShown) {
   gnss.time = true;
   const Driver other{.far = steady(-12, 25), .gives_time = false};
   const Driver late{.far = steady(0, 25), .late_s = steady(1)};
   const Driver prompt{.far = steady(-25, 25), .clock_s = steady(-1)};
   EXPECT_EQ(fix_of(late, 8).latitude, fix_of(prompt, 9).latitude);
   EXPECT_EQ(fix_of(late, 8).time, fix_of(prompt, 9).time);
-  EXPECT_THAT(drive({prompt, other}, 40s), ElementsAre(1));
-  EXPECT_THAT(drive({late, other}, 40s), ElementsAre(1));
+  EXPECT_THAT(drive({prompt, other}, 40s), IsEmpty());
+  EXPECT_THAT(drive({late, other}, 40s), IsEmpty());
+}
+
+TEST_P(GnssTimes, ASynchronisedClockLetsACarWithoutThemBeShownOnlyIfOursArePrompt) {
+  const Driver leader{.far = steady(40, 25), .gives_time = false};
+  const Driver behind{.far = steady(-12, 25), .gives_time = false};
+  EXPECT_THAT(drive({{.far = steady(0, 25), .synchronised = true}, leader, behind}, 40s), ElementsAre(1));
+  for (const double late_s : {1, 3, 70})
+    EXPECT_THAT(drive({{.far = steady(25 * late_s - 25, 25), .late_s = steady(late_s), .synchronised = true}, behind}, 40s), IsEmpty()) << late_s;
 }
 
 TEST_P(GnssTimes, ALagThatAnyCarHasShownHidesCarsWithoutThemUntilAnotherAgreesWithUs) {
@@ -458,7 +468,8 @@ TEST_P(GnssTimes, ACarWithoutThemIsShownOnlyWhileOursKeepUp) {
   const Curve stall = [](double seconds) { return seconds < 40 ? std::clamp(seconds - 20, 0.0, 2.0) : 0; };
   const Driver leader{.far = steady(40, 25), .gives_time = false};
   const Driver behind{.far = steady(-12, 25), .gives_time = false};
-  EXPECT_THAT(drive({{.far = steady(0, 25), .late_s = stall}, leader, behind}, 60s),
+  const Driver second_clock{.far = steady(100, -25), .left = steady(kLane), .unheard = {5s, 1h}};
+  EXPECT_THAT(drive({{.far = steady(0, 25), .late_s = stall}, leader, behind, second_clock}, 60s),
               ElementsAre(1, kNone, 1));
   EXPECT_LT(distance_error, 1);
 }

@@ -200,16 +200,21 @@ void CarAhead::compare_presents(const Pose& own, const std::vector<HeardOffer>& 
   std::optional<Duration> lead;
   for (const HeardOffer& offer : offers)
     if (offer.pose && offer.pose->time) lead = std::max(lead, std::optional(lead_of(*offer.pose, own)));
-  if (lead >= -kPresentsApartMax || !own.time) seen_late_ = lead > kPresentsApartMax;
+  if (!own.time)
+    seen_late_.reset();
+  else if (lead >= -kPresentsApartMax)
+    seen_late_ = lead > kPresentsApartMax;
 }
 
-void CarAhead::update(std::optional<Pose> own, const std::vector<HeardOffer>& offers, Instant now) {
+void CarAhead::update(const Fixes& fixes, const std::vector<HeardOffer>& offers, Instant now) {
   const double seconds = to_seconds(std::min(now - std::exchange(updated_, now), kStepMax));
+  std::optional<Pose> own = fixes.newest();
   const bool placed = own && !own->expired(now);
-  if (placed) {
-    compare_presents(*own, offers);
-    own->slipped = own->slipped || seen_late_;
-  }
+  // Fixes that come back after a pause may have any lag.
+  placed ? compare_presents(*own, offers) : seen_late_.reset();
+  // Fixes that are steadily late equal prompt ones from further back, so a car behind would seem ahead.
+  const bool unchecked = placed && own->time && !own->slipped && !seen_late_ && !fixes.proved_prompt();
+  if (placed) own->slipped = own->slipped || seen_late_.value_or(unchecked);
   listen(own.value_or(Pose{}), offers, now);
   if (!placed || !own->heading) {
     for (auto& [car, track] : tracks_) track.judge = {};
@@ -228,6 +233,8 @@ void CarAhead::update(std::optional<Pose> own, const std::vector<HeardOffer>& of
     overtake_.reset();
   }
   doubt_ = best && !choice_ ? Doubt::kSettling : doubt;
+  if (doubt_ == Doubt::kPresent && unchecked && nearest_ && !tracks_.at(*nearest_).trail.newest().time)
+    doubt_ = Doubt::kNoSecondClock;
 }
 
 std::optional<Whereabouts> CarAhead::whereabouts() const {
@@ -243,6 +250,9 @@ std::string_view explain(CarAhead::Doubt doubt) {
   constexpr const char* kPresentsDisagree =
       "this car and the nearest ahead disagree about the time: the fixes of one are over half a second late, "
       "or its GNSS receiver's clock is wrong";
+  constexpr const char* kNoSecondClock =
+      "the nearest car gives no GNSS time, and neither a synchronised wall clock nor another car shows that this "
+      "car's fixes are prompt, so it may be behind us";
   return std::array{"",
                     "this car has no current position",
                     "this car's direction is not known until it drives forward",
@@ -251,7 +261,7 @@ std::string_view explain(CarAhead::Doubt doubt) {
                     "the direction of the nearest car ahead is not known until it drives forward",
                     "the positions do not yet show whether the nearest car ahead is in our lane",
                     "the car ahead has just changed",
-                    kPresentsDisagree}
+                    kPresentsDisagree, kNoSecondClock}
       .at(static_cast<size_t>(doubt));
 }
 

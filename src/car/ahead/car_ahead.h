@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "car/ahead/fixes.h"
 #include "car/ahead/lane_judge.h"
 #include "car/ahead/trail.h"
 #include "car/common/config.h"
@@ -31,11 +32,12 @@ class CarAhead {
     kHeading,
     kLane,
     kSettling,
-    kPresent
+    kPresent,
+    kNoSecondClock
   };
 
   // Call it about ten times a second.
-  void update(std::optional<Pose> own, const std::vector<HeardOffer>& offers, Instant now);
+  void update(const Fixes& fixes, const std::vector<HeardOffer>& offers, Instant now);
 
   std::optional<CarId> choice() const { return choice_; }
   std::optional<Whereabouts> whereabouts() const;  // of the choice
@@ -77,7 +79,7 @@ class CarAhead {
 
   std::map<CarId, Track> tracks_;
   Instant updated_ = kLongAgo;
-  bool seen_late_ = false;        // our fixes, by another car's time
+  std::optional<bool> seen_late_;  // our fixes, once another car's time has shown whether they are
   std::optional<CarId> nearest_;  // that may be in our lane
   std::optional<CarId> choice_;
   std::optional<Overtake> overtake_;

@@ -44,9 +44,10 @@ std::optional<GnssTime> time_of(const Fix& fix) {
 }
 
 // Beyond the greatest age, one of the two clocks is wrong, or the drive is a recording.
-bool lags(const Fix& fix, std::optional<GnssTime> present_min) {
-  const Duration lag = fix.time && present_min ? *present_min - *time_of(fix) - fix.age : 0us;
-  return lag > kPresentsApartMax && lag <= kAgeMax;
+std::optional<Duration> lag_of(const Fix& fix, std::optional<GnssTime> present_min) {
+  if (!fix.time || !present_min) return std::nullopt;
+  const Duration lag = *present_min - *time_of(fix) - fix.age;
+  return lag <= kAgeMax ? std::optional(lag) : std::nullopt;
 }
 
 Position position_of(const Fix& fix) { return {fix.latitude, fix.longitude}; }
@@ -157,6 +158,8 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
         {filter.position(), seen.position, gap_seconds_, error, scatter_.metres(), fix.heading, crept});
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
   const std::optional<Course> facing = facing_.course();
+  const std::optional<Duration> lag = lag_of(fix, present_min);
+  proved_prompt_ = lag && std::chrono::abs(*lag) <= kPresentsApartMax;
   return newest_.emplace(
       Pose{.latitude = filter.position().latitude,
            .longitude = filter.position().longitude,
@@ -166,7 +169,7 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
            .accuracy = error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_)),
            .heading_error = facing.value_or(Course{}).error,
            .time = time_of(fix),
-           .slipped = fix.age_unknown || slip_ > kPresentsApartMax || lags(fix, present_min)});
+           .slipped = fix.age_unknown || slip_ > kPresentsApartMax || lag > kPresentsApartMax});
 }
 
 }  // namespace sidelink::car

@@ -29,6 +29,7 @@ class Fixes {
   // clock, if the computer has one, it is now `present_min` or later.
   Result<Pose> take(const Fix& fix, Instant now, std::optional<GnssTime> present_min = {});
   const std::optional<Pose>& newest() const { return newest_; }
+  bool proved_prompt() const { return proved_prompt_; }  // the newest, by that clock
   bool disbelieved(Instant now) const { return now - disbelieved_at_ < kPoseLife; }
 
  private:
@@ -67,6 +68,7 @@ class Fixes {
   Facing facing_;
   double gap_seconds_ = 1;  // between fixes, smoothed
   std::optional<Pose> newest_;
+  bool proved_prompt_ = false;
 };
 
 }  // namespace sidelink::car

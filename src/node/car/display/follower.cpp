@@ -38,7 +38,7 @@ FollowerStatus Follower::choose() {
   using Doubt = car::CarAhead::Doubt;
   const Instant now = car_.now();
   const std::vector<car::HeardOffer> offers = car_.core().offers(now);
-  ahead_.update(fixes_.newest(), offers, now);
+  ahead_.update(fixes_, offers, now);
   const auto nobody = [&](Doubt doubt, std::string_view reason) {
     return FollowerStatus{screen_,
                           {},
