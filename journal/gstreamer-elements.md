@@ -3,6 +3,8 @@
 A pipe into `y4mdec` made 61 of 301 frames late, a synchronised sink showed one a second, and RTP at both ends took 20 ms where the
 library took 7. The elements were allowed 1 ms more than the library.
 
+The timing that is described here has since been replaced by [gates at the screens](gates-at-the-screens.md).
+
 ## What was chosen
 
 Only the chosen designs were built. The others were rejected by argument, and have no numbers.

@@ -55,6 +55,15 @@ GstElement* launch(const std::string& words) {
 void send_by_element(const std::string& config, const std::string& format, const char* film) {
   GstElement* sink = launch("sidelinksink async=false config=" + config);
   GstPad* pad = gst_element_get_static_pad(sink, "sink");
+  GstPad* camera = gst_pad_new("camera", GST_PAD_SRC);
+  const GstPadQueryFunction say_live = [](GstPad*, GstObject*, GstQuery* query) -> gboolean {
+    if (GST_QUERY_TYPE(query) != GST_QUERY_LATENCY) return FALSE;
+    gst_query_set_latency(query, TRUE, 0, GST_CLOCK_TIME_NONE);
+    return TRUE;
+  };
+  gst_pad_set_query_function(camera, say_live);
+  gst_pad_set_active(camera, TRUE);
+  gst_pad_link_full(camera, pad, GST_PAD_LINK_CHECK_NOTHING);
   const std::string caps =
       "video/x-raw,width=1280,height=720,framerate=30/1,pixel-aspect-ratio=1/"
       "1,interlace-mode=progressive,colorimetry=bt601,format=" +

@@ -61,6 +61,7 @@ bool sidelink_set_service(SidelinkVehicle* vehicle, bool available);
 bool sidelink_set_channel_busy(SidelinkVehicle* vehicle, double share);
 
 // ---- Streaming. One source streams at a time: the config file's, your pictures, or your encoder's frames.
+// If the config file has `capture_delay_ms`, the sensor took each picture that long before its `capture_ns`.
 
 typedef enum SidelinkCodec {
   SIDELINK_CODEC_GENERATED,  // noise for load tests, which cannot be watched or sent through the library
@@ -353,6 +354,9 @@ SidelinkDisplay* sidelink_open_display(const char* raw_path, const SidelinkViewe
 typedef void (*SidelinkNoticeHandler)(void* user, const SidelinkImage* notice);
 SidelinkDisplay* sidelink_open_display_with_notices(const char* raw_path, const SidelinkViewer* viewer,
                                                     SidelinkNoticeHandler on_notice);
+// Draws the library's own notice, laid out as a SidelinkImage: for a screen of another size, or for a timer of
+// yours that runs while a callback is held up. Any thread may call it.
+bool sidelink_draw_lost_view(uint8_t* i420, size_t size, int width, int height);
 void sidelink_close_display(SidelinkDisplay* display);  // No callback follows. NULL is allowed.
 
 // ---- Status

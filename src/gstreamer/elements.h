@@ -8,6 +8,8 @@
 
 namespace sidelink::gstreamer {
 
+inline constexpr int64_t kFrameLife = 50 * GST_MSECOND;
+
 GType register_source();
 GType register_sink();
 

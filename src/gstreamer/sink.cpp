@@ -1,4 +1,5 @@
-// sidelinksink: a whole car, which streams the pipeline's pictures. A buffer's timestamp is its capture time.
+// sidelinksink: a whole car, which streams the pipeline's pictures. A buffer's timestamp, less the config's
+// delay, is its capture time.
 #include <gst/video/video.h>
 #include <sidelink/sidelink.h>
 
@@ -11,6 +12,11 @@ namespace {
 
 // A source is paused after its sink, and may stamp a picture in between.
 constexpr GstClockTime kPausingTime = 50 * GST_MSECOND;
+// Two clocks are never read at quite the same instant.
+constexpr int64_t kAheadMax = GST_MSECOND;
+// Timestamps that run ahead would make a picture that was held up seem fresh. So after one from the future,
+// this many must seem fresh before they are believed again.
+constexpr int kProbation = 15;
 
 struct Sink {
   static inline GstElementClass* parent = nullptr;
@@ -19,6 +25,8 @@ struct Sink {
   char* path;
   SidelinkVehicle* vehicle;
   GstVideoInfo info;
+  bool live;      // the source of this segment has said so
+  int probation;  // pictures still to be withheld
 };
 
 Sink& sink_of(GstBaseSink* base) { return *reinterpret_cast<Sink*>(base); }
@@ -59,32 +67,57 @@ GstFlowReturn refuse(GstBaseSink* base, const char* cause) {
   return GST_FLOW_ERROR;
 }
 
+// One picture that cannot be sent must not end the car's video.
+GstFlowReturn withhold(GstBaseSink* base, const char* cause) {
+  GST_ELEMENT_WARNING(base, STREAM, ENCODE, ("%s", cause), (nullptr));
+  return GST_FLOW_OK;
+}
+
+bool is_live(GstBaseSink* base) {
+  g_autoptr(GstQuery) query = gst_query_new_latency();
+  gboolean live = FALSE;
+  if (gst_pad_peer_query(base->sinkpad, query)) gst_query_parse_latency(query, &live, nullptr, nullptr);
+  return live;
+}
+
+bool is_believed(Sink& sink, int64_t age_ns) {
+  if (age_ns < -kAheadMax) {
+    if (std::exchange(sink.probation, kProbation) == 0)
+      withhold(&sink.base, "pictures are withheld: a timestamp in the future cannot be a capture time");
+    return false;
+  }
+  if (sink.probation == 0) return true;
+  if (age_ns <= kFrameLife) --sink.probation;
+  return false;
+}
+
 GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   if (!GST_BUFFER_PTS_IS_VALID(buffer) || base->segment.format != GST_FORMAT_TIME)
     return refuse(base, "a picture has no timestamp, so its capture time is not known");
   const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, buffer->pts);
   if (!GST_CLOCK_TIME_IS_VALID(running)) return GST_FLOW_OK;
-  // Only a source that is not live runs ahead of its timestamps.
-  if (gst_base_sink_wait_clock(base, running, nullptr) == GST_CLOCK_UNSCHEDULED)
-    return gst_base_sink_wait_preroll(base);
+  Sink& sink = sink_of(base);
+  sink.live = sink.live || is_live(base);
+  if (!sink.live)
+    return refuse(base, "the source is not live, so its timestamps are not capture times, and a pipe or a file "
+                        "may hold old pictures: read the camera in this pipeline, and give an appsrc is-live=true");
   const std::optional<GstClockTimeDiff> lead = running_lead(GST_ELEMENT(base));
   if (!lead) return refuse(base, "the pipeline has no clock, so capture times are not known");
   // Running time stands still in a pause, so a picture from before one would seem that much younger.
   const GstClockTime paused_at = gst_element_get_start_time(GST_ELEMENT(base));
   if (GST_CLOCK_TIME_IS_VALID(paused_at) && paused_at > 0 && running < paused_at + kPausingTime)
     return GST_FLOW_OK;
-  const int64_t capture_ns =
-      std::min(static_cast<int64_t>(running) - *lead + gst_base_sink_get_ts_offset(base), sidelink_now_ns());
+  const int64_t stamp_ns = static_cast<int64_t>(running) - *lead + gst_base_sink_get_ts_offset(base);
+  const int64_t now_ns = sidelink_now_ns();
+  if (!is_believed(sink, now_ns - stamp_ns)) return GST_FLOW_OK;
 
   GstVideoFrame frame;
-  if (!gst_video_frame_map(&frame, &sink_of(base).info, buffer, GST_MAP_READ))
+  if (!gst_video_frame_map(&frame, &sink.info, buffer, GST_MAP_READ))
     return refuse(base, "a buffer does not hold the picture that its caps describe");
   const SidelinkPicture picture = picture_of(frame);
-  const bool sent = sidelink_send_picture(sink_of(base).vehicle, &picture, capture_ns);
+  const bool sent = sidelink_send_picture(sink.vehicle, &picture, std::min(stamp_ns, now_ns));
   gst_video_frame_unmap(&frame);
-  // One picture that the car objects to must not end its video.
-  if (!sent) GST_ELEMENT_WARNING(base, STREAM, ENCODE, ("%s", sidelink_error()), (nullptr));
-  return GST_FLOW_OK;
+  return sent ? GST_FLOW_OK : withhold(base, sidelink_error());
 }
 
 void make_class(gpointer type, gpointer /*data*/) {
@@ -100,6 +133,10 @@ void make_class(gpointer type, gpointer /*data*/) {
   sink->stop = [](GstBaseSink* base) -> gboolean {
     sidelink_close(std::exchange(sink_of(base).vehicle, nullptr));
     return TRUE;
+  };
+  sink->event = [](GstBaseSink* base, GstEvent* event) {
+    if (GST_EVENT_TYPE(event) == GST_EVENT_SEGMENT) sink_of(base).live = false;
+    return GST_BASE_SINK_CLASS(Sink::parent)->event(base, event);
   };
   sink->set_caps = [](GstBaseSink* base, GstCaps* caps) {
     return gst_video_info_from_caps(&sink_of(base).info, caps);

@@ -15,6 +15,11 @@ target_link_libraries(example_status PRIVATE sidelink::sidelink)
 add_executable(global_vehicle global_vehicle.cpp)
 target_link_libraries(global_vehicle PRIVATE sidelink::sidelink)
 
+pkg_check_modules(gstreamer_video REQUIRED IMPORTED_TARGET gstreamer-video-1.0)
+add_executable(pipeline_rig pipeline_rig.cpp)
+set_target_properties(pipeline_rig PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_link_libraries(pipeline_rig PRIVATE PkgConfig::gstreamer_video)
+
 add_executable(seed_backup seed_backup.cpp)
 target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
 

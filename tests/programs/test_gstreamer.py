@@ -92,7 +92,7 @@ class Elements(CameraTest):
 
     def test_a_synchronised_sink_gets_every_picture_and_blanks_without_the_car(self) -> None:
         self.loopback_car(1, OWN_PICTURES)
-        self.launch(self.sending().replace("is-live=true", ""))  # so the sink must set the pace
+        self.launch(self.sending())
         self.show()
         receiver = self.loopback_car(2, watching(1) + RAW)
         frozen_ms = []

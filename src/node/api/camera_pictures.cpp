@@ -53,6 +53,16 @@ bool suits_the_encoder(const media::RawPicture& raw) {
 
 }  // namespace
 
+Result<media::Picture> picture_of(const SidelinkImage& image) {
+  const media::PictureSize size{image.width, image.height};
+  if (Result<> usable = media::check_size(size); !usable) return fail(usable.error());
+  const size_t bytes = image.i420 == nullptr ? 0 : image.size;
+  if (bytes != media::Picture::bytes_in(size))
+    return fail("a {}x{} image has {} bytes, not {}", image.width, image.height,
+                media::Picture::bytes_in(size), bytes);
+  return media::Picture::borrow(size, const_cast<uint8_t*>(image.i420));
+}
+
 Result<media::Picture> take_picture(const SidelinkPicture& given, media::PictureFitter& fitter) {
   const Result<media::RawPicture> raw = raw_of(given);
   if (!raw) return fail(raw.error());

@@ -6,6 +6,9 @@
 
 namespace sidelink::api {
 
+// The picture is the caller's own memory, so only a call that was given it to draw on may write to it.
+Result<media::Picture> picture_of(const SidelinkImage& image);
+
 // The result borrows the caller's memory if that will do as it is, and otherwise the fitter's.
 Result<media::Picture> take_picture(const SidelinkPicture& given, media::PictureFitter& fitter);
 

@@ -120,4 +120,13 @@ SidelinkDisplay* sidelink_open_display_with_notices(const char* raw_path, const 
   return display;
 }
 
+bool sidelink_draw_lost_view(uint8_t* i420, size_t size, int width, int height) {
+  return attempt({i420}, [&] {
+    return picture_of({width, height, i420, size}).map([&](const media::Picture& given) {
+      const media::Picture lost = media::lost_view(given.size());
+      std::ranges::copy(lost.bytes(), i420);
+    });
+  });
+}
+
 void sidelink_close_display(SidelinkDisplay* display) { delete display; }

@@ -55,8 +55,9 @@ static SidelinkVehicle* open_vehicle(const char* config_path, std::optional<node
     return node::load_car_config(config_path, false, std::move(sockets))
         .and_then([&](node::CarConfig config) {
           const media::PictureFitter fitter(config.video.encoder.format.size);
+          const Duration capture_delay = config.video.timing.delay_min;
           return node::CarService::open(std::move(config)).map([&](node::CarService::Handle service) {
-            vehicle = new SidelinkVehicle{std::move(service), fitter};
+            vehicle = new SidelinkVehicle{std::move(service), fitter, capture_delay};
           });
         });
   });

@@ -6,21 +6,11 @@
 namespace sidelink::api {
 namespace {
 
-Result<Instant> capture_of(int64_t capture_ns) {
+// Every time that the car's software gives comes through here, and so gets the config's delay.
+Result<Instant> capture_of(const SidelinkVehicle& vehicle, int64_t capture_ns) {
   if (capture_ns > sidelink_now_ns()) return fail("the capture time is in the future");
   if (capture_ns < 0) return fail("the capture time is negative");
-  return node::from_steady(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(capture_ns)));
-}
-
-// The picture is the caller's own memory, so only sidelink_mask() may write to it.
-Result<media::Picture> picture_of(const SidelinkImage& image) {
-  const media::PictureSize size{image.width, image.height};
-  if (Result<> usable = media::check_size(size); !usable) return fail(usable.error());
-  const size_t bytes = image.i420 == nullptr ? 0 : image.size;
-  if (bytes != media::Picture::bytes_in(size))
-    return fail("a {}x{} image has {} bytes, not {}", image.width, image.height,
-                media::Picture::bytes_in(size), bytes);
-  return media::Picture::borrow(size, const_cast<uint8_t*>(image.i420));
+  return node::from_steady(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(capture_ns))) - vehicle.capture_delay;
 }
 
 Result<Coverage> coverage_of(const SidelinkCoverage& plain) {
@@ -42,7 +32,7 @@ Result<Coverage> coverage_of(const SidelinkCoverage& plain) {
 Result<> send_picture(SidelinkVehicle& vehicle, const Result<media::Picture>& picture, int64_t capture_ns,
                       const std::function<int(int)>& await_rows) {
   if (!picture) return fail(picture.error());
-  return capture_of(capture_ns).and_then([&](Instant capture) {
+  return capture_of(vehicle, capture_ns).and_then([&](Instant capture) {
     return vehicle.service->send_picture(*picture, capture, vehicle.counts.of(capture_ns), await_rows);
   });
 }
@@ -60,7 +50,7 @@ bool start_encoder(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder, boo
 bool send_bytes(SidelinkVehicle* vehicle, ByteView bytes, int64_t capture_ns, uint32_t reference_distance,
                 bool more) {
   return attempt({vehicle, bytes.empty() ? static_cast<const void*>(vehicle) : bytes.data()}, [&] {
-    return capture_of(capture_ns).and_then([&](Instant capture) {
+    return capture_of(*vehicle, capture_ns).and_then([&](Instant capture) {
       return vehicle->service->use_encoded(
           [&](node::EncodedFeed& feed) { return feed.send(bytes, capture, reference_distance, more); });
     });
@@ -80,7 +70,7 @@ bool sidelink_start_streaming(SidelinkVehicle* vehicle) {
 bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uint32_t count, int bits) {
   return attempt({vehicle}, [&]() -> Result<> {
     if (bits < 8 || bits > 32) return fail("a sensor's count has 8 to 32 bits, not {}", bits);
-    return capture_of(capture_ns).map([&](Instant) { vehicle->counts.add(count, bits, capture_ns); });
+    return capture_of(*vehicle, capture_ns).map([&](Instant) { vehicle->counts.add(count, bits, capture_ns); });
   });
 }
 
@@ -89,7 +79,7 @@ bool sidelink_set_frame_bytes(SidelinkVehicle* vehicle, int64_t capture_ns, cons
   return attempt({vehicle, bytes}, [&]() -> Result<> {
     if (size > wire::kOwnBytesMax)
       return fail("a frame takes up to {} bytes of your own, not {}", wire::kOwnBytesMax, size);
-    return capture_of(capture_ns).map([&](Instant capture) {
+    return capture_of(*vehicle, capture_ns).map([&](Instant capture) {
       vehicle->service->set_frame_bytes(capture, Bytes(bytes, bytes + size));
     });
   });
@@ -139,7 +129,7 @@ bool sidelink_start_narrowing(SidelinkVehicle* vehicle, const SidelinkEncoder* e
 
 bool sidelink_advise(SidelinkVehicle* vehicle, int64_t capture_ns, SidelinkAdvice* advice) {
   return attempt({vehicle, advice}, [&] {
-    return capture_of(capture_ns).and_then([&](Instant capture) {
+    return capture_of(*vehicle, capture_ns).and_then([&](Instant capture) {
       return vehicle->service->use_encoded([&](node::EncodedFeed& feed) {
         const node::Advice given = feed.advise(capture, vehicle->counts.of(capture_ns));
         *advice = {given.watched, given.key_wanted, given.safe, given.bytes, given.small};

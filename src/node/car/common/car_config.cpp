@@ -13,6 +13,12 @@ constexpr int kLinkScope = 2;  // of an IPv6 multicast address
 constexpr uint16_t kHttpPort = 9741;
 constexpr std::string_view kGroup = "[ff02::5344]:7401";
 
+// Such a key would let its reader think that something is being done.
+void reject_unused(const TomlTable& table, std::initializer_list<const char*> keys, const char* why) {
+  for (const char* key : keys)
+    if (table.has(key)) table.reject(key, why);
+}
+
 car::Slots read_slots(const TomlTable& table) {
   const auto span = [&](const char* key, double most) {
     return from_ms(table.number(key, TomlTable::kRequired, 0.25, most));
@@ -31,8 +37,7 @@ void read_direct(const TomlTable& table, CarConfig& config) {
   channel.turns = table.boolean("turns", channel.turns);
   config.direct.voice_priority = channel.priority = table.boolean("priority", channel.priority);
   if (table.has("slots")) {
-    for (const char* key : {"rate_mbps", "turns"})
-      if (table.has(key)) table.reject(key, "follows from [direct.slots], so leave it out");
+    reject_unused(table, {"rate_mbps", "turns"}, "follows from [direct.slots], so leave it out");
     channel.set_slots(read_slots(table.table("slots")));
     config.radio_mbps = channel.rate_mbps;
   } else if (config.given_sockets && config.given_sockets->reserve) {
@@ -46,6 +51,7 @@ void read_direct(const TomlTable& table, CarConfig& config) {
   config.policy.resend_airtime_share =
       table.number("resend_airtime_percent", config.policy.resend_airtime_share * 100, 0, 100) / 100;
   if (config.given_sockets) {
+    reject_unused(table, {"group", "peers", "listen"}, "has no use with a radio whose sockets are given");
     config.direct_to = {Address{}};
     return;
   }
@@ -133,15 +139,17 @@ VideoConfig read_video(const TomlTable& table) {
   if (video.rtp && !video.source.empty()) table.reject("rtp", "give either source or rtp");
   if (video.rtp && video.rtp->ip[0] == 0xff && (video.rtp->ip[1] & 0xf) <= kLinkScope)
     table.reject("rtp", "an IPv6 multicast group must be wider than one link, as those in ff15::/16 are");
-  for (const char* key : {"rtp_from", "sdp", "rtcp", "reencode"})
-    if (!video.rtp && table.has(key)) table.reject(key, "goes with rtp");
+  if (!video.rtp) reject_unused(table, {"rtp_from", "sdp", "rtcp", "reencode"}, "goes with rtp");
   if ((video.rtp || is_live_camera(video.source)) && !table.has("capture_delay_ms"))
     table.reject(video.rtp ? "rtp" : "source",
                  "a camera needs capture_delay_ms: the measured time from its sensor to its driver's "
                  "timestamp, or to its first packet");
-  for (const char* key : {"direct_sensor", "sensor_count_bytes"})
-    if ((video.rtp || video.source.find("://") != std::string::npos) && table.has(key))
-      table.reject(key, "is not for a network camera");
+  if (video.rtp || video.source.find("://") != std::string::npos)
+    reject_unused(table, {"direct_sensor", "sensor_count_bytes"}, "is not for a network camera");
+  else
+    reject_unused(table, {"require_reports", "interface"}, "goes with rtp or an rtsp:// source");
+  if (video.source.empty() || video.source == "road" || video.source == kGeneratedSource)
+    reject_unused(table, {"sensor_count_bytes"}, "goes with a V4L2 source");
   if (video.autostart && !video.rtp && video.source.empty()) table.reject("autostart", "needs source or rtp");
 
   if (table.has("horizon")) {
@@ -172,6 +180,7 @@ OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>
                       .table = table};
   if (table.choice("codec", 0, {"vp8", "h264"}) == 1) output.codec = Codec::kH264;
   if (!output.rtp && table.has("codec")) table.reject("codec", "goes with rtp");
+  if (output.rtp) reject_unused(table, {"width", "height"}, "goes with raw: RTP has the sender's size");
   if (table.is_text("watch")) {
     table.choice("watch", 0, {"ahead"});
     output.watch.emplace();

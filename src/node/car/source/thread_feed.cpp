@@ -48,7 +48,7 @@ bool ThreadFeed::sleep_until(Instant at) {
 // Instants that were missed are skipped.
 std::optional<Instant> ThreadFeed::await_frame() {
   frame_due_ = std::max(frame_due_ + from_seconds(1 / settings_.format.fps), system_now());
-  return sleep_until(frame_due_) ? std::optional(frame_due_) : std::nullopt;
+  return sleep_until(frame_due_) ? std::optional(frame_due_ - settings_.timing.delay_min) : std::nullopt;
 }
 
 Result<> ThreadFeed::forward(LiveCamera& camera, PictureStream& stream) {

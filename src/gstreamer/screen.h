@@ -1,0 +1,93 @@
+// The gate at a sink that sidelinksrc feeds. It reads the clock as the last thing before the sink draws, and
+// blanks the sink from a thread of its own, so neither depends on what the rest of the pipeline does.
+#pragma once
+
+#include <gst/base/gstbasesink.h>
+
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+
+namespace sidelink::gstreamer {
+
+// The picture that this thread is pushing, for as long as this lives. One without a deadline is a notice.
+class Passage {
+ public:
+  Passage(GstClockTime stamp, std::optional<int64_t> deadline_ns);
+  ~Passage();
+  Passage(const Passage&) = delete;
+  Passage& operator=(const Passage&) = delete;
+
+  bool met_a_screen() const { return met_a_screen_; }
+  bool was_shown() const { return shown_; }  // to the driver
+
+ private:
+  friend class Screen;
+
+  GstClockTime stamp_;
+  std::optional<int64_t> deadline_ns_;
+  Passage* outer_;
+  bool may_wait_ = false;  // in a paused sink
+  bool met_a_screen_ = false;
+  bool shown_ = false;
+};
+
+bool takes_pixels(GstBaseSink* sink);  // and not an encoder's bytes
+
+class Screen {
+ public:
+  // It is made at the first call, and lasts as long as the sink, since a road can outlast its source.
+  static Screen& of(GstBaseSink* sink);
+  ~Screen();
+
+  // While a source has joined, a driver's screen gets only what is in a passage, and the rest are strays. Any
+  // other sink is given those too, as a recording behind its queue is.
+  void set_as_drivers(bool drivers) { is_drivers_ = drivers; }
+  void join();
+  void leave() { --sources_; }
+  bool take_strays() { return strays_.exchange(false); }
+
+  void blank();       // unless it has no road
+  bool is_blanked();  // as far as it can be
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr Clock::time_point kNever = Clock::time_point::max();
+
+  explicit Screen(GstBaseSink* sink);
+
+  GstFlowReturn take(GstBuffer* buffer);
+  GstFlowReturn take_stray(GstBuffer* buffer);
+  GstFlowReturn take_while_playing(GstBuffer* buffer, Passage& passage);
+  GstFlowReturn draw(GstBuffer* buffer);
+  gboolean take(GstEvent* event);
+  void stop_waiting();
+
+  Clock::time_point blank_due();
+  void blank_at(Clock::time_point due);
+  void blank_by(Clock::time_point due);
+  void set_timer(Clock::time_point due);
+  void keep_time();
+  GstPad* prepare_lost_view(GstBuffer** picture);
+  void draw_lost_view();
+
+  GstBaseSink* sink_;
+  const GstPadChainFunction sinks_chain_ = GST_PAD_CHAINFUNC(sink_->sinkpad);
+  const GstPadEventFunction sinks_event_ = GST_PAD_EVENTFUNC(sink_->sinkpad);
+  std::atomic<int> sources_ = 0;
+  std::atomic<bool> is_drivers_ = false;
+  std::atomic<bool> strays_ = false;
+  std::atomic<bool> blanking_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Clock::time_point blank_due_ = kNever;
+  bool timer_runs_ = false;
+
+  std::mutex preparing_;
+  GstSample* lost_view_ = nullptr;
+};
+
+}  // namespace sidelink::gstreamer

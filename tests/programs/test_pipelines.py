@@ -1,0 +1,265 @@
+"""GStreamer's elements in pipelines of common elements. Each drawn picture is judged by the time on it."""
+
+import os
+import random
+import re
+import subprocess
+import threading
+import time
+from typing import NamedTuple
+
+from fleet import SIDELINK, until, watching
+from plugin import with_plugin
+from test_cameras import RAW, CameraTest
+from test_gstreamer import MANUAL, OWN_PICTURES
+
+CAMERA = ("videotestsrc name=sensor is-live=true pattern=snow foreground-color=0xff909090"
+          " background-color=0xff707070 ! video/x-raw,format=I420,width=256,height=144")
+SINK = "sidelinksink name=car config=car-1.toml"
+SOURCE = "sidelinksrc name=source raw=ahead.y4m"
+PANEL = "testpanel name=one"
+SOUND = "audiotestsrc ! fakesink name=speaker sync=true"
+SLOW_CAMERA = "videotestsrc is-live=true ! video/x-raw,width=16,height=16,framerate=5/1 ! fakesink sync=true"
+# The promises are 50 and 200 ms. A busy computer may stall the rig between the gate and its panel.
+AGE_MAX_MS, STANDING_MAX_MS = 100, 400
+
+
+def now_ms() -> int:
+    return time.monotonic_ns() // 1_000_000
+
+
+class Drawn(NamedTuple):
+    at: int
+    panel: str
+    capture: int  # 0 unless it is the sensor's road
+    deadline: int
+
+
+class Pipeline:
+    def __init__(self, test: CameraTest, words: str) -> None:
+        self.process = test.enterContext(subprocess.Popen(
+            [SIDELINK.with_name("pipeline_rig"), words], cwd=test.folder, env=with_plugin(),
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1))
+        self.drawn: list[Drawn] = []
+        self.said = ""
+        self.orders_done = 0
+        self.reader = threading.Thread(target=self.read)
+        self.reader.start()
+        test.addCleanup(self.end)
+
+    def read(self) -> None:
+        for at, kind, *rest in map(str.split, self.process.stdout or ()):
+            if kind == "done":
+                self.orders_done += 1
+            elif kind == "said":
+                self.said += " ".join(rest) + "\n"
+            elif kind == "drawn":  # A car's log comes this way too.
+                self.drawn.append(Drawn(int(at), rest[0], *map(int, rest[1:])))
+
+    def end(self) -> None:
+        self.process.kill()
+        self.reader.join()
+
+    def order(self, *lines: str) -> None:
+        wanted = self.orders_done + len(lines)
+        print(*lines, sep="\n", file=self.process.stdin)
+        until(f"{lines} is done", lambda: self.orders_done == wanted)
+
+    def roads(self) -> list[Drawn]:
+        return [each for each in self.drawn if each.capture]
+
+    def await_roads(self, panels: int = 1) -> None:
+        for _ in range(2):
+            since = now_ms()
+            until("each panel has a road",
+                  lambda: len({each.panel for each in self.roads() if each.at > since}) == panels)
+
+    def await_blank(self) -> None:
+        until("no panel has a road", lambda: not any({each.panel: each.capture for each in self.drawn}.values()))
+
+    def await_said(self, words: str) -> None:
+        until(f"it says '{words}'", lambda: words in self.said)
+
+
+class Sink(CameraTest):
+    def start(self, camera: str, keys: str = "") -> tuple[Pipeline, Pipeline]:
+        self.sender = self.loopback_car(1, OWN_PICTURES + keys)
+        self.loopback_car(2, watching(1) + RAW).start()
+        return Pipeline(self, f"{camera} ! {SINK}"), Pipeline(self, f"{SOURCE} ! {PANEL}")
+
+    def test_the_declared_delay_comes_off_every_deadline(self) -> None:
+        _, screen = self.start(CAMERA, "capture_delay_ms = 20\n")
+        screen.await_roads()
+        self.assertLessEqual(max(each.deadline - each.capture for each in screen.roads()), 30)
+
+    def test_the_declared_delay_comes_off_a_drawn_roads_deadlines_too(self) -> None:
+        road = '[video]\nsource = "road"\nwidth = 256\nheight = 144\nautostart = true\ncapture_delay_ms = 20\n'
+        self.loopback_car(1, road).start()
+        self.loopback_car(2, watching(1) + RAW).start()
+        screen = Pipeline(self, f"{SOURCE} ! {PANEL}")
+        until("it is shown", lambda: sum(each.deadline > 0 for each in screen.drawn) > 5)
+        self.assertLessEqual(max(each.deadline - each.at for each in screen.drawn), 30)
+
+    def test_a_source_that_is_not_live_is_refused(self) -> None:
+        camera, screen = self.start(CAMERA.replace("is-live=true", ""))
+        camera.await_said("error the source is not live")
+        self.assertEqual(screen.roads(), [])
+
+    def test_timestamps_that_run_ahead_are_not_believed(self) -> None:
+        camera, screen = self.start(CAMERA)
+        screen.await_roads()
+        camera.order("set car ts-offset 5000000000")
+        camera.await_said("a timestamp in the future")
+        screen.await_blank()
+        camera.order("set car ts-offset 0")
+        screen.await_roads()
+
+    def test_a_sensors_count_that_it_cannot_read_is_not_ignored(self) -> None:
+        keys = 'source = "/dev/video0"\ncapture_delay_ms = 0\nsensor_count_bytes = [0]\n'
+        camera, screen = self.start(CAMERA, keys)
+        camera.await_said("sensor_count_bytes is read only from")
+        self.assertEqual(screen.roads(), [])
+
+
+class Source(CameraTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.loopback_car(1, OWN_PICTURES)
+        Pipeline(self, f"{CAMERA} ! {SINK}")
+        self.receiver = self.loopback_car(2, watching(1) + RAW).start()
+
+    def showing(self, rest: str, panels: int = 1) -> Pipeline:
+        screen = Pipeline(self, f"{SOURCE} ! {rest}")
+        screen.await_roads(panels)
+        return screen
+
+    def judge(self, screen: Pipeline) -> None:
+        screen.end()
+        for panel in {each.panel for each in screen.drawn}:
+            drawn = [each for each in screen.drawn if each.panel == panel]
+            for each, following in zip(drawn, drawn[1:] + drawn[-1:]):
+                if each.capture:
+                    self.assertLessEqual(each.at - each.capture, AGE_MAX_MS)
+                    self.assertLessEqual(following.at - each.at, STANDING_MAX_MS)
+            captures = [each.capture for each in drawn if each.capture]
+            self.assertEqual(captures, sorted(set(captures)))
+
+    def test_the_manuals_pipelines_show_the_road_and_record_it(self) -> None:
+        for words in re.findall("^gst-launch-1.0 (sidelinksrc.*)", MANUAL, re.M):
+            screen = Pipeline(self, words.replace("view.y4m", "ahead.y4m"))
+            screen.await_roads()
+            self.receiver.await_more("frames_shown_total", 3)
+            if "drive.mkv" in words:
+                until("it is recorded", lambda: (self.folder / "drive.mkv").stat().st_size)
+            self.judge(screen)
+        self.assertTrue((self.folder / "drive.mkv").exists())
+
+    def test_no_picture_waits_in_its_sink(self) -> None:
+        for cause in SLOW_CAMERA, "processing-deadline=150000000", "ts-offset=150000000":
+            with self.subTest(cause):
+                self.judge(self.showing(f"{PANEL} {cause}"))
+
+    def test_a_seek_in_another_branch_holds_up_no_picture(self) -> None:
+        screen = self.showing(f"videoconvert ! video/x-raw,format=BGRx ! {PANEL} {SOUND}")
+        until("it has run for a while", lambda: len(screen.roads()) > 20)
+        screen.order("rewind speaker")
+        screen.await_roads()
+        self.judge(screen)
+
+    def test_a_screen_whose_pictures_could_wait_gets_no_road_and_counts_none(self) -> None:
+        for rest, cause in (
+                (f"videorate ! video/x-raw,framerate=30/1 ! {PANEL}", "an element before one holds"),
+                (f"queue ! {PANEL}", "an element before one holds"),
+                (f"compositor ! {PANEL}", "an element before one holds"),
+                (f"tee name=t ! fakesink t. ! queue ! {PANEL}", "an element before one holds"),
+                ("queue ! fakesink name=window", "an element before window holds"),
+                (f"input-selector name=s ! {PANEL} videotestsrc is-live=true ! s.", "s mixes other"),
+                (f"intervideosink name=out intervideosrc ! {PANEL}", "out hands pictures")):
+            with self.subTest(rest):
+                screen = Pipeline(self, f"{SOURCE} ! {rest}")
+                screen.await_said(f"error {cause}")
+                self.receiver.await_more("frames_received_total", 5)
+                screen.end()
+                self.assertEqual(screen.roads(), [])
+                self.assertEqual(self.receiver.metric("frames_shown_total"), 0)
+
+    def test_a_source_that_is_stopped_leaves_no_road_and_can_start_again(self) -> None:
+        screen = self.showing(PANEL)
+        for who in "source", "all":
+            for state in "PAUSED", "READY", "NULL":
+                screen.order(f"state {who} {state}")
+                screen.await_blank()
+                screen.order(f"state {who} PLAYING")
+                screen.await_roads()
+        self.judge(screen)
+
+    def test_a_recordings_full_disk_leaves_no_road(self) -> None:
+        screen = self.showing("tee name=t ! queue ! valve name=room drop=true ! "
+                              f"filesink location=/dev/full async=false t. ! {PANEL}")
+        screen.order("set room drop false")
+        screen.await_said("the pipeline takes no pictures")
+        screen.await_blank()
+        self.judge(screen)
+
+    def test_a_recording_that_stalls_leaves_no_road(self) -> None:
+        screen = self.showing("tee name=t ! queue max-size-buffers=1 ! "
+                              f"filesink name=card location=/dev/null async=false t. ! {PANEL}")
+        standing = []
+        for _ in range(3):
+            screen.order("block card")
+            until("the push is held up", lambda: now_ms() - screen.roads()[-1].at > STANDING_MAX_MS)
+            screen.await_blank()
+            standing.append(screen.drawn[-1].at - screen.roads()[-1].at)
+            screen.order("free")
+            screen.await_roads()
+        self.judge(screen)
+        self.assertLessEqual(sorted(standing)[1], 200)
+
+    def test_a_pause_blanks_every_screen(self) -> None:
+        screen = self.showing(f"tee name=t ! {PANEL} async=false t. ! testpanel async=false", panels=2)
+        screen.order("state all PAUSED")
+        screen.await_blank()
+        self.judge(screen)
+
+    def test_a_screen_of_one_size_may_start_before_its_car(self) -> None:
+        self.receiver.stop()
+        screen = Pipeline(self, f"{SOURCE} ! video/x-raw,width=256,height=144 ! {PANEL}")
+        until("the view is lost", lambda: screen.drawn)
+        self.receiver.start()
+        screen.await_roads()
+
+    def test_random_pipelines_keep_the_promise_through_random_disturbances(self) -> None:
+        filters = ["videoconvert ! video/x-raw,format=BGRx", "videoconvert ! video/x-raw,format=YUY2",
+                   "videoscale ! video/x-raw,width=801,height=451", "videobalance contrast=1.1", "identity",
+                   "videoflip", "videoconvert qos=false", "videocrop top=2 bottom=2"]
+        settings = ["", "sync=false", "async=false", "max-lateness=-1", "show-preroll-frame=false",
+                    "throttle-time=1000000000", "render-delay=100000000"]
+        upsets = [(f"state {who} {state}", f"state {who} PLAYING")
+                  for who in ("all", "source") for state in ("PAUSED", "READY")]
+        upsets += [("block way", "free"), ("set way drop true", "set way drop false"),
+                   ("set slow sleep-time 60000", "set slow sleep-time 0")]
+        for seed in range(int(os.environ.get("SEEDS", 8))):
+            draw = random.Random(seed)
+            panels, held = draw.randint(1, 2), draw.choice(["", "", "queue"])
+            branches = [" ! ".join([*draw.sample(filters, 2), f"testpanel {draw.choice(settings)}"])
+                        for _ in range(panels)]
+            branches += draw.choice([[], ["queue ! filesink location=/dev/null async=false"]])
+            branches += [f"{held} ! testpanel name=held async=false"] if held else []
+            draw.shuffle(branches)
+            words = " t. ! ".join(["valve name=way ! identity name=slow ! tee name=t", *branches])
+            words += f" {SOUND} {draw.choice(['', SLOW_CAMERA])}"
+            with self.subTest(seed=seed, words=words):
+                screen = Pipeline(self, f"{SOURCE} ! {words}")
+                screen.await_said("an element before held") if held else screen.await_roads(panels)
+                for upset, remedy in draw.sample(upsets, 0 if held else 3):
+                    if draw.choice([False, True]):
+                        screen.order("rewind speaker")
+                        screen.await_roads(panels)  # A seek ends by setting every element playing.
+                    screen.order(upset)
+                    if draw.random() < 0.7:
+                        screen.await_blank()
+                    screen.order(remedy)
+                    screen.await_roads(panels)
+                self.judge(screen)
+                self.assertNotIn("held", {each.panel for each in screen.roads()})
+                self.assertEqual("error" in screen.said, bool(held), screen.said)
