@@ -354,8 +354,8 @@ SidelinkDisplay* sidelink_open_display(const char* raw_path, const SidelinkViewe
 typedef void (*SidelinkNoticeHandler)(void* user, const SidelinkImage* notice);
 SidelinkDisplay* sidelink_open_display_with_notices(const char* raw_path, const SidelinkViewer* viewer,
                                                     SidelinkNoticeHandler on_notice);
-// Draws the library's own notice, laid out as a SidelinkImage: for a screen of another size, or for a timer of
-// yours that runs while a callback is held up. Any thread may call it.
+// Draws the library's own notice, laid out as a SidelinkImage: for a screen of another size, or for a timer
+// of yours that runs while a callback is held up. Any thread may call it.
 bool sidelink_draw_lost_view(uint8_t* i420, size_t size, int width, int height);
 void sidelink_close_display(SidelinkDisplay* display);  // No callback follows. NULL is allowed.
 

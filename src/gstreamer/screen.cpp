@@ -57,7 +57,8 @@ Screen& Screen::of(GstBaseSink* sink) {
   const std::scoped_lock lock(making);
   if (gpointer known = g_object_get_data(G_OBJECT(sink), kKey)) return *static_cast<Screen*>(known);
   auto* screen = new Screen(sink);
-  g_object_set_data_full(G_OBJECT(sink), kKey, screen, [](gpointer own) { delete static_cast<Screen*>(own); });
+  g_object_set_data_full(G_OBJECT(sink), kKey, screen,
+                         [](gpointer own) { delete static_cast<Screen*>(own); });
   return *screen;
 }
 
@@ -91,14 +92,13 @@ void Screen::stop_waiting() {
 GstFlowReturn Screen::take(GstBuffer* buffer) {
   if (!takes_pixels(sink_)) return draw(buffer);
   Passage* passage = on_its_way;
-  if (passage == nullptr || passage->stamp_ != buffer->pts)
-    return take_stray(buffer);
+  if (passage == nullptr || passage->stamp_ != buffer->pts) return take_stray(buffer);
   passage->met_a_screen_ = true;
   stop_waiting();
   if (passage->may_wait_) return draw(buffer);
 
-  // A paused sink would keep a road, draw it again later, and hold up the other screens meanwhile. So no pause
-  // may begin until it has drawn, unless it is a sink that blocks and needs the pause to wake it.
+  // A paused sink would keep a road, draw it again later, and hold up the other screens meanwhile. So no
+  // pause may begin until it has drawn, unless it is a sink that blocks and needs the pause to wake it.
   const bool held = GST_STATE_TRYLOCK(sink_);
   const bool blocks = GST_BASE_SINK_GET_CLASS(sink_)->unlock != nullptr;
   const bool playing = is_playing(sink_);
@@ -133,7 +133,9 @@ GstFlowReturn Screen::take_while_playing(GstBuffer* buffer, Passage& passage) {
   return flow;
 }
 
-GstFlowReturn Screen::draw(GstBuffer* buffer) { return sinks_chain_(sink_->sinkpad, GST_OBJECT(sink_), buffer); }
+GstFlowReturn Screen::draw(GstBuffer* buffer) {
+  return sinks_chain_(sink_->sinkpad, GST_OBJECT(sink_), buffer);
+}
 
 // After an end of stream, a sink takes no more pictures.
 gboolean Screen::take(GstEvent* event) {
@@ -199,8 +201,8 @@ void Screen::keep_time() {
   timer_runs_ = false;
 }
 
-// Gives the last pad before the sink that takes ordinary memory, and the picture for it. That is kept, because
-// a large one takes long to make.
+// Gives the last pad before the sink that takes ordinary memory, and the picture for it. That is kept,
+// because a large one takes long to make.
 GstPad* Screen::prepare_lost_view(GstBuffer** picture) {
   if (!takes_pixels(sink_)) return nullptr;
   g_autoptr(GstPad) pad = GST_PAD(gst_object_ref(sink_->sinkpad));

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <memory>
-#include <vector>
 #include <string>
 #include <thread>
 #include <utility>
+#include <vector>
 
 namespace sidelink::gstreamer {
 namespace {
@@ -84,7 +84,8 @@ bool Screens::survey(GstPad* from) {
   for (const End& end : walk.ends) {
     const std::string name = GST_OBJECT_NAME(end.sink.get());
     if (feeds_another_pipeline(end.sink.get()))
-      no_gate = name + " hands pictures to another pipeline, where they could wait: put the screen in this one";
+      no_gate =
+          name + " hands pictures to another pipeline, where they could wait: put the screen in this one";
     if (!may_be_a_screen(end.sink.get())) continue;
     GstBaseSink* sink = GST_BASE_SINK(end.sink.get());
     const bool drivers = is_video_sink(end) || !has_video_sink;
@@ -92,7 +93,8 @@ bool Screens::survey(GstPad* from) {
       sinks.insert(sink);
       Screen::of(sink).set_as_drivers(drivers);
       if (Screen::of(sink).take_strays())
-        no_road = "an element before " + name + " holds pictures back or makes new ones, so that screen gets no "
+        no_road = "an element before " + name +
+                  " holds pictures back or makes new ones, so that screen gets no "
                   "road: take out any queue, videorate or compositor";
     } else if (is_video_sink(end) || (drivers && takes_pixels(sink))) {
       // A gate could not tell an old road from the other input's pictures.

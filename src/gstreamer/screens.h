@@ -12,8 +12,8 @@ class Screens {
  public:
   ~Screens() { keep({}); }
 
-  // Gives each its gate, and posts an error if the pipeline is one that can show no road. False if a road could
-  // then get to a screen that has no gate.
+  // Gives each its gate, and posts an error if the pipeline is one that can show no road. False if a road
+  // could then get to a screen that has no gate.
   bool survey(GstPad* from);
 
   void blank();  // and waits a little for that, since a sink that is stopped next could no longer draw

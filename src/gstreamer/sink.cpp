@@ -99,8 +99,9 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   Sink& sink = sink_of(base);
   sink.live = sink.live || is_live(base);
   if (!sink.live)
-    return refuse(base, "the source is not live, so its timestamps are not capture times, and a pipe or a file "
-                        "may hold old pictures: read the camera in this pipeline, and give an appsrc is-live=true");
+    return refuse(base,
+                  "the source is not live, so its timestamps are not capture times, and a pipe or a file "
+                  "may hold old pictures: read the camera in this pipeline, and give an appsrc is-live=true");
   const std::optional<GstClockTimeDiff> lead = running_lead(GST_ELEMENT(base));
   if (!lead) return refuse(base, "the pipeline has no clock, so capture times are not known");
   // Running time stands still in a pause, so a picture from before one would seem that much younger.

@@ -1,6 +1,6 @@
 // sidelinksrc: the pictures of a car's raw output, and its lost view. It pushes on the thread of the
-// library's display, and so is no GstBaseSrc: when a push returns, the screens' gates have said what became of
-// the picture, and the car can be told. See journal/gates-at-the-screens.md.
+// library's display, and so is no GstBaseSrc: when a push returns, the screens' gates have said what became
+// of the picture, and the car can be told. See journal/gates-at-the-screens.md.
 #include <algorithm>
 
 #include "elements.h"
@@ -61,8 +61,8 @@ void announce(Source& source, const SidelinkImage& image) {
   gst_pad_push_event(source.pad, gst_event_new_segment(&segment));
 }
 
-// Captures can fall just before the last notice, and a recording needs timestamps that rise. A longer way back
-// is the pipeline's own doing, as after a seek.
+// Captures can fall just before the last notice, and a recording needs timestamps that rise. A longer way
+// back is the pipeline's own doing, as after a seek.
 int64_t next_stamp(Source& source, std::optional<int64_t> capture_ns) {
   const std::optional<GstClockTimeDiff> lead = capture_ns ? running_lead(&source.element) : std::nullopt;
   const int64_t running = lead ? std::max<int64_t>(*lead + *capture_ns, 0) : source.stamp;

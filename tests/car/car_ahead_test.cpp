@@ -58,7 +58,7 @@ struct Driver {
   Curve late_s = steady(0);               // Its fixes are that much older than they say.
   Curve clock_s = steady(0);              // Its receiver's clock is ahead by that much.
   bool gives_time = true;                 // if the receivers have one
-  bool synchronised = false;  // its wall clock
+  bool synchronised = false;              // its wall clock
   std::pair<Duration, Duration> holds{};  // Meanwhile it repeats its position, at 0.1 knots.
 };
 
@@ -138,7 +138,8 @@ class Road : public testing::TestWithParam<std::tuple<Gnss, uint64_t>> {
             given[car] = fix_of(driver, seconds - 0.1 - driver.late_s(seconds));
           }
           const GnssTime present{(kStartByGnss + time) % 24h};
-          EXPECT_TRUE(fixes[car].take(given[car], now, driver.synchronised ? std::optional(present) : std::nullopt));
+          EXPECT_TRUE(
+              fixes[car].take(given[car], now, driver.synchronised ? std::optional(present) : std::nullopt));
         }
         if (car == 0 || (time >= driver.unheard.first && time < driver.unheard.second)) continue;
         std::optional<Pose>& pose = offered[car];
@@ -388,7 +389,11 @@ TEST_P(GnssTimes, ASynchronisedClockLetsACarWithoutThemBeShownOnlyIfOursArePromp
   const Driver behind{.far = steady(-12, 25), .gives_time = false};
   EXPECT_THAT(drive({{.far = steady(0, 25), .synchronised = true}, leader, behind}, 40s), ElementsAre(1));
   for (const double late_s : {1, 3, 70})
-    EXPECT_THAT(drive({{.far = steady(25 * late_s - 25, 25), .late_s = steady(late_s), .synchronised = true}, behind}, 40s), IsEmpty()) << late_s;
+    EXPECT_THAT(
+        drive({{.far = steady(25 * late_s - 25, 25), .late_s = steady(late_s), .synchronised = true}, behind},
+              40s),
+        IsEmpty())
+        << late_s;
 }
 
 TEST_P(GnssTimes, ALagThatAnyCarHasShownHidesCarsWithoutThemUntilAnotherAgreesWithUs) {

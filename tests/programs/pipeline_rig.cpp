@@ -3,7 +3,8 @@
 // Pictures that leave the element named `sensor` get their capture time painted on them. A `testpanel` is a
 // video sink with the default settings, and reads that time back. Each line printed has the milliseconds of
 // CLOCK_MONOTONIC, and then `drawn PANEL CAPTURE DEADLINE`, `said MESSAGE` or `done`.
-// The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME` and `free`.
+// The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME` and
+// `free`.
 #include <gst/video/video.h>
 
 #include <atomic>
@@ -46,7 +47,8 @@ GstFlowReturn show(GstVideoSink* panel, GstBuffer* buffer) {
   const int64_t at = now_ms();
   g_autoptr(GstCaps) caps = gst_pad_get_current_caps(GST_BASE_SINK_PAD(panel));
   GstVideoInfo info;
-  if (!gst_video_info_from_caps(&info, caps) || gst_buffer_get_size(buffer) < info.size) return GST_FLOW_ERROR;
+  if (!gst_video_info_from_caps(&info, caps) || gst_buffer_get_size(buffer) < info.size)
+    return GST_FLOW_ERROR;
   const auto band = [&](int y) {
     uint16_t bits = 0;
     for (int bit = 0; bit < kBits; ++bit) {
@@ -107,9 +109,10 @@ void obey(GstElement* pipeline, const std::string& line) {
 
 int main(int argc, char** argv) {
   gst_init(&argc, &argv);
-  gst_element_register(nullptr, "testpanel", GST_RANK_PRIMARY + 100,  // so that autovideosink chooses it
-                       g_type_register_static_simple(GST_TYPE_VIDEO_SINK, "TestPanel", sizeof(GstVideoSinkClass),
-                                                     make_panel, sizeof(GstVideoSink), nullptr, {}));
+  gst_element_register(
+      nullptr, "testpanel", GST_RANK_PRIMARY + 100,  // so that autovideosink chooses it
+      g_type_register_static_simple(GST_TYPE_VIDEO_SINK, "TestPanel", sizeof(GstVideoSinkClass), make_panel,
+                                    sizeof(GstVideoSink), nullptr, {}));
   g_autoptr(GError) error = nullptr;
   GstElement* pipeline = gst_parse_launch(argv[1], &error);
   if (error != nullptr) g_error("%s", error->message);

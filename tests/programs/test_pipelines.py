@@ -75,7 +75,8 @@ class Pipeline:
                   lambda: len({each.panel for each in self.roads() if each.at > since}) == panels)
 
     def await_blank(self) -> None:
-        until("no panel has a road", lambda: not any({each.panel: each.capture for each in self.drawn}.values()))
+        until("no panel has a road",
+              lambda: not any({each.panel: each.capture for each in self.drawn}.values()))
 
     def await_said(self, words: str) -> None:
         until(f"it says '{words}'", lambda: words in self.said)
@@ -93,8 +94,8 @@ class Sink(CameraTest):
         self.assertLessEqual(max(each.deadline - each.capture for each in screen.roads()), 30)
 
     def test_the_declared_delay_comes_off_a_drawn_roads_deadlines_too(self) -> None:
-        road = '[video]\nsource = "road"\nwidth = 256\nheight = 144\nautostart = true\ncapture_delay_ms = 20\n'
-        self.loopback_car(1, road).start()
+        road = '[video]\nsource = "road"\nwidth = 256\nheight = 144\nautostart = true\n'
+        self.loopback_car(1, road + "capture_delay_ms = 20\n").start()
         self.loopback_car(2, watching(1) + RAW).start()
         screen = Pipeline(self, f"{SOURCE} ! {PANEL}")
         until("it is shown", lambda: sum(each.deadline > 0 for each in screen.drawn) > 5)

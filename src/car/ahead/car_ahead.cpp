@@ -251,7 +251,8 @@ std::string_view explain(CarAhead::Doubt doubt) {
       "this car and the nearest ahead disagree about the time: the fixes of one are over half a second late, "
       "or its GNSS receiver's clock is wrong";
   constexpr const char* kNoSecondClock =
-      "the nearest car gives no GNSS time, and neither a synchronised wall clock nor another car shows that this "
+      "the nearest car gives no GNSS time, and neither a synchronised wall clock nor another car shows that "
+      "this "
       "car's fixes are prompt, so it may be behind us";
   return std::array{"",
                     "this car has no current position",
@@ -261,7 +262,8 @@ std::string_view explain(CarAhead::Doubt doubt) {
                     "the direction of the nearest car ahead is not known until it drives forward",
                     "the positions do not yet show whether the nearest car ahead is in our lane",
                     "the car ahead has just changed",
-                    kPresentsDisagree, kNoSecondClock}
+                    kPresentsDisagree,
+                    kNoSecondClock}
       .at(static_cast<size_t>(doubt));
 }
 

@@ -80,7 +80,7 @@ class CarAhead {
   std::map<CarId, Track> tracks_;
   Instant updated_ = kLongAgo;
   std::optional<bool> seen_late_;  // our fixes, once another car's time has shown whether they are
-  std::optional<CarId> nearest_;  // that may be in our lane
+  std::optional<CarId> nearest_;   // that may be in our lane
   std::optional<CarId> choice_;
   std::optional<Overtake> overtake_;
   Doubt doubt_ = Doubt::kOwnPosition;

@@ -13,7 +13,7 @@ struct SidelinkVehicle {
   sidelink::node::CarService::Handle service;
   sidelink::media::PictureFitter fitter;
   sidelink::Duration capture_delay;  // from the sensor to the times that the car's software gives
-  std::mutex fitting;  // held until the fitter's picture has been sent
+  std::mutex fitting;                // held until the fitter's picture has been sent
   sidelink::api::SensorCounts counts;
 };
 

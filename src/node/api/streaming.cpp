@@ -10,7 +10,8 @@ namespace {
 Result<Instant> capture_of(const SidelinkVehicle& vehicle, int64_t capture_ns) {
   if (capture_ns > sidelink_now_ns()) return fail("the capture time is in the future");
   if (capture_ns < 0) return fail("the capture time is negative");
-  return node::from_steady(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(capture_ns))) - vehicle.capture_delay;
+  return node::from_steady(std::chrono::steady_clock::time_point(std::chrono::nanoseconds(capture_ns))) -
+         vehicle.capture_delay;
 }
 
 Result<Coverage> coverage_of(const SidelinkCoverage& plain) {
@@ -70,7 +71,9 @@ bool sidelink_start_streaming(SidelinkVehicle* vehicle) {
 bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uint32_t count, int bits) {
   return attempt({vehicle}, [&]() -> Result<> {
     if (bits < 8 || bits > 32) return fail("a sensor's count has 8 to 32 bits, not {}", bits);
-    return capture_of(*vehicle, capture_ns).map([&](Instant) { vehicle->counts.add(count, bits, capture_ns); });
+    return capture_of(*vehicle, capture_ns).map([&](Instant) {
+      vehicle->counts.add(count, bits, capture_ns);
+    });
   });
 }
 

@@ -441,8 +441,9 @@ Result<> CarService::start_streaming(Duration patience) {
 Result<> CarService::send_picture(const media::Picture& picture, Instant capture, media::Count count,
                                   const media::RowWaiter& await_rows) {
   if (count == media::Count::kNone && !config_.video.sensor.count_bytes.empty())
-    return fail("sensor_count_bytes is read only from a V4L2 camera that sidelink opens itself: give each "
-                "picture's count with sidelink_set_sensor_count(), or take that key out");
+    return fail(
+        "sensor_count_bytes is read only from a V4L2 camera that sidelink opens itself: give each "
+        "picture's count with sidelink_set_sensor_count(), or take that key out");
   const auto open = [this] {
     return PictureFeed::open(network_.loop(), *process_, config_in_force().video.encoder);
   };
