@@ -73,10 +73,10 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
     shoot(options.clip, width, height, folder)
     size = f"width = {width}\nheight = {height}"
     rtp = 'rtp = "127.0.0.1:6004"\nsdp = "ahead.sdp"\ncodec = "vp8"'
-    output = rtp if options.rtp else 'raw = "ahead.y4m"'
+    output = rtp if options.rtp else f'raw = "ahead.y4m"\n{size}'
     tables = {
         1: f'[video]\nsource = "/dev/full"\ncapture_delay_ms = 20\nautostart = true\n{size}',
-        2: f'[[outputs]]\nname = "ahead"\nwatch = 1\n{output}\n{size}',
+        2: f'[[outputs]]\nname = "ahead"\nwatch = 1\n{output}',
     }
     camera = {"LD_PRELOAD": str(options.mock), "MOCK_CAMERA": f"NV12 {width} {height} {width} 0 {folder}"}
     started: list[subprocess.Popen[bytes]] = []

@@ -69,7 +69,9 @@ Result<media::Picture> take_picture(const SidelinkPicture& given, media::Picture
   if (suits_the_encoder(*raw))
     return media::Picture::borrow({given.width, given.height}, const_cast<uint8_t*>(given.planes[0].bytes));
   return fitter.fit(*raw).map([](const media::Picture* fitted) {
-    return media::Picture::borrow(fitted->size(), const_cast<uint8_t*>(fitted->bytes().data()));
+    auto picture = media::Picture::borrow(fitted->size(), const_cast<uint8_t*>(fitted->bytes().data()));
+    picture.original = fitted->original;
+    return picture;
   });
 }
 
