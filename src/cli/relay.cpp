@@ -16,18 +16,43 @@
 namespace sidelink::cli {
 namespace {
 
-constexpr Duration kStopWithin = 4900ms;
+using Counts = node::RelayProcess::Counts;
 
-// The ledger survives being cut short, as it does a kill.
-void close_by(std::unique_ptr<node::RelayService> relay, Instant until) {
-  std::promise<void> closed;
-  const std::jthread timer([until, done = closed.get_future()] {
+constexpr Duration kStopWithin = 4900ms;
+constexpr Duration kCloseTakes = 150ms;
+constexpr Duration kIdleThreadsTake = 30ms;
+
+// Ends the process if the work is not done by then.
+void do_or_exit(const auto& work, Instant until, int exit_code, const auto& if_late) {
+  std::promise<void> finished;
+  const std::jthread timer([&, done = finished.get_future()] {
     if (done.wait_for(until - node::system_now()) == std::future_status::ready) return;
-    spdlog::error("the disk has not answered in time, and is not waited for");
-    node::exit_past_hung_threads();
+    if_late();
+    node::exit_past_hung_threads(exit_code);
   });
-  relay.reset();
-  closed.set_value();
+  work();
+  finished.set_value();
+}
+
+int exit_code_for(Counts counts) {
+  if (counts == Counts::kKept)
+    spdlog::warn("some counts found no majority in time, and wait on this relay's disk for its next start");
+  if (counts == Counts::kUnsettled)
+    spdlog::error("some downlinks were not seen to leave in time, so bills may lack them");
+  if (counts == Counts::kUnsaved)
+    spdlog::error("neither a majority nor its own disk took its last counts in time, so bills may lack them");
+  return counts == Counts::kSaved || counts == Counts::kKept ? kExitOk : kExitFailed;
+}
+
+// The ledger's file survives being cut short, as it does a kill. A courier that is still on a visit holds
+// nothing that could be lost.
+void leave(std::unique_ptr<node::RelayService> relay, Instant until, int exit_code) {
+  std::atomic<const char*> awaited = "a thread";
+  do_or_exit([&] { relay->close([&](const char* what) { awaited = what; }); },
+             std::max(until, node::system_now() + kCloseTakes), exit_code,
+             [&] { spdlog::error("{} has not finished in time, and is not waited for", awaited.load()); });
+  spdlog::info("stopped");
+  do_or_exit([&] { relay.reset(); }, node::system_now() + kIdleThreadsTake, exit_code, [] {});
 }
 
 Result<int> run(const std::string& path) {
@@ -37,11 +62,12 @@ Result<int> run(const std::string& path) {
   node::EventLoop loop;
   std::unique_ptr<node::RelayService> relay;
   Instant stop_by = kNever;
+  int exit_code = kExitOk;
   const auto stop = [&] {
     stop_by = std::min(stop_by, node::system_now() + kStopWithin);
     spdlog::info("handing cars over");
-    relay->hand_over([&](bool complete) {
-      if (!complete) spdlog::warn("no other relay took over in time; cars keep what was not acknowledged");
+    relay->stop([&](Counts counts) {
+      exit_code = exit_code_for(counts);
       loop.stop();
     });
   };
@@ -52,9 +78,8 @@ Result<int> run(const std::string& path) {
   spdlog::info(relay->describe());
   run_promptly();
   node::run_under_watchdog(loop);
-  close_by(std::move(relay), stop_by);
-  spdlog::info("stopped");
-  return kExitOk;
+  leave(std::move(relay), stop_by, exit_code);
+  return exit_code;
 }
 
 Action define(CLI::App& options) {

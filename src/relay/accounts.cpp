@@ -58,6 +58,11 @@ Accounts::Account& Accounts::count(const Payer& payer, StreamId stream_on_day, u
   return account;
 }
 
+void Accounts::count_sent(const Charge& charge, Instant now) {
+  Account& account = count(charge.payer, charge.stream, 0, charge.bytes, now);
+  if (hurried_) hand_over(key_of(charge.payer, charge.stream), account, now);
+}
+
 // A car of release 0.5.0 may yet give an undated probe a day. A later one's is counted by carry_on().
 void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t bytes,
                               Instant now) {
@@ -221,8 +226,7 @@ bool Accounts::may_grow(const Key& key, const Account& account, Instant now) con
   return opened != opened_.end() && std::ranges::count(opened->second, key.stream) > 0;
 }
 
-void Accounts::hand_over(Key key, Instant now) {
-  Account& account = accounts_.at(key);
+bool Accounts::hand_over(const Key& key, Account& account, Instant now) {
   const auto submit = [&](Side side, WriterId writer, uint64_t up_total, uint64_t down_total) {
     // Workers share that load by their numbers of accounts.
     const Duration gap = kEntryGap * static_cast<int64_t>(context_.commons.accounts) / std::ssize(accounts_);
@@ -231,12 +235,22 @@ void Accounts::hand_over(Key key, Instant now) {
     context_.output.submissions.push_back({.entries = {{entry, up_total, down_total}}});
   };
   const bool hidden = account.cars_up > account.up + account.up / kHiddenOneIn;
-  if (account.cars_up > account.cars_up_safe && (hidden || account.up == account.up_handed_over))
+  if (account.cars_up > account.cars_up_safe && (hidden || hurried_ || account.up == account.up_handed_over))
     submit(Side::kCarriedOn, account.run, account.cars_up_safe = account.cars_up, 0);
-  if (account.up > account.up_handed_over || account.down > account.down_handed_over) {
-    submit(Side::kRelay, WriterId{key.handshake}, account.up_handed_over = account.up,
-           account.down_handed_over = account.down);
-  } else if (!may_grow(key, account, now)) {
+  if (account.up == account.up_handed_over && account.down == account.down_handed_over) return false;
+  submit(Side::kRelay, WriterId{key.handshake}, account.up_handed_over = account.up,
+         account.down_handed_over = account.down);
+  return true;
+}
+
+void Accounts::hurry(Instant now) {
+  hurried_ = true;
+  for (const auto& [reviewed, key] : rounds_) hand_over(key, accounts_.at(key), now);
+}
+
+void Accounts::review(Key key, Instant now) {
+  Account& account = accounts_.at(key);
+  if (!hand_over(key, account, now) && !may_grow(key, account, now)) {
     const auto reported = reported_.find({key.car, key.stream});
     if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);
     accounts_.erase(key);
@@ -253,18 +267,10 @@ void Accounts::tick(Instant now) {
     const Key key = rounds_.front().second;
     rounds_.pop_front();
     if (rounds_.size() > kRoundsAhead) accounts_.prefetch_entry(rounds_[kRoundsAhead].second);
-    hand_over(key, now);
+    review(key, now);
   }
 }
 
 Instant Accounts::next_wakeup() const { return rounds_.empty() ? kNever : round_due() + kRoundSlack; }
-
-size_t Accounts::unsaved_count() const {
-  return std::ranges::count_if(accounts_, [](const auto& entry) {
-    const Account& account = entry.second;
-    return account.up > account.up_handed_over || account.down > account.down_handed_over ||
-           account.cars_up > account.cars_up_safe;
-  });
-}
 
 }  // namespace sidelink::relay

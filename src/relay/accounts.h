@@ -42,9 +42,7 @@ class Accounts {
   Day day_for(Day named) const { return named == kNoDay ? day_of(context_.wall) : named; }
   Day day_after_midnight(Day day, Instant now) const;  // today, if two clocks say that it has just ended
   bool doubts_day(Day day, Instant now) const;  // our clock says otherwise, and no other has been heard
-  void count_sent(const Charge& charge, Instant now) {
-    count(charge.payer, charge.stream, 0, charge.bytes, now);
-  }
+  void count_sent(const Charge& charge, Instant now);
   void count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t bytes, Instant now);
   uint64_t down_count(const Payer& payer, StreamId stream_on_day) const;
   void prefetch(const Payer& payer, StreamId stream_on_day) const {
@@ -68,9 +66,9 @@ class Accounts {
   void submit_attach(uint32_t session, std::span<const LedgerEntry> entries, Instant now);
   std::optional<Receipt> on_saved(uint64_t ticket);
 
+  void hurry(Instant now);  // hands every total over, and from now on each downlink as it is counted
   void tick(Instant now);
   Instant next_wakeup() const;
-  size_t unsaved_count() const;  // totals that are yet to be handed over
 
   void note_peers_time(SiteId site, WallTime time, Instant now);
   WallTime agreed_time(Instant now) const;  // as a car last reported it, or else by our own clock
@@ -124,7 +122,8 @@ class Accounts {
   void count_video(Video& known, const Video& reported);
   void confirm(WallTime time, Instant now);
   void note_clock_check(CarId car, const wire::ClockCheck& check, Instant now);
-  void hand_over(Key key, Instant now);
+  bool hand_over(const Key& key, Account& account, Instant now);  // false if our own counts had not grown
+  void review(Key key, Instant now);
   Instant round_due() const;
 
   Context& context_;
@@ -136,6 +135,7 @@ class Accounts {
   std::deque<std::pair<Instant, Key>> rounds_;  // every account once, by when it was last looked at
   std::deque<Ticket> tickets_;
   uint64_t ticket_first_ = 1;
+  bool hurried_ = false;
   Instant spare_from_ = kLongAgo;  // until then, only entries that have waited their longest are submitted
 };
 

@@ -37,6 +37,7 @@ struct Relay::Parts {
   Admission admission{context, accounts, strays, sessions, forwarder};
   Lookahead lookahead{sessions, accounts};
   std::vector<Address> old_version_senders;
+  bool serves_cars = true;
 
   Parts(Config config, Entropy& entropy, WallTime wall)
       : context{std::move(config), entropy, wall, WriterId{entropy.next()}} {}
@@ -221,11 +222,13 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
   kind&& wire::is_grant(*kind) ? backlog.observe_grant(now - arrived, now)
                                : backlog.observe(now - arrived, now);
   if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
+  if (!parts_->serves_cars) return;
   if (wire::is_old_version(datagram)) return parts_->refuse_outdated(from);
   if (!parts_->on_uplink(from, datagram, {arrived, now})) parts_->context.counters.add(Counter::kMalformed);
 }
 
 void Relay::tick(Instant now) {
+  if (!parts_->serves_cars) return parts_->backhaul.tick(false, now);
   parts_->forwarder.tick(now);
   const bool behind = parts_->context.backlog.take_behind();
   parts_->admission.tick(behind, now);
@@ -237,6 +240,7 @@ void Relay::tick(Instant now) {
 }
 
 Instant Relay::next_wakeup() const {
+  if (!parts_->serves_cars) return parts_->backhaul.next_wakeup();
   return std::min({parts_->admission.next_wakeup(), parts_->backhaul.next_wakeup(),
                    parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup(),
                    parts_->strays.next_wakeup()});
@@ -256,7 +260,7 @@ void Relay::follow_ledger(LedgerLags lags) { parts_->context.ledger_lags = std::
 void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   const std::optional<Accounts::Receipt> receipt = parts_->accounts.on_saved(ticket);
   Session* session = receipt ? parts_->sessions.find(receipt->session) : nullptr;
-  if (session == nullptr) return;
+  if (session == nullptr || !parts_->serves_cars) return;
   if (receipt->of_attach) return parts_->admission.on_attach_saved(session->id, now);
   if (!receipt->brief || !session->saved_report) {
     session->saved_report = receipt->report;
@@ -278,8 +282,13 @@ std::vector<Twins> Relay::twins(Instant now) const { return parts_->backhaul.twi
 void Relay::drain(Instant /*now*/) { parts_->context.draining = true; }
 
 bool Relay::drained(Instant now) const {
-  return parts_->context.draining && now - parts_->sessions.last_heard() > kDrainQuiet &&
-         parts_->accounts.unsaved_count() + parts_->strays.unsaved_count() == 0;
+  return parts_->context.draining && now - parts_->sessions.last_heard() > kDrainQuiet;
+}
+
+void Relay::end_intake(Instant now) {
+  parts_->serves_cars = false;
+  parts_->accounts.hurry(now);
+  parts_->strays.hand_over_all();
 }
 
 void Relay::note_peers_time(SiteId site, WallTime time, Instant now) {

@@ -48,9 +48,12 @@ class Relay {
   void send_ledger(SiteId to, ByteView message, Instant now);  // may be lost or overtaken, never repeated
   bool reaches(SiteId peer, Instant now) const;                // both ways, lately
 
-  // Tells cars to go elsewhere. Once they have and every entry is saved, stopping loses nothing.
+  // Tells cars to go elsewhere, and serves them until they have.
   void drain(Instant now);
   bool drained(Instant now) const;
+  // From now on it neither hears cars nor sends to them. All that it has counted goes to output(), and so does
+  // each later note_left().
+  void end_intake(Instant now);
 
   void note_peers_time(SiteId site, WallTime time, Instant now);
   WallTime agreed_time(Instant now) const;  // as its cars have reported it, or else by its own clock

@@ -54,4 +54,8 @@ void Strays::tick(Instant now) {
   }
 }
 
+void Strays::hand_over_all() {
+  if (!order_.empty()) tick(order_.back().first);
+}
+
 }  // namespace sidelink::relay

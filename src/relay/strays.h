@@ -32,8 +32,8 @@ class Strays {
   std::optional<Entries> open_deposit(ByteView bytes, Instant now);
 
   void tick(Instant now);
+  void hand_over_all();
   Instant next_wakeup() const { return order_.empty() ? kNever : order_.front().first; }
-  size_t unsaved_count() const { return waiting_.size(); }
 
  private:
   Context& context_;

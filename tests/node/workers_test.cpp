@@ -182,10 +182,31 @@ TEST_F(WorkerThreads, LetInACrowdOfStrangersAndSaveItsReportsAndThenDrain) {
   }));
   EXPECT_THAT(relay_->traffic().work,
               testing::AllOf(testing::SizeIs(1 + kWorkers), testing::Each(testing::Gt(0us))));
-  std::optional<bool> complete;
-  relay_->hand_over([&](bool all) { complete = all; });
-  await([&] { return complete.has_value(); });
-  EXPECT_EQ(complete, true);
+  std::optional<RelayProcess::Counts> counts;
+  relay_->stop([&](RelayProcess::Counts last) { counts = last; });
+  await([&] { return counts.has_value(); });
+  EXPECT_EQ(counts, RelayProcess::Counts::kSaved);
+}
+
+// These cars report no downlinks, so only the relay's own count has them.
+TEST_F(WorkerThreads, SaveEveryDownlinkAtAStopThoughTheirCarsStay) {
+  let_in(3);
+  std::optional<RelayProcess::Counts> counts;
+  relay_->stop([&](RelayProcess::Counts last) { counts = last; });
+  await([&] {
+    for (auto& [stream, sender] : senders_) speak(stream, sender);
+    return counts.has_value();
+  });
+  EXPECT_EQ(counts, RelayProcess::Counts::kSaved);
+  relay_.reset();
+  while (!cars_->receive().arrivals.empty()) continue;
+  uint64_t billed = 0;
+  for (size_t shard = 0; shard < ledger::kShards; ++shard) {
+    ASSERT_TRUE(store_->scan(std::array{ledger::shard_range(shard)}, [&](const ledger::Row& row) {
+      if (to_entry(row).key.side == Side::kRelay) billed += row.down;
+    }));
+  }
+  EXPECT_EQ(billed, cars_->counters().bytes_in + kIpv4HeaderBytes * cars_->counters().datagrams_in);
 }
 
 TEST_F(WorkerThreads, CountEveryByteAndAllHearOfARevocation) {

@@ -66,6 +66,7 @@ size_t Outbox::shards_stalled() const {
 
 void Outbox::submit(relay::Submission submission, Instant now) {
   urgent_ = urgent_ || submission.urgent;
+  if (submission.ticket != 0 && hurried_) return take_on(submission.entries, now);
   if (submission.ticket != 0) return reports_.push_back(std::move(submission));
   for (const LedgerEntry& entry : submission.entries) add(to_row(entry), now);
 }
@@ -278,12 +279,21 @@ void Outbox::tend_shelf(Instant now) {
   }
 }
 
+void Outbox::hurry(Instant now) {
+  hurried_ = true;
+  for (const relay::Submission& report : std::exchange(reports_, {})) take_on(report.entries, now);
+  for (auto& [ticket, sent] : in_flight_) take_on(std::exchange(sent.unsaved, {}), now);
+}
+
+bool Outbox::all_kept() const { return waiting_.empty() || (keep_queue_.empty() && *unwritten_ == 0); }
+
 void Outbox::tick(Instant now) {
   if (now < next_wakeup()) return;
   sent_at_ = now;
   urgent_ = false;
   send_due(now);
   for (const relay::Submission& report : std::exchange(reports_, {})) send(report, now);
+  if (hurried_) write_to_disk(now + kKeepAfter);
   // A round that went out early does none of the periodic work.
   if (now < last_round_ + kRoundInterval) return;
   last_round_ = now;
@@ -296,7 +306,7 @@ void Outbox::tick(Instant now) {
 
 Instant Outbox::next_wakeup() const {
   if (sendable() + reports_.size() >= kRoundEntriesFull) return kLongAgo;
-  if (urgent_) return std::min(sent_at_ + kUrgentInterval, last_round_ + kRoundInterval);
+  if (urgent_ || hurried_) return std::min(sent_at_ + kUrgentInterval, last_round_ + kRoundInterval);
   const bool idle = waiting_.empty() && reports_.empty() && to_forget_.empty() && in_flight_.empty() &&
                     shards_to_recall_ == 0;
   return idle ? kNever : last_round_ + kRoundInterval;

@@ -38,6 +38,9 @@ class Outbox {
   std::vector<Ticket> take_saved();  // after it; gives the tickets of cars' reports
   Instant next_wakeup() const;
   void recall_all();  // the store has opened a file, whose entries may be unknown here
+  // For a relay that is about to stop: from now on every total goes to the homes and to the disk at once.
+  void hurry(Instant now);
+  bool all_kept() const;  // by a majority, or else on this relay's disk
 
   // A shelved entry that comes again is counted twice for a while. Those that an earlier run shelved count as
   // one for each shard, until they are recalled.
@@ -127,6 +130,7 @@ class Outbox {
   Instant last_round_ = kLongAgo;
   Instant sent_at_ = kLongAgo;  // the last round, early ones included
   bool urgent_ = false;
+  bool hurried_ = false;
   Instant unanswered_since_ = kNever;  // as a shard's, for all together
 };
 

@@ -42,7 +42,6 @@ class RelayWithLedger {
   const relay::Relay& relay() const { return relay_; }
   LedgerStatus ledger_status() const;
   const Layout& layout() const { return replica_->layout(); }
-  bool drained(Instant now) const { return relay_.drained(now) && outbox_.entries_waiting() == 0; }
 
   // The one call that any thread may make. It blocks while it reads the store.
   Result<Answer> answer(const Question& question) const { return replica_->answer(question); }

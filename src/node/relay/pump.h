@@ -42,6 +42,7 @@ class Pump {
   void feed(const Arrival& arrival);
   void transmit();
   void settle();          // counts the downlinks that have left
+  bool is_settled() const { return relay_.output().sends.empty() && !tickets_.any_open(); }
   Instant follow_port();  // when to call settle() and this again
 
   void note_work(Duration span) { work_ += span; }

@@ -3,7 +3,10 @@
 namespace sidelink::node {
 namespace {
 
-constexpr Duration kHandOverPoll = 10ms;
+// Both run from the start of a stop, which may take 5 s in all.
+constexpr Duration kHandOverWithin = 3700ms;
+constexpr Duration kSaveWithin = 4700ms;
+constexpr Duration kStopPoll = 10ms;
 constexpr Duration kSleepMax = 1s;  // so that the core keeps up with the wall clock
 
 }  // namespace
@@ -82,15 +85,6 @@ Result<> RelayProcess::write_off(std::span<const SiteId> sites, std::optional<Wa
   return core_->write_off(sites, loss_accepted);
 }
 
-void RelayProcess::hand_over(std::function<void(bool)> done) {
-  if (handing_over()) return;
-  core_->relay().drain(pump_->read_clock());
-  if (workers_) workers_->drain();
-  hand_over_by_ = pump_->now() + kHandOverMax;
-  on_handed_over_ = std::move(done);
-  wake();
-}
-
 Instant RelayProcess::cycle() {
   began_ = std::min(began_, system_now());
   const Instant began = pump_->read_clock();
@@ -107,7 +101,7 @@ Instant RelayProcess::cycle() {
   const Instant port_due = pump_->follow_port();
   if (workers_) workers_->inform();
   const Instant next =
-      std::min({core_->next_wakeup(), pump_->now() + kSleepMax, port_due, follow_hand_over()});
+      std::min({core_->next_wakeup(), pump_->now() + kSleepMax, port_due, follow_stop()});
   pump_->note_work(clock_.now() - began);
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }
@@ -124,12 +118,45 @@ Instant RelayProcess::pace(Instant wanted) {
   return wanted <= now ? wanted : read;
 }
 
-Instant RelayProcess::follow_hand_over() {
-  if (!on_handed_over_) return kNever;
+void RelayProcess::stop(std::function<void(Counts)> done) {
+  if (stopping()) return;
+  step_ = Step::kHandingOver;
+  stop_began_ = pump_->read_clock();
+  on_stopped_ = std::move(done);
+  core_->relay().drain(stop_began_);
+  if (workers_) workers_->drain();
+  wake();
+}
+
+// The cycles that follow collect what this sets free, and save it.
+void RelayProcess::end_intake() {
+  step_ = Step::kSaving;
+  core_->relay().end_intake(pump_->now());
+  if (workers_) workers_->end_intake();
+  core_->outbox().hurry(pump_->now());
+}
+
+RelayProcess::Counts RelayProcess::counts() const {
+  const ledger::Outbox& outbox = core_->outbox();
+  if (!outbox.all_kept() || !core_->relay().output().submissions.empty()) return Counts::kUnsaved;
+  if (!pump_->is_settled() || (workers_ && !workers_->gave_their_last())) return Counts::kUnsettled;
+  return outbox.entries_waiting() == 0 ? Counts::kSaved : Counts::kKept;
+}
+
+Instant RelayProcess::follow_stop() {
   const Instant now = pump_->now();
-  const bool complete = core_->drained(now) && (!workers_ || workers_->drained());
-  if (complete || now >= hand_over_by_) std::exchange(on_handed_over_, nullptr)(complete);
-  return now + kHandOverPoll;
+  if (step_ == Step::kHandingOver) {
+    const bool cars_gone = core_->relay().drained(now) && (!workers_ || workers_->drained());
+    if (cars_gone || now >= stop_began_ + kHandOverWithin) end_intake();
+    // A process that was paused must still have its time to save.
+    stop_began_ = std::max(stop_began_, now - kHandOverWithin);
+  } else if (step_ != Step::kSaving) {
+    return kNever;
+  } else if (counts() == Counts::kSaved || now >= stop_began_ + kSaveWithin) {
+    step_ = Step::kStopped;
+    on_stopped_(counts());
+  }
+  return now + kStopPoll;
 }
 
 }  // namespace sidelink::node

@@ -15,7 +15,14 @@ namespace sidelink::node {
 
 class RelayProcess {
  public:
-  static constexpr Duration kHandOverMax = 4500ms;     // so that the process is gone within 5 s
+  // Where its counts are, once it has stopped.
+  enum class Counts : uint8_t {
+    kSaved,      // by a majority of their homes
+    kKept,       // some only on its own disk, until it runs again
+    kUnsettled,  // the kernel still holds some downlinks, or a worker has not answered
+    kUnsaved,    // no disk is known to have some of them
+  };
+
   static constexpr int kSocketBufferBytes = 16 << 20;  // for the socket behind its port
 
   // All that it is given by reference must outlive it.
@@ -35,22 +42,26 @@ class RelayProcess {
   void set_trust(const wire::Trust& trust);
   void set_identity(const wire::Identity& identity);
 
-  // Sends its cars elsewhere and saves its entries, serving all the while. `done` is told, within
-  // kHandOverMax, whether all of that succeeded.
-  void hand_over(std::function<void(bool complete)> done);
-  bool handing_over() const { return hand_over_by_ != kNever; }
+  // Sends its cars elsewhere, ends its intake, collects the last counts and saves them. `done` is called
+  // within 4.7 s.
+  void stop(std::function<void(Counts)> done);
+  bool stopping() const { return step_ != Step::kServing; }
 
   const ledger::RelayWithLedger& core() const { return *core_; }
   Traffic traffic() const;
   relay::Load load() const;  // with workers, it waits a moment for them, and brings traffic() up to date
 
  private:
+  enum class Step : uint8_t { kServing, kHandingOver, kSaving, kStopped };
+
   RelayProcess(EventLoop& loop, const Clock& clock, Port& port);
 
   void change(const std::function<void(relay::Relay&)>& work);
   Instant cycle();
   Instant pace(Instant wanted);
-  Instant follow_hand_over();
+  Instant follow_stop();
+  void end_intake();
+  Counts counts() const;
 
   const Clock& clock_;
   Port& port_;
@@ -60,8 +71,9 @@ class RelayProcess {
   Pacer pacer_;
   Instant began_ = kNever;  // the first cycle since the port was last empty, on the system clock
   size_t reads_ = 0;        // datagrams, since then
-  Instant hand_over_by_ = kNever;
-  std::function<void(bool)> on_handed_over_;
+  Step step_ = Step::kServing;
+  Instant stop_began_ = kNever;
+  std::function<void(Counts)> on_stopped_;
   Task task_;
   std::unique_ptr<Workers> workers_;
 };

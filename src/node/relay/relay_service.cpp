@@ -205,6 +205,17 @@ Result<> RelayService::start_servers() {
   return {};
 }
 
+void RelayService::close(const std::function<void(const char*)>& awaits) {
+  awaits("a query");
+  queries_.reset();
+  awaits("the disk");
+  data_disk_.finish();
+  awaits("a worker");
+  process_.reset();
+  awaits("the disk");
+  store_.reset();
+}
+
 std::string RelayService::describe() const {
   return fmt::format("relay {} is on {}, with HTTP {}", raw(site_), to_string(socket_->local_address()),
                      http_ ? "on " + to_string(http_->address()) : "off");
@@ -405,7 +416,7 @@ Instant RelayService::count_cars() {
 
 Result<> RelayService::readiness() const {
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
-  if (process_->handing_over()) return fail("handing its cars over");
+  if (process_->stopping()) return fail("handing its cars over");
   if (!member_files_.city->trust.still_valid(member_files_.identity.credential, clock_.wall()))
     return fail("its credential has expired, by a clock that reads {}", text_of(clock_.wall()));
   if (Result<> timely = store_->timely(); !timely) return timely;

@@ -29,7 +29,10 @@ class RelayService {
   // Reads the city file and the identity again, off the loop, and logs the outcome. On an error the old ones
   // stay in use, with any new revocations.
   void reload();
-  void hand_over(std::function<void(bool complete)> done) { process_->hand_over(std::move(done)); }
+  void stop(std::function<void(RelayProcess::Counts)> done) { process_->stop(std::move(done)); }
+  // For when that is done and the loop has stopped. It closes the ledger's file, after all that uses it, and
+  // names each thing before it waits for it. Couriers and reloads are not among those.
+  void close(const std::function<void(const char* what)>& awaits);
 
   std::string describe() const;
 

@@ -42,6 +42,7 @@ Worker::Worker(const Clock& clock, const relay::Config& config, Sockets sockets,
 void Worker::use(Sockets sockets) {
   if (pump_) {
     listen(false);
+    pump_->settle();
     earlier_.port += sockets_.rest->counters();
     earlier_.port += sockets_.grants->counters();
     earlier_.hold += pump_->traffic().hold;
@@ -99,6 +100,13 @@ void Worker::drain() {
   });
 }
 
+void Worker::end_intake() {
+  post([this] {
+    intake_ended_ = true;
+    relay_.end_intake(pump_->now());
+  });
+}
+
 std::future<void> Worker::survey() {
   return promised(thread_.loop(), &EventLoop::post, [this] {
     std::vector<CarId> cars;
@@ -122,7 +130,8 @@ void Worker::leave_mail() {
   mail_.use([&](Mail& mail) {
     if (mail.submissions.empty()) mail.submissions.swap(submissions);
     if (mail.old_version_senders.empty()) mail.old_version_senders = relay_.take_old_version_senders();
-    mail.drained = drained && submissions.empty();
+    mail.drained = drained;
+    mail.is_last = intake_ended_ && pump_->is_settled() && submissions.empty();
     mail.traffic = traffic;
   });
   mailed_at_ = pump_->now();

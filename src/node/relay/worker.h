@@ -25,7 +25,8 @@ class Worker {
   // What it leaves for the ledger's thread, every few milliseconds.
   struct Mail {
     std::vector<relay::Submission> submissions;
-    bool drained = false;  // once those are taken
+    bool drained = false;  // its cars have gone
+    bool is_last = false;  // its intake has ended, and it has no more to count
     Traffic traffic{.work = {0us}};
     std::vector<Address> old_version_senders;
     relay::Load load;  // these two are as of the last survey()
@@ -46,6 +47,7 @@ class Worker {
   void take(const Arrival& arrival);  // that came to another thread
   void replace(Sockets sockets);
   void drain();
+  void end_intake();
   std::future<void> survey();
   relay::Guarded<Mail>& mail() { return mail_; }
 
@@ -71,6 +73,7 @@ class Worker {
   size_t turns_behind_ = 0;
   bool has_news_ = false;
   bool draining_ = false;
+  bool intake_ended_ = false;
   bool checker_started_ = false;
   std::atomic<size_t> taken_waiting_ = 0;
   relay::Guarded<Mail> mail_;

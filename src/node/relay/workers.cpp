@@ -75,10 +75,11 @@ bool Workers::pass_on(const Arrival& arrival, std::optional<size_t> reader) {
 }
 
 void Workers::collect(Instant now) {
-  drained_ = true;
+  drained_ = gave_their_last_ = true;
   for (size_t index = 0; index < workers_.size(); ++index) {
     auto submissions = workers_[index]->mail().use([&](Worker::Mail& mail) {
       drained_ = drained_ && mail.drained;
+      gave_their_last_ = gave_their_last_ && mail.is_last;
       return std::exchange(mail.submissions, {});
     });
     for (relay::Submission& each : submissions) {
@@ -114,6 +115,10 @@ void Workers::change(const std::function<void(relay::Relay&)>& work) {
 
 void Workers::drain() {
   for (const auto& worker : workers_) worker->drain();
+}
+
+void Workers::end_intake() {
+  for (const auto& worker : workers_) worker->end_intake();
 }
 
 void Workers::add_traffic(Traffic& all) const {

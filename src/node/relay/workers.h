@@ -25,7 +25,10 @@ class Workers {
 
   void change(const std::function<void(relay::Relay&)>& work);  // soon, on each one's thread
   void drain();
-  bool drained() const { return drained_; }  // as of collect()
+  void end_intake();
+  // Both are as of collect().
+  bool drained() const { return drained_; }
+  bool gave_their_last() const { return gave_their_last_; }
 
   void add_traffic(Traffic& all) const;
   void take_old_version_senders(std::vector<Address>& all);
@@ -48,6 +51,7 @@ class Workers {
   std::vector<std::vector<uint64_t>> saved_;  // by worker
   Instant prodded_at_ = kLongAgo;
   bool drained_ = false;
+  bool gave_their_last_ = false;
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -62,9 +62,9 @@ void await_log() { the_sink()->await_written(); }
 
 }  // namespace
 
-void exit_past_hung_threads() {
+void exit_past_hung_threads(int code) {
   await_log();
-  std::_Exit(EXIT_SUCCESS);
+  std::_Exit(code);
 }
 
 std::shared_ptr<spdlog::logger> background_logger() {

@@ -15,6 +15,6 @@ void log_in_background();
 
 // Gives the log a moment to be written, and exits with 0. A thread that is left behind may wake, so the
 // static objects are not destroyed.
-[[noreturn]] void exit_past_hung_threads();
+[[noreturn]] void exit_past_hung_threads(int code = 0);
 
 }  // namespace sidelink::node
