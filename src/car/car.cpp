@@ -347,6 +347,13 @@ void Car::note_unaired(size_t video_bytes, bool dead, Instant now) {
   if (dead && now - parts.radio_dead_since > kCaptureGapMax) parts.end_stream(now);
 }
 
+void Car::note_waiting_video(size_t bytes, Instant now) {
+  Parts& parts = *parts_;
+  if (!parts.sender) return;
+  parts.through_channel(now, [&] { parts.sender->note_waiting_video(bytes, now); });
+  parts.count_stream_bytes();
+}
+
 bool Car::key_wanted(Instant now) const {
   const std::optional<Sender>& sender = parts_->sender;
   return receiver_count() > 0 && (!sender->continues(now) || sender->key_wanted(now));

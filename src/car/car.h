@@ -47,8 +47,11 @@ class Car {
   void set_channel_busy(double share,
                         Instant now);  // of the time, as the radio senses it; once a second or more
   // Video from output() that never left the car earns no budget. A stream ends once its radio has been `dead`
-  // for as long as a gap in capture may last. Say it just before send_frame().
+  // for as long as a gap in capture may last.
   void note_unaired(size_t video_bytes, bool dead, Instant now);
+  // Nor does video that has yet to leave. A driver whose radio can drop any says how much that is after each
+  // note_unaired(), when the radio has been given all of output().
+  void note_waiting_video(size_t bytes, Instant now);
   // Call it once for each frame, before encoding it. It moves the budget and the choice of sizes on.
   ReferenceState references(Instant capture);
   bool key_wanted(Instant now) const;  // by a receiver

@@ -49,6 +49,7 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
   const double seconds = small ? 0 : to_seconds(capture - last.capture);
   const auto usual_bytes = static_cast<int64_t>(small ? 0 : bytes);
   streamed_ += static_cast<int64_t>(bytes);
+  if (!frames_wait_) aired_ = streamed_;
   if (small) short_by_choice_at_ = capture;
   newest_is_small_ = small;
   marks_.push_back({capture, now, streamed_, spent_, gone == marks_.rend() ? 0 : gone->spent,
@@ -68,11 +69,17 @@ void Budget::on_frame(Instant capture, size_t bytes, Instant now, bool small) {
   }
 }
 
+void Budget::set_waiting(size_t video_bytes) {
+  frames_wait_ = true;
+  aired_ = std::max(aired_, streamed_ - static_cast<int64_t>(video_bytes));
+}
+
 void Budget::take_back(size_t video_bytes) {
   if (marks_.empty()) return;
   const int64_t bytes = std::min(static_cast<int64_t>(video_bytes), streamed_);
   const int64_t usual_bytes = marks_.back().usual_bytes - (newest_is_small_ ? 0 : bytes);
   streamed_ -= bytes;
+  aired_ = std::min(aired_, streamed_);
   if (!newest_is_small_) shortfall_ += static_cast<double>(bytes);
   short_by_choice_at_ = marks_.back().capture;
   for (Mark& mark : marks_) {
@@ -113,7 +120,7 @@ int64_t Budget::room_in_windows(double future_bytes_per_s, Instant now, bool exc
   double promised = 0;  // the most that would be streamed by now, had the floor held from any later mark
   for (auto mark = marks_.rbegin(); mark != marks_.rend(); ++mark) {
     const Duration left = mark->capture + kBudgetWindow - kCaptureGapMax - now;
-    double allowed = share_ * static_cast<double>(streamed_ - mark->streamed) +
+    double allowed = share_ * static_cast<double>(std::max<int64_t>(aired_ - mark->streamed, 0)) +
                      future_bytes_per_us * static_cast<double>(std::max(left, 0us).count());
     if (excusing && mark->capture > short_by_choice_at_) {
       promised =
@@ -131,7 +138,7 @@ bool Budget::is_paid_up(Instant quiet_from) const {
   return std::ranges::all_of(marks_, [&](const Mark& mark) {
     const int64_t owed = spent_ + lent_ + kInFlightBytes - mark.spent_and_gone;
     return mark.capture >= quiet_from ||
-           share_ * static_cast<double>(streamed_ - mark.streamed) > static_cast<double>(owed);
+           share_ * static_cast<double>(aired_ - mark.streamed) > static_cast<double>(owed);
   });
 }
 

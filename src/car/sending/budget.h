@@ -19,6 +19,9 @@ class Budget final : public Allowance {
   // A frame that was asked to be `small` earns only what it holds, but says nothing of the source's rate.
   void on_frame(Instant capture, size_t bytes, Instant now, bool small = false);
 
+  // So much video may yet be dropped in the car, and earns nothing meanwhile. Once this has been said, every
+  // new frame waits until it is said again.
+  void set_waiting(size_t video_bytes);
   // So much of the newest frames never left the car. That excuses no window.
   void take_back(size_t video_bytes);
 
@@ -77,7 +80,8 @@ class Budget final : public Allowance {
   // What the stream earns at its present rate.
   double income_per_s() const { return share_ * rate_; }
   double stream_bytes_per_s() const { return rate_; }
-  int64_t earned() const { return static_cast<int64_t>(share_ * static_cast<double>(streamed_)); }
+  int64_t earned() const { return static_cast<int64_t>(share_ * static_cast<double>(aired_)); }
+  int64_t aired() const { return aired_; }
   int64_t spent() const { return spent_; }  // credit counts once it is settled
   bool below_floor() const;
 
@@ -111,6 +115,8 @@ class Budget final : public Allowance {
   int64_t failover_bytes_ = 0;
   double rate_ = 0;
   int64_t streamed_ = 0;
+  int64_t aired_ = 0;  // of that, what is known to have left the car
+  bool frames_wait_ = false;
   int64_t spent_ = 0;
   int64_t lent_ = 0;
   int64_t frozen_ = 0;

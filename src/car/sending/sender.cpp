@@ -163,18 +163,34 @@ void Sender::earn(size_t bytes, Instant now) {
   budget_.on_frame(newest_capture_, bytes, now,
                    granter_.asked_small(newest_capture_) || newest_capture_ <= narrowed_capture_);
   context_.counters.add(Counter::kFramesSent);
-  const size_t unaired = std::min(bytes, unaired_bytes_);
-  unaired_bytes_ -= unaired;
-  context_.counters.add(Counter::kStreamBytes, bytes - unaired);
-  inquiry_.on_video(bytes - unaired, now);
+  count_aired(now);
   if (budget_.below_floor()) context_.counters.add(Counter::kFramesBelowFloor);
+}
+
+void Sender::count_aired(Instant now) {
+  if (budget_.aired() <= aired_counted_) return;
+  const auto bytes = static_cast<size_t>(budget_.aired() - std::exchange(aired_counted_, budget_.aired()));
+  context_.counters.add(Counter::kStreamBytes, bytes);
+  inquiry_.on_video(bytes, now);
 }
 
 void Sender::note_unaired(size_t video_bytes, bool radio_dead) {
   granter_.set_radio_dead(radio_dead);
-  if (video_bytes == 0) return;
-  budget_.take_back(video_bytes);
   unaired_bytes_ += video_bytes;
+  if (unaired_bytes_ > 0 && outlet_ != Outlet::kAir) budget_.take_back(std::exchange(unaired_bytes_, 0));
+}
+
+// A young stream has nothing but its newest frame with which to find a path, so that is put to use at once.
+void Sender::note_waiting_video(size_t bytes, Instant now) {
+  budget_.set_waiting(bytes + unaired_bytes_);
+  if (budget_.aired() <= aired_counted_) return;
+  count_aired(now);
+  if (bytes > 0 || !path_.repairs()) return;
+  update_path(now);
+  answer_probes(now);
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    if (audience_.is_short_of_credit(*watcher, now)) notify(*watcher, now);
+  }
 }
 
 void Sender::begin_packets(const SourceFrame& frame, Instant now) {

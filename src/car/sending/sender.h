@@ -23,6 +23,7 @@ class Sender {
   ReferenceState references(Instant capture);
   bool key_wanted(Instant capture) const;
   void note_unaired(size_t video_bytes, bool radio_dead);
+  void note_waiting_video(size_t bytes, Instant now);
   void stop() { stopped_ = true; }  // no frame will follow
   void end(Instant now);
 
@@ -66,6 +67,7 @@ class Sender {
   void transmit_held(Instant now);
   void number_frame(const SourceFrame& frame, Instant now);
   void earn(size_t bytes, Instant now);
+  void count_aired(Instant now);
   void begin_packets(const SourceFrame& frame, Instant now);
   void transmit(const SourceFrame& piece, Instant now);
   void finish_frame(size_t bytes, Instant now);
@@ -103,7 +105,8 @@ class Sender {
   // because its welcomes go before it and lend from all that it earns.
   enum class Outlet : uint8_t { kNone, kAir, kGathered } outlet_ = Outlet::kNone;
   size_t frame_bytes_ = 0;
-  size_t unaired_bytes_ = 0;  // that are yet to be taken off the counter of video, which never goes back
+  size_t unaired_bytes_ = 0;  // that wait to be taken back, until the open frame has earned
+  int64_t aired_counted_ = 0;
   // The pieces that are being gathered. Else the last frame, if it stands alone and was not sent: nobody
   // watched, or it came past its deadline and would only have held up fresh ones. It goes out if the next
   // refers to it, or a first receiver is in time for it.

@@ -96,6 +96,7 @@ class Port {
   struct Unaired {
     size_t video_bytes = 0;  // to any peer, since the last call
     bool dead = false;       // the kernel refuses all that it is given, or has no link for it
+    std::optional<size_t> waiting_bytes;  // of video that may yet leave. None if to be sent is to leave
   };
   virtual Unaired take_unaired() { return {}; }
   virtual Bearers bearers() const { return {}; }

@@ -7,6 +7,7 @@ constexpr int kBatchesMax = 32;
 // Timers wait for a backlog to be read, but a flood that never lets up must not stop them for good.
 constexpr Duration kTickDelayMax = 100ms;
 constexpr Duration kModemPoll = 20ms;
+constexpr Duration kRadioPoll = 2ms;
 constexpr Duration kSuspendMin = 1ms;  // less is the error of reading two clocks
 constexpr Duration kSharedTimeGap = 10ms;
 constexpr Duration kIdleMax = 10s;
@@ -73,8 +74,7 @@ Result<> CarProcess::send_frame(const SourceFrame& frame) {
   core_.set_wall_time(clock_.wall());
   follow_suspend();
   follow_modem();
-  const Port::Unaired unaired = links_.direct.take_unaired();
-  core_.note_unaired(unaired.video_bytes, unaired.dead, now());
+  follow_radio();
   std::optional<SourceFrame> annexed;
   if (Bytes annex = annex_of_ && !frame.more ? annex_of_(frame.capture) : Bytes(); !annex.empty())
     annexed.emplace(frame).annex = std::move(annex);
@@ -83,7 +83,7 @@ Result<> CarProcess::send_frame(const SourceFrame& frame) {
   transmit();
   if (!frame.more) links_.cellular.look_at_network();
   follow_modem();
-  wake(clock_.deadline_to_system(core_.next_wakeup()));
+  wake(clock_.deadline_to_system(std::min(core_.next_wakeup(), radio_due_)));
   return outcome;
 }
 
@@ -99,6 +99,7 @@ Instant CarProcess::cycle() {
   follow_shared_time();
   core_.set_wall_time(clock_.wall());
   follow_modem();
+  follow_radio();
   const bool cellular_drained = drain(links_.cellular, &car::Car::on_cellular);
   const bool drained = drain(links_.direct, &car::Car::on_direct) && cellular_drained;
   backlog_since_ = std::min(backlog_since_, began);
@@ -122,7 +123,7 @@ Instant CarProcess::cycle() {
   if (!drained) return kLongAgo;
   const Duration idle = modem_up_ && !tickets_.any_open() ? kIdleMax : kModemPoll;
   return clock_.deadline_to_system(
-      std::min(core_.next_wakeup(), now_ + (links_.cellular.keeps_back() ? Port::kKeptPoll : idle)));
+      std::min({core_.next_wakeup(), radio_due_, now_ + (links_.cellular.keeps_back() ? Port::kKeptPoll : idle)}));
 }
 
 bool CarProcess::drain(Port& port, Input input) {
@@ -151,6 +152,16 @@ void CarProcess::follow_shared_time() {
   core_.set_shared_time(clock_.shared_time());
 }
 
+// Video that is still in the core's output would be taken to have left.
+void CarProcess::follow_radio() {
+  if (!core_.output().direct.empty()) return;
+  const Port::Unaired unaired = links_.direct.take_unaired();
+  if (!unaired.waiting_bytes) return;
+  core_.note_unaired(unaired.video_bytes, unaired.dead, now_);
+  core_.note_waiting_video(*unaired.waiting_bytes, now_);
+  radio_due_ = *unaired.waiting_bytes > 0 ? now_ + kRadioPoll : kNever;
+}
+
 void CarProcess::follow_modem() {
   const bool up = links_.cellular.is_up();
   if (up != modem_up_) core_.set_modem_up(modem_up_ = up, now_);
@@ -168,8 +179,15 @@ void CarProcess::follow_reservation() {
   if (wanted.bytes > 0 && wanted != reservation_) links_.reserve(reservation_ = wanted);
 }
 
-// Cellular goes first: it is little, and it has deadlines.
 void CarProcess::transmit() {
+  while (!core_.output().cellular.empty() || !core_.output().direct.empty()) {
+    send_output();
+    follow_radio();
+  }
+}
+
+// Cellular goes first: it is little, and it has deadlines.
+void CarProcess::send_output() {
   car::Output& output = core_.output();
   if (!output.cellular.empty()) {
     for (const car::CellularSend& send : output.cellular) {

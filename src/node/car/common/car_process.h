@@ -72,11 +72,13 @@ class CarProcess {
   bool drain(Port& port, Input input);
   void follow_suspend();
   void follow_shared_time();
+  void follow_radio();
   void follow_modem();
   void follow_bearers();
   void follow_reservation();
   auto settler();
   void transmit();
+  void send_output();
 
   const Clock& clock_;
   CarLinks links_;
@@ -89,6 +91,7 @@ class CarProcess {
   Duration suspended_ = clock_.suspended();
   car::Car core_;
   bool modem_up_ = true;
+  Instant radio_due_ = kNever;
   Bearers bearers_;
   car::Reservation reservation_;
   Tickets<car::Charge> tickets_{links_.cellular};

@@ -89,7 +89,7 @@ void GivenRadio::flush() {
 
 Port::Unaired GivenRadio::take_unaired() {
   const Unaired sent = video_.radio->take_unaired();
-  return {sent.video_bytes + std::exchange(withheld_video_bytes_, 0), sent.dead || !suspended_.empty()};
+  return {sent.video_bytes + std::exchange(withheld_video_bytes_, 0), sent.dead || !suspended_.empty(), sent.waiting_bytes};
 }
 
 PortCounters GivenRadio::counters() const {

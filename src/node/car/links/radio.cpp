@@ -81,9 +81,20 @@ void Radio::send(const Address& to, ByteView bytes, Instant send_by) {
     lane->socket->send_urgent(to, bytes);
     return lane->socket->flush();
   }
+  air_.add_copy(lane->number_next, video_bytes_in(bytes));
   lane->waiting.push_back(
-      {Bytes(bytes.begin(), bytes.end()), std::min(send_by, system_now() + kFrameDeadline)});
+      {Bytes(bytes.begin(), bytes.end()), std::min(send_by, system_now() + kFrameDeadline), lane->number_next++});
   lane->waiting_bytes += bytes.size();
+}
+
+void Radio::flush() {
+  const uint64_t next = std::ranges::max_element(lanes_, {}, &Lane::number_next)->number_next;
+  for (Lane& lane : lanes_) lane.number_next = next;
+  task_.wake(pump());
+}
+
+void Radio::settle(const Lane& lane, uint64_t number, bool left) {
+  air_.settle_copy(number, left && (!lane.itself || speaks_for_radio(lane)));
 }
 
 Instant Radio::pump() {
@@ -107,8 +118,8 @@ void Radio::pump(Lane& lane, Instant now) {
     const Waiting& next = lane.waiting.front();
     if (next.send_by < now) {
       ++expired_;
-      lane.unaired_bytes += video_bytes_in(next.bytes);
-    } else if (in_kernel < kKernelBytesMax && hand_over(lane, next.bytes)) {
+      settle(lane, next.number, false);
+    } else if (in_kernel < kKernelBytesMax && hand_over(lane, next)) {
       in_kernel += next.bytes.size();
       if (in_kernel >= kKernelBytesMax || lane.waiting.size() == 1) in_kernel = lane.socket->queued_bytes();
     } else {
@@ -118,16 +129,15 @@ void Radio::pump(Lane& lane, Instant now) {
   }
   lane.busy_at = in_kernel > 0 ? now : kNever;
   lane.socket->take_fates(fates_);
-  for (const Fate& fate : fates_) lane.unaired_bytes += fate.left ? 0 : fate.ticket;
+  for (const Fate& fate : fates_) settle(lane, fate.ticket, fate.left);
   fates_.clear();
 }
 
 // Gives false if the datagram should wait, because our own fill the kernel's queue. Each goes by itself, so
-// that none overtakes one that waits. Its ticket is the number of its bytes of video.
-bool Radio::hand_over(Lane& lane, ByteView datagram) {
+// that none overtakes one that waits.
+bool Radio::hand_over(Lane& lane, const Waiting& datagram) {
   UdpSocket& socket = *lane.socket;
-  const size_t video_bytes = video_bytes_in(datagram);
-  socket.send_billed(lane.to, datagram, kNever, video_bytes);
+  socket.send_billed(lane.to, datagram.bytes, kNever, datagram.number);
   socket.flush();
   if (socket.queue_was_full() && socket.queued_bytes() > 0) {
     ++put_off_;
@@ -135,7 +145,7 @@ bool Radio::hand_over(Lane& lane, ByteView datagram) {
   }
   const bool refused = !socket.unsent().empty();
   lane.dead = !socket.is_up() || (refused && !socket.queue_was_full());
-  lane.unaired_bytes += refused ? video_bytes : 0;
+  if (refused) settle(lane, datagram.number, false);
   lane.sent_bytes += datagram.size();
   return true;
 }
@@ -239,14 +249,9 @@ size_t Radio::queued_bytes() const {
   return least;
 }
 
-// Video counts once, however many peers it is sent to, so the best lane speaks for the radio.
 Port::Unaired Radio::take_unaired() {
-  Unaired all{SIZE_MAX, true};
-  for (Lane& lane : lanes_) {
-    const size_t unaired = std::exchange(lane.unaired_bytes, 0);
-    if (speaks_for_radio(lane)) all = {std::min(all.video_bytes, unaired), all.dead && lane.dead};
-  }
-  return all;
+  const auto works = [&](const Lane& lane) { return speaks_for_radio(lane) && !lane.dead; };
+  return {air_.take_dropped_bytes(), std::ranges::none_of(lanes_, works), air_.waiting_bytes()};
 }
 
 PortCounters Radio::counters() const {

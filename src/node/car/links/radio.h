@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "node/car/links/air_log.h"
 #include "node/car/links/direct_link.h"
 #include "node/io/event_loop.h"
 #include "node/io/udp_socket.h"
@@ -26,7 +27,7 @@ class Radio final : public DirectLink {
   int descriptor() const override { return listener().descriptor(); }
   Batch receive() override { return listener().receive(); }
   void send(const Address& to, ByteView bytes, Instant send_by) override;
-  void flush() override { task_.wake(pump()); }
+  void flush() override;
   size_t queued_bytes() const override;
   bool is_up() override { return listener().is_up(); }
   Unaired take_unaired() override;
@@ -41,6 +42,7 @@ class Radio final : public DirectLink {
   struct Waiting {
     Bytes bytes;
     Instant send_by;
+    uint64_t number = 0;  // which its copies in the other lanes have too
   };
   // Each destination has its own socket, because what waits for an absent peer counts against the socket.
   struct Lane {
@@ -51,7 +53,7 @@ class Radio final : public DirectLink {
     Instant busy_at = kNever;  // the last look, if the kernel then had something to send
     Duration busy_for{};       // since the rate was last judged
     size_t sent_bytes = 0;     // likewise
-    size_t unaired_bytes = 0;  // of video
+    uint64_t number_next = 0;
     PortCounters judged;       // the socket's, when the link was last judged
     bool dead = false;
     bool itself = false;  // it leads back to this car, and so never meets the radio
@@ -62,7 +64,8 @@ class Radio final : public DirectLink {
   UdpSocket& listener() const { return listener_ ? *listener_ : *lanes_.front().socket; }
   Instant pump();
   void pump(Lane& lane, Instant now);
-  bool hand_over(Lane& lane, ByteView datagram);
+  bool hand_over(Lane& lane, const Waiting& datagram);
+  void settle(const Lane& lane, uint64_t number, bool left);
   void find_itself();
   bool speaks_for_radio(const Lane& lane) const;
   Result<> reach_a_peer() const;
@@ -77,6 +80,7 @@ class Radio final : public DirectLink {
   uint64_t expired_ = 0;
   uint64_t put_off_ = 0;  // sends that found the queue full, and were to be tried again
   std::vector<Fate> fates_;
+  AirLog air_;
   Instant judged_at_;
   std::string down_;
   std::string slow_;
