@@ -68,6 +68,14 @@ class Outflows : public testing::TestWithParam<bool> {
     return std::system(("tc qdisc add dev modem parent 1: " + queue).c_str()) == 0;
   }
 
+  void silence_the_gateway() const {
+    far("ip address flush dev cell to 10.0.0.1; ip address flush dev cell to fd00::1");
+    shell("ip neigh flush dev modem");
+  }
+  static void let_the_gateway_answer() {
+    shell("for a in 10.0.0.1 fd00::1; do ip neigh replace $a lladdr 2:0:0:0:0:1 dev modem; done");
+  }
+
   void push_one_out() {
     shell(
         "tc qdisc add dev modem root handle 1: htb default 1 &&"
@@ -269,13 +277,22 @@ TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfAQueue) {
   expect_those_that_left_to_arrive();
 }
 
-TEST_P(Outflows, LeaveOutWhatIsPushedOutOfTheQueueOfAPort) {
-  shell(
+constexpr const char* kMakeItAPort =
       "ip link add both up type bridge mcast_snooping 0 && ip address flush dev modem && ip link set modem "
       "master both &&"
       "for a in 10.0.0.2/24 fd00::2/64; do ip address add $a dev both nodad; done &&"
       "for a in 10.0.0.1 fd00::1; do ip neigh add $a lladdr 2:0:0:0:0:1 dev both; ip route replace default "
-      "via $a dev both; done");
+      "via $a dev both; done";
+
+TEST_P(Outflows, LeaveOutWhatAPortsQueueRefusesThoughItsBridgeSaysNothing) {
+  shell(kMakeItAPort);
+  ASSERT_TRUE(queue_behind("rate 100kbit burst 1500", "pfifo limit 2"));
+  for (int i = 0; i < 100; ++i) send(1200);
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LeaveOutWhatIsPushedOutOfTheQueueOfAPort) {
+  shell(kMakeItAPort);
   push_one_out();
   expect_those_that_left_to_arrive();
 }
@@ -362,14 +379,98 @@ TEST_P(Outflows, OfAGivenSocketLeaveByThatSocket) {
 }
 
 TEST_P(Outflows, CountWhatWaitedForAGatewayOnlyIfThatAnswers) {
-  far("ip address flush dev cell to 10.0.0.1; ip address flush dev cell to fd00::1");
-  shell("ip neigh flush dev modem");
+  silence_the_gateway();
   for (int i = 0; i < 5; ++i) send(400);
   shell("ip neigh flush dev modem");
   for (int i = 0; i < 200; ++i) send(1200);  // which is more than the kernel would keep
-  shell("for a in 10.0.0.1 fd00::1; do ip neigh replace $a lladdr 2:0:0:0:0:1 dev modem; done");
+  let_the_gateway_answer();
   expect_those_that_left_to_arrive();
   EXPECT_GT(settled().size(), 10);
+}
+
+TEST_P(Outflows, OfManySocketsShareWhatTheKernelKeepsForAGateway) {
+  silence_the_gateway();
+  std::vector<std::unique_ptr<UdpSocket>> workers;
+  while (workers.size() < 5) {
+    for (int i = 0; i < 40; ++i) send(1200);
+    workers.push_back(std::exchange(socket_, socket_->open_beside(1 << 20, false).value()));
+  }
+  let_the_gateway_answer();
+  await([&] {
+    for (const auto& each : workers) each->take_fates(fates_);
+    return fates_.size() + refused_ == sent_;
+  });
+  expect_those_that_left_to_arrive();
+}
+
+TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfTheWaitForAGateway) {
+  silence_the_gateway();
+  for (int i = 0; i < 5; ++i) send(1200);
+  const auto other = UdpSocket::open({.billed = true, .offload = false}).value();
+  for (int i = 0; i < 200; ++i) other->send({to_.ip, 10}, Bytes(1200));
+  other->flush();
+  for (int i = 0; i < 5; ++i) send(1200);
+  let_the_gateway_answer();
+  expect_those_that_left_to_arrive();
+}
+
+// Datagrams for port 10 stand in a class of their own.
+constexpr const char* kHoldPortTen =
+    "tc qdisc add dev modem root handle 1: htb &&"
+    "tc class add dev modem classid 1:1 htb rate 8bit burst 1 cburst 1 quantum 1500 &&"
+    "tc filter add dev modem parent 1: protocol ip u32 match ip dport 10 0xffff flowid 1:1 &&"
+    "tc filter add dev modem parent 1: protocol ipv6 u32 match ip6 dport 10 0xffff flowid 1:1";
+
+TEST_P(Outflows, CountWhatOvertookAnotherBeforeTheCarrierWent) {
+  shell(kHoldPortTen);
+  send(1200, {to_.ip, 10});
+  diverted_.insert(sent_);
+  send(1200, {to_.ip, 10});
+  for (int i = 0; i < 5; ++i) send(400);
+  far("ip link set cell down");
+  expect_those_that_left_to_arrive();
+  EXPECT_EQ(settled().size(), sent_ - 1);
+}
+
+TEST_P(Outflows, TellTwoViewersCopiesOfARepairApart) {
+  shell(kHoldPortTen);
+  send(1200, {to_.ip, 10});
+  for (const uint16_t port : {10, 9}) {
+    Bytes copy(1200, 77);
+    copy.back() = ++sent_;
+    socket_->send_billed({to_.ip, port}, copy, kNever, sent_);
+  }
+  socket_->flush();
+  shell("tc qdisc replace dev modem root pfifo");
+  EXPECT_THAT(settled(), ElementsAre(1, 2, 4));
+}
+
+// In newer kernels, a core that finds the queue busy leaves its datagram to another, and is told of no refusal.
+TEST_P(Outflows, OfManyThreadsLeaveOutWhatAFullQueueDrops) {
+  relay_->receive();
+  ASSERT_TRUE(queue_behind("rate 2mbit burst 1500", "pfifo limit 10"));
+  std::atomic<size_t> left = 0;
+  std::vector<std::jthread> workers;
+  for (uint32_t worker = 0; worker < 4; ++worker) {
+    workers.emplace_back([&, worker, socket = socket_->open_beside(1 << 20, false).value()] {
+      Tickets<car::Charge> tickets(*socket);
+      const auto count = [&](const car::Charge&, bool has_left) { left += has_left ? 1 : 0; };
+      for (uint32_t number = 0; number < 3000; ++number) {
+        Bytes datagram(400, 1);
+        ByteWriter(datagram).put(number * 4 + worker);
+        tickets.send(to_, datagram, kNever, car::Charge{});
+        tickets.flush(count);
+      }
+      EXPECT_TRUE(await([&] { return tickets.follow(count), !tickets.any_open(); }));
+    });
+  }
+  workers.clear();
+  size_t arrived = 0;
+  await([&] {
+    for (size_t more = 1; more > 0; arrived += more) more = relay_->receive().arrivals.size();
+    return arrived >= left;
+  });
+  EXPECT_EQ(left, arrived);
 }
 
 TEST_P(Outflows, AreNotHeldUpByADeadNeighbour) {

@@ -1,56 +1,65 @@
-// What a counted socket knows of one link's queue. Some queues drop what they have taken, and tell nobody:
-// CoDel once a flow's datagrams stand for 5 ms, and others when they are full. Such a queue is left only what
-// it sends in 2 ms, or else one datagram. While no stamp could show a drop it is left just one, which none of
-// them drops unless another program's are there too.
+// What this process knows of one link's queues, and of those of every link below it: what they have dropped, by
+// the kernel's own counts, and whether the driver stamps all that it sends. All counted sockets share it, from
+// any thread.
 #pragma once
 
+#include <atomic>
+#include <map>
+#include <mutex>
 #include <set>
+#include <vector>
 
-#include "base/bytes.h"
 #include "base/time.h"
 
 namespace sidelink::node {
 
 class LinkQueue {
  public:
+  struct Reading {
+    bool exists = false;
+    bool keeps_runs_whole = true;  // so that all of a run's datagrams share one fate
+    bool drops_late = false;       // by design, some queue drops what it has taken
+    bool is_below = false;         // some queue is another link's, whose refusals may not be passed up
+    size_t queued = 0;             // packets, of any program's
+    uint32_t sent = 0;             // likewise
+    std::vector<int> roots;  // each queue's interface
+  };
+
   explicit LinkQueue(unsigned interface) : interface_(interface) {}
 
-  // How many more datagrams it may be given, if the kernel holds `held` of ours. Once that is none, it stays
-  // none for the same `now`, so that no datagram overtakes another.
-  size_t room(size_t held, Instant now);
-  void note_taken() { room_ -= room_ > 0 ? 1 : 0; }
-  void note_entered() { ++entered_; }
-  // The least number of ours that a queue held as it was deleted, by the count of packets in that news. It is
-  // 0 where stamps can tell which they were.
-  size_t never_sent_by(ByteView deleted, Instant now) const;
-  void note_changed(unsigned interface, Instant now);  // 0 for any. That may discard what its queue holds
-  size_t read(Instant now);                            // asks the kernel, and gives how many packets it holds
-  bool exists() const { return exists_; }
-  bool keeps_runs_whole() const { return whole_; }  // so that all of a run's datagrams share one fate
+  Reading read();  // asks the kernel
+  void forget_layout();
+  // 0 for any interface. A change may discard what is queued. Gives false if it is no concern of this link's.
+  bool note_changed(unsigned interface, Instant now);
+  void note_refusal() { ++refusals_; }  // a drop that failed its send
+  void note_stamp(Instant now) { stamped_at_ = now; }
 
-  // For a datagram that the kernel let go of with no transmit stamp. That shows a drop only if the queue has
-  // dropped something since, and the driver has not been seen to omit a stamp.
+  bool has_stamped() const { return stamped_at_.load() != kLongAgo; }
+  bool stamps_all(Instant now) const;      // as far as is known
+  bool weighs_omissions(Instant now) const;  // if so, read() must come before explains_missing_stamp()
+  // For a datagram that the kernel let go of with no transmit stamp. It was dropped if the kernel has since
+  // counted a drop that no other datagram accounts for. If it has counted none at all, the driver omits stamps.
   bool explains_missing_stamp(Instant sent, Instant now);
-  bool stamps_all(Instant now) const;
+
+  std::atomic<size_t> held = 0;  // of this process's datagrams, while the link is paced
+  // For each send while the driver omits stamps. The kernel tells only one core at a time of a refusal.
+  std::mutex turn;
 
  private:
-  unsigned interface_;
+  void count_drops(std::pair<unsigned, uint32_t> place, uint32_t total);
+  void read_drivers_drops();
+
+  const unsigned interface_;
+  std::atomic<size_t> refusals_ = 0;  // since the last reading
+  std::atomic<Instant> stamped_at_ = kLongAgo;
+  std::atomic<Instant> omitted_at_ = kLongAgo;
+  std::mutex mutex_;  // for the rest
   std::set<unsigned> below_;
-  bool exists_ = false;
-  bool whole_ = false;
-  bool drops_late_ = false;
-  size_t room_ = 0;
-  bool full_ = false;
-  Instant read_at_ = kLongAgo;
-  size_t share_ = 1;   // how many of ours it may hold
-  uint32_t sent_ = 0;  // by the queue, for anyone, until `measured_at_`
-  Instant measured_at_ = kLongAgo;
-  std::vector<std::pair<int, uint32_t>> roots_;  // each queue's interface, and the packets that it has sent
-  uint32_t sent_before_ = 0;                     // by the only one, before `entered_` of ours entered it
-  size_t entered_ = 0;
-  uint32_t late_drops_ = 0;
-  Instant dropped_by_ = kLongAgo;  // its last late drop was no later
-  Instant unstamped_at_ = kLongAgo;
+  std::map<std::pair<unsigned, uint32_t>, uint32_t> drops_;  // by interface and parent, which is 0 for a driver
+  bool was_read_ = false;
+  size_t unclaimed_drops_ = 0;
+  Instant dropped_by_ = kLongAgo;  // the last drop was no later
+  Instant changed_by_ = kLongAgo;
 };
 
 }  // namespace sidelink::node

@@ -86,7 +86,7 @@ bool read_table(const Descriptor& socket, const auto& take) {
 }
 
 bool dump(const Descriptor& socket, uint16_t table, const auto& take) {
-  return ask_for_all(socket, table) && read_table(socket, take);
+  return socket && ask_for_all(socket, table) && read_table(socket, take);
 }
 
 }  // namespace sidelink::node::netlink

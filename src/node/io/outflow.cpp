@@ -3,6 +3,7 @@
 #include <linux/sock_diag.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "node/io/clock.h"
 #include "node/io/netlink.h"
@@ -13,9 +14,12 @@ namespace {
 
 // The kernel charges a socket at least this for a datagram, beyond its bytes.
 constexpr size_t kOverheadBytesMin = 576;
-// It keeps 208 kB for a neighbour that it waits for, and drops the oldest beyond that without a word.
+// It keeps 208 kB for a neighbour that it waits for, and drops the oldest beyond that without a word. That is
+// 90 full datagrams, and the whole process takes about half.
 constexpr size_t kWaitingMax = 48;
 constexpr size_t kStampsUnreadMax = 48;  // which the smallest usual buffer holds
+constexpr size_t kStampsMax = 40'000;
+constexpr size_t kStampBytesMax = 1500;
 constexpr size_t kExitsMax = 100'000;
 // A route's MTU changes without news. A relay has too many to ask again, and is sent no such changes.
 constexpr size_t kExitsAskedAgainMax = 64;
@@ -83,7 +87,9 @@ void Outflow::note_neighbour(ByteView message, bool deleted) {
   if (entry.head.ndm_family == AF_BRIDGE) return;
   const Hop hop = Hop::of(entry.head.ndm_ifindex, entry[NDA_DST]);
   const bool given_up = deleted || entry.head.ndm_state == NUD_FAILED;
-  if (given_up) clear_.erase(hop);
+  if (given_up && clear_.erase(hop) > 0) {
+    for (Datagram& each : queue_) each.waited |= each.hop == hop;  // it may have been sent since
+  }
   if (given_up || entry.head.ndm_state != NUD_INCOMPLETE)
     end_wait(hop, given_up);
   else if (clear_.erase(hop) > 0)
@@ -97,19 +103,36 @@ void Outflow::ask_about_neighbours(Instant now) {
 }
 
 void Outflow::end_wait(const Hop& hop, bool dropped) {
-  const auto ended = waiting_.extract(hop);
+  auto ended = waiting_.extract(hop);
   if (!ended) return;
-  for (const Datagram& datagram : ended.mapped()) {
+  for (Datagram& datagram : ended.mapped()) {
+    datagram.place.reset();
+    datagram.waited = true;
     if (dropped)
       settle(datagram, false);
     else
-      enqueue(datagram);
+      enqueue(datagram, system_now());
   }
 }
 
-void Outflow::enqueue(const Datagram& datagram) {
-  link(datagram.hop).note_entered();
-  queue_bytes_ += queue_.emplace_back(datagram).bytes;
+QueueShare& Outflow::link(const Hop& hop) {
+  const auto known = links_.find(hop.interface);
+  return (known != links_.end() ? known : links_.try_emplace(hop.interface, egress_->link(hop.interface)).first)->second;
+}
+
+void Outflow::dequeue(const Datagram& datagram, bool left) {
+  link(datagram.hop).note_gone();
+  queue_bytes_ -= datagram.bytes;
+  settle(datagram, left);
+}
+
+void Outflow::enqueue(const Datagram& datagram, Instant now) {
+  QueueShare& share = link(datagram.hop);
+  share.note_entered();
+  Datagram& added = queue_.emplace_back(datagram);
+  added.entered = now;
+  added.queued = share.exists();
+  queue_bytes_ += added.bytes;
 }
 
 Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface, Instant now) {
@@ -126,21 +149,40 @@ Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface
   return exit;
 }
 
-bool Outflow::would_drop(const Hop& hop) const {
-  return waiting_.contains(hop) && waiting_.at(hop).size() >= kWaitingMax;
+bool Outflow::wants_stamp(const Hop& hop) {
+  return link(hop).exists() || (hop.interface > kLoopback && !clear_.contains(hop));
 }
 
-size_t Outflow::room(const Hop& hop, Instant now) { return link(hop).room(queue_.size(), now); }
+// The sockets whose datagrams wait may not have heard yet that the neighbour has answered.
+bool Outflow::would_drop(const Hop& hop) {
+  if (clear_.contains(hop) || egress_->waiting_for(hop) < kWaitingMax) return false;
+  if (!waiting_.contains(hop)) {
+    clear_.insert(hop);
+    ask_about_neighbours(system_now());
+    clear_.erase(hop);
+  }
+  return waiting_.contains(hop);
+}
+
+std::unique_lock<std::mutex> Outflow::take_turn(const Hop& hop, Instant now) {
+  const QueueShare& share = link(hop);
+  if (!share.exists() || share.queue().stamps_all(now)) return {};
+  return std::unique_lock(share.queue().turn);
+}
+
+size_t Outflow::room(const Hop& hop, Instant now) {
+  return std::min(link(hop).room(now), clear_.contains(hop) ? SIZE_MAX : 1);
+}
 
 void Outflow::note_taken(const Datagram& datagram) {
   const Hop& hop = datagram.hop;
   link(hop).note_taken();
   if (!waiting_.contains(hop) && clear_.insert(hop).second) ask_about_neighbours(datagram.sent);
   if (const auto waiting = waiting_.find(hop); waiting != waiting_.end())
-    waiting->second.push_back(datagram);
+    waiting->second.emplace_back(datagram).place = egress_->wait_for(hop);
   else
-    enqueue(datagram);
-  if (datagram.head.empty()) return;
+    enqueue(datagram, datagram.sent);
+  if (datagram.print.empty()) return;
   stamped_[is_ipv4(datagram.to) ? 0 : 1] = true;
   stamps_unread_ += datagram.count;
   if (stamps_unread_ >= kStampsUnreadMax) read_stamps();
@@ -149,15 +191,14 @@ void Outflow::note_taken(const Datagram& datagram) {
 // That is only done when its interface has gone.
 void Outflow::note_socket_closed() {
   while (!waiting_.empty()) end_wait(waiting_.begin()->first, true);
-  for (const Datagram& datagram : std::exchange(queue_, {})) settle(datagram, false);
-  queue_bytes_ = 0;
+  for (const Datagram& datagram : std::exchange(queue_, {})) dequeue(datagram, false);
   for (Descriptor& outlet : outlets_) outlet = Descriptor();
   exits_.clear();
 }
 
 void Outflow::read_errors(const Descriptor& socket) {
   constexpr int kBatch = 32;
-  std::array<decltype(stamps_)::value_type, kBatch> packets;
+  std::array<std::array<uint8_t, kStampBytesMax>, kBatch> packets;
   std::array<iovec, kBatch> vectors;
   std::array<mmsghdr, kBatch> errors;
   for (int count = kBatch; count == kBatch;) {
@@ -166,9 +207,8 @@ void Outflow::read_errors(const Descriptor& socket) {
       errors[i] = {.msg_hdr = {.msg_iov = &vectors[i], .msg_iovlen = 1}};
     }
     count = recvmmsg(socket.get(), errors.data(), kBatch, MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
-    for (int i = 0; i < count && stamps_.size() < kExitsMax; ++i)
-      std::copy_n(packets[i].begin(), std::min<size_t>(errors[i].msg_len, packets[i].size()),
-                  stamps_.emplace_back().begin());
+    for (int i = 0; i < count && stamps_.size() < kStampsMax; ++i)
+      stamps_.emplace_back(packets[i].begin(), packets[i].begin() + std::min<size_t>(errors[i].msg_len, kStampBytesMax));
   }
 }
 
@@ -185,28 +225,78 @@ size_t Outflow::held_bytes(const Descriptor& socket) const {
   return bytes;
 }
 
-// An ICMP error quotes a datagram without its headers, so it matches none.
+Outflow::Datagram* Outflow::owner_of(ByteView stamp) {
+  Datagram* best = nullptr;
+  const auto is_sure = [&](Datagram& each) {
+    using enum Fingerprint::Match;
+    const Fingerprint::Match match = each.stamped ? kNone : each.print.match(stamp, each.to);
+    if (match == kSure || (match == kBeginning && best == nullptr)) best = &each;
+    return match == kSure;
+  };
+  if (std::ranges::any_of(queue_, is_sure)) return best;
+  for (auto& [hop, waiting] : waiting_)
+    if (std::ranges::any_of(waiting, is_sure)) break;
+  return best;
+}
+
 void Outflow::match_stamps() {
-  for (const auto& stamp : stamps_) {
-    const ByteView packet = ByteView(stamp).subspan(kIpv4HeaderBytes);
-    const auto claims = [&](Datagram& each) {
-      return !each.stamped && !each.head.empty() &&
-             (each.stamped =
-                  memmem(packet.data(), packet.size(), each.head.data(), each.head.size()) != nullptr);
-    };
-    if (std::ranges::any_of(queue_, claims)) continue;
-    for (auto& [hop, waiting] : waiting_)
-      if (std::ranges::any_of(waiting, claims)) break;
-  }
+  for (const Bytes& stamp : stamps_)
+    if (Datagram* owner = owner_of(stamp)) owner->stamped = true;
   stamps_.clear();
+}
+
+bool Outflow::carries(unsigned interface) {
+  const auto [known, is_new] = carriers_.try_emplace(interface);
+  if (is_new) known->second = routes_.carries(interface);
+  return known->second;
+}
+
+// None waits for an older one's fate, since the carrier might go meanwhile.
+void Outflow::settle_stamped(Instant now) {
+  const auto end = std::find_if(queue_.rbegin(), queue_.rend(), std::mem_fn(&Datagram::stamped)).base();
+  for (Datagram& each : std::ranges::subrange(queue_.begin(), end)) {
+    each.overtaken = true;
+    if (!each.stamped) continue;
+    if (!carriers_.contains(each.hop.interface)) link(each.hop).queue().note_stamp(now);
+    dequeue(each, carries(each.hop.interface));
+  }
+  queue_.erase(std::remove_if(queue_.begin(), end, std::mem_fn(&Datagram::stamped)), end);
+}
+
+bool Outflow::lacks_stamp(const Datagram& datagram) {
+  return !datagram.print.empty() && datagram.sent > overflowed_by_ &&
+         (datagram.queued || (datagram.waited && link(datagram.hop).queue().has_stamped()));
 }
 
 // The bytes say only that some datagram has gone. A queue may reorder, so where a stamp is due, the oldest is
 // given time to get one. What waits for a neighbour is among those bytes, which then say nothing.
 bool Outflow::is_gone(const Datagram& oldest, size_t held_bytes, Instant now) {
   const bool some_gone = queue_bytes_ + queue_.size() * kOverheadBytesMin > held_bytes || !waiting_.empty();
-  const bool stamp_due = !oldest.head.empty() && !oldest.stamped && link(oldest.hop).stamps_all(now);
-  return some_gone && (!stamp_due || held_bytes == 0 || now - oldest.sent > kOvertakenMax);
+  const bool stamp_due = lacks_stamp(oldest) && link(oldest.hop).queue().stamps_all(now);
+  return some_gone && (!stamp_due || held_bytes == 0 || now - oldest.entered > kOvertakenMax);
+}
+
+bool Outflow::was_dropped(const Datagram& unstamped, Instant now) {
+  LinkQueue& queue = link(unstamped.hop).queue();
+  return unstamped.discarded || (unstamped.waited && queue.has_stamped() && queue.stamps_all(now)) ||
+         queue.explains_missing_stamp(unstamped.sent, now);
+}
+
+void Outflow::settle_unstamped(size_t held_bytes, Instant now) {
+  std::optional<unsigned> read;  // the last link whose queue was looked at
+  for (; !queue_.empty() && is_gone(queue_.front(), held_bytes, now); queue_.pop_front()) {
+    const Datagram& oldest = queue_.front();
+    const unsigned interface = oldest.hop.interface;
+    LinkQueue& queue = link(oldest.hop).queue();
+    if (lacks_stamp(oldest) && (queue.weighs_omissions(now) || now - oldest.sent > kStoodAfter) &&
+        std::exchange(read, interface) != interface) {
+      queue.read();  // which waits for a change that is under way
+      const size_t before = queue_.size();
+      read_news();
+      if (queue_.size() > before) break;  // the bytes are out of date
+    }
+    dequeue(oldest, carries(interface) && !(lacks_stamp(oldest) && was_dropped(oldest, now)));
+  }
 }
 
 void Outflow::review(const Descriptor& socket) {
@@ -221,23 +311,9 @@ void Outflow::review(const Descriptor& socket) {
     if (std::exchange(overflows_, memory[SK_MEMINFO_DROPS]) != memory[SK_MEMINFO_DROPS]) overflowed_by_ = now;
   }
   match_stamps();
-  std::optional<unsigned> asked, read;  // the last links whose carrier and queue were looked at
-  for (bool carries = false; !queue_.empty() && is_gone(queue_.front(), held, now); queue_.pop_front()) {
-    const Datagram& oldest = queue_.front();
-    const unsigned interface = oldest.hop.interface;
-    const bool unstamped = !oldest.head.empty() && !oldest.stamped && oldest.sent > overflowed_by_;
-    if (unstamped && (link(oldest.hop).stamps_all(now) || now - oldest.sent > kStoodAfter) &&
-        std::exchange(read, interface) != interface) {
-      link(oldest.hop).read(now);  // which waits for a change that is under way
-      const size_t before = queue_.size();
-      read_news();
-      if (queue_.size() > before) break;  // the bytes are out of date
-    }
-    if (std::exchange(asked, interface) != interface) carries = routes_.carries(interface);
-    queue_bytes_ -= oldest.bytes;
-    settle(oldest, carries && !(unstamped && (oldest.discarded ||
-                                              link(oldest.hop).explains_missing_stamp(oldest.sent, now))));
-  }
+  carriers_.clear();
+  settle_stamped(now);
+  settle_unstamped(held, now);
   if (!waiting_.empty() && system_now() - asked_at_ >= kAskGap) ask_about_neighbours(system_now());
 }
 
@@ -259,10 +335,7 @@ bool Outflow::holds_for(const Address& to) const {
 }
 
 Instant Outflow::oldest_held() const {
-  // One that lacks its stamp while later ones have theirs was dropped, or overtaken.
-  auto held = queue_.begin();
-  if (held != queue_.end() && !held->stamped)
-    held = std::find_if(queue_.rbegin(), queue_.rend(), [](const auto& each) { return each.stamped; }).base();
+  const auto held = std::ranges::find(queue_, false, &Datagram::overtaken);
   Instant oldest = held == queue_.end() ? kNever : held->sent;
   for (const auto& [hop, waiting] : waiting_) {
     for (const Datagram& datagram : waiting)

@@ -3,26 +3,26 @@
 //
 // - Its link has no carrier when the kernel lets go of it.
 // - It waited for its next hop's hardware address, and the kernel gave that neighbour up.
-// - Its link's queue dropped something, and a driver that stamps all that it is given did not stamp this.
+// - A driver that stamps all that it is given did not stamp it, and the kernel counted a drop on its link or
+//   one below, or it waited for its next hop, where drops are not counted.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <deque>
 
 #include "base/prefetch_map.h"
-#include "node/io/link_queue.h"
+#include "node/io/egress.h"
+#include "node/io/fingerprint.h"
 #include "node/io/port.h"
+#include "node/io/queue_share.h"
 #include "node/io/routes.h"
 
 namespace sidelink::node {
 
 class Outflow {
  public:
-  static constexpr size_t kHeadBytes = 40;  // which the smallest first fragment still has
-
   struct Datagram {
     std::optional<uint64_t> ticket;  // one without takes room in the same queues, and has no fate
     Address to;
@@ -30,10 +30,15 @@ class Outflow {
     Instant sent;
     Hop hop;
     std::optional<Fate::Part> part;
-    absl::InlinedVector<uint8_t, kHeadBytes> head;  // by which its stamp is known, if one was asked for
+    Fingerprint print;  // empty unless a stamp was asked for
     size_t count = 1;  // of a run that was sent as one, whose tickets follow each other
+    Instant entered;  // its link
+    bool queued = false;  // which then had a queue
     bool stamped = false;
+    bool overtaken = false;  // a later one has its stamp
     bool discarded = false;  // with its queue
+    bool waited = false;     // for its next hop, or may have
+    Egress::Place place;     // while it does
   };
 
   static Result<Outflow> open();
@@ -43,10 +48,12 @@ class Outflow {
   void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit stamps
   void expect(const Address& to) const { exits_.prefetch_entry(to.ip); }
   Exit exit_to(const Address& to, const Address& from, unsigned interface, Instant now);
-  bool wants_stamp(const Hop& hop) { return link(hop).exists(); }
+  bool wants_stamp(const Hop& hop);
   bool takes_runs(const Hop& hop) { return clear_.contains(hop) && link(hop).keeps_runs_whole(); }
-  bool would_drop(const Hop& hop) const;     // because so much waits for its address
-  size_t room(const Hop& hop, Instant now);  // in its link's queue
+  bool would_drop(const Hop& hop);  // because so much waits for its address
+  std::unique_lock<std::mutex> take_turn(const Hop& hop, Instant now);  // from room() to note_taken()
+  size_t room(const Hop& hop, Instant now);  // in its link's queue, for one system call
+  void note_refused(const Hop& hop) { link(hop).queue().note_refusal(); }
   void note_taken(const Datagram& datagram);
   void note_socket_closed();
   void settle(const Datagram& datagram, bool left);
@@ -62,10 +69,17 @@ class Outflow {
  private:
   Outflow(Routes routes, Descriptor news) : routes_(std::move(routes)), news_(std::move(news)) {}
 
-  LinkQueue& link(const Hop& hop) { return links_.try_emplace(hop.interface, hop.interface).first->second; }
-  void enqueue(const Datagram& datagram);
+  QueueShare& link(const Hop& hop);
+  void enqueue(const Datagram& datagram, Instant now);
+  void dequeue(const Datagram& datagram, bool left);
   void read_stamps();
   void match_stamps();
+  Datagram* owner_of(ByteView stamp);
+  void settle_stamped(Instant now);
+  void settle_unstamped(size_t held_bytes, Instant now);
+  bool carries(unsigned interface);
+  bool lacks_stamp(const Datagram& datagram);
+  bool was_dropped(const Datagram& unstamped, Instant now);
   void note_queue_deleted(ByteView message);
   bool is_gone(const Datagram& oldest, size_t held_bytes, Instant now);
   void note_neighbour(ByteView message, bool deleted);
@@ -77,7 +91,9 @@ class Outflow {
   std::array<Descriptor, 2> outlets_;
   std::array<bool, 2> stamped_{};  // whether a stamp was ever asked for in that outlet's family
   size_t stamps_unread_ = 0;
-  absl::flat_hash_map<unsigned, LinkQueue> links_;
+  std::shared_ptr<Egress> egress_ = Egress::of_this_thread();
+  std::map<unsigned, QueueShare> links_;
+  absl::flat_hash_map<unsigned, bool> carriers_;  // as of this review
   PrefetchMap<std::array<uint8_t, 16>, Exit> exits_;  // by destination
   Instant exits_since_ = kLongAgo;
   absl::flat_hash_map<unsigned, size_t> mtus_;
@@ -85,7 +101,7 @@ class Outflow {
   absl::flat_hash_map<Hop, std::vector<Datagram>> waiting_;
   std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
   size_t queue_bytes_ = 0;
-  std::vector<std::array<uint8_t, 192>> stamps_;  // each has the beginning of its packet
+  std::vector<Bytes> stamps_;  // each is a copy of its packet
   uint32_t overflows_ = 0;  // of a socket without an outlet, such as a maker's, which lose stamps too
   Instant overflowed_by_ = kLongAgo;
   std::vector<Fate> fates_;

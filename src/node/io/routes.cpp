@@ -16,7 +16,6 @@
 namespace sidelink::node {
 namespace {
 
-constexpr unsigned kLoopback = 1;
 constexpr unsigned kLowerUp = 1 << 16;  // IFF_LOWER_UP, which <net/if.h> lacks
 
 struct RouteQuestion {
@@ -184,7 +183,7 @@ LinkState state_of(unsigned interface) {
   std::array<uint8_t, 16 << 10> bytes;
   const netlink::Message<ifinfomsg> said(netlink::ask(netlink::open(), question.header, bytes));
   return {(said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
-          netlink::head_of<uint32_t>(said[IFLA_MTU])};
+          netlink::head_of<uint32_t>(said[IFLA_MTU]), netlink::head_of<uint32_t>(netlink::after(said[IFLA_STATS], offsetof(rtnl_link_stats, tx_dropped)))};
 }
 
 uint64_t fragments_taken() {

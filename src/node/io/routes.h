@@ -14,6 +14,8 @@
 
 namespace sidelink::node {
 
+inline constexpr unsigned kLoopback = 1;  // its interface
+
 // The neighbour to which the kernel hands a datagram: a gateway, or the destination itself.
 struct Hop {
   unsigned interface = 0;        // 0 if it is not known
@@ -81,6 +83,7 @@ bool is_local(const Address& address);
 struct LinkState {
   bool carries = false;  // by its driver's word, on which the kernel may take a second to act
   size_t mtu = 0;
+  uint32_t sends_dropped = 0;  // by its driver, in all
 };
 LinkState state_of(unsigned interface);
 

@@ -114,6 +114,8 @@ void UdpSocket::send_queued() {
   size_t kept = 0;
   uint32_t kept_bytes = 0;
   for (size_t next = 0; next < queued_.size();) {
+    std::unique_lock<std::mutex> turn;
+    if (outflow_) turn = outflow_->take_turn(route(queued_[next]), flushed_at_);
     const bool has_room = room_for(queued_[next]) > 0;
     const Instant now = system_now();
     if (!has_room && kept == kKeptMax) queued_[next].send_by = kLongAgo;
@@ -133,11 +135,14 @@ void UdpSocket::send_queued() {
   queued_bytes_.resize(kept_bytes);
 }
 
-size_t UdpSocket::room_for(Queued& queued) {
-  if (!outflow_) return SIZE_MAX;
+const Hop& UdpSocket::route(Queued& queued) {
   const Address from = reply_addresses_ ? reply_addresses_->find(queued.to).value_or(local_) : local_;
   queued.exit = outflow_->exit_to(queued.to, {from.ip, local_.port}, interface_index_, flushed_at_);
-  return outflow_->room(queued.exit.hop, flushed_at_);
+  return queued.exit.hop;
+}
+
+size_t UdpSocket::room_for(Queued& queued) {
+  return outflow_ ? outflow_->room(route(queued), flushed_at_) : SIZE_MAX;
 }
 
 void UdpSocket::give_up(size_t place) {
@@ -277,9 +282,7 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
   for (int i = 0; i < sent; ++i) {
     counters_.bytes_out += batch.vectors[i].iov_len;
     const Queued& each = queued_[batch.starts[i]];
-    const ByteView head =
-        ByteView(queued_bytes_)
-            .subspan(each.offset, batch.stamped[i] ? std::min<size_t>(each.size, Outflow::kHeadBytes) : 0);
+    const Fingerprint print(ByteView(queued_bytes_).subspan(each.offset, batch.stamped[i] ? each.size : 0));
     const size_t bytes = part ? part->bytes : batch.vectors[i].iov_len;
     if (outflow_)
       outflow_->note_taken({each.ticket,
@@ -288,7 +291,7 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
                             now,
                             each.exit.hop,
                             part,
-                            {head.begin(), head.end()},
+                            print,
                             batch.starts[i + 1] - batch.starts[i]});
   }
   if (sent > 0) {
@@ -300,6 +303,7 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
   const size_t end = batch.starts[1];
   if (mend(queued_[first], end - first, error)) return first;
   send_error_ = error == EADDRNOTAVAIL ? "it has no address" : std::generic_category().message(error);
+  if (outflow_ && error == ENOBUFS) outflow_->note_refused(queued_[first].exit.hop);
   queue_was_full_ = queue_was_full_ || (error == ENOBUFS && end > kept_);
   if (means_no_network(error)) {
     unreachable_ = queued_[first].to;

@@ -113,6 +113,7 @@ class UdpSocket final : public Port {
   const Result<unsigned>& way_to(const Address& to, Instant now);
   const Descriptor& socket_for(const Queued& queued);
   void compose(Messages& batch, size_t place, Instant now);
+  const Hop& route(Queued& queued);
   size_t room_for(Queued& queued);
   void send_queued();
   void give_up(size_t place);
