@@ -110,6 +110,7 @@ void UdpSocket::flush() {
 
 void UdpSocket::send_queued() {
   if (outflow_) outflow_->read_news();
+  if (ways_.size() > kWaysMax) ways_.clear();
   flushed_at_ = system_now();
   size_t kept = 0;
   uint32_t kept_bytes = 0;
@@ -173,21 +174,35 @@ size_t UdpSocket::run_length(size_t first, Instant now) {
 const Result<unsigned>& UdpSocket::way_to(const Address& to, Instant now) {
   static const Result<unsigned> kAny = 0;
   if (options_.billed || (!interface().empty() && !options_.one_peer) || is_loopback(to)) return kAny;
-  if (ways_.size() > kWaysMax) ways_.clear();
   Way& way = ways_[to.ip];
   if (now - way.found < kWayKeptFor) return way.interface;
-  way = {way_off_cellular(to, local_), now};
+  way.found = now;
+  return way.interface = way_off_cellular(to, local_).and_then([&](unsigned link) { return hold_to(link, to, way); });
+}
+
+Result<unsigned> UdpSocket::hold_to(unsigned link, const Address& to, Way& way) {
+  if (way.interface.value_or(0) != link) way.outlet = Descriptor();
+  if (link == 0 || way.outlet) return link;
   std::array<char, IF_NAMESIZE> name{};
-  if (options_.one_peer && way.interface && if_indextoname(*way.interface, name.data()) != nullptr) {
-    options_.interface = name.data();
-    options_.bind.port = local_.port;
-    if (interface_index_ == 0 && bind_to_interface(socket_, interface())) {
-      interface_index_ = *way.interface;
-      open_outlets();
-    }
-    if (!attach()) way.interface = fail("cannot use \"{}\": {}", interface(), bind_error_);
+  if (if_indextoname(link, name.data()) == nullptr) {
+    if (link == interface_index_) return link;
+    return fail("cannot name the link to {}: {}", ip_to_string(to), last_error());
   }
-  return way.interface;
+  if (!options_.one_peer) {
+    UdpOptions bound = options_;
+    bound.interface = name.data();
+    way.outlet = open_outlet(socket_, local_.port, is_ipv4(to) ? AF_INET : AF_INET6, bound);
+    if (!way.outlet) return fail("cannot open a socket on \"{}\"", bound.interface);
+    return link;
+  }
+  options_.interface = name.data();
+  options_.bind.port = local_.port;
+  if (interface_index_ == 0 && bind_to_interface(socket_, interface())) {
+    interface_index_ = link;
+    open_outlets();
+  }
+  if (!attach()) return fail("cannot use \"{}\": {}", interface(), bind_error_);
+  return link;
 }
 
 // One that may not go is counted.
@@ -206,6 +221,7 @@ bool UdpSocket::may_go(const Queued& queued, Instant now) {
 // Peers answer to a server's listed address, so its socket for the other family only ever sends.
 const Descriptor& UdpSocket::socket_for(const Queued& queued) {
   const Address& to = queued.to;
+  if (const auto way = ways_.find(to.ip); way != ways_.end() && way->second.outlet) return way->second.outlet;
   const bool both = family_ == AF_INET6 && local_.ip == Address{}.ip;
   if (both || is_ipv4(to) == is_ipv4(local_)) {
     const bool stamped = outflow_ && outflow_->outlet(is_ipv4(to)) && outflow_->wants_stamp(queued.exit.hop);

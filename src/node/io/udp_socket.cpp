@@ -139,9 +139,15 @@ bool UdpSocket::is_up() {
 // A radio or modem that was reset comes back as a new interface of the same name. Without CAP_NET_RAW a
 // socket can be bound to an interface only once, so it takes a new socket.
 bool UdpSocket::attach() {
-  if (interface().empty() || beside_) return true;
+  if (interface().empty() || (beside_ && !adopted_)) return true;
   const unsigned index = if_nametoindex(interface().c_str());
   if (index == 0 || (socket_ && index == interface_index_)) return index != 0;
+  if (adopted_) {
+    const bool bound = bind_to_interface(socket_, interface());
+    bind_error_ = bound ? "" : "it was made anew, and the given sockets are bound to the old one";
+    if (bound) interface_index_ = index;
+    return bound;
+  }
   if (outflow_) outflow_->note_socket_closed();
   socket_ = Descriptor();
   other_family_ = Descriptor();

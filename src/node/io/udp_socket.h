@@ -30,8 +30,8 @@ struct UdpOptions {
   bool ipv6_only = false;           // with a `bind` of all zeros
   bool billed = false;              // it may use cellular
   bool counted = false;             // it tells which of its datagrams left
-  // It has one peer, and binds itself to the link that the cellular fence gives for that. Nothing else keeps
-  // a firewall's mark from rerouting its datagrams.
+  // It has one peer, and binds itself to the link that the cellular fence gives for that. Any other socket
+  // sends by an outlet that is so bound. Nothing else keeps a firewall's mark from rerouting a datagram.
   bool one_peer = false;
   bool offload = true;
   bool voice_priority = false;  // for what send_urgent() sends
@@ -102,6 +102,7 @@ class UdpSocket final : public Port {
   struct Way {
     Result<unsigned> interface;
     Instant found = kLongAgo;
+    Descriptor outlet;  // bound to that interface, if the socket itself is not
   };
   struct Messages;
 
@@ -111,6 +112,7 @@ class UdpSocket final : public Port {
   size_t run_length(size_t first, Instant now);
   bool may_go(const Queued& queued, Instant now);
   const Result<unsigned>& way_to(const Address& to, Instant now);
+  Result<unsigned> hold_to(unsigned link, const Address& to, Way& way);
   const Descriptor& socket_for(const Queued& queued);
   void compose(Messages& batch, size_t place, Instant now);
   const Hop& route(Queued& queued);

@@ -8,6 +8,7 @@
 #include "base/system_call.h"
 #include "node/io/cellular_fence.h"
 #include "node/io/socket_address.h"
+#include "node/io/socket_options.h"
 #include "wire/format.h"
 
 namespace sidelink::node {
@@ -27,19 +28,39 @@ Result<Descriptor> copy_of(int socket, std::string_view name) {
   return copy;
 }
 
+std::string name_of_link(unsigned index) {
+  std::array<char, IF_NAMESIZE> name{};
+  return index > 0 && if_indextoname(index, name.data()) != nullptr ? name.data() : "";
+}
+
 // Empty if the maker chose none. Connecting to an address on one link chooses that link.
 std::string link_of(int socket, const Address& to) {
   int index = option_of(socket, SOL_SOCKET, SO_BINDTOIFINDEX);
   if (index == 0 && is_multicast(to) && !is_ipv4(to))
     index = option_of(socket, IPPROTO_IPV6, IPV6_MULTICAST_IF);
-  std::array<char, IF_NAMESIZE> name{};
-  return index > 0 && if_indextoname(index, name.data()) != nullptr ? name.data() : "";
+  return name_of_link(index);
+}
+
+// Only a socket that is bound to its link stays there, whatever becomes of routes and a firewall's marks.
+Result<std::string> hold_to_link(const Descriptor& socket, const Address& to, const std::string& named) {
+  std::string link = link_of(socket.get(), to);
+  if (link.empty()) link = named;
+  if (link.empty()) {
+    SocketAddress own{};
+    socklen_t size = sizeof own;
+    getsockname(socket.get(), &own.any, &size);
+    const CellularFence as_a_peer("", {{to, "", "[direct] interface"}});
+    const Result<unsigned> way = way_off_cellular(to, from_socket_address(own));
+    if (!way) return fail(way.error());
+    link = name_of_link(*way);
+  }
+  if (option_of(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX) != 0 || bind_to_interface(socket, link)) return link;
+  return fail("cannot bind it to interface \"{}\": {}", link, last_error());
 }
 
 }  // namespace
 
-Result<GivenRadio::Flow> GivenRadio::open_flow(EventLoop& loop, int socket, std::string_view name,
-                                               double stream_mbps) {
+Result<GivenRadio::Flow> GivenRadio::open_flow(EventLoop& loop, int socket, std::string_view name, const std::string& interface, double stream_mbps) {
   Result<Descriptor> copy = copy_of(socket, name);
   if (!copy) return fail(copy.error());
   SocketAddress peer{};
@@ -47,22 +68,22 @@ Result<GivenRadio::Flow> GivenRadio::open_flow(EventLoop& loop, int socket, std:
   if (getpeername(socket, &peer.any, &size) != 0)
     return fail("the radio's {} has no destination: connect() it first", name);
   const Address to = from_socket_address(peer);
-  const UdpOptions options{.interface = link_of(socket, to), .counted = true, .offload = false};
-  if (const Result<unsigned> way = options.interface.empty() ? way_off_cellular(to) : 0U; !way)
-    return fail("the radio's {}: {}", name, way.error().message);
+  const Result<std::string> link = hold_to_link(*copy, to, interface);
+  if (!link) return fail("the radio's {}: {}", name, link.error().message);
+  const UdpOptions options{.interface = *link, .counted = true, .offload = false};
   return UdpSocket::adopt(std::move(*copy), options).map([&](std::unique_ptr<UdpSocket> counted) {
     return Flow{to, Radio::over(loop, std::move(counted), to, stream_mbps)};
   });
 }
 
 Result<std::unique_ptr<GivenRadio>> GivenRadio::open(EventLoop& loop, const GivenSockets& given,
-                                                     double stream_mbps) {
+                                                     double stream_mbps, const std::string& interface) {
   if (given.payload_bytes_max < wire::kDatagramBytesMax)
     return fail("the radio's largest payload is {} bytes, and our datagrams need {}", given.payload_bytes_max,
                 wire::kDatagramBytesMax);
-  Result<Flow> video = open_flow(loop, given.video, "video_socket", stream_mbps);
+  Result<Flow> video = open_flow(loop, given.video, "video_socket", interface, stream_mbps);
   if (!video) return fail(video.error());
-  Result<Flow> messages = open_flow(loop, given.messages, "message_socket", 0);
+  Result<Flow> messages = open_flow(loop, given.messages, "message_socket", interface, 0);
   if (!messages) return fail(messages.error());
   auto listener = copy_of(given.receiving, "receive_socket").and_then([](Descriptor copy) {
     return UdpSocket::adopt(std::move(copy));

@@ -12,7 +12,7 @@ class GivenRadio final : public DirectLink {
  public:
   // On copies of the descriptors.
   static Result<std::unique_ptr<GivenRadio>> open(EventLoop& loop, const GivenSockets& given,
-                                                  double stream_mbps);
+                                                  double stream_mbps, const std::string& interface = "");
 
   int descriptor() const override { return listener_->descriptor(); }
   Batch receive() override { return listener_->receive(); }
@@ -35,7 +35,7 @@ class GivenRadio final : public DirectLink {
   };
 
   GivenRadio() = default;
-  static Result<Flow> open_flow(EventLoop& loop, int socket, std::string_view name, double stream_mbps);
+  static Result<Flow> open_flow(EventLoop& loop, int socket, std::string_view name, const std::string& interface, double stream_mbps);
 
   Flow video_;
   Flow messages_;
