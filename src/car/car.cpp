@@ -63,11 +63,18 @@ struct Car::Parts {
     return watch == nullptr ? nullptr : watch->receiver();
   }
 
+  // A sender that is waiting for a receiver names any relay that is open.
+  void note_serving(StreamId stream, const PathStatus& path) {
+    if (path.relay && path.state != PathState::kWaiting) usage.note_serving(stream, *path.relay);
+  }
+
   // A frame that waited for its first receiver goes out later than it was given.
-  void count_stream_bytes() {
+  void count_stream_bytes(Instant now) {
     const uint64_t sent = context.counters[Counter::kStreamBytes];
-    if (sender && sent > stream_bytes_counted)
+    if (sender && sent > stream_bytes_counted) {
+      if (sender->receiver_count() > 0) note_serving(sender->stream(), sender->path().status(now));
       usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted});
+    }
     stream_bytes_counted = sent;
   }
 
@@ -76,6 +83,7 @@ struct Car::Parts {
     watch.tick(now);
     waits.note_tick(watch.sender(), watch.next_wakeup(), now);
     const Receiver* receiver = watch.receiver();
+    if (receiver != nullptr) note_serving(receiver->stream(), receiver->path().status(now));
     if (receiver != nullptr)
       waits.note_joined(watch.sender(), receiver->stream(), receiver->newest_frame(), receiver->ended(),
                         receiver->last_heard(), now);
@@ -146,7 +154,7 @@ struct Car::Parts {
       end_stream(now);
     usage.advance(now);
     open_stream().send_piece(piece, index, now);
-    count_stream_bytes();
+    count_stream_bytes(now);
     // No timer wakes a thin sender.
     if (sender->path().thin()) tick_depositor(now);
   }
@@ -351,7 +359,7 @@ void Car::note_waiting_video(size_t bytes, Instant now) {
   Parts& parts = *parts_;
   if (!parts.sender) return;
   parts.through_channel(now, [&] { parts.sender->note_waiting_video(bytes, now); });
-  parts.count_stream_bytes();
+  parts.count_stream_bytes(now);
 }
 
 bool Car::key_wanted(Instant now) const {
@@ -504,7 +512,7 @@ void Car::tick(Instant now) {
   parts.link.tick(now);
   parts.through_channel(now, [&] {
     if (parts.sender) parts.sender->tick(now);
-    parts.count_stream_bytes();
+    parts.count_stream_bytes(now);
     for (Watch& watch : parts.watches) parts.tick_watch(watch, now);
     parts.tick_depositor(now);
   });

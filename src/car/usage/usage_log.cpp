@@ -50,6 +50,12 @@ EntryKey relays(const EntryKey& own, WriterId session) {
   return {own.car, own.stream, own.site, Side::kRelay, session};
 }
 
+void put_first(std::deque<std::pair<StreamId, SiteId>>& sites, StreamId stream, SiteId site) {
+  std::erase_if(sites, [&](const auto& each) { return same_stream(each.first, stream); });
+  if (sites.size() == kStreamsKept) sites.pop_back();
+  sites.emplace_front(stream, site);
+}
+
 }  // namespace
 
 UsageLog::UsageLog(Context& context) : context_(context) {
@@ -68,6 +74,14 @@ void UsageLog::restore(const std::vector<LedgerEntry>& entries) {
         totals.video.*count = std::max(totals.video.*count, entry.video.*count);
     }
   }
+}
+
+void UsageLog::set_home(SiteId site) {
+  if (std::exchange(home_, site) != site) served_at_.clear();
+}
+
+void UsageLog::note_serving(StreamId stream, SiteId site) {
+  if (std::ranges::find(served_at_, std::pair(stream, site)) == served_at_.end()) put_first(served_at_, stream, site);
 }
 
 void UsageLog::advance(Instant now) {
@@ -163,8 +177,8 @@ void UsageLog::count_video(StreamId stream, const Video& video) {
 
 void UsageLog::file_video(StreamId stream, const Video& video) {
   const auto last =
-      std::ranges::find_if(reported_to_, [&](const auto& each) { return same_stream(each.first, stream); });
-  const SiteId site = last == reported_to_.end() ? home_ : last->second;
+      std::ranges::find_if(served_at_, [&](const auto& each) { return same_stream(each.first, stream); });
+  const SiteId site = last == served_at_.end() ? home_ : last->second;
   const EntryKey key = key_of(on_day(stream, today()), site);
   const bool own_leg = totals_.size() < kTotalsWithVideoMax || find(key) != nullptr;
   add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), site), .video = video});
@@ -299,9 +313,7 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
   }
 
   const wire::ReportEntry& first = report.entries.front();
-  std::erase_if(reported_to_, [&](const auto& each) { return same_stream(each.first, first.stream); });
-  if (reported_to_.size() == kStreamsKept) reported_to_.pop_back();
-  reported_to_.emplace_front(first.stream, first.site);
+  put_first(reported_to_, first.stream, first.site);
 }
 
 void UsageLog::add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const {

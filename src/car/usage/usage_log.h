@@ -16,7 +16,7 @@ class UsageLog {
  public:
   explicit UsageLog(Context& context);
 
-  void set_home(SiteId site) { home_ = site; }
+  void set_home(SiteId site);
   void advance(Instant now);  // before anything else that happens at that time
 
   // The day to name in a datagram. It is kNoDay while the date is unknown.
@@ -33,7 +33,8 @@ class UsageLog {
   uint64_t count_received(const wire::CellularDatagram& parsed, size_t datagram_bytes, WriterId session,
                           std::optional<uint64_t> relays_count);
 
-  // It is filed under the site to which that stream last reported.
+  // Video is filed under the site that last carried its stream's repair path, or else under the car's own.
+  void note_serving(StreamId stream, SiteId site);
   void count_video(StreamId stream, const Video& video);
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
@@ -125,6 +126,7 @@ class UsageLog {
   RelayCounts relay_counts_;
   std::deque<Sent> reports_;                             // sent, and perhaps yet to be acknowledged
   std::deque<std::pair<StreamId, SiteId>> reported_to_;  // of the last few streams, the newest first
+  std::deque<std::pair<StreamId, SiteId>> served_at_;    // likewise
   CarStanding standing_saved_;
   Instant standing_saved_at_ = kLongAgo;
   wire::ReportNumber report_number_ = 0;
