@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "media/sources/frame_generator.h"
+#include "node/car/links/direct_link.h"
 #include "wire/fleet.h"
 
 namespace sidelink::node {
@@ -28,8 +29,12 @@ struct StallingPort : Port {
 
   int descriptor() const override { return -1; }
   void send(const Address&, ByteView bytes, Instant) override {
-    sent.emplace_back(bytes.begin(), bytes.end());
+    if (video_goes_to != nullptr && video_bytes_in(bytes) > 0)
+      *video_goes_to += video_bytes_in(bytes);
+    else
+      sent.emplace_back(bytes.begin(), bytes.end());
   }
+  Unaired take_unaired() override { return {std::exchange(dropped_bytes, 0), false, stuck_bytes}; }
   void flush() override {}
 
   Batch receive() override {
@@ -48,6 +53,9 @@ struct StallingPort : Port {
   HandClock& clock;
   std::deque<std::pair<Instant, Bytes>> waiting;
   std::vector<Bytes> sent;
+  size_t dropped_bytes = 0;
+  size_t stuck_bytes = 0;
+  size_t* video_goes_to = nullptr;  // one of those, and not the air
   Duration stall{};
   Bytes held;
   Arrival arrival;
@@ -166,6 +174,36 @@ TEST_F(SendingProcess, TellsOfANeedForAKeyFrameWithoutWaitingForTheNextFrame) {
   receiver.note_decode_failed(CarId{1});
   run(3ms);
   EXPECT_TRUE(sender.key_wanted());
+}
+
+TEST_F(SendingProcess, AndItsViewerSpendNothingUntilVideoHasLeftTheRadio) {
+  const wire::Site site{.key = fleet_.issue(wire::Role::kRelay, 0, entropy_).credential.exchange_key};
+  const auto with_relay = [&](uint32_t id) {
+    car::Config config = config_of(id);
+    config.city = std::make_shared<wire::City>(wire::City{.sites = {site}, .trust = fleet_.trust()});
+    return config;
+  };
+  CarProcess sender(loop_, clock_, {direct_, {Address{}}, cellular_}, with_relay(1), [](const ReceivedFrame&) {});
+  car::Car receiver(with_relay(2), entropy_, clock_.wall(), clock_.time);
+  const auto stream = [&](size_t* video_goes_to) {
+    direct_.video_goes_to = video_goes_to;
+    for (int frame = 0; frame < 15; ++frame) {
+      ASSERT_TRUE(sender.send_frame(*camera_.next(clock_.time, {})));
+      for (const Instant end = clock_.time + 33ms; clock_.time < end;) step(receiver, clock_.time, sender);
+    }
+  };
+  for (car::Car* car : {&sender.change(), &receiver}) car->set_site(site.id, clock_.time);
+  sender.change().start_streaming(camera_.info());
+  ASSERT_TRUE(receiver.watch(CarId{1}, clock_.time));
+  stream(&direct_.stuck_bytes);
+  ASSERT_GT(direct_.stuck_bytes, 0);
+  direct_.dropped_bytes = std::exchange(direct_.stuck_bytes, 0);
+  stream(&direct_.dropped_bytes);
+  EXPECT_EQ(cellular_.sent.size() + receiver.output().cellular.size(), 0);
+  EXPECT_EQ(sender.core().counters()[car::Counter::kStreamBytes], 0);
+  stream(nullptr);
+  EXPECT_GT(cellular_.sent.size(), 0);
+  EXPECT_GT(sender.core().counters()[car::Counter::kStreamBytes], 0);
 }
 
 TEST(CarProcess, NeverTakesItsOwnStallForLoss) {

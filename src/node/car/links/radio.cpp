@@ -146,7 +146,7 @@ bool Radio::hand_over(Lane& lane, const Waiting& datagram) {
   const bool refused = !socket.unsent().empty();
   lane.dead = !socket.is_up() || (refused && !socket.queue_was_full());
   if (refused) settle(lane, datagram.number, false);
-  lane.sent_bytes += datagram.size();
+  lane.sent_bytes += datagram.bytes.size();
   return true;
 }
 
