@@ -344,6 +344,23 @@ TEST(VideoRule, FramesBeforeTheFirstOfferThatWasHeardAreOwed) {
   EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
 }
 
+TEST(VideoRule, AStallMayAddOnlyThePicturesThatTheCameraDroppedInIt) {
+  Drive drive(20s);
+  drive.add(CarFault{at(2s), kSender, CarTrouble::kStalled, at(8s)});
+  drive.add(CarFault{at(20s), kSender, CarTrouble::kStalled, at(23s)});
+  Captured late = drive.all<Captured>().back();
+  late.at = at(25s);
+  ++late.number;
+  const uint64_t frames = drive.all<Captured>().size();
+  drive.add(late);
+  drive.add(Watching{at(24s), kReceiver, kSender, false});
+  const uint64_t most = frames + frames / 100 + 60 + static_cast<uint64_t>(3 * drive.run.groups[0].fps);
+  LedgerVideo& video = drive.add(LedgerVideo{at(30s), kSender, most - 1, frames, 0, frames * 10'000});
+  EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));
+  video.due = most + 1;
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+}
+
 TEST(VideoRule, AHaltedSenderMayAddOnlyTheFramesOfItsHalt) {
   Drive drive(20s);
   const uint64_t frames = drive.all<Captured>().size();

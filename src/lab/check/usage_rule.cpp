@@ -162,6 +162,26 @@ bool is_before_an_offer(const Frame& frame, Instant asked, std::span<const Direc
   return before.stream == (*next)->stream && (*next)->at - before.at < kInRangeFor;
 }
 
+// A camera drops the pictures that a stalled car does not fetch, so the meter has no record of them.
+Duration time_without_captures_in_stalls(const Convoy& convoy, CarId sender, Instant from, Instant until) {
+  const Duration period = from_seconds(1 / convoy.group().fps);
+  Duration time{};
+  std::optional<Instant> due;
+  for (const Captured& next : convoy.all<Captured>()) {
+    if (next.car != sender) continue;
+    const Instant first = std::max(from, std::exchange(due, next.at + period).value_or(next.at));
+    const Instant last = std::min(until, next.at);
+    if (last - first < period / 2) continue;
+    Duration stalled{};
+    for (const CarFault& fault : convoy.all<CarFault>()) {
+      if (fault.car == sender && fault.trouble == CarTrouble::kStalled)
+        stalled += std::max(std::min(fault.until, last) - std::max(fault.at, first), 0us);
+    }
+    time += std::min(stalled, last - first);
+  }
+  return time;
+}
+
 // A viewer counts the time that it has asked for. It cannot tell a sender that has halted from one that is
 // not heard, and while it is paused itself it cannot stop asking.
 uint64_t frames_asked_in_vain(const Convoy& convoy) {
@@ -173,6 +193,7 @@ uint64_t frames_asked_in_vain(const Convoy& convoy) {
     asked.erase({watching.car, watching.sender});
     time +=
         std::min(running_from(convoy, watching.car, watching.at), watching.at + kInRangeFor) - watching.at;
+    time += time_without_captures_in_stalls(convoy, watching.sender, from, watching.at);
     for (const CarFault& fault : convoy.all<CarFault>()) {
       if (fault.car == watching.sender &&
           (fault.trouble == CarTrouble::kKilled || fault.trouble == CarTrouble::kPaused))
