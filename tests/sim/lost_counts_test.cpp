@@ -331,6 +331,15 @@ TEST(FramesDue, IncludeThoseOfAViewersOwnPauseHoweverLong) {
   }
 }
 
+TEST(FramesDue, CountOnceIfTheViewerIsPausedAsItJoins) {
+  for (int at_ms = 2; at_ms < 40; at_ms += 2) {
+    const std::string pause =
+        fmt::format(R"({{at_s = {}, do = "pause_car", convoy = 0, car = 1, for_s = 0.8}},)", at_ms / 1e3);
+    const auto [one, other] = frames_due("session_s = [60, 60], idle_s = [1, 1]", pause, 2);
+    EXPECT_NEAR(one, other, 3) << at_ms;
+  }
+}
+
 TEST(FramesDue, AreNoneWhileBothCarsSleep) {
   EXPECT_LT(frames_due("session_s = [60, 60], idle_s = [1, 1]", pause_of(0, 40) + pause_of(1, 40), 48).first,
             30 * 9);
