@@ -87,14 +87,13 @@ struct Car::Parts {
     if (receiver != nullptr) {
       note_serving(receiver->stream(), receiver->path().status(now));
       const FrameNumber newest = receiver->newest_frame();
-      waits.note_joined(watch.sender(), receiver->stream(), handed.empty() ? newest : handed.front().number, newest,
-                        receiver->ended(), receiver->last_heard(), now);
+      waits.note_joined(watch.sender(), receiver->stream(), handed.empty() ? newest : handed.front().number,
+                        newest, receiver->ended(), receiver->last_heard(), now);
     }
     if (receiver != nullptr && frames.wants_circumstances(watch.sender(), now))
       frames.note_circumstances(watch.sender(), receiver->circumstances(now), now);
     if (receiver != nullptr && !receiver->needed_a_repair()) frames.note_repairs_needless(watch.sender());
-    for (const ReceivedFrame& frame : handed)
-      frames.note_handed_over(frame, now);
+    for (const ReceivedFrame& frame : handed) frames.note_handed_over(frame, now);
     receiver != nullptr ? frames.note_newest(watch.sender(), receiver->stream(), receiver->newest_frame())
                         : frames.note_silent(watch.sender());
   }
@@ -196,7 +195,8 @@ struct Car::Parts {
     const wire::Offer& offer = offers.find(*car)->offer;
     // After a pause, a stream's last frames and the next stream's offer may be read with no tick between.
     if (const Receiver* old = watch->receiver(); old != nullptr && old->stream() != offer.stream) {
-      waits.note_joined(*car, old->stream(), old->newest_frame(), old->newest_frame(), old->ended(), old->last_heard(), arrived);
+      waits.note_joined(*car, old->stream(), old->newest_frame(), old->newest_frame(), old->ended(),
+                        old->last_heard(), arrived);
       frames.note_newest(*car, old->stream(), old->newest_frame());
     }
     waits.note_offer(*car, offer, arrived);

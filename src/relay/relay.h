@@ -51,8 +51,8 @@ class Relay {
   // Tells cars to go elsewhere, and serves them until they have.
   void drain(Instant now);
   bool drained(Instant now) const;
-  // From now on it neither hears cars nor sends to them. All that it has counted goes to output(), and so does
-  // each later note_left().
+  // From now on it neither hears cars nor sends to them. All that it has counted goes to output(), and so
+  // does each later note_left().
   void end_intake(Instant now);
 
   void note_peers_time(SiteId site, WallTime time, Instant now);

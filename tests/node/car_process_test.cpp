@@ -183,7 +183,8 @@ TEST_F(SendingProcess, AndItsViewerSpendNothingUntilVideoHasLeftTheRadio) {
     config.city = std::make_shared<wire::City>(wire::City{.sites = {site}, .trust = fleet_.trust()});
     return config;
   };
-  CarProcess sender(loop_, clock_, {direct_, {Address{}}, cellular_}, with_relay(1), [](const ReceivedFrame&) {});
+  CarProcess sender(loop_, clock_, {direct_, {Address{}}, cellular_}, with_relay(1),
+                    [](const ReceivedFrame&) {});
   car::Car receiver(with_relay(2), entropy_, clock_.wall(), clock_.time);
   const auto stream = [&](size_t* video_goes_to) {
     direct_.video_goes_to = video_goes_to;

@@ -53,7 +53,8 @@ class HeldSockets : public testing::Test {
       ASSERT_EQ(connect(socket.get(), &all.any, size), 0);
     }
     const auto radio =
-        GivenRadio::open(loop_, {sockets[0].get(), sockets[1].get(), sockets[2].get(), 1452}, 4, named).value();
+        GivenRadio::open(loop_, {sockets[0].get(), sockets[1].get(), sockets[2].get(), 1452}, 4, named)
+            .value();
     radio->send({}, Bytes(10), kNever);
     radio->flush();
   }

@@ -278,11 +278,11 @@ TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfAQueue) {
 }
 
 constexpr const char* kMakeItAPort =
-      "ip link add both up type bridge mcast_snooping 0 && ip address flush dev modem && ip link set modem "
-      "master both &&"
-      "for a in 10.0.0.2/24 fd00::2/64; do ip address add $a dev both nodad; done &&"
-      "for a in 10.0.0.1 fd00::1; do ip neigh add $a lladdr 2:0:0:0:0:1 dev both; ip route replace default "
-      "via $a dev both; done";
+    "ip link add both up type bridge mcast_snooping 0 && ip address flush dev modem && ip link set modem "
+    "master both &&"
+    "for a in 10.0.0.2/24 fd00::2/64; do ip address add $a dev both nodad; done &&"
+    "for a in 10.0.0.1 fd00::1; do ip neigh add $a lladdr 2:0:0:0:0:1 dev both; ip route replace default "
+    "via $a dev both; done";
 
 TEST_P(Outflows, LeaveOutWhatAPortsQueueRefusesThoughItsBridgeSaysNothing) {
   shell(kMakeItAPort);
@@ -445,7 +445,8 @@ TEST_P(Outflows, TellTwoViewersCopiesOfARepairApart) {
   EXPECT_THAT(settled(), ElementsAre(1, 2, 4));
 }
 
-// In newer kernels, a core that finds the queue busy leaves its datagram to another, and is told of no refusal.
+// In newer kernels, a core that finds the queue busy leaves its datagram to another, and is told of no
+// refusal.
 TEST_P(Outflows, OfManyThreadsLeaveOutWhatAFullQueueDrops) {
   relay_->receive();
   ASSERT_TRUE(queue_behind("rate 2mbit burst 1500", "pfifo limit 10"));

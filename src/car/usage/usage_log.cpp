@@ -81,7 +81,8 @@ void UsageLog::set_home(SiteId site) {
 }
 
 void UsageLog::note_serving(StreamId stream, SiteId site) {
-  if (std::ranges::find(served_at_, std::pair(stream, site)) == served_at_.end()) put_first(served_at_, stream, site);
+  if (std::ranges::find(served_at_, std::pair(stream, site)) == served_at_.end())
+    put_first(served_at_, stream, site);
 }
 
 void UsageLog::advance(Instant now) {

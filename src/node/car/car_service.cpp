@@ -54,7 +54,8 @@ Result<std::unique_ptr<Screen>> open_output(const OutputConfig& config, const st
 
 Result<std::unique_ptr<DirectLink>> open_direct(EventLoop& loop, const CarConfig& config) {
   const double stream_mbps = config.video.encoder.bitrate_mbps;
-  if (config.given_sockets) return GivenRadio::open(loop, *config.given_sockets, stream_mbps, config.direct.interface);
+  if (config.given_sockets)
+    return GivenRadio::open(loop, *config.given_sockets, stream_mbps, config.direct.interface);
   return Radio::open(loop, config.direct, config.direct_to, stream_mbps);
 }
 

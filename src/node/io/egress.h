@@ -13,7 +13,8 @@ namespace sidelink::node {
 
 class Egress {
  public:
-  using Place = std::shared_ptr<const Hop>;  // each copy stands for one datagram that waits for that neighbour
+  using Place =
+      std::shared_ptr<const Hop>;  // each copy stands for one datagram that waits for that neighbour
 
   static std::shared_ptr<Egress> of_this_thread();  // each network namespace has its own
 

@@ -28,13 +28,14 @@ Fingerprint::Fingerprint(ByteView datagram) : size_(datagram.size()) {
 Fingerprint::Match Fingerprint::match(ByteView stamp, const Address& to) const {
   constexpr size_t kHeadEndsBy = 192;
   if (empty() || stamp.size() <= kIpv4HeaderBytes) return Match::kNone;
-  const uint8_t* const begins = find(head_, stamp.first(std::min(stamp.size(), kHeadEndsBy)).subspan(kIpv4HeaderBytes));
+  const uint8_t* const begins =
+      find(head_, stamp.first(std::min(stamp.size(), kHeadEndsBy)).subspan(kIpv4HeaderBytes));
   if (begins == nullptr) return Match::kNone;
   const ByteView headers = stamp.first(begins - stamp.data());
   if (const ByteView body = stamp.subspan(headers.size()); body.size() >= size_)
     return std::ranges::equal(body.first(size_).last(tail_.size()), tail_) ? Match::kSure : Match::kNone;
-  const bool goes_there =
-      ByteReader(headers.last(kPortBeforeEnd)).get<uint16_t>() == to.port && find(ip_of(to), headers) != nullptr;
+  const bool goes_there = ByteReader(headers.last(kPortBeforeEnd)).get<uint16_t>() == to.port &&
+                          find(ip_of(to), headers) != nullptr;
   return goes_there ? Match::kSure : Match::kBeginning;
 }
 

@@ -33,7 +33,8 @@ void LinkQueue::read_drivers_drops() {
   for (const unsigned link : below_) count_drops({link, 0}, state_of(link).sends_dropped);
 }
 
-// A VLAN, a bond or a modem's channel uses the queues of the links below it. A root counts its children's drops.
+// A VLAN, a bond or a modem's channel uses the queues of the links below it. A root counts its children's
+// drops.
 LinkQueue::Reading LinkQueue::read() {
   const std::scoped_lock lock(mutex_);
   if (below_.empty()) below_ = Links::read_layout().value_or(Links()).below(interface_);
@@ -72,7 +73,8 @@ bool LinkQueue::note_changed(unsigned interface, Instant now) {
   const std::scoped_lock lock(mutex_);
   if (interface != 0 && !below_.empty() && !below_.contains(interface)) return false;
   below_.clear();
-  std::erase_if(drops_, [](const auto& each) { return each.first.second != 0; });  // a new queue counts from 0
+  std::erase_if(drops_,
+                [](const auto& each) { return each.first.second != 0; });  // a new queue counts from 0
   changed_by_ = std::max(changed_by_, now);
   return true;
 }
@@ -82,7 +84,9 @@ bool LinkQueue::stamps_all(Instant now) const {
   return omitted == kLongAgo || (now >= omitted + kOmissionKeptFor && stamped_at_.load() > omitted);
 }
 
-bool LinkQueue::weighs_omissions(Instant now) const { return now >= omitted_at_.load() + kOmissionProvedEvery; }
+bool LinkQueue::weighs_omissions(Instant now) const {
+  return now >= omitted_at_.load() + kOmissionProvedEvery;
+}
 
 bool LinkQueue::explains_missing_stamp(Instant sent, Instant now) {
   if (!weighs_omissions(now)) return false;

@@ -1,6 +1,6 @@
-// What this process knows of one link's queues, and of those of every link below it: what they have dropped, by
-// the kernel's own counts, and whether the driver stamps all that it sends. All counted sockets share it, from
-// any thread.
+// What this process knows of one link's queues, and of those of every link below it: what they have dropped,
+// by the kernel's own counts, and whether the driver stamps all that it sends. All counted sockets share it,
+// from any thread.
 #pragma once
 
 #include <atomic>
@@ -22,7 +22,7 @@ class LinkQueue {
     bool is_below = false;         // some queue is another link's, whose refusals may not be passed up
     size_t queued = 0;             // packets, of any program's
     uint32_t sent = 0;             // likewise
-    std::vector<int> roots;  // each queue's interface
+    std::vector<int> roots;        // each queue's interface
   };
 
   explicit LinkQueue(unsigned interface) : interface_(interface) {}
@@ -35,10 +35,11 @@ class LinkQueue {
   void note_stamp(Instant now) { stamped_at_ = now; }
 
   bool has_stamped() const { return stamped_at_.load() != kLongAgo; }
-  bool stamps_all(Instant now) const;      // as far as is known
+  bool stamps_all(Instant now) const;        // as far as is known
   bool weighs_omissions(Instant now) const;  // if so, read() must come before explains_missing_stamp()
   // For a datagram that the kernel let go of with no transmit stamp. It was dropped if the kernel has since
-  // counted a drop that no other datagram accounts for. If it has counted none at all, the driver omits stamps.
+  // counted a drop that no other datagram accounts for. If it has counted none at all, the driver omits
+  // stamps.
   bool explains_missing_stamp(Instant sent, Instant now);
 
   std::atomic<size_t> held = 0;  // of this process's datagrams, while the link is paced
@@ -55,7 +56,8 @@ class LinkQueue {
   std::atomic<Instant> omitted_at_ = kLongAgo;
   std::mutex mutex_;  // for the rest
   std::set<unsigned> below_;
-  std::map<std::pair<unsigned, uint32_t>, uint32_t> drops_;  // by interface and parent, which is 0 for a driver
+  std::map<std::pair<unsigned, uint32_t>, uint32_t>
+      drops_;  // by interface and parent, which is 0 for a driver
   bool was_read_ = false;
   size_t unclaimed_drops_ = 0;
   Instant dropped_by_ = kLongAgo;  // the last drop was no later

@@ -117,7 +117,9 @@ void Outflow::end_wait(const Hop& hop, bool dropped) {
 
 QueueShare& Outflow::link(const Hop& hop) {
   const auto known = links_.find(hop.interface);
-  return (known != links_.end() ? known : links_.try_emplace(hop.interface, egress_->link(hop.interface)).first)->second;
+  return (known != links_.end() ? known
+                                : links_.try_emplace(hop.interface, egress_->link(hop.interface)).first)
+      ->second;
 }
 
 void Outflow::dequeue(const Datagram& datagram, bool left) {
@@ -208,7 +210,8 @@ void Outflow::read_errors(const Descriptor& socket) {
     }
     count = recvmmsg(socket.get(), errors.data(), kBatch, MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
     for (int i = 0; i < count && stamps_.size() < kStampsMax; ++i)
-      stamps_.emplace_back(packets[i].begin(), packets[i].begin() + std::min<size_t>(errors[i].msg_len, kStampBytesMax));
+      stamps_.emplace_back(packets[i].begin(),
+                           packets[i].begin() + std::min<size_t>(errors[i].msg_len, kStampBytesMax));
   }
 }
 

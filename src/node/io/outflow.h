@@ -30,9 +30,9 @@ class Outflow {
     Instant sent;
     Hop hop;
     std::optional<Fate::Part> part;
-    Fingerprint print;  // empty unless a stamp was asked for
-    size_t count = 1;  // of a run that was sent as one, whose tickets follow each other
-    Instant entered;  // its link
+    Fingerprint print;    // empty unless a stamp was asked for
+    size_t count = 1;     // of a run that was sent as one, whose tickets follow each other
+    Instant entered;      // its link
     bool queued = false;  // which then had a queue
     bool stamped = false;
     bool overtaken = false;  // a later one has its stamp
@@ -93,7 +93,7 @@ class Outflow {
   size_t stamps_unread_ = 0;
   std::shared_ptr<Egress> egress_ = Egress::of_this_thread();
   std::map<unsigned, QueueShare> links_;
-  absl::flat_hash_map<unsigned, bool> carriers_;  // as of this review
+  absl::flat_hash_map<unsigned, bool> carriers_;      // as of this review
   PrefetchMap<std::array<uint8_t, 16>, Exit> exits_;  // by destination
   Instant exits_since_ = kLongAgo;
   absl::flat_hash_map<unsigned, size_t> mtus_;
@@ -102,7 +102,7 @@ class Outflow {
   std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
   size_t queue_bytes_ = 0;
   std::vector<Bytes> stamps_;  // each is a copy of its packet
-  uint32_t overflows_ = 0;  // of a socket without an outlet, such as a maker's, which lose stamps too
+  uint32_t overflows_ = 0;     // of a socket without an outlet, such as a maker's, which lose stamps too
   Instant overflowed_by_ = kLongAgo;
   std::vector<Fate> fates_;
   Instant asked_at_ = kLongAgo;

@@ -94,8 +94,8 @@ class Port {
   virtual void take_fates(std::vector<Fate>& /*out*/) {}  // appends those that have become known
   // What a radio knows that it did not send.
   struct Unaired {
-    size_t video_bytes = 0;  // to any peer, since the last call
-    bool dead = false;       // the kernel refuses all that it is given, or has no link for it
+    size_t video_bytes = 0;               // to any peer, since the last call
+    bool dead = false;                    // the kernel refuses all that it is given, or has no link for it
     std::optional<size_t> waiting_bytes;  // of video that may yet leave. None if to be sent is to leave
   };
   virtual Unaired take_unaired() { return {}; }

@@ -15,7 +15,9 @@ constexpr Duration kRateOver = 20ms;
 }  // namespace
 
 // The sockets that already have that queue may not have read their news for long.
-QueueShare::QueueShare(std::shared_ptr<LinkQueue> queue) : queue_(std::move(queue)) { queue_->forget_layout(); }
+QueueShare::QueueShare(std::shared_ptr<LinkQueue> queue) : queue_(std::move(queue)) {
+  queue_->forget_layout();
+}
 
 void QueueShare::tell_held() {
   if (const size_t held = is_paced() ? held_ : 0; held != held_told_)
@@ -65,8 +67,9 @@ void QueueShare::note_changed(unsigned interface, Instant now) {
 
 size_t QueueShare::never_sent_by(ByteView deleted, Instant now) const {
   const netlink::Message<tcmsg> queue(deleted);
-  if (queue_->stamps_all(now) || reading_.roots.size() != 1 || queue.head.tcm_ifindex != reading_.roots.front() ||
-      queue.head.tcm_parent != TC_H_ROOT || !queue.has(TCA_STATS))
+  if (queue_->stamps_all(now) || reading_.roots.size() != 1 ||
+      queue.head.tcm_ifindex != reading_.roots.front() || queue.head.tcm_parent != TC_H_ROOT ||
+      !queue.has(TCA_STATS))
     return 0;
   const uint32_t sent = netlink::head_of<tc_stats>(queue[TCA_STATS]).packets - sent_before_;
   return entered_ - std::min<size_t>(entered_, sent);

@@ -182,8 +182,10 @@ LinkState state_of(unsigned interface) {
   } question{{sizeof question, RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = static_cast<int>(interface)}};
   std::array<uint8_t, 16 << 10> bytes;
   const netlink::Message<ifinfomsg> said(netlink::ask(netlink::open(), question.header, bytes));
-  return {(said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
-          netlink::head_of<uint32_t>(said[IFLA_MTU]), netlink::head_of<uint32_t>(netlink::after(said[IFLA_STATS], offsetof(rtnl_link_stats, tx_dropped)))};
+  return {
+      (said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
+      netlink::head_of<uint32_t>(said[IFLA_MTU]),
+      netlink::head_of<uint32_t>(netlink::after(said[IFLA_STATS], offsetof(rtnl_link_stats, tx_dropped)))};
 }
 
 uint64_t fragments_taken() {

@@ -177,7 +177,8 @@ const Result<unsigned>& UdpSocket::way_to(const Address& to, Instant now) {
   Way& way = ways_[to.ip];
   if (now - way.found < kWayKeptFor) return way.interface;
   way.found = now;
-  return way.interface = way_off_cellular(to, local_).and_then([&](unsigned link) { return hold_to(link, to, way); });
+  return way.interface =
+             way_off_cellular(to, local_).and_then([&](unsigned link) { return hold_to(link, to, way); });
 }
 
 Result<unsigned> UdpSocket::hold_to(unsigned link, const Address& to, Way& way) {
@@ -301,13 +302,7 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
     const Fingerprint print(ByteView(queued_bytes_).subspan(each.offset, batch.stamped[i] ? each.size : 0));
     const size_t bytes = part ? part->bytes : batch.vectors[i].iov_len;
     if (outflow_)
-      outflow_->note_taken({each.ticket,
-                            each.to,
-                            bytes,
-                            now,
-                            each.exit.hop,
-                            part,
-                            print,
+      outflow_->note_taken({each.ticket, each.to, bytes, now, each.exit.hop, part, print,
                             batch.starts[i + 1] - batch.starts[i]});
   }
   if (sent > 0) {

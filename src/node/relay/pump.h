@@ -41,7 +41,7 @@ class Pump {
   Duration waited() const { return waited_; }  // the last datagram, if more were behind it
   void feed(const Arrival& arrival);
   void transmit();
-  void settle();          // counts the downlinks that have left
+  void settle();  // counts the downlinks that have left
   bool is_settled() const { return relay_.output().sends.empty() && !tickets_.any_open(); }
   Instant follow_port();  // when to call settle() and this again
 

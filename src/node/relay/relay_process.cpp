@@ -100,8 +100,7 @@ Instant RelayProcess::cycle() {
   pump_->settle();
   const Instant port_due = pump_->follow_port();
   if (workers_) workers_->inform();
-  const Instant next =
-      std::min({core_->next_wakeup(), pump_->now() + kSleepMax, port_due, follow_stop()});
+  const Instant next = std::min({core_->next_wakeup(), pump_->now() + kSleepMax, port_due, follow_stop()});
   pump_->note_work(clock_.now() - began);
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }

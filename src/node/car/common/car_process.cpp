@@ -122,8 +122,8 @@ Instant CarProcess::cycle() {
 
   if (!drained) return kLongAgo;
   const Duration idle = modem_up_ && !tickets_.any_open() ? kIdleMax : kModemPoll;
-  return clock_.deadline_to_system(
-      std::min({core_.next_wakeup(), radio_due_, now_ + (links_.cellular.keeps_back() ? Port::kKeptPoll : idle)}));
+  return clock_.deadline_to_system(std::min(
+      {core_.next_wakeup(), radio_due_, now_ + (links_.cellular.keeps_back() ? Port::kKeptPoll : idle)}));
 }
 
 bool CarProcess::drain(Port& port, Input input) {

@@ -54,13 +54,15 @@ Result<std::string> hold_to_link(const Descriptor& socket, const Address& to, co
     if (!way) return fail(way.error());
     link = name_of_link(*way);
   }
-  if (option_of(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX) != 0 || bind_to_interface(socket, link)) return link;
+  if (option_of(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX) != 0 || bind_to_interface(socket, link))
+    return link;
   return fail("cannot bind it to interface \"{}\": {}", link, last_error());
 }
 
 }  // namespace
 
-Result<GivenRadio::Flow> GivenRadio::open_flow(EventLoop& loop, int socket, std::string_view name, const std::string& interface, double stream_mbps) {
+Result<GivenRadio::Flow> GivenRadio::open_flow(EventLoop& loop, int socket, std::string_view name,
+                                               const std::string& interface, double stream_mbps) {
   Result<Descriptor> copy = copy_of(socket, name);
   if (!copy) return fail(copy.error());
   SocketAddress peer{};
@@ -110,7 +112,8 @@ void GivenRadio::flush() {
 
 Port::Unaired GivenRadio::take_unaired() {
   const Unaired sent = video_.radio->take_unaired();
-  return {sent.video_bytes + std::exchange(withheld_video_bytes_, 0), sent.dead || !suspended_.empty(), sent.waiting_bytes};
+  return {sent.video_bytes + std::exchange(withheld_video_bytes_, 0), sent.dead || !suspended_.empty(),
+          sent.waiting_bytes};
 }
 
 PortCounters GivenRadio::counters() const {

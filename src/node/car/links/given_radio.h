@@ -35,7 +35,8 @@ class GivenRadio final : public DirectLink {
   };
 
   GivenRadio() = default;
-  static Result<Flow> open_flow(EventLoop& loop, int socket, std::string_view name, const std::string& interface, double stream_mbps);
+  static Result<Flow> open_flow(EventLoop& loop, int socket, std::string_view name,
+                                const std::string& interface, double stream_mbps);
 
   Flow video_;
   Flow messages_;

@@ -82,8 +82,8 @@ void Radio::send(const Address& to, ByteView bytes, Instant send_by) {
     return lane->socket->flush();
   }
   air_.add_copy(lane->number_next, video_bytes_in(bytes));
-  lane->waiting.push_back(
-      {Bytes(bytes.begin(), bytes.end()), std::min(send_by, system_now() + kFrameDeadline), lane->number_next++});
+  lane->waiting.push_back({Bytes(bytes.begin(), bytes.end()),
+                           std::min(send_by, system_now() + kFrameDeadline), lane->number_next++});
   lane->waiting_bytes += bytes.size();
 }
 

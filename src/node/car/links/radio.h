@@ -54,7 +54,7 @@ class Radio final : public DirectLink {
     Duration busy_for{};       // since the rate was last judged
     size_t sent_bytes = 0;     // likewise
     uint64_t number_next = 0;
-    PortCounters judged;       // the socket's, when the link was last judged
+    PortCounters judged;  // the socket's, when the link was last judged
     bool dead = false;
     bool itself = false;  // it leads back to this car, and so never meets the radio
   };
