@@ -9,8 +9,8 @@ in 40 s, of 1,200. Viewers count by time, as the manual says. We first blamed th
 
 That search did find a smaller fault of the cars. A viewer that is paused just as it joins counted the frames of its backlog both by time and by number: 323 for 300.
 
-**Fix.** The checker allows for the time without captures that lies in a measured stall of the sender, and nothing more. Our rerun's records now pass. A viewer takes the
-frames that it counts by number off its time of waiting.
+**Fix.** The checker allows for the time without captures that lies in a measured stall of the sender, and nothing more. Our rerun's records now pass. A viewer's wait ends
+as it reads the welcome, and not at its next tick, so the offers in its backlog no longer prolong it.
 
 **Test.** `VideoRule.AStallMayAddOnlyThePicturesThatTheCameraDroppedInIt` and `FramesDue.CountOnceIfTheViewerIsPausedAsItJoins`.
 

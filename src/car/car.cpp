@@ -78,22 +78,25 @@ struct Car::Parts {
     stream_bytes_counted = sent;
   }
 
+  void note_joined(const Watch& watch, Instant at) {
+    if (const Receiver* receiver = watch.receiver()) {
+      note_serving(receiver->stream(), receiver->path().status(at));
+      waits.note_joined(watch.sender(), receiver->stream(), receiver->newest_frame(), receiver->ended(),
+                        receiver->last_heard(), at);
+    }
+  }
+
   void tick_watch(Watch& watch, Instant now) {
     const size_t handed_before = context.output.frames.size();
     watch.tick(now);
     waits.note_tick(watch.sender(), watch.next_wakeup(), now);
     const Receiver* receiver = watch.receiver();
-    const std::span handed = std::span(context.output.frames).subspan(handed_before);
-    if (receiver != nullptr) {
-      note_serving(receiver->stream(), receiver->path().status(now));
-      const FrameNumber newest = receiver->newest_frame();
-      waits.note_joined(watch.sender(), receiver->stream(), handed.empty() ? newest : handed.front().number,
-                        newest, receiver->ended(), receiver->last_heard(), now);
-    }
+    note_joined(watch, now);
     if (receiver != nullptr && frames.wants_circumstances(watch.sender(), now))
       frames.note_circumstances(watch.sender(), receiver->circumstances(now), now);
     if (receiver != nullptr && !receiver->needed_a_repair()) frames.note_repairs_needless(watch.sender());
-    for (const ReceivedFrame& frame : handed) frames.note_handed_over(frame, now);
+    for (const ReceivedFrame& frame : std::span(context.output.frames).subspan(handed_before))
+      frames.note_handed_over(frame, now);
     receiver != nullptr ? frames.note_newest(watch.sender(), receiver->stream(), receiver->newest_frame())
                         : frames.note_silent(watch.sender());
   }
@@ -195,8 +198,7 @@ struct Car::Parts {
     const wire::Offer& offer = offers.find(*car)->offer;
     // After a pause, a stream's last frames and the next stream's offer may be read with no tick between.
     if (const Receiver* old = watch->receiver(); old != nullptr && old->stream() != offer.stream) {
-      waits.note_joined(*car, old->stream(), old->newest_frame(), old->newest_frame(), old->ended(),
-                        old->last_heard(), arrived);
+      note_joined(*watch, arrived);
       frames.note_newest(*car, old->stream(), old->newest_frame());
     }
     waits.note_offer(*car, offer, arrived);
@@ -482,7 +484,10 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
       [[fallthrough]];
     default:
       for (Watch& watch : watches) {
-        if (watch.on_direct(*parsed, arrived, now)) return;
+        if (!watch.on_direct(*parsed, arrived, now)) continue;
+        // After a pause, offers that follow it may be read with no tick between.
+        if (parsed->kind == wire::Kind::kWelcome) note_joined(watch, arrived);
+        return;
       }
   }
 }

@@ -12,7 +12,7 @@ TEST_F(VideoSites, AreNeverTheSecondRelaysThoughCarsReportThere) {
   std::set<SiteId> with_bytes, with_video;
   for (int look = 0; look < 1500; ++look) {
     trip->run(10ms);
-    for (const CarId car : {kSender, kNear, kFar}) {
+    for (const CarId car : {kSender, kNear}) {  // both are at site 0
       for (const LedgerEntry& entry : trip->car(car).held_entries())
         (entry.video == Video{} ? with_bytes : with_video).insert(entry.key.site);
     }

@@ -168,7 +168,13 @@ TEST(Greetings, NoRepairGoesUnbilledIfAnAnswerIsLostAndItsRelayThenLosesPower) {
 
 // The sender's reports to the relays that can save all leave out its leg at site 4, which cannot.
 TEST(KnownBug, ShortReportsToManyRelaysKeepLeavingOutTheLastLeg) {
-  expect_known_breach_in_search(861000489, "ledger.incomplete");
+  Scenario scenario = random_scenario(861000489);
+  std::string verdict;
+  // About one seed in three shows it, and any change to a report's size changes which.
+  for (scenario.seed = 1; scenario.seed <= 20 && verdict.find("[ledger.incomplete]") == std::string::npos;
+       ++scenario.seed)
+    verdict = judged_run(scenario, 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]"))); });
 }
 
 // The cut that took the sender's answer now takes the greeting.

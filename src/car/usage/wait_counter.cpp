@@ -66,12 +66,11 @@ void WaitCounter::note_offer(CarId sender, const wire::Offer& offer, Instant arr
   wait.excused = {};
 }
 
-void WaitCounter::note_joined(CarId sender, StreamId stream, FrameNumber first, FrameNumber newest,
-                              bool ended, Instant heard, Instant now) {
+void WaitCounter::note_joined(CarId sender, StreamId stream, FrameNumber newest, bool ended, Instant heard,
+                              Instant now) {
   Wait& wait = waits_[sender];
   if (wait.stream != stream) return;
-  if (!wait.newest)
-    count_until(wait, now - std::max<Duration>(kFrameDeadline, wire::ahead(newest, first) * wait.period));
+  if (!wait.newest) count_until(wait, now - kFrameDeadline);
   if (std::exchange(wait.newest, newest) != newest) wait.counted_until = heard;
   // A sender that has stalled says so only afterwards.
   if (ended && heard - wait.counted_until > 2 * kCaptureGapMax) count_until(wait, heard);

@@ -15,10 +15,9 @@ class WaitCounter {
   void note_asking(CarId sender, const wire::Offer* last_offer, Instant now);
   void note_asked_earlier(CarId sender, Duration by);
   void note_offer(CarId sender, const wire::Offer& offer, Instant arrived);
-  // That stream's frames are counted by number, from `first` to `newest`. `ended` is its sender's word. Both
-  // were `heard` long before now, if we have been paused.
-  void note_joined(CarId sender, StreamId stream, FrameNumber first, FrameNumber newest, bool ended,
-                   Instant heard, Instant now);
+  // That stream's frames are counted by number, up to `newest`. `ended` is its sender's word. Both were
+  // `heard` long before now, if we have been paused.
+  void note_joined(CarId sender, StreamId stream, FrameNumber newest, bool ended, Instant heard, Instant now);
   void note_tick(CarId sender, Instant next_due, Instant now);  // one that is overdue shows a pause
   void forget(CarId sender, Instant now);
 
