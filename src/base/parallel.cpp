@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -22,7 +23,16 @@ Result<> for_each_index(size_t count, size_t threads, const std::function<Result
   };
   {
     std::vector<std::jthread> workers;
-    while (workers.size() + 1 < std::min(threads, count)) workers.emplace_back(work_on);
+    const auto add_worker = [&] {
+      try {
+        workers.emplace_back(work_on);
+        return true;
+      } catch (const std::system_error&) {
+        return false;  // under a limit on threads, those that there are do it all
+      }
+    };
+    while (workers.size() + 1 < std::min(threads, count) && add_worker()) {
+    }
     work_on();
   }
   return outcome;

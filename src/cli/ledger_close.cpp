@@ -145,21 +145,38 @@ Result<int> close_and_report(Relays& relays, const Options& options, const std::
       .map([&](int code) { return reported && format.empty() ? kExitOk : code; });
 }
 
-// The time that this machine and a majority of the city's relays have all reached, each by its own clock. So
+// The city file may list many sites that have yet to start. It counts only if no shard answers.
+std::set<SiteId> find_homes(const QueryClient& client, SilentSites& silent) {
+  const Layout layout = client.layout();
+  const AskSite ask = silent.asking_last(client.ask());
+  std::set<SiteId> homes;
+  const auto read = [&](Shard shard) -> Result<std::vector<SiteId>> {
+    return read_closed_days(layout, shard, ask) ? layout.epoch(shard).homes : std::vector<SiteId>();
+  };
+  std::ignore = gather_shards({}, kShardThreads, read, [&](const std::vector<SiteId>& some) {
+    homes.insert(some.begin(), some.end());
+  });
+  if (homes.empty()) homes.insert(layout.sites().begin(), layout.sites().end());
+  return homes;
+}
+
+// The time that this machine and a majority of the ledger's homes have all reached, each by its own clock. So
 // no single clock closes a day that is still running, even if a relay shares it with this machine.
 Result<WallTime> time_by_all(const QueryClient& client, const wire::City& city, SilentSites& silent) {
-  const size_t majority = city.sites.size() / 2 + 1;
+  const std::set<SiteId> homes = find_homes(client, silent);
+  const size_t majority = homes.size() / 2 + 1;
   std::vector<WallTime> times;
   for (int tries = 0; tries < kStatusTries && times.size() < majority; ++tries) {
     times.clear();
     for (const RelayReport& report : ask_all_relays(client, city)) {
       silent.note(report.site, report.status.has_value());
-      if (report.status) times.emplace_back(std::chrono::seconds{report.status->time_s});
+      if (report.status && homes.contains(report.site))
+        times.emplace_back(std::chrono::seconds{report.status->time_s});
     }
   }
   if (times.size() < majority)
     return fail("the ledger cannot be sure of the date: that takes {} of the {} relays, and {} answered",
-                majority, city.sites.size(), times.size());
+                majority, homes.size(), times.size());
   std::ranges::sort(times, std::greater{});
   return std::min(node::Clock().wall(), times[majority - 1]);
 }

@@ -127,7 +127,7 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
       const QueryClient client(*member.city, member.identity);
       std::future<std::string> cut_off;
       if (options.names_sites && !options.car)
-        cut_off = std::async(std::launch::async, name_sites_cut_off, std::cref(member));
+        cut_off = std::async(kAsideIfPossible, name_sites_cut_off, std::cref(member));
       SilentSites silent;
       Result<int> code =
           with_bill(client.layout(), silent.asking_last(client.ask()), witnesses_of(options.city),

@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "ledger/query/read.h"
+
 namespace sidelink::cli {
 namespace {
 
@@ -17,14 +19,18 @@ Result<node::RelayStatus> parse_status(const std::string& text) {
 
 std::vector<RelayReport> ask_all_relays(const ledger::QueryClient& client, const wire::City& city) {
   std::vector<std::future<RelayReport>> asked;
-  asked.reserve(city.sites.size());
-  for (const wire::Site& site : city.sites) {
-    asked.push_back(std::async(std::launch::async, [&client, id = site.id] {
-      return RelayReport{id, client.status(id).and_then(parse_status)};
-    }));
+  for (const std::vector<wire::Site>* sites : {&city.sites, &city.retired}) {
+    for (const wire::Site& site : *sites) {
+      asked.push_back(std::async(ledger::kAsideIfPossible, [&client, id = site.id] {
+        return RelayReport{id, client.status(id).and_then(parse_status)};
+      }));
+    }
   }
   std::vector<RelayReport> reports(asked.size());
   std::ranges::transform(asked, reports.begin(), &std::future<RelayReport>::get);
+  std::erase_if(reports, [&](const RelayReport& report) {
+    return city.find(report.site) == nullptr && !(report.status && report.status->shards > 0);
+  });
   return reports;
 }
 

@@ -15,7 +15,8 @@ struct RelayReport {
   std::string reason() const { return status ? status->trouble : status.error().message; }
 };
 
-// In the city's order. All are asked at once, so that sixty dead relays take no longer than one.
+// In the city's order, and then the retired relays that answer and still have shards.
+// All are asked at once, so that sixty dead relays take no longer than one.
 std::vector<RelayReport> ask_all_relays(const ledger::QueryClient& client, const wire::City& city);
 
 // Whether doing without the missing sites could lose acknowledged entries.

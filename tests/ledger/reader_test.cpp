@@ -2,12 +2,15 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include "ledger/billing/stamps_seen.h"
 #include "ledger/model_city.h"
 #include "ledger/query/losses.h"
 #include "ledger/service/query_client.h"
 #include "ledger/service/query_server.h"
 #include "ledger/service/tls.h"
 #include "ledger/service/voucher.h"
+#include "support/known_bug.h"
+#include "support/scratch_folder.h"
 #include "wire/fleet.h"
 
 namespace sidelink::ledger {
@@ -110,6 +113,18 @@ TEST_F(Reader, CannotWriteWhatNoRelayHas) {
   EXPECT_TRUE(allowed.write_off(site(0), {{site(1)}}));
   EXPECT_TRUE(write_rows(allowed.layout(), shard, std::array{raised}, allowed.ask()));
   EXPECT_EQ(total_for(reader), (Traffic{11, 5}));
+}
+
+struct KnownBugOfReaders : Reader {};
+
+TEST_F(KnownBugOfReaders, OneCanRaiseAnotherMachinesStamp) {
+  const ScratchFolder folder;
+  const QueryClient client(city, writer);
+  StampsSeen seen = StampsSeen::load(folder / "stamps-seen").value();
+  const StampsSeen::Look look = seen.look(client.layout(), 0, client.ask()).value();
+  ASSERT_TRUE(seen.note(client.layout(), look, client.ask()));
+  const std::string answer = post(reader, kQuestionPath, encode(write_of({look.next_stamp.key, 1000})));
+  known_bug([&] { EXPECT_EQ(answer, kOnlyReads); });
 }
 
 TEST_F(Reader, ACommandOf050IsToldWhyItCannotFollowAShard) {

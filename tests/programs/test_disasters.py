@@ -199,3 +199,10 @@ class DisasterTest(ChangingFleet):
                 os.close(folder)
         self.assertEqual(close.returncode, 1)
         self.assertEqual(list(self.folder.glob("archive/*.db")), [])
+
+    def test_commands_go_by_the_homes_while_those_are_retired_and_no_new_site_runs(self) -> None:
+        self.found(sites=1, cars=2)
+        self.sidelink("site", "set", self.list_sites(range(1, 40)))
+        self.assertIn(0, [relay["site"] for relay in self.ask("status")[1]])
+        self.assertIn("site 0 is running", self.sidelink("recover", "--without=0", expect=2))
+        self.sidelink("ledger", "close", date(-3))

@@ -6,9 +6,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <future>
+#include <set>
 
 #include "base/parallel.h"
 #include "ledger/query/bill.h"
+#include "ledger/query/read.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -20,7 +22,8 @@ constexpr size_t kCarDaysAtFirst = 4;
 
 constexpr int kHopsMax = 4;
 constexpr size_t kOthersHeard = 3;
-constexpr size_t kOthersTriedMax = 16;
+constexpr size_t kOthersTriedMin = 16;
+constexpr Duration kSearchTimeMax = 20s;  // after those
 
 struct Reply {
   SiteId home{};
@@ -95,6 +98,25 @@ Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& questi
   return answers;
 }
 
+// Most of a city's sites may have yet to start. So the homes of other shards that were followed come first.
+// Then retired sites, low numbers and the rest take turns, and each shard begins elsewhere among the rest.
+std::optional<SiteId> next_to_ask(const Layout& layout, Shard shard, const std::set<SiteId>& tried) {
+  const auto untried = [&](std::span<const SiteId> sites, uint64_t first) -> std::optional<SiteId> {
+    for (size_t i = 0; i < sites.size(); ++i) {
+      if (const SiteId site = sites[(first + i) % sites.size()]; !tried.contains(site)) return site;
+    }
+    return std::nullopt;
+  };
+  std::optional<SiteId> next;
+  for (size_t other = 0; other < kShards && !next; ++other) {
+    const Epoch& known = layout.epoch(other);
+    if (known.ledger != layout.fingerprint() || known.number != kFirstEpoch) next = untried(known.homes, 0);
+  }
+  if (!next && tried.size() % 3 == 0) next = untried(layout.retired(), shard);
+  if (!next && tried.size() % 3 != 2) next = untried(layout.sites(), 0);
+  return next ? next : untried(layout.sites(), mix(shard + kShards * tried.size()) % wire::kSitesMax);
+}
+
 // If the homes make no majority, it follows the shard to the latest epoch that they or a few other sites
 // name.
 Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& question, const AskSite& ask) {
@@ -103,12 +125,14 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
     std::mutex mutex;
     std::optional<Epoch> later;
     size_t heard = 0;
+    bool behind = false;
     const AskSite ask_and_note = [&](SiteId site, const Question& asked) -> Result<Answer> {
       Result<Answer> answer = ask(site, asked);
       if (!answer || !answer->referral) return answer;
       const std::scoped_lock lock(mutex);
       const Epoch& named = *answer->referral;
       ++heard;
+      behind |= is_behind(*answer, asked);
       if ((named.ledger != epoch.ledger || named > epoch) && (!later || named.number > later->number))
         later = named;
       return fail(named.ledger == epoch.ledger ? Error{"it knows other homes of the shard"}
@@ -121,13 +145,20 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
         ask_homes(epoch, readdressed ? *readdressed : question, ask_and_note);
     if (answers) return answers;
 
-    std::vector<SiteId> others = layout.sites();
-    std::ranges::sort(others, {}, [](SiteId site) { return mix(raw(site)); });
-    others.insert(others.end(), layout.retired().begin(), layout.retired().end());
-    std::erase_if(others, [&](SiteId site) { return epoch.has(site); });
-    for (size_t i = 0; i < std::min(others.size(), kOthersTriedMax) && !later && heard < kOthersHeard; ++i)
-      std::ignore = ask_and_note(
-          others[i], addressed(epoch, {.shard = question.shard, .want = Question::Want::kDigests}));
+    if (behind && !later && !question.last_resort) {
+      Question patient = question;
+      patient.last_resort = true;
+      return ask_majority(layout, patient, ask);
+    }
+    std::set<SiteId> tried(epoch.homes.begin(), epoch.homes.end());
+    const auto give_up = std::chrono::steady_clock::now() + kSearchTimeMax;
+    for (size_t count = 0; !later && heard < kOthersHeard; ++count) {
+      const std::optional<SiteId> other = next_to_ask(layout, question.shard, tried);
+      if (!other || (count >= kOthersTriedMin && std::chrono::steady_clock::now() > give_up)) break;
+      tried.insert(*other);
+      std::ignore =
+          ask_and_note(*other, addressed(epoch, {.shard = question.shard, .want = Question::Want::kDigests}));
+    }
     if (!later || hops == kHopsMax) return answers;
     layout.follow(question.shard, std::move(*later));
   }

@@ -15,9 +15,18 @@ Error being_closed(Day day);
 // Asked through this, a day that is being closed reads as open. Its figures may still grow or move.
 AskSite ignoring_undecided(AskSite ask);
 
+// A home hears of a new epoch a moment after its mover does. It is waited for if it is the last resort.
+inline bool is_behind(const Answer& answer, const Question& question) {
+  return answer.referral && answer.referral->ledger == question.layout &&
+         answer.referral->number < question.epoch;
+}
+
+// On a thread of its own if the system allows one more, and otherwise when its result is wanted.
+inline constexpr std::launch kAsideIfPossible = std::launch::async | std::launch::deferred;
+
 // With threads to spare, as for one car, a shard's homes are asked at the same time.
 inline std::launch launch_for(const Filter& filter, size_t threads) {
-  return filter.car && threads > 1 ? std::launch::async : std::launch::deferred;
+  return filter.car && threads > 1 ? kAsideIfPossible : std::launch::deferred;
 }
 
 // The bill of the one shard that the question names, as read_bill() would give it.

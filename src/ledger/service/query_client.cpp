@@ -11,6 +11,7 @@
 #include "ledger/service/batcher.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
+#include "ledger/service/uplink.h"
 #include "ledger/service/voucher.h"
 
 namespace sidelink::ledger {
@@ -62,6 +63,7 @@ class QueryClient::Session {
       lane.next_try = ended + kFailureStandsFor * (ended - began);
       return fail(lane.failure);
     }
+    lane.answered = std::chrono::steady_clock::now();
     if (response->status == kNotFound && lane.delivers)
       return fail("it runs release 0.5.0, so copy the files to it, or upgrade it");
     if (response->status == kNotFound)
@@ -81,8 +83,9 @@ class QueryClient::Session {
           lane.batcher.ask(encode(question), send_all, question.want == Question::Want::kWrite)
               .and_then(decode_answer);
       if (answer) lane.has_answered[question.shard] = !answer->referral;
-      if (answer || answer.error().message != kMoving || ++lane.pauses[question.shard] > kMovePausesMax)
-        return answer;
+      const bool moving =
+          answer ? question.last_resort && is_behind(*answer, question) : answer.error().message == kMoving;
+      if (!moving || ++lane.pauses[question.shard] > kMovePausesMax) return answer;
     }
   }
 
@@ -117,13 +120,14 @@ class QueryClient::Session {
     std::unique_ptr<httplib::SSLClient> http;
     Error failure;
     std::chrono::steady_clock::time_point next_try;
+    std::chrono::steady_clock::time_point answered;
   };
 
   // A large answer may take long, so it is waited for while the relay still takes new connections.
   httplib::Result await(Lane& lane, const wire::Site& site,
                         const std::function<httplib::Result(httplib::SSLClient&)>& request) const {
     if (client_.timeout_ <= kSignOfLifeEvery + kConnectTimeout) return request(*lane.http);
-    std::future<httplib::Result> response = std::async(std::launch::async, request, std::ref(*lane.http));
+    std::future<httplib::Result> response = std::async(kAsideIfPossible, request, std::ref(*lane.http));
     while (response.wait_for(kSignOfLifeEvery) == std::future_status::timeout) {
       Lane probe;
       open(probe, site);
@@ -138,9 +142,15 @@ class QueryClient::Session {
     std::string batch;
     for (const std::string_view question : questions) put_part(batch, std::string(question));
     const auto post = [&](httplib::SSLClient& http) {
+      // The time that a relay allows a request runs from its last answer on that connection.
+      if (batch.size() >= Uplink::kLargeBytes &&
+          std::chrono::steady_clock::now() - sites_.at(id).answered > 1s)
+        http.stop();
       return http.Post(std::string(kBatchPath) + kFollowsShards, batch, kBodyType);
     };
-    Result<std::vector<Result<std::string>>> parts = call(id, post).and_then(decode_parts);
+    Result<std::string> reply;
+    uplink_.send(batch.size(), [&] { reply = call(id, post); });
+    Result<std::vector<Result<std::string>>> parts = reply.and_then(decode_parts);
     if (!parts) return {questions.size(), fail(parts.error())};
     return std::move(*parts);
   }
@@ -213,6 +223,7 @@ class QueryClient::Session {
   Certificate certificate_;
   Lapsed lapsed_ = Lapsed::kRefused;
   std::map<SiteId, Lane> sites_;
+  Uplink uplink_;
 };
 
 QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Duration timeout)

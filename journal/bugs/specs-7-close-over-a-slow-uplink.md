@@ -1,0 +1,14 @@
+# A close over a slow uplink gave up
+
+**Found by** a model that tested from outside. It is specs-7.
+
+**How it showed.** At 1 Mbit/s and with 20 sites, `close` exited 1 and blamed the credential.
+
+**Cause.** It sent up to 256 kB to every relay at once, so no request arrived within the 5 s that a relay allows.
+
+**Fix.** Large requests share a window, which grows while they are quick and is halved by a slow one. With that alone, the close still gave up after 106 s.
+The 5 s run from the last answer, so a large request now also takes a new connection if its own has been idle for a second.
+
+**Test.** `Uplinks.LargeRequestsGoOneAtATimeUntilOneHasBeenQuick` tests the window. Only the tester's script has a slow link.
+
+**What is left.** By arithmetic, one full request alone still takes too long under about 0.45 Mbit/s.

@@ -1,0 +1,30 @@
+// Shares a machine's uplink among one query's requests. A relay allows each only a few seconds, so on a slow
+// link they must not all go at once.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "base/time.h"
+
+namespace sidelink::ledger {
+
+// Any thread may call it.
+class Uplink {
+ public:
+  static constexpr size_t kLargeBytes = 8 << 10;  // a smaller request never waits
+
+  // Calls `request` once there is room for that many bytes.
+  void send(size_t bytes, const std::function<void()>& request);
+
+ private:
+  static constexpr size_t kRoomMin = 128 << 10;
+
+  std::mutex mutex_;
+  std::condition_variable freed_;
+  size_t room_ = kRoomMin;  // grows while requests that fill it are quick, and is halved by a slow one
+  size_t under_way_ = 0;
+};
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,69 @@
+// A command finds the shards wherever they are, and does with what threads and uplink it has.
+#include <gmock/gmock.h>
+#include <pthread.h>
+
+#include <thread>
+
+#include "base/parallel.h"
+#include "ledger/city_steps.h"
+#include "ledger/query/read.h"
+#include "ledger/service/uplink.h"
+
+namespace sidelink::ledger {
+namespace {
+
+TEST(FindingHomes, ThreeAreFoundAmongHundredsOfSitesThatHaveYetToStart) {
+  ModelCity city(3, 1);
+  ASSERT_TRUE(comes_up(city) && saves(city, site(0), many_entries(50)));
+  for (const size_t listed : {60, 600}) EXPECT_EQ(count_entries(city, first_sites(listed)).value_or(0), 50);
+}
+
+TEST(FindingHomes, ThoseThatHaveYetToHearOfTheirEpochAreAskedAgainAsALastResort) {
+  const Layout layout(first_sites(3));
+  const Epoch old = layout.epoch(0);
+  const Epoch next{old.ledger, old.number + 1, 2, old.homes};
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    const Epoch& known = home == site(0) || question.last_resort ? next : old;
+    if (known.number == old.number && question.epoch == old.number)
+      return Result<Answer>(fail("{}", kMoving));
+    return Result<Answer>(question.epoch == known.number ? Answer{} : Answer{.referral = known});
+  };
+  EXPECT_TRUE(read_closed_days(layout, 0, ask));
+}
+
+TEST(FewThreads, AllWorkIsDoneThoughNoThreadCanBeStarted) {
+  pthread_attr_t usual, huge;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&huge);
+  pthread_attr_setstacksize(&huge, size_t{1} << 60);
+  pthread_setattr_default_np(&huge);
+  std::atomic<size_t> done = 0;
+  const auto work = [&](size_t) {
+    std::async(launch_for({.car = CarId{1}}, 2), [&] { ++done; }).get();
+    return Result<>();
+  };
+  EXPECT_NO_THROW(std::ignore = for_each_index(100, 8, work));
+  pthread_setattr_default_np(&usual);
+  for (pthread_attr_t* each : {&usual, &huge}) pthread_attr_destroy(each);
+  EXPECT_EQ(done, 100);
+}
+
+TEST(Uplinks, LargeRequestsGoOneAtATimeUntilOneHasBeenQuick) {
+  Uplink uplink;
+  std::atomic<int> begun = 0;
+  int beside_the_first = -1;
+  std::ignore = for_each_index(20, 20, [&](size_t) {
+    uplink.send(kWriteBytesMax, [&] {
+      if (begun++ > 0) return;
+      uplink.send(100, [] {});  // a small one does not wait
+      std::this_thread::sleep_for(50ms);
+      beside_the_first = begun - 1;
+    });
+    return Result<>();
+  });
+  EXPECT_EQ(beside_the_first, 0);
+  EXPECT_EQ(begun, 20);
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
