@@ -44,25 +44,37 @@ Result<absl::Time> parse_time(const std::string& text, absl::Time otherwise) {
   return fail("\"{}\" is not a time such as 14:03:12 (today, UTC) or 2027-01-06T15:03:12+01:00", text);
 }
 
-// Each output's last line before the span comes too, since it says how the span began.
-Result<> print_lines(const Options& options, const Span& span) {
-  std::map<std::string, std::string> before;
+using Timelines = std::map<std::string, node::Timeline>;  // by output
+
+// Each output's last line before the span comes too, unless it tells of video that is not known to have lasted.
+Result<> print_lines(const Options& options, const Span& span, Timelines& timelines) {
+  struct Last {
+    std::string text;
+    bool lost = false;
+  };
+  std::map<std::string, Last> before;
   const auto print_before = [&] {
-    for (const auto& [output, line] : std::exchange(before, {})) fmt::print("{}\n", line);
+    for (const auto& [output, line] : std::exchange(before, {})) {
+      if (line.lost || timelines[output].has(node::Timeline::State::kVideo, span.from - absl::Nanoseconds(1)))
+        fmt::print("{}\n", line.text);
+      else
+        fmt::print("{}\t{}\tunknown\t\tthere is no record of this time\n",
+                   absl::FormatTime(node::kRecordTimeFormat, span.from, absl::UTCTimeZone()), output);
+    }
   };
   bool begun = false;
   const Result<> read = node::read_lines(options.data, [&](const node::RecordLine& line) {
     if (!line.at || *line.at > span.to || (!options.output.empty() && line.output != options.output)) return;
-    if (*line.at < span.from && !begun) before[std::string(line.output)] = line.text;
+    if (*line.at < span.from && !begun) before[std::string(line.output)] = {std::string(line.text), line.lost};
     if (*line.at < span.from) return;
     begun = true;
     print_before();
     fmt::print("{}\n", line.text);
   });
-  return read.map(print_before);
+  if (!read) return read;
+  print_before();
+  return std::fflush(stdout) == 0 ? Result<>() : fail("cannot write the lines: {}", last_error());
 }
-
-using Timelines = std::map<std::string, node::Timeline>;  // by output
 
 // Turns one output's kept pictures into a film that runs in real time. Only the lines can say what the screen
 // had where there is no picture, since a full disk takes no entry at all.
@@ -81,7 +93,8 @@ class Film {
       if (!size_ && !size_after_) size_after_ = size_of(decoder_.decode(entry.jpeg));
       return {};
     }
-    next_ = std::min(next_, std::max(at, span_.from));
+    const bool set_back = at < std::exchange(last_at_, at);
+    if (set_back) next_ = std::min(next_, std::max(at, span_.from));
     goes_on_ = false;
     if (at + held_for_ < span_.from) {
       words_.clear();
@@ -165,13 +178,11 @@ class Film {
   absl::Time shown_at_ = absl::InfinitePast();
   absl::Time shown_until_ = absl::InfinitePast();
   std::deque<std::pair<absl::Time, std::string>> words_;  // of the blanks since then
+  absl::Time last_at_ = absl::InfiniteFuture();  // of the last picture, so that the first sets the clock
   absl::Time next_ = absl::InfiniteFuture();
 };
 
-Result<> write_video(const Options& options, const Span& span) {
-  Timelines timelines;
-  const auto add = [&](const node::RecordLine& line) { timelines[std::string(line.output)].add(line); };
-  if (Result<> read = node::read_lines(options.data, add); !read) return read;
+Result<> write_video(const Options& options, const Span& span, Timelines timelines) {
   Film film(options.video, span, std::move(timelines));
   std::string filmed = options.output;
   for (const auto& file :
@@ -195,8 +206,11 @@ Result<int> run(const Options& options) {
   const Result<absl::Time> to = parse_time(options.to, absl::InfiniteFuture());
   if (!from || !to) return fail((from ? to : from).error());
   if (*to < *from) return fail("--to is before --from");
-  Result<> done = print_lines(options, {*from, *to});
-  if (done && !options.video.empty()) done = write_video(options, {*from, *to});
+  Timelines timelines;
+  const auto add = [&](const node::RecordLine& line) { timelines[std::string(line.output)].add(line); };
+  Result<> done = node::read_lines(options.data, add);
+  if (done) done = print_lines(options, {*from, *to}, timelines);
+  if (done && !options.video.empty()) done = write_video(options, {*from, *to}, std::move(timelines));
   return done.map([] { return kExitOk; });
 }
 

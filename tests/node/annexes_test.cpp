@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "car/ahead/fixes.h"
+#include "support/known_bug.h"
 #include "wire/piece.h"
 
 namespace sidelink::node {
@@ -33,6 +35,37 @@ TEST(Annexes, TheLargestLiesUnderItsPiecesTagsAndOneThatIsCutShortOrSenselessHol
   for (size_t size = 0; size < annex.size(); ++size)
     EXPECT_FALSE(wire::parse_annex(ByteView(annex).first(size)).pose);
   EXPECT_FALSE(wire::parse_annex(wire::encode_annex({.camera = wire::CameraNumbers{NAN, 1}})).camera);
+}
+
+std::optional<Pose> sent_of(const std::optional<Pose>& fix, Duration later = {}) {
+  return wire::parse_annex(Annexes(kCamera).of(kFixed + later, fix)).pose;
+}
+
+TEST(Annexes, AFixThatCannotBeMovedOnGivesNoPoseOnceTheCarHasLeftIt) {
+  EXPECT_FALSE(sent_of(Pose{.speed = 7, .at = kFixed}, 900ms));
+  EXPECT_TRUE(sent_of(Pose{.speed = 0, .at = kFixed}, 900ms));
+}
+
+TEST(Annexes, ThePoseClaimsNoLessErrorThanTheReceiverStated) {
+  car::Fixes fixes;
+  for (Duration time = -3s; time <= 0s; time += 100ms)
+    ASSERT_TRUE(fixes.take({.speed = 0, .accuracy = 5, .time = 1h + time}, kFixed + time));
+  EXPECT_NEAR(sent_of(fixes.newest_with_whole_error()).value().accuracy, 5, 0.2);
+}
+
+TEST(KnownBugOfScenes, APoseLacksTheTimeByWhichItsReceiverCouldDisbelieveIt) {
+  Pose timed = kEastward;
+  timed.time = GnssTime{1h};
+  const Pose sent = sent_of(timed).value();
+  known_bug([&] { EXPECT_TRUE(sent.time); });
+}
+
+// gpsd gives no age.
+TEST(KnownBugOfScenes, AFixThatCameLateIsMovedOnOnlyFromItsArrival) {
+  car::Fixes fixes;
+  ASSERT_TRUE(fixes.take({.heading = 90, .speed = 25, .accuracy = 0.5, .time = 1h}, kFixed, GnssTime{1h + 300ms}));
+  const Pose sent = sent_of(fixes.newest_with_whole_error()).value();
+  known_bug([&] { EXPECT_NEAR(offset_between({}, sent.position()).east, 7.5, 3 * sent.accuracy); });
 }
 
 }  // namespace

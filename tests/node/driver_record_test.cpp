@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "node/record/picture_entry.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -66,6 +67,44 @@ TEST(DriverRecord, PicturesAreDeletedByTheTimeThatTheNewerOnesCover) {
   }
   for (int run = 0; run < 5; ++run) DriverRecord(folder.path(), 1).start();
   EXPECT_EQ(RingFiles::list(seen, kPicturesExtension).size(), 60U);
+}
+
+// The entries, less the first one's date.
+std::string kept_after(const std::function<void(Witness&)>& drive) {
+  const ScratchFolder folder;
+  {
+    DriverRecord record(folder.path(), 1);
+    record.start();
+    Witness witness(record, "ahead");
+    drive(witness);
+  }
+  std::string kept;
+  for (const auto& file : RingFiles::list(folder.path() / kRecordFolder, kPicturesExtension))
+    kept += read_file(file).value();
+  return kept.erase(0, sizeof(uint64_t));
+}
+
+TEST(DriverRecord, AnOutputWithNoScreenTakesNoneOfTheKeptMinutes) {
+  EXPECT_EQ(kept_after([](Witness& witness) {
+    witness.shown({}, Witness::Proof::kNoScreen);
+    witness.blanked("");
+  }), "");
+}
+
+TEST(DriverRecord, AWarningThatThePlayerDrawsIsOnTheKeptPicture) {
+  const auto kept_with = [](const char* warning) {
+    return kept_after([&](Witness& witness) {
+      const media::Picture picture({320, 180});
+      witness.shown({.warning = warning, .picture = witness.copy(&picture), .decoded = true});
+    });
+  };
+  EXPECT_EQ(kept_with(""), kept_with(""));
+  EXPECT_NE(kept_with("UNVERIFIED"), kept_with(""));
+}
+
+TEST(KnownBugOfTheRecord, TheWordsOfABlankBeforeARunsFirstPictureAreNotKept) {
+  const std::string kept = kept_after([](Witness& witness) { witness.blanked("NO CAMERA AHEAD"); });
+  known_bug([&] { EXPECT_THAT(kept, testing::HasSubstr("NO CAMERA AHEAD")); });
 }
 
 }  // namespace

@@ -3,12 +3,15 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <thread>
 
 #include "media/codec/tile_encoder.h"
 #include "media/rtp/lost_view.h"
 #include "media/sources/road.h"
 #include "node/car/display/notes.h"
 #include "node/io/clock.h"
+#include "support/known_bug.h"
+#include "support/scratch_folder.h"
 
 namespace sidelink::node {
 namespace {
@@ -331,6 +334,57 @@ TEST(Notes, NameTheCarAheadAndWhatADriverMustKnow) {
             "UNVERIFIED: CAMERA MAY BE FROZEN. THIS CAR HAS TURNED RIGHT");
   EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kChannelFull), (Notes{.lost_reason = "CHANNEL FULL"}));
   EXPECT_THAT(notes_for(CarId{17}, {}, SenderTrouble::kYielding).warning, testing::HasSubstr("ABOUT TO END"));
+}
+
+TEST(View, IsLostAsSoonAsItsWatchIsEnded) {
+  NotingScreen screen;
+  ViewCounters counters;
+  View view(screen, counters, [] {});
+  view.offer(frame(1, {}, 1h));
+  while (view.lost() && !screen.blanked) std::this_thread::yield();
+  screen.stuck = true;
+  view.offer(frame(2, {}, 2h));
+  view.end_watch();
+  EXPECT_TRUE(view.lost());
+  screen.stuck = false;
+  screen.stuck.notify_all();
+}
+
+TEST(View, ALossIsDatedWhenTheDisplayBlankedAndNotWhenTheCarWoke) {
+  struct StallingScreen : NotingScreen {
+    void skip(const ReceivedFrame&) override { std::this_thread::sleep_for(400ms); }
+  } screen;
+  const ScratchFolder folder;
+  {
+    DriverRecord record(folder.path(), 0);
+    screen.witness = std::make_shared<Witness>(record, "ahead");
+    ViewCounters counters;
+    View view(screen, counters, [] {});
+    view.offer(frame(1, {}, 1h));
+    view.offer(frame(2, {}, -1us));
+    screen.blanked.wait(false);
+  }
+  std::vector<absl::Time> dates;
+  ASSERT_TRUE(read_lines(folder.path(), [&](const RecordLine& line) {
+    if (line.at) dates.push_back(*line.at);
+  }));
+  EXPECT_LT(dates.at(1) - dates.at(0), absl::Milliseconds(300));
+}
+
+TEST(KnownBugOfViews, PlainVp8GoesToAPlayerWithoutItsCaption) {
+  struct Player : Screen {
+    Player() : Screen({Takes::kBitstream}) {}
+    bool decode(const ReceivedFrame& frame) override { return !(got = frame.bytes).empty(); }
+    Bytes got;
+  } player;
+  const ReceivedFrame sent = frame(1, {}, 1h, Codec::kVp8);
+  ViewCounters counters;
+  {
+    View view(player, counters, [] {});
+    view.annotate({.caption = "CAR 1, 25 m AHEAD"});
+    view.offer(sent);
+  }
+  known_bug([&] { EXPECT_NE(player.got, sent.bytes); });
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 """What the engineer in the car relies on: the local API, video in and out, and the library."""
 
 import os
+import signal
 import socket
 import subprocess
+import threading
 
 from fleet import GENERATED, SIDELINK, FleetTest, free_port, until, watching
 
@@ -53,6 +55,21 @@ class Car(FleetTest):
         self.assertEqual(sender.api("PUT", "position", latitude=0, longitude=0, heading=0)["site"], 2)
         sender.api("DELETE", "site")
         until("it uses the nearest site", lambda: sender.api("GET", "status")["relay"] == 0)
+
+    def test_a_fix_that_is_not_believed_picks_no_site(self) -> None:
+        self.found_city(cars=1)
+        car = self.loopback_car(1, OUTPUT).start()
+        sites = [car.api("PUT", "position", latitude=0, longitude=longitude, speed=0, time_ms=100 * n)["site"]
+                 for n, longitude in enumerate([0, 0, 0, 0, 20])]
+        self.assertEqual(sites, [0] * 5)
+
+    def test_a_fix_grows_older_while_it_waits_to_be_read(self) -> None:
+        self.found_city(cars=1)
+        car = self.loopback_car(1, OUTPUT).start()
+        car.send(signal.SIGSTOP)
+        threading.Timer(1, car.send, [signal.SIGCONT]).start()
+        _, answer = car.call("PUT", "/v1/position", '{"latitude": 0, "longitude": 0, "age_ms": 59900}')
+        self.assertIn("ms old", answer)
 
     def test_bad_requests_are_refused_with_reasons(self) -> None:
         self.found_city(cars=1)

@@ -115,6 +115,11 @@ class Sink(CameraTest):
         camera.order("set car ts-offset 0")
         screen.await_roads()
 
+    def test_the_local_api_does_not_claim_to_stop_the_pipeline(self) -> None:
+        self.start(CAMERA)[1].await_roads()
+        code, answer = self.sender.call("DELETE", "/v1/streaming")
+        self.assertEqual(code, 409, answer)
+
     def test_a_sensors_count_that_it_cannot_read_is_not_ignored(self) -> None:
         keys = 'source = "/dev/video0"\ncapture_delay_ms = 0\nsensor_count_bytes = [0]\n'
         camera, screen = self.start(CAMERA, keys)

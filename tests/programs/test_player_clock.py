@@ -4,10 +4,12 @@ import heapq
 import math
 import random
 import runpy
+import time
 import unittest
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from known_bug import known_bug
 from test_players import ROOT
 
 PLAYER = runpy.run_path(str(ROOT / "packaging/sidelink-play"))
@@ -152,3 +154,21 @@ class PlayerClock(unittest.TestCase):
     def test_a_lost_view_is_believed_only_of_a_car_that_tells_its_time(self) -> None:
         """Release 0.5.0 gives roads such timestamps too."""
         self.assertLess(PLAYER["CarClock"]().deadline(1, 9), 9)
+
+
+class KnownBugOfThePlayer(unittest.TestCase):
+    def test_a_screen_that_is_slow_to_scale_for_blanks_late(self) -> None:
+        screen, gst = PLAYER["Screen"]("fakesink"), PLAYER["Gst"]
+        self.addCleanup(screen.pipeline.set_state, gst.State.NULL)
+
+        def scale_slowly(*_: object) -> object:
+            time.sleep(0.03)
+            return gst.PadProbeReturn.OK
+
+        screen.entry.add_probe(gst.PadProbeType.BUFFER, scale_slowly)
+        self.assertTrue(screen.show(PLAYER["from_i420"](bytes(384), 16, 16), PLAYER["now"]() + 60))
+        road_at = screen.shown_at
+        while screen.shown_at == road_at:
+            time.sleep(screen.tend())
+        with known_bug():
+            self.assertLessEqual(screen.shown_at - road_at, 0.2)

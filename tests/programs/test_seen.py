@@ -1,7 +1,9 @@
 """The driver's record of a drive with a blackout in it, read back with `sidelink seen`."""
 
 import itertools
+import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -189,6 +191,39 @@ class Seen(FleetTest):
         write("2.txt", {9: "whole"})
         film = self.film("--from", at(0.5), "--to", at(9.5))[::60]
         self.assertEqual([second for second, each in enumerate(film) if is_lost(each)], [3])
+
+    def record_two_seconds(self, fps: int) -> None:
+        """They begin at noon, and end with no last line, as when the car is killed."""
+        self.found_city(2)
+        (seen := self.folder / "data/car-2/seen").mkdir(parents=True)
+        lines = (f"2027-01-01T12:00:0{second}Z\tdash\twhole\tCAR 1\t\n" for second in range(3))
+        (seen / "1.txt").write_text("\tdash\n" + "".join(lines))
+        noon = datetime.fromisoformat("2027-01-01T12:00:00Z").timestamp()
+        dates = (round((noon + n / fps) * 1e6).to_bytes(8, "big") for n in range(2 * fps))
+        (seen / "1.pictures").write_bytes(b"".join(date + b"\4dash\0" for date in dates))
+
+    def test_a_dead_cars_last_line_does_not_answer_for_later_times(self) -> None:
+        self.record_two_seconds(30)
+        self.assertEqual(self.lines("--from", "2027-01-01T12:00:01.5Z")[0][2], "whole")
+        self.assertEqual([line[2] for line in self.lines("--from", "2027-01-01T12:00:05Z")], ["unknown"])
+
+    def test_a_quick_cameras_film_runs_in_real_time(self) -> None:
+        self.record_two_seconds(120)
+        self.assertAlmostEqual(len(self.film("--to", "2027-01-01T12:00:01.5Z")), 90, delta=1)
+
+    def test_an_answer_that_was_cut_short_is_a_failure(self) -> None:
+        self.record_two_seconds(30)
+        seen = [str(SIDELINK), "seen", "data/car-2"]
+        with open("/dev/full", "w") as full:
+            self.assertEqual(subprocess.run(seen, cwd=self.folder, stdout=full).returncode, 2)
+        # As on a disk that fills at the end, which ffmpeg does not report.
+        (cutting := self.folder / "ffmpeg").write_text(
+            f'#!/bin/sh\n{shutil.which("ffmpeg")} "$@" && truncate -s -100 x.mp4\n')
+        cutting.chmod(0o755)
+        done = subprocess.run([*seen, "--video", "x.mp4"], cwd=self.folder, capture_output=True, text=True,
+                              env=os.environ | {"PATH": f"{self.folder}:{os.environ['PATH']}"})
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("cut short", done.stderr)
 
     def test_a_record_that_cannot_be_written_is_reported_and_stops_no_video(self) -> None:
         self.found_city(2)

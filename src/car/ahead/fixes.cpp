@@ -124,6 +124,12 @@ MotionFilter& Fixes::track(const Seen& fix, Instant at, double error, bool has_c
   return filter_.emplace(fix.position, error);
 }
 
+std::optional<Pose> Fixes::newest_with_whole_error() const {
+  std::optional<Pose> pose = newest_;
+  if (pose) pose->accuracy = std::max(pose->accuracy, whole_error_);
+  return pose;
+}
+
 Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> present_min) {
   if (const Result<> checked = check(fix); !checked) return fail(checked.error());
   const Instant at = now - fix.age;
@@ -159,6 +165,7 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
   const std::optional<Course> facing = facing_.course();
   const std::optional<Duration> lag = lag_of(fix, present_min);
+  whole_error_ = std::max(error, fix.accuracy.value_or(0));
   proved_prompt_ = lag && std::chrono::abs(*lag) <= kPresentsApartMax;
   return newest_.emplace(
       Pose{.latitude = filter.position().latitude,

@@ -29,6 +29,8 @@ class Fixes {
   // clock, if the computer has one, it is now `present_min` or later.
   Result<Pose> take(const Fix& fix, Instant now, std::optional<GnssTime> present_min = {});
   const std::optional<Pose>& newest() const { return newest_; }
+  // Its accuracy is that of one fix, with the part of the error that nearby cars share.
+  std::optional<Pose> newest_with_whole_error() const;
   bool proved_prompt() const { return proved_prompt_; }  // the newest, by that clock
   bool disbelieved(Instant now) const { return now - disbelieved_at_ < kPoseLife; }
 
@@ -68,6 +70,7 @@ class Fixes {
   Facing facing_;
   double gap_seconds_ = 1;  // between fixes, smoothed
   std::optional<Pose> newest_;
+  double whole_error_ = 0;
   bool proved_prompt_ = false;
 };
 

@@ -161,7 +161,7 @@ Result<> CarService::start_core() {
       car::Config{member_files_.identity, city, config_.policy, state.entries},
       [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
-  process_->annex_with([this](Instant capture) { return annexes_.of(capture, fixes_.newest()); });
+  process_->annex_with([this](Instant capture) { return annexes_.of(capture, fixes_.newest_with_whole_error()); });
   watches_.emplace(loop, *process_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.revocations_given);
@@ -410,7 +410,7 @@ Result<> CarService::set_fix(const car::Fix& fix) {
       if (!was_disbelieved && fixes_.disbelieved(process_->now()))
         spdlog::warn("ignoring fixes that repeat with no new GNSS time, or do not agree with their speed");
       process_->change().set_pose(pose);
-      choice_.move_to({fix.latitude, fix.longitude}, *city_);
+      choice_.move_to(pose.position(), *city_);
       follow_site();
     });
   });

@@ -92,6 +92,7 @@ class CarService {
   void set_frame_bytes(Instant capture, const Bytes& bytes);
   Result<> start_encoded(const OwnEncoder& encoder);
   Result<> use_encoded(const std::function<Result<>(EncodedFeed&)>& use);
+  bool is_given_pictures() const { return feeds_->status().given_pictures; }
   void stop_streaming();
 
   std::vector<car::HeardOffer> offers();

@@ -192,8 +192,9 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
       if (*ms < 0 || *ms > kTimeMsMax) return fail("time_ms must be from 0 to {}", kTimeMsMax);
       time = from_ms(*ms);
     }
+    const Duration age = from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9));
     return service.set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
-                            given("accuracy"), from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9)),
+                            given("accuracy"), age < 0us ? age : age + request.waited,
                             time});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
@@ -256,6 +257,8 @@ HttpReply delete_watching(CarService& service, const HttpRequest& request) {
 }
 
 HttpReply delete_streaming(CarService& service, const HttpRequest&) {
+  if (service.is_given_pictures())
+    return error_reply(kConflict, "this car's own program or pipeline gives it pictures, and only that can stop them");
   service.stop_streaming();
   return status(service);
 }

@@ -5,6 +5,7 @@
 #include "base/background.h"
 #include "media/codec/jpeg.h"
 #include "media/display/drawing.h"
+#include "media/display/overlay.h"
 #include "media/syntax/h264.h"
 #include "media/syntax/h264_format.h"
 #include "node/io/clock.h"
@@ -32,8 +33,14 @@ std::string_view note_on(Witness::Proof proof) {
   return proof == Witness::Proof::kNoScreen ? "only counted, since this output has no screen" : "";
 }
 
-Bytes jpeg_of(const media::Picture& picture, Witness::Proof proof) {
+// The warning is one that the screen's own decoder has to draw.
+Bytes jpeg_of(const media::Picture& picture, Witness::Proof proof, const std::string& warning) {
   constexpr int kQuality = 70;
+  if (!warning.empty()) {
+    media::Picture warned = picture;
+    media::draw_overlay(warned, {.warning = warning});
+    return jpeg_of(warned, proof, "");
+  }
   if (proof == Witness::Proof::kTaken) return media::to_jpeg(picture, kQuality).value_or(Bytes{});
   media::Picture labelled = picture;
   const int scale = std::max(1, picture.height() / 360);
@@ -65,12 +72,21 @@ void DriverRecord::start() {
   pictures_.start();
 }
 
-void Witness::write(std::string_view view, std::string_view whose, std::string_view why) {
-  std::string lines = lines_.line(view, whose, why, system_now(), absl::Now());
+// Two clocks are never read at one instant, and that must not look like a wall clock that was set back.
+absl::Time Witness::date(Instant at) {
+  dated_ = std::max(dated_, at);
+  const Duration ago = system_now() - dated_;
+  const absl::Time wall = absl::Now() - absl::FromChrono(ago);
+  if (wall > dated_wall_ || wall < dated_wall_ - absl::Milliseconds(100)) dated_wall_ = wall;
+  return dated_wall_;
+}
+
+void Witness::write(std::string_view view, std::string_view whose, std::string_view why, absl::Time wall) {
+  std::string lines = lines_.line(view, whose, why, dated_, wall);
   if (!lines.empty()) record_.lines_.append(std::move(lines), lines_.break_line());
 }
 
-void Witness::lost(std::string_view why) { write("lost", "", why); }
+void Witness::lost(std::string_view why, Instant at) { write("lost", "", why, date(at)); }
 
 void Witness::Decoder::decode(const ReceivedFrame& frame) {
   picture = nullptr;
@@ -121,7 +137,8 @@ std::shared_ptr<media::Picture> Witness::copy(const media::Picture* picture) con
 }
 
 // Each entry waits behind the earlier pictures, since the file is read as being in order.
-void Witness::shown(const Showing& showing, Proof proof) {
+void Witness::shown(const Showing& showing, Proof proof, Instant at) {
+  const absl::Time wall = date(at);
   if (!std::exchange(has_shown_, true)) record_.start();
   const bool whole = showing.coverage.whole();
   std::string why;
@@ -129,15 +146,17 @@ void Witness::shown(const Showing& showing, Proof proof) {
        {whole ? "" : describe(showing.coverage.cause), std::string_view(showing.warning), note_on(proof)})
     why += fmt::format("{}{}", why.empty() || part.empty() ? "" : "; ", part);
   write(whole ? "whole" : "reduced",
-        showing.caption.empty() ? fmt::format("CAR {}", raw(showing.sender)) : showing.caption, why);
-  if (!record_.keeps_video_) return;
+        showing.caption.empty() ? fmt::format("CAR {}", raw(showing.sender)) : showing.caption, why, wall);
+  // Entries of an output that has no screen would push the driver's pictures out of the files.
+  has_screen_ = proof != Proof::kNoScreen;
+  if (!record_.keeps_video_ || !has_screen_) return;
   words_.reset();
 
   // A picture that cannot be kept leaves an empty entry, so that it is not taken for a gap.
   const auto keep = [&record = record_, proof,
                      empty =
-                         PictureEntry{absl::ToUnixMicros(absl::Now()), output_}](const media::Picture* kept) {
-    const Bytes jpeg = kept == nullptr ? Bytes{} : jpeg_of(*kept, proof);
+                         PictureEntry{absl::ToUnixMicros(wall), output_}, warning = showing.decoded ? showing.warning : ""](const media::Picture* kept) {
+    const Bytes jpeg = kept == nullptr ? Bytes{} : jpeg_of(*kept, proof, warning);
     record.pictures_.append(write_entry({empty.unix_micros, empty.output, jpeg}), write_entry(empty));
   };
   if (record_.backlog_ >= kPictureBacklogMax ||
@@ -150,10 +169,10 @@ void Witness::shown(const Showing& showing, Proof proof) {
   });
 }
 
-void Witness::blanked(const std::string& words) {
-  if (!record_.keeps_video_ || !has_shown_ || std::exchange(words_, words) == words) return;
+void Witness::blanked(const std::string& words, Instant at) {
+  if (!record_.keeps_video_ || !has_screen_ || std::exchange(words_, words) == words) return;
   record_.encoder_.loop().post(
-      [&record = record_, entry = write_entry({absl::ToUnixMicros(absl::Now()), output_, {}, words})] {
+      [&record = record_, entry = write_entry({absl::ToUnixMicros(date(at)), output_, {}, words})] {
         record.pictures_.append(entry, entry);
       });
 }

@@ -6,6 +6,7 @@
 #include "base/frame.h"
 #include "media/codec/vp8_decoder.h"
 #include "media/decoding/nal_decoder.h"
+#include "node/io/clock.h"
 #include "node/record/record_lines.h"
 #include "node/record/ring_files.h"
 
@@ -31,9 +32,10 @@ class Witness {
 
   void decoding(const ReceivedFrame& frame);  // The screen's own decoder has been given it.
   std::shared_ptr<media::Picture> copy(const media::Picture* picture) const;  // null unless it could be kept
-  void shown(const Showing& showing, Proof proof = Proof::kTaken);
-  void lost(std::string_view why);
-  void blanked(const std::string& words);  // what the screen says in place of video
+  // Each is dated when it happened, but never before the last.
+  void shown(const Showing& showing, Proof proof = Proof::kTaken, Instant at = system_now());
+  void lost(std::string_view why, Instant at = system_now());
+  void blanked(const std::string& words, Instant at = system_now());  // what the screen says in place of video
 
  private:
   // The picture thread's. It follows the screen's own decoder.
@@ -50,12 +52,16 @@ class Witness {
     bool broken = false;
   };
 
-  void write(std::string_view view, std::string_view whose, std::string_view why);
+  absl::Time date(Instant at);
+  void write(std::string_view view, std::string_view whose, std::string_view why, absl::Time wall);
 
   DriverRecord& record_;
   std::string output_;
   LineWriter lines_{output_};
+  Instant dated_ = kLongAgo;
+  absl::Time dated_wall_;
   bool has_shown_ = false;
+  bool has_screen_ = false;  // that has shown something
   std::optional<std::string> words_;  // of the last entry, if that was a blank
   std::shared_ptr<Decoder> decoder_;
   bool undecoded_ = false;  // it has missed a frame

@@ -52,6 +52,7 @@ void View::begin_watch() {
 
 void View::end_watch(Notes then) {
   dropping_ = false;
+  ++endings_;
   thread_.loop().post([this, then = std::move(then)] {
     screen_.annotate(notes_ = then);
     display_ = {};
@@ -61,6 +62,7 @@ void View::end_watch(Notes then) {
     plain_key_at_ = slow_until_ = kLongAgo;
     keys_needed_ = 0;
     const bool was_shown = !lost_.exchange(true);
+    --endings_;
     ++blanks_;
     if (std::exchange(given_, false)) screen_.blank();
     if (!std::exchange(watching_, false) && !was_shown) return;
@@ -230,7 +232,7 @@ void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
     ++counters_.shown;
     if (!passage.showing.coverage.whole()) ++counters_.narrow;
   }
-  if (screen_.witness) screen_.witness->shown(passage.showing, screen_.traits.proof);
+  if (screen_.witness) screen_.witness->shown(passage.showing, screen_.traits.proof, at);
   if (passage.blanks_before != blanks_) return record_loss();  // The blank has followed it.
   lost_ = false;
   shown_at_ = at;
@@ -263,18 +265,19 @@ void View::blank() {
   given_ = false;
   const Busy busy("blanking a view");
   screen_.blank();
-  record_loss();
+  // If this process was held up, the display has blanked on its own timer meanwhile.
+  record_loss(std::min(system_now(), shown_at_.load() + media::kViewLostAfter));
 }
 
-void View::record_loss() {
+void View::record_loss(Instant since) {
   if (!lost_ || !screen_.witness) return;
   explained_at_ = system_now();
-  screen_.witness->blanked(notes_.lost_reason);
-  if (!absence_.empty()) return screen_.witness->lost(absence_);
-  if (!notes_.refusal.empty()) return screen_.witness->lost(notes_.refusal);
+  screen_.witness->blanked(notes_.lost_reason, since);
+  if (!absence_.empty()) return screen_.witness->lost(absence_, since);
+  if (!notes_.refusal.empty()) return screen_.witness->lost(notes_.refusal, since);
   if (missed_at_.load() > std::max(shown_at_.load(), explained_at_ - kExplainEvery))
-    return screen_.witness->lost(describe(missed_for_));
-  screen_.witness->lost(notes_.lost_reason.empty() ? "no whole frame arrives in time" : notes_.lost_reason);
+    return screen_.witness->lost(describe(missed_for_), since);
+  screen_.witness->lost(notes_.lost_reason.empty() ? "no whole frame arrives in time" : notes_.lost_reason, since);
 }
 
 Instant View::watch_for_loss() {

@@ -90,7 +90,7 @@ class View {
     return {shown_at_, missed_at_, missed_for_, system_now() < slow_until_.load()};
   }
 
-  bool lost() const { return lost_; }
+  bool lost() const { return endings_ > 0 || lost_; }
   Duration decode_time() const { return decode_time_; }  // from offer() to its screen, for the last frame
 
  private:
@@ -120,7 +120,7 @@ class View {
   void give_up();
   void want_key();
   void blank();
-  void record_loss();
+  void record_loss(Instant since = system_now());
   Instant watch_for_loss();
 
   Screen& screen_;
@@ -151,6 +151,7 @@ class View {
   std::atomic<int> backlog_ = 0;
   std::atomic<int> piece_backlog_ = 0;
   std::atomic<bool> lost_ = true;
+  std::atomic<int> endings_ = 0;  // of watches, which the view's thread has yet to hear of
   std::atomic<Duration> decode_time_{};
   LoopThread thread_;
   const std::shared_ptr<Letterbox> letterbox_ = std::make_shared<Letterbox>();

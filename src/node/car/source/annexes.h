@@ -22,7 +22,7 @@ class Annexes {
     if (const auto own = own_.lower_bound(capture - kSlack);
         own != own_.end() && own->first <= capture + kSlack)
       annex.own = own->second;
-    if ((camera_ || !annex.own.empty()) && fix && !fix->expired(capture) && !fix->slipped) {
+    if ((camera_ || !annex.own.empty()) && fix && places(*fix, capture)) {
       const Position place = fix->position_at(capture);
       annex.pose = fix;
       annex.pose->latitude = place.latitude;
@@ -32,6 +32,12 @@ class Annexes {
   }
 
  private:
+  // Without a heading a fix cannot be moved on, so it holds only while the car is within its error.
+  static bool places(const Pose& fix, Instant capture) {
+    const double driven = fix.speed * std::abs(to_seconds(capture - fix.at));
+    return !fix.expired(capture) && !fix.slipped && (fix.heading || driven <= fix.accuracy);
+  }
+
   // One capture time comes out a little different each time that it is put on our clock.
   static constexpr Duration kSlack = 2ms;
   static constexpr size_t kWaitingMax = 32;

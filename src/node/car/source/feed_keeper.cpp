@@ -160,7 +160,7 @@ void FeedKeeper::end() {
 FeedKeeper::Status FeedKeeper::status() const {
   const Lock lock(mutex_);
   if (!wanted_) return {};
-  if (wanted_->source) return {true, wanted_->source};
+  if (wanted_->source) return {true, wanted_->source, "", wanted_->encodes};
   if (wanted_ != served_) return {true, nullptr, "the last source has not stopped yet"};
   return {true, nullptr, wanted_->failure.value_or(Error{"the source has not answered yet"}).message};
 }
