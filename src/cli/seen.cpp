@@ -46,7 +46,8 @@ Result<absl::Time> parse_time(const std::string& text, absl::Time otherwise) {
 
 using Timelines = std::map<std::string, node::Timeline>;  // by output
 
-// Each output's last line before the span comes too, unless it tells of video that is not known to have lasted.
+// Each output's last line before the span comes too, unless it tells of video that is not known to have
+// lasted.
 Result<> print_lines(const Options& options, const Span& span, Timelines& timelines) {
   struct Last {
     std::string text;
@@ -65,7 +66,8 @@ Result<> print_lines(const Options& options, const Span& span, Timelines& timeli
   bool begun = false;
   const Result<> read = node::read_lines(options.data, [&](const node::RecordLine& line) {
     if (!line.at || *line.at > span.to || (!options.output.empty() && line.output != options.output)) return;
-    if (*line.at < span.from && !begun) before[std::string(line.output)] = {std::string(line.text), line.lost};
+    if (*line.at < span.from && !begun)
+      before[std::string(line.output)] = {std::string(line.text), line.lost};
     if (*line.at < span.from) return;
     begun = true;
     print_before();

@@ -23,12 +23,14 @@ class KnownBugOfFacing : public testing::Test {
       if (speed != 0) course = std::fmod(facing + (speed < 0 ? 540 : 360), 360);
       if (step % kSteps != 0) continue;
       time += 1s;
-      ASSERT_TRUE(fixes.take({place.latitude, place.longitude, course, std::abs(speed), 0.7, 0us, time}, Instant{time}));
+      ASSERT_TRUE(fixes.take({place.latitude, place.longitude, course, std::abs(speed), 0.7, 0us, time},
+                             Instant{time}));
     }
   }
 
   void expect_no_wrong_heading() const {
-    known_bug([&] { EXPECT_LT(std::abs(turn_between(fixes.newest()->heading.value_or(facing), facing)), 45); });
+    known_bug(
+        [&] { EXPECT_LT(std::abs(turn_between(fixes.newest()->heading.value_or(facing), facing)), 45); });
   }
 
   Fixes fixes;

@@ -63,7 +63,8 @@ TEST(KnownBugOfScenes, APoseLacksTheTimeByWhichItsReceiverCouldDisbelieveIt) {
 // gpsd gives no age.
 TEST(KnownBugOfScenes, AFixThatCameLateIsMovedOnOnlyFromItsArrival) {
   car::Fixes fixes;
-  ASSERT_TRUE(fixes.take({.heading = 90, .speed = 25, .accuracy = 0.5, .time = 1h}, kFixed, GnssTime{1h + 300ms}));
+  ASSERT_TRUE(
+      fixes.take({.heading = 90, .speed = 25, .accuracy = 0.5, .time = 1h}, kFixed, GnssTime{1h + 300ms}));
   const Pose sent = sent_of(fixes.newest_with_whole_error()).value();
   known_bug([&] { EXPECT_NEAR(offset_between({}, sent.position()).east, 7.5, 3 * sent.accuracy); });
 }

@@ -86,9 +86,10 @@ std::string kept_after(const std::function<void(Witness&)>& drive) {
 
 TEST(DriverRecord, AnOutputWithNoScreenTakesNoneOfTheKeptMinutes) {
   EXPECT_EQ(kept_after([](Witness& witness) {
-    witness.shown({}, Witness::Proof::kNoScreen);
-    witness.blanked("");
-  }), "");
+              witness.shown({}, Witness::Proof::kNoScreen);
+              witness.blanked("");
+            }),
+            "");
 }
 
 TEST(DriverRecord, AWarningThatThePlayerDrawsIsOnTheKeptPicture) {

@@ -8,8 +8,8 @@
 namespace sidelink::media {
 namespace {
 
-// ffmpeg can exit with 0 after its last writes have failed. It moves the index before the pictures as its last
-// step, so a whole file has its boxes in that order, and ends where the last one does.
+// ffmpeg can exit with 0 after its last writes have failed. It moves the index before the pictures as its
+// last step, so a whole file has its boxes in that order, and ends where the last one does.
 bool is_whole(const std::filesystem::path& path) {
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(path, error);
@@ -17,7 +17,8 @@ bool is_whole(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   std::string kinds;
   uint64_t at = 0;
-  for (std::array<char, 16> head{}; file.seekg(static_cast<std::streamoff>(at)).read(head.data(), head.size());) {
+  for (std::array<char, 16> head{};
+       file.seekg(static_cast<std::streamoff>(at)).read(head.data(), head.size());) {
     ByteReader in(bytes_of(std::string_view(head.data(), head.size())));
     const auto length = in.get<uint32_t>();
     in.get_bytes(4);

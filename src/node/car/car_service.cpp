@@ -161,7 +161,8 @@ Result<> CarService::start_core() {
       car::Config{member_files_.identity, city, config_.policy, state.entries},
       [this](ReceivedFrame frame) { watches_->deliver(std::move(frame)); });
   process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
-  process_->annex_with([this](Instant capture) { return annexes_.of(capture, fixes_.newest_with_whole_error()); });
+  process_->annex_with(
+      [this](Instant capture) { return annexes_.of(capture, fixes_.newest_with_whole_error()); });
   watches_.emplace(loop, *process_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.revocations_given);

@@ -194,8 +194,7 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
     }
     const Duration age = from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9));
     return service.set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
-                            given("accuracy"), age < 0us ? age : age + request.waited,
-                            time});
+                            given("accuracy"), age < 0us ? age : age + request.waited, time});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
 }
@@ -258,7 +257,8 @@ HttpReply delete_watching(CarService& service, const HttpRequest& request) {
 
 HttpReply delete_streaming(CarService& service, const HttpRequest&) {
   if (service.is_given_pictures())
-    return error_reply(kConflict, "this car's own program or pipeline gives it pictures, and only that can stop them");
+    return error_reply(kConflict,
+                       "this car's own program or pipeline gives it pictures, and only that can stop them");
   service.stop_streaming();
   return status(service);
 }

@@ -153,9 +153,8 @@ void Witness::shown(const Showing& showing, Proof proof, Instant at) {
   words_.reset();
 
   // A picture that cannot be kept leaves an empty entry, so that it is not taken for a gap.
-  const auto keep = [&record = record_, proof,
-                     empty =
-                         PictureEntry{absl::ToUnixMicros(wall), output_}, warning = showing.decoded ? showing.warning : ""](const media::Picture* kept) {
+  const auto keep = [&record = record_, proof, empty = PictureEntry{absl::ToUnixMicros(wall), output_},
+                     warning = showing.decoded ? showing.warning : ""](const media::Picture* kept) {
     const Bytes jpeg = kept == nullptr ? Bytes{} : jpeg_of(*kept, proof, warning);
     record.pictures_.append(write_entry({empty.unix_micros, empty.output, jpeg}), write_entry(empty));
   };

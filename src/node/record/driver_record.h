@@ -35,7 +35,8 @@ class Witness {
   // Each is dated when it happened, but never before the last.
   void shown(const Showing& showing, Proof proof = Proof::kTaken, Instant at = system_now());
   void lost(std::string_view why, Instant at = system_now());
-  void blanked(const std::string& words, Instant at = system_now());  // what the screen says in place of video
+  void blanked(const std::string& words,
+               Instant at = system_now());  // what the screen says in place of video
 
  private:
   // The picture thread's. It follows the screen's own decoder.
@@ -61,7 +62,7 @@ class Witness {
   Instant dated_ = kLongAgo;
   absl::Time dated_wall_;
   bool has_shown_ = false;
-  bool has_screen_ = false;  // that has shown something
+  bool has_screen_ = false;           // that has shown something
   std::optional<std::string> words_;  // of the last entry, if that was a blank
   std::shared_ptr<Decoder> decoder_;
   bool undecoded_ = false;  // it has missed a frame

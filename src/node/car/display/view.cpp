@@ -277,7 +277,8 @@ void View::record_loss(Instant since) {
   if (!notes_.refusal.empty()) return screen_.witness->lost(notes_.refusal, since);
   if (missed_at_.load() > std::max(shown_at_.load(), explained_at_ - kExplainEvery))
     return screen_.witness->lost(describe(missed_for_), since);
-  screen_.witness->lost(notes_.lost_reason.empty() ? "no whole frame arrives in time" : notes_.lost_reason, since);
+  screen_.witness->lost(notes_.lost_reason.empty() ? "no whole frame arrives in time" : notes_.lost_reason,
+                        since);
 }
 
 Instant View::watch_for_loss() {

@@ -25,7 +25,7 @@ class FeedKeeper {
     bool wanted = false;
     std::shared_ptr<SourceState> source;  // null until it is open
     std::string trouble;                  // why it is not
-    bool given_pictures = false;  // by a caller, whose next would undo a stop
+    bool given_pictures = false;          // by a caller, whose next would undo a stop
   };
 
   explicit FeedKeeper(Calls calls);
