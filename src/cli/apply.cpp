@@ -148,7 +148,7 @@ Result<Published> publish(const Options& options, fleet::Survey& survey, bool& a
         "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
         "revocations, and replaces the rest with this folder's");
   if (any_answers) print_plan(files, relays);
-  return (options.dry_run ? Result<>() : files.remember()).map([&] {
+  return (options.dry_run || !any_answers ? Result<>() : files.remember()).map([&] {
     return Published{files.city(), files.editions()};
   });
 }
@@ -157,14 +157,15 @@ Result<int> run(const Options& options) {
   const Result<fleet::Courier> courier = fleet::courier_of(options.folder);
   if (!courier) return fail(courier.error());
   const ledger::QueryClient client(courier->city, courier->identity, kAnswerWait);
-  fleet::Survey survey(depots_of(courier->city, client, Lapsed::kRefused));
+  fleet::Survey survey(depots_of(courier->city, client, Lapsed::kRefused),
+                       depots_of(courier->city, client, Lapsed::kServed));
   std::future<void> telling;
   if (!options.dry_run) telling = std::async(std::launch::async, tell_revoked_relays, std::cref(*courier));
   bool any_answers = false;
   const Result<Published> made = publish(options, survey, any_answers);
-  if (!made && !options.dry_run) give_only_revocations(*courier, client, survey);
+  if ((!made || !any_answers) && !options.dry_run) give_only_revocations(*courier, client, survey);
   if (!made) return fail(made.error());
-  if (!options.dry_run) {
+  if (!options.dry_run && any_answers) {
     const fleet::Depots depots = depots_that_count(made->city, client, survey);
     return report(fleet::deliver(made->editions, depots, from_seconds(options.timeout_s)), depots.size(),
                   made->city);

@@ -314,7 +314,7 @@ Result<wire::Site*> FleetFolder::site(uint32_t id) {
 }
 
 Result<> FleetFolder::save() {
-  if (city_.sites.size() != saved_city_.sites.size()) {
+  if (city_.sites != saved_city_.sites) {
     if (const Result<> taken = ledger::check_domains(city_); !taken)
       return fail("nothing was changed, because relays would refuse that city: {}", taken.error().message);
   }
@@ -329,9 +329,10 @@ Result<> FleetFolder::save() {
 
 Result<> FleetFolder::sign_city() {
   wire::sign(city_, fleet_);
-  return wire::save_city(draft_of(kCityName), city_).and_then([&] { return draft_lists(); }).and_then([&] {
-    return change_.commit();
-  });
+  if (Result<> saved = wire::save_city(draft_of(kCityName), city_); !saved) return saved;
+  if (const Result<wire::City> read = wire::load_city(draft_of(kCityName)); !read)
+    return fail("nothing was changed, because no member could read that city: {}", read.error().message);
+  return draft_lists().and_then([&] { return change_.commit(); });
 }
 
 WallTime expiry_after(int days) {

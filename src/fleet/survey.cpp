@@ -16,7 +16,13 @@ bool is_ahead(const Stamp& theirs, const Stamp& ours) {
   return theirs.version >= ours.version && theirs != ours;
 }
 
-Survey::Survey(Depots relays) : relays_(std::move(relays)) {
+Survey::Survey(Depots relays, Depots last_resort)
+    : relays_(std::move(relays)), last_resort_(std::move(last_resort)) {
+  ask_all();
+}
+
+void Survey::ask_all() {
+  ended_ = 0;
   for (const auto& each : relays_) threads_.emplace_back([this, site = each.first] { ask(site); });
 }
 
@@ -30,7 +36,13 @@ void Survey::ask(SiteId site) {
 
 std::map<SiteId, Stamps> Survey::answers() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return ended_ == relays_.size() || !answers_.empty(); });
+  const auto settled = [&] { return ended_ == relays_.size() || !answers_.empty(); };
+  changed_.wait(lock, settled);
+  if (answers_.empty() && !last_resort_.empty()) {
+    relays_ = std::exchange(last_resort_, {});
+    ask_all();
+    changed_.wait(lock, settled);
+  }
   if (!std::exchange(waited_, true))
     changed_.wait_for(lock, kStragglersWait, [&] { return ended_ == relays_.size(); });
   return answers_;

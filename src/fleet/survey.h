@@ -21,17 +21,20 @@ struct Fleetwide {
 // It begins to ask them all at once. A revocation must not wait for those that are dead.
 class Survey {
  public:
-  explicit Survey(Depots relays);
+  // Relays whose credentials have lapsed are asked, as a `last_resort`, only if no other answers.
+  Survey(Depots relays, Depots last_resort);
 
   Fleetwide compare_with(const wire::City& city);
   Result<wire::Slips> newest_sites();
   bool has_answered(SiteId site) { return answers().contains(site); }
 
  private:
+  void ask_all();
   void ask(SiteId site);
   std::map<SiteId, Stamps> answers();
 
-  const Depots relays_;
+  Depots relays_;
+  Depots last_resort_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::map<SiteId, Stamps> answers_;

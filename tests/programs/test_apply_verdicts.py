@@ -1,32 +1,14 @@
 """What `sidelink apply` delivers when it refuses a folder, and over which relays it counts its success."""
 
 import json
-import shutil
 import subprocess
-from pathlib import Path
 
+from applied_fleet import AppliedFleet
 from fleet import SIDELINK, until
-from homes import CITY, HomesTest
+from homes import CITY
 
 
-class Verdicts(HomesTest):
-    car_count = 2
-
-    def setUp(self) -> None:
-        super().setUp()
-        for relay in self.relays:
-            shutil.copy(self.home(relay) / f"{relay.name}.key", self.folder)
-            relay.start()
-        self.sidelink("enrol", "operator", "2", "--days", "365")
-        self.sidelink("apply")
-        self.backup = self.copy("backup")
-        self.thief = self.copy("thief")
-
-    def copy(self, name: str) -> Path:
-        copy = self.folder.with_name(name)
-        shutil.copytree(self.folder, copy, ignore=shutil.ignore_patterns("data"))
-        return copy
-
+class Verdicts(AppliedFleet):
     def relays_that_serve_the_thief(self) -> int:
         words = ("status", "--format", "json", "--identity", "operator-2.key")
         said = subprocess.run([SIDELINK, *words], cwd=self.thief, capture_output=True).stdout
@@ -69,13 +51,7 @@ class Verdicts(HomesTest):
         self.sidelink("apply")
 
     def test_a_backup_takes_the_keys_that_the_relays_have_had_since(self) -> None:
-        self.sidelink("rotate", "relay", "0-2")
-        for relay in self.relays:
-            shutil.copy(self.folder / f"{relay.name}.key", self.home(relay))
-            relay.reload()
-        self.sidelink("apply")
-        self.sidelink("rotate", "relay", "0-2", "--finish")
-        self.sidelink("apply")
+        self.rotate_relays()
         self.folder = self.backup
         self.assertIn("3 of 3", self.sidelink("apply", "--overwrite"))
 

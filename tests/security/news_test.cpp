@@ -1,5 +1,7 @@
 // Cars hear of revocations whatever their peers' modems do, and whichever relay hides them. The fixture's
 // meter checks the cap throughout.
+#include "ledger/query/standings.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -137,6 +139,47 @@ TEST_F(News, NoCapOfTheFleetsKeepsCarsFromAsking) {
     EXPECT_FALSE(has_video(kNear)) << frame_bytes;
     EXPECT_DOUBLE_EQ(trip->car(kSender).settings().at(wire::Setting::kBudgetPercent), cap_in_force);
   }
+}
+
+using KnownBugOfNews = News;
+
+TEST_F(KnownBugOfNews, ASenderWithAFloorOfZeroDropsARevokedViewer) {
+  set_out(kFullBytes, 2, 0);
+  trip->fleet.revoke(Role::kCar, raw(kNear));
+  trip->publish();
+  trip->run(15s);
+  known_bug([&] { EXPECT_FALSE(has_video(kNear)); });
+}
+
+TEST_F(KnownBugOfNews, TheLedgerLearnsOfARenewalInAStreamWithoutRepairs) {
+  set_out(kThinBytes);
+  wire::Identity& identity = trip->car_identities.at(kNear);
+  identity.credential = trip->fleet.renew(identity.credential, kStart + 24h);
+  trip->start_car(identity);
+  const auto list = std::make_shared<wire::CredentialList>();
+  list->add(trip->fleet.renew(identity.credential, kStart + 2000h));
+  trip->core(SiteId{0}).relay().set_credentials(list);
+  trip->run(15s);
+  identity.credential = trip->car(kNear).renewal().value();
+  trip->car(kNear).set_identity(identity);
+  trip->run(15s);
+  const auto ask = [&](SiteId site, const ledger::Question& question) {
+    return trip->core(site).answer(question);
+  };
+  ledger::Standings standings = ledger::read_standings(ledger::layout_of(trip->city), ask).value();
+  known_bug([&] { EXPECT_EQ(standings[kNear].expiry, kStart + 2000h); });
+}
+
+TEST_F(KnownBugOfNews, ACarKeepsTheRelaysKeysThatItHasLearntWhenAFleetKeyIsRetired) {
+  set_out(kThinBytes);
+  trip->car(kNear).restore(
+      {}, {wire::site_slip(trip->city.sites[0], trip->city.version + 1, trip->fleet.keys())});
+  ASSERT_EQ(trip->car(kNear).slips().sites().size(), 1);
+  trip->fleet.rotate_key(trip->entropy);
+  trip->fleet.retire_old_keys();
+  trip->car(kNear).restore({}, trip->fleet.trust().records());
+  trip->run(1s);
+  known_bug([&] { EXPECT_EQ(trip->car(kNear).slips().sites().size(), 1); });
 }
 
 }  // namespace

@@ -201,20 +201,27 @@ wire::City with_own_queries(wire::City delivered, const wire::City& own) {
   return delivered;
 }
 
-// It is copied only if the relay's own file has something newer.
-std::shared_ptr<const wire::CredentialList> merged(
-    const std::shared_ptr<const wire::CredentialList>& delivered, wire::CredentialList own) {
-  if (!delivered) return std::make_shared<const wire::CredentialList>(std::move(own));
-  std::shared_ptr<wire::CredentialList> both;
-  for (const auto& [member, line] : own.members()) {
+using SharedList = std::shared_ptr<const wire::CredentialList>;
+
+SharedList beyond(const SharedList& delivered, const SharedList& own) {
+  if (!delivered || !own) return own;
+  const auto newer = std::make_shared<wire::CredentialList>();
+  for (const auto& [member, line] : own->members()) {
     const wire::Listed* other = delivered->find(member.first, member.second);
-    if (other != nullptr && std::pair(other->credential.serial, other->credential.expiry) >=
+    if (other == nullptr || std::pair(other->credential.serial, other->credential.expiry) <
                                 std::pair(line.credential.serial, line.credential.expiry))
-      continue;
-    if (!both) both = std::make_shared<wire::CredentialList>(*delivered);
-    both->add(line);
+      newer->add(line);
   }
-  return both ? both : delivered;
+  return newer;
+}
+
+// It is copied only if the relay's own file has something newer.
+SharedList merged(const SharedList& delivered, const SharedList& newer) {
+  if (!delivered) return newer;
+  if (!newer || newer->members().empty()) return delivered;
+  const auto both = std::make_shared<wire::CredentialList>(*delivered);
+  for (const auto& [member, line] : newer->members()) both->add(line);
+  return both;
 }
 
 }  // namespace
@@ -232,7 +239,10 @@ Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles runnin
       return fail(next.error());
     running.city = std::make_shared<const wire::City>(std::move(city));
   }
-  if (news.credentials) running.credentials = news.credentials;
+  if (news.credentials) {
+    running.only_in_file = beyond(news.credentials, running.only_in_file);
+    running.credentials = merged(news.credentials, running.only_in_file);
+  }
   wire::Credential& own = running.identity.credential;
   if (const wire::Listed* listed = running.credentials->find(own.role, own.id))
     take_if_better(own, listed->credential, running.city->trust);
@@ -373,7 +383,9 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   }
   Result<wire::CredentialList> own_list = load_list(config);
   if (!own_list) return fail(own_list.error());
-  auto list = merged(delivered.credentials, std::move(*own_list));
+  const SharedList only_in_file =
+      beyond(delivered.credentials, std::make_shared<const wire::CredentialList>(std::move(*own_list)));
+  SharedList list = merged(delivered.credentials, only_in_file);
   if (role != wire::Role::kRelay) {
     for (const Bytes& record : list->records()) city->trust.apply_revocations(record);
   }
@@ -402,7 +414,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                      list,
                      late,
                      revocations_given,
-                     signed_unasked};
+                     signed_unasked,
+                     role == wire::Role::kRelay ? only_in_file : nullptr};
 }
 
 }  // namespace sidelink::node

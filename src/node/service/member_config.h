@@ -36,6 +36,8 @@ struct MemberFiles {
   wire::Trust revocations_given;  // without the records from the data folder, which may fail to be read
   bool signed_city_unasked =
       false;  // its city file has been signed, though its key file does not demand that
+  std::shared_ptr<const wire::CredentialList>
+      only_in_file{};  // the lines of a relay's list that no delivery has
 };
 
 // What `sidelink apply` has brought a relay. It counts where it is newer than the relay's own files.

@@ -25,6 +25,13 @@ SiteId SiteChoice::site(const wire::City& city) const {
   if (const SiteId nearest = entered_at_ ? city.nearest(*entered_at_) : kNoSite; nearest != kNoSite)
     return nearest;
   if (serves(initial_)) return *initial_;
+  // The cars of a site that has left must stay together, and within reach.
+  if (const wire::Site* left = city.find_relay(named_.value_or(initial_.value_or(kNoSite)))) {
+    if (const SiteId nearest = left->position ? city.nearest(*left->position) : kNoSite; nearest != kNoSite)
+      return nearest;
+    if (const auto next = std::ranges::find_if(left->neighbours, serves); next != left->neighbours.end())
+      return *next;
+  }
   for (size_t step = 0; step < city.sites.size(); ++step) {
     const wire::Site& site = city.sites[(mix(raw(car_)) + step) % city.sites.size()];
     if (site.serves_cars) return site.id;
