@@ -4,6 +4,7 @@
 #include "cli/fleet_options.h"
 #include "fleet/following.h"
 #include "fleet/publishing.h"
+#include "fleet/sites_file.h"
 #include "fleet/survey.h"
 #include "ledger/service/query_client.h"
 
@@ -147,6 +148,7 @@ Result<Published> publish(const Options& options, fleet::Survey& survey, bool& a
         "the "
         "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
         "revocations, and replaces the rest with this folder's");
+  fleet::warn_of_weak_spots(files.city());
   if (any_answers) print_plan(files, relays);
   return (options.dry_run || !any_answers ? Result<>() : files.remember()).map([&] {
     return Published{files.city(), files.editions()};

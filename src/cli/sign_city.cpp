@@ -1,6 +1,7 @@
 // `sidelink sign-city`: vouches for a city file that was edited by hand, or made by an earlier release.
 #include "cli/fleet_options.h"
 #include "fleet/sites.h"
+#include "fleet/sites_file.h"
 
 namespace sidelink::cli {
 namespace {
@@ -13,6 +14,7 @@ Result<int> run(const std::filesystem::path& path) {
     return moved.empty() ? folder->sign_city() : folder->save();
   });
   if (!saved) return fail(saved.error());
+  fleet::warn_of_weak_spots(folder->city());
   fmt::print("Signed {} (version {}). It is ready to deliver.\n", folder->city_path().string(),
              folder->city().version);
   return kExitOk;

@@ -30,6 +30,18 @@ Result<> retire_one(FleetFolder& folder, uint16_t number) {
   return {};
 }
 
+bool is_revoked(const wire::City& city, const wire::Site& site) {
+  return city.trust.revoked(wire::Role::kRelay, raw(site.id), site.key_serial);
+}
+
+// Relays know each other by number, so the new one would hide the old one and all that it holds.
+Error number_in_use(const wire::Site& retired) {
+  return {fmt::format(
+      "the retired site {0} at {1} may still hold a part of the ledger, so give the new one another number. "
+      "{0} is free again after `sidelink revoke relay {0}`, once `sidelink status` has exited 0",
+      raw(retired.id), to_string(retired.address))};
+}
+
 // A site that has left stays known as retired, so that it can hand its shards over.
 void settle(wire::City& city, const wire::City& old) {
   std::erase_if(city.retired, [&](const wire::Site& site) { return city.find(site.id) != nullptr; });
@@ -61,6 +73,8 @@ Result<> add_site(FleetFolder& folder, wire::Site site, const std::vector<uint16
   const wire::City old = folder.city();
   std::vector<wire::Site>& sites = folder.city().sites;
   if (old.find(site.id) != nullptr) return fail("there is a site {} already", raw(site.id));
+  if (const wire::Site* retired = old.find_relay(site.id); retired != nullptr && !is_revoked(old, *retired))
+    return fail(number_in_use(*retired));
   if (std::ranges::count(sites, site.address, &wire::Site::address) > 0)
     return fail("another site is at {}", to_string(site.address));
   if (sites.size() == wire::kSitesMax) return fail("a city has at most {} sites", wire::kSitesMax);
@@ -96,7 +110,10 @@ Result<> set_sites(FleetFolder& folder, std::vector<wire::Site> sites, int days)
   const wire::City old = folder.city();
   folder.city().sites = std::move(sites);
   for (wire::Site& site : folder.city().sites) {
-    if (const wire::Site* known = old.find_relay(site.id)) {
+    const wire::Site* known = old.find_relay(site.id);
+    const bool retired = known != nullptr && old.find(site.id) == nullptr;
+    if (known != nullptr && !(retired && is_revoked(old, *known))) {
+      if (retired && known->address != site.address) return fail(number_in_use(*known));
       site.key = known->key;
       site.key_serial = known->key_serial;
     } else if (Result<> added = folder.issue(site, days); !added) {

@@ -11,7 +11,7 @@ void place_sites(std::vector<wire::Site>& sites, const std::optional<Position>& 
 // The site must have a position. With no neighbours given, it gets those next to it.
 Result<> add_site(FleetFolder& folder, wire::Site site, const std::vector<uint16_t>& neighbours, int days);
 Result<> retire_sites(FleetFolder& folder, const std::vector<SiteId>& ids);
-// Sites that the city has had keep their keys.
+// Sites that the city has keep their keys. So does a retired one that is taken back before it is revoked.
 Result<> set_sites(FleetFolder& folder, std::vector<wire::Site> sites, int days);
 
 // Of the sites that only the first city has.
