@@ -196,6 +196,19 @@ Placement place_shards(const wire::City& city, const std::set<SiteId>& dead) {
 
 std::string crowded_domain(const wire::City& city) { return placer_for(city)->crowded_domain(); }
 
+Places vital_places(const wire::City& city, std::span<const SiteId> homes) {
+  std::map<Places::value_type, size_t> counts;
+  Places vital;
+  for (const SiteId home : homes) {
+    const wire::Site* site = city.find_relay(home);
+    if (site == nullptr) continue;
+    for (const Places::value_type& place : {std::pair(true, site->metro), {false, site->domain}}) {
+      if (!place.second.empty() && 2 * ++counts[place] >= homes.size()) vital.insert(place);
+    }
+  }
+  return vital;
+}
+
 Result<> check_domains(const wire::City& city) {
   if (city.places_evenly() || crowded_domain(city).empty()) return {};
   return fail(

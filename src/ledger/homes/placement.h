@@ -7,6 +7,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "ledger/homes/shards.h"
 #include "wire/city.h"
@@ -20,6 +21,10 @@ Placement place_shards(const wire::City& city, const std::set<SiteId>& dead = {}
 
 // A metro or a failure domain that has more of some shard's homes than it should, or nothing.
 std::string crowded_domain(const wire::City& city);
+
+// The metros and failure domains whose loss would leave no majority of these homes.
+using Places = std::set<std::pair<bool, std::string>>;  // true for a metro
+Places vital_places(const wire::City& city, std::span<const SiteId> homes);
 
 // Plain placement refuses such a city. Even placement does the best that the sites allow.
 Result<> check_domains(const wire::City& city);

@@ -53,8 +53,16 @@ std::span<const SiteId> Mover::planned(Shard shard, const std::set<SiteId>& dead
   return placement[shard];
 }
 
-// A dead home stays if no site can take its place, but no dead site becomes one. Nor does the shard
-// give up homes for want of live ones.
+// Homes on the way must survive every loss that both the present ones and those aimed at do.
+bool Mover::keeps_cover(const Epoch& epoch, std::span<const SiteId> homes, std::span<const SiteId> aim) const {
+  if (homes.size() == aim.size()) return true;
+  const wire::City& city = context_.plan.city();
+  Places allowed = vital_places(city, epoch.homes);
+  allowed.merge(vital_places(city, aim));
+  return homes.size() >= epoch.homes.size() && std::ranges::includes(allowed, vital_places(city, homes));
+}
+
+// A dead home stays if no site can take its place, but no dead site becomes one.
 std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
   const Epoch& epoch = context_.layout.epoch(shard);
   if (context_.plan.city().version < epoch.city_version && !forced) return epoch.homes;
@@ -69,7 +77,7 @@ std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
     if (dead.size() > dead_before) continue;
     std::vector<SiteId> homes(sites.begin(), sites.end());
     std::erase_if(homes, [&](SiteId site) { return dead.contains(site) && (forced || !epoch.has(site)); });
-    return forced || homes.size() >= std::min(epoch.homes.size(), sites.size()) ? homes : epoch.homes;
+    return forced || keeps_cover(epoch, homes, sites) ? homes : epoch.homes;
   }
 }
 

@@ -45,6 +45,7 @@ class Mover {
 
   Duration absent_for(SiteId site);
   std::span<const SiteId> planned(Shard shard, const std::set<SiteId>& dead);
+  bool keeps_cover(const Epoch& epoch, std::span<const SiteId> homes, std::span<const SiteId> aim) const;
   std::vector<SiteId> wanted(Shard shard, bool forced);
   void review(Shard shard);
   void take_in_orphans();
