@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
+#include "ledger/replica/replica.h"
 
 namespace sidelink::cli {
 namespace {
@@ -19,6 +20,7 @@ struct Options {
   std::string identity = "operator-1.key";
   std::vector<uint16_t> without;
   bool accept_loss = false;
+  bool none_put_back = false;
   double wait_s = 60;
 };
 
@@ -61,6 +63,10 @@ int refuse_loss(const Options& options) {
       "could vanish from the bill. Bring a missing site back with its disk. If that is impossible, add "
       "--accept-loss; bills up to today will then say that they may be low, and exit 1.\n",
       fmt::join(options.without, " and site "));
+  if (!options.none_put_back)
+    fmt::print(stderr,
+               "A relay that has restarted can count too, if only a missing site could tell whether its disk "
+               "was put back. If you know that no disk or data folder was, add --none-put-back.\n");
   return kExitFailed;
 }
 
@@ -91,7 +97,10 @@ Result<int> run(const Options& options) {
                  "they wait for.\n");
       return kExitFailed;
     }
-    if (!order.loss_accepted && (past_cover(reports) || strands_a_shard(reports))) {
+    // Relays of 0.6.0 refuse that word, so it is given only once it is needed.
+    if (options.none_put_back && order.sites == sites && past_cover(reports)) {
+      order.sites.push_back(ledger::kNonePutBack);
+    } else if (!order.loss_accepted && (past_cover(reports) || strands_a_shard(reports))) {
       if (!options.accept_loss) return refuse_loss(options);
       order.loss_accepted = node::Clock().wall();
     }
@@ -111,9 +120,12 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("--without", options->without, "The missing sites. Each counts as one lost disk")
       ->required()
+      ->check(CLI::Range(0, raw(kNoSite) - 1))
       ->delimiter(',');
   app.add_flag("--accept-loss", options->accept_loss,
                "Go on even if more disks are lost than the ledger covers. Bills that it may touch say so");
+  app.add_flag("--none-put-back", options->none_put_back,
+               "Your word that no relay's disk or data folder was put back to an older copy");
   app.add_option("--city", options->city, "The city file")->capture_default_str();
   app.add_option("--identity", options->identity, "An operator's identity file")->capture_default_str();
   app.add_option("--wait", options->wait_s, "Seconds to wait for the relays to catch up")

@@ -219,6 +219,9 @@ Result<wire::Identity> FleetFolder::write_new_keys(wire::Role role, uint32_t id,
     // The end of a rotation revokes all lower serials.
     wire::Credential& made = identity.credential;
     made.serial = std::max(made.serial, serial_max(role, id)) + (previous ? 1 : 0);
+    // An added site's serial dates it, which tells the ledger which relays have run since before then.
+    if (saved_city_.version != 0 && saved_city_.find(static_cast<SiteId>(id)) == nullptr)
+      made.serial = std::max(made.serial, static_cast<uint32_t>(expiry_after(0).time_since_epoch() / 1s));
     made = fleet_.renew(made, made.expiry);
   }
   return write_key_file(identity).map([&] { return identity; });

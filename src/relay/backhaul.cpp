@@ -20,6 +20,10 @@ bool Backhaul::admits(const wire::Site* site) const {
          !context_.config.city->trust.revoked(wire::Role::kRelay, raw(site->id), site->key_serial);
 }
 
+bool Backhaul::is_stranger(SiteId site) const {
+  return site != context_.config.site && context_.config.city->find_relay(site) == nullptr;
+}
+
 Backhaul::Peer* Backhaul::find(SiteId site) {
   if (const auto found = peers_.find(site); found != peers_.end()) return &found->second;
   const wire::Site* known = context_.config.city->find_relay(site);
@@ -32,7 +36,10 @@ void Backhaul::follow_city() {
     const wire::Site* site = city.find_relay(entry.first);
     return !admits(site) || site->key != entry.second.site.key;
   });
-  for (auto& [site, peer] : peers_) peer.site = *city.find_relay(site);
+  for (auto& [site, peer] : peers_) {
+    peer.site = *city.find_relay(site);
+    peer.stranger = false;
+  }
 }
 
 void Backhaul::drop_lapsed(Peer& peer) const {
@@ -54,6 +61,8 @@ void Backhaul::note_new_identity() {
 void Backhaul::send(SiteId to, ByteView message, Instant now) {
   Peer* peer = find(to);
   if (peer == nullptr) return;
+  if (peer->stranger) drop_lapsed(*peer);
+  if (peer->stranger && !peer->in) return;
   if (!peer->out || peer->dial_wanted || now - peer->asked_at >= kAnswerWait || peer->out->channel.worn())
     dial(*peer, now);
   if (peer->out) {
@@ -114,10 +123,18 @@ void Backhaul::dial(Peer& peer, Instant now) {
 void Backhaul::on_datagram(const Address& from, ByteView datagram, Instant now) {
   const std::optional<wire::BackhaulDatagram> parsed = wire::parse_backhaul(datagram);
   Peer* peer = parsed ? find(parsed->from) : nullptr;
+  if (parsed && (peer == nullptr ? is_stranger(parsed->from) : !peer->in && (peer->stranger || !peer->dial)))
+    last_knock_ = now;
+  // All strangers share a lane.
+  if (peer == nullptr && parsed && parsed->kind == wire::Kind::kLink && is_stranger(parsed->from)) {
+    if (!handshakes_.add({kNoSite, parsed->kind}, from, datagram, context_.entropy))
+      context_.counters.add(Counter::kHandshakesShed);
+    return;
+  }
   if (peer == nullptr) return context_.counters.add(Counter::kMalformed);
   drop_lapsed(*peer);
   if (parsed->kind == wire::Kind::kBackhaul) {
-    if (!open(*peer, *parsed, datagram, now)) return context_.counters.add(Counter::kUnauthentic);
+    if (!open(*peer, from, *parsed, datagram, now)) return context_.counters.add(Counter::kUnauthentic);
     return on_sealed(*peer, from, now);
   }
   if (!needs_checking(*peer, from, *parsed, now)) return;
@@ -146,6 +163,12 @@ void Backhaul::tick(bool behind, Instant now) {
   const auto [from, datagram] = handshakes_.take();
   const wire::BackhaulDatagram parsed = *wire::parse_backhaul(datagram);
   Peer* peer = find(parsed.from);
+  if (peer == nullptr && parsed.kind == wire::Kind::kLink && is_stranger(parsed.from)) {
+    Peer stranger{.site = {.id = parsed.from}, .stranger = true};
+    on_link(stranger, from, parsed, now);
+    if (!stranger.answers.empty()) peers_.emplace(parsed.from, std::move(stranger));
+    return;
+  }
   if (peer == nullptr || !needs_checking(*peer, from, parsed, now)) return;
   parsed.kind == wire::Kind::kLink ? on_link(*peer, from, parsed, now) : on_linked(*peer, parsed, now);
 }
@@ -180,6 +203,7 @@ void Backhaul::answer(Peer& peer, const Address& from, Bytes datagram, Instant n
   if (from != peer.site.address_for_relays()) {
     if (now - peer.answered_unlisted_at < kUnlistedAnswerGap) return;
     peer.answered_unlisted_at = now;
+    if (peer.stranger && !peer.in) peer.site.address = from;
   }
   transmit(peer, std::move(datagram));
 }
@@ -199,7 +223,8 @@ void Backhaul::on_linked(Peer& peer, const wire::BackhaulDatagram& parsed, Insta
   }
 }
 
-bool Backhaul::open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView datagram, Instant now) {
+bool Backhaul::open(Peer& peer, const Address& from, const wire::BackhaulDatagram& parsed, ByteView datagram,
+                    Instant now) {
   plain_.resize(parsed.body.size() - wire::kTagBytes);
   const auto opens = [&](Link& link) {
     return link.number == parsed.link && link.channel.open(datagram, parsed.counter, plain_);
@@ -209,6 +234,8 @@ bool Backhaul::open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView d
   if (proved == peer.answers.end()) return false;
 
   peer.in = std::move(proved->link);
+  if (peer.stranger)
+    peer.site = {.id = peer.site.id, .address = from, .key = peer.in->credential.exchange_key};
   peer.in_name = proved->name;
   peer.answers.erase(peer.answers.begin(), proved + 1);
   // A link to an incarnation that is over takes nothing anywhere.

@@ -6,6 +6,9 @@
 // changes the keys: nothing sealed for one incarnation is honoured by the next, or twice by the same. Every
 // datagram names the link that its sender hears the other way. A relay that goes on sending without hearing
 // its link named first asks for an answer, and then makes a new link.
+//
+// A relay with a good credential is answered even if the city file lacks its site, at the address that it
+// writes from. That file may have gone back with the disk, and then only such strangers can say so.
 #pragma once
 
 #include <deque>
@@ -37,6 +40,8 @@ class Backhaul {
 
   std::vector<Twins> twins(Instant now) const { return twin_detector_.twins(now); }
   bool reaches(SiteId peer, Instant now) const;
+  // When a datagram last came that may be from a relay which has yet to link. It proves nothing.
+  Instant last_knock() const { return last_knock_; }
 
  private:
   struct Link {
@@ -57,6 +62,7 @@ class Backhaul {
   };
   struct Peer {
     wire::Site site;
+    bool stranger = false;
     std::optional<Link> out;
     std::optional<Dial> dial;
     Instant dialled_at = kLongAgo;
@@ -73,6 +79,7 @@ class Backhaul {
 
   Peer* find(SiteId site);
   bool admits(const wire::Site* site) const;
+  bool is_stranger(SiteId site) const;
   void drop_lapsed(Peer& peer) const;
   void dial(Peer& peer, Instant now);
   void seal(Peer& peer, ByteView message, Instant now);
@@ -82,13 +89,15 @@ class Backhaul {
   void on_linked(Peer& peer, const wire::BackhaulDatagram& parsed, Instant now);
   void on_sealed(Peer& peer, const Address& from, Instant now);
   void on_introduction(ByteView credentials);
-  bool open(Peer& peer, const wire::BackhaulDatagram& parsed, ByteView datagram, Instant now);
+  bool open(Peer& peer, const Address& from, const wire::BackhaulDatagram& parsed, ByteView datagram,
+            Instant now);
   void transmit(const Peer& peer, Bytes datagram);
 
   Context& context_;
   std::map<SiteId, Peer> peers_;  // those that have been talked to, or heard from
   HandshakeQueue handshakes_;
   Instant worked_at_ = kLongAgo;
+  Instant last_knock_ = kLongAgo;
   Bytes plain_;
   TwinDetector twin_detector_;
 };

@@ -54,6 +54,7 @@ struct Commons {
   SharedMap<KnownCar> known_cars;
   SharedMap<int> served;  // how many sessions of each car count toward `cars_max`
   std::atomic<size_t> accounts = 0;
+  std::atomic<bool> ledger_may_be_outdated = false;
   CellGauges cells;
   Guarded<AnsweredAttaches> answered;
   // A try has no credential, so a stranger's is counted once its car is met, listed or introduced.

@@ -36,6 +36,8 @@ struct Config {
       undated_answered;                  // the names that Relay::take_undated_answered() gave in earlier runs
   bool overload_control = true;          // off only to measure what it is worth
   std::optional<Duration> heal_after{};  // the ledger replaces a home that has been dead for so long
+  Duration listen_for{};  // at the start, for relays that know of later homes. See Replica::listen_until()
+  bool folder_copied = false;  // the ledger's folder is not the one in which it last caught up
 
   // A relay with workers has a Relay for each, which serves some of the streams.
   struct Worker {

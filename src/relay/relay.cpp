@@ -25,6 +25,12 @@ std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram)
   return {};
 }
 
+bool has_later_city(const wire::Concerns& car, const wire::City& city) {
+  const auto is_later = [&](const auto& site) { return site.second > city.version; };
+  return car.holdings &&
+         (car.holdings->city_version > city.version || std::ranges::any_of(car.holdings->sites, is_later));
+}
+
 }  // namespace
 
 struct Relay::Parts {
@@ -257,11 +263,21 @@ void Relay::note_left(const Charge& charge, Instant now) { parts_->sessions.note
 
 void Relay::follow_ledger(LedgerLags lags) { parts_->context.ledger_lags = std::move(lags); }
 
+void Relay::set_ledger_may_be_outdated(bool may) {
+  std::atomic<bool>& known = parts_->context.commons.ledger_may_be_outdated;
+  if (known != may) known = may;
+}
+
+Instant Relay::last_knock() const { return parts_->backhaul.last_knock(); }
+
 void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   const std::optional<Accounts::Receipt> receipt = parts_->accounts.on_saved(ticket);
   Session* session = receipt ? parts_->sessions.find(receipt->session) : nullptr;
   if (session == nullptr || !parts_->serves_cars) return;
   if (receipt->of_attach) return parts_->admission.on_attach_saved(session->id, now);
+  if (parts_->context.commons.ledger_may_be_outdated && session->concerns &&
+      has_later_city(*session->concerns, *parts_->context.config.city))
+    return;
   if (!receipt->brief || !session->saved_report) {
     session->saved_report = receipt->report;
     session->deposit_saved = receipt->with_deposit;

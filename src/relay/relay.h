@@ -47,6 +47,9 @@ class Relay {
   void on_ledger_saved(uint64_t ticket, Instant now);
   void send_ledger(SiteId to, ByteView message, Instant now);  // may be lost or overtaken, never repeated
   bool reaches(SiteId peer, Instant now) const;                // both ways, lately
+  Instant last_knock() const;                                  // see Backhaul
+  // If so, a car that knows a later city than this relay gets no acknowledgement, and keeps its totals.
+  void set_ledger_may_be_outdated(bool may);
 
   // Tells cars to go elsewhere, and serves them until they have.
   void drain(Instant now);

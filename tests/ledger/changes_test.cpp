@@ -96,6 +96,24 @@ TEST(Change, AShardGoesOnWhereItWasIfItsNewHomesDieOnceItIsSealed) {
   city.expect_whole(first_sites(3));
 }
 
+TEST(Change, AFounderThatLosesItsDiskIsNotReadyWhileItsEpochIsDecidedThoughItsFileHasMovedOn) {
+  Fleet city(5);
+  give_file(city, first_sites(6));
+  while (city.nodes[site(5)].disk.membership.record.filled.none()) city.run_for(500us);
+  for (const SiteId from : first_sites(5)) {
+    for (const SiteId to : first_sites(5)) city.links[{from, to}].cut = true;
+  }
+  city.run_for(10ms);
+  city.nodes[site(5)].file = city.file_of(first_sites(5));
+  restart_empty(city, site(5));
+  city.run_for(1500ms);
+  EXPECT_FALSE(city.nodes[site(5)].replica->status().ready());
+  city.links.clear();
+  give_file(city, first_sites(5));
+  ASSERT_TRUE(settles(city, 60s));
+  city.expect_whole(first_sites(5));
+}
+
 TEST(Change, ARelayWithAnOlderFileMovesNothingBack) {
   Fleet city(6);
   const Plan file = city.file_of(first_sites(5));

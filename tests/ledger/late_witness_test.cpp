@@ -39,8 +39,9 @@ class LateWitness {
       ASSERT_TRUE(city.start(id));
     }
   }
+  // The operator wrongly vouches for the disks.
   void do_without_witness(SiteId at) {
-    ASSERT_TRUE(city.nodes[at].replica->write_off(std::array{witness_}, std::nullopt));
+    ASSERT_TRUE(city.nodes[at].replica->write_off(std::array{witness_, kNonePutBack}, std::nullopt));
   }
   void lose_two_disks_as_witness_returns(SiteId first, SiteId second) {
     for (const SiteId id : {first, second}) city.stop(id);

@@ -414,19 +414,11 @@ TEST(LedgerModel, TheSameWhileChangesOverlapAndShardsHeal) { search(20, &Storm::
 
 // In these, the founders of an epoch lost their disks in turn while it was being decided.
 TEST(LedgerModel, DisksThatAreLostWithinTheCoverWhileShardsMoveRaiseNoDoubt) {
-  for (const uint64_t seed : {2003, 2050, 2107}) {
+  for (const uint64_t seed : {2003, 2050, 2107, 77'003'127}) {
     Storm storm(seed);
     storm.upheave(12s);
     storm.heal_and_demand_progress();
   }
-}
-
-// Site 5 is to found an epoch, and is ready on an empty disk while that is being decided.
-TEST(KnownBugOfOverlappingChanges, DisksThatAreLostWithinTheCoverRaiseNoDoubt) {
-  Storm storm(77'003'127);
-  storm.upheave(12s);
-  ASSERT_NO_FATAL_FAILURE(storm.heal());
-  known_bug([&] { EXPECT_EQ(storm.doubts(), ""); });
 }
 
 }  // namespace

@@ -45,6 +45,11 @@ class Restoring : public Closing {
   Doubts doubts(int first, int last) {
     return read_doubts(layout_, {day(first), day(last), kCar}, city_.ask()).value();
   }
+  static std::string names_the_other_statement(int on, std::string_view bytes) {
+    return fmt::format(
+        "{} was closed twice. These are the figures of the later statement, and the earlier one has {}",
+        to_string(day(on)), bytes);
+  }
   void name_the_day(int last, std::optional<Day> instead_of = {}) {
     ASSERT_TRUE(name_last_day(layout_, kShard, day(last), instead_of, city_.ask()).value());
   }
@@ -88,7 +93,8 @@ TEST_F(Restoring, ADayThatIsClosedTwiceKeepsItsLastStatementAndBillsTheOthersByt
     save({count(on, Side::kCar, 100, 0)});
     EXPECT_EQ(total(0, 99).billed.up, 107 * (on / 2 + 1));
     EXPECT_EQ(sum_of(lines(0, 99, {}).value()), total(0, 99));
-    EXPECT_EQ(doubts(0, 99).warning(), "");
+    EXPECT_EQ(doubts(on, 99).warning(), names_the_other_statement(on, "57 bytes more"));
+    EXPECT_EQ(doubts(on + 1, 99).warning(), "");
   }
 }
 
@@ -114,13 +120,23 @@ TEST_F(TwoHistories, AnAdjustmentToTheRivalHidesNothing) {
   EXPECT_EQ(total(2, 2).adjustment, 50);
   close_now(2);
   EXPECT_EQ(total(0, 99).billed.up, 120);
+  EXPECT_EQ(doubts(0, 99).warning(), names_the_other_statement(0, "50 bytes more"));
+  EXPECT_EQ(doubts(1, 99).warning(), "");
+  back_up("period.db", {day(0), day(0)});
+  EXPECT_EQ(doubts_in("period.db", {}).warning(), doubts(0, 0).warning());
+}
+
+TEST_F(TwoHistories, TwoStatementsWithTheSameBytesRaiseNoDoubt) {
+  close_again_with(100);
   EXPECT_EQ(doubts(0, 99).warning(), "");
+  back_up("period.db", {day(0), day(0)});
+  EXPECT_EQ(doubts_in("period.db", {}).warning(), "");
 }
 
 TEST_F(TwoHistories, AnAdjustmentThatRepeatsBytesPutsItsOwnDayInDoubt) {
   close_again_with(110);
   EXPECT_THAT(doubts(1, 1).warning(), HasSubstr("the bill of car 7 is too high"));
-  EXPECT_EQ(doubts(0, 0).warning(), "");
+  EXPECT_EQ(doubts(0, 0).warning(), names_the_other_statement(0, "10 bytes fewer"));
   EXPECT_EQ(doubts(2, 99).warning(), "");
 
   back_up("period.db", {day(1), day(5)});

@@ -88,6 +88,32 @@ TEST_F(Flood, JunkFromElsewhereDoesNotDelayALink) {
   EXPECT_LT(time_to_link([&] { send_junk(loopback_address(9), 15); }), 20ms);
 }
 
+struct Stranger : Flood {
+  void leave_the_peer_out() {
+    const wire::Site own{.id = kOurs, .key = identities[0].credential.exchange_key};
+    ours.set_city(std::make_shared<wire::City>(wire::City{.sites = {own}, .trust = fleet.trust()}), now);
+  }
+};
+
+TEST_F(Stranger, ThatTheCityFileLacksIsLinkedWithUntilItIsRevoked) {
+  leave_the_peer_out();
+  EXPECT_LT(time_to_link([] {}), 20ms);
+  fleet.revoke(wire::Role::kRelay, {raw(kPeer)}, kWall);
+  ours.set_trust(fleet.trust());
+  now += 5s;
+  ours.output().ledger_messages.clear();
+  EXPECT_GE(time_to_link([] {}), 30s);
+  EXPECT_TRUE(ours.output().ledger_messages.empty());
+}
+
+TEST_F(Stranger, WithoutACredentialIsSentNothing) {
+  leave_the_peer_out();
+  send_junk(loopback_address(9), 50);
+  for (int turn = 0; turn < 100; ++turn, now += 1ms) ours.tick(now);
+  EXPECT_EQ(checked(), 4);
+  EXPECT_TRUE(ours.output().sends.empty());
+}
+
 TEST_F(Flood, JunkWithThePeersOwnAddressOnlyDelaysIt) {
   EXPECT_LT(time_to_link([&] { send_junk(address_of(kPeer), 1); }), 10s);
   EXPECT_GT(ours.counters()[Counter::kHandshakesShed], 0);

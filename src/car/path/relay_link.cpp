@@ -228,12 +228,13 @@ bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   if (session->more_revocations) context_.relays_have_records = true;
   const RelaySession::Question& last = session->question;
   const bool told = last.answered && last.dealings_version == context_.dealings_version;
-  if (!context_.fleet_has_records() || (told && !session->more_revocations)) return true;
+  const wire::City& city = *context_.config.city;
+  const bool fleet_has_changed = context_.fleet_has_records() || city.version > 1;
+  if (!fleet_has_changed || (told && !session->more_revocations)) return true;
   const bool fruitless = !last.answered || last.records_held == context_.records_learnt();
   if (fruitless && now - last.sent < kRepeatGap) return true;
 
   wire::UpMessage message{{.reply_wanted = true, .concerns = trust.concerns(context_.dealings)}};
-  const wire::City& city = *context_.config.city;
   std::optional<Position> position = city.find(home_) != nullptr ? city.find(home_)->position : std::nullopt;
   if (context_.pose) position = context_.pose->position();
   message.heartbeat.concerns->holdings = context_.slips.holdings(city.version, home_, position);

@@ -50,7 +50,7 @@ Bytes encode(const DiskRecord& record) {
   put_shards(out, record.held);
   out.put(Unused{});
   out.put(record.caught_up_in);
-  put_shards(out, {});
+  put_shards(out, record.unproven);
   put_stamp(out, record.found_at);
   for (const auto& [site, sightings] : record.seen) {
     out.put(site);
@@ -78,7 +78,7 @@ DiskRecord decode_disk_record(ByteReader in) {
   DiskRecord record{in.get<SiteId>(), get_shards(in)};
   in.get<Unused>();
   record.caught_up_in = in.get<Incarnation>();
-  get_shards(in);
+  record.unproven = get_shards(in);
   record.found_at = get_stamp(in);
   if (record.site == kNoSite) record.site.reset();
   while (in.remaining() > 0) {

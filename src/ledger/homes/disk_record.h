@@ -26,6 +26,7 @@ struct Claim {
   ShardSet held;
   Stamp at_start;
   ShardSet regained{};  // it has caught up on these in this life, whatever it began with
+  bool copied = false;  // its folder is a copy, of any age
 };
 
 struct Sighting {
@@ -72,6 +73,8 @@ struct DiskRecord {
                      // count
   std::vector<Start> unwitnessed{};
   std::vector<Incarnation> lives{};  // the latest that ran on this file, since it last lost anything
+  // It has served these after a start for which no majority vouched, when their epochs may have ended.
+  ShardSet unproven{};
 
   // These four are stored apart, since format 5 lacks them.
   ShardSet filled{};    // it has all that their epochs will ever acknowledge, and may found the next

@@ -29,7 +29,8 @@ std::vector<SiteId> in_turn(const Placement& placement) {
 Layout::Layout(std::vector<SiteId> sites, const std::vector<SiteId>& homes) : sites_(std::move(sites)) {
   std::ranges::sort(sites_);
   SIDELINK_ASSERT(!sites_.empty() && std::ranges::adjacent_find(sites_) == sites_.end());
-  const std::vector<SiteId> plain = in_turn(place_shards(city_of(sites_)));
+  places_ = std::make_shared<const wire::City>(city_of(sites_));
+  const std::vector<SiteId> plain = in_turn(place_shards(*places_));
   moved_ = !homes.empty() && homes != plain;
   uint64_t fingerprint = 0;
   for (const SiteId site : sites_) fingerprint = mix(fingerprint ^ raw(site));
@@ -45,6 +46,19 @@ Layout::Layout(std::vector<SiteId> sites, const std::vector<SiteId>& homes) : si
 
 Layout::Layout(const wire::City& city) : Layout(ids_of(city.sites), in_turn(place_shards(city))) {
   retired_ = ids_of(city.retired);
+  places_ = std::make_shared<const wire::City>(wire::City{.sites = city.sites, .retired = city.retired});
+}
+
+std::vector<const wire::Site*> Layout::newcomers(Shard shard, std::span<const SiteId> homes) const {
+  const std::vector<SiteId>& planned = epochs_[shard].homes;
+  std::vector<const wire::Site*> added;
+  for (const SiteId site : planned) {
+    if (std::ranges::count(homes, site) == 0) added.push_back(places_->find(site));
+  }
+  if (!added.empty() && homes.size() >= planned.size() &&
+      std::ranges::includes(vital_places(*places_, planned), vital_places(*places_, homes)))
+    added.clear();
+  return added;
 }
 
 std::vector<SiteId> Layout::moved_homes() const {

@@ -32,6 +32,10 @@ class Layout {
   size_t majority(Shard shard) const { return epoch(shard).majority(); }
   ShardSet shards_of(SiteId site) const;
 
+  // The homes that the city file adds to these, if it covers a loss that these do not survive. Such a loss
+  // can put back all of them that knew of the shard's move, and then only the newcomers know.
+  std::vector<const wire::Site*> newcomers(Shard shard, std::span<const SiteId> homes) const;
+
   // Names the ledger, whatever has moved since its first epochs. Two relays work together only if it agrees.
   uint64_t fingerprint() const { return epochs_.front().ledger; }
   std::vector<SiteId> moved_homes() const;  // as the constructor takes them
@@ -56,6 +60,7 @@ class Layout {
   std::vector<SiteId> sites_;
   std::vector<SiteId> retired_;
   std::vector<Epoch> epochs_;
+  std::shared_ptr<const wire::City> places_;  // only its sites
   bool moved_ = false;
   mutable Followed followed_;
 };

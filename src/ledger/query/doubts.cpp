@@ -6,12 +6,42 @@
 #include "ledger/query/sections.h"
 
 namespace sidelink::ledger {
+namespace {
+
+Result<std::map<Day, int64_t>> read_closed_twice(const Layout& layout, Question question,
+                                                 const ClosedDays& days, const AskSite& ask) {
+  const std::vector<Proposal> rivals = days.rivals(question.filter.day_first, question.filter.day_last);
+  question.grouping = {.stream = false};
+  const auto read = [&](StreamId id) {
+    question.filter = {day_of(id), day_of(id), question.filter.car, {}, {}, Section::kStatements, {id}};
+    return read_shard(layout, question, ask);
+  };
+  const auto bytes = [](const BillLine& line) { return std::tuple(line.car, line.site, line.billed); };
+  std::map<Day, int64_t> more;
+  for (const Proposal& rival : rivals) {
+    const Result<std::vector<BillLine>> standing = read(days.statement(rival.day));
+    const Result<std::vector<BillLine>> other = standing ? read(rival.id()) : standing;
+    if (!other) return fail(other.error());
+    if (std::ranges::equal(*standing, *other, {}, bytes, bytes)) continue;
+    int64_t& sum = more[rival.day] = 0;
+    for (const BillLine& line : *other) sum += static_cast<int64_t>(line.billed.total());
+    for (const BillLine& line : *standing) sum -= static_cast<int64_t>(line.billed.total());
+  }
+  return more;
+}
+
+}  // namespace
 
 std::string Doubts::warning() const {
   std::vector<std::string> reasons;
   if (!losses.empty())
     reasons.push_back(describe(losses, lost_together) +
                       (endless ? fmt::format(". {}", kNameTheLastDay) : ""));
+  for (const auto& [day, more] : closed_twice)
+    reasons.push_back(
+        fmt::format("{} was closed twice. These are the figures of the later statement, and the earlier one "
+                    "has {} bytes {}",
+                    to_string(day), std::abs(more), more < 0 ? "fewer" : "more"));
   if (!unsettled.archives.empty()) reasons.push_back(describe(unsettled.archives));
   if (!unsettled.overbilled.empty())
     reasons.push_back(fmt::format(
@@ -59,8 +89,11 @@ Result<Doubts> read_with_doubts(const Layout& layout, const Filter& filter, cons
     Result<Unsettled> unsettled =
         filter.due_is_stated ? Unsettled{} : read_unsettled(layout, question, *days, ask);
     if (!unsettled) return fail(unsettled.error());
+    const Result<std::map<Day, int64_t>> twice = read_closed_twice(layout, question, *days, ask);
+    if (!twice) return fail(twice.error());
     return read_losses(layout, shard, ask).map([&](const Losses& losses) {
       const std::scoped_lock lock(mutex);
+      for (const auto& [day, more] : *twice) doubts.closed_twice[day] += more;
       doubts.unsettled.add(std::move(*unsettled));
       doubts.unsettled.add(stated_unsettled(losses.rows(), filter));
       for (const Proposal& each : days->standing(filter.day_first, filter.day_last))

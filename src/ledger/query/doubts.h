@@ -15,6 +15,8 @@ struct Doubts {
   bool endless = false;   // one of them has no last day yet
   std::set<SiteId> lost_together;
   Unsettled unsettled;
+  // Days with a second statement that gives other bytes, and how many more those are.
+  std::map<Day, int64_t> closed_twice;
   std::optional<Day> half_closed;  // the first of its days that is closed in only some shards
 
   std::string warning() const;  // empty if the figures are exact

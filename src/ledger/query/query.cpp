@@ -141,8 +141,15 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
     std::optional<Question> readdressed;
     if (question.layout != epoch.ledger || question.epoch != epoch.number)
       readdressed = addressed(epoch, question);
+    for (const wire::Site* newcomer : layout.newcomers(question.shard, epoch.homes)) {
+      if (!readdressed) readdressed = question;
+      const WallTime made{std::chrono::seconds(newcomer->key_serial)};
+      readdressed->outgrown = std::min(readdressed->outgrown.value_or(made), made);
+    }
     Result<std::vector<Answer>> answers =
         ask_homes(epoch, readdressed ? *readdressed : question, ask_and_note);
+    if (answers && later && later->ledger == epoch.ledger)
+      answers = fail("the ledger cannot be sure: {}", kMoving);
     if (answers) return answers;
 
     if (behind && !later && !question.last_resort) {

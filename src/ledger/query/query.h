@@ -96,6 +96,9 @@ struct Question {
       std::launch::deferred;  // the asker's own choice: whether homes are asked at the same time
   bool last_resort = false;   // the asker's own too: see kPassedOver
   EpochNumber epoch = kFirstEpoch;
+  // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
+  // if it has that file too, or has been running for all of that time.
+  std::optional<WallTime> outgrown{};
 };
 
 // The question, for a home of that epoch.

@@ -4,12 +4,16 @@ namespace sidelink::ledger {
 
 static_assert(kMessageBytesMax <= relay::kLedgerMessageBytesMax);
 
+// A relay links anew after three hellos that were not answered. Anyone can knock, so the wait is bounded.
+constexpr int kListeningsMax = 4;
+
 Result<std::unique_ptr<RelayWithLedger>> RelayWithLedger::start(relay::Config config, Store& store,
                                                                 Entropy& entropy, WallTime wall,
                                                                 Instant now) {
   auto replica = Replica::start(config.site, Plan(config.city), store, entropy);
   if (!replica) return fail(replica.error());
   (*replica)->set_heal_after(config.heal_after.value_or(kHealAfter));
+  if (config.folder_copied) (*replica)->note_folder_copied();
   std::unique_ptr<RelayWithLedger> both(
       new RelayWithLedger(std::move(*replica), store, std::move(config), entropy, wall, now));
   both->relay_.follow_ledger(std::bind_front(&Outbox::lags, &both->outbox_));
@@ -36,7 +40,10 @@ void RelayWithLedger::tick_ledger(Instant now) {
   if (const uint64_t generation = store_.generation(); std::exchange(generation_, generation) != generation)
     outbox_.recall_all();
   outbox_.tick(now);
+  replica_->listen_until(std::min(std::max(started_, relay_.last_knock()) + listen_for_,
+                                  started_ + kListeningsMax * listen_for_));
   replica_->tick(now);
+  relay_.set_ledger_may_be_outdated(replica_->may_be_outdated());
   for (const Ticket ticket : outbox_.take_saved())
     workers_ ? workers_(ticket) : relay_.on_ledger_saved(ticket, now);
   for (const auto& [to, bytes] : replica_->take_messages()) relay_.send_ledger(to, bytes, now);

@@ -52,6 +52,8 @@ class RelayWithLedger {
       : store_(store),
         replica_(std::move(replica)),
         outbox_(*replica_, store.take_outbox()),
+        started_(now),
+        listen_for_(config.listen_for),
         relay_(std::move(config), entropy, wall, now) {
     replica_->set_clock([this](Instant at) { return relay_.agreed_time(at); });
   }
@@ -60,6 +62,8 @@ class RelayWithLedger {
   uint64_t generation_ = store_.generation();
   std::unique_ptr<Replica> replica_;
   Outbox outbox_;
+  const Instant started_;
+  const Duration listen_for_;
   relay::Relay relay_;
   std::function<void(Ticket)> workers_;
 };

@@ -152,19 +152,26 @@ void Carrier::review() {
   ShardSet forsaken;
   for (const auto& [shard, work] : work_) forsaken[shard] = context_.now - work.asked >= kCopyLasts;
   if (forsaken.any()) restart(forsaken);
-  for (size_t shard = 0; shard < kShards && context_.record.owed.any(); ++shard) {
-    if (context_.record.owed[shard]) hand_in(shard);
+  const ShardSet due = context_.record.owed | context_.revived;
+  for (size_t shard = 0; shard < kShards && due.any(); ++shard) {
+    if (due[shard]) hand_in(shard);
   }
+}
+
+size_t Carrier::takers_needed(Shard shard) const {
+  return context_.layout.majority(shard) - (context_.at_home[shard] ? 1 : 0);
 }
 
 // It first reads the shard's losses, to say so if this is a disk that they wait for.
 void Carrier::hand_in(Shard shard) {
   const Order order{shard, Step::kTakeIn};
   std::vector<SiteId> homes = sources(order);
-  if (homes.size() < context_.layout.majority(shard)) return void(hand_ins_.erase(shard));
+  if (takers_needed(shard) == 0) return end_hand_in(shard);
+  if (homes.size() < takers_needed(shard)) return void(hand_ins_.erase(shard));
   HandIn& state = hand_ins_.try_emplace(shard, HandIn{context_.now}).first->second;
-  if (context_.now - state.homes_met < kWitnessesAwaitedFor || state.reading) return;
-  if (!state.has_read_losses) {
+  const bool at_once = context_.revived[shard];
+  if (!at_once && (context_.now - state.homes_met < kWitnessesAwaitedFor || state.reading)) return;
+  if (!at_once && !state.has_read_losses) {
     const size_t under_way = std::ranges::count_if(
         hand_ins_, [](const auto& each) { return each.second.reading || each.second.has_read_losses; });
     state.reading = under_way < kHandInsMax;
@@ -181,10 +188,16 @@ void Carrier::on_taken_in(SiteId home, Shard shard) {
   const auto found = hand_ins_.find(shard);
   if (found == hand_ins_.end()) return;
   found->second.taken_by.insert(home);
-  if (found->second.taken_by.size() < context_.layout.majority(shard)) return;
-  hand_ins_.erase(found);
-  context_.record.owed.reset(shard);
+  if (found->second.taken_by.size() >= takers_needed(shard)) end_hand_in(shard);
+}
+
+void Carrier::end_hand_in(Shard shard) {
+  hand_ins_.erase(shard);
   context_.record_news = true;
+  if (!context_.revived[shard]) return void(context_.record.owed.reset(shard));
+  context_.revived.reset(shard);
+  context_.record.unproven.reset(shard);
+  if (context_.revived.none()) roster_.greet_watched_soon();
 }
 
 }  // namespace sidelink::ledger

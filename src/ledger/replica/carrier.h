@@ -1,5 +1,6 @@
 // Carries out the orders of movers, and hands in the shards of which this relay is no longer a home: it may
-// alone have entries that were never acknowledged, or that were given up for lost.
+// alone have entries that were never acknowledged, or that were given up for lost. What it may have
+// acknowledged in an epoch that had ended is handed in at once, also if it is still a home.
 //
 // All copying is paced, except what is left of it once a shard is sealed.
 #pragma once
@@ -51,6 +52,8 @@ class Carrier {
   bool fill(const Order& order, Work& work);
   void on_paced_result(const PullResult& result);
   void hand_in(Shard shard);
+  size_t takers_needed(Shard shard) const;
+  void end_hand_in(Shard shard);
 
   Context& context_;
   Roster& roster_;

@@ -30,6 +30,7 @@ void Context::read_record() {
   has_moved_ = found.epochs.size() == kShards;
   for (size_t shard = 0; has_moved_ && shard < kShards; ++shard) layout.set(shard, found.epochs[shard]);
   index_layout();
+  revived = record.unproven & (record.outdated | ~at_home);
   if (was_founded && !founded_) join(known.fingerprint());
   all_met &= known.fingerprint() == layout.fingerprint();
   for (size_t shard = 0; was_founded && shard < kShards; ++shard)
@@ -71,6 +72,7 @@ void Context::join(uint64_t ledger) {
   std::erase_if(record.lives, [&](Incarnation life) { return life != incarnation; });
   record = {.site = self, .lives = record.lives, .owed = record.owed | at_home};
   record_on_disk.held.reset();
+  revived.reset();
   at_start_ = {};
   start_rows.clear();
   for (size_t shard = 0; shard < kShards; ++shard) layout.set(shard, {ledger});
@@ -94,6 +96,8 @@ void Context::adopt(Shard shard, const Epoch& next) {
   record.outdated[shard] =
       !record.filled[shard] || next.founder(self) == Incarnation{} || (step != 1 && step != kForcedStep);
   record.owed[shard] = !next.has(self) && (record.owed[shard] || layout.is_home(self, shard));
+  if (step == 1 && record.promises.contains(shard) && !revived[shard]) record.unproven.reset(shard);
+  revived[shard] = record.unproven[shard];
   record_on_disk.outdated.set(shard);
   for (DiskRecord* each : {&record, &record_on_disk}) {
     each->filled.reset(shard);
@@ -132,7 +136,7 @@ void Context::note_on_disk(const Membership& written) {
 }
 
 ShardSet Context::serving() const {
-  ShardSet shards = caught_up;
+  ShardSet shards = caught_up & ~held_back;
   for (const auto& [shard, promise] : record.promises) shards.reset(shard);
   return shards;
 }

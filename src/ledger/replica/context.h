@@ -72,7 +72,7 @@ class Context {
   bool damaged() const { return store_.damaged(); }
   Claim claim() const {
     const ShardSet held = record.held & ~record.outdated;
-    return damaged() ? Claim{} : Claim{held, at_start_, regained_ & held};
+    return damaged() ? Claim{} : Claim{held, at_start_, regained_ & held, copied};
   }
   // The store's count, once the disk knows of this life's catch-up.
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
@@ -108,6 +108,10 @@ class Context {
   bool all_met = false;  // see Hello
   Incarnation incarnation{};
   ShardSet caught_up;  // each in its present epoch
+  ShardSet held_back;  // of those, the ones that a later city file shows may have moved
+  // It may have served these in epochs that had ended, and their homes have yet to take in what it has.
+  ShardSet revived;
+  bool copied = false;  // see Claim
   DiskRecord record;
   DiskRecord record_on_disk;
   std::map<RowKey, Row> start_rows;  // they go to the disk with the record; see stamps.h

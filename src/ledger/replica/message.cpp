@@ -43,6 +43,9 @@ constexpr uint8_t kHasLedger = 128;
 constexpr uint8_t kFounded = 1;
 constexpr uint8_t kAllMet = 2;
 constexpr uint8_t kHasSeals = 4;
+constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these three
+constexpr uint8_t kLeftOut = 16;
+constexpr uint8_t kCopied = 32;
 
 // Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
 using Unused = uint32_t;
@@ -61,9 +64,10 @@ void put(ByteWriter& out, const Hello& hello) {
                                (hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
                                (hello.ledger ? kHasLedger : 0)));
   if (hello.ledger) {
-    out.put(static_cast<uint8_t>((hello.ledger->founded ? kFounded : 0) |
-                                 (hello.ledger->all_met ? kAllMet : 0) |
-                                 (hello.ledger->sealed.any() ? kHasSeals : 0)));
+    out.put(static_cast<uint8_t>(
+        (hello.ledger->founded ? kFounded : 0) | (hello.ledger->all_met ? kAllMet : 0) |
+        (hello.ledger->sealed.any() ? kHasSeals : 0) | (hello.ledger->revived ? kRevived : 0) |
+        (hello.ledger->left_out ? kLeftOut : 0) | (hello.more && hello.more->claim.copied ? kCopied : 0)));
     out.put(hello.ledger->digest);
     if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
   }
@@ -87,15 +91,18 @@ void get(ByteReader& in, Hello& hello) {
   const auto flags = in.get<uint8_t>();
   if ((flags & kSinceOurRelease) == 0)
     hello.release = (flags & kSinceLastRelease) != 0 ? Release::kLast : Release::kTooOld;
+  uint8_t state = 0;
   if ((flags & kHasLedger) != 0) {
-    const auto state = in.get<uint8_t>();
+    state = in.get<uint8_t>();
     hello.ledger = {(state & kFounded) != 0, (state & kAllMet) != 0, in.get<uint32_t>()};
     if ((state & kHasSeals) != 0) hello.ledger->sealed = get_shards(in);
+    hello.ledger->revived = (state & kRevived) != 0;
+    hello.ledger->left_out = (state & kLeftOut) != 0;
   }
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
   if (in.remaining() == 0) return;
-  hello.more = Hello::More{{get_shards(in), get_stamp(in), get_shards(in)}};
+  hello.more = Hello::More{{get_shards(in), get_stamp(in), get_shards(in), (state & kCopied) != 0}};
   get_shards(in);
   hello.more->commits = in.get<uint64_t>();
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};

@@ -54,7 +54,8 @@ std::span<const SiteId> Mover::planned(Shard shard, const std::set<SiteId>& dead
 }
 
 // Homes on the way must survive every loss that both the present ones and those aimed at do.
-bool Mover::keeps_cover(const Epoch& epoch, std::span<const SiteId> homes, std::span<const SiteId> aim) const {
+bool Mover::keeps_cover(const Epoch& epoch, std::span<const SiteId> homes,
+                        std::span<const SiteId> aim) const {
   if (homes.size() == aim.size()) return true;
   const wire::City& city = context_.plan.city();
   Places allowed = vital_places(city, epoch.homes);
@@ -125,7 +126,7 @@ void Mover::review(Shard shard) {
   // A relay of 0.5.0 could not follow the shard.
   const bool possible =
       (sealed || (homes != epoch.homes && !roster_.of_last_release() && epoch.number < kEpochMax / 2)) &&
-      context_.caught_up[shard] && can_be_filled(shard, homes) &&
+      context_.caught_up[shard] && !context_.held_back[shard] && can_be_filled(shard, homes) &&
       count_caught_up(shard, deciders(order)) >= quorum_of(epoch, order);
   if (const auto move = moves_.find(shard); move != moves_.end()) {
     const Move& begun = move->second;

@@ -12,7 +12,8 @@ constexpr Duration kPlanInterval = 200ms;
 constexpr Duration kRepairPeriod = 10s;  // each shard is compared with one other home this often
 // A home that is only a moment late is waited for, even if it could be done without.
 constexpr Duration kPatience = 2s;
-constexpr size_t kScouts = 3;  // so many sites greet all the others, when a ledger is to begin
+constexpr Duration kSerialError = 2s;  // a key's serial and the wall clock are both in whole seconds
+constexpr size_t kScouts = 3;          // so many sites greet all the others, when a ledger is to begin
 
 std::vector<SiteId> without(std::vector<SiteId> sites, const std::function<bool(SiteId)>& leave_out) {
   std::erase_if(sites, leave_out);
@@ -56,6 +57,7 @@ void review_losses(Context& context, Shard shard, std::optional<SiteIncarnation>
 void Recovery::restart() {
   written_off_.clear();
   loss_accepted_.reset();
+  added_since_.clear();
   behind_since_ = kNever;
   restart(~ShardSet());
 }
@@ -63,6 +65,7 @@ void Recovery::restart() {
 void Recovery::restart(const ShardSet& shards) {
   puller_.cancel(shards);
   loss_recorded_ &= ~shards;
+  context_.held_back &= ~shards;
   shards_.clear();
   const ShardSet held = context_.claim().held;
   for (size_t shard = 0; shard < kShards; ++shard) {
@@ -77,12 +80,36 @@ void Recovery::restart(const ShardSet& shards) {
   next_plan_ = kLongAgo;
 }
 
+// A site whose keys were made while this life served can have had no shard that this life does not know of.
+void Recovery::follow_plan(const Plan& before) {
+  for (const wire::Site& site : context_.plan.city().sites) {
+    if (before.has(site.id) || site.key_serial == 0 || unproven_at_ == kLongAgo) continue;
+    const auto age = context_.wall(context_.now) - WallTime(std::chrono::seconds(site.key_serial));
+    if (unproven_at_ <= context_.now - age + kSerialError) added_since_.insert(site.id);
+  }
+  if (unproven_at_ != kLongAgo && before.sites() != context_.plan.sites())
+    context_.held_back = context_.record.unproven & context_.caught_up;
+  hold_back();
+  plan_again();
+}
+
+void Recovery::hold_back() {
+  for (size_t shard = 0; shard < kShards && context_.held_back.any(); ++shard) {
+    if (!context_.held_back[shard]) continue;
+    const std::vector<SiteId> awaited =
+        without(newcomers_awaited(shard), [&](SiteId site) { return added_since_.contains(site); });
+    for (const SiteId site : awaited) roster_.watch(site);
+    context_.held_back[shard] = !awaited.empty();
+  }
+}
+
 // A stranded shard catches up again, to record the loss.
 void Recovery::write_off(SiteId site, std::optional<WallTime> loss_accepted) {
   if (!is_written_off(site)) loss_recorded_.reset();
   loss_accepted_ = loss_accepted;
   written_off_[site] = roster_.incarnation_of(site);
-  const ShardSet again = loss_accepted ? stranded() & context_.caught_up & ~loss_recorded_ : ShardSet();
+  const ShardSet again =
+      loss_accepted ? (stranded() | context_.held_back) & context_.caught_up & ~loss_recorded_ : ShardSet();
   context_.caught_up &= ~again;
   restart(again);
   for (const Shard shard : shards_) progress_[shard].complete &= !again[shard];
@@ -130,6 +157,8 @@ void Recovery::tick() {
   if (context_.now >= next_plan_) {
     behind_since_ = std::min(behind_since_, context_.now);
     std::erase_if(written_off_, [&](const auto& site) { return roster_.reachable(site.first); });
+    disks_trusted_ &= !written_off_.empty();
+    hold_back();
     for (const Shard shard : shards_) advance(shard);
     const auto begins = [&](Shard shard) {
       return !context_.caught_up[shard] && !progress_[shard].merged.empty() && !is_held(shard);
@@ -137,7 +166,8 @@ void Recovery::tick() {
     const bool seeking = !context_.all_met && (!context_.founded() || std::ranges::any_of(shards_, begins));
     if (seeking && seeks_every_site()) roster_.watch_all();
     if (seeking && out_of_patience()) roster_.watch_another();
-    next_plan_ = context_.ready() && !seeking ? kNever : context_.now + kPlanInterval;
+    next_plan_ =
+        context_.ready() && context_.held_back.none() && !seeking ? kNever : context_.now + kPlanInterval;
   }
   if (context_.now >= next_repair_) repair_next();
   puller_.tick();
@@ -234,12 +264,27 @@ Disk Recovery::disk_of(SiteId site, Shard shard) const {
   return claim.held[shard] ? Disk::kSound : Disk::kEmpty;
 }
 
-LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent) const {
+// Any disk may have been put back to a moment after it was last heard. If that alone counted, one lost disk
+// and a power cut would be past the cover.
+bool Recovery::is_suspect(SiteId site, Shard shard, Suspects suspects) const {
+  const Claim claim = claim_of(site, shard);
+  if (suspects == Suspects::kNone || disks_trusted_ || claim.regained[shard] ||
+      progress_[shard].vouched.contains(site))
+    return false;
+  const auto was_left_out = [&](SiteId home) { return roster_.was_left_out(home); };
+  return claim.copied ||
+         (suspects == Suspects::kAll && std::ranges::any_of(context_.layout.homes(shard), was_left_out));
+}
+
+LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent, Suspects suspects) const {
   const Epoch& epoch = context_.layout.epoch(shard);
   std::vector<HomeDisk> disks;
   disks.reserve(epoch.homes.size());
-  for (const SiteId site : epoch.homes)
-    disks.push_back({site, std::ranges::count(absent, site) > 0 ? Disk::kAbsent : disk_of(site, shard)});
+  for (const SiteId site : epoch.homes) {
+    const Disk disk = std::ranges::count(absent, site) > 0 ? Disk::kAbsent : disk_of(site, shard);
+    disks.push_back(
+        {site, disk == Disk::kSound && is_suspect(site, shard, suspects) ? Disk::kSuspect : disk});
+  }
   return count_lost_disks(disks, epoch.number > kFirstEpoch || (roster_.begun(shard) && !is_held(shard)));
 }
 
@@ -248,7 +293,7 @@ bool Recovery::others_hold_everything() const {
            std::vector<SiteId> absent =
                without(sources_of(shard), [&](SiteId site) { return roster_.reachable(site, shard); });
            absent.push_back(context_.self);
-           return lost_disks(shard, absent).majority;
+           return lost_disks(shard, absent, Suspects::kNone).majority;
          });
 }
 
@@ -256,11 +301,11 @@ bool Recovery::can_do_without(Shard shard, const std::vector<SiteId>& sites) con
   if (sites.empty()) return true;
   if (std::ranges::any_of(sites, [&](SiteId site) { return roster_.reachable(site); })) return false;
   if (std::ranges::all_of(sites, [&](SiteId site) { return is_written_off(site); }) &&
-      (loss_accepted_ || lost_disks(shard, sites).beyond_cover == 0))
+      (loss_accepted_ || lost_disks(shard, sites, Suspects::kAll).beyond_cover == 0))
     return true;
   const size_t covered = context_.layout.homes(shard).size() - context_.layout.majority(shard);
   return covered > 0 && sites.size() + covered < context_.layout.majority(shard) && out_of_patience() &&
-         !lost_disks(shard, sites).majority;
+         !lost_disks(shard, sites, Suspects::kCopies).majority;
 }
 
 bool Recovery::is_held(Shard shard) const {
@@ -277,11 +322,22 @@ std::vector<SiteId> Recovery::wanted_to_begin(Shard shard) const {
   return wanted;
 }
 
-// A shard with few homes may have moved to more, which cover the loss of all of these disks.
 std::vector<SiteId> Recovery::newcomers_unheard(Shard shard) const {
-  if (context_.layout.homes(shard).size() >= context_.plan.homes(shard).size()) return {};
-  return without(roster_.yet_to_agree(context_.plan.homes(shard), ShardSet().set(shard)),
-                 [&](SiteId site) { return context_.layout.is_home(site, shard) || is_written_off(site); });
+  std::vector<SiteId> sites;
+  std::ranges::transform(context_.plan.newcomers(shard, context_.layout.homes(shard)),
+                         std::back_inserter(sites), &wire::Site::id);
+  return roster_.yet_to_agree(sites, ShardSet().set(shard));
+}
+
+// If the shard has moved to them, their disks are lost like any other home's.
+bool Recovery::covers(Shard shard, const std::vector<SiteId>& newcomers) const {
+  return disks_trusted_ || newcomers.size() < context_.plan.majority(shard);
+}
+
+std::vector<SiteId> Recovery::newcomers_awaited(Shard shard) const {
+  const std::vector<SiteId> unheard = newcomers_unheard(shard);
+  const bool may_go_on = loss_accepted_ || covers(shard, unheard);
+  return without(unheard, [&](SiteId site) { return may_go_on && is_written_off(site); });
 }
 
 bool Recovery::seeks_every_site() const {
@@ -293,9 +349,12 @@ bool Recovery::has_merged_enough(Shard shard, const std::vector<SiteId>& sources
   const Progress& progress = progress_[shard];
   if (!is_remembered(shard)) return false;
   if (is_vouched_for(shard)) return true;
+  if ((context_.now < listen_until_ && is_held(shard)) ||
+      !std::ranges::all_of(roster_.ahead_in(shard), [&](SiteId site) { return is_given_up(site); }))
+    return false;
   if (!can_do_without(shard, without(sources, [&](SiteId site) { return progress.has_merged(site); })))
     return false;
-  const std::vector<SiteId> unheard = newcomers_unheard(shard);
+  const std::vector<SiteId> unheard = newcomers_awaited(shard);
   for (const SiteId site : unheard) roster_.watch(site);
   return unheard.empty() &&
          std::ranges::all_of(wanted_to_begin(shard), [&](SiteId site) { return is_given_up(site); });
@@ -304,9 +363,13 @@ bool Recovery::has_merged_enough(Shard shard, const std::vector<SiteId>& sources
 std::vector<Row> Recovery::loss_rows(Shard shard, const std::vector<SiteId>& sources) const {
   std::vector<SiteId> absent =
       without(sources, [&](SiteId site) { return progress_[shard].has_merged(site); });
-  const LostDisks lost = lost_disks(shard, absent);
+  const LostDisks lost =
+      lost_disks(shard, absent, loss_accepted_ && !absent.empty() ? Suspects::kAll : Suspects::kCopies);
   size_t wanted_back = lost.beyond_cover;
-  if (const std::vector<SiteId> unreached = wanted_to_begin(shard); !unreached.empty()) {
+  std::vector<SiteId> unreached = wanted_to_begin(shard);
+  if (unreached.empty()) unreached = roster_.ahead_in(shard);
+  if (unreached.empty() && !covers(shard, newcomers_unheard(shard))) unreached = newcomers_unheard(shard);
+  if (!unreached.empty()) {
     absent = unreached;
     wanted_back = std::max(wanted_back, unreached.size());
   }
@@ -358,8 +421,14 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
 Recovery::Missing Recovery::missing() const {
   bool past_cover = false;
   std::set<SiteId> sites;
+  const auto add_newcomers = [&](Shard shard) {
+    const std::vector<SiteId> awaited = newcomers_awaited(shard);
+    sites.insert(awaited.begin(), awaited.end());
+    past_cover |= !covers(shard, awaited);
+  };
   for (const Shard shard : shards_) {
     const Progress& progress = progress_[shard];
+    if (context_.held_back[shard]) add_newcomers(shard);
     if (context_.caught_up[shard] || progress.complete || !out_of_patience()) continue;
     const std::vector<SiteId> sources = sources_of(shard);
     const size_t able = std::ranges::count_if(sources, [&](SiteId site) {
@@ -370,10 +439,15 @@ Recovery::Missing Recovery::missing() const {
     if (able >= context_.layout.majority(shard)) continue;
     if (!can_do_without(shard, absent)) {
       sites.insert(absent.begin(), absent.end());
-      past_cover |= lost_disks(shard, absent).beyond_cover > 0;
+      past_cover |= lost_disks(shard, absent, Suspects::kAll).beyond_cover > 0;
       continue;
     }
-    std::ranges::copy(newcomers_unheard(shard), std::inserter(sites, sites.end()));
+    add_newcomers(shard);
+    for (const SiteId site : roster_.ahead_in(shard)) {
+      if (roster_.reachable(site) || is_given_up(site)) continue;
+      sites.insert(site);
+      past_cover = true;
+    }
     for (const SiteId site : wanted_to_begin(shard)) {
       const bool sought = seeks_every_site() || std::ranges::binary_search(roster_.fellow_homes(), site);
       if (!sought || is_given_up(site)) continue;
@@ -427,6 +501,11 @@ void Recovery::advance(Shard shard) {
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     if (!record_loss(shard, sources)) return;
     if (!is_vouched_for(shard)) context_.note_counted(shard);
+    if (!is_vouched_for(shard) && !progress.begins) {
+      context_.record.unproven.set(shard);
+      context_.record_news = true;
+      unproven_at_ = context_.now;
+    }
     progress.complete = true;
     return finish(shard);
   }

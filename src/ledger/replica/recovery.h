@@ -21,6 +21,10 @@
 // wait for every fellow home, as a witness, and until some relay has met every site: new relays must not
 // begin an empty ledger among themselves. The founders of a later epoch have caught up as it begins.
 //
+// Homes that go by those rows cannot know either whether their epoch has ended, since all of them that knew
+// may have been put back. So they first listen for other relays, and hear from the newcomers that the city
+// file gives the shard (Layout::newcomers). No home catches up in an epoch whose end any relay has told of.
+//
 // A merge counts only until a later incarnation of its source is known. So a replaced process vouches for
 // nothing.
 //
@@ -52,9 +56,12 @@ class Recovery {
   void restart();                        // in a new life
   void restart(const ShardSet& shards);  // in new epochs
   void plan_again() { next_plan_ = kLongAgo; }
+  void listen_until(Instant end) { listen_until_ = end; }
+  void follow_plan(const Plan& before);
   void on_record_written();
   // Until this replica has caught up, or the site is back, its disk counts as lost.
   void write_off(SiteId site, std::optional<WallTime> loss_accepted);
+  void trust_disks() { disks_trusted_ = true; }  // for as long as those sites are written off
   bool is_given_up(SiteId site) const { return loss_accepted_ && is_written_off(site); }
   // Those whose homes make no majority without the sites that are written off.
   ShardSet stranded() const;
@@ -108,7 +115,9 @@ class Recovery {
   Incarnation last_life_with(SiteId site, Shard shard) const;
   Claim claim_of(SiteId site, Shard shard) const;
   Disk disk_of(SiteId site, Shard shard) const;
-  LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent) const;
+  enum class Suspects : uint8_t { kNone, kCopies, kAll };
+  bool is_suspect(SiteId site, Shard shard, Suspects suspects) const;
+  LostDisks lost_disks(Shard shard, const std::vector<SiteId>& absent, Suspects suspects) const;
   bool is_held(Shard shard) const;
   std::vector<SiteId> wanted_to_begin(Shard shard) const;
   std::vector<Row> loss_rows(Shard shard, const std::vector<SiteId>& sources) const;
@@ -121,6 +130,9 @@ class Recovery {
   bool is_vouched_for(Shard shard) const;
   bool seeks_every_site() const;
   std::vector<SiteId> newcomers_unheard(Shard shard) const;
+  bool covers(Shard shard, const std::vector<SiteId>& newcomers) const;
+  std::vector<SiteId> newcomers_awaited(Shard shard) const;
+  void hold_back();
   void finish(Shard shard);
   void copy_from_returned(Shard shard, const std::vector<SiteId>& written_off);
   void review(Shard shard, std::optional<SiteIncarnation> copied = {});
@@ -139,6 +151,10 @@ class Recovery {
   std::array<Progress, kShards> progress_;
   std::map<SiteId, std::optional<Incarnation>> written_off_;  // and its newest life at the time
   std::optional<WallTime> loss_accepted_;                     // for the sites that are written off now
+  bool disks_trusted_ = false;
+  std::set<SiteId> added_since_;    // sites that were made after this life had caught up
+  Instant unproven_at_ = kLongAgo;  // when it last caught up without a majority's word
+  Instant listen_until_ = kLongAgo;
   Instant behind_since_ = kNever;
   Instant next_plan_ = kLongAgo;
   Instant next_repair_ = kLongAgo;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kOutcomesPerTickMax = 16;
 constexpr Duration kReviewInterval = 500ms;
+constexpr Duration kNewsGathering = 20ms;
 // Twins supersede each other for as long as both run. This spaces their turns.
 constexpr Duration kStepDownInterval = 500ms;
 constexpr Duration kPutBackSilence = 2s;  // in which every witness has greeted every home
@@ -61,7 +62,7 @@ Result<> Replica::set_plan(const Plan& plan) {
       old && moves_homes && context_.founded() && plan.has(*old) &&
       plan.fingerprint() != context_.layout.fingerprint() && context_.numbers.empty())
     return fail("sites cannot change while site {} runs release 0.5.0; upgrade it first", raw(*old));
-  context_.plan = plan;
+  const Plan before = std::exchange(context_.plan, plan);
   if (moves_homes && !context_.founded()) {
     context_.guess_layout();
     acceptor_.abandon_rounds();
@@ -69,18 +70,21 @@ Result<> Replica::set_plan(const Plan& plan) {
     restart_recovery();
   }
   roster_.follow_layout();
-  recovery_.plan_again();
+  recovery_.follow_plan(before);
   mover_.follow_plan();
+  publish();
   return {};
 }
 
 Result<> Replica::write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted) {
   for (const SiteId site : sites) {
     if (site == context_.self) return fail("site {} is running", raw(site));
-    if (!context_.plan.has(site) && context_.layout.shards_of(site).none())
+    if (site != kNonePutBack && !context_.plan.has(site) && !roster_.met(site) &&
+        context_.layout.shards_of(site).none())
       return fail("its city file has no site {}", raw(site));
   }
-  for (const SiteId site : sites) recovery_.write_off(site, loss_accepted);
+  for (const SiteId site : sites)
+    site == kNonePutBack ? recovery_.trust_disks() : recovery_.write_off(site, loss_accepted);
   publish();
   return {};
 }
@@ -167,17 +171,21 @@ void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) 
   const bool guessed_right = message.layout == context_.layout.fingerprint();
   const bool founded =
       hello.ledger ? hello.ledger->founded : guessed_right && hello.more && hello.more->claim.held.any();
+  if (!context_.plan.has(from) && !guessed_right && !founded) return;
   const auto join = [&] {
     context_.join(message.layout);
     if (guessed_right) return;
     acceptor_.abandon_rounds();
+    roster_.forget_stamps();
     roster_.greet_afresh();
     roster_.watch(from);
     restart_recovery();
   };
-  if (founded && !context_.founded() && context_.plan.has(from)) join();
+  if (founded && !context_.founded()) join();
   if (roster_.on_hello(from, message, hello)) recovery_.plan_again();
   if (founded && context_.caught_up.none() && roster_.prevails(message.layout)) join();
+  if (revived_elsewhere_.any() || (hello.ledger && hello.ledger->revived))
+    revived_elsewhere_ = roster_.revived_elsewhere();
 }
 
 // No earlier life of a founder counts from now on, since the founder will not learn what that one stores.
@@ -197,6 +205,10 @@ void Replica::on_news(const News& news) {
   recovery_.restart(shards);
   mover_.restart(shards);
   carrier_.restart(shards);
+  if ((context_.revived & shards).any()) {
+    next_review_ = std::min(next_review_, context_.now + kNewsGathering);
+    roster_.greet_watched_soon();
+  }
   note_lives();
   // A founder votes once its disk has the epoch, so that must go ahead of the first write.
   if (context_.record_news && (shards & context_.at_home).any()) remember();
@@ -327,6 +339,10 @@ void Replica::review() {
   mover_.review();
   carrier_.review();
   replace_file_if_safe();
+  roster_.note_silences();
+  roster_.watch_those_without_shards();
+  revived_elsewhere_ = roster_.revived_elsewhere();
+  context_.copied &= !context_.ready();
   const bool unheard = entries_expired_ != context_.counters.entries_expired;
   entries_expired_ = context_.counters.entries_expired;
   if (unheard || context_.unknown.any() || roster_.shards_without_majority() > 0 ||
@@ -380,10 +396,11 @@ void Replica::remember() {
 
 // This thread alone writes the standing, so it may read it without the lock.
 void Replica::publish() {
-  const auto now = std::tuple(context_.layout_changes, context_.founded(), context_.generation(),
-                              context_.caught_up, context_.serving());
+  const auto now =
+      std::tuple(context_.layout_changes, context_.founded(), context_.generation(), context_.caught_up,
+                 context_.serving() & ~revived_elsewhere_, context_.held_back);
   auto published = std::tie(standing_.layout_changes, standing_.founded, standing_.generation,
-                            standing_.caught_up, standing_.serving);
+                            standing_.caught_up, standing_.serving, standing_.held_back);
   if (published == now) return;
   const std::scoped_lock lock(standing_mutex_);
   if (standing_.layout_changes != context_.layout_changes) standing_.layout = context_.layout;
@@ -405,6 +422,8 @@ Result<Answer> Replica::vouch(const Question& question) const {
     const SiteIncarnation founder{context_.self, epoch.founder(context_.self)};
     return fail("{}", std::ranges::binary_search(standing_.lives, founder) ? kMoving : "still catching up");
   }
+  if (standing_.held_back[question.shard])
+    return fail("it has yet to hear whether the new sites have the shard already");
   if (!standing_.serving[question.shard]) return fail("{}", kMoving);
   return Answer{.lives = lives_of(epoch.homes, standing_.lives)};
 }
@@ -429,13 +448,14 @@ LedgerStatus Replica::status() const {
   Recovery::Missing missing = recovery_.missing();
   const ShardSet undecided = roster_.may_count_on_an_earlier_life();
   return {.shards = (context_.at_home | context_.unknown | undecided).count(),
-          .shards_caught_up = (context_.caught_up & ~undecided).count(),
+          .shards_caught_up = (context_.caught_up & ~undecided & ~context_.held_back).count(),
           .peers = peers.size(),
           .peers_reachable = static_cast<size_t>(
               std::ranges::count_if(peers, [&](SiteId site) { return roster_.reachable(site); })),
           .entries_waiting = acceptor_.entries_waiting(),
           .founded = context_.founded(),
-          .moving = mover_.unsettled() || (context_.plan.shards_of(context_.self) & ~context_.at_home).any(),
+          .moving = mover_.unsettled() || (context_.revived | revived_elsewhere_).any() ||
+                    (context_.plan.shards_of(context_.self) & ~context_.at_home).any(),
           .missing = std::move(missing.sites),
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),

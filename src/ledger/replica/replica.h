@@ -33,6 +33,9 @@ struct LedgerStatus {
   bool ready() const { return founded && shards_caught_up == shards; }
 };
 
+// Among the sites that are written off, this is the operator's word that no disk was put back.
+inline constexpr SiteId kNonePutBack = kNoSite;
+
 class Replica {
  public:
   // Refuses a plan that lacks this site, or whose failure domains cannot be kept apart.
@@ -41,6 +44,10 @@ class Replica {
   // The same. After an error nothing has changed.
   Result<> set_plan(const Plan& plan);
   void set_heal_after(Duration span) { mover_.set_heal_after(span); }
+  // Until then it catches up only on a majority's word, so that other relays can tell it of later epochs.
+  void listen_until(Instant end) { recovery_.listen_until(end); }
+  void note_folder_copied() { context_.copied = true; }  // before the first tick
+  bool may_be_outdated() const { return context_.record.unproven.any(); }
   // An operator's word that these sites will not be back soon. Their disks count as lost, until this replica
   // has caught up or they are heard from. It goes past the cover only with the time at which that loss was
   // accepted.
@@ -77,6 +84,7 @@ class Replica {
     uint64_t generation = 0;
     ShardSet caught_up{};
     ShardSet serving{};
+    ShardSet held_back{};
     std::vector<SiteIncarnation> lives;
   };
 
@@ -109,6 +117,7 @@ class Replica {
   Mover mover_;
   Carrier carrier_;
   std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
+  ShardSet revived_elsewhere_;                      // no query is answered for these
   Instant next_review_ = kLongAgo;
   uint64_t entries_expired_ = 0;  // as of the last review
   Instant stepped_down_ = kLongAgo;

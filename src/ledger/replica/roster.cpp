@@ -27,11 +27,16 @@ void Roster::greet_afresh(Instant from) {
   for (auto& [site, peer] : peers_) peer.knows_us = false;
   reached_.clear();
   never_seen_open_.set();
+  seen_sealed_.reset();
   too_old_.clear();
   news_ = true;
   silent_until_ = from;
   watches_.clear();
   follow_layout();
+}
+
+void Roster::forget_stamps() {
+  for (auto& [site, peer] : peers_) peer.last_heard = {};
 }
 
 void Roster::follow_layout() {
@@ -67,6 +72,18 @@ void Roster::watch_another() {
   const std::vector<SiteId>& sites = context_.plan.sites();
   const size_t index = (raw(context_.self) + ++turn_) % (sites.size() + context_.plan.retired().size());
   watch(index < sites.size() ? sites[index] : context_.plan.retired()[index - sites.size()]);
+}
+
+// They are nobody's fellows, so nobody else would tell one that was put back that its shards have left.
+void Roster::watch_those_without_shards() {
+  std::set<SiteId> idle(context_.plan.sites().begin(), context_.plan.sites().end());
+  idle.insert(context_.plan.retired().begin(), context_.plan.retired().end());
+  for (size_t shard = 0; shard < kShards && !idle.empty(); ++shard) {
+    for (const SiteId home : context_.layout.homes(shard)) idle.erase(home);
+  }
+  for (const SiteId site : idle) {
+    if (context_.at_home[raw(site) % kShards]) watch(site);
+  }
 }
 
 // Tellers begin at different shards, so that together they tell more.
@@ -106,6 +123,12 @@ void Roster::greet_fellow_homes_soon() {
   next_wake_ = std::min(next_wake_, soon);
 }
 
+void Roster::greet_watched_soon() {
+  const Instant soon = std::max(context_.now + kNewsDelay, silent_until_);
+  for (auto& [site, watch] : watches_) watch.hello_due = std::min(watch.hello_due, soon);
+  next_wake_ = std::min(next_wake_, soon);
+}
+
 void Roster::learn(const SiteIncarnation& life) {
   if (life.site == context_.self) {
     named_as_ours_ = std::max(named_as_ours_, life.incarnation);
@@ -116,7 +139,7 @@ void Roster::learn(const SiteIncarnation& life) {
 }
 
 bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
-  if (!context_.plan.has(from) || from == context_.self) return false;
+  if (from == context_.self) return false;
   if (hello.release == Release::kTooOld) {
     too_old_.insert(from);
     return false;
@@ -148,12 +171,13 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
     }
   }
   const bool newly_told = reachable(from) && reached_.insert(from).second;
-  if (!context_.all_met && reachable(from)) check_all_met(hello);
+  if (!context_.all_met && reachable(from) && peer.ahead.none()) check_all_met(hello);
   if (reply || newly_told) greet(from);
   return reachable(from) &&
          (!was_reachable || context_.all_met != had_met_all || (agreed(peer) & ~was_agreed).any());
 }
 
+// A relay says so only once it has the epochs of the one that told it, or others would begin the first again.
 // Whoever was sought is then told so, and left alone.
 void Roster::check_all_met(const Hello& hello) {
   const Plan& plan = context_.plan;
@@ -169,9 +193,12 @@ void Roster::check_all_met(const Hello& hello) {
 void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello) {
   peer.epochs = message.epochs;
   peer.sealed = hello.ledger ? hello.ledger->sealed : ShardSet();
+  peer.revived = hello.ledger && hello.ledger->revived;
+  peer.left_out = hello.ledger && hello.ledger->left_out;
   greeted_ = true;
   compare_epochs(peer);
   if (!hello.ledger || peer.layout != context_.layout.fingerprint()) return;
+  seen_sealed_ |= peer.sealed;
   const bool forked = agreed(peer).all() && hello.ledger->digest != context_.digest;
   tell(site, forked ? ~context_.unknown : peer.behind);
 }
@@ -228,16 +255,43 @@ void Roster::greet(SiteId site) {
                   put_back_from(site, peer),
                   peer.last_heard};
   if (peer.release == Release::kOurs)
-    hello.ledger = {context_.founded(), context_.all_met, context_.digest,
-                    context_.caught_up & ~context_.serving()};
+    hello.ledger = {context_.founded(),     context_.all_met,
+                    context_.digest,        (context_.caught_up & ~context_.serving()) | context_.revived,
+                    context_.revived.any(), left_out_.any()};
   context_.send(site, hello, hello.ledger ? context_.numbers : EpochNumbers{});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
   next_wake_ = std::min(next_wake_, watch->second.hello_due);
 }
 
+ShardSet Roster::revived_elsewhere() const {
+  ShardSet shards;
+  for (const auto& [site, peer] : peers_) {
+    if (peer.revived && reachable(site)) shards |= peer.sealed;
+  }
+  return shards;
+}
+
+bool Roster::was_left_out(SiteId site) const { return reachable(site) && peers_.at(site).left_out; }
+
+void Roster::note_silences() {
+  const auto is_silent = [&](SiteId home) { return home != context_.self && !reachable(home); };
+  if (left_out_.none() && std::ranges::none_of(fellow_homes_, is_silent)) return;
+  left_out_ &= context_.at_home;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (!context_.caught_up[shard]) continue;
+    const auto most = [&](const auto& are) {
+      return std::cmp_greater_equal(std::ranges::count_if(context_.layout.homes(shard), are),
+                                    context_.layout.majority(shard));
+    };
+    left_out_[shard] =
+        left_out_[shard] ? !most([&](SiteId home) { return home == context_.self || caught_up(home, shard); })
+                         : most(is_silent);
+  }
+}
+
 ShardSet Roster::may_count_on_an_earlier_life() const {
-  return never_seen_open_ & (context_.at_home | context_.unknown | planned_);
+  return never_seen_open_ & (context_.at_home | context_.unknown | planned_ | seen_sealed_);
 }
 
 // A home has copied any seal that a majority had, so it need ask nobody.
@@ -342,6 +396,14 @@ bool Roster::caught_up(SiteId site, Shard shard) const {
 
 bool Roster::said_behind(SiteId site, Shard shard) const {
   return met(site) && !peers_.at(site).caught_up[shard];
+}
+
+std::vector<SiteId> Roster::ahead_in(Shard shard) const {
+  std::vector<SiteId> sites;
+  for (const auto& [site, peer] : peers_) {
+    if (peer.ahead[shard] && peer.layout == context_.layout.fingerprint()) sites.push_back(site);
+  }
+  return sites;
 }
 
 Claim Roster::claim_of(SiteId site) const {

@@ -11,7 +11,8 @@
 // homes of one all the same, so that it knows when it is cut off.
 //
 // A hello names its sender's epochs, and whoever has later ones sends them. What a peer says of a shard
-// counts only while both are in one epoch of it.
+// counts only while both are in one epoch of it. A site that the city file lacks is heard too if it keeps a
+// ledger, since that file may have gone back with the disk.
 #pragma once
 
 #include <map>
@@ -27,11 +28,14 @@ class Roster {
 
   // After the ledger or this replica's own incarnation has changed. It is silent until `from`.
   void greet_afresh(Instant from = kLongAgo);
+  void forget_stamps();     // which were of another ledger
   void follow_layout();     // after some epochs or the plan have changed
   void watch(SiteId site);  // for a few seconds
   void watch_all();
   void watch_another();  // each site in turn
+  void watch_those_without_shards();
   void greet_fellow_homes_soon();
+  void greet_watched_soon();
   void tell(SiteId site, const ShardSet& shards);  // of their epochs, unless it has just been told some
 
   // Says whether the peer has just become reachable, or has come into one of our epochs.
@@ -58,6 +62,7 @@ class Roster {
   bool reachable(SiteId site, Shard shard) const;    // and in the same epoch of that shard
   bool said_behind(SiteId site, Shard shard) const;  // in its last hello
   bool caught_up(SiteId site, Shard shard) const;
+  std::vector<SiteId> ahead_in(Shard shard) const;  // those that have named a later epoch of it
   Claim claim_of(SiteId site) const;
   const std::set<SiteId>& too_old() const { return too_old_; }  // by their last hellos
   std::optional<SiteId> of_last_release() const;                // one that was heard lately
@@ -70,9 +75,14 @@ class Roster {
   // A peer has seen this site and a majority of its homes with it.
   bool begun(Shard shard) const { return begun_[shard]; }
   size_t shards_without_majority() const;  // of this replica's, counting only homes that it reaches
-  // Of the shards that are here or are to come, those that this life has yet to see without a seal. Their
-  // next epochs may name a founder whose disk is gone, so this disk still counts as lost.
+  // Of the shards that are here, are to come or were seen sealed, those that this life has yet to see without
+  // a seal. Their next epochs may name a founder whose disk is gone, so this disk still counts as lost.
   ShardSet may_count_on_an_earlier_life() const;
+  ShardSet revived_elsewhere() const;  // by the relays in reach
+  // That site was running while a majority of some shard's homes were silent, and they have not caught up
+  // since. They may have saved entries among themselves.
+  bool was_left_out(SiteId site) const;
+  void note_silences();  // due about twice a second
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 
  private:
@@ -86,6 +96,8 @@ class Roster {
     Instant told = kLongAgo;
     ShardSet caught_up;
     ShardSet sealed;
+    bool revived = false;
+    bool left_out = false;
     Claim claim;
     std::optional<Release> release{};  // once it has been heard
     Instant heard = kLongAgo;
@@ -118,6 +130,8 @@ class Roster {
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
   ShardSet planned_;             // for this site
   ShardSet never_seen_open_;
+  ShardSet seen_sealed_;
+  ShardSet left_out_;
   bool greeted_ = false;  // since the last tick
   bool news_ = true;
   size_t turn_ = 0;

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 #include <mutex>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "ledger/query/read.h"
@@ -21,7 +22,8 @@ constexpr Duration kConnectTimeout = 3s;
 constexpr Duration kSignOfLifeEvery = 1s;  // so a relay that pauses is given up within 5 s
 constexpr int kFailureStandsFor = 4;       // times as long as it took to come
 constexpr Duration kMovePause = 50ms;
-constexpr int kMovePausesMax = 60;  // for one site and shard
+constexpr int kMovePausesMax = 60;              // for one site and shard
+constexpr std::chrono::seconds kRounding = 2s;  // of a key's serial, an uptime and the wall clock
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
 
@@ -82,6 +84,11 @@ class QueryClient::Session {
       Result<Answer> answer =
           lane.batcher.ask(encode(question), send_all, question.want == Question::Want::kWrite)
               .and_then(decode_answer);
+      if (answer && !answer->referral && question.outgrown &&
+          ignorant_since(id) > *question.outgrown + kRounding)
+        return fail(
+            "it has restarted with an older city file, so the shard may have moved without its knowing; "
+            "`sidelink apply` gives it yours");
       if (answer) lane.has_answered[question.shard] = !answer->referral;
       const bool moving =
           answer ? question.last_resort && is_behind(*answer, question) : answer.error().message == kMoving;
@@ -115,6 +122,8 @@ class QueryClient::Session {
     std::array<std::atomic<bool>, kShards> has_answered{};
     std::array<std::atomic<int>, kShards> pauses{};
     bool delivers = false;
+    std::once_flag status_read;
+    WallTime ignorant_since = WallTime::max();
     Admit admit;
     const char* refusal = nullptr;  // why the credential of whoever answers was not accepted
     std::unique_ptr<httplib::SSLClient> http;
@@ -122,6 +131,23 @@ class QueryClient::Session {
     std::chrono::steady_clock::time_point next_try;
     std::chrono::steady_clock::time_point answered;
   };
+
+  // When the relay started, if its city file is older than ours.
+  WallTime ignorant_since(SiteId id) {
+    Lane& lane = sites_.at(id);
+    std::call_once(lane.status_read, [&] {
+      const auto status = nlohmann::json::parse(
+          call(id, [](httplib::SSLClient& http) { return http.Get(kStatusPath); }).value_or(""), nullptr,
+          false);
+      const auto number = [&](const char* key) {
+        return status.contains(key) && status[key].is_number_unsigned() ? status[key].get<uint32_t>() : 0;
+      };
+      lane.ignorant_since = number("city_version") >= client_.city_.version
+                                ? WallTime{}
+                                : wall_time_now() - std::chrono::seconds(number("uptime_s"));
+    });
+    return lane.ignorant_since;
+  }
 
   // A large answer may take long, so it is waited for while the relay still takes new connections.
   httplib::Result await(Lane& lane, const wire::Site& site,

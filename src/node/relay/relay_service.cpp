@@ -12,6 +12,7 @@
 #include "node/io/ask.h"
 #include "node/io/usage.h"
 #include "node/relay/answered_file.h"
+#include "node/relay/folder_mark.h"
 #include "node/service/monitoring.h"
 #include "wire/city_file.h"
 
@@ -23,6 +24,7 @@ constexpr Duration kSampleEvery = 5s;
 constexpr Duration kAlarmsEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kKeepAnsweredEvery = 500ms;
+constexpr Duration kListenFor = 1500ms;  // other relays greet this one every second
 constexpr Duration kCensusEvery = 10s;
 constexpr Duration kCensusRetry = 200ms;  // while the ledger is catching up
 
@@ -147,6 +149,9 @@ Result<> RelayService::start_core() {
   core.identity = member_files_.identity;
   core.city = member_files_.city;
   core.credentials = member_files_.credentials;
+  core.listen_for = kListenFor;
+  core.folder_copied = folder_copied_ = is_copied_folder(config_.member.data);
+  if (!folder_copied_) mark_folder(config_.member.data);
   core.undated_answered = load_answered(config_.member.data);
   auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_,
                                      Workers::open(clock_, *socket_, config_.workers));
@@ -259,8 +264,7 @@ void RelayService::take_records(const std::shared_ptr<const wire::City>& city) {
 void RelayService::start_deliveries(const fleet::Editions& stored) {
   const auto use = [this](const Delivered& news) {
     const Result<wire::City> own = news.city ? wire::load_city(config_.member.city) : fail("unread");
-    const Result<> safe = own ? fleet::check_outgrows_safely(*own, *news.city) : Result<>();
-    return ask(loop_, kLoopPatience, [this, news, own, safe] { return use_delivery(news, own, safe); })
+    return ask(loop_, kLoopPatience, [this, news, own] { return use_delivery(news, own); })
         .value_or(fail("the event loop is not answering"));
   };
   const auto use_records = [this](const wire::City& other) {
@@ -283,8 +287,11 @@ void RelayService::start_deliveries(const fleet::Editions& stored) {
                                         [this] { return records_of_original(config_.member); }});
 }
 
-Result<> RelayService::use_delivery(const Delivered& news, const Result<wire::City>& own_file,
-                                    const Result<>& safe) {
+Result<> RelayService::use_delivery(const Delivered& news, const Result<wire::City>& own_file) {
+  // A disk that goes back has its own file again, or the delivered one that it has now.
+  Result<> safe = own_file ? fleet::check_outgrows_safely(*own_file, *news.city) : Result<>();
+  if (safe && own_file && !fleet::numbers_beyond(*news.city, *own_file).empty())
+    safe = fleet::check_outgrows_safely(*member_files_.city, *news.city);
   const wire::Trust& in_force = member_files_.city->trust;
   wire::Trust of_files = own_file && in_force.extends(own_file->trust) ? own_file->trust : in_force;
   if (delivered_.city) of_files.catch_up_with(delivered_.city->trust);
@@ -372,7 +379,10 @@ Instant RelayService::keep_sample() {
 
 Instant RelayService::review_alarms() {
   (void)store_->timely();  // which logs a disk that hangs
-  alarms_.review(site_, process_->core().ledger_status(), twins());
+  const ledger::LedgerStatus ledger = process_->core().ledger_status();
+  alarms_.review(site_, ledger, twins());
+  if (ledger.ready() && std::exchange(folder_copied_, false))
+    data_disk_.loop().post([this] { mark_folder(config_.member.data); });
   const Instant now = clock_.now();
   const relay::Relay& relay = process_->core().relay();
   clock_monitor_.look(clock_.wall(), relay.clock_error(now), member_files_.identity.credential,

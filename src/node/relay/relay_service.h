@@ -54,7 +54,7 @@ class RelayService {
   void finish_reload(const Result<MemberFiles>& loaded, const std::shared_ptr<const wire::City>& if_refused);
   void take_records(const std::shared_ptr<const wire::City>& city);
   void start_deliveries(const fleet::Editions& stored);
-  Result<> use_delivery(const Delivered& news, const Result<wire::City>& own_file, const Result<>& safe);
+  Result<> use_delivery(const Delivered& news, const Result<wire::City>& own_file);
   void take_delivered_records(const wire::City& other);
   void keep_city_in_use();
   const wire::Site& site() const { return *member_files_.city->find_relay(site_); }
@@ -89,6 +89,7 @@ class RelayService {
   std::map<std::string, VersionMonitor> version_monitors_;  // one for each relay, and one for all cars
   Task sampler_;
   LedgerAlarms alarms_;
+  bool folder_copied_ = false;  // and the ledger has not caught up in it yet
   Task alarm_reviewer_;
   std::optional<std::chrono::sys_days> oldest_open_day_;
   size_t shards_in_doubt_ = 0;
