@@ -1,5 +1,6 @@
 // `sidelink relay`: one site's relay, from its config file, until it is told to hand its cars over.
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <future>
@@ -55,9 +56,18 @@ void leave(std::unique_ptr<node::RelayService> relay, Instant until, int exit_co
   do_or_exit([&] { relay.reset(); }, node::system_now() + kIdleThreadsTake, exit_code, [] {});
 }
 
+// Each worker has a dozen, and half as many again while its interface is made anew.
+void allow_all_descriptors() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 Result<int> run(const std::string& path) {
   const Result<node::RelayConfig> config = node::load_relay_config(path);
   if (!config) return fail(config.error());
+  allow_all_descriptors();
   node::log_in_background();
   node::EventLoop loop;
   std::unique_ptr<node::RelayService> relay;

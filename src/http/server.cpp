@@ -277,7 +277,7 @@ struct Server::State : Shared {
   std::jthread network_thread;
 };
 
-Result<std::unique_ptr<Server>> Server::open(Options options) {
+Result<std::unique_ptr<Server>> Server::open(Options options) try {
   auto state = std::make_unique<State>();
   state->options = std::move(options);
   if (state->options.set_up_tls) state->options.set_up_tls(*state->tls.native_handle());
@@ -302,6 +302,8 @@ Result<std::unique_ptr<Server>> Server::open(Options options) {
     state->answering_threads.push_back(state->run(state->answering));
   state->network_thread = state->run(state->network);
   return std::unique_ptr<Server>(new Server(std::move(state)));
+} catch (const boost::system::system_error& error) {
+  return fail("{}", error.what());
 }
 
 Server::Server(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -71,8 +71,7 @@ struct Spares : TripTest {
   }
 
   static constexpr CarId kGone{9};
-  const wire::Deposit left{
-      kGone, WriterId{5}, 1, {{make_stream_id(day_of(kStart), 7 << 16), SiteId{1}, {}, 900}}};
+  wire::Deposit left{kGone, WriterId{5}, 1, {{make_stream_id(day_of(kStart), 7 << 16), SiteId{1}, {}, 900}}};
 
   // Of a deposit by that car, which a viewer has kept since an earlier drive.
   uint64_t billed_of_deposit(const wire::Identity& gone) {
@@ -183,6 +182,18 @@ TEST_F(Spares, ADepositIsBilledThoughItsCredentialHasExpiredSince) {
     disk.restore(trip->car(kNear).spares_to_store(true, {}).value());
     EXPECT_THAT(disk.orphan(trip->now()), IsEmpty()) << "its keeper has let go of it";
   }
+}
+
+TEST_F(Spares, AViewerOfASlowStreamHandsADepositInToo) {
+  Plan slow = plan();
+  slow.camera.bytes = [](FrameNumber) { return 2400; };
+  slow.camera.fixed_bytes_per_s = 2400 / 0.033;
+  slow.camera.floor_bytes_per_s = 0.3 * slow.camera.fixed_bytes_per_s;
+  begin(slow);
+  for (uint16_t site = 10; site < 16; ++site)
+    left.entries.push_back({left.entries[0].stream, SiteId{site}, {}, 900});
+  EXPECT_EQ(billed_of_deposit(trip->fleet.issue(wire::Role::kCar, raw(kGone), trip->entropy)), 900);
+  EXPECT_EQ(trip->car(kNear).path_state(), car::PathState::kWorking);
 }
 
 using LimitOfDeposits = Spares;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <set>
 #include <thread>
@@ -472,6 +473,33 @@ TEST_P(Outflows, OfManyThreadsLeaveOutWhatAFullQueueDrops) {
     return arrived >= left;
   });
   EXPECT_EQ(left, arrived);
+}
+
+TEST_P(Outflows, OfAModemWithAFixedPortReachRelaysOfEitherFamily) {
+  EXPECT_TRUE(Modem::open({.bind = {.port = 7402}}, {to_}).value()->is_up());
+}
+
+TEST_P(Outflows, OfAModemNeedNoSpareDescriptor) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizers need descriptors of their own";
+#endif
+  const auto modem = Modem::open({.interface = "modem"}, {to_}).value();
+  std::this_thread::sleep_for(30ms);  // so that it looks again
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit none{0, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+  modem->look_at_network();
+  const bool up = modem->is_up();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_TRUE(up);
+}
+
+TEST_P(Outflows, OfWorkersNeverTakeThePortBeforeTheFirstSocketHasFollowedItsInterface) {
+  const auto first = UdpSocket::open({.bind = {.port = 7}, .interface = "modem", .billed = true}).value();
+  shell("ip link del modem && ip link add modem up type veth peer name end && ip link set end up");
+  const auto workers = first->open_beside(1 << 16, false);
+  EXPECT_TRUE(await([&] { return first->is_up(); }));
 }
 
 TEST_P(Outflows, AreNotHeldUpByADeadNeighbour) {

@@ -134,6 +134,7 @@ TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
   const char* cut =
       R"({at_s = 0, do = "cut", site = [4], from = "relays", for_s = 9},)";  // its sender never uses it
   std::vector<int64_t> unbilled = unbilled_after_a_search(9, cut);
+  known_bug([&] { EXPECT_EQ(unbilled[4], 0); });
   EXPECT_THAT(std::exchange(unbilled[4], 0), testing::AllOf(testing::Gt(0), testing::Lt(2000)));
   EXPECT_THAT(std::vector(unbilled.begin() + 1, unbilled.end()), testing::Each(0));
 }
@@ -481,6 +482,7 @@ TEST(Limit, AThinStreamsLostQuestionsGoUnbilledIfAllItsCarsForgetThemBeforeTheNe
               {at_s = 5.95, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 5950}])"));
   EXPECT_THAT(judgement.summary["ledger"]["short_bytes"].get<int>(),
               testing::AllOf(testing::Gt(0), testing::Lt(1000)));
+  known_bug([&] { EXPECT_EQ(judgement.summary["ledger"]["short_bytes"], 0); });
 }
 
 // The saved losses come after the unsaved counts; before them; and after the last that a car hears of a run.

@@ -112,9 +112,13 @@ bool RelayLink::hand_in_deposit(Route route, const wire::UpMessage& message, Ins
   wire::UpMessage carrier = message;
   carrier.heartbeat.deposit = deposit;
   carrier.heartbeat.receipt_wanted = true;
-  route.kept = std::max(route.kept, context_.prices(route.allowance).for_headers(kCreditKept) / 4);
+  // A viewer of a slow stream is never lent enough for both a deposit and that reserve.
+  deposit_unpaid_since_ = std::min(deposit_unpaid_since_, now);
+  if (now - deposit_unpaid_since_ < kFailoverMax)
+    route.kept = std::max(route.kept, context_.prices(route.allowance).for_headers(kCreditKept) / 4);
   if (!send(route, carrier, kShortReportEntries, now)) return false;
   handed_in_at_ = now;
+  deposit_unpaid_since_ = kNever;
   return true;
 }
 

@@ -97,6 +97,7 @@ class RelayLink {
   int parting_reports_owed_ = 0;
   Instant unseated_since_ = kLongAgo;  // the first try without a seat since the last report
   Instant handed_in_at_ = kLongAgo;
+  Instant deposit_unpaid_since_ = kNever;
   Instant reported_at_ = kLongAgo;
   bool reported_away_ = false;
   int unacknowledged_ = 0;  // reports since the last acknowledgement

@@ -30,18 +30,19 @@ void LinkQueue::count_drops(std::pair<unsigned, uint32_t> place, uint32_t total)
 }
 
 void LinkQueue::read_drivers_drops() {
-  for (const unsigned link : below_) count_drops({link, 0}, state_of(link).sends_dropped);
+  for (const unsigned link : below_) count_drops({link, 0}, state_of(link, netlink_).sends_dropped);
 }
 
 // A VLAN, a bond or a modem's channel uses the queues of the links below it. A root counts its children's
 // drops.
 LinkQueue::Reading LinkQueue::read() {
   const std::scoped_lock lock(mutex_);
-  if (below_.empty()) below_ = Links::read_layout().value_or(Links()).below(interface_);
+  if (!netlink_) netlink_ = netlink::open();
+  if (below_.empty()) below_ = Links::read_layout(netlink_).value_or(Links()).below(interface_);
   if (!was_read_) read_drivers_drops();
   const size_t refusals = refusals_.exchange(0);
   Reading all;
-  netlink::dump(netlink::open(), RTM_GETQDISC, [&](ByteView message) {
+  netlink::dump(netlink_, RTM_GETQDISC, [&](ByteView message) {
     const auto head = netlink::head_of<tcmsg>(message);
     if (!below_.contains(head.tcm_ifindex)) return;
     const netlink::Message<tcmsg> part(message);

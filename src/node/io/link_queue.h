@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/time.h"
 
 namespace sidelink::node {
@@ -55,6 +56,7 @@ class LinkQueue {
   std::atomic<Instant> stamped_at_ = kLongAgo;
   std::atomic<Instant> omitted_at_ = kLongAgo;
   std::mutex mutex_;  // for the rest
+  Descriptor netlink_;
   std::set<unsigned> below_;
   std::map<std::pair<unsigned, uint32_t>, uint32_t>
       drops_;  // by interface and parent, which is 0 for a driver

@@ -60,15 +60,15 @@ bool Links::Link::holds(const Prefix& prefix) const {
          std::ranges::any_of(subnets, [&](const Prefix& each) { return each.covers(prefix); });
 }
 
-Result<Links> Links::read_layout() {
+Result<Links> Links::read_layout(const Descriptor& netlink) {
   Links links;
-  if (dump(netlink::open(), RTM_GETLINK, std::bind_front(&Links::add_link, &links))) return links;
+  if (dump(netlink, RTM_GETLINK, std::bind_front(&Links::add_link, &links))) return links;
   return fail("cannot ask the kernel for its links: {}", last_error());
 }
 
 Result<Links> Links::read() {
-  Result<Links> links = read_layout();
   const Descriptor netlink = netlink::open();
+  Result<Links> links = read_layout(netlink);
   if (!links || (dump(netlink, RTM_GETADDR, std::bind_front(&Links::add_address, &*links)) &&
                  dump(netlink, RTM_GETROUTE, std::bind_front(&Links::add_route, &*links))))
     return links;

@@ -9,6 +9,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/descriptor.h"
 #include "base/result.h"
 
 namespace sidelink::node {
@@ -16,7 +17,8 @@ namespace sidelink::node {
 class Links {
  public:
   static Result<Links> read();
-  static Result<Links> read_layout();  // without addresses and routes, of which there may be very many
+  // Without addresses and routes, of which there may be very many.
+  static Result<Links> read_layout(const Descriptor& netlink);
 
   // A link is closed if it is an Ethernet or a Wi-Fi that is built in, or a bridge, bond or VLAN of such, and
   // no route in any table leads by it beyond its own subnets. An error says why this one is not.

@@ -146,7 +146,8 @@ Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface
   Exit& exit = known->second;
   if (!is_new) return exit;
   exit = routes_.exit_to(to, from, interface);
-  if (!mtus_.contains(exit.hop.interface)) mtus_[exit.hop.interface] = state_of(exit.hop.interface).mtu;
+  if (!mtus_.contains(exit.hop.interface))
+    mtus_[exit.hop.interface] = state_of(exit.hop.interface, routes_.socket()).mtu;
   if (exit.mtu == 0) exit.mtu = mtus_[exit.hop.interface];
   return exit;
 }

@@ -103,10 +103,9 @@ std::optional<Routes::Way> Routes::way_to(const Address& to, const Address& from
   const std::optional<Route> route = entry->interface != 0 ? entry : find(to, from, interface, 0, protocol);
   ifreq device{};
   device.ifr_ifindex = route ? static_cast<int>(route->interface) : 0;
-  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (!route || ioctl(probe.get(), SIOCGIFNAME, &device) != 0) return {};
+  if (!route || ioctl(netlink_.get(), SIOCGIFNAME, &device) != 0) return {};
   Way way{route->interface, device.ifr_name, entry->header.rtm_type == RTN_LOCAL, entry->gateway};
-  way.neighbour = !entry->gateway && ask_about(probe, way.name, SIOCGIFFLAGS, device) &&
+  way.neighbour = !entry->gateway && ask_about(netlink_, way.name, SIOCGIFFLAGS, device) &&
                   (device.ifr_flags & (IFF_POINTOPOINT | IFF_NOARP)) == 0;
   return way;
 }
@@ -126,10 +125,10 @@ Exit Routes::exit_to(const Address& to, const Address& from, unsigned interface)
 std::optional<Routes::Source> Routes::source_for(const Address& to, const Address& from,
                                                  const std::string& interface) {
   const int family = is_ipv4(to) ? AF_INET : AF_INET6;
-  const Descriptor probe(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Descriptor probe(::socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq device{};
   if (!interface.empty()) {
-    if (!ask_about(probe, interface, SIOCGIFINDEX, device)) return {};
+    if (!ask_about(netlink_, interface, SIOCGIFINDEX, device)) return {};
     // Without an address of its own, an interface would borrow another's.
     const auto own = [&](ifaddrmsg address) { return std::cmp_equal(address.ifa_index, device.ifr_ifindex); };
     if (family == AF_INET && !is_listed<ifaddrmsg>(netlink_, RTM_GETADDR, AF_INET, own)) return {};
@@ -138,8 +137,10 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   // An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
   // say whether there is a route.
   if (!find(to, from, device.ifr_ifindex, RTM_F_FIB_MATCH)) return {};
-  if (!is_running(probe, exit_to(to, from, device.ifr_ifindex).hop.interface)) return {};
+  if (!is_running(netlink_, exit_to(to, from, device.ifr_ifindex).hop.interface)) return {};
 
+  std::optional<Source>& last = last_sources_[is_ipv4(to) ? 0 : 1];
+  if (!probe) return last;
   SocketAddress name{};
   socklen_t length = sizeof name;
   if (connect(probe.get(), &name.any, to_socket_address(to, family, name)) != 0 ||
@@ -149,7 +150,7 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   length = sizeof mtu;
   if (family == AF_INET) getsockopt(probe.get(), IPPROTO_IP, IP_MTU, &mtu, &length);
   const Source source{is_any(from) ? from_socket_address(name) : from, static_cast<size_t>(mtu)};
-  return is_link_local(source.address) && !is_link_local(to) ? std::nullopt : std::optional(source);
+  return last = is_link_local(source.address) && !is_link_local(to) ? std::nullopt : std::optional(source);
 }
 
 // IPv6 lists even the links on which it is switched off, but not those that are too narrow for it.
@@ -159,7 +160,7 @@ bool Routes::carries(unsigned interface) {
     return std::cmp_equal(link.ifi_index, interface) && (link.ifi_flags & kWorking) == kWorking;
   };
   return (interface > kLoopback && is_listed<ifinfomsg>(netlink_, RTM_GETLINK, AF_INET6, works)) ||
-         state_of(interface).carries;
+         state_of(interface, netlink_).carries;
 }
 
 bool is_local(const Address& address) {
@@ -167,21 +168,29 @@ bool is_local(const Address& address) {
   return routes && routes->way_to(address).value_or(Routes::Way{}).local;
 }
 
-bool has_carrier(const std::string& interface) {
+bool has_carrier(const std::string& interface, const Descriptor& any_socket) {
   if (interface.empty()) return true;
-  const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Descriptor probe = any_socket ? Descriptor() : netlink::open();
   ifreq device{};
-  return ask_about(probe, interface, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_RUNNING) != 0;
+  return ask_about(any_socket ? any_socket : probe, interface, SIOCGIFFLAGS, device) &&
+         (device.ifr_flags & IFF_RUNNING) != 0;
 }
 
-LinkState state_of(unsigned interface) {
+unsigned index_of(const std::string& interface, const Descriptor& any_socket) {
+  if (!any_socket) return if_nametoindex(interface.c_str());
+  ifreq device{};
+  return ask_about(any_socket, interface, SIOCGIFINDEX, device) ? device.ifr_ifindex : 0;
+}
+
+LinkState state_of(unsigned interface, const Descriptor& netlink) {
   if (interface <= kLoopback) return {.carries = true};
   const struct {
     nlmsghdr header;
     ifinfomsg link;
   } question{{sizeof question, RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = static_cast<int>(interface)}};
   std::array<uint8_t, 16 << 10> bytes;
-  const netlink::Message<ifinfomsg> said(netlink::ask(netlink::open(), question.header, bytes));
+  const Descriptor own = netlink ? Descriptor() : netlink::open();
+  const netlink::Message<ifinfomsg> said(netlink::ask(netlink ? netlink : own, question.header, bytes));
   return {
       (said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
       netlink::head_of<uint32_t>(said[IFLA_MTU]),

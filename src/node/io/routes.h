@@ -46,6 +46,8 @@ class Routes {
   // Nothing if there is no such route, or no address or carrier to go with it.
   std::optional<Source> source_for(const Address& to, const Address& from, const std::string& interface);
 
+  const Descriptor& socket() const { return netlink_; }
+
   // As state_of() says, but a link that works is seen without waiting for changes to others.
   bool carries(unsigned interface);
 
@@ -75,6 +77,7 @@ class Routes {
                             uint8_t protocol = IPPROTO_UDP);
 
   Descriptor netlink_;
+  std::array<std::optional<Source>, 2> last_sources_;  // for IPv4 and IPv6
 };
 
 // Whether this machine has the address. That it can be bound proves nothing, since a machine may allow any.
@@ -85,11 +88,13 @@ struct LinkState {
   size_t mtu = 0;
   uint32_t sends_dropped = 0;  // by its driver, in all
 };
-LinkState state_of(unsigned interface);
+LinkState state_of(unsigned interface, const Descriptor& netlink = {});
 
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
-bool has_carrier(const std::string& interface);
+// Both ask on `any_socket` if it is open, since the process may have no descriptor to spare.
+bool has_carrier(const std::string& interface, const Descriptor& any_socket = {});
+unsigned index_of(const std::string& interface, const Descriptor& any_socket);  // 0 if there is none
 
 // How many IPv4 fragments the machine's links have taken, of any program's.
 uint64_t fragments_taken();

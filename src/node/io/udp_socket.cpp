@@ -44,10 +44,10 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open_beside(int buffer_bytes, bool
   options.counted = options.counted && !same_thread;
   std::unique_ptr<UdpSocket> other(new UdpSocket(options));
   other->beside_ = true;
-  return other->bind().map([&] {
-    if (same_thread) other->reply_addresses_ = reply_addresses_;
-    return std::move(other);
-  });
+  if (const Result<> bound = other->bind(); !bound) return fail(bound.error());
+  if (other->interface_index_ != interface_index_) return fail("interface \"{}\" was made anew", interface());
+  if (same_thread) other->reply_addresses_ = reply_addresses_;
+  return other;
 }
 
 UdpSocket::UdpSocket(UdpOptions options) : options_(std::move(options)) {
@@ -112,8 +112,11 @@ Result<> UdpSocket::take(Descriptor socket) {
 void UdpSocket::open_outlets() {
   fragments_allowed_ = options_.billed;
   if (!outflow_ || adopted_) return;
-  for (const int family : {AF_INET, AF_INET6})
-    outflow_->outlet(family == AF_INET) = open_outlet(socket_, local_.port, family, options_);
+  const bool both = local_.ip == Address{}.ip && !options_.ipv6_only;
+  for (const bool ipv4 : {true, false}) {
+    if (both || ipv4 == is_ipv4(local_))
+      outflow_->outlet(ipv4) = open_outlet(socket_, local_.port, ipv4 ? AF_INET : AF_INET6, options_);
+  }
 }
 
 Address UdpSocket::local_address() const { return local_; }
@@ -133,14 +136,14 @@ bool UdpSocket::is_up() {
   probe_next_ = now + kProbeEvery;
   if (unreachable_ && (now > unreachable_since_ + kUnreachableMax || has_route(*unreachable_)))
     unreachable_.reset();
-  return up_ = attach() && !unreachable_ && has_carrier(interface());
+  return up_ = attach() && !unreachable_ && has_carrier(interface(), socket_);
 }
 
 // A radio or modem that was reset comes back as a new interface of the same name. Without CAP_NET_RAW a
 // socket can be bound to an interface only once, so it takes a new socket.
 bool UdpSocket::attach() {
   if (interface().empty() || (beside_ && !adopted_)) return true;
-  const unsigned index = if_nametoindex(interface().c_str());
+  const unsigned index = index_of(interface(), socket_);
   if (index == 0 || (socket_ && index == interface_index_)) return index != 0;
   if (adopted_) {
     const bool bound = bind_to_interface(socket_, interface());

@@ -48,6 +48,7 @@ class RelayProcess {
   bool stopping() const { return step_ != Step::kServing; }
 
   const ledger::RelayWithLedger& core() const { return *core_; }
+  Result<> workers_have_sockets() const { return workers_ ? workers_->have_sockets() : Result<>(); }
   Traffic traffic() const;
   relay::Load load() const;  // with workers, it waits a moment for them, and brings traffic() up to date
 

@@ -427,6 +427,9 @@ Instant RelayService::count_cars() {
 Result<> RelayService::readiness() const {
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   if (process_->stopping()) return fail("handing its cars over");
+  if (!socket_->bind_error().empty()) return fail("it has no socket: {}", socket_->bind_error());
+  if (const Result<> open = process_->workers_have_sockets(); !open)
+    return fail("its workers have no sockets: {}", open.error().message);
   if (!member_files_.city->trust.still_valid(member_files_.identity.credential, clock_.wall()))
     return fail("its credential has expired, by a clock that reads {}", text_of(clock_.wall()));
   if (Result<> timely = store_->timely(); !timely) return timely;

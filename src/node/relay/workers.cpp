@@ -10,6 +10,7 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kSurveyWaitMax = 100ms;  // a worker that takes longer is shown as it last was
+constexpr Duration kReopenEvery = 200ms;
 constexpr Duration kProdEvery = 1s;
 
 }  // namespace
@@ -103,8 +104,13 @@ void Workers::inform() {
 }
 
 void Workers::follow_interface() {
-  if (bindings_ == socket_.bindings()) return;
-  if (!open_sockets()) return sockets_.clear();
+  if (bindings_ == socket_.bindings() || system_now() < reopen_at_) return;
+  const Result<> before = std::exchange(have_sockets_, open_sockets());
+  if (!have_sockets_) {
+    if (before) spdlog::error("its workers cannot serve cars: {}", have_sockets_.error().message);
+    reopen_at_ = system_now() + kReopenEvery;
+    return sockets_.clear();
+  }
   for (size_t index = 0; index < workers_.size(); ++index)
     workers_[index]->replace(std::move(sockets_[index]));
 }

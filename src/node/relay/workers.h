@@ -30,6 +30,7 @@ class Workers {
   bool drained() const { return drained_; }
   bool gave_their_last() const { return gave_their_last_; }
 
+  const Result<>& have_sockets() const { return have_sockets_; }  // on the interface as it now is
   void add_traffic(Traffic& all) const;
   void take_old_version_senders(std::vector<Address>& all);
   relay::Load load() const;
@@ -49,6 +50,8 @@ class Workers {
   ledger::Outbox* outbox_ = nullptr;
   std::array<std::atomic<Instant>, ledger::kShards> lags_after_;
   std::vector<std::vector<uint64_t>> saved_;  // by worker
+  Result<> have_sockets_;
+  Instant reopen_at_ = kLongAgo;
   Instant prodded_at_ = kLongAgo;
   bool drained_ = false;
   bool gave_their_last_ = false;

@@ -5,6 +5,7 @@
 
 #include "node/io/clock.h"
 #include "node/io/links.h"
+#include "node/io/socket_options.h"
 #include "wire/format.h"
 
 namespace sidelink::node {
@@ -44,7 +45,8 @@ Result<std::unique_ptr<Modem>> Modem::open(const UdpOptions& options, const std:
     own.ipv6_only = ipv6;
     if (any && !ipv6) own.bind.ip[10] = own.bind.ip[11] = 0xff;
     Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
-    if (!socket && any && ipv6) continue;  // a kernel without IPv6
+    if (!socket && any && ipv6 && !open_socket(AF_INET6) && errno == EAFNOSUPPORT)
+      continue;  // a kernel without IPv6
     if (!socket) return fail(socket.error());
     if (!modem->readable_.add((*socket)->descriptor()))
       return fail("cannot watch a UDP socket: {}", last_error());
@@ -154,7 +156,7 @@ void Modem::look_at_network() {
 
 std::string Modem::find_trouble() {
   if (!service_) return "the car's software says that there is no cellular service";
-  if (!has_carrier(interface_))
+  if (!has_carrier(interface_, routes_.socket()))
     return fmt::format("interface \"{}\" is missing or has no carrier", interface_);
   for (Family& family : families_) {
     family.reached.reset();

@@ -203,7 +203,7 @@ void Radio::judge_link() {
   if (listener().counters().datagrams_in == lanes_.front().judged.datagrams_in) listener().join_again();
   const std::optional<std::string> refusal = take_refusal();
   std::string cause;
-  if (!has_carrier(interface_))
+  if (!has_carrier(interface_, listener().socket()))
     cause = "is missing or has no carrier";
   else if (!listener().bind_error().empty())
     cause = "cannot be used: " + listener().bind_error();
