@@ -80,6 +80,17 @@ TEST_F(KnownBugOfKeys, ARelayThatHasOnlyHeardOfAFinishedRotationStartsAgain) {
   known_bug([&] { EXPECT_TRUE(node::load_member_files(config, Role::kRelay, now)); });
 }
 
+TEST_F(KnownBugOfKeys, ASiteIsRetiredBesideOneThatOnlyKeepsTheLedger) {
+  std::string text = "id,address,latitude,longitude,serves_cars\n";
+  for (int site = 0; site < 5; ++site)
+    text += fmt::format("{0},127.0.0.1:740{0},52.5{0},13.4,{1}\n", site, site < 4);
+  ASSERT_TRUE(write_file_atomically(folder / "sites.csv", text));
+  ASSERT_EQ(error_of("init town --sites sites.csv --cars 0"), "");
+  const std::string refusal = error_of("site retire 1 --fleet town");
+  EXPECT_TRUE(load_city(folder / "town/city.toml"));
+  known_bug([&] { EXPECT_EQ(refusal, ""); });
+}
+
 TEST_F(KnownBugOfKeys, ACarLearnsTheNewKeysOfRelaysAcrossTown) {
   const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
   Slips of_relay, of_car;
