@@ -186,10 +186,12 @@ TEST_F(Spares, ADepositIsBilledThoughItsCredentialHasExpiredSince) {
 
 TEST_F(Spares, AViewerOfASlowStreamHandsADepositInToo) {
   Plan slow = plan();
-  slow.camera.bytes = [](FrameNumber) { return 2400; };
-  slow.camera.fixed_bytes_per_s = 2400 / 0.033;
-  slow.camera.floor_bytes_per_s = 0.3 * slow.camera.fixed_bytes_per_s;
-  begin(slow);
+  slow.camera.bytes = [](FrameNumber) { return 2100; };
+  slow.camera.fixed_bytes_per_s = 2100 / 0.033;
+  slow.camera.floor_bytes_per_s = 0.4 * slow.camera.fixed_bytes_per_s;
+  trip.emplace(slow);
+  trip->add_car(CarId{4}, kSender, SiteId{0});
+  trip->run(4s);
   for (uint16_t site = 10; site < 16; ++site)
     left.entries.push_back({left.entries[0].stream, SiteId{site}, {}, 900});
   EXPECT_EQ(billed_of_deposit(trip->fleet.issue(wire::Role::kCar, raw(kGone), trip->entropy)), 900);

@@ -71,6 +71,7 @@ TEST_F(HeldSockets, ACamerasReportsLeaveByItsLink) {
 }
 
 TEST_F(HeldSockets, AMakersSocketsUseTheRadioWhetherOrNotItIsNamed) {
+  ASSERT_TRUE(shell("nft flush chain ip car steer"));  // which would lead a broadcast back to its own link
   for (const char* named : {"", "radio"}) send_by_a_makers_radio(named);
   EXPECT_THAT(links_used(), testing::ElementsAre("radio"));
 }

@@ -7,6 +7,7 @@
 #include "node/relay/cores.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/steering.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "wire/attach.h"
 #include "wire/fleet.h"
@@ -40,6 +41,25 @@ TEST(Steering, TheKernelGivesEachDatagramToTheSocketOfItsWorkerAndKind) {
     for (const Instant until = system_now() + 5s; socket.receive().arrivals.empty();)
       ASSERT_LT(system_now(), until) << count;
   }
+}
+
+TEST(KnownBugOfWorkers, TheirOldSocketsKeepTheRelayOffALinkThatTakesItsNameBack) {
+  std::jthread([] {
+    const auto shell = [](const std::string& script) { return std::system(script.c_str()) == 0; };
+    if (unshare(CLONE_NEWNET) != 0 || !shell("ip link add eth0 type veth peer name spare"))
+      GTEST_SKIP() << "cannot make an interface";
+    const auto socket = UdpSocket::open({.bind = {.port = 7}, .interface = "eth0", .billed = true}).value();
+    const Clock clock;
+    const auto workers = Workers::open(clock, *socket, kWorkers);
+    if (!workers) GTEST_SKIP() << "an emulator may pass no program on";
+    for (int swap = 0; swap < 2; ++swap) {
+      ASSERT_TRUE(
+          shell("ip link set eth0 name old && ip link set spare name eth0 && ip link set old name spare"));
+      std::this_thread::sleep_for(25ms);  // so that it looks again
+      socket->is_up();
+    }
+    known_bug([&] { EXPECT_EQ(socket->bind_error(), ""); });
+  }).join();
 }
 
 TEST(Cores, FollowTheTightestQuotaOfEitherVersionOfCgroups) {
