@@ -553,6 +553,36 @@ TEST_F(Stamps, ARecordedLossVouchesForTheDaysThatWereClosedBeforeItAndNoLaterOne
   for (const int on : {1, 5}) EXPECT_TRUE(doubts(on, on, "office")) << on;
 }
 
+TEST(StampsOfFourHomes, ADiskThatComesBackWithAnEarlierStartRaisesNoDoubt) {
+  const ScratchFolder folder;
+  ModelCity city(4, 1);
+  const Layout layout(first_sites(4));
+  const auto shards_in_doubt = [&] {
+    StampsSeen seen = StampsSeen::load(folder / "ours").value();
+    size_t shards = 0;
+    for (Shard shard = 0; shard < 8; ++shard) {
+      const StampsSeen::Look look = seen.look(layout, shard, city.ask()).value();
+      EXPECT_TRUE(seen.note(layout, look, city.ask()));
+      shards += look.doubts(day(0), day(0)) ? 1 : 0;
+    }
+    EXPECT_TRUE(seen.save());
+    return shards;
+  };
+  ASSERT_TRUE(comes_up(city, 10s));
+  ASSERT_EQ(shards_in_doubt(), 0);
+  for (const int id : {0, 3}) city.stop(site(id));
+  ASSERT_TRUE(city.start(site(0)) && comes_up(city, 10s));
+  city.stop(site(0));
+  const MemoryDisk first = std::exchange(city.nodes[site(0)].disk, {});
+  ASSERT_TRUE(city.start(site(0)) && city.start(site(3)) && comes_up(city, 10s));
+  ASSERT_EQ(shards_in_doubt(), 0);
+  city.stop(site(0));
+  city.nodes[site(0)].disk = first;
+  ASSERT_TRUE(city.start(site(0)) && comes_up(city, 10s));
+  city.run_for(45s);
+  EXPECT_EQ(shards_in_doubt(), 0);
+}
+
 TEST_F(Stamps, WithinTheCoverNothingRaisesADoubt) {
   for_each_seed(3, [&](uint64_t seed) {
     city_.entropy = SeededEntropy(seed);

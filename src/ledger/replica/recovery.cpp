@@ -404,7 +404,11 @@ bool Recovery::record_loss(Shard shard, const std::vector<SiteId>& sources) {
     const auto holds = [&](SiteId site) { return disk_of(site, shard) == Disk::kSound; };
     progress.begins = !holds(context_.self) && std::ranges::none_of(sources, holds);
     // With every other home's word, there is none left that could bring a stamp back.
-    const bool cold = progress.begins || progress.vouched.size() < sources.size();
+    // Nor is a row needed if every majority has one of the homes that vouched: that one has the stamp, or
+    // the row of an earlier start that lacked it.
+    const size_t meet_every_majority = sources.size() + 2 - context_.layout.majority(shard);
+    const bool cold =
+        progress.begins || progress.vouched.size() < std::min(sources.size(), meet_every_majority);
     if (cold && !context_.start_rows.contains(beginning(shard)))
       progress.start_rows = Progress::StartRows::kDue;
     return true;
