@@ -1,0 +1,94 @@
+// Moves that hang, and doubts that have no cause.
+#include <gmock/gmock.h>
+
+#include "ledger/city_steps.h"
+#include "support/known_bug.h"
+
+namespace sidelink::ledger {
+namespace {
+
+void begin(ModelCity& city, Duration heal_after = kHealAfter) {
+  city.heal_after = heal_after;
+  for (auto& [id, node] : city.nodes) node.replica->set_heal_after(heal_after);
+  ASSERT_TRUE(comes_up(city) && saves(city, site(0), many_entries(1000)));
+  city.run_for(2s);
+}
+
+size_t shards_at(const ModelCity& city, SiteId id) {
+  return city.nodes.at(site(0)).replica->layout().shards_of(id).count();
+}
+
+TEST(KnownBugOfMoves, ANewcomerWhoseDiskHangsKeepsNoShardSealed) {
+  ModelCity city(5, 1);
+  begin(city);
+  give_file(city, first_sites(6));
+  while (city.nodes[site(0)].disk.membership.record.promises.empty()) city.run_for(500us);
+  city.nodes[site(5)].store->set_sync_extra(1h);
+  city.run_for(10s);
+  known_bug([&] { EXPECT_TRUE(count_entries(city, first_sites(5))); });
+}
+
+TEST(KnownBugOfMoves, HealingPassesOverAStandInWhoseDiskIsFull) {
+  ModelCity city(7, 1);
+  begin(city, 5s);
+  city.nodes[site(2)].store->set_full(true);
+  city.stop(site(1));
+  city.run_for(60s);
+  known_bug([&] { EXPECT_EQ(shards_at(city, site(1)), 0); });
+}
+
+TEST(KnownBugOfMoves, ALateSiteGetsItsShardsHoweverSlowHealingIs) {
+  ModelCity city(6, 1);
+  begin(city, 7 * 24h);
+  give_file(city, {site(0), site(1), site(2), site(3), site(4), site(6)});
+  city.stop(site(6));
+  ASSERT_TRUE(city.run_until([&] { return shards_at(city, site(5)) == 0; }, 60s));
+  ASSERT_TRUE(city.start(site(6)));
+  known_bug([&] { EXPECT_TRUE(settles(city, 90s)); });
+}
+
+TEST(KnownBugOfMoves, HomesThatOnlyMissedAMoveAreNoLostDisks) {
+  ModelCity city(5, 1);
+  begin(city);
+  give_file(city, {site(0), site(1), site(2), site(3), site(5)});
+  for (const size_t i : {2, 3}) city.stop(site(i));
+  ASSERT_TRUE(city.run_until([&] { return shards_at(city, site(4)) == 0; }, 60s));
+  city.run_for(2s);
+  city.stop(site(1));
+  for (const size_t i : {2, 3}) ASSERT_TRUE(city.start(site(i)));
+  city.run_for(6s);
+  const LedgerStatus status = city.nodes[site(2)].replica->status();
+  ASSERT_THAT(status.missing, testing::ElementsAre(site(1)));
+  known_bug([&] { EXPECT_FALSE(status.past_cover); });
+}
+
+TEST(KnownBugOfMoves, NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown) {
+  ModelCity city(6, 1);
+  begin(city, 5s);
+  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
+    if (from == site(5)) hello.release = Release::kLast;
+  };
+  city.run_for(2s);
+  city.stop(site(5));
+  const size_t had = shards_at(city, site(5));
+  city.run_for(20s);
+  known_bug([&] { EXPECT_EQ(shards_at(city, site(5)), had); });
+}
+
+TEST(KnownBugOfAcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {
+  ModelCity city(5, 1);
+  begin(city);
+  cut_off(city, site(0), true);
+  city.run_for(1s);
+  restart_empty(city, site(0));
+  for (int round = 0; round < 16; ++round, city.run_for(500ms))
+    ASSERT_TRUE(
+        city.nodes[site(0)].replica->write_off(std::array{site(1), site(2), site(3), site(4)}, city.wall));
+  city.links.clear();
+  city.run_for(60s);
+  const std::string warning = read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning();
+  known_bug([&] { EXPECT_EQ(warning, ""); });
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
