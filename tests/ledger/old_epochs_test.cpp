@@ -130,7 +130,8 @@ TEST(OldEpochs, AMetroThatGoesBackWaitsForTheOthersThatItsCityFileHas) {
   for (const SiteId id : first_sites(5)) city.stop(id);
   city.run_for(1s);
   for (const SiteId id : first_sites(5)) city.put_back(id, old, false);
-  EXPECT_FALSE(city.drives(site(0), 8s));
+  city.run_checking(5s);
+  EXPECT_FALSE(city.drives(site(0)));
   city.links.clear();
   city.expect_whole();
 }
