@@ -1,11 +1,13 @@
 // Finds out whether the cell's uplink has a standing queue, and says how much room senders have.
 //
 // One car's delay says nothing, since it ranges over 20 ms and spikes. But a queue delays every car, so the
-// least delay among a dozen streams rises only with the queue.
+// least excess among a dozen streams rises only with the queue. A stream's excess is over its own usual delay,
+// since modems and carriers differ by more than a queue would add.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <utility>
-#include <vector>
 
 #include "wire/cellular.h"
 
@@ -26,12 +28,23 @@ class CellGauge {
     double room = wire::kRoomFull;  // before it
   };
 
+  struct Stream {
+    Duration usual;  // its least delay with no queue, less route_
+    Instant first_heard;
+    Instant last_heard;
+    int intervals = 1;  // in which it was heard
+  };
+
+  void begin_interval(Instant now);
   void conclude(Instant now);
 
-  std::vector<StreamId> streams_;  // heard from since the last conclusion
-  Duration least_ = Duration::max();
+  absl::flat_hash_map<StreamId, Stream> streams_;
+  Instant swept_at_ = kLongAgo;
+  size_t witnesses_ = 0;              // streams that were known before this interval, and are heard in it
+  Duration least_ = Duration::max();  // of their excesses
   Instant began_ = kLongAgo;
-  std::optional<Duration> baseline_;  // the least delay with no queue
+  Instant queued_at_ = kLongAgo;  // the last conclusion, if it found a queue
+  Duration route_{};  // by which every stream's way has become longer
   double room_ = wire::kRoomFull;     // as of cut_at_
   size_t bytes_ = 0;
   std::optional<double> capacity_;  // bytes a second, once the cell has been seen full

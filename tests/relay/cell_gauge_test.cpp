@@ -32,6 +32,25 @@ TEST_F(CellGaugeTest, OrdinaryDelaysAndOneCarsSpikeAreNoQueue) {
   EXPECT_GE(carry(5s, 100, 0ms, 150ms), wire::kRoomFull - 16);
 }
 
+TEST_F(CellGaugeTest, CarsWithQuickerLinksMakeNoQueueOfTheOthers) {
+  for (const uint64_t quick : {1, 2, 5}) {
+    gauge = {};
+    for (const Instant end = now + 2min; now < end; now += 7ms) {
+      const uint64_t stream = entropy.next() % 30;
+      const Duration delay = (stream < quick ? 6ms : 26ms) + Duration{entropy.next() % 4000};
+      gauge.observe(StreamId{stream}, delay, upload_bytes, now);
+      ASSERT_EQ(gauge.room(now), wire::kRoomFull) << quick;
+    }
+  }
+}
+
+TEST_F(CellGaugeTest, StreamsThatBeginInAQueueDoNotHideIt) {
+  carry(5s, 50, 0ms);
+  carry(300ms, 50, 40ms);
+  carry(2s, 100, 40ms);
+  EXPECT_LT(gauge.room(now), 16);
+}
+
 TEST_F(CellGaugeTest, AFewStreamsSayNothingOfTheCell) {
   carry(5s, 3, 0ms);
   EXPECT_EQ(carry(5s, 3, 100ms), wire::kRoomFull);
