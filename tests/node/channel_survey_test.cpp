@@ -36,6 +36,14 @@ TEST(ChannelSurvey, GivesTheBusyShareOfTheChannelInUseSinceTheLastReading) {
   EXPECT_EQ(counts.take(survey(5100, 4025)), 0.25);
 }
 
+TEST(ChannelSurvey, CountsThatEachReadingClearsGiveTheirOwnShare) {
+  SurveyCounts counts;
+  counts.take(survey(90'000, 70'000));
+  for (const auto& [active_ms, busy_ms] :
+       {std::pair{100, 18}, {101, 23}, {103, 23}, {99, 17}, {160, 30}, {2000, 400}, {2001, 440}, {100, 20}})
+    EXPECT_NEAR(counts.take(survey(active_ms, busy_ms)).value_or(-1), 0.2, 0.03) << active_ms;
+}
+
 TEST(ChannelSurvey, CountsThatStandStillOrStartAgainAreNoReading) {
   SurveyCounts counts;
   counts.take(survey(100, 0));

@@ -15,6 +15,11 @@ namespace {
 constexpr Duration kReadEvery = 100ms;
 constexpr Duration kRetryEvery = 2s;
 
+// Counts that cover no more than this are a recent share by themselves. Some drivers clear theirs at each
+// reading, and the difference between two such means nothing.
+constexpr uint64_t kRecentMs = 2500;
+constexpr uint64_t kSpanMinMs = 40;  // whole milliseconds make too coarse a share of less
+
 using Message = netlink::Message<genlmsghdr>;
 
 template <typename Value>
@@ -39,10 +44,12 @@ std::optional<double> SurveyCounts::take(ByteView body) {
        netlink::split(Message(body)[NL80211_ATTR_SURVEY_INFO], &rtattr::rta_len))
     info[attribute.rta_type] = netlink::head_of<uint64_t>(value);
   if (!info.contains(NL80211_SURVEY_INFO_IN_USE) || !info.contains(NL80211_SURVEY_INFO_TIME_BUSY)) return {};
-  const std::optional<uint64_t> active_before = std::exchange(active_ms_, info[NL80211_SURVEY_INFO_TIME]);
-  const uint64_t busy_before = std::exchange(busy_ms_, info[NL80211_SURVEY_INFO_TIME_BUSY]);
+  std::optional<uint64_t> active_before = std::exchange(active_ms_, info[NL80211_SURVEY_INFO_TIME]);
+  uint64_t busy_before = std::exchange(busy_ms_, info[NL80211_SURVEY_INFO_TIME_BUSY]);
+  if (!active_before || (active_ms_ == active_before && busy_ms_ == busy_before)) return {};
+  if (*active_ms_ <= kRecentMs) active_before = busy_before = 0;
   // A radio that has never been busy does not count, and a reset starts its counts again.
-  if (!active_before || *active_ms_ <= *active_before || busy_ms_ < busy_before || busy_ms_ == 0) return {};
+  if (*active_ms_ < *active_before + kSpanMinMs || busy_ms_ < busy_before || busy_ms_ == 0) return {};
   return std::min(
       static_cast<double>(busy_ms_ - busy_before) / static_cast<double>(*active_ms_ - *active_before), 1.0);
 }
