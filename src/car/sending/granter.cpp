@@ -236,6 +236,7 @@ void Granter::decide(Instant now) {
       if (const std::optional<Counter> reason = obstacle(frame, ask, now)) {
         ask.refuse(*reason, context_.counters);
       } else if (asks.size() < kReceiversMax) {
+        ask.route = *path_.route(ask.car);
         ask.chance = chance(frame, ask, now);
         weigh_misses(ask, now);
         asks.push_back(&ask);
@@ -244,11 +245,9 @@ void Granter::decide(Instant now) {
     buyer_.set_links(links(now));
     // Receivers nearly always share a relay. Each other one has nothing that was uploaded before.
     while (!asks.empty()) {
-      const SiteId site = *path_.route(asks.front()->car);
+      const SiteId site = asks.front()->route;
       const auto there =
-          std::ranges::stable_partition(asks, [&](Ask* ask) { return path_.route(ask->car) != site; });
-      for (SentPacket& packet : frame.packets)
-        if (packet.uploaded_to != site) packet.uploaded_to = kNoSite;
+          std::ranges::stable_partition(asks, [&](Ask* ask) { return ask->route != site; });
       const Asks chosen = buyer_.choose(frame, Asks(there.begin(), there.end()), now);
       if (!chosen.empty()) grant(frame, site, chosen, now);
       asks.erase(there.begin(), there.end());
@@ -308,8 +307,8 @@ void Granter::grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now
     if (grant.receivers.empty()) continue;
     bytes += grant.receivers.size() * context_.prices(budget_).billed_down(packet.bytes.size());
     context_.counters.add(Counter::kPacketsGranted, grant.receivers.size());
-    if (packet.uploaded_to == kNoSite) {
-      packet.uploaded_to = site;
+    if (!packet.is_at(site)) {
+      packet.uploaded_to.push_back(site);
       context_.counters.add(Counter::kPacketsUploaded);
       wire::put_upload(out, grant, packet.bytes);
       send(wire::Kind::kUpload);

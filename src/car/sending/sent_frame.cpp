@@ -88,7 +88,7 @@ size_t SentFrame::upload_count(const Asks& chosen) const {
   size_t count = 0;
   for (uint16_t index = 0; index < static_cast<uint16_t>(packets.size()); ++index) {
     const bool wanted = std::ranges::any_of(chosen, [&](const Ask* ask) { return ask->wants(index); });
-    if (wanted && packets[index].uploaded_to == kNoSite) ++count;
+    if (wanted && !packets[index].is_at(chosen.front()->route)) ++count;
   }
   return count;
 }
@@ -101,7 +101,7 @@ int64_t SentFrame::cost(const Asks& chosen, const Prices& prices) const {
     const SentPacket& packet = packets[index];
     // At worst each cached packet takes a release of its own.
     const size_t carried =
-        packet.uploaded_to == kNoSite ? packet.bytes.size() : wire::kReleaseBytesMax + packets.size() / 8;
+        packet.is_at(chosen.front()->route) ? wire::kReleaseBytesMax + packets.size() / 8 : packet.bytes.size();
     bytes += prices.billed_up(wire::grant_bytes(receivers) + carried) +
              receivers * prices.billed_down(packet.bytes.size());
   }

@@ -16,7 +16,9 @@ struct SealedPackets {
 
 struct SentPacket {
   ByteView bytes;  // in its frame's `sealed`
-  SiteId uploaded_to = kNoSite;
+  absl::InlinedVector<SiteId, kReceiversMax> uploaded_to;
+
+  bool is_at(SiteId site) const { return std::ranges::count(uploaded_to, site) > 0; }
 };
 
 // What one receiver has asked of one frame.
@@ -44,6 +46,7 @@ struct Ask {
   Instant first_made = kNever;
   double radio_chance = 0;  // that resends alone bring all that is wanted
 
+  SiteId route = kNoSite;  // as last judged. Asks that are chosen together have the same
   double chance = 0;               // of a repair being in time, as last judged
   double value = 0;                // in frames, when it was first priced
   double hunger = 0;               // as Hunger gives it
