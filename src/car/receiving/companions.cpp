@@ -60,6 +60,7 @@ void Companions::sign(wire::Feedback& feedback, Instant now) const {
 void Companions::on_packet(const wire::PacketHeader& header, ByteView packet, bool resent, Instant deadline,
                            Instant now) {
   resender_.earn(packet.size());
+  if (resent) last_resend_ = now;
   while (!kept_.empty() && (kept_.front().deadline < now || kept_.size() > wire::kPacketsMax))
     kept_.pop_front();
   if (companions_.empty()) return;

@@ -31,6 +31,8 @@ class Companions {
   void choose_helper(std::vector<wire::Request>& requests, double loss, Instant now);
   bool has_helper() const { return helper_ != CarId{}; }
 
+  Instant last_resend() const { return last_resend_; }  // that was new to us, from any car
+
   // Adds what companions need to know to feedback that has its counter.
   void sign(wire::Feedback& feedback, Instant now) const;
 
@@ -64,6 +66,7 @@ class Companions {
   std::map<CarId, Companion> companions_;
   std::deque<Kept> kept_;
   CarId helper_{};
+  Instant last_resend_ = kLongAgo;
   std::optional<FrameNumber> newest_asked_;
   std::optional<FrameNumber> first_of_helper_;
 };

@@ -14,6 +14,10 @@ constexpr Duration kDirectTrip = 2500us;
 
 constexpr Duration kSlotsWaitMore = 20ms;  // than kRoutineWaitMax, so that a frame ends in the wait
 
+// With neither a notice nor a frame for so long, the sender may have dropped us. Its frames then lack our tag,
+// and passing them on to us would only waste airtime.
+constexpr Duration kSeatDoubtedAfter = 1s;
+
 constexpr size_t kStreamsLeftKept = 16;
 
 bool is_genuine(const wire::PacketHeader& header, ByteView packet, wire::Sealer& key) {
@@ -112,7 +116,8 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
   last_heard_ = std::max(last_heard_, arrived);
   if (frame_clock_.observe_capture(header->frame, header->capture))
     assembler_.forget_guesses_after(header->frame);
-  if (kind != wire::Kind::kRepair) last_direct_ = arrived;
+  // A resend may be another receiver's, and then says nothing of the sender's range.
+  if (kind == wire::Kind::kVideo) last_direct_ = arrived;
   frame_clock_.observe_size(*header);
   if (context_.policy().direct_resend && !late_original) {
     const Instant deadline = wire::unwrap(clock_.to_ours(header->capture + kFrameDeadline), arrived);
@@ -322,12 +327,15 @@ wire::Feedback Receiver::compose_request(Instant now) {
   Duration journey_min = trip.known() ? std::min<Duration>(trip.mean() / 2, 10ms) : 4ms;
   if (router_.expects_resend()) journey_min = std::min(journey_min, router_.round_trip() * 3 / 4);
   feedback.requests = detector_.requests(journey_min + decode_time_, now);
-  companions_.choose_helper(feedback.requests, router_.expects_resend() ? detector_.loss_now() : 0, now);
+  const std::optional<wire::Stamp> shown = assembler_.last_shown_capture();
+  const bool seated = now - last_notice_ <= kSeatDoubtedAfter ||
+                      (shown && frame_clock_.newest_capture() - *shown <= kSeatDoubtedAfter);
+  const bool may_be_helped = seated && router_.expects_resend();
+  companions_.choose_helper(feedback.requests, may_be_helped ? detector_.loss_now() : 0, now);
   if (feedback.requests.empty()) return feedback;
   feedback.rescues = rescues_;
   feedback.decode_time = decode_time_;
   feedback.delivered = cellular_arrivals_.newest();
-  const std::optional<wire::Stamp> shown = assembler_.last_shown_capture();
   feedback.since_shown =
       shown ? assembler_.find(feedback.requests.back().frame)->capture - *shown : now - joined_at_;
   return feedback;
@@ -352,7 +360,7 @@ void Receiver::ask(bool fresh, Instant now) {
   };
   if (std::ranges::all_of(feedback.requests, only_doubts))
     return send_request(feedback, context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
-  const RequestRouter::Heard sender{last_direct_, large_refused_,
+  const RequestRouter::Heard sender{std::max(last_direct_, companions_.last_resend()), large_refused_,
                                     notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter,
                                     companions_.has_helper()};
   if (fresh) {
