@@ -1,8 +1,8 @@
 // Finds out whether the cell's uplink has a standing queue, and says how much room senders have.
 //
 // One car's delay says nothing, since it ranges over 20 ms and spikes. But a queue delays every car, so the
-// least excess among a dozen streams rises only with the queue. A stream's excess is over its own usual delay,
-// since modems and carriers differ by more than a queue would add.
+// least excess among a dozen streams rises only with the queue. A stream's excess is over its own usual
+// delay, since modems and carriers differ by more than a queue would add.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -43,9 +43,9 @@ class CellGauge {
   size_t witnesses_ = 0;              // streams that were known before this interval, and are heard in it
   Duration least_ = Duration::max();  // of their excesses
   Instant began_ = kLongAgo;
-  Instant queued_at_ = kLongAgo;  // the last conclusion, if it found a queue
-  Duration route_{};  // by which every stream's way has become longer
-  double room_ = wire::kRoomFull;     // as of cut_at_
+  Instant queued_at_ = kLongAgo;   // the last conclusion, if it found a queue
+  Duration route_{};               // by which every stream's way has become longer
+  double room_ = wire::kRoomFull;  // as of cut_at_
   size_t bytes_ = 0;
   std::optional<double> capacity_;  // bytes a second, once the cell has been seen full
   Duration queue_{};

@@ -25,9 +25,8 @@ constexpr size_t kSessionsSpare = 1024;
 Session* Sessions::add(Session session, Instant now) {
   make_room_for(session);
   if (!session.is_seat()) session.cell = context_.commons.cells.unnamed();
-  const size_t cars_max = context_.config.cars_max;
-  if ((context_.commons.served.size() >= cars_max && !context_.commons.served.find(session.car)) ||
-      sessions_.size() >= kSessionsPerCar * cars_max + kSessionsSpare) {
+  if (!has_place_for(session.car) ||
+      sessions_.size() >= kSessionsPerCar * context_.config.cars_max + kSessionsSpare) {
     context_.counters.add(Counter::kLimitReached);
     return nullptr;
   }
@@ -43,6 +42,10 @@ Session* Sessions::add(Session session, Instant now) {
   return &added;
 }
 
+bool Sessions::has_place_for(CarId car) const {
+  return context_.commons.served.size() < context_.config.cars_max || context_.commons.served.find(car);
+}
+
 void Sessions::set_served(Session& session, bool served) {
   if (std::exchange(session.served, served) == served) return;
   context_.commons.served.change(session.car, [&](auto& counts) {
@@ -53,7 +56,7 @@ void Sessions::set_served(Session& session, bool served) {
 }
 
 void Sessions::close(Session& session) {
-  session.routed = false;
+  session.routed = session.turned_away = false;
   set_served(session, false);
 }
 
@@ -88,7 +91,9 @@ Session* Sessions::open(const Uplink& uplink) {
 void Sessions::note_opened(Session& session, const Uplink& uplink) {
   const auto [arrived, now] = uplink.moment;
   if (!session.proved) prove(session);
-  set_served(session, true);
+  session.turned_away = !session.served && !has_place_for(session.car);
+  if (session.turned_away) context_.counters.add(Counter::kLimitReached);
+  set_served(session, !session.turned_away);
   if (uplink.parsed.counter == session.channel->newest()) {
     session.address = uplink.from;
     session.day = accounts_.day_for(uplink.parsed.day);
@@ -145,6 +150,7 @@ Bytes Sessions::begin(const Session& session, wire::Kind kind) const {
 }
 
 void Sessions::send(Session& session, const wire::DownMessage& message, Send send) {
+  if (session.turned_away) return;
   if (message.reply.greeting) session.awaits_greeting = false;
   if (session.awaits_greeting) return context_.counters.add(Counter::kNoRoute);
   send.bytes = begin(session, message.kind());
@@ -154,7 +160,7 @@ void Sessions::send(Session& session, const wire::DownMessage& message, Send sen
 }
 
 void Sessions::send_repair(Session& session, ByteView packet, Send send, Instant now) {
-  if (session.awaits_greeting) return context_.counters.add(Counter::kNoRoute);
+  if (session.awaits_greeting || session.turned_away) return context_.counters.add(Counter::kNoRoute);
   context_.counters.add(Counter::kRepairs);
   session.day = accounts_.day_after_midnight(session.day, now);
   send.bytes = begin(session, wire::Kind::kRepair);

@@ -76,7 +76,8 @@ struct Session {
   Instant introduced_at = kLongAgo;
 
   bool proved = false;
-  bool served = false;  // it counts toward `cars_max`: it has neither been closed nor fallen silent
+  bool served = false;       // it counts toward `cars_max`: it has neither been closed nor fallen silent
+  bool turned_away = false;  // it came back from a silence to a full relay
   WriterId writer{};
   uint32_t attach_number = 0;
   wire::Credential credential;
@@ -109,7 +110,7 @@ class Sessions {
   wire::Reply take_reply(Session& session, Instant now) const;
   wire::Reply status(const Session& session, Instant now) const;  // only the part that is about the relay
 
-  // Both drop what would go to a seat before its greeting.
+  // Both drop what would go to a seat before its greeting, or to a car that is turned away.
   void send(Session& session, const wire::DownMessage& message, Send send);
   void send_repair(Session& session, ByteView packet, Send send, Instant now);
   // For a datagram of that size to that car, on the day that its downlinks name.
@@ -138,6 +139,7 @@ class Sessions {
   Instant next_wakeup() const;
 
  private:
+  bool has_place_for(CarId car) const;
   void prove(Session& session);
   void set_served(Session& session, bool served);
   void make_room_for(const Session& session);
