@@ -483,6 +483,7 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
       if (parsed->receiver != context.id()) return;
       [[fallthrough]];
     default:
+      if (ours && parsed->kind == wire::Kind::kResend) sender->on_resend(parsed->body);
       for (Watch& watch : watches) {
         if (!watch.on_direct(*parsed, arrived, now)) continue;
         // After a pause, offers that follow it may be read with no tick between.

@@ -14,7 +14,8 @@ TEST_F(Uploads, GoToEachRelayOnceThoughARequestForAnotherComesBetween) {
   trip->drops = [&](const Datagram& datagram) {
     if (datagram.kind() == Kind::kUpload) ++uploads[{packet_in(datagram).value().frame, datagram.to.port}];
     const CarId car = Street::car_at(datagram.from);
-    return datagram.kind() == Kind::kProbeUp && datagram.to != Street::address_of(SiteId(car == kFar ? 1 : 0));
+    return datagram.kind() == Kind::kProbeUp &&
+           datagram.to != Street::address_of(SiteId(car == kFar ? 1 : 0));
   };
   trip->extra_delay = [&](const Datagram& datagram) {
     const CarId car = Street::car_at(datagram.from);

@@ -6,6 +6,7 @@ namespace sidelink::car {
 namespace {
 
 constexpr double kVideoBytesSaved = 6e6;  // twelve seconds of a full stream
+constexpr double kBytesOwedMax = 1e5;     // by cars that answered at once; replays cannot run up more
 constexpr Duration kNeedMemory = 10s;
 constexpr Duration kRequestWait = 300us;  // from when a copy is overdue until the next request, at the least
 
@@ -23,6 +24,11 @@ void Resender::earn(size_t video_bytes) {
   const double share = context_.policy().resend_airtime_share;
   bytes_allowed_ =
       std::min(bytes_allowed_ + share * static_cast<double>(video_bytes), share * kVideoBytesSaved);
+}
+
+void Resender::note_overheard(FrameNumber frame, const Packet& packet) {
+  if (copies_.contains({frame, packet.index})) return;  // some radios give back what they send
+  bytes_allowed_ = std::max(bytes_allowed_ - static_cast<double>(packet.bytes.size()), -kBytesOwedMax);
 }
 
 void Resender::note_queued(size_t packets, Instant now) {

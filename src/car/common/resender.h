@@ -46,6 +46,9 @@ class Resender {
 
   // Video earns the bytes that `resend_airtime_share` allows.
   void earn(size_t video_bytes);
+  // The share is the stream's, so what other cars resend is spent for us too.
+  void note_overheard(FrameNumber frame, const Packet& packet);
+  bool is_overspent() const { return bytes_allowed_ < 0; }
   // Our own video has joined the radio's queue, so copies wait behind it.
   void note_queued(size_t packets, Instant now);
 

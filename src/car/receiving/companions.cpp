@@ -59,7 +59,7 @@ void Companions::sign(wire::Feedback& feedback, Instant now) const {
 
 void Companions::on_packet(const wire::PacketHeader& header, ByteView packet, bool resent, Instant deadline,
                            Instant now) {
-  resender_.earn(packet.size());
+  resender_.earn(packet.size() - wire::kPacketHeaderBytes - wire::kTagBytes);
   if (resent) last_resend_ = now;
   while (!kept_.empty() && (kept_.front().deadline < now || kept_.size() > wire::kPacketsMax))
     kept_.pop_front();
@@ -114,7 +114,8 @@ void Companions::choose_helper(std::vector<wire::Request>& requests, double loss
       !newest_asked_ || wire::ahead(newest, *newest_asked_) > 0) {
     newest_asked_ = newest;
     CarId best{};
-    double loss_best = loss * kBetterBy;
+    // Two helpers may not hear each other, and so not know that the airtime is spent.
+    double loss_best = resender_.is_overspent() ? 0 : loss * kBetterBy;
     for (const auto& [car, companion] : companions_) {
       if (!companion.helps || now < companion.shunned_until || companion.loss >= loss_best ||
           now - companion.heard_at > (context_.channel.is_crowded(now) ? kSilenceMaxCrowded : kSilenceMax))

@@ -25,6 +25,10 @@ class Companions {
   // A genuine packet that is new to us.
   void on_packet(const wire::PacketHeader& header, ByteView packet, bool resent, Instant deadline,
                  Instant now);
+  // A genuine one, new or not.
+  void on_resend(const wire::PacketHeader& header, ByteView packet) {
+    resender_.note_overheard(header.frame, {header.index, packet});
+  }
   void on_feedback(CarId car, ByteView sealed, Instant arrived, Instant now);
 
   // Chooses who is to answer these requests. `loss` is the share that a burst takes of the sender's packets.

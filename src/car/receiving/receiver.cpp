@@ -14,8 +14,8 @@ constexpr Duration kDirectTrip = 2500us;
 
 constexpr Duration kSlotsWaitMore = 20ms;  // than kRoutineWaitMax, so that a frame ends in the wait
 
-// With neither a notice nor a frame for so long, the sender may have dropped us. Its frames then lack our tag,
-// and passing them on to us would only waste airtime.
+// With neither a notice nor a frame for so long, the sender may have dropped us. Its frames then lack our
+// tag, and passing them on to us would only waste airtime.
 constexpr Duration kSeatDoubtedAfter = 1s;
 
 constexpr size_t kStreamsLeftKept = 16;
@@ -90,6 +90,10 @@ void Receiver::on_packet(wire::Kind kind, ByteView packet, Instant arrived) {
     if (kind == wire::Kind::kVideo) watched->note_offset(wire::stamp(arrived) - header->capture, arrived);
     watched->key_wanted = assembler_.key_wanted();
   }
+  if (kind == wire::Kind::kResend && (outcome == Assembler::Outcome::kNew ||
+                                      (frame_clock_.newest_capture() - header->capture < 2 * kFrameDeadline &&
+                                       is_genuine(*header, packet, key_))))
+    companions_.on_resend(*header, packet);
   // A frame's last packet is short, and may pass where the others do not.
   const OpenFrame* frame = kind == wire::Kind::kRepair ? assembler_.find(header->frame) : nullptr;
   const bool only_tail = frame != nullptr && header->is_last() && !frame->whole();

@@ -120,6 +120,14 @@ void Granter::finish_frame(Instant capture, size_t bytes, Instant now) {
   });
 }
 
+void Granter::on_resend(ByteView packet) {
+  const std::optional<wire::PacketHeader> header = wire::parse_packet(packet);
+  const auto frame = header ? std::ranges::find(frames_, header->frame, &SentFrame::number) : frames_.end();
+  if (frame != frames_.end() && header->index < frame->packets.size() &&
+      std::ranges::equal(frame->packets[header->index].bytes, packet))
+    resender_.note_overheard(header->frame, {header->index, packet});
+}
+
 void Granter::on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct, Instant made) {
   Fortune& fortune = fortune_of(watcher);
   if (fortune.journeys.is_new_repair(feedback.repaired)) ++context_.troubles.repairs.came;
@@ -246,8 +254,7 @@ void Granter::decide(Instant now) {
     // Receivers nearly always share a relay. Each other one has nothing that was uploaded before.
     while (!asks.empty()) {
       const SiteId site = asks.front()->route;
-      const auto there =
-          std::ranges::stable_partition(asks, [&](Ask* ask) { return ask->route != site; });
+      const auto there = std::ranges::stable_partition(asks, [&](Ask* ask) { return ask->route != site; });
       const Asks chosen = buyer_.choose(frame, Asks(there.begin(), there.end()), now);
       if (!chosen.empty()) grant(frame, site, chosen, now);
       asks.erase(there.begin(), there.end());

@@ -53,6 +53,7 @@ class Granter {
   void set_radio_dead(bool dead) { radio_dead_ = dead; }
 
   void on_feedback(const Watcher& watcher, const wire::Feedback& feedback, bool direct, Instant made);
+  void on_resend(ByteView packet);  // by a receiver
   void note_answer(const Watcher& watcher, SiteId via, uint32_t counter, Instant now);
 
   // One that is due through the stream's own relay: to confirm that journeys are late, or, while repairs are

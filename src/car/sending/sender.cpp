@@ -212,6 +212,7 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   granter_.finish_frame(newest_capture_, bytes, now);
   answer_joins(now);
   audience_.repeat_welcomes(now);
+  call_back(now);
   inquiry_.tick(now);  // no timer wakes a sender without a path
   if (!path_.repairs()) return;
   update_path(now);
@@ -346,6 +347,7 @@ void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
   const bool was_asked_for = audience_.is_asked_for(now);
   if (!audience_.on_join(join, advertiser_, arrived, now)) return;
+  rejoin_notices_.erase(join.receiver);
   if (was_asked_for && !audience_.is_asked_for(now) &&
       context_.channel.standing() == wire::Standing::kWaiting)
     context_.channel.leave(now);
@@ -573,8 +575,18 @@ void Sender::drop_invalid(Instant now) {
   rejoins_until_ = now + kRejoinWait;
   granter_.forget_all();
   if (outlet_ == Outlet::kAir) outlet_ = Outlet::kNone;
-  for (Watcher& watcher : audience_.watchers()) send_notice(watcher, {.rejoin = true}, now);
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    send_notice(*watcher, {.rejoin = true}, now);
+    if (context_.trust.still_valid(watcher->credential, context_.wall))
+      rejoin_notices_[watcher->car] = context_.output.direct.back();
+  }
   audience_.remove_all(now);
+}
+
+// A receiver that has missed the change of key can open nothing, so it is told again with each frame.
+void Sender::call_back(Instant now) {
+  if (now >= rejoins_until_) rejoin_notices_.clear();
+  for (const auto& [car, notice] : rejoin_notices_) context_.send_in_gap(notice, kUrgentWaitMax, now);
 }
 
 void Sender::tick(Instant now) {

@@ -29,6 +29,7 @@ class Sender {
 
   void on_join(const wire::DirectDatagram& join, Instant arrived, Instant now);
   void on_hail() { advertiser_.note_hail(); }
+  void on_resend(ByteView packet) { granter_.on_resend(packet); }
   void on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Instant now);
   void on_cellular(const RelayLink::Delivery& delivery, Instant now);
   void pay_again(int64_t bytes) { budget_.spend(bytes); }
@@ -79,6 +80,7 @@ class Sender {
   void notify_ahead(Instant now);
   void notify(Watcher& watcher, Instant now);  // on the direct link, in its next gap
   void send_notice(Watcher& watcher, const wire::Notice& notice, Instant now);
+  void call_back(Instant now);
   void update_path(Instant now);
   void answer_probes(Instant now);
   bool answer_probes_at(SiteId site, Instant now);
@@ -116,9 +118,10 @@ class Sender {
   bool stopped_ = false;
   bool large_refused_ = false;
   Instant large_judged_at_ = kLongAgo;
-  Instant resumed_at_ = kLongAgo;     // after the last long break in sending
-  Instant quiet_from_ = kNever;       // once nobody watches: when the last reports will be over
-  Instant rejoins_until_ = kLongAgo;  // after a change of key, the stream waits for its receivers
+  Instant resumed_at_ = kLongAgo;          // after the last long break in sending
+  Instant quiet_from_ = kNever;            // once nobody watches: when the last reports will be over
+  Instant rejoins_until_ = kLongAgo;       // after a change of key, the stream waits for its receivers
+  std::map<CarId, Bytes> rejoin_notices_;  // for those whose joins have not been heard since
 };
 
 }  // namespace sidelink::car

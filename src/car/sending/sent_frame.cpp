@@ -100,8 +100,8 @@ int64_t SentFrame::cost(const Asks& chosen, const Prices& prices) const {
     if (receivers == 0) continue;
     const SentPacket& packet = packets[index];
     // At worst each cached packet takes a release of its own.
-    const size_t carried =
-        packet.is_at(chosen.front()->route) ? wire::kReleaseBytesMax + packets.size() / 8 : packet.bytes.size();
+    const size_t carried = packet.is_at(chosen.front()->route) ? wire::kReleaseBytesMax + packets.size() / 8
+                                                               : packet.bytes.size();
     bytes += prices.billed_up(wire::grant_bytes(receivers) + carried) +
              receivers * prices.billed_down(packet.bytes.size());
   }

@@ -46,7 +46,7 @@ struct Ask {
   Instant first_made = kNever;
   double radio_chance = 0;  // that resends alone bring all that is wanted
 
-  SiteId route = kNoSite;  // as last judged. Asks that are chosen together have the same
+  SiteId route = kNoSite;          // as last judged. Asks that are chosen together have the same
   double chance = 0;               // of a repair being in time, as last judged
   double value = 0;                // in frames, when it was first priced
   double hunger = 0;               // as Hunger gives it
