@@ -137,8 +137,10 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
   if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
-  if (heartbeat.cell && session.cell && datagram.counter == session.channel->newest())
+  if (heartbeat.cell && session.cell && datagram.counter >= session.cell_counter) {
     session.cell = context.commons.cells.find(*heartbeat.cell);
+    session.cell_counter = datagram.counter;
+  }
   if (heartbeat.concerns) sessions.note_concerns(session, *heartbeat.concerns, datagram.counter);
   if (message->origin && session.is_seat()) admission.carry_on(session, uplink, *message->origin);
   if (heartbeat.report) {

@@ -56,6 +56,7 @@ struct Session {
   uint64_t name = 0;             // of its accounts: the name of a sender's attach, or a seat's salt
 
   std::shared_ptr<SharedGauge> cell;  // of a sender
+  uint32_t cell_counter = 0;          // of the message that named it
 
   // For the next reply.
   uint16_t echo = 0;

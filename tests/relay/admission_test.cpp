@@ -416,6 +416,31 @@ TEST_F(SmallRelay, HasRoomAgainSoonAfterItsCarsHaveGoneWithoutAWord) {
   EXPECT_TRUE(admits(car(4), 4));
 }
 
+TEST_F(SmallRelay, ACarThatReturnsFromASilenceWaitsForAPlaceLikeAnyOther) {
+  Sender silent = attach(car(1));
+  ASSERT_TRUE(post(silent, {{.reply_wanted = true}}));
+  run(2100ms);
+  ASSERT_TRUE(admits(car(2), 2));
+  ASSERT_TRUE(admits(car(3), 3));
+  EXPECT_FALSE(post(silent, {{.reply_wanted = true}}));
+  EXPECT_EQ(relay.counters()[Counter::kLimitReached], 1);
+  run(2100ms);
+  EXPECT_TRUE(post(silent, {{.reply_wanted = true}}));
+}
+
+TEST_F(Crowd, ACellsNameThatIsOvertakenYieldsOnlyToALaterName) {
+  Sender sender = attach(car(1));
+  const auto name = [&](uint32_t cell) { return seal(sender, {{.cell = wire::CellId{cell}}}); };
+  // The table holds a gauge, so does the caller, and so does each session in its cell.
+  const auto is_in = [&](uint32_t cell) { return commons->cells.find(wire::CellId{cell}).use_count() == 3; };
+  const Bytes first = name(1), second = name(2);
+  ASSERT_TRUE(post(sender, {{.reply_wanted = true}}));
+  feed(second);
+  feed(first);
+  EXPECT_TRUE(is_in(2));
+  EXPECT_FALSE(is_in(1));
+}
+
 TEST_F(Crowd, TheAnswerToAnAttachIsBilledOnlyOnceItHasLeft) {
   const auto down_entered = [&] {
     run(1s);
