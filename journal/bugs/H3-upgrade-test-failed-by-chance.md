@@ -9,12 +9,15 @@ of 80 ms beside one lost frame. The finder saw as many lost views in quiet spell
 
 **Fix.** The test was replaced, along the lines that the finder gave.
 
-- It loses the second packet of every eighth frame, which is still 2%, and cannot blank a view.
-- No view may be lost. Besides that, a capture must show that each frame was decoded which came whole and in time with its reference. The old test overlooked four missed frames in a row.
-- A control stream of the earlier release runs on the same cores, with no relay and no loss. A break gives no verdict only if that stream was late in the 200 ms before it. The relay is then
-  replaced again, and three such replacements fail the test. A repeat restarts the new release, since the ledger's file cannot go back.
+- It still loses 2% of large datagrams at random. The lot is drawn from their ciphertext, so a capture shows which.
+- No view may be lost. Besides that, the capture must show that each frame was decoded which came whole and in time with its reference. The old test overlooked four missed frames in a row.
+- A control stream of the earlier release runs on the same cores, with no relay and no loss. A break gives no verdict only if that stream was late in the 200 ms before it, or if it is a blank
+  after the test itself had damaged four frames in a row. The whole upgrade is then made again with a new fleet, and three such fleets fail the test.
 - Any break keeps the capture, the logs and the drivers' records in `build/release/kept`.
 
 The test now upgrades a fleet of 0.6.0, and a second one upgrades a fleet of 0.5.0.
 
 **Test.** With one viewer paused for 160 ms in place of the relay's restart, the new test fails. With every process paused, it gives no verdict.
+
+**A wrong guess.** The first replacement, 73c14169, lost one packet of every eighth frame, and after no verdict only restarted that relay. A model that had not written it found it weaker on both counts.
+No frame lost two packets, and a migration that hogged the cores would have excused itself and never been judged again.

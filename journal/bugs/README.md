@@ -504,3 +504,128 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A probe that was answered twice let a late repair through](seed-503-two-answers-one-number.md)
 - [A silent waiter held a free place](silent-waiter-held-a-free-place.md)
 - [Held attaches that came out of order broke the cap](held-attaches-out-of-order.md)
+- [On starved cores, the ledger's frames due were not the meter's](H2-frames-due-on-starved-cores.md)
+- [The test of an upgrade failed by chance](H3-upgrade-test-failed-by-chance.md)
+- [Video earned budget before it had aired](blanks-1-budget-before-airing.md)
+- [`apply` exited 0 with "0 of 0 relays"](changes-10-no-relay-was-a-success.md)
+- [Cars of 0.5.0 missed a backup's revocation](changes-12-old-cars-missed-a-revocation.md)
+- [Retiring a site scattered its cars](changes-17-retired-site-scattered-cars.md)
+- [An older delivery replaced a relay's newer list](changes-18-older-delivery-replaced-a-list.md)
+- [`--overwrite` could not renew relays that had lapsed](changes-19-overwrite-and-lapsed-relays.md)
+- [Cars stayed with a revoked relay](changes-2-cars-stayed-with-a-revoked-relay.md)
+- [After `--overwrite` without settings, every `apply` was refused](changes-20b-overwrite-without-settings.md)
+- [A refused `apply` replaced the fleet's key](changes-3-refusal-replaced-the-fleet-key.md)
+- [A rate that `apply` accepted stranded the cars](changes-5-rate-stranded-cars.md)
+- [A cap that `apply` accepted stranded the cars](changes-6-cap-stranded-cars.md)
+- [Replacing a long-lived key blocked its revocation](changes-7-replaced-key-blocked-its-revocation.md)
+- [`apply` passed over retired relays](changes-8-retired-relays-passed-over.md)
+- [`revoke` reported a member that does not exist as revoked](changes-lead-revoke-of-nobody.md)
+- [The first epoch came back to life after a growth](epochs-1-first-epoch-again.md)
+- [Late sites put a majority of every shard in one metro](epochs-2-late-sites-crowd-a-metro.md)
+- [`recover` never told retired relays](epochs-5-recover-never-told-retired-relays.md)
+- [A disk that came back raised a false doubt](epochs-6-an-earlier-start-raised-a-doubt.md)
+- [Bills failed while shards moved](epochs-8-bills-failed-while-shards-moved.md)
+- [Commands lost the ledger once many new sites were listed](epochs-9-commands-lost-the-ledger.md)
+- [The search for a revoked viewer starved the question about it](heron-2-search-starved-the-revocation.md)
+- [Viewers of a slow stream never handed in a dead car's counts](heron-6-slow-stream-keeps-a-deposit.md)
+- [After one jump forward, a rising count was called frozen](inputs-10-rising-count-called-frozen.md)
+- [A multicast camera's group was not joined again](inputs-11-group-not-joined-again.md)
+- [A stuck loop was shown if each picture came twice](inputs-13-doubled-loop.md)
+- [A new picture size forgot a direct sensor's pictures](inputs-14-new-size-forgot-pictures.md)
+- [One early timestamp ended a counted camera's video](inputs-15-early-timestamp.md)
+- [One relay with another fleet's folder spoiled the whole ledger](inputs-2-another-fleets-ledger.md)
+- [A slow disk emptied the memory of pictures](inputs-5-slow-disk-forgot-pictures.md)
+- [Old sensor counts passed for new after a stall](inputs-6-old-counts-after-a-stall.md)
+- [Shrinking made a starved, frozen camera live](inputs-7-shrunk-frozen-camera.md)
+- [A maker's radio sockets took the camera's link](inputs-8-makers-sockets.md)
+- [A car with little room saved nothing after a restart](larch-2-no-room-for-a-copy.md)
+- [A founder that had lost its disk was ready too early](ledger-founder-ready-early.md)
+- [A returning disk testified with the stamps of its old ledger](ledger-stamps-of-another-ledger.md)
+- [The manual's first command for passing H.264 through gave no video](maple-10-manuals-still-pattern.md)
+- [Intra refresh resumed with damaged pictures](maple-11-intra-refresh-damage.md)
+- [The manual advised an option of ffmpeg that hides a stall](maple-12-manuals-wall-clock-option.md)
+- [A slow car with late fixes never withheld a frozen camera](maple-13-slow-car-frozen-camera.md)
+- [The film lacked the warning that the driver had](maple-14-film-lacks-warning.md)
+- [The film of a quick camera ran slow](maple-16-film-runs-slow.md)
+- [A fix that was not believed still chose the relay](maple-17-wild-fix-moves-site.md)
+- [`seen` exited 0 with a film or lines that were cut short](maple-4-film-cut-short.md)
+- [An output with no screen erased the kept video](maple-5-counting-erases-video.md)
+- [A fix that waited in the local API was dated when it was read](maple-9-waiting-fix.md)
+- [A revoked viewer without cellular kept the picture](paths-1-viewer-without-cellular.md)
+- [A sender blamed its SIM when it had asked no relay](paths-3-sender-blamed-its-sim.md)
+- [`restore` took a damaged file for sound](quartz-10-restore-took-damage-for-sound.md)
+- [A `restore` that was run again dropped what a damaged file held](quartz-2-second-restore-skipped-the-salvage.md)
+- [After a recorded loss, `backup` and the timer exited 0](quartz-3-backup-was-silent-after-a-loss.md)
+- [A backup or an archive was sure and low if the disks went back while it was made](quartz-4-backup-outlived-the-disks.md)
+- [`site set` wrote a city that every relay refuses](quartz-6-refused-city-was-saved.md)
+- [A bill advised closing a lost day again](quartz-8-advice-to-close-a-lost-day.md)
+- [After an early close, a loss did not reach the next day](quartz-9-doubt-missed-an-early-close.md)
+- [A second live source made every picture late](screens-1-second-camera-makes-it-late.md)
+- [A pause left the road on a second screen](screens-10-second-screen.md)
+- [`seen` said that there was video while the car was dead](screens-11-video-while-dead.md)
+- [The film said SHOWN while the car hung](screens-12-shown-while-hung.md)
+- [A scene's position was not moved on to the capture](screens-14-position-not-moved-on.md)
+- [A scene claimed a twelfth of the receiver's error](screens-15-accuracy-too-good.md)
+- [sidelinksrc that started before its car ended for good](screens-16-source-before-its-car.md)
+- [The answer to a switch told of the old car's video](screens-17-switch-answer.md)
+- [`DELETE /v1/streaming` claimed to stop a sidelinksink](screens-18-stop-does-not-stop.md)
+- [A stall of the display ended with a stale picture](screens-2-stale-after-a-stall.md)
+- [sidelinksink ignored the camera's declared delay](screens-3-capture-delay-ignored.md)
+- [sidelinksink sent a pipe's backlog as live](screens-4-backlog-sent-as-live.md)
+- [Restarting sidelinksrc left the old road on the screen](screens-5-restart-freezes.md)
+- [A recording's full disk left the road on the screen](screens-6-full-disk-freezes.md)
+- [A recording that stalled froze the screen](screens-7-stalled-recording-freezes.md)
+- [A seek in another branch froze the screen](screens-8-seek-freezes.md)
+- [Behind videorate, late roads were drawn and thirty a second were counted](screens-9-videorate.md)
+- [A pilot that went back to a snapshot kept a second ledger](shards-1-pilot-goes-back.md)
+- [A second close changed a closed day](shards-2-closed-day-changes.md)
+- [New relays with the first numbers began an empty ledger](shards-3-first-numbers-again.md)
+- [A new site took the number of a retired one that still had its shards](shards-4-number-used-again.md)
+- [A fleet that had shrunk and grown served its lone epoch again](shards-5-lone-epoch-again.md)
+- [A metro that came back from snapshots served the first epoch](shards-6-metro-goes-back.md)
+- [`sign-city` took too few metros without a word](shards-7-weak-city-unreported.md)
+- [Video was filed under the wrong site](shards-8-video-under-another-site.md)
+- [After a failed sync and a restart, a power cut lost acknowledged entries](specs-1-failed-sync-then-restart.md)
+- [A linked `stamps-seen` was replaced by a plain file](specs-2-linked-stamps-were-replaced.md)
+- [A full btrfs disk killed the relay](specs-4-full-btrfs.md)
+- [A relay that started on a read-only disk never saved again](specs-6-read-only-start.md)
+- [A close over a slow uplink gave up](specs-7-close-over-a-slow-uplink.md)
+- [Disks that were put back unseen counted as sound](suspects-1-recover-beside-rollbacks.md)
+- [A relay never learnt a revocation in a fleet that copies files](suspects-11-copied-revocation-never-spread.md)
+- [A revocation by the fleet's earlier key was obeyed, and never passed on](suspects-12-earlier-keys-revocation.md)
+- [`--overwrite` dropped sites that only keep the ledger](suspects-13-overwrite-dropped-ledger-sites.md)
+- [A counted camera's loop was live on every pass](suspects-15-counted-loop.md)
+- [Applies that no relay answered let an older folder win](suspects-16-unanswered-applies-counted-up.md)
+- [A relay that woke served a revoked key](suspects-18-waking-relay-served-a-revoked-key.md)
+- [Stale peers hid the relay that knew](suspects-19-stale-peers-hid-a-revocation.md)
+- [A camera's reports left by the modem](suspects-22-reports-by-the-modem.md)
+- [An orderly stop dropped a relay's last counts](suspects-3-stop-drops-last-counts.md)
+- [A relay that was cut off hid revocations from its cars](suspects-4-cut-off-relay-hid-revocations.md)
+- [A revoked operator wrote sites off at a relay that was cut off](suspects-5-revoked-operator-wrote-sites-off.md)
+- [Deleting the signature got an altered city file accepted](suspects-6-unsigned-city-after-a-signed-one.md)
+- [A car that was behind was shown as the car ahead](suspects-7-car-behind-shown-ahead.md)
+- [A moving car's own encoder showed a frozen road for ever](suspects-8-own-encoder-frozen.md)
+- [Commands aborted under a limit on threads](threads-10-few-threads-aborted-a-bill.md)
+- [A car with a fixed cellular port reached no IPv6 relay](threads-2-fixed-port-loses-ipv6.md)
+- [A relay lost its sockets when its interface was made anew](threads-3-relay-loses-its-port.md)
+- [Route changes in a large table stalled a relay](threads-5-large-routing-table.md)
+- [A car with no spare descriptor took its links for dead](threads-7-no-spare-descriptor.md)
+- [A stopping relay waited for its couriers, and blamed its disk](threads-8-stop-blames-the-disk.md)
+- [Too few descriptors aborted the start](threads-9-few-descriptors-abort.md)
+- [The manual's fourth step put closed days in doubt for good](tools-1-second-machine-doubted-closed-days.md)
+- [`status` said nothing of a loss](tools-10-status-passed-a-loss.md)
+- [A bill that ran beside `doubt` undid it](tools-13-a-bill-undid-doubt.md)
+- [`reconcile` blamed the carrier for cars that it could not read](tools-14-carrier-blamed-for-unread-cars.md)
+- [A backup forgot its doubt](tools-15-backup-forgot-its-doubt.md)
+- [The timer exited 0 on an emptied ledger](tools-16-timer-passed-an-emptied-ledger.md)
+- [`restore` skipped shards without a word](tools-2-restore-skipped-shards.md)
+- [The upgrade turned a doubt of 0.5.0 into a sure, low bill](tools-3-upgrade-dropped-a-doubt.md)
+- [`reconcile` dropped a record that lay in one cell](tools-4-a-record-in-one-cell.md)
+- [`restore` took another fleet's archive](tools-5-another-fleets-archive.md)
+- [A loss that only `bills-seen.txt` showed left other cars' bills sure](tools-6-old-sums-doubted-one-shard.md)
+- [`doubt` ignored a loss that only the operator knew of](tools-7-doubt-ignored-the-operator.md)
+- [A bill hung if its city file was in a running relay's folder](tools-9-a-bill-hung-on-a-relays-lock.md)
+- [Workers billed what the kernel dropped while it waited for the gateway](workers-1-slow-gateway.md)
+- [A lost carrier made a relay forget downlinks that had left](workers-2-lost-carrier-forgets.md)
+- [What a full queue dropped without a word was billed](workers-4-silent-refusals.md)
+- [A viewer was billed for another viewer's copy of a repair](workers-5-another-viewers-stamp.md)

@@ -11,6 +11,6 @@ brings its own index with it, so the writer now checks before each batch that th
 
 **Test.** `StoreFiles.NoneIsMapped` and `PutBackLog.NothingIsSavedBehindIt`. The first failed before the fix, and so did an earlier form of the second. The finder's case and its control hold.
 
-The earlier case ledger-5 copies `ledger.db-shm`, which no longer exists. A copy of it that leaves out only that name holds.
+The earlier case ledger-5 copies `ledger.db-shm`, which no longer exists. A copy of it that leaves out only that name holds, and a model that had not written it found it as strict for this build.
 
 **Cost.** No other process can read the `ledger.db` of a running relay. Each batch reads 48 more bytes from the kernel's cache.

@@ -132,6 +132,16 @@ TEST(StateFile, RecordsThatAnEarlierRunLeftUnsyncedAreWrittenAgain) {
   EXPECT_EQ(stored_revocations(folder.path()), state.revocations);
 }
 
+TEST(StateFile, WritingItsRecordsAgainNeedsNoRoomForACopy) {
+  const ScratchFolder folder;
+  CarState state{some_state().entries};
+  for (uint8_t i = 0; i < 100; ++i) state.revocations.emplace_back(190, i);
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(state));
+  std::filesystem::create_hard_link(folder / "revocations", folder / "first");
+  ASSERT_TRUE(StateFile::open(folder.path(), kCar, kFleet)->save(state));
+  EXPECT_TRUE(std::filesystem::equivalent(folder / "revocations", folder / "first"));
+}
+
 TEST(StateFile, RefusesASecondUserAndAnotherCarsBytes) {
   const ScratchFolder folder;
   {

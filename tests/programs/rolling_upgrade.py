@@ -12,7 +12,8 @@ import socket
 import subprocess
 import time
 import unittest
-from contextlib import closing
+from collections.abc import Callable
+from contextlib import closing, suppress
 from datetime import datetime
 
 from aired import Viewing, loss_rule
@@ -28,7 +29,11 @@ VIDEO = '[video]\nsource = "road"\nwidth = 640\nheight = 360\nbitrate_mbps = 1.5
 WATCHES = {1: 3, 4: 1, 2: 1, 3: 2, 5: 1}
 SENDERS = set(WATCHES.values())
 CONTROL_SENDER, CONTROL_VIEWER = 6, 7
-REPLACEMENTS_MAX = 3
+FLEETS_MAX = 3
+
+
+class NoVerdict(Exception):
+    """Video was interrupted, but only where the machine or the test's own loss explains it."""
 
 
 @unittest.skipUnless(os.path.exists(EARLIER), "the earlier release is not built, which `make earlier` does")
@@ -36,10 +41,9 @@ REPLACEMENTS_MAX = 3
 class RollingUpgrade(FleetTest):
     """Its two subclasses are run, each with its own release."""
 
-    last_bill = 0
-
     def setUp(self) -> None:
         super().setUp()
+        self.last_bill = 0
         ports = [free_port() for _ in range(3)]
         addresses = ",".join(f"127.0.0.1:{port}" for port in ports)
         subprocess.run([EARLIER, "init", self.folder, "--cars", "5", "--addresses", addresses], check=True)
@@ -127,8 +131,7 @@ class RollingUpgrade(FleetTest):
         times = [datetime.fromisoformat(line[0]).timestamp() for line in lines if line[2:3] == ["lost"]]
         return [at for at in times if at >= began]
 
-    def replace_and_judge(self, relay: Member, cars: list[Member]) -> bool:
-        """Fails if video was interrupted, and gives False if that was only while the machine was slow."""
+    def replace_and_judge(self, relay: Member, cars: list[Member]) -> None:
         path = self.folder / "radio.pcap"
         ports = " or ".join(f"udp dst port {port}" for port in self.radios.values())
         with closing(capture.Capture("lo", 400, ports, path)):
@@ -142,23 +145,24 @@ class RollingUpgrade(FleetTest):
         breaks = []
         for car, count, number in zip(cars, blanks, WATCHES):
             viewing = Viewing(packets, number, self.radios[number], lossy=True)
-            breaks += [(at, f"{car.name} dropped frame {frame}")
+            breaks += [(at, f"{car.name} dropped frame {frame}", False)
                        for at, frame in viewing.whole_frames_dropped()]
             if count:
                 until("its record has the blanks", lambda: len(self.blanks_since(car, began)) >= count)
-                breaks += [(at, f"{car.name} lost its view") for at in self.blanks_since(car, began)]
+                breaks += [(at, f"{car.name} lost its view", viewing.lost_enough_to_blank(at))
+                           for at in self.blanks_since(car, began)]
         control = Viewing(packets, CONTROL_VIEWER, self.radios[CONTROL_VIEWER], lossy=False)
         if breaks:
             kept = shutil.copytree(self.folder, SIDELINK.parent / "kept" / f"upgrade-{began:.0f}")
             print(f"as {relay.name} was replaced: {breaks}. The capture and the records are in {kept}")
-        self.assertEqual([what for at, what in breaks if not control.was_late_before(at)], [])
-        return not breaks
+            self.assertEqual([what for at, what, by_loss in breaks
+                              if not by_loss and not control.was_late_before(at)], [])
+            raise NoVerdict
 
     def upgrade_relays(self, cars: list[Member]) -> None:
         control = self.start_the_control_stream()
         for relay in self.relays:
-            self.assertTrue(any(self.replace_and_judge(relay, cars) for _ in range(REPLACEMENTS_MAX)),
-                            "video was interrupted at every replacement, and the machine was slow each time")
+            self.replace_and_judge(relay, cars)
             until("the relays are ready", lambda: all(relay.ready() for relay in self.relays))
             self.expect_a_sure_bill_that_has_grown()
         for car in control:
@@ -170,6 +174,18 @@ class RollingUpgrade(FleetTest):
             self.upgrade(car)
             self.await_video_and_repairs(cars)
             self.expect_a_sure_bill_that_has_grown()
+
+    def upgrade_a_fleet(self, *steps: Callable[[list[Member]], None]) -> list[Member]:
+        for _ in range(FLEETS_MAX):
+            with suppress(NoVerdict):
+                cars = self.start_earlier_fleet()
+                for step in (self.upgrade_the_operator, *steps):
+                    step(cars)
+                return cars
+            self.tearDown()
+            self.doCleanups()
+            self.setUp()
+        self.fail("video was interrupted in the upgrade of every fleet")
 
     def expect_exact_bill(self, cars: list[Member]) -> None:
         for car in cars:
@@ -219,18 +235,12 @@ class RollingUpgrade(FleetTest):
         self.expect_revocation_to_hold(relays_run=EARLIER, cars_run=str(SIDELINK))
 
     def test_relays_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
-        cars = self.start_earlier_fleet()
-        self.upgrade_the_operator(cars)
-        self.upgrade_relays(cars)
-        self.upgrade_cars(cars)
+        cars = self.upgrade_a_fleet(self.upgrade_relays, self.upgrade_cars)
         self.expect_exact_bill(cars)
         self.expect_a_change_of_sites_to_keep_the_bill()
 
     def test_cars_first_keeps_video_repairs_and_an_exact_bill(self) -> None:
-        cars = self.start_earlier_fleet()
-        self.upgrade_the_operator(cars)
-        self.upgrade_cars(cars)
-        self.upgrade_relays(cars)
+        cars = self.upgrade_a_fleet(self.upgrade_cars, self.upgrade_relays)
         self.expect_exact_bill(cars)
 
 

@@ -15,11 +15,9 @@ namespace {
 
 constexpr size_t kRecordsAtOnceMin = 16;
 
-std::string lines_of(const auto& records) {
-  std::string text = "\n";
-  for (const Bytes& record : records)
-    text += absl::Base64Escape(std::string(record.begin(), record.end())) + '\n';
-  return text;
+bool write_and_sync(const std::filesystem::path& path, int flags, std::string_view text) {
+  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0644));
+  return file && write_all(file.get(), text) && fsync(file.get()) == 0 && sync_folder(path.parent_path());
 }
 
 }  // namespace
@@ -35,7 +33,7 @@ RecordLog::RecordLog(const std::filesystem::path& folder) : path_(folder / "revo
   for (const auto line : absl::StrSplit(*text, '\n', absl::SkipEmpty())) {
     if (std::string bytes; absl::Base64Unescape(line, &bytes)) logged_.emplace(bytes.begin(), bytes.end());
   }
-  synced_ = logged_.empty();
+  unsynced_ = *text;
 }
 
 std::vector<Bytes> RecordLog::with(const std::vector<Bytes>& records) const {
@@ -46,14 +44,14 @@ std::vector<Bytes> RecordLog::with(const std::vector<Bytes>& records) const {
 }
 
 std::vector<Bytes> RecordLog::take_over(std::vector<Bytes> records) {
-  synced_ = synced_ || write_file_atomically(path_, lines_of(logged_));
-  if (!synced_) return records;
+  if (!unsynced_.empty() && !write_and_sync(path_, 0, unsynced_)) return records;
+  unsynced_ = std::string();
   std::erase_if(records, [&](const Bytes& record) { return logged_.contains(record); });
   if (records.size() < kRecordsAtOnceMin) return records;
-  const Descriptor file(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!file || !write_all(file.get(), lines_of(records)) || fsync(file.get()) != 0 ||
-      !sync_folder(path_.parent_path()))
-    return records;
+  std::string text = "\n";
+  for (const Bytes& record : records)
+    text += absl::Base64Escape(std::string(record.begin(), record.end())) + '\n';
+  if (!write_and_sync(path_, O_APPEND, text)) return records;
   logged_.insert(records.begin(), records.end());
   return {};
 }

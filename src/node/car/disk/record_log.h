@@ -23,7 +23,8 @@ class RecordLog {
  private:
   std::filesystem::path path_;
   std::set<Bytes> logged_;
-  bool synced_ = true;  // what was only read may be what a failed sync left in the kernel's cache
+  // As it was read. A failed sync may have left it in the kernel's cache, so it is written again in place.
+  std::string unsynced_;
 };
 
 }  // namespace sidelink::node
