@@ -17,4 +17,6 @@ Each of the two property tests draws 3,000 sensors of 8 to 32 bits. The old rule
 
 **A wrong guess.** I kept 240 a second as a ceiling on the measured pace. The property test failed at its 21st sensor, and passed once the ceiling held only until the pace has been measured.
 
+A tester from outside then found two more: [a loop that began before the first count](bugs/prism-1-loop-from-before-the-first-count.md), and [a pace that never faded](bugs/prism-5-standby-spoilt-the-pace.md).
+
 **What no rule can tell.** After a stall, an old count that is over half the range behind is just where a sensor that counted on would be. With 8 bits that takes a buffer of over 128 pictures.

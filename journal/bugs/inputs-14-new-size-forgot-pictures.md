@@ -10,5 +10,4 @@
 
 **Test.** `Evidence.ADirectSensorsReplayIsKnownAtAnotherSize`, which failed before the fix. The finder's case and its control hold.
 
-**Cost.** A picture that must be converted or scaled is hashed before its encoding begins, and no longer beside it. The hashes that 0.6.0 stored for such pictures match no new ones,
-so a replay across the upgrade itself is known only by its edges.
+**Cost.** A picture that must be converted or scaled is hashed before its encoding begins, and no longer beside it. The first form of the fix [forgot 0.6.0's hashes](prism-8-upgrade-forgot-pictures.md), and knew those pictures only by their edges.

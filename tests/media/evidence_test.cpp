@@ -110,6 +110,39 @@ TEST(Evidence, ADirectSensorsReplayIsKnownAtAnotherSize) {
   }
 }
 
+TEST(Evidence, PaddingChangesNoHash) {
+  const Picture picture = road(1)[0];
+  std::array<Bytes, Picture::kPlanes> padded;
+  RawPicture raw;
+  for (int i = 0; i < Picture::kPlanes; ++i) {
+    for (int y = 0; y < picture.height(i); ++y) {
+      padded[i].insert(padded[i].end(), picture.row(i, y), picture.row(i, y + 1));
+      padded[i].resize(padded[i].size() + 64);
+    }
+    raw.planes[i] = {padded[i].data(), picture.width(i) + 64, picture.width(i), picture.height(i)};
+  }
+  EXPECT_EQ(original_of(*PictureFitter(kSize).fit(raw).value()).band_hashes,
+            original_of(picture).band_hashes);
+}
+
+TEST(Evidence, StoredSketchesOfFittedPicturesStillShowAReplay) {
+  SeededEntropy entropy(1);
+  std::vector<Picture> scene(20, road(1)[0]);
+  PictureFitter fitter(kShrunk);
+  LongMemory memory;
+  Liveness first;
+  for (Picture& picture : scene) {
+    picture = with_noise(picture, entropy);
+    Picture bare = fitted(picture, fitter);
+    bare.original.reset();
+    first.judge(bare, at(memory.added()), {.direct = true});
+    memory.add(*first.new_sketch());
+  }
+  Liveness second(memory);
+  for (size_t n = 0; n < scene.size(); ++n)
+    ASSERT_NE(second.judge(fitted(scene[n], fitter), at(n), {.direct = true}), Life::kLive) << n;
+}
+
 // How many pictures of a frozen camera are live, after the first 200 ms.
 int live_of_frozen(const Picture& scene, const std::function<void(Picture&)>& add) {
   Liveness liveness;

@@ -53,6 +53,24 @@ TEST(SensorCounter, ACountThatJumpsToWhereNoneHasBeenIsBelievedOnceItGoesOn) {
   }
 }
 
+TEST(SensorCounter, ALoopThatBeganBeforeTheFirstCountIsOld) {
+  SensorCounter counter;
+  for (uint32_t n = 110; n < 600; ++n)
+    ASSERT_EQ(counter.judge(n % 200, 8, Instant{n * 33ms}), n < 200 ? Count::kNew : Count::kOld) << n;
+}
+
+TEST(SensorCounter, AStandbyOrASlowNightDoesNotSpoilItsPace) {
+  for (const auto& [pictures, gap] : {std::pair<int, Duration>(1, 25s), {20'000, 200ms}}) {
+    SensorCounter counter;
+    Instant now;
+    uint32_t count = 0;
+    for (int n = 0; n < 300; ++n) counter.judge(++count % 256, 8, now += 33ms);
+    for (int n = 0; n < pictures; ++n) counter.judge(++count % 256, 8, now += gap);
+    for (int n = 0; n < 90; ++n) counter.judge(++count % 256, 8, now += 33ms);
+    EXPECT_EQ(counter.judge((count + 30) % 256, 8, now + 1s), Count::kNew);
+  }
+}
+
 class SensorCounterFaults : public testing::Test {
  protected:
   uint32_t below(uint32_t bound) { return entropy_.next() % bound; }

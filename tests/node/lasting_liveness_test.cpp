@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "media/sources/road.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -62,6 +63,12 @@ TEST(LastingLiveness, NothingIsLiveUntilTheSketchesHaveBeenRead) {
     for (int n = 10; n < 20; ++n) EXPECT_FALSE(next_is_live());
     for (int tries = 0; !next_is_live(); std::this_thread::sleep_for(33ms)) ASSERT_LT(++tries, 900);
   }
+}
+
+TEST(KnownBugOfSketches, AFileThatCannotBeReadStopsNoVideo) {
+  const ScratchFolder folder;
+  std::filesystem::create_symlink("/proc/self/mem", folder / "pictures-seen.old");
+  known_bug([&] { EXPECT_GE(live_in_a_run(folder / "pictures-seen", 1), 15); });
 }
 
 TEST(LastingLiveness, AFileThatCannotBeWrittenCostsNoPicture) {

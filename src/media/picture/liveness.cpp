@@ -35,6 +35,19 @@ constexpr size_t kShuffledWithin = 3 * kBuffersMax;
 constexpr size_t kInOrder = 4;
 constexpr double kInOrderShare = 0.9;  // raises a doubt, which any disorder keeps
 
+// With no outline.
+Sketch sketch_of(const Original& original) {
+  Sketch sketch;
+  for (int band = 0; band < Edges::kBands; ++band) {
+    const uint64_t hash = original.band_hashes[band];
+    sketch.noise[band * sketch.noise.size() / Edges::kBands] = static_cast<uint16_t>(hash);
+    // The top and bottom ninth often hold a driver's own data, or a clock.
+    if (band >= Edges::kBands / 9 && band < Edges::kBands * 8 / 9)
+      sketch.hash = std::rotl(sketch.hash, 3) + hash;
+  }
+  return sketch;
+}
+
 }  // namespace
 
 Life Liveness::judge(const Picture& picture, Instant capture, Provenance from) {
@@ -61,7 +74,7 @@ Life Liveness::judge(const Picture& picture, Instant capture, Provenance from) {
 void Liveness::note_new_bytes() {
   const Seen& now = seen_[0];
   changed_at_ = now.capture;
-  replayed_ = memory_.has_bytes_of(now.sketch);
+  replayed_ = memory_.has_bytes_of(now.sketch) || (as_fitted_ && memory_.has_bytes_of(*as_fitted_));
   // A sensor's noise never repeats. A longer loop than a driver's may be a recording that is played on
   // purpose.
   looped_ =
@@ -90,21 +103,18 @@ void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
   if (seen_.size() == kSeenMax) seen_.pop_back();
   Seen& seen = seen_.emplace_front(
       Seen{.capture = capture, .sketches_before = memory_.added(), .edges = Edges(picture)});
-  Sketch& sketch = seen.sketch;
-  sketch.outline = seen.edges.outline();
-  for (int band = 0; band < Edges::kBands; ++band) {
-    const uint64_t hash = original.band_hashes[band];
-    seen.band_hashes[band] = static_cast<uint32_t>(hash);
-    sketch.noise[band * sketch.noise.size() / Edges::kBands] = static_cast<uint16_t>(hash);
-    // The top and bottom ninth often hold a driver's own data, or a clock.
-    if (band >= Edges::kBands / 9 && band < Edges::kBands * 8 / 9)
-      sketch.hash = std::rotl(sketch.hash, 3) + hash;
-  }
+  seen.sketch = sketch_of(original);
+  seen.sketch.outline = seen.edges.outline();
+  std::ranges::copy(original.band_hashes, seen.band_hashes.begin());
+  as_fitted_.reset();
+  if (picture.original) as_fitted_ = sketch_of(as_original(picture));
 }
 
 bool Liveness::has_fresh_noise() const {
   const auto& own = seen_[0].band_hashes;
-  if (seen_.size() == 1 || memory_.has_noise_of(seen_[0].sketch)) return false;
+  if (seen_.size() == 1 || memory_.has_noise_of(seen_[0].sketch) ||
+      (as_fitted_ && memory_.has_noise_of(*as_fitted_)))
+    return false;
   return std::all_of(seen_.begin() + 1, seen_.end(), [&](const Seen& old) {
     return 2 * std::inner_product(own.begin(), own.end(), old.band_hashes.begin(), 0, std::plus{},
                                   std::equal_to{}) <

@@ -71,15 +71,16 @@ class Liveness {
   bool count_failed_ = false;  // so it proves nothing for now
   std::deque<Seen> seen_;      // the newest first
   LongMemory memory_;
-  Instant changed_at_;              // when a picture last had other bytes than the one before
-  bool replayed_ = false;           // those had come before
-  bool looped_ = false;             // as lately as from a driver's buffers
-  Instant moved_at_;                // when one was last not still
-  double bits_ = 0;                 // for each pixel, of late
-  double seconds_ = 0;              // in which those came
-  int doubted_ = 0;                 // pictures still to come that follow a jump back
-  size_t doubt_age_ = 0;            // in pictures
-  std::array<double, 4> echoes_{};  // of the last pictures, the newest first
+  std::optional<Sketch> as_fitted_;  // the newest picture's, in the form that release 0.6.0 stored
+  Instant changed_at_;               // when a picture last had other bytes than the one before
+  bool replayed_ = false;            // those had come before
+  bool looped_ = false;              // as lately as from a driver's buffers
+  Instant moved_at_;                 // when one was last not still
+  double bits_ = 0;                  // for each pixel, of late
+  double seconds_ = 0;               // in which those came
+  int doubted_ = 0;                  // pictures still to come that follow a jump back
+  size_t doubt_age_ = 0;             // in pictures
+  std::array<double, 4> echoes_{};   // of the last pictures, the newest first
 };
 
 }  // namespace sidelink::media

@@ -85,9 +85,10 @@ uint64_t hash_rows(const RawPlane& plane, int top, int bottom) {
   const ptrdiff_t bytes = ptrdiff_t{plane.width} * (plane.bits > 8 ? 2 : plane.step);
   const auto row = [&](int y) { return plane.samples + ptrdiff_t{y} * plane.stride; };
   if (bytes == plane.stride) return content_hash({row(top), row(bottom)});
-  uint64_t hash = 0;
-  for (int y = top; y < bottom; ++y) hash = std::rotl(hash, 5) + content_hash({row(y), row(y) + bytes});
-  return hash;
+  Bytes rows;
+  rows.reserve(bytes * (bottom - top));
+  for (int y = top; y < bottom; ++y) rows.insert(rows.end(), row(y), row(y) + bytes);
+  return content_hash(rows);
 }
 
 Original original_of(const RawPicture& raw) {
@@ -108,7 +109,10 @@ Original original_of(const RawPicture& raw) {
 }  // namespace
 
 Original original_of(const Picture& picture) {
-  if (picture.original) return *picture.original;
+  return picture.original ? *picture.original : as_original(picture);
+}
+
+Original as_original(const Picture& picture) {
   RawPicture raw;
   for (int i = 0; i < Picture::kPlanes; ++i)
     raw.planes[i] = {picture.row(i, 0), picture.width(i), picture.width(i), picture.height(i)};

@@ -25,6 +25,7 @@ struct RawPicture {
 };
 
 Original original_of(const Picture& picture);
+Original as_original(const Picture& picture);  // by its own bytes, whatever it was made from
 
 // The largest even size within `most` that shows such a picture in its right shape, with square pixels.
 // Neither side is enlarged.

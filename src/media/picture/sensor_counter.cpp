@@ -1,6 +1,7 @@
 #include "media/picture/sensor_counter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace sidelink::media {
@@ -10,6 +11,8 @@ constexpr double kRateMax = 240;  // until it has been measured
 constexpr double kRateSlack = 2;
 constexpr double kQueuedMax = 4;        // pictures, which may come with any timestamps
 constexpr uint64_t kBufferedMax = 256;  // counts: a driver's 32 buffers, of every eighth exposure
+constexpr uint64_t kEarlierMax = 4096;  // counts of a loop that began before the first one that we were given
+constexpr Duration kPaceLasts = 3s;
 
 }  // namespace
 
@@ -36,11 +39,14 @@ Count SensorCounter::judge(uint32_t count, int bits, Instant capture) {
   const bool jumps_ahead = ahead < behind || (span_ == 0 && behind > kBufferedMax);
 
   if (follows(newest_) && behind > gone_back_) {
-    ++steps_;
-    counted_ += static_cast<double>(ahead);
-    seconds_ += to_seconds(now.at - newest_.at);
+    // A step fades over its own time too, so the pace is measured anew after a standby.
+    const double passed = to_seconds(now.at - newest_.at);
+    const double kept = std::exp(-passed / to_seconds(kPaceLasts));
+    steps_ = (steps_ + 1) * kept;
+    counted_ = (counted_ + static_cast<double>(ahead)) * kept;
+    seconds_ = (seconds_ + passed) * kept;
     span_ += ahead;
-  } else if (behind <= span_) {
+  } else if (span_ > 0 && behind <= std::max(span_, kEarlierMax)) {
     gone_back_ = std::max(gone_back_, behind);
     return Count::kOld;
   } else if (jumps_ahead && follows(last)) {

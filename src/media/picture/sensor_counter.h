@@ -30,7 +30,7 @@ class SensorCounter {
   Reading last_;
   uint64_t span_ = 0;       // from the first count to the newest
   uint64_t gone_back_ = 0;  // the furthest within that, since the newest
-  // The steps that its pace explained.
+  // The steps that its pace explained, of late.
   double steps_ = 0;
   double counted_ = 0;
   double seconds_ = 0;
