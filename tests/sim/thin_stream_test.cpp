@@ -70,6 +70,23 @@ TEST(ThinStream, AReceiverLeavesARelayThatLosesTheOthersRepairs) {
                    "failover.no_repair_path", 1);
 }
 
+// Bursts take its summonses, and the gaps between its tries have grown while the other relays were down.
+TEST(AnyStream, EveryReceiverGetsPastARelayThatLosesRepairsJustAfterTheOthersRestart) {
+  for (const auto& [mbps, overhead] : {std::pair{4.0, 28}, {1.0, 100}, {0.5, 28}}) {
+    const std::string text = fmt::format(R"(
+      duration_s = 8
+      city.sites = 3
+      video.bitrate_mbps = {}
+      direct = {{fade_loss = 0.05, burst_loss = 0.3, shared = 0}}
+      cellular.overhead_bytes = {}
+      convoys = [{{count = 30, sites = [0]}}]
+      events = [{{at_s = 0, do = "kill", site = [1, 2], for_s = 4}},
+                {{at_s = 4.5, do = "drop_repairs", site = [0], for_s = 3.5}}])",
+                                         mbps, overhead);
+    expect_no_breach(text, "failover.no_repair_path", 4);
+  }
+}
+
 // In this seed, answers go out at a relay that loses repairs just as the other relay is being called.
 TEST(ThinStream, RoundsAlternateThoughACallToTheOtherRelayIsUnderWay) {
   const check::Judgement judgement = judged_run(random_scenario(810000638), 1);

@@ -95,16 +95,21 @@ bool Echoes::note_searching(Instant as_of, Duration wait, Instant now) {
 
 void Echoes::note_granted(SiteId site, FrameNumber frame, Instant now) {
   if (grants_.size() == kOpenMax) grants_.pop_front();
-  grants_.push_back({static_cast<uint16_t>(frame), site, now});
+  grants_.push_back({frame, site, now});
 }
 
 std::optional<SiteId> Echoes::note_repaired(uint16_t newest_frame, Instant due, Instant now) {
-  for (; !grants_.empty() && static_cast<uint16_t>(newest_frame - grants_.front().frame) < UINT8_MAX;
-       grants_.pop_front()) {
-    if (grants_.front().frame != newest_frame) continue;
-    note_carried(grants_.front().site);
-    records_[grants_.front().site].lost_last_repair = false;
+  // Its 16 bits may be of any age, so they say nothing until they name a grant.
+  for (const Grant& grant : grants_) {
+    if (static_cast<uint16_t>(grant.frame) == newest_frame) repaired_ = grant.frame;
   }
+  for (const Grant& grant : grants_) {
+    if (grant.frame != repaired_) continue;
+    note_carried(grant.site);
+    records_[grant.site].lost_repair_at = kLongAgo;
+  }
+  if (repaired_)
+    std::erase_if(grants_, [&](const Grant& grant) { return wire::ahead(grant.frame, *repaired_) <= 0; });
   std::optional<SiteId> site;
   for (Grant& grant : grants_) {
     if (grant.at >= due || std::exchange(grant.missed, true)) continue;
@@ -112,7 +117,7 @@ std::optional<SiteId> Echoes::note_repaired(uint16_t newest_frame, Instant due, 
     if (grant.at < record(grant.site).repair_failed_at + kSummonsGap / 2 && !record(grant.site).carried)
       continue;
     note_repair_failed(site.emplace(grant.site), now);
-    records_[grant.site].lost_last_repair = true;
+    records_[grant.site].lost_repair_at = now;
   }
   return site;
 }
@@ -153,11 +158,11 @@ bool Echoes::doubts_size(SiteId site, Instant now) const {
   return failed >= kFailedRepairsMax && !record(site).carried;
 }
 
-bool Echoes::wants_padded(SiteId site, bool needed, Instant now) const {
+Instant Echoes::padded_due(SiteId site, bool needed, bool pressing, Instant now) const {
   const Record known = record(site);
-  const Duration gap = kRoundGap * (1 << std::min(known.padded_in_vain, kDoublingsMax));
-  return known.grade >= kDoubtful && grade(site) <= kDoubtful && doubts_size(site, now) &&
-         now - known.repair_failed_at >= std::max(gap, needed ? 0us : kUnneededGap);
+  if (known.grade < kDoubtful || grade(site) > kDoubtful || !doubts_size(site, now)) return kNever;
+  const Duration gap = kRoundGap * (1 << std::min(known.padded_in_vain, pressing ? 1 : kDoublingsMax));
+  return known.repair_failed_at + std::max(gap, needed ? 0us : kUnneededGap);
 }
 
 }  // namespace sidelink::car

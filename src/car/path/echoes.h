@@ -40,7 +40,8 @@ class Echoes {
   Grade grade(SiteId site) const;
   bool fails_repairs(SiteId site) const;
   Instant fell_at(SiteId site) const { return record(site).fell_at; }  // from good, or when it came in reach
-  bool owes_a_repair(SiteId site) const { return record(site).lost_last_repair; }
+  // When its last repair was missed, or kLongAgo if that came.
+  Instant lost_repair_at(SiteId site) const { return record(site).lost_repair_at; }
   Instant doubted_at() const { return doubted_at_; }  // a good way last failed
 
   void keep_only(std::span<const SiteId> in_reach, Instant now);  // and forgets grades that are stale
@@ -63,7 +64,8 @@ class Echoes {
   void excuse_repairs(SiteId site);  // the missing ones had another cause
   void excuse_handoff();
   void doubt_size(SiteId site, Instant now);
-  bool wants_padded(SiteId site, bool needed, Instant now) const;
+  // When a padded sounding should next go that way. One that is `pressing` waits two rounds at most.
+  Instant padded_due(SiteId site, bool needed, bool pressing, Instant now) const;
 
  private:
   struct Record {
@@ -72,12 +74,12 @@ class Echoes {
     Instant fell_at = kLongAgo;
     int repairs_failed = 0;  // since anything of a packet's size came through
     Instant repair_failed_at = kLongAgo;
-    bool lost_last_repair = false;
+    Instant lost_repair_at = kLongAgo;
     bool carried = false;  // the last thing of that size came through
     int padded_in_vain = 0;
   };
   struct Grant {
-    uint16_t frame = 0;
+    FrameNumber frame = 0;
     SiteId site{};
     Instant at;
     bool missed = false;
@@ -91,6 +93,7 @@ class Echoes {
   std::map<SiteId, Record> records_;
   std::deque<Echo> open_;
   std::deque<Grant> grants_;
+  std::optional<FrameNumber> repaired_;  // the newest grant that is known to have come
   Instant doubted_at_ = kLongAgo;
 };
 

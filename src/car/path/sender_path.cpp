@@ -107,11 +107,13 @@ void SenderPath::note_repaired(CarId car, uint16_t newest_frame, Instant as_of, 
   if (!peers_.at(car).missed()) summon(peers_.at(car), *site, now);
 }
 
-void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
-  if (!peers_.contains(car)) return;
+std::optional<Instant> SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Instant now) {
+  if (!peers_.contains(car)) return {};
   Peer& peer = peers_.at(car);
   const std::optional<Echoes::Echo> echo = peer.echoes.note_arrival(number, arrived, peer.news.allowed, now);
-  if (!echo) return;
+  if (!echo) return {};
+  // Only a relay that has the receiver's seat can bring it a sounding.
+  if (Seat& seat = peer.seats[echo->site]; echo->padded) seat.heard = std::max(seat.heard, echo->sent);
   wakeup_ = now;
   if (ways_[echo->site].unfit) peer.echoes.lower(echo->site, Grade::kDoubtful, now);
   // A receiver follows the answer to its newest probe.
@@ -121,6 +123,7 @@ void SenderPath::note_arrival(CarId car, uint16_t number, Instant arrived, Insta
   rank(now);
   if (peer.echoes.grade(echo->site) == Grade::kGood || peer.echoes.grade(counted_) == Grade::kNone)
     count_move(echo->site);
+  return echo->padded && peer.route == echo->site ? std::optional(echo->sent) : std::nullopt;
 }
 
 void SenderPath::count_move(SiteId site) {

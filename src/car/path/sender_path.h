@@ -67,7 +67,8 @@ class SenderPath {
   // number under which the receiver will report it, or none if it could not be paid for.
   std::optional<Sounding> sounding_owed(CarId car, Instant now) const;
   std::optional<uint16_t> sound(const Sounding& sounding, ByteView notice, Instant now);
-  void note_arrival(CarId car, uint16_t number, Instant arrived, Instant now);  // of any answer
+  // Of any answer. If it was padded, and its relay is now the one for repairs, this gives when it was sent.
+  std::optional<Instant> note_arrival(CarId car, uint16_t number, Instant arrived, Instant now);
 
   // For repairs. The relay is one that route() has just given, and the caller has paid.
   std::optional<SiteId> route(CarId car) const;
@@ -178,7 +179,9 @@ class SenderPath {
   // sender_tries.cpp
   Instant try_due(const Peer& peer, size_t rank, Instant now) const;
   bool is_preferred(SiteId site) const;
-  bool owes_a_repair(SiteId site) const;
+  Instant lost_repair_at(SiteId site) const;
+  bool may_have_to_move(const Peer& peer, Instant now) const;
+  bool is_pressing(const Peer& peer, Instant now) const;
   Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;
   bool can_wait(const Peer& peer, size_t rank, Instant now) const;

@@ -272,12 +272,15 @@ bool SenderPath::take_reminder(CarId car, Instant now) {
 std::optional<SenderPath::Sounding> SenderPath::sounding_owed(CarId car, Instant now) const {
   if (!peers_.contains(car)) return {};
   const Peer& peer = peers_.at(car);
-  for (const SiteId site : peer.ranking) {
-    if (peer.echoes.wants_padded(site, peer.best < Grade::kShaken, now) &&
-        (peer.best < Grade::kShaken || site == link_.home()) && budget_.spare(now) >= kTwoRepairsBytes / 2)
-      return Sounding{car, site, true};
-  }
-  return {};
+  const bool needed = peer.best < Grade::kShaken;
+  const bool pressing = is_pressing(peer, now);
+  const auto due = [&](SiteId site) {
+    return needed || site == link_.home() ? peer.echoes.padded_due(site, needed, pressing, now) : kNever;
+  };
+  const auto first = std::ranges::min_element(peer.ranking, {}, due);
+  if (first == peer.ranking.end() || due(*first) > now || budget_.spare(now) < kTwoRepairsBytes / 2)
+    return {};
+  return Sounding{car, *first, true};
 }
 
 // Its number is far from those of the receiver's probes, so that nobody takes it for the answer to one.

@@ -31,9 +31,25 @@ bool SenderPath::is_preferred(SiteId site) const {
 }
 
 // A relay that has lost one receiver's repair may lose the others' too.
-bool SenderPath::owes_a_repair(SiteId site) const {
-  return std::ranges::any_of(values(peers_),
-                             [&](const Peer& each) { return each.echoes.owes_a_repair(site); });
+Instant SenderPath::lost_repair_at(SiteId site) const {
+  Instant last = kLongAgo;
+  for (const Peer& peer : values(peers_)) last = std::max(last, peer.echoes.lost_repair_at(site));
+  return last;
+}
+
+// The promised time is running, though the receiver's relay may still seem good for it.
+bool SenderPath::may_have_to_move(const Peer& peer, Instant now) const {
+  return now - kFailoverMax < lost_repair_at(peer.route);
+}
+
+// The receiver has no relay, or asks for repairs that none brings in time, and money lies idle. No back-off
+// or ration may then keep it from a relay that has healed.
+bool SenderPath::is_pressing(const Peer& peer, Instant now) const {
+  const auto asks = [&](const Peer& each) { return now - kAskingFor < each.news.asked_at; };
+  if (peer.best > (asks(peer) ? kSlow : kNone)) return false;
+  const auto buying = std::ranges::count_if(
+      values(peers_), [&](const Peer& each) { return each.best > kSlow && asks(each); });
+  return budget_.spare(now) >= (1 + 2 * buying) * kTwoRepairsBytes;
 }
 
 Instant SenderPath::tried_at(const Peer& peer, SiteId site) const {
@@ -77,8 +93,10 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
     return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;
   }
   if (grade == kGood) return kept && tried < peer.fell_at - kAnswerWait ? peer.fell_at : kNever;
-  const auto since = [&](SiteId each) { return std::max(peer.echoes.fell_at(each), moved_); };
-  const Duration gap_max = owes_a_repair(peer.route)    ? 2 * kRoundGap
+  // A lost repair is a new trouble, so the gaps that had grown before it begin again.
+  const Instant lost_at = lost_repair_at(peer.route);
+  const auto since = [&](SiteId each) { return std::max({peer.echoes.fell_at(each), moved_, lost_at}); };
+  const Duration gap_max = lost_at != kLongAgo          ? 2 * kRoundGap
                            : kept || is_preferred(site) ? kKeptGapMax
                                                         : kSpareGapMax;
   if (grade == kShaken) return site == peer.route ? repeat(since(site) + kRepeatGap, kRoundGap) : kNever;
@@ -99,13 +117,14 @@ Instant SenderPath::search_due(const Peer& peer, Instant now) const {
   const double share = static_cast<double>(std::max<ptrdiff_t>(needy, 1)) /
                        static_cast<double>(peers_.size()) * (hurried ? 1 : kLongSearchShare);
   const auto bytes = static_cast<double>(try_bytes(context_.prices(budget_), std::max<ptrdiff_t>(needy, 1)));
-  const Duration earned_in = from_seconds(bytes / (share * context_.policy().budget_share * nominal_));
-  return searched_ + std::max(earned_in, peer.best < kGood || hurried ? kTryGap : kRoundGap);
+  Duration gap = from_seconds(bytes / (share * context_.policy().budget_share * nominal_));
+  if (is_pressing(peer, now)) gap = std::min(gap, kSweepGap / std::ssize(peer.ranking));
+  return searched_ + std::max(gap, peer.best < kGood || hurried ? kTryGap : kRoundGap);
 }
 
 // Such a try leaves the rescues of the receivers that are served.
 bool SenderPath::can_wait(const Peer& peer, size_t rank, Instant now) const {
-  if (peer.best == kGood && !peer.missed()) return !owes_a_repair(peer.route);
+  if (peer.best == kGood && !peer.missed()) return lost_repair_at(peer.route) == kLongAgo;
   return now >= peer.fell_at + kFailoverMax && !(rank == 0 && peer.missed()) &&
          std::ranges::count(values(peers_), kGood, &Peer::best) > 0;
 }
@@ -128,15 +147,19 @@ void SenderPath::try_next(Instant now) {
       const SiteId site = peer.ranking[rank];
       const Instant due = try_due(peer, rank, now);
       if (!is_due(due, now) || (can_wait(peer, rank, now) && budget_.spare(now) < kTwoRepairsBytes)) continue;
-      const bool betters = peer.best > kNone && !peer.missed();
+      const bool betters =
+          peer.best > kNone && !peer.missed() && !may_have_to_move(peer, now) && !is_pressing(peer, now);
       if (betters && !is_due(ration_paid_ - (peer.best == kSlow ? 2 : 1) * kRationSaved, now)) continue;
       const bool open = is_open(site, now);
       const bool searches =
           rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
+      // In a long search some relay is always due, so one that went last would never have its turn.
+      const bool by_turns = now >= peer.fell_at + kFailoverMax && is_pressing(peer, now);
+      const Way& way = ways_[site];
       if (is_due(open ? summoned_ + kSummonsGap : attached_ + kTryGap, now) &&
           (!searches || is_due(search_due(peer, now), now)))
-        first = std::min(first, {ways_[site].attached >= std::max(peer.fell_at, ways_[site].open_until),
-                                 ways_[site].poor() && (ways_[site].fresh || !peer.missed()), searches, due,
+        first = std::min(first, {!by_turns && way.attached >= std::max(peer.fell_at, way.open_until),
+                                 !by_turns && way.poor() && (way.fresh || !peer.missed()), searches, due,
                                  rank, site, betters});
     }
   }
@@ -160,7 +183,8 @@ void SenderPath::try_next(Instant now) {
 }
 
 // One call serves all the receivers whose turn at that relay is near. A blind one is told over cellular, and
-// if that fails it is trying every relay anyway. An unfit relay is left in peace unless there is no other.
+// if that fails it is trying every relay anyway. One that may have to move is told too, since a burst can
+// take every summons. An unfit relay is left in peace unless there is no other.
 void SenderPath::try_at(SiteId site, Instant now) {
   Way& way = ways_[site];
   summoned_ = now;
@@ -177,7 +201,7 @@ void SenderPath::try_at(SiteId site, Instant now) {
     Instant due = now + gathering_time();
     if (now < way.asked + reply_wait(way)) {
       summon(peer, site, now);
-      if (peer.news.blind && peer.best > kNone) {
+      if ((peer.news.blind || may_have_to_move(peer, now)) && peer.best > kNone) {
         tell({.car = car, .elsewhere = site}, now);
         due += gathering_time();
       }

@@ -14,6 +14,8 @@ inline constexpr Duration kRepeatGap = 3 * kAnswerWait;  // trouble that is over
 
 inline constexpr Duration kFailoverMax = 2s;  // as promised
 
+inline constexpr Duration kAskingFor = 3s;  // after a request, its receiver is taken to want repairs
+
 // A modem that sleeps at all does so deeply after this long without a packet.
 inline constexpr Duration kModemAsleep = 300ms;
 

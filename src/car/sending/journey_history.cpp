@@ -6,6 +6,8 @@
 #include <functional>
 #include <ranges>
 
+#include "car/path/timing.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -44,7 +46,6 @@ static_assert(kLateRunMax <= 5 && kUnprovedMax <= 5 && kSpikeMax + kAlike < 1s,
 constexpr Duration kNextRepairWait = 1100ms;
 
 constexpr size_t kAskedKept = 8;
-constexpr Duration kAskingFor = 3s;
 constexpr Duration kAllowedMin = 5ms;  // with less time, no relay is quick enough
 
 // A run of late journeys is the way's fault once the share of late ones before it makes it this unlikely, or
@@ -80,6 +81,8 @@ void JourneyHistory::note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, I
   // The receiver tells only of a frame's first repair.
   if (!under_way_.empty() && under_way_.back().cargo == cargo && under_way_.back().number == added.number)
     return;
+  const auto is_same = [&](const Sent& each) { return each.cargo == cargo && each.number == added.number; };
+  if (cargo == Cargo::kSounding && std::ranges::any_of(under_way_, is_same)) return;
   // A relay may pass a probe on twice, and the first answer's arrival would make the second seem quick.
   if (cargo == Cargo::kAnswer) {
     if (std::ranges::count(answered_, number) > 0) return;
@@ -180,7 +183,8 @@ void JourneyHistory::forget_slow_spell() {
 
 void JourneyHistory::add(Instant at, Duration took) {
   // A run of repairs sees the same delay again and again.
-  const double weight = samples_.empty() ? 1 : std::min(1.0, to_ms(at - samples_.back().at) / to_ms(kAlike));
+  const double weight =
+      samples_.empty() ? 1 : std::clamp(to_ms(at - samples_.back().at) / to_ms(kAlike), 0.0, 1.0);
   if (samples_.size() == kSamplesMax) samples_.pop_front();
   samples_.push_back({at, took, weight});
 }

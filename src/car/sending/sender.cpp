@@ -425,8 +425,12 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
     context_.troubles.note_receiver(car, feedback->trouble, arrived);
   }
   if (feedback->counter == watcher->channel.newest()) path_.note_repaired(car, feedback->repaired, sent, now);
-  if (const auto& newest = feedback->delivered; newest && !newest->repair)
-    path_.note_arrival(car, newest->number, now - (watcher->its_time(now) - newest->arrived), now);
+  if (const auto& newest = feedback->delivered; newest && !newest->repair) {
+    const Instant came = now - (watcher->its_time(now) - newest->arrived);
+    // The sounding that brings repairs to a relay also proves that they can be in time there.
+    if (const std::optional<Instant> padded = path_.note_arrival(car, newest->number, came, now))
+      granter_.note_sounding(*watcher, true, newest->number, *padded);
+  }
 
   if (!feedback->requests.empty()) context_.channel.note_damage(feedback->requests.back().frame);
   granter_.on_feedback(*watcher, *feedback, direct, sent);

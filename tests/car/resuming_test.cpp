@@ -1,0 +1,103 @@
+// However long a trouble has lasted, neither its memory nor a back-off keeps repairs from resuming.
+#include <fmt/format.h>
+
+#include "car/path/echoes.h"
+#include "car/recovery.h"
+
+namespace sidelink::test {
+namespace {
+
+using Resuming = Recovery;
+
+bool is_large(const Datagram& datagram) { return is_cellular(datagram) && datagram.bytes.size() > 600; }
+
+TEST_F(Resuming, OneLostRepairAndAQuietSpellMakeNoLaterRepairSeemLost) {
+  begin_with(2);
+  trip->drops = [](const Datagram& datagram) { return datagram.kind() == Kind::kRepair; };
+  lose(trip->run_to_next_frame(), 0, 0);
+  ASSERT_EQ(trip->run_counting_missed(300ms, {kFar}), 1);
+  trip->drops = [](const Datagram&) { return false; };
+  trip->run(12s);
+  const uint64_t moved = moves();
+  lose_a_packet_of_every(20);
+  EXPECT_EQ(trip->run_counting_missed(15s), 0);
+  EXPECT_EQ(moves(), moved);
+}
+
+// Feedback has only the low 16 bits of a frame's number.
+TEST(Echoes, TellLostRepairsFromOthersAfterAQuietSpellOfAnyLength) {
+  const SiteId site{0};
+  for (const FrameNumber first : {10U, UINT32_MAX - 100}) {
+    for (const FrameNumber quiet : {1, 254, 255, 300, 32'768, 40'000, 65'400, 70'000}) {
+      SCOPED_TRACE(quiet);
+      car::Echoes echoes;
+      Instant now{};
+      const auto seems_lost = [&](FrameNumber granted, FrameNumber newest_come) {
+        echoes.note_granted(site, granted, now += 1s);
+        now += 1s;
+        return echoes.note_repaired(static_cast<uint16_t>(newest_come), now, now).has_value();
+      };
+      EXPECT_FALSE(seems_lost(first, first));
+      EXPECT_TRUE(seems_lost(first + quiet, first));
+      EXPECT_FALSE(seems_lost(first + 2 * quiet, first + 2 * quiet));
+      EXPECT_FALSE(seems_lost(first + 2 * quiet - 1, first + 2 * quiet));
+    }
+  }
+}
+
+TEST_F(Resuming, AnyRelayThatHealsIsUsedThoughAllHaveLongFailedRepairs) {
+  struct Scene {
+    size_t relays;
+    double mbps;
+    uint16_t healed;
+  };
+  for (const Scene scene : {Scene{2, 4, 1}, {2, 1, 1}, {5, 4, 1}, {5, 4, 3}, {5, 4, 4}, {5, 2, 3}, {5, 2, 4}}) {
+    for (const bool lags : {false, true}) {
+      for (const Duration spell : {9000ms, 14300ms, 25600ms}) {
+        SCOPED_TRACE(fmt::format("relay {} of {}, {} Mbps, lags {}, {} ms", scene.healed, scene.relays,
+                                 scene.mbps, lags, to_ms(spell)));
+        Plan plan = thin_plan(scene.mbps, 0.9);
+        plan.relays = scene.relays;
+        begin(plan);
+        trip->hears = [](CarId listener, const Datagram& datagram) {
+          const auto packet = packet_in(datagram);
+          return listener != kFar || !packet || packet->frame % 5 != 0 || packet->index != 0;
+        };
+        const auto struck = [this, scene, heals = trip->now() + spell](const Datagram& datagram) {
+          return goes_down(datagram, kFar) && (trip->now() < heals || !touches(datagram, SiteId(scene.healed)));
+        };
+        trip->drops = [=](const Datagram& datagram) { return !lags && struck(datagram) && is_large(datagram); };
+        trip->extra_delay = [=](const Datagram& datagram) { return lags && struck(datagram) ? 60ms : 0ms; };
+        trip->run(spell);
+        const auto rescues = [&] { return trip->car(kFar).counters()[car::Counter::kFramesRepaired]; };
+        const Instant healed = trip->now();
+        for (const uint64_t before = rescues(); rescues() == before && trip->now() < healed + 9s;) trip->run(1ms);
+        EXPECT_LE(to_ms(trip->now() - healed), 2000);
+      }
+    }
+  }
+}
+
+TEST_F(Resuming, OneViewerOfThreeFindsTheOneRelayOfNineThatComesBackToIt) {
+  for (const bool was_dead : {false, true}) {
+    for (const uint16_t site : {0, 1, 2, 3, 5, 6, 7, 8}) {
+      Plan plan = thin_plan(1, 0.9);
+      plan.relays = 9;
+      begin(plan);
+      trip->add_car(CarId{4}, kSender, kMiddle);
+      for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+      trip->run(4s);
+      if (was_dead) trip->stop_relay(SiteId(site));
+      trip->drops = [](const Datagram& datagram) { return is_on_leg(datagram, kFar); };
+      trip->run(4s + site * 1300ms);
+      if (was_dead) trip->start_relay(SiteId(site));
+      trip->drops = [=](const Datagram& datagram) {
+        return is_on_leg(datagram, kFar) && !touches(datagram, SiteId(site));
+      };
+      EXPECT_LE(to_ms(time_to_round_trip(kFar)), 2000) << "relay " << site << ", dead " << was_dead;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::test
