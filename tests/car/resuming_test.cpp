@@ -51,7 +51,8 @@ TEST_F(Resuming, AnyRelayThatHealsIsUsedThoughAllHaveLongFailedRepairs) {
     double mbps;
     uint16_t healed;
   };
-  for (const Scene scene : {Scene{2, 4, 1}, {2, 1, 1}, {5, 4, 1}, {5, 4, 3}, {5, 4, 4}, {5, 2, 3}, {5, 2, 4}}) {
+  for (const Scene scene :
+       {Scene{2, 4, 1}, {2, 1, 1}, {5, 4, 1}, {5, 4, 3}, {5, 4, 4}, {5, 2, 3}, {5, 2, 4}}) {
     for (const bool lags : {false, true}) {
       for (const Duration spell : {9000ms, 14300ms, 25600ms}) {
         SCOPED_TRACE(fmt::format("relay {} of {}, {} Mbps, lags {}, {} ms", scene.healed, scene.relays,
@@ -64,14 +65,18 @@ TEST_F(Resuming, AnyRelayThatHealsIsUsedThoughAllHaveLongFailedRepairs) {
           return listener != kFar || !packet || packet->frame % 5 != 0 || packet->index != 0;
         };
         const auto struck = [this, scene, heals = trip->now() + spell](const Datagram& datagram) {
-          return goes_down(datagram, kFar) && (trip->now() < heals || !touches(datagram, SiteId(scene.healed)));
+          return goes_down(datagram, kFar) &&
+                 (trip->now() < heals || !touches(datagram, SiteId(scene.healed)));
         };
-        trip->drops = [=](const Datagram& datagram) { return !lags && struck(datagram) && is_large(datagram); };
+        trip->drops = [=](const Datagram& datagram) {
+          return !lags && struck(datagram) && is_large(datagram);
+        };
         trip->extra_delay = [=](const Datagram& datagram) { return lags && struck(datagram) ? 60ms : 0ms; };
         trip->run(spell);
         const auto rescues = [&] { return trip->car(kFar).counters()[car::Counter::kFramesRepaired]; };
         const Instant healed = trip->now();
-        for (const uint64_t before = rescues(); rescues() == before && trip->now() < healed + 9s;) trip->run(1ms);
+        for (const uint64_t before = rescues(); rescues() == before && trip->now() < healed + 9s;)
+          trip->run(1ms);
         EXPECT_LE(to_ms(trip->now() - healed), 2000);
       }
     }

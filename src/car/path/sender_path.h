@@ -180,7 +180,7 @@ class SenderPath {
   Instant try_due(const Peer& peer, size_t rank, Instant now) const;
   bool is_preferred(SiteId site) const;
   Instant lost_repair_at(SiteId site) const;
-  bool may_have_to_move(const Peer& peer, Instant now) const;
+  bool is_way_out(const Peer& peer, SiteId site, Instant now) const;
   bool is_pressing(const Peer& peer, Instant now) const;
   Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;

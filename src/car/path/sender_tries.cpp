@@ -37,9 +37,14 @@ Instant SenderPath::lost_repair_at(SiteId site) const {
   return last;
 }
 
-// The promised time is running, though the receiver's relay may still seem good for it.
-bool SenderPath::may_have_to_move(const Peer& peer, Instant now) const {
-  return now - kFailoverMax < lost_repair_at(peer.route);
+// The receiver's only relay has just lost a repair, and this is another. The promised time is then running,
+// though its own echoes may all be good.
+bool SenderPath::is_way_out(const Peer& peer, SiteId site, Instant now) const {
+  const auto is_second = [&](SiteId each) {
+    return each != peer.route && peer.echoes.grade(each) >= kDoubtful;
+  };
+  return site != peer.route && now - kFailoverMax < lost_repair_at(peer.route) &&
+         std::ranges::none_of(peer.ranking, is_second);
 }
 
 // The receiver has no relay, or asks for repairs that none brings in time, and money lies idle. No back-off
@@ -93,9 +98,11 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
     return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;
   }
   if (grade == kGood) return kept && tried < peer.fell_at - kAnswerWait ? peer.fell_at : kNever;
-  // A lost repair is a new trouble, so the gaps that had grown before it begin again.
+  // A lost repair is a new trouble, so the gaps that had grown at other relays begin again.
   const Instant lost_at = lost_repair_at(peer.route);
-  const auto since = [&](SiteId each) { return std::max({peer.echoes.fell_at(each), moved_, lost_at}); };
+  const auto since = [&](SiteId each) {
+    return std::max({peer.echoes.fell_at(each), moved_, site == peer.route ? kLongAgo : lost_at});
+  };
   const Duration gap_max = lost_at != kLongAgo          ? 2 * kRoundGap
                            : kept || is_preferred(site) ? kKeptGapMax
                                                         : kSpareGapMax;
@@ -148,7 +155,7 @@ void SenderPath::try_next(Instant now) {
       const Instant due = try_due(peer, rank, now);
       if (!is_due(due, now) || (can_wait(peer, rank, now) && budget_.spare(now) < kTwoRepairsBytes)) continue;
       const bool betters =
-          peer.best > kNone && !peer.missed() && !may_have_to_move(peer, now) && !is_pressing(peer, now);
+          peer.best > kNone && !peer.missed() && !is_way_out(peer, site, now) && !is_pressing(peer, now);
       if (betters && !is_due(ration_paid_ - (peer.best == kSlow ? 2 : 1) * kRationSaved, now)) continue;
       const bool open = is_open(site, now);
       const bool searches =
@@ -201,7 +208,7 @@ void SenderPath::try_at(SiteId site, Instant now) {
     Instant due = now + gathering_time();
     if (now < way.asked + reply_wait(way)) {
       summon(peer, site, now);
-      if ((peer.news.blind || may_have_to_move(peer, now)) && peer.best > kNone) {
+      if ((peer.news.blind || is_way_out(peer, site, now)) && peer.best > kNone) {
         tell({.car = car, .elsewhere = site}, now);
         due += gathering_time();
       }
