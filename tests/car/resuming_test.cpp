@@ -7,7 +7,16 @@
 namespace sidelink::test {
 namespace {
 
-using Resuming = Recovery;
+struct Resuming : Recovery {
+  // Until a repair next makes a frame of the far car's whole.
+  double ms_to_repair() {
+    const auto repaired = [&] { return trip->car(kFar).counters()[car::Counter::kFramesRepaired]; };
+    const Instant began = trip->now();
+    for (const uint64_t before = repaired(); repaired() == before && trip->now() < began + 9s;)
+      trip->run(1ms);
+    return to_ms(trip->now() - began);
+  }
+};
 
 bool is_large(const Datagram& datagram) { return is_cellular(datagram) && datagram.bytes.size() > 600; }
 
@@ -73,11 +82,7 @@ TEST_F(Resuming, AnyRelayThatHealsIsUsedThoughAllHaveLongFailedRepairs) {
         };
         trip->extra_delay = [=](const Datagram& datagram) { return lags && struck(datagram) ? 60ms : 0ms; };
         trip->run(spell);
-        const auto rescues = [&] { return trip->car(kFar).counters()[car::Counter::kFramesRepaired]; };
-        const Instant healed = trip->now();
-        for (const uint64_t before = rescues(); rescues() == before && trip->now() < healed + 9s;)
-          trip->run(1ms);
-        EXPECT_LE(to_ms(trip->now() - healed), 2000);
+        EXPECT_LE(ms_to_repair(), 2000);
       }
     }
   }
@@ -100,6 +105,29 @@ TEST_F(Resuming, OneViewerOfThreeFindsTheOneRelayOfNineThatComesBackToIt) {
         return is_on_leg(datagram, kFar) && !touches(datagram, SiteId(site));
       };
       EXPECT_LE(to_ms(time_to_round_trip(kFar)), 2000) << "relay " << site << ", dead " << was_dead;
+    }
+  }
+}
+
+// Their packets have come so far apart that no repair of two or more seems worth sending.
+TEST_F(Resuming, RepairsOfSeveralPacketsFollowAQueueOnTheDownlink) {
+  for (const uint16_t packets : {2, 3}) {
+    for (const Duration spell : {1500ms, 2600ms, 6000ms}) {
+      begin();
+      trip->hears = [=](CarId listener, const Datagram& datagram) {
+        const auto packet = packet_in(datagram);
+        return listener != kFar || !packet || packet->frame % 6 != 0 || packet->index >= packets;
+      };
+      trip->run(1s);
+      trip->extra_delay = [this, free_at = trip->now()](const Datagram& datagram) mutable {
+        if (!goes_down(datagram, kFar)) return 0us;
+        free_at = std::max(free_at, trip->now()) + std::ssize(datagram.bytes) * 16us;
+        return free_at - trip->now();
+      };
+      trip->run(spell);
+      trip->extra_delay = [](const Datagram&) { return 0us; };
+      trip->run(100ms);  // for those in the queue
+      EXPECT_LE(ms_to_repair(), 1900) << packets << " packets, " << to_ms(spell) << " ms";
     }
   }
 }

@@ -168,14 +168,16 @@ std::optional<SenderPath::Sounding> Granter::take_sounding(const Watcher& watche
   const bool due = late.in_doubt
                        ? now >= late.sound_at && fortune.sounded_at < std::max(late.sound_at, now - kRoundGap)
                        : late.of_size && overdue;
+  const bool padded = late.of_size || !due;
   // While repairs go on, a padded one leaves room for them.
   const auto padded_bytes = static_cast<int64_t>(2 * wire::kDatagramBytesMax);
-  if (!due || (late.of_size && (late.stopped ? budget_.spare(now) < padded_bytes
-                                             : budget_.available_for_repairs(now) < 2 * padded_bytes)))
+  if (!(due || (late.spaced && overdue)) ||
+      (padded && (late.stopped ? budget_.spare(now) < padded_bytes
+                               : budget_.available_for_repairs(now) < 2 * padded_bytes)))
     return {};
   fortune.sounded_at = now;
-  fortune.sounded_through = late.of_size ? *site : kNoSite;
-  return SenderPath::Sounding{watcher.car, *site, late.of_size};
+  fortune.sounded_through = padded ? *site : kNoSite;
+  return SenderPath::Sounding{watcher.car, *site, padded};
 }
 
 void Granter::note_sounding(const Watcher& watcher, bool padded, uint16_t number, Instant now) {

@@ -55,6 +55,11 @@ constexpr int kRunMax = 16;
 constexpr int kOddRunMin = 3;
 constexpr Duration kJitterMax = 15ms;  // beyond the slowest of three
 
+// A spacing that refuses repairs of so few packets also refuses those that would correct it. One under the
+// least is lost in a sounding's jitter.
+constexpr int kFewPackets = 4;
+constexpr Duration kSoundedSpacingMin = 3ms;
+
 // Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick.
 constexpr std::ptrdiff_t kSpellSamples = 16;
 
@@ -90,6 +95,7 @@ void JourneyHistory::note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, I
     answered_.push_back(number);
   }
   if (cargo == Cargo::kRepair) {
+    repair_sent_at_ = now;
     unproved_.since = std::min(unproved_.since, now);
     ++unproved_.frames;
   }
@@ -112,6 +118,7 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
              static_cast<int16_t>(repaired_ - each.number) >= 0;
     };
     under_way_.erase(std::remove_if(under_way_.begin(), found + 1, is_over), found + 1);
+    bound_spacing(sent.cargo, newest.arrived - sent.sent);
     conclude(sent, newest.arrived - sent.sent);
   }
   if (const std::optional<Sent>& lone = unproved_.given_up; lone && newest.repair &&
@@ -123,8 +130,16 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
     conclude(under_way_.front(), 2 * kFrameDeadline);
 }
 
+// A full packet adds no more than it takes beyond the quickest answer. A repair may be a frame's short last
+// packet, so only a sounding can overrule the receiver, and repairs then keep the bound up to date.
+void JourneyHistory::bound_spacing(Cargo cargo, Duration took) {
+  if (cargo == Cargo::kAnswer || (cargo == Cargo::kRepair && !spacing_max_) || answer_times_.empty()) return;
+  const Duration most = std::max(took - std::ranges::min(answer_times_), 0us);
+  spacing_max_ = most < spacing_ ? std::optional(most) : std::nullopt;
+}
+
 void JourneyHistory::conclude(const Sent& sent, Duration took) {
-  add(sent.at, took - (sent.cargo == Cargo::kAnswer ? 0us : spacing_));
+  add(sent.at, took - (sent.cargo == Cargo::kAnswer ? 0us : spacing()));
   const bool small = sent.cargo == Cargo::kAnswer;
   if (small) {
     answer_quick_ = took < allowed_;
@@ -220,6 +235,8 @@ Lateness JourneyHistory::lateness(Instant now) const {
   if (!is_asking(now)) return lateness;
   const bool suspect = unproved_.odd > 0 && unproved_.quick_answer && unproved_.slowest_answer == 0us;
   answer_quick_ && (suspect || stopped(now)) ? judge_size(lateness, now) : judge_run(lateness);
+  lateness.spaced = answer_quick_ && now - kRoundGap > repair_sent_at_ && spacing() >= kSoundedSpacingMin &&
+                    usual_answer() + kFewPackets * spacing() >= allowed_;
   // The last relay has stopped repairs, and only a journey through this one can start them again.
   if (!lateness.of_size && all_too_slow(now) && samples_.back().at < moved_at_) {
     lateness.in_doubt = true;
@@ -267,7 +284,7 @@ void JourneyHistory::judge_run(Lateness& lateness) const {
 
 double JourneyHistory::chance(Duration left, size_t packets, const Journey& guess, Instant now) const {
   if (all_too_slow(now) || stopped(now)) return 0;
-  left -= static_cast<int64_t>(packets) * spacing_;
+  left -= static_cast<int64_t>(packets) * spacing();
   double weights = kGuessWeight / (1 + static_cast<double>(samples_.size()) / kGuessSamples);
   double in_time = weights * chance_in_time(guess, left);
   for (const Sample& sample : samples_) {

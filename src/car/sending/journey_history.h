@@ -27,6 +27,7 @@ struct Lateness {
   bool in_doubt = false;
   bool of_size = false;  // small messages are in time, and only those of a packet's size are not
   bool stopped = false;  // so no repair is granted
+  bool spaced = false;  // packets last came too far apart for a repair of a few, and none has been sent since
 
   bool lasts() const { return !in_doubt && until - kLateFor >= from; }
 };
@@ -89,6 +90,8 @@ class JourneyHistory {
   void conclude(const Sent& sent, Duration took);
   void add(Instant at, Duration took);
   void forget_slow_spell();
+  void bound_spacing(Cargo cargo, Duration took);
+  Duration spacing() const { return std::min(spacing_, spacing_max_.value_or(spacing_)); }
   bool is_quick(const Sample& sample) const { return sample.took < allowed_; }
   bool is_ordinary(Duration took) const;
   void judge_size(Lateness& lateness, Instant now) const;
@@ -110,7 +113,9 @@ class JourneyHistory {
   Unproved unproved_;
   bool answer_quick_ = true;  // the last one
   uint16_t repaired_ = 0;
-  Duration spacing_{};  // what each full packet adds
+  Duration spacing_{};                   // what each full packet adds, as the receiver last measured it
+  std::optional<Duration> spacing_max_;  // if a later journey has shown it to be less
+  Instant repair_sent_at_ = kLongAgo;
 };
 
 }  // namespace sidelink::car

@@ -9,11 +9,11 @@ namespace sidelink::node {
 using enum car::PathState;
 
 constexpr int kSilentLooks = 3;
-constexpr uint64_t kRepairsJudged = 12;
 
 std::string PathMonitor::trouble(const car::Car& core) const {
   const std::optional<SiteId> relay = core.relay();
-  if ((repairs_vanish_ || repairs_stopped_) && silent_looks_ < kSilentLooks && core.path_state() != kOffline)
+  if ((repairs_.vanish() || repairs_stopped_) && silent_looks_ < kSilentLooks &&
+      core.path_state() != kOffline)
     return "small messages pass, but repairs do not arrive: the cell of this car or of a receiver may drop "
            "large datagrams, or be too slow for them, so check the modems' MTU and signal";
   switch (core.path_state()) {
@@ -47,16 +47,12 @@ void PathMonitor::look(const car::Car& core, car::Troubles::Repairs repairs, uin
   const car::PathState state = core.path_state();
   silent_looks_ =
       std::exchange(datagrams_in_, datagrams_in) == datagrams_in && state != kIdle ? silent_looks_ + 1 : 0;
-  if (const uint64_t granted = repairs.granted - judged_.granted;
-      granted >= kRepairsJudged || state == kIdle) {
-    const uint64_t came = repairs.came - std::exchange(judged_, repairs).came;
-    repairs_vanish_ = state != kIdle && 3 * came < granted;
-  }
+  repairs_.look(repairs, state == kIdle);
   repairs_stopped_ = state != kIdle && repairs.stopped_for_size;
   const std::optional<SiteId> relay = core.relay();
   any_answered_ = any_answered_ || relay.has_value();
   const bool lasting = std::exchange(seen_, state) == state;
-  if ((state >= kSlow && lasting) || repairs_vanish_ || repairs_stopped_) {
+  if ((state >= kSlow && lasting) || repairs_.vanish() || repairs_stopped_) {
     if (const std::string text = trouble(core); said_.is_news(text, system_now()))
       spdlog::warn("repair path {}: {}", name_of(state), text);
     troubled_ = true;

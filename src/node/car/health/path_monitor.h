@@ -6,6 +6,7 @@
 
 #include "car/car.h"
 #include "node/car/health/source_health.h"
+#include "node/car/health/vanishing_repairs.h"
 #include "node/service/metrics.h"
 
 namespace sidelink::node {
@@ -25,8 +26,7 @@ class PathMonitor {
   bool troubled_ = false;
   uint64_t datagrams_in_ = 0;
   int silent_looks_ = 0;
-  car::Troubles::Repairs judged_;
-  bool repairs_vanish_ = false;
+  VanishingRepairs repairs_;
   bool repairs_stopped_ = false;
   bool any_answered_ = false;
 };
