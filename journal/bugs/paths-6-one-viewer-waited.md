@@ -1,0 +1,15 @@
+# One viewer of three waited over 5 s for a path that had come back
+
+**Found by** a model that tested from outside. It is paths-6.
+
+**How it showed.** At 1 Mbps with nine relays, one viewer lost its routes to all of them, and then regained one. Its round trip came after up to 5.7 s, with half of the budget unspent.
+
+**Cause.** A search that had lasted 2 s had a quarter of that viewer's share, whatever lay idle. A relay that had ignored an attach also went after all others, of which one is always due in a long search.
+
+**Fix.** A [pressing](paths-4-healed-relay-unused.md) receiver has all its relays tried within 1.5 s, and after the first 2 s strictly by turns.
+
+We first called the budget idle when it had 5 kB to spare. A deaf viewer at 0.6 Mbps then left the other viewer 18 repairs in 30 s, against 24 before. So each other receiver that is buying repairs now keeps 10 kB more.
+
+**Test.** `Resuming.OneViewerOfThreeFindsTheOneRelayOfNineThatComesBackToIt`, in which 11 of 16 scenes failed without the fix.
+
+**Cost.** A viewer that reaches no relay makes its stream spend idle budget for as long as that lasts, within the cap.
