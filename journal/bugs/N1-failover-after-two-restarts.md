@@ -1,6 +1,6 @@
 # Failover took up to 3.45 s just after the other relays had restarted
 
-**Found by** a model that read this journal against the known issues. It is N1.
+**Found by** a model that read this journal and reran the scene. It is N1.
 
 **How it showed.** Two of three relays had just restarted, the third began to drop repairs, and the radio had heavy bursts. The test of that scene ran only a seed that passed.
 
