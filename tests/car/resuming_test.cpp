@@ -8,6 +8,23 @@ namespace sidelink::test {
 namespace {
 
 struct Resuming : Recovery {
+  void begin_with_three_viewers_and_nine_relays() {
+    Plan plan = thin_plan(1, 0.9);
+    plan.relays = 9;
+    begin(plan);
+    trip->add_car(CarId{4}, kSender, kMiddle);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    trip->run(4s);
+  }
+
+  // From now on the far car reaches that relay, and no other.
+  double ms_to_round_trip_through(SiteId site) {
+    trip->drops = [=](const Datagram& datagram) {
+      return is_on_leg(datagram, kFar) && !touches(datagram, site);
+    };
+    return to_ms(time_to_round_trip(kFar));
+  }
+
   // Until a repair next makes a frame of the far car's whole.
   double ms_to_repair() {
     const auto repaired = [&] { return trip->car(kFar).counters()[car::Counter::kFramesRepaired]; };
@@ -91,21 +108,23 @@ TEST_F(Resuming, AnyRelayThatHealsIsUsedThoughAllHaveLongFailedRepairs) {
 TEST_F(Resuming, OneViewerOfThreeFindsTheOneRelayOfNineThatComesBackToIt) {
   for (const bool was_dead : {false, true}) {
     for (const uint16_t site : {0, 1, 2, 3, 5, 6, 7, 8}) {
-      Plan plan = thin_plan(1, 0.9);
-      plan.relays = 9;
-      begin(plan);
-      trip->add_car(CarId{4}, kSender, kMiddle);
-      for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
-      trip->run(4s);
+      begin_with_three_viewers_and_nine_relays();
       if (was_dead) trip->stop_relay(SiteId(site));
       trip->drops = [](const Datagram& datagram) { return is_on_leg(datagram, kFar); };
       trip->run(4s + site * 1300ms);
       if (was_dead) trip->start_relay(SiteId(site));
-      trip->drops = [=](const Datagram& datagram) {
-        return is_on_leg(datagram, kFar) && !touches(datagram, SiteId(site));
-      };
-      EXPECT_LE(to_ms(time_to_round_trip(kFar)), 2000) << "relay " << site << ", dead " << was_dead;
+      EXPECT_LE(ms_to_round_trip_through(SiteId(site)), 2000) << "relay " << site << ", dead " << was_dead;
     }
+  }
+}
+
+TEST_F(Resuming, TheOthersOddRequestsDoNotSlowALongSearch) {
+  for (const uint16_t site : {0, 3, 5, 8}) {
+    begin_with_three_viewers_and_nine_relays();
+    lose_a_packet_of_every(40);
+    trip->drops = [](const Datagram& datagram) { return is_on_leg(datagram, kFar); };
+    trip->run(9s);
+    EXPECT_LE(ms_to_round_trip_through(SiteId(site)), 2000) << "relay " << site;
   }
 }
 

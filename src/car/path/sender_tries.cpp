@@ -54,7 +54,10 @@ bool SenderPath::is_pressing(const Peer& peer, Instant now) const {
   if (peer.best > (asks(peer) ? kSlow : kNone)) return false;
   const auto buying = std::ranges::count_if(
       values(peers_), [&](const Peer& each) { return each.best > kSlow && asks(each); });
-  return budget_.spare(now) >= (1 + 2 * buying) * kTwoRepairsBytes;
+  // Where the search would take most of the income, those that are being repaired keep more in hand.
+  const double sweep_bytes = kSweptMax * static_cast<double>(try_bytes(context_.prices(budget_), 1));
+  const bool dear = 2 * sweep_bytes > income_ * to_seconds(kSweepGap);
+  return budget_.spare(now) >= (1 + (dear ? 2 * buying : 0)) * kTwoRepairsBytes;
 }
 
 Instant SenderPath::tried_at(const Peer& peer, SiteId site) const {
