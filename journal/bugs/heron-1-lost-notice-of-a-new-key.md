@@ -8,6 +8,7 @@
 
 **Fix.** Every welcomed viewer is told. The notice is repeated with each frame until that viewer's join is heard, for up to 6 s.
 
-**Test.** `KeyChange.EachLostNoticeCostsOneFrame`, which missed 66 frames before.
+**Test.** `KeyChange.EachLostNoticeCostsOneFrame`, which missed 66 frames before. On the real programs the gap fell from 2.27 s to 0.07 s. For that, the tester's viewer
+got one more line, a call of `sidelink_frame_details()` in `on_decode`, without which the library now withholds unverified frames.
 
 **Cost.** One short datagram a frame for 6 s, for a viewer that is out of range at a change of key.

@@ -1,6 +1,7 @@
 // Sockets that are not billed stay on their link, whatever routes and firewalls say.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <net/if.h>
 #include <sched.h>
 
 #include "node/camera/rtp_camera.h"
@@ -44,12 +45,14 @@ class HeldSockets : public testing::Test {
     return used;
   }
 
-  void send_by_a_makers_radio(const std::string& named) {
+  void send_by_a_makers_radio(const std::string& named, const char* to = "10.2.0.255:9000") {
     std::array<Descriptor, 3> sockets;
     SocketAddress all{};
-    const socklen_t size = to_socket_address(*parse_address("10.2.0.255:9000"), AF_INET, all);
+    const socklen_t size = to_socket_address(*parse_address(to), AF_INET, all);
     for (Descriptor& socket : sockets) {
       set_option(socket = open_socket(AF_INET), SOL_SOCKET, SO_BROADCAST, 1);
+      set_option(socket, IPPROTO_IP, IP_MULTICAST_IF,
+                 ip_mreqn{.imr_ifindex = static_cast<int>(if_nametoindex("radio"))});
       ASSERT_EQ(connect(socket.get(), &all.any, size), 0);
     }
     const auto radio =
@@ -73,6 +76,11 @@ TEST_F(HeldSockets, ACamerasReportsLeaveByItsLink) {
 TEST_F(HeldSockets, AMakersSocketsUseTheRadioWhetherOrNotItIsNamed) {
   ASSERT_TRUE(shell("nft flush chain ip car steer"));  // which would lead a broadcast back to its own link
   for (const char* named : {"", "radio"}) send_by_a_makers_radio(named);
+  EXPECT_THAT(links_used(), testing::ElementsAre("radio"));
+}
+
+TEST_F(HeldSockets, AMakersSocketsForAnIpv4GroupUseTheNamedRadio) {
+  send_by_a_makers_radio("radio", "239.7.7.7:9000");
   EXPECT_THAT(links_used(), testing::ElementsAre("radio"));
 }
 
