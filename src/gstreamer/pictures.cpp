@@ -27,6 +27,7 @@ GstVideoInfo info_of(const SidelinkImage& image) {
   GstVideoInfo info;
   gst_video_info_set_format(&info, GST_VIDEO_FORMAT_I420, image.width, image.height);
   gst_video_colorimetry_from_string(&info.colorimetry, GST_VIDEO_COLORIMETRY_BT601);
+  info.chroma_site = GST_VIDEO_CHROMA_SITE_JPEG;  // The default varies with the size, which ends a recording.
   return info;
 }
 

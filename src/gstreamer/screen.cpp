@@ -240,7 +240,10 @@ void Screen::draw_lost_view() {
   restore_segment(entry);
   Passage passage(picture->pts, {});
   passage.may_wait_ = true;
-  const GstFlowReturn flow = gst_pad_chain(entry, std::exchange(picture, nullptr));
+  GstFlowReturn flow = gst_pad_chain(entry, gst_buffer_copy(picture));
+  // An application's probe may have dropped it.
+  if (flow == GST_FLOW_OK && !passage.met_a_screen() && entry == sink_->sinkpad)
+    flow = take(std::exchange(picture, nullptr));
   if (flow == GST_FLOW_FLUSHING && gst_pad_is_active(entry)) blank_by(Clock::now() + kRetryAfter);
   blanking_ = false;
 }

@@ -4,6 +4,7 @@
 #include <sidelink/sidelink.h>
 
 #include <algorithm>
+#include <set>
 
 #include "elements.h"
 
@@ -73,11 +74,27 @@ GstFlowReturn withhold(GstBaseSink* base, const char* cause) {
   return GST_FLOW_OK;
 }
 
-bool is_live(GstBaseSink* base) {
+bool is_told_live(GstPad* input) {
   g_autoptr(GstQuery) query = gst_query_new_latency();
   gboolean live = FALSE;
-  if (gst_pad_peer_query(base->sinkpad, query)) gst_query_parse_latency(query, &live, nullptr, nullptr);
+  if (gst_pad_peer_query(input, query)) gst_query_parse_latency(query, &live, nullptr, nullptr);
   return live;
+}
+
+// Whether a source that is not live feeds this input. Only the sources are asked, since an element that paces
+// its pictures says that they are live wherever they came from.
+gboolean has_stored_source(GstPad* input, gpointer inputs_met) {
+  if (!static_cast<std::set<GstPad*>*>(inputs_met)->insert(input).second) return FALSE;
+  g_autoptr(GstPad) output = gst_pad_get_peer(input);
+  if (output == nullptr) return FALSE;
+  const GstPadForwardFunction any = [](GstPad*, gpointer) -> gboolean { return TRUE; };
+  if (gst_pad_forward(output, any, nullptr)) return gst_pad_forward(output, has_stored_source, inputs_met);
+  return !is_told_live(input);
+}
+
+bool is_live(GstBaseSink* base) {
+  std::set<GstPad*> inputs_met;
+  return is_told_live(base->sinkpad) && !has_stored_source(base->sinkpad, &inputs_met);
 }
 
 bool is_believed(Sink& sink, int64_t age_ns) {

@@ -409,6 +409,17 @@ TEST_P(GnssTimes, ALagThatAnyCarHasShownHidesCarsWithoutThemUntilAnotherAgreesWi
   EXPECT_NEAR(changed_at[0], 21, 1);
 }
 
+TEST_P(GnssTimes, ACarVouchesOnlyForFixesThatAreAsPromptAsItsOwn) {
+  const Driver leader{.far = steady(40, 25), .gives_time = false};
+  const Driver behind{.far = steady(-12, 25), .gives_time = false};
+  const Driver third{.far = steady(100, -25), .left = steady(kLane), .late_s = steady(0.4)};
+  for (const double late_s : {0.7, 0.85})
+    EXPECT_THAT(drive({{.far = steady(0, 25), .late_s = steady(late_s)}, behind, third}, 40s), IsEmpty());
+  for (const double late_s : {0.0, 0.4})
+    EXPECT_THAT(drive({{.far = steady(0, 25), .late_s = steady(late_s)}, leader, behind, third}, 40s),
+                ElementsAre(1));
+}
+
 TEST(TimedFixes, ThatASynchronisedClockShowsToBeLateAreComparedWithNoUntimedCar) {
   const auto is_compared = [](Duration behind, Duration age) {
     const GnssTime present{(24h - 100ms + behind) % 24h};

@@ -350,6 +350,14 @@ TEST(View, IsLostAsSoonAsItsWatchIsEnded) {
   screen.stuck.notify_all();
 }
 
+std::vector<absl::Time> dates_of_lines(const ScratchFolder& folder) {
+  std::vector<absl::Time> dates;
+  EXPECT_TRUE(read_lines(folder.path(), [&](const RecordLine& line) {
+    if (line.at) dates.push_back(*line.at);
+  }));
+  return dates;
+}
+
 TEST(View, ALossIsDatedWhenTheDisplayBlankedAndNotWhenTheCarWoke) {
   struct StallingScreen : NotingScreen {
     void skip(const ReceivedFrame&) override { std::this_thread::sleep_for(400ms); }
@@ -364,11 +372,36 @@ TEST(View, ALossIsDatedWhenTheDisplayBlankedAndNotWhenTheCarWoke) {
     view.offer(frame(2, {}, -1us));
     screen.blanked.wait(false);
   }
-  std::vector<absl::Time> dates;
-  ASSERT_TRUE(read_lines(folder.path(), [&](const RecordLine& line) {
-    if (line.at) dates.push_back(*line.at);
-  }));
+  const std::vector<absl::Time> dates = dates_of_lines(folder);
   EXPECT_LT(dates.at(1) - dates.at(0), absl::Milliseconds(300));
+}
+
+TEST(View, AReceiptThatIsReadAfterTheBlankDoesNotProlongTheVideo) {
+  struct AnsweringScreen : NotingScreen {
+    std::optional<ViewTrouble> show(const ReceivedFrame& frame, const media::Picture*,
+                                    const Receipt& receipt) override {
+      receipts.at(frame.number) = std::bind_front(receipt, kShown, system_now());
+      ++given;
+      return std::nullopt;
+    }
+    std::array<std::function<void()>, 2> receipts;
+    std::atomic<int> given = 0;
+  } screen;
+  const ScratchFolder folder;
+  {
+    DriverRecord record(folder.path(), 0);
+    screen.witness = std::make_shared<Witness>(record, "ahead");
+    ViewCounters counters;
+    View view(screen, counters, [] {});
+    for (const FrameNumber number : {0, 1}) view.offer(frame(number, {}, 1h));
+    while (screen.given < 2) std::this_thread::yield();
+    screen.receipts[0]();
+    screen.blanked.wait(false);
+    std::this_thread::sleep_for(400ms);
+    screen.receipts[1]();
+  }
+  const std::vector<absl::Time> dates = dates_of_lines(folder);
+  EXPECT_LT(dates.at(3) - dates.at(2), absl::Milliseconds(300));
 }
 
 TEST(KnownBugOfViews, PlainVp8GoesToAPlayerWithoutItsCaption) {

@@ -3,8 +3,8 @@
 // Pictures that leave the element named `sensor` get their capture time painted on them. A `testpanel` is a
 // video sink with the default settings, and reads that time back. Each line printed has the milliseconds of
 // CLOCK_MONOTONIC, and then `drawn PANEL CAPTURE DEADLINE`, `said MESSAGE` or `done`.
-// The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME` and
-// `free`.
+// The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME`,
+// `starve NAME` and `free`.
 #include <gst/video/video.h>
 
 #include <atomic>
@@ -89,6 +89,10 @@ GstPadProbeReturn hold_up(GstPad* /*pad*/, GstPadProbeInfo* /*probe*/, gpointer 
   return GST_PAD_PROBE_REMOVE;
 }
 
+GstPadProbeReturn starve(GstPad* /*pad*/, GstPadProbeInfo* /*probe*/, gpointer /*data*/) {
+  return blocked ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_REMOVE;
+}
+
 void obey(GstElement* pipeline, const std::string& line) {
   std::string order, name, key, value;
   std::istringstream(line) >> order >> name >> key >> value;
@@ -99,10 +103,11 @@ void obey(GstElement* pipeline, const std::string& line) {
   if (order == "rewind") gst_element_get_state(pipeline, nullptr, nullptr, 10 * GST_SECOND);
   for (const GstState state : {GST_STATE_NULL, GST_STATE_READY, GST_STATE_PAUSED, GST_STATE_PLAYING})
     if (order == "state" && key == gst_element_state_get_name(state)) gst_element_set_state(element, state);
-  if (order == "block" || order == "free") blocked = order == "block";
+  const GstPadProbeCallback probe = order == "block" ? hold_up : order == "starve" ? starve : nullptr;
+  if (probe != nullptr || order == "free") blocked = probe != nullptr;
   blocked.notify_all();
-  if (order == "block")
-    gst_pad_add_probe(GST_PAD(element->sinkpads->data), GST_PAD_PROBE_TYPE_BUFFER, hold_up, nullptr, nullptr);
+  if (probe != nullptr)
+    gst_pad_add_probe(GST_PAD(element->sinkpads->data), GST_PAD_PROBE_TYPE_BUFFER, probe, nullptr, nullptr);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import time
 from typing import NamedTuple
 
 from fleet import SIDELINK, until, watching
+from known_bug import known_bug
 from plugin import with_plugin
 from test_cameras import RAW, CameraTest
 from test_gstreamer import MANUAL, OWN_PICTURES
@@ -106,6 +107,17 @@ class Sink(CameraTest):
         camera.await_said("error the source is not live")
         self.assertEqual(screen.roads(), [])
 
+    def test_pacing_does_not_make_a_source_live(self) -> None:
+        self.loopback_car(1, OWN_PICTURES)
+        for pace in "clocksync", "identity sync=true ! queue":
+            with self.subTest(pace):
+                camera = Pipeline(self, f"{CAMERA.replace('is-live=true', '')} ! {pace} ! {SINK}")
+                camera.await_said("error the source is not live")
+                camera.end()
+
+    def test_a_live_source_may_be_in_a_bin_and_paced(self) -> None:
+        self.start(f"( {CAMERA} ! queue name=last ) last. ! clocksync")[1].await_roads()
+
     def test_timestamps_that_run_ahead_are_not_believed(self) -> None:
         camera, screen = self.start(CAMERA)
         screen.await_roads()
@@ -159,6 +171,45 @@ class Source(CameraTest):
                 until("it is recorded", lambda: (self.folder / "drive.mkv").stat().st_size)
             self.judge(screen)
         self.assertTrue((self.folder / "drive.mkv").exists())
+
+    def record_before_the_car(self, words: str) -> Pipeline:
+        self.receiver.stop()
+        screen = Pipeline(self, words.replace("view.y4m", "ahead.y4m") + " buffer-mode=unbuffered")
+        film = self.folder / "drive.mkv"
+        until("a notice is recorded", lambda: film.exists() and b"JFIF" in film.read_bytes())
+        self.receiver.start()
+        until("it goes on or ends", lambda: len(screen.roads()) > 45 or "takes no pictures" in screen.said)
+        return screen
+
+    def test_the_manuals_recording_may_start_before_its_car(self) -> None:
+        screen = self.record_before_the_car(re.findall("^gst-launch-1.0 (.*drive.mkv.*)", MANUAL, re.M)[0])
+        self.assertNotIn("error", screen.said)
+
+    def test_known_bug_a_recording_that_fails_ends_the_screens_video(self) -> None:
+        screen = self.record_before_the_car(
+            f"{SOURCE} ! tee name=t ! {PANEL} t. ! queue max-size-buffers=1 "
+            "! jpegenc ! matroskamux ! filesink location=drive.mkv async=false")
+        with known_bug():
+            self.assertGreater(len(screen.roads()), 45)
+
+    def test_a_probe_that_drops_a_screens_pictures_leaves_no_road(self) -> None:
+        screen = self.showing(PANEL)
+        screen.order("starve one")
+        screen.await_blank()
+        screen.order("free")
+        screen.await_roads()
+
+    def test_known_bug_a_probe_that_blocks_a_screens_own_pad_leaves_its_road(self) -> None:
+        def leaves_a_road() -> bool:
+            screen = self.showing(PANEL)
+            screen.order("block one")
+            until("it stands or blanks", lambda: now_ms() - screen.roads()[-1].at > STANDING_MAX_MS)
+            screen.end()
+            return bool(screen.drawn[-1].capture)
+
+        left = any(leaves_a_road() for _ in range(10))  # A view may be lost just before it is blocked.
+        with known_bug():
+            self.assertFalse(left)
 
     def test_no_picture_waits_in_its_sink(self) -> None:
         for cause in SLOW_CAMERA, "processing-deadline=150000000", "ts-offset=150000000":

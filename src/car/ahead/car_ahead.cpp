@@ -47,6 +47,9 @@ constexpr Duration kTurningRound = 6s;
 
 constexpr Duration kWithoutFixMax = 20s;
 
+// Another car's fixes may be as late as is allowed, so they vouch only for ours that are hardly later.
+constexpr Duration kVouchingLeadMax = 50ms;
+
 }  // namespace
 
 void CarAhead::listen(const Pose& own, const std::vector<HeardOffer>& offers, Instant now) {
@@ -200,10 +203,14 @@ void CarAhead::compare_presents(const Pose& own, const std::vector<HeardOffer>& 
   std::optional<Duration> lead;
   for (const HeardOffer& offer : offers)
     if (offer.pose && offer.pose->time) lead = std::max(lead, std::optional(lead_of(*offer.pose, own)));
-  if (!own.time)
+  if (!own.time) return seen_late_.reset();
+  if (!lead || lead < -kPresentsApartMax) return;
+  if (lead > kPresentsApartMax)
+    seen_late_ = true;
+  else if (lead <= kVouchingLeadMax)
+    seen_late_ = false;
+  else if (seen_late_.value_or(false))
     seen_late_.reset();
-  else if (lead >= -kPresentsApartMax)
-    seen_late_ = lead > kPresentsApartMax;
 }
 
 void CarAhead::update(const Fixes& fixes, const std::vector<HeardOffer>& offers, Instant now) {

@@ -15,6 +15,9 @@ constexpr Duration kExplainEvery = 1s;  // why a view is lost may change while i
 // since the next frame is then far off.
 constexpr Duration kTimeForKey = 20ms;
 
+// If this process was held up, the display has blanked on its own timer meanwhile.
+Instant end_of_picture(Instant shown_at) { return std::min(system_now(), shown_at + media::kViewLostAfter); }
+
 }  // namespace
 
 View::View(Screen& screen, ViewCounters& counters, std::function<void()> on_key_wanted)
@@ -233,7 +236,7 @@ void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
     if (!passage.showing.coverage.whole()) ++counters_.narrow;
   }
   if (screen_.witness) screen_.witness->shown(passage.showing, screen_.traits.proof, at);
-  if (passage.blanks_before != blanks_) return record_loss();  // The blank has followed it.
+  if (passage.blanks_before != blanks_) return record_loss(end_of_picture(at));  // The blank has followed it.
   lost_ = false;
   shown_at_ = at;
   display_.note_shown(at);
@@ -265,8 +268,7 @@ void View::blank() {
   given_ = false;
   const Busy busy("blanking a view");
   screen_.blank();
-  // If this process was held up, the display has blanked on its own timer meanwhile.
-  record_loss(std::min(system_now(), shown_at_.load() + media::kViewLostAfter));
+  record_loss(end_of_picture(shown_at_));
 }
 
 void View::record_loss(Instant since) {

@@ -1,0 +1,15 @@
+# The manual's recording ended the driver's video
+
+**Found by** a model that tested from outside. It is prism-4.
+
+**How it showed.** The manual's pipeline that shows and records got no road if it started before its car.
+
+**Cause.** The notices before the car is reached have another size, and `matroskamux` refuses a change. The source ends every branch at one branch's error.
+
+**Fix.** That pipeline scales the recording to one size. That alone failed, because the source's chroma site also changed with the size, so that is now constant. The tester's script holds the old pipeline, so it was run with the same addition.
+
+**Test.** `test_the_manuals_recording_may_start_before_its_car`, which reads the pipeline from the manual.
+
+**Cost.** The recording's thread scales each picture.
+
+**Still open.** Any error in a recording still blanks the screen and ends its video. No fix of the source was tried. `test_known_bug_a_recording_that_fails_ends_the_screens_video` shows it.
