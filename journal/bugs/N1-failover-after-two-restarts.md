@@ -13,7 +13,7 @@ A burst took each summons, which went only on the radio. And on a thin stream it
 | --- | ---: | ---: | ---: |
 | before | 8 of 12 | 10 of 12 | 9 of 12 |
 | fresh gaps alone | 1 of 12 | 5 of 12 | 2 of 12 |
-| all three changes | N1ROW |
+| all three changes | 0 of 24 | 0 of 24 | 0 of 24 |
 
 We first hurried every try of such a stream. That cost a crowded cell with one relay about 3% of its rescues over eight seeds, and took a thin stream's upkeep in a slow cell over 4%. Two older tests caught it.
 
