@@ -64,3 +64,15 @@ class SnapshotTest(ChangingFleet):
         self.put_back(0)
         self.start_sites([1])
         until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())
+
+    def test_so_does_a_folder_that_a_copy_was_written_over(self) -> None:
+        self.found(sites=2, cars=2)
+        self.take_snapshot()
+        self.destroy(1)
+        relay = self.running[0]
+        relay.stop(signal.SIGKILL)
+        data = self.folder / "data" / relay.name
+        shutil.copytree(self.folder / "snapshot" / relay.name, data, dirs_exist_ok=True)
+        relay.start()
+        self.start_sites([1])
+        until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())

@@ -1,6 +1,5 @@
 #include "node/relay/folder_mark.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -11,27 +10,26 @@ namespace sidelink::node {
 namespace {
 
 constexpr const char* kName = "folder-mark";
+constexpr const char* kAnchor = "folder-anchor";  // empty, and never touched after its birth
 
-// Some filesystems number their files anew at each mount, so the number serves only where there is no time.
-std::string birth_of(const std::filesystem::path& path) {
-  struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return {};
-  if ((status.stx_mask & STATX_BTIME) == 0) return fmt::format("{}\n", status.stx_ino);
-  return fmt::format("{}.{:09}\n", status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+// A file that is copied over keeps its number and its time of birth, but not its time of change.
+std::string last_change_of(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return {};
+  return fmt::format("{}.{:09}\n", status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
 }  // namespace
 
 bool is_copied_folder(const std::filesystem::path& data) {
   const std::string named = read_file(data / kName).value_or("");
-  return named.ends_with('\n') && named != birth_of(data / kName);
+  return named.ends_with('\n') && named != last_change_of(data / kAnchor);
 }
 
 void mark_folder(const std::filesystem::path& data) {
-  const std::filesystem::path path = data / kName;
-  if (read_file(path) == birth_of(path)) return;
-  std::ofstream file(path);
-  file << birth_of(path);
+  if (!std::ofstream(data / kAnchor, std::ios::app)) return;
+  const std::string changed = last_change_of(data / kAnchor);
+  if (read_file(data / kName) != changed) std::ofstream(data / kName) << changed;
 }
 
 }  // namespace sidelink::node
