@@ -1,4 +1,5 @@
 // Cars that know a later city than their relay does.
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -6,6 +7,12 @@ namespace {
 
 class LaterCity : public TripTest {
  protected:
+  void give_cars_a_later_city() {
+    auto later = std::make_shared<wire::City>(trip->city);
+    ++later->version;
+    for (const CarId car : {kSender, kNear, kFar}) trip->car(car).set_city(later, trip->now());
+  }
+
   size_t acknowledgements_in(Duration span) {
     size_t count = 0;
     trip->after_delivery = [&](const Datagram& datagram) {
@@ -22,9 +29,7 @@ class LaterCity : public TripTest {
 
 TEST_F(LaterCity, RelaysThatHaveAllRestartedAcknowledgeNothingUntilTheyHaveThatCityToo) {
   begin();
-  auto later = std::make_shared<wire::City>(trip->city);
-  ++later->version;
-  for (const CarId car : {kSender, kNear, kFar}) trip->car(car).set_city(later, trip->now());
+  give_cars_a_later_city();
   trip->run(3s);
   EXPECT_GT(acknowledgements_in(5s), 0);
 
@@ -34,6 +39,20 @@ TEST_F(LaterCity, RelaysThatHaveAllRestartedAcknowledgeNothingUntilTheyHaveThatC
   lose_a_packet_of_every(10);
   EXPECT_EQ(trip->run_counting_missed(3s), 0);
 
+  trip->publish();
+  EXPECT_GT(acknowledgements_in(10s), 0);
+}
+
+// A car names only its city's version, so a relay cannot tell that the sites are the same.
+class KnownBugOfLaterCities : public LaterCity {};
+
+TEST_F(KnownBugOfLaterCities, AFileMadeAfterTheRestartWithTheSameSitesStopsNoAcknowledgement) {
+  begin();
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->start_relay(site);
+  ASSERT_GT(acknowledgements_in(10s), 0);
+  give_cars_a_later_city();
+  trip->run(3s);
+  known_bug([&] { EXPECT_GT(acknowledgements_in(10s), 0); });
   trip->publish();
   EXPECT_GT(acknowledgements_in(10s), 0);
 }

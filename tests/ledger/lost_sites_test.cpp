@@ -402,6 +402,7 @@ class KnownBugOfBriefCuts : public PutBackBesideARetiredRelay {};
 
 TEST_F(KnownBugOfBriefCuts, DoingWithoutTheRetiredRelayGivesNoSureBillThatIsLow) {
   write_off_everywhere(city, {retired});
+  ASSERT_TRUE(settles(city));
   city.run_for(15s);
   known_bug([&] { EXPECT_TRUE(!entries() || !entries()->empty() || !warning().empty()); });
 }

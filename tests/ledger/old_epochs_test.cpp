@@ -220,6 +220,20 @@ TEST(OldEpochs, NewRelaysWithTheFirstNumbersBeginNothing) {
   });
 }
 
+// They cannot tell a site that is late from one that took their shards before they were put back.
+TEST(KnownBugOfLateSites, RelaysThatRestartedBeforeTheyGotTheCityFileGoOnServing) {
+  Metros city("...");
+  for (const SiteId id : first_sites(3)) city.stop(id);
+  for (const SiteId id : first_sites(3)) city.install(id);
+  ASSERT_TRUE(comes_up(city) && city.drives(site(0)));
+  city.change_to("....", {3});
+  city.run_for(40s);
+  known_bug([&] { EXPECT_TRUE(city.drives(site(0))); });
+  city.install(site(3));
+  city.expect_whole();
+  EXPECT_TRUE(city.drives(site(0)));
+}
+
 TEST(LateSites, LeaveNoMetroWithHalfOfAShardsHomes) {
   for (const auto& [to, late] : {std::pair{"AB-ADD", std::set<size_t>{4, 5}}, {"ABCABC", {4, 5}}}) {
     Metros city("ABC");
