@@ -21,3 +21,6 @@ The test now upgrades a fleet of 0.6.0, and a second one upgrades a fleet of 0.5
 
 **A wrong guess.** The first replacement, 73c14169, lost one packet of every eighth frame, and after no verdict only restarted that relay. A model that had not written it found it weaker on both counts.
 No frame lost two packets, and a migration that hogged the cores would have excused itself and never been judged again.
+
+**A second reading.** Another model found the present form as strict for any fault that repeats, and weaker for one that does not. A relay that only sometimes hogs the cores makes the control late too, and
+must do so in all three fleets to be caught. Cars also get about a second more between relays. It advised keeping the test, since the old one failed with no relay touched.

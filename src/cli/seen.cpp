@@ -64,7 +64,7 @@ Result<> print_lines(const Options& options, const Span& span, Timelines& timeli
     }
   };
   bool begun = false;
-  const Result<> read = node::read_lines(options.data, [&](const node::RecordLine& line) {
+  Result<> read = node::read_lines(options.data, [&](const node::RecordLine& line) {
     if (!line.at || *line.at > span.to || (!options.output.empty() && line.output != options.output)) return;
     if (*line.at < span.from && !begun)
       before[std::string(line.output)] = {std::string(line.text), line.lost};

@@ -359,6 +359,8 @@ TEST(VideoRule, AStallMayAddOnlyThePicturesThatTheCameraDroppedInIt) {
   EXPECT_THAT(drive.broken(), testing::Not(testing::Contains("ledger.video_figures")));
   video.due = most + 1;
   EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures"));
+  drive.add(CarFault{at(20s), kSender, CarTrouble::kPaused, at(23s)});
+  EXPECT_THAT(drive.broken(), testing::Contains("ledger.video_figures")) << "a pause is allowed for once";
 }
 
 TEST(VideoRule, AHaltedSenderMayAddOnlyTheFramesOfItsHalt) {

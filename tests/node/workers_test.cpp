@@ -203,9 +203,11 @@ TEST_F(WorkerThreads, LetInACrowdOfStrangersAndSaveItsReportsAndThenDrain) {
   EXPECT_THAT(relay_->traffic().work,
               testing::AllOf(testing::SizeIs(1 + kWorkers), testing::Each(testing::Gt(0us))));
   std::optional<RelayProcess::Counts> counts;
+  const Instant began = system_now();
   relay_->stop([&](RelayProcess::Counts last) { counts = last; });
   await([&] { return counts.has_value(); });
   EXPECT_EQ(counts, RelayProcess::Counts::kSaved);
+  EXPECT_LT(system_now() - began, 3700ms) << "it drained before it stopped waiting for that";
 }
 
 // These cars report no downlinks, so only the relay's own count has them.

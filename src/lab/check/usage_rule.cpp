@@ -174,10 +174,13 @@ Duration time_without_captures_in_stalls(const Convoy& convoy, CarId sender, Ins
     if (last - first < period / 2) continue;
     Duration stalled{};
     for (const CarFault& fault : convoy.all<CarFault>()) {
-      if (fault.car == sender && fault.trouble == CarTrouble::kStalled)
-        stalled += std::max(std::min(fault.until, last) - std::max(fault.at, first), 0us);
+      if (fault.car != sender) continue;
+      const Duration within = std::max(std::min(fault.until, last) - std::max(fault.at, first), 0us);
+      if (fault.trouble == CarTrouble::kStalled) stalled += within;
+      // A pause is measured as a stall too, and has its own allowance.
+      if (fault.trouble == CarTrouble::kPaused) stalled -= within;
     }
-    time += std::min(stalled, last - first);
+    time += std::clamp<Duration>(stalled, 0us, last - first);
   }
   return time;
 }
