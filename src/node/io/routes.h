@@ -88,12 +88,12 @@ struct LinkState {
   size_t mtu = 0;
   uint32_t sends_dropped = 0;  // by its driver, in all
 };
-LinkState state_of(unsigned interface, const Descriptor& netlink = {});
+LinkState state_of(unsigned interface, const Descriptor& netlink = Descriptor());
 
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
 // Both ask on `any_socket` if it is open, since the process may have no descriptor to spare.
-bool has_carrier(const std::string& interface, const Descriptor& any_socket = {});
+bool has_carrier(const std::string& interface, const Descriptor& any_socket = Descriptor());
 unsigned index_of(const std::string& interface, const Descriptor& any_socket);  // 0 if there is none
 
 // How many IPv4 fragments the machine's links have taken, of any program's.
