@@ -220,6 +220,16 @@ TEST(OldEpochs, NewRelaysWithTheFirstNumbersBeginNothing) {
   });
 }
 
+TEST(OldEpochs, AreNotSuspectedInAFleetThatNeverRestarted) {
+  for_each_seed(4, [](uint64_t seed) {
+    ModelCity city(5, seed);
+    for (const SiteId id : first_sites(4))
+      city.links[{id, site(4)}].delay = city.links[{site(4), id}].delay = 20ms * raw(id);
+    ASSERT_TRUE(comes_up(city, 30s));
+    for (const auto& [id, node] : city.nodes) EXPECT_FALSE(node.replica->may_be_outdated()) << raw(id);
+  });
+}
+
 // They cannot tell a site that is late from one that took their shards before they were put back.
 TEST(KnownBugOfLateSites, RelaysThatRestartedBeforeTheyGotTheCityFileGoOnServing) {
   Metros city("...");

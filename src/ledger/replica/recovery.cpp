@@ -505,7 +505,10 @@ void Recovery::advance(Shard shard) {
     if (!std::ranges::all_of(sources, [&](SiteId site) { return roster_.on_disk(site); })) return;
     if (!record_loss(shard, sources)) return;
     if (!is_vouched_for(shard)) context_.note_counted(shard);
-    if (!is_vouched_for(shard) && !progress.begins) {
+    // A disk can have been put back only under a relay that has started again.
+    const auto restarted = [&](SiteId home) { return count_of(life_of(home)) != 1; };
+    if (!is_vouched_for(shard) && !progress.begins &&
+        std::ranges::any_of(context_.layout.homes(shard), restarted)) {
       context_.record.unproven.set(shard);
       context_.record_news = true;
       unproven_at_ = context_.now;
