@@ -629,3 +629,28 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A lost carrier made a relay forget downlinks that had left](workers-2-lost-carrier-forgets.md)
 - [What a full queue dropped without a word was billed](workers-4-silent-refusals.md)
 - [A viewer was billed for another viewer's copy of a repair](workers-5-another-viewers-stamp.md)
+- [Failover took up to 3.45 s just after the other relays had restarted](N1-failover-after-two-restarts.md)
+- [One lost notice blanked a viewer at a change of key](heron-1-lost-notice-of-a-new-key.md)
+- [After a slow downlink, repairs took about 4 s to resume](heron-4-spacing-outlived-its-queue.md)
+- [An outage of 0.6 s left a lasting warning about the modems' MTU](heron-5-lasting-mtu-warning.md)
+- [A survey whose counts clear was misread](inputs-12-survey-that-clears.md)
+- [A maker's IPv4 multicast sockets were refused](inputs-9-makers-ipv4-group.md)
+- [After one lost repair and a quiet spell, every later repair seemed lost](paths-2-one-lost-repair.md)
+- [A relay that had healed stayed unused for up to 21 s](paths-4-healed-relay-unused.md)
+- [A follower fed a viewer that could show nothing](paths-5-follower-fed-a-dropped-viewer.md)
+- [One viewer of three waited over 5 s for a path that had come back](paths-6-one-viewer-waited.md)
+- [Followers tripled the cap on resends](paths-7-followers-tripled-the-cap.md)
+- [A packet went up twice to one relay](paths-8-uploaded-again.md)
+- [A count that went back past the first one was believed](prism-1-loop-from-before-the-first-count.md)
+- [A paced pipe passed for a live source](prism-2-paced-pipe.md)
+- [A late car vouched for later fixes](prism-3-late-voucher.md)
+- [The manual's recording ended the driver's video](prism-4-manuals-recording.md)
+- [A standby spoilt the measured pace of a count](prism-5-standby-spoilt-the-pace.md)
+- [An unreadable file of sketches ends a moving car's video](prism-6-unreadable-sketches.md)
+- [The record said video through a hang](prism-7-receipt-after-blank.md)
+- [An upgrade or another stride forgot a direct sensor's pictures](prism-8-upgrade-forgot-pictures.md)
+- [A probe on the screen's pad left a frozen road](prism-9-probe-on-the-screen.md)
+- [A copy written over a data folder was not suspected](sable-1-copy-over-the-folder.md)
+- [One quicker car made an empty cell seem crowded](workers-3-quick-car-made-a-crowd.md)
+- [A cell's name was ignored if its message was overtaken](workers-7-overtaken-cell-name.md)
+- [Cars that came back from a silence passed `cars_max`](workers-9-returning-cars-passed-the-limit.md)

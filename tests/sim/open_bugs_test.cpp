@@ -137,6 +137,22 @@ TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
 }
 
 // Six senders of 6 Mbps come and go on a channel of three places.
+TEST(KnownBugOfTheSearch, AWholeFrameIsNotShown) {
+  expect_known_breach_in_search(660001041, "failover.direct_video_interrupted");
+}
+
+TEST(KnownBugOfTheSearch, AStreamDoesNotStart) {
+  expect_known_breach_in_search(660003209, "failover.stream_did_not_start");
+}
+
+TEST(KnownBugOfTheSearch, AStreamStartsOnAFullChannel) {
+  expect_known_breach_in_search(770001745, "failover.started_on_full_channel");
+}
+
+TEST(KnownBugOfTheSearch, AStreamWaitsThoughItsChannelHasRoom) {
+  expect_known_breach_in_search(770000225, "failover.waited_though_channel_had_room");
+}
+
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {
   expect_no_breach_in_search(991000770, "failover.waited_though_channel_had_room");
 }
