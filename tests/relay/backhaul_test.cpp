@@ -98,7 +98,7 @@ struct Stranger : Flood {
 TEST_F(Stranger, ThatTheCityFileLacksIsLinkedWithUntilItIsRevoked) {
   leave_the_peer_out();
   EXPECT_LT(time_to_link([] {}), 20ms);
-  fleet.revoke(wire::Role::kRelay, {raw(kPeer)}, kWall);
+  fleet.revoke(wire::Role::kRelay, raw(kPeer), kWall);
   ours.set_trust(fleet.trust());
   now += 5s;
   ours.output().ledger_messages.clear();
