@@ -102,6 +102,7 @@ class DisasterTest(ChangingFleet):
         retired = self.running.pop(3)
         self.settle()
         retired.stop()
+        self.sidelink("revoke", "relay", "3")
         self.sidelink("enrol", "reader", "1")
         self.sidelink("apply")
         timer, office, desk = (self.machine(name) for name in ("timer", "office", "desk"))
