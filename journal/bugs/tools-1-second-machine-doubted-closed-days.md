@@ -8,7 +8,7 @@
 
 **Fix.** A loss that has been recorded since the machine last looked also vouches for days: those within its reach that it does not touch. We first meant to record
 nothing on a second machine. But disks that are put back can bring an older record with them, and an accepted loss can be made up, and either would then have dropped
-a doubt.
+a doubt. This rule proved [too wide](larch-1-later-record-ended-a-doubt.md).
 
 **Test.** `Stamps.ARecordedLossVouchesForTheDaysThatWereClosedBeforeItAndNoLaterOnes`. `test_disasters.py` follows the four steps with the timer's machine, an
 operator's and a reader's.

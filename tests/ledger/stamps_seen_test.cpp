@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "ledger/billing/reported_loss.h"
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
@@ -551,6 +552,54 @@ TEST_F(Stamps, ARecordedLossVouchesForTheDaysThatWereClosedBeforeItAndNoLaterOne
   close_now(5);  // for all that the office knows, after a second loss
   EXPECT_FALSE(doubts(0, 0, "office"));
   for (const int on : {1, 5}) EXPECT_TRUE(doubts(on, on, "office")) << on;
+}
+
+// Only the office misses a stamp, so our machine closes the day short.
+struct StampsAfterAShortClose : Stamps {
+  void SetUp() override {
+    Stamps::SetUp();
+    EXPECT_FALSE(doubts());
+    const Disks older = snapshot();
+    save({count(0, Side::kCar, 100, 0)});
+    EXPECT_FALSE(doubts(0, 0, "office"));
+    put_back(older);
+    close_now(0);
+    EXPECT_FALSE(doubts());
+  }
+  void lose_every_disk() {
+    auto backup = city_.nodes[layout_.homes(kShard)[kShard % 5]].disk.totals;
+    erase_if(backup, [](const auto& row) { return is_stamp(row.first); });
+    lose_every_disk_and_restore(city_, backup);
+    name_the_day(3);
+    EXPECT_FALSE(doubts(0, 0));
+  }
+};
+
+TEST_F(StampsAfterAShortClose, AnOperatorsWordEndsNoDoubt) {
+  ASSERT_TRUE(record_operators_word(layout_, day(3), city_.ask(), 1));
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(StampsAfterAShortClose, NorDoesTheRecordOfALaterRollback) {
+  const Disks older = snapshot();
+  EXPECT_FALSE(doubts());
+  put_back(older);
+  name_the_day(3);
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(StampsAfterAShortClose, ADoubtThatWasSeenOutlastsTheLossOfEveryDisk) {
+  EXPECT_TRUE(doubts(0, 0, "office"));
+  lose_every_disk();
+  for (int bill = 0; bill < 2; ++bill) EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+using KnownBugOfShortCloses = StampsAfterAShortClose;
+
+TEST_F(KnownBugOfShortCloses, TheLossOfEveryDiskHidesARollbackThatNobodyHadSeen) {
+  lose_every_disk();
+  const bool doubted = doubts(0, 0, "office");
+  known_bug([&] { EXPECT_TRUE(doubted); });
 }
 
 TEST(StampsOfFourHomes, ADiskThatComesBackWithAnEarlierStartRaisesNoDoubt) {

@@ -3,6 +3,11 @@
 #include "ledger/query/read.h"
 
 namespace sidelink::ledger {
+namespace {
+
+uint64_t name_of_word(Day last) { return mix(static_cast<uint64_t>(last.time_since_epoch().count())); }
+
+}  // namespace
 
 Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
                      const std::function<bool(const Proposal&)>& was_closed) {
@@ -16,6 +21,16 @@ Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
   return Losses(std::move(rows));
 }
 
+// A word is named for its last day, which may have been moved on since.
+bool was_shown_by_stamps(const Losses& losses, const Loss& loss) {
+  if (loss.site != kNoSite) return false;
+  const auto serial = static_cast<uint64_t>(loss.when.time_since_epoch().count());
+  for (Day day = losses.last_day(loss).value_or(Day{}); day > Day{}; day -= kOneDay) {
+    if (mark_of(emptied_row(0, kNoSite, name_of_word(day)).key).serial == serial) return false;
+  }
+  return true;
+}
+
 Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
   bool named = false;
   const auto read = [&](Shard shard) { return read_losses(layout, shard, ask); };
@@ -25,7 +40,7 @@ Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& as
 
 // The day names the loss, so a run that was interrupted is finished by the next.
 Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
-  const uint64_t name = mix(static_cast<uint64_t>(last.time_since_epoch().count()));
+  const uint64_t name = name_of_word(last);
   const Loss word = *Losses({emptied_row(0, kNoSite, name)}).all().begin();
   Filter lacking;
   bool named = false;

@@ -15,6 +15,7 @@ constexpr std::string_view kHeadingOfFormat1 = "sidelink stamps 1\n";
 constexpr size_t kChecksumBytes = 32;
 
 constexpr uint32_t kNeverWritten = 0;  // a stamp of this name keeps its shard in doubt
+constexpr uint64_t kMissedAlone = 2;  // its count, if other machines may have kept their stamps
 constexpr int kLooksMax = 8;
 
 uint64_t id_of(const Loss& loss) {
@@ -66,6 +67,17 @@ void add_beginnings(std::set<uint64_t>& ids, const std::vector<Row>& rows) {
 void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout, Shard shard,
                                   const AskSite& ask) {
   add_beginnings(ids, read_from_every_home(layout, stamp_key(shard, kBeginnings), ask));
+}
+
+// Whether the shard has started afresh since those events, and each time with no machine's stamp.
+bool lost_every_stamp(const std::vector<Row>& rows, const std::set<uint64_t>& events) {
+  bool started = false;
+  for (const Row& row : rows) {
+    if (!is_beginning(row.key) || events.contains(mark_of(row.key).serial)) continue;
+    if (!ColdStart(row).found.empty()) return false;
+    started = true;
+  }
+  return started;
 }
 
 }  // namespace
@@ -185,7 +197,8 @@ std::set<Loss> StampsSeen::new_among(Shard shard, const Losses& recorded) const 
   return losses;
 }
 
-// If a loss has been recorded since this machine last looked, that record knows of later closes than it does.
+// Another machine's record knows of later closes than this one does. But it must be of the same loss, so it
+// counts only if every machine's stamps went together. Any other record knows nothing of an earlier rollback.
 Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, Day sound_before,
                                                const AskSite& ask) const {
   const Result<Losses> recorded = read_losses(layout, look.shard, ask);
@@ -194,15 +207,22 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   look.unnoticed = news.empty();
   look.on_record = recorded->await_a_last_day(layout);
   for (const Loss& loss : recorded->made_up(layout)) news.erase(loss);
-  const auto touch = [&](Day first, Day last) {
+  const auto touch = [&](const std::set<Loss>& losses, Day first, Day last) {
     return std::ranges::any_of(
-        news, [&](const Loss& loss) { return recorded->touches(loss, look.days, first, last); });
+        losses, [&](const Loss& loss) { return recorded->touches(loss, look.days, first, last); });
   };
+  const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
+  if (!stamps) return fail(stamps.error());
+  const Seen& seen = shards_[look.shard];
+  const bool missed_alone =
+      seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kMissedAlone;
+  std::set<Loss> same = !missed_alone && lost_every_stamp(*stamps, seen.events) ? news : std::set<Loss>();
+  std::erase_if(same, [&](const Loss& loss) { return !was_shown_by_stamps(*recorded, loss); });
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
     const Day day = statement.day;
     // A record says nothing of the days beyond its reach.
-    return day < sound_before || shards_[look.shard].statements.contains(statement.id()) ||
-           (!touch(day, day) && touch(day, Filter().day_last));
+    return day < sound_before || seen.statements.contains(statement.id()) ||
+           (!touch(news, day, day) && touch(same, day, Filter().day_last));
   });
   return look;
 }
@@ -259,8 +279,10 @@ bool StampsSeen::shows_a_loss_elsewhere(const Layout& layout, Shard shard, const
 }
 
 void StampsSeen::doubt_every_shard() {
-  for (size_t shard = 0; shard < kShards; ++shard)
-    shards_[shard].stamps[kNeverWritten] = changes_[shard].added.stamps[kNeverWritten] = {1};
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    shards_[shard].stamps.try_emplace(kNeverWritten, Count{1});
+    changes_[shard].added.stamps.try_emplace(kNeverWritten, Count{1});
+  }
 }
 
 // One old disk would bring the stamps back, and only the relays' own record can tell whether that is enough.
@@ -273,7 +295,9 @@ Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite&
       const Result<Look> again = this->look(layout, look.shard, ask);
       if (again && again->lost.rows().empty()) return;
     }
-    changes_[look.shard].added.stamps[kNeverWritten] = {1};
+    const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
+    const bool with_all = stamps && lost_every_stamp(*stamps, shards_[look.shard].events);
+    changes_[look.shard].added.stamps[kNeverWritten] = {with_all ? 1 : kMissedAlone};
   });
 }
 
