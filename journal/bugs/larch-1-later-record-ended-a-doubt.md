@@ -10,6 +10,8 @@ another loss was recorded. Its bill was then sure, with 3,492 of 7,124 bytes.
 **Fix.** A record vouches only if another machine made it for its own missing stamps, and every start that is new to this machine found no stamp at all. A machine
 that has once missed its stamps in any other way notes that, and takes no record's word until it has given them up.
 
+We first required at least one such start. `test_disasters.py` then failed with a false doubt, since an accepted loss is written in place of one.
+
 **Test.** `StampsAfterAShortClose.*`.
 
 **Cost.** After a rollback, or if all relays restart between steps 3 and 4, step 4 doubts the days that were closed since that machine's last bill, as 0.6.0 did.

@@ -15,7 +15,7 @@ constexpr std::string_view kHeadingOfFormat1 = "sidelink stamps 1\n";
 constexpr size_t kChecksumBytes = 32;
 
 constexpr uint32_t kNeverWritten = 0;  // a stamp of this name keeps its shard in doubt
-constexpr uint64_t kMissedAlone = 2;  // its count, if other machines may have kept their stamps
+constexpr uint64_t kMissedAlone = 2;   // its count, if other machines may have kept their stamps
 constexpr int kLooksMax = 8;
 
 uint64_t id_of(const Loss& loss) {
@@ -69,9 +69,12 @@ void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout,
   add_beginnings(ids, read_from_every_home(layout, stamp_key(shard, kBeginnings), ask));
 }
 
-// Whether the shard has started afresh since those events, and each time with no machine's stamp.
-bool lost_every_stamp(const std::vector<Row>& rows, const std::set<uint64_t>& events) {
-  bool started = false;
+// Whether the shard has started afresh since those events, and each time with no machine's stamp. Homes that
+// accept a loss write that in place of a start.
+bool lost_every_stamp(const std::vector<Row>& rows, const Losses& recorded,
+                      const std::set<uint64_t>& events) {
+  bool started = std::ranges::any_of(
+      recorded.all(), [&](const Loss& loss) { return loss.accepted && !events.contains(id_of(loss)); });
   for (const Row& row : rows) {
     if (!is_beginning(row.key) || events.contains(mark_of(row.key).serial)) continue;
     if (!ColdStart(row).found.empty()) return false;
@@ -216,7 +219,8 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   const Seen& seen = shards_[look.shard];
   const bool missed_alone =
       seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kMissedAlone;
-  std::set<Loss> same = !missed_alone && lost_every_stamp(*stamps, seen.events) ? news : std::set<Loss>();
+  std::set<Loss> same =
+      !missed_alone && lost_every_stamp(*stamps, *recorded, seen.events) ? news : std::set<Loss>();
   std::erase_if(same, [&](const Loss& loss) { return !was_shown_by_stamps(*recorded, loss); });
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
     const Day day = statement.day;
@@ -296,7 +300,7 @@ Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite&
       if (again && again->lost.rows().empty()) return;
     }
     const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
-    const bool with_all = stamps && lost_every_stamp(*stamps, shards_[look.shard].events);
+    const bool with_all = stamps && lost_every_stamp(*stamps, recorded, shards_[look.shard].events);
     changes_[look.shard].added.stamps[kNeverWritten] = {with_all ? 1 : kMissedAlone};
   });
 }
