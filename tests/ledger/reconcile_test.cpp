@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "support/known_bug.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -91,6 +93,16 @@ TEST(Reconcile, ARecordThatIsNotInItsColumnsIsAnErrorThatNamesItsLine) {
   for (const std::string& text : {std::string("\"Printed on March 3, 2027, page 1, 2\""), "SIM " + kIccid,
                                   std::string("Account 123456789 page 2"), "Total " + kIccid + ",,,3"})
     EXPECT_EQ(used(fmt::format("{}{}{}", header, record, text), {.date = "day"}), "3") << text;
+}
+
+TEST(KnownBugOfReconcile, SomeShiftedRecordsPassForText) {
+  const std::string sound = "sim,day,plan,bytes\na,2027-03-01,Home,3\n";
+  ASSERT_EQ(used(sound, {.date = "day"}), "3");
+  for (const std::string& line : {std::string(",2027-03-01,1250"), std::string("; 2027-03-01; Home; 1250"),
+                                  "," + kIccid + ",IoT Total,1250"}) {
+    const std::string outcome = used(sound + line, {.date = "day"});
+    known_bug([&] { EXPECT_NE(outcome, "3") << line; });
+  }
 }
 
 TEST(Reconcile, ARecordWithoutItsSimIsNoTotalForItsPlansName) {

@@ -154,6 +154,16 @@ TEST_F(KnownBugOfStamps, DisksThatAreAllPutBackToAfterTheLastStampShowNoLoss) {
   known_bug([&] { EXPECT_TRUE(doubted); });
 }
 
+TEST_F(KnownBugOfStamps, ABillAdvisesFinishingACloseThatALossHasUndone) {
+  const std::vector<Row> ballot{ballot_row(kShard, kFirstKeepingBallot, CloseStage::kPrepared, {day(0)})};
+  const std::vector<Row> loss{emptied_row(kShard, kNoSite, 1)};
+  ASSERT_TRUE(write_rows(layout_, kShard, ballot, city_.ask()) &&
+              write_rows(layout_, kShard, loss, city_.ask()));
+  const auto bill = read_bill(layout_, {day(0), day(0), kCar}, {}, city_.ask(), 1);
+  ASSERT_FALSE(bill);
+  known_bug([&] { EXPECT_EQ(bill.error().message.find("finish with"), std::string::npos); });
+}
+
 TEST_F(Stamps, OneOldDiskThatReturnsBeforeAnyBillHidesNoLoss) {
   EXPECT_FALSE(doubts());
   city_.run_for(45s);
