@@ -11,8 +11,15 @@ using enum wire::Setting;
 wire::Settings without_pinned(wire::Settings settings, const Policy& own) {
   for (const wire::Setting each : own.pinned) settings.erase(each);
   if (!own.repair) settings.erase(kRepair);
-  if (settings.contains(kBitrateMbps) && settings.at(kBitrateMbps) < wire::kFleetMbpsMin)
-    settings.erase(kBitrateMbps);
+  // No rate is taken at which the highest cap that the car may use could not pay for questions.
+  const double percent =
+      std::max(100 * own.budget_share, settings.contains(kBudgetPercent) ? settings.at(kBudgetPercent) : 0);
+  const auto pays = [&](double mbps) {
+    constexpr double kRounding = 0.001;
+    return mbps >= wire::kFleetMbpsMin &&
+           (mbps + kRounding) * percent >= wire::kAskingMbps * 100 * Policy().budget_share;
+  };
+  if (settings.contains(kBitrateMbps) && !pays(settings.at(kBitrateMbps))) settings.erase(kBitrateMbps);
   return settings;
 }
 

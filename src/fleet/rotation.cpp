@@ -22,6 +22,22 @@ Result<> check_all_renewed(const FleetFolder& folder) {
       name_members(left), wire::kCredentialListName);
 }
 
+// A folder from a backup learns the relays' later keys from `apply --overwrite`, but not their credentials.
+Result<> check_relays_listed(FleetFolder& folder) {
+  for (const auto* sites : {&folder.city().sites, &folder.city().retired}) {
+    for (const wire::Site& site : *sites) {
+      const wire::Listed* listed = folder.credentials().find(Role::kRelay, raw(site.id));
+      if (listed != nullptr && listed->credential.serial < site.key_serial &&
+          !folder.fleet().trust().revoked(Role::kRelay, raw(site.id), site.key_serial))
+        return fail(
+            "this would shut out relay {0}, whose present keys {1} lacks. Copy relay-{0}.key from that relay "
+            "into this folder, and run `sidelink renew relay-{0}.key` and `sidelink apply`",
+            raw(site.id), wire::kCredentialListName);
+    }
+  }
+  return {};
+}
+
 struct Rotation {
   wire::Site* site;
   std::optional<wire::Identity> identity;  // none if the site's keys are void
@@ -100,6 +116,7 @@ Result<NextStep> rotate_fleet(FleetFolder& folder, bool finish) {
   if (finish) {
     if (folder.fleet().trust().keys().size() == 1) return fail("no rotation of the fleet key is under way");
     if (const Result<> safe = check_all_renewed(folder); !safe) return fail(safe.error());
+    if (const Result<> safe = check_relays_listed(folder); !safe) return fail(safe.error());
     folder.fleet().retire_old_keys();
     folder.credentials().note_old_keys_retired();
     return folder.save().map([] {

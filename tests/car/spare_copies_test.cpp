@@ -2,6 +2,7 @@
 #include "car/usage/spare_copies.h"
 
 #include "car/usage/usage_log.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -261,9 +262,24 @@ TEST_F(Spares, AViewerOfASenderWithoutRepairsPilesUpNoEntriesAndStopsAtOnce) {
   ASSERT_GT(trip->sent[Kind::kAttach], 20);
   std::map<SiteId, size_t> held;
   for (const LedgerEntry& entry : trip->car(kNear).held_entries()) EXPECT_LE(++held[entry.key.site], 5);
+  EXPECT_LE(trip->car(kNear).held_entries().size(), 10);
   EXPECT_EQ(trip->sent[Kind::kDeposit], 0);
   trip->car(kNear).unwatch(kSender, trip->now());
   EXPECT_TRUE(trip->car(kNear).closed());
+}
+
+using KnownBugOfSpares = Spares;
+
+// It asks every relay in reach in turn, and holds entries for each.
+TEST_F(KnownBugOfSpares, AViewerOfASenderWithoutRepairsHoldsNoMoreAmongManyRelays) {
+  Plan crowded = plan();
+  crowded.relays = 12;
+  crowded.all_neighbours = true;
+  trip.emplace(crowded);
+  trip->start_car(trip->car_identities.at(kSender), car::Policy{.repair = false});
+  trip->run(120s);
+  ASSERT_GT(trip->sent[Kind::kAttach], 20);
+  known_bug([&] { EXPECT_LE(trip->car(kNear).held_entries().size(), 10); });
 }
 
 TEST_F(Spares, ACarThatNeverHasRepairsReportsALongBacklog) {

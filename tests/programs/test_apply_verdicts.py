@@ -1,11 +1,13 @@
 """What `sidelink apply` delivers when it refuses a folder, and over which relays it counts its success."""
 
 import json
+import shutil
 import subprocess
 
 from applied_fleet import AppliedFleet
 from fleet import SIDELINK, until
 from homes import CITY
+from known_bug import known_bug
 
 
 class Verdicts(AppliedFleet):
@@ -20,6 +22,15 @@ class Verdicts(AppliedFleet):
         self.sidelink("revoke", "operator", "2")
         self.sidelink("apply", expect=2)
         self.assertEqual(self.relays_that_serve_the_thief(), 0)
+
+    def test_known_bug_a_revocation_after_a_rotation_passes_a_mistyped_file(self) -> None:
+        (self.folder / "settings.toml").write_text("resend = 3\n")
+        self.sidelink("rotate", "fleet")
+        self.sidelink("revoke", "operator", "2")
+        said = self.sidelink("apply", expect=2)
+        with known_bug():
+            self.assertIn("3 of 3 relays have this folder's revocations", said)
+            self.assertEqual(self.relays_that_serve_the_thief(), 0)
 
     def test_the_key_that_lasts_longest_is_replaced(self) -> None:
         self.sidelink("revoke", "operator", "2")
@@ -54,6 +65,13 @@ class Verdicts(AppliedFleet):
         self.rotate_relays()
         self.folder = self.backup
         self.assertIn("3 of 3", self.sidelink("apply", "--overwrite"))
+        self.sidelink("rotate", "fleet")
+        self.sidelink("renew", "--days", "400")
+        for site, relay in enumerate(self.relays):
+            self.assertIn(f"shut out relay {site}", self.sidelink("rotate", "fleet", "--finish", expect=2))
+            shutil.copy(self.home(relay) / f"{relay.name}.key", self.folder)
+            self.sidelink("renew", f"{relay.name}.key")
+        self.sidelink("rotate", "fleet", "--finish")
 
     def test_a_revoked_relay_is_told_and_named_and_no_relay_is_no_success(self) -> None:
         until("it is ready", self.relays[0].ready)
@@ -75,6 +93,8 @@ class Verdicts(AppliedFleet):
             member.start()
             until("it has made a note", lambda: any(self.home(member).rglob("city-must-be-signed")))
             member.stop()
-            newer = city.read_text().replace("\nversion = ", "\nversion = 9")
-            city.write_text(newer.replace("# signature:", "# once"))
+            city.write_text(city.read_text().replace("# signature:", "# once"))
+            if role == "car":  # at the same version, a relay goes by the signed copy that `apply` gave it
+                self.assertIn("not signed", self.sidelink(role, str(member.config), expect=2))
+            city.write_text(city.read_text().replace("\nversion = ", "\nversion = 9"))
             self.assertIn("not signed", self.sidelink(role, str(member.config), expect=2))
