@@ -20,7 +20,7 @@ omits stamps, and everything was billed for a minute. Each figure after the chan
 - `Egress` has one `LinkQueue` for each link, and one count for each neighbour that is being asked for. All counted sockets of a network namespace share them.
 - A stamp settles its datagram at once.
 - A missing stamp is a drop if the kernel has counted one since the send, on that link or any below it, which no refused send and no other missing stamp accounts for.
-  Root queues, egress filters and drivers all count. The kind of a queue decides only whether it is paced.
+  Root queues, egress filters and drivers all count. But until a link has stamped something, a queue of its own that only refuses explains nothing ([tinder-1](bugs/tinder-1-upload-hid-a-driver.md)).
 - A driver is taken to omit stamps only when the kernel has counted no drop at all. It is believed again after 60 s without such proof, if it has stamped something since.
 - The kernel gives no count of a neighbour's drops. So a datagram that waited for one is dropped if it lacks its stamp, on a link that has been seen to stamp.
 - While a driver omits stamps, workers send by turns, so that the kernel tells each of a refusal. A queue on a lower link is then left one datagram at a time.
@@ -38,5 +38,5 @@ Where the evidence fits both, the datagram is left out. The other end counts it 
 
 ## What stays
 
-With a driver that omits stamps, a datagram that another program pushes out of a shared queue is still billed. Before such a driver has been found out, a datagram is left out if the
-queue dropped another program's meanwhile. No real modem, bond or `fq_codel` was tried, and a relay's capacity was not measured again.
+With a driver that omits stamps, a datagram that another program pushes out of a shared queue is still billed. Before such a driver has been found out, a datagram is left out if a
+lower link's queue, or one that drops silently, dropped another program's meanwhile. No real modem, bond or `fq_codel` was tried, and a relay's capacity was not measured again.

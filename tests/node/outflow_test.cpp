@@ -559,6 +559,21 @@ TEST_P(Ipv4Outflows, CountTheFragmentsThatAQueueTookBeforeItRefusedOne) {
   }
 }
 
+// The upload's first datagram makes ours wait, and its second is refused meanwhile.
+TEST_P(Ipv4Outflows, CountWhatADriverWithoutStampsSendsWhileItsQueueRefusesAnUpload) {
+  shell(
+      "ip link add mute up arp off type bridge mcast_snooping 0 && ip route add 10.9.0.1 dev mute &&"
+      "tc qdisc add dev mute root tbf rate 8kbit burst 1000 limit 4000");
+  socket_ = UdpSocket::open({.billed = true, .counted = true}).value();
+  const auto upload = UdpSocket::open({.billed = true}).value();
+  upload->send(to_, Bytes(900));
+  upload->flush();
+  send(400);
+  upload->send(to_, Bytes(1200));
+  upload->flush();
+  EXPECT_THAT(settled(), ElementsAre(1, 2));
+}
+
 TEST_P(Ipv4Outflows, LimitWhatIsPushedOutOfAQueueIsBilledIfTheDriverOmitsStamps) {
   omit_a_stamp();
   push_one_out();

@@ -14,11 +14,24 @@ namespace {
 
 constexpr Duration kOmissionKeptFor = 60s;
 constexpr Duration kOmissionProvedEvery = 1s;
-// These drop a datagram only as it comes, so nothing is gained by pacing them. No fate depends on this list.
+// These drop a datagram only as it comes, so nothing is gained by pacing them.
 constexpr std::array kUnpacedKinds{"noqueue", "pfifo", "bfifo", "pfifo_fast", "fq",   "mq",
                                    "mqprio",  "prio",  "tbf",   "htb",        "netem"};
 // These never cut up a run of datagrams that was sent as one.
 constexpr std::array kWholeKinds{"noqueue", "pfifo", "pfifo_fast", "fq", "fq_codel", "mq", "mqprio", "prio"};
+
+// Whether every queue is the link's own, and fails the send of whatever it drops.
+bool only_refuses(const Descriptor& socket, unsigned interface, const std::set<unsigned>& below) {
+  bool refuses = true;
+  netlink::dump(socket, RTM_GETQDISC, [&](ByteView message) {
+    const netlink::Message<tcmsg> queue(message);
+    const std::string kind = netlink::text_in(queue[TCA_KIND]);
+    const unsigned link = queue.head.tcm_ifindex;
+    if (!below.contains(link) || queue.head.tcm_parent == TC_H_INGRESS || kind == "noqueue") return;
+    refuses &= link == interface && kind != "netem" && std::ranges::count(kUnpacedKinds, kind) > 0;
+  });
+  return refuses;
+}
 
 }  // namespace
 
@@ -96,6 +109,9 @@ bool LinkQueue::explains_missing_stamp(Instant sent, Instant now) {
   if (dropped_by_ < sent || unclaimed_drops_ == 0) read_drivers_drops();
   if (dropped_by_ < sent) omitted_at_ = now;
   if (!stamps_all(now) || unclaimed_drops_ == 0) return false;
+  // Such a queue's drops are another program's, and say nothing for a driver that has never stamped.
+  if (!has_stamped() && drops_[{interface_, TC_H_ROOT}] > 0 && only_refuses(netlink_, interface_, below_))
+    return false;
   --unclaimed_drops_;
   return true;
 }
