@@ -20,7 +20,7 @@ TEST(FindingHomes, ThreeAreFoundAmongHundredsOfSitesThatHaveYetToStart) {
 
 TEST(FindingHomes, ThoseThatHaveYetToHearOfTheirEpochAreAskedAgainAsALastResort) {
   const Layout layout(first_sites(3));
-  const Epoch old = layout.epoch(0);
+  const Epoch& old = layout.epoch(0);
   const Epoch next{old.ledger, old.number + 1, 2, old.homes};
   const AskSite ask = [&](SiteId home, const Question& question) {
     const Epoch& known = home == site(0) || question.last_resort ? next : old;
