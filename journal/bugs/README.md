@@ -654,3 +654,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [One quicker car made an empty cell seem crowded](workers-3-quick-car-made-a-crowd.md)
 - [A cell's name was ignored if its message was overtaken](workers-7-overtaken-cell-name.md)
 - [Cars that came back from a silence passed `cars_max`](workers-9-returning-cars-passed-the-limit.md)
+- [A later record of a loss ended a machine's doubt](larch-1-later-record-ended-a-doubt.md)
+- [A rotation from a backup voided every relay](sable-2-rotation-from-a-backup-voided-the-relays.md)
+- [A fleet's rate under a car's own cap stranded the cars](sable-3-rate-under-a-cars-own-cap.md)
+- [A new fleet did not acknowledge cars with a newer city file](sable-5-new-fleet-suspects-itself.md)
+- [Beside an upload, a modem without stamps was billed short](tinder-1-upload-hid-a-driver.md)

@@ -1,5 +1,5 @@
-// Tells a data folder from a copy of it. A small file names its own birth, which no copy of the file shares.
-// A snapshot of the whole filesystem does share it, so the mark can only ever raise a suspicion.
+// Tells a data folder from a copy of it. A small file names the time at which another last changed, which no
+// copy shares. A snapshot of the whole filesystem does share it, so the mark can only ever raise a suspicion.
 #pragma once
 
 #include <filesystem>
