@@ -51,8 +51,10 @@ void LinkQueue::read_drivers_drops() {
 LinkQueue::Reading LinkQueue::read() {
   const std::scoped_lock lock(mutex_);
   if (!netlink_) netlink_ = netlink::open();
-  if (below_.empty()) below_ = Links::read_layout(netlink_).value_or(Links()).below(interface_);
-  if (!was_read_) read_drivers_drops();
+  if (below_.empty()) {
+    below_ = Links::read_layout(netlink_).value_or(Links()).below(interface_);
+    read_drivers_drops();  // or what the change itself dropped would be dated after the next send
+  }
   const size_t refusals = refusals_.exchange(0);
   Reading all;
   netlink::dump(netlink_, RTM_GETQDISC, [&](ByteView message) {
