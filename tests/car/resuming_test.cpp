@@ -3,6 +3,7 @@
 
 #include "car/path/echoes.h"
 #include "car/recovery.h"
+#include "support/known_bug.h"
 
 namespace sidelink::test {
 namespace {
@@ -149,6 +150,62 @@ TEST_F(Resuming, RepairsOfSeveralPacketsFollowAQueueOnTheDownlink) {
       EXPECT_LE(ms_to_repair(), 1900) << packets << " packets, " << to_ms(spell) << " ms";
     }
   }
+}
+
+using KnownBugOfSoundings = Resuming;
+
+TEST_F(KnownBugOfSoundings, ThoseForOneTroubledViewerTakeTheOthersRepairs) {
+  begin_with_three_viewers_and_nine_relays();
+  size_t chances = 0;
+  trip->hears = [&](CarId listener, const Datagram& datagram) {
+    const auto packet = packet_in(datagram);
+    if (!packet || packet->index != 0) return true;
+    if (listener != kNear || packet->frame % 24 != 0) return listener != kFar || packet->frame % 47 != 0;
+    if (datagram.kind() == Kind::kVideo) ++chances;
+    return false;
+  };
+  ASSERT_EQ(trip->run_counting_missed(6s), 0);
+  trip->drops = [](const Datagram& datagram) { return goes_down(datagram, kFar) && is_large(datagram); };
+  ASSERT_GT(trip->run_counting_missed(8s, {kFar}), 0);
+  chances = 0;
+  const size_t missed = trip->run_counting_missed(25s, {kNear});
+  ASSERT_GE(chances, 30);
+  known_bug([&] { EXPECT_LE(missed, chances * 2 / 5); });
+}
+
+TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals) {
+  const std::vector viewers{kNear, kFar, CarId{4}};
+  Plan plan = thin_plan(1, 0.9);
+  plan.relays = 5;
+  begin(plan);
+  trip->add_car(viewers.back(), kSender, SiteId{0});
+  trip->hand_off(kFar, SiteId{0});
+  trip->extra_delay = [](const Datagram& datagram) {
+    return is_cellular(datagram) ? 5ms - kCellularDelay : 0us;
+  };
+  trip->run(4s);
+  trip->hears = [](CarId, const Datagram& datagram) {
+    const auto packet = packet_in(datagram);
+    return !packet || packet->frame % 7 != 0 || packet->index != 1;
+  };
+  const auto viewers_repaired_in = [&](Duration span) {
+    const auto repaired = [&](CarId id) { return trip->car(id).counters()[car::Counter::kFramesRepaired]; };
+    std::map<CarId, uint64_t> before;
+    for (const CarId id : viewers) before[id] = repaired(id);
+    trip->run(span);
+    return std::ranges::count_if(viewers, [&](CarId id) { return repaired(id) > before[id]; });
+  };
+  ASSERT_EQ(viewers_repaired_in(5s), 3);
+  const auto struck = [](const Datagram& datagram) {
+    return datagram.path == Datagram::Path::kToCar && is_large(datagram);
+  };
+  trip->drops = struck;
+  trip->run(100ms);
+  ASSERT_EQ(viewers_repaired_in(14s), 0);
+  trip->drops = [=](const Datagram& datagram) { return struck(datagram) && !touches(datagram, SiteId{3}); };
+  const auto soon = viewers_repaired_in(3s);
+  ASSERT_EQ(viewers_repaired_in(30s), 3);
+  known_bug([&] { EXPECT_EQ(soon, 3); });
 }
 
 }  // namespace
