@@ -28,6 +28,28 @@ TEST(KnownBugOfMoves, ANewcomerWhoseDiskHangsKeepsNoShardSealed) {
   known_bug([&] { EXPECT_TRUE(count_entries(city, first_sites(5))); });
 }
 
+// After a power cut it takes the move that it missed for a revived epoch, and the homes await its rows.
+TEST(KnownBugOfMoves, ARelayThatReturnsWithAHungDiskStopsNoBill) {
+  ModelCity city(6, 1);
+  const auto billed = [&] { return count_entries(city, first_sites(6)).value_or(0); };
+  begin(city, 5s);
+  for (const SiteId id : first_sites(6)) city.stop(id);
+  for (const SiteId id : first_sites(6)) ASSERT_TRUE(city.start(id));
+  ASSERT_TRUE(settles(city));
+  city.run_for(2s);
+  city.stop(site(5));
+  ASSERT_TRUE(city.run_until([&] { return shards_at(city, site(5)) == 0; }, 60s));
+  city.run_for(5s);
+  cut_off(city, site(5), true);
+  ASSERT_TRUE(city.start(site(5)));
+  city.run_for(2s);
+  ASSERT_EQ(billed(), 1000);
+  city.nodes[site(5)].store->set_sync_extra(1h);
+  cut_off(city, site(5), false);
+  city.run_for(30s);
+  known_bug([&] { EXPECT_EQ(billed(), 1000); });
+}
+
 TEST(KnownBugOfMoves, HealingPassesOverAStandInWhoseDiskIsFull) {
   ModelCity city(7, 1);
   begin(city, 5s);
