@@ -1,6 +1,9 @@
 // What is in force when a folder, a list or a car's knowledge is behind.
+#include <set>
+
 #include "fleet/survey.h"
 #include "keys/key_commands.h"
+#include "node/car/links/site_choice.h"
 #include "support/known_bug.h"
 #include "wire/renewal.h"
 
@@ -89,6 +92,20 @@ TEST_F(KnownBugOfKeys, ASiteIsRetiredBesideOneThatOnlyKeepsTheLedger) {
   const std::string refusal = error_of("site retire 1 --fleet town");
   EXPECT_TRUE(load_city(folder / "town/city.toml"));
   known_bug([&] { EXPECT_EQ(refusal, ""); });
+}
+
+TEST_F(KnownBugOfKeys, TheCarsOfARetiredSiteStayTogetherOnceItIsRevoked) {
+  const auto sites_of_the_convoy = [&] {
+    const City town = load_city(folder / "town/city.toml").value();
+    std::set<SiteId> sites;
+    for (uint32_t car = 1; car < 9; ++car) sites.insert(node::SiteChoice(CarId{car}, SiteId{0}).site(town));
+    return sites.size();
+  };
+  for (const char* step : {"init town --sites 17 --cars 0", "site retire 0 16 --fleet town"})
+    ASSERT_EQ(error_of(step), "");
+  ASSERT_EQ(sites_of_the_convoy(), 1);
+  ASSERT_EQ(error_of("revoke relay 0 16 --fleet town"), "");
+  known_bug([&] { EXPECT_EQ(sites_of_the_convoy(), 1); });
 }
 
 TEST_F(KnownBugOfKeys, ACarLearnsTheNewKeysOfRelaysAcrossTown) {
