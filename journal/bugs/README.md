@@ -659,3 +659,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A fleet's rate under a car's own cap stranded the cars](sable-3-rate-under-a-cars-own-cap.md)
 - [A new fleet did not acknowledge cars with a newer city file](sable-5-new-fleet-suspects-itself.md)
 - [Beside an upload, a modem without stamps was billed short](tinder-1-upload-hid-a-driver.md)
+- [A driver's earlier drop explained a later datagram's missing stamp](queue-1-drop-dated-late.md)

@@ -1,0 +1,17 @@
+# Review of the tests and rules that changed after 0.6.0
+
+Models that had not written the changes read each changed test. Nothing was mutated. They found the rest as strict as before, or stricter.
+
+| test or rule | what they found | what was done |
+| --- | --- | --- |
+| `programs.rolling_upgrade` | It is as strict for a fault that repeats, and weaker for one that does not. | [It stays](bugs/H3-upgrade-test-failed-by-chance.md). |
+| `Spares.AViewerOfASenderWithoutRepairsPilesUpNoEntriesAndStopsAtOnce` | Five held entries in all had become five for each site. | The total is now 10, for the two relays that a car asks. **That is still looser than 0.6.0's**, and is a known issue. |
+| The checker's `ledger.video_figures` | Its new allowance for pictures that a stalled camera dropped counted a pause twice. | A pause counts once. **The allowance itself is new**, and its reason was found sound. |
+| `KnownBug.ShortReportsToManyRelaysKeepLeavingOutTheLastLeg` | Its one seed no longer shows the bug, so it tries 20. Any short bill satisfies it. | Nothing. |
+| `WorkerThreads.LetInACrowdOfStrangersAndSaveItsReportsAndThenDrain` | It passed even if the relay never drained. | It has a bound on the time. |
+| `KnownBugOfBriefCuts` | It had dropped the demand that the ledger settles. | That is back. |
+| The unsigned city in `test_apply_verdicts` | It no longer tried a file of the same version. | That is back for cars. |
+| `test_pipelines`, which is new | It allows 100 and 400 ms for promises of 50 and 200. | Nothing yet. |
+
+Three cases from outside needed changed copies. ledger-5 names a `ledger.db-shm` that no longer exists, and heron-1's viewer must now read a frame's warning. Both copies were found as strict.
+That of prism-4 follows the manual's new pipeline, and so proves only that the manual is mended.
