@@ -24,6 +24,7 @@ add_executable(seed_backup seed_backup.cpp)
 target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
 
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
+list(FILTER scripts EXCLUDE REGEX "/test_witness\\.py$")
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)
   set(cores 4)
@@ -32,6 +33,11 @@ foreach(script ${scripts})
   endif()
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
+
+# Under the sanitizers, its cases take too long for one test.
+sidelink_python_test(programs.test_witness_1 4 ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_a_*" test_witness)
+sidelink_python_test(programs.test_witness_2 4 ${CMAKE_CURRENT_SOURCE_DIR}
+  -k "*.test_a[!_]*" -k "*.test_[!a]*" test_witness)
 
 sidelink_python_test(programs.on_two_cores 2 ${CMAKE_CURRENT_SOURCE_DIR} test_rotation)
 
