@@ -8,4 +8,4 @@
 
 **Fix.** The command now makes coarse noise.
 
-**Test.** The finder's case, which runs the manual's own words, holds on idle cores. On busy ones the encoder fell behind, and its video was rightly withheld. The project has no test of it.
+**Test.** The finder's case, which runs the manual's own words, holds on idle cores. On busy ones the encoder fell behind, and its video was rightly withheld. `test_the_manuals_cameras_give_live_video_that_is_passed_through` runs both commands with smaller pictures.

@@ -40,6 +40,21 @@ std::vector<double> ages(int frames, const Milliseconds& arrival, const Millisec
   return all;
 }
 
+// The doubt of each of 600 frames, with a report as each 150th arrives.
+std::vector<std::string> doubts(const Milliseconds& arrival, const Milliseconds& reported,
+                                const Milliseconds& wall = nullptr) {
+  CaptureClock clock;
+  std::vector<std::string> all;
+  for (int n = 0; n < 600; ++n) {
+    const Instant arrived{from_ms(arrival(n))};
+    clock.time_of(ticks(nominal(n)), arrived);
+    all.emplace_back(clock.doubt());
+    const auto date = static_cast<uint64_t>(std::ldexp(3.9e9 + (wall ? wall : arrival)(n) / 1e3, 32));
+    if (n % 150 == 10) clock.on_report({0, date, ticks(reported(n)), arrived});
+  }
+  return all;
+}
+
 double least_from(const std::vector<double>& all, int first) {
   return *std::min_element(all.begin() + first, all.end());
 }
@@ -75,15 +90,25 @@ TEST(KnownBugOfCameraClocks, VideoReturnsAfterTheWallClockStepsBack) {
 }
 
 // They say that frames arrive 200 ms before their capture, as those of ffmpeg can.
-TEST(KnownBugOfCameraClocks, ImpossibleReportsVouchForNoFrame) {
-  CaptureClock clock;
-  for (int n = 0; n < 300; ++n) {
-    const Instant arrived{from_ms(nominal(n))};
-    clock.time_of(ticks(nominal(n)), arrived);
-    const auto wall = static_cast<uint64_t>(std::ldexp(3.9e9 + nominal(n) / 1e3, 32));
-    if (n % 150 == 10) clock.on_report({0, wall, ticks(nominal(n) - 205), arrived});
+TEST(CaptureClock, ImpossibleReportsVouchForNoFrame) {
+  for (const double understated : {5, 45, 60, 205, 3005}) {
+    const std::vector<std::string> all = doubts(nominal, [&](int n) { return nominal(n) - understated; });
+    for (int n = 11; n < 600; ++n)
+      ASSERT_EQ(all[n].find("arrive before their capture") != std::string::npos, understated > 50)
+          << understated << " " << n;
   }
-  known_bug([&] { EXPECT_NE(clock.doubt(), ""); });
+}
+
+// It counts from its first frame, which had waited while it probed its input.
+TEST(CaptureClock, AReportThatABacklogMadePossibleIsImpossibleOnceThatHasDrained) {
+  const auto arrival = [](int n) { return std::max(nominal(n), 500 + 2.0 * n); };
+  const std::vector<std::string> all = doubts(arrival, [&](int n) { return arrival(n) - 495; });
+  EXPECT_EQ(std::ranges::count(all, ""), 0);
+}
+
+TEST(CaptureClock, OneReportThatIsHeldUpCostsNoFrame) {
+  const auto sent = [](int n) { return nominal(n) + 2 - (n == 310 ? 150 : 0); };
+  EXPECT_EQ(std::ranges::count(doubts(nominal, sent, sent), ""), 600 - 11);
 }
 
 TEST(CaptureClock, ABacklogIsStale) {

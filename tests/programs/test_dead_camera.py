@@ -130,6 +130,8 @@ class DeadCamera(FleetTest):
         port = free_port()
         camera = subprocess.Popen(
             "ffmpeg -v error -re -f lavfi -i life=s=64x36:r=30:seed=1:rule=B2/S,scale=256:144,format=yuv420p"
+            " -vf settb=AVTB,setpts=RTCTIME -fps_mode passthrough -enc_time_base 1/90000"
+            " -start_time_realtime 1"
             f" -c:v libx264 -preset ultrafast -tune zerolatency -b:v 500k -g 10 -f rtp"
             f" rtp://127.0.0.1:{port}?rtcpport={port}".split(),
             stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)

@@ -17,6 +17,7 @@ ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\na
 # Its grey scene never repeats. A test pattern does, and is rightly taken for a loop.
 CAMERA = (
     "ffmpeg -nostdin -v error -re -f lavfi -i life=s=64x36:r=30:seed=1:rule=B2/S,scale=320:180,format=yuv420p"
+    " -vf settb=AVTB,setpts=RTCTIME -fps_mode passthrough -enc_time_base 1/90000 -start_time_realtime 1"
     " -c:v libx264 -b:v 1M -g 10 -preset ultrafast -tune zerolatency -x264-params repeat-headers=1"
     " -f rtp rtp://127.0.0.1:{port}"
 )

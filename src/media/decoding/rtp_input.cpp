@@ -31,6 +31,11 @@ SourceInfo RtpInput::info() const {
           .fixed_bytes_per_s = settings_.nominal_bytes_per_s};
 }
 
+void RtpInput::resume(const CaptureClock& clock) {
+  resumed_ = clock.rtp() == clock_.rtp();
+  if (resumed_) clock_ = clock;
+}
+
 void RtpInput::on_datagram(ByteView datagram, Instant arrived) {
   now_ = arrived;
   sequence_.on_datagram(datagram, arrived);
@@ -59,7 +64,7 @@ std::optional<Bytes> RtpInput::take_key_request(bool receivers_want_key, Instant
 
 void RtpInput::on_new_source(bool after_video, Instant now) {
   key_request_at_ = now + kKeyRequestGap / 2;  // a camera that has just started is sending one
-  after_video ? clock_.note_break() : clock_.forget();
+  std::exchange(resumed_, false) || after_video ? clock_.note_break() : clock_.forget();
   withhold();
   depacketiser_.reset();
   sets_.note_loss();

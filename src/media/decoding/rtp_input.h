@@ -41,6 +41,10 @@ class RtpInput : RtpSequence::Reader {
   explicit RtpInput(const RtpInputSettings& settings);
   SourceInfo info() const;
 
+  // What an earlier input had learnt of the camera's clock, so that a lag is not forgotten.
+  void resume(const CaptureClock& clock);
+  const CaptureClock& clock() const { return clock_; }
+
   void on_datagram(ByteView datagram, Instant arrived);
   // Decodes the last slice, which takes milliseconds. Send what take_frames() gives before this as well as
   // after, so that the radio is busy meanwhile.
@@ -99,6 +103,7 @@ class RtpInput : RtpSequence::Reader {
 
   RtpInputSettings settings_;
   CaptureClock clock_;
+  bool resumed_ = false;  // until the first source is heard
   RtpSequence sequence_;
   Depacketiser depacketiser_;
   ParameterSets sets_;

@@ -53,13 +53,16 @@ bool CaptureClock::read_report() {
   const bool usable = report && std::ranges::count(timestamps_, report->timestamp) == 0;
   if (!usable) return false;
   lag_unjudged_ = reports_.empty() ? lag() : 0us;
+  vouched_before_ = vouched_;
   reports_.add(*report);
   return true;
 }
 
-// A report that was held up can make frames older, but never younger.
+// A report that was held up can make frames older, but never younger. So it may well give an impossible age.
 void CaptureClock::read_age() {
-  if (const std::optional<Duration> age = reports_.age_of(timestamps_[0], due_)) {
+  const std::optional<Duration> age = reports_.age_of(timestamps_[0], due_);
+  vouched_ = age && (reports_.is_possible(*age, due_) || (reports_.held_up() && vouched_before_));
+  if (age && vouched_) {
     delay_reported_ = reports_.held_up() ? std::max(*age, delay_reported_) : *age;
     delay_lapses_ = kNever;
     reports_in_vain_ = 0;
@@ -85,7 +88,11 @@ bool CaptureClock::in_backlog() const {
 
 std::string_view CaptureClock::doubt() const {
   if (in_backlog()) return kBacklog;
-  if (!timing_.require_reports || reports_.age_of(timestamps_[0], due_)) return "";
+  if (!timing_.require_reports || vouched_) return "";
+  if (reports_.age_of(timestamps_[0], due_))
+    return "frames are withheld because the camera's RTCP sender reports say that they arrive before their "
+           "capture, and so cannot show that they are fresh; if it is ffmpeg, give it timestamps of the wall "
+           "clock, with -copyts -start_time_realtime 1; or measure its delay and set require_reports = false";
   // ffmpeg's first report may bear its first frame's timestamp, so one says little of the rest.
   if (reports_in_vain_ > 1)
     return "frames are withheld because the camera's RTCP sender reports only repeat a frame's timestamp, or "

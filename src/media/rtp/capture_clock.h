@@ -80,6 +80,8 @@ class CaptureClock {
   SenderReports reports_{rtp_};
   std::optional<SenderReport> report_new_;  // since the last frame
   size_t reports_in_vain_ = 0;              // since one last gave an age
+  bool vouched_ = false;                    // the last frame's age is known from one, and is possible
+  bool vouched_before_ = false;             // the same, when the last report came
   Duration delay_reported_{};               // of even the quickest frame, by the last report that could tell
   Duration lag_unjudged_{};                 // that stood when the first report came
   Instant delay_lapses_ = kNever;           // if that report was of an earlier session

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRecent = 30s;
 constexpr Duration kUnrelated = 30s;  // a report so far from the frames is not of their clock
+// ffmpeg's reports count from when its encoder had started, so they understate ages by up to 40 ms.
+constexpr Duration kUnderstatedMax = 50ms;
 
 Duration wall_between(uint64_t from, uint64_t to) {
   return from_seconds(std::ldexp(static_cast<double>(static_cast<int64_t>(to - from)), -32));
@@ -31,7 +33,7 @@ void SenderReports::add(const SenderReport& report) {
   held_up_ = has_wall_clock && ours > theirs + kTransitError;
   const Duration passed = theirs > ours + kTransitError ? ours : theirs;
   const Duration stamped = clock_.between(before->timestamp, report.timestamp);
-  run_fast_ = theirs > 0us && to_ms(stamped) > to_ms(theirs) * (1 + kSteadyRateMax);
+  gain_ = theirs > 0us ? std::max(to_ms(stamped) / to_ms(theirs) - 1, 0.0) : 0;
   const Duration slip = passed - stamped;
   const double rate = to_ms(slip) / to_ms(std::max<Duration>(stamped, 1ms));
   const bool beyond_drift = rate > ClockDrift::kMax;
@@ -53,6 +55,10 @@ std::optional<Duration> SenderReports::age_of(uint32_t timestamp, Instant at) co
   if (!last_ || at - last_->arrived > kRecent) return std::nullopt;
   const Duration age = at - last_->arrived - clock_.between(last_->timestamp, timestamp) - slipped_;
   return std::chrono::abs(age) < kUnrelated ? std::optional(age) : std::nullopt;
+}
+
+bool SenderReports::is_possible(Duration age, Instant at) const {
+  return last_ && to_ms(age + kUnderstatedMax) + gain_ * std::max(to_ms(at - last_->arrived), 0.0) >= 0;
 }
 
 }  // namespace sidelink::media

@@ -34,10 +34,13 @@ class SenderReports {
   // How old a frame with that timestamp is at that instant, if a recent report says. What the timestamps
   // are known to have slipped since that report is no age.
   std::optional<Duration> age_of(uint32_t timestamp, Instant at) const;
+  // Whether that age could be true. Reports that have a frame arrive well before its capture are wrong by at
+  // least so much, and nothing says by how much more.
+  bool is_possible(Duration age, Instant at) const;
   // The last report may have been held up on its way, and frames may then be older than it says.
   bool held_up() const { return held_up_; }
   // The timestamps run well ahead of the camera's own wall clock.
-  bool run_fast() const { return run_fast_; }
+  bool run_fast() const { return gain_ > kSteadyRateMax; }
 
  private:
   RtpClock clock_;
@@ -47,8 +50,8 @@ class SenderReports {
   Duration slip_owed_{};    // to the first frame that was captured after the last report
   double rate_last_ = 0;    // of slip between the last two reports, as a share of the timestamps' advance
   double rate_steady_ = 0;  // the same, if the rate before it agreed
+  double gain_ = 0;         // of the timestamps on the camera's wall clock between them, as a share
   bool held_up_ = false;
-  bool run_fast_ = false;
 };
 
 }  // namespace sidelink::media

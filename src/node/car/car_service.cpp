@@ -428,7 +428,8 @@ Result<> CarService::set_horizon(std::optional<media::Horizon> horizon) {
 }
 
 FeedKeeper::Opened CarService::open_source(const std::stop_token& stop, bool awaited) {
-  if (config_.video.rtp) return open_rtp_input(network_.loop(), *process_, config_, camera_gate_);
+  if (config_.video.rtp)
+    return open_rtp_input(network_.loop(), *process_, config_, camera_gate_, camera_memory_);
   // A car that starts by itself may be up before its camera, and can watch others without one.
   return open_camera(network_.loop(), *process_, config_in_force(), own_,
                      {stop, awaited && !config_.video.autostart, camera_memory_});

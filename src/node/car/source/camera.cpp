@@ -46,7 +46,6 @@ class LiveStep {
            const Opening& opening)
       : feed_(feed), source_(std::move(source)), settings_(feed.settings()), stream_(std::move(stream)) {
     settings_.stop = opening.stop;
-    settings_.memory = opening.memory;
   }
 
   Result<> open() {
@@ -95,7 +94,7 @@ Result<> start_encoded(ThreadFeed& feed, EventLoop& loop, CarProcess& car, const
 
 Result<std::unique_ptr<Feed>> open_camera(EventLoop& loop, CarProcess& car, const CarConfig& config,
                                           CarId own, const Opening& opening) {
-  auto feed = std::make_unique<ThreadFeed>(loop, config);
+  auto feed = std::make_unique<ThreadFeed>(loop, config, opening.memory);
   const Result<> started = config.video.source == kGeneratedSource
                                ? start_generated(*feed, loop, car, config.video.encoder, own)
                                : start_encoded(*feed, loop, car, config.video, opening);

@@ -175,7 +175,15 @@ class PassThrough {
         stream_(loop, car, feed, input_.info()) {}
 
   // Until the codec changes, or a stop.
-  void run(const std::stop_token& stop) {
+  void run(const CameraSettings& camera) {
+    std::optional<media::CaptureClock>& clock = camera.memory->clock;
+    if (clock) input_.resume(*clock);
+    pass(camera.stop);
+    clock = input_.clock();
+  }
+
+ private:
+  void pass(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       Instant now = system_now();
       const Result<Batch> batch = port_.receive();
@@ -196,7 +204,6 @@ class PassThrough {
     }
   }
 
- private:
   media::RtpInputSettings with_judge(media::RtpInputSettings settings) {
     settings.on_picture = [this](const media::TimedPicture& decoded, size_t bytes) {
       verdicts_.push_back(
@@ -274,7 +281,7 @@ struct RtpStep {
         .floor_bytes_per_s = config.outside_floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
         .nominal_bytes_per_s = config.encoder.bitrate_mbps * 1e6 / 8,
         .ssrc = static_cast<uint32_t>(SystemEntropy().next())};
-    PassThrough(loop, car, feed, *port, settings, config.encoder.sketches_file).run(feed.settings().stop);
+    PassThrough(loop, car, feed, *port, settings, config.encoder.sketches_file).run(feed.settings());
     return {};
   }
 
@@ -309,14 +316,14 @@ Result<media::VideoDescription> read_sdp(const std::filesystem::path& path) {
 }  // namespace
 
 Result<std::unique_ptr<Feed>> open_rtp_input(EventLoop& loop, CarProcess& car, const CarConfig& config,
-                                             CameraGate& gate) {
+                                             CameraGate& gate, std::shared_ptr<CameraMemory> memory) {
   const VideoConfig& video = config.video;
   const Result<media::VideoDescription> described = read_sdp(video.sdp);
   if (!described) return fail(described.error());
   if (const Result<> fresh = media::check_sender(*described); !fresh) return fail(fresh.error());
   auto socket = UdpSocket::open({.bind = *video.rtp, .address_may_come = true});  // with the camera's link
   if (!socket) return fail("the RTP input: {}", socket.error().message);
-  auto feed = std::make_unique<ThreadFeed>(loop, config);
+  auto feed = std::make_unique<ThreadFeed>(loop, config, std::move(memory));
   feed->start(
       RtpStep{loop, car, *feed, video, *described,
               std::make_shared<RtpPort>(*feed, gate, CameraGroup(*video.rtp, video.rtp_from, video.interface),

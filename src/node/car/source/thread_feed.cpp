@@ -17,9 +17,9 @@ Result<> attempt(const ThreadFeed::Step& step) try { return step(); } catch (con
 
 }  // namespace
 
-ThreadFeed::ThreadFeed(EventLoop& loop, const CarConfig& config)
+ThreadFeed::ThreadFeed(EventLoop& loop, const CarConfig& config, std::shared_ptr<CameraMemory> memory)
     : Feed(loop, {config.video.encoder.format.fps, config.radio_mbps}),
-      settings_{config.video.encoder.format, config.video.timing, stop_.get_token()} {
+      settings_{config.video.encoder.format, config.video.timing, stop_.get_token(), std::move(memory)} {
   settings_.sensor = config.video.sensor;
   if (!settings_.timing.require_reports)
     spdlog::warn("with require_reports = false, a network camera's pictures are marked as unverified");

@@ -14,7 +14,7 @@ class ThreadFeed final : public Feed {
   // Waits for a frame and sends it. After an error it is taken again in a moment.
   using Step = std::function<Result<>()>;
 
-  ThreadFeed(EventLoop& loop, const CarConfig& config);
+  ThreadFeed(EventLoop& loop, const CarConfig& config, std::shared_ptr<CameraMemory> memory);
   ~ThreadFeed() override { stop_.request_stop(); }
 
   void start(Step step);
