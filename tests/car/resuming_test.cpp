@@ -129,6 +129,26 @@ TEST_F(Resuming, TheOthersOddRequestsDoNotSlowALongSearch) {
   }
 }
 
+// It spends half a second asking its peers, and then says that it is unfit, since datagrams have waited.
+TEST_F(Resuming, TheOnlyRelayIsUsedSoonAfterASlowStart) {
+  for (const Duration down : {0ms, 400ms, 900ms}) {
+    for (Duration phase = 0ms; phase < 1440ms; phase += 120ms) {
+      Plan plan = Trip::plan();
+      plan.relays = 3;
+      plan.all_neighbours = true;
+      begin(plan);
+      trip->run(phase);
+      for (const uint16_t site : {0, 1, 2}) trip->stop_relay(SiteId(site));
+      trip->run(down);
+      trip->start_relay(SiteId{0});
+      trip->machine(SiteId{0}).paused = true;
+      trip->run(500ms);
+      trip->machine(SiteId{0}).paused = false;
+      EXPECT_LE(to_ms(time_to_round_trip(kNear)), 1000) << to_ms(down) << " ms down, at " << to_ms(phase);
+    }
+  }
+}
+
 // Their packets have come so far apart that no repair of two or more seems worth sending.
 TEST_F(Resuming, RepairsOfSeveralPacketsFollowAQueueOnTheDownlink) {
   for (const uint16_t packets : {2, 3}) {
@@ -152,9 +172,7 @@ TEST_F(Resuming, RepairsOfSeveralPacketsFollowAQueueOnTheDownlink) {
   }
 }
 
-using KnownBugOfSoundings = Resuming;
-
-TEST_F(KnownBugOfSoundings, ThoseForOneTroubledViewerTakeTheOthersRepairs) {
+TEST_F(Resuming, SoundingsForOneTroubledViewerLeaveTheOthersRepairs) {
   begin_with_three_viewers_and_nine_relays();
   size_t chances = 0;
   trip->hears = [&](CarId listener, const Datagram& datagram) {
@@ -170,8 +188,10 @@ TEST_F(KnownBugOfSoundings, ThoseForOneTroubledViewerTakeTheOthersRepairs) {
   chances = 0;
   const size_t missed = trip->run_counting_missed(25s, {kNear});
   ASSERT_GE(chances, 30);
-  known_bug([&] { EXPECT_LE(missed, chances * 2 / 5); });
+  EXPECT_LE(missed, chances * 2 / 5);
 }
+
+using KnownBugOfSoundings = Resuming;
 
 TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals) {
   const std::vector viewers{kNear, kFar, CarId{4}};

@@ -5,11 +5,16 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fleet import SIDELINK, free_port, until
 from homes import CITY, HomesTest
+
+
+def open_udp_sockets() -> str:
+    return "".join(table.read_text() for table in Path("/proc/net").glob("udp*"))
 
 
 class MissedRevocations(HomesTest):
@@ -154,10 +159,19 @@ class MissedRevocations(HomesTest):
         for peer in self.peers:
             peer.send(signal.SIGSTOP)
         self.relay.stop(signal.SIGKILL)
-        began = time.monotonic()
-        self.relay.start()
+        # The time runs from when it has its port. A sanitized program takes up to a second just to load.
+        address = tomllib.loads((self.folder / CITY).read_text())["sites"][0]["address"]
+        bound = f":{int(address.split(':')[1]):04X} "
+        with ThreadPoolExecutor() as pool:
+            started = pool.submit(self.relay.start)
+            began = time.monotonic()
+            while not started.done() and bound not in open_udp_sockets():
+                began = time.monotonic()
+                time.sleep(0.01)
+            self.assertFalse(started.done())
+            started.result()
         until("it has one again", lambda: self.relay.metric("seats_total"))
-        self.assertLess(time.monotonic() - began, 2)
+        self.assertLess(time.monotonic() - began, 1.9)
 
     def test_limit_a_relay_that_no_peer_answers_admits_those_whose_revocation_it_missed(self) -> None:
         self.relay.stop()

@@ -39,6 +39,7 @@ class Echoes {
 
   Grade grade(SiteId site) const;
   bool fails_repairs(SiteId site) const;
+  bool was_sounded_in_vain(SiteId site) const { return record(site).padded_in_vain > 0; }
   Instant fell_at(SiteId site) const { return record(site).fell_at; }  // from good, or when it came in reach
   // When its last repair was missed, or kLongAgo if that came.
   Instant lost_repair_at(SiteId site) const { return record(site).lost_repair_at; }

@@ -137,6 +137,7 @@ class SenderPath {
     uint32_t answered_until = 0;  // of its probes' counters
     Summons summons;
     bool has_news = false;
+    Instant padded_at = kLongAgo;  // its last such sounding
     Instant reminded = kLongAgo;
     Instant nudged = kLongAgo;
     int nudges = 0;
@@ -144,6 +145,7 @@ class SenderPath {
     void note_trouble(Instant now) {
       if (std::exchange(well, false) || now - fell_at > kRoundGap) fell_at = now;
     }
+    bool asks(Instant now) const { return now - kAskingFor < news.asked_at; }  // for repairs
     bool sought() const { return news.blind || !news.offline; }
     bool missed() const { return next.site == kNoSite && sought(); }
     size_t kept() const { return std::min<size_t>(news.alternates ? 2 : 1, ranking.size()); }  // relays
@@ -181,6 +183,7 @@ class SenderPath {
   bool is_preferred(SiteId site) const;
   Instant lost_repair_at(SiteId site) const;
   bool is_way_out(const Peer& peer, SiteId site, Instant now) const;
+  int64_t kept_for_others(const Peer& peer, Instant now) const;
   bool is_pressing(const Peer& peer, Instant now) const;
   Instant tried_at(const Peer& peer, SiteId site) const;
   Instant search_due(const Peer& peer, Instant now) const;

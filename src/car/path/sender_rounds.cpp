@@ -278,8 +278,10 @@ std::optional<SenderPath::Sounding> SenderPath::sounding_owed(CarId car, Instant
     return needed || site == link_.home() ? peer.echoes.padded_due(site, needed, pressing, now) : kNever;
   };
   const auto first = std::ranges::min_element(peer.ranking, {}, due);
-  if (first == peer.ranking.end() || due(*first) > now || budget_.spare(now) < kTwoRepairsBytes / 2)
-    return {};
+  if (first == peer.ranking.end() || due(*first) > now) return {};
+  // Repeats give way to the others' repairs, but never cease.
+  const bool gives_way = peer.echoes.was_sounded_in_vain(*first) && now - kFailoverMax < peer.padded_at;
+  if (budget_.spare(now) < kTwoRepairsBytes / 2 + (gives_way ? kept_for_others(peer, now) : 0)) return {};
   return Sounding{car, *first, true};
 }
 
@@ -295,6 +297,7 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
                                                   : 0;
   if (!post_answers(sounding.site, {answer}, kept, now)) return {};
   peer.echoes.note_sent({number, sounding.site, now, sounding.padded});
+  if (sounding.padded) peer.padded_at = now;
   return number;
 }
 

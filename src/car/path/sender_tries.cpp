@@ -47,17 +47,24 @@ bool SenderPath::is_way_out(const Peer& peer, SiteId site, Instant now) const {
          std::ranges::none_of(peer.ranking, is_second);
 }
 
+// What a long search leaves in hand. Where it would take most of the income, that is more for each receiver
+// that is being repaired.
+int64_t SenderPath::kept_for_others(const Peer& peer, Instant now) const {
+  const auto buying = std::ranges::count_if(
+      values(peers_), [&](const Peer& each) { return &each != &peer && each.best > kSlow && each.asks(now); });
+  const auto sounded =
+      std::ranges::count_if(peer.ranking, [&](SiteId site) { return peer.echoes.fails_repairs(site); });
+  const int64_t sweep_bytes =
+      kSweptMax * try_bytes(context_.prices(budget_), 1) + sounded * kTwoRepairsBytes / 2;
+  const bool dear = 2 * static_cast<double>(sweep_bytes) > income_ * to_seconds(kSweepGap);
+  return dear ? 2 * buying * kTwoRepairsBytes : 0;
+}
+
 // The receiver has no relay, or asks for repairs that none brings in time, and money lies idle. No back-off
 // or ration may then keep it from a relay that has healed.
 bool SenderPath::is_pressing(const Peer& peer, Instant now) const {
-  const auto asks = [&](const Peer& each) { return now - kAskingFor < each.news.asked_at; };
-  if (peer.best > (asks(peer) ? kSlow : kNone)) return false;
-  const auto buying = std::ranges::count_if(
-      values(peers_), [&](const Peer& each) { return each.best > kSlow && asks(each); });
-  // Where the search would take most of the income, those that are being repaired keep more in hand.
-  const double sweep_bytes = kSweptMax * static_cast<double>(try_bytes(context_.prices(budget_), 1));
-  const bool dear = 2 * sweep_bytes > income_ * to_seconds(kSweepGap);
-  return budget_.spare(now) >= (1 + (dear ? 2 * buying : 0)) * kTwoRepairsBytes;
+  return peer.best <= (peer.asks(now) ? kSlow : kNone) &&
+         budget_.spare(now) >= kTwoRepairsBytes + kept_for_others(peer, now);
 }
 
 Instant SenderPath::tried_at(const Peer& peer, SiteId site) const {
@@ -82,7 +89,8 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
       (peer.best == kGood || std::ranges::any_of(peer.ranking | std::views::take(kSweptMax), untried)))
     return std::max((peer.best < kGood ? std::min(peer.fell_at, way.attached) : way.attached) + 2 * kRoundGap,
                     seat.tried + kRepeatGap);
-  if (way.fresh && way.unfit) return std::max(way.attached + kRepeatGap, seat.tried + 2 * kRoundGap);
+  if (way.fresh && way.unfit)
+    return std::max(way.attached + kRepeatGap, seat.tried + (peer.best == kNone ? 0us : 2 * kRoundGap));
   const Instant tried = is_open(site, now) ? seat.tried : way.attached;
   const Duration gap = std::max(kRepeatGap, reply_wait(way));
   const auto repeat = [&](Instant since, Duration gap_max) {
