@@ -2,7 +2,6 @@
 
 from demo_rig import DemoRig
 from fleet import free_port, until
-from known_bug import known_bug
 from selenium.webdriver.common.by import By
 
 
@@ -45,10 +44,10 @@ class DemoEnds(DemoRig):
         self.assertIn("sidelink report", self.browser.title)
         self.assertIn(f"of {summary['frames']['due']:,} frames", self.text("outcome"))
 
-    def test_known_bug_the_page_gives_the_spend_of_the_stream_that_is_nearest_its_cap(self) -> None:
+    def test_the_page_gives_the_spend_of_the_stream_that_is_nearest_its_cap(self) -> None:
         until("the spend is shown", lambda: "over cellular in the last 10 s" in self.text("spend-note"))
-        with known_bug():
-            self.assertIn("worst stream", self.text("spend-note"))
+        until("it has spent", lambda: not self.text("spend-note").startswith("0.0 "))
+        self.assertRegex(self.text("spend-note"), r": \d+\.\d% of the worst stream")
         self.press("finish")
         self.end()
 

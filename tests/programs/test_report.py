@@ -8,7 +8,6 @@ from typing import Any
 
 from browser import BrowserTest
 from fleet import SIDELINK
-from known_bug import known_bug
 from selenium.webdriver.common.by import By
 
 BRIEF = "duration_s = 4\nconvoys = [{ count = 2, sites = [0] }]\n"
@@ -140,37 +139,49 @@ class Report(BrowserTest):
             "1.0 to 2.0 s: the relay is killed, at site 0. Its disk keeps all that was synced.",
             "4.0 to 5.0 s: the relay loses power, at every site. Its disk loses all that was not synced."])
 
-    def test_known_bug_every_fault_is_listed(self) -> None:
-        self.simulate(BRIEF + 'events = [{ at_s = 1, do = "relay_clock_step", site = 0, ms = 60000 }]')
-        with known_bug():
-            self.assertNotEqual(self.text("fault-note"), "None was injected.")
+    def test_every_fault_is_listed_once_with_its_own_times(self) -> None:
+        self.simulate("""
+            duration_s = 14
+            city = { sites = 5 }
+            convoys = [{ count = 1, sites = [0] }, { count = 1, sites = [0] }]
+            events = [{ at_s = 1, do = "relay_clock_step", site = 0, ms = 60000 },
+                      { at_s = 2, do = "clock_step", convoy = 0, car = 1, ms = 500 },
+                      { at_s = 3, do = "detour", convoy = 0, car = 2, for_s = 1 },
+                      { at_s = 4, do = "replace", site = 1, for_s = 2 },
+                      { at_s = 7, do = "twin", site = 1, for_s = 3 },
+                      { at_s = 11, do = "retire", site = 4 },
+                      { at_s = 13, do = "blackout", site = 0, group = 1, for_s = 4 }]
+            """)
+        self.assertEqual(self.text("fault-list").splitlines()[:7], [
+            "At 1.0 s: the relay's clock jumps, at site 0. It moves by 60000 ms.",
+            "At 2.0 s: the car's clock jumps, in car 2.",
+            "3.0 to 4.0 s: the car strays to another site, in car 3.",
+            "4.0 to 6.0 s: a machine with an empty disk replaces the relay, at site 1.",
+            "7.0 to 10.0 s: a second machine takes turns with the relay, at site 1.",
+            "From 11.0 s on: the site is retired, at site 4.",
+            "From 13.0 s on: the direct link loses 100%, at site 0. It hits only group 1."])
 
-    def test_known_bug_no_fault_outlasts_the_run(self) -> None:
-        self.simulate(BRIEF + 'events = [{ at_s = 3, do = "blackout", site = 0, for_s = 4 }]')
-        with known_bug():
-            self.assertNotIn("to 7.0 s", self.text("fault-list"))
-
-    def test_known_bug_a_promise_names_the_waits_for_a_channel_that_it_counts(self) -> None:
+    def test_a_promise_names_the_waits_for_a_channel_that_it_counts(self) -> None:
         self.simulate(BRIEF)
-        headings = " ".join(each.text for each in self.browser.find_elements(By.CSS_SELECTOR, "#promises th"))
-        self.assertIn("If a relay fails", headings)
-        with known_bug():
-            self.assertIn("channel", headings)
+        self.assertRegex(self.text("promises"), "turn on the radio channel. If a relay fails")
 
-    def test_known_bug_the_ideal_is_no_worse_than_a_run_with_resends(self) -> None:
+    def test_the_ideal_is_no_worse_than_a_run_with_resends(self) -> None:
         self.simulate(BRIEF, "--direct-resend", "on", "--duration", "60")
         _, run, ideal, _ = self.browser.execute_script(
             "return Chart.getChart('ceiling').data.datasets[0].data")
-        with known_bug():
-            self.assertLessEqual(ideal, run)
+        self.assertLessEqual(ideal, run)
 
-    def test_known_bug_groups_have_the_frames_that_resends_saved(self) -> None:
-        self.assertGreater(self.simulate(BRIEF, "--direct-resend", "on")["frames"]["resent"], 0)
-        with known_bug():
-            self.assertRegex(self.text("groups"), "Saved by a resend")
+    def test_groups_say_whether_they_resend_and_what_that_saved(self) -> None:
+        two = "duration_s = 4\nconvoys = [{ count = 2, cellular_alone = true }, { count = 2 }]"
+        self.assertGreater(self.simulate(two, "--direct-resend", "on")["frames"]["resent"], 0)
+        self.assertIn("Saved by a resend", self.text("groups"))
+        self.assertEqual(self.text("groups").count("without resends"), 1)
+        self.assertIn("in some groups", self.text("setting"))
 
-    def test_known_bug_frames_that_never_came_have_no_figures(self) -> None:
-        frames = self.simulate(BRIEF + 'events = [{ at_s = 0, do = "blackout", site = 0 }]')["frames"]
-        self.assertEqual(frames["shown"], 0)
-        with known_bug():
-            self.assertNotRegex(self.text("tiles"), r"First frame in\n\d+ ms")
+    def test_frames_that_never_came_have_no_figures(self) -> None:
+        self.simulate(BRIEF + 'events = [{ at_s = 0, do = "blackout", site = 0 }]')
+        self.assertEqual(self.tile("First frame in"), ["none", "6 of 6 viewers never had one"])
+        self.assertEqual(self.text("age-note"), "No frame was shown.")
+        self.assertIn("had not joined", self.text("reasons"))
+        self.simulate(BRIEF + 'events = [{ at_s = 0, do = "blackout", site = 0, car = 1 }]')
+        self.assertEqual(self.tile("First frame in")[1], "or more: 2 of 6 viewers never had one")

@@ -1,7 +1,7 @@
-// How few frames a sender could have missed on this run's direct link, had it known every loss beforehand,
-// paid nothing for control, and never met a delay. It buys the cheapest frames first, which is within one
-// frame of the best choice when there is no window, and close to it when there is. References are ignored.
-// A frame that was never sent, as on a full channel, is missed by every sender.
+// How few frames a sender could have missed on this run's direct link, resends included, had it known every
+// loss beforehand, paid nothing for control, and never met a delay. It buys the cheapest frames first, which
+// is within one frame of the best choice when there is no window, and close to it when there is. References
+// are ignored. A frame that was never sent, as on a full channel, is missed by every sender.
 #include <algorithm>
 #include <bit>
 #include <set>
@@ -110,10 +110,14 @@ void measure_ceiling(const Convoy& convoy, Findings& findings) {
     for (const Viewing& viewing : stream.viewings) {
       for (const Frame& frame : viewing.frames) {
         const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
-        if (delivery.whole_first_sent <= frame.deadline()) continue;
+        if (delivery.whole_direct <= frame.deadline()) continue;
         ++missed;
-        if (delivery.reception != nullptr && losses[&frame].size() < kReceiversMax)
-          losses[&frame].push_back(delivery.missing_at(frame.deadline()));
+        if (delivery.reception == nullptr || losses[&frame].size() >= kReceiversMax) continue;
+        std::erase_if(
+            losses[&frame].emplace_back(delivery.missing_at(frame.deadline())), [&](uint16_t packet) {
+              const auto story = delivery.stories.find(packet);
+              return story != delivery.stories.end() && story->second.resend_arrival <= frame.deadline();
+            });
       }
     }
     std::vector<Purchase> purchases;

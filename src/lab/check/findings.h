@@ -52,6 +52,8 @@ struct FrameSums {
   uint64_t due = 0;
   uint64_t shown = 0;
   uint64_t rescued = 0;
+  uint64_t viewings = 0;
+  uint64_t viewings_without_a_frame = 0;
   uint64_t resent = 0;  // shown thanks to a resend on the direct link
   uint64_t due_in_burst = 0;
   uint64_t viewing_us = 0;
@@ -76,11 +78,11 @@ struct FrameSums {
   uint64_t missed_with_foresight = 0;  // this and the next are the ceiling's
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
-  SIDELINK_FIELDS(due, shown, rescued, resent, due_in_burst, viewing_us, frozen_us, blank_us, smooth_us,
-                  small, reduced, view_parts, shrunk_without_trouble, softened_s, softened_share,
-                  picture_scores, ages, stages_whole, stages_repaired, first, first_outside_bursts,
-                  causes_in_burst, causes_outside_bursts, missed_by_packets_lost, missed_with_foresight,
-                  missed_with_foresight_no_window, receivers)
+  SIDELINK_FIELDS(due, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst, viewing_us,
+                  frozen_us, blank_us, smooth_us, small, reduced, view_parts, shrunk_without_trouble,
+                  softened_s, softened_share, picture_scores, ages, stages_whole, stages_repaired, first,
+                  first_outside_bursts, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
+                  missed_with_foresight, missed_with_foresight_no_window, receivers)
 };
 
 struct CellularSums {
@@ -203,7 +205,8 @@ struct FaultSpan {
   std::string what;
   uint32_t receiver = 0;  // of each convoy there, if it hits only that one
   std::string how;        // what became of a killed relay's disk, or which way a cut ran
-  SIDELINK_FIELDS(at, until, where, what, receiver, how)
+  bool drawn = true;      // or a remark stands for it
+  SIDELINK_FIELDS(at, until, where, what, receiver, how, drawn)
 };
 
 // A way of breaking a promise.
@@ -232,9 +235,10 @@ struct Findings {
   Peak harness_lag_ms_p99;
   SumsBySecond timeline;
   std::vector<FaultSpan> faults;
+  std::vector<FaultSpan> remarks;  // which only the report draws
   std::vector<LateJoin> late_joins;
   SIDELINK_FIELDS(convoys, violations, exemptions, groups, ledger, failover, late_sent_by_freeze, relays,
-                  harness_lag_ms_p99, timeline, faults, late_joins)
+                  harness_lag_ms_p99, timeline, faults, remarks, late_joins)
 
   void violate(const Rule& rule, Instant at, std::string detail);
   void set_aside(const Rule& rule, Instant at, std::string detail);  // a case that the promise exempts

@@ -59,6 +59,8 @@ void measure_waits(const Viewing& viewing, FrameSums& figures) {
   // A receiver that never got a frame waited at least as long as it watched.
   const Duration wait = (viewing.first_shown == kNever ? viewing.until : viewing.first_shown) - viewing.from;
   figures.first.add(wait);
+  ++figures.viewings;
+  figures.viewings_without_a_frame += viewing.first_shown == kNever ? 1 : 0;
   if (!burst_before_first) figures.first_outside_bursts.add(wait);
 }
 

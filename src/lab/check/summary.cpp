@@ -83,6 +83,8 @@ Json describe(const FrameSums& frames) {
           {"stages_ms",
            {{"whole", describe(frames.stages_whole, kWholeStages)},
             {"repaired", describe(frames.stages_repaired, kRepairedStages)}}},
+          {"viewings", frames.viewings},
+          {"viewings_without_a_frame", frames.viewings_without_a_frame},
           {"first_ms_p50", frames.first.quantile_ms(0.5)},
           {"first_ms_p99", frames.first.quantile_ms(0.99)},
           {"first_ms_p99_outside_bursts", frames.first_outside_bursts.quantile_ms(0.99)},
@@ -285,7 +287,10 @@ Json chart(const Findings& findings) {
     for (const auto& [age, count] : group.frames.ages.counts)
       ages[std::min<size_t>((age - 1us) / 1ms, ages.size() - 1)] += count;
   Json faults = Json::array();
-  for (const FaultSpan& fault : findings.faults)
+  std::vector<FaultSpan> drawn = findings.remarks;
+  std::ranges::copy_if(findings.faults, std::back_inserter(drawn), &FaultSpan::drawn);
+  sort_distinct(drawn);
+  for (const FaultSpan& fault : drawn)
     faults.push_back({{"at_s", seconds_at(fault.at)},
                       {"until_s", fault.until == kNever ? Json() : Json(seconds_at(fault.until))},
                       {"where", fault.where},

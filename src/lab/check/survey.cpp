@@ -53,6 +53,11 @@ FaultSpan describe(const SiteFault& fault, const RunRecords& records, size_t sit
                  name_of(fault.trouble),
                  receiver_hit_by(fault, records),
                  details_of(fault, sites)};
+  span.drawn = fault.process == RelayProcess::kEither;
+  for (const Remark& remark : records.all<Remark>())
+    if (remark.what.empty() && remark.at == span.at && remark.until == span.until &&
+        remark.where == span.where)
+      span.how = remark.how;
   const auto is_this = [&](const PowerCut& cut) { return cut.at == fault.at && cut.site == fault.site; };
   if (fault.trouble == SiteTrouble::kBlackout) {
     span.what = fmt::format("direct link loses {}%", fault.loss_percent);
@@ -101,6 +106,9 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
   for (const HarnessLag& lag : records.all<HarnessLag>()) findings.harness_lag_ms_p99.raise(to_ms(lag.p99));
   for (const SiteFault& fault : faults.injected())
     findings.faults.push_back(describe(fault, records, faults.site_count()));
+  for (const Remark& remark : records.all<Remark>())
+    if (!remark.what.empty())
+      findings.remarks.push_back({remark.at, remark.until, remark.where, remark.what, 0, remark.how});
   return findings;
 }
 

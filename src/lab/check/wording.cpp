@@ -17,7 +17,6 @@ const char* reason_for(const std::string& cause) {
   constexpr const char* kRepairLost = "the repair was lost on the cellular network";
   constexpr const char* kRepairLate = "the repair was delayed, and came too late";
   constexpr const char* kTooClose = "the frame was complete only at its deadline";
-  constexpr const char* kNotWatching = "the viewer was just starting or stopping";
   static const std::map<std::string, const char*> kReasons{
       {"refused_cost", "a repair would have cost too much"},
       {"refused_late", "a repair would have come too late"},
@@ -41,8 +40,8 @@ const char* reason_for(const std::string& cause) {
       {"whole_but_not_shown", kTooClose},
       {"repaired_but_not_shown", kTooClose},
       {kChannelFull, "the radio channel was full, so the stream waited"},
-      {"not_joined", kNotWatching},
-      {"stopped_watching", kNotWatching},
+      {"not_joined", "the viewer had not joined the stream, as at its start or while it hears no sender"},
+      {"stopped_watching", "the viewer was just stopping"},
       {"not_sent", "the frame was never sent"},
       {"direct_late", "the direct link was too slow"},
       {"reference_missing", "an earlier frame that it builds on was missed"},
@@ -60,7 +59,8 @@ std::string state_promise(const Json& summary, const std::string& promise) {
     return fmt::format("Cellular bytes stay under {:g}% of each stream, over any 10 s.",
                        100 * summary["run"]["budget_share"].get<double>());
   if (promise == "ledger") return "The ledger loses no cellular byte, and counts none twice.";
-  return "If a relay fails, video goes on, and repairs resume within 2 s.";
+  return "Streams get their turn on the radio channel. If a relay fails, video goes on, and repairs resume "
+         "within 2 s.";
 }
 
 std::vector<Reason> explain_misses(const Json& frames) {

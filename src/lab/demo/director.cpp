@@ -63,7 +63,7 @@ Instant Director::cycle() {
     if (tour_next_ < kTour.size() && now >= kTour[tour_next_].at)
       std::ignore = press(kTour[tour_next_++].button);
     if (now >= unwatched_end_ - kEndNotice && !page_.watched()) std::ignore = finish();
-    note_spend({now, progress.cars["stream_bytes"], progress.cars["cellular_bytes"]});
+    note_spend({now, progress.cars});
   }
   // The relays are about to be shut down, which is no fault of theirs.
   if (progress.now >= progress.end) ledger_view_.request_stop();
@@ -124,13 +124,26 @@ void Director::note(std::string what, Duration span) {
          kFaultsKept);
 }
 
-void Director::note_spend(const Spend& spend) {
-  window_.push_back(spend);
-  while (window_.size() > 2 && window_[1].at <= spend.at - car::kBudgetWindow) window_.pop_front();
+// Each group has one stream, and the cap is each stream's own.
+void Director::note_spend(Spend spend) {
+  const RunTime now = spend.at;
+  window_.push_back(std::move(spend));
+  while (window_.size() > 2 && window_[1].at <= now - car::kBudgetWindow) window_.pop_front();
+  const auto bytes = [&](uint32_t group, const char* counter) {
+    const std::string name = run::name_in_group(group, counter);
+    return window_.back().counts[name] - window_.front().counts[name];
+  };
+  const auto share = [&](uint32_t group) {
+    return static_cast<double>(bytes(group, "cellular_bytes")) /
+           static_cast<double>(std::max<uint64_t>(bytes(group, "stream_bytes"), 1));
+  };
+  uint32_t worst = 0;
+  for (uint32_t group = 1; group < scenario_.groups.size(); ++group)
+    if (share(group) > share(worst)) worst = group;
   append(spend_,
-         {{"at_s", to_seconds(spend.at)},
-          {"stream_bytes", spend.stream_bytes - window_.front().stream_bytes},
-          {"cellular_bytes", spend.cellular_bytes - window_.front().cellular_bytes}},
+         {{"at_s", to_seconds(now)},
+          {"stream_bytes", bytes(worst, "stream_bytes")},
+          {"cellular_bytes", bytes(worst, "cellular_bytes")}},
          kSpendKept);
 }
 

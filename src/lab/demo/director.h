@@ -18,8 +18,7 @@ class Director {
  private:
   struct Spend {
     RunTime at;
-    uint64_t stream_bytes = 0;
-    uint64_t cellular_bytes = 0;
+    run::NamedCounts counts;
   };
 
   Instant cycle();
@@ -29,7 +28,7 @@ class Director {
   Result<> hand_off();
   Result<> kill_relay();
   void note(std::string what, Duration span);
-  void note_spend(const Spend& spend);
+  void note_spend(Spend spend);
   void show(run::Progress progress);
 
   run::Supervisor& run_;

@@ -93,7 +93,7 @@ function tickEveryTenSeconds(axis) {
 const line = (label, colour, style) => ({ label, data: [], borderColor: colour, backgroundColor: colour, borderWidth: 2, pointRadius: 0, ...style });
 const chart = new Chart("spend", {
   type: "line",
-  data: { datasets: [line("cap", colours.red, { borderDash: [6, 4], borderWidth: 1.5 }), line("spent", colours.blue)] },
+  data: { datasets: [line("cap", colours.red, { borderDash: [6, 4], borderWidth: 1.5 }), line("the worst stream", colours.blue)] },
   options: {
     events: [],
     plugins: { legend: lineLegend },
@@ -116,7 +116,7 @@ function showSpend(run) {
   chart.data.datasets[1].data = run.spend.filter((each) => each.at_s >= 1).map((each) => ({ x: each.at_s, y: ratio(each.cellular_bytes, each.stream_bytes) }));
   chart.update();
   byId("spend-note").textContent =
-    `${kilobytes(last.cellular_bytes)} kB over cellular in the last 10 s: ${percent(ratio(last.cellular_bytes, last.stream_bytes), 1)} of the stream.`;
+    `${kilobytes(last.cellular_bytes)} kB over cellular in the last 10 s: ${percent(ratio(last.cellular_bytes, last.stream_bytes), 1)} of the worst stream.`;
 }
 
 function showViews(views, live) {

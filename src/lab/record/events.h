@@ -201,6 +201,16 @@ struct PowerCut {
   SIDELINK_FIELDS(at, site)
 };
 
+// An event in the report's words, where the other records lack it or tell it otherwise. It excuses nothing.
+struct Remark {
+  Instant at;
+  Instant until;
+  std::string where;
+  std::string what;  // if empty, `how` is about the fault that begins there and then
+  std::string how;
+  SIDELINK_FIELDS(at, until, where, what, how)
+};
+
 // The billed bytes of one car for one stream at one site.
 struct LedgerRow {
   StreamId stream{};

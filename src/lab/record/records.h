@@ -46,6 +46,6 @@ using ConvoyRecords =
               DirectFrame, DirectMessage, DirectTotals, MeteredDatagram, SizeAsked, LegDelays, Scored,
               ClosedDay, LedgerVideo, Beacon, Claimed, Crowd, Narrowed, Refused, LedgerLegs, HeldVideo,
               SaidThin, Places, CountsLost, KeptEntry>;
-using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag, BlackoutOfOne, PowerCut>;
+using RunRecords = RecordSet<SiteFault, RelayFigures, HarnessLag, BlackoutOfOne, PowerCut, Remark>;
 
 }  // namespace sidelink::lab::record

@@ -24,6 +24,11 @@ const faultWords = {
   clock_step: "the car's clock jumps",
   stall_uplink: "the car's uplink is held up",
   slow_leg: "the car's cellular is slowed",
+  detour: "the car strays to another site",
+  relay_clock_step: "the relay's clock jumps",
+  retire: "the site is retired",
+  replace: "a machine with an empty disk replaces the relay",
+  twin: "a second machine takes turns with the relay",
 };
 const faultsListedMax = 30;
 const sameMomentS = 0.05;
@@ -50,6 +55,7 @@ const useWords = {
 };
 
 function showHeader() {
+  const someLackResends = summary.groups.some((group) => group.description.includes("without resends"));
   document.title = `${run.scenario}: sidelink report`;
   byId("name").textContent = run.scenario;
   byId("setting").textContent = [
@@ -61,7 +67,7 @@ function showHeader() {
     counted(cellular.streams, "stream"),
     run.repair ? "with cellular repair" : "no cellular repair",
     run.adaptive ? "frames may shrink" : "frames of fixed size",
-    ...(run.direct_resend ? ["with resends on the direct link"] : []),
+    ...(run.direct_resend ? [`with resends on the direct link${someLackResends ? " in some groups" : ""}`] : []),
   ].join(" · ");
   const broken = Object.values(summary.violations).filter(Boolean).length;
   byId("verdict").textContent = summary.passed ? "Every promise held" : `${counted(broken, "promise")} broken`;
@@ -71,6 +77,14 @@ function showHeader() {
   byId("warning").textContent =
     `The machine was too small for this run: the emulator was often ${summary.harness_lag_ms_p99.toFixed(1)} ms late, so more frames were missed than should be.`;
   byId("raw").textContent = JSON.stringify(summary, null, 2);
+}
+
+// A viewer that never had a frame counts with the time that it watched, so the true wait is longer.
+function firstFrame() {
+  const never = `${count(video.viewings_without_a_frame)} of ${counted(video.viewings, "viewer")} never had one`;
+  if (video.shown === 0) return ["none", never];
+  const time = `${video.first_ms_p99.toFixed(0)} ms`;
+  return [time, video.viewings_without_a_frame > video.viewings / 100 ? `or more: ${never}` : "or less, for 99 viewers in 100"];
 }
 
 function showTiles() {
@@ -85,7 +99,7 @@ function showTiles() {
       ["Small frames", percent(video.small_share), "of those shown had under half the usual bytes"],
     ] : []),
     ["Cellular bytes", percent(cellular.share), `of the video's; ${(cellular.bytes / 1e6).toFixed(1)} MB in all`],
-    ["First frame in", `${video.first_ms_p99.toFixed(0)} ms`, "or less, for 99 viewers in 100"],
+    ["First frame in", ...firstFrame()],
   ];
   for (const [label, value, note] of tiles) byId("tiles").append(element("div", [label, element("b", value), element("small", note)]));
 }
@@ -131,6 +145,7 @@ function showGroups() {
     "Missed": (group) => percent(group.frames.missed_share),
     "Missed by the worst 1% of cars": (group) => percent(group.frames.worst_missed_share),
     "Saved by a repair": (group) => count(group.frames.rescued),
+    ...(run.direct_resend ? { "Saved by a resend": (group) => count(group.frames.resent) } : {}),
     "Time blank": (group) => percent(group.frames.blank_share),
     "Smooth views": (group) => percent(group.frames.smooth_views_share, 0),
     "Mbps": (group) => group.video.mbps_mean.toFixed(2),
@@ -147,7 +162,9 @@ function showGroups() {
   for (const cell of byId("groups").querySelectorAll("td")) cell.dataset.label = Object.keys(columns)[cell.cellIndex];
 }
 
-const faultEnd = (fault) => Math.max(fault.until_s ?? run.duration_s, fault.at_s + run.duration_s / 400);
+const isInstant = (fault) => fault.what.endsWith("clock_step");
+const outlastsTheRun = (fault) => fault.until_s === null || fault.until_s > run.duration_s;
+const faultEnd = (fault) => Math.max(isInstant(fault) ? 0 : fault.until_s ?? run.duration_s, fault.at_s + run.duration_s / 400);
 
 const faultShading = {
   id: "faultShading",
@@ -228,7 +245,8 @@ function faultPlace({ sites, where }) {
 
 function listFaults(faults, handoffs) {
   const sentences = faults.slice(0, faultsListedMax).map((fault) => {
-    const span = fault.until_s === null ? `From ${fault.at_s.toFixed(1)} s on` : `${fault.at_s.toFixed(1)} to ${fault.until_s.toFixed(1)} s`;
+    const at = fault.at_s.toFixed(1);
+    const span = isInstant(fault) ? `At ${at} s` : outlastsTheRun(fault) ? `From ${at} s on` : `${at} to ${fault.until_s.toFixed(1)} s`;
     const whom = fault.receiver ? `for ${carsAt(fault.receiver)} ${run.convoys === 1 ? "" : "of each convoy "}` : "";
     return `${span}: ${faultName(fault)}, ${whom}${fault.sites.length > 0 ? "at" : "in"} ${faultPlace(fault)}. ${fault.how}`;
   });
@@ -314,7 +332,7 @@ function drawBreakdowns() {
 
 function drawAges() {
   const { p50, p99, max } = video.age_ms;
-  byId("age-note").textContent = `Half were under ${p50.toFixed(1)} ms old, and 99% under ${p99.toFixed(1)} ms. The oldest was ${max.toFixed(1)} ms.`;
+  byId("age-note").textContent = video.shown === 0 ? "No frame was shown." : `Half were under ${p50.toFixed(1)} ms old, and 99% under ${p99.toFixed(1)} ms. The oldest was ${max.toFixed(1)} ms.`;
   const stale = (ms) => ms === charts.ages.length - 1;
   new Chart("ages", {
     type: "bar",
@@ -349,7 +367,7 @@ function drawStages() {
     options: {
       indexAxis: "y",
       maxBarThickness: 48,
-      scales: { x: { stacked: true, max: 50, ticks: { callback: (ms) => `${ms} ms` } }, y: { stacked: true, grid: { display: false } } },
+      scales: { x: { stacked: true, max: 50, ticks: { maxRotation: 0, autoSkipPadding: 12, callback: (ms) => `${ms} ms` } }, y: { stacked: true, grid: { display: false } } },
     },
   });
 }

@@ -11,16 +11,23 @@ EmulatedCar& LocalCars::add(const ConvoyPlan& convoy, uint32_t position, CarHost
                             EmulatedCarOptions options) {
   options.entropy = &entropy_;
   options.wall_at_start = clock.wall_at_zero;
+  groups_.push_back(convoy.group);
   return emulated_.emplace_back(context_.scenario, convoy, position, context_.product, host, recorder_,
                                 std::move(options));
 }
 
 NamedCounts LocalCars::counts() const {
   Counters<car::Counter> sum;
-  for (const EmulatedCar& emulated : emulated_) {
-    if (emulated.car() != nullptr) sum += emulated.car()->counters();
+  NamedCounts counts;
+  for (size_t index = 0; index < emulated_.size(); ++index) {
+    if (emulated_[index].car() == nullptr) continue;
+    const auto& counters = emulated_[index].car()->counters();
+    sum += counters;
+    counts[name_in_group(groups_[index], "stream_bytes")] += counters[car::Counter::kStreamBytes];
+    counts[name_in_group(groups_[index], "cellular_bytes")] += counters[car::Counter::kCellularBytes];
   }
-  return counts_of(sum);
+  add_to(counts, counts_of(sum));
+  return counts;
 }
 
 Result<> LocalCars::check_cameras() const {

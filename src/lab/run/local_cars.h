@@ -26,6 +26,7 @@ class LocalCars {
   record::Recorder& recorder_;
   SystemEntropy entropy_;
   std::deque<EmulatedCar> emulated_;
+  std::vector<uint32_t> groups_;  // of each
 };
 
 // A car's stored ledger entries, as they travel between its process and the street that keeps them.

@@ -19,6 +19,11 @@ using NamedCounts = std::map<std::string, uint64_t>;
 
 void add_to(NamedCounts& sum, const NamedCounts& part);
 
+// The bytes of video and of cellular are also summed for each group of convoys.
+inline std::string name_in_group(uint32_t group, const std::string& counter) {
+  return "group" + std::to_string(group) + "." + counter;
+}
+
 template <typename Counter>
 NamedCounts counts_of(const Counters<Counter>& counters) {
   NamedCounts counts;

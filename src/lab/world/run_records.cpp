@@ -34,19 +34,41 @@ void record_second_process(const Event& event, SiteId site, record::Recorder& re
                                  .process = kSecond});
 }
 
+void record_remarks(const Scenario& scenario, const Event& event, record::Recorder& recorder) {
+  record::Remark remark{recorded(event.at), recorded(event.until), {}, name_of(event.fault)};
+  if (event.fault == Fault::kDetour) {
+    remark.where = fmt::format("car {}", raw(car_at(scenario, event.convoy, event.car)));
+    return recorder.add(remark);
+  }
+  if (event.fault == Fault::kRelayClockStep) {
+    remark.until = remark.at;
+    remark.how = fmt::format("It moves by {:g} ms.", event.ms);
+  } else if (event.group) {
+    remark.what.clear();
+    remark.how = fmt::format("It hits only group {}.", *event.group);
+  } else if (event.fault != Fault::kRetire && !event.runs_a_second_process()) {
+    return;
+  }
+  for (const SiteId site : event.sites) {
+    remark.where = fmt::format("site {}", raw(site));
+    recorder.add(remark);
+  }
+}
+
 double clock_error_ms_max(const Scenario& scenario, const Group& group) {
   const auto most = [](const Range& range) { return std::max(-range.low, range.high); };
   return most(group.clock_offset_ms) + most(group.clock_drift_ppm) * scenario.duration_s / 1000;
 }
 
 // What most often sets a group apart from the others.
-std::string describe(const Group& group) {
+std::string describe(const Scenario& scenario, const Group& group) {
   std::string words = fmt::format("{} × {} {} at {:g} Mbps", group.count, group.cars,
                                   group.chain ? "cars in a chain" : "cars", group.video.bitrate_mbps);
   if (group.channel > 0) words += fmt::format(", {} to a channel", group.channel);
   if (group.road_spacing_m > 0)
     words += fmt::format(", {} every {:g} m of a road",
                          group.road_speed_kmh.high > 0 ? "driving" : "standing", group.road_spacing_m);
+  if (group.cellular_alone && scenario.policy.direct_resend) words += ", without resends";
   if (group.beacons) words += ", with beacons";
   if (group.handoff_every_s.high > 0) words += ", with handoffs";
   if (group.trip_share > 0) words += ", between metros";
@@ -74,12 +96,12 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
   for (uint32_t site = 0; site < scenario.city.sites; ++site)
     info.neighbours.push_back(scenario.city.neighbours(static_cast<SiteId>(site)));
   for (const Group& group : scenario.groups)
-    info.groups.push_back({group.cellular.leg_delay_min(), group.cellular.overhead_bytes,
-                           group.video.bytes_per_s(), group.video.fps, group.video.file.empty(),
-                           group.video.adapts(), from_ms(group.video.capture_ms), group.video.decode_time(),
-                           from_ms(group.video.encode_ms), describe(group), group.shared_clock_ms > 0,
-                           clock_error_ms_max(scenario, group) > group.shared_clock_ms,
-                           group.video.built_in || !group.video.file.empty()});
+    info.groups.push_back(
+        {group.cellular.leg_delay_min(), group.cellular.overhead_bytes, group.video.bytes_per_s(),
+         group.video.fps, group.video.file.empty(), group.video.adapts(), from_ms(group.video.capture_ms),
+         group.video.decode_time(), from_ms(group.video.encode_ms), describe(scenario, group),
+         group.shared_clock_ms > 0, clock_error_ms_max(scenario, group) > group.shared_clock_ms,
+         group.video.built_in || !group.video.file.empty()});
   for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
     record::ConvoyInfo& added = info.convoys.emplace_back(record::ConvoyInfo{group_of(scenario, convoy)});
     for (uint32_t position = 0; position < scenario.groups[added.group].cars; ++position)
@@ -89,11 +111,12 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
 }
 
 void record_site_fault(const Scenario& scenario, const Event& event, record::Recorder& recorder) {
+  record_remarks(scenario, event, recorder);
   if (event.runs_a_second_process()) {
     for (const SiteId site : event.sites) record_second_process(event, site, recorder);
     return;
   }
-  // These are not recorded, because they excuse no violation.
+  // These excuse no violation.
   if (event.fault == Fault::kRelayClockStep || event.fault == Fault::kRetire) return;
   using record::SiteTrouble;
   constexpr std::array kTroubles = {

@@ -8,7 +8,7 @@ namespace sidelink::lab {
 
 record::RunInfo run_info(const Scenario& scenario, const std::string& mode);
 
-// Records an event at each site that it names. Convoys record the events that strike cars.
+// Records an event at each site that it names. Convoys record the faults that strike cars.
 void record_site_fault(const Scenario& scenario, const Event& event, record::Recorder& recorder);
 
 }  // namespace sidelink::lab
