@@ -95,13 +95,12 @@ TEST(Reconcile, ARecordThatIsNotInItsColumnsIsAnErrorThatNamesItsLine) {
     EXPECT_EQ(used(fmt::format("{}{}{}", header, record, text), {.date = "day"}), "3") << text;
 }
 
-TEST(KnownBugOfReconcile, SomeShiftedRecordsPassForText) {
+TEST(Reconcile, AShiftedRecordWithoutItsSimOrBesideTheWordTotalIsAnError) {
   const std::string sound = "sim,day,plan,bytes\na,2027-03-01,Home,3\n";
   ASSERT_EQ(used(sound, {.date = "day"}), "3");
   for (const std::string& line : {std::string(",2027-03-01,1250"), std::string("; 2027-03-01; Home; 1250"),
                                   "," + kIccid + ",IoT Total,1250"}) {
-    const std::string outcome = used(sound + line, {.date = "day"});
-    known_bug([&] { EXPECT_NE(outcome, "3") << line; });
+    EXPECT_THAT(used(sound + line, {.date = "day"}), HasSubstr("f.csv:3: ")) << line;
   }
 }
 

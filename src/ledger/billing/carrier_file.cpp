@@ -91,7 +91,7 @@ class Reader {
       title.fields.resize(std::max(title.fields.size(), file_.header().size()));
       if (is_known_sim(title.fields[sim_column_]) && has_usage(title))
         return fail(file_.error(title, sim_column_, "this record is above the header"));
-      if (Result<> noted = take_text(title); !noted) return noted;
+      if (Result<> noted = take_text(title, true); !noted) return noted;
     }
     return {};
   }
@@ -194,7 +194,8 @@ class Reader {
   }
 
   // A record is not in its columns if its line was saved as one cell, has another separator, or is shifted.
-  Result<> take_text(const CsvRow& row) {
+  // Below the header, any amount may be a record's, unless it is a total's or stands where a heading does.
+  Result<> take_text(const CsvRow& row, bool is_title = false) {
     std::string line;
     bool totals = false;
     for (size_t column = 0; column < row.fields.size(); ++column) {
@@ -202,7 +203,16 @@ class Reader {
       line += row.fields[column] + '\t';
       if (is_a_whole_row(row.fields[column])) return hidden_record(row, column);
     }
-    if (!totals && has_sim_and_amount(line)) return hidden_record(row, sim_column_);
+    // "Total" may be a part of the name of a plan, in a record whose SIM has slipped into another column.
+    const auto labels = [](const std::string& cell) {
+      return says_total(cell) && besides_total(cell).empty();
+    };
+    const bool surely_totals =
+        totals && (!row.fields[sim_column_].empty() || std::ranges::any_of(row.fields, labels));
+    if (!surely_totals && has_sim_and_amount(line)) return hidden_record(row, sim_column_);
+    const auto amounts = std::ranges::count_if(pieces_of(line, ";\t|"), is_amount);
+    if (!is_title && !is_total(row) && amounts > (is_amount(row.fields[sim_column_]) ? 1 : 0))
+      return hidden_record(row, sim_column_);
     note_text(row);
     return {};
   }
