@@ -18,4 +18,4 @@ We first required at least one such start. `test_disasters.py` then failed with 
 
 **What is left.** If every disk is lost after the short close, and before the office has looked, no trace of the rollback remains, and the office takes the timer's
 word. 0.6.0 doubted that day. `KnownBugOfShortCloses.TheLossOfEveryDiskHidesARollbackThatNobodyHadSeen` shows it. To the office it looks just like tools-1. A
-statement would have to list the stamps that its closer found.
+statement would have to list the stamps that its closer found. [It now does](gannet-3-closed-days-doubted-without-the-timers-machine.md).

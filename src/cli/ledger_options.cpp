@@ -42,11 +42,7 @@ Result<std::string> read_once(const Source& source, const Filter& filter, const 
   if (const std::optional<Day> day = verdict->recorded.half_closed; day && !source.is_file)
     return verdict->recorded.losses.empty() && verdict->witnessed.empty()
                ? fail(being_closed(*day))
-               : fail(
-                     "the ledger cannot be sure: {} is closed in only some shards. If it has an archive, "
-                     "restore that, "
-                     "and do not close it again: {}",
-                     to_string(*day), verdict->warning());
+               : fail(closed_in_part(*day, verdict->warning()));
   return source.doubt.empty() ? verdict->warning() : source.doubt;
 }
 

@@ -46,7 +46,7 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
     // A loss that was seen is remembered even if it has stopped the reading.
     if (!done && verdict.witnessed.empty()) return done;
     const Result<> looked = look(purpose != Purpose::kGlance);
-    return done ? looked : done;
+    return done ? looked : fail(Error{joined(done.error().message, verdict.witnessed)});
   };
   return read_with_doubts(layout, filter, ask, threads, read_between_looks).map([&](Doubts doubts) {
     verdict.recorded = std::move(doubts);

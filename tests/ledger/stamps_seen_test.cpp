@@ -154,14 +154,15 @@ TEST_F(KnownBugOfStamps, DisksThatAreAllPutBackToAfterTheLastStampShowNoLoss) {
   known_bug([&] { EXPECT_TRUE(doubted); });
 }
 
-TEST_F(KnownBugOfStamps, ABillAdvisesFinishingACloseThatALossHasUndone) {
+TEST_F(Stamps, ABillAdvisesTheArchiveForACloseThatALossHasUndone) {
   const std::vector<Row> ballot{ballot_row(kShard, kFirstKeepingBallot, CloseStage::kPrepared, {day(0)})};
   const std::vector<Row> loss{emptied_row(kShard, kNoSite, 1)};
   ASSERT_TRUE(write_rows(layout_, kShard, ballot, city_.ask()) &&
               write_rows(layout_, kShard, loss, city_.ask()));
   const auto bill = read_bill(layout_, {day(0), day(0), kCar}, {}, city_.ask(), 1);
   ASSERT_FALSE(bill);
-  known_bug([&] { EXPECT_EQ(bill.error().message.find("finish with"), std::string::npos); });
+  EXPECT_EQ(bill.error().message.find("finish with"), std::string::npos);
+  EXPECT_NE(bill.error().message.find("restore that"), std::string::npos);
 }
 
 TEST_F(Stamps, OneOldDiskThatReturnsBeforeAnyBillHidesNoLoss) {
@@ -590,6 +591,15 @@ TEST_F(StampsAfterAShortClose, AnOperatorsWordEndsNoDoubt) {
   EXPECT_TRUE(doubts(0, 0, "office"));
 }
 
+TEST_F(StampsAfterAShortClose, AReaderGivesUpNoDoubtThatTheLedgerLacks) {
+  ASSERT_TRUE(record_operators_word(layout_, day(3), city_.ask(), 1));
+  StampsSeen seen = StampsSeen::load(folder_ / "office").value();
+  EXPECT_FALSE(
+      seen.stamp_once_named(layout_, seen.look(layout_, kShard, city_.ask()).value(), day(3), city_.ask()));
+  ASSERT_TRUE(seen.save());
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
 TEST_F(StampsAfterAShortClose, NorDoesTheRecordOfALaterRollback) {
   const Disks older = snapshot();
   EXPECT_FALSE(doubts());
@@ -604,12 +614,33 @@ TEST_F(StampsAfterAShortClose, ADoubtThatWasSeenOutlastsTheLossOfEveryDisk) {
   for (int bill = 0; bill < 2; ++bill) EXPECT_TRUE(doubts(0, 0, "office"));
 }
 
-using KnownBugOfShortCloses = StampsAfterAShortClose;
-
-TEST_F(KnownBugOfShortCloses, TheLossOfEveryDiskHidesARollbackThatNobodyHadSeen) {
+TEST_F(StampsAfterAShortClose, TheLossOfEveryDiskHidesNoRollbackThatNobodyHadSeen) {
   lose_every_disk();
-  const bool doubted = doubts(0, 0, "office");
-  known_bug([&] { EXPECT_TRUE(doubted); });
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(Stamps, AStatementWhoseCloserFoundOurStampsIsSoundThoughItsMachineIsLostToo) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  std::vector<Row> rows;
+  ASSERT_TRUE(read_sections(layout_, {}, city_.ask(), append_to(rows)));
+  decltype(MemoryDisk::totals) backup;
+  for (const Row& row : rows) backup[row.key] = row;
+  lose_every_disk_and_restore(city_, backup);
+  EXPECT_TRUE(doubts(1, 1));
+  name_the_day(1);
+  EXPECT_FALSE(doubts(0, 0));
+  EXPECT_TRUE(doubts(1, 1));
+}
+
+TEST_F(Stamps, AnEarlierWordDoubtsTheDaysThatALaterOneSpared) {
+  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(1)).value());
+  ASSERT_EQ(record_operators_word(layout_, day(4), city_.ask(), 1), kShards);
+  EXPECT_EQ(record_operators_word(layout_, day(2), city_.ask(), 1), 0);
+  ASSERT_FALSE(doubts(0, 0));
+  EXPECT_EQ(record_operators_word(layout_, day(0), city_.ask(), 1), kShards);
+  EXPECT_TRUE(doubts(0, 0));
+  EXPECT_EQ(record_operators_word(layout_, day(0), city_.ask(), 1), 0);
 }
 
 TEST(StampsOfFourHomes, ADiskThatComesBackWithAnEarlierStartRaisesNoDoubt) {

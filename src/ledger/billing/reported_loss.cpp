@@ -7,6 +7,35 @@ namespace {
 
 uint64_t name_of_word(Day last) { return mix(static_cast<uint64_t>(last.time_since_epoch().count())); }
 
+// It spares the statements that were made before that day.
+std::vector<Row> rows_of_word(Shard shard, Day last, const ClosedDays& days) {
+  const Losses loss = reported_loss(shard, name_of_word(last), days, [&](const Proposal& statement) {
+    return statement.manifest && day_of(statement.manifest->made) < last;
+  });
+  std::vector<Row> rows = loss.naming(last, std::nullopt, days);
+  rows.insert(rows.end(), loss.rows().begin(), loss.rows().end());
+  normalize(rows);
+  return rows;
+}
+
+// A loss that has a later last day may have come later too, and then spares days that the word does not.
+Result<bool> word_doubts_more(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
+  const auto read = [&](Shard shard) -> Result<bool> {
+    const Result<ClosedDays> days = read_closed_days(layout, shard, ask);
+    if (!days) return fail(days.error());
+    const Losses word(rows_of_word(shard, last, *days));
+    return read_losses(layout, shard, ask).map([&](const Losses& known) {
+      return known.named_as_far_as(layout, last) &&
+             std::ranges::any_of(days->standing({}, kNoDay), [&](const Proposal& each) {
+               return word.touch(layout, *days, each.day, each.day) &&
+                      !known.touch(layout, *days, each.day, each.day);
+             });
+    });
+  };
+  bool more = false;
+  return gather_shards({}, threads, read, [&](bool here) { more |= here; }).map([&] { return more; });
+}
+
 }  // namespace
 
 Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
@@ -21,16 +50,6 @@ Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
   return Losses(std::move(rows));
 }
 
-// A word is named for its last day, which may have been moved on since.
-bool was_shown_by_stamps(const Losses& losses, const Loss& loss) {
-  if (loss.site != kNoSite) return false;
-  const auto serial = static_cast<uint64_t>(loss.when.time_since_epoch().count());
-  for (Day day = losses.last_day(loss).value_or(Day{}); day > Day{}; day -= kOneDay) {
-    if (mark_of(emptied_row(0, kNoSite, name_of_word(day)).key).serial == serial) return false;
-  }
-  return true;
-}
-
 Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
   bool named = false;
   const auto read = [&](Shard shard) { return read_losses(layout, shard, ask); };
@@ -40,22 +59,26 @@ Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& as
 
 // The day names the loss, so a run that was interrupted is finished by the next.
 Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
-  const uint64_t name = name_of_word(last);
-  const Loss word = *Losses({emptied_row(0, kNoSite, name)}).all().begin();
+  const Loss word = *Losses({emptied_row(0, kNoSite, name_of_word(last))}).all().begin();
   Filter lacking;
   bool named = false;
+  bool named_just_so = false;
   std::optional<Day> made_up;
   const auto read = [&](Shard shard) { return read_losses(layout, shard, ask); };
   const auto note = [&](const Losses& losses) {
     if (losses.all().contains(word)) lacking.left_out.set(losses.rows().front().key.shard());
     named |= losses.named_as_far_as(layout, last);
+    for (const Loss& loss : losses.all()) named_just_so |= losses.last_day(loss) == last;
     for (const Loss& loss : losses.made_up(layout)) {
       if (day_of(loss.when) >= last) made_up = day_of(loss.when);
     }
   };
   if (const Result<> known = gather_shards({}, threads, read, note); !known) return fail(known.error());
-  if (lacking.left_out.none() && named) return 0;
-  if (lacking.left_out.none() && made_up)
+  if (lacking.left_out.none() && named) {
+    const Result<bool> more = named_just_so ? false : word_doubts_more(layout, last, ask, threads);
+    if (more != true) return more.map([](bool) { return size_t{0}; });
+  }
+  if (lacking.left_out.none() && !named && made_up)
     return fail(
         "nothing is recorded, since the loss that was accepted on {} has been made up. If other disks were "
         "lost, "
@@ -63,13 +86,7 @@ Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSi
         to_string(*made_up));
   const auto record = [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
-      const Losses loss = reported_loss(shard, name, days, [&](const Proposal& statement) {
-        return statement.manifest && day_of(statement.manifest->made) < last;
-      });
-      std::vector<Row> rows = loss.naming(last, std::nullopt, days);
-      rows.insert(rows.end(), loss.rows().begin(), loss.rows().end());
-      normalize(rows);
-      return write_rows(layout, shard, rows, ask);
+      return write_rows(layout, shard, rows_of_word(shard, last, days), ask);
     });
   };
   return for_each_shard(lacking, threads, record).map([&] { return kShards - lacking.left_out.count(); });

@@ -9,9 +9,6 @@ namespace sidelink::ledger {
 Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
                      const std::function<bool(const Proposal&)>& was_closed);
 
-// Whether a machine that missed its stamps recorded it, and not a relay or an operator's word.
-bool was_shown_by_stamps(const Losses& losses, const Loss& loss);
-
 // Whether the ledger has a loss with that last day, or a later one, in any shard.
 Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& ask, size_t threads);
 

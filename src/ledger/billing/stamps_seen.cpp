@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "ledger/billing/reported_loss.h"
+#include "ledger/query/found_stamps.h"
 #include "ledger/query/read.h"
 #include "wire/keys.h"
 
@@ -200,33 +201,29 @@ std::set<Loss> StampsSeen::new_among(Shard shard, const Losses& recorded) const 
   return losses;
 }
 
-// Another machine's record knows of later closes than this one does. But it must be of the same loss, so it
-// counts only if every machine's stamps went together. Any other record knows nothing of an earlier rollback.
+// If every machine's stamps went together, a statement is sound whose closer had still found all of ours.
+// After any other loss, other shards may have lost stamps while this one kept them.
 Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, Day sound_before,
                                                const AskSite& ask) const {
   const Result<Losses> recorded = read_losses(layout, look.shard, ask);
   if (!recorded) return fail(recorded.error());
-  std::set<Loss> news = new_among(look.shard, *recorded);
-  look.unnoticed = news.empty();
+  look.unnoticed = new_among(look.shard, *recorded).empty();
   look.on_record = recorded->await_a_last_day(layout);
-  for (const Loss& loss : recorded->made_up(layout)) news.erase(loss);
-  const auto touch = [&](const std::set<Loss>& losses, Day first, Day last) {
-    return std::ranges::any_of(
-        losses, [&](const Loss& loss) { return recorded->touches(loss, look.days, first, last); });
-  };
   const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
   if (!stamps) return fail(stamps.error());
   const Seen& seen = shards_[look.shard];
   const bool missed_alone =
       seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kMissedAlone;
-  std::set<Loss> same =
-      !missed_alone && lost_every_stamp(*stamps, *recorded, seen.events) ? news : std::set<Loss>();
-  std::erase_if(same, [&](const Loss& loss) { return !was_shown_by_stamps(*recorded, loss); });
+  Result<std::map<StreamId, StampCounts>> found;
+  if (is_stamped(seen) && !missed_alone && lost_every_stamp(*stamps, *recorded, seen.events))
+    found = read_found_stamps(layout, look.shard, ask);
+  if (!found) return fail(found.error());
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
-    const Day day = statement.day;
-    // A record says nothing of the days beyond its reach.
-    return day < sound_before || seen.statements.contains(statement.id()) ||
-           (!touch(news, day, day) && touch(same, day, Filter().day_last));
+    const auto was_found = [&](const auto& stamp) {
+      return stamp.first == kNeverWritten || found->at(statement.id())[stamp.first] >= stamp.second.count;
+    };
+    return statement.day < sound_before || seen.statements.contains(statement.id()) ||
+           (found->contains(statement.id()) && std::ranges::all_of(seen.stamps, was_found));
   });
   return look;
 }
@@ -311,6 +308,15 @@ Result<> StampsSeen::stamp(const Layout& layout, const Look& look, const AskSite
 
 Result<> StampsSeen::stamp_once_named(const Layout& layout, const Look& look, Day last, const AskSite& ask) {
   return read_losses(layout, look.shard, ask).and_then([&](const Losses& recorded) -> Result<> {
+    for (const Proposal& each : look.days.standing({}, kNoDay)) {
+      if (each.day <= last && look.doubts(each.day, each.day) && recorded.named_as_far_as(layout, last) &&
+          !recorded.touch(layout, look.days, each.day, each.day))
+        return fail(
+            "this machine doubts {}, and the ledger does not. Only an operator's key can record that, so "
+            "give one "
+            "here, with --identity",
+            to_string(each.day));
+    }
     if (look.lost.rows().empty() || recorded.named_as_far_as(layout, last))
       return raise(layout, look, {}, ask);
     return fail(

@@ -55,7 +55,8 @@ class StampsSeen {
   Result<> note(const Layout& layout, const Look& look, const AskSite& ask);
   // If the look shows a loss, this records it in the ledger too, for good.
   Result<> stamp(const Layout& layout, const Look& look, const AskSite& ask);
-  // For a key that cannot record that loss. It fails unless an operator has named `last`, or a later day.
+  // For a key that cannot record that loss. It fails unless an operator has named `last`, or a later day, and
+  // the ledger doubts each closed day up to then that the look does.
   Result<> stamp_once_named(const Layout& layout, const Look& look, Day last, const AskSite& ask);
 
  private:

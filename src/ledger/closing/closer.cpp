@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/query/found_stamps.h"
 #include "ledger/query/late_entries.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
@@ -55,6 +56,9 @@ class Attempt {
   }
 
   Result<> propose() {
+    const Result<StampCounts> stamps = read_every_stamp(layout_, shard_, ask_);
+    if (!stamps) return fail(stamps.error());
+    std::vector<Row> found;
     // Entries of other days are taken in as undated ones, since any earlier statement may have had them.
     const Filter period{std::max(proposals_.front().day, kFirstPlausibleDay),
                         std::min(proposals_.back().day, kLastPlausibleDay)};
@@ -69,20 +73,23 @@ class Attempt {
         ready =
             write_statement(proposal.day, std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day),
                             proposal.manifest->weight);
+        std::ranges::move(rows_of_found(shard_, proposal, *stamps), std::back_inserter(found));
       } else {
         ready = check_statements(layout_, shard_, {proposal}, ask_);
       }
       if (!ready) return ready;
     }
-    return note_losses();
+    return note_losses(std::move(found));
   }
 
   // After the entries were read, because a home records a loss before it answers for what is left.
-  Result<> note_losses() const {
+  Result<> note_losses(std::vector<Row> rows) const {
     std::vector<Day> days(proposals_.size());
     std::ranges::transform(proposals_, days.begin(), &Proposal::day);
     return read_losses(layout_, shard_, ask_).and_then([&](const Losses& losses) {
-      return write_rows(layout_, shard_, losses.still_open(days, known_), ask_);
+      std::ranges::move(losses.still_open(days, known_), std::back_inserter(rows));
+      normalize(rows);
+      return write_rows(layout_, shard_, rows, ask_);
     });
   }
 

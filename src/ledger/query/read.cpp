@@ -2,6 +2,7 @@
 
 #include "ledger/query/bill.h"
 #include "ledger/query/late_entries.h"
+#include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
 #include "ledger/query/packing.h"
 #include "ledger/query/sections.h"
@@ -127,6 +128,15 @@ class ShardReader {
   Bill bill_;
 };
 
+// A loss can take a close back to an earlier stage, after the day's archive has been made.
+Error why_undecided(const Layout& layout, Shard shard, const ClosedDays& days, Day day, const AskSite& ask) {
+  const Result<Losses> losses = read_losses(layout, shard, ask);
+  if (!losses) return losses.error();
+  return losses->touch(layout, days, day, day)
+             ? closed_in_part(day, "more disks were lost than the ledger covers")
+             : being_closed(day);
+}
+
 }  // namespace
 
 Error being_closed(Day day) {
@@ -134,6 +144,13 @@ Error being_closed(Day day) {
       "the ledger cannot be sure: {0} is being closed; if nothing is closing it any more, finish with "
       "`sidelink ledger close {0}`",
       to_string(day))};
+}
+
+Error closed_in_part(Day day, const std::string& loss) {
+  return {fmt::format(
+      "the ledger cannot be sure: {} is closed in only some shards. If it has an archive, restore that, and "
+      "do not close it again: {}",
+      to_string(day), loss)};
 }
 
 AskSite ignoring_undecided(AskSite ask) {
@@ -158,7 +175,7 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
   for (int tries = 0; days; ++tries) {
     for (const auto& [day, state] : days->begun()) {
       if (state.stage < CloseStage::kDecided && filter.day_first <= day && day <= filter.day_last)
-        return fail(being_closed(day));
+        return fail(why_undecided(layout, question.shard, *days, day, ask));
     }
     std::vector<StreamId> closed;
     for (const Proposal& each : days->decided({}, filter.day_last)) closed.push_back(each.id());

@@ -11,6 +11,7 @@ Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const Ask
                                     std::launch launch = std::launch::deferred);
 
 Error being_closed(Day day);
+Error closed_in_part(Day day, const std::string& loss);  // in its place, after that loss
 
 // Asked through this, a day that is being closed reads as open. Its figures may still grow or move.
 AskSite ignoring_undecided(AskSite ask);

@@ -56,8 +56,9 @@ class ShardCopier {
     read = read.and_then(
                    [&] { return check_statements(layout_, shard(), ClosedDays(ballots_).decided(), ask_); })
                .and_then([&] { return take_(ballots_); });
-    for (const Section section : {Section::kStatements, Section::kOldDetails, Section::kDetails,
-                                  Section::kOldTallies, Section::kStandings, Section::kLegs})
+    for (const Section section :
+         {Section::kStatements, Section::kOldDetails, Section::kDetails, Section::kOldTallies,
+          Section::kStandings, Section::kLegs, Section::kLosses})
       read = read.and_then([&] { return copy(section); });
     return read.and_then([&] { return read_losses(layout_, shard(), ask_); })
         .and_then([&](const Losses& losses) {
@@ -71,6 +72,9 @@ class ShardCopier {
   Result<> copy(Section section) const {
     Question question = question_;
     question.filter.section = section;
+    // Under such days it has only the stamps that closers found.
+    if (section == Section::kLosses)
+      question.filter.day_first = std::max<Day>(question.filter.day_first, kFirstPlausibleDay);
     return read_rows(layout_, question, ask_, take_);
   }
 
