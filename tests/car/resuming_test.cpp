@@ -172,6 +172,26 @@ TEST_F(Resuming, RepairsOfSeveralPacketsFollowAQueueOnTheDownlink) {
   }
 }
 
+// A lone packet passes at once, and the next only 40 ms later.
+TEST_F(Resuming, LateRepairsAreNotBoughtForEverBehindATokenBucket) {
+  begin();
+  trip->hears = [](CarId listener, const Datagram& datagram) {
+    const auto packet = packet_in(datagram);
+    return listener != kFar || !packet || packet->frame % 15 != 0 || packet->index >= 3;
+  };
+  trip->extra_delay = [this, free_at = trip->now()](const Datagram& datagram) mutable {
+    if (!goes_down(datagram, kFar) || !is_large(datagram)) return 0us;
+    return std::exchange(free_at, std::max(free_at, trip->now()) + 40ms) > trip->now()
+               ? free_at - 40ms - trip->now()
+               : 0us;
+  };
+  trip->run(10s);
+  trip->repairs.clear();
+  const size_t missed = trip->run_counting_missed(20s, {kFar});
+  ASSERT_GE(missed, 39);
+  EXPECT_LE(trip->repairs.size() / 3, missed * 2 / 5);
+}
+
 TEST_F(Resuming, SoundingsForOneTroubledViewerLeaveTheOthersRepairs) {
   begin_with_three_viewers_and_nine_relays();
   size_t chances = 0;
@@ -195,37 +215,43 @@ using KnownBugOfSoundings = Resuming;
 
 TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals) {
   const std::vector viewers{kNear, kFar, CarId{4}};
-  Plan plan = thin_plan(1, 0.9);
-  plan.relays = 5;
-  begin(plan);
-  trip->add_car(viewers.back(), kSender, SiteId{0});
-  trip->hand_off(kFar, SiteId{0});
-  trip->extra_delay = [](const Datagram& datagram) {
-    return is_cellular(datagram) ? 5ms - kCellularDelay : 0us;
-  };
-  trip->run(4s);
-  trip->hears = [](CarId, const Datagram& datagram) {
-    const auto packet = packet_in(datagram);
-    return !packet || packet->frame % 7 != 0 || packet->index != 1;
-  };
-  const auto viewers_repaired_in = [&](Duration span) {
-    const auto repaired = [&](CarId id) { return trip->car(id).counters()[car::Counter::kFramesRepaired]; };
-    std::map<CarId, uint64_t> before;
-    for (const CarId id : viewers) before[id] = repaired(id);
-    trip->run(span);
-    return std::ranges::count_if(viewers, [&](CarId id) { return repaired(id) > before[id]; });
-  };
-  ASSERT_EQ(viewers_repaired_in(5s), 3);
-  const auto struck = [](const Datagram& datagram) {
-    return datagram.path == Datagram::Path::kToCar && is_large(datagram);
-  };
-  trip->drops = struck;
-  trip->run(100ms);
-  ASSERT_EQ(viewers_repaired_in(14s), 0);
-  trip->drops = [=](const Datagram& datagram) { return struck(datagram) && !touches(datagram, SiteId{3}); };
-  const auto soon = viewers_repaired_in(3s);
-  ASSERT_EQ(viewers_repaired_in(30s), 3);
-  known_bug([&] { EXPECT_EQ(soon, 3); });
+  std::vector<ptrdiff_t> soon;
+  for (const auto& scene : {std::pair(3, 1.0), {4, 0.8}, {1, 0.7}, {4, 0.7}}) {
+    const auto healed = static_cast<uint16_t>(scene.first);
+    Plan plan = thin_plan(scene.second, 0.9);
+    plan.relays = 5;
+    begin(plan);
+    trip->add_car(viewers.back(), kSender, SiteId{0});
+    trip->hand_off(kFar, SiteId{0});
+    trip->extra_delay = [](const Datagram& datagram) {
+      return is_cellular(datagram) ? 5ms - kCellularDelay : 0us;
+    };
+    trip->run(4s);
+    trip->hears = [](CarId, const Datagram& datagram) {
+      const auto packet = packet_in(datagram);
+      return !packet || packet->frame % 7 != 0 || packet->index != 1;
+    };
+    const auto viewers_repaired_in = [&](Duration span) {
+      const auto repaired = [&](CarId id) { return trip->car(id).counters()[car::Counter::kFramesRepaired]; };
+      std::map<CarId, uint64_t> before;
+      for (const CarId id : viewers) before[id] = repaired(id);
+      trip->run(span);
+      return std::ranges::count_if(viewers, [&](CarId id) { return repaired(id) > before[id]; });
+    };
+    ASSERT_EQ(viewers_repaired_in(5s), 3);
+    const auto struck = [](const Datagram& datagram) {
+      return datagram.path == Datagram::Path::kToCar && is_large(datagram);
+    };
+    trip->drops = struck;
+    trip->run(100ms);
+    ASSERT_EQ(viewers_repaired_in(14s), 0);
+    trip->drops = [=](const Datagram& datagram) {
+      return struck(datagram) && !touches(datagram, SiteId(healed));
+    };
+    soon.push_back(viewers_repaired_in(3s));
+    ASSERT_EQ(viewers_repaired_in(30s), 3);
+  }
+  known_bug([&] { EXPECT_EQ(soon, std::vector<ptrdiff_t>(soon.size(), 3)); });
 }
 
 }  // namespace

@@ -50,8 +50,9 @@ bool SenderPath::is_way_out(const Peer& peer, SiteId site, Instant now) const {
 // What a long search leaves in hand. Where it would take most of the income, that is more for each receiver
 // that is being repaired.
 int64_t SenderPath::kept_for_others(const Peer& peer, Instant now) const {
-  const auto buying = std::ranges::count_if(
-      values(peers_), [&](const Peer& each) { return &each != &peer && each.best > kSlow && each.asks(now); });
+  const auto buying = std::ranges::count_if(values(peers_), [&](const Peer& each) {
+    return &each != &peer && each.best > kSlow && each.asks(now);
+  });
   const auto sounded =
       std::ranges::count_if(peer.ranking, [&](SiteId site) { return peer.echoes.fails_repairs(site); });
   const int64_t sweep_bytes =

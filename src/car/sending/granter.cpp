@@ -334,9 +334,11 @@ void Granter::grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now
   }
   budget_.spend(static_cast<int64_t>(bytes));
   for (const Watcher& watcher : audience_.watchers()) {
-    if (std::ranges::count(asks, watcher.car, &Ask::car) > 0)
-      fortune_of(watcher).journeys.note_sent(JourneyHistory::Cargo::kRepair, frame.number,
-                                             watcher.its_time(now), now);
+    const auto ask = std::ranges::find(asks, watcher.car, &Ask::car);
+    if (ask == asks.end()) continue;
+    JourneyHistory& journeys = fortune_of(watcher).journeys;
+    journeys.note_sent(JourneyHistory::Cargo::kRepair, frame.number, watcher.its_time(now), now);
+    journeys.note_packets((*ask)->wanted.size());
   }
   for (Ask* ask : asks) {
     path_.note_granted(ask->car, site, frame.number, now);

@@ -59,6 +59,7 @@ constexpr Duration kJitterMax = 15ms;  // beyond the slowest of three
 // least is lost in a sounding's jitter.
 constexpr int kFewPackets = 4;
 constexpr Duration kSoundedSpacingMin = 3ms;
+constexpr size_t kGapsToMeasure = 7;  // the receiver's figure rests on so many
 
 // Two quick journeys end a slow spell in which no more than an eighth of the last so many were quick.
 constexpr std::ptrdiff_t kSpellSamples = 16;
@@ -131,11 +132,16 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
 }
 
 // A full packet adds no more than it takes beyond the quickest answer. A repair may be a frame's short last
-// packet, so only a sounding can overrule the receiver, and repairs then keep the bound up to date.
+// packet, so only a sounding can overrule the receiver, and repairs then keep the bound up to date until the
+// receiver has measured them.
 void JourneyHistory::bound_spacing(Cargo cargo, Duration took) {
   if (cargo == Cargo::kAnswer || (cargo == Cargo::kRepair && !spacing_max_) || answer_times_.empty()) return;
   const Duration most = std::max(took - std::ranges::min(answer_times_), 0us);
-  spacing_max_ = most < spacing_ ? std::optional(most) : std::nullopt;
+  const bool measured_anew = gaps_unsure_ > kGapsToMeasure;
+  soundings_mislead_ |= measured_anew && spacing_ >= most + kSoundedSpacingMin;
+  spacing_max_ =
+      most < spacing_ && !measured_anew && !soundings_mislead_ ? std::optional(most) : std::nullopt;
+  if (!spacing_max_) gaps_unsure_ = 0;
 }
 
 void JourneyHistory::conclude(const Sent& sent, Duration took) {
@@ -235,8 +241,8 @@ Lateness JourneyHistory::lateness(Instant now) const {
   if (!is_asking(now)) return lateness;
   const bool suspect = unproved_.odd > 0 && unproved_.quick_answer && unproved_.slowest_answer == 0us;
   answer_quick_ && (suspect || stopped(now)) ? judge_size(lateness, now) : judge_run(lateness);
-  lateness.spaced = answer_quick_ && now - kRoundGap > repair_sent_at_ && spacing() >= kSoundedSpacingMin &&
-                    usual_answer() + kFewPackets * spacing() >= allowed_;
+  lateness.spaced = answer_quick_ && !soundings_mislead_ && now - kRoundGap > repair_sent_at_ &&
+                    spacing() >= kSoundedSpacingMin && usual_answer() + kFewPackets * spacing() >= allowed_;
   // The last relay has stopped repairs, and only a journey through this one can start them again.
   if (!lateness.of_size && all_too_slow(now) && samples_.back().at < moved_at_) {
     lateness.in_doubt = true;
