@@ -9,12 +9,18 @@ set(isolated ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/isolated.py --
 file(WRITE ${PROJECT_BINARY_DIR}/CTestCustom.cmake
   "set(CTEST_CUSTOM_POST_TEST \"${CMAKE_CURRENT_SOURCE_DIR}/say_skipped ${PROJECT_BINARY_DIR}\")\n")
 
+# This only ends a test that hangs. A sanitized program takes about half a second just to load.
+set(hang_s 300)
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  set(hang_s 600)
+endif()
+
 # sidelink_python_test(NAME CORES FOLDER modules...): those unittest modules, run from that folder.
 # The tests that need the most cores are also the longest, so they start first.
 function(sidelink_python_test name cores folder)
   add_test(NAME ${name} WORKING_DIRECTORY ${folder}
     COMMAND ${isolated} --cores ${cores} ${Python3_EXECUTABLE} -B -m unittest -v ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS realtime PROCESSORS ${cores} COST ${cores} TIMEOUT 300
+  set_tests_properties(${name} PROPERTIES LABELS realtime PROCESSORS ${cores} COST ${cores} TIMEOUT ${hang_s}
     ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
 endfunction()
 
