@@ -660,3 +660,12 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A new fleet did not acknowledge cars with a newer city file](sable-5-new-fleet-suspects-itself.md)
 - [Beside an upload, a modem without stamps was billed short](tinder-1-upload-hid-a-driver.md)
 - [A driver's earlier drop explained a later datagram's missing stamp](queue-1-drop-dated-late.md)
+- [Behind a token bucket, late repairs were bought for ever](alder-3-late-repairs-behind-a-token-bucket.md)
+- [A sender left its only relay unused for over a second after that relay's start](ci-the-only-relay-waits-after-a-slow-start.md)
+- [`doubt` ignored the true day of a loss once a later one was named](gannet-2-doubt-ignored-an-earlier-day.md)
+- [Restored days stayed in doubt without the timer's machine, and a short day could pass for sure](gannet-3-closed-days-doubted-without-the-timers-machine.md)
+- [Step 4 with a reader's key dropped a machine's doubt](gannet-6-a-readers-key-dropped-a-doubt.md)
+- [A bill advised finishing a close that a loss had undone](larch-3-a-bill-advised-finishing-a-lost-close.md)
+- [`reconcile` took some shifted records for text](larch-4-shifted-records-passed-for-text.md)
+- [The report and the demo's page gave wrong figures and labels](report-1-to-7-wrong-figures-and-labels.md)
+- [Soundings for one troubled viewer took the others' repairs](rudder-2-soundings-take-the-others-repairs.md)
