@@ -633,6 +633,25 @@ TEST_F(Stamps, AStatementWhoseCloserFoundOurStampsIsSoundThoughItsMachineIsLostT
   EXPECT_TRUE(doubts(1, 1));
 }
 
+TEST_F(Stamps, AnOldDiskAmongEmptyOnesVouchesOnlyForTheStatementsFromBeforeTheLoss) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  city_.run_for(45s);
+  const MemoryDisk survivor = city_.nodes[site(4)].disk;
+  city_.stop(site(4));
+  save({count(1, Side::kCar, 100, 0)});
+  put_back({});
+  Disks mixed = snapshot();
+  mixed[site(4)] = survivor;
+  put_back(mixed);
+  city_.run_for(45s);
+  close_now(1);
+  for (int bill = 0; bill < 2; ++bill) {
+    EXPECT_FALSE(doubts(0, 0));
+    EXPECT_TRUE(doubts(1, 1));
+  }
+}
+
 TEST_F(Stamps, AnEarlierWordDoubtsTheDaysThatALaterOneSpared) {
   ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(1)).value());
   ASSERT_EQ(record_operators_word(layout_, day(4), city_.ask(), 1), kShards);

@@ -16,7 +16,7 @@ constexpr std::string_view kHeadingOfFormat1 = "sidelink stamps 1\n";
 constexpr size_t kChecksumBytes = 32;
 
 constexpr uint32_t kNeverWritten = 0;  // a stamp of this name keeps its shard in doubt
-constexpr uint64_t kMissedAlone = 2;   // its count, if other machines may have kept their stamps
+constexpr uint64_t kStampsStayed = 2;  // its count, if a later closer could still find the others
 constexpr int kLooksMax = 8;
 
 uint64_t id_of(const Loss& loss) {
@@ -68,20 +68,6 @@ void add_beginnings(std::set<uint64_t>& ids, const std::vector<Row>& rows) {
 void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout, Shard shard,
                                   const AskSite& ask) {
   add_beginnings(ids, read_from_every_home(layout, stamp_key(shard, kBeginnings), ask));
-}
-
-// Whether the shard has started afresh since those events, and each time with no machine's stamp. Homes that
-// accept a loss write that in place of a start.
-bool lost_every_stamp(const std::vector<Row>& rows, const Losses& recorded,
-                      const std::set<uint64_t>& events) {
-  bool started = std::ranges::any_of(
-      recorded.all(), [&](const Loss& loss) { return loss.accepted && !events.contains(id_of(loss)); });
-  for (const Row& row : rows) {
-    if (!is_beginning(row.key) || events.contains(mark_of(row.key).serial)) continue;
-    if (!ColdStart(row).found.empty()) return false;
-    started = true;
-  }
-  return started;
 }
 
 }  // namespace
@@ -179,20 +165,26 @@ Result<std::vector<Row>> StampsSeen::read_stamps(const Layout& layout, Shard sha
       .map([&] { return std::move(rows); });
 }
 
-bool StampsSeen::shows_a_loss(Shard shard, const std::vector<Row>& stamps) const {
+StampsSeen::Signs StampsSeen::signs_in(Shard shard, const std::vector<Row>& stamps) const {
   const Seen& seen = shards_[shard];
-  std::vector<ColdStart> starts;
+  Signs signs;
+  for (const auto& [name, stamp] : seen.stamps)
+    signs.stamp_missing |= name != kNeverWritten && count_in(stamps, stamp_key(shard, name)) < stamp.count;
   for (const Row& row : stamps) {
-    if (is_beginning(row.key) && !seen.events.contains(mark_of(row.key).serial)) starts.emplace_back(row);
-  }
-  for (const auto& [name, stamp] : seen.stamps) {
-    if (count_in(stamps, stamp_key(shard, name)) < stamp.count) return true;
-    for (const ColdStart& start : starts) {
+    if (!is_beginning(row.key) || seen.events.contains(mark_of(row.key).serial)) continue;
+    const ColdStart start(row);
+    signs.new_starts.insert(start.id);
+    for (const auto& [name, stamp] : seen.stamps) {
       const bool took_it = !start.home || stamp.homes.empty() || stamp.homes.contains(*start.home);
-      if (took_it && start.lacked(name, stamp.count)) return true;
+      if (name != kNeverWritten && took_it && start.lacked(name, stamp.count))
+        signs.lacking_starts.insert(start.id);
     }
   }
-  return false;
+  return signs;
+}
+
+bool StampsSeen::shows_a_loss(Shard shard, const std::vector<Row>& stamps) const {
+  return shards_[shard].stamps.contains(kNeverWritten) || signs_in(shard, stamps).any();
 }
 
 std::set<Loss> StampsSeen::new_among(Shard shard, const Losses& recorded) const {
@@ -201,8 +193,8 @@ std::set<Loss> StampsSeen::new_among(Shard shard, const Losses& recorded) const 
   return losses;
 }
 
-// If every machine's stamps went together, a statement is sound whose closer had still found all of ours.
-// After any other loss, other shards may have lost stamps while this one kept them.
+// A statement is sound if it was made before the loss: its closer found all our stamps, and no start that
+// followed it. Where only other shards show the loss, any new start may have.
 Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, Day sound_before,
                                                const AskSite& ask) const {
   const Result<Losses> recorded = read_losses(layout, look.shard, ask);
@@ -212,18 +204,23 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
   if (!stamps) return fail(stamps.error());
   const Seen& seen = shards_[look.shard];
-  const bool missed_alone =
-      seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kMissedAlone;
-  Result<std::map<StreamId, StampCounts>> found;
-  if (is_stamped(seen) && !missed_alone && lost_every_stamp(*stamps, *recorded, seen.events))
-    found = read_found_stamps(layout, look.shard, ask);
-  if (!found) return fail(found.error());
+  const Signs signs = signs_in(look.shard, *stamps);
+  const std::set<uint64_t>& after_loss = signs.any() ? signs.lacking_starts : signs.new_starts;
+  const bool stayed =
+      seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kStampsStayed;
+  Result<std::map<StreamId, FoundStamps>> all_found;
+  if (is_stamped(seen) && !stayed && (signs.stamp_missing || !after_loss.empty()))
+    all_found = read_found_stamps(layout, look.shard, ask);
+  if (!all_found) return fail(all_found.error());
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
+    if (statement.day < sound_before || seen.statements.contains(statement.id())) return true;
+    if (!all_found->contains(statement.id())) return false;
+    const FoundStamps& found = all_found->at(statement.id());
     const auto was_found = [&](const auto& stamp) {
-      return stamp.first == kNeverWritten || found->at(statement.id())[stamp.first] >= stamp.second.count;
+      return stamp.first == kNeverWritten || found.had(stamp.first, stamp.second.count);
     };
-    return statement.day < sound_before || seen.statements.contains(statement.id()) ||
-           (found->contains(statement.id()) && std::ranges::all_of(seen.stamps, was_found));
+    return std::ranges::all_of(seen.stamps, was_found) &&
+           std::ranges::all_of(after_loss, [&](uint64_t start) { return found.came_before(start); });
   });
   return look;
 }
@@ -297,8 +294,12 @@ Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite&
       if (again && again->lost.rows().empty()) return;
     }
     const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
-    const bool with_all = stamps && lost_every_stamp(*stamps, recorded, shards_[look.shard].events);
-    changes_[look.shard].added.stamps[kNeverWritten] = {with_all ? 1 : kMissedAlone};
+    Seen& added = changes_[look.shard].added;
+    added.stamps[kNeverWritten] = {stamps && signs_in(look.shard, *stamps).stamp_missing ? 1 : kStampsStayed};
+    for (const Proposal& each : look.days.standing({}, kNoDay)) {
+      if (!look.doubts(each.day, each.day) && !recorded.touch(layout, look.days, each.day, each.day))
+        added.statements.insert(each.id());
+    }
   });
 }
 

@@ -69,6 +69,14 @@ class StampsSeen {
     std::set<StreamId> statements;
     std::set<uint64_t> events;  // the ids of beginnings, starts and recorded losses
   };
+  // Of a loss, in one shard's stamps and starts.
+  struct Signs {
+    bool stamp_missing = false;
+    std::set<uint64_t> new_starts;
+    std::set<uint64_t> lacking_starts;  // those of them that lacked one of our stamps
+
+    bool any() const { return stamp_missing || !lacking_starts.empty(); }
+  };
   struct Change {
     Seen added;
     Seen given_up;
@@ -77,6 +85,7 @@ class StampsSeen {
   // This machine's stamps, the beginnings and the starts, and the branches of `keys`.
   Result<std::vector<Row>> read_stamps(const Layout& layout, Shard shard, const AskSite& ask,
                                        std::set<RowKey> keys = {}) const;
+  Signs signs_in(Shard shard, const std::vector<Row>& stamps) const;
   bool shows_a_loss(Shard shard, const std::vector<Row>& stamps) const;
   static bool is_stamped(const Seen& shard);
   std::set<Loss> new_among(Shard shard, const Losses& recorded) const;

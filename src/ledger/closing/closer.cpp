@@ -56,7 +56,7 @@ class Attempt {
   }
 
   Result<> propose() {
-    const Result<StampCounts> stamps = read_every_stamp(layout_, shard_, ask_);
+    const Result<FoundStamps> stamps = read_every_stamp(layout_, shard_, ask_);
     if (!stamps) return fail(stamps.error());
     std::vector<Row> found;
     // Entries of other days are taken in as undated ones, since any earlier statement may have had them.

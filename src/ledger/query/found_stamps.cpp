@@ -19,40 +19,57 @@ Result<std::vector<Row>> read_days(const Layout& layout, Shard shard, Day first,
 
 }  // namespace
 
-Result<StampCounts> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask) {
+Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask) {
   const Day day = stamp_key(shard, 0).day();
   return read_days(layout, shard, day, day, ask).map([](const std::vector<Row>& rows) {
-    StampCounts counts;
+    FoundStamps found;
+    std::set<uint32_t> starts;
     for (const Row& row : rows) {
-      if (!is_beginning(row.key)) counts[stamp_name(row.key)] = row.up;
+      if (is_beginning(row.key)) {
+        starts.insert(static_cast<uint32_t>(mark_of(row.key).serial));
+      } else {
+        found.counts[stamp_name(row.key)] = row.up;
+      }
     }
-    return counts;
+    if (starts.size() * sizeof(uint32_t) <= kRowPayloadBytesMax) found.starts = std::move(starts);
+    return found;
   });
 }
 
 // They are among the losses, under the statement's day. The mark has its ballot and the stamp's name.
-std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const StampCounts& found) {
+std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const FoundStamps& found) {
   std::vector<Row> rows;
-  if (!is_plausible(statement.day)) return rows;
-  for (const auto& [name, count] : found) {
+  if (!is_plausible(statement.day) || found.counts.empty()) return rows;
+  const auto add = [&](uint32_t name, uint64_t count) -> Row& {
     RowKey key = marked_key(shard, Section::kLosses, {.serial = statement.statement, .tag = name});
     std::copy_n(car_day_key(shard, Section::kLosses, statement.day).bytes.begin(), raw(Level::kDay),
                 key.bytes.begin());
-    rows.push_back({key, count});
+    return rows.emplace_back(Row{key, count});
+  };
+  for (const auto& [name, count] : found.counts) add(name, count);
+  if (found.starts) {
+    ByteWriter out(add(kBeginnings, 1).payload);
+    for (const uint32_t start : *found.starts) out.put(start);
   }
   return rows;
 }
 
-Result<std::map<StreamId, StampCounts>> read_found_stamps(const Layout& layout, Shard shard,
+Result<std::map<StreamId, FoundStamps>> read_found_stamps(const Layout& layout, Shard shard,
                                                           const AskSite& ask) {
   return read_days(layout, shard, kFirstPlausibleDay, kLastPlausibleDay, ask)
       .map([](const std::vector<Row>& rows) {
-        std::map<StreamId, StampCounts> found;
+        std::map<StreamId, FoundStamps> all;
         for (const Row& row : rows) {
           const Mark mark = mark_of(row.key);
-          found[statement_id(row.key.day(), mark.serial)][mark.tag] = row.up;
+          FoundStamps& found = all[statement_id(row.key.day(), mark.serial)];
+          if (mark.tag != kBeginnings) {
+            found.counts[mark.tag] = row.up;
+            continue;
+          }
+          std::set<uint32_t>& starts = found.starts.emplace();
+          for (ByteReader in(row.payload); in.ok() && in.remaining() > 0;) starts.insert(in.get<uint32_t>());
         }
-        return found;
+        return all;
       });
 }
 

@@ -8,12 +8,19 @@
 
 namespace sidelink::ledger {
 
-using StampCounts = std::map<uint32_t, uint64_t>;  // by name
+struct FoundStamps {
+  std::map<uint32_t, uint64_t> counts;  // by name
+  // The low halves of the ids of the homes' starts. None if they were too many to keep.
+  std::optional<std::set<uint32_t>> starts;
 
-Result<StampCounts> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask);
-std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const StampCounts& found);
+  bool had(uint32_t name, uint64_t count) const { return counts.contains(name) && counts.at(name) >= count; }
+  bool came_before(uint64_t start) const { return starts && !starts->contains(static_cast<uint32_t>(start)); }
+};
+
+Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask);
+std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const FoundStamps& found);
 // By statement. Those that a release before 0.7.0 made have none.
-Result<std::map<StreamId, StampCounts>> read_found_stamps(const Layout& layout, Shard shard,
+Result<std::map<StreamId, FoundStamps>> read_found_stamps(const Layout& layout, Shard shard,
                                                           const AskSite& ask);
 
 }  // namespace sidelink::ledger
