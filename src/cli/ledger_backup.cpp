@@ -24,7 +24,7 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   const Layout layout = client.layout();
   SilentSites silent;
   const auto connect = [&] { return silent.asking_last(client.ask()); };
-  const Witnesses witnesses = witnesses_of(options.city);
+  const Witnesses witnesses = witnesses_of(options.city, member->identity.credential);
   Lacking lacking(member->credentials);
   Result<> sure;
   Result<size_t> count;

@@ -69,8 +69,13 @@ int report_losses(const Relays& relays, const Options& options) {
   const Result<Verdict> verdict = judge(witnesses, relays.layout, relays.connect(),
                                         {.left_out = relays.lacking.shards()}, Purpose::kRows);
   if (!verdict) return unsure(verdict.error());
-  return verdict->needs_the_operator() ? unsure({"the ledger cannot be sure: " + verdict->warning()})
-                                       : kExitOk;
+  if (verdict->needs_the_operator()) return unsure({"the ledger cannot be sure: " + verdict->warning()});
+  const Result<> kept = witnesses.check_stamps_can_be_kept();
+  return kept ? kExitOk
+              : unsure({fmt::format(
+                    "this machine can keep no stamp, so it would not notice a rollback: {}. If its "
+                    "unit hides that folder, name it in ReadWritePaths",
+                    kept.error().message)});
 }
 
 // Closes a period, and says where its details are.
@@ -208,7 +213,7 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (!agreed) return unsure(agreed.error());
   Relays relays{client.layout(),
                 [&] { return silent.asking_last(client.ask()); },
-                witnesses_of(shared.city),
+                witnesses_of(shared.city, member->identity.credential),
                 node::Clock().wall() - *agreed,
                 Lacking(member->credentials),
                 member->city->trust.root().key};

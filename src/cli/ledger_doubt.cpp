@@ -47,7 +47,7 @@ Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Da
   const Layout layout = client.layout();
   SilentSites silent;
   const AskSite ask = silent.asking_last(client.ask());
-  Witness witness(witnesses_of(shared.city), layout, {});
+  Witness witness(witnesses_of(shared.city, member->identity.credential), layout, {});
   if (member->identity.credential.role == wire::Role::kReader) {
     if (const Result<> followed = witness.follow_the_operator(last, ask); !followed)
       return unsure(followed.error());

@@ -125,9 +125,9 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
       if (options.names_sites && !options.car)
         cut_off = std::async(kAsideIfPossible, name_sites_cut_off, std::cref(member));
       SilentSites silent;
-      Result<int> code =
-          with_bill(client.layout(), silent.asking_last(client.ask()), witnesses_of(options.city),
-                    Lacking(member.credentials), *filter, grouping, use);
+      Result<int> code = with_bill(client.layout(), silent.asking_last(client.ask()),
+                                   witnesses_of(options.city, member.identity.credential),
+                                   Lacking(member.credentials), *filter, grouping, use);
       if (const std::string note = cut_off.valid() ? cut_off.get() : ""; !note.empty())
         fmt::print(stderr, "sidelink: {}\n", note);
       return code;

@@ -29,10 +29,11 @@ Result<> can_write_beside(const fs::path& file) {
 
 }  // namespace
 
-Witnesses witnesses_of(const fs::path& city_file) {
+Witnesses witnesses_of(const fs::path& city_file, const wire::Credential& asker) {
   constexpr int kLinksMax = 40;
   const fs::path of_the_package = "/var/lib/sidelink/archive";  // all that its timer can write
   Witnesses all;
+  if (asker.role == wire::Role::kReader) all.reader = asker.id;
   fs::path path = city_file;
   std::error_code error;
   for (int links = 0; links <= kLinksMax && !error; ++links) {
@@ -48,6 +49,16 @@ Witnesses witnesses_of(const fs::path& city_file) {
   return all;
 }
 
+Result<> Witnesses::check_stamps_can_be_kept() const {
+  Result<> kept;
+  for (const fs::path& path : stamps) {
+    kept =
+        StampsSeen::load(path).and_then([](const StampsSeen& seen) { return can_write_beside(seen.path()); });
+    if (kept) break;
+  }
+  return kept;
+}
+
 Result<> Witnesses::check_archives(const Layout& layout, const Filter& filter, const AskSite& ask) const {
   return for_each_index(archives.size(), 1, [&](size_t index) {
     return check_against_archives(layout, filter, archives[index], ask, kShardThreads);
@@ -56,7 +67,8 @@ Result<> Witnesses::check_archives(const Layout& layout, const Filter& filter, c
 
 Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
     : layout_(std::move(layout)), filter_(std::move(filter)) {
-  for (const fs::path& path : witnesses.stamps) files_.push_back({path, StampsSeen::load(path)});
+  for (const fs::path& path : witnesses.stamps)
+    files_.push_back({path, StampsSeen::load(path, witnesses.reader)});
 }
 
 // No shard is stamped until all have been looked at, since one can put the others in doubt.

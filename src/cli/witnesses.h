@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/billing/stamps_seen.h"
+#include "wire/credential.h"
 
 namespace sidelink::cli {
 
@@ -10,12 +11,15 @@ namespace sidelink::cli {
 struct Witnesses {
   std::vector<std::filesystem::path> archives;  // their folders
   std::vector<std::filesystem::path> stamps;    // see ledger/billing/stamps_seen.h
+  std::optional<uint32_t> reader;               // if the command has a reader's key
+
+  Result<> check_stamps_can_be_kept() const;
 
   // Fails if the relays lack a statement of those days that is in an archive.
   Result<> check_archives(const ledger::Layout& layout, const ledger::Filter& filter,
                           const ledger::AskSite& ask) const;
 };
-Witnesses witnesses_of(const std::filesystem::path& city_file);
+Witnesses witnesses_of(const std::filesystem::path& city_file, const wire::Credential& asker);
 
 // One command's use of this machine's stamps, for the shards and days of a filter. The calls fail if the
 // relays cannot be read.

@@ -9,7 +9,6 @@
 #include "ledger/service/query_server.h"
 #include "ledger/service/tls.h"
 #include "ledger/service/voucher.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "wire/fleet.h"
 
@@ -115,16 +114,19 @@ TEST_F(Reader, CannotWriteWhatNoRelayHas) {
   EXPECT_EQ(total_for(reader), (Traffic{11, 5}));
 }
 
-struct KnownBugOfReaders : Reader {};
-
-TEST_F(KnownBugOfReaders, OneCanRaiseAnotherMachinesStamp) {
+TEST_F(Reader, RaisesNoStampButItsOwn) {
   const ScratchFolder folder;
-  const QueryClient client(city, writer);
-  StampsSeen seen = StampsSeen::load(folder / "stamps-seen").value();
-  const StampsSeen::Look look = seen.look(client.layout(), 0, client.ask()).value();
-  ASSERT_TRUE(seen.note(client.layout(), look, client.ask()));
-  const std::string answer = post(reader, kQuestionPath, encode(write_of({look.next_stamp.key, 1000})));
-  known_bug([&] { EXPECT_EQ(answer, kOnlyReads); });
+  for (const wire::Identity& owner : {writer, fleet.issue(Role::kReader, 2, entropy), reader}) {
+    const QueryClient client(city, owner);
+    const bool reads = owner.credential.role == Role::kReader;
+    StampsSeen seen =
+        StampsSeen::load(folder / "stamps-seen", reads ? std::optional(owner.credential.id) : std::nullopt)
+            .value();
+    const StampsSeen::Look look = seen.look(client.layout(), 0, client.ask()).value();
+    ASSERT_TRUE(seen.note(client.layout(), look, client.ask()));
+    const std::string answer = post(reader, kQuestionPath, encode(write_of({look.next_stamp.key, 1000})));
+    EXPECT_EQ(answer == kOnlyReads, owner.credential != reader.credential);
+  }
 }
 
 TEST_F(Reader, ACommandOf050IsToldWhyItCannotFollowAShard) {

@@ -74,6 +74,13 @@ class WitnessTest(FleetTest):
         self.start_again()
         self.assertGreaterEqual(self.lower_bound(), billed)
 
+    def test_the_timer_fails_if_it_can_keep_no_stamp(self) -> None:
+        self.sidelink("ledger", "close", "--older-than=1")
+        busy = self.folder / "data/relay-0/stamps-seen"
+        (self.folder / "stamps-seen").rename(busy)
+        (self.folder / "stamps-seen").symlink_to(busy)
+        self.sidelink("ledger", "close", "--older-than=1", expect=1)
+
     def drive(self, until_billed_over: int = 0) -> None:
         """It asks from another folder, so the fleet's own has seen no bill."""
         shutil.copytree(self.folder, other := self.folder.with_name("other"), ignore=OWN, dirs_exist_ok=True)

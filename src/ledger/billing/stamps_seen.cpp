@@ -72,8 +72,9 @@ void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout,
 
 }  // namespace
 
-Result<StampsSeen> StampsSeen::load(const std::filesystem::path& path) {
+Result<StampsSeen> StampsSeen::load(const std::filesystem::path& path, std::optional<uint32_t> reader) {
   StampsSeen seen;
+  seen.reader_ = reader;
   std::error_code error;
   seen.path_ = std::filesystem::is_symlink(path, error) ? std::filesystem::canonical(path, error) : path;
   if (seen.path_.empty())
@@ -234,9 +235,13 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
     return answer;
   });
   if (!days) return fail(days.error());
-  uint64_t name = machine_;
-  for (const SiteId home : homes) name += mix(raw(home));
-  Look look{shard, std::move(*days), Losses(), {stamp_key(shard, static_cast<uint32_t>(mix(name)))}};
+  uint64_t sum = machine_;
+  for (const SiteId home : homes) sum += mix(raw(home));
+  const auto name = static_cast<uint32_t>(mix(sum));
+  Look look{shard,
+            std::move(*days),
+            Losses(),
+            {stamp_key(shard, reader_ ? name_for_reader(*reader_, name) : name)}};
 
   const Seen& seen = shards_[shard];
   const AskSite ask_and_note = [&](SiteId home, const Question& question) {

@@ -27,7 +27,7 @@ class StampsSeen {
  public:
   // A file that is missing has seen nothing. One that is damaged or cannot be read is an error, and so is a
   // link to none, as to a disk that is not mounted.
-  static Result<StampsSeen> load(const std::filesystem::path& path);
+  static Result<StampsSeen> load(const std::filesystem::path& path, std::optional<uint32_t> reader = {});
   const std::filesystem::path& path() const { return path_; }  // behind any link
   // Adds what has changed to the file as it is now. The caller keeps other writers out.
   Result<> save() const;
@@ -95,8 +95,9 @@ class StampsSeen {
                  int looks = 1);
 
   std::filesystem::path path_;
-  uint64_t random_ = 0;   // is drawn with the file
-  uint64_t machine_ = 0;  // and this differs too for a copy of the file elsewhere
+  std::optional<uint32_t> reader_;  // whose key the command has
+  uint64_t random_ = 0;             // is drawn with the file
+  uint64_t machine_ = 0;            // and this differs too for a copy of the file elsewhere
   std::vector<Seen> shards_ = std::vector<Seen>(kShards);
   std::vector<Change> changes_ = std::vector<Change>(kShards);
   OldSums old_sums_;

@@ -256,10 +256,9 @@ QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Dura
     : city_(std::move(city)), identity_(operator_identity), timeout_(timeout) {}
 
 AskSite QueryClient::ask() const {
-  return [session = std::make_shared<Session>(*this),
-          only_reads = identity_.credential.role == wire::Role::kReader](SiteId site,
-                                                                         const Question& question) {
-    const bool copies = only_reads && !is_open_to_readers(question);
+  return [session = std::make_shared<Session>(*this), asker = identity_.credential](
+             SiteId site, const Question& question) {
+    const bool copies = asker.role == wire::Role::kReader && !is_open_to_reader(asker.id, question);
     return copies ? session->copy_to(site, question).and_then(decode_answer) : session->ask(site, question);
   };
 }

@@ -30,9 +30,9 @@ constexpr int kUnavailable = 503;
 
 http::Response refuse(int status, const std::string& reason) { return {status, reason, "text/plain"}; }
 
-Result<Question> question_from(wire::Role asker, std::string_view body) {
+Result<Question> question_from(const wire::Credential& asker, std::string_view body) {
   Result<Question> question = decode_question(body);
-  if (question && asker != wire::Role::kOperator && !is_open_to_readers(*question))
+  if (question && asker.role != wire::Role::kOperator && !is_open_to_reader(asker.id, *question))
     return fail("{}", kOnlyReads);
   return question;
 }
@@ -100,14 +100,14 @@ struct QueryServer::State {
       return done ? http::Response{} : refuse(kBadRequest, done.error().message);
     }
     if (request.method == "POST" && request.path == kBatchPath)
-      return answer_batch(credential->role, request.body, request.query == kFollowsShards);
+      return answer_batch(*credential, request.body, request.query == kFollowsShards);
     const bool vouching = request.path == kVouchPath;
     const bool vouched = request.path == kVouchedPath;
     if (request.method != "POST" || (request.path != kQuestionPath && !vouching && !vouched))
       return refuse(kNotFound, "there is no such path");
     const Result<Question> question = vouched    ? open_voucher(request.body, trust())
                                       : vouching ? decode_question(request.body)
-                                                 : question_from(credential->role, request.body);
+                                                 : question_from(*credential, request.body);
     if (!question) return refuse(kBadRequest, question.error().message);
     Result<std::string> body =
         vouching ? make_voucher(*question, identity(), options.answer) : body_for(*question, vouched);
@@ -115,7 +115,7 @@ struct QueryServer::State {
     return {.body = std::move(*body), .type = kBodyType};
   }
 
-  http::Response answer_batch(wire::Role asker, std::string_view batch, bool follows) const {
+  http::Response answer_batch(const wire::Credential& asker, std::string_view batch, bool follows) const {
     const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
     if (!parts) return refuse(kBadRequest, parts.error().message);
     // The writes go first and side by side, so that one sync carries them all.

@@ -55,9 +55,10 @@ Result<Question> open_voucher(std::string_view voucher, const wire::Trust& trust
   return decode_question(write);
 }
 
-bool is_open_to_readers(const Question& question) {
-  return std::ranges::all_of(question.rows, [](const Row& row) {
-    return is_stamp(row.key) && !is_beginning(row.key) && row.payload.empty();
+bool is_open_to_reader(uint32_t reader, const Question& question) {
+  return std::ranges::all_of(question.rows, [&](const Row& row) {
+    const uint32_t name = stamp_name(row.key);
+    return is_stamp(row.key) && name == name_for_reader(reader, name) && row.payload.empty();
   });
 }
 

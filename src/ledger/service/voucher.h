@@ -13,8 +13,8 @@ Result<std::string> make_voucher(const Question& wanted, const wire::Identity& r
 // An error unless a relay of this fleet made it.
 Result<Question> open_voucher(std::string_view voucher, const wire::Trust& trust);
 
-// Whether a reader may ask this with no voucher: it writes nothing, or only a stamp, which no bill counts.
-bool is_open_to_readers(const Question& question);
+// Whether that reader may ask this with no voucher: it writes nothing, or only a stamp of its own.
+bool is_open_to_reader(uint32_t reader, const Question& question);
 
 inline constexpr const char* kOnlyReads = "a reader's key cannot change the ledger; use an operator's";
 
