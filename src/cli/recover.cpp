@@ -61,7 +61,8 @@ int refuse_loss(const Options& options) {
       stderr,
       "Refused: without site {}, more disks would be lost than the ledger covers, so acknowledged bytes "
       "could vanish from the bill. Bring a missing site back with its disk. If that is impossible, add "
-      "--accept-loss; bills up to today will then say that they may be low, and exit 1.\n",
+      "--accept-loss; bills of open days will then say that they may be low, and exit 1, until `sidelink "
+      "ledger doubt` names the last day in doubt.\n",
       fmt::join(options.without, " and site "));
   if (!options.none_put_back)
     fmt::print(stderr,
