@@ -398,13 +398,15 @@ TEST_F(PutBackBesideARetiredRelay, WaitingForItSavesTheEntry) {
 }
 
 // The cut and the restarts take less time than the other homes need to notice a silence.
-class KnownBugOfBriefCuts : public PutBackBesideARetiredRelay {};
-
-TEST_F(KnownBugOfBriefCuts, DoingWithoutTheRetiredRelayGivesNoSureBillThatIsLow) {
+TEST_F(PutBackBesideARetiredRelay, DoingWithoutItGivesNoSureBillThatIsLow) {
   write_off_everywhere(city, {retired});
+  city.run_for(30s);
+  EXPECT_FALSE(entries());
+  EXPECT_TRUE(city.nodes[homes[0]].replica->status().past_cover);
+  write_off_everywhere(city, {retired}, city.wall);
   ASSERT_TRUE(settles(city));
   city.run_for(15s);
-  known_bug([&] { EXPECT_TRUE(!entries() || !entries()->empty() || !warning().empty()); });
+  EXPECT_NE(warning(), "");
 }
 
 TEST(Retiring, ADeadSitesShardsHaveMovedWithinThreeSeconds) {

@@ -9,19 +9,25 @@ namespace {
 
 using testing::HasSubstr;
 
-// Sites 0 to 2 acknowledge an entry while 3 and 4 are cut off. They stop, and 0 and 1 go back to before it.
-class SuspectDisks : public testing::Test {
+class MissingWitness : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(comes_up(city));
     city.run_for(2s);
-    for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+  }
+
+  // Sites 0 to 2 acknowledge it. They stop, and 0 and 1 go back to before it.
+  void lose_an_entry() {
     const std::array copies{city.nodes[site(0)].disk, city.nodes[site(1)].disk};
     ASSERT_TRUE(saves(city, site(2), {entry_of(7, 10)}));
-    for (const SiteId id : first_sites(3)) city.stop(id);
+    stop({0, 1, 2});
     city.run_for(4s);
     city.links.clear();
     for (const size_t i : {0, 1}) city.nodes[site(i)].disk = copies[i];
+  }
+
+  void stop(std::initializer_list<size_t> sites) {
+    for (const size_t i : sites) city.stop(site(i));
   }
 
   void start(std::initializer_list<size_t> sites, bool copied = false) {
@@ -46,6 +52,61 @@ class SuspectDisks : public testing::Test {
 
   ModelCity city{5, 1};
 };
+
+TEST_F(MissingWitness, IsNeededIfItWasOneOfABareMajority) {
+  stop({3, 4});
+  city.run_for(4s);
+  lose_an_entry();
+  start({0, 1, 3, 4});
+  recover({site(2)});
+  EXPECT_THAT(doubt(), HasSubstr("still catching up"));
+  EXPECT_TRUE(city.nodes[site(3)].replica->status().past_cover);
+}
+
+TEST_F(MissingWitness, IsDoneWithoutAfterPowerCutsOfAllThatRan) {
+  for (const std::vector<SiteId>& dark : {std::vector{site(4)}, {site(3), site(4)}, {site(3), site(4)}}) {
+    stop({0, 1, 2, 3, 4});
+    city.run_for(4s);
+    for (const SiteId id : first_sites(5 - dark.size())) ASSERT_TRUE(city.start(id));
+    recover(dark);
+    ASSERT_EQ(doubt(), "");
+  }
+}
+
+TEST_F(MissingWitness, IsDoneWithoutIfItDiedLongBeforeTwoOthersRestarted) {
+  stop({2});
+  city.run_for(5s);
+  start({0, 1});
+  recover({site(2)});
+  EXPECT_EQ(doubt(), "");
+}
+
+TEST_F(MissingWitness, IsDoneWithoutOnceAnEarlierSplitHasEnded) {
+  stop({3, 4});
+  city.run_for(4s);
+  start({3, 4});
+  city.run_for(2s);
+  stop({2});
+  start({0, 1, 3, 4});
+  recover({site(2)});
+  EXPECT_EQ(doubt(), "");
+}
+
+// The entry is lost while sites 3 and 4 are cut off.
+class SuspectDisks : public MissingWitness {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MissingWitness::SetUp());
+    for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+    lose_an_entry();
+  }
+};
+
+TEST_F(SuspectDisks, CountThoughEveryRelayHasRestarted) {
+  start({0, 1, 3, 4});
+  recover({site(2)});
+  EXPECT_THAT(doubt(), HasSubstr("still catching up"));
+}
 
 TEST_F(SuspectDisks, AreDoneWithOnlyUnderADoubtThatTheMissingDiskEnds) {
   start({0, 1});
@@ -90,6 +151,7 @@ TEST_F(SuspectDisks, RaiseNoDoubtIfTheirWitnessIsBackWithItsDisk) {
 
 // Snapshots of whole disks leave the relays just what restarts would have.
 class KnownBugOfSnapshots : public SuspectDisks {};
+class KnownBugOfUnseenSnapshots : public MissingWitness {};
 
 TEST_F(KnownBugOfSnapshots, TwoBesideAnEmptyDiskGiveNoSureBill) {
   start({0, 1});
@@ -98,7 +160,10 @@ TEST_F(KnownBugOfSnapshots, TwoBesideAnEmptyDiskGiveNoSureBill) {
   known_bug([&] { EXPECT_NE(doubt(), ""); });
 }
 
-TEST_F(KnownBugOfSnapshots, TwoBesideAMissingSiteGiveNoSureBillAfterEveryRelayHasRestarted) {
+// Every disk is then bit for bit that of a fleet that lost power at the moment of the snapshots.
+TEST_F(KnownBugOfUnseenSnapshots, TwoThatWereTakenJustAsTheOtherHomesStoppedGiveNoSureBill) {
+  stop({3, 4});
+  lose_an_entry();
   start({0, 1, 3, 4});
   recover({site(2)});
   known_bug([&] { EXPECT_NE(doubt(), ""); });

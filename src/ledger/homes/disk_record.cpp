@@ -6,6 +6,7 @@ namespace {
 
 // Format 5 has room for readings of clocks, and for its own changes of sites.
 using Unused = uint64_t;
+constexpr uint64_t kMissed = UINT64_MAX;  // in the place of a reading that no clock gave
 
 Sighting joined(const Sighting& known, const Sighting& other) {
   return {std::max(known.stamp, other.stamp), known.shards | other.shards};
@@ -60,7 +61,7 @@ Bytes encode(const DiskRecord& record) {
     }
   }
   out.put(kNoSite);
-  for (size_t i = 0; i < record.seen.size(); ++i) out.put(Unused{});
+  for (const auto& [site, sightings] : record.seen) out.put(sightings.missed ? kMissed : Unused{});
   out.put(Unused{});
   for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
   for (const Start& start : record.unwitnessed) {
@@ -86,7 +87,7 @@ DiskRecord decode_disk_record(ByteReader in) {
     if (site == kNoSite) break;
     record.seen[site] = {{get_stamp(in), get_shards(in)}, {get_stamp(in), get_shards(in)}};
   }
-  for (size_t i = 0; i < record.seen.size(); ++i) in.get<Unused>();
+  for (auto& [site, sightings] : record.seen) sightings.missed = in.get<uint64_t>() == kMissed;
   if (in.remaining() > 0) in.get<Unused>();
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
   while (in.remaining() >= sizeof(Stamp)) {

@@ -44,7 +44,7 @@ constexpr uint8_t kFounded = 1;
 constexpr uint8_t kAllMet = 2;
 constexpr uint8_t kHasSeals = 4;
 constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these three
-constexpr uint8_t kLeftOut = 16;
+constexpr uint8_t kSplit = 16;
 constexpr uint8_t kCopied = 32;
 
 // Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
@@ -67,7 +67,7 @@ void put(ByteWriter& out, const Hello& hello) {
     out.put(static_cast<uint8_t>(
         (hello.ledger->founded ? kFounded : 0) | (hello.ledger->all_met ? kAllMet : 0) |
         (hello.ledger->sealed.any() ? kHasSeals : 0) | (hello.ledger->revived ? kRevived : 0) |
-        (hello.ledger->left_out ? kLeftOut : 0) | (hello.more && hello.more->claim.copied ? kCopied : 0)));
+        (hello.ledger->split ? kSplit : 0) | (hello.more && hello.more->claim.copied ? kCopied : 0)));
     out.put(hello.ledger->digest);
     if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
   }
@@ -97,7 +97,7 @@ void get(ByteReader& in, Hello& hello) {
     hello.ledger = {(state & kFounded) != 0, (state & kAllMet) != 0, in.get<uint32_t>()};
     if ((state & kHasSeals) != 0) hello.ledger->sealed = get_shards(in);
     hello.ledger->revived = (state & kRevived) != 0;
-    hello.ledger->left_out = (state & kLeftOut) != 0;
+    hello.ledger->split = (state & kSplit) != 0;
   }
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;

@@ -40,7 +40,7 @@ struct Hello {
     uint32_t digest = 0;    // of its epochs
     ShardSet sealed{};      // of those that have caught up
     bool revived = false;   // `sealed` also has the shards of Context::revived
-    bool left_out = false;  // see Roster::was_left_out()
+    bool split = false;  // see Roster::knows_of_a_split()
   };
   std::optional<Ledger> ledger{};
 };

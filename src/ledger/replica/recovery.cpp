@@ -271,9 +271,9 @@ bool Recovery::is_suspect(SiteId site, Shard shard, Suspects suspects) const {
   if (suspects == Suspects::kNone || disks_trusted_ || claim.regained[shard] ||
       progress_[shard].vouched.contains(site))
     return false;
-  const auto was_left_out = [&](SiteId home) { return roster_.was_left_out(home); };
+  const auto was_split = [&](SiteId home) { return roster_.knows_of_a_split(home); };
   return claim.copied ||
-         (suspects == Suspects::kAll && std::ranges::any_of(context_.layout.homes(shard), was_left_out));
+         (suspects == Suspects::kAll && std::ranges::any_of(context_.layout.homes(shard), was_split));
 }
 
 LostDisks Recovery::lost_disks(Shard shard, const std::vector<SiteId>& absent, Suspects suspects) const {

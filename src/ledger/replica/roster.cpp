@@ -133,7 +133,9 @@ void Roster::learn(const SiteIncarnation& life) {
   if (life.site == context_.self) {
     named_as_ours_ = std::max(named_as_ours_, life.incarnation);
   } else if (Peer& peer = peers_[life.site]; life.incarnation > peer.incarnation) {
-    peer = {life.incarnation, peer.on_disk};
+    peer = {.incarnation = life.incarnation,
+            .on_disk = peer.on_disk,
+            .ended = peer.caught_up.any() ? peer.heard : peer.ended};
     news_ = true;
   }
 }
@@ -194,7 +196,7 @@ void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const 
   peer.epochs = message.epochs;
   peer.sealed = hello.ledger ? hello.ledger->sealed : ShardSet();
   peer.revived = hello.ledger && hello.ledger->revived;
-  peer.left_out = hello.ledger && hello.ledger->left_out;
+  peer.split = hello.ledger && hello.ledger->split;
   greeted_ = true;
   compare_epochs(peer);
   if (!hello.ledger || peer.layout != context_.layout.fingerprint()) return;
@@ -257,7 +259,7 @@ void Roster::greet(SiteId site) {
   if (peer.release == Release::kOurs)
     hello.ledger = {context_.founded(),     context_.all_met,
                     context_.digest,        (context_.caught_up & ~context_.serving()) | context_.revived,
-                    context_.revived.any(), left_out_.any()};
+                    context_.revived.any(), split_};
   context_.send(site, hello, hello.ledger ? context_.numbers : EpochNumbers{});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
@@ -272,22 +274,74 @@ ShardSet Roster::revived_elsewhere() const {
   return shards;
 }
 
-bool Roster::was_left_out(SiteId site) const { return reachable(site) && peers_.at(site).left_out; }
+bool Roster::knows_of_a_split(SiteId site) const {
+  return site == context_.self ? split_ : reachable(site) && peers_.at(site).split;
+}
+
+// A majority are silent now, or they all fell silent together, however soon some have started again.
+bool Roster::most_fell_silent(Shard shard) const {
+  const size_t majority = context_.layout.majority(shard);
+  size_t silent = 0;
+  std::vector<Instant> since;
+  for (const SiteId home : context_.layout.homes(shard)) {
+    if (home == context_.self || caught_up(home, shard)) continue;
+    silent += reachable(home) ? 0 : 1;
+    if (const auto peer = peers_.find(home); peer != peers_.end())
+      since.push_back(peer->second.caught_up[shard] ? peer->second.heard : peer->second.ended);
+  }
+  std::erase(since, kLongAgo);
+  std::ranges::sort(since);
+  for (size_t last = majority - 1; last < since.size(); ++last) {
+    if (since[last] - since[last + 1 - majority] < kSilenceMax) return true;
+  }
+  return silent >= majority;
+}
+
+// It was left out, or it was one of a bare majority of which another is missing now.
+bool Roster::last_served_apart(Shard shard) const {
+  size_t together = 0;
+  bool one_is_missing = false;
+  for (const SiteId home : context_.layout.homes(shard)) {
+    if (context_.sightings_of(home).missed) continue;
+    ++together;
+    one_is_missing |= home != context_.self && !reachable(home);
+  }
+  const size_t majority = context_.layout.majority(shard);
+  return together < majority ||
+         (together == majority && together < context_.layout.homes(shard).size() && one_is_missing);
+}
+
+void Roster::record_missed_homes() {
+  std::set<SiteId> missed;
+  for (const SiteId home : fellow_homes_) {
+    if (!reachable(home)) missed.insert(home);
+  }
+  for (size_t shard = 0; shard < kShards && left_out_.any(); ++shard) {
+    for (const SiteId home : context_.layout.homes(shard)) {
+      if (left_out_[shard] && home != context_.self && !caught_up(home, shard)) missed.insert(home);
+    }
+  }
+  for (auto& [site, seen] : context_.record.seen)
+    context_.record_news |= std::exchange(seen.missed, missed.contains(site)) != missed.contains(site);
+}
 
 void Roster::note_silences() {
-  const auto is_silent = [&](SiteId home) { return home != context_.self && !reachable(home); };
-  if (left_out_.none() && std::ranges::none_of(fellow_homes_, is_silent)) return;
+  const bool one_is_silent = !std::ranges::all_of(fellow_homes_, [&](SiteId home) { return reachable(home); });
   left_out_ &= context_.at_home;
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (!context_.caught_up[shard]) continue;
-    const auto most = [&](const auto& are) {
-      return std::cmp_greater_equal(std::ranges::count_if(context_.layout.homes(shard), are),
-                                    context_.layout.majority(shard));
-    };
-    left_out_[shard] =
-        left_out_[shard] ? !most([&](SiteId home) { return home == context_.self || caught_up(home, shard); })
-                         : most(is_silent);
+  split_ = false;
+  for (size_t shard = 0; shard < kShards && (one_is_silent || left_out_.any()); ++shard) {
+    if (!context_.caught_up[shard]) {
+      split_ |= context_.at_home[shard] && context_.record.held[shard] && last_served_apart(shard);
+    } else if (!left_out_[shard]) {
+      left_out_[shard] = most_fell_silent(shard);
+    } else {
+      const auto serves = [&](SiteId home) { return home == context_.self || caught_up(home, shard); };
+      left_out_[shard] = std::cmp_less(std::ranges::count_if(context_.layout.homes(shard), serves),
+                                       context_.layout.majority(shard));
+    }
   }
+  split_ |= left_out_.any();
+  if (context_.ready()) record_missed_homes();
 }
 
 ShardSet Roster::may_count_on_an_earlier_life() const {

@@ -79,9 +79,9 @@ class Roster {
   // a seal. Their next epochs may name a founder whose disk is gone, so this disk still counts as lost.
   ShardSet may_count_on_an_earlier_life() const;
   ShardSet revived_elsewhere() const;  // by the relays in reach
-  // That site was running while a majority of some shard's homes were silent, and they have not caught up
-  // since. They may have saved entries among themselves.
-  bool was_left_out(SiteId site) const;
+  // That site knows of a time at which some of a shard's homes may have saved entries among themselves, and
+  // a majority has not caught up since.
+  bool knows_of_a_split(SiteId site) const;
   void note_silences();  // due about twice a second
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }
 
@@ -97,10 +97,11 @@ class Roster {
     ShardSet caught_up;
     ShardSet sealed;
     bool revived = false;
-    bool left_out = false;
+    bool split = false;
     Claim claim;
     std::optional<Release> release{};  // once it has been heard
     Instant heard = kLongAgo;
+    Instant ended = kLongAgo;  // when the last earlier life that had caught up was last heard
     Stamp last_heard{};  // before this life
   };
   struct Watch {
@@ -117,6 +118,9 @@ class Roster {
   ShardSet seen_begun(SiteId site, Incarnation life) const;
   std::optional<Sighting> put_back_from(SiteId site, const Peer& peer) const;
   void note_open_shards(bool peers_have_spoken);
+  bool most_fell_silent(Shard shard) const;
+  bool last_served_apart(Shard shard) const;
+  void record_missed_homes();
   void greet(SiteId site);
 
   Context& context_;
@@ -131,7 +135,8 @@ class Roster {
   ShardSet planned_;             // for this site
   ShardSet never_seen_open_;
   ShardSet seen_sealed_;
-  ShardSet left_out_;
+  ShardSet left_out_;   // this life had caught up on these when most of their homes fell silent
+  bool split_ = false;  // see knows_of_a_split()
   bool greeted_ = false;  // since the last tick
   bool news_ = true;
   size_t turn_ = 0;
