@@ -25,10 +25,10 @@ std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram)
   return {};
 }
 
-bool has_later_city(const wire::Concerns& car, const wire::City& city) {
+bool has_later_sites(const wire::Holdings& car, const wire::City& city) {
   const auto is_later = [&](const auto& site) { return site.second > city.version; };
-  return car.holdings &&
-         (car.holdings->city_version > city.version || std::ranges::any_of(car.holdings->sites, is_later));
+  return (car.city_version > city.version && car.placement != wire::placement_digest(city)) ||
+         std::ranges::any_of(car.sites, is_later);
 }
 
 }  // namespace
@@ -277,8 +277,8 @@ void Relay::on_ledger_saved(uint64_t ticket, Instant now) {
   Session* session = receipt ? parts_->sessions.find(receipt->session) : nullptr;
   if (session == nullptr || !parts_->serves_cars) return;
   if (receipt->of_attach) return parts_->admission.on_attach_saved(session->id, now);
-  if (parts_->context.commons.ledger_may_be_outdated && session->concerns &&
-      has_later_city(*session->concerns, *parts_->context.config.city))
+  if (parts_->context.commons.ledger_may_be_outdated && session->concerns && session->concerns->holdings &&
+      has_later_sites(*session->concerns->holdings, *parts_->context.config.city))
     return;
   if (!receipt->brief || !session->saved_report) {
     session->saved_report = receipt->report;

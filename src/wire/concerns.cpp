@@ -1,5 +1,6 @@
 #include "wire/concerns.h"
 
+#include "wire/city.h"
 #include "wire/fields.h"
 
 namespace sidelink::wire {
@@ -39,6 +40,7 @@ void put_holdings(ByteWriter& out, const Holdings& held) {
     out.put(site);
     out.put_varint(version);
   }
+  if (held.placement) out.put(*held.placement);
 }
 
 Holdings get_holdings(ByteReader& in) {
@@ -48,6 +50,7 @@ Holdings get_holdings(ByteReader& in) {
   if (placed) held.position = Position{degrees_of(in.get<uint16_t>()), degrees_of(in.get<uint16_t>())};
   held.sites.resize(get_count(in, Holdings::kSitesMax));
   for (auto& each : held.sites) each = {in.get<SiteId>(), narrowed(in, in.get_varint())};
+  if (in.remaining() >= sizeof(uint32_t)) held.placement = in.get<uint32_t>();
   return held;
 }
 
@@ -55,6 +58,19 @@ Holdings get_holdings(ByteReader& in) {
 
 Position Holdings::rounded(const Position& position) {
   return {degrees_of(steps_of(position.latitude)), degrees_of(steps_of(position.longitude))};
+}
+
+uint32_t placement_digest(const City& city) {
+  uint64_t digest = mix(2 * city.homes_per_domain.value_or(0) + (city.even_placement ? 1 : 0));
+  const auto add = [&](uint64_t value) { digest = mix(digest ^ value); };
+  for (const Site& site : city.sites) {
+    add(raw(site.id));
+    add(site.key_serial);  // a number can be used again
+    add(std::lround(site.weight / kWeightStep));
+    for (const char letter : site.domain + '\n' + site.metro) add(static_cast<uint8_t>(letter));
+  }
+  for (const Site& site : city.retired) add(raw(site.id));
+  return static_cast<uint32_t>(digest);
 }
 
 void put_concerns(ByteWriter& out, const Concerns& concerns) {

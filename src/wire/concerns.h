@@ -12,6 +12,7 @@
 namespace sidelink::wire {
 
 enum class Role : uint8_t;
+struct City;
 
 // The slips that a car has, and where it is.
 struct Holdings {
@@ -23,7 +24,11 @@ struct Holdings {
   SiteId home = kNoSite;
   std::optional<Position> position{};
   std::vector<std::pair<SiteId, uint32_t>> sites{};  // the nearest, and their versions
+  std::optional<uint32_t> placement{};  // placement_digest() of its file. Release 0.6.0 tells none
 };
+
+// Of all in a city that decides where the ledger's shards are, or have been.
+uint32_t placement_digest(const City& city);
 
 struct Concerns {
   // One set of a member's keys.

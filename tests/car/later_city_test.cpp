@@ -1,5 +1,4 @@
 // Cars that know a later city than their relay does.
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -7,9 +6,10 @@ namespace {
 
 class LaterCity : public TripTest {
  protected:
-  void give_cars_a_later_city() {
+  void give_cars_a_later_city(bool same_sites = false) {
     auto later = std::make_shared<wire::City>(trip->city);
     ++later->version;
+    if (!same_sites) later->sites.push_back({.id = SiteId{9}, .serves_cars = false});
     for (const CarId car : {kSender, kNear, kFar}) trip->car(car).set_city(later, trip->now());
   }
 
@@ -43,16 +43,29 @@ TEST_F(LaterCity, RelaysThatHaveAllRestartedAcknowledgeNothingUntilTheyHaveThatC
   EXPECT_GT(acknowledgements_in(10s), 0);
 }
 
-// A car names only its city's version, so a relay cannot tell that the sites are the same.
-class KnownBugOfLaterCities : public LaterCity {};
+TEST_F(LaterCity, IsToldWithEveryReportUntilTheRelayHasHeardOfIt) {
+  begin();
+  give_cars_a_later_city();
+  trip->drops = [](const Datagram& datagram) {
+    const auto cellular = wire::parse_cellular(datagram.bytes);
+    if (datagram.path != Datagram::Path::kToRelay || !cellular) return false;
+    const auto message = wire::parse_up_message(*cellular);
+    return message && message->heartbeat.concerns && !message->heartbeat.report;
+  };
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->start_relay(site);
+  trip->run(100ms);
+  EXPECT_EQ(acknowledgements_in(10s), 0);
+  trip->publish();
+  EXPECT_GT(acknowledgements_in(10s), 0);
+}
 
-TEST_F(KnownBugOfLaterCities, AFileMadeAfterTheRestartWithTheSameSitesStopsNoAcknowledgement) {
+TEST_F(LaterCity, AFileMadeAfterTheRestartWithTheSameSitesStopsNoAcknowledgement) {
   begin();
   for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->start_relay(site);
   ASSERT_GT(acknowledgements_in(10s), 0);
-  give_cars_a_later_city();
+  give_cars_a_later_city(true);
   trip->run(3s);
-  known_bug([&] { EXPECT_GT(acknowledgements_in(10s), 0); });
+  EXPECT_GT(acknowledgements_in(10s), 0);
   trip->publish();
   EXPECT_GT(acknowledgements_in(10s), 0);
 }

@@ -175,7 +175,10 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   if (!datagram) return false;
   const RelaySession* session = sessions_.find(place);
   wire::Heartbeat& heartbeat = message.heartbeat;
-  heartbeat.report.reset();
+  const bool reports = entries_max > 0 && session != nullptr;
+  if (std::exchange(heartbeat.report, {})) heartbeat.concerns.reset();  // of a try that could not be paid for
+  // A relay from before a change of sites must know of our city before it acknowledges anything.
+  if (reports && !session->knows_our_city && context_.config.city->version > 1) heartbeat.concerns = concerns();
   heartbeat.cell = sessions_.cell_to_tell(place, now);
   heartbeat.tariff = sessions_.tariff_to_tell(place, message.probe && message.probe->trying);
   if (message.probe && (message.probe->trying || heartbeat.closing)) message.origin = sessions_.origin(place);
@@ -184,7 +187,6 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   const size_t header_bytes = datagram->size();
   ByteWriter out(*datagram);
   wire::put_message(out, stream_on_day, message);
-  const bool reports = entries_max > 0 && session != nullptr;
   if (reports) {
     heartbeat.report =
         usage_.report(stream_on_day, place.site, datagram->size() + wire::kTagBytes, entries_max,
@@ -225,6 +227,16 @@ void RelayLink::close(const Route& route, bool in_rhythm, Instant now) {
   while (entries_max > 0 && !send(route, message, entries_max, now, in_rhythm)) entries_max /= 2;
 }
 
+wire::Concerns RelayLink::concerns() const {
+  const wire::City& city = *context_.config.city;
+  std::optional<Position> position = city.find(home_) != nullptr ? city.find(home_)->position : std::nullopt;
+  if (context_.pose) position = context_.pose->position();
+  wire::Concerns all = context_.trust.concerns(context_.dealings);
+  all.holdings = context_.slips.holdings(city.version, home_, position);
+  all.holdings->placement = wire::placement_digest(city);
+  return all;
+}
+
 bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_question) {
   const RelaySession* session = sessions_.find(route.place);
   if (session == nullptr) return true;
@@ -232,16 +244,12 @@ bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   if (session->more_revocations) context_.relays_have_records = true;
   const RelaySession::Question& last = session->question;
   const bool told = last.answered && last.dealings_version == context_.dealings_version;
-  const wire::City& city = *context_.config.city;
-  const bool fleet_has_changed = context_.fleet_has_records() || city.version > 1;
+  const bool fleet_has_changed = context_.fleet_has_records() || context_.config.city->version > 1;
   if (!fleet_has_changed || (told && !session->more_revocations)) return true;
   const bool fruitless = !last.answered || last.records_held == context_.records_learnt();
   if (fruitless && now - last.sent < kRepeatGap) return true;
 
-  wire::UpMessage message{{.reply_wanted = true, .concerns = trust.concerns(context_.dealings)}};
-  std::optional<Position> position = city.find(home_) != nullptr ? city.find(home_)->position : std::nullopt;
-  if (context_.pose) position = context_.pose->position();
-  message.heartbeat.concerns->holdings = context_.slips.holdings(city.version, home_, position);
+  wire::UpMessage message{{.reply_wanted = true, .concerns = concerns()}};
   RelaySession::Question question{.sent = now, .dealings_version = context_.dealings_version};
   if (in_one_question || (session->more_revocations && last.sent != kLongAgo)) {
     // Two relays would send the same record.

@@ -77,6 +77,7 @@ class RelayLink {
     Instant due;
   };
 
+  wire::Concerns concerns() const;
   void end_last_reports(const auto& is_over);
   bool post_try_with_report(Route route, wire::UpMessage& message, Instant now);
   bool post_parting_try(const Route& route, wire::UpMessage& message, Instant now);

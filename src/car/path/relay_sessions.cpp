@@ -248,6 +248,7 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   session.tariff = echoed->tariff;
   if (echoed->at == session.question.sent && echoed->number == session.question.counter)
     session.question.answered = true;
+  session.knows_our_city |= session.question.answered || reply.saved_report.has_value();
   if (reply.status) {
     session.clock.observe_trip(delivery.asked,
                                echoed->kind == Kind::kAttach ? std::nullopt : std::optional(echoed->number),

@@ -39,6 +39,7 @@ struct RelaySession {
   wire::CellId cell = wire::kNoCell;
   Instant cell_told_from = kLongAgo;  // every heartbeat has named it since, until one was echoed
   bool owes_report = false;  // earlier uplinks to this relay went unanswered, and it has had no report since
+  bool knows_our_city = false;  // it has answered a question, or acknowledged a report
 
   // The last message that told the relay our concerns.
   struct Question {
