@@ -230,16 +230,29 @@ TEST(OldEpochs, AreNotSuspectedInAFleetThatNeverRestarted) {
   });
 }
 
-// They cannot tell a site that is late from one that took their shards before they were put back.
-TEST(KnownBugOfLateSites, RelaysThatRestartedBeforeTheyGotTheCityFileGoOnServing) {
+TEST(LateSites, AFourthStopsNoRelaysThatRestartedBeforeTheyGotTheCityFile) {
   Metros city("...");
   for (const SiteId id : first_sites(3)) city.stop(id);
   for (const SiteId id : first_sites(3)) city.install(id);
   ASSERT_TRUE(comes_up(city) && city.drives(site(0)));
   city.change_to("....", {3});
   city.run_for(40s);
-  known_bug([&] { EXPECT_TRUE(city.drives(site(0))); });
+  EXPECT_TRUE(city.drives(site(0)));
   city.install(site(3));
+  city.expect_whole();
+  EXPECT_TRUE(city.drives(site(0)));
+}
+
+// They cannot tell sites that are late from ones that took their shards before two were put back.
+TEST(KnownBugOfLateSites, RelaysThatRestartedBeforeTheyGotTheCityFileGoOnServing) {
+  Metros city("...");
+  for (const SiteId id : first_sites(3)) city.stop(id);
+  for (const SiteId id : first_sites(3)) city.install(id);
+  ASSERT_TRUE(comes_up(city) && city.drives(site(0)));
+  city.change_to(".....", {3, 4});
+  city.run_for(40s);
+  known_bug([&] { EXPECT_TRUE(city.drives(site(0))); });
+  for (const size_t i : {3, 4}) city.install(site(i));
   city.expect_whole();
   EXPECT_TRUE(city.drives(site(0)));
 }

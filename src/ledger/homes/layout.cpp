@@ -55,7 +55,9 @@ std::vector<const wire::Site*> Layout::newcomers(Shard shard, std::span<const Si
   for (const SiteId site : planned) {
     if (std::ranges::count(homes, site) == 0) added.push_back(places_->find(site));
   }
-  if (!added.empty() && homes.size() >= planned.size() &&
+  // Three homes cover one disk, as four do, and any three of four may catch up among themselves.
+  const bool only_a_fourth = homes.size() == 3 && planned.size() == 4 && added.size() == 1;
+  if (!added.empty() && (homes.size() >= planned.size() || only_a_fourth) &&
       std::ranges::includes(vital_places(*places_, planned), vital_places(*places_, homes)))
     added.clear();
   return added;
