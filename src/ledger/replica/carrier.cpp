@@ -162,11 +162,23 @@ size_t Carrier::takers_needed(Shard shard) const {
   return context_.layout.majority(shard) - (context_.at_home[shard] ? 1 : 0);
 }
 
+// It could acknowledge nothing after its epoch's end if each majority of that has a founder of the present
+// one, which has nothing left to hand in.
+bool Carrier::only_missed_the_move(Shard shard) const {
+  const auto ended = context_.revived_in.find(shard);
+  if (!context_.revived[shard] || ended == context_.revived_in.end()) return false;
+  const size_t witnesses = std::ranges::count_if(ended->second.homes, [&](SiteId home) {
+    return context_.layout.epoch(shard).founder(home) != Incarnation{} && roster_.caught_up(home, shard) &&
+           !roster_.has_revived(home, shard);
+  });
+  return witnesses + ended->second.majority() > ended->second.homes.size();
+}
+
 // It first reads the shard's losses, to say so if this is a disk that they wait for.
 void Carrier::hand_in(Shard shard) {
   const Order order{shard, Step::kTakeIn};
   std::vector<SiteId> homes = sources(order);
-  if (takers_needed(shard) == 0) return end_hand_in(shard);
+  if (takers_needed(shard) == 0 || only_missed_the_move(shard)) return end_hand_in(shard);
   if (homes.size() < takers_needed(shard)) return void(hand_ins_.erase(shard));
   HandIn& state = hand_ins_.try_emplace(shard, HandIn{context_.now}).first->second;
   const bool at_once = context_.revived[shard];
@@ -196,6 +208,7 @@ void Carrier::end_hand_in(Shard shard) {
   context_.record_news = true;
   if (!context_.revived[shard]) return void(context_.record.owed.reset(shard));
   context_.revived.reset(shard);
+  context_.revived_in.erase(shard);
   context_.record.unproven.reset(shard);
   if (context_.revived.none()) roster_.greet_watched_soon();
 }

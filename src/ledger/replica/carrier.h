@@ -52,6 +52,7 @@ class Carrier {
   bool fill(const Order& order, Work& work);
   void on_paced_result(const PullResult& result);
   void hand_in(Shard shard);
+  bool only_missed_the_move(Shard shard) const;
   size_t takers_needed(Shard shard) const;
   void end_hand_in(Shard shard);
 

@@ -31,6 +31,7 @@ void Context::read_record() {
   for (size_t shard = 0; has_moved_ && shard < kShards; ++shard) layout.set(shard, found.epochs[shard]);
   index_layout();
   revived = record.unproven & (record.outdated | ~at_home);
+  revived_in.clear();
   if (was_founded && !founded_) join(known.fingerprint());
   all_met &= known.fingerprint() == layout.fingerprint();
   for (size_t shard = 0; was_founded && shard < kShards; ++shard)
@@ -97,6 +98,7 @@ void Context::adopt(Shard shard, const Epoch& next) {
       !record.filled[shard] || next.founder(self) == Incarnation{} || (step != 1 && step != kForcedStep);
   record.owed[shard] = !next.has(self) && (record.owed[shard] || layout.is_home(self, shard));
   if (step == 1 && record.promises.contains(shard) && !revived[shard]) record.unproven.reset(shard);
+  if (record.unproven[shard] && !revived[shard]) revived_in[shard] = layout.epoch(shard);
   revived[shard] = record.unproven[shard];
   record_on_disk.outdated.set(shard);
   for (DiskRecord* each : {&record, &record_on_disk}) {

@@ -111,6 +111,7 @@ class Context {
   ShardSet held_back;  // of those, the ones that a later city file shows may have moved
   // It may have served these in epochs that had ended, and their homes have yet to take in what it has.
   ShardSet revived;
+  std::map<Shard, Epoch> revived_in;  // those epochs, unless it has restarted since it learnt of their end
   bool copied = false;  // see Claim
   DiskRecord record;
   DiskRecord record_on_disk;

@@ -274,6 +274,10 @@ ShardSet Roster::revived_elsewhere() const {
   return shards;
 }
 
+bool Roster::has_revived(SiteId site, Shard shard) const {
+  return reachable(site) && peers_.at(site).revived && peers_.at(site).sealed[shard];
+}
+
 bool Roster::knows_of_a_split(SiteId site) const {
   return site == context_.self ? split_ : reachable(site) && peers_.at(site).split;
 }

@@ -79,6 +79,7 @@ class Roster {
   // a seal. Their next epochs may name a founder whose disk is gone, so this disk still counts as lost.
   ShardSet may_count_on_an_earlier_life() const;
   ShardSet revived_elsewhere() const;  // by the relays in reach
+  bool has_revived(SiteId site, Shard shard) const;
   // That site knows of a time at which some of a shard's homes may have saved entries among themselves, and
   // a majority has not caught up since.
   bool knows_of_a_split(SiteId site) const;
