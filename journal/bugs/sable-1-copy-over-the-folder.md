@@ -10,4 +10,4 @@
 
 **Test.** `test_snapshots.SnapshotTest.test_so_does_a_folder_that_a_copy_was_written_over`, which failed before.
 
-**Cost.** `chown -R`, `chmod -R` or a hard link also makes the folder suspect, until its relay has next caught up. By reading, a tool that skips unchanged files, as `rsync` does, is still missed, like a snapshot (`KnownBugOfSnapshots`).
+**Cost.** `chown -R`, `chmod -R` or a hard link also makes the folder suspect, until its relay has next caught up. [gannet-1](gannet-1-chown-lay-in-wait.md) came of that. A tool that skips unchanged files took [a further fix](suspects-2-rsync-over-the-folder.md).

@@ -76,3 +76,33 @@ class SnapshotTest(ChangingFleet):
         relay.start()
         self.start_sites([1])
         until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())
+
+    def test_so_does_one_in_which_only_the_files_that_differ_were_replaced(self) -> None:
+        self.found(sites=2, cars=2)
+        self.take_snapshot()
+        self.destroy(1)
+        relay = self.running[0]
+        relay.stop(signal.SIGKILL)
+        shutil.copy2(self.folder / "snapshot" / relay.name / "ledger.db-wal", self.folder / "data" / relay.name)
+        relay.start()
+        until("it has opened its ledger", lambda: relay.metric("ledger_shards"))
+        relay.stop(signal.SIGKILL)
+        relay.start()
+        self.start_sites([1])
+        until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())
+
+    def test_a_folder_whose_rights_were_set_under_its_relay_is_no_copy(self) -> None:
+        self.found(sites=2, cars=2)
+        relay = self.running[0]
+        data = self.folder / "data" / relay.name
+        mark = (data / "folder-mark").read_text()
+        relay.send(signal.SIGSTOP)
+        for file in data.iterdir():
+            file.chmod(file.stat().st_mode)
+        relay.send(signal.SIGCONT)
+        until("the mark is renewed", lambda: (data / "folder-mark").read_text() != mark)
+        self.destroy(1)
+        relay.stop(signal.SIGKILL)
+        relay.start()
+        self.start_sites([1])
+        until("a bill is sure", lambda: self.bills() is not None)

@@ -137,6 +137,7 @@ Result<> RelayService::start_core() {
   }
   socket_ = std::move(*socket);
 
+  const bool folder_copied = is_copied_folder(config_.member.data);
   auto store = ledger::open_sqlite_store({.folder = config_.member.data,
                                           .on_ready = [this] { loop_.post([this] { process_->wake(); }); },
                                           .fleet = member_files_.city->trust.root().key});
@@ -150,8 +151,8 @@ Result<> RelayService::start_core() {
   core.city = member_files_.city;
   core.credentials = member_files_.credentials;
   core.listen_for = kListenFor;
-  core.folder_copied = folder_copied_ = is_copied_folder(config_.member.data);
-  if (!folder_copied_) mark_folder(config_.member.data);
+  core.folder_copied = folder_copied;
+  folder_copied ? mark_folder_as_copy(config_.member.data) : mark_folder(config_.member.data);
   core.undated_answered = load_answered(config_.member.data);
   auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_,
                                      Workers::open(clock_, *socket_, config_.workers));
@@ -381,8 +382,13 @@ Instant RelayService::review_alarms() {
   (void)store_->timely();  // which logs a disk that hangs
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   alarms_.review(site_, ledger, twins());
-  if (ledger.ready() && std::exchange(folder_copied_, false))
-    data_disk_.loop().post([this] { mark_folder(config_.member.data); });
+  // A change of owner or rights looks like a copy, so the mark is kept up for as long as the ledger is sound.
+  if (ledger.ready() && !marking_folder_.exchange(true)) {
+    data_disk_.loop().post([this] {
+      mark_folder(config_.member.data);
+      marking_folder_ = false;
+    });
+  }
   const Instant now = clock_.now();
   const relay::Relay& relay = process_->core().relay();
   clock_monitor_.look(clock_.wall(), relay.clock_error(now), member_files_.identity.credential,

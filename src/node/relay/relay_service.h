@@ -89,7 +89,7 @@ class RelayService {
   std::map<std::string, VersionMonitor> version_monitors_;  // one for each relay, and one for all cars
   Task sampler_;
   LedgerAlarms alarms_;
-  bool folder_copied_ = false;  // and the ledger has not caught up in it yet
+  std::atomic<bool> marking_folder_ = false;
   Task alarm_reviewer_;
   std::optional<std::chrono::sys_days> oldest_open_day_;
   size_t shards_in_doubt_ = 0;
