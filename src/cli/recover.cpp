@@ -99,11 +99,12 @@ Result<int> run(const Options& options) {
       return kExitFailed;
     }
     // Relays of 0.6.0 refuse that word, so it is given only once it is needed.
-    if (options.none_put_back && order.sites == sites && past_cover(reports)) {
+    if (options.none_put_back && order.sites == sites && !order.loss_accepted && past_cover(reports)) {
       order.sites.push_back(ledger::kNonePutBack);
     } else if (!order.loss_accepted && (past_cover(reports) || strands_a_shard(reports))) {
       if (!options.accept_loss) return refuse_loss(options);
       order.loss_accepted = node::Clock().wall();
+      order.sites = sites;  // the others remember the word
     }
     std::ignore = tell_all(client, reports, order);
     std::this_thread::sleep_for(kPollInterval);
