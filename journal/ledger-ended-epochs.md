@@ -18,4 +18,4 @@ shards-1, 2, 5 and 6, and epochs-1. Nothing on such a disk differs from that of 
 We first heard every unknown relay, so new relays joined the ledger before `apply`. One that keeps no ledger has nothing to tell, and is ignored as before.
 
 **What is left.** Relays that no sign reaches serve the old epoch (`KnownBugOfOldEpochs`). That takes the rollback, a cut from every later relay, and an old city file at the command or the car.
-No fix exists, since they are in just the state of a fleet that never grew, which must serve. A car also tells its version only after it has attached, so what it reports before then can be acknowledged.
+No fix exists, since they are in just the state of a fleet that never grew, which must serve.

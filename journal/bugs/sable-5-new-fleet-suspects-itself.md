@@ -10,4 +10,7 @@
 
 **Test.** `OldEpochs.AreNotSuspectedInAFleetThatNeverRestarted`, which failed before.
 
-**What is left.** After a power cut such cars still wait for `apply` (`KnownBugOfLaterCities`). A car names only its city's version, so the relay cannot tell a revocation from a growth that it has forgotten.
+**After a power cut** such cars still waited for `apply`, since they named only their city's version. They now add a digest of its sites, and a relay withholds nothing if that equals its own.
+`LaterCity.AFileMadeAfterTheRestartWithTheSameSitesStopsNoAcknowledgement` was an expected failure. The test beside it gave cars only a later version, and now gives them a further site too.
+
+**Cost.** Four bytes in each question. Cars of 0.6.0, and cars that get a change of sites before their relay does, still wait for `apply`.

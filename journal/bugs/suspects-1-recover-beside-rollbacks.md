@@ -16,6 +16,6 @@
 | Let the silence count for an empty disk too | On paper. The same, whenever one relay outlives the power cut. |
 | Let `recover` always ask for `--none-put-back` | On paper. It is sound, and is one line in `Recovery::is_suspect`. But every use of `recover` within the cover would be refused as it is documented, which operator-12, epochs-4 and epochs-5 forbid. |
 
-**Test.** `SuspectDisks.*` and `test_snapshots.py`. `KnownBugOfSnapshots.*` and `KnownBugOfBriefCuts.*` show what is left. The last was a test that demanded the low bill. The scenes of `LateWitnesses` now give the operator's word, since `recover` rightly refuses them.
+**Test.** `SuspectDisks.*` and `test_snapshots.py`. `KnownBugOfSnapshots.*` shows what is left, after [a second fix](suspects-1-splits-that-were-forgotten.md). One test had demanded the low bill. The scenes of `LateWitnesses` now give the operator's word, since `recover` rightly refuses them.
 
 **Cost.** `recover` needs the new flag if a majority was down while another home ran. A folder that is moved by copying while another disk is lost can raise a doubt, though nothing is missing.

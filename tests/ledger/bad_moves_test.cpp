@@ -1,8 +1,7 @@
-// Moves that hang, and doubts that have no cause.
+// Moves past bad disks, late sites and absent homes.
 #include <gmock/gmock.h>
 
 #include "ledger/city_steps.h"
-#include "support/known_bug.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -18,18 +17,18 @@ size_t shards_at(const ModelCity& city, SiteId id) {
   return city.nodes.at(site(0)).replica->layout().shards_of(id).count();
 }
 
-TEST(KnownBugOfMoves, ANewcomerWhoseDiskHangsKeepsNoShardSealed) {
+TEST(BadMoves, ANewcomerWhoseDiskHangsKeepsNoShardSealed) {
   ModelCity city(5, 1);
   begin(city);
   give_file(city, first_sites(6));
   while (city.nodes[site(0)].disk.membership.record.promises.empty()) city.run_for(500us);
   city.nodes[site(5)].store->set_sync_extra(1h);
   city.run_for(10s);
-  known_bug([&] { EXPECT_TRUE(count_entries(city, first_sites(5))); });
+  EXPECT_TRUE(count_entries(city, first_sites(5)));
 }
 
-// After a power cut it takes the move that it missed for a revived epoch, and the homes await its rows.
-TEST(KnownBugOfMoves, ARelayThatReturnsWithAHungDiskStopsNoBill) {
+// After a power cut, the move that it missed could be that of an epoch which it had revived.
+TEST(BadMoves, ARelayThatReturnsWithAHungDiskStopsNoBill) {
   ModelCity city(6, 1);
   const auto billed = [&] { return count_entries(city, first_sites(6)).value_or(0); };
   begin(city, 5s);
@@ -47,29 +46,29 @@ TEST(KnownBugOfMoves, ARelayThatReturnsWithAHungDiskStopsNoBill) {
   city.nodes[site(5)].store->set_sync_extra(1h);
   cut_off(city, site(5), false);
   city.run_for(30s);
-  known_bug([&] { EXPECT_EQ(billed(), 1000); });
+  EXPECT_EQ(billed(), 1000);
 }
 
-TEST(KnownBugOfMoves, HealingPassesOverAStandInWhoseDiskIsFull) {
+TEST(BadMoves, HealingPassesOverAStandInWhoseDiskIsFull) {
   ModelCity city(7, 1);
   begin(city, 5s);
   city.nodes[site(2)].store->set_full(true);
   city.stop(site(1));
   city.run_for(60s);
-  known_bug([&] { EXPECT_EQ(shards_at(city, site(1)), 0); });
+  EXPECT_EQ(shards_at(city, site(1)), 0);
 }
 
-TEST(KnownBugOfMoves, ALateSiteGetsItsShardsHoweverSlowHealingIs) {
+TEST(BadMoves, ALateSiteGetsItsShardsHoweverSlowHealingIs) {
   ModelCity city(6, 1);
   begin(city, 7 * 24h);
   give_file(city, {site(0), site(1), site(2), site(3), site(4), site(6)});
   city.stop(site(6));
   ASSERT_TRUE(city.run_until([&] { return shards_at(city, site(5)) == 0; }, 60s));
   ASSERT_TRUE(city.start(site(6)));
-  known_bug([&] { EXPECT_TRUE(settles(city, 90s)); });
+  EXPECT_TRUE(settles(city, 90s));
 }
 
-TEST(KnownBugOfMoves, HomesThatOnlyMissedAMoveAreNoLostDisks) {
+TEST(BadMoves, HomesThatOnlyMissedAMoveAreNoLostDisks) {
   ModelCity city(5, 1);
   begin(city);
   give_file(city, {site(0), site(1), site(2), site(3), site(5)});
@@ -81,10 +80,10 @@ TEST(KnownBugOfMoves, HomesThatOnlyMissedAMoveAreNoLostDisks) {
   city.run_for(6s);
   const LedgerStatus status = city.nodes[site(2)].replica->status();
   ASSERT_THAT(status.missing, testing::ElementsAre(site(1)));
-  known_bug([&] { EXPECT_FALSE(status.past_cover); });
+  EXPECT_FALSE(status.past_cover);
 }
 
-TEST(KnownBugOfMoves, NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown) {
+TEST(BadMoves, NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown) {
   ModelCity city(6, 1);
   begin(city, 5s);
   city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
@@ -94,10 +93,10 @@ TEST(KnownBugOfMoves, NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown) {
   city.stop(site(5));
   const size_t had = shards_at(city, site(5));
   city.run_for(20s);
-  known_bug([&] { EXPECT_EQ(shards_at(city, site(5)), had); });
+  EXPECT_EQ(shards_at(city, site(5)), had);
 }
 
-TEST(KnownBugOfAcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {
+TEST(AcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {
   ModelCity city(5, 1);
   begin(city);
   cut_off(city, site(0), true);
@@ -109,7 +108,46 @@ TEST(KnownBugOfAcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAr
   city.links.clear();
   city.run_for(60s);
   const std::string warning = read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning();
-  known_bug([&] { EXPECT_EQ(warning, ""); });
+  EXPECT_EQ(warning, "");
+}
+
+TEST(AcceptedLosses, DisksThatNobodyKnowsAndThatStartAfterwardsEndNoDoubt) {
+  ModelCity city(5, 1);
+  begin(city);
+  for (const SiteId id : first_sites(5)) city.stop(id);
+  city.run_for(1s);
+  restart_empty(city, site(0));
+  for (int round = 0; round < 16; ++round, city.run_for(500ms))
+    ASSERT_TRUE(
+        city.nodes[site(0)].replica->write_off(std::array{site(1), site(2), site(3), site(4)}, city.wall));
+  for (const size_t i : {1, 2, 3, 4}) ASSERT_TRUE(city.start(site(i)));
+  city.run_for(60s);
+  EXPECT_NE(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(), "");
+}
+
+TEST(BadMoves, ANewcomerWhoseDiskIsMendedGetsItsShards) {
+  ModelCity city(5, 1);
+  begin(city);
+  give_file(city, first_sites(6));
+  city.nodes[site(5)].store->set_full(true);
+  city.run_for(20s);
+  EXPECT_EQ(count_entries(city, first_sites(5)), 1000);
+  city.nodes[site(5)].store->set_full(false);
+  EXPECT_TRUE(settles(city, 30s)) << city.describe();
+}
+
+TEST(BadMoves, ShardsLeaveADeadRelayOfTheOldestReleaseOnceItIsRetired) {
+  ModelCity city(6, 1);
+  begin(city);
+  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
+    if (from == site(5)) hello.release = Release::kLast;
+  };
+  city.run_for(2s);
+  city.stop(site(5));
+  city.run_for(3s);
+  give_file(city, first_sites(5));
+  EXPECT_TRUE(settles(city));
+  EXPECT_EQ(shards_at(city, site(5)), 0);
 }
 
 }  // namespace

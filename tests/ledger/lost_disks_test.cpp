@@ -9,11 +9,11 @@
 namespace sidelink::ledger {
 namespace {
 
-// A letter for each site from 0 on: Sound, Empty, Lost, Absent.
+// A letter for each site from 0 on: Sound, Empty, Lost, Absent, sUspect, Outdated.
 std::vector<HomeDisk> homes(std::string_view letters) {
   std::vector<HomeDisk> disks;
   for (size_t i = 0; i < letters.size(); ++i) {
-    disks.push_back({static_cast<SiteId>(i), static_cast<Disk>(std::string_view("SELA").find(letters[i]))});
+    disks.push_back({static_cast<SiteId>(i), static_cast<Disk>(std::string_view("SELAUO").find(letters[i]))});
   }
   return disks;
 }
@@ -36,6 +36,9 @@ TEST(LostDisks, AreCountedAsTheTableSays) {
            {"SSSAA", false, 0, false, 0},
            {"SSLAA", false, 1, true, 1},
            {"SSEAA", false, 1, true, 1},
+           {"SSOOA", true, 0, false, 0},
+           {"SOOAA", true, 2, true, 2},
+           {"UUOOA", true, 1, true, 2},
            {"SSLA", false, 1, false, 1},
            {"SEEA", false, 2, true, 2},
            {"SLA", false, 1, true, 1},
@@ -70,9 +73,10 @@ TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
   const Incarnation lost = incarnation_after({}, 500);
   const Losses losses({accepted_row(0, SiteId{1}, kClockUnsetBefore, lost, 1)});
   const SiteIncarnation back{SiteId{1}, incarnation_after(lost, 0)};
-  EXPECT_EQ(losses.returns(back, std::array{lost}).size(), 1);
+  const auto outlived = [](const Loss&) { return true; };
+  EXPECT_EQ(losses.returns(back, std::array{lost}, outlived).size(), 1);
   for (const uint64_t other : {499, 501})
-    EXPECT_EQ(losses.returns(back, std::array{incarnation_after({}, other)}).size(), 0);
+    EXPECT_EQ(losses.returns(back, std::array{incarnation_after({}, other)}, outlived).size(), 0);
 }
 
 TEST(LostDisks, TheRecordIsReadAsItWasWritten) {

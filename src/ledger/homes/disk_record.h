@@ -27,6 +27,7 @@ struct Claim {
   Stamp at_start;
   ShardSet regained{};  // it has caught up on these in this life, whatever it began with
   bool copied = false;  // its folder is a copy, of any age
+  ShardSet outdated{};  // it holds these only as of an earlier epoch
 };
 
 struct Sighting {

@@ -74,6 +74,7 @@ void Context::join(uint64_t ledger) {
   record = {.site = self, .lives = record.lives, .owed = record.owed | at_home};
   record_on_disk.held.reset();
   revived.reset();
+  first_catch_ups.clear();
   at_start_ = {};
   start_rows.clear();
   for (size_t shard = 0; shard < kShards; ++shard) layout.set(shard, {ledger});
@@ -163,6 +164,7 @@ void Context::renew(Incarnation last) {
     record.lives.erase(record.lives.begin() + (record.lives.front() == record.caught_up_in ? 1 : 0));
   record.lives.push_back(incarnation);
   caught_up.reset();
+  first_catch_ups.clear();
   counted_.reset();
   if (record.found_at.life != record_on_disk.caught_up_in)
     record.found_at = {record_on_disk.caught_up_in, store_.commits()};
@@ -289,10 +291,14 @@ void Context::send(SiteId to, Body body, EpochNumbers epochs) {
 
 void Context::submit(StoreJob job, Continuation next) {
   constexpr size_t kJobWeight = 8;  // a job's own memory, in rows
-  waiting_.push_back({job.rows.size() + kJobWeight, std::move(next)});
+  waiting_.push_back({job.rows.size() + kJobWeight, std::move(next), now + kJobLateAfter});
   rows_waiting_ += waiting_.back().weight;
   job.generation = generation_;
   store_.submit(std::move(job), now);
+}
+
+bool Context::disk_failing() const {
+  return record_failed || now < failing_until_ || (!waiting_.empty() && now >= waiting_.front().late_from);
 }
 
 bool Context::collect() {
@@ -303,6 +309,7 @@ bool Context::collect() {
   waiting_.pop_front();
   rows_waiting_ -= waiting.weight;
   if (!outcome->ok) ++counters.store_failures;
+  if (!outcome->ok || now >= waiting.late_from) failing_until_ = now + kFailureLasts;
   // Read after the poll: an outcome from the empty file that replaced a damaged one must not be believed.
   if (waiting.next && store_.generation() == generation_) waiting.next(*outcome);
   return true;

@@ -43,6 +43,7 @@ class Context {
   void send(SiteId to, Body body, EpochNumbers epochs = {});
   void send(SiteId to, Shard shard, Body body);  // with that shard's epoch
   void submit(StoreJob job, Continuation next);
+  bool disk_failing() const;  // it is full, hangs or takes seconds, or did a moment ago
   bool disk_behind() const { return rows_waiting_ > kRowsWaitingMax; }
 
   // Hands one of the store's outcomes to its continuation, and says whether there was one.
@@ -72,7 +73,7 @@ class Context {
   bool damaged() const { return store_.damaged(); }
   Claim claim() const {
     const ShardSet held = record.held & ~record.outdated;
-    return damaged() ? Claim{} : Claim{held, at_start_, regained_ & held, copied};
+    return damaged() ? Claim{} : Claim{held, at_start_, regained_ & held, copied, record.held & record.outdated};
   }
   // The store's count, once the disk knows of this life's catch-up.
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
@@ -113,6 +114,11 @@ class Context {
   ShardSet revived;
   std::map<Shard, Epoch> revived_in;  // those epochs, unless it has restarted since it learnt of their end
   bool copied = false;  // see Claim
+  struct FirstCatchUp {
+    Instant at;
+    std::set<WallTime> losses;  // that the shard had by then
+  };
+  std::map<Shard, FirstCatchUp> first_catch_ups;  // of this life
   DiskRecord record;
   DiskRecord record_on_disk;
   std::map<RowKey, Row> start_rows;  // they go to the disk with the record; see stamps.h
@@ -127,10 +133,13 @@ class Context {
  private:
   static constexpr size_t kRowsWaitingMax = 250'000;
   static constexpr size_t kLivesKept = 64;
+  static constexpr Duration kJobLateAfter = 2s;
+  static constexpr Duration kFailureLasts = 3s;
 
   struct Waiting {
     size_t weight = 0;
     Continuation next;
+    Instant late_from;
   };
 
   void read_record();
@@ -154,6 +163,7 @@ class Context {
   uint64_t generation_;
   std::deque<Waiting> waiting_;
   size_t rows_waiting_ = 0;
+  Instant failing_until_ = kLongAgo;
 };
 
 }  // namespace sidelink::ledger

@@ -16,6 +16,7 @@ enum class Disk : uint8_t {
   kLost,     // it was seen with more of the shard than it has now
   kAbsent,   // it cannot be asked
   kSuspect,  // it holds the shard, and there is cause to think that it was put back unseen
+  kOutdated,  // it is empty, but has an earlier epoch of the shard, and no sign that it was put back
 };
 
 struct HomeDisk {

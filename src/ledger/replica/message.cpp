@@ -43,9 +43,10 @@ constexpr uint8_t kHasLedger = 128;
 constexpr uint8_t kFounded = 1;
 constexpr uint8_t kAllMet = 2;
 constexpr uint8_t kHasSeals = 4;
-constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these three
+constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these four
 constexpr uint8_t kSplit = 16;
 constexpr uint8_t kCopied = 32;
+constexpr uint8_t kDiskFailing = 64;
 
 // Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
 using Unused = uint32_t;
@@ -67,7 +68,7 @@ void put(ByteWriter& out, const Hello& hello) {
     out.put(static_cast<uint8_t>(
         (hello.ledger->founded ? kFounded : 0) | (hello.ledger->all_met ? kAllMet : 0) |
         (hello.ledger->sealed.any() ? kHasSeals : 0) | (hello.ledger->revived ? kRevived : 0) |
-        (hello.ledger->split ? kSplit : 0) | (hello.more && hello.more->claim.copied ? kCopied : 0)));
+        (hello.ledger->split ? kSplit : 0) | (hello.ledger->disk_failing ? kDiskFailing : 0) | (hello.more && hello.more->claim.copied ? kCopied : 0)));
     out.put(hello.ledger->digest);
     if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
   }
@@ -75,7 +76,7 @@ void put(ByteWriter& out, const Hello& hello) {
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
   put_shards(out, hello.more->claim.regained);
-  put_shards(out, {});
+  put_shards(out, hello.ledger ? hello.more->claim.outdated : ShardSet());
   out.put(hello.more->commits);
   out.put_varint(std::clamp<int64_t>(hello.more->time.time_since_epoch().count(), 0, UINT32_MAX));
   put_stamp(out, hello.more->last_heard);
@@ -98,12 +99,13 @@ void get(ByteReader& in, Hello& hello) {
     if ((state & kHasSeals) != 0) hello.ledger->sealed = get_shards(in);
     hello.ledger->revived = (state & kRevived) != 0;
     hello.ledger->split = (state & kSplit) != 0;
+    hello.ledger->disk_failing = (state & kDiskFailing) != 0;
   }
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
   if (in.remaining() == 0) return;
   hello.more = Hello::More{{get_shards(in), get_stamp(in), get_shards(in), (state & kCopied) != 0}};
-  get_shards(in);
+  if (const ShardSet outdated = get_shards(in); hello.ledger) hello.more->claim.outdated = outdated;
   hello.more->commits = in.get<uint64_t>();
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};
   hello.more->last_heard = get_stamp(in);

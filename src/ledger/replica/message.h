@@ -41,6 +41,7 @@ struct Hello {
     ShardSet sealed{};      // of those that have caught up
     bool revived = false;   // `sealed` also has the shards of Context::revived
     bool split = false;  // see Roster::knows_of_a_split()
+    bool disk_failing = false;
   };
   std::optional<Ledger> ledger{};
 };

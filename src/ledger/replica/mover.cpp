@@ -4,7 +4,8 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr size_t kMovesMax = 8;
-// Moves that only replace a home, unasked, are spread out: a relay begins so many in `heal_after`.
+// Moves that only replace a home, unasked, are spread out: a relay begins so many in `heal_after`, or in
+// its default if that is shorter.
 constexpr int kHealingsMax = 600;
 constexpr size_t kPlacementsKept = 64;
 constexpr Duration kRepeatAfter = 200ms;
@@ -63,7 +64,7 @@ bool Mover::keeps_cover(const Epoch& epoch, std::span<const SiteId> homes,
   return homes.size() >= epoch.homes.size() && std::ranges::includes(allowed, vital_places(city, homes));
 }
 
-// A dead home stays if no site can take its place, but no dead site becomes one.
+// A dead home stays if no site can take its place, but no site that is dead or has a failing disk becomes one.
 std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
   const Epoch& epoch = context_.layout.epoch(shard);
   if (context_.plan.city().version < epoch.city_version && !forced) return epoch.homes;
@@ -73,7 +74,8 @@ std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
     const size_t dead_before = dead.size();
     for (const SiteId site : sites) {
       const Duration awaited_for = epoch.has(site) ? heal_after_ : std::min(heal_after_, kNewcomerAwaitedFor);
-      if (absent_for(site) >= awaited_for || (forced && recovery_.is_given_up(site))) dead.insert(site);
+      if (absent_for(site) >= awaited_for || (forced && recovery_.is_given_up(site)) ||
+          (!epoch.has(site) && roster_.has_failing_disk(site))) dead.insert(site);
     }
     if (dead.size() > dead_before) continue;
     std::vector<SiteId> homes(sites.begin(), sites.end());
@@ -92,7 +94,7 @@ size_t Mover::count_caught_up(Shard shard, std::span<const SiteId> sites) const 
 }
 
 bool Mover::can_be_filled(Shard shard, std::span<const SiteId> homes) const {
-  const auto will_do = [&](SiteId site) { return in_reach(site) || context_.layout.is_home(site, shard); };
+  const auto will_do = [&](SiteId site) { return context_.layout.is_home(site, shard) || (in_reach(site) && !roster_.has_failing_disk(site)); };
   const size_t present = std::ranges::count_if(homes, [&](SiteId site) { return in_reach(site); });
   return std::ranges::all_of(homes, will_do) && 2 * present > homes.size();
 }
@@ -118,14 +120,19 @@ void Mover::review(Shard shard) {
   const Order order{.shard = shard, .survivors = recovery_.survivors(shard)};
   const bool sealed = context_.record.promises.contains(shard);
   std::vector<SiteId> homes = wanted(shard, order.survivors != 0);
+  asked_for_[shard] = epoch.homes != context_.plan.epoch(shard).homes &&
+                      (asked_for_[shard] || epoch.city_version < context_.plan.city().version);
   const auto is_retired = [&](SiteId home) {
     return !std::ranges::binary_search(context_.plan.sites(), home);
   };
   unsettled_[shard] = sealed || homes != epoch.homes || std::ranges::any_of(homes, is_retired);
   if (sealed && !can_be_filled(shard, homes)) homes = deciders(order);
   // A relay of 0.5.0 could not follow the shard.
+  const auto all_can_follow = [&] {
+    return !roster_.of_last_release() && (order.survivors != 0 || !roster_.lists_one_of_last_release());
+  };
   const bool possible =
-      (sealed || (homes != epoch.homes && !roster_.of_last_release() && epoch.number < kEpochMax / 2)) &&
+      (sealed || (homes != epoch.homes && all_can_follow() && epoch.number < kEpochMax / 2)) &&
       context_.caught_up[shard] && !context_.held_back[shard] && can_be_filled(shard, homes) &&
       count_caught_up(shard, deciders(order)) >= quorum_of(epoch, order);
   if (const auto move = moves_.find(shard); move != moves_.end()) {
@@ -138,11 +145,9 @@ void Mover::review(Shard shard) {
   if (!possible) return void(due_.erase(shard));
   if (!due_.contains(shard)) due_[shard] = context_.now + patience(shard);
   if (context_.now < due_[shard] || (!sealed && moves_.size() >= kMovesMax)) return;
-  const bool asked_for =
-      epoch.city_version < context_.plan.city().version && epoch.homes != context_.plan.epoch(shard).homes;
-  if (!sealed && !asked_for && order.survivors == 0 && homes.size() <= epoch.homes.size()) {
+  if (!sealed && !asked_for_[shard] && order.survivors == 0 && homes.size() <= epoch.homes.size()) {
     if (context_.now < next_healing_) return;
-    next_healing_ = std::max(next_healing_, context_.now - kRepeatAfter) + heal_after_ / kHealingsMax;
+    next_healing_ = std::max(next_healing_, context_.now - kRepeatAfter) + std::min<Duration>(heal_after_, kHealAfter) / kHealingsMax;
   }
   begin(moves_[shard] = {order, std::move(homes)}, Step::kCopy);
 }

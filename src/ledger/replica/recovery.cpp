@@ -26,6 +26,19 @@ StoreJob list_losses(Shard shard) {
       .listing = {branch(car_day_key(shard, Section::kLosses, {}), Level::kCar), Level::kEntry, SIZE_MAX}};
 }
 
+void note_first_catch_up(Context& context, Shard shard, const Losses& losses) {
+  const auto [first, is_new] = context.first_catch_ups.try_emplace(shard, Context::FirstCatchUp{context.now});
+  if (!is_new) return;
+  for (const Loss& loss : losses.all()) first->second.losses.insert(loss.when);
+}
+
+// Both the rows and the clock must say so, since rows can come late from a backup, and a clock can be wrong.
+bool served_before(const Context& context, Shard shard, const Loss& loss) {
+  const auto first = context.first_catch_ups.find(shard);
+  return first != context.first_catch_ups.end() && !first->second.losses.contains(loss.when) &&
+         context.wall(context.now) - (context.now - first->second.at) <= loss.when;
+}
+
 }  // namespace
 
 void disclaim_losses(Context& context, Shard shard, std::function<void(bool ok)> next) {
@@ -43,11 +56,13 @@ void review_losses(Context& context, Shard shard, std::optional<SiteIncarnation>
   const SiteIncarnation life{context.self, context.incarnation};
   context.submit(
       list_losses(shard), [&context, shard, copied, life, next = std::move(next)](StoreOutcome& outcome) {
-        if (outcome.page.rows.empty()) return next({});
         const Losses losses(std::move(outcome.page.rows));
+        if (outcome.ok && context.caught_up[shard]) note_first_catch_up(context, shard, losses);
+        if (losses.rows().empty()) return next({});
+        const auto outlived = [&](const Loss& loss) { return served_before(context, shard, loss); };
         std::vector<Row> rows = losses.verdicts(context.layout);
         if (context.record.held[shard])
-          std::ranges::move(losses.returns(life, context.lives_witnessed()), std::back_inserter(rows));
+          std::ranges::move(losses.returns(life, context.lives_witnessed(), outlived), std::back_inserter(rows));
         if (copied) std::ranges::move(losses.copies(context.self, *copied), std::back_inserter(rows));
         if (!rows.empty()) context.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
         next(losses.to_copy(context.self));
@@ -261,7 +276,11 @@ Disk Recovery::disk_of(SiteId site, Shard shard) const {
   if (merged ? progress.vouched.contains(site) : roster_.caught_up(site, shard)) return Disk::kSound;
   const Claim claim = claim_of(site, shard);
   if (seen.lost_by(life_of(site), claim)[shard]) return Disk::kLost;
-  return claim.held[shard] ? Disk::kSound : Disk::kEmpty;
+  if (claim.held[shard]) return Disk::kSound;
+  const Epoch& epoch = context_.layout.epoch(shard);
+  const bool missed_the_move = claim.outdated[shard] && !epoch.founders.empty() && epoch.founder(site) == Incarnation{};
+  const bool unbroken = !claim.copied && claim.at_start >= seen.before(life_of(site)).stamp;
+  return missed_the_move && unbroken ? Disk::kOutdated : Disk::kEmpty;
 }
 
 // Any disk may have been put back to a moment after it was last heard. If that alone counted, one lost disk

@@ -197,6 +197,7 @@ void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const 
   peer.sealed = hello.ledger ? hello.ledger->sealed : ShardSet();
   peer.revived = hello.ledger && hello.ledger->revived;
   peer.split = hello.ledger && hello.ledger->split;
+  peer.disk_failing = hello.ledger && hello.ledger->disk_failing;
   greeted_ = true;
   compare_epochs(peer);
   if (!hello.ledger || peer.layout != context_.layout.fingerprint()) return;
@@ -259,7 +260,7 @@ void Roster::greet(SiteId site) {
   if (peer.release == Release::kOurs)
     hello.ledger = {context_.founded(),     context_.all_met,
                     context_.digest,        (context_.caught_up & ~context_.serving()) | context_.revived,
-                    context_.revived.any(), split_};
+                    context_.revived.any(), split_, context_.disk_failing()};
   context_.send(site, hello, hello.ledger ? context_.numbers : EpochNumbers{});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
@@ -470,8 +471,19 @@ Claim Roster::claim_of(SiteId site) const {
   if (found == peers_.end()) return {};
   Claim claim = found->second.claim;
   claim.held &= agreed(found->second);
+  claim.outdated &= agreed(found->second);
   claim.regained &= claim.held;
   return claim;
+}
+
+bool Roster::has_failing_disk(SiteId site) const {
+  return site == context_.self ? context_.disk_failing() : reachable(site) && peers_.at(site).disk_failing;
+}
+
+bool Roster::lists_one_of_last_release() const {
+  return std::ranges::any_of(peers_, [&](const auto& peer) {
+    return peer.second.release == Release::kLast && std::ranges::binary_search(context_.plan.sites(), peer.first);
+  });
 }
 
 std::optional<SiteId> Roster::of_last_release() const {

@@ -64,8 +64,10 @@ class Roster {
   bool caught_up(SiteId site, Shard shard) const;
   std::vector<SiteId> ahead_in(Shard shard) const;  // those that have named a later epoch of it
   Claim claim_of(SiteId site) const;
+  bool has_failing_disk(SiteId site) const;
   const std::set<SiteId>& too_old() const { return too_old_; }  // by their last hellos
   std::optional<SiteId> of_last_release() const;                // one that was heard lately
+  bool lists_one_of_last_release() const;  // the city file does, however long ago that site was heard
   // Of those sites, the ones that have yet to agree with the layout in this replica's life.
   std::vector<SiteId> yet_to_agree(std::span<const SiteId> sites, const ShardSet& on = ~ShardSet()) const;
   // Whether that other ledger has taken the place of ours among the homes of some shard: a majority hold it
@@ -99,6 +101,7 @@ class Roster {
     ShardSet sealed;
     bool revived = false;
     bool split = false;
+    bool disk_failing = false;
     Claim claim;
     std::optional<Release> release{};  // once it has been heard
     Instant heard = kLongAgo;

@@ -1,0 +1,13 @@
+# Shards moved while the last relay of 0.5.0 was down
+
+**Found by** a model that tested from outside. It is tools-12.
+
+**How it showed.** That relay could not catch up when it returned.
+
+**Cause.** Only a relay that had been heard in the last 2.5 s held moves back.
+
+**Fix.** One holds them back for as long as the city file lists it, unless a loss is accepted.
+
+**Test.** `BadMoves.NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown`, which was an expected failure, and `ShardsLeaveADeadRelayOfTheOldestReleaseOnceItIsRetired`.
+
+**Cost.** Nothing heals until that relay is upgraded or retired. A relay that restarts meanwhile forgets it.
