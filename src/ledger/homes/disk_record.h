@@ -41,8 +41,8 @@ struct Sighting {
 // with.
 struct Sightings {
   Sighting newest;
-  Sighting earlier;  // all others together
-  Stamp heard{};     // from that site itself, and not through others
+  Sighting earlier;     // all others together
+  Stamp heard{};        // from that site itself, and not through others
   bool missed = false;  // this relay was doing without it when it last served
 
   bool add(const Sighting& sighting);  // says whether it is more news than a higher count of commits

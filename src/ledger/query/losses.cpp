@@ -263,12 +263,13 @@ std::vector<Row> Losses::disclaimers(SiteId home) const {
   return rows;
 }
 
-std::vector<Row> Losses::returns(const SiteIncarnation& home,
-                                 std::span<const Incarnation> files_lives, const std::function<bool(const Loss&)>& outlived) const {
+std::vector<Row> Losses::returns(const SiteIncarnation& home, std::span<const Incarnation> files_lives,
+                                 const std::function<bool(const Loss&)>& outlived) const {
   std::vector<Row> rows;
   for (const auto& [loss, facts] : facts_) {
     if (loss.accepted && loss.site == home.site && !facts.replaced && facts.life_back < home.incarnation &&
-        (facts.life_lost == Incarnation{} ? outlived(loss) : std::ranges::count(files_lives, facts.life_lost) > 0))
+        (facts.life_lost == Incarnation{} ? outlived(loss)
+                                          : std::ranges::count(files_lives, facts.life_lost) > 0))
       rows.push_back(
           with_life({key_of(shard(), loss, Fact::kCopiedBy, raw(home.site)), 1}, home.incarnation));
   }

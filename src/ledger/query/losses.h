@@ -75,7 +75,8 @@ class Losses {
   // The home is about to hold the shard by a catch-up alone, so it is not the disk that was written off.
   std::vector<Row> disclaimers(SiteId home) const;
   // The home, in this life, is a written-off disk that is back, if the life that was lost ran on its file,
-  // and it has made no disclaimer. If nobody knew which life that was, this one must have `outlived` the loss.
+  // and it has made no disclaimer. If nobody knew which life that was, this one must have `outlived` the
+  // loss.
   std::vector<Row> returns(const SiteIncarnation& home, std::span<const Incarnation> files_lives,
                            const std::function<bool(const Loss&)>& outlived) const;
   // The home has copied all that the source holds.

@@ -73,7 +73,8 @@ class Context {
   bool damaged() const { return store_.damaged(); }
   Claim claim() const {
     const ShardSet held = record.held & ~record.outdated;
-    return damaged() ? Claim{} : Claim{held, at_start_, regained_ & held, copied, record.held & record.outdated};
+    return damaged() ? Claim{}
+                     : Claim{held, at_start_, regained_ & held, copied, record.held & record.outdated};
   }
   // The store's count, once the disk knows of this life's catch-up.
   uint64_t commits() const { return record_on_disk.caught_up_in == incarnation ? store_.commits() : 0; }
@@ -113,7 +114,7 @@ class Context {
   // It may have served these in epochs that had ended, and their homes have yet to take in what it has.
   ShardSet revived;
   std::map<Shard, Epoch> revived_in;  // those epochs, unless it has restarted since it learnt of their end
-  bool copied = false;  // see Claim
+  bool copied = false;                // see Claim
   struct FirstCatchUp {
     Instant at;
     std::set<WallTime> losses;  // that the shard had by then

@@ -5,7 +5,9 @@
 namespace sidelink::ledger {
 
 LostDisks count_lost_disks(std::span<const HomeDisk> homes, bool begun) {
-  const auto number_of = [&](Disk disk) { return static_cast<size_t>(std::ranges::count(homes, disk, &HomeDisk::disk)); };
+  const auto number_of = [&](Disk disk) {
+    return static_cast<size_t>(std::ranges::count(homes, disk, &HomeDisk::disk));
+  };
   const size_t majority = homes.size() / 2 + 1;
   const size_t holders = number_of(Disk::kSound) + number_of(Disk::kSuspect);
   // Then those who saw an empty disk hold the shard may be just the ones who cannot say so.
@@ -24,8 +26,7 @@ LostDisks count_lost_disks(std::span<const HomeDisk> homes, bool begun) {
     if (disk != Disk::kAbsent) lost.emptied.push_back(site);
   }
   // They count only if they make a majority with lost disks, which may have been their only witnesses.
-  if (count > 0 && count < majority &&
-      count + number_of(Disk::kSuspect) >= majority) {
+  if (count > 0 && count < majority && count + number_of(Disk::kSuspect) >= majority) {
     count = majority;
     for (const auto& [site, disk] : homes) {
       if (disk == Disk::kSuspect) lost.emptied.push_back(site);

@@ -11,11 +11,11 @@
 namespace sidelink::ledger {
 
 enum class Disk : uint8_t {
-  kSound,    // it holds the shard
-  kEmpty,    // it does not, and nobody here has seen it do so
-  kLost,     // it was seen with more of the shard than it has now
-  kAbsent,   // it cannot be asked
-  kSuspect,  // it holds the shard, and there is cause to think that it was put back unseen
+  kSound,     // it holds the shard
+  kEmpty,     // it does not, and nobody here has seen it do so
+  kLost,      // it was seen with more of the shard than it has now
+  kAbsent,    // it cannot be asked
+  kSuspect,   // it holds the shard, and there is cause to think that it was put back unseen
   kOutdated,  // it is empty, but has an earlier epoch of the shard, and no sign that it was put back
 };
 

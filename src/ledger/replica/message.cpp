@@ -68,7 +68,8 @@ void put(ByteWriter& out, const Hello& hello) {
     out.put(static_cast<uint8_t>(
         (hello.ledger->founded ? kFounded : 0) | (hello.ledger->all_met ? kAllMet : 0) |
         (hello.ledger->sealed.any() ? kHasSeals : 0) | (hello.ledger->revived ? kRevived : 0) |
-        (hello.ledger->split ? kSplit : 0) | (hello.ledger->disk_failing ? kDiskFailing : 0) | (hello.more && hello.more->claim.copied ? kCopied : 0)));
+        (hello.ledger->split ? kSplit : 0) | (hello.ledger->disk_failing ? kDiskFailing : 0) |
+        (hello.more && hello.more->claim.copied ? kCopied : 0)));
     out.put(hello.ledger->digest);
     if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
   }

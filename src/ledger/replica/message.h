@@ -35,12 +35,12 @@ struct Hello {
   std::optional<More> more{};  // once the sender has heard the receiver
   // Only to a receiver that is known to be of this release, and with the numbers of all the sender's epochs.
   struct Ledger {
-    bool founded = false;   // its fingerprint is no mere guess from the city file
-    bool all_met = false;   // some relay has found every site to agree with it
-    uint32_t digest = 0;    // of its epochs
-    ShardSet sealed{};      // of those that have caught up
-    bool revived = false;   // `sealed` also has the shards of Context::revived
-    bool split = false;  // see Roster::knows_of_a_split()
+    bool founded = false;  // its fingerprint is no mere guess from the city file
+    bool all_met = false;  // some relay has found every site to agree with it
+    uint32_t digest = 0;   // of its epochs
+    ShardSet sealed{};     // of those that have caught up
+    bool revived = false;  // `sealed` also has the shards of Context::revived
+    bool split = false;    // see Roster::knows_of_a_split()
     bool disk_failing = false;
   };
   std::optional<Ledger> ledger{};

@@ -64,7 +64,8 @@ bool Mover::keeps_cover(const Epoch& epoch, std::span<const SiteId> homes,
   return homes.size() >= epoch.homes.size() && std::ranges::includes(allowed, vital_places(city, homes));
 }
 
-// A dead home stays if no site can take its place, but no site that is dead or has a failing disk becomes one.
+// A dead home stays if no site can take its place, but no site that is dead or has a failing disk becomes
+// one.
 std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
   const Epoch& epoch = context_.layout.epoch(shard);
   if (context_.plan.city().version < epoch.city_version && !forced) return epoch.homes;
@@ -75,7 +76,8 @@ std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
     for (const SiteId site : sites) {
       const Duration awaited_for = epoch.has(site) ? heal_after_ : std::min(heal_after_, kNewcomerAwaitedFor);
       if (absent_for(site) >= awaited_for || (forced && recovery_.is_given_up(site)) ||
-          (!epoch.has(site) && roster_.has_failing_disk(site))) dead.insert(site);
+          (!epoch.has(site) && roster_.has_failing_disk(site)))
+        dead.insert(site);
     }
     if (dead.size() > dead_before) continue;
     std::vector<SiteId> homes(sites.begin(), sites.end());
@@ -94,7 +96,9 @@ size_t Mover::count_caught_up(Shard shard, std::span<const SiteId> sites) const 
 }
 
 bool Mover::can_be_filled(Shard shard, std::span<const SiteId> homes) const {
-  const auto will_do = [&](SiteId site) { return context_.layout.is_home(site, shard) || (in_reach(site) && !roster_.has_failing_disk(site)); };
+  const auto will_do = [&](SiteId site) {
+    return context_.layout.is_home(site, shard) || (in_reach(site) && !roster_.has_failing_disk(site));
+  };
   const size_t present = std::ranges::count_if(homes, [&](SiteId site) { return in_reach(site); });
   return std::ranges::all_of(homes, will_do) && 2 * present > homes.size();
 }
@@ -147,7 +151,8 @@ void Mover::review(Shard shard) {
   if (context_.now < due_[shard] || (!sealed && moves_.size() >= kMovesMax)) return;
   if (!sealed && !asked_for_[shard] && order.survivors == 0 && homes.size() <= epoch.homes.size()) {
     if (context_.now < next_healing_) return;
-    next_healing_ = std::max(next_healing_, context_.now - kRepeatAfter) + std::min<Duration>(heal_after_, kHealAfter) / kHealingsMax;
+    next_healing_ = std::max(next_healing_, context_.now - kRepeatAfter) +
+                    std::min<Duration>(heal_after_, kHealAfter) / kHealingsMax;
   }
   begin(moves_[shard] = {order, std::move(homes)}, Step::kCopy);
 }

@@ -64,7 +64,7 @@ class Mover {
   Duration heal_after_ = kHealAfter;
   Instant next_healing_ = kLongAgo;
   ShardSet unsettled_;
-  ShardSet asked_for_;  // a new city file has given these other homes, which they have yet to reach
+  ShardSet asked_for_;            // a new city file has given these other homes, which they have yet to reach
   std::map<Shard, Instant> due_;  // those that could move now
   std::map<Shard, Move> moves_;
   std::map<SiteId, Instant> absent_since_;

@@ -54,19 +54,19 @@ void disclaim_losses(Context& context, Shard shard, std::function<void(bool ok)>
 void review_losses(Context& context, Shard shard, std::optional<SiteIncarnation> copied,
                    std::function<void(const std::vector<SiteId>& to_copy)> next) {
   const SiteIncarnation life{context.self, context.incarnation};
-  context.submit(
-      list_losses(shard), [&context, shard, copied, life, next = std::move(next)](StoreOutcome& outcome) {
-        const Losses losses(std::move(outcome.page.rows));
-        if (outcome.ok && context.caught_up[shard]) note_first_catch_up(context, shard, losses);
-        if (losses.rows().empty()) return next({});
-        const auto outlived = [&](const Loss& loss) { return served_before(context, shard, loss); };
-        std::vector<Row> rows = losses.verdicts(context.layout);
-        if (context.record.held[shard])
-          std::ranges::move(losses.returns(life, context.lives_witnessed(), outlived), std::back_inserter(rows));
-        if (copied) std::ranges::move(losses.copies(context.self, *copied), std::back_inserter(rows));
-        if (!rows.empty()) context.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
-        next(losses.to_copy(context.self));
-      });
+  context.submit(list_losses(shard), [&context, shard, copied, life,
+                                      next = std::move(next)](StoreOutcome& outcome) {
+    const Losses losses(std::move(outcome.page.rows));
+    if (outcome.ok && context.caught_up[shard]) note_first_catch_up(context, shard, losses);
+    if (losses.rows().empty()) return next({});
+    const auto outlived = [&](const Loss& loss) { return served_before(context, shard, loss); };
+    std::vector<Row> rows = losses.verdicts(context.layout);
+    if (context.record.held[shard])
+      std::ranges::move(losses.returns(life, context.lives_witnessed(), outlived), std::back_inserter(rows));
+    if (copied) std::ranges::move(losses.copies(context.self, *copied), std::back_inserter(rows));
+    if (!rows.empty()) context.submit({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)}, nullptr);
+    next(losses.to_copy(context.self));
+  });
 }
 
 void Recovery::restart() {
@@ -278,7 +278,8 @@ Disk Recovery::disk_of(SiteId site, Shard shard) const {
   if (seen.lost_by(life_of(site), claim)[shard]) return Disk::kLost;
   if (claim.held[shard]) return Disk::kSound;
   const Epoch& epoch = context_.layout.epoch(shard);
-  const bool missed_the_move = claim.outdated[shard] && !epoch.founders.empty() && epoch.founder(site) == Incarnation{};
+  const bool missed_the_move =
+      claim.outdated[shard] && !epoch.founders.empty() && epoch.founder(site) == Incarnation{};
   const bool unbroken = !claim.copied && claim.at_start >= seen.before(life_of(site)).stamp;
   return missed_the_move && unbroken ? Disk::kOutdated : Disk::kEmpty;
 }

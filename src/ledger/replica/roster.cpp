@@ -260,7 +260,8 @@ void Roster::greet(SiteId site) {
   if (peer.release == Release::kOurs)
     hello.ledger = {context_.founded(),     context_.all_met,
                     context_.digest,        (context_.caught_up & ~context_.serving()) | context_.revived,
-                    context_.revived.any(), split_, context_.disk_failing()};
+                    context_.revived.any(), split_,
+                    context_.disk_failing()};
   context_.send(site, hello, hello.ledger ? context_.numbers : EpochNumbers{});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
@@ -331,7 +332,8 @@ void Roster::record_missed_homes() {
 }
 
 void Roster::note_silences() {
-  const bool one_is_silent = !std::ranges::all_of(fellow_homes_, [&](SiteId home) { return reachable(home); });
+  const bool one_is_silent =
+      !std::ranges::all_of(fellow_homes_, [&](SiteId home) { return reachable(home); });
   left_out_ &= context_.at_home;
   split_ = false;
   for (size_t shard = 0; shard < kShards && (one_is_silent || left_out_.any()); ++shard) {
@@ -482,7 +484,8 @@ bool Roster::has_failing_disk(SiteId site) const {
 
 bool Roster::lists_one_of_last_release() const {
   return std::ranges::any_of(peers_, [&](const auto& peer) {
-    return peer.second.release == Release::kLast && std::ranges::binary_search(context_.plan.sites(), peer.first);
+    return peer.second.release == Release::kLast &&
+           std::ranges::binary_search(context_.plan.sites(), peer.first);
   });
 }
 

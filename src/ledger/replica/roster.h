@@ -106,7 +106,7 @@ class Roster {
     std::optional<Release> release{};  // once it has been heard
     Instant heard = kLongAgo;
     Instant ended = kLongAgo;  // when the last earlier life that had caught up was last heard
-    Stamp last_heard{};  // before this life
+    Stamp last_heard{};        // before this life
   };
   struct Watch {
     Instant hello_due = kLongAgo;
@@ -139,8 +139,8 @@ class Roster {
   ShardSet planned_;             // for this site
   ShardSet never_seen_open_;
   ShardSet seen_sealed_;
-  ShardSet left_out_;   // this life had caught up on these when most of their homes fell silent
-  bool split_ = false;  // see knows_of_a_split()
+  ShardSet left_out_;     // this life had caught up on these when most of their homes fell silent
+  bool split_ = false;    // see knows_of_a_split()
   bool greeted_ = false;  // since the last tick
   bool news_ = true;
   size_t turn_ = 0;
