@@ -83,7 +83,8 @@ class SnapshotTest(ChangingFleet):
         self.destroy(1)
         relay = self.running[0]
         relay.stop(signal.SIGKILL)
-        shutil.copy2(self.folder / "snapshot" / relay.name / "ledger.db-wal", self.folder / "data" / relay.name)
+        log = f"{relay.name}/ledger.db-wal"
+        shutil.copy2(self.folder / "snapshot" / log, self.folder / "data" / log)
         relay.start()
         until("it has opened its ledger", lambda: relay.metric("ledger_shards"))
         relay.stop(signal.SIGKILL)
