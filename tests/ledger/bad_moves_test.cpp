@@ -94,6 +94,7 @@ TEST(BadMoves, NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown) {
   const size_t had = shards_at(city, site(5));
   city.run_for(20s);
   EXPECT_EQ(shards_at(city, site(5)), had);
+  EXPECT_TRUE(city.settled());
 }
 
 TEST(AcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {

@@ -79,6 +79,17 @@ TEST(LostDisks, OnlyTheFileThatWasWrittenOffMakesUpForIt) {
     EXPECT_EQ(losses.returns(back, std::array{incarnation_after({}, other)}, outlived).size(), 0);
 }
 
+TEST(LostDisks, WhatFormat5KeptInTheRoomOfLaterFieldsIsLeftOut) {
+  DiskRecord record{.site = SiteId{3}, .unproven = ShardSet(6)};
+  record.seen[SiteId{1}].missed = true;
+  Bytes bytes = encode(record);
+  EXPECT_EQ(decode_disk_record(ByteReader(bytes)), record);
+  std::fill_n(bytes.begin() + sizeof(SiteId) + kShards / 8, sizeof(uint64_t), 1);  // a clock's reading
+  const DiskRecord old = decode_disk_record(ByteReader(bytes));
+  EXPECT_TRUE(old.unproven.none());
+  EXPECT_FALSE(old.seen.at(SiteId{1}).missed);
+}
+
 TEST(LostDisks, TheRecordIsReadAsItWasWritten) {
   DiskRecord record{SiteId{3}, ShardSet(5) << 200, Incarnation{8}};
   record.seen[SiteId{1}] = {{{Incarnation{4}, 5}, ShardSet(6)}, {{Incarnation{1}, 2}, ShardSet(3)}};

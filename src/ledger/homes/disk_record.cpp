@@ -6,7 +6,8 @@ namespace {
 
 // Format 5 has room for readings of clocks, and for its own changes of sites.
 using Unused = uint64_t;
-constexpr uint64_t kMissed = UINT64_MAX;  // in the place of a reading that no clock gave
+// No clock gave this reading. It says that the rest of that room holds `unproven` and `missed`.
+constexpr uint64_t kRoomReused = 0x8888'8888'8888'8888;
 
 Sighting joined(const Sighting& known, const Sighting& other) {
   return {std::max(known.stamp, other.stamp), known.shards | other.shards};
@@ -49,7 +50,7 @@ Bytes encode(const DiskRecord& record) {
   ByteWriter out(bytes);
   out.put(record.site.value_or(kNoSite));
   put_shards(out, record.held);
-  out.put(Unused{});
+  out.put(kRoomReused);
   out.put(record.caught_up_in);
   put_shards(out, record.unproven);
   put_stamp(out, record.found_at);
@@ -61,7 +62,7 @@ Bytes encode(const DiskRecord& record) {
     }
   }
   out.put(kNoSite);
-  for (const auto& [site, sightings] : record.seen) out.put(sightings.missed ? kMissed : Unused{});
+  for (const auto& [site, sightings] : record.seen) out.put(uint64_t{sightings.missed ? 1U : 0U});
   out.put(Unused{});
   for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
   for (const Start& start : record.unwitnessed) {
@@ -77,9 +78,9 @@ Bytes encode(const DiskRecord& record) {
 
 DiskRecord decode_disk_record(ByteReader in) {
   DiskRecord record{in.get<SiteId>(), get_shards(in)};
-  in.get<Unused>();
+  const bool reused = in.get<uint64_t>() == kRoomReused;
   record.caught_up_in = in.get<Incarnation>();
-  record.unproven = get_shards(in);
+  if (const ShardSet shards = get_shards(in); reused) record.unproven = shards;
   record.found_at = get_stamp(in);
   if (record.site == kNoSite) record.site.reset();
   while (in.remaining() > 0) {
@@ -87,7 +88,7 @@ DiskRecord decode_disk_record(ByteReader in) {
     if (site == kNoSite) break;
     record.seen[site] = {{get_stamp(in), get_shards(in)}, {get_stamp(in), get_shards(in)}};
   }
-  for (auto& [site, sightings] : record.seen) sightings.missed = in.get<uint64_t>() == kMissed;
+  for (auto& [site, sightings] : record.seen) sightings.missed = in.get<uint64_t>() != 0 && reused;
   if (in.remaining() > 0) in.get<Unused>();
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
   while (in.remaining() >= sizeof(Stamp)) {

@@ -75,8 +75,8 @@ std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
     const size_t dead_before = dead.size();
     for (const SiteId site : sites) {
       const Duration awaited_for = epoch.has(site) ? heal_after_ : std::min(heal_after_, kNewcomerAwaitedFor);
-      if (absent_for(site) >= awaited_for || (forced && recovery_.is_given_up(site)) ||
-          (!epoch.has(site) && roster_.has_failing_disk(site)))
+      if ((absent_for(site) >= awaited_for && (forced || !awaits_upgrade_)) ||
+          (forced && recovery_.is_given_up(site)) || (!epoch.has(site) && roster_.has_failing_disk(site)))
         dead.insert(site);
     }
     if (dead.size() > dead_before) continue;
@@ -111,6 +111,7 @@ Duration Mover::patience(Shard shard) const {
 
 void Mover::review() {
   has_room_ = false;
+  awaits_upgrade_ = roster_.lists_one_of_last_release();
   absences_.clear();
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (context_.at_home[shard]) review(shard);
@@ -133,7 +134,7 @@ void Mover::review(Shard shard) {
   if (sealed && !can_be_filled(shard, homes)) homes = deciders(order);
   // A relay of 0.5.0 could not follow the shard.
   const auto all_can_follow = [&] {
-    return !roster_.of_last_release() && (order.survivors != 0 || !roster_.lists_one_of_last_release());
+    return !roster_.of_last_release() && (order.survivors != 0 || !awaits_upgrade_);
   };
   const bool possible =
       (sealed || (homes != epoch.homes && all_can_follow() && epoch.number < kEpochMax / 2)) &&
