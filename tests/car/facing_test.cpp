@@ -1,15 +1,21 @@
 // Which way a car is thought to face after slow turns, from exact fixes once a second.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "car/ahead/fixes.h"
-#include "support/known_bug.h"
 
 namespace sidelink::car {
 namespace {
 
-class KnownBugOfFacing : public testing::Test {
+class SlowTurns : public testing::Test {
  protected:
-  void SetUp() override {
+  void SetUp() override { arrive(); }
+
+  void arrive() {
+    fixes = {};
+    facing = 90;
+    noise = 0;
     for (const double speed : {9, 9, 9, 9, 9, 9, 9, 6, 3, 0, 0}) go(1, speed);
     ASSERT_NEAR(fixes.newest().value().heading.value(), 90, 1);
   }
@@ -20,8 +26,9 @@ class KnownBugOfFacing : public testing::Test {
     for (int step = 1; step <= seconds * kSteps; ++step) {
       facing += turn / seconds / kSteps;
       place = moved(place, direction_of(facing) * (speed / kSteps));
-      if (speed != 0) course = std::fmod(facing + (speed < 0 ? 540 : 360), 360);
       if (step % kSteps != 0) continue;
+      if (std::abs(speed) > holds_under)
+        course = std::fmod(facing + noise * normal(random) + (speed < 0 && !compass ? 1260 : 1080), 360);
       time += 1s;
       ASSERT_TRUE(fixes.take({place.latitude, place.longitude, course, std::abs(speed), 0.7, 0us, time},
                              Instant{time}));
@@ -29,24 +36,36 @@ class KnownBugOfFacing : public testing::Test {
   }
 
   void expect_no_wrong_heading() const {
-    known_bug(
-        [&] { EXPECT_LT(std::abs(turn_between(fixes.newest()->heading.value_or(facing), facing)), 45); });
+    EXPECT_LT(std::abs(turn_between(fixes.newest()->heading.value_or(facing), facing)), 45);
   }
+
+  // Infinite if the heading is not known.
+  double error() const {
+    const std::optional<double> heading = fixes.newest()->heading;
+    return heading ? std::abs(turn_between(*heading, facing)) : INFINITY;
+  }
+
+  double draw(double least, double most) { return std::uniform_real_distribution(least, most)(random); }
 
   Fixes fixes;
   Position place{59.3, 18.1};
   double facing = 90;
   double course = 90;
   Duration time = 1h;
+  double holds_under = 0;  // metres a second
+  double noise = 0;        // of its courses, in degrees
+  bool compass = false;
+  std::mt19937_64 random{1};
+  std::normal_distribution<double> normal;
 };
 
-TEST_F(KnownBugOfFacing, ATurnAtWalkingPaceGoesUnseen) {
+TEST_F(SlowTurns, ATurnAtWalkingPaceIsFollowed) {
   go(5, 1.3, -75);
   go(10, 0);
-  expect_no_wrong_heading();
+  EXPECT_LT(error(), 5);
 }
 
-TEST_F(KnownBugOfFacing, TheReverseLegOfAThreePointTurnPassesForForward) {
+TEST_F(SlowTurns, TheReverseLegOfAThreePointTurnDoesNotPassForForward) {
   go(5, 1.3, -80);
   go(2, 0);
   go(4, -2, -80);
@@ -54,11 +73,50 @@ TEST_F(KnownBugOfFacing, TheReverseLegOfAThreePointTurnPassesForForward) {
   expect_no_wrong_heading();
 }
 
-TEST_F(KnownBugOfFacing, ARestartBelievesACourseThatWasHeldAfterReversing) {
+TEST_F(SlowTurns, ARestartBelievesNoCourseThatWasHeldAfterReversing) {
   go(6, -2);
   fixes = {};
   go(10, 0);
   expect_no_wrong_heading();
+}
+
+TEST_F(SlowTurns, NoShuntingLeavesAWrongHeading) {
+  for (int trial = 0; trial < 3000 && !HasFailure(); ++trial) {
+    SCOPED_TRACE(trial);
+    compass = trial % 4 == 0;
+    arrive();
+    noise = trial % 3 * 2;
+    for (int leg = 0; leg < 5; ++leg) {
+      const double speed = draw(0.4, 2.5) * (draw(0, 1) < 0.5 ? -1 : 1);
+      const auto seconds = static_cast<int>(draw(1, 8));
+      go(seconds, speed, draw(-13, 13) * speed * seconds);  // on a circle of 4.4 m or more
+      go(static_cast<int>(draw(0, 4)), 0);
+      expect_no_wrong_heading();
+    }
+    go(4, 9);
+    EXPECT_LT(error(), 20);
+  }
+}
+
+TEST_F(SlowTurns, AJamKeepsItsHeadingRoundCornersAndThroughRoughCourses) {
+  for (int trial = 0; trial < 300 && !HasFailure(); ++trial) {
+    SCOPED_TRACE(trial);
+    arrive();
+    noise = 6;
+    for (int leg = 0; leg < 20; ++leg) {
+      const double speed = draw(0.5, 2);
+      go(5, speed, leg % 5 == 0 ? draw(-10, 10) * speed * 5 : 0);
+      go(3, 0);
+      EXPECT_LT(error(), 35);
+    }
+  }
+}
+
+TEST_F(SlowTurns, ACourseThatIsHeldAtWalkingPaceDoesNotOutvoteThePositions) {
+  holds_under = 1.5;
+  go(10, 1, 40);
+  go(10, 1);
+  EXPECT_LT(error(), 10);
 }
 
 }  // namespace

@@ -38,9 +38,9 @@ TEST_F(OwnFixes, ACourseAtAStandstillIsIgnored) {
   }
 }
 
-TEST_F(OwnFixes, BeforeDrivingOnlyASteadyHeadingIsBelieved) {
+TEST_F(OwnFixes, BeforeDrivingNoHeadingIsBelieved) {
   EXPECT_EQ(go(0, 2s, 0), std::nullopt);
-  EXPECT_EQ(go(0, 2s, 135), 135);
+  EXPECT_EQ(go(0, 2s, 135), std::nullopt);
   EXPECT_EQ(go(0, 1s, 20), std::nullopt);
   EXPECT_EQ(go(0, 2s, 135), std::nullopt);
 }
@@ -58,9 +58,9 @@ TEST_F(OwnFixes, ASlowFirstMoveMayBeInReverseUntilItHasGoneFar) {
   EXPECT_THAT(go(0.8, 120s, 0), Optional(DoubleNear(90, 1)));
 }
 
-TEST_F(OwnFixes, ACompassVouchesForAFirstMoveItsWay) {
+TEST_F(OwnFixes, AHeldCourseDoesNotVouchForAFirstMoveItsWay) {
   go(0, 2s, 90);
-  EXPECT_EQ(go(2, 1s, 90), 90);
+  EXPECT_EQ(go(2, 1s, 90), std::nullopt);
 }
 
 TEST_F(OwnFixes, ReversingDoesNotTurnTheCarRound) {

@@ -13,10 +13,13 @@ class Ahead(FleetTest):
         ours = self.loopback_car(1, alone + '[[outputs]]\nname = "dash"\nwatch = "ahead"\n').start()
         cars = [ours] + [self.loopback_car(number, alone + GENERATED).start() for number in (2, 3)]
 
+        began = time.time()
+
         def showing(metres_east: list[float], car: int) -> bool:
             for member, metres in zip(cars, metres_east):
-                fix = {"latitude": 0, "longitude": metres / 111_320, "heading": 90, "speed": 0}
-                member.api("PUT", "position", time_ms=time.time() * 1000, **fix)
+                now = time.time()
+                fix = {"latitude": 0, "longitude": (metres + 9 * (now - began)) / 111_320, "heading": 90}
+                member.api("PUT", "position", time_ms=now * 1000, speed=9, **fix)
             watching: list[Any] = ours.api("GET", "status")["watching"]
             return [(each["car"], each["view_lost"]) for each in watching] == [(car, False)]
 
@@ -55,6 +58,7 @@ class Ahead(FleetTest):
             pipe.readline()
             return pipe.read(320 * 180 * 3 // 2)[-1] > 140
 
+        red_at(speed=9)  # which shows the way that it faces
         until("the picture is grey", lambda: not red_at(speed=0))
         self.assertIn("no car ahead", ours.api("GET", "status")["ahead"]["reason"])
         until("the picture is red", lambda: red_at(speed=20))
@@ -70,7 +74,7 @@ class Ahead(FleetTest):
             return ours.api("PUT", "position", **fix)["ahead"]["reason"]
 
         until("it says so", lambda: "may have hung" in reason(5000))
-        until("it has a position", lambda: "no car ahead" in reason(time.time() * 1000))
+        until("it has a position", lambda: "direction is not known" in reason(time.time() * 1000))
         bad = '{"latitude":0,"longitude":0,"time_ms":-1}'
         self.assertIn("time_ms must be", ours.call("PUT", "/v1/position", bad)[1])
 

@@ -21,7 +21,7 @@ class Car(FleetTest):
             for number in range(1, 6)
         ]
         self.assertEqual(cars[1].api("GET", "offers"), [])
-        cars[0].api("PUT", "position", latitude=36.85, longitude=-76.29, heading=90)
+        cars[0].api("PUT", "position", latitude=36.85, longitude=-76.29, heading=90, speed=9)
         cars[0].api("PUT", "streaming")
         (offer,) = until("car 1 is listed", lambda: cars[1].api("GET", "offers"))
         self.assertEqual(offer["car"], 1)

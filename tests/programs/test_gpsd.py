@@ -130,7 +130,7 @@ class Gpsd(FleetTest):
         self.assertEqual((gaps[-3:], set(gaps)), ([40] * 3, {None, 40}))
 
     def test_one_lost_sentence_does_not_cost_every_later_fix_its_heading(self) -> None:
-        """The car stands, so only its receiver can say which way it faces."""
+        """Its positions barely move, so only its receiver's own speed and course can say which way it faces."""
         self.found_city(1)
         port = free_port()
         outputs = '[[outputs]]\nname = "dash"\nwatch = "ahead"\n'
@@ -139,7 +139,8 @@ class Gpsd(FleetTest):
         began = time.monotonic()
         for second in range(1, 30):
             time.sleep(max(0, began + second - time.monotonic()))
-            *places, course = sentences(second, 0, 0, 90, speed=0).splitlines(keepends=True)
+            fix = sentences(second, second % 2 / 10, 0, 90, speed=9 if second % 4 == 0 else 0)
+            *places, course = fix.splitlines(keepends=True)
             os.write(terminal, b"".join(places))
             time.sleep(0.1)
             if second != 3:

@@ -1,12 +1,16 @@
 #include "car/ahead/facing.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sidelink::car {
 namespace {
 
 // A course that differs from the last by more than this many degrees is a reversal.
 constexpr double kReversal = 120;
+
+// After walking pace this many are enough, since the car may have turned unseen before it changed gear.
+constexpr double kSetOffMax = 70;
 
 // A course within this many degrees of the way that the car faced shows that it still does.
 constexpr double kSameWay = 45;
@@ -19,45 +23,62 @@ constexpr double kForwardSpeed = 8;
 constexpr double kReversedMax = 200;
 
 // A car can turn round at walking pace, within the noise of its positions. The headings that it gives
-// meanwhile are too rough to steer by, but they cast doubt after so many metres.
+// meanwhile are followed no faster than a car can steer, and count once they differ from its last course by
+// more than their own error. Those that it cannot be facing cast doubt after so many metres.
+constexpr double kDegreesPerMetreMax = 20;
+constexpr double kRoughError = 12;
 constexpr double kAstrayMax = 3;
-
-// A given heading is steady while it stays within this many degrees.
-constexpr double kSteady = 10;
 
 constexpr double kCreptMin = 4;     // metres
 constexpr double kCreptErrors = 5;  // standard errors, which noise alone does not reach
 
 constexpr double kBackedMin = 2.5;
 constexpr double kDriftSpeed = 0.25;  // at which the fixes of a car that stands may wander
-constexpr double kAtRestMax = 1;
 
 // After a jump of more than this many metres, as through a tunnel, the old course says nothing.
 constexpr double kJumpMax = 50;
 
+bool is_across(double turn) { return std::abs(std::remainder(turn, 180)) > kSameWay; }
+
 }  // namespace
 
-bool Facing::is_forward(const Position& position, const Course& course, double speed) const {
-  const std::optional<Course> known = driven_ || !given_at_rest_ || given_wanders_ ? driven_ : given_;
-  const double turn = known ? std::abs(turn_between(known->heading, course.heading)) : 0;
-  if (known ? turn <= (doubted_at_ || !driven_ ? kSameWay : kReversal) : speed >= kForwardSpeed) return true;
+double Facing::turn_to(double heading) const {
+  return driven_ ? turn_between(steered_.value_or(driven_->heading), heading) : 0;
+}
+
+bool Facing::is_forward(const Position& position, const Course& course, double speed, double turn_max) const {
+  const double turn = std::abs(turn_to(course.heading));
+  if (driven_ ? turn <= (doubted_at_ ? kSameWay : turn_max) : speed >= kForwardSpeed) return true;
   const bool fast = speed >= (turn > kReversal ? kForwardSpeed : kBriskSpeed);
   return offset_between(doubted_at_.value_or(position), position).length() >=
          (fast ? kForwardMetres : kReversedMax);
 }
 
-void Facing::drive(const Position& position, const Course& course, double speed) {
+// A car that moves across the way that it faced has turned, in a gear that is not known. So a course that
+// comes round to that way again proves nothing.
+void Facing::doubt(const Position& position, double heading) {
+  doubted_at_ = doubted_at_.value_or(position);
+  if (is_across(turn_to(heading))) driven_.reset();
+}
+
+void Facing::follow(const Position& position, const Course& course, double speed, double turn_max) {
   position_ = position;
   crept_astray_ = furthest_ = 0;
-  if (!is_forward(position, course, speed)) {
-    if (!doubted_at_) doubted_at_ = position;
-    return;
-  }
+  if (!is_forward(position, course, speed, turn_max)) return doubt(position, course.heading);
+  if (doubted_at_ || !std::exchange(steered_lately_, false)) steered_.reset();
   doubted_at_.reset();
   driven_ = course;
 }
 
+void Facing::drive(const Position& position, const Course& course, double speed) {
+  steered_lately_ = false;
+  follow(position, course, speed, std::exchange(lingered_, false) ? kSetOffMax : kReversal);
+}
+
 void Facing::linger(const Lingering& fix) {
+  lingered_ = true;
+  // Exactly 0 is what many receivers say when they have no course.
+  if (fix.heading.value_or(0) != 0) creep(fix.position, *fix.heading, fix.crept.value_or(0));
   if (has_backed(fix)) {
     doubted_at_ = doubted_at_.value_or(fix.position);
     position_ = fix.position;
@@ -65,10 +86,8 @@ void Facing::linger(const Lingering& fix) {
   }
   const Offset chord = offset_between(position_, fix.position);
   if (crept_astray_ == 0 && chord.length() > std::max(kCreptMin, kCreptErrors * fix.error))
-    drive(fix.position, {heading_of(chord), std::atan2(fix.error, chord.length()) / to_radians(1)}, 0);
-  crept_ += fix.crept.value_or(0);
-  // Exactly 0 is what many receivers say when they have no course.
-  if (fix.heading.value_or(0) != 0) note_given(fix);
+    follow(fix.position, {heading_of(chord), std::atan2(fix.error, chord.length()) / to_radians(1)}, 0,
+           kReversal);
 }
 
 // A turn in three points may end where it began, so its fixes show it only by going back on their way.
@@ -84,15 +103,19 @@ bool Facing::has_backed(const Lingering& fix) {
   return furthest_ - std::max(smoothed, unsmoothed) > std::max(kBackedMin, kCreptErrors * fix.scatter);
 }
 
-void Facing::note_given(const Lingering& fix) {
-  const double crept = fix.crept.value_or(0);
-  const bool astray = driven_ && std::abs(turn_between(driven_->heading, *fix.heading)) > kSameWay;
-  crept_astray_ = std::clamp(crept_astray_ + (astray ? crept : -crept), 0.0, 2 * kAstrayMax);
-  if (crept_astray_ > kAstrayMax && !doubted_at_) doubted_at_ = fix.position;
-  if (given_) given_wanders_ |= std::abs(turn_between(given_->heading, *fix.heading)) > kSteady;
-  if (given_ || crept > 0 || crept_ > kAtRestMax || doubted_at_) return;
-  given_ = Course{*fix.heading};
-  given_at_rest_ = fix.crept.has_value();
+void Facing::creep(const Position& position, double heading, double metres) {
+  const bool held = std::exchange(last_given_, heading) == heading;
+  const double turn = turn_to(heading);
+  const bool astray = std::abs(turn) > kSameWay;
+  crept_astray_ = std::clamp(crept_astray_ + (astray ? metres : -metres), 0.0, 2 * kAstrayMax);
+  if (!driven_ || metres == 0) return;
+  if (!held && !is_across(turn)) {
+    const double most = kDegreesPerMetreMax * metres;
+    const double step = std::clamp(std::remainder(turn, 180), -most, most);  // in either gear
+    steered_ = std::fmod(heading - turn + step + 720, 360);
+    steered_lately_ = true;
+  }
+  if (crept_astray_ > kAstrayMax) doubt(position, heading);
 }
 
 void Facing::jump_to(const Position& position, bool unseen) {
@@ -104,8 +127,8 @@ void Facing::jump_to(const Position& position, bool unseen) {
 }
 
 std::optional<Course> Facing::course() const {
-  if (doubted_at_) return std::nullopt;
-  return driven_ || given_wanders_ ? driven_ : given_;
+  if (doubted_at_ || !driven_) return std::nullopt;
+  return std::abs(turn_to(driven_->heading)) > kRoughError ? Course{*steered_, kRoughError} : driven_;
 }
 
 }  // namespace sidelink::car

@@ -1,7 +1,8 @@
 // Which way a car faces. A GNSS receiver knows only which way the car moves: at a standstill its course is 0,
 // stale or random, and in reverse it points backwards. So the car is taken to face the way it last drove
 // forward. At first, and after it has reversed, shunted or gone unseen, that is not known until it clearly
-// does.
+// does. A heading at rest proves nothing, since a course that is held from reversing looks just like a
+// compass.
 #pragma once
 
 #include <optional>
@@ -39,21 +40,24 @@ class Facing {
   std::optional<Course> course() const;
 
  private:
-  bool is_forward(const Position& position, const Course& course, double speed) const;
+  bool is_forward(const Position& position, const Course& course, double speed, double turn_max) const;
+  void follow(const Position& position, const Course& course, double speed, double turn_max);
+  void doubt(const Position& position, double heading);
+  double turn_to(double heading) const;
   bool has_backed(const Lingering& fix);
-  void note_given(const Lingering& fix);
+  void creep(const Position& position, double heading, double metres);
 
   Position position_;  // where the car last had a course
   std::optional<Course> driven_;
   std::optional<Position> doubted_at_;
+  bool lingered_ = false;    // since it last had a course, so it may have changed gear
   double crept_astray_ = 0;  // metres, less those crept the way that it faced
   double furthest_ = 0;      // from `position_`, the way that it faced
 
-  // Until the car has moved, a heading is believed if it holds steady, as that of a compass does.
-  std::optional<Course> given_;
-  bool given_at_rest_ = false;  // by its own speed, so that it was no course
-  bool given_wanders_ = false;
-  double crept_ = 0;
+  // The way that it faces by the rough headings of walking pace.
+  std::optional<double> steered_;
+  bool steered_lately_ = false;  // since `position_`
+  double last_given_ = 0;
 };
 
 }  // namespace sidelink::car
