@@ -50,4 +50,10 @@ Bytes without_camera(ByteView bytes) {
   return encode_annex(annex);
 }
 
+Bytes without_pose(ByteView bytes) {
+  Annex annex = parse_annex(bytes);
+  annex.pose.reset();
+  return encode_annex(annex);
+}
+
 }  // namespace sidelink::wire

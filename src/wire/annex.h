@@ -34,5 +34,6 @@ struct Annex {
 Bytes encode_annex(const Annex& annex);  // empty if it holds nothing
 Annex parse_annex(ByteView bytes);       // holds nothing if they make no sense
 Bytes without_camera(ByteView bytes);
+Bytes without_pose(ByteView bytes);
 
 }  // namespace sidelink::wire

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "car/ahead/fixes.h"
-#include "support/known_bug.h"
 #include "wire/piece.h"
 
 namespace sidelink::node {
@@ -53,20 +52,19 @@ TEST(Annexes, ThePoseClaimsNoLessErrorThanTheReceiverStated) {
   EXPECT_NEAR(sent_of(fixes.newest_with_whole_error()).value().accuracy, 5, 0.2);
 }
 
-TEST(KnownBugOfScenes, APoseLacksTheTimeByWhichItsReceiverCouldDisbelieveIt) {
-  Pose timed = kEastward;
-  timed.time = GnssTime{1h};
-  const Pose sent = sent_of(timed).value();
-  known_bug([&] { EXPECT_TRUE(sent.time); });
-}
-
 // gpsd gives no age.
-TEST(KnownBugOfScenes, AFixThatCameLateIsMovedOnOnlyFromItsArrival) {
-  car::Fixes fixes;
-  ASSERT_TRUE(
-      fixes.take({.heading = 90, .speed = 25, .accuracy = 0.5, .time = 1h}, kFixed, GnssTime{1h + 300ms}));
-  const Pose sent = sent_of(fixes.newest_with_whole_error()).value();
-  known_bug([&] { EXPECT_NEAR(offset_between({}, sent.position()).east, 7.5, 3 * sent.accuracy); });
+TEST(Annexes, AFixThatCameLateIsMovedOnFromItsOwnTimeOrSaysHowFarOffItMayBe) {
+  const auto sent = [](bool age_stated, std::optional<GnssTime> present) {
+    car::Fixes fixes;
+    EXPECT_TRUE(fixes.take({.heading = 90, .speed = 25, .accuracy = 0.5, .time = 1h, .age_stated = age_stated},
+                           kFixed, present));
+    return sent_of(fixes.newest_with_whole_error()).value();
+  };
+  const Pose dated = sent(false, GnssTime{1h + 300ms});
+  EXPECT_NEAR(offset_between({}, dated.position()).east, 7.5, 0.1);
+  EXPECT_NEAR(dated.accuracy, 0.5, 0.1);
+  EXPECT_NEAR(sent(false, std::nullopt).accuracy, 7.3, 0.5);
+  EXPECT_NEAR(sent(true, std::nullopt).accuracy, 0.5, 0.1);
 }
 
 }  // namespace

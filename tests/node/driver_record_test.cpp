@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "node/record/picture_entry.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -70,12 +69,12 @@ TEST(DriverRecord, PicturesAreDeletedByTheTimeThatTheNewerOnesCover) {
 }
 
 // The entries, less the first one's date.
-std::string kept_after(const std::function<void(Witness&)>& drive) {
+std::string kept_after(const std::function<void(Witness&)>& drive, Witness::Proof proof = Witness::Proof::kTaken) {
   const ScratchFolder folder;
   {
     DriverRecord record(folder.path(), 1);
     record.start();
-    Witness witness(record, "ahead");
+    Witness witness(record, "ahead", proof);
     drive(witness);
   }
   std::string kept;
@@ -86,9 +85,9 @@ std::string kept_after(const std::function<void(Witness&)>& drive) {
 
 TEST(DriverRecord, AnOutputWithNoScreenTakesNoneOfTheKeptMinutes) {
   EXPECT_EQ(kept_after([](Witness& witness) {
-              witness.shown({}, Witness::Proof::kNoScreen);
+              witness.shown({});
               witness.blanked("");
-            }),
+            }, Witness::Proof::kNoScreen),
             "");
 }
 
@@ -103,9 +102,9 @@ TEST(DriverRecord, AWarningThatThePlayerDrawsIsOnTheKeptPicture) {
   EXPECT_NE(kept_with("UNVERIFIED"), kept_with(""));
 }
 
-TEST(KnownBugOfTheRecord, TheWordsOfABlankBeforeARunsFirstPictureAreNotKept) {
+TEST(DriverRecord, TheWordsOfABlankBeforeARunsFirstPictureAreKept) {
   const std::string kept = kept_after([](Witness& witness) { witness.blanked("NO CAMERA AHEAD"); });
-  known_bug([&] { EXPECT_THAT(kept, testing::HasSubstr("NO CAMERA AHEAD")); });
+  EXPECT_THAT(kept, testing::HasSubstr("NO CAMERA AHEAD"));
 }
 
 }  // namespace

@@ -10,7 +10,6 @@
 #include "media/sources/road.h"
 #include "node/car/display/notes.h"
 #include "node/io/clock.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -404,20 +403,30 @@ TEST(View, AReceiptThatIsReadAfterTheBlankDoesNotProlongTheVideo) {
   EXPECT_LT(dates.at(3) - dates.at(2), absl::Milliseconds(300));
 }
 
-TEST(KnownBugOfViews, PlainVp8GoesToAPlayerWithoutItsCaption) {
+TEST(View, PlainVp8IsEncodedAgainForAPlayerOnlyToGiveItACaption) {
   struct Player : Screen {
     Player() : Screen({Takes::kBitstream}) {}
     bool decode(const ReceivedFrame& frame) override { return !(got = frame.bytes).empty(); }
     Bytes got;
-  } player;
-  const ReceivedFrame sent = frame(1, {}, 1h, Codec::kVp8);
-  ViewCounters counters;
-  {
-    View view(player, counters, [] {});
-    view.annotate({.caption = "CAR 1, 25 m AHEAD"});
-    view.offer(sent);
-  }
-  known_bug([&] { EXPECT_NE(player.got, sent.bytes); });
+  };
+  ReceivedFrame sent = frame(1, {}, 1h, Codec::kVp8);
+  sent.bytes = media::PlainVp8Encoder().encode(media::Picture({640, 360}), true).value().bytes;
+  const auto played_with = [&](const char* caption) {
+    Player player;
+    ViewCounters counters;
+    {
+      View view(player, counters, [] {});
+      view.annotate({.caption = caption});
+      view.offer(sent);
+    }
+    return player.got;
+  };
+  const auto brightest = [](const Bytes& bytes) {
+    media::Vp8Decoder decoder;
+    return std::ranges::max(decoder.decode(bytes).value()->bytes().first(640 * 360));
+  };
+  EXPECT_EQ(played_with(""), sent.bytes);
+  EXPECT_GT(brightest(played_with("CAR 1, 25 m AHEAD")), brightest(sent.bytes) + 60);
 }
 
 }  // namespace

@@ -24,6 +24,9 @@ constexpr double kOwnErrorShare = 0.2;
 // Fixes that come more often than this share their errors, so they tell no more.
 constexpr double kGapSecondsMin = 0.2;
 
+// The root mean square of a lag that may be anything up to kPresentsApartMax.
+constexpr double kUnknownLagSeconds = 0.29;
+
 // The checks are written so that NaN fails too.
 Result<> check(const Fix& fix) {
   const auto within = [](std::optional<double> value, double most) {
@@ -126,7 +129,9 @@ MotionFilter& Fixes::track(const Seen& fix, Instant at, double error, bool has_c
 
 std::optional<Pose> Fixes::newest_with_whole_error() const {
   std::optional<Pose> pose = newest_;
-  if (pose) pose->accuracy = std::max(pose->accuracy, whole_error_);
+  if (!pose) return pose;
+  pose->accuracy = std::max(pose->accuracy, whole_error_);
+  pose->at -= proved_lag_.value_or(0us);
   return pose;
 }
 
@@ -165,13 +170,15 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
   const std::optional<Course> facing = facing_.course();
   const std::optional<Duration> lag = lag_of(fix, present_min);
-  whole_error_ = std::max(error, fix.accuracy.value_or(0));
-  proved_prompt_ = lag && std::chrono::abs(*lag) <= kPresentsApartMax;
+  proved_lag_ = lag && std::chrono::abs(*lag) <= kPresentsApartMax ? lag : std::nullopt;
+  const double speed = fix.speed.value_or(seen_speed);
+  whole_error_ = std::hypot(std::max(error, fix.accuracy.value_or(0)),
+                            proved_lag_ || fix.age_stated ? 0 : speed * kUnknownLagSeconds);
   return newest_.emplace(
       Pose{.latitude = filter.position().latitude,
            .longitude = filter.position().longitude,
            .heading = facing ? std::optional(facing->heading) : std::nullopt,
-           .speed = fix.speed.value_or(seen_speed),
+           .speed = speed,
            .at = repeat ? newest_->at : at,
            .accuracy = error * std::sqrt(std::max(kGapSecondsMin, gap_seconds_)),
            .heading_error = facing.value_or(Course{}).error,

@@ -21,6 +21,7 @@ struct Fix {
   Duration age{};
   std::optional<Duration> time;  // the receiver's own, since any midnight UTC
   bool age_unknown = false;      // and it has no time, so it is compared with no other car's
+  bool age_stated = false;       // Otherwise `age` is only how long it has waited here.
 };
 
 class Fixes {
@@ -29,9 +30,12 @@ class Fixes {
   // clock, if the computer has one, it is now `present_min` or later.
   Result<Pose> take(const Fix& fix, Instant now, std::optional<GnssTime> present_min = {});
   const std::optional<Pose>& newest() const { return newest_; }
-  // Its accuracy is that of one fix, with the part of the error that nearby cars share.
+  Pose current(Instant now) const { return newest_ && !newest_->expired(now) ? *newest_ : Pose{}; }
+  // For use without another car's pose. It is dated by a synchronised clock if it can be. Its accuracy is that
+  // of one fix, with the part of the error that nearby cars share, and with the way driven in a lag that is not
+  // known.
   std::optional<Pose> newest_with_whole_error() const;
-  bool proved_prompt() const { return proved_prompt_; }  // the newest, by that clock
+  bool proved_prompt() const { return proved_lag_.has_value(); }  // the newest, by that clock
   bool disbelieved(Instant now) const { return now - disbelieved_at_ < kPoseLife; }
 
  private:
@@ -71,7 +75,7 @@ class Fixes {
   double gap_seconds_ = 1;  // between fixes, smoothed
   std::optional<Pose> newest_;
   double whole_error_ = 0;
-  bool proved_prompt_ = false;
+  std::optional<Duration> proved_lag_;
 };
 
 }  // namespace sidelink::car

@@ -27,7 +27,8 @@ car::Fix fix_of(const SidelinkLocation& location, std::optional<double> accuracy
           .heading = std::isnan(location.heading) ? std::nullopt : std::optional(location.heading),
           .speed = location.speed < 0 ? std::nullopt : std::optional(location.speed),
           .accuracy = accuracy,
-          .age = Duration(age_ns / 1000)};
+          .age = Duration(age_ns / 1000),
+          .age_stated = true};
 }
 
 // Cut short if it does not fit.

@@ -163,7 +163,7 @@ Result<> CarService::start_core() {
   process_->on_piece([this](const ReceivedPiece& piece) { watches_->deliver(piece); });
   process_->annex_with(
       [this](Instant capture) { return annexes_.of(capture, fixes_.newest_with_whole_error()); });
-  watches_.emplace(loop, *process_);
+  watches_.emplace(loop, *process_, fixes_);
   disk_writer_.emplace(loop, *process_, *watches_, std::move(file), recorder_ ? &*recorder_ : nullptr,
                        member_files_.revocations_given);
   if (opening.valid()) disk_writer_->await_file(std::move(opening));
@@ -229,7 +229,7 @@ Result<> CarService::start_video() {
   for (const OutputConfig& output : config_.outputs) {
     Result<std::unique_ptr<Screen>> screen = open_output(output, config_.member.data);
     if (!screen) return blame(output.table, output.rtp ? "rtp" : "raw", screen.error());
-    (*screen)->witness = std::make_shared<Witness>(driver_record_, output.name);
+    (*screen)->witness = std::make_shared<Witness>(driver_record_, output.name, (*screen)->traits.proof);
     outputs_.emplace_back(output.name, watches_->open(std::move(*screen)));
     ask(network_.loop(),
         [this] { outputs_.back().second->view.explain_absence(std::string(kNothingShownYet)); });
@@ -485,7 +485,7 @@ void CarService::stop_streaming() { feeds_->stop(kFeedEndWait); }
 std::vector<car::HeardOffer> CarService::offers() {
   return ask(network_.loop(), [&] {
     const Instant now = process_->now();
-    const Pose own = fixes_.newest() && !fixes_.newest()->expired(now) ? *fixes_.newest() : Pose{};
+    const Pose own = fixes_.current(now);
     std::vector<car::HeardOffer> offers = process_->core().offers(now);
     for (car::HeardOffer& offer : offers)
       if (offer.pose && !agree_on_the_present(*offer.pose, own)) offer.pose.reset();
@@ -496,7 +496,7 @@ std::vector<car::HeardOffer> CarService::offers() {
 Result<> CarService::watch(const Target& target, std::shared_ptr<Screen> screen) {
   std::string name = target.car ? fmt::format("car-{}", raw(*target.car)) : "ahead";
   while (std::ranges::count(config_.outputs, name, &OutputConfig::name) > 0) name += "-viewer";
-  screen->witness = std::make_shared<Witness>(driver_record_, name);
+  screen->witness = std::make_shared<Witness>(driver_record_, name, screen->traits.proof);
   const std::shared_ptr<Outlet> outlet = watches_->open(std::move(screen));
   await_viewers(target);
   return ask(network_.loop(), [&] { return show(target, outlet); });

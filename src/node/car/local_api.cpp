@@ -194,7 +194,8 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
     }
     const Duration age = from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9));
     return service.set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
-                            given("accuracy"), age < 0us ? age : age + request.waited, time});
+                            given("accuracy"), age < 0us ? age : age + request.waited, time, false,
+                            given("age_ms").has_value()});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
 }

@@ -136,24 +136,25 @@ std::shared_ptr<media::Picture> Witness::copy(const media::Picture* picture) con
   return wanted ? std::make_shared<media::Picture>(*picture) : nullptr;
 }
 
+// Entries of an output that has no screen would push the driver's pictures out of the files.
+bool Witness::keeps_entries() const { return record_.keeps_video_ && proof_ != Proof::kNoScreen; }
+
 // Each entry waits behind the earlier pictures, since the file is read as being in order.
-void Witness::shown(const Showing& showing, Proof proof, Instant at) {
+void Witness::shown(const Showing& showing, Instant at) {
   const absl::Time wall = date(at);
   if (!std::exchange(has_shown_, true)) record_.start();
   const bool whole = showing.coverage.whole();
   std::string why;
   for (const std::string_view part :
-       {whole ? "" : describe(showing.coverage.cause), std::string_view(showing.warning), note_on(proof)})
+       {whole ? "" : describe(showing.coverage.cause), std::string_view(showing.warning), note_on(proof_)})
     why += fmt::format("{}{}", why.empty() || part.empty() ? "" : "; ", part);
   write(whole ? "whole" : "reduced",
         showing.caption.empty() ? fmt::format("CAR {}", raw(showing.sender)) : showing.caption, why, wall);
-  // Entries of an output that has no screen would push the driver's pictures out of the files.
-  has_screen_ = proof != Proof::kNoScreen;
-  if (!record_.keeps_video_ || !has_screen_) return;
+  if (!keeps_entries()) return;
   words_.reset();
 
   // A picture that cannot be kept leaves an empty entry, so that it is not taken for a gap.
-  const auto keep = [&record = record_, proof, empty = PictureEntry{absl::ToUnixMicros(wall), output_},
+  const auto keep = [&record = record_, proof = proof_, empty = PictureEntry{absl::ToUnixMicros(wall), output_},
                      warning = showing.decoded ? showing.warning : ""](const media::Picture* kept) {
     const Bytes jpeg = kept == nullptr ? Bytes{} : jpeg_of(*kept, proof, warning);
     record.pictures_.append(write_entry({empty.unix_micros, empty.output, jpeg}), write_entry(empty));
@@ -169,7 +170,7 @@ void Witness::shown(const Showing& showing, Proof proof, Instant at) {
 }
 
 void Witness::blanked(const std::string& words, Instant at) {
-  if (!record_.keeps_video_ || !has_screen_ || std::exchange(words_, words) == words) return;
+  if (!keeps_entries() || std::exchange(words_, words) == words) return;
   record_.encoder_.loop().post(
       [&record = record_, entry = write_entry({absl::ToUnixMicros(date(at)), output_, {}, words})] {
         record.pictures_.append(entry, entry);

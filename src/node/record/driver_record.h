@@ -28,12 +28,13 @@ class Witness {
     bool decoded = false;                     // or else it is the frame that was last given to decoding()
   };
 
-  Witness(class DriverRecord& record, std::string output) : record_(record), output_(std::move(output)) {}
+  Witness(class DriverRecord& record, std::string output, Proof proof = Proof::kTaken)
+      : record_(record), output_(std::move(output)), proof_(proof) {}
 
   void decoding(const ReceivedFrame& frame);  // The screen's own decoder has been given it.
   std::shared_ptr<media::Picture> copy(const media::Picture* picture) const;  // null unless it could be kept
   // Each is dated when it happened, but never before the last.
-  void shown(const Showing& showing, Proof proof = Proof::kTaken, Instant at = system_now());
+  void shown(const Showing& showing, Instant at = system_now());
   void lost(std::string_view why, Instant at = system_now());
   void blanked(const std::string& words,
                Instant at = system_now());  // what the screen says in place of video
@@ -53,16 +54,17 @@ class Witness {
     bool broken = false;
   };
 
+  bool keeps_entries() const;
   absl::Time date(Instant at);
   void write(std::string_view view, std::string_view whose, std::string_view why, absl::Time wall);
 
   DriverRecord& record_;
   std::string output_;
+  Proof proof_;
   LineWriter lines_{output_};
   Instant dated_ = kLongAgo;
   absl::Time dated_wall_;
   bool has_shown_ = false;
-  bool has_screen_ = false;           // that has shown something
   std::optional<std::string> words_;  // of the last entry, if that was a blank
   std::shared_ptr<Decoder> decoder_;
   bool undecoded_ = false;  // it has missed a frame

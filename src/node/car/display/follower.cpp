@@ -12,7 +12,7 @@ constexpr Duration kLookGap = 100ms;
 // Video that is passed through to a player or a program has no room for the words that its car has turned.
 bool can_warn(const Screen& screen, Codec codec) {
   return codec == Codec::kVp8Tiles || codec == Codec::kGenerated ||
-         (codec == Codec::kVp8 && screen.takes() != Screen::Takes::kBitstream);
+         (codec == Codec::kVp8 && (screen.takes() != Screen::Takes::kBitstream || screen.traits.caption));
 }
 
 }  // namespace

@@ -148,10 +148,12 @@ void View::annotate(Notes notes) {
   });
 }
 
-// Plain VP8 goes to a decoder beyond the screen as it is, and tiles cannot.
+// Plain VP8 goes to a decoder beyond the screen as it is, unless it needs a caption. Tiles cannot. Only the
+// view's thread may ask about plain VP8.
 bool View::renders(Codec codec) const {
   if (screen_.takes() == Screen::Takes::kPictures) return is_vp8(codec);
-  return screen_.takes() == Screen::Takes::kBitstream && codec == Codec::kVp8Tiles;
+  if (screen_.takes() != Screen::Takes::kBitstream) return false;
+  return codec == Codec::kVp8Tiles || (codec == Codec::kVp8 && screen_.traits.caption && !notes_.caption.empty());
 }
 
 void View::present(const ReceivedFrame& frame, const Way& way) {
@@ -235,7 +237,7 @@ void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
     ++counters_.shown;
     if (!passage.showing.coverage.whole()) ++counters_.narrow;
   }
-  if (screen_.witness) screen_.witness->shown(passage.showing, screen_.traits.proof, at);
+  if (screen_.witness) screen_.witness->shown(passage.showing, at);
   if (passage.blanks_before != blanks_) return record_loss(end_of_picture(at));  // The blank has followed it.
   lost_ = false;
   shown_at_ = at;

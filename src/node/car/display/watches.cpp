@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "wire/annex.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -18,8 +20,8 @@ std::string what_it_needs(Codec codec) {
 
 }  // namespace
 
-Watches::Watches(EventLoop& loop, CarProcess& car)
-    : loop_(loop), car_(car), task_(loop, [this] { return review(); }) {}
+Watches::Watches(EventLoop& loop, CarProcess& car, const car::Fixes& fixes)
+    : loop_(loop), car_(car), fixes_(fixes), task_(loop, [this] { return review(); }) {}
 
 std::shared_ptr<Outlet> Watches::open(std::shared_ptr<Screen> screen) {
   const auto ask_for_keys = [this] {
@@ -83,12 +85,22 @@ void Watches::deliver(const ReceivedPiece& piece) {
     if (viewing.screen->shows(piece.codec)) viewing.view->offer(piece);
 }
 
+// A frame's position has no GNSS time, so only its car's offer can show whether the fixes are late.
+void Watches::check_place(Watch& watch, ReceivedFrame& frame) const {
+  const Instant now = car_.now();
+  const std::vector<car::HeardOffer> offers = car_.core().offers(now);
+  if (const auto offer = std::ranges::find(offers, frame.sender, &car::HeardOffer::car); offer != offers.end())
+    watch.placed = offer->pose && agree_on_the_present(*offer->pose, fixes_.current(now));
+  if (!watch.placed) frame.annex = wire::without_pose(frame.annex);
+}
+
 void Watches::deliver(ReceivedFrame frame) {
   const CarId sender = frame.sender;
   const auto found = watches_.find(sender);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
   watch.codec = frame.codec;
+  if (!frame.annex.empty()) check_place(watch, frame);
   if (!frame.reference) watch.key_at = frame.deadline;
   // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
   const bool key_due =

@@ -32,7 +32,7 @@ struct Outlet {
 
 class Watches {
  public:
-  Watches(EventLoop& loop, CarProcess& car);
+  Watches(EventLoop& loop, CarProcess& car, const car::Fixes& fixes);
 
   std::shared_ptr<Outlet> open(std::shared_ptr<Screen> screen);  // on any thread
 
@@ -70,17 +70,20 @@ class Watches {
     std::optional<Codec> codec;
     bool joined = true;  // The core watches. It does not while no screen could show the video.
     Instant key_at = kLongAgo;
+    bool placed = false;  // Its last offer had a position that this car believes.
   };
 
   WatchStatus status_of(CarId sender, const Watch& watch, const Viewing& viewing) const;
   Instant review();
   void follow_offers();
+  void check_place(Watch& watch, ReceivedFrame& frame) const;
   void tell_outcomes();
   ViewTrouble review(CarId sender, const Watch& watch, Viewing& viewing);
   void annotate(CarId sender, Viewing& viewing);
 
   EventLoop& loop_;
   CarProcess& car_;
+  const car::Fixes& fixes_;
   ViewCounters counters_;
   std::shared_ptr<Outcomes> outcomes_ = std::make_shared<Outcomes>();
   std::map<CarId, Watch> watches_;
