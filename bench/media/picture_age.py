@@ -52,7 +52,8 @@ def ages_ms(pipe: IO[bytes], width: int, height: int, marked: bool, seconds: int
     if marked:
         pipe.readline()
     while time.monotonic() < end and (not marked or pipe.readline()):
-        pipe.readinto(picture)  # type: ignore[attr-defined]
+        if pipe.readinto(picture) < len(picture):  # type: ignore[attr-defined]
+            sys.exit("the stream ended inside a picture, as it does if this computer is too busy to read it")
         now = time.monotonic_ns()
         start = (height // 2 + BAR // 2) * width + BAR // 2
         bits = picture[start:start + BITS * BAR:BAR]

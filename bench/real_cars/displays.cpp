@@ -39,7 +39,9 @@ Display::Display(const Film& film, const std::filesystem::path& pipe, bool slots
                  const lab::run::Cores& cores)
     : film_(film), picture_(film.bytes()), thread_([=, this](const std::stop_token& stop) {
         lab::run::keep_to(cores);  // as the library's thread then does
-        if (!slots) return read_pipe(pipe, stop);
+        // The car ends a stream whose picture was not read by its deadline.
+        while (!slots && !stop.stop_requested()) read_pipe(pipe, stop);
+        if (!slots) return;
         const SidelinkViewer viewer{.user = this, .on_show = [](void* user, const SidelinkFrame* frame) {
                                       static_cast<Display*>(user)->take(*frame);
                                     }};

@@ -74,7 +74,10 @@ Screen::Screen(GstBaseSink* sink) : sink_(sink) {
   gst_pad_set_event_function(sink->sinkpad, event);
 }
 
-Screen::~Screen() { g_clear_pointer(&lost_view_, gst_sample_unref); }
+Screen::~Screen() {
+  g_clear_pointer(&lost_view_, gst_sample_unref);
+  gst_clear_caps(&caps_);
+}
 
 // A sink that was linked during a push may have had a road before it had a gate.
 void Screen::join() {
@@ -90,6 +93,7 @@ void Screen::stop_waiting() {
 }
 
 GstFlowReturn Screen::take(GstBuffer* buffer) {
+  const std::scoped_lock drawing(drawing_);
   if (!takes_pixels(sink_)) return draw(buffer);
   Passage* passage = on_its_way;
   if (passage == nullptr || passage->stamp_ != buffer->pts) return take_stray(buffer);
@@ -139,12 +143,19 @@ GstFlowReturn Screen::draw(GstBuffer* buffer) {
 
 // After an end of stream, a sink takes no more pictures.
 gboolean Screen::take(GstEvent* event) {
+  if (!GST_EVENT_IS_SERIALIZED(event)) return sinks_event_(sink_->sinkpad, GST_OBJECT(sink_), event);
+  const std::scoped_lock drawing(drawing_);
   if (GST_EVENT_TYPE(event) == GST_EVENT_EOS && blank_due() != kNever) {
     g_autoptr(GstBuffer) picture = nullptr;
     g_autoptr(GstPad) entry = prepare_lost_view(&picture);
     if (entry == sink_->sinkpad && draw(std::exchange(picture, nullptr)) == GST_FLOW_OK) blank_at(kNever);
   }
-  return sinks_event_(sink_->sinkpad, GST_OBJECT(sink_), event);
+  GstCaps* caps = nullptr;
+  if (GST_EVENT_TYPE(event) == GST_EVENT_CAPS) gst_event_parse_caps(event, &caps);
+  const gboolean taken = sinks_event_(sink_->sinkpad, GST_OBJECT(sink_), gst_event_ref(event));
+  if (taken && caps != nullptr) gst_caps_replace(&caps_, caps);
+  gst_event_unref(event);
+  return taken;
 }
 
 void Screen::blank() {
@@ -222,30 +233,49 @@ GstPad* Screen::prepare_lost_view(GstBuffer** picture) {
   return nullptr;
 }
 
-// If it is due, and still is once no other picture can come between.
+// It passes no probe of the sink's own pad, since one may drop it or block. If the stream lock is free, that also
+// keeps the sink from being stopped meanwhile.
 void Screen::draw_lost_view() {
   g_autoptr(GstBuffer) early = nullptr;
   g_autoptr(GstPad) entry = prepare_lost_view(&early);
   if (Clock::now() < blank_due()) return;
-  [[maybe_unused]] g_autoptr(GRecMutexLocker) stream =
-      g_rec_mutex_locker_new(GST_PAD_GET_STREAM_LOCK(entry != nullptr ? entry : sink_->sinkpad));
+  const bool upstream = entry != nullptr && entry != sink_->sinkpad;
+  GstPad* pad = upstream ? entry : sink_->sinkpad;
+  if (entry != nullptr) restore_segment(entry);
+  if (upstream) GST_PAD_STREAM_LOCK(pad);
+  const bool held = upstream || GST_PAD_STREAM_TRYLOCK(pad);
+  {
+    std::unique_lock drawing(drawing_, std::defer_lock);
+    if (!upstream) drawing.lock();
+    draw_lost_view_at(entry);
+  }
+  if (held) GST_PAD_STREAM_UNLOCK(pad);
+}
+
+// If it is still due, now that no other picture can come between.
+void Screen::draw_lost_view_at(GstPad* entry) {
   g_autoptr(GstBuffer) picture = nullptr;
   g_autoptr(GstPad) entry_now = prepare_lost_view(&picture);
   if (entry_now != entry || Clock::now() < blank_due()) return;
+  const bool direct = entry == sink_->sinkpad;
+  if (direct && !lost_view_fits()) return blank_at(Clock::now() + kRetryAfter);
   blanking_ = entry != nullptr;
   blank_at(kNever);
   if (entry == nullptr) return;
 
   if (GST_IS_VIDEO_SINK(sink_)) g_object_set(sink_, "show-preroll-frame", TRUE, nullptr);
-  restore_segment(entry);
   Passage passage(picture->pts, {});
   passage.may_wait_ = true;
-  GstFlowReturn flow = gst_pad_chain(entry, gst_buffer_copy(picture));
-  // An application's probe may have dropped it.
-  if (flow == GST_FLOW_OK && !passage.met_a_screen() && entry == sink_->sinkpad)
-    flow = take(std::exchange(picture, nullptr));
+  GstBuffer* given = std::exchange(picture, nullptr);
+  const GstFlowReturn flow = direct ? take(given) : gst_pad_chain(entry, given);
   if (flow == GST_FLOW_FLUSHING && gst_pad_is_active(entry)) blank_by(Clock::now() + kRetryAfter);
   blanking_ = false;
+}
+
+// Whether the lost view that was last prepared is in the form that the sink now expects.
+bool Screen::lost_view_fits() {
+  const std::scoped_lock lock(preparing_);
+  return caps_ == nullptr || gst_caps_is_equal(caps_, gst_sample_get_caps(lost_view_));
 }
 
 }  // namespace sidelink::gstreamer

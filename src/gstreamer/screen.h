@@ -45,6 +45,7 @@ class Screen {
   // While a source has joined, a driver's screen gets only what is in a passage, and the rest are strays. Any
   // other sink is given those too, as a recording behind its queue is.
   void set_as_drivers(bool drivers) { is_drivers_ = drivers; }
+  bool is_drivers() const { return is_drivers_; }
   void join();
   void leave() { --sources_; }
   bool take_strays() { return strays_.exchange(false); }
@@ -71,7 +72,9 @@ class Screen {
   void set_timer(Clock::time_point due);
   void keep_time();
   GstPad* prepare_lost_view(GstBuffer** picture);
+  bool lost_view_fits();
   void draw_lost_view();
+  void draw_lost_view_at(GstPad* entry);
 
   GstBaseSink* sink_;
   const GstPadChainFunction sinks_chain_ = GST_PAD_CHAINFUNC(sink_->sinkpad);
@@ -80,6 +83,10 @@ class Screen {
   std::atomic<bool> is_drivers_ = false;
   std::atomic<bool> strays_ = false;
   std::atomic<bool> blanking_ = false;
+
+  // Held inside the sink, in place of its pad's stream lock, which an application's probe can keep.
+  std::recursive_mutex drawing_;
+  GstCaps* caps_ = nullptr;  // under that: the last that the sink took, which its pad learns a moment later
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -24,6 +24,7 @@ struct End {
 struct Walk {
   std::vector<End> ends;
   std::string mixer;
+  std::vector<std::shared_ptr<GstPad>> failed;  // at which a branch begins
 };
 
 bool mixes(GstElement* element) {
@@ -56,10 +57,17 @@ bool feeds_another_pipeline(GstElement* sink) {
   return type == "GstInterVideoSink" || type == "GstProxySink" || type == "GstIpcPipelineSink";
 }
 
+bool begins_a_branch(GstPad* pad) {
+  g_autoptr(GstElement) element = gst_pad_get_parent_element(pad);
+  return element != nullptr && !GST_IS_BIN(element) && element->numsrcpads > 1;
+}
+
 gboolean walk_on(GstPad* from, gpointer data) {
   Walk& walk = *static_cast<Walk*>(data);
   g_autoptr(GstPad) pad = gst_pad_get_peer(from);
   if (pad == nullptr) return FALSE;
+  if (begins_a_branch(from) && gst_pad_get_last_flow_return(from) <= GST_FLOW_EOS)
+    walk.failed.emplace_back(GST_PAD(gst_object_ref(from)), gst_object_unref);
   g_autoptr(GstElement) element = gst_pad_get_parent_element(pad);
   const bool real = element != nullptr && !GST_IS_BIN(element);  // and not a side of a bin's pad
   const std::string mixer = walk.mixer;
@@ -70,6 +78,14 @@ gboolean walk_on(GstPad* from, gpointer data) {
     gst_pad_forward(pad, walk_on, data);
   walk.mixer = mixer;
   return FALSE;  // to go on with the other branches
+}
+
+bool leads_to_the_driver(GstPad* from) {
+  Walk walk;
+  walk_on(from, &walk);
+  return std::ranges::any_of(walk.ends, [](const End& end) {
+    return may_be_a_screen(end.sink.get()) && Screen::of(GST_BASE_SINK(end.sink.get())).is_drivers();
+  });
 }
 
 }  // namespace
@@ -109,6 +125,37 @@ bool Screens::survey(GstPad* from) {
   return no_gate.empty();
 }
 
+// A tee stops at the first branch that fails, but passes over one that is not linked.
+bool Screens::cut_off_failures(GstPad* from) {
+  if (!leads_to_the_driver(from)) return false;
+  Walk walk;
+  walk_on(from, &walk);
+  bool helped = false;
+  for (const std::shared_ptr<GstPad>& pad : walk.failed) {
+    g_autoptr(GstPad) peer = gst_pad_get_peer(pad.get());
+    if (peer == nullptr || leads_to_the_driver(pad.get()) || !gst_pad_unlink(pad.get(), peer)) continue;
+    GST_ELEMENT_WARNING(GST_PAD_PARENT(from), STREAM, FAILED,
+                        ("the branch at %s:%s takes no pictures, so the screens go on without it",
+                         GST_DEBUG_PAD_NAME(pad.get())),
+                        (nullptr));
+    const std::scoped_lock lock(mutex_);
+    cut_.emplace_back(GST_PAD(gst_object_ref(pad.get())), std::exchange(peer, nullptr));
+    helped = true;
+  }
+  return helped;
+}
+
+// Unless the application has changed them meanwhile.
+void Screens::mend() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [from, to] : std::exchange(cut_, {})) {
+    if (GST_PAD_PARENT(from) != nullptr && GST_PAD_PARENT(to) != nullptr)
+      gst_pad_link_full(from, to, GST_PAD_LINK_CHECK_HIERARCHY);
+    gst_object_unref(from);
+    gst_object_unref(to);
+  }
+}
+
 void Screens::keep(const std::set<GstBaseSink*>& sinks) {
   const std::scoped_lock lock(mutex_);
   for (GstBaseSink* sink : sinks)
@@ -132,6 +179,7 @@ void Screens::blank() {
 void Screens::leave() {
   blank();
   keep({});
+  mend();
   refused_ = false;
 }
 

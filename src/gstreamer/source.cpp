@@ -100,7 +100,8 @@ bool push(Source& source, const SidelinkImage& image, std::optional<int64_t> dea
     if (sidelink_now_ns() > *deadline_ns) return false;
   }
   Passage passage(buffer->pts, deadline_ns);
-  const GstFlowReturn flow = gst_pad_push(source.pad, std::exchange(buffer, nullptr));
+  GstFlowReturn flow = gst_pad_push(source.pad, std::exchange(buffer, nullptr));
+  if (flow <= GST_FLOW_EOS && source.screens->cut_off_failures(source.pad)) flow = GST_FLOW_OK;
   const bool failed = flow == GST_FLOW_NOT_LINKED || flow < GST_FLOW_EOS;
   if (failed)
     GST_ELEMENT_ERROR(&source.element, STREAM, FAILED,

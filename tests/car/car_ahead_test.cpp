@@ -431,13 +431,17 @@ TEST(TimedFixes, ThatASynchronisedClockShowsToBeLateAreComparedWithNoUntimedCar)
   EXPECT_TRUE(is_compared(1h, 0s)) << "a recorded drive";
 }
 
-TEST(KnownBugOfFixes, AClockThatIsSetBackInAGapHidesCarsThatGiveNoTimeForGood) {
+// Until then, its fixes are those of a receiver that has become two seconds late.
+TEST(TimedFixes, WhoseClockIsSetBackInAGapAreComparedWithUntimedCarsOnceASynchronisedClockAgrees) {
   Fixes fixes;
   ASSERT_TRUE(fixes.take({.time = 1h}, kStart));
   ASSERT_TRUE(agree_on_the_present(fixes.newest().value(), {}));
   for (Duration time = 7s; time < 1h; time += 1s)
     ASSERT_TRUE(fixes.take({.time = 1h + time - 2s}, kStart + time));
-  known_bug([&] { EXPECT_TRUE(agree_on_the_present(fixes.newest().value(), {})); });
+  EXPECT_FALSE(agree_on_the_present(fixes.newest().value(), {}));
+  EXPECT_FALSE(agree_on_the_present(fixes.take({.time = 2h - 2s}, kStart + 1h, GnssTime{2h}).value(), {}));
+  EXPECT_TRUE(agree_on_the_present(fixes.take({.time = 2h - 1s}, kStart + 1h + 1s, GnssTime{2h - 1s}).value(), {}));
+  EXPECT_TRUE(agree_on_the_present(fixes.take({.time = 2h}, kStart + 1h + 2s).value(), {}));
 }
 
 TEST_P(Road, ACarWhoseSourceHangsAtAStandstillIsDropped) {

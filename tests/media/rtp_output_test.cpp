@@ -9,6 +9,7 @@
 #include "media/rtp/depacketiser.h"
 #include "media/rtp/lost_view.h"
 #include "media/sources/picture_source.h"
+#include "media/syntax/h264_reordering.h"
 
 namespace sidelink::media {
 namespace {
@@ -182,6 +183,29 @@ TEST_F(RtpOutputTest, APlayerIsNotToldToHoldPicturesBack) {
     EXPECT_EQ(reordering(sent), 0);
     EXPECT_EQ(decode_h264(sent), decode_h264(annex_b(key)));
   }
+}
+
+// The expected bits are spelled out from E.1.1 of H.264.
+TEST(Reordering, AnSpsWithNoRestrictionsIsMadeToSayThatThereIsNone) {
+  // Main, 16 by 16, with pic_order_cnt_type 0 and one reference
+  const auto sps = [](std::string_view usability) {
+    Bytes unit{0x67, 0x4d, 0x00, 0x1e};
+    int count = 0;
+    for (const char bit : fmt::format("1 1 1 1 010 0 1 1 1 1 0 {} 1", usability)) {
+      if (bit == ' ') continue;
+      if (count % 8 == 0) unit.push_back(0);
+      unit.back() |= (bit - '0') << (7 - count++ % 8);
+    }
+    return unit;
+  };
+  const Bytes plain = sps("1 00000000 1 1 1 1 000010000 000010000 1 010");
+  EXPECT_EQ(h264::without_reordering(sps("0")), plain);
+  EXPECT_EQ(h264::without_reordering(sps("1 00000000 0")), plain);
+  EXPECT_EQ(h264::without_reordering(plain), plain);
+  EXPECT_EQ(h264::without_reordering(sps("1 1 00000001 0000000 0")),
+            sps("1 1 00000001 0000000 1 1 1 1 000010000 000010000 1 010"));
+  for (const char* malformed : {"", "1 000", "0 0110"})
+    EXPECT_EQ(h264::without_reordering(sps(malformed)), sps(malformed)) << malformed;
 }
 
 TEST_F(RtpOutputTest, AFrameInAnotherCodecIsAnError) {

@@ -14,7 +14,6 @@
 #include "base/random.h"
 #include "node/car/display/slots.h"
 #include "node/io/clock.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -172,7 +171,7 @@ TEST_F(RawOutputTest, AReaderThatKeepsPausingInsidePicturesGetsNoRoadsUntilItSto
     const bool road = is_road(read(1000));
     std::this_thread::sleep_for(60ms);
     if (read(kBytes - 1000).empty())
-      connect();  // A busy machine has lengthened the pause until the stream was cut.
+      connect();  // The stream was cut.
     else if (road)
       ++late;
   }
@@ -186,22 +185,19 @@ TEST_F(RawOutputTest, AReaderThatKeepsPausingInsidePicturesGetsNoRoadsUntilItSto
   EXPECT_TRUE(road);
 }
 
-using KnownBugOfPipes = RawOutputTest;
-
-// It holds part of the road already. Other bytes would tear the picture, and none would freeze the one
-// before.
-TEST_F(KnownBugOfPipes, AReaderThatPausesInsideAPictureFinishesItLate) {
-  bool late = false;
-  // A busy machine may lengthen the pause until the stream is cut.
-  for (int tries = 0; tries < 20 && !late; ++tries) {
+// A busy machine may hold the output up as well, so one try in time is enough.
+TEST_F(RawOutputTest, AReaderThatPausesPastTheDeadlineCannotFinishThePicture) {
+  bool late = true;
+  for (int tries = 0; tries < 5 && late; ++tries) {
+    reader_ = Descriptor();
     connect();
-    show(1s);
     const Instant deadline = system_now() + 1s;
+    std::future<ViewTrouble> delivery = show(1s);
     begin_road();
-    std::this_thread::sleep_until(to_steady(deadline + 10ms));
+    delivery.wait_until(to_steady(deadline + 60ms));
     late = read(kBytes - 1000).size() == kBytes - 1000;
   }
-  known_bug([&] { EXPECT_FALSE(late); });
+  EXPECT_FALSE(late);
 }
 
 TEST_F(RawOutputTest, APipeThatIsRemovedIsMadeAgainAndAFileInItsPlaceIsLeftAlone) {

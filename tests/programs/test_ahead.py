@@ -4,6 +4,7 @@ import time
 from typing import Any
 
 from fleet import GENERATED, FleetTest, until
+from raw_pipe import pictures_of
 
 
 class Ahead(FleetTest):
@@ -49,14 +50,12 @@ class Ahead(FleetTest):
         self.found_city(2)
         output = '[[outputs]]\nname = "dash"\nwatch = "ahead"\nraw = "dash.y4m"\nwidth = 320\nheight = 180\n'
         ours = self.loopback_car(1, "[cellular]\nrepair = false\n" + output).start()
-        pipe = self.enterContext((self.folder / "dash.y4m").open("rb"))
-        pipe.readline()
+        pictures = pictures_of(self.folder / "dash.y4m")
 
         def red_at(speed: float) -> bool:
             fix = {"latitude": 0, "longitude": 0, "heading": 90, "speed": speed}
             ours.api("PUT", "position", time_ms=time.time() * 1000, **fix)
-            pipe.readline()
-            return pipe.read(320 * 180 * 3 // 2)[-1] > 140
+            return next(pictures)[-1] > 140
 
         red_at(speed=9)  # which shows the way that it faces
         until("the picture is grey", lambda: not red_at(speed=0))

@@ -7,10 +7,12 @@ import statistics
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from typing import IO
 
 from fleet import SIDELINK, FleetTest, Member, free_port, until, watching
 from labelling import ask_the_time
+from raw_pipe import pictures_of
 from scripted_camera import Camera, RtspCamera, age_ms, number_of, shoot
 
 WIDTH, HEIGHT = 256, 144  # of the picture that says that the view is lost, too
@@ -28,22 +30,23 @@ def is_narrow(picture: bytes) -> bool:
     return any(abs(picture[blue + at] - 134) < 3 and abs(picture[red + at] - 123) < 3 for at in corners)
 
 
+def bare_pictures_of(pipe: IO[bytes]) -> Iterator[bytes]:
+    with pipe:
+        while len(picture := pipe.read(PICTURE_BYTES)) == PICTURE_BYTES:
+            yield picture
+
+
 class Screen:
     """Each picture but the lost view's, which alone is red in its first corner, with when it came."""
 
-    def __init__(self, pipe: IO[bytes], lines: bool) -> None:
+    def __init__(self, pictures: Iterator[bytes]) -> None:
         self.seen: list[tuple[bytes, float]] = []
-        threading.Thread(target=self.watch, args=(pipe, lines), daemon=True).start()
+        threading.Thread(target=self.watch, args=(pictures,), daemon=True).start()
 
-    def watch(self, pipe: IO[bytes], lines: bool) -> None:
-        with pipe:
-            if lines:
-                pipe.readline()
-            while not lines or pipe.readline():
-                if len(picture := pipe.read(PICTURE_BYTES)) < PICTURE_BYTES:
-                    return
-                if not 146 <= picture[WIDTH * HEIGHT * 5 // 4] < 160:  # a warning has 168
-                    self.seen.append((picture, time.monotonic()))
+    def watch(self, pictures: Iterator[bytes]) -> None:
+        for picture in pictures:
+            if not 146 <= picture[WIDTH * HEIGHT * 5 // 4] < 160:  # a warning has 168
+                self.seen.append((picture, time.monotonic()))
 
     def await_more(self, count: int) -> list[tuple[bytes, float]]:
         """Full pictures, since a reduced one blurs the pixels that the tests read."""
@@ -72,7 +75,7 @@ class CameraTest(FleetTest):
         self.sender.start()
 
     def open_screen(self) -> Screen:
-        return Screen((self.folder / "ahead.y4m").open("rb"), lines=True)
+        return Screen(pictures_of(self.folder / "ahead.y4m"))
 
     def start_rtp(self, camera: Camera, video: str = "", output: str = RAW) -> Camera:
         self.addCleanup(camera.close)

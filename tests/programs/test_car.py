@@ -7,6 +7,7 @@ import subprocess
 import threading
 
 from fleet import GENERATED, SIDELINK, FleetTest, free_port, until, watching
+from raw_pipe import pictures_of
 
 # Small, so that a busy test machine can still encode and decode in time.
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 0.5\nautostart = true\n'
@@ -103,18 +104,13 @@ class Car(FleetTest):
         receiver = self.loopback_car(
             2, OUTPUT + 'watch = 1\nraw = "view.y4m"\nwidth = 640\nheight = 360'
         ).start()
-        with (self.folder / "view.y4m").open("rb") as pipe:
-            self.assertTrue(pipe.readline().startswith(b"YUV4MPEG2 W640 H360 "))
-
-            def picture() -> bytes:
-                self.assertEqual(pipe.readline(), b"FRAME\n")
-                return pipe.read(640 * 360 * 3 // 2)
-
-            lost = picture()
-            sender = self.loopback_car(1, ROAD).start()
-            self.assertGreater(len({picture() for _ in range(60)}), 20)
-            sender.stop()
-            until("the view is lost", lambda: picture() == lost)
+        pictures = pictures_of(self.folder / "view.y4m")
+        lost = next(pictures)
+        self.assertEqual(len(lost), 640 * 360 * 3 // 2)
+        sender = self.loopback_car(1, ROAD).start()
+        self.assertGreater(len({next(pictures) for _ in range(60)}), 20)
+        sender.stop()
+        until("the view is lost", lambda: next(pictures) == lost)
         self.assertEqual(receiver.stop(), 0)
 
     def test_an_output_for_another_codec_says_what_it_needs(self) -> None:

@@ -8,7 +8,7 @@ from typing import IO
 from fleet import SIDELINK, free_port, until
 from plugin import with_plugin
 from scripted_camera import Camera, age_ms, number_of, shoot
-from test_cameras import HEIGHT, RAW, UNMARKED, WIDTH, CameraTest, Screen, is_narrow
+from test_cameras import HEIGHT, RAW, UNMARKED, WIDTH, CameraTest, Screen, bare_pictures_of, is_narrow
 from test_players import ROOT
 
 STALLS = 10
@@ -27,7 +27,7 @@ class Displays(CameraTest):
 
     def play(self, file: str) -> Screen:
         sink = f"video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink"
-        return Screen(self.start(str(ROOT / "packaging/sidelink-play"), file, sink), lines=False)
+        return Screen(bare_pictures_of(self.start(str(ROOT / "packaging/sidelink-play"), file, sink)))
 
     def expect_no_late_picture_from_a_car_that_stalls(self, output: str, file: str) -> None:
         self.start_rtp(Camera(shoot()), "reencode = true", output)

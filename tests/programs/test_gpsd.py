@@ -102,18 +102,18 @@ class Gpsd(FleetTest):
         car, (ours, theirs) = self.follower_and_leader(receivers=1)
         began, seconds = time.monotonic(), itertools.count(1)
 
-        def stand_until(words: str, ahead_s: int) -> None:
+        def drive_until(words: str, ahead_s: int) -> None:
             for second in itertools.islice(seconds, 20):
                 time.sleep(max(0, began + second - time.monotonic()))
-                os.write(ours, sentences(second, 0, 0, 90, speed=0))
-                os.write(theirs, sentences(second + ahead_s, 12, 0, 90, speed=0))
+                os.write(ours, sentences(second, 0, SPEED * second, 0))
+                os.write(theirs, sentences(second + ahead_s, 0, SPEED * second + 12, 0))
                 if words in str(car.api("GET", "status")["ahead"]):
                     return
             self.fail(car.log.read_text())
 
-        stand_until("disagree about the time", ahead_s=2)
+        drive_until("disagree about the time", ahead_s=2)
         list(itertools.islice(seconds, 3))
-        stand_until("'metres': 12", ahead_s=0)
+        drive_until("'metres': 12", ahead_s=0)
 
     def test_of_two_receivers_the_better_is_followed_though_the_other_reports_first(self) -> None:
         car, (rough, good, theirs) = self.follower_and_leader(receivers=2)

@@ -9,7 +9,6 @@ import time
 from typing import NamedTuple
 
 from fleet import SIDELINK, until, watching
-from known_bug import known_bug
 from plugin import with_plugin
 from test_cameras import RAW, CameraTest
 from test_gstreamer import MANUAL, OWN_PICTURES
@@ -178,19 +177,18 @@ class Source(CameraTest):
         film = self.folder / "drive.mkv"
         until("a notice is recorded", lambda: film.exists() and b"JFIF" in film.read_bytes())
         self.receiver.start()
-        until("it goes on or ends", lambda: len(screen.roads()) > 45 or "takes no pictures" in screen.said)
+        until("it goes on or ends", lambda: len(screen.roads()) > 45 or "pipeline takes no" in screen.said)
         return screen
 
     def test_the_manuals_recording_may_start_before_its_car(self) -> None:
         screen = self.record_before_the_car(re.findall("^gst-launch-1.0 (.*drive.mkv.*)", MANUAL, re.M)[0])
         self.assertNotIn("error", screen.said)
 
-    def test_known_bug_a_recording_that_fails_ends_the_screens_video(self) -> None:
+    def test_a_recording_that_fails_does_not_end_the_screens_video(self) -> None:
         screen = self.record_before_the_car(
             f"{SOURCE} ! tee name=t ! {PANEL} t. ! queue max-size-buffers=1 "
             "! jpegenc ! matroskamux ! filesink location=drive.mkv async=false")
-        with known_bug():
-            self.assertGreater(len(screen.roads()), 45)
+        self.assertGreater(len(screen.roads()), 45)
 
     def test_a_probe_that_drops_a_screens_pictures_leaves_no_road(self) -> None:
         screen = self.showing(PANEL)
@@ -199,17 +197,15 @@ class Source(CameraTest):
         screen.order("free")
         screen.await_roads()
 
-    def test_known_bug_a_probe_that_blocks_a_screens_own_pad_leaves_its_road(self) -> None:
-        def leaves_a_road() -> bool:
-            screen = self.showing(PANEL)
+    def test_a_probe_that_blocks_a_screens_own_pad_leaves_no_road(self) -> None:
+        screen = self.showing(PANEL)
+        for _ in range(3):  # A view may be lost just before it is blocked.
             screen.order("block one")
-            until("it stands or blanks", lambda: now_ms() - screen.roads()[-1].at > STANDING_MAX_MS)
-            screen.end()
-            return bool(screen.drawn[-1].capture)
-
-        left = any(leaves_a_road() for _ in range(10))  # A view may be lost just before it is blocked.
-        with known_bug():
-            self.assertFalse(left)
+            until("the push is held up", lambda: now_ms() - screen.roads()[-1].at > STANDING_MAX_MS)
+            screen.await_blank()
+            screen.order("free")
+            screen.await_roads()
+        self.judge(screen)
 
     def test_no_picture_waits_in_its_sink(self) -> None:
         for cause in SLOW_CAMERA, "processing-deadline=150000000", "ts-offset=150000000":
@@ -250,13 +246,20 @@ class Source(CameraTest):
                 screen.await_roads()
         self.judge(screen)
 
-    def test_a_recordings_full_disk_leaves_no_road(self) -> None:
+    def test_a_recordings_full_disk_costs_the_screen_nothing_and_a_restart_tries_it_again(self) -> None:
         screen = self.showing("tee name=t ! queue ! valve name=room drop=true ! "
                               f"filesink location=/dev/full async=false t. ! {PANEL}")
         screen.order("set room drop false")
-        screen.await_said("the pipeline takes no pictures")
-        screen.await_blank()
+        for times in 1, 2:
+            until("it is cut off", lambda: screen.said.count("the screens go on without it") >= times)
+            screen.await_roads()
+            screen.order("state all READY", "state all PLAYING")
         self.judge(screen)
+
+    def test_a_recording_that_fails_with_no_screen_beside_it_is_an_error(self) -> None:
+        screen = Pipeline(self, f"{SOURCE} ! tee name=t ! filesink location=/dev/full async=false "
+                                "t. ! filesink location=/dev/null async=false")
+        screen.await_said("the pipeline takes no pictures")
 
     def test_a_recording_that_stalls_leaves_no_road(self) -> None:
         screen = self.showing("tee name=t ! queue max-size-buffers=1 ! "

@@ -4,12 +4,12 @@ import heapq
 import math
 import random
 import runpy
-import time
 import unittest
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
+from unittest import mock
 
-from known_bug import known_bug
 from test_players import ROOT
 
 PLAYER = runpy.run_path(str(ROOT / "packaging/sidelink-play"))
@@ -156,19 +156,44 @@ class PlayerClock(unittest.TestCase):
         self.assertLess(PLAYER["CarClock"]().deadline(1, 9), 9)
 
 
-class KnownBugOfThePlayer(unittest.TestCase):
-    def test_a_screen_that_is_slow_to_scale_for_blanks_late(self) -> None:
-        screen, gst = PLAYER["Screen"]("fakesink"), PLAYER["Gst"]
-        self.addCleanup(screen.pipeline.set_state, gst.State.NULL)
+class LargeScreen(unittest.TestCase):
+    """Its clock is the test's, on which each picture takes 30 ms to scale."""
 
-        def scale_slowly(*_: object) -> object:
-            time.sleep(0.03)
+    def setUp(self) -> None:
+        self.time, gst = 0.0, PLAYER["Gst"]
+        self.enterContext(mock.patch.dict(PLAYER["now"].__globals__, now=lambda: self.time))
+        self.screen = PLAYER["Screen"]("video/x-raw,format=BGRx,width=64,height=36 ! fakesink name=panel")
+        self.addCleanup(self.screen.pipeline.set_state, gst.State.NULL)
+        self.drawn: list[tuple[float, bool]] = []  # with whether it is red
+
+        def scale(*_: object) -> object:
+            self.time += 0.03
             return gst.PadProbeReturn.OK
 
-        screen.entry.add_probe(gst.PadProbeType.BUFFER, scale_slowly)
-        self.assertTrue(screen.show(PLAYER["from_i420"](bytes(384), 16, 16), PLAYER["now"]() + 60))
-        road_at = screen.shown_at
-        while screen.shown_at == road_at:
-            time.sleep(screen.tend())
-        with known_bug():
-            self.assertLessEqual(screen.shown_at - road_at, 0.2)
+        def draw(_: object, info: Any) -> object:
+            self.assertEqual(info.get_buffer().get_size(), 64 * 36 * 4)
+            blue, _, red, _ = info.get_buffer().extract_dup(64 * 4 + 32 * 4, 4)
+            self.drawn.append((self.time, red > blue + 20))
+            return gst.PadProbeReturn.OK
+
+        self.screen.entry.add_probe(gst.PadProbeType.BUFFER, scale)
+        panel = self.screen.pipeline.get_by_name("panel")
+        panel.get_static_pad("sink").add_probe(gst.PadProbeType.BUFFER, draw)
+        self.road = PLAYER["from_i420"](bytes([128]) * 864, 32, 18)
+        self.assertTrue(self.screen.show(self.road, 0.05))
+
+    def expect_blank_in_time(self) -> None:
+        while len(self.drawn) < 2:
+            wait = self.screen.tend()
+            self.time += wait
+        (road_at, _), (blank_at, red) = self.drawn[:2]
+        self.assertTrue(red)
+        self.assertLessEqual(blank_at - road_at, 0.2)
+
+    def test_it_blanks_in_time(self) -> None:
+        self.expect_blank_in_time()
+
+    def test_a_picture_that_is_scaled_in_vain_does_not_hold_the_blank_up(self) -> None:
+        self.time += 0.18
+        self.assertFalse(self.screen.show(self.road, self.time + 0.01))
+        self.expect_blank_in_time()

@@ -125,7 +125,7 @@ class Rtp(FleetTest):
     def expect_clip_then_lost_view(self, camera: str, player: str) -> None:
         places = self.make_clip()
         self.start_receiver()
-        ask_the_time(self, self.output)
+        ask_the_time(self, self.output).close()
         if camera == "gstreamer":
             self.start_sender("require_reports = false")
         source = self.launch(CAMERAS[camera])

@@ -1,10 +1,12 @@
 """An RTSP camera as a car's source, against GStreamer's RTSP server."""
 
+import itertools
 import subprocess
 import sys
 from pathlib import Path
 
 from fleet import FleetTest, Member, free_port, until, watching
+from raw_pipe import pictures_of, start_player
 
 PASSWORD = "open-sesame"
 
@@ -33,9 +35,7 @@ class Rtsp(FleetTest):
         sender = self.sender(PASSWORD).start()
         receiver = self.loopback_car(2, watching(1) + 'raw = "view.y4m"\nwidth = 320\nheight = 180').start()
         until("the camera's first report has come", lambda: receiver.metric("frames_received_total") > 0)
-        with (self.folder / "view.y4m").open("rb") as pipe:
-            pipe.readline()
-            pictures = {pipe.read(len("FRAME\n") + 320 * 180 * 3 // 2) for _ in range(90)}
+        pictures = set(itertools.islice(pictures_of(self.folder / "view.y4m"), 90))
         self.assertGreater(len(pictures), 10, "the ball moves")
 
         camera.kill()
@@ -49,8 +49,7 @@ class Rtsp(FleetTest):
         self.assertIn(f"rtsp://127.0.0.1:{self.port}/main", trouble)
         until("the view is lost", lambda: receiver.api("GET", "status")["watching"][0]["view_lost"])
         self.start_camera()
-        player = subprocess.Popen(["cat", "view.y4m"], cwd=self.folder, stdout=subprocess.DEVNULL)
-        self.addCleanup(self.enterContext(player).kill)
+        start_player(self, self.folder / "view.y4m")
         receiver.await_more("frames_shown_total", 10)
         self.assertEqual(sender.stop(), 0)
         self.assertNotIn(PASSWORD, trouble + sender.log.read_text())

@@ -11,6 +11,7 @@ from datetime import datetime, timedelta
 
 from fleet import SIDELINK, FleetTest, Member, free_port, until
 from labelling import ask_the_time
+from raw_pipe import start_player
 
 ALONE = "[cellular]\nrepair = false\n"
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nbitrate_mbps = 1\nautostart = true\n'
@@ -32,8 +33,7 @@ class Seen(FleetTest):
         return [line.split("\t") for line in self.sidelink("seen", "data/car-2", *options).splitlines()]
 
     def start_player(self) -> None:
-        player = subprocess.Popen(["cat", "dash.y4m"], cwd=self.folder, stdout=subprocess.DEVNULL)
-        self.addCleanup(self.enterContext(player).kill)
+        start_player(self, self.folder / "dash.y4m")
 
     def drive(self, video: str, output: str, keys: str = "keep_video_minutes = 1") -> Member:
         """The sender stands still for 1.5 s, and then the viewer is killed."""

@@ -3,11 +3,12 @@
 import socket
 
 from fleet import free_port, until
-from labelling import ask_the_time
+from labelling import ask_the_time, question
 from scripted_camera import Camera, shoot
 from test_cameras import CameraTest
 
-LOST_VIEW = 1  # in a timestamp's last two bits
+LOST_VIEW, UNVERIFIED = 1, 2  # in a timestamp's last two bits
+ANSWER = 204
 
 
 class Unverified(CameraTest):
@@ -28,3 +29,27 @@ class Unverified(CameraTest):
         self.assertEqual(self.receiver.metric("frames_shown_total"), 0)
         ask_the_time(self, port)
         self.receiver.await_more("frames_shown_total", 10)
+
+    def test_the_next_player_on_a_port_does_not_inherit_the_last_ones_promise(self) -> None:
+        port = free_port()
+        output = f'rtp = "127.0.0.1:{port}"\ncodec = "h264"'
+        self.start_rtp(Camera(shoot()), "reencode = false\nrequire_reports = false", output)
+
+        def player() -> socket.socket:
+            each = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+            each.bind(("127.0.0.1", port))
+            each.settimeout(30)
+            return each
+
+        def inherits() -> bool:
+            with player() as first:
+                while (got := first.recvfrom(2000))[0][7] % 4 != UNVERIFIED or got[0][1] == ANSWER:
+                    if got[0][1] != ANSWER:
+                        first.sendto(question(got[0]), got[1])
+            self.receiver.await_more("frames_received_total", 3)
+            with player() as second:
+                return any(each[1] != ANSWER and each[7] % 4 == UNVERIFIED
+                           for each in [second.recv(2000) for _ in range(10)])
+
+        # On a busy computer, all of those frames may be late, so that none meets the closed port.
+        self.assertLess(sum(inherits() for _ in range(3)), 3)

@@ -65,7 +65,9 @@ void Facing::follow(const Position& position, const Course& course, double speed
   position_ = position;
   crept_astray_ = furthest_ = 0;
   if (!is_forward(position, course, speed, turn_max)) return doubt(position, course.heading);
-  if (doubted_at_ || !std::exchange(steered_lately_, false)) steered_.reset();
+  // A chord lags in a turn, so the headings since the last one stand, unless it has proved the other gear.
+  const bool steered = std::exchange(steered_lately_, false);
+  if (!steered || !driven_ || std::abs(turn_to(course.heading)) > kReversal) steered_.reset();
   doubted_at_.reset();
   driven_ = course;
 }

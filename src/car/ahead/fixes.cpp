@@ -171,6 +171,7 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
   const std::optional<Course> facing = facing_.course();
   const std::optional<Duration> lag = lag_of(fix, present_min);
   proved_lag_ = lag && std::chrono::abs(*lag) <= kPresentsApartMax ? lag : std::nullopt;
+  if (proved_lag_) slip_ = std::clamp(*proved_lag_, 0us, slip_);
   const double speed = fix.speed.value_or(seen_speed);
   whole_error_ = std::hypot(std::max(error, fix.accuracy.value_or(0)),
                             proved_lag_ || fix.age_stated ? 0 : speed * kUnknownLagSeconds);

@@ -47,6 +47,10 @@ class RtpOutput {
     labels_until_ = now + kQuestionLife;
     labels_frames_ = kQuestionLifeFrames;
   }
+  void note_player_gone() {
+    labels_until_ = kLongAgo;
+    labels_frames_ = 0;
+  }
   bool would_lack_label(const ReceivedFrame& frame, Instant now) const {
     return frame.coverage.still && now > labels_until_ && labels_frames_ == 0;
   }

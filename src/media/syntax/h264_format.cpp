@@ -15,6 +15,7 @@ constexpr uint32_t kMacroblocksKnownMax = 36'864;
 
 struct Sps {
   SliceFormat format;
+  uint32_t references = 0;  // the most
   bool plain = true;
   bool separate_planes = false;
   bool progressive = true;
@@ -62,7 +63,7 @@ std::optional<Sps> read_sps(BitReader& in) {
     in.skip_golombs(2);
     in.skip_golombs(in.get_golomb(255));
   }
-  in.skip_golombs(1);  // the most references
+  sps.references = in.get_golomb();
   // Many encoders allow gaps in frame_num and make none, so a gap is always taken for a loss.
   in.skip(1);
   format.width = in.get_golomb(kSideMax) + 1;
@@ -135,10 +136,11 @@ std::optional<StreamForm> parse_form(ByteView sps) {
                     read->plain, 1U << format.frame_number_bits, read_video_signal(in)};
 }
 
-bool skip_to_usability(BitReader& sps) {
-  if (!read_sps(sps)) return false;
+std::optional<uint32_t> skip_to_usability(BitReader& sps) {
+  const std::optional<Sps> read = read_sps(sps);
+  if (!read) return std::nullopt;
   skip_cropping(sps);
-  return sps.ok();
+  return sps.ok() ? std::optional(read->references) : std::nullopt;
 }
 
 bool suits_openh264(const StreamForm& form) {

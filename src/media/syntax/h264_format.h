@@ -24,7 +24,8 @@ struct SliceFormat {
 
 // None if the SPS is malformed.
 std::optional<StreamForm> parse_form(ByteView sps);
-bool skip_to_usability(BitReader& sps);  // to the flag before its VUI. False if it is malformed
+// To the flag before its VUI. Gives the most references that it allows, or none if it is malformed.
+std::optional<uint32_t> skip_to_usability(BitReader& sps);
 
 // OpenH264 reads only plain video, up to the size that level 5.2 allows.
 bool suits_openh264(const StreamForm& form);

@@ -19,9 +19,8 @@ void skip_buffer_model(BitReader& in) {
   in.skip(20);
 }
 
-// E.1.1. False if the SPS has no max_num_reorder_frames.
-bool seek_reordering(BitReader& in) {
-  if (!skip_to_usability(in) || !BitReader(in).get_flag()) return false;
+// E.1.1, from the flag before a VUI to the flag before its restrictions
+void skip_to_restrictions(BitReader& in) {
   read_video_signal(in);
   if (in.get_flag()) in.skip_golombs(2);  // where the colour's samples lie
   if (in.get_flag()) {                    // timing
@@ -35,23 +34,45 @@ bool seek_reordering(BitReader& in) {
     modelled = true;
   }
   in.skip(modelled ? 2 : 1);
-  if (!in.get_flag()) return false;
-  in.skip(1);
-  in.skip_golombs(4);  // limits on sizes and motion
-  return in.ok();
+}
+
+void put_golomb(std::vector<bool>& bits, uint32_t value) {
+  const auto width = static_cast<int>(std::bit_width(value + 1));
+  bits.resize(bits.size() + width - 1);
+  for (int bit = width - 1; bit >= 0; --bit) bits.push_back(((value + 1) >> bit & 1) != 0);
 }
 
 }  // namespace
 
+// With no restrictions, a decoder may hold back as many pictures as its buffer takes (E.2.1). So they are added.
 Bytes without_reordering(ByteView sps) {
+  constexpr size_t kFlagsBeforeRestrictions = 8;
   BitReader in(sps);
-  const bool found = seek_reordering(in);
-  const size_t begin = in.position();
-  if (!found || in.get_golomb() == 0 || !in.has_more()) return {sps.begin(), sps.end()};
+  const std::optional<uint32_t> references = skip_to_usability(in);
+  const bool has_usability = BitReader(in).get_flag();
+  if (has_usability) skip_to_restrictions(in);
+  size_t kept = in.position();
+  const bool restricted = in.get_flag();
+  if (restricted) {
+    in.skip(1);
+    in.skip_golombs(4);  // limits on sizes and motion
+    kept = in.position();
+  }
+  const bool amendable = restricted ? in.get_golomb() != 0 && in.has_more() : in.finished();
+  if (!references || !amendable) return {sps.begin(), sps.end()};
 
   std::vector<bool> bits;
-  for (BitReader again(sps); again.position() < begin;) bits.push_back(again.get_flag());
-  bits.push_back(true);  // a zero
+  for (BitReader again(sps); again.position() < kept;) bits.push_back(again.get_flag());
+  if (!has_usability) {
+    bits.push_back(true);
+    bits.resize(bits.size() + kFlagsBeforeRestrictions);
+  }
+  if (!restricted) {
+    bits.insert(bits.end(), {true, true});  // There are restrictions, and motion may leave the picture.
+    for (const uint32_t no_limit : {0, 0, 15, 15}) put_golomb(bits, no_limit);
+  }
+  put_golomb(bits, 0);                            // max_num_reorder_frames
+  if (!restricted) put_golomb(bits, *references);  // max_dec_frame_buffering
   while (in.has_more()) bits.push_back(in.get_flag());
   bits.push_back(true);  // the end
   bits.resize((bits.size() + 7) / 8 * 8);

@@ -49,8 +49,10 @@ void tune(const Descriptor& socket, const UdpOptions& options) {
   set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, int{options.billed ? IP_PMTUDISC_DONT : IP_PMTUDISC_DO});
   if (options.billed) set_option(socket, IPPROTO_IP, IP_RECVFRAGSIZE, 1);
   // Without these, a send that a full queue drops succeeds.
-  if (options.counted) set_option(socket, IPPROTO_IP, IP_RECVERR, 1);
-  if (options.counted) set_option(socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
+  if (options.counted || options.hears_bounces) {
+    set_option(socket, IPPROTO_IP, IP_RECVERR, 1);
+    set_option(socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
+  }
   if (options.offload) set_option(socket, SOL_UDP, UDP_GRO, 1);
 }
 

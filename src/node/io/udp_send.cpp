@@ -330,9 +330,10 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
 int UdpSocket::hand_over(const Descriptor& socket, Messages& batch, size_t count) {
   for (int tries = 1;; ++tries) {
     const int sent = sendmmsg(socket.get(), batch.messages.data(), count, MSG_DONTWAIT);
-    if (!outflow_ || std::cmp_equal(sent, count) || (sent < 0 && (errno == ENOBUFS || tries == kTriesMax)))
+    const bool hears_errors = outflow_ || options_.hears_bounces;
+    if (!hears_errors || std::cmp_equal(sent, count) || (sent < 0 && (errno == ENOBUFS || tries == kTriesMax)))
       return sent;
-    outflow_->read_errors(socket);
+    read_errors(socket);
     if (sent > 0) return sent;
   }
 }

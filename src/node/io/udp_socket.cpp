@@ -160,6 +160,17 @@ bool UdpSocket::attach() {
   return bound && interface_index_ != 0;
 }
 
+void UdpSocket::read_errors(const Descriptor& socket) {
+  if (outflow_) return outflow_->read_errors(socket);
+  while (options_.hears_bounces && recv(socket.get(), nullptr, 0, MSG_ERRQUEUE | MSG_DONTWAIT) >= 0)
+    bounced_ = true;
+}
+
+bool UdpSocket::take_bounced() {
+  read_errors(socket_);
+  return std::exchange(bounced_, false);
+}
+
 void UdpSocket::join_again() {
   if (!options_.group) return;
   leave_group(socket_, *options_.group, interface_index_);

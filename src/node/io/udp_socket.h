@@ -33,6 +33,7 @@ struct UdpOptions {
   // It has one peer, and binds itself to the link that the cellular fence gives for that. Any other socket
   // sends by an outlet that is so bound. Nothing else keeps a firewall's mark from rerouting a datagram.
   bool one_peer = false;
+  bool hears_bounces = false;  // it tells when a datagram has come back, as from a closed port
   bool offload = true;
   bool voice_priority = false;  // for what send_urgent() sends
   // If it listens on every address, each peer is answered from the one that it wrote to. If it listens in one
@@ -79,6 +80,7 @@ class UdpSocket final : public Port {
   }                                                        // why it cannot use an interface that is there
   bool queue_was_full() const { return queue_was_full_; }  // for one that the last flush() did not send
   const std::optional<Outflow>& outflow() const { return outflow_; }  // if it is counted
+  bool take_bounced();  // since the last call
   void join_again();                                                  // its multicast group, if it has one
   // Its reader does not sleep, so the errors that would wake one can wait for a send.
   void set_polled(bool polled) { polled_ = polled; }
@@ -125,6 +127,7 @@ class UdpSocket final : public Port {
   void open_outlets();
   bool allow_fragments();
   bool attach();
+  void read_errors(const Descriptor& socket);
   bool has_route(const Address& to) const;
 
   UdpOptions options_;
@@ -138,6 +141,7 @@ class UdpSocket final : public Port {
   bool beside_ = false;
   bool adopted_ = false;  // so it has no outlets
   bool polled_ = false;
+  bool bounced_ = false;
   std::shared_ptr<ReplyAddresses> reply_addresses_;
   std::optional<Outflow> outflow_;
   std::map<std::array<uint8_t, 16>, Way> ways_;  // as the cellular fence gave them

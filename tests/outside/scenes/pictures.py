@@ -96,18 +96,21 @@ class _Showing:
         """A picture entered the pipe after we last found that empty, whatever stalls we met."""
         machine.prioritise(machine.PRODUCT_PRIORITY)
         since = self._clock.now()
-        with path.open("rb", buffering=0) as pipe:
-            fcntl(pipe, F_SETPIPE_SZ, 1 << 20)
-            pipe.readline()
-            while (now := self._clock.now()) < self.stop + 0.5:
-                if not select.select([pipe], [], [], 0.001)[0]:
-                    since = now
-                    continue
-                at, picture = self._clock.now(), bytearray(len(b"FRAME\n") + film.PICTURE_BYTES)
-                rest = memoryview(picture)
-                while rest and (size := pipe.readinto(rest)):
-                    rest = rest[size:]
-                yield bytes(picture[-film.PICTURE_BYTES:]), since, at
+        while self._clock.now() < self.stop + 0.5:
+            with path.open("rb", buffering=0) as pipe:
+                fcntl(pipe, F_SETPIPE_SZ, 1 << 20)
+                pipe.readline()
+                while (now := self._clock.now()) < self.stop + 0.5:
+                    if not select.select([pipe], [], [], 0.001)[0]:
+                        since = now
+                        continue
+                    at, picture = self._clock.now(), bytearray(len(b"FRAME\n") + film.PICTURE_BYTES)
+                    rest = memoryview(picture)
+                    while rest and (size := pipe.readinto(rest)):
+                        rest = rest[size:]
+                    if rest:  # The car has ended the stream, since that picture's deadline has passed.
+                        break
+                    yield bytes(picture[-film.PICTURE_BYTES:]), since, at
 
     def watch_pipe(self, path: Path) -> list[Shown]:
         samples: dict[str, bytes] = {}

@@ -190,6 +190,7 @@ class RawOutput final : public Screen {
 
     const Instant now = system_now();
     if (current_.is_road() && now < begin_by(current_)) return std::min(now + kRoadPoll, begin_by(current_));
+    if (current_.is_road() && now < current_.deadline) return std::min(now + kRoadPoll, current_.deadline);
     if (current_.is_road() || next_.pages) return now + kRoadPoll;
     return current_.pages || now >= lost_at_ ? now + kLostViewPoll : lost_at_;
   }
@@ -231,8 +232,7 @@ class RawOutput final : public Screen {
     const bool expired = current_.is_road() && now >= begin_by(current_);
     const bool displaced = next_.pages && (current_.is_road() || now >= lost_stays_until_);
     const bool gives_way = read <= kFrameMark.size() && (displaced || expired || current_.withdrawn);
-    const bool stalled =
-        current_.is_road() && now - media::kViewLostAfter > current_.deadline - kFrameDeadline;
+    const bool stalled = now >= current_.deadline;
     if (read < bytes_ && (gives_way || stalled)) {
       sent_ -= pipe_->take_back();  // none, in a shortage of descriptors
       read = sent_ - pipe_->unread();
@@ -249,6 +249,7 @@ class RawOutput final : public Screen {
       if (current_.withdrawn) current_ = {};
       settle(current_, ViewTrouble::kSlowPlayer);
     } else if (stalled) {
+      if (current_.begun_at != kNever) read_time_.note_pause(now - current_.begun_at, now);
       cut_short();
     } else {
       unread_at_ = now;
@@ -260,7 +261,7 @@ class RawOutput final : public Screen {
     }
   }
 
-  // Any bytes that completed this picture would put an old road on the screen. So the stream ends inside it.
+  // Any bytes that completed this picture would put a late road on the screen. So the stream ends inside it.
   void cut_short() {
     spdlog::warn("{}: its reader stalled inside a picture, and must open the pipe again", path_.string());
     if (pipe_->is_private()) return disconnect(ViewTrouble::kSlowPlayer);

@@ -104,6 +104,8 @@ class RtpScreen final : public Screen {
         if (!is_multicast(player_)) output_.note_labelling_player(question.at);
       }
     socket_->flush();
+    // Whoever has the port next has promised nothing.
+    if (socket_->take_bounced()) output_.note_player_gone();
   }
 
   ViewTrouble pass(const ReceivedFrame& frame) {
@@ -163,8 +165,8 @@ Result<std::unique_ptr<Screen>> open_rtp_output(const OutputConfig& config,
     return std::filesystem::weakly_canonical(data, ignored);
   };
   Numbering numbering(ask_disk(resolve, data.lexically_normal()).string() + to_string(*config.rtp));
-  auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}, .one_peer = true});
-  if (!socket) socket = UdpSocket::open({.one_peer = true});
+  auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}, .one_peer = true, .hears_bounces = true});
+  if (!socket) socket = UdpSocket::open({.one_peer = true, .hears_bounces = true});
   if (!socket) return fail(socket.error());
   if (!config.sdp.empty()) {
     const std::string sdp = media::write_sdp(config.codec, ip_to_string(*config.rtp), config.rtp->port);

@@ -229,7 +229,7 @@ Receipt View::receipt_for(const Way& way) {
 
 void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
   if (answer != kShown) return note_missed(answer);
-  // A pipe's reader can finish a picture late. It is missed, but it is on the screen, and so in the record.
+  // A pipe's reader can finish a picture late while this process is held up. It is missed, but it is on the screen, and so in the record.
   if (at > passage.deadline) {
     note_missed(ViewTrouble::kLate);
   } else {
