@@ -23,7 +23,7 @@ A question holds for 0.8 s and for eight frames, whichever is longer. A player a
 
 ## What is left
 
-- A player that takes over the port within that time gets those frames unlabelled.
+- A player that takes over the port within that time gets those frames unlabelled, [unless a packet has bounced](bugs/suspects-20-next-player-on-a-port.md).
 - A program that reads the details and ignores the warning cannot be told from one that draws it.
 - An own encoder's frames in other codecs still reach a program that reads no warning. With no sensor's count every such frame is unverified, so withholding
   them would end all video for programs that follow 0.5.0's manual. So `sidelink_mask()` draws the label before the picture is encoded, which serves 0.5.0's

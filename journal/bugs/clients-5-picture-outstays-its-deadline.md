@@ -33,8 +33,8 @@ The known bug's test then holds. ffmpeg read 2,700 pictures at 720p, on four cor
 | 0 to 15 ms | 0 | 0 and 2,202 | 0 and 1,514 |
 | the same | 8 | 2 and 1,901 | 0 and 976 |
 
-We had expected far more ends, so the cut is probably the right fix. It is not made yet, because about ten readers in our tests and benchmarks do not open the pipe again, and must learn to first.
+We had expected far more ends, so the cut is probably the right fix. It has [since been made](suspects-25-picture-finished-late.md).
 
 **Cost.** At 1280 by 720 a frame must be ready 2.2 ms before its deadline, where it was 0.75. The frames that this costs have not been measured.
 
-**Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`. `KnownBugOfPipes.AReaderThatPausesInsideAPictureFinishesItLate` shows the pause.
+**Test.** `RawOutputTest.APictureThatCouldNotBeReadInTimeNeverEntersThePipe`.

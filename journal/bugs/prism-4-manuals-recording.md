@@ -12,4 +12,6 @@
 
 **Cost.** The recording's thread scales each picture.
 
-**Still open.** Any error in a recording still blanks the screen and ends its video. No fix of the source was tried. `test_known_bug_a_recording_that_fails_ends_the_screens_video` shows it.
+**The second fix.** After a failed push, the source unlinks each failed branch that has no driver's screen, warns, and goes on. It links them again when it stops. The tester's unchanged script then held.
+The tests are `test_a_recording_that_fails_does_not_end_the_screens_video` and `test_a_recordings_full_disk_costs_the_screen_nothing...`. The screens may miss the one picture that failed.
+The failed element still posts its error, and an application that stops at any error, as `gst-launch-1.0` does, still ends its own screen.

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Still open.** A probe that blocks holds the stream lock. Drawing without that lock could race with the sink's own events, and was not tried. `test_known_bug_a_probe_that_blocks_a_screens_own_pad_leaves_its_road` shows it.
+**The second fix.** A probe that blocks holds the stream lock. So the gate has a lock of its own, which pictures and serialised events take inside the probes, and the lost view always goes straight to the sink under it.
+That replaces the first fix. The pad learns new caps a moment after its sink, so the gate keeps them too. `test_a_probe_that_blocks_a_screens_own_pad_leaves_no_road` shows it.
+Probes on that pad no longer see the timer's lost view. A sink that takes no ordinary memory still gets it through its probes, and was not tried.

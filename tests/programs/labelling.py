@@ -3,16 +3,18 @@
 import socket
 import threading
 import unittest
+from contextlib import suppress
 
 
 def question(packet: bytes) -> bytes:
     return bytes.fromhex("80cc0006") + packet[8:12] + b"TIME" + bytes(16)
 
 
-def ask_the_time(test: unittest.TestCase, port: int) -> socket.socket:
-    """Until the test ends. The output must be running. Close the socket to give its port to a real player."""
+def ask_the_time(test: unittest.TestCase, port: int, decoder: int | None = None) -> None:
+    """Until the test ends. The output must be running. Its packets go on to the `decoder` port, if any."""
     player = test.enterContext(socket.socket(type=socket.SOCK_DGRAM))
     player.bind(("127.0.0.1", port))
+    player.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
     player.settimeout(30)
     packet, car = player.recvfrom(2000)
     ended = threading.Event()
@@ -23,5 +25,11 @@ def ask_the_time(test: unittest.TestCase, port: int) -> socket.socket:
             while not ended.wait(0.1):
                 asker.sendto(question(packet), car)
 
+    def pass_on() -> None:
+        with suppress(OSError):  # The test has ended.
+            while not ended.is_set():
+                player.sendto(player.recv(2000), ("127.0.0.1", decoder))
+
     threading.Thread(target=ask, daemon=True).start()
-    return player
+    if decoder:
+        threading.Thread(target=pass_on, daemon=True).start()

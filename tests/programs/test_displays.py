@@ -9,7 +9,7 @@ from fleet import SIDELINK, free_port, until
 from plugin import with_plugin
 from scripted_camera import Camera, age_ms, number_of, shoot
 from test_cameras import HEIGHT, RAW, UNMARKED, WIDTH, CameraTest, Screen, bare_pictures_of, is_narrow
-from test_players import ROOT
+from test_players import ROOT, is_lost
 
 STALLS = 10
 
@@ -50,6 +50,21 @@ class Displays(CameraTest):
     def test_a_stall_of_the_car_makes_no_rtp_picture_late(self) -> None:
         output = f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"'
         self.expect_no_late_picture_from_a_car_that_stalls(output, "ahead.sdp")
+
+    def expect_no_road_after_a_stop(self, output: str, file: str) -> None:
+        self.start_rtp(Camera(shoot()), "reencode = true", output)
+        sink = f"video/x-raw,format=I420,width={WIDTH},height={HEIGHT} ! fdsink"
+        pictures = bare_pictures_of(self.start(str(ROOT / "packaging/sidelink-play"), file, sink))
+        last = next(each for each in pictures if not is_lost(each))
+        self.display.terminate()
+        self.assertTrue(is_lost([last, *pictures][-1]))
+        self.assertEqual(self.display.wait(30), -signal.SIGTERM)
+
+    def test_a_raw_outputs_player_that_is_stopped_leaves_no_road(self) -> None:
+        self.expect_no_road_after_a_stop(RAW, "ahead.y4m")
+
+    def test_an_rtp_outputs_player_that_is_stopped_leaves_no_road(self) -> None:
+        self.expect_no_road_after_a_stop(f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"', "ahead.sdp")
 
     def test_a_sink_that_takes_no_pictures_ends_the_player_with_the_reason(self) -> None:
         self.start(str(ROOT / "packaging/sidelink-play"), "ahead.y4m", "video/x-raw,framerate=7/1 ! fakesink")

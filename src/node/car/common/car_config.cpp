@@ -195,6 +195,7 @@ OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>
     if (other.name == output.name) table.reject("name", "another output has this name");
     if (output.watch && other.watch == output.watch) table.reject("watch", "another output watches this car");
     if (!output.raw.empty() && other.raw == output.raw) table.reject("raw", "another output writes there");
+    if (!output.sdp.empty() && other.sdp == output.sdp) table.reject("sdp", "another output writes there");
     if (output.rtp && other.rtp == output.rtp) table.reject("rtp", "another output sends there");
   }
   return output;
