@@ -233,8 +233,8 @@ GstPad* Screen::prepare_lost_view(GstBuffer** picture) {
   return nullptr;
 }
 
-// It passes no probe of the sink's own pad, since one may drop it or block. If the stream lock is free, that also
-// keeps the sink from being stopped meanwhile.
+// It passes no probe of the sink's own pad, since one may drop it or block. If the stream lock is free, that
+// also keeps the sink from being stopped meanwhile.
 void Screen::draw_lost_view() {
   g_autoptr(GstBuffer) early = nullptr;
   g_autoptr(GstPad) entry = prepare_lost_view(&early);

@@ -33,7 +33,7 @@ class Screens {
   void mend();
 
   std::mutex mutex_;
-  std::set<GstBaseSink*> sinks_;  // each with a reference
+  std::set<GstBaseSink*> sinks_;                  // each with a reference
   std::vector<std::pair<GstPad*, GstPad*>> cut_;  // links, likewise
   bool refused_ = false;
 };

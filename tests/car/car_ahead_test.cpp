@@ -440,7 +440,8 @@ TEST(TimedFixes, WhoseClockIsSetBackInAGapAreComparedWithUntimedCarsOnceASynchro
     ASSERT_TRUE(fixes.take({.time = 1h + time - 2s}, kStart + time));
   EXPECT_FALSE(agree_on_the_present(fixes.newest().value(), {}));
   EXPECT_FALSE(agree_on_the_present(fixes.take({.time = 2h - 2s}, kStart + 1h, GnssTime{2h}).value(), {}));
-  EXPECT_TRUE(agree_on_the_present(fixes.take({.time = 2h - 1s}, kStart + 1h + 1s, GnssTime{2h - 1s}).value(), {}));
+  EXPECT_TRUE(
+      agree_on_the_present(fixes.take({.time = 2h - 1s}, kStart + 1h + 1s, GnssTime{2h - 1s}).value(), {}));
   EXPECT_TRUE(agree_on_the_present(fixes.take({.time = 2h}, kStart + 1h + 2s).value(), {}));
 }
 

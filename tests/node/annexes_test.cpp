@@ -56,8 +56,9 @@ TEST(Annexes, ThePoseClaimsNoLessErrorThanTheReceiverStated) {
 TEST(Annexes, AFixThatCameLateIsMovedOnFromItsOwnTimeOrSaysHowFarOffItMayBe) {
   const auto sent = [](bool age_stated, std::optional<GnssTime> present) {
     car::Fixes fixes;
-    EXPECT_TRUE(fixes.take({.heading = 90, .speed = 25, .accuracy = 0.5, .time = 1h, .age_stated = age_stated},
-                           kFixed, present));
+    EXPECT_TRUE(
+        fixes.take({.heading = 90, .speed = 25, .accuracy = 0.5, .time = 1h, .age_stated = age_stated},
+                   kFixed, present));
     return sent_of(fixes.newest_with_whole_error()).value();
   };
   const Pose dated = sent(false, GnssTime{1h + 300ms});

@@ -69,7 +69,8 @@ TEST(DriverRecord, PicturesAreDeletedByTheTimeThatTheNewerOnesCover) {
 }
 
 // The entries, less the first one's date.
-std::string kept_after(const std::function<void(Witness&)>& drive, Witness::Proof proof = Witness::Proof::kTaken) {
+std::string kept_after(const std::function<void(Witness&)>& drive,
+                       Witness::Proof proof = Witness::Proof::kTaken) {
   const ScratchFolder folder;
   {
     DriverRecord record(folder.path(), 1);
@@ -84,10 +85,12 @@ std::string kept_after(const std::function<void(Witness&)>& drive, Witness::Proo
 }
 
 TEST(DriverRecord, AnOutputWithNoScreenTakesNoneOfTheKeptMinutes) {
-  EXPECT_EQ(kept_after([](Witness& witness) {
-              witness.shown({});
-              witness.blanked("");
-            }, Witness::Proof::kNoScreen),
+  EXPECT_EQ(kept_after(
+                [](Witness& witness) {
+                  witness.shown({});
+                  witness.blanked("");
+                },
+                Witness::Proof::kNoScreen),
             "");
 }
 

@@ -11,7 +11,7 @@ MARK = b"FRAME\n"
 
 
 def pictures_of(path: Path) -> Iterator[bytes]:
-    """The car ends a stream inside a picture that was not read by its deadline, so it is then opened again."""
+    """The car ends a stream inside a picture that was not read by its deadline, so it is opened again."""
     part = MARK
     while part:
         with path.open("rb", buffering=0) as pipe:

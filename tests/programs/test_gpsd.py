@@ -130,7 +130,7 @@ class Gpsd(FleetTest):
         self.assertEqual((gaps[-3:], set(gaps)), ([40] * 3, {None, 40}))
 
     def test_one_lost_sentence_does_not_cost_every_later_fix_its_heading(self) -> None:
-        """Its positions barely move, so only its receiver's own speed and course can say which way it faces."""
+        """It barely moves, so only its receiver's own speed and course can say which way it faces."""
         self.found_city(1)
         port = free_port()
         outputs = '[[outputs]]\nname = "dash"\nwatch = "ahead"\n'

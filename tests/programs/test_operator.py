@@ -168,7 +168,7 @@ class Operator(FleetTest):
             ("", '[video]\nsource = "absent.mp4"\nautostart = true', r":10: video.source: .*absent.mp4"),
             ("", second + "watch = 1", r":13: outputs.watch: a car cannot watch itself"),
             ("", second + 'raw = "city.toml"', r":13: outputs.raw: .*is not a pipe"),
-            ("", "".join(f'[[outputs]]\nname = "{n}"\nrtp = "127.0.0.1:{n}"\nsdp = "a.sdp"\n' for n in (8, 9)),
+            ("", "".join(f'[[outputs]]\nname = "{n}"\nrtp = "127.0.0.1:{n}"\nsdp = "a"\n' for n in (8, 9)),
              r":\d+: outputs.sdp: another output writes there"),
         ]:
             car = self.loopback_car(1, tables, keys)

@@ -125,9 +125,9 @@ class Rtp(FleetTest):
     def expect_clip_then_lost_view(self, camera: str, player: str) -> None:
         places = self.make_clip()
         self.start_receiver()
-        decoder, described = free_port(), self.folder / "ahead.sdp"
+        decoder, sdp = free_port(), self.folder / "ahead.sdp"
         ask_the_time(self, self.output, decoder)
-        described.write_bytes(described.read_bytes().replace(b"video %d" % self.output, b"video %d" % decoder))
+        sdp.write_bytes(sdp.read_bytes().replace(b"video %d" % self.output, b"video %d" % decoder))
         if camera == "gstreamer":
             self.start_sender("require_reports = false")
         source = self.launch(CAMERAS[camera])

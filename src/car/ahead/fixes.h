@@ -31,9 +31,9 @@ class Fixes {
   Result<Pose> take(const Fix& fix, Instant now, std::optional<GnssTime> present_min = {});
   const std::optional<Pose>& newest() const { return newest_; }
   Pose current(Instant now) const { return newest_ && !newest_->expired(now) ? *newest_ : Pose{}; }
-  // For use without another car's pose. It is dated by a synchronised clock if it can be. Its accuracy is that
-  // of one fix, with the part of the error that nearby cars share, and with the way driven in a lag that is not
-  // known.
+  // For use without another car's pose. It is dated by a synchronised clock if it can be. Its accuracy is
+  // that of one fix, with the part of the error that nearby cars share, and with the way driven in a lag that
+  // is not known.
   std::optional<Pose> newest_with_whole_error() const;
   bool proved_prompt() const { return proved_lag_.has_value(); }  // the newest, by that clock
   bool disbelieved(Instant now) const { return now - disbelieved_at_ < kPoseLife; }

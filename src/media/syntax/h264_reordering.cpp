@@ -44,7 +44,8 @@ void put_golomb(std::vector<bool>& bits, uint32_t value) {
 
 }  // namespace
 
-// With no restrictions, a decoder may hold back as many pictures as its buffer takes (E.2.1). So they are added.
+// With no restrictions, a decoder may hold back as many pictures as its buffer takes (E.2.1). So they are
+// added.
 Bytes without_reordering(ByteView sps) {
   constexpr size_t kFlagsBeforeRestrictions = 8;
   BitReader in(sps);
@@ -71,7 +72,7 @@ Bytes without_reordering(ByteView sps) {
     bits.insert(bits.end(), {true, true});  // There are restrictions, and motion may leave the picture.
     for (const uint32_t no_limit : {0, 0, 15, 15}) put_golomb(bits, no_limit);
   }
-  put_golomb(bits, 0);                            // max_num_reorder_frames
+  put_golomb(bits, 0);                             // max_num_reorder_frames
   if (!restricted) put_golomb(bits, *references);  // max_dec_frame_buffering
   while (in.has_more()) bits.push_back(in.get_flag());
   bits.push_back(true);  // the end

@@ -331,7 +331,8 @@ int UdpSocket::hand_over(const Descriptor& socket, Messages& batch, size_t count
   for (int tries = 1;; ++tries) {
     const int sent = sendmmsg(socket.get(), batch.messages.data(), count, MSG_DONTWAIT);
     const bool hears_errors = outflow_ || options_.hears_bounces;
-    if (!hears_errors || std::cmp_equal(sent, count) || (sent < 0 && (errno == ENOBUFS || tries == kTriesMax)))
+    if (!hears_errors || std::cmp_equal(sent, count) ||
+        (sent < 0 && (errno == ENOBUFS || tries == kTriesMax)))
       return sent;
     read_errors(socket);
     if (sent > 0) return sent;

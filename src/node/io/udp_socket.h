@@ -80,7 +80,7 @@ class UdpSocket final : public Port {
   }                                                        // why it cannot use an interface that is there
   bool queue_was_full() const { return queue_was_full_; }  // for one that the last flush() did not send
   const std::optional<Outflow>& outflow() const { return outflow_; }  // if it is counted
-  bool take_bounced();  // since the last call
+  bool take_bounced();                                                // since the last call
   void join_again();                                                  // its multicast group, if it has one
   // Its reader does not sleep, so the errors that would wake one can wait for a send.
   void set_polled(bool polled) { polled_ = polled; }

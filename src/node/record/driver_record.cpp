@@ -154,7 +154,8 @@ void Witness::shown(const Showing& showing, Instant at) {
   words_.reset();
 
   // A picture that cannot be kept leaves an empty entry, so that it is not taken for a gap.
-  const auto keep = [&record = record_, proof = proof_, empty = PictureEntry{absl::ToUnixMicros(wall), output_},
+  const auto keep = [&record = record_, proof = proof_,
+                     empty = PictureEntry{absl::ToUnixMicros(wall), output_},
                      warning = showing.decoded ? showing.warning : ""](const media::Picture* kept) {
     const Bytes jpeg = kept == nullptr ? Bytes{} : jpeg_of(*kept, proof, warning);
     record.pictures_.append(write_entry({empty.unix_micros, empty.output, jpeg}), write_entry(empty));

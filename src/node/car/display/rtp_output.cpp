@@ -165,7 +165,8 @@ Result<std::unique_ptr<Screen>> open_rtp_output(const OutputConfig& config,
     return std::filesystem::weakly_canonical(data, ignored);
   };
   Numbering numbering(ask_disk(resolve, data.lexically_normal()).string() + to_string(*config.rtp));
-  auto socket = UdpSocket::open({.bind = {.port = numbering.kept().port}, .one_peer = true, .hears_bounces = true});
+  auto socket =
+      UdpSocket::open({.bind = {.port = numbering.kept().port}, .one_peer = true, .hears_bounces = true});
   if (!socket) socket = UdpSocket::open({.one_peer = true, .hears_bounces = true});
   if (!socket) return fail(socket.error());
   if (!config.sdp.empty()) {

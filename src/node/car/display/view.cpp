@@ -153,7 +153,8 @@ void View::annotate(Notes notes) {
 bool View::renders(Codec codec) const {
   if (screen_.takes() == Screen::Takes::kPictures) return is_vp8(codec);
   if (screen_.takes() != Screen::Takes::kBitstream) return false;
-  return codec == Codec::kVp8Tiles || (codec == Codec::kVp8 && screen_.traits.caption && !notes_.caption.empty());
+  return codec == Codec::kVp8Tiles ||
+         (codec == Codec::kVp8 && screen_.traits.caption && !notes_.caption.empty());
 }
 
 void View::present(const ReceivedFrame& frame, const Way& way) {
@@ -229,7 +230,8 @@ Receipt View::receipt_for(const Way& way) {
 
 void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
   if (answer != kShown) return note_missed(answer);
-  // A pipe's reader can finish a picture late while this process is held up. It is missed, but it is on the screen, and so in the record.
+  // A pipe's reader can finish a picture late while this process is held up. It is missed, but it is on the
+  // screen, and so in the record.
   if (at > passage.deadline) {
     note_missed(ViewTrouble::kLate);
   } else {

@@ -89,7 +89,8 @@ void Watches::deliver(const ReceivedPiece& piece) {
 void Watches::check_place(Watch& watch, ReceivedFrame& frame) const {
   const Instant now = car_.now();
   const std::vector<car::HeardOffer> offers = car_.core().offers(now);
-  if (const auto offer = std::ranges::find(offers, frame.sender, &car::HeardOffer::car); offer != offers.end())
+  if (const auto offer = std::ranges::find(offers, frame.sender, &car::HeardOffer::car);
+      offer != offers.end())
     watch.placed = offer->pose && agree_on_the_present(*offer->pose, fixes_.current(now));
   if (!watch.placed) frame.annex = wire::without_pose(frame.annex);
 }
