@@ -46,8 +46,7 @@ Result<absl::Time> parse_time(const std::string& text, absl::Time otherwise) {
 
 using Timelines = std::map<std::string, node::Timeline>;  // by output
 
-// Each output's last line before the span comes too, unless it tells of video that is not known to have
-// lasted.
+// Each output's last line before the span comes too, unless what it tells is not known to have lasted.
 Result<> print_lines(const Options& options, const Span& span, Timelines& timelines) {
   struct Last {
     std::string text;
@@ -56,7 +55,8 @@ Result<> print_lines(const Options& options, const Span& span, Timelines& timeli
   std::map<std::string, Last> before;
   const auto print_before = [&] {
     for (const auto& [output, line] : std::exchange(before, {})) {
-      if (line.lost || timelines[output].has(node::Timeline::State::kVideo, span.from - absl::Nanoseconds(1)))
+      using enum node::Timeline::State;
+      if (timelines[output].has(line.lost ? kLost : kVideo, span.from - absl::Nanoseconds(1)))
         fmt::print("{}\n", line.text);
       else
         fmt::print("{}\t{}\tunknown\t\tthere is no record of this time\n",

@@ -4,6 +4,7 @@
 #include <gst/gst.h>
 
 #include <optional>
+#include <string_view>
 #include <utility>
 
 namespace sidelink::gstreamer {
@@ -15,6 +16,11 @@ GType register_sink();
 
 // What to add to a time of the library's to get the element's running time. None while it has no clock.
 std::optional<GstClockTimeDiff> running_lead(GstElement* element);
+
+inline bool is_of_kind(GstElement* element, std::string_view word) {
+  const char* kind = gst_element_get_metadata(element, GST_ELEMENT_METADATA_KLASS);
+  return kind != nullptr && std::string_view(kind).find(word) != std::string_view::npos;
+}
 
 // Gives a class its one pad, and its one property, which is the path that `Element::path` holds.
 template <typename Element>

@@ -1,5 +1,6 @@
 #include "screen.h"
 
+#include <thread>
 #include <utility>
 
 #include "pictures.h"
@@ -11,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kBlankAfter = 188ms;  // just after the library would have said so itself, with the reason
 constexpr auto kRetryAfter = 10ms;
+constexpr auto kRefreshMax = 50ms;  // of a panel, with some slack
+constexpr auto kBlankingMax = 200ms;
 constexpr auto kLookEvery = 40ms;  // at the sink's caps
 
 thread_local Passage* on_its_way = nullptr;
@@ -70,6 +73,10 @@ Screen::Screen(GstBaseSink* sink) : sink_(sink) {
   const GstPadEventFunction event = [](GstPad*, GstObject* element, GstEvent* given) {
     return of(GST_BASE_SINK(element)).take(given);
   };
+  const GstPadActivateModeFunction activation = [](GstPad*, GstObject* element, GstPadMode mode, gboolean active) {
+    return of(GST_BASE_SINK(element)).activate(mode, active);
+  };
+  gst_pad_set_activatemode_function(sink->sinkpad, activation);
   gst_pad_set_chain_function(sink->sinkpad, chain);
   gst_pad_set_event_function(sink->sinkpad, event);
 }
@@ -99,7 +106,7 @@ GstFlowReturn Screen::take(GstBuffer* buffer) {
   if (passage == nullptr || passage->stamp_ != buffer->pts) return take_stray(buffer);
   passage->met_a_screen_ = true;
   stop_waiting();
-  if (passage->may_wait_) return draw(buffer);
+  if (passage->may_wait_) return draw_notice(buffer);
 
   // A paused sink would keep a road, draw it again later, and hold up the other screens meanwhile. So no
   // pause may begin until it has drawn, unless it is a sink that blocks and needs the pause to wake it.
@@ -130,8 +137,9 @@ GstFlowReturn Screen::take_while_playing(GstBuffer* buffer, Passage& passage) {
     const std::scoped_lock lock(mutex_);
     if (!timer_runs_ || sidelink_now_ns() > *passage.deadline_ns_) return drop(buffer);
   }
-  const GstFlowReturn flow = draw(buffer);
+  const GstFlowReturn flow = passage.deadline_ns_ ? draw(buffer) : draw_notice(buffer);
   if (flow != GST_FLOW_OK) return flow;
+  if (passage.deadline_ns_) road_at_ = Clock::now();
   blank_at(passage.deadline_ns_ ? now + kBlankAfter : kNever);
   passage.shown_ |= is_drivers_;
   return flow;
@@ -141,6 +149,22 @@ GstFlowReturn Screen::draw(GstBuffer* buffer) {
   return sinks_chain_(sink_->sinkpad, GST_OBJECT(sink_), buffer);
 }
 
+// A sink such as waylandsink drops a picture that comes within a refresh of the last, and does not say so. No
+// other may follow this one.
+GstFlowReturn Screen::draw_notice(GstBuffer* buffer) {
+  std::this_thread::sleep_until(road_at_ + kRefreshMax);
+  return draw(buffer);
+}
+
+// A sink that is stopped by itself can draw until this call has been passed on.
+gboolean Screen::activate(GstPadMode mode, gboolean active) {
+  if (!active) {
+    blank();
+    await_blank(Clock::now());
+  }
+  return sinks_activation_(sink_->sinkpad, GST_OBJECT(sink_), mode, active);
+}
+
 // After an end of stream, a sink takes no more pictures.
 gboolean Screen::take(GstEvent* event) {
   if (!GST_EVENT_IS_SERIALIZED(event)) return sinks_event_(sink_->sinkpad, GST_OBJECT(sink_), event);
@@ -148,7 +172,7 @@ gboolean Screen::take(GstEvent* event) {
   if (GST_EVENT_TYPE(event) == GST_EVENT_EOS && blank_due() != kNever) {
     g_autoptr(GstBuffer) picture = nullptr;
     g_autoptr(GstPad) entry = prepare_lost_view(&picture);
-    if (entry == sink_->sinkpad && draw(std::exchange(picture, nullptr)) == GST_FLOW_OK) blank_at(kNever);
+    if (entry == sink_->sinkpad && draw_notice(std::exchange(picture, nullptr)) == GST_FLOW_OK) blank_at(kNever);
   }
   GstCaps* caps = nullptr;
   if (GST_EVENT_TYPE(event) == GST_EVENT_CAPS) gst_event_parse_caps(event, &caps);
@@ -161,6 +185,10 @@ gboolean Screen::take(GstEvent* event) {
 void Screen::blank() {
   const std::scoped_lock lock(mutex_);
   if (blank_due_ != kNever) set_timer(Clock::now());
+}
+
+void Screen::await_blank(Clock::time_point begun) {
+  while (!is_blanked() && Clock::now() < begun + kBlankingMax) std::this_thread::sleep_for(1ms);
 }
 
 // A paused sink draws one picture, and then holds the thread that brought it.

@@ -50,11 +50,11 @@ class Screen {
   void leave() { --sources_; }
   bool take_strays() { return strays_.exchange(false); }
 
-  void blank();       // unless it has no road
-  bool is_blanked();  // as far as it can be
+  using Clock = std::chrono::steady_clock;
+  void blank();  // unless it has no road
+  void await_blank(Clock::time_point begun);
 
  private:
-  using Clock = std::chrono::steady_clock;
   static constexpr Clock::time_point kNever = Clock::time_point::max();
 
   explicit Screen(GstBaseSink* sink);
@@ -63,6 +63,9 @@ class Screen {
   GstFlowReturn take_stray(GstBuffer* buffer);
   GstFlowReturn take_while_playing(GstBuffer* buffer, Passage& passage);
   GstFlowReturn draw(GstBuffer* buffer);
+  GstFlowReturn draw_notice(GstBuffer* buffer);
+  gboolean activate(GstPadMode mode, gboolean active);
+  bool is_blanked();  // as far as it can be
   gboolean take(GstEvent* event);
   void stop_waiting();
 
@@ -79,6 +82,7 @@ class Screen {
   GstBaseSink* sink_;
   const GstPadChainFunction sinks_chain_ = GST_PAD_CHAINFUNC(sink_->sinkpad);
   const GstPadEventFunction sinks_event_ = GST_PAD_EVENTFUNC(sink_->sinkpad);
+  const GstPadActivateModeFunction sinks_activation_ = GST_PAD_ACTIVATEMODEFUNC(sink_->sinkpad);
   std::atomic<int> sources_ = 0;
   std::atomic<bool> is_drivers_ = false;
   std::atomic<bool> strays_ = false;
@@ -87,6 +91,7 @@ class Screen {
   // Held inside the sink, in place of its pad's stream lock, which an application's probe can keep.
   std::recursive_mutex drawing_;
   GstCaps* caps_ = nullptr;  // under that: the last that the sink took, which its pad learns a moment later
+  Clock::time_point road_at_;  // likewise: when it had drawn its last road
 
   std::mutex mutex_;
   std::condition_variable changed_;

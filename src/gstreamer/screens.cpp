@@ -5,16 +5,13 @@
 #include <algorithm>
 #include <memory>
 #include <string>
-#include <thread>
 #include <utility>
 #include <vector>
 
+#include "elements.h"
+
 namespace sidelink::gstreamer {
 namespace {
-
-using namespace std::chrono_literals;
-
-constexpr auto kBlankingMax = 200ms;
 
 struct End {
   std::shared_ptr<GstElement> sink;
@@ -37,11 +34,6 @@ bool mixes(GstElement* element) {
   return inputs > 1;
 }
 
-bool is_of_kind(GstElement* sink, std::string_view word) {
-  const char* kind = gst_element_get_metadata(sink, GST_ELEMENT_METADATA_KLASS);
-  return kind != nullptr && std::string_view(kind).find(word) != std::string_view::npos;
-}
-
 bool may_be_a_screen(GstElement* sink) {
   const bool writes_files = g_object_class_find_property(G_OBJECT_GET_CLASS(sink), "location") != nullptr;
   return GST_IS_VIDEO_SINK(sink) || (GST_IS_BASE_SINK(sink) && !writes_files && !is_of_kind(sink, "Network"));
@@ -54,7 +46,10 @@ bool is_video_sink(const End& end) {
 
 bool feeds_another_pipeline(GstElement* sink) {
   const std::string_view type = G_OBJECT_TYPE_NAME(sink);
-  return type == "GstInterVideoSink" || type == "GstProxySink" || type == "GstIpcPipelineSink";
+  if (type == "GstInterVideoSink" || type == "GstProxySink" || type == "GstIpcPipelineSink") return true;
+  // These may carry a recording instead.
+  return (type == "GstShmSink" || type == "GstUnixFdSink" || type == "GstPipeWireSink" ||
+          type == "GstInterPipeSink") && GST_IS_BASE_SINK(sink) && takes_pixels(GST_BASE_SINK(sink));
 }
 
 bool begins_a_branch(GstPad* pad) {
@@ -169,11 +164,9 @@ void Screens::keep(const std::set<GstBaseSink*>& sinks) {
 
 void Screens::blank() {
   const std::scoped_lock lock(mutex_);
-  const auto until = std::chrono::steady_clock::now() + kBlankingMax;
+  const auto begun = Screen::Clock::now();
   for (GstBaseSink* sink : sinks_) Screen::of(sink).blank();
-  for (GstBaseSink* sink : sinks_)
-    while (!Screen::of(sink).is_blanked() && std::chrono::steady_clock::now() < until)
-      std::this_thread::sleep_for(1ms);
+  for (GstBaseSink* sink : sinks_) Screen::of(sink).await_blank(begun);
 }
 
 void Screens::leave() {

@@ -4,9 +4,13 @@
 #include <sidelink/sidelink.h>
 
 #include <algorithm>
+#include <memory>
 #include <set>
+#include <string_view>
+#include <vector>
 
 #include "elements.h"
+#include "pace.h"
 
 namespace sidelink::gstreamer {
 namespace {
@@ -18,6 +22,9 @@ constexpr int64_t kAheadMax = GST_MSECOND;
 // Timestamps that run ahead would make a picture that was held up seem fresh. So after one from the future,
 // this many must seem fresh before they are believed again.
 constexpr int kProbation = 15;
+// Once v4l2src has had a picture that is 10 s old, it takes every picture for one frame old, until it is
+// restarted. It does not say so. This leaves room for pictures that were queued on their way here.
+constexpr int64_t kDriverDoubtedAfter = 5 * GST_SECOND;
 
 struct Sink {
   static inline GstElementClass* parent = nullptr;
@@ -27,7 +34,11 @@ struct Sink {
   SidelinkVehicle* vehicle;
   GstVideoInfo info;
   bool live;      // the source of this segment has said so
+  bool networked;  // and stamps what it reads, however long that has waited in its socket
+  Pace pace;       // of those stamps
   int probation;  // pictures still to be withheld
+  int64_t fed_ns;   // when it last had a picture; 0 if its camera has just been restarted
+  bool restarting;  // its camera, whose new stream has not begun
 };
 
 Sink& sink_of(GstBaseSink* base) { return *reinterpret_cast<Sink*>(base); }
@@ -36,6 +47,7 @@ gboolean start(GstBaseSink* base) {
   g_autofree char* path = nullptr;
   g_object_get(base, "config", &path, nullptr);
   sink_of(base).vehicle = sidelink_open(path);
+  sink_of(base).fed_ns = sidelink_now_ns();
   if (sink_of(base).vehicle != nullptr) return TRUE;
   GST_ELEMENT_ERROR(base, RESOURCE, OPEN_WRITE,
                     ("%s", path == nullptr ? "set `config` to a car's config file" : sidelink_error()),
@@ -81,20 +93,69 @@ bool is_told_live(GstPad* input) {
   return live;
 }
 
-// Whether a source that is not live feeds this input. Only the sources are asked, since an element that paces
-// its pictures says that they are live wherever they came from.
-gboolean has_stored_source(GstPad* input, gpointer inputs_met) {
-  if (!static_cast<std::set<GstPad*>*>(inputs_met)->insert(input).second) return FALSE;
-  g_autoptr(GstPad) output = gst_pad_get_peer(input);
-  if (output == nullptr) return FALSE;
-  const GstPadForwardFunction any = [](GstPad*, gpointer) -> gboolean { return TRUE; };
-  if (gst_pad_forward(output, any, nullptr)) return gst_pad_forward(output, has_stored_source, inputs_met);
-  return !is_told_live(input);
+struct Walk {
+  std::set<GstPad*> met;
+  std::vector<std::shared_ptr<GstPad>> inputs;  // that a source feeds directly
+};
+
+// Such an input is linked to its element's video inside, but brings none.
+bool takes_only_reports(GstPad* input) {
+  g_autoptr(GstCaps) taken = gst_pad_get_pad_template_caps(input);
+  g_autoptr(GstCaps) reports = gst_caps_from_string("application/x-rtcp; application/x-srtcp");
+  return gst_caps_is_subset(taken, reports);
 }
 
+gboolean walk_back(GstPad* input, gpointer data) {
+  Walk& walk = *static_cast<Walk*>(data);
+  g_autoptr(GstPad) output = gst_pad_get_peer(input);
+  if (output == nullptr || takes_only_reports(input) || !walk.met.insert(input).second) return FALSE;
+  const GstPadForwardFunction any = [](GstPad*, gpointer) -> gboolean { return TRUE; };
+  if (gst_pad_forward(output, any, nullptr)) return gst_pad_forward(output, walk_back, data);
+  walk.inputs.emplace_back(GST_PAD(gst_object_ref(input)), gst_object_unref);
+  return FALSE;  // to go on with the other inputs
+}
+
+std::vector<std::shared_ptr<GstPad>> inputs_from_sources(GstBaseSink* base) {
+  Walk walk;
+  walk_back(base->sinkpad, &walk);
+  return walk.inputs;
+}
+
+std::vector<std::shared_ptr<GstElement>> sources_of(GstBaseSink* base) {
+  std::vector<std::shared_ptr<GstElement>> sources;
+  for (const std::shared_ptr<GstPad>& input : inputs_from_sources(base)) {
+    g_autoptr(GstPad) output = gst_pad_get_peer(input.get());
+    if (GstElement* source = output == nullptr ? nullptr : gst_pad_get_parent_element(output))
+      sources.emplace_back(source, gst_object_unref);
+  }
+  return sources;
+}
+
+bool reads_the_network(const std::shared_ptr<GstElement>& source) { return is_of_kind(source.get(), "Network"); }
+
+// The sources are asked too, since an element that paces its pictures says that they are live wherever they came
+// from.
 bool is_live(GstBaseSink* base) {
-  std::set<GstPad*> inputs_met;
-  return is_told_live(base->sinkpad) && !has_stored_source(base->sinkpad, &inputs_met);
+  return is_told_live(base->sinkpad) &&
+         std::ranges::all_of(inputs_from_sources(base), [](const auto& input) { return is_told_live(input.get()); });
+}
+
+// True while pictures must be withheld for that.
+bool restarts_camera(Sink& sink) {
+  const int64_t now_ns = sidelink_now_ns();
+  const int64_t fed_ns = std::exchange(sink.fed_ns, now_ns);
+  if (sink.restarting || fed_ns == 0 || now_ns - fed_ns < kDriverDoubtedAfter) return sink.restarting;
+  const GstElementCallAsyncFunc restart = [](GstElement* camera, gpointer) {
+    gst_element_set_state(camera, GST_STATE_READY);
+    gst_element_sync_state_with_parent(camera);
+  };
+  for (const std::shared_ptr<GstElement>& source : sources_of(&sink.base)) {
+    if (std::string_view(G_OBJECT_TYPE_NAME(source.get())) != "GstV4l2Src") continue;
+    withhold(&sink.base, "v4l2src is restarted, since it may give wrong capture times after so long a gap");
+    gst_element_call_async(source.get(), restart, nullptr, nullptr);
+    sink.restarting = true;
+  }
+  return sink.restarting;
 }
 
 bool is_believed(Sink& sink, int64_t age_ns) {
@@ -114,7 +175,12 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, buffer->pts);
   if (!GST_CLOCK_TIME_IS_VALID(running)) return GST_FLOW_OK;
   Sink& sink = sink_of(base);
-  sink.live = sink.live || is_live(base);
+  if (restarts_camera(sink)) return GST_FLOW_OK;
+  if (!sink.live) {
+    sink.live = is_live(base);
+    sink.networked = std::ranges::any_of(sources_of(base), reads_the_network);
+    sink.pace = {};
+  }
   if (!sink.live)
     return refuse(base,
                   "the source is not live, so its timestamps are not capture times, and a pipe or a file "
@@ -127,6 +193,7 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
     return GST_FLOW_OK;
   const int64_t stamp_ns = static_cast<int64_t>(running) - *lead + gst_base_sink_get_ts_offset(base);
   const int64_t now_ns = sidelink_now_ns();
+  if (sink.networked && !sink.pace.is_kept_by(stamp_ns)) return GST_FLOW_OK;
   if (!is_believed(sink, now_ns - stamp_ns)) return GST_FLOW_OK;
 
   GstVideoFrame frame;
@@ -154,6 +221,8 @@ void make_class(gpointer type, gpointer /*data*/) {
   };
   sink->event = [](GstBaseSink* base, GstEvent* event) {
     if (GST_EVENT_TYPE(event) == GST_EVENT_SEGMENT) sink_of(base).live = false;
+    if (GST_EVENT_TYPE(event) == GST_EVENT_STREAM_START && std::exchange(sink_of(base).restarting, false))
+      sink_of(base).fed_ns = 0;
     return GST_BASE_SINK_CLASS(Sink::parent)->event(base, event);
   };
   sink->set_caps = [](GstBaseSink* base, GstCaps* caps) {

@@ -3,6 +3,8 @@
 // Pictures that leave the element named `sensor` get their capture time painted on them. A `testpanel` is a
 // video sink with the default settings, and reads that time back. Each line printed has the milliseconds of
 // CLOCK_MONOTONIC, and then `drawn PANEL CAPTURE DEADLINE`, `said MESSAGE` or `done`.
+// One named `wayland` drops a picture that comes within 25 ms of the last. A `testv4l2src` is a videotestsrc
+// of v4l2src's type name, and the sensor's stopping is said.
 // The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME`,
 // `starve NAME` and `free`.
 #include <gst/video/video.h>
@@ -45,6 +47,11 @@ GstPadProbeReturn paint(GstPad* pad, GstPadProbeInfo* probe, gpointer sensor) {
 
 GstFlowReturn show(GstVideoSink* panel, GstBuffer* buffer) {
   const int64_t at = now_ms();
+  if (std::strcmp(GST_OBJECT_NAME(panel), "wayland") == 0) {
+    static int64_t last = 0;
+    if (at - last < 25) return GST_FLOW_OK;
+    last = at;
+  }
   g_autoptr(GstCaps) caps = gst_pad_get_current_caps(GST_BASE_SINK_PAD(panel));
   GstVideoInfo info;
   if (!gst_video_info_from_caps(&info, caps) || gst_buffer_get_size(buffer) < info.size)
@@ -81,6 +88,12 @@ GstBusSyncReply report(GstBus* /*bus*/, GstMessage* given, gpointer /*data*/) {
   if (message->type == GST_MESSAGE_ERROR) gst_message_parse_error(message, &error, nullptr);
   if (message->type == GST_MESSAGE_WARNING) gst_message_parse_warning(message, &error, nullptr);
   if (error != nullptr) say(now_ms(), "said", GST_MESSAGE_TYPE_NAME(message), error->message);
+  if (message->type == GST_MESSAGE_STATE_CHANGED && std::strcmp(GST_MESSAGE_SRC_NAME(message), "sensor") == 0) {
+    GstState was = GST_STATE_NULL;
+    GstState is = GST_STATE_NULL;
+    gst_message_parse_state_changed(message, &was, &is, nullptr);
+    if (was == GST_STATE_PAUSED && is == GST_STATE_READY) say(now_ms(), "said", "the sensor has stopped");
+  }
   return GST_BUS_DROP;
 }
 
@@ -110,6 +123,15 @@ void obey(GstElement* pipeline, const std::string& line) {
     gst_pad_add_probe(GST_PAD(element->sinkpads->data), GST_PAD_PROBE_TYPE_BUFFER, probe, nullptr, nullptr);
 }
 
+void register_v4l2src() {
+  g_autoptr(GstElement) model = gst_element_factory_make("videotestsrc", nullptr);
+  GTypeQuery parent;
+  g_type_query(G_OBJECT_TYPE(model), &parent);
+  gst_element_register(nullptr, "testv4l2src", GST_RANK_NONE,
+                       g_type_register_static_simple(parent.type, "GstV4l2Src", parent.class_size, nullptr,
+                                                     parent.instance_size, nullptr, {}));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -118,6 +140,7 @@ int main(int argc, char** argv) {
       nullptr, "testpanel", GST_RANK_PRIMARY + 100,  // so that autovideosink chooses it
       g_type_register_static_simple(GST_TYPE_VIDEO_SINK, "TestPanel", sizeof(GstVideoSinkClass), make_panel,
                                     sizeof(GstVideoSink), nullptr, {}));
+  register_v4l2src();
   g_autoptr(GError) error = nullptr;
   GstElement* pipeline = gst_parse_launch(argv[1], &error);
   if (error != nullptr) g_error("%s", error->message);

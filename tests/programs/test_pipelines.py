@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -126,6 +127,37 @@ class Sink(CameraTest):
         camera.order("set car ts-offset 0")
         screen.await_roads()
 
+    def test_v4l2src_is_restarted_after_a_long_gap(self) -> None:
+        camera, screen = self.start(CAMERA.replace("videotestsrc", "testv4l2src"))
+        screen.await_roads()
+        camera.order("state all PAUSED")
+        time.sleep(5)
+        camera.order("state all PLAYING")
+        camera.await_said("the sensor has stopped")
+        screen.await_roads()
+
+    def start_network_camera(self, between: str) -> tuple[Pipeline, Pipeline]:
+        Pipeline(self, f"{CAMERA} ! jpegenc quality=30 ! rtpjpegpay ! udpsink host=127.0.0.1 port={self.port} sync=false")
+        caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=JPEG"
+        return self.start(f"udpsrc address=127.0.0.1 port={self.port} caps={caps} ! {between} rtpjpegdepay ! jpegdec")
+
+    def test_an_input_for_rtcp_does_not_make_a_network_camera_stored(self) -> None:
+        reports = "appsrc caps=application/x-rtcp ! buffer.sink_rtcp"
+        self.start_network_camera(f"rtpjitterbuffer name=buffer latency=0 {reports} buffer. !")[1].await_roads()
+
+    def test_a_network_cameras_backlog_is_not_sent_as_live(self) -> None:
+        camera, screen = self.start_network_camera("")
+        shown_late = 0
+        for _ in range(3):
+            screen.await_roads()
+            before = len(screen.roads())
+            camera.process.send_signal(signal.SIGSTOP)
+            time.sleep(0.4)
+            camera.process.send_signal(signal.SIGCONT)
+            screen.await_roads()
+            shown_late += any(each.at - each.capture > AGE_MAX_MS for each in screen.roads()[before:])
+        self.assertLess(shown_late, 3)  # A busy computer may read a backlog at just the camera's pace.
+
     def test_the_local_api_does_not_claim_to_stop_the_pipeline(self) -> None:
         self.start(CAMERA)[1].await_roads()
         code, answer = self.sender.call("DELETE", "/v1/streaming")
@@ -227,7 +259,8 @@ class Source(CameraTest):
                 (f"tee name=t ! fakesink t. ! queue ! {PANEL}", "an element before one holds"),
                 ("queue ! fakesink name=window", "an element before window holds"),
                 (f"input-selector name=s ! {PANEL} videotestsrc is-live=true ! s.", "s mixes other"),
-                (f"intervideosink name=out intervideosrc ! {PANEL}", "out hands pictures")):
+                (f"intervideosink name=out intervideosrc ! {PANEL}", "out hands pictures"),
+                ("shmsink name=out socket-path=shm wait-for-connection=false", "out hands pictures")):
             with self.subTest(rest):
                 screen = Pipeline(self, f"{SOURCE} ! {rest}")
                 screen.await_said(f"error {cause}")
@@ -274,6 +307,19 @@ class Source(CameraTest):
             screen.await_roads()
         self.judge(screen)
         self.assertLessEqual(sorted(standing)[1], 200)
+
+    def test_a_screen_that_drops_what_comes_too_soon_is_blanked_all_the_same(self) -> None:
+        screen = self.showing("testpanel name=wayland")
+        for upset in ["all PAUSED", "source READY"] * 4:
+            screen.order(f"state {upset}")
+            screen.await_blank()
+            screen.order(f"state {upset.split()[0]} PLAYING")
+            screen.await_roads()
+
+    def test_a_screen_that_is_stopped_by_itself_keeps_no_road(self) -> None:
+        screen = self.showing(PANEL)
+        screen.order("state one READY")
+        screen.await_blank()
 
     def test_a_pause_blanks_every_screen(self) -> None:
         screen = self.showing(f"tee name=t ! {PANEL} async=false t. ! testpanel async=false", panels=2)
