@@ -19,7 +19,8 @@ class Pace {
     behind_ = late || (behind_ && hurried);
     // A camera may change its rate, but a backlog lasts as long as the gap before it, and teaches nothing.
     owed_ns_ = behind_ ? std::clamp<int64_t>(owed_ns_ + gap - usual_ns_, 0, kOwedMaxNs) : 0;
-    if (!hurried || owed_ns_ == 0) usual_ns_ += (std::clamp(gap, usual_ns_ / 2, 2 * usual_ns_) - usual_ns_) / 16;
+    if (!hurried || owed_ns_ == 0)
+      usual_ns_ += (std::clamp(gap, usual_ns_ / 2, 2 * usual_ns_) - usual_ns_) / 16;
     return !behind_;
   }
 

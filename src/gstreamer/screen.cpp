@@ -73,7 +73,8 @@ Screen::Screen(GstBaseSink* sink) : sink_(sink) {
   const GstPadEventFunction event = [](GstPad*, GstObject* element, GstEvent* given) {
     return of(GST_BASE_SINK(element)).take(given);
   };
-  const GstPadActivateModeFunction activation = [](GstPad*, GstObject* element, GstPadMode mode, gboolean active) {
+  const GstPadActivateModeFunction activation = [](GstPad*, GstObject* element, GstPadMode mode,
+                                                   gboolean active) {
     return of(GST_BASE_SINK(element)).activate(mode, active);
   };
   gst_pad_set_activatemode_function(sink->sinkpad, activation);
@@ -172,7 +173,8 @@ gboolean Screen::take(GstEvent* event) {
   if (GST_EVENT_TYPE(event) == GST_EVENT_EOS && blank_due() != kNever) {
     g_autoptr(GstBuffer) picture = nullptr;
     g_autoptr(GstPad) entry = prepare_lost_view(&picture);
-    if (entry == sink_->sinkpad && draw_notice(std::exchange(picture, nullptr)) == GST_FLOW_OK) blank_at(kNever);
+    if (entry == sink_->sinkpad && draw_notice(std::exchange(picture, nullptr)) == GST_FLOW_OK)
+      blank_at(kNever);
   }
   GstCaps* caps = nullptr;
   if (GST_EVENT_TYPE(event) == GST_EVENT_CAPS) gst_event_parse_caps(event, &caps);

@@ -90,7 +90,7 @@ class Screen {
 
   // Held inside the sink, in place of its pad's stream lock, which an application's probe can keep.
   std::recursive_mutex drawing_;
-  GstCaps* caps_ = nullptr;  // under that: the last that the sink took, which its pad learns a moment later
+  GstCaps* caps_ = nullptr;    // under that: the last that the sink took, which its pad learns a moment later
   Clock::time_point road_at_;  // likewise: when it had drawn its last road
 
   std::mutex mutex_;

@@ -49,7 +49,8 @@ bool feeds_another_pipeline(GstElement* sink) {
   if (type == "GstInterVideoSink" || type == "GstProxySink" || type == "GstIpcPipelineSink") return true;
   // These may carry a recording instead.
   return (type == "GstShmSink" || type == "GstUnixFdSink" || type == "GstPipeWireSink" ||
-          type == "GstInterPipeSink") && GST_IS_BASE_SINK(sink) && takes_pixels(GST_BASE_SINK(sink));
+          type == "GstInterPipeSink") &&
+         GST_IS_BASE_SINK(sink) && takes_pixels(GST_BASE_SINK(sink));
 }
 
 bool begins_a_branch(GstPad* pad) {

@@ -33,10 +33,10 @@ struct Sink {
   char* path;
   SidelinkVehicle* vehicle;
   GstVideoInfo info;
-  bool live;      // the source of this segment has said so
-  bool networked;  // and stamps what it reads, however long that has waited in its socket
-  Pace pace;       // of those stamps
-  int probation;  // pictures still to be withheld
+  bool live;        // the source of this segment has said so
+  bool networked;   // and stamps what it reads, however long that has waited in its socket
+  Pace pace;        // of those stamps
+  int probation;    // pictures still to be withheld
   int64_t fed_ns;   // when it last had a picture; 0 if its camera has just been restarted
   bool restarting;  // its camera, whose new stream has not begun
 };
@@ -131,13 +131,16 @@ std::vector<std::shared_ptr<GstElement>> sources_of(GstBaseSink* base) {
   return sources;
 }
 
-bool reads_the_network(const std::shared_ptr<GstElement>& source) { return is_of_kind(source.get(), "Network"); }
+bool reads_the_network(const std::shared_ptr<GstElement>& source) {
+  return is_of_kind(source.get(), "Network");
+}
 
-// The sources are asked too, since an element that paces its pictures says that they are live wherever they came
-// from.
+// The sources are asked too, since an element that paces its pictures says that they are live wherever they
+// came from.
 bool is_live(GstBaseSink* base) {
-  return is_told_live(base->sinkpad) &&
-         std::ranges::all_of(inputs_from_sources(base), [](const auto& input) { return is_told_live(input.get()); });
+  return is_told_live(base->sinkpad) && std::ranges::all_of(inputs_from_sources(base), [](const auto& input) {
+           return is_told_live(input.get());
+         });
 }
 
 // True while pictures must be withheld for that.

@@ -88,7 +88,8 @@ GstBusSyncReply report(GstBus* /*bus*/, GstMessage* given, gpointer /*data*/) {
   if (message->type == GST_MESSAGE_ERROR) gst_message_parse_error(message, &error, nullptr);
   if (message->type == GST_MESSAGE_WARNING) gst_message_parse_warning(message, &error, nullptr);
   if (error != nullptr) say(now_ms(), "said", GST_MESSAGE_TYPE_NAME(message), error->message);
-  if (message->type == GST_MESSAGE_STATE_CHANGED && std::strcmp(GST_MESSAGE_SRC_NAME(message), "sensor") == 0) {
+  if (message->type == GST_MESSAGE_STATE_CHANGED &&
+      std::strcmp(GST_MESSAGE_SRC_NAME(message), "sensor") == 0) {
     GstState was = GST_STATE_NULL;
     GstState is = GST_STATE_NULL;
     gst_message_parse_state_changed(message, &was, &is, nullptr);
