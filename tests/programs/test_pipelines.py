@@ -137,13 +137,16 @@ class Sink(CameraTest):
         screen.await_roads()
 
     def start_network_camera(self, between: str) -> tuple[Pipeline, Pipeline]:
-        Pipeline(self, f"{CAMERA} ! jpegenc quality=30 ! rtpjpegpay ! udpsink host=127.0.0.1 port={self.port} sync=false")
+        sending = f"udpsink host=127.0.0.1 port={self.port} sync=false"
+        Pipeline(self, f"{CAMERA} ! jpegenc quality=30 ! rtpjpegpay ! {sending}")
         caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=JPEG"
-        return self.start(f"udpsrc address=127.0.0.1 port={self.port} caps={caps} ! {between} rtpjpegdepay ! jpegdec")
+        source = f"udpsrc address=127.0.0.1 port={self.port} caps={caps}"
+        return self.start(f"{source} ! {between} rtpjpegdepay ! jpegdec")
 
     def test_an_input_for_rtcp_does_not_make_a_network_camera_stored(self) -> None:
         reports = "appsrc caps=application/x-rtcp ! buffer.sink_rtcp"
-        self.start_network_camera(f"rtpjitterbuffer name=buffer latency=0 {reports} buffer. !")[1].await_roads()
+        _, screen = self.start_network_camera(f"rtpjitterbuffer name=buffer latency=0 {reports} buffer. !")
+        screen.await_roads()
 
     def test_a_network_cameras_backlog_is_not_sent_as_live(self) -> None:
         camera, screen = self.start_network_camera("")

@@ -210,8 +210,8 @@ class Seen(FleetTest):
 
     def test_a_lost_view_does_not_answer_for_a_drive_that_left_no_record(self) -> None:
         (folder := self.folder / "data/car-2/seen").mkdir(parents=True)
-        runs = ["".join(f"2027-01-01T12:{minute}:{second}.000Z\tdash\tlost\t\twhy {second}\n" for second in (10, 20))
-                for minute in (10, 30)]
+        line = "2027-01-01T12:{0}:{1}.000Z\tdash\tlost\t\twhy {1}\n".format
+        runs = [line(minute, 10) + line(minute, 20) for minute in (10, 30)]
         (folder / "0000000001.txt").write_text("".join("\tdash\n" + run for run in runs))
         for at, view in ("10:15", "lost"), ("20:00", "unknown"), ("30:15", "lost"):
             self.assertEqual(self.lines("--from", f"2027-01-01T12:{at}Z")[0][2], view)
