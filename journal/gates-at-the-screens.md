@@ -29,4 +29,4 @@ These were rejected by argument, and have no numbers.
 ## What it does not cover
 
 A sink that can block, such as `appsink` or `fdsink`, needs a pause to wake it, so its state lock is not held, and what it keeps inside is its program's to check.
-A sink in GL memory gets the lost view at the last pad that takes ordinary memory. No real panel, and no GL sink, was tried.
+A sink in neither ordinary nor [GL memory](bugs/osprey-8-gl-screens.md) gets the lost view at the last pad that takes ordinary memory. No real panel was tried.

@@ -14,4 +14,4 @@
 
 **The second fix.** A probe that blocks holds the stream lock. So the gate has a lock of its own, which pictures and serialised events take inside the probes, and the lost view always goes straight to the sink under it.
 That replaces the first fix. The pad learns new caps a moment after its sink, so the gate keeps them too. `test_a_probe_that_blocks_a_screens_own_pad_leaves_no_road` shows it.
-Probes on that pad no longer see the timer's lost view. A sink that takes no ordinary memory still gets it through its probes, and was not tried.
+Probes on that pad no longer see the timer's lost view. A sink that takes neither ordinary nor [GL memory](osprey-8-gl-screens.md) still gets it through its probes, and was not tried.

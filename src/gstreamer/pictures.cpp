@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace sidelink::gstreamer {
 namespace {
@@ -75,6 +76,33 @@ GstBuffer* lost_view_for(const GstCaps* caps) {
   gst_video_frame_unmap(&from);
   gst_video_frame_unmap(&to);
   return converted;
+}
+
+bool is_in_gl_memory(const GstCaps* caps) {
+  return caps != nullptr && gst_caps_features_contains(gst_caps_get_features(caps, 0), "memory:GLMemory");
+}
+
+GstBuffer* lost_view_like(GstBuffer* model, const GstCaps* caps) {
+  GstVideoInfo info;
+  if (!gst_video_info_from_caps(&info, caps) || info.finfo->pack_func == nullptr) return nullptr;
+  g_autoptr(GstBuffer) copy = gst_buffer_copy_deep(model);
+  if (copy == nullptr || gst_buffer_n_memory(copy) == 0 ||
+      gst_buffer_peek_memory(copy, 0)->allocator != gst_buffer_peek_memory(model, 0)->allocator)
+    return nullptr;
+  g_autoptr(GstCaps) kind = kind_of_deadlines();
+  if (GstReferenceTimestampMeta* mark = gst_buffer_get_reference_timestamp_meta(copy, kind))
+    gst_buffer_remove_meta(copy, &mark->parent);
+  copy->pts = copy->dts = GST_CLOCK_TIME_NONE;
+
+  g_autoptr(GstBuffer) drawn = lost_view_for(caps);
+  GstVideoFrame from;
+  GstVideoFrame to;
+  if (!gst_video_frame_map(&to, &info, copy, GST_MAP_WRITE)) return nullptr;
+  gst_video_frame_map(&from, &info, drawn, GST_MAP_READ);
+  const bool copied = gst_video_frame_copy(&to, &from);
+  gst_video_frame_unmap(&from);
+  gst_video_frame_unmap(&to);
+  return copied ? std::exchange(copy, nullptr) : nullptr;
 }
 
 }  // namespace sidelink::gstreamer

@@ -31,4 +31,8 @@ class LostView {
 bool is_drawable(const GstCaps* caps);
 GstBuffer* lost_view_for(const GstCaps* caps);
 
+bool is_in_gl_memory(const GstCaps* caps);
+// In the same kind of memory as that picture. Null if that cannot be copied and written.
+GstBuffer* lost_view_like(GstBuffer* model, const GstCaps* caps);
+
 }  // namespace sidelink::gstreamer

@@ -28,6 +28,10 @@ bool is_playing(GstBaseSink* sink) {
   return GST_STATE(sink) == GST_STATE_PLAYING && GST_STATE_PENDING(sink) == GST_STATE_VOID_PENDING;
 }
 
+bool is_for(GstSample* picture, const GstCaps* caps) {
+  return picture != nullptr && gst_caps_is_equal(gst_sample_get_caps(picture), caps);
+}
+
 GstPad* pad_before(GstPad* pad) {
   g_autoptr(GstPad) peer = gst_pad_get_peer(pad);
   return peer == nullptr ? nullptr : gst_pad_get_single_internal_link(peer);
@@ -85,6 +89,7 @@ Screen::Screen(GstBaseSink* sink) : sink_(sink) {
 Screen::~Screen() {
   g_clear_pointer(&lost_view_, gst_sample_unref);
   gst_clear_caps(&caps_);
+  g_clear_pointer(&texture_, gst_sample_unref);
 }
 
 // A sink that was linked during a push may have had a road before it had a gate.
@@ -132,6 +137,7 @@ GstFlowReturn Screen::take_stray(GstBuffer* buffer) {
 }
 
 GstFlowReturn Screen::take_while_playing(GstBuffer* buffer, Passage& passage) {
+  prepare_texture(buffer);
   const Clock::time_point now = Clock::now();
   if (passage.deadline_ns_) {
     blank_by(now + kBlankAfter);
@@ -162,6 +168,9 @@ gboolean Screen::activate(GstPadMode mode, gboolean active) {
   if (!active) {
     blank();
     await_blank(Clock::now());
+    // A texture belongs to this run's context.
+    const std::scoped_lock lock(preparing_);
+    g_clear_pointer(&texture_, gst_sample_unref);
   }
   return sinks_activation_(sink_->sinkpad, GST_OBJECT(sink_), mode, active);
 }
@@ -242,7 +251,19 @@ void Screen::keep_time() {
   timer_runs_ = false;
 }
 
-// Gives the last pad before the sink that takes ordinary memory, and the picture for it. That is kept,
+// A sink in GL memory gets a lost view of its own, so that nothing between it and the upload can hold that
+// up.
+void Screen::prepare_texture(GstBuffer* model) {
+  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(sink_->sinkpad);
+  if (!is_in_gl_memory(caps)) return;
+  const std::scoped_lock lock(preparing_);
+  if (is_for(texture_, caps)) return;
+  g_autoptr(GstBuffer) made = lost_view_like(model, caps);
+  g_clear_pointer(&texture_, gst_sample_unref);
+  texture_ = gst_sample_new(made, caps, nullptr, nullptr);
+}
+
+// Gives the last pad before the sink for which there can be a lost view, and that picture. It is kept,
 // because a large one takes long to make.
 GstPad* Screen::prepare_lost_view(GstBuffer** picture) {
   if (!takes_pixels(sink_)) return nullptr;
@@ -250,14 +271,15 @@ GstPad* Screen::prepare_lost_view(GstBuffer** picture) {
   for (; pad != nullptr; gst_object_unref(std::exchange(pad, pad_before(pad)))) {
     g_autoptr(GstCaps) caps = gst_pad_get_current_caps(pad);
     if (caps == nullptr) break;
-    if (!is_drawable(caps)) continue;
     const std::scoped_lock lock(preparing_);
-    if (lost_view_ == nullptr || !gst_caps_is_equal(gst_sample_get_caps(lost_view_), caps)) {
+    const bool textured = is_for(texture_, caps) && gst_sample_get_buffer(texture_) != nullptr;
+    if (!textured && !is_drawable(caps)) continue;
+    if (!textured && !is_for(lost_view_, caps)) {
       g_autoptr(GstBuffer) made = lost_view_for(caps);
       g_clear_pointer(&lost_view_, gst_sample_unref);
       lost_view_ = gst_sample_new(made, caps, nullptr, nullptr);
     }
-    *picture = gst_buffer_copy(gst_sample_get_buffer(lost_view_));
+    *picture = gst_buffer_copy(gst_sample_get_buffer(textured ? texture_ : lost_view_));
     return std::exchange(pad, nullptr);
   }
   return nullptr;
@@ -305,7 +327,7 @@ void Screen::draw_lost_view_at(GstPad* entry) {
 // Whether the lost view that was last prepared is in the form that the sink now expects.
 bool Screen::lost_view_fits() {
   const std::scoped_lock lock(preparing_);
-  return caps_ == nullptr || gst_caps_is_equal(caps_, gst_sample_get_caps(lost_view_));
+  return caps_ == nullptr || is_for(lost_view_, caps_) || is_for(texture_, caps_);
 }
 
 }  // namespace sidelink::gstreamer

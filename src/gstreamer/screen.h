@@ -74,6 +74,7 @@ class Screen {
   void blank_by(Clock::time_point due);
   void set_timer(Clock::time_point due);
   void keep_time();
+  void prepare_texture(GstBuffer* model);
   GstPad* prepare_lost_view(GstBuffer** picture);
   bool lost_view_fits();
   void draw_lost_view();
@@ -100,6 +101,7 @@ class Screen {
 
   std::mutex preparing_;
   GstSample* lost_view_ = nullptr;
+  GstSample* texture_ = nullptr;  // the same in GL memory; with no buffer if it could not be made
 };
 
 }  // namespace sidelink::gstreamer

@@ -75,7 +75,8 @@ GstFlowReturn show(GstVideoSink* panel, GstBuffer* buffer) {
 }
 
 void make_panel(gpointer type, gpointer /*data*/) {
-  g_autoptr(GstCaps) caps = gst_caps_from_string("video/x-raw,format={I420,NV12,YUY2,BGRx}");
+  g_autoptr(GstCaps) caps = gst_caps_from_string(
+      "video/x-raw,format={I420,NV12,YUY2,BGRx}; video/x-raw(memory:GLMemory),format=I420");
   gst_element_class_set_static_metadata(GST_ELEMENT_CLASS(type), "Panel", "Sink/Video", "For tests", "-");
   gst_element_class_add_pad_template(GST_ELEMENT_CLASS(type),
                                      gst_pad_template_new("sink", GST_PAD_SINK, GST_PAD_ALWAYS, caps));
