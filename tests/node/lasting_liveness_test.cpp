@@ -8,7 +8,6 @@
 
 #include "base/file.h"
 #include "media/sources/road.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -55,7 +54,8 @@ TEST(LastingLiveness, NothingIsLiveUntilTheSketchesHaveBeenRead) {
     media::Road road(media::PictureFormat{{640, 360}});
     Instant now{};
     const auto next_is_live = [&] {
-      return liveness.judge(*road.read().value(), now += 33ms, {}) == media::Life::kLive;
+      return liveness.judge(*road.read().value(), now += 33ms, {}) == media::Life::kLive &&
+             liveness.remembers_all();
     };
     for (int n = 0; n < 10; ++n) EXPECT_FALSE(next_is_live());
     if (!slow) std::filesystem::remove(older);
@@ -65,10 +65,30 @@ TEST(LastingLiveness, NothingIsLiveUntilTheSketchesHaveBeenRead) {
   }
 }
 
-TEST(KnownBugOfSketches, AFileThatCannotBeReadStopsNoVideo) {
+TEST(LastingLiveness, AFileThatCannotBeReadStopsNoVideoAndTheOtherStillShowsAReplay) {
   const ScratchFolder folder;
   std::filesystem::create_symlink("/proc/self/mem", folder / "pictures-seen.old");
-  known_bug([&] { EXPECT_GE(live_in_a_run(folder / "pictures-seen", 1), 15); });
+  EXPECT_GE(live_in_a_run(folder / "pictures-seen", 1), 15);
+  EXPECT_EQ(live_in_a_run(folder / "pictures-seen", 2), 0);
+}
+
+TEST(LastingLiveness, AReadThatHangsStopsVideoForOnlyHalfAMinute) {
+  const ScratchFolder folder;
+  mkfifo((folder / "pictures-seen.old").c_str(), 0600);
+  std::string told;
+  LastingLiveness liveness(folder / "pictures-seen", [&](std::string trouble) { told = std::move(trouble); });
+  media::Road road(media::PictureFormat{{320, 180}});
+  for (int n = 0; n < 40; ++n)
+    EXPECT_EQ(liveness.judge(*road.read().value(), Instant{n * 1s}, {.count = media::Count::kNew}),
+              n < 30 ? media::Life::kUnknown : media::Life::kLive);
+  EXPECT_FALSE(liveness.remembers_all());
+  EXPECT_NE(told.find("has not answered"), std::string::npos) << told;
+  std::ofstream(folder / "pictures-seen.old") << "";
+  for (int tries = 0; !liveness.remembers_all(); std::this_thread::sleep_for(33ms)) {
+    ASSERT_LT(++tries, 900);
+    liveness.judge(*road.read().value(), Instant{(40 + tries) * 1s}, {});
+  }
+  EXPECT_EQ(told, "");
 }
 
 TEST(LastingLiveness, AFileThatCannotBeWrittenCostsNoPicture) {

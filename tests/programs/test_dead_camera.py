@@ -93,6 +93,30 @@ class DeadCamera(FleetTest):
         (self.folder / "noisy").unlink()
         self.drive_until_withheld()
 
+    def test_an_unreadable_memory_of_pictures_marks_a_moving_cars_video_until_it_is_gone(self) -> None:
+        self.start("NV12 320 180 320 0", "testsrc2=s=320x180", "-pix_fmt nv12 -f rawvideo",
+                   more="sensor_count_bytes = [2, 0]")
+        (self.folder / "counting").touch()
+        until("it keeps sketches", lambda: any(self.folder.rglob("pictures-seen")))
+        self.sender.stop()
+        unreadable = next(self.folder.rglob("pictures-seen")).with_suffix(".old")
+        unreadable.symlink_to("/proc/self/mem")  # whose first bytes give EIO
+        self.sender.start()
+        until("the status names the file",
+              lambda: "pictures-seen.old" in (self.sender.api("GET", "status")["disk_trouble"] or ""))
+        began, shown = time.monotonic(), self.receiver.metric("frames_shown_total")
+
+        def drives_with_video() -> bool:
+            north = (time.monotonic() - began) * 1e-4
+            self.sender.api("PUT", "position", latitude=north, longitude=0, speed=11, heading=0)
+            return self.receiver.metric("frames_shown_total") > shown + 30
+
+        until("it is shown", drives_with_video)
+        self.await_mark(True)
+        unreadable.unlink()
+        self.await_mark(False)
+        until("the trouble is gone", lambda: not self.sender.api("GET", "status")["disk_trouble"])
+
     def start_h264(self, reencode: bool, frozen: bool = True, more: str = "") -> Camera:
         """If its sensor has frozen, its encoder goes on refining the picture."""
         self.found_city(cars=2)

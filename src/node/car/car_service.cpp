@@ -601,6 +601,7 @@ CarStatus CarService::snapshot() {
   if (follower_) status.ahead = follower_->status();
   const FeedKeeper::Status feed = feeds_->status();
   status.streaming = feed.wanted;
+  if (feed.source && status.disk_trouble.empty()) status.disk_trouble = feed.source->disk_trouble;
   status.source_trouble = feed.source ? feed.source->trouble : feed.trouble;
   if (!feed.source) return status;
   status.floor_warning = feed.source->floor_warning;

@@ -30,6 +30,10 @@ void Feed::warn_of_floor(std::string text) {
   loop_.post([state = state_, text = std::move(text)] { state->floor_warning = text; });
 }
 
+void Feed::note_disk_trouble(std::string text) {
+  loop_.post([state = state_, text = std::move(text)] { state->disk_trouble = text; });
+}
+
 // Not for each batch of packets, which would wake the loop for nothing.
 void Feed::set_counters(const PortCounters& counters) {
   if (system_now() - counted_at_ < kReviewEvery) return;

@@ -19,6 +19,7 @@ struct SourceState {
   RepeatFilter logged;
   std::string trouble;        // why video is not flowing as it should; empty if nothing is known to be wrong
   std::string floor_warning;  // why the stream has a lower floor than the config asks for
+  std::string disk_trouble;   // why the pictures that the camera gave before are not known
   PortCounters counters;      // of the socket that the camera sends to, if there is one
   std::optional<Coverage> coverage;       // of the last frame sent
   std::optional<media::Horizon> horizon;  // where the road vanishes. None: it is found from the pictures
@@ -35,6 +36,7 @@ class Feed {
 
   void note_problem(std::string text, SenderTrouble trouble = SenderTrouble::kCamera);
   void warn_of_floor(std::string text);
+  void note_disk_trouble(std::string text);
   void set_counters(const PortCounters& counters);  // by whichever thread reads the camera
   std::optional<media::Horizon> horizon() const;    // off the loop's thread
 

@@ -15,7 +15,8 @@ using media::Sketch;
 static_assert(std::has_unique_object_representations_v<Sketch>);
 
 constexpr Duration kWriteEvery = 200ms;
-constexpr Duration kRecallEvery = 1s;
+constexpr Duration kAwaitedMax = 30s;  // in which a disk of under a megabyte a second reads the files
+constexpr Duration kRecallGapMax = 60s;
 constexpr off_t kSketchBytes = sizeof(Sketch);
 constexpr off_t kFullBytes = media::LongMemory::kSketchesMax / 2 * kSketchBytes;
 
@@ -40,21 +41,22 @@ void add_all(std::string_view sketches, media::LongMemory& memory) {
   }
 }
 
-Result<media::LongMemory> recall(const std::filesystem::path& path) {
-  media::LongMemory memory;
-  for (const std::filesystem::path& each : {older(path), path}) {
-    if (std::error_code error; !std::filesystem::exists(each, error) && !error) continue;
-    const Result<std::string> bytes = read_file(each, 2 * kFullBytes);
-    if (!bytes) return fail(bytes.error());
-    add_all(*bytes, memory);
-  }
-  return memory;
-}
-
 }  // namespace
 
-LastingLiveness::LastingLiveness(std::filesystem::path file)
-    : file_(std::move(file)), recalled_(file_.empty()) {
+LastingLiveness::Recollection LastingLiveness::recall(const std::filesystem::path& path) {
+  Recollection all;
+  for (const std::filesystem::path& each : {older(path), path}) {
+    if (std::error_code error; !std::filesystem::exists(each, error) && !error) continue;
+    if (const Result<std::string> bytes = read_file(each, 2 * kFullBytes))
+      add_all(*bytes, all.memory);
+    else
+      all.obstacle = bytes.error().message;
+  }
+  return all;
+}
+
+LastingLiveness::LastingLiveness(std::filesystem::path file, Teller tell)
+    : file_(std::move(file)), tell_(std::move(tell)), recalled_(file_.empty()) {
   if (recalled_) return;
   begin_to_recall();
   if (recalling_.valid()) recalling_.wait_for(kDiskPatience);
@@ -71,22 +73,26 @@ void LastingLiveness::begin_to_recall() try {
   obstacle_ = error.what();
 }
 
+// The files are not read and written at once, so each of this run's sketches is in them or in `unwritten_`.
 void LastingLiveness::try_to_recall(Instant now) {
-  if (!recalling_.valid() && now - kRecallEvery >= failed_at_) begin_to_recall();
+  awaited_until_ = std::min(awaited_until_, now + kAwaitedMax);
+  if (!recalling_.valid() && now >= recall_at_ && (!writing_.valid() || is_answered(writing_)))
+    begin_to_recall();
   if (recalling_.valid() && is_answered(recalling_)) {
-    Result<media::LongMemory> memory = recalling_.get();
-    if (memory) {
-      add_all(unwritten_, *memory);
-      liveness_ = media::Liveness(std::move(*memory));
-      recalled_ = true;
-      return;
+    Recollection read = recalling_.get();
+    obstacle_ = read.obstacle;
+    recalled_ = obstacle_.empty();
+    if (!std::exchange(answered_, true) || recalled_) {
+      add_all(unwritten_, read.memory);
+      liveness_ = media::Liveness(std::move(read.memory));
     }
-    failed_at_ = now;
-    obstacle_ = memory.error().message;
+    recall_at_ = now + std::exchange(recall_gap_, std::min(2 * recall_gap_, kRecallGapMax));
   }
-  if (std::exchange(obstacle_logged_, obstacle_) != obstacle_)
-    spdlog::warn("no picture can be proved live until the car has read which ones it has seen: {}",
-                 obstacle_);
+  if (std::exchange(obstacle_logged_, obstacle_) == obstacle_) return;
+  const std::string trouble =
+      recalled_ ? "" : "no picture can be proved live until the car has read which ones it has seen: " + obstacle_;
+  if (!recalled_) spdlog::warn("{}", trouble);
+  if (tell_) tell_(trouble);
 }
 
 LastingLiveness::~LastingLiveness() {
@@ -105,12 +111,12 @@ media::Life LastingLiveness::judge(const media::Picture& picture, Instant captur
     written_at_ = capture;
     write();
   }
-  return recalled_ ? life : std::max(life, media::Life::kUnknown);
+  return answered_ || capture >= awaited_until_ ? life : std::max(life, media::Life::kUnknown);
 }
 
 void LastingLiveness::write() try {
   static auto& writes = *new Overdue;  // of all streams, so that a hung disk holds few threads
-  if (file_.empty() || !recalled_ || unwritten_.empty() || !writes.within(kWriteEvery)) return;
+  if (file_.empty() || !answered_ || recalling_.valid() || unwritten_.empty() || !writes.within(kWriteEvery)) return;
   if (writing_.valid()) {
     if (!is_answered(writing_)) return;
     if (const Result<> written = writing_.get(); !written && !std::exchange(warned_, true))

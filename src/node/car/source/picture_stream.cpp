@@ -27,7 +27,7 @@ PictureStream::PictureStream(EventLoop& loop, CarProcess& car, Feed& feed,
       floor_bytes_per_s_(settings.floor_bytes_per_s()),
       frame_gap_(from_seconds(1 / settings.format.fps)),
       horizon_memory_(settings.horizon_file, encoder_->finder()),
-      liveness_(settings.sketches_file),
+      liveness_(settings.sketches_file, std::bind_front(&Feed::note_disk_trouble, &feed)),
       stream_(loop, car, feed, encoder_->info()) {
   limit_floor(settings.format.size);
 }
@@ -126,7 +126,7 @@ Result<> PictureStream::send_live(const media::Picture& picture, Instant capture
   };
   const auto finishes = [&](Coverage& coverage) {
     if (!admitted()) return false;
-    coverage.still = life.get() != media::Life::kLive || !from.dated;
+    coverage.still = life.get() != media::Life::kLive || !from.dated || !liveness_.remembers_all();
     return true;
   };
   if (!await_rows || suspect_) await_and_judge(picture.height());

@@ -170,7 +170,7 @@ class PassThrough {
         feed_(feed),
         port_(port),
         dated_(settings.timing.require_reports),
-        liveness_(sketches_file),
+        liveness_(sketches_file, std::bind_front(&Feed::note_disk_trouble, &feed)),
         input_(with_judge(settings)),
         stream_(loop, car, feed, input_.info()) {}
 
@@ -231,7 +231,7 @@ class PassThrough {
   void apply_verdict(SourceFrame& last_piece) {
     const media::Life life = verdicts_.front();
     verdicts_.pop_front();
-    last_piece.coverage.still = life != media::Life::kLive || !dated_;
+    last_piece.coverage.still = life != media::Life::kLive || !dated_ || !liveness_.remembers_all();
     passes_ = stream_.admit(life) && life != media::Life::kStill;
     if (passes_ && last_piece.coverage.still &&
         ask_at_once(loop_, [this] { return car_.change().mark_would_be_lost(car_.now()); })) {
