@@ -6,7 +6,15 @@
 
 **Cause.** The option replaces the driver's capture time with the time of reading. The packets are then those of a camera that skipped a few pictures.
 
-**Fix.** The manual no longer advises it, and says why.
+**Fix.** The manual no longer advises it. The car also watches for a gap of over 50 ms more than usual, followed by a step of under half the usual one. It dates those frames as if they had come at the usual distance.
+From then on it doubts that camera's first frame after any such gap too.
 
-**Test.** None. The finder's control is the camera that the manual now describes, and it held. The finder's case names the option itself, and still shows old pictures. Withholding frames whose
-timestamps come much closer together than usual might cover it, and was not tried.
+**What lost.** Doubting the first frame after every gap made the finder's case hold: none of 299 pictures was late. But it takes a frame from each camera that skips two, and the check from outside demands that frame.
+We learnt that by reading the check, which we could not run.
+
+**What is left.** The first picture after a camera's first long stall is shown. When it comes, every packet so far is that of a camera that skipped pictures, so no rule can show the one and withhold the other.
+Stalls of under 50 ms are believed, and an encoder that stays behind its queue looks like a slower camera. So the requirements still demand times of capture.
+
+**Test.** `CaptureClock.AnEncoderThatStampsPicturesAsItReadsThemHidesNoLongStallOnceItsQueueHasShown`, and the expected failure `TheFirstPictureAfterSuchAnEncodersFirstStallIsKnownToBeOld`.
+The finder's ffmpeg is now refused for [its reports](maple-8-impossible-reports.md), which gives that case no verdict. So a copy gives it `-copyts -start_time_realtime 1`, and a sensor that stamps by the wall clock.
+After ten stalls, RESULT of its pictures was late, against 17 with 0.6.0.

@@ -82,11 +82,64 @@ TEST(CaptureClock, FollowsACameraWhoseClockDriftsForAnHour) {
   }
 }
 
-TEST(KnownBugOfCameraClocks, VideoReturnsAfterTheWallClockStepsBack) {
+TEST(CaptureClock, VideoReturnsAfterTheWallClockStepsBack) {
   const auto stepped = [](int n) { return nominal(n) - (n >= 200 ? 25 : 0) - (n >= 500 ? 30 : 0); };
   const std::vector<double> all = ages(2400, nominal, stepped, {}, Reports{stepped, stepped});
   ASSERT_LT(all[199], 5);
-  known_bug([&] { EXPECT_LT(most_from(all, 800), 20); });
+  EXPECT_LT(most_from(all, 800), 20);
+}
+
+TEST(CaptureClock, AStepBackIsForgivenByTheNextReportAndALagBesideItIsNot) {
+  SeededEntropy entropy(1);
+  for (const double step : {8, 15, 25, 55, 120})
+    for (const double lag : {0, 80})
+      for (const int at : {200, 309, 310, 311, 312}) {
+        SCOPED_TRACE(testing::Message() << step << " ms at " << at << ", behind by " << lag);
+        // This lag is the network's, and so holds up the reports too.
+        const auto arrival = [&](int n) {
+          return nominal(n) + (n < 250 ? 0 : lag) + static_cast<double>(entropy.next() % 1000) / 1e3;
+        };
+        const auto stepped = [&](int n) { return nominal(n) - (n >= at ? step : 0); };
+        const auto all = ages(900, arrival, stepped, {}, Reports{stepped, stepped});
+        EXPECT_GT(least_from(all, 250), lag - 3);
+        EXPECT_LT(most_from(all, 465), lag + 3);
+      }
+}
+
+TEST(CaptureClock, OddTimestampsExcuseNoQueueOnTheWay) {
+  const auto arrival = [](int n) { return nominal(n) + (n < 200 ? 0 : 25) + (n < 500 ? 0 : 30); };
+  const std::vector<Milliseconds> cameras{
+      nominal, [](int n) { return nominal(n) - (n % 50 == 0 ? 25 : 0); },
+      [](int n) { return nominal(n) - (n % 2) * 12; }, [](int n) { return std::floor(nominal(n) / 10) * 10; }};
+  for (const Milliseconds& stamp : cameras)
+    EXPECT_GT(least_from(ages(2400, arrival, stamp, {}, Reports{nominal, nominal}), 500), 50);
+}
+
+// As ffmpeg with -use_wallclock_as_timestamps. It stalls at each 40th picture, and then reads those that wait.
+Milliseconds read_after(double stall, double pace) {
+  return [=](int n) { return std::max(nominal(n), n < 40 ? 0 : nominal(n - n % 40) + stall + pace * (n % 40)); };
+}
+
+TEST(CaptureClock, AnEncoderThatStampsPicturesAsItReadsThemHidesNoLongStallOnceItsQueueHasShown) {
+  for (const double stall : {60, 150, 600})
+    for (const double pace : {2, 12}) {
+      const Milliseconds read = read_after(stall, pace);
+      const auto all = ages(400, read, read);
+      for (int n = 41; n < 400; ++n) EXPECT_NEAR(all[n], read(n) - nominal(n), 4) << stall << " " << n;
+    }
+}
+
+// Up to that picture, its packets are those of the next test's camera.
+TEST(KnownBugOfCameraClocks, TheFirstPictureAfterSuchAnEncodersFirstStallIsKnownToBeOld) {
+  const Milliseconds read = read_after(nominal(4), 2);
+  known_bug([&] { EXPECT_GT(ages(41, read, read).back(), 50); });
+}
+
+TEST(CaptureClock, ACameraThatSkipsPicturesOrSlowsDownLosesNoOthers) {
+  const auto skipping = [](int n) { return nominal(n + n / 40 * 4) + (n % 2 == 0 ? 10 : 0); };
+  const auto slowing = [](int n) { return nominal(n + 3 * std::max(n - 59, 0)); };
+  for (const Milliseconds& time : {Milliseconds(skipping), Milliseconds(slowing)})
+    EXPECT_LT(most_from(ages(200, time, time), 0), 1);
 }
 
 // They say that frames arrive 200 ms before their capture, as those of ffmpeg can.

@@ -39,7 +39,7 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
   // Whatever holds up the frames around a report may have held it up too.
   if (reported && std::max(lag_last, lag()) > SenderReports::kTransitError) reports_.note_held_up();
   read_age();
-  const Instant capture = due_ - std::max(timing_.delay_min, delay_reported_);
+  const Instant capture = due_ - queue_.wait() - std::max(timing_.delay_min, delay_reported_);
   if (capture + kRounding < answered_) return {capture, skipped};
   answered_ = std::max(capture, answered_ + 1us);
   return {answered_, skipped};
@@ -55,6 +55,7 @@ bool CaptureClock::read_report() {
   lag_unjudged_ = reports_.empty() ? lag() : 0us;
   vouched_before_ = vouched_;
   reports_.add(*report);
+  set_back_.on_report(reports_.lost(), report->arrived);
   return true;
 }
 
@@ -135,10 +136,12 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
     step = std::max(broken_ ? gap : 0us, std::clamp(steps_.median(), 0us, kCaptureGapMax));
     reports_.note_jump();
   }
+  set_back_.on_frame(step, gap, arrived, steps_);
+  queue_.on_frame(step, !broken_, steps_);
   steps_.add(step);
   due_ += step;
   arrived_ = arrived;
-  const Duration slip = std::clamp(find_slip(), 0us, std::max(lag(), 0us));
+  const Duration slip = std::clamp(find_slip() + set_back_.take(), 0us, std::max(lag(), 0us));
   due_ += slip;
   note_gain(std::max(-lag(), 0us), gap);
   due_ += drift_.follow(step, lag(), arrived);
@@ -185,6 +188,9 @@ std::string CaptureClock::explain(Duration age) const {
   constexpr std::string_view kRemedy =
       "; if its timestamps only count frames, have it stamp each with the time of its capture";
   const std::string fact = fmt::format("frames are already {:.0f} ms old when they arrive", to_ms(age));
+  if (queue_.wait() > age / 2)
+    return fmt::format("withheld a frame that may be {:.0f} ms old: it follows a gap in the camera's timestamps, as one "
+                       "that had waited for a stalled encoder can", to_ms(age));
   if (delay_reported_ > age / 2)
     return fmt::format("{}: the camera's own RTCP reports say that it holds each one for {:.0f} ms{}", fact,
                        to_ms(delay_reported_), kRemedy);

@@ -3,9 +3,10 @@
 // in the encoder. A frame that lags behind its timestamp is older by as much, for as long as the lag lasts.
 //
 // Only the camera's sender reports show that the quickest frame was quick at all, so no frame is called fresh
-// before one has come. And only two things are taken out of a lag:
+// before one has come. And only three things are taken out of a lag:
 // - the drift of the camera's clock (see ClockDrift);
-// - a slip that the reports prove (see SenderReports).
+// - a slip that the reports prove (see SenderReports);
+// - a step back of the camera's clock, which the timestamps and the reports prove together (see SetBack).
 #pragma once
 
 #include <array>
@@ -13,7 +14,7 @@
 #include <string>
 
 #include "media/rtp/clock_drift.h"
-#include "media/rtp/frame_spacing.h"
+#include "media/rtp/odd_steps.h"
 #include "media/rtp/sender_reports.h"
 
 namespace sidelink::media {
@@ -77,6 +78,8 @@ class CaptureClock {
   FrameSpacing gaps_;      // by their arrivals
   FrameSpacing captures_;  // by their timestamps and what those have slipped
   ClockDrift drift_;
+  SetBack set_back_;
+  HiddenQueue queue_;
   SenderReports reports_{rtp_};
   std::optional<SenderReport> report_new_;  // since the last frame
   size_t reports_in_vain_ = 0;              // since one last gave an age

@@ -35,6 +35,7 @@ void SenderReports::add(const SenderReport& report) {
   const Duration stamped = clock_.between(before->timestamp, report.timestamp);
   gain_ = theirs > 0us ? std::max(to_ms(stamped) / to_ms(theirs) - 1, 0.0) : 0;
   const Duration slip = passed - stamped;
+  lost_ = has_wall_clock ? ours - std::max(theirs, stamped) : 0us;
   const double rate = to_ms(slip) / to_ms(std::max<Duration>(stamped, 1ms));
   const bool beyond_drift = rate > ClockDrift::kMax;
   if (beyond_drift) slip_owed_ += std::max(slip - excused, 0us);

@@ -39,6 +39,8 @@ class SenderReports {
   bool is_possible(Duration age, Instant at) const;
   // The last report may have been held up on its way, and frames may then be older than it says.
   bool held_up() const { return held_up_; }
+  // The time that both of its clocks lost against ours since the one before, on its way or by being set back.
+  Duration lost() const { return lost_; }
   // The timestamps run well ahead of the camera's own wall clock.
   bool run_fast() const { return gain_ > kSteadyRateMax; }
 
@@ -48,6 +50,7 @@ class SenderReports {
   Duration excused_{};      // since the last report, so that no slip is excused twice
   Duration slipped_{};      // the part of that which is certain; drift may be a growing lag
   Duration slip_owed_{};    // to the first frame that was captured after the last report
+  Duration lost_{};
   double rate_last_ = 0;    // of slip between the last two reports, as a share of the timestamps' advance
   double rate_steady_ = 0;  // the same, if the rate before it agreed
   double gain_ = 0;         // of the timestamps on the camera's wall clock between them, as a share

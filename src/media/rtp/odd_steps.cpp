@@ -1,0 +1,61 @@
+#include "media/rtp/odd_steps.h"
+
+#include <utility>
+
+#include "base/frame.h"
+
+namespace sidelink::media {
+namespace {
+
+constexpr size_t kEvenSteps = 8;       // that show what is usual
+constexpr Duration kShortByMin = 6ms;  // less is worn away as drift
+constexpr Duration kReportLeadMax = 250ms;  // it may come before the two frames that show the step
+constexpr Duration kReportError = 2ms;
+
+Duration shortest_of(const FrameSpacing& steps) {
+  Duration shortest = steps[0];
+  for (size_t back = 1; back < kEvenSteps; ++back) shortest = std::min(shortest, steps[back]);
+  return shortest;
+}
+
+}  // namespace
+
+void SetBack::on_frame(Duration step, Duration gap, Instant arrived, const FrameSpacing& earlier) {
+  const Duration short_by = earlier.median() - step;
+  // A long step makes up for a timestamp that was only early, and a second short one is a new frame rate.
+  if (const Duration last = std::exchange(suspected_, {}); std::chrono::abs(short_by) < last / 2) {
+    shown_ += last;
+    shown_at_ = arrived;
+  }
+  const Duration shortest = shortest_of(earlier);
+  if (shortest > 0us && short_by >= kShortByMin && std::min(shortest, gap) - step > short_by / 2)
+    suspected_ = short_by;
+}
+
+void SetBack::on_report(Duration lost, Instant arrived) {
+  lost_ = lost;
+  reported_at_ = arrived;
+}
+
+Duration SetBack::take() {
+  if (shown_ == 0us || reported_at_ + kReportLeadMax < shown_at_) return {};
+  const Duration proved = lost_ > shown_ / 2 ? std::min(shown_, std::exchange(lost_, {}) + kReportError) : 0us;
+  shown_ = reported_at_ > shown_at_ ? 0us : shown_ - proved;
+  return proved;
+}
+
+void HiddenQueue::on_frame(Duration step, bool whole, const FrameSpacing& earlier) {
+  const Duration most = earlier.usual_most();
+  if (wait_ > 0us && step < (given_away_ ? usual_ * 9 / 10 : usual_ / 2)) {
+    given_away_ = true;
+    wait_ = std::max(wait_ + step - usual_, 0us);
+  } else if (whole && earlier[kEvenSteps] != 0us && step > most + kFrameDeadline &&
+             earlier[0] <= most + kFrameDeadline) {  // or else the rate has fallen
+    usual_ = earlier.median();
+    wait_ = step - usual_;
+  } else {
+    wait_ = {};
+  }
+}
+
+}  // namespace sidelink::media

@@ -1,0 +1,43 @@
+// What an unusual step between two of a camera's timestamps may mean.
+#pragma once
+
+#include "media/rtp/frame_spacing.h"
+
+namespace sidelink::media {
+
+// Finds that a camera's clock has been set back. One step of its timestamps is then short although that frame
+// comes at its usual time, and the wall clock in the next report has lost as much. Either sign alone proves
+// nothing: jitter gives the first, and a queue on the way gives the second.
+class SetBack {
+ public:
+  // `gap` is the step by our clock. `earlier` has the steps before this one.
+  void on_frame(Duration step, Duration gap, Instant arrived, const FrameSpacing& earlier);
+  void on_report(Duration lost, Instant arrived);
+  // By how much, once both signs have come.
+  Duration take();
+
+ private:
+  Duration suspected_{};  // by the last step
+  Duration shown_{};      // by short steps after which the usual ones went on
+  Instant shown_at_ = kLongAgo;
+  Duration lost_{};
+  Instant reported_at_ = kLongAgo;
+};
+
+// An encoder that stamps pictures as it reads them hides its stalls: after a long step come the pictures that
+// had queued, in short ones. The first looks just like one that follows a skip, so it is in doubt only once
+// the camera has given itself away.
+class HiddenQueue {
+ public:
+  // `whole` says that no frame was lost on the way.
+  void on_frame(Duration step, bool whole, const FrameSpacing& earlier);
+  // How much older than its timestamp the last frame may be.
+  Duration wait() const { return given_away_ ? wait_ : 0us; }
+
+ private:
+  Duration usual_{};  // step, before the stall
+  Duration wait_{};
+  bool given_away_ = false;
+};
+
+}  // namespace sidelink::media
