@@ -5,6 +5,7 @@
 
 Five seconds of each clip, from the second after its @, are filmed by many drawn cameras. Each has a scene,
 a sensor's noise, print and an encoder. It is healthy at first, and then freezes, loops or gives old buffers.
+Three more in each scene have a noisy link, print that is spread out, or blending.
 DIR keeps what the compressing cameras sent, so a second run only judges. It also gets each case's verdicts,
 and a picture of its first wrong one. Dimming, wipers, flicker and noise are made up.
 """
@@ -13,7 +14,7 @@ import argparse
 import random
 import subprocess
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache
@@ -57,6 +58,7 @@ class Case:
     kbps: int
     order: list[int]  # which of the sensor's pictures the camera gives
     options: list[str]
+    trait: str = "usual"
     verdicts: str = ""
 
     def is_stale(self, n: int) -> bool:
@@ -96,6 +98,32 @@ def print_filter(kind: str, draw: random.Random) -> str:
     }[kind]
 
 
+def spread_print(draw: random.Random) -> str:
+    """Lines of digits that lie apart, and fill nearly a quarter of the rows."""
+    lines = draw.choice([2, 3, 4, 4, 6, 8])
+    size, pitch = round((HEIGHT / 4 / lines - 5) / 0.76), HEIGHT // lines
+    colour = draw.choice(["white:borderw=2", "white", "gray"])
+    return ",".join(
+        rf"drawtext=font=monospace:text='%{{eif\:mod(n*{draw.randrange(10**5, 10**6)},1000000)\:d\:6}}'"
+        f":fontsize={size}:x={draw.randrange(800)}:y={n * pitch + draw.randrange(2, pitch - size)}"
+        f":fontcolor={colour}" for n in range(lines))
+
+
+def link_noise(draw: random.Random) -> str:
+    """Of 5 to 18 levels. A link of fewer lines than the picture makes it coarse."""
+    noise = f"noise=c0s={draw.choice([9, 14, 18, 24, 32])}:c0f=t:c0_seed={draw.randrange(1000)}"
+    return draw.choice([noise, noise, f"scale=720:480,{noise},scale={WIDTH}:{HEIGHT}"])
+
+
+TRAITS: dict[str, Callable[[random.Random], str]] = {
+    "noisy link": link_noise,
+    "spread print": spread_print,
+    "blending": lambda draw: draw.choice(["tmix=2", "phase=t", print_filter("blended", draw)]),
+}
+HARD_CAMERAS = [("H.264", 4000)] * 3 + [("H.264", 2000)] * 3
+HARD_CAMERAS += [("H.265", 2000), ("MJPEG", 0), ("analogue", 0)]
+
+
 def encoder_options(encoder: str, kbps: int, draw: random.Random) -> list[str]:
     rate = f"-b:v {kbps}k -maxrate {kbps}k -bufsize {kbps // draw.choice([4, 10])}k -threads 1"
     rate += f" -tune zerolatency -g {draw.choice([15, 30, 30, 60])}"
@@ -108,16 +136,21 @@ def encoder_options(encoder: str, kbps: int, draw: random.Random) -> list[str]:
 
 def draw_cases(name: str, light: str, fps: int, healthy: int, draw: random.Random) -> Iterator[Case]:
     other = draw.choice([("H.265", 2000), ("MJPEG", 0), ("direct", 0), ("analogue", 0)])
-    for encoder, kbps in [("H.264", 4000), ("H.264", 2000), ("H.264", draw.choice([1000, 500, 150])), other]:
+    cameras = [("H.264", 4000), ("H.264", 2000), ("H.264", draw.choice([1000, 500, 150])), other]
+    for trait in ["usual"] * len(cameras) + list(TRAITS):
+        encoder, kbps = cameras.pop(0) if cameras else draw.choice(HARD_CAMERAS)
         fault = draw.choice(["freeze"] * 3 + ["loop"] * 4 + ["old buffers"])
+        fault = "old buffers" if trait == "blending" else fault
         back = 1 if fault == "freeze" else draw.choice([draw.randrange(2, 33), draw.randrange(33, healthy)])
         tail = [healthy - back + n % back for n in range(FAULTY)]
         if fault == "old buffers":
             tail = [draw.randrange(healthy - 10) for _ in tail]
-        graph = print_filter(printed := draw.choice(PRINTS), draw)
+        printed = draw.choice(PRINTS) if trait == "usual" else trait.replace(" ", "-")
+        graph = print_filter(printed, draw) if trait == "usual" else TRAITS[trait](draw)
         graph += ",noise=c0s=4:c0f=t:c0_seed=5" * (encoder == "analogue")  # a cable's, after the fault
+        options = ["-vf", graph, *encoder_options(encoder, kbps, draw)]
         yield Case(f"{name}-{encoder}-{kbps}-{fault[:4].strip()}{back}-{printed}", light, fps, fault, encoder,
-                   kbps, [*range(healthy), *tail], ["-vf", graph, *encoder_options(encoder, kbps, draw)])
+                   kbps, [*range(healthy), *tail], options, trait)
 
 
 def expose(clip: str, scene: str, light: str) -> memoryview:
@@ -170,11 +203,12 @@ def report(cases: list[Case]) -> None:
     rows: dict[str, list[bool]] = defaultdict(list)
     for case in cases:
         stale = [case.wrong(n) for n in range(len(case.order)) if case.is_stale(n)]
-        for kind in ("all", case.fault, case.camera()):
+        for kind in ("all", case.fault, case.camera(), case.trait):
             rows[f"stale pictures called live: {kind}"] += stale
         rows["faults with over a tenth of their stale pictures called live"] += [10 * sum(stale) > len(stale)]
         healthy = range(round(0.2 * case.fps), case.order_holds())
-        rows[f"healthy pictures not called live: {case.light}, {case.camera()}"] += map(case.wrong, healthy)
+        camera = case.camera() if case.trait == "usual" else case.trait
+        rows[f"healthy pictures not called live: {case.light}, {camera}"] += map(case.wrong, healthy)
     print("| what | count | of | share |\n| --- | ---: | ---: | ---: |")
     for title, wrong in sorted(rows.items()):
         print(f"| {title} | {sum(wrong)} | {len(wrong)} | {sum(wrong) / len(wrong):.2%} |")

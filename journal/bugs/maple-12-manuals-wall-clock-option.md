@@ -17,4 +17,4 @@ Stalls of under 50 ms are believed, and an encoder that stays behind its queue l
 
 **Test.** `CaptureClock.AnEncoderThatStampsPicturesAsItReadsThemHidesNoLongStallOnceItsQueueHasShown`, and the expected failure `TheFirstPictureAfterSuchAnEncodersFirstStallIsKnownToBeOld`.
 The finder's ffmpeg is now refused for [its reports](maple-8-impossible-reports.md), which gives that case no verdict. So a copy gives it `-copyts -start_time_realtime 1`, and a sensor that stamps by the wall clock.
-After ten stalls, RESULT of its pictures was late, against 17 with 0.6.0.
+After ten stalls, none of its 301 pictures was late in our one run, against 17 with 0.6.0. The first may be, if the next does not overtake it.

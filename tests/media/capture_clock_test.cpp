@@ -108,16 +108,18 @@ TEST(CaptureClock, AStepBackIsForgivenByTheNextReportAndALagBesideItIsNot) {
 
 TEST(CaptureClock, OddTimestampsExcuseNoQueueOnTheWay) {
   const auto arrival = [](int n) { return nominal(n) + (n < 200 ? 0 : 25) + (n < 500 ? 0 : 30); };
-  const std::vector<Milliseconds> cameras{
-      nominal, [](int n) { return nominal(n) - (n % 50 == 0 ? 25 : 0); },
-      [](int n) { return nominal(n) - (n % 2) * 12; }, [](int n) { return std::floor(nominal(n) / 10) * 10; }};
+  const std::vector<Milliseconds> cameras{nominal, [](int n) { return nominal(n) - (n % 50 == 0 ? 25 : 0); },
+                                          [](int n) { return nominal(n) - (n % 2) * 12; },
+                                          [](int n) { return std::floor(nominal(n) / 10) * 10; }};
   for (const Milliseconds& stamp : cameras)
     EXPECT_GT(least_from(ages(2400, arrival, stamp, {}, Reports{nominal, nominal}), 500), 50);
 }
 
-// As ffmpeg with -use_wallclock_as_timestamps. It stalls at each 40th picture, and then reads those that wait.
+// As ffmpeg with -use_wallclock_as_timestamps. It stalls at each 40th picture, and then reads those that
+// wait.
 Milliseconds read_after(double stall, double pace) {
-  return [=](int n) { return std::max(nominal(n), n < 40 ? 0 : nominal(n - n % 40) + stall + pace * (n % 40)); };
+  return
+      [=](int n) { return std::max(nominal(n), n < 40 ? 0 : nominal(n - n % 40) + stall + pace * (n % 40)); };
 }
 
 TEST(CaptureClock, AnEncoderThatStampsPicturesAsItReadsThemHidesNoLongStallOnceItsQueueHasShown) {

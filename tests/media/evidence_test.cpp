@@ -1,6 +1,8 @@
 // Nothing that befalls a picture on its way from the sensor may add to the evidence that it is live.
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "base/random.h"
 #include "media/display/drawing.h"
 #include "media/picture/liveness.h"
@@ -155,7 +157,7 @@ int live_of_frozen(const Picture& scene, const std::function<void(Picture&)>& ad
   return live;
 }
 
-TEST(KnownBugOfEvidence, HeavyNoiseOnADimFrozenSceneIsNoLife) {
+TEST(Evidence, HeavyNoiseOnADimFrozenSceneIsNoLife) {
   Picture dusk = road(1)[0];
   for (uint8_t& sample : dusk.bytes()) sample = static_cast<uint8_t>(40 + sample / 12);
   SeededEntropy entropy(1);
@@ -165,11 +167,46 @@ TEST(KnownBugOfEvidence, HeavyNoiseOnADimFrozenSceneIsNoLife) {
         sample = static_cast<uint8_t>(sample + entropy.next() % (2 * levels + 1) - levels);
     });
   };
-  ASSERT_EQ(live_under(2), 0);
-  known_bug([&] { EXPECT_EQ(live_under(24), 0); });
+  for (const uint64_t levels : {2, 8, 16, 24, 40}) EXPECT_EQ(live_under(levels), 0) << levels;
 }
 
-TEST(KnownBugOfEvidence, FourLinesOfPrintWithinAQuarterOfTheRowsAreNoLife) {
+// Each grain of the noise is that many pixels wide and high.
+int live_under_grains(PictureSize grain, int dimming) {
+  SeededEntropy entropy(1);
+  const int across = kSize.width / grain.width;
+  return live_of_frozen(road(1)[0], [&](Picture& picture) {
+    std::vector<int> grains(static_cast<size_t>(across) * kSize.height / grain.height);
+    for (int& each : grains) each = static_cast<int>(entropy.next() % 17 + entropy.next() % 17);
+    for (int y = 0; y < kSize.height; ++y)
+      for (int x = 0; x < kSize.width; ++x)
+        picture.row(0, y)[x] = static_cast<uint8_t>(picture.row(0, y)[x] / dimming +
+                                                    grains[y / grain.height * across + x / grain.width]);
+  });
+}
+
+TEST(Evidence, CoarseNoiseOrStripesOnAFrozenSceneAreNoLife) {
+  for (const int dimming : {2, 12})
+    for (const PictureSize grain : {PictureSize{2, 2}, {8, 8}, {640, 2}})
+      EXPECT_EQ(live_under_grains(grain, dimming), 0) << dimming << " " << grain.width;
+}
+
+// They change only a quarter of the steps, and so stand out as a road's edges do.
+TEST(KnownBugOfEvidence, StreaksOnAFrozenSceneAreNoLife) {
+  known_bug([] { EXPECT_EQ(live_under_grains({32, 2}, 2), 0); });
+}
+
+TEST(Evidence, ARoadGoesByUnderHeavyNoise) {
+  SeededEntropy entropy(1);
+  Liveness liveness;
+  for (size_t n = 0; Picture & picture : road(40)) {
+    for (uint8_t& sample : picture.bytes())
+      sample = static_cast<uint8_t>(sample * 3 / 4 + entropy.next() % 25);
+    EXPECT_TRUE(liveness.judge(picture, at(n), {}) == Life::kLive || n < 5) << n;
+    ++n;
+  }
+}
+
+TEST(Evidence, FourLinesOfPrintWithinAQuarterOfTheRowsAreNoLife) {
   SeededEntropy entropy(1);
   const auto live_under = [&](std::initializer_list<uint16_t> tops) {
     return live_of_frozen(road(1)[0], [&](Picture& picture) {
@@ -179,7 +216,27 @@ TEST(KnownBugOfEvidence, FourLinesOfPrintWithinAQuarterOfTheRowsAreNoLife) {
     });
   };
   ASSERT_EQ(live_under({14, 34, 54, 74}), 0);
-  known_bug([&] { EXPECT_EQ(live_under({14, 94, 254, 326}), 0); });
+  EXPECT_EQ(live_under({14, 94, 254, 326}), 0);
+}
+
+TEST(Evidence, PrintWithinAQuarterOfTheRowsHidesNoFreezeOrLoopWhereverItLies) {
+  const std::vector<Picture> pictures = road(12);
+  SeededEntropy entropy(1);
+  for (const int lines : {1, 2, 3, 4, 6, 10})
+    for (const size_t loop : {1, 12}) {
+      const int height = kSize.height / 4 / lines / 2 * 2 - 2, pitch = kSize.height / lines;
+      const int first = static_cast<int>(entropy.next() % (pitch - height));
+      Liveness liveness;
+      for (size_t n = 0; n < 30; ++n) {
+        Picture picture = pictures[n % loop];
+        for (int y = first; y < kSize.height; ++y)
+          for (int x = 0; x < 320 && (y - first) % pitch < height; x += 8)
+            std::fill_n(picture.row(0, y) + x, 8,
+                        SeededEntropy((n * 64 + x / 8) * 16 + (y - first) / pitch).next());
+        EXPECT_TRUE(liveness.judge(picture, at(n), {}) != Life::kLive || n < 12)
+            << lines << " " << loop << " " << n;
+      }
+    }
 }
 
 }  // namespace

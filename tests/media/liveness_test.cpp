@@ -665,7 +665,7 @@ TEST(Liveness, ShuffledPicturesOfOverTwoMinutesAgoAreFound) {
   EXPECT_EQ(verdicts, std::string(20, '.') + std::string(60, 's'));
 }
 
-TEST(KnownBug, BlendsOfShuffledPicturesOfOverTwoMinutesAgoPassUnderAWiper) {
+TEST(Liveness, BlendsOfShuffledPicturesOfOverTwoMinutesAgoAreFoundUnderAWiper) {
   std::vector<Picture> road = lit(film("road", 90), wiper);
   for (size_t n = 0; n <= 30; ++n) road.push_back(road[n * n % 59]);
   std::vector<Picture> camera;
@@ -673,7 +673,7 @@ TEST(KnownBug, BlendsOfShuffledPicturesOfOverTwoMinutesAgoPassUnderAWiper) {
   camera = encoded(camera, "500k");
   camera.insert(camera.begin() + 60, 3600, Picture({16, 16}));
   const std::string verdicts = judge(camera, 500).substr(3690);
-  known_bug([&] { EXPECT_EQ(verdicts, std::string(30, 's')); });
+  EXPECT_EQ(verdicts, std::string(30, 's'));
 }
 
 TEST(Limit, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {

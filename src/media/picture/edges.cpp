@@ -9,6 +9,7 @@ namespace sidelink::media {
 namespace {
 
 constexpr int kBandsOfPrint = 12;   // just over a quarter of the picture's height
+constexpr int kStripsOfPrint = 45;  // a quarter of it, wherever its lines lie
 constexpr int kColumnsOfPrint = 8;  // for print that is taller
 constexpr float kFlatLevels = 0.25F;
 // A step is stored as 30 times the logarithm of one more than its height, in units of a grey level and 1.5
@@ -20,6 +21,26 @@ constexpr double kJumpShareMax = 0.72;  // an old picture itself gives 0.5, and 
 constexpr double kStarvedBits = 1.1;    // 1 Mbps at 720p
 constexpr double kLackHarmless = 0.55;
 constexpr size_t kSampleEvery = 11;
+// Noise is everywhere, and its largest changes are under four times those that six in ten stay within.
+// Those of a road that goes by stand out further.
+constexpr double kTypicalRank = 0.6;
+constexpr float kBeyondNoise = 5.6F;
+constexpr int kNoiseSampleEvery = 7;
+constexpr double kSharedMin = 0.25;  // chance gives a few hundredths
+constexpr double kQuietShare = 0.2;  // of the change in a band's loudest strip
+
+// Between two stored steps. Unlike the change of their logarithms, it is the same wherever noise falls.
+float change_of_height(uint8_t one, uint8_t other) {
+  static const std::array<float, 256> heights = [] {
+    std::array<float, 256> all{};
+    for (float stored = -128; float& height : all) {
+      height = std::copysign(std::expm1(std::abs(stored) / kScale), stored);
+      ++stored;
+    }
+    return all;
+  }();
+  return std::abs(heights[one] - heights[other]);
+}
 
 // An encoder's errors are everywhere, and what moves stands out from them. So the mean change of all edges
 // shows how large an error may be, although ever less of it is error as it grows.
@@ -86,6 +107,9 @@ Edges::Edges(const Picture& picture) {
     each = bands_[at / sizeof(Band)][at % sizeof(Band)];
     at += kSampleEvery;
   }
+  const std::vector<float> thin = cells_of(picture, sizeof(Strip), kStrips * kBands);
+  for (size_t at = 0; Strip & strip : strips_)
+    for (uint8_t& cell : strip) cell = static_cast<uint8_t>(std::lround(thin[at++]));
 }
 
 int Edges::rough_distance(const Edges& other) const {
@@ -118,6 +142,64 @@ double Edges::distance(const Edges& one, const Edges& other) const {
   return static_cast<double>(sum) / (kBands * kColumns);
 }
 
+// Whether their brightness is correlated. If not, neither is the other under noise, as in a test pattern.
+bool Edges::shares_scene(const Edges& other) const {
+  using Cells = std::array<int16_t, kBands * sizeof(Strip)>;
+  const auto from_mean = [](const Edges& edges) {
+    Cells cells{};
+    for (size_t n = 0; n < edges.strips_.size(); ++n) {
+      int16_t* band = &cells[n / kStrips * sizeof(Strip)];
+      for (const uint8_t cell : edges.strips_[n]) *band++ += cell;
+    }
+    const int mean = std::accumulate(cells.begin(), cells.end(), 0) / static_cast<int>(cells.size());
+    for (int16_t& cell : cells) cell = static_cast<int16_t>(cell - mean);
+    return cells;
+  };
+  const Cells own = from_mean(*this), old = from_mean(other);
+  return correlation(dot(own, old), dot(own, own), dot(old, old)) > kSharedMin;
+}
+
+// It is measured for each pair of pictures, since an encoder may keep the same noise for many. Steps downward
+// have their own, since a link can add stripes.
+Edges::Noise Edges::noise_beside(const Edges& other) const {
+  Noise noise{};
+  for (int first = 0; float& most : noise) {
+    std::array<float, (kBands * kColumns + kNoiseSampleEvery - 1) / kNoiseSampleEvery> changes{};
+    for (int at = 0; float& change : changes) {
+      const int band = at % kBands, place = first + at / kBands;
+      change = change_of_height(bands_[band][place], other.bands_[band][place]);
+      at += kNoiseSampleEvery;
+    }
+    const auto typical = static_cast<size_t>(kTypicalRank * changes.size());
+    std::ranges::nth_element(changes, changes.begin() + typical);
+    most = kBeyondNoise * changes[typical];
+    first += kColumns;
+  }
+  return noise;
+}
+
+// A line of print changes each band that it touches, and the downward steps of the one above. So a band that
+// has changed counts only with those of its strips that had a part in that.
+int Edges::changed_strips(const Edges& other, int band, double error, const Noise& noise) const {
+  const Band &own = bands_[band], &old = other.bands_[band];
+  const auto changed = [&](size_t i) {
+    return std::abs(own[i] - old[i]) > error && change_of_height(own[i], old[i]) > noise[i / kColumns];
+  };
+  size_t place = 0;
+  while (place < sizeof(Band) && !changed(place)) ++place;
+  if (place == sizeof(Band)) return 0;
+  std::array<int, size_t{2} * kStrips>
+      changes{};  // in this band, and in the next if only that may have changed
+  for (int n = 0; n < (place < kColumns ? kStrips : 2 * kStrips); ++n) {
+    const Strip &a = strips_[band * kStrips + n], &b = other.strips_[band * kStrips + n];
+    for (size_t x = 1; x < sizeof(Strip); ++x)
+      changes[n] = std::max(changes[n], std::abs(a[x] - a[x - 1] - (b[x] - b[x - 1])));
+  }
+  const double quiet = kQuietShare * std::ranges::max(changes) - 1;  // which is lost in rounding
+  return static_cast<int>(
+      std::count_if(changes.begin(), changes.begin() + kStrips, [&](int change) { return change >= quiet; }));
+}
+
 bool Edges::differ(const Edges& other, double bits, double margin) const {
   std::array<uint8_t, kBands> largest{};  // change in each band
   Band columns{};                         // and in each column
@@ -141,8 +223,15 @@ bool Edges::differ(const Edges& other, double bits, double margin) const {
   const double error = std::min(usual * std::max(1 + levels / unit_, lack * lack), kErrorMax);
   int across = 0;
   for (int x = 0; x < kColumns; ++x) across += std::max(columns[x], columns[kColumns + x]) > error ? 1 : 0;
-  return across > kColumnsOfPrint &&
-         std::ranges::count_if(largest, [&](uint8_t change) { return change > error; }) > kBandsOfPrint;
+  if (across <= kColumnsOfPrint) return false;
+  const Noise noise = shares_scene(other) ? noise_beside(other) : Noise{};
+  for (int band = 0, bands = 0, strips = 0; band < kBands; ++band) {
+    const int changed = largest[band] > error ? changed_strips(other, band, error, noise) : 0;
+    bands += changed > 0 ? 1 : 0;
+    strips += changed;
+    if (bands > kBandsOfPrint && strips > kStripsOfPrint) return true;
+  }
+  return false;
 }
 
 bool Edges::jump_to(const Edges& old, const Edges& last) const {

@@ -25,8 +25,8 @@ class Edges {
   // shutter turns a lamp's flicker into stripes that do come again.
   double distance(const Edges& other) const { return distance(other, other); }
   double distance(const Edges& one, const Edges& other) const;  // from a blend of the two
-  // Whether edges have changed in more bands and columns than print fills, and by more than an encoder
-  // changes them. `bits` is what that was given for each pixel in a second.
+  // Whether edges have changed in more rows and columns than print fills, and by more than noise or an
+  // encoder changes them. `bits` is what that was given for each pixel in a second.
   bool differ(const Edges& other, double bits, double margin = 1) const;
   // Whether this is that old picture, or a blend of it and the last, rather than the next after the last. It
   // holds however large the encoder's errors are, if the jump is larger.
@@ -38,16 +38,23 @@ class Edges {
 
  private:
   static constexpr int kColumns = 80;
+  static constexpr int kStrips = 4;                 // of a band
+  using Strip = std::array<uint8_t, kColumns / 2>;  // the brightness along it
+  using Noise = std::array<float, 2>;  // the most that it changes a step to the right, and one downward
   using Band = std::array<uint8_t, size_t{2} * kColumns>;  // the steps to the right, and then those downward
   using Steps = std::array<int16_t, size_t{kBands} * kColumns>;
 
   Steps steps() const;  // to the right, in quarters
+  bool shares_scene(const Edges& other) const;
+  Noise noise_beside(const Edges& other) const;
+  int changed_strips(const Edges& other, int band, double error, const Noise& noise) const;
 
   bool flat_ = true;
   float unit_ = 1;   // in grey levels
   float print_ = 0;  // the contrast that its few strongest bands add
   std::array<uint8_t, 640> sample_{};
   std::array<Band, kBands> bands_{};
+  std::array<Strip, size_t{kStrips} * kBands> strips_{};
 };
 
 }  // namespace sidelink::media

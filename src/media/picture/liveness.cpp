@@ -9,7 +9,7 @@
 namespace sidelink::media {
 namespace {
 
-constexpr size_t kSeenMax = 3600;          // two minutes at 30 a second, in 29 MB
+constexpr size_t kSeenMax = 3600;          // two minutes at 30 a second, in 55 MB
 constexpr size_t kComparedMax = 96;        // in full, of those that look most alike
 constexpr size_t kBuffersMax = 32;         // of a V4L2 driver
 constexpr Duration kRepeatsMax = 200ms;    // a camera that gives no evidence for this long has failed
@@ -30,6 +30,9 @@ constexpr double kKeepsDoubtShare = 0.95;
 constexpr size_t kEchoBeyond = 3;  // pictures
 constexpr double kEchoMax = 0.71;
 constexpr double kEchoAndRiseMax = 0.8;
+// In a full memory, chance gives up to 0.55, and a wiper seldom over 0.7.
+constexpr double kSketchEchoRaisesDoubt = 0.7;
+constexpr double kSketchEchoKeepsDoubt = 0.5;
 constexpr size_t kRunMax = 15;  // pictures before the newest that are compared with sketches
 constexpr size_t kShuffledWithin = 3 * kBuffersMax;
 constexpr size_t kInOrder = 4;
@@ -135,15 +138,16 @@ double Liveness::distance_from_blends(const Nearest& nearest, bool recent) const
   return least;
 }
 
-// Whether it is like a picture of which only the sketch is left.
-bool Liveness::recalls_newest() {
+// How like it is to pictures of which only the sketches are left.
+Liveness::Recall Liveness::recall_newest() {
   const size_t last = std::min(seen_.size() - 1, kBuffersMax);
   std::vector<Edges::Outline> run, recent;
   for (size_t back = 0; back <= std::min(last, kRunMax); ++back) run.push_back(seen_[back].sketch.outline);
   for (size_t back = 0; back <= last; ++back)
     if (back == last || seen_[0].capture - seen_[back].capture >= kNewWithin)
       recent.push_back(seen_[back].sketch.outline);
-  return memory_.has_nearer(run, recent, seen_.back().sketches_before);
+  const size_t count = seen_.back().sketches_before;
+  return {memory_.has_nearer(run, recent, count), memory_.echo(run, recent, count)};
 }
 
 // A driver may be shuffling buffers of which only sketches are left. So from the start of a run or of a doubt
@@ -205,7 +209,8 @@ Life Liveness::judge_edges(double bits) {
     nearest.resize(kComparedMax);
   }
   const bool echoed = echoes(nearest);
-  bool jumped = recalls_newest() || echoed || begins_out_of_order();
+  const Recall recall = recall_newest();
+  bool jumped = recall.matches || recall.echo > kSketchEchoRaisesDoubt || echoed || begins_out_of_order();
   Life life = Life::kLive;
   for (const auto& [distance, back] : nearest) {
     const Edges& old = seen_[back].edges;
@@ -218,7 +223,7 @@ Life Liveness::judge_edges(double bits) {
   const double from_recent = std::min(moved, distance_from_blends(nearest, true));
   const bool nearer = from_old < kKeepsDoubtShare * from_recent;
   note_doubt(jumped || from_old < kRaisesDoubtShare * from_recent || (nearer && life == Life::kOld),
-             nearer && doubted_ > 0);
+             (nearer || recall.echo > kSketchEchoKeepsDoubt) && doubted_ > 0);
   // One odd picture does not end a stillness that has lasted.
   const bool was_still = now.capture - moved_at_ > kRepeatsMax && moved_at_ < seen_[1].capture;
   if (life != Life::kStill) moved_at_ = now.capture;

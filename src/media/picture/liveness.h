@@ -53,6 +53,11 @@ class Liveness {
   using Nearest =
       std::vector<std::pair<int, size_t>>;  // rough distances, with how many pictures back they are
 
+  struct Recall {
+    bool matches = false;
+    double echo = 0;
+  };
+
   void remember(const Picture& picture, Instant capture, size_t bytes);
   void note_new_bytes();
   Life judge_newest(const Provenance& from);
@@ -60,7 +65,7 @@ class Liveness {
   Life judge_edges(double bits);
   double distance_from_blends(const Nearest& nearest, bool recent) const;
   void note_doubt(bool raised, bool kept);
-  bool recalls_newest();
+  Recall recall_newest();
   bool begins_out_of_order() const;
   bool echoes(const Nearest& nearest);
 

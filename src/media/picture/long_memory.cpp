@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <climits>
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace sidelink::media {
@@ -14,6 +16,35 @@ constexpr double kInStepShare = 0.85;
 constexpr size_t kRunMin = 4;
 constexpr size_t kFollowingMax = 4;
 constexpr double kGlanceSlack = 1.25;
+constexpr double kEchoWithin = 1.5;  // times the distance from recent pictures
+constexpr size_t kEchoedMax = 96;
+
+// Finds what is new in an outline, beyond those that it has been given.
+class Novelty {
+ public:
+  using Direction = std::array<float, std::tuple_size_v<Edges::Outline>>;  // of length one at most
+
+  static float dot(const Direction& one, const Direction& other) {
+    return std::transform_reduce(one.begin(), one.end(), other.begin(), 0.0F);
+  }
+
+  void add(const Edges::Outline& outline) { known_.push_back(of(outline)); }
+
+  Direction of(const Edges::Outline& outline) const {
+    Direction rest{};
+    std::ranges::transform(outline, rest.begin(), [](uint8_t sum) { return static_cast<float>(sum - 128); });
+    for (const Direction& known : known_) {
+      const float share = dot(rest, known);
+      for (size_t i = 0; i < rest.size(); ++i) rest[i] -= share * known[i];
+    }
+    const float length = std::sqrt(std::max(dot(rest, rest), 1.0F));
+    for (float& each : rest) each /= length;
+    return rest;
+  }
+
+ private:
+  std::vector<Direction> known_;
+};
 
 uint8_t change(uint8_t one, uint8_t other) { return std::max(one, other) - std::min(one, other); }
 
@@ -105,6 +136,40 @@ bool LongMemory::has_nearer(std::span<const Edges::Outline> run, std::span<const
   };
   return search(0, count, 1, kNearerShare) ||
          (last && search(*last, *last + kFollowingMax, kFollowingShare, kFollowingShare));
+}
+
+// The slots of between one and two times kEchoedMax of them, if there are so many.
+std::vector<size_t> LongMemory::nearest_to(const Edges::Outline& outline, int distance_max,
+                                           size_t count) const {
+  std::vector<std::pair<int, size_t>> nearest;
+  const auto glance_max = [&] { return kGlanceSlack * distance_max * sizeof(Glance) / sizeof outline; };
+  for (size_t n = added_ - hashes_.size(); n < count; ++n) {
+    const size_t slot = n % kSketchesMax;
+    if (distance(outline, glances_[slot], UINT8_MAX) >= glance_max()) continue;
+    const int apart = distance(outline, outlines_[slot], UINT8_MAX);
+    if (apart < distance_max) nearest.emplace_back(apart, slot);
+    if (nearest.size() < 2 * kEchoedMax) continue;
+    std::ranges::nth_element(nearest, nearest.begin() + kEchoedMax);
+    distance_max = nearest[kEchoedMax].first;
+    nearest.resize(kEchoedMax);
+  }
+  std::vector<size_t> slots(nearest.size());
+  std::ranges::transform(nearest, slots.begin(), &std::pair<int, size_t>::second);
+  return slots;
+}
+
+double LongMemory::echo(std::span<const Edges::Outline> run, std::span<const Edges::Outline> recent,
+                        size_t count) const {
+  if (run.size() < kRunMin) return 0;
+  int moved = INT_MAX;
+  for (const Edges::Outline& each : recent) moved = std::min(moved, distance(run.front(), each, UINT8_MAX));
+  Novelty novelty;
+  for (const Edges::Outline& each : run.subspan(1, kRunMin - 1)) novelty.add(each);
+  const Novelty::Direction own = novelty.of(run.front());
+  float most = 0;
+  for (const size_t slot : nearest_to(run.front(), static_cast<int>(kEchoWithin * moved), count))
+    most = std::max(most, Novelty::dot(own, novelty.of(outlines_[slot])));
+  return most;
 }
 
 }  // namespace sidelink::media

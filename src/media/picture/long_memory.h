@@ -33,10 +33,14 @@ class LongMemory {
   // `recent`. Less will do for those that follow the last one found, as a loop's next picture does, and for
   // those that came about as it did. `run` is the last few pictures, the newest first.
   bool has_nearer(std::span<const Edges::Outline> run, std::span<const Edges::Outline> recent, size_t count);
+  // As Edges::echo(), of those among the first `count` that are nearest to the newest picture.
+  double echo(std::span<const Edges::Outline> run, std::span<const Edges::Outline> recent,
+              size_t count) const;
 
  private:
   using Glance = std::array<uint8_t, 32>;  // an outline's start, which rules most out
 
+  std::vector<size_t> nearest_to(const Edges::Outline& outline, int distance_max, size_t count) const;
   bool in_step(std::span<const Edges::Outline> run, size_t last, uint8_t change_max) const;
 
   // Rings, kept apart so that a search reads only what it needs.

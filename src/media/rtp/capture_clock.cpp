@@ -189,8 +189,10 @@ std::string CaptureClock::explain(Duration age) const {
       "; if its timestamps only count frames, have it stamp each with the time of its capture";
   const std::string fact = fmt::format("frames are already {:.0f} ms old when they arrive", to_ms(age));
   if (queue_.wait() > age / 2)
-    return fmt::format("withheld a frame that may be {:.0f} ms old: it follows a gap in the camera's timestamps, as one "
-                       "that had waited for a stalled encoder can", to_ms(age));
+    return fmt::format(
+        "withheld a frame that may be {:.0f} ms old: it follows a gap in the camera's timestamps, as one "
+        "that had waited for a stalled encoder can",
+        to_ms(age));
   if (delay_reported_ > age / 2)
     return fmt::format("{}: the camera's own RTCP reports say that it holds each one for {:.0f} ms{}", fact,
                        to_ms(delay_reported_), kRemedy);

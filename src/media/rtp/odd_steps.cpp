@@ -7,8 +7,8 @@
 namespace sidelink::media {
 namespace {
 
-constexpr size_t kEvenSteps = 8;       // that show what is usual
-constexpr Duration kShortByMin = 6ms;  // less is worn away as drift
+constexpr size_t kEvenSteps = 8;            // that show what is usual
+constexpr Duration kShortByMin = 6ms;       // less is worn away as drift
 constexpr Duration kReportLeadMax = 250ms;  // it may come before the two frames that show the step
 constexpr Duration kReportError = 2ms;
 
@@ -39,7 +39,8 @@ void SetBack::on_report(Duration lost, Instant arrived) {
 
 Duration SetBack::take() {
   if (shown_ == 0us || reported_at_ + kReportLeadMax < shown_at_) return {};
-  const Duration proved = lost_ > shown_ / 2 ? std::min(shown_, std::exchange(lost_, {}) + kReportError) : 0us;
+  const Duration proved =
+      lost_ > shown_ / 2 ? std::min(shown_, std::exchange(lost_, {}) + kReportError) : 0us;
   shown_ = reported_at_ > shown_at_ ? 0us : shown_ - proved;
   return proved;
 }

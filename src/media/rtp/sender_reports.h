@@ -47,9 +47,9 @@ class SenderReports {
  private:
   RtpClock clock_;
   std::optional<SenderReport> last_;
-  Duration excused_{};      // since the last report, so that no slip is excused twice
-  Duration slipped_{};      // the part of that which is certain; drift may be a growing lag
-  Duration slip_owed_{};    // to the first frame that was captured after the last report
+  Duration excused_{};    // since the last report, so that no slip is excused twice
+  Duration slipped_{};    // the part of that which is certain; drift may be a growing lag
+  Duration slip_owed_{};  // to the first frame that was captured after the last report
   Duration lost_{};
   double rate_last_ = 0;    // of slip between the last two reports, as a share of the timestamps' advance
   double rate_steady_ = 0;  // the same, if the rate before it agreed

@@ -90,7 +90,8 @@ void LastingLiveness::try_to_recall(Instant now) {
   }
   if (std::exchange(obstacle_logged_, obstacle_) == obstacle_) return;
   const std::string trouble =
-      recalled_ ? "" : "no picture can be proved live until the car has read which ones it has seen: " + obstacle_;
+      recalled_ ? ""
+                : "no picture can be proved live until the car has read which ones it has seen: " + obstacle_;
   if (!recalled_) spdlog::warn("{}", trouble);
   if (tell_) tell_(trouble);
 }
@@ -116,7 +117,8 @@ media::Life LastingLiveness::judge(const media::Picture& picture, Instant captur
 
 void LastingLiveness::write() try {
   static auto& writes = *new Overdue;  // of all streams, so that a hung disk holds few threads
-  if (file_.empty() || !answered_ || recalling_.valid() || unwritten_.empty() || !writes.within(kWriteEvery)) return;
+  if (file_.empty() || !answered_ || recalling_.valid() || unwritten_.empty() || !writes.within(kWriteEvery))
+    return;
   if (writing_.valid()) {
     if (!is_answered(writing_)) return;
     if (const Result<> written = writing_.get(); !written && !std::exchange(warned_, true))

@@ -1,0 +1,13 @@
+# A blending camera's old pictures passed after a restart
+
+**Found by** a model that tested from outside. It is suspects-24, and is only partly fixed.
+
+**How it showed.** One or two of 450 shuffled pictures were shown as live.
+
+**Cause.** A blend of two old pictures is like neither one's sketch. The echo that finds it was measured only against the last two minutes.
+
+**Fix.** The echo is measured against the nearest sketches too. [The decision](../noise-and-print.md#blends-of-sketches) has the measurements.
+
+**What is left.** A fault's first picture or two, and some dim ones. A wiper echoes as strongly as those do.
+
+**Test.** `Liveness.BlendsOfShuffledPicturesOfOverTwoMinutesAgoAreFoundUnderAWiper` was an expected failure. `KnownBug.UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOneDoes` still is one.
