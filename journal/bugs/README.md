@@ -669,3 +669,40 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [`reconcile` took some shifted records for text](larch-4-shifted-records-passed-for-text.md)
 - [The report and the demo's page gave wrong figures and labels](report-1-to-7-wrong-figures-and-labels.md)
 - [Soundings for one troubled viewer took the others' repairs](rudder-2-soundings-take-the-others-repairs.md)
+- [A reader's key could raise another machine's stamps](N5-a-reader-could-raise-other-stamps.md)
+- [A clock that was set back in a gap hid untimed cars until a restart](clock-set-back-in-a-gap.md)
+- [A machine that had read only one car's bill put every closed day in doubt](cobalt-2-one-cars-bill-doomed-closed-days.md)
+- [A late site got its shards at the pace of healing](epochs-10-late-site-at-the-pace-of-healing.md)
+- [A bad disk kept shards sealed, or stopped their healing](epochs-3-hung-newcomer.md)
+- [Homes that had only missed a move counted as lost disks](epochs-4-missed-move-was-a-lost-disk.md)
+- [A `chown -R` made a later lost disk a loss](gannet-1-chown-lay-in-wait.md)
+- [`--none-put-back` kept an accepted loss from relays of 0.6.0](gannet-5-word-spoilt-an-accepted-loss.md)
+- [A field of format 5 was read as `unproven`](gannet-7-old-field-read-as-unproven.md)
+- [The timer exited 0 though it could keep no stamp](gannet-9-the-timer-kept-no-stamp.md)
+- [An outdated relay acknowledged a car that had yet to name its city](ledger-acknowledged-before-the-city-was-told.md)
+- [A car in a three-point turn was shown as ahead](maple-1-three-point-turn.md)
+- [A VP8 output lacked the car's number and distance](maple-15-vp8-without-its-caption.md)
+- [A restart believed a reversed course](maple-2-held-course-after-a-restart.md)
+- [A turn at walking pace got no warning](maple-3-turn-at-walking-pace.md)
+- [With gpsd, a frame's position lagged](maple-6-gpsds-delay.md)
+- [A film had the last run's words](maple-7-last-runs-words.md)
+- [Reports that could not be true vouched for stale video](maple-8-impossible-reports.md)
+- [waylandsink kept its road](osprey-1-wayland-dropped-the-blank.md)
+- [v4l2src gave old pictures new timestamps after a long stall](osprey-2-v4l2src-after-a-long-stall.md)
+- [A screen that was stopped by itself kept its road](osprey-3-stopped-sink.md)
+- [shmsink passed for a screen](osprey-4-shmsink.md)
+- [A live RTSP camera was refused as not live](osprey-5-rtsp-refused-as-stored.md)
+- [A live udpsrc's backlog was sent as live](osprey-6-udpsrc-backlog.md)
+- [`sidelink seen` said `lost` for a drive that left no record](osprey-7-lost-for-an-unrecorded-drive.md)
+- [A late fourth site stopped three relays that had restarted](sable-4-late-fourth-site.md)
+- [A relay that returned with a hung disk stopped all bills](sable-8-missed-move-stopped-bills.md)
+- [A frame's scene kept a position that its receiver disbelieved](screens-13-disbelieved-position.md)
+- [sidelink-play blanked late on a large screen](screens-19-large-screen-blanks-late.md)
+- [A stopped sidelink-play left its road, and two outputs could share an SDP file](screens-lead-stopped-player.md)
+- [An SPS with no VUI made the player late](specs-5-sps-without-restrictions.md)
+- [`recover` missed splits that the homes had seen](suspects-1-splits-that-were-forgotten.md)
+- [A copy that skipped unchanged files was not suspected](suspects-2-rsync-over-the-folder.md)
+- [The next player on a port got unverified frames](suspects-20-next-player-on-a-port.md)
+- [A pipe's reader finished a picture late](suspects-25-picture-finished-late.md)
+- [A loss that an empty relay accepted never ended](suspects-5-doubt-that-never-ended.md)
+- [Shards moved while the last relay of 0.5.0 was down](tools-12-moves-past-the-last-old-relay.md)

@@ -6,6 +6,6 @@
 
 **Cause.** A lone padded sounding could overrule the spacing that the receiver had measured, and nothing ended that bound.
 
-**Fix.** The bound ends once enough packets were sent for the receiver to measure again. If its figure is then still higher, soundings no longer overrule it during that viewing.
+**Fix.** The bound ends once enough packets were sent for the receiver to measure again. If its figure is then still higher, soundings no longer overrule it until it has measured a narrow spacing. The first version never trusted them again, and a model that tested from outside found that every later recovery then took 4 s (cobalt-3).
 
-**Test.** `Resuming.LateRepairsAreNotBoughtForEverBehindATokenBucket`, which bought 40 of 40 without the fix. The finder's script now buys 11 of 34.
+**Test.** `Resuming.LateRepairsAreNotBoughtForEverBehindATokenBucket`, which bought 40 of 40 without the fix. The finder's script now buys 10 of 34. `JourneyHistoryTest.SoundingsThatMisledCountAgainOnceANarrowSpacingIsMeasured` is for cobalt-3, whose script holds too.

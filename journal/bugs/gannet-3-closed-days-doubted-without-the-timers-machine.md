@@ -1,6 +1,6 @@
 # Restored days stayed in doubt without the timer's machine, and a short day could pass for sure
 
-**Found by** a model that tested from outside. It is gannet-3 and gannet-8, with what was left of tools-1 and larch-1.
+**Found by** a model that tested from outside. It is gannet-3, gannet-8 and gannet-10, with what was left of tools-1 and larch-1.
 
 **How it showed.** Every disk and the timer's machine were lost. `doubt` on another machine then put each day that had been closed since its last bill in doubt for good, though the backup had it whole. In the other direction, a day that the timer had closed short after a rollback was sure once every disk was lost too.
 

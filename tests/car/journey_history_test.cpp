@@ -54,6 +54,30 @@ struct JourneyHistoryTest : testing::Test {
   uint32_t number = UINT32_MAX - 20;
 };
 
+TEST_F(JourneyHistoryTest, SoundingsThatMisledCountAgainOnceANarrowSpacingIsMeasured) {
+  // Behind a token bucket, only the first packet comes at once.
+  const auto repairs = [&](int count, Duration spacing) {
+    for (int i = 0; i < count; ++i) {
+      journeys.note_packets(3);
+      repair(3, 10ms - spacing, spacing);
+    }
+  };
+  const auto chance_after_a_quick_sounding = [&] {
+    journeys.note_sent(Cargo::kSounding, ++number, wire::stamp(now), now);
+    arrivals.note_answer(number, now + 10ms);
+    tell(now += 20ms);
+    return chance(3);
+  };
+  notices(3, 10ms);
+  repairs(4, 20ms);
+  ASSERT_GT(chance_after_a_quick_sounding(), 0.5);
+  repairs(6, 20ms);
+  ASSERT_LT(chance_after_a_quick_sounding(), 0.1);
+  repairs(12, 100us);
+  repairs(4, 20ms);
+  EXPECT_GT(chance_after_a_quick_sounding(), 0.5);
+}
+
 TEST_F(JourneyHistoryTest, WithNothingKnownItGoesByTheGuess) { EXPECT_GT(chance(), 0.95); }
 
 TEST_F(JourneyHistoryTest, TheChanceIsTheShareThatWouldHaveBeenInTime) {

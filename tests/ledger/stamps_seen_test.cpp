@@ -652,6 +652,36 @@ TEST_F(Stamps, AnOldDiskAmongEmptyOnesVouchesOnlyForTheStatementsFromBeforeTheLo
   }
 }
 
+// As when another shard, the only one that this machine has stamped, shows the loss.
+TEST_F(Stamps, AShardThatWeNeverStampedKeepsTheStatementsFromBeforeTheLossOfEveryDisk) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  std::vector<Row> rows;
+  ASSERT_TRUE(read_sections(layout_, {}, city_.ask(), append_to(rows)));
+  decltype(MemoryDisk::totals) backup;
+  for (const Row& row : rows) backup[row.key] = row;
+  lose_every_disk_and_restore(city_, backup);
+  EXPECT_FALSE(doubts(1, 1, "new"));
+  close_now(1);
+  StampsSeen desk = StampsSeen::load(folder_ / "desk").value();
+  desk.doubt_every_shard();
+  ASSERT_TRUE(desk.save());
+  for (int bill = 0; bill < 2; ++bill) {
+    EXPECT_FALSE(doubts(0, 0, "desk"));
+    EXPECT_TRUE(doubts(1, 1, "desk"));
+  }
+}
+
+TEST_F(KnownBugOfStamps, AMachineThatMissedACloseOfAnEarlierReleaseDoubtsItsDay) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  auto backup = city_.nodes[layout_.homes(kShard)[kShard % 5]].disk.totals;
+  erase_if(backup, [](const auto& row) { return row.first.section() == Section::kLosses; });
+  lose_every_disk_and_restore(city_, backup);
+  const bool doubted = doubts(0, 0);
+  known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
 TEST_F(Stamps, AnEarlierWordDoubtsTheDaysThatALaterOneSpared) {
   ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(1)).value());
   ASSERT_EQ(record_operators_word(layout_, day(4), city_.ask(), 1), kShards);

@@ -135,13 +135,18 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
 // packet, so only a sounding can overrule the receiver, and repairs then keep the bound up to date until the
 // receiver has measured them.
 void JourneyHistory::bound_spacing(Cargo cargo, Duration took) {
+  if (soundings_mislead_) {
+    // A narrow figure may only have faded, so it counts once it has outlasted new packets.
+    if (spacing_ >= kSoundedSpacingMin) gaps_unsure_ = 0;
+    soundings_mislead_ = gaps_unsure_ <= kGapsToMeasure;
+    return;
+  }
   if (cargo == Cargo::kAnswer || (cargo == Cargo::kRepair && !spacing_max_) || answer_times_.empty()) return;
   const Duration most = std::max(took - std::ranges::min(answer_times_), 0us);
-  const bool measured_anew = gaps_unsure_ > kGapsToMeasure;
-  soundings_mislead_ |= measured_anew && spacing_ >= most + kSoundedSpacingMin;
-  spacing_max_ =
-      most < spacing_ && !measured_anew && !soundings_mislead_ ? std::optional(most) : std::nullopt;
-  if (!spacing_max_) gaps_unsure_ = 0;
+  const bool tested = spacing_max_ && gaps_unsure_ > kGapsToMeasure;
+  soundings_mislead_ = tested && spacing_ >= most + kSoundedSpacingMin;
+  if (tested || !spacing_max_) gaps_unsure_ = 0;
+  spacing_max_ = most < spacing_ && !tested ? std::optional(most) : std::nullopt;
 }
 
 void JourneyHistory::conclude(const Sent& sent, Duration took) {

@@ -46,9 +46,7 @@ class JourneyHistory {
   // receiver's clock, by the bound that its deadlines follow, so a journey includes the time that the bound
   // gives away.
   void note_sent(Cargo cargo, uint32_t number, wire::Stamp sent, Instant now);
-  void note_packets(size_t count) {
-    gaps_unsure_ += spacing_max_ && count > 1 ? count - 1 : 0;
-  }  // of a repair
+  void note_packets(size_t count) { gaps_unsure_ += count > 1 ? count - 1 : 0; }  // of a repair
 
   // The newest that the receiver had when its clock read `told`.
   void observe(const wire::Feedback::Delivered& newest, wire::Stamp told);
@@ -118,8 +116,9 @@ class JourneyHistory {
   uint16_t repaired_ = 0;
   Duration spacing_{};                   // what each full packet adds, as the receiver last measured it
   std::optional<Duration> spacing_max_;  // if a later journey has shown it to be less
-  size_t gaps_unsure_ = 0;               // between the packets that were sent on the strength of that
-  bool soundings_mislead_ = false;       // as behind a token bucket, which lets a lone packet pass at once
+  size_t gaps_unsure_ =
+      0;  // between the packets that were sent since the receiver was last overruled, or right
+  bool soundings_mislead_ = false;  // as behind a token bucket, which lets a lone packet pass at once
   Instant repair_sent_at_ = kLongAgo;
 };
 

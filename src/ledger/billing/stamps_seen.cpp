@@ -210,7 +210,7 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   const bool stayed =
       seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kStampsStayed;
   Result<std::map<StreamId, FoundStamps>> all_found;
-  if (is_stamped(seen) && !stayed && (signs.stamp_missing || !after_loss.empty()))
+  if ((is_stamped(seen) || old_sums_.empty()) && !stayed && (signs.stamp_missing || !after_loss.empty()))
     all_found = read_found_stamps(layout, look.shard, ask);
   if (!all_found) return fail(all_found.error());
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
@@ -299,8 +299,10 @@ Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite&
       if (again && again->lost.rows().empty()) return;
     }
     const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
+    const bool stayed =
+        is_stamped(shards_[look.shard]) && !(stamps && signs_in(look.shard, *stamps).stamp_missing);
     Seen& added = changes_[look.shard].added;
-    added.stamps[kNeverWritten] = {stamps && signs_in(look.shard, *stamps).stamp_missing ? 1 : kStampsStayed};
+    added.stamps[kNeverWritten] = {stayed ? kStampsStayed : 1};
     for (const Proposal& each : look.days.standing({}, kNoDay)) {
       if (!look.doubts(each.day, each.day) && !recorded.touch(layout, look.days, each.day, each.day))
         added.statements.insert(each.id());
