@@ -1,5 +1,5 @@
 // A seeded search through a fleet's history. Its sites change while newcomers are late or have bad disks,
-// retired relays die, numbers are used again, whole machines go back to any earlier time with their city
+// retired relays die early, numbers are used again, whole machines go back to any earlier time with their city
 // files, and operators read with old ones. LEDGER_SEEDS="first count" searches further.
 #include <gmock/gmock.h>
 
@@ -100,9 +100,13 @@ class History {
   }
 
   void change_sites() {
+    const std::vector<SiteId> before = sites();
     const std::vector<SiteId> added = list_other_sites();
     for (const auto& [id, each] : city_.nodes) install(id);
     if (added.empty()) return;
+    const SiteId doomed = any_of(before);
+    const bool dies = before.size() >= 3 && std::ranges::count(sites(), doomed) == 0 && draw(2) == 0;
+    if (dies) city_.stop(doomed);
     const SiteId troubled = any_of(added);
     const bool late = draw(3) == 0;
     for (const SiteId id : added) {
@@ -112,7 +116,20 @@ class History {
     if (!late) draw(2) == 0 ? node(troubled).store->set_full(true) : node(troubled).store->set_sync_extra(1h);
     drive(Duration{draw(12'000'000)});
     start(troubled);
+    if (dies && draw(2) == 0) restart_without(doomed);
     drive(3s);
+  }
+
+  // A retired relay that died early may still have shards, and then needs an operator's word.
+  void restart_without(SiteId dead) {
+    for (const auto& [id, each] : city_.nodes) {
+      if (each.replica) start(id);
+    }
+    for (int seconds = 0; seconds < 10; ++seconds) {
+      drive(1s);
+      for (const auto& [id, each] : city_.nodes)
+        ASSERT_TRUE(!each.replica || each.replica->write_off(std::array{dead, kNonePutBack}));
+    }
   }
 
   void stop_retired_relays() {
