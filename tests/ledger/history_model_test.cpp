@@ -136,15 +136,19 @@ class History {
     for (const SiteId id : files_.back().retired()) city_.stop(id);
   }
 
-  // As many as the fleet covers.
+  // As many as the fleet covers. The worst is that the oldest go back furthest, and together.
   void put_machines_back() {
+    const bool worst = draw(2) == 0;
+    std::vector<SiteId> by_age = sites();
+    std::ranges::stable_sort(by_age, std::greater{}, [&](SiteId id) { return snapshots_[id].size(); });
     std::set<SiteId> lost;
-    for (size_t i = 0; i < (std::min(sites().size(), kHomesMax) - 1) / 2; ++i) lost.insert(any_of(sites()));
+    for (size_t i = 0; i < (std::min(sites().size(), kHomesMax) - 1) / 2; ++i)
+      lost.insert(worst ? by_age[i] : any_of(sites()));
     drive(3s);
     for (const SiteId id : lost) {
       city_.stop(id);
       const std::vector<Machine>& old = snapshots_[id];
-      const Machine machine = old.empty() ? Machine{{}, files_.back()} : old[draw(old.size())];
+      const Machine machine = old.empty() ? Machine{{}, files_.back()} : old[worst ? 0 : draw(old.size())];
       node(id).disk = machine.disk;
       node(id).file = machine.file;
       start(id);
