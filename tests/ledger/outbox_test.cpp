@@ -6,6 +6,7 @@
 #include "ledger/memory/memory_store.h"
 #include "ledger/model_city.h"
 #include "ledger/open_store.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -78,6 +79,21 @@ TEST_F(OutboxTest, ADiskThatHangsIsGivenABoundedNumberOfRowsAndTheNewestTotalsAf
   run(4s);
   ASSERT_EQ(relays[0].disk.outbox.size(), 2000);
   for (const auto& [key, row] : relays[0].disk.outbox) ASSERT_EQ(to_entry(row).down, 20);
+}
+
+using KnownBugOfSlowDisks = OutboxTest;
+
+// Each entry that is under way takes about 1 kB, in the outbox, the acceptor and the stores' queues.
+TEST_F(KnownBugOfSlowDisks, SeveralTotalsOfEachCarAreUnderWayAtOnce) {
+  constexpr uint32_t kCars = 2000;
+  for (Relay& relay : relays) relay.store->set_sync_extra(1s);
+  size_t most = 0;
+  for (uint64_t total = 1; total <= 6; ++total) {
+    for (uint32_t car = 1; car <= kCars; ++car) submit(entry_of(car, total, total));
+    run(1s);
+    most = std::max(most, relays[0].replica->status().entries_waiting);
+  }
+  known_bug([&] { EXPECT_LE(most, kCars); });
 }
 
 TEST_F(OutboxTest, RowsThatWereMeantForALostFileHoldUpNoLaterOnes) {

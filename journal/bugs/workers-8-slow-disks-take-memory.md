@@ -1,0 +1,12 @@
+# Slow disks double a relay's memory
+
+**Found by** a model that tested from outside. It is workers-8, and is open.
+
+**How it showed.** With syncs of 1 s and 20,000 cars, a relay grew from 159 MB to about 400.
+
+**Cause.** An answer takes two syncs, and each newer total and each retry is sent meanwhile. In virtual time, with 20,000 totals and 8,000 reports a second, about 60,000 entries were under way. The heap of two relays grew from 23 MB to 155.
+
+**What was tried.** Late entries took up to half of the room of those in flight. The heap then grew to 113 MB, which is still too much, and the ledger saved 16,000 entries a second in place of 31,000.
+A total that waits is lost with its relay's disk, so that would trade bytes of the bill for memory, and we took it out. It was not run on the real programs.
+
+**Test.** `KnownBugOfSlowDisks.SeveralTotalsOfEachCarAreUnderWayAtOnce`.
