@@ -1,6 +1,6 @@
 // A seeded search through a fleet's history. Its sites change while newcomers are late or have bad disks,
-// retired relays die early, numbers are used again, whole machines go back to any earlier time with their city
-// files, and operators read with old ones. LEDGER_SEEDS="first count" searches further.
+// retired relays die early, numbers are used again, whole machines go back to any earlier time with their
+// city files, and operators read with old ones. LEDGER_SEEDS="first count" searches further.
 #include <gmock/gmock.h>
 
 #include "ledger/city_steps.h"
