@@ -367,7 +367,7 @@ TEST_F(BillingAtADeadRelay, ALastReportIsRepeatedToTheOtherRelay) {
   EXPECT_EQ(reported(), sent_there);
 }
 
-TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
+TEST_F(Billing, NoRepairOvertakesAGreetingThatIsHeldUp) {
   trip.emplace(stream_of(4, 1));
   size_t overtakers = 0;
   uint64_t billed = 0;
@@ -391,7 +391,7 @@ TEST_F(Billing, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   trip->run(3s);
   trip->camera.on = false;
   trip->run(4s);
-  ASSERT_GT(overtakers, 0);
+  EXPECT_EQ(overtakers, 0);
   EXPECT_EQ(trip->car(kNear).counters()[car::Counter::kCellularBytes], billed);
 }
 

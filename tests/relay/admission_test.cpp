@@ -540,6 +540,37 @@ TEST_F(LateInvitation, TakesNoSeatFromANewerOne) {
   EXPECT_TRUE(seats_the_new_run());
 }
 
+// A sender of 0.6.0 grants repairs without waiting for an echo.
+using Seat = LateInvitation;
+
+TEST_F(Seat, IsSentNothingBeforeItsGreeting) {
+  feed(call_for(kRun));
+  ASSERT_TRUE(seats_the_new_run());
+  take_sends();
+  FrameNumber frame = 0;
+  const auto upload = [&] {
+    Bytes packet;
+    ByteWriter header(packet);
+    wire::put_packet_header(header, {.frame = ++frame, .count = 1});
+    packet.resize(500);
+    Bytes datagram = wire::begin_cellular(
+        {wire::Kind::kUpload, sender.stream, kNoSite, {}, sender.channel.counter(), day_of(kWall)});
+    ByteWriter out(datagram);
+    wire::put_upload(out, {wire::stamp(now), wire::stamp(now + 20ms), {CarId{3}}}, packet);
+    sender.channel.seal(datagram);
+    feed(datagram);
+  };
+  upload();
+  feed(seal(sender, {.answers = {{.car = CarId{3}, .echo = 0}}}));
+  ASSERT_EQ(relay.counters()[Counter::kUploads], 1);
+  EXPECT_THAT(take_sends(), testing::IsEmpty());
+
+  feed(seal(sender, {.answers = {{.car = CarId{3}, .echo = 0, .greeted = true}}}));
+  upload();
+  EXPECT_EQ(take_sends().size(), 2);
+  EXPECT_EQ(relay.counters()[Counter::kRepairs], 1);
+}
+
 TEST_F(LateInvitation, ReplacesNoNewerOneThatStillQueues) {
   const Bytes late = call_for(kEndedRun);
   feed(call_for(kRun));

@@ -44,7 +44,7 @@ struct Relays : TripTest {
 };
 
 // The sender has its receivers' tries, so it grants repairs, but its answers do not reach the relay.
-TEST_F(Relays, SendASeatNothingBeforeItsGreeting) {
+TEST_F(Relays, AreGivenNoRepairForASeatBeforeItsGreeting) {
   begin({.relays = 1});
   trip->start_relay(kFirst);
   lose(trip->camera.next, 0, 0);  // so that the sender notices at once
@@ -53,7 +53,8 @@ TEST_F(Relays, SendASeatNothingBeforeItsGreeting) {
     return datagram.kind() == Kind::kAnswerUp;
   };
   trip->run(1500ms);
-  ASSERT_GT(count(kFirst, Counter::kUploads), 0);
+  ASSERT_GT(count(kFirst, Counter::kSeats), 0);
+  EXPECT_EQ(count(kFirst, Counter::kUploads), 0);
   for (const CarId car : {kNear, kFar}) EXPECT_EQ(trip->car(car).counters()[car::Counter::kUnauthentic], 0);
 
   trip->drops = [](const Datagram&) { return false; };

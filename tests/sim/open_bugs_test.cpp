@@ -194,13 +194,12 @@ TEST(KnownBug, ShortReportsToManyRelaysKeepLeavingOutTheLastLeg) {
 }
 
 // The cut that took the sender's answer now takes the greeting.
-TEST(KnownBug, RepairsAfterALostGreetingGoUnbilledIfTheirRelayLosesPowerAtOnce) {
+TEST(Greetings, NoRepairGoesUnbilledIfOneIsLostAndItsRelayThenLosesPower) {
   Scenario scenario = random_scenario(857000219);
   const auto cut = std::ranges::find(scenario.events, RunTime{5768ms}, &Event::at);
   ASSERT_NE(cut, scenario.events.end());
   cut->one_way = true;
-  const std::string verdict = judged_run(scenario, 1).verdict;
-  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]"))); });
+  EXPECT_THAT(judged_run(scenario, 1).verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]")));
 }
 
 TEST(Tries, TellOfTheDayBefore) { expect_no_breach_in_search(857002273, "ledger.incomplete"); }

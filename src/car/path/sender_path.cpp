@@ -55,7 +55,9 @@ void SenderPath::set_receivers(std::span<const ReceiverNews> receivers, Instant 
 
 std::optional<SiteId> SenderPath::route(CarId car) const {
   const SiteId site = peers_.contains(car) && link_.online() ? peers_.at(car).route : kNoSite;
-  return session(site) == nullptr ? std::nullopt : std::optional(site);
+  if (session(site) == nullptr) return {};
+  const auto& seats = peers_.at(car).seats;
+  return seats.contains(site) && seats.at(site).has_keys() ? std::optional(site) : std::nullopt;
 }
 
 SiteId SenderPath::named(CarId car) const {
@@ -112,8 +114,10 @@ std::optional<Instant> SenderPath::note_arrival(CarId car, uint16_t number, Inst
   Peer& peer = peers_.at(car);
   const std::optional<Echoes::Echo> echo = peer.echoes.note_arrival(number, arrived, peer.news.allowed, now);
   if (!echo) return {};
+  Seat& seat = peer.seats[echo->site];
+  seat.echoed = std::max(seat.echoed, echo->sent);
   // Only a relay that has the receiver's seat can bring it a sounding.
-  if (Seat& seat = peer.seats[echo->site]; echo->padded) seat.heard = std::max(seat.heard, echo->sent);
+  if (echo->padded) seat.heard = std::max(seat.heard, echo->sent);
   wakeup_ = now;
   if (ways_[echo->site].unfit) peer.echoes.lower(echo->site, Grade::kDoubtful, now);
   // A receiver follows the answer to its newest probe.

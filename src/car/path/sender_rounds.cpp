@@ -67,6 +67,7 @@ bool SenderPath::call(SiteId site, Instant now) {
     Seat& seat = peers_.at(invitation.car).seats[site];
     seat.invited = std::min(seat.invited, now);
     seat.introduced = true;
+    seat.invited_last = now;
   }
   Way& way = ways_[site];
   way.asked = std::min(way.asked, now);
