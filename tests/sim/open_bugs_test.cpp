@@ -76,7 +76,7 @@ TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
     convoys = [{count = 8, sites = [0]}]
     events = [{at_s = 0, do = "kill", site = [0], for_s = 6},
               {at_s = 0, do = "blackout", site = [0], for_s = 5, level = 0.85}])",
-                      "failover.no_path_before_joining", 20);
+                      "failover.no_path_before_joining", 100);
 }
 
 // Each has heard some of the stream, and then loses the offers for most of its 2 s.
@@ -162,8 +162,8 @@ TEST(ShortStreams, OneThatTakesAPlaceJustLeftDoesNotBeginOnAFullChannel) {
   expect_no_breach_in_search(840001665, "failover.started_on_full_channel");
 }
 
-TEST(KnownBug, ABurstOnASharedChannelCanLoseEveryDeposit) {
-  expect_known_breach(R"(
+TEST(Deposits, GetThroughABurstOnASharedChannel) {
+  expect_no_breach(R"(
     duration_s = 12
     city.sites = 3
     convoys = [{count = 2, channel = 2, cars = 2, sites = [0]}]

@@ -1,15 +1,23 @@
 #include "car/usage/depositor.h"
 
+#include <cmath>
+
 namespace sidelink::car {
 namespace {
 
 // A keeper that hears none of them only hands in a deposit needlessly.
 constexpr int kWithdrawals = 2;
 
-// A burst may lose six datagrams in seven. But among other streams, more deposits would add to the
-// collisions.
-constexpr double kHeavyLoss = 0.3;
-constexpr Duration kGapInBurst = 25ms;
+// A burst may lose six datagrams in seven. Among other streams each deposit adds to the collisions, so a car
+// sends only so many that all those of a second are lost with a chance of kAllLost.
+Duration gap_at(double loss, bool crowded) {
+  constexpr Duration kGapMin = 25ms;
+  constexpr double kHeavyLoss = 0.3;
+  constexpr double kAllLost = 0.001;
+  if (loss <= kHeavyLoss) return kDepositGap;
+  if (!crowded) return kGapMin;
+  return std::max(kGapMin, std::chrono::round<Duration>(1.0s * std::log(loss) / std::log(kAllLost)));
+}
 
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
@@ -30,8 +38,7 @@ Instant Depositor::next_wakeup() const {
 void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
   ticked_at_ = now;
   // A relay that answers has a count of its own, and the requests for its repairs need the air.
-  const bool hurried = usage_.unanswered() && loss > kHeavyLoss && !context_.channel.is_crowded(now);
-  gap_ = hurried ? kGapInBurst : kDepositGap;
+  gap_ = usage_.unanswered() ? gap_at(loss, context_.channel.is_crowded(now)) : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
   if (now - given_back_at_ >= kDepositGap / 2) {
