@@ -60,6 +60,28 @@ struct Usage : testing::Test {
   Instant now{};
 };
 
+TEST_F(Usage, ShortReportsToRelaysInTurnTellEachOfEveryLegAndTheLargestFirst) {
+  attach(kToday + 30s);
+  const StreamId stream = on_day(kStream, kToday);
+  for (uint16_t site = 0; site < 9; ++site) {
+    Charge charge = queue();
+    charge.site = SiteId{site};
+    charge.bytes = site == 8 ? 5000 : 1000 - site;
+    usage->settle(charge, true);
+  }
+  std::map<uint16_t, std::vector<uint16_t>> told;
+  for (int round = 0; round < 4; ++round) {
+    for (const uint16_t site : {0, 1}) {
+      const wire::UsageReport report = usage->report(stream, SiteId{site}, 0, 3, WriterId{site});
+      usage->note_reported(report, WriterId{site});
+      for (const wire::ReportEntry& entry : std::span(report.entries).subspan(1))
+        told[site].push_back(raw(entry.site));
+    }
+  }
+  EXPECT_THAT(told[0], ElementsAre(8, 2, 1, 3, 4, 5, 6, 7));
+  EXPECT_THAT(told[1], ElementsAre(8, 2, 0, 3, 4, 5, 6, 7));
+}
+
 TEST_F(Usage, ACarWithAWrongClockLeavesItsFirstBytesUndatedAndThenTakesTheRelaysDate) {
   context.calendar.note_witness(kToday + 30s, now);
   send();

@@ -182,15 +182,10 @@ TEST(Greetings, NoRepairGoesUnbilledIfAnAnswerIsLostAndItsRelayThenLosesPower) {
   expect_no_breach_in_search(857000219, "ledger.incomplete");
 }
 
-// The sender's reports to the relays that can save all leave out its leg at site 4, which cannot.
-TEST(KnownBug, ShortReportsToManyRelaysKeepLeavingOutTheLastLeg) {
-  Scenario scenario = random_scenario(861000489);
-  std::string verdict;
-  // About one seed in three shows it, and any change to a report's size changes which.
-  for (scenario.seed = 1; scenario.seed <= 20 && verdict.find("[ledger.incomplete]") == std::string::npos;
-       ++scenario.seed)
-    verdict = judged_run(scenario, 1).verdict;
-  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]"))); });
+// The sender reports to five relays in turn, and the one at site 4 can save nothing.
+TEST(ShortReports, ToManyRelaysLeaveOutNoLegForLong) {
+  for (const check::Judgement& each : judged_seeds(random_scenario(861000489), 6))
+    EXPECT_THAT(each.verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]")));
 }
 
 // The cut that took the sender's answer now takes the greeting.

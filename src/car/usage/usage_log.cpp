@@ -190,23 +190,26 @@ wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) 
   return {key.stream, key.site, writer, totals.up, totals.down, totals.video};
 }
 
-bool UsageLog::is_news(const EntryKey& key, const Totals& totals, const EntryKey& first,
-                       std::optional<WriterId> session) const {
+// Those that are unacknowledged, and that the relay of `first` has not been told in that session.
+uint64_t UsageLog::news_bytes(const EntryKey& key, const Totals& totals, const EntryKey& first,
+                              std::optional<WriterId> session) const {
   const bool in_use = key.writer == context_.writer && now_ - totals.last_use < kInUseFor;
-  if (key == first || (in_use && !same_stream(key.stream, first.stream))) return false;
-  return totals.up + totals.down >
-         std::max(totals.bytes_saved, totals.told_in == session ? totals.bytes_told : 0);
+  if (key == first || (in_use && !same_stream(key.stream, first.stream))) return 0;
+  const auto told = totals.told.find(first.site);
+  const bool in_session = told != totals.told.end() && told->second.session == session;
+  const uint64_t bytes = totals.up + totals.down;
+  return bytes - std::min(bytes, std::max(totals.bytes_saved, in_session ? told->second.bytes : 0));
 }
 
 size_t UsageLog::news_count(StreamId stream_on_day, SiteId site, WriterId session) const {
   const EntryKey first = key_of(stream_on_day, site);
   return std::ranges::count_if(
-      totals_, [&](const auto& each) { return is_news(each.first, each.second, first, session); });
+      totals_, [&](const auto& each) { return news_bytes(each.first, each.second, first, session) > 0; });
 }
 
 // Gives the entries for a report. `first` leads, then comes the news, and then the other unacknowledged
-// entries. Each group has those of the same stream, and then those of the oldest days. No report follows
-// a closing one, so if that cannot hold all the news, it takes the largest.
+// entries. Each group has those of the same stream, and then those of the oldest days. A report that
+// cannot hold all the news takes the largest.
 std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t count_max,
                                                  std::optional<WriterId> staying_in) const {
   std::vector<wire::ReportEntry> entries{{first.stream, first.site}};
@@ -214,17 +217,18 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
   std::vector<wire::ReportEntry> others;
   for (const auto& [key, totals] : totals_) {
     if (key != first && sum_of(totals) > totals.saved)
-      (is_news(key, totals, first, staying_in) ? entries : others).push_back(entry_of(key, totals));
+      (news_bytes(key, totals, first, staying_in) > 0 ? entries : others).push_back(entry_of(key, totals));
   }
   relay_counts_.add_unsaved(others, staying_in, now_);
   const auto of_stream = [&](const wire::ReportEntry& entry) {
     return same_stream(entry.stream, first.stream);
   };
-  if (!staying_in && entries.size() > count_max) {
+  if (entries.size() > count_max) {
     std::ranges::stable_sort(entries.begin() + 1, entries.end(), std::greater{},
                              [&](const wire::ReportEntry& entry) {
-                               return entry.up + entry.down - totals_.at(key_of(entry)).bytes_saved;
-                             });
+                               const EntryKey key = key_of(entry);
+ return news_bytes(key, totals_.at(key), first, staying_in);
+});
   }
   std::ranges::stable_partition(entries, of_stream);
   std::ranges::stable_partition(others, of_stream);
@@ -306,14 +310,14 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
   if (report.entries.empty()) return;
   if (reports_.size() == kReportsKept) reports_.pop_front();
   reports_.push_back({report, Bytes(deposit.begin(), deposit.end())});
+  const wire::ReportEntry& first = report.entries.front();
   for (const wire::ReportEntry& entry : report.entries) {
     const auto found = totals_.find(key_of(entry));
     if (found == totals_.end()) continue;
-    found->second.bytes_told = entry.up + entry.down;
-    found->second.told_in = session;
+    Told& told = found->second.told[first.site];
+    told.session = session;
+    told.bytes = entry.up + entry.down;
   }
-
-  const wire::ReportEntry& first = report.entries.front();
   put_first(reported_to_, first.stream, first.site);
 }
 
@@ -322,7 +326,7 @@ void UsageLog::add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteI
   uint64_t most = 0;
   for (const auto& [key, totals] : totals_) {
     if (key.site == site || key != key_of(stream_on_day, key.site)) continue;
-    const uint64_t untold = totals.up - (totals.up_told.contains(site) ? totals.up_told.at(site) : 0);
+    const uint64_t untold = totals.up - (totals.told.contains(site) ? totals.told.at(site).up : 0);
     const uint64_t news = std::min(untold, totals.up + totals.down - totals.bytes_saved);
     if (news <= most) continue;
     most = news;
@@ -333,7 +337,7 @@ void UsageLog::add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteI
 
 void UsageLog::note_told(const wire::Origin& origin, StreamId stream_on_day, SiteId site) {
   if (origin.other_site_bits != 0)
-    totals_.at(key_of(stream_on_day, origin.other_site(site))).up_told[site] = origin.other_up;
+    totals_.at(key_of(stream_on_day, origin.other_site(site))).told[site].up = origin.other_up;
 }
 
 void UsageLog::note_taken(const wire::Reply& reply, ByteView deposit) {
@@ -350,7 +354,7 @@ void UsageLog::note_reply(const wire::Reply& reply) {
 void UsageLog::note_closed(StreamId stream, SiteId site) {
   const EntryKey last = key_of(on_day(stream, today()), site);
   for (const auto& [key, totals] : totals_) {
-    if (same_stream(key.stream, stream) && is_news(key, totals, last, {})) stranded_ = true;
+    if (same_stream(key.stream, stream) && news_bytes(key, totals, last, {}) > 0) stranded_ = true;
   }
 }
 

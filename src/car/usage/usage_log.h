@@ -79,16 +79,21 @@ class UsageLog {
   std::vector<LedgerEntry> to_store();
 
  private:
+  // What one relay has been told of a leg.
+  struct Told {
+    WriterId session{};
+    uint64_t bytes = 0;  // in that session's last report of it
+    uint64_t up = 0;     // in a try
+  };
+
   struct Totals {
     uint64_t up = 0;
     uint64_t down = 0;
     Video video;
     uint64_t saved = 0;  // sum_of() the totals that were last acknowledged
     uint64_t bytes_saved = 0;
-    uint64_t bytes_told = 0;  // in the last report that had them
-    WriterId told_in{};
     Instant last_use;
-    std::map<SiteId, uint64_t> up_told;  // in tries at other sites
+    std::map<SiteId, Told> told;
   };
 
   struct Sent : wire::UsageReport {
@@ -104,8 +109,8 @@ class UsageLog {
   EntryKey key_of(const wire::ReportEntry& entry) const;
   const Totals* find(const EntryKey& key) const;
   void put_away(std::map<EntryKey, Totals>::iterator totals);
-  bool is_news(const EntryKey& key, const Totals& totals, const EntryKey& first,
-               std::optional<WriterId> session) const;
+  uint64_t news_bytes(const EntryKey& key, const Totals& totals, const EntryKey& first,
+                      std::optional<WriterId> session) const;
   std::vector<wire::ReportEntry> unsaved(const EntryKey& first, size_t count_max,
                                          std::optional<WriterId> staying_in) const;
   void count_carrier(wire::UsageReport& report, size_t carrier_bytes) const;
