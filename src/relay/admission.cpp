@@ -75,7 +75,7 @@ bool Admission::count_unseated(const Uplink& uplink, const wire::UpMessage& mess
   if (!known_cars_.sealed_by_known_keys(uplink.parsed, *origin, uplink.bytes)) return false;
   strays_.count(car, origin->writer, uplink.parsed.stream_on_day(),
                 origin->counted_up + billed(uplink, message.heartbeat.tariff), uplink.moment.now);
-  strays_.count_other_leg(uplink.parsed, *origin, uplink.moment.now);
+  strays_.count_other_legs(uplink.parsed, *origin, uplink.moment.now);
   if (!message.heartbeat.report) return true;
   for (const wire::ReportEntry& entry : message.heartbeat.report->entries)
     strays_.count(entry.of(car, origin->writer), uplink.moment.now);
@@ -93,7 +93,7 @@ void Admission::count_unproved(CarId car, Instant now) {
 void Admission::carry_on(const Session& seat, const Uplink& uplink, const wire::Origin& origin) {
   const uint64_t up = origin.counted_up + billed(uplink, seat.tariff);
   accounts_.carry_on(seat.payer(), uplink.parsed, up, uplink.moment.now);
-  strays_.count_other_leg(uplink.parsed, origin, uplink.moment.now);
+  strays_.count_other_legs(uplink.parsed, origin, uplink.moment.now);
   strays_.note_seated(seat.car, seat.writer, uplink.parsed.stream_on_day(), up);
 }
 

@@ -22,10 +22,11 @@ void Strays::count(const LedgerEntry& reported, Instant now) {
   if (reported.up + reported.down > found->second.up + found->second.down) found->second = reported;
 }
 
-void Strays::count_other_leg(const wire::CellularDatagram& probe, const wire::Origin& origin, Instant now) {
-  if (origin.other_site_bits == 0) return;
-  const SiteId site = origin.other_site(context_.config.site);
-  count({{probe.car, probe.stream_on_day(), site, Side::kCarriedOn, origin.writer}, origin.other_up}, now);
+void Strays::count_other_legs(const wire::CellularDatagram& probe, const wire::Origin& origin, Instant now) {
+  for (const wire::OtherLeg& other : origin.others) {
+    const SiteId site = other.site(context_.config.site);
+    count({{probe.car, probe.stream_on_day(), site, Side::kCarriedOn, origin.writer}, other.up}, now);
+  }
 }
 
 void Strays::note_seated(CarId car, WriterId run, StreamId stream_on_day, uint64_t up) {

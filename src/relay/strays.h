@@ -22,7 +22,7 @@ class Strays {
   // That run has sent at least so many bytes here. The caller has checked its word.
   void count(CarId car, WriterId run, StreamId stream_on_day, uint64_t up, Instant now);
   void count(const LedgerEntry& reported, Instant now);
-  void count_other_leg(const wire::CellularDatagram& probe, const wire::Origin& origin, Instant now);
+  void count_other_legs(const wire::CellularDatagram& probe, const wire::Origin& origin, Instant now);
   // A session carries that count on, so most tries cost the ledger no row of their own.
   void note_seated(CarId car, WriterId run, StreamId stream_on_day, uint64_t up);
 

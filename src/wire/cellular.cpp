@@ -205,11 +205,11 @@ constexpr uint64_t kNearSites = 8;
 
 Origin get_origin(ByteReader& in) {
   Origin origin{CarId{get_small_varint(in)}, in.get<WriterId>(), get_total(in)};
-  if (in.remaining() == 0) return origin;
-  const uint64_t both = get_total(in);
-  origin.other_site_bits =
-      both % kNearSites != 0 ? static_cast<uint16_t>(both % kNearSites) : in.get<uint16_t>();
-  origin.other_up = both / kNearSites;
+  while (in.ok() && in.remaining() > 0 && origin.others.size() < kOtherLegsMax) {
+    const uint64_t both = get_total(in);
+    const auto near = static_cast<uint16_t>(both % kNearSites);
+    origin.others.push_back({near != 0 ? near : in.get<uint16_t>(), both / kNearSites});
+  }
   return origin;
 }
 
@@ -219,10 +219,11 @@ Bytes bytes_of(const Origin& origin) {
   out.put_varint(raw(origin.sender));
   out.put(origin.writer);
   out.put_varint(origin.counted_up);
-  if (origin.other_site_bits == 0) return bytes;
-  const bool near = origin.other_site_bits < kNearSites;
-  out.put_varint(origin.other_up * kNearSites + (near ? origin.other_site_bits : 0));
-  if (!near) out.put(origin.other_site_bits);
+  for (const OtherLeg& other : origin.others) {
+    const bool near = other.site_bits != 0 && other.site_bits < kNearSites;
+    out.put_varint(other.up * kNearSites + (near ? other.site_bits : 0));
+    if (!near) out.put(other.site_bits);
+  }
   return bytes;
 }
 

@@ -59,16 +59,22 @@ struct Heartbeat {
   std::optional<CellId> cell;  // a sender's, until the relay is known to have it
 };
 
+struct OtherLeg {
+  uint16_t site_bits = 0;  // in which its site's number differs from this one's
+  uint64_t up = 0;
+
+  SiteId site(SiteId here) const { return static_cast<SiteId>(raw(here) ^ site_bits); }
+};
+inline constexpr size_t kOtherLegsMax = 2;
+
 // What a relay needs to check and count a receiver's uplink when it has no seat for it.
 struct Origin {
   CarId sender{};
   WriterId writer{};        // the receiver's run
   uint64_t counted_up = 0;  // its count of its earlier uplinks on this leg
-  // While no relay answers, also its count of that stream's and day's uplinks to one other site.
-  uint16_t other_site_bits = 0;  // in which that site's number differs from this one's; 0 if there is none
-  uint64_t other_up = 0;
-
-  SiteId other_site(SiteId here) const { return static_cast<SiteId>(raw(here) ^ other_site_bits); }
+  // While no relay answers, also its counts of that stream's and day's uplinks to other sites. A relay of
+  // 0.6.0 reads only the first.
+  absl::InlinedVector<OtherLeg, kOtherLegsMax> others;
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.

@@ -130,13 +130,11 @@ TEST(Limit, WhatALoneViewerSendsWhileNoRelayWorksGoesUnbilledIfItThenLosesItsDis
   EXPECT_THAT(unbilled_after_a_search(1, "")[0], testing::AllOf(testing::Gt(0), testing::Lt(2000)));
 }
 
-TEST(Limit, ARelayThatNobodyCouldTellOfAStrangerCannotBillItsTries) {
+TEST(Tries, AtARelayThatNobodyCouldTellOfAStrangerAreBilledByTheOthers) {
   const char* cut =
       R"({at_s = 0, do = "cut", site = [4], from = "relays", for_s = 9},)";  // its sender never uses it
-  std::vector<int64_t> unbilled = unbilled_after_a_search(9, cut);
-  known_bug([&] { EXPECT_EQ(unbilled[4], 0); });
-  EXPECT_THAT(std::exchange(unbilled[4], 0), testing::AllOf(testing::Gt(0), testing::Lt(2000)));
-  EXPECT_THAT(std::vector(unbilled.begin() + 1, unbilled.end()), testing::Each(0));
+  for (const int seed : {1, 3, 5})
+    EXPECT_THAT(unbilled_after_a_search(9, cut, seed), testing::Each(0)) << "seed " << seed;
 }
 
 TEST(Tries, OfALoneViewerTellSoundRelaysWhatItSentToADeadOne) {
@@ -154,9 +152,16 @@ TEST(Tries, OfALoneViewerAreAllBilledOnceItsSearchHasEnded) {
   }
 }
 
+TEST(Tries, OfALoneViewerAreBilledThoughItLosesItsDiskAmidItsSearch) {
+  for (const int sites : {2, 3, 9}) {
+    for (const int seed : {1, 2, 3})
+      EXPECT_THAT(unbilled_after_a_search(sites, "", seed), testing::Each(0)) << sites << " sites, seed " << seed;
+  }
+}
+
 // Its search is still under way, and the credit that is left is for its own relay.
 TEST(KnownBugOfTries, ALoneViewersLastAtItsDeadRelayGoUnbilledIfItThenLosesItsDisk) {
-  const int64_t unbilled = unbilled_after_a_search(9, "")[0];
+  const int64_t unbilled = unbilled_after_a_search(9, "", 1, 9)[0];
   known_bug([&] { EXPECT_EQ(unbilled, 0); });
 }
 

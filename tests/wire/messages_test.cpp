@@ -347,6 +347,13 @@ TEST(Layout, OriginAndDeposit) {
       kWrite, up(Kind::kProbeUp), hex("00 00  04 0b ac02 1112131415161718 05  05 02 9998"), 2);
 }
 
+TEST(Layout, AnOriginHasUpToTwoOtherLegs) {
+  const UpMessage message{.probe = Probe{}, .origin = {{CarId{3}, kWriter, 5, {{1, 2}, {9, 3}}}}};
+  const Bytes body = hex("00 00  04 0e 03 1112131415161718 05  11  18 0009");
+  EXPECT_EQ(write_message(message), body);
+  EXPECT_EQ(write_message(up(Kind::kProbeUp)(body).value()), body);
+}
+
 TEST(Limits, NoDownlinkIsLargerThanWhatWasPaidForIt) {
   const Reply reply{.saved_report = 6, .down_count = UINT64_MAX};
   const auto added = [&](const DownMessage& message) {

@@ -105,6 +105,7 @@ class Credit final : public Allowance {
   void hand_back(int64_t kept) {
     returned_ += std::max<int64_t>(granted_ - spent_ - lent_ - returned_ - kept, 0);
   }
+  Instant lapses_at() const { return heard_ + kCreditLease; }
   int64_t returned() const { return returned_; }
 
  private:

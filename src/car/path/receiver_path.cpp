@@ -17,6 +17,10 @@ constexpr Duration kSparingAfter = 15 * kTryGap;
 
 constexpr int64_t kTwoTriesBytes = 160;
 
+// The ledger leaves aside only a car's last second. Within that, the later that another relay is told of a
+// try, the likelier it is that an outage is over.
+constexpr Duration kToldAfter = 900ms;
+
 // Carriers let a modem sleep after 100 ms without a packet, or more, and a repair takes up to 30 to come.
 constexpr Duration kModemAwake = 70ms;
 
@@ -33,7 +37,13 @@ void ReceiverPath::begin(const wire::Welcome& welcome, Instant now) {
 }
 
 void ReceiverPath::end(Instant now) {
-  if (std::exchange(rest_state_, kIdle) == kWorking) link_.leave({place(via_), credit_}, now);
+  if (std::exchange(rest_state_, kIdle) != kWorking) return;
+  // With no seat, there is no last report.
+  if (untold_ != kNoSite && via_ == kNoSite && now - kRepeatGap > overdue_at_) {
+    if (const std::vector<SiteId> sites = link_.candidates(stream_); sites.size() > 1)
+      tell_another(sites, true, 0, now);
+  }
+  link_.leave({place(via_), credit_}, now);
 }
 
 bool ReceiverPath::usable(Instant now) const {
@@ -96,6 +106,7 @@ void ReceiverPath::on_answer(const RelayLink::Delivery& delivery, Instant now) {
   via_ = via;
   next_ = answer.elsewhere == kNoSite ? via : answer.elsewhere;
   overdue_at_ = relay_silent_from_ = kNever;
+  untold_ = kNoSite;
   // The answer has come down, and the probe must go up, before the sender calls.
 
   probe_at_ = now + answer.probe_gap - round_trip().lead();
@@ -164,8 +175,16 @@ bool ReceiverPath::affords_reply(int64_t credit) const {
 // that the credit or its lease allows goes to another.
 bool ReceiverPath::can_only_report(SiteId own, Instant now) const {
   const RelaySession* session = link_.sessions().find(place(own));
-  return now > overdue_at_ + kFailoverMax && (session == nullptr || !session->answered_try) &&
+  return (untold_ != kNoSite || now > overdue_at_ + kFailoverMax) && (session == nullptr || !session->answered_try) &&
          credit_.available(now + kSweepGap) < context_.prices(credit_).for_headers(kTwoTriesBytes);
+}
+
+// A try at another relay than its own, and than the last, with a report if it is `final`.
+bool ReceiverPath::tell_another(std::span<const SiteId> sites, bool final, int64_t kept, Instant now) {
+  wire::Probe probe = new_try();
+  probe.credit_wanted = true;
+  const RelayLink::Route route{place(sites[sites[1] == untold_ && sites.size() > 2 ? 2 : 1]), credit_, kept};
+  return final ? link_.post_last_try(route, {.probe = probe}, now) : link_.post(route, {.probe = probe}, now);
 }
 
 // Gives when it is next due.
@@ -184,20 +203,25 @@ Instant ReceiverPath::search(Instant now) {
     if (sites.empty() || !affords_reply(credit_.available(now))) return alone_from;
   }
   if (sites.empty()) return now + kSearchGapMax;
+  const bool tell_due = untold_ != kNoSite && now >= try_at_ - kTryGap + kToldAfter;
   if (sites.size() > 1 && can_only_report(sites.front(), now)) {
-    if (std::exchange(owes_last_try_, false)) {
-      wire::Probe probe = new_try();
-      probe.credit_wanted = true;
-      link_.post_last_try({place(sites[1]), credit_}, {.probe = probe}, now);
+    if (tell_due) {
+      tell_another(sites, true, 0, now);
+      untold_ = kNoSite;
     }
     return now + kTryGap;
   }
   // The last of the credit is for where the sender is likeliest to be, and must last until it lapses.
   const bool sparing = now > overdue_at_ + kSparingAfter && sites.size() > 2 &&
                        credit_.available(now) < context_.prices(credit_).for_headers(kCreditKept) / 3;
-  if (sparing) sites = {sites.front()};
+  if (sparing) {
+    const int64_t tries_left = 1 + (credit_.lapses_at() - now) / kSearchGapMax;
+    const int64_t kept = tries_left * context_.prices(credit_).for_headers(kTwoTriesBytes) / 2;
+    if (tell_due && untold_ == sites.front() && tell_another(sites, false, kept, now)) untold_ = kNoSite;
+    sites = {sites.front()};
+  }
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
-  if (now < due(site)) return now < alone_from ? std::min(due(site), alone_from) : due(site);
+  if (now < due(site)) return std::min(due(site), now < alone_from ? alone_from : sparing ? now + kTryGap : kNever);
   return send_try(site, false, now) ? try_at_ : now + kTryGap / 2;
 }
 
@@ -217,7 +241,7 @@ bool ReceiverPath::send_try(SiteId site, bool summoned, Instant now) {
   probe.urgent = credit > 0 && now < overdue_at_ + kSearchGapMin;
   if (!post(site, {.heartbeat = {.reply_wanted = asks_relay}, .probe = probe}, 0, now)) return false;
   tried_[site] = now;
-  owes_last_try_ = true;
+  untold_ = site;
   try_at_ = now + kTryGap;
   if (asks_relay) relay_silent_from_ = std::min(relay_silent_from_, now + round_trip().wait());
   return true;

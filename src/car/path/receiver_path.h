@@ -57,6 +57,7 @@ class ReceiverPath {
   Instant due(SiteId site) const;
   bool affords_reply(int64_t credit) const;
   bool can_only_report(SiteId own, Instant now) const;
+  bool tell_another(std::span<const SiteId> sites, bool final, int64_t kept, Instant now);
   wire::Probe new_try() const;
   bool send_try(SiteId site, bool summoned, Instant now);
   bool post(SiteId site, wire::UpMessage message, int64_t kept, Instant now);
@@ -83,7 +84,7 @@ class ReceiverPath {
   std::map<FrameNumber, Instant> unwoken_;  // requests that have left the modem idle
   Instant try_at_ = kLongAgo;               // the search pauses until then
   std::map<SiteId, Instant> tried_;
-  bool owes_last_try_ = false;
+  SiteId untold_ = kNoSite;  // had the last try, of which no other relay has been told
   std::set<SiteId> told_;  // the relays that have heard from its present address
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;

@@ -184,7 +184,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   heartbeat.tariff = sessions_.tariff_to_tell(place, message.probe && message.probe->trying);
   if (message.probe && (message.probe->trying || heartbeat.closing)) message.origin = sessions_.origin(place);
   const StreamId stream_on_day = on_day(place.stream, usage_.today());
-  if (message.origin) usage_.add_other_leg(*message.origin, stream_on_day, place.site);
+  if (message.origin) usage_.add_other_legs(*message.origin, stream_on_day, place.site);
   const size_t header_bytes = datagram->size();
   ByteWriter out(*datagram);
   wire::put_message(out, stream_on_day, message);

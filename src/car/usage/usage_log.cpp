@@ -26,6 +26,9 @@ constexpr Duration kInUseFor = 1s;
 constexpr Duration kUnansweredMax = 850ms;
 constexpr Duration kUnacknowledgedMax = 3s;
 
+// A search that takes longer has met a dead relay, or lost its sender.
+constexpr Duration kTriesTellAfter = 250ms;
+
 // Yesterday's totals take a third of a report at most, and about 100 bytes.
 constexpr size_t kRetoldPerReportMax = 3;
 
@@ -321,23 +324,28 @@ void UsageLog::note_reported(const wire::UsageReport& report, WriterId session, 
   put_first(reported_to_, first.stream, first.site);
 }
 
-void UsageLog::add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const {
-  if (!unanswered()) return;
-  uint64_t most = 0;
+// The latest go first, so in a sweep each try tells of the two before it.
+void UsageLog::add_other_legs(wire::Origin& origin, StreamId stream_on_day, SiteId site) const {
+  if (now_ - kTriesTellAfter <= unanswered_since_) return;
+  std::vector<std::tuple<size_t, Duration, SiteId, uint64_t>> legs;
   for (const auto& [key, totals] : totals_) {
     if (key.site == site || key != key_of(stream_on_day, key.site)) continue;
-    const uint64_t untold = totals.up - (totals.told.contains(site) ? totals.told.at(site).up : 0);
-    const uint64_t news = std::min(untold, totals.up + totals.down - totals.bytes_saved);
-    if (news <= most) continue;
-    most = news;
-    origin.other_site_bits = raw(key.site) ^ raw(site);
-    origin.other_up = totals.up;
+    const uint64_t up = totals.up;
+    const auto knows = [up](const auto& each) { return each.second.up >= up; };
+    const auto here = totals.told.find(site);
+    if (up == 0 || up + totals.down <= totals.bytes_saved || (here != totals.told.end() && knows(*here))) continue;
+    legs.emplace_back(std::ranges::count_if(totals.told, knows), now_ - totals.last_use, key.site, up);
+  }
+  std::ranges::sort(legs);
+  for (const auto& [relays_told, age, other, up] : legs) {
+    if (origin.others.size() >= (relays_told < wire::kOtherLegsMax ? wire::kOtherLegsMax : 1)) return;
+    origin.others.push_back({static_cast<uint16_t>(raw(other) ^ raw(site)), up});
   }
 }
 
 void UsageLog::note_told(const wire::Origin& origin, StreamId stream_on_day, SiteId site) {
-  if (origin.other_site_bits != 0)
-    totals_.at(key_of(stream_on_day, origin.other_site(site))).told[site].up = origin.other_up;
+  for (const wire::OtherLeg& other : origin.others)
+    totals_.at(key_of(stream_on_day, other.site(site))).told[site].up = other.up;
 }
 
 void UsageLog::note_taken(const wire::Reply& reply, ByteView deposit) {

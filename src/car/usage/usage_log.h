@@ -46,9 +46,9 @@ class UsageLog {
   // session. They come first in its reports, since this car may have the only count of them.
   size_t news_count(StreamId stream_on_day, SiteId site, WriterId session) const;
   void note_reported(const wire::UsageReport& report, WriterId session, ByteView deposit = {});
-  // While no relay answers, adds the leg of which that one has been told least. A car cannot tell a dead
+  // While no relay answers, adds the legs of which the fewest relays have been told. A car cannot tell a dead
   // relay from one that only lacks its sender.
-  void add_other_leg(wire::Origin& origin, StreamId stream_on_day, SiteId site) const;
+  void add_other_legs(wire::Origin& origin, StreamId stream_on_day, SiteId site) const;
   void note_told(const wire::Origin& origin, StreamId stream_on_day, SiteId site);
   // An origin tells only of its own day. So a stranded car's try has this report, if its stream has
   // unacknowledged bytes of another day. It has bytes alone, and its acknowledgement changes nothing here.
