@@ -6,6 +6,7 @@ namespace sidelink::relay {
 namespace {
 
 constexpr size_t kAttachesMax = 4096;
+constexpr size_t kLateAttachesMax = 1024;
 constexpr size_t kInvitationsMax = 16'384;
 
 // The pause after preparing a car. It leaves half of the core to others, such as the ledger's thread.
@@ -34,7 +35,8 @@ void Admission::on_attach(const Uplink& uplink) {
   const bool ready = parsed->credential ? known_cars_.is_ready(*parsed->credential)
                                         : !known_cars_.lacks_secrets(parsed->car);
   if (uplink.moment.now - uplink.moment.arrived > kWaitMax) {
-    count_unanswered(uplink, *parsed);
+    if (ready) count_unanswered(uplink, *parsed);
+    else keep_late({uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
     return context_.counters.add(Counter::kAttachesShed);
   }
   if (ready) return attach(uplink, *parsed);
@@ -56,10 +58,30 @@ uint64_t Admission::billed(const Uplink& uplink, const std::optional<Tariff>& sa
 }
 
 void Admission::count_unanswered(const Uplink& uplink, const wire::Attach& attach) {
-  if (attach.keeps_day && uplink.parsed.site == context_.config.site &&
-      known_cars_.sealed_by_known_keys(attach, uplink.bytes))
-    strays_.count(attach.car, attach.writer, uplink.parsed.stream_on_day(),
-                  attach.counted_up + billed(uplink, attach.tariff), uplink.moment.now);
+  if (!attach.keeps_day || uplink.parsed.site != context_.config.site ||
+      !known_cars_.sealed_by_known_keys(attach, uplink.bytes))
+    return;
+  strays_.count(attach.car, attach.writer, uplink.parsed.stream_on_day(),
+                attach.counted_up + billed(uplink, attach.tariff), uplink.moment.now);
+  for (const wire::ReportEntry& entry : attach.counts)
+    strays_.count(entry.of(attach.car, attach.writer), uplink.moment.now);
+}
+
+void Admission::keep_late(WaitingAttach late) {
+  if (late_attaches_.size() == kLateAttachesMax) late_attaches_.pop_front();
+  late_attaches_.push_back(std::move(late));
+}
+
+void Admission::count_late(const WaitingAttach& late, Instant now) {
+  const wire::CellularDatagram parsed = *wire::parse_cellular(late.datagram);
+  const wire::Attach attach = *wire::parse_attach(parsed.body);
+  if (attach.credential && needs_preparing(*attach.credential)) prepare(*attach.credential, now);
+  count_unanswered({late.from, late.datagram, parsed, {late.arrived, now}}, attach);
+}
+
+void Admission::prepare(const wire::Credential& credential, Instant now) {
+  known_cars_.work_ahead(CarId{credential.id}, credential);
+  count_unproved(CarId{credential.id}, now);
 }
 
 bool Admission::count_unseated(const Uplink& uplink, const wire::UpMessage& message) {
@@ -371,8 +393,10 @@ bool Admission::admit_next(bool checked, Instant now) {
 
 // A sender that still wanted a seat would have repeated its invitation.
 void Admission::drop_given_up(Instant now) {
-  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; drop_first_attach())
+  for (; !attaches_.empty() && now - attaches_.front().arrived > kWaitMax; drop_first_attach()) {
+    keep_late(std::move(attaches_.front()));
     context_.counters.add(Counter::kAttachesShed);
+  }
   for (; !invitations_.empty() && now - invitations_.at(invitations_order_.front()).arrived > kProbeLife;
        invitations_order_.pop_front()) {
     invitations_.erase(invitations_order_.front());
@@ -407,9 +431,11 @@ void Admission::prepare_next(Instant now) {
   while (!context_.introduced.empty()) {
     const wire::Credential credential = context_.introduced.front();
     context_.introduced.pop_front();
-    if (!needs_preparing(credential)) continue;
-    known_cars_.work_ahead(CarId{credential.id}, credential);
-    return count_unproved(CarId{credential.id}, now);
+    if (needs_preparing(credential)) return prepare(credential, now);
+  }
+  if (!late_attaches_.empty()) {
+    count_late(late_attaches_.front(), now);
+    late_attaches_.pop_front();
   }
   const bool elsewhere = context_.config.worker && context_.config.credentials &&
                          context_.config.credentials->members().size() > kOwnListMax;
@@ -469,7 +495,7 @@ void Admission::tick(bool behind, Instant now) {
 Instant Admission::work_due() const {
   if (!attaches_.empty() || !invitations_.empty()) return worked_at_ + (awaits_checks_ ? kPreparingGap : 0us);
   const bool more = (listed_next_ && context_.config.credentials) || !listed_checks_.empty() ||
-                    !context_.introduced.empty();
+                    !context_.introduced.empty() || !late_attaches_.empty();
   return more ? worked_at_ + kPreparingGap : kNever;
 }
 

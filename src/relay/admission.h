@@ -90,6 +90,9 @@ class Admission {
   void attach(const Uplink& uplink, const wire::Attach& attach);
   uint64_t billed(const Uplink& uplink, const std::optional<Tariff>& said) const;
   void count_unanswered(const Uplink& uplink, const wire::Attach& attach);
+  void keep_late(WaitingAttach late);
+  void count_late(const WaitingAttach& late, Instant now);
+  void prepare(const wire::Credential& credential, Instant now);
   bool count_unseated(const Uplink& uplink, const wire::UpMessage& message);  // true if it proves itself
   bool is_answered(uint64_t name) const;
   void keep_try(const Uplink& uplink, bool proved);
@@ -120,6 +123,7 @@ class Admission {
   uint64_t salt_last_ = context_.entropy.next();
   std::deque<WaitingAttach> attaches_;
   size_t known_attaches_ = 0;  // the first of those
+  std::deque<WaitingAttach> late_attaches_;  // too late for an answer, and checked for their counts when nobody waits
   absl::flat_hash_map<SeatKey, WaitingInvitation> invitations_;
   std::deque<SeatKey> invitations_order_;
   std::deque<OwedReply> replies_;

@@ -662,6 +662,21 @@ TEST_F(StrayUplinks, AnAttachThatIsTooOldToAnswerIsBilled) {
   EXPECT_THAT(take_sends(), testing::IsEmpty());
 }
 
+TEST_F(StrayUplinks, SoIsAStrangersWithItsOtherLegsAndAForgeryIsNot) {
+  const Identity stranger = car(5);
+  const Bytes stale = secret_of(stranger).write_attach(
+      StreamId{5}, day_of(kWall), kSite,
+      {.car = CarId{5}, .number = 1, .credential = stranger.credential,
+       .counts = {{.stream = on_day(StreamId{5}, day_of(kWall)), .site = SiteId{1}, .up = 700}}});
+  Bytes forged = stale;
+  forged.back() ^= 1;
+  Bytes other_forged = attach_of(car(6));
+  other_forged.back() ^= 1;
+  for (const Bytes& datagram : {forged, other_forged, stale, stale}) feed(datagram, 1s);
+  EXPECT_EQ(billed_up(), stale.size() + kIpv4HeaderBytes + 700);
+  EXPECT_THAT(take_sends(), testing::IsEmpty());
+}
+
 // A relay that dies just before it sends has saved the same as one that dies just after.
 TEST_F(StrayUplinks, LimitAnAnswerThatItsCarDoesNotLiveToReadIsUnbilledIfItsRelayDiesAtOnce) {
   feed(secret_of(receiver).write_attach(
