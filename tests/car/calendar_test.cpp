@@ -48,12 +48,12 @@ TEST(Calendar, AClockThatStepsGivesWayToTheTimeLastAgreedAndNotToARelaysOldReadi
 }
 
 // Our clock steps before it has agreed with any other. The peer's reading comes `after` the step.
-Day day_after_step(WallTime from, WallTime to, WallTime peer, Duration after) {
+Day day_after_step(WallTime from, WallTime to, WallTime peer, Duration after, Duration age_max = 10ms) {
   Calendar calendar;
   calendar.update(from, kNow - 1ms);
   calendar.update(to, kNow);
   const auto passed = std::chrono::floor<std::chrono::seconds>(after);
-  calendar.note_witness(peer + passed, kNow + after);
+  calendar.note_witness(peer + passed, kNow + after, age_max);
   calendar.update(to + passed, kNow + after);
   return calendar.today();
 }
@@ -65,9 +65,9 @@ TEST(Calendar, AClockThatWasJustPutRightDoesNotGoByAPeerThatIsStillWrong) {
   }
 }
 
-// The calendar cannot tell this from the scene above. A fix must tell it when the reading was taken.
-TEST(KnownBugOfCalendars, APeersReadingThatWasOnItsWayWhenOurClockSteppedStillGivesTheDay) {
-  known_bug([] { EXPECT_EQ(day_after_step(kTruth, kTruth + 24h, kTruth, 15ms), day_of(kTruth)); });
+TEST(Calendar, APeersReadingThatWasOnItsWayWhenOurClockSteppedStillGivesTheDay) {
+  EXPECT_EQ(day_after_step(kTruth, kTruth + 24h, kTruth, 15ms, 20ms), day_of(kTruth));
+  EXPECT_EQ(day_after_step(kTruth - 72h, kTruth, kTruth, 15ms, 20ms), day_of(kTruth));
 }
 
 TEST(Calendar, TwoClocksThatAgreeOutweighTheTimeLastAgreed) {

@@ -4,7 +4,19 @@
 
 namespace sidelink::car {
 
+// A reading that was on its way while our clock stepped is compared with that clock as it was.
+void Calendar::note_witness(WallTime reading, Instant now, Duration age_max) {
+  witness_.emplace(reading, now);
+  if (unstepped_ && now - age_max < stepped_at_ && clocks_agree(unstepped_->read(now), reading))
+    last_agreed_ = unstepped_;
+}
+
 void Calendar::update(WallTime own, Instant now) {
+  if (own_ && std::chrono::abs(own - own_->read(now)) > kClocksAgreeWithin) {
+    unstepped_ = own_;
+    stepped_at_ = now;
+  }
+  own_.emplace(own, now);
   const WallTime witness = witness_ ? witness_->read(now) : WallTime{};
   const WallTime relay = relay_ ? relay_->read(now) : WallTime{};
   agreed_.reset();

@@ -11,7 +11,8 @@ namespace sidelink::car {
 
 class Calendar {
  public:
-  void note_witness(WallTime reading, Instant now) { witness_.emplace(reading, now); }  // the other car's
+  // The other car's, which may have been taken up to `age_max` ago.
+  void note_witness(WallTime reading, Instant now, Duration age_max = {});
   void note_relay_time(WallTime reading, Instant now) { relay_.emplace(reading, now); }
   void update(WallTime own, Instant now);
 
@@ -24,6 +25,9 @@ class Calendar {
   std::optional<RemoteClock> witness_;
   std::optional<RemoteClock> relay_;
   std::optional<RemoteClock> last_agreed_;
+  std::optional<RemoteClock> own_;
+  std::optional<RemoteClock> unstepped_;  // our clock as it was before its last step
+  Instant stepped_at_ = kLongAgo;
   Day today_ = kNoDay;
   std::optional<WallTime> agreed_;
   std::optional<std::chrono::seconds> error_;

@@ -157,7 +157,7 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   lost_.reset();
   refused_at_ = welcome->full ? arrived : kLongAgo;
   if (welcome->full) return stop(now);
-  context_.calendar.note_witness(welcome->wall, arrived);
+  context_.calendar.note_witness(welcome->wall, arrived, arrived - join.began);
 
   credential_ = join.credential;
   if (receiver_ && receiver_->stream() == join.stream)

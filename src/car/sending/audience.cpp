@@ -144,7 +144,7 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     return true;
   }
   asked_[join.receiver] = arrived;
-  if (recent) context_.calendar.note_witness(said->wall, arrived);
+  if (recent) context_.calendar.note_witness(said->wall, arrived, wire::kJoinLife);
   Copies copies{Bytes(message.begin(), message.end()), handshake->first_key(), *sent};
   applicants_.push_back(
       {std::move(*handshake), name, {*sent, wire::stamp(arrived)}, arrived, seen, *said, std::move(copies)});
