@@ -248,9 +248,20 @@ void Accounts::hurry(Instant now) {
   for (const auto& [reviewed, key] : rounds_) hand_over(key, accounts_.at(key), now);
 }
 
+void Accounts::share_if_unsaved(const Key& key, Account& account, Instant now) {
+  if (account.down == account.down_shared || !context_.ledger_lags(key.car, now)) return;
+  account.down_shared = account.down;
+  const uint64_t down = std::min(account.down, wire::kDownCountMax);
+  context_.commons.unsaved.keep(
+      key.car, account.run, {key.stream, context_.config.site, WriterId{key.handshake}, 0, down, {}, Side::kRelay},
+      context_.config.cars_max);
+}
+
 void Accounts::review(Key key, Instant now) {
   Account& account = accounts_.at(key);
+  share_if_unsaved(key, account, now);
   if (!hand_over(key, account, now) && !may_grow(key, account, now)) {
+    if (account.down_shared > 0 && !context_.ledger_lags(key.car, now)) context_.commons.unsaved.forget(key.car);
     const auto reported = reported_.find({key.car, key.stream});
     if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);
     accounts_.erase(key);

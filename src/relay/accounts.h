@@ -96,6 +96,7 @@ class Accounts {
     Instant last_counted;
     uint64_t up_handed_over = 0;
     uint64_t down_handed_over = 0;
+    uint64_t down_shared = 0;  // with the other workers, while the ledger lagged
     WriterId run{};
     uint32_t reported_until = 0;  // the counter of the first uplink that no report has covered
     uint64_t cars_up = 0;         // the least that the car has counted on this leg
@@ -123,6 +124,7 @@ class Accounts {
   void confirm(WallTime time, Instant now);
   void note_clock_check(CarId car, const wire::ClockCheck& check, Instant now);
   bool hand_over(const Key& key, Account& account, Instant now);  // false if our own counts had not grown
+  void share_if_unsaved(const Key& key, Account& account, Instant now);
   void review(Key key, Instant now);
   Instant round_due() const;
 

@@ -5,6 +5,7 @@
 #include "relay/answered_attaches.h"
 #include "relay/cell_gauges.h"
 #include "relay/shared_map.h"
+#include "relay/unsaved_counts.h"
 #include "relay/waiting_room.h"
 #include "wire/attach.h"
 
@@ -55,6 +56,7 @@ struct Commons {
   SharedMap<int> served;  // how many sessions of each car count toward `cars_max`
   std::atomic<size_t> accounts = 0;
   std::atomic<bool> ledger_may_be_outdated = false;
+  UnsavedCounts unsaved;
   CellGauges cells;
   Guarded<AnsweredAttaches> answered;
   // A try has no credential, so a stranger's is counted once its car is met, listed or introduced.

@@ -136,6 +136,7 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   const StreamId stream = datagram.stream;
   session.echo = static_cast<uint16_t>(datagram.counter);
   session.echo_arrived = moment.arrived;
+  if (heartbeat.earlier_wanted) session.earlier_wanted = true;
   if (heartbeat.tariff) session.tariff = *heartbeat.tariff;
   if (heartbeat.cell && session.cell && datagram.counter >= session.cell_counter) {
     session.cell = context.commons.cells.find(*heartbeat.cell);

@@ -134,9 +134,14 @@ wire::Reply Sessions::take_reply(Session& session, Instant now) const {
   reply.saved_report = std::exchange(session.saved_report, std::nullopt);
   reply.unsaved = context_.ledger_lags(session.car, now);
   reply.deposit_saved = std::exchange(session.deposit_saved, false);
-  // Beside an acknowledgement, those two take the count's room in kReplyBytesMax.
+  if (std::exchange(session.earlier_wanted, false))
+    reply.earlier_counts = context_.commons.unsaved.take_earlier(session.car, session.writer);
+  reply.has_earlier = reply.unsaved && !reply.deposit_saved &&
+                      context_.commons.unsaved.has_earlier(session.car, session.writer);
+  // Beside an acknowledgement, those take the count's room in kReplyBytesMax.
   if (!reply.saved_report || !(reply.unsaved || reply.deposit_saved))
     reply.down_count = accounts_.down_count(session.payer(), on_day(session.stream, session.day));
+  if (reply.has_earlier && reply.down_count > wire::kDownCountMax >> 7) reply.down_count.reset();
   return reply;
 }
 

@@ -67,6 +67,7 @@ struct Session {
   bool record_waits = false;  // that bears on its concerns
   uint8_t records_asked = 0;  // since there was last any news
   bool refused_late = false;
+  bool earlier_wanted = false;
   bool renewal_waits = false;
 
   // Of a seat.

@@ -24,7 +24,8 @@ enum class Option : uint8_t {
   kDeposit = 5,
   kUnsaved = 6,
   kConcerns = 8,
-  kCell = 9
+  kCell = 9,
+  kEarlier = 10
 };
 
 bool is_handshake(Kind kind) { return kind == Kind::kAttach || kind == Kind::kAttached; }
@@ -213,6 +214,16 @@ Origin get_origin(ByteReader& in) {
   return origin;
 }
 
+std::vector<ReportEntry> get_earlier_counts(ByteView bytes) {
+  std::vector<ReportEntry> counts;
+  for (ByteReader in(bytes); in.remaining() > 0 && counts.size() < kEarlierCountsMax;) {
+    const ReportEntry entry = get_report_entry(in, {});
+    if (!in.ok() || entry.side != Side::kRelay) return {};
+    counts.push_back(entry);
+  }
+  return counts;
+}
+
 Bytes bytes_of(const Origin& origin) {
   Bytes bytes;
   ByteWriter out(bytes);
@@ -275,6 +286,7 @@ std::optional<UpMessage> parse_up_message(const CellularDatagram& datagram) {
     if (type == Option::kDeposit) heartbeat.deposit = value;
     if (type == Option::kConcerns) heartbeat.concerns = get_concerns(held);
     if (type == Option::kCell) heartbeat.cell = held.get<CellId>();
+    if (type == Option::kEarlier) heartbeat.earlier_wanted = true;
     if (!held.ok()) in.reject();
     if (type != Option::kRevocations) return;
     heartbeat.revocations_after = held.get<uint32_t>();
@@ -319,6 +331,7 @@ void put_message(ByteWriter& out, StreamId stream_on_day, const UpMessage& messa
     ByteWriter(cell).put(*heartbeat.cell);
     put_option(out, Option::kCell, cell);
   }
+  if (heartbeat.earlier_wanted) put_option(out, Option::kEarlier, {});
   if (!heartbeat.deposit.empty()) put_option(out, Option::kDeposit, heartbeat.deposit);
 }
 
@@ -333,6 +346,8 @@ std::optional<DownMessage> parse_down_message(const CellularDatagram& datagram) 
     if (type == Option::kRenewal) message.reply.renewal = value;
     if (type == Option::kDeposit) message.reply.deposit_saved = true;
     if (type == Option::kUnsaved) message.reply.unsaved = true;
+    if (type == Option::kUnsaved) message.reply.has_earlier = !value.empty();
+    if (type == Option::kEarlier) message.reply.earlier_counts = get_earlier_counts(value);
   });
   return if_ok(in, message);
 }
@@ -345,7 +360,12 @@ void put_message(ByteWriter& out, const DownMessage& message) {
   if (!message.reply.revocations.empty()) put_option(out, Option::kRevocations, message.reply.revocations);
   if (!message.reply.renewal.empty()) put_option(out, Option::kRenewal, message.reply.renewal);
   if (message.reply.deposit_saved) put_option(out, Option::kDeposit, {});
-  if (message.reply.unsaved) put_option(out, Option::kUnsaved, {});
+  if (message.reply.unsaved) put_option(out, Option::kUnsaved, Bytes(message.reply.has_earlier ? 1 : 0));
+  if (message.reply.earlier_counts.empty()) return;
+  Bytes counts;
+  ByteWriter value(counts);
+  for (const ReportEntry& entry : message.reply.earlier_counts) put_report_entry(value, entry, {});
+  put_option(out, Option::kEarlier, counts);
 }
 
 double burst_share(CellRoom room) { return room < kRoomHalf ? 0 : std::exp2((room - kRoomFull) / 16.0); }

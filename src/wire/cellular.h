@@ -57,6 +57,7 @@ struct Heartbeat {
   std::optional<Concerns> concerns;
   ByteView deposit;            // with a report: another car's, which this one has kept. See wire/deposit.h
   std::optional<CellId> cell;  // a sender's, until the relay is known to have it
+  bool earlier_wanted = false;  // the next reply may have `earlier_counts`, which are paid for
 };
 
 struct OtherLeg {
@@ -162,7 +163,11 @@ struct Reply {
   bool refused_late = false;   // since its last reply, it had a grant that was too late to send on
   bool unsaved = false;        // no majority is taking its counts, so the car should deposit its own
   bool deposit_saved = false;  // the one that came with `saved_report` or this attach; 0.5.0 ignores it
+  // Its unsaved counts of downlinks to the car's earlier runs, which died before they could count them all.
+  std::vector<ReportEntry> earlier_counts;
+  bool has_earlier = false;  // with `unsaved`: it has such counts for the asking
 };
+inline constexpr size_t kEarlierCountsMax = 2;
 inline constexpr uint64_t kDownCountMax = (uint64_t{1} << 28) - 1;
 inline constexpr Duration kHeldUnit = 50us;
 inline constexpr Duration kHeldMax = UINT16_MAX * kHeldUnit;
@@ -172,6 +177,7 @@ inline constexpr size_t kReplyBytesMax = 11;  // without any of the next three
 inline constexpr size_t kGreetingBytes = 12;
 inline constexpr size_t kStatusBytes = 5;
 inline constexpr size_t kRevocationOptionBytesMax = 3 + kRevocationBytesMax;
+inline constexpr size_t kEarlierCountsBytesMax = 2 + 24 * kEarlierCountsMax;
 inline constexpr size_t kBareProbeBytesMax = 12;  // coming down, with neither a try nor feedback
 inline constexpr size_t kTryBytesMax = 7;
 inline constexpr size_t kBareAnswerBytesMax = 6;  // coming down, without a notice

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 
 namespace sidelink::car {
 namespace {

@@ -54,9 +54,8 @@ TEST(KnownBug, TriesAtDeadRelaysGoUnbilledIfNoCarHearsTheirCarAndItLosesItsDisk)
                       "ledger.incomplete");
 }
 
-// The relay could have told the car's next run of them.
-TEST(KnownBug, DownlinksToARestartingCarGoUnbilledIfTheirRelayCanSaveNothingAndDies) {
-  expect_known_breach(R"(
+TEST(Downlinks, ToARestartingCarAreBilledThoughTheirRelayCanSaveNothingAndDies) {
+  expect_no_breach(R"(
     duration_s = 10
     city.sites = 1
     video.bitrate_mbps = 0.5
@@ -65,7 +64,7 @@ TEST(KnownBug, DownlinksToARestartingCarGoUnbilledIfTheirRelayCanSaveNothingAndD
     events = [{at_s = 3, do = "full_disk", site = [0], for_s = 4},
               {at_s = 4, do = "kill_car", convoy = 0, car = 0, for_s = 0.1},
               {at_s = 6, do = "kill", site = [0], for_s = 2}])",
-                      "ledger.incomplete");
+                      "ledger.incomplete", 20);
 }
 
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {

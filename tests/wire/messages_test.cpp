@@ -354,6 +354,18 @@ TEST(Layout, AnOriginHasUpToTwoOtherLegs) {
   EXPECT_EQ(write_message(up(Kind::kProbeUp)(body).value()), body);
 }
 
+TEST(Limits, EarlierCountsAreNoLargerThanWhatWasPaidForThem) {
+  const ReportEntry count{StreamId{UINT64_MAX}, kSite, kWriter, 0, kDownCountMax, {}, Side::kRelay};
+  const Bytes body = write_message(DownMessage{{.earlier_counts = std::vector(kEarlierCountsMax, count)}});
+  EXPECT_EQ(body.size() - write_message(DownMessage{}).size(), kEarlierCountsBytesMax);
+  EXPECT_EQ(write_message(down(Kind::kReply)(body).value()), body);
+  const Reply offer{.down_count = kDownCountMax >> 7, .unsaved = true, .has_earlier = true};
+  EXPECT_LE(write_message(DownMessage{offer}).size(), kReplyBytesMax);
+  EXPECT_LE(kDownlinkWrapBytes + kReplyBytesMax + kStatusBytes + kEarlierCountsBytesMax + kBareProbeBytesMax +
+                kTryBytesMax + kSealedLengthBytes + kSealedBytesMax,
+            kDatagramBytesMax);
+}
+
 TEST(Limits, NoDownlinkIsLargerThanWhatWasPaidForIt) {
   const Reply reply{.saved_report = 6, .down_count = UINT64_MAX};
   const auto added = [&](const DownMessage& message) {

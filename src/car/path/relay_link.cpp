@@ -25,6 +25,7 @@ size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
   if (message.heartbeat.reply_wanted || message.heartbeat.closing) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.receipt_wanted) bytes += reply + wire::kStatusBytes;
   if (message.heartbeat.reply_wanted && message.probe && message.probe->trying) bytes += wire::kGreetingBytes;
+  if (message.heartbeat.earlier_wanted) bytes += wire::kEarlierCountsBytesMax;
   if (message.heartbeat.revocations_after) bytes += wire::kRevocationOptionBytesMax;
   if (message.probe && message.probe->urgent) bytes += reply + wire::kStatusBytes + kProbeBytesMax;
   if (message.probe && !message.probe->feedback.empty())
@@ -127,6 +128,11 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   // An acknowledgement rides on the session's next downlink. A call's reply comes too soon for that, so a
   // call has a report only when answers have had none for long.
   const bool is_try = message.probe && message.probe->trying;
+  // A relay that can save nothing has the only count of what it sent to our last run after that had died.
+  message.heartbeat.earlier_wanted =
+      !is_try && session != nullptr && session->has_earlier &&
+      (message.heartbeat.reply_wanted || (message.probe && message.probe->answer_wanted)) &&
+      route.allowance.available(now) >= route.kept + context_.prices(route.allowance).for_headers(kCreditKept) / 4;
   if (is_try && post_parting_try(route, message, now)) return true;
   if (is_try && post_try_with_report(route, message, now)) return true;
   if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;
@@ -211,6 +217,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   } else if (heartbeat.report) {
     usage_.note_reported({heartbeat.report->number}, {});
   }
+  if (heartbeat.earlier_wanted) sessions_.note_asked_earlier(place);
   if (message.origin) usage_.note_told(*message.origin, stream_on_day, place.site);
   if (reports && in_rhythm) {
     reported_at_ = now;

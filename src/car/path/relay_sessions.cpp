@@ -230,6 +230,7 @@ std::optional<RelaySessions::Delivery> RelaySessions::open(ByteView datagram, In
 void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   const wire::Reply& reply = delivery.message.reply;
   session.more_revocations = reply.more_revocations;
+  session.has_earlier = reply.has_earlier;
   if (delivery.message.answer) origins_read_ = delivery.message.answer->origins_read;
   if (reply.status) {
     session.room = reply.status->room;

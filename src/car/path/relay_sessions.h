@@ -40,6 +40,7 @@ struct RelaySession {
   Instant cell_told_from = kLongAgo;  // every heartbeat has named it since, until one was echoed
   bool owes_report = false;  // earlier uplinks to this relay went unanswered, and it has had no report since
   bool knows_our_city = false;  // it has answered a question, or acknowledged a report
+  bool has_earlier = false;  // counts of our earlier runs, by a reply since we last asked
 
   // The last message that told the relay our concerns.
   struct Question {
@@ -102,6 +103,10 @@ class RelaySessions {
   }
   void note_reported(const StreamAt& place) {
     std::ranges::find(sessions_, place, &RelaySession::place)->owes_report = false;
+  }
+
+  void note_asked_earlier(const StreamAt& place) {
+    std::ranges::find(sessions_, place, &RelaySession::place)->has_earlier = false;
   }
 
   // The header of the next datagram. There is none if we are the sender and have no session there.

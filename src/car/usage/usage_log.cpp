@@ -356,6 +356,8 @@ void UsageLog::note_taken(const wire::Reply& reply, ByteView deposit) {
 
 void UsageLog::note_reply(const wire::Reply& reply) {
   if (reply.unsaved) stranded_ = true;
+  for (const wire::ReportEntry& entry : reply.earlier_counts)
+    relay_counts_.restore(entry.of(context_.id(), context_.writer));
   if (reply.saved_report) note_saved(reply);
 }
 
