@@ -7,7 +7,6 @@
 #include "node/relay/cores.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/steering.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "wire/attach.h"
 #include "wire/fleet.h"
@@ -43,7 +42,7 @@ TEST(Steering, TheKernelGivesEachDatagramToTheSocketOfItsWorkerAndKind) {
   }
 }
 
-TEST(KnownBugOfWorkers, TheirOldSocketsKeepTheRelayOffALinkThatTakesItsNameBack) {
+TEST(Workers, TheirOldSocketsDoNotKeepTheRelayOffALinkThatTakesItsNameBack) {
   std::jthread([] {
     const auto shell = [](const std::string& script) { return std::system(script.c_str()) == 0; };
     if (unshare(CLONE_NEWNET) != 0 || !shell("ip link add eth0 type veth peer name spare"))
@@ -58,7 +57,12 @@ TEST(KnownBugOfWorkers, TheirOldSocketsKeepTheRelayOffALinkThatTakesItsNameBack)
       std::this_thread::sleep_for(25ms);  // so that it looks again
       socket->is_up();
     }
-    known_bug([&] { EXPECT_EQ(socket->bind_error(), ""); });
+    workers->follow_interface();
+    std::this_thread::sleep_for(25ms);
+    socket->is_up();
+    EXPECT_EQ(socket->bind_error(), "");
+    workers->follow_interface();
+    EXPECT_TRUE(workers->have_sockets());
   }).join();
 }
 

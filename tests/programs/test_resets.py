@@ -1,5 +1,7 @@
 """Interfaces that are made anew, and addresses that change, under programs that have no capabilities."""
 
+import os
+import resource
 import signal
 
 from fleet import GENERATED, until, watching
@@ -23,6 +25,34 @@ class Resets(NamespaceTest):
         self.relays = [self.member("relay", 0, 'interface = "eth0"', host).start()]
         self.shell(host, "ip link delete eth0")
         self.routed(host, "eth0", "site0", 100)
+        self.car(1, GENERATED)
+        self.car(2, watching(1)).await_more("frames_repaired_total", 1)
+
+    def test_a_relay_serves_again_once_its_first_link_has_its_name_back(self) -> None:
+        """It is paused during each swap, and has too few descriptors to give its workers the other link."""
+        self.build_hub(ipv6=False)
+        host = self.host("relay0")
+        self.found_city(2, [self.routed(host, "eth0", "site0", 100)])
+        self.shell(host, "ip link add spare type veth peer name spare-end")
+        relay = self.member("relay", 0, 'interface = "eth0"\nworkers = 3', host).start()
+        self.relays = [relay]
+        assert relay.process
+        held = len(os.listdir(f"/proc/{relay.process.pid}/fd"))
+        limits = resource.prlimit(relay.process.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(relay.process.pid, resource.RLIMIT_NOFILE, (held + 4, limits[1]))
+
+        def swap() -> None:
+            relay.send(signal.SIGSTOP)
+            self.shell(host, "ip link set eth0 down; ip link set eth0 name old")
+            self.shell(host, "ip link set spare name eth0; ip link set old name spare")
+            relay.send(signal.SIGCONT)
+
+        swap()
+        until("it has moved", lambda: "%eth0" in self.shell(host, "ss -Hlun"))
+        swap()
+        resource.prlimit(relay.process.pid, resource.RLIMIT_NOFILE, limits)
+        self.shell(host, "ip link set eth0 up; ip route add default via 10.53.100.1")
+        until("it has moved back", lambda: "%spare" not in self.shell(host, "ss -Hlun"))
         self.car(1, GENERATED)
         self.car(2, watching(1)).await_more("frames_repaired_total", 1)
 

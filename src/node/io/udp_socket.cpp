@@ -151,9 +151,7 @@ bool UdpSocket::attach() {
     if (bound) interface_index_ = index;
     return bound;
   }
-  if (outflow_) outflow_->note_socket_closed();
-  socket_ = Descriptor();
-  other_family_ = Descriptor();
+  close();
   options_.address_may_come = true;
   const Result<> bound = bind();
   bind_error_ = bound ? "" : bound.error().message;
@@ -169,6 +167,12 @@ void UdpSocket::read_errors(const Descriptor& socket) {
 bool UdpSocket::take_bounced() {
   read_errors(socket_);
   return std::exchange(bounced_, false);
+}
+
+void UdpSocket::close() {
+  if (outflow_) outflow_->note_socket_closed();
+  socket_ = Descriptor();
+  other_family_ = Descriptor();
 }
 
 void UdpSocket::join_again() {

@@ -55,6 +55,7 @@ class UdpSocket final : public Port {
   // open the port. It is not bound again when the interface is made anew: open another once `bindings()` has
   // risen. One that is for the same thread tells this one where peers wrote to, and only receives.
   Result<std::unique_ptr<UdpSocket>> open_beside(int buffer_bytes, bool same_thread);
+  void close();  // it then neither sends nor receives
   size_t bindings() const { return bindings_; }
   const Descriptor& socket() const { return socket_; }
 

@@ -202,10 +202,13 @@ void Deliveries::take_slips(const std::shared_ptr<const fleet::Edition>& edition
 void Deliveries::send_couriers() {
   const std::scoped_lock lock(mutex_);
   changed_.notify_all();
-  if (++changes_ > 1) return;
-  for (const int distance : kDistances)
+  ++changes_;
+  // One that could not be started is tried again at the next change.
+  while (couriers_.size() < kDistances.size()) {
+    const int distance = kDistances.at(couriers_.size());
     couriers_.emplace_back([this, distance](const std::stop_token& stop) { push(distance, stop); });
-  couriers_.emplace_back([this](const std::stop_token& stop) { roam(stop); });
+  }
+  if (couriers_.size() == kDistances.size()) couriers_.emplace_back([this](const std::stop_token& stop) { roam(stop); });
 }
 
 void Deliveries::pause(Duration span, uint64_t changes_seen, const std::stop_token& stop) {

@@ -55,6 +55,7 @@ void Worker::use(Sockets sockets) {
 }
 
 void Worker::listen(bool wanted) {
+  if (!sockets_.rest->socket()) return;
   sockets_.rest->set_polled(!wanted);
   for (const int socket : {sockets_.rest->descriptor(), sockets_.grants->descriptor()})
     wanted ? task_.watch(socket) : task_.unwatch(socket);
@@ -86,6 +87,15 @@ void Worker::take(const Arrival& arrival) {
   post([this, arrival, bytes = Bytes(arrival.bytes.begin(), arrival.bytes.end())] {
     --taken_waiting_;
     pump_->feed({arrival.from, arrival.at, bytes});
+  });
+}
+
+void Worker::close_sockets() {
+  post([this] {
+    listen(false);
+    pump_->settle();
+    sockets_.rest->close();
+    sockets_.grants->close();
   });
 }
 
@@ -150,7 +160,8 @@ size_t Worker::turn() {
   if (turns_behind_ == 0 || turns_behind_ > kTurnsBehindMax) relay_.tick(now);
   pump_->transmit();
   if (!relay_.output().key_checks.empty()) {
-    if (!std::exchange(checker_started_, true)) checker_.start();
+    if (!checker_started_) checker_.start();  // which may throw, and is then tried again
+    checker_started_ = true;
     checks_begun_ = now;
     checker_.loop().post([checks = std::exchange(relay_.output().key_checks, {})] {
       for (const auto& check : checks) check();

@@ -45,6 +45,7 @@ class Worker {
   void change(std::function<void(relay::Relay&)> work);
   void note_saved(std::vector<uint64_t> tickets);
   void take(const Arrival& arrival);  // that came to another thread
+  void close_sockets();               // until replace()
   void replace(Sockets sockets);
   void drain();
   void end_intake();

@@ -103,8 +103,14 @@ void Workers::inform() {
   change([job = Busy::all().begin("a worker's turn")](relay::Relay&) {});  // for the watchdog
 }
 
+// Their old sockets would keep the first one off their link, should that get the name back.
 void Workers::follow_interface() {
-  if (bindings_ == socket_.bindings() || system_now() < reopen_at_) return;
+  if (bindings_ == socket_.bindings() && socket_.socket()) return;
+  if (std::exchange(bindings_, 0) != 0) {
+    sockets_.clear();
+    for (const auto& worker : workers_) worker->close_sockets();
+  }
+  if (!socket_.socket() || system_now() < reopen_at_) return;
   const Result<> before = std::exchange(have_sockets_, open_sockets());
   if (!have_sockets_) {
     if (before) spdlog::error("its workers cannot serve cars: {}", have_sockets_.error().message);

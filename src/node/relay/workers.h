@@ -22,6 +22,7 @@ class Workers {
 
   void collect(Instant now);  // before the ledger's tick
   void inform();              // after it
+  void follow_interface();    // which inform() does too
 
   void change(const std::function<void(relay::Relay&)>& work);  // soon, on each one's thread
   void drain();
@@ -40,12 +41,11 @@ class Workers {
       : clock_(clock), socket_(socket), saved_(count) {}
 
   Result<> open_sockets();
-  void follow_interface();
   bool pass_on(const Arrival& arrival, std::optional<size_t> reader);
 
   const Clock& clock_;
   UdpSocket& socket_;
-  size_t bindings_ = 0;                   // of that socket, when theirs were opened
+  size_t bindings_ = 0;                   // of that socket, when theirs were opened; 0 once they are closed
   std::vector<Worker::Sockets> sockets_;  // until the workers have them
   ledger::Outbox* outbox_ = nullptr;
   std::array<std::atomic<Instant>, ledger::kShards> lags_after_;
