@@ -40,11 +40,8 @@ class Links(NamespaceTest):
             finally:
                 tracer.terminate()
         self.assertIn("nlmsg_type=0x", calls.read_text())
-        locking = re.findall(r"nlmsg_type=0x12, nlmsg_flags=0x1,|nlmsg_type=0x26,|ioctl\(\d+, 0x8915",
-                             calls.read_text())
-        self.assertLess(len(locking), 10)  # news of a route makes it ask for each link's MTU once more
-        with known_bug():  # before Linux 6.9, a list of all links takes that lock too
-            self.assertFalse("nlmsg_type=0x12," in calls.read_text())
+        self.assertEqual(re.findall(r"nlmsg_type=0x(?:12|16),", calls.read_text()), [])
+        self.assertLess(len(re.findall(r"nlmsg_type=0x26,|ioctl\(\d+, 0x8915", calls.read_text())), 10)
 
     def test_an_idle_car_hears_offers_after_its_radio_was_away(self) -> None:
         self.build_city(ipv6=True)

@@ -89,4 +89,12 @@ bool dump(const Descriptor& socket, uint16_t table, const auto& take) {
   return socket && ask_for_all(socket, table) && read_table(socket, take);
 }
 
+// Whether one family's table has such an entry.
+template <typename Head>
+bool is_listed(const Descriptor& socket, uint16_t table, uint8_t family, const auto& wanted) {
+  bool found = false;
+  const auto take = [&](ByteView entry) { found |= wanted(head_of<Head>(entry)); };
+  return ask_for_all(socket, table, family) && read_table(socket, take) && found;
+}
+
 }  // namespace sidelink::node::netlink

@@ -147,7 +147,7 @@ Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface
   if (!is_new) return exit;
   exit = routes_.exit_to(to, from, interface);
   if (!mtus_.contains(exit.hop.interface))
-    mtus_[exit.hop.interface] = state_of(exit.hop.interface, routes_.socket()).mtu;
+    mtus_[exit.hop.interface] = mtu_of(exit.hop.interface, routes_.socket());
   if (exit.mtu == 0) exit.mtu = mtus_[exit.hop.interface];
   return exit;
 }
@@ -180,6 +180,7 @@ size_t Outflow::room(const Hop& hop, Instant now) {
 void Outflow::note_taken(const Datagram& datagram) {
   const Hop& hop = datagram.hop;
   link(hop).note_taken();
+  if (clear_.size() >= kExitsMax) clear_.clear();  // with no gateway, each car is a hop
   if (!waiting_.contains(hop) && clear_.insert(hop).second) ask_about_neighbours(datagram.sent);
   if (const auto waiting = waiting_.find(hop); waiting != waiting_.end())
     waiting->second.emplace_back(datagram).place = egress_->wait_for(hop);
@@ -251,7 +252,7 @@ void Outflow::match_stamps() {
 
 bool Outflow::carries(unsigned interface) {
   const auto [known, is_new] = carriers_.try_emplace(interface);
-  if (is_new) known->second = routes_.carries(interface);
+  if (is_new) known->second = link({interface}).carrier().is_there(interface, routes_.socket());
   return known->second;
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "node/io/carrier.h"
 #include "node/io/link_queue.h"
 
 namespace sidelink::node {
@@ -19,6 +20,7 @@ class QueueShare {
   QueueShare& operator=(const QueueShare&) = delete;
 
   LinkQueue& queue() const { return *queue_; }
+  Carrier& carrier() { return carrier_; }
   bool exists() const { return reading_.exists; }
   bool keeps_runs_whole() const { return reading_.keeps_runs_whole; }
 
@@ -38,6 +40,7 @@ class QueueShare {
   void tell_held();
 
   const std::shared_ptr<LinkQueue> queue_;
+  Carrier carrier_;
   LinkQueue::Reading reading_;
   Instant read_at_ = kLongAgo;
   bool stamps_all_ = true;  // as of then

@@ -16,8 +16,6 @@
 namespace sidelink::node {
 namespace {
 
-constexpr unsigned kLowerUp = 1 << 16;  // IFF_LOWER_UP, which <net/if.h> lacks
-
 struct RouteQuestion {
   nlmsghdr header;
   rtmsg route;
@@ -43,21 +41,10 @@ bool ask_about(const Descriptor& socket, const std::string& interface, unsigned 
   return ioctl(socket.get(), question, &answer) == 0;
 }
 
-bool is_running(const Descriptor& any_socket, unsigned interface) {
-  ifreq device{};
-  device.ifr_ifindex = static_cast<int>(interface);
-  return ioctl(any_socket.get(), SIOCGIFNAME, &device) == 0 &&
-         ioctl(any_socket.get(), SIOCGIFFLAGS, &device) == 0 && (device.ifr_flags & IFF_RUNNING) != 0;
-}
-
-// Whether one family's table has such an entry. A question about one link would wait for the kernel's lock on
-// all links, which any change to any of them holds for tens of milliseconds. From Linux 6.9, these lists do
-// not.
-template <typename Head>
-bool is_listed(const Descriptor& socket, uint16_t table, uint8_t family, const auto& wanted) {
-  bool found = false;
-  const auto take = [&](ByteView entry) { found |= wanted(netlink::head_of<Head>(entry)); };
-  return netlink::ask_for_all(socket, table, family) && netlink::read_table(socket, take) && found;
+bool ask_about(const Descriptor& socket, unsigned interface, unsigned long question, ifreq& answer) {
+  answer = {};
+  answer.ifr_ifindex = static_cast<int>(interface);
+  return ioctl(socket.get(), SIOCGIFNAME, &answer) == 0 && ioctl(socket.get(), question, &answer) == 0;
 }
 
 }  // namespace
@@ -129,15 +116,13 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   ifreq device{};
   if (!interface.empty()) {
     if (!ask_about(netlink_, interface, SIOCGIFINDEX, device)) return {};
-    // Without an address of its own, an interface would borrow another's.
-    const auto own = [&](ifaddrmsg address) { return std::cmp_equal(address.ifa_index, device.ifr_ifindex); };
-    if (family == AF_INET && !is_listed<ifaddrmsg>(netlink_, RTM_GETADDR, AF_INET, own)) return {};
+    if (family == AF_INET && !has_ipv4_address(device.ifr_ifindex)) return {};
     setsockopt(probe.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.data(), interface.size());
   }
   // An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
   // say whether there is a route.
   if (!find(to, from, device.ifr_ifindex, RTM_F_FIB_MATCH)) return {};
-  if (!is_running(netlink_, exit_to(to, from, device.ifr_ifindex).hop.interface)) return {};
+  if (!is_running(exit_to(to, from, device.ifr_ifindex).hop.interface, netlink_)) return {};
 
   std::optional<Source>& last = last_sources_[is_ipv4(to) ? 0 : 1];
   if (!probe) return last;
@@ -153,14 +138,25 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   return last = is_link_local(source.address) && !is_link_local(to) ? std::nullopt : std::optional(source);
 }
 
-// IPv6 lists even the links on which it is switched off, but not those that are too narrow for it.
-bool Routes::carries(unsigned interface) {
-  constexpr unsigned kWorking = IFF_RUNNING | kLowerUp;
-  const auto works = [&](ifinfomsg link) {
-    return std::cmp_equal(link.ifi_index, interface) && (link.ifi_flags & kWorking) == kWorking;
-  };
-  return (interface > kLoopback && is_listed<ifinfomsg>(netlink_, RTM_GETLINK, AF_INET6, works)) ||
-         state_of(interface, netlink_).carries;
+// Without an address of its own, an interface would borrow another's. Before Linux 6.9 a list of addresses
+// takes the kernel's lock on all links, and the table of local routes mostly makes that needless.
+bool Routes::has_ipv4_address(unsigned interface) {
+  if (const std::optional<Source>& last = last_sources_[0]) {
+    const std::optional<Route> route = find(last->address, {}, 0, RTM_F_FIB_MATCH);
+    if (route && route->header.rtm_type == RTN_LOCAL && route->interface == interface) return true;
+  }
+  const auto own = [&](ifaddrmsg address) { return address.ifa_index == interface; };
+  return netlink::is_listed<ifaddrmsg>(netlink_, RTM_GETADDR, AF_INET, own);
+}
+
+bool is_running(unsigned interface, const Descriptor& any_socket) {
+  ifreq device{};
+  return ask_about(any_socket, interface, SIOCGIFFLAGS, device) && (device.ifr_flags & IFF_RUNNING) != 0;
+}
+
+size_t mtu_of(unsigned interface, const Descriptor& any_socket) {
+  ifreq device{};
+  return interface > kLoopback && ask_about(any_socket, interface, SIOCGIFMTU, device) ? device.ifr_mtu : 0;
 }
 
 bool is_local(const Address& address) {
@@ -191,10 +187,12 @@ LinkState state_of(unsigned interface, const Descriptor& netlink) {
   std::array<uint8_t, 16 << 10> bytes;
   const Descriptor own = netlink ? Descriptor() : netlink::open();
   const netlink::Message<ifinfomsg> said(netlink::ask(netlink ? netlink : own, question.header, bytes));
+  const ByteView address = said[IFLA_ADDRESS];
   return {
       (said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
-      netlink::head_of<uint32_t>(said[IFLA_MTU]),
-      netlink::head_of<uint32_t>(netlink::after(said[IFLA_STATS], offsetof(rtnl_link_stats, tx_dropped)))};
+      netlink::head_of<uint32_t>(said[IFLA_CARRIER_CHANGES]),
+      netlink::head_of<uint32_t>(netlink::after(said[IFLA_STATS], offsetof(rtnl_link_stats, tx_dropped))),
+ netlink::text_in(said[IFLA_IFNAME]), Bytes(address.begin(), address.end())};
 }
 
 uint64_t fragments_taken() {

@@ -48,9 +48,6 @@ class Routes {
 
   const Descriptor& socket() const { return netlink_; }
 
-  // As state_of() says, but a link that works is seen without waiting for changes to others.
-  bool carries(unsigned interface);
-
   struct Way {
     unsigned interface = 0;
     std::string name;
@@ -73,6 +70,7 @@ class Routes {
   };
 
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
+  bool has_ipv4_address(unsigned interface);
   std::optional<Route> find(const Address& to, const Address& from, unsigned interface, unsigned flags,
                             uint8_t protocol = IPPROTO_UDP);
 
@@ -85,10 +83,15 @@ bool is_local(const Address& address);
 
 struct LinkState {
   bool carries = false;  // by its driver's word, on which the kernel may take a second to act
-  size_t mtu = 0;
+  uint32_t carrier_changes = 0;
   uint32_t sends_dropped = 0;  // by its driver, in all
+  std::string name;
+  Bytes hardware_address;
 };
+// It waits for any change to any link. The next two do not.
 LinkState state_of(unsigned interface, const Descriptor& netlink = Descriptor());
+bool is_running(unsigned interface, const Descriptor& any_socket);
+size_t mtu_of(unsigned interface, const Descriptor& any_socket);  // 0 for loopback
 
 // The kernel takes datagrams for an interface without a carrier, and drops them unseen. True for an empty
 // name.
