@@ -60,6 +60,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     socket_.set_option(tcp::no_delay(true), ignored);
     peer_ = address_of(socket_.remote_endpoint(ignored));
     local_ = address_of(socket_.local_endpoint(ignored));
+    if (shared_.options.shuns && shared_.options.shuns(peer_, local_)) {
+      socket_.set_option(tcp::socket::linger(true, 0), ignored);
+      return close();
+    }
     allow(kRequestTimeMax);
     if (!shared_.options.set_up_tls) return read();
     tls_.emplace(socket_, shared_.tls);

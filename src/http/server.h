@@ -48,6 +48,7 @@ class Server {
     std::function<Response(int status, const std::string& reason)> refuse;  // words a refusal; must not block
     std::function<void(SSL_CTX&)> set_up_tls;                               // none: plain HTTP
     std::function<void()> on_thread_start;
+    std::function<bool(const Address& peer, const Address& local)> shuns;  // it is sent nothing but a reset
   };
 
   static Result<std::unique_ptr<Server>> open(Options options);

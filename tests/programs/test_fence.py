@@ -58,6 +58,38 @@ class Fence(NamespaceTest):
         receiver.await_more("frames_received_total", 10)
         self.assertEqual(self.strays(), 0)
 
+    def test_a_cameras_name_is_sought_in_files_and_on_its_own_link_and_not_by_the_modem(self) -> None:
+        self.city()
+        camera = '[video]\nsource = "rtsp://camera.example/road"\ncapture_delay_ms = 5\nautostart = true\n'
+        car = self.parked_car(1, camera)
+        self.shell(
+            self.hub,
+            """ip address add 10.54.0.9/24 dev air; nft add counter inet carrier asked
+            nft 'insert rule inet carrier door iifname air udp dport 53 counter name asked'""",
+        )
+        resolver, hosts = self.folder / "resolv.conf", self.folder / "hosts"
+        resolver.write_text("nameserver 10.53.1.1\nnameserver 10.54.0.9\n")
+        hosts.touch()
+        mounts = f'mount --bind {resolver} /etc/resolv.conf; mount --bind {hosts} /etc/hosts; exec "$@"'
+        car.program[:0] = ["unshare", "--mount", "sh", "-ec", mounts, "-"]
+        car.start()
+        until("it says why", lambda: "name server 10.53.1.1 was not asked" in car.log.read_text())
+        self.assertNotIn("packets 0 ", self.shell(self.hub, "nft list counter inet carrier asked"))
+        hosts.write_text("10.54.0.9 camera.example\n")
+        until("it finds the camera", lambda: "cannot connect" in str(car.api("GET", "status")))
+        self.assertEqual(self.strays(), 0)
+
+    def test_an_open_http_port_answers_by_any_link_but_the_modem(self) -> None:
+        self.city()
+        car = self.parked_car(1, "")
+        port = car.http.split(":")[1]
+        car.config.write_text(car.config.read_text().replace(car.http, f"0.0.0.0:{port}"))
+        car.start()
+        fetch = "curl -s --noproxy '*' -m 20 -o /dev/null -w '%{{http_code}}' {}:{}/metrics || true"
+        self.shell(self.hub, "ip address add 10.54.0.9/24 dev air")
+        self.assertEqual(self.shell(self.hub, fetch.format("10.54.0.1", port)), "200")
+        self.assertEqual(self.shell(self.relays[0].prefix, fetch.format("10.53.1.2", port)), "000")
+
     def test_a_dead_radio_is_named_and_its_traffic_stays_off_the_modem(self) -> None:
         self.city()
         self.check_dead_radios(MODEM)

@@ -44,8 +44,11 @@ Result<Places> look_up(const std::string& host, const std::string& port, const s
   auto answer = run_detached([host, port]() -> Result<Places> {
     const addrinfo hints{.ai_socktype = SOCK_STREAM};
     addrinfo* found = nullptr;
+    const Result<> all_asked = keep_resolver_off_cellular();
     const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found);
-    return error == 0 ? Result<Places>(Places(found, freeaddrinfo)) : fail("{}", gai_strerror(error));
+    if (error == 0) return Places(found, freeaddrinfo);
+    if (all_asked) return fail("{}", gai_strerror(error));
+    return fail("{}: give the camera's address, or put its name in /etc/hosts", all_asked.error().message);
   });
   while (answer.wait_for(LiveCamera::kWaitMax) != std::future_status::ready)
     if (stop.stop_requested()) return fail("the search was stopped");

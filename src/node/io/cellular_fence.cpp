@@ -1,6 +1,7 @@
 #include "node/io/cellular_fence.h"
 
 #include <net/if.h>
+#include <resolv.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -71,6 +72,14 @@ Result<> check_unnamed(const Routes::Way& way, const Address& to, const Orders& 
       ip_to_string(to), way.name, closed.error().message, orders.device.key);
 }
 
+Result<> check_name_server(const Address& server) {
+  const Result<unsigned> allowed = way_off_cellular(server);
+  if (allowed.value_or(1) == 0) return {};
+  Result<Routes> routes = Routes::open();
+  if (allowed && routes && routes->way_to(server).value_or(Routes::Way{}).interface == *allowed) return {};
+  return fail("the name server {} was not asked, since its route may lead over cellular", ip_to_string(server));
+}
+
 }  // namespace
 
 CellularFence::CellularFence(std::string modem, std::vector<Device> devices) {
@@ -115,6 +124,30 @@ Result<> keep_off_cellular(int socket, const Address& to) {
                     setsockopt(socket, SOL_SOCKET, SO_BINDTODEVICE, name.data(), name.size()) != 0))
     return fail("cannot bind to the interface that leads to {}: {}", ip_to_string(to), last_error());
   return {};
+}
+
+// Each thread has a resolver of its own, which keeps what its program has changed.
+Result<> keep_resolver_off_cellular() {
+  Result<> all;
+  for (int index = 0, count = res_init() == 0 ? _res.nscount : 0; index < count; ++index) {
+    sockaddr_in& server = _res.nsaddr_list[index];
+    const sockaddr_in6* ipv6 = server.sin_family == 0 ? _res._u._ext.nsaddrs[index] : nullptr;
+    Result<> safe = check_name_server(from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}));
+    if (safe) continue;
+    server = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};  // nothing can listen on port 0
+    all = std::move(safe);
+  }
+  return all;
+}
+
+bool answers_by_modem(const Address& peer, const Address& local) {
+  const std::optional<Orders> orders = is_loopback(peer) ? std::nullopt : orders_for(peer);
+  if (!orders) return false;
+  Result<Routes> routes = Routes::open();
+  const std::optional<Routes::Way> way = routes ? routes->way_to(peer, local, 0, IPPROTO_TCP) : std::nullopt;
+  if (!way || way->local || way->neighbour) return false;
+  const Result<Links> links = Links::read_layout(routes->socket());
+  return links && links->has_modem(way->interface, orders->modems);
 }
 
 }  // namespace sidelink::node

@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "node/io/cellular_fence.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -50,7 +52,8 @@ Result<std::unique_ptr<HttpServer>> HttpServer::open(const Address& listen,
                           .body_bytes_max = kBodyBytesMax,
                           .answer = [routes = std::move(compiled)](
                                         const http::Request& request) { return dispatch(routes, request); },
-                          .refuse = error_reply});
+                          .refuse = error_reply,
+.shuns = answers_by_modem});
   if (!server) return fail("cannot serve HTTP on {}", server.error().message);
   return std::unique_ptr<HttpServer>(new HttpServer(std::move(*server)));
 }
