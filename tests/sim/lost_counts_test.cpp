@@ -292,6 +292,18 @@ TEST(SlowDisks, ThatOverlapAreJudgedAsOneOfTheirSum) {
   EXPECT_EQ(ledger(slow(600) + slow(900)), one);
 }
 
+TEST(SlowDisks, ThatAddUpToUnderASecondExcuseNoLostDownlink) {
+  for (const check::Judgement& each : judged_seeds(scenario_from(R"(
+      duration_s = 10
+      city.sites = 1
+      convoys = [{count = 1, cars = 2, sites = [0]}]
+      events = [{at_s = 2.2, do = "slow_disk", site = [0], for_s = 4, ms = 150},
+                {at_s = 2.2, do = "slow_disk", site = [0], for_s = 4, ms = 250},
+                {at_s = 2.2, do = "cut", site = [0], from = "cars", one_way = true, for_s = 4},
+                {at_s = 5, do = "kill", site = [0], for_s = 0.2, disk = "power_loss"}])"), 10))
+    EXPECT_THAT(each.verdict, testing::Not(testing::ContainsRegex("ledger.(incomplete|reached_no_disk)")));
+}
+
 TEST(FramesDue, IncludeThoseThatAViewerNeverHeardOf) {
   const check::Judgement judgement = judged_run(scenario_from(R"(
     duration_s = 10

@@ -1,0 +1,33 @@
+// Wrong bills that the fault search has found.
+#include <gmock/gmock.h>
+
+#include "lab/sim/random_scenario.h"
+#include "sim/judged_run.h"
+#include "support/known_bug.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+void expect_right_bill(uint64_t seed) {
+  EXPECT_THAT(judged_run(random_scenario(seed), 1).verdict,
+              testing::Not(testing::ContainsRegex("ledger.(incomplete|wrong_day)")));
+}
+
+TEST(SearchedBills, HaveTheTriesOfAViewerThatLeftWithNoSeat) { expect_right_bill(770000195); }
+
+TEST(SearchedBills, HaveAStrangersAttachThatWaitedAtAPausedRelay) { expect_right_bill(77000001511); }
+
+TEST(SearchedBills, HaveTheBytesOfASlowStreamThatMeetsABlackoutCutsAndLostDisks) { expect_right_bill(840001817); }
+
+// The only relay is dead and the radio is out from before the missing uplinks until both cars lose their disks.
+TEST(Limit, ASearchedScenarioLeavesNoCountOfItsTriesAtADeadRelay) {
+  known_bug([] { expect_right_bill(77000000864); });
+}
+
+// A modem holds attaches while the clocks skip months. To their relay, they are just like replays.
+TEST(Limit, ASearchedScenarioHasTheAnswersToOldAttachesUnderTheirDay) {
+  known_bug([] { expect_right_bill(78000000155); });
+}
+
+}  // namespace
+}  // namespace sidelink::lab::sim
