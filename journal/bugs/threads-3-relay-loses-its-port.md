@@ -11,7 +11,7 @@ A relay raises its soft limit of descriptors as it starts.
 
 **Test.** `Outflows.OfWorkersNeverTakeThePortBeforeTheFirstSocketHasFollowedItsInterface` and `test_it_raises_its_soft_limit`. No test covers the new reasons for being unready.
 
-**What is left.** The case of threads-4 holds, and that of threads-3 still fails. If the link on which the workers still have sockets takes the name back, the main socket cannot
-bind there again. Workers should close theirs as soon as it moves.
+**A second cause.** If the link on which the workers still had sockets took the name back, the main socket could not bind there again. Workers now close theirs as soon as it moves or closes.
+`Workers.TheirOldSocketsDoNotKeepTheRelayOffALinkThatTakesItsNameBack` and `test_a_relay_serves_again_once_its_first_link_has_its_name_back` show it. @T3@
 
 **Cost.** None.

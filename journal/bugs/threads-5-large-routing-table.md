@@ -8,6 +8,6 @@
 
 **Fix.** It reads only the links. The case now has 68 rescues, at 3% of a core.
 
-**Test.** None in the repository: only the tester's case was run again.
+**Test.** `LinkQueue.ReadsNoRoutesAfterAChange`, and the tester's case.
 
 **Cost.** None.

@@ -1,0 +1,32 @@
+# The short bills that were left
+
+**Decision.** A count must reach a second keeper within a second, even where that costs frames or bytes. It gives way only to the cap, and to a viewer's own failover.
+The fixes have their own entries: [deposits](bugs/suspects-14-deposits-among-streams.md), [greetings](bugs/greeting-repairs-after-a-lost-one.md), [reports](bugs/N3-short-reports.md),
+[tries](bugs/A5-a-lone-viewers-tries.md), [late attaches](bugs/late-attaches-of-strangers.md), [dead runs](bugs/suspects-21-downlinks-to-a-dead-run.md) and [steps](bugs/A16-a-step-during-a-join.md).
+
+## What they cost together
+
+@COST@
+
+## A thin stream's lost questions (A11): tried, and left
+
+We let a lost question be repeated every 0.9 s for as long as the purse could pay, with no other limit. The scene is that of the test, in four seeds.
+
+| source at 0.25 Mbps | as kept | repeated within a second |
+| --- | --- | --- |
+| generated, with a floor of 90% | 868 bytes short | exact, but it breaks `failover.thin_stream_spent` |
+| our encoder, with a floor of 25% | not run | 208 bytes short, since the purse pays for one question in 1.7 s |
+
+So the faster pace trades promise 4 for promise 5, by which such a stream spends only what revocations need, and it does not mend the usual floor. Nor could any purse: four cars that each
+send 226 bytes a second spend 904, and the cap on that floor is 625.
+
+## Seeds that no software could mend
+
+- **77000000864.** The only relay is dead from 5.286 s, and the radio loses everything from 5.234 s, both until 9.239 s. The cars lose their disks at 7.142 and 8.808 s. What they sent after
+  5.286 s was counted only by themselves, and neither of their links could carry a count to anyone.
+- **78000000155.** A modem holds attaches for 21 s, in which the clocks skip over four months. Their relay started after those days had passed, so it gets exactly the bytes that a replay would give.
+  An answer under today's date would bill each replay anew. The totals are exact, and 292 bytes of answers stay on the day of their attaches.
+- **991000178 (N20).** The promise leaves aside an undelivered datagram whose sender never had a second's reach to a disk, and this relay's syncs took over a second. We did not trace it again.
+  `SlowDisks.ThatAddUpToUnderASecondExcuseNoLostDownlink` now shows that a smaller sum excuses nothing.
+
+Seed 840001817 (N4) already passed before these changes, so we could not trace it. It is now a test.
