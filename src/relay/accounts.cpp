@@ -253,7 +253,8 @@ void Accounts::share_if_unsaved(const Key& key, Account& account, Instant now) {
   account.down_shared = account.down;
   const uint64_t down = std::min(account.down, wire::kDownCountMax);
   context_.commons.unsaved.keep(
-      key.car, account.run, {key.stream, context_.config.site, WriterId{key.handshake}, 0, down, {}, Side::kRelay},
+      key.car, account.run,
+      {key.stream, context_.config.site, WriterId{key.handshake}, 0, down, {}, Side::kRelay},
       context_.config.cars_max);
 }
 
@@ -261,7 +262,8 @@ void Accounts::review(Key key, Instant now) {
   Account& account = accounts_.at(key);
   share_if_unsaved(key, account, now);
   if (!hand_over(key, account, now) && !may_grow(key, account, now)) {
-    if (account.down_shared > 0 && !context_.ledger_lags(key.car, now)) context_.commons.unsaved.forget(key.car);
+    if (account.down_shared > 0 && !context_.ledger_lags(key.car, now))
+      context_.commons.unsaved.forget(key.car);
     const auto reported = reported_.find({key.car, key.stream});
     if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);
     accounts_.erase(key);

@@ -35,8 +35,10 @@ void Admission::on_attach(const Uplink& uplink) {
   const bool ready = parsed->credential ? known_cars_.is_ready(*parsed->credential)
                                         : !known_cars_.lacks_secrets(parsed->car);
   if (uplink.moment.now - uplink.moment.arrived > kWaitMax) {
-    if (ready) count_unanswered(uplink, *parsed);
-    else keep_late({uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
+    if (ready)
+      count_unanswered(uplink, *parsed);
+    else
+      keep_late({uplink.from, Bytes(uplink.bytes.begin(), uplink.bytes.end()), uplink.moment.arrived});
     return context_.counters.add(Counter::kAttachesShed);
   }
   if (ready) return attach(uplink, *parsed);

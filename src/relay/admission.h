@@ -123,7 +123,8 @@ class Admission {
   uint64_t salt_last_ = context_.entropy.next();
   std::deque<WaitingAttach> attaches_;
   size_t known_attaches_ = 0;  // the first of those
-  std::deque<WaitingAttach> late_attaches_;  // too late for an answer, and checked for their counts when nobody waits
+  std::deque<WaitingAttach>
+      late_attaches_;  // too late for an answer, and checked for their counts when nobody waits
   absl::flat_hash_map<SeatKey, WaitingInvitation> invitations_;
   std::deque<SeatKey> invitations_order_;
   std::deque<OwedReply> replies_;

@@ -8,7 +8,9 @@ constexpr int kToldMax = 3;
 
 }  // namespace
 
-bool UnsavedCounts::Kept::is_owed_to(WriterId asker) const { return run != asker && told_of(asker) < kToldMax; }
+bool UnsavedCounts::Kept::is_owed_to(WriterId asker) const {
+  return run != asker && told_of(asker) < kToldMax;
+}
 
 bool UnsavedCounts::has_earlier(CarId car, WriterId run) {
   return std::ranges::any_of(cars_.find(car).value_or(std::vector<Kept>()),

@@ -1,6 +1,6 @@
-// Counts of downlinks that the ledger has not taken, by car. Replies tell a car the count of their own session,
-// but what was sent to a run that had died is known only here. So its next run is told, on whichever worker,
-// and reports it as it does any copy of a relay's count.
+// Counts of downlinks that the ledger has not taken, by car. Replies tell a car the count of their own
+// session, but what was sent to a run that had died is known only here. So its next run is told, on whichever
+// worker, and reports it as it does any copy of a relay's count.
 #pragma once
 
 #include "relay/shared_map.h"

@@ -55,8 +55,8 @@ struct Heartbeat {
   std::optional<Tariff> tariff;
   // The relay keeps them for the session, and from then on tells only of the records that bear on them.
   std::optional<Concerns> concerns;
-  ByteView deposit;            // with a report: another car's, which this one has kept. See wire/deposit.h
-  std::optional<CellId> cell;  // a sender's, until the relay is known to have it
+  ByteView deposit;             // with a report: another car's, which this one has kept. See wire/deposit.h
+  std::optional<CellId> cell;   // a sender's, until the relay is known to have it
   bool earlier_wanted = false;  // the next reply may have `earlier_counts`, which are paid for
 };
 

@@ -15,9 +15,9 @@ TEST(Greetings, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   wire::Fleet fleet{entropy};
   const wire::Identity relay = fleet.issue(wire::Role::kRelay, 0, entropy);
   const wire::Identity viewer = fleet.issue(wire::Role::kCar, 2, entropy, kWall + 24h);
-  const auto city = std::make_shared<const wire::City>(
-      wire::City{.sites = {{.id = kPlace.site, .address = loopback_address(9), .key = relay.credential.exchange_key}},
-                 .trust = fleet.trust()});
+  const auto city = std::make_shared<const wire::City>(wire::City{
+      .sites = {{.id = kPlace.site, .address = loopback_address(9), .key = relay.credential.exchange_key}},
+      .trust = fleet.trust()});
   Context context{.config = {viewer, city}, .entropy = entropy, .wall = kWall, .trust = fleet.trust()};
   UsageLog usage(context);
   RelaySessions sessions(context, usage);
@@ -31,7 +31,8 @@ TEST(Greetings, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   wire::Channel channel({secret.downlink_key({kPlace.stream, kPlace.sender, context.writer}, kSalt)});
   uint64_t billed = 0;
   const auto downlink = [&](wire::Kind kind) {
-    Bytes datagram = wire::begin_cellular({kind, kPlace.stream, kPlace.site, {}, channel.counter(), day_of(kWall)});
+    Bytes datagram =
+        wire::begin_cellular({kind, kPlace.stream, kPlace.site, {}, channel.counter(), day_of(kWall)});
     ByteWriter out(datagram);
     if (kind == wire::Kind::kRepair)
       out.put_bytes(Bytes(500));

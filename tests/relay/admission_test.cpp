@@ -666,7 +666,9 @@ TEST_F(StrayUplinks, SoIsAStrangersWithItsOtherLegsAndAForgeryIsNot) {
   const Identity stranger = car(5);
   const Bytes stale = secret_of(stranger).write_attach(
       StreamId{5}, day_of(kWall), kSite,
-      {.car = CarId{5}, .number = 1, .credential = stranger.credential,
+      {.car = CarId{5},
+       .number = 1,
+       .credential = stranger.credential,
        .counts = {{.stream = on_day(StreamId{5}, day_of(kWall)), .site = SiteId{1}, .up = 700}}});
   Bytes forged = stale;
   forged.back() ^= 1;

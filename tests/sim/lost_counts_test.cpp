@@ -155,7 +155,8 @@ TEST(Tries, OfALoneViewerAreAllBilledOnceItsSearchHasEnded) {
 TEST(Tries, OfALoneViewerAreBilledThoughItLosesItsDiskAmidItsSearch) {
   for (const int sites : {2, 3, 9}) {
     for (const int seed : {1, 2, 3})
-      EXPECT_THAT(unbilled_after_a_search(sites, "", seed), testing::Each(0)) << sites << " sites, seed " << seed;
+      EXPECT_THAT(unbilled_after_a_search(sites, "", seed), testing::Each(0))
+          << sites << " sites, seed " << seed;
   }
 }
 
@@ -300,7 +301,8 @@ TEST(SlowDisks, ThatAddUpToUnderASecondExcuseNoLostDownlink) {
       events = [{at_s = 2.2, do = "slow_disk", site = [0], for_s = 4, ms = 150},
                 {at_s = 2.2, do = "slow_disk", site = [0], for_s = 4, ms = 250},
                 {at_s = 2.2, do = "cut", site = [0], from = "cars", one_way = true, for_s = 4},
-                {at_s = 5, do = "kill", site = [0], for_s = 0.2, disk = "power_loss"}])"), 10))
+                {at_s = 5, do = "kill", site = [0], for_s = 0.2, disk = "power_loss"}])"),
+                                                   10))
     EXPECT_THAT(each.verdict, testing::Not(testing::ContainsRegex("ledger.(incomplete|reached_no_disk)")));
 }
 

@@ -64,7 +64,7 @@ TEST(Downlinks, ToARestartingCarAreBilledThoughTheirRelayCanSaveNothingAndDies) 
     events = [{at_s = 3, do = "full_disk", site = [0], for_s = 4},
               {at_s = 4, do = "kill_car", convoy = 0, car = 0, for_s = 0.1},
               {at_s = 6, do = "kill", site = [0], for_s = 2}])",
-                      "ledger.incomplete", 20);
+                   "ledger.incomplete", 20);
 }
 
 TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
@@ -169,7 +169,7 @@ TEST(Deposits, GetThroughABurstOnASharedChannel) {
     events = [{at_s = 3, do = "kill", site = [0, 1, 2], for_s = 4},
               {at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.86},
               {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])",
-                      "ledger.incomplete", 10);
+                   "ledger.incomplete", 10);
 }
 
 // Two senders are killed within half a second, and their disks go back by about two seconds.

@@ -17,9 +17,12 @@ TEST(SearchedBills, HaveTheTriesOfAViewerThatLeftWithNoSeat) { expect_right_bill
 
 TEST(SearchedBills, HaveAStrangersAttachThatWaitedAtAPausedRelay) { expect_right_bill(77000001511); }
 
-TEST(SearchedBills, HaveTheBytesOfASlowStreamThatMeetsABlackoutCutsAndLostDisks) { expect_right_bill(840001817); }
+TEST(SearchedBills, HaveTheBytesOfASlowStreamThatMeetsABlackoutCutsAndLostDisks) {
+  expect_right_bill(840001817);
+}
 
-// The only relay is dead and the radio is out from before the missing uplinks until both cars lose their disks.
+// The only relay is dead and the radio is out from before the missing uplinks until both cars lose their
+// disks.
 TEST(Limit, ASearchedScenarioLeavesNoCountOfItsTriesAtADeadRelay) {
   known_bug([] { expect_right_bill(77000000864); });
 }

@@ -175,7 +175,8 @@ bool ReceiverPath::affords_reply(int64_t credit) const {
 // that the credit or its lease allows goes to another.
 bool ReceiverPath::can_only_report(SiteId own, Instant now) const {
   const RelaySession* session = link_.sessions().find(place(own));
-  return (untold_ != kNoSite || now > overdue_at_ + kFailoverMax) && (session == nullptr || !session->answered_try) &&
+  return (untold_ != kNoSite || now > overdue_at_ + kFailoverMax) &&
+         (session == nullptr || !session->answered_try) &&
          credit_.available(now + kSweepGap) < context_.prices(credit_).for_headers(kTwoTriesBytes);
 }
 
@@ -221,7 +222,8 @@ Instant ReceiverPath::search(Instant now) {
     sites = {sites.front()};
   }
   const SiteId site = *std::ranges::min_element(sites, {}, [&](SiteId each) { return due(each); });
-  if (now < due(site)) return std::min(due(site), now < alone_from ? alone_from : sparing ? now + kTryGap : kNever);
+  if (now < due(site))
+    return std::min(due(site), now < alone_from ? alone_from : sparing ? now + kTryGap : kNever);
   return send_try(site, false, now) ? try_at_ : now + kTryGap / 2;
 }
 

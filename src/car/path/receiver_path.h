@@ -85,7 +85,7 @@ class ReceiverPath {
   Instant try_at_ = kLongAgo;               // the search pauses until then
   std::map<SiteId, Instant> tried_;
   SiteId untold_ = kNoSite;  // had the last try, of which no other relay has been told
-  std::set<SiteId> told_;  // the relays that have heard from its present address
+  std::set<SiteId> told_;    // the relays that have heard from its present address
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;
 };

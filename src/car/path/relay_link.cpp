@@ -132,7 +132,8 @@ bool RelayLink::post(const Route& route, wire::UpMessage message, Instant now) {
   message.heartbeat.earlier_wanted =
       !is_try && session != nullptr && session->has_earlier &&
       (message.heartbeat.reply_wanted || (message.probe && message.probe->answer_wanted)) &&
-      route.allowance.available(now) >= route.kept + context_.prices(route.allowance).for_headers(kCreditKept) / 4;
+      route.allowance.available(now) >=
+          route.kept + context_.prices(route.allowance).for_headers(kCreditKept) / 4;
   if (is_try && post_parting_try(route, message, now)) return true;
   if (is_try && post_try_with_report(route, message, now)) return true;
   if (!is_try && session != nullptr && hand_in_deposit(route, message, now)) return true;

@@ -124,7 +124,7 @@ class SenderPath {
     Instant invited = kNever;  // the first time
     Instant invited_last = kLongAgo;
     Instant echoed = kLongAgo;  // when the newest answer that has reached it was sent
-    bool introduced = false;   // the relay should have its credential
+    bool introduced = false;    // the relay should have its credential
 
     // If its greeting was lost, it could neither open nor count a repair.
     bool has_keys() const { return echoed > invited_last; }

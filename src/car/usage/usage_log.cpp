@@ -230,8 +230,8 @@ std::vector<wire::ReportEntry> UsageLog::unsaved(const EntryKey& first, size_t c
     std::ranges::stable_sort(entries.begin() + 1, entries.end(), std::greater{},
                              [&](const wire::ReportEntry& entry) {
                                const EntryKey key = key_of(entry);
- return news_bytes(key, totals_.at(key), first, staying_in);
-});
+                               return news_bytes(key, totals_.at(key), first, staying_in);
+                             });
   }
   std::ranges::stable_partition(entries, of_stream);
   std::ranges::stable_partition(others, of_stream);
@@ -333,7 +333,8 @@ void UsageLog::add_other_legs(wire::Origin& origin, StreamId stream_on_day, Site
     const uint64_t up = totals.up;
     const auto knows = [up](const auto& each) { return each.second.up >= up; };
     const auto here = totals.told.find(site);
-    if (up == 0 || up + totals.down <= totals.bytes_saved || (here != totals.told.end() && knows(*here))) continue;
+    if (up == 0 || up + totals.down <= totals.bytes_saved || (here != totals.told.end() && knows(*here)))
+      continue;
     legs.emplace_back(std::ranges::count_if(totals.told, knows), now_ - totals.last_use, key.site, up);
   }
   std::ranges::sort(legs);

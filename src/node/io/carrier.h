@@ -1,8 +1,9 @@
 // Whether a link has a carrier, by its driver's word, without waiting for changes to other links.
 //
-// A question by netlink takes the kernel's lock on all links, which any change to any of them holds for tens of
-// milliseconds. The count of a link's changes of carrier can be read from sysfs with no lock on any kernel. So
-// a link that was found to work is asked about again only once that count or its flags have changed.
+// A question by netlink takes the kernel's lock on all links, which any change to any of them holds for tens
+// of milliseconds. The count of a link's changes of carrier can be read from sysfs with no lock on any
+// kernel. So a link that was found to work is asked about again only once that count or its flags have
+// changed.
 #pragma once
 
 #include <optional>

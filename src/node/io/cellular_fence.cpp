@@ -77,7 +77,8 @@ Result<> check_name_server(const Address& server) {
   if (allowed.value_or(1) == 0) return {};
   Result<Routes> routes = Routes::open();
   if (allowed && routes && routes->way_to(server).value_or(Routes::Way{}).interface == *allowed) return {};
-  return fail("the name server {} was not asked, since its route may lead over cellular", ip_to_string(server));
+  return fail("the name server {} was not asked, since its route may lead over cellular",
+              ip_to_string(server));
 }
 
 }  // namespace
@@ -132,7 +133,8 @@ Result<> keep_resolver_off_cellular() {
   for (int index = 0, count = res_init() == 0 ? _res.nscount : 0; index < count; ++index) {
     sockaddr_in& server = _res.nsaddr_list[index];
     const sockaddr_in6* ipv6 = server.sin_family == 0 ? _res._u._ext.nsaddrs[index] : nullptr;
-    Result<> safe = check_name_server(from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}));
+    Result<> safe = check_name_server(
+        from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}));
     if (safe) continue;
     server = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};  // nothing can listen on port 0
     all = std::move(safe);

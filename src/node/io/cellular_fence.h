@@ -43,8 +43,9 @@ Result<unsigned> way_off_cellular(const Address& to, const Address& from = {},
 // Holds a stream socket to that way. Call it before connecting.
 Result<> keep_off_cellular(int socket, const Address& to);
 
-// The same for this thread's questions to name servers, whose sockets cannot be bound to a link: those servers
-// that the kernel would reach by another way are passed over. An error names one. Files are still read.
+// The same for this thread's questions to name servers, whose sockets cannot be bound to a link: those
+// servers that the kernel would reach by another way are passed over. An error names one. Files are still
+// read.
 Result<> keep_resolver_off_cellular();
 
 // Whether the answer to a peer that has connected to `local` would go to a modem, or beyond one.

@@ -188,11 +188,10 @@ LinkState state_of(unsigned interface, const Descriptor& netlink) {
   const Descriptor own = netlink ? Descriptor() : netlink::open();
   const netlink::Message<ifinfomsg> said(netlink::ask(netlink ? netlink : own, question.header, bytes));
   const ByteView address = said[IFLA_ADDRESS];
-  return {
-      (said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
-      netlink::head_of<uint32_t>(said[IFLA_CARRIER_CHANGES]),
-      netlink::head_of<uint32_t>(netlink::after(said[IFLA_STATS], offsetof(rtnl_link_stats, tx_dropped))),
- netlink::text_in(said[IFLA_IFNAME]), Bytes(address.begin(), address.end())};
+  return {(said.head.ifi_flags & IFF_RUNNING) != 0 && netlink::head_of<uint8_t>(said[IFLA_CARRIER]) != 0,
+          netlink::head_of<uint32_t>(said[IFLA_CARRIER_CHANGES]),
+          netlink::head_of<uint32_t>(netlink::after(said[IFLA_STATS], offsetof(rtnl_link_stats, tx_dropped))),
+          netlink::text_in(said[IFLA_IFNAME]), Bytes(address.begin(), address.end())};
 }
 
 uint64_t fragments_taken() {

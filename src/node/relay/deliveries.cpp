@@ -208,7 +208,8 @@ void Deliveries::send_couriers() {
     const int distance = kDistances.at(couriers_.size());
     couriers_.emplace_back([this, distance](const std::stop_token& stop) { push(distance, stop); });
   }
-  if (couriers_.size() == kDistances.size()) couriers_.emplace_back([this](const std::stop_token& stop) { roam(stop); });
+  if (couriers_.size() == kDistances.size())
+    couriers_.emplace_back([this](const std::stop_token& stop) { roam(stop); });
 }
 
 void Deliveries::pause(Duration span, uint64_t changes_seen, const std::stop_token& stop) {
