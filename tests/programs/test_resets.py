@@ -38,6 +38,7 @@ class Resets(NamespaceTest):
         self.relays = [relay]
         assert relay.process
         held = len(os.listdir(f"/proc/{relay.process.pid}/fd"))
+        sockets = self.shell(host, "ss -Hlun").count("%eth0")
         limits = resource.prlimit(relay.process.pid, resource.RLIMIT_NOFILE)
         resource.prlimit(relay.process.pid, resource.RLIMIT_NOFILE, (held + 4, limits[1]))
 
@@ -52,7 +53,7 @@ class Resets(NamespaceTest):
         swap()
         resource.prlimit(relay.process.pid, resource.RLIMIT_NOFILE, limits)
         self.shell(host, "ip link set eth0 up; ip route add default via 10.53.100.1")
-        until("it has moved back", lambda: "%spare" not in self.shell(host, "ss -Hlun"))
+        until("it has moved back", lambda: self.shell(host, "ss -Hlun").count("%eth0") == sockets)
         self.car(1, GENERATED)
         self.car(2, watching(1)).await_more("frames_repaired_total", 1)
 
