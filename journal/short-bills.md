@@ -6,7 +6,7 @@ The fixes have their own entries: [deposits](bugs/suspects-14-deposits-among-str
 
 ## What they cost together
 
-@COST@
+The scenario of seed 183, a stream of 0.5 Mbps amid many faults, missed 18.86% of frames before and 18.83% after, over 40 seeds.
 
 ## A thin stream's lost questions (A11): tried, and left
 

@@ -8,6 +8,6 @@
 
 **Fix.** It now sends so many that all those of a second are lost with a chance of one in 1,000, and at most 40. That needs no way to tell a burst from a swamped channel: either loses deposits.
 
-**Test.** `Deposits.GetThroughABurstOnASharedChannel`. @S14@
+**Test.** `Deposits.GetThroughABurstOnASharedChannel`. The case on the real programs now lacks nothing in its ten trials, and its control holds.
 
-**Cost.** @C14@
+**Cost.** Airtime, while no relay answers and the radio loses over 30%. [The figures](../short-bills.md) are for all of these fixes together.

@@ -10,7 +10,7 @@
 
 **Wrong guess.** At first every car asked four times in each session whose relay lagged. That charged about 200 bytes to cars with no earlier run, and seed 183 of the search then starved a stream of 0.5 Mbps of rescues. Its scenario does so in 1 of 40 seeds with these changes or without. Now a car asks only for what is there.
 
-**Test.** `Downlinks.ToARestartingCarAreBilledThoughTheirRelayCanSaveNothingAndDies`. @S21@
+**Test.** `Downlinks.ToARestartingCarAreBilledThoughTheirRelayCanSaveNothingAndDies`. The case on the real programs is exact, and its control holds.
 
 **What is left.** If the car stays off, or returns only in a stream without repairs, the relay still has the only count. No car read those downlinks, and their sender never reached a disk.
 

@@ -12,6 +12,6 @@ A relay raises its soft limit of descriptors as it starts.
 **Test.** `Outflows.OfWorkersNeverTakeThePortBeforeTheFirstSocketHasFollowedItsInterface` and `test_it_raises_its_soft_limit`. No test covers the new reasons for being unready.
 
 **A second cause.** If the link on which the workers still had sockets took the name back, the main socket could not bind there again. Workers now close theirs as soon as it moves or closes.
-`Workers.TheirOldSocketsDoNotKeepTheRelayOffALinkThatTakesItsNameBack` and `test_a_relay_serves_again_once_its_first_link_has_its_name_back` show it. @T3@
+`Workers.TheirOldSocketsDoNotKeepTheRelayOffALinkThatTakesItsNameBack` and `test_a_relay_serves_again_once_its_first_link_has_its_name_back` show it. The tester's case and its control hold.
 
 **Cost.** None.

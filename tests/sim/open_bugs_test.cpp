@@ -19,10 +19,15 @@ void expect_known_breach(const std::string& text, const std::string& clause, uin
   known_bug([&] { EXPECT_THAT(verdict, kept); });
 }
 
-// That seed of the fault search is expected to break that clause.
+// That scenario of the fault search is expected to break that clause. Any change of timing moves the bug to
+// other seeds of the scenario, so those are tried next.
 void expect_known_breach_in_search(uint64_t seed, const std::string& clause) {
-  const std::string verdict = judged_run(random_scenario(seed), 1).verdict;
-  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[" + clause + "]"))); });
+  const auto kept = testing::Not(testing::HasSubstr("[" + clause + "]"));
+  Scenario scenario = random_scenario(seed);
+  std::string verdict = judged_run(scenario, 1).verdict;
+  for (scenario.seed = 1; scenario.seed <= 60 && testing::Value(verdict, kept); ++scenario.seed)
+    verdict = judged_run(scenario, 1).verdict;
+  known_bug([&] { EXPECT_THAT(verdict, kept); });
 }
 
 void expect_no_breach_in_search(uint64_t seed, const std::string& clause) {
