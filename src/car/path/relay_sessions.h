@@ -40,7 +40,7 @@ struct RelaySession {
   Instant cell_told_from = kLongAgo;  // every heartbeat has named it since, until one was echoed
   bool owes_report = false;  // earlier uplinks to this relay went unanswered, and it has had no report since
   bool knows_our_city = false;  // it has answered a question, or acknowledged a report
-  bool has_earlier = false;  // counts of our earlier runs, by a reply since we last asked
+  bool has_earlier = false;     // counts of our earlier runs, by a reply since we last asked
 
   // The last message that told the relay our concerns.
   struct Question {
