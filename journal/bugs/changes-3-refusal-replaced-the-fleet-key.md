@@ -10,4 +10,4 @@
 
 **Test.** `test_a_refused_folder_changes_no_fleet_key` in `test_apply_verdicts.py`.
 
-**Cost.** A revocation that an undelivered key has signed waits until the folder is accepted. The command names each relay that lacks it.
+**Cost.** A revocation that an undelivered key had signed waited until the folder was accepted, which is [sable-6](sable-6-revocation-after-a-rotation.md).

@@ -227,7 +227,9 @@ struct Car::Parts {
       return each.receiver() != nullptr && !each.receiver()->ended() &&
              (offered == nullptr || offered->offer.stream == each.receiver()->stream());
     };
-    if ((source && sender && sender->watched()) || std::ranges::any_of(watches, is_live)) return;
+    if ((source && sender && (sender->watched() || sender->awaits_rejoins(now))) ||
+        std::ranges::any_of(watches, is_live))
+      return;
     slip_changes_followed = context.slip_changes;
     const wire::Settings next =
         without_pinned(context.slips.settings_of(context.id()).value_or(wire::Settings()), own_policy);
@@ -301,7 +303,7 @@ void Car::set_identity(const wire::Identity& identity) {
   parts_->context.config.identity = identity;
   std::optional<wire::Credential>& renewal = parts_->context.renewal;
   if (renewal &&
-      (!wire::same_keys(*renewal, identity.credential) || renewal->expiry <= identity.credential.expiry))
+      (!wire::same_keys(*renewal, identity.credential) || !wire::supersedes(*renewal, identity.credential)))
     renewal.reset();
 }
 
@@ -471,6 +473,7 @@ void Car::Parts::on_direct(ByteView datagram, Instant arrived, Instant now) {
       if (ours) sender->on_join(*parsed, arrived, now);
       return;
     case wire::Kind::kFeedback:
+      offers.on_viewer(parsed->stream, parsed->receiver, now);
       if (ours) sender->on_direct_feedback(parsed->receiver, parsed->body, arrived, now);
       for (Watch& watch : watches) {
         if (Receiver* receiver = watch.receiver();

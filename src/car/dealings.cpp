@@ -39,10 +39,11 @@ void review_dealings(Context& context, const std::optional<Sender>& sender, cons
   if (sender) {
     for (const wire::Credential& holder : sender->audience().key_holders()) add(members, holder);
   }
-  // A sender that has repairs off, or no service, asks no relay, so its receivers ask for it.
+  // A sender that has repairs off, or no service, asks no relay, so its receivers ask for it. Those of a thin
+  // stream cannot tell whether it has service.
   for (const Watch& watch : watches) {
     const PathState state = watch.receiver() ? watch.receiver()->path().status(now).state : PathState::kIdle;
-    if (state >= PathState::kWaiting && state != PathState::kThin)
+    if (state >= PathState::kWaiting)
       std::ranges::copy(offers.exchange().cars_named_by(watch.sender()), std::back_inserter(members));
   }
   const auto is_new = [&](const auto& each) { return std::ranges::count(context.dealings, each) == 0; };

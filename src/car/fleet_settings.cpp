@@ -26,8 +26,7 @@ wire::Settings without_pinned(wire::Settings settings, const Policy& own) {
 wire::Settings fitted_to(const SourceInfo& source, wire::Settings settings, const Policy& own,
                          const Prices& prices) {
   if (!settings.contains(kBudgetPercent) || source.floor_bytes_per_s <= 0) return settings;
-  const double needed = inquiry_share(Policy().budget_share, kUsualFloorShare) * wire::kAskingMbps * 1e6 / 8 *
-                        message_bytes(prices) / message_bytes({kIpv4HeaderBytes});
+  const double needed = asking_bytes_per_s(prices);
   const double full = source.full_bytes_per_s();
   const double per_percent = inquiry_share(0.01, std::min(source.floor_bytes_per_s / full, 1.0)) * full;
   const double least = std::min(std::round(100 * needed / per_percent) / 100, 100 * own.budget_share);

@@ -3,7 +3,7 @@
 
 #include "cli/fleet_options.h"
 #include "fleet/following.h"
-#include "fleet/publishing.h"
+#include "fleet/overwriting.h"
 #include "fleet/sites_file.h"
 #include "fleet/survey.h"
 #include "ledger/service/query_client.h"
@@ -35,6 +35,11 @@ bool is_revoked(const wire::City& city, SiteId site) {
   return city.trust.revoked(wire::Role::kRelay, raw(site), city.find_relay(site)->key_serial);
 }
 
+size_t half_of_the_relays(const wire::City& city) {
+  const auto counts = [&](const wire::Site& site) { return !is_revoked(city, site.id); };
+  return std::max<size_t>((std::ranges::count_if(city.sites, counts) + 1) / 2, 1);
+}
+
 // A site whose key the folder has revoked still counts if its relay answers with a newer one.
 fleet::Depots depots_that_count(const wire::City& city, const ledger::QueryClient& client,
                                 fleet::Survey& survey) {
@@ -60,7 +65,7 @@ void tell_revoked_relays(const fleet::Courier& courier) {
   const ledger::QueryClient client(lenient, courier.identity, kAnswerWait);
   fleet::Depots depots = depots_of(lenient, client, Lapsed::kServed);
   std::erase_if(depots, [&](const auto& each) { return !is_revoked(courier.city, each.first); });
-  fleet::give_revocations(courier.city.trust, depots);
+  fleet::give_revocations(courier.city.trust, courier.earlier_keys, depots);
 }
 
 void print_plan(const fleet::Publication& made, const fleet::Fleetwide& relays) {
@@ -98,8 +103,8 @@ void name_lacking(const std::map<SiteId, std::string>& lacking, const wire::City
 void give_only_revocations(const fleet::Courier& courier, const ledger::QueryClient& client,
                            fleet::Survey& survey) {
   const fleet::Depots depots = depots_that_count(courier.city, client, survey);
-  const auto lacking =
-      fleet::give_revocations(courier.revocations_beside(survey.compare_with(courier.city).records), depots);
+  const auto lacking = fleet::give_revocations(
+      courier.revocations_beside(survey.compare_with(courier.city).records), courier.earlier_keys, depots);
   name_lacking(lacking, courier.city);
   fmt::print("{} of {} relays have this folder's revocations.\n", depots.size() - lacking.size(),
              depots.size());
@@ -128,14 +133,16 @@ Result<Published> publish(const Options& options, fleet::Survey& survey, bool& a
   if (!*made) return fail(made->error());
   const fleet::Fleetwide relays = survey.compare_with((*made)->city());
   any_answers = !relays.stamps.empty();
-  const Result<wire::Slips> told = options.overwrite ? survey.newest_sites() : wire::Slips();
-  if (!told) return fail("the relays' sites cannot be read, so run this again: {}", told.error().message);
-  if (const Result<> whole = fleet::check_has_all((*made)->city(), *told, relays.records); !whole)
+  const Result<fleet::Told> told =
+      options.overwrite ? fleet::read_told(survey, (*made)->city().trust.root()) : fleet::Told();
+  if (!told) return fail(told.error());
+  if (const Result<> whole = fleet::check_has_all((*made)->city(), told->sites, relays.records); !whole)
     return fail(whole.error());
-  if (relays.city_is_ahead && options.overwrite && !options.dry_run) {
+  if (options.overwrite && any_answers && !options.dry_run) {
     made.reset();
     made.emplace(
-        fleet::catch_up(options.folder, relays.records, relays.city_version_max, *told).and_then([&] {
+        fleet::catch_up(options.folder, survey, relays, told->sites).and_then([&](const auto& lines) {
+          for (const std::string& line : lines) fmt::print("{}\n", line);
           return fleet::Publication::read(options.folder, true);
         }));
     if (!*made) return fail(made->error());
@@ -147,7 +154,7 @@ Result<Published> publish(const Options& options, fleet::Survey& survey, bool& a
         "the relays have something newer than this folder, so nothing but its revocations is applied. Use "
         "the "
         "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
-        "revocations, and replaces the rest with this folder's");
+        "revocations and members, and replaces the rest with this folder's");
   fleet::warn_of_weak_spots(files.city());
   if (any_answers) print_plan(files, relays);
   return (options.dry_run || !any_answers ? Result<>() : files.remember()).map([&] {
@@ -160,7 +167,7 @@ Result<int> run(const Options& options) {
   if (!courier) return fail(courier.error());
   const ledger::QueryClient client(courier->city, courier->identity, kAnswerWait);
   fleet::Survey survey(depots_of(courier->city, client, Lapsed::kRefused),
-                       depots_of(courier->city, client, Lapsed::kServed));
+                       depots_of(courier->city, client, Lapsed::kServed), half_of_the_relays(courier->city));
   std::future<void> telling;
   if (!options.dry_run) telling = std::async(std::launch::async, tell_revoked_relays, std::cref(*courier));
   bool any_answers = false;

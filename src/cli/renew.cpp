@@ -28,7 +28,7 @@ Result<int> renew_list(FleetFolder& folder, int days) {
 }
 
 // One bad file does not hold up the rest of the fleet.
-Result<int> run(const Options& options) {
+Result<int> run(const Options& options, bool days_given) {
   Result<FleetFolder> folder = FleetFolder::open(options.folder);
   if (!folder) return fail(folder.error());
   if (options.paths.empty()) return renew_list(*folder, options.days);
@@ -40,7 +40,7 @@ Result<int> run(const Options& options) {
   }
   std::vector<Result<wire::Identity>> made(all.size());
   std::ignore = for_each_index(all.size(), fleet::kKeyFilesAtOnce, [&](size_t i) {
-    made[i] = renew(*folder, all[i], options.days);
+    made[i] = renew(*folder, all[i], days_given ? std::optional(options.days) : std::nullopt);
     return Result<>();
   });
   if (const Result<> saved = save_renewed(*folder, all, made); !saved) return fail(saved.error());
@@ -70,7 +70,7 @@ Action define(CLI::App& app) {
       ->type_name("PATH");
   add_fleet_option(app, options->folder);
   add_days_option(app, options->days);
-  return [options] { return run(*options); };
+  return [options, &app] { return run(*options, app.count("--days") > 0); };
 }
 
 const Registration kRegistration({"renew", "Extend credentials", "sidelink renew --days 90 --fleet fleet",

@@ -7,8 +7,10 @@
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
 #include "cli/sureness.h"
+#include "fleet/publishing.h"
 #include "ledger/billing/sheet.h"
 #include "ledger/query/read.h"
+#include "node/service/clock_monitor.h"
 #include "wire/city_file.h"
 
 namespace sidelink::cli {
@@ -36,25 +38,57 @@ std::string how_city_differs(const node::RelayStatus& status, const wire::City& 
                                      : fmt::format("{}, and refused a reload: {}", how, status.reload_error);
 }
 
-std::map<std::string, uint32_t> newest_editions(const std::vector<RelayReport>& reports) {
-  std::map<std::string, uint32_t> newest;
+// For each part but the city, which is judged by the one in use: its highest version, and the digests that
+// editions of that version have.
+using NewestEditions = std::map<std::string, std::pair<uint32_t, std::set<uint64_t>>>;
+
+// The fleet's folder counts too, since the relays may all have lost what it applied.
+NewestEditions newest_editions(const std::vector<RelayReport>& reports, const wire::City& city,
+                               const std::filesystem::path& folder) {
+  NewestEditions newest;
+  const auto note = [&](const std::string& part, uint32_t version, uint64_t digest) {
+    auto& known = newest[part];
+    if (version > known.first) known = {version, {}};
+    if (version == known.first) known.second.insert(digest);
+  };
   for (const RelayReport& report : reports) {
     if (!report.status) continue;
-    for (const auto& [part, stamp] : report.status->editions)
-      newest[part] = std::max(newest[part], stamp.first);
+    for (const auto& [part, stamp] : report.status->editions) note(part, stamp.first, stamp.second);
   }
-  newest.erase("city");  // which is judged by the one in use
+  for (const fleet::Part part : fleet::kParts) {
+    const auto last = fleet::last_applied(folder, part).value_or(nullptr);
+    if (last && last->head.root == city.trust.root().key)
+      note(std::string(name_of(part)), last->head.stamp.version, last->head.stamp.digest);
+  }
+  newest.erase("city");
   return newest;
 }
 
+std::string how_editions_differ(const node::RelayStatus& status, const NewestEditions& newest) {
+  for (const auto& [part, stamp] : status.editions) {
+    const auto found = newest.find(part);
+    if (found == newest.end()) continue;
+    if (stamp.first < found->second.first)
+      return fmt::format("it lacks version {} of the {}; `sidelink apply` delivers it, or says why not",
+                         found->second.first, part);
+    if (found->second.second.size() > 1)
+      return fmt::format(
+          "two folders have each made a version {} of the {}; run `sidelink apply --overwrite` in the right "
+          "one",
+          stamp.first, part);
+  }
+  return {};
+}
+
 // Troubles that a relay cannot see for itself.
-void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
+void add_troubles(std::vector<RelayReport>& reports, const wire::City& city,
+                  const std::filesystem::path& folder) {
   std::map<uint16_t, std::string> twins;
   for (const RelayReport& report : reports) {
     if (report.status) twins.insert(report.status->twins.begin(), report.status->twins.end());
   }
   const std::string digest = fmt::format("{:016x}", wire::digest_of(city));
-  const auto newest = newest_editions(reports);
+  const auto newest = newest_editions(reports, city, folder);
   for (RelayReport& report : reports) {
     const auto twin = twins.find(raw(report.site));
     if (twin != twins.end() && !report.status) report.status = fail("{}; {}", report.reason(), twin->second);
@@ -62,11 +96,7 @@ void add_troubles(std::vector<RelayReport>& reports, const wire::City& city) {
     std::string& trouble = report.status->trouble;
     if (twin != twins.end()) trouble = twin->second;
     if (trouble.empty()) trouble = how_city_differs(*report.status, city, digest);
-    for (const auto& [part, stamp] : report.status->editions) {
-      if (trouble.empty() && newest.contains(part) && stamp.first < newest.at(part))
-        trouble =
-            fmt::format("it lacks version {} of the {}; `sidelink apply` says why", newest.at(part), part);
-    }
+    if (trouble.empty()) trouble = how_editions_differ(*report.status, newest);
     if (trouble.empty() && report.status->shards_without_majority > 0)
       trouble = fmt::format("it reaches too few other relays to save entries of {} of its shards",
                             report.status->shards_without_majority);
@@ -91,7 +121,8 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
                fmt::join(missing, " and site "));
     if (past_cover(reports)) {
       fmt::print(
-          "Keep those disks: too many others are lost, so they may have the only copies of some entries.\n");
+          "Keep those disks: too many others are lost or have nobody to vouch for them, so those may have "
+          "the only copies of some entries. See \"Doing without a site\" in docs/ledger.md.\n");
     } else {
       fmt::print(
           "If it cannot be back soon, and no relay's disk was put back to an older copy, count its disk as "
@@ -126,6 +157,19 @@ void print_advice(const std::vector<RelayReport>& reports, const wire::City& cit
     fmt::print("One failure domain may still hold most of a shard's homes: leave `homes_per_domain` out.\n");
 }
 
+// Only a relay that has those settings knows their version. The rank of others is their date, unless release
+// 0.6.0 made them.
+std::string name_settings(uint32_t rank, const std::vector<RelayReport>& reports) {
+  constexpr uint32_t kDateMin = 1'000'000'000;
+  if (rank == 0) return "no settings";
+  for (const RelayReport& report : reports) {
+    if (report.status && report.status->settings_rank == rank && report.status->editions.contains("settings"))
+      rank = report.status->editions.at("settings").first;
+  }
+  return rank < kDateMin ? fmt::format("version {} of the settings", rank)
+                         : "the settings of " + node::text_of(WallTime(std::chrono::seconds(rank)));
+}
+
 // Each relay counts its own part of the city's cars.
 void print_cars(const std::vector<RelayReport>& reports) {
   std::map<std::string, uint64_t> by_version;
@@ -135,6 +179,7 @@ void print_cars(const std::vector<RelayReport>& reports) {
     if (!report.status) continue;
     for (const auto& [version, cars] : report.status->cars_by_version) by_version[version] += cars;
     for (const auto& [version, cars] : report.status->cars_by_settings) by_settings[version] += cars;
+    if (report.status->settings_rank > 0) by_settings.try_emplace(report.status->settings_rank);
     expiring += report.status->cars_expiring;
   }
   const bool partial = std::ranges::any_of(
@@ -142,12 +187,9 @@ void print_cars(const std::vector<RelayReport>& reports) {
   const char* bound = partial ? "at least " : "";
   for (const auto& [version, cars] : by_version)
     fmt::print("Cars seen with version {}: {}{}\n", version, bound, cars);
-  if (const uint32_t newest = newest_editions(reports)["settings"]; newest > 0) {
-    by_settings.try_emplace(newest);
-    for (const auto& [version, cars] : by_settings)
-      fmt::print("Cars seen with {}: {}{}\n",
-                 version == 0 ? "no settings" : fmt::format("version {} of the settings", version), bound,
-                 cars);
+  for (const auto& [rank, cars] : by_settings) {
+    if (by_settings.rbegin()->first > 0)
+      fmt::print("Cars seen with {}: {}{}\n", name_settings(rank, reports), bound, cars);
   }
   if (expiring > 0)
     fmt::print("Cars that expire soon: {}{}; `sidelink expiring` lists them\n", bound, expiring);
@@ -222,7 +264,7 @@ Result<int> run(const Options& options) {
 
   const ledger::QueryClient client(*city, member->identity, from_seconds(options.timeout_s));
   std::vector<RelayReport> reports = ask_all_relays(client, *city);
-  add_troubles(reports, *city);
+  add_troubles(reports, *city, std::filesystem::path(options.city).parent_path());
   (options.format == "json" ? print_json : print_table)(reports);
   if (options.format != "json") print_advice(reports, *city);
   const bool sound =

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "wire/credential_record.h"
-
 namespace sidelink::fleet {
 namespace {
 
@@ -16,7 +14,9 @@ enum class Verb : uint8_t {
   kOffer,
   kChunks,
   kTakeRecords,
-  kRecordsDigest
+  kRecordsDigest,
+  kRead,  // a part's head, or one chunk of it
+  kLayoutInUse
 };
 enum class Progress : uint8_t { kTaken, kBusy, kLacking };  // the last has some chunks' indexes after it
 
@@ -64,11 +64,7 @@ Result<> send_records(std::span<const Bytes> left, const DepotCall& call) {
 
 // Those of our records that a relay which has `theirs` lacks, and will believe.
 std::vector<Bytes> news_for(const std::vector<Bytes>& theirs, const wire::Trust& own) {
-  wire::Trust judge(own.root());
-  for (const Bytes& record : theirs) {
-    if (record.size() >= wire::kRecordBytesMin && wire::record_kind(record) != wire::RecordKind::kRevoke)
-      judge.apply_revocations(record);
-  }
+  wire::Trust judge = keys_known_from(theirs, own.root());
   std::vector<Bytes> news;
   for (const Bytes& record : without(own.records(), theirs)) {
     if (judge.apply_revocations(record, wire::Trust::Bearer::kAnyone)) news.push_back(record);
@@ -96,12 +92,20 @@ Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Inst
   if (verb == Verb::kOffer) return on_offer(giver, in, now).map(text);
   if (verb == Verb::kChunks) return on_chunks(giver, in, now).map(text);
   if (verb == Verb::kTakeRecords) return on_records(in).map(text);
-  if (!in.finished() || verb > Verb::kRecordsDigest) return fail("{}", kMalformed);
+  if (verb == Verb::kRead) return on_read(in).map(text);
+  if (!in.finished() || verb > Verb::kLayoutInUse) return fail("{}", kMalformed);
   if (verb == Verb::kRecordsDigest) return digest_of(calls_.trust().records());
   if (verb == Verb::kIsSaved)
     return calls_.saved().map([&](bool is) { return text({static_cast<uint8_t>(is)}); });
   Bytes reply;
   ByteWriter out(reply);
+  if (verb == Verb::kLayoutInUse) {
+    if (!calls_.layout_in_use) return fail("{}", kMalformed);
+    const Layout layout = calls_.layout_in_use();
+    out.put(layout.version);
+    out.put(layout.digest);
+    return text(reply);
+  }
   if (verb == Verb::kSiteSlips) {
     const auto sites = held()[raw(Part::kSites)];
     for (const Chunk& chunk : sites ? sites->chunks : std::vector<Chunk>()) out.put_bytes(*chunk);
@@ -121,6 +125,19 @@ Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Inst
     out.put_bytes(record);
   }
   return text(reply);
+}
+
+Result<Bytes> Depot::on_read(ByteReader& in) const {
+  const auto part = in.get<uint8_t>();
+  const auto chunk = in.remaining() > 0 ? std::optional(in.get_varint()) : std::nullopt;
+  if (!in.finished() || part >= kParts.size()) return fail("{}", kMalformed);
+  const auto edition = held()[part];
+  if (!edition || (chunk && *chunk >= edition->chunks.size())) return fail("it has no such edition");
+  if (chunk) return *edition->chunks[*chunk];
+  Bytes reply;
+  ByteWriter out(reply);
+  put_head(out, edition->head);
+  return reply;
 }
 
 Result<Bytes> Depot::on_records(ByteReader& in) const {
@@ -248,6 +265,39 @@ Result<Stamps> stamps_in_use_at(const DepotCall& call) {
   return send(call, {raw(Verb::kStampsInUse)}).and_then(stamps_in);
 }
 
+Result<Layout> layout_in_use_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kLayoutInUse)}).map([](const std::string& reply) {
+    ByteReader in(bytes_of(reply));
+    return Layout{in.get<uint32_t>(), in.get<uint64_t>()};
+  });
+}
+
+Result<std::optional<Head>> head_at(const DepotCall& call, Part part, const wire::FleetKey& root) {
+  const Result<std::string> reply = send(call, {raw(Verb::kRead), raw(part)});
+  if (!reply && reply.error().message.find(kMalformed) != std::string::npos) return std::nullopt;
+  if (!reply) return fail(reply.error());
+  ByteReader in(bytes_of(*reply));
+  const Head head = get_head(in);
+  if (!in.finished() || head.part != part) return fail("{}", kMalformed);
+  return check_head(head, wire::Trust(root)).map([&] { return std::optional(head); });
+}
+
+Result<std::optional<Edition>> edition_at(const DepotCall& call, Part part, const wire::FleetKey& root) {
+  const Result<std::optional<Head>> head = head_at(call, part, root);
+  if (!head) return fail(head.error());
+  if (!*head) return std::nullopt;
+  Edition edition{**head};
+  for (const wire::Digest& hash : edition.head.hashes) {
+    Bytes request{raw(Verb::kRead), raw(part)};
+    ByteWriter(request).put_varint(edition.chunks.size());
+    const Result<std::string> chunk = send(call, request);
+    if (!chunk) return fail(chunk.error());
+    if (wire::sha256(bytes_of(*chunk)) != hash) return fail("it changed while it was read");
+    edition.chunks.push_back(std::make_shared<const Bytes>(chunk->begin(), chunk->end()));
+  }
+  return edition;
+}
+
 Result<bool> is_saved_at(const DepotCall& call) {
   return send(call, {raw(Verb::kIsSaved)}).map([](const std::string& reply) { return reply == "\1"; });
 }
@@ -296,9 +346,9 @@ Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std:
   return false;
 }
 
-Result<> hand_over_revocations(const wire::Trust& trust, const DepotCall& call) {
+Result<> hand_over_revocations(const wire::Trust& trust, const DepotCall& call, const EarlierKeys& earlier) {
   return records_at(call).and_then([&](const std::vector<Bytes>& theirs) {
-    return send_records(without(without(trust.records(), trust.key_records()), theirs), call);
+    return send_records(without(revocations_for(theirs, trust, earlier), theirs), call);
   });
 }
 

@@ -8,6 +8,8 @@
 #include <map>
 #include <mutex>
 
+#include "fleet/city_history.h"
+#include "fleet/earlier_keys.h"
 #include "fleet/edition.h"
 
 namespace sidelink::fleet {
@@ -25,6 +27,7 @@ class Depot {
     std::function<Stamp()> city_in_use;
     std::function<Result<>(const wire::Trust&)> take_records;
     std::function<Result<bool>()> saved;  // whether all that was taken is on the disk by now
+    std::function<Layout()> layout_in_use{};
   };
 
   Depot(Editions held, Calls calls) : calls_(std::move(calls)), held_(std::move(held)) {}
@@ -46,6 +49,7 @@ class Depot {
   Result<Bytes> on_offer(uint64_t giver, ByteReader& in, Instant now);
   Result<Bytes> on_chunks(uint64_t giver, ByteReader& in, Instant now);
   Result<Bytes> on_records(ByteReader& in) const;
+  Result<Bytes> on_read(ByteReader& in) const;
   Result<Bytes> go_on(Arrival& arrival);
 
   const Calls calls_;
@@ -68,12 +72,17 @@ void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs);
 // The giver's end.
 Result<Stamps> stamps_at(const DepotCall& call);
 Result<Stamps> stamps_in_use_at(const DepotCall& call);  // its city may have come as a file
+Result<Layout> layout_in_use_at(const DepotCall& call);
 Result<bool> is_saved_at(const DepotCall& call);
 Result<wire::Slips> site_slips_at(const DepotCall& call);
 Result<std::vector<Bytes>> records_at(const DepotCall& call);
+// Each checks the signature. They give nothing if that relay's release cannot be asked.
+Result<std::optional<Head>> head_at(const DepotCall& call, Part part, const wire::FleetKey& root);
+Result<std::optional<Edition>> edition_at(const DepotCall& call, Part part, const wire::FleetKey& root);
 // False if another giver is at work there, or if `wanted` has turned false.
 Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std::function<bool()>& wanted);
 // From a city file that is not to be used. Its changes of keys stay behind.
-Result<> hand_over_revocations(const wire::Trust& trust, const DepotCall& call);
+Result<> hand_over_revocations(const wire::Trust& trust, const DepotCall& call,
+                               const EarlierKeys& earlier = {});
 
 }  // namespace sidelink::fleet

@@ -31,7 +31,7 @@ struct Head {
   Stamp stamp;
   wire::PublicKey root{};
   std::vector<Bytes> key_records;  // for a relay that has missed a rotation
-  WallTime expiry_max{};           // of its credentials
+  WallTime expiry_max{};           // of its credentials; for settings, their date
   std::vector<wire::Digest> hashes;
   wire::Signature signature{};
 };

@@ -1,5 +1,7 @@
 #include "fleet/enrolment.h"
 
+#include <set>
+
 #include "base/parallel.h"
 #include "wire/renewal.h"
 
@@ -13,7 +15,9 @@ Result<> check_never_revoked(const FleetFolder& folder, const wire::Credential& 
   if (std::ranges::any_of(revoked, [&](const auto& old) { return wire::same_keys(asked, old); }))
     return fail("these keys were revoked; delete its key file, and make new ones");
   const wire::Listed* listed = folder.credentials().find(asked.role, asked.id);
-  if (revoked.size() >= folder.fleet().trust().times_revoked(asked.role, asked.id) ||
+  std::set<uint32_t> serials;  // one revocation voids all the keys that share a serial
+  for (const wire::Credential& old : revoked) serials.insert(old.serial);
+  if (serials.size() >= folder.fleet().trust().times_revoked(asked.role, asked.id) ||
       (listed != nullptr && wire::same_keys(asked, listed->credential)) ||
       std::ranges::count(options.new_keys, asked.id) > 0)
     return {};

@@ -60,6 +60,10 @@ Result<FleetFolder> FleetFolder::open(const std::filesystem::path& path) {
   if (!fleet) return fail(fleet.error());
   remove_key_drafts(path);
   FleetFolder folder(path, std::move(*change), std::move(*city), std::move(*fleet));
+  folder.history_ = CityHistory(folder.city_.history);
+  folder.history_.note(layout_of(folder.city_));
+  folder.keys_in_file_ = load_earlier_keys(path / kFleetKeyName);
+  folder.keys_in_file_.push_back(folder.fleet_.keys());
   return folder.load_lists().and_then([&] { return folder.list_key_files(); }).map([&] {
     return std::move(folder);
   });
@@ -117,7 +121,7 @@ void FleetFolder::take_credentials(const wire::CredentialList& list) {
 
 void FleetFolder::remember(const wire::Listed& line) {
   const wire::Credential& held = line.credential;
-  if (fleet_.trust().revoked(held.role, held.id, held.serial)) note_revoked(line);
+  if (fleet_.trust().revoked(held.role, held.id, held.serial)) note_unlisted(line);
   // A site that was added twice has had two sets of keys with one serial. The city file names those in use.
   const wire::Listed* known = credentials_.find(held.role, held.id);
   if (held.role == wire::Role::kRelay && known != nullptr && known->credential.serial == held.serial &&
@@ -125,14 +129,38 @@ void FleetFolder::remember(const wire::Listed& line) {
     const Result<wire::Site*> its = site(held.id);
     if (its && (*its)->key == known->credential.exchange_key) return;
   }
+  if (known != nullptr && !wire::same_keys(known->credential, held))
+    note_unlisted(held.serial >= known->credential.serial ? *known : line);
   credentials_.add(line);
 }
 
-void FleetFolder::note_revoked(const wire::Listed& listed) {
+// Of two sets of keys with one serial, both are in force. This folder's stay in the list.
+std::vector<wire::Credential> FleetFolder::take_in(const wire::CredentialList& list) {
+  std::vector<wire::Credential> added;
+  for (const auto& [member, line] : list.members()) {
+    const wire::Credential& held = line.credential;
+    const wire::Listed* known = credentials_.find(held.role, held.id);
+    const bool revoked = fleet_.trust().revoked(held.role, held.id, held.serial);
+    if ((known != nullptr && known->credential == held) || (!revoked && !fleet_.trust().once_issued(held)))
+      continue;
+    lists_changed_ = true;
+    const bool other_keys = known != nullptr && !wire::same_keys(known->credential, held);
+    if (!revoked && (known == nullptr || (other_keys && held.serial >= known->credential.serial)))
+      added.push_back(held);
+    if (other_keys && held.serial == known->credential.serial)
+      note_unlisted(line);
+    else
+      remember(line);
+  }
+  return added;
+}
+
+void FleetFolder::note_unlisted(const wire::Listed& listed) {
   const wire::Credential& held = listed.credential;
-  const auto same = [&](const wire::Credential& other) { return wire::same_keys(held, other); };
-  if (std::ranges::none_of(revoked_keys(held.role, held.id), same))
-    revoked_keys_.emplace(std::pair(held.role, held.id), listed);
+  const auto same = [&](const auto& other) { return wire::same_keys(held, other.second.credential); };
+  if (const auto [first, end] = unlisted_keys_.equal_range({held.role, held.id});
+      std::none_of(first, end, same))
+    unlisted_keys_.emplace(std::pair(held.role, held.id), listed);
 }
 
 // A member that the list lacks would never be renewed. The list may have been lost, or an earlier release may
@@ -185,8 +213,8 @@ Result<> FleetFolder::draft_lists() {
   wait_for_serials();
   credentials_.set_records(std::move(records));
   std::vector<wire::Listed> known;
-  known.reserve(revoked_keys_.size() + credentials_.members().size());
-  for (const auto& [member, line] : revoked_keys_) known.push_back(line);
+  known.reserve(unlisted_keys_.size() + credentials_.members().size());
+  for (const auto& [member, line] : unlisted_keys_) known.push_back(line);
   for (const auto& [member, line] : credentials_.members()) known.push_back(line);
   return write_file_atomically(draft_of(credentials_path()), wire::to_csv(credentials_)).and_then([&] {
     return write_file_atomically(draft_of(kKnownKeysName), wire::to_csv(known, credentials_.records()));
@@ -234,6 +262,7 @@ Result<> FleetFolder::write_key_file(const wire::Identity& identity) const {
 Result<wire::Identity> FleetFolder::issue(wire::Role role, uint32_t id, int days,
                                           const std::optional<wire::ExchangeKeys>& previous) {
   return write_new_keys(role, id, days, previous).map([&](const wire::Identity& identity) {
+    if (const wire::Listed* replaced = credentials_.find(role, id)) note_unlisted(*replaced);
     credentials().add(identity.credential);
     return identity;
   });
@@ -285,10 +314,7 @@ uint32_t FleetFolder::serial_max(wire::Role role, uint32_t id) const {
 void FleetFolder::revoke(wire::Role role, const std::vector<uint32_t>& ids) {
   WallTime now = expiry_after(0);
   for (const uint32_t id : ids) {
-    if (const wire::Listed* listed = credentials_.find(role, id)) note_revoked(*listed);
-    // One retired site always stays, or new relays could take the file for that of a new fleet.
-    if (role == wire::Role::kRelay && city_.retired.size() > 1)
-      std::erase_if(city_.retired, [&](const wire::Site& site) { return raw(site.id) == id; });
+    if (const wire::Listed* listed = credentials_.find(role, id)) note_unlisted(*listed);
     now = std::max(now, WallTime(std::chrono::seconds(serial_max(role, id))));
   }
   fleet_.revoke(role, ids, now);
@@ -305,8 +331,10 @@ void FleetFolder::wait_for_serials() const {
 
 std::vector<wire::Credential> FleetFolder::revoked_keys(wire::Role role, uint32_t id) const {
   std::vector<wire::Credential> keys;
-  for (auto [each, end] = revoked_keys_.equal_range({role, id}); each != end; ++each)
-    keys.push_back(each->second.credential);
+  for (auto [each, end] = unlisted_keys_.equal_range({role, id}); each != end; ++each) {
+    if (fleet_.trust().revoked(role, id, each->second.credential.serial))
+      keys.push_back(each->second.credential);
+  }
   return keys;
 }
 
@@ -321,17 +349,19 @@ Result<> FleetFolder::save() {
     if (const Result<> taken = ledger::check_domains(city_); !taken)
       return fail("nothing was changed, because relays would refuse that city: {}", taken.error().message);
   }
-  const bool key_is_new = !city_.trust.is_newest(fleet_.keys().public_key);
+  const bool keys_changed = city_.trust.keys() != fleet_.trust().keys();
+  std::erase_if(keys_in_file_, [&](const auto& each) { return each.public_key == fleet_.keys().public_key; });
   fleet_.repeat_contested();
   city_.trust = fleet_.trust();
   ++city_.version;
-  return (key_is_new ? wire::save_fleet(draft_of(kFleetKeyName), fleet_) : Result<>()).and_then([&] {
-    return sign_city();
-  });
+  return (keys_changed ? save_fleet_keys(draft_of(kFleetKeyName), fleet_, keys_in_file_) : Result<>())
+      .and_then([&] { return sign_city(); });
 }
 
 Result<> FleetFolder::sign_city() {
   wire::sign(city_, fleet_);
+  history_.note(layout_of(city_));
+  city_.history = history_.text();
   if (Result<> saved = wire::save_city(draft_of(kCityName), city_); !saved) return saved;
   if (const Result<wire::City> read = wire::load_city(draft_of(kCityName)); !read)
     return fail("nothing was changed, because no member could read that city: {}", read.error().message);

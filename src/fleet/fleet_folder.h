@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "fleet/city_history.h"
+#include "fleet/earlier_keys.h"
 #include "fleet/folder_change.h"
 #include "wire/city_file.h"
 #include "wire/credential_list.h"
@@ -58,6 +60,10 @@ class FleetFolder {
   // A credential for each of the member's sets of keys that was revoked, as far as this folder knows.
   std::vector<wire::Credential> revoked_keys(wire::Role role, uint32_t id) const;
 
+  // Takes in the list of a folder that was lost. Gives the keys in force that were new to this one.
+  std::vector<wire::Credential> take_in(const wire::CredentialList& list);
+  void forget_history() { history_ = CityHistory(); }  // the next version follows whatever came before it
+
   Result<wire::Site*> site(uint32_t id);
 
   // Writes the city's next version with the rest. It refuses a city that relays would refuse.
@@ -78,7 +84,7 @@ class FleetFolder {
   Result<> draft_lists();
   Result<> list_key_files();
   void remember(const wire::Listed& line);
-  void note_revoked(const wire::Listed& listed);
+  void note_unlisted(const wire::Listed& listed);
   uint32_t serial_max(wire::Role role, uint32_t id) const;
   void wait_for_serials() const;
   Result<wire::Identity> write_new_keys(wire::Role role, uint32_t id, int days,
@@ -89,9 +95,12 @@ class FleetFolder {
   wire::City city_;
   wire::City saved_city_;
   wire::Fleet fleet_;
+  CityHistory history_;
+  EarlierKeys keys_in_file_;  // the newest too
   wire::CredentialList credentials_;
   bool lists_changed_ = true;  // a large fleet's take seconds to write, which a revocation must not wait for
-  std::multimap<std::pair<wire::Role, uint32_t>, wire::Listed> revoked_keys_;
+  // Those that are revoked, or whose place in the list other keys have taken.
+  std::multimap<std::pair<wire::Role, uint32_t>, wire::Listed> unlisted_keys_;
 };
 
 WallTime expiry_after(int days);

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "fleet/fleet_folder.h"
 #include "fleet/survey.h"
+#include "wire/renewal.h"
 
 namespace sidelink::fleet {
 namespace {
@@ -46,10 +47,10 @@ Result<> check_list(const wire::CredentialList& list, const wire::Trust& trust) 
   return {};
 }
 
-// The folder's own copy has all that it has signed. It keeps revoked keys too, so its last expiry never goes
+// The folder's own copy has all that it has signed. It keeps replaced keys too, so its last expiry never goes
 // back.
 Result<bool> is_older(const wire::CredentialList& list, const std::filesystem::path& own_copy,
-                      WallTime expiry_max, WallTime last_applied) {
+                      WallTime expiry_max, WallTime expiry_applied) {
   std::error_code error;
   const auto known = std::filesystem::exists(own_copy, error) ? wire::read_credentials(own_copy)
                                                               : std::vector<wire::Listed>();
@@ -57,17 +58,16 @@ Result<bool> is_older(const wire::CredentialList& list, const std::filesystem::p
   for (const wire::Listed& line : *known) {
     const wire::Credential& held = line.credential;
     const wire::Listed* listed = list.find(held.role, held.id);
-    if (listed == nullptr ||
-        std::pair(listed->credential.serial, listed->credential.expiry) < std::pair(held.serial, held.expiry))
+    if (listed == nullptr || listed->credential.serial < held.serial ||
+        (wire::same_keys(listed->credential, held) && listed->credential.expiry < held.expiry))
       return true;
     expiry_max = std::max(expiry_max, held.expiry);
   }
-  return expiry_max < last_applied;
+  return expiry_max < expiry_applied;
 }
 
-wire::Trust with_records(wire::Trust trust, const std::vector<Bytes>& records) {
-  for (const Bytes& record : records) trust.apply_revocations(record);
-  return trust;
+std::filesystem::path applied_path(const std::filesystem::path& folder, Part part) {
+  return folder / fmt::format("applied-{}", name_of(part));
 }
 
 struct Original {
@@ -94,13 +94,13 @@ Result<Original> read_original(const std::filesystem::path& folder) {
 }  // namespace
 
 Result<Courier> courier_of(const std::filesystem::path& folder) {
-  return read_original(folder).map([](const Original& read) {
+  return read_original(folder).map([&](const Original& read) {
     SystemEntropy entropy;
     const auto id = static_cast<uint32_t>(entropy.next());
     wire::Identity identity = read.fleet.issue(wire::Role::kOperator, id, entropy);
     identity.credential.serial = kCourierSerial;
     identity.credential = read.fleet.renew(identity.credential, expiry_after(kValidDays));
-    return Courier{read.city, identity, read.fleet.keys()};
+    return Courier{read.city, identity, read.fleet.keys(), load_earlier_keys(folder / wire::kFleetKeyName)};
   });
 }
 
@@ -119,13 +119,18 @@ wire::Trust Courier::revocations_beside(const std::vector<Bytes>& at_relays) con
   return fleet.trust();
 }
 
-std::filesystem::path Publication::path_of(Part part) const {
-  return folder_ / fmt::format("applied-{}", name_of(part));
+wire::Trust with_records(wire::Trust trust, const std::vector<Bytes>& records) {
+  for (const Bytes& record : records) trust.apply_revocations(record);
+  return trust;
+}
+
+Result<std::shared_ptr<const Edition>> last_applied(const std::filesystem::path& folder, Part part) {
+  return load_edition(applied_path(folder, part));
 }
 
 Result<> Publication::load_last() {
   for (const Part part : kParts) {
-    const auto last = load_edition(path_of(part));
+    const auto last = last_applied(folder_, part);
     if (!last && !overwrite_) return fail("{}; --overwrite does without it", last.error().message);
     last_[raw(part)] = last.value_or(nullptr);
   }
@@ -196,17 +201,26 @@ Result<Publication> Publication::read(const std::filesystem::path& folder, bool 
       .map([&] { return std::move(made); });
 }
 
-void Publication::sign(const std::vector<Stamps>& at_relays, wire::Slips told) {
-  const auto of_settings = [&](uint32_t version) {
-    return edition_of(Part::kSettings, slips_of(*settings_, version, fleet_.keys()));
-  };
+// Cars order settings by their date, since a folder and its relays that are all put back count a version
+// twice.
+Edition Publication::settings_edition(uint32_t version, WallTime told) const {
+  const auto& last = last_[raw(Part::kSettings)];
+  WallTime date = last ? last->head.expiry_max : WallTime{};
+  if (!last || version != last->head.stamp.version) date = std::max({expiry_after(0), date + 1s, told + 1s});
+  Edition edition = edition_of(Part::kSettings, slips_of(*settings_, version, date, fleet_.keys()));
+  edition.head.expiry_max = date;
+  return edition;
+}
+
+void Publication::sign(const std::vector<Stamps>& at_relays, Told told) {
+  const auto of_settings = [&](uint32_t version) { return settings_edition(version, told.settings_date); };
   // A folder from before the first settings would otherwise leave the relays' in force.
   const auto has_settings = [](const Stamps& each) { return each[raw(Part::kSettings)].version > 0; };
   lacks_settings_file_ = !settings_ && std::ranges::any_of(at_relays, has_settings);
   if (lacks_settings_file_) settings_ = SettingsPlan{{{}, {{0, UINT32_MAX}}}};
   if (settings_) issue(Part::kSettings, of_settings, at_relays);
-  if (const auto& last = last_[raw(Part::kSites)]) add_slips(*last, told);
-  const Edition sites = edition_of(Part::kSites, site_slips(city_, told, fleet_.keys()));
+  if (const auto& last = last_[raw(Part::kSites)]) add_slips(*last, told.sites);
+  const Edition sites = edition_of(Part::kSites, site_slips(city_, told.sites, fleet_.keys()));
   issue(
       Part::kSites, [&](uint32_t) { return Edition(sites); }, at_relays);
   issue(
@@ -224,51 +238,12 @@ Result<> Publication::remember() {
   for (const Part part : {Part::kSettings, Part::kSites, Part::kCredentials}) {
     const auto& edition = editions_[raw(part)];
     if (!edition || edition->head.stamp == stamps_of(last_)[raw(part)]) continue;
-    Result<> saved = save_edition(change_.draft_of(path_of(part)),
+    Result<> saved = save_edition(change_.draft_of(applied_path(folder_, part)),
                                   part == Part::kSites ? *edition : Edition{edition->head});
     if (!saved) return saved;
     changed = true;
   }
   return changed ? change_.commit() : Result<>();
-}
-
-Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>& records,
-                  uint32_t city_version, const wire::Slips& sites) {
-  Result<FleetFolder> opened = FleetFolder::open(folder);
-  if (!opened) return fail(opened.error());
-  const wire::Trust trust = with_records(opened->fleet().trust(), records);
-  const wire::SigningKeys keys = opened->fleet().keys();
-  if (!trust.is_newest(keys.public_key))
-    return fail("the relays have a later fleet key than this folder's {}; use the folder that has it",
-                wire::kFleetKeyName);
-  opened->fleet() = wire::Fleet(keys, trust);
-  opened->city().version = std::max(opened->city().version, city_version);
-  for (std::vector<wire::Site>* listed : {&opened->city().sites, &opened->city().retired}) {
-    for (wire::Site& site : *listed) {
-      const auto told = sites.sites().find(site.id);
-      if (told == sites.sites().end() || told->second.site.key_serial <= site.key_serial ||
-          !wire::is_signed_slip(told->second.bytes, trust))
-        continue;
-      site.key = told->second.site.key;
-      site.key_serial = told->second.site.key_serial;
-    }
-  }
-  return opened->save();
-}
-
-// A slip does not say whether its site keeps the ledger, or has handed it over. Only a revocation does.
-Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays,
-                       const std::vector<Bytes>& records) {
-  const wire::Trust trust = with_records(city.trust, records);
-  for (const auto& [id, slip] : at_relays.sites()) {
-    if (city.find_relay(id) == nullptr && !trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
-      return fail(
-          "the relays have site {0} at {1}, which this folder lacks. Add it again with `sidelink site add`, "
-          "and give its relay the new key file and the city file. If it was retired and has handed "
-          "everything over, run `sidelink revoke relay {0}`",
-          raw(id), to_string(slip.site.address));
-  }
-  return {};
 }
 
 std::vector<std::string> describe_news(const wire::Trust& trust, const std::vector<Bytes>& known) {

@@ -2,6 +2,7 @@
 // same files give the same editions, and a folder that is behind the relays can tell.
 #pragma once
 
+#include "fleet/earlier_keys.h"
 #include "fleet/edition.h"
 #include "fleet/folder_change.h"
 #include "fleet/settings_file.h"
@@ -14,6 +15,7 @@ struct Courier {
   wire::City city;
   wire::Identity identity;
   wire::SigningKeys fleet_keys;
+  EarlierKeys earlier_keys;
 
   // The folder's revocations, for relays that have those records. Cars of 0.5.0 take only one record of each
   // number, so any that shares its number is repeated under a new one.
@@ -22,13 +24,19 @@ struct Courier {
 Result<Courier> courier_of(const std::filesystem::path& folder);
 bool is_courier(const wire::Credential& credential);
 
+// What cars may have been told by a folder that is lost.
+struct Told {
+  wire::Slips sites;
+  WallTime settings_date{};
+};
+
 class Publication {
  public:
   // Reads and checks all the files. The folder stays locked while this lives.
   static Result<Publication> read(const std::filesystem::path& folder, bool overwrite);
   // `at_relays` is what each relay that answers has. If one is ahead of the folder, that part is left out,
-  // unless the folder is to overwrite them. Then `told` are the sites as cars may have been told of them.
-  void sign(const std::vector<Stamps>& at_relays, wire::Slips told);
+  // unless the folder is to overwrite them.
+  void sign(const std::vector<Stamps>& at_relays, Told told);
 
   const wire::City& city() const { return city_; }
   const Editions& editions() const { return editions_; }
@@ -46,11 +54,11 @@ class Publication {
         fleet_(std::move(fleet)),
         overwrite_(overwrite) {}
 
-  std::filesystem::path path_of(Part part) const;
   Result<> load_last();
   Result<> read_settings();
   Result<> read_list();
-  // `make` gives the part as it would be under some version.
+  Edition settings_edition(uint32_t version, WallTime told) const;
+  // `make` gives the part as it would be under some version, which is the last one or a new one.
   void issue(Part part, const std::function<Edition(uint32_t)>& make, const std::vector<Stamps>& at_relays);
 
   std::filesystem::path folder_;
@@ -66,14 +74,10 @@ class Publication {
   bool lacks_settings_file_ = false;
 };
 
-// For a folder from a backup: takes in the records and the relays' newer keys, and puts the city's version
-// above theirs.
-Result<> catch_up(const std::filesystem::path& folder, const std::vector<Bytes>& records,
-                  uint32_t city_version, const wire::Slips& sites);
+// The folder's memory of what it last made of that part. It is null if there is none.
+Result<std::shared_ptr<const Edition>> last_applied(const std::filesystem::path& folder, Part part);
 
-// A site that left the city without being retired would hand nothing over, and its cars would stay with it.
-Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays,
-                       const std::vector<Bytes>& records);
+wire::Trust with_records(wire::Trust trust, const std::vector<Bytes>& records);
 
 // What the records of `trust` do that are not among `known`, in a few lines.
 std::vector<std::string> describe_news(const wire::Trust& trust, const std::vector<Bytes>& known);

@@ -22,6 +22,7 @@ void list_renewed_file(FleetFolder& folder, const wire::Credential& in_file) {
   const bool outlasted = listed != nullptr && wire::same_keys(listed->credential, in_file) &&
                          listed->credential.expiry >= in_file.expiry;
   folder.credentials().add(outlasted ? renewed(folder.fleet(), listed->credential, 0) : in_file);
+  folder.credentials().note_held(in_file);
 }
 
 Result<wire::Credential> renew_listed(const FleetFolder& folder, const wire::Credential& listed, int days) {
@@ -32,11 +33,14 @@ Result<wire::Credential> renew_listed(const FleetFolder& folder, const wire::Cre
 
 }  // namespace
 
-Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path, int days) {
+Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path,
+                             std::optional<int> days) {
   Result<wire::Identity> identity = wire::load_identity(path);
   if (!identity) return fail(identity.error());
   if (const Result<> ours = folder.check_ours(identity->credential, path); !ours) return fail(ours.error());
-  identity->credential = folder.fleet().renew(identity->credential, expiry_after(days));
+  wire::Credential& own = identity->credential;
+  own =
+      folder.fleet().renew(own, days ? expiry_after(*days) : std::max(expiry_after(kValidDays), own.expiry));
   return identity;
 }
 

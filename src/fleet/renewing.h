@@ -5,7 +5,9 @@
 
 namespace sidelink::fleet {
 
-Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path, int days);
+// Only a number of `days` that was asked for can shorten it.
+Result<wire::Identity> renew(const FleetFolder& folder, const std::filesystem::path& path,
+                             std::optional<int> days);
 // Every listed member that is not revoked, in the list. The caller saves it.
 std::vector<Result<wire::Credential>> renew_all(FleetFolder& folder, int days);
 

@@ -145,10 +145,11 @@ Result<SettingsPlan> load_settings(const std::filesystem::path& path) {
   });
 }
 
-std::vector<Bytes> slips_of(const SettingsPlan& plan, uint32_t version, const wire::SigningKeys& fleet) {
+std::vector<Bytes> slips_of(const SettingsPlan& plan, uint32_t version, WallTime date,
+                            const wire::SigningKeys& fleet) {
   std::vector<Bytes> slips;
   for (const auto& [values, cars] : plan)
-    std::ranges::move(wire::settings_slips(values, cars, version, fleet), std::back_inserter(slips));
+    std::ranges::move(wire::settings_slips(values, cars, version, fleet, date), std::back_inserter(slips));
   return slips;
 }
 

@@ -13,7 +13,9 @@ inline constexpr const char* kSettingsName = "settings.toml";
 using SettingsPlan = std::map<wire::Settings, std::vector<wire::CarRange>>;
 
 Result<SettingsPlan> load_settings(const std::filesystem::path& path);
-std::vector<Bytes> slips_of(const SettingsPlan& plan, uint32_t version, const wire::SigningKeys& fleet);
+// Settings that release 0.6.0 made have no date.
+std::vector<Bytes> slips_of(const SettingsPlan& plan, uint32_t version, WallTime date,
+                            const wire::SigningKeys& fleet);
 std::vector<std::string> describe(const SettingsPlan& plan);  // a line for each set
 
 Result<wire::CarRange> parse_range(std::string_view word);  // such as "7" or "10-20"

@@ -24,7 +24,7 @@ Result<> retire_one(FleetFolder& folder, uint16_t number) {
   for (wire::Site& site : sites) std::erase(site.neighbours, gone.id);
   // A site whose only neighbour has gone would leave its cars nowhere to fail over to.
   for (wire::Site& site : sites) {
-    if (!site.neighbours.empty()) continue;
+    if (!site.neighbours.empty() || !site.serves_cars) continue;
     for (const SiteId id : gone.neighbours) wire::make_neighbours(site, **folder.site(raw(id)));
   }
   return {};

@@ -16,8 +16,8 @@ bool is_ahead(const Stamp& theirs, const Stamp& ours) {
   return theirs.version >= ours.version && theirs != ours;
 }
 
-Survey::Survey(Depots relays, Depots last_resort)
-    : relays_(std::move(relays)), last_resort_(std::move(last_resort)) {
+Survey::Survey(Depots relays, Depots last_resort, size_t wanted)
+    : relays_(std::move(relays)), last_resort_(std::move(last_resort)), wanted_(wanted) {
   ask_all();
 }
 
@@ -36,7 +36,7 @@ void Survey::ask(SiteId site) {
 
 std::map<SiteId, Stamps> Survey::answers() {
   std::unique_lock lock(mutex_);
-  const auto settled = [&] { return ended_ == relays_.size() || !answers_.empty(); };
+  const auto settled = [&] { return ended_ == relays_.size() || answers_.size() >= wanted_; };
   changed_.wait(lock, settled);
   if (answers_.empty() && !last_resort_.empty()) {
     relays_ = std::exchange(last_resort_, {});
@@ -58,6 +58,8 @@ Fleetwide Survey::compare_with(const wire::City& city) {
     all.city_version_max = std::max(all.city_version_max, theirs.version);
     all.city_is_ahead |= is_ahead(theirs, own);
     if (theirs == own || read.contains(theirs.digest)) continue;
+    if (const Result<Layout> layout = layout_in_use_at(relays_.at(site)))
+      all.city_is_ahead |= !CityHistory(city.history).may_have_had(*layout);
     if (const auto found = records_at(relays_.at(site))) {
       read.insert(theirs.digest);
       records.insert(found->begin(), found->end());
@@ -77,10 +79,21 @@ Result<wire::Slips> Survey::newest_sites() {
   return newest == all.end() ? wire::Slips() : site_slips_at(relays_.at(newest->first));
 }
 
-std::map<SiteId, std::string> give_revocations(const wire::Trust& trust, const Depots& relays) {
+std::vector<DepotCall> Survey::holders_of(Part part) {
+  std::set<uint64_t> digests;
+  std::vector<DepotCall> holders;
+  for (const auto& [site, held] : answers()) {
+    if (held[raw(part)].version > 0 && digests.insert(held[raw(part)].digest).second)
+      holders.push_back(relays_.at(site));
+  }
+  return holders;
+}
+
+std::map<SiteId, std::string> give_revocations(const wire::Trust& trust, const EarlierKeys& earlier,
+                                               const Depots& relays) {
   std::map<SiteId, std::future<Result<>>> outcomes;
   for (const auto& [site, call] : relays)
-    outcomes[site] = std::async(std::launch::async, hand_over_revocations, trust, call);
+    outcomes[site] = std::async(std::launch::async, hand_over_revocations, trust, call, earlier);
   std::map<SiteId, std::string> lacking;
   for (auto& [site, outcome] : outcomes) {
     if (const Result<> given = outcome.get(); !given) lacking[site] = given.error().message;

@@ -18,14 +18,16 @@ struct Fleetwide {
   bool city_is_ahead = false;
 };
 
-// It begins to ask them all at once. A revocation must not wait for those that are dead.
+// It begins to ask them all at once. A revocation must not wait for a few that are dead. But the first to
+// answer may have missed a change, so it waits for as many as are `wanted`.
 class Survey {
  public:
   // Relays whose credentials have lapsed are asked, as a `last_resort`, only if no other answers.
-  Survey(Depots relays, Depots last_resort);
+  Survey(Depots relays, Depots last_resort, size_t wanted = 1);
 
   Fleetwide compare_with(const wire::City& city);
   Result<wire::Slips> newest_sites();
+  std::vector<DepotCall> holders_of(Part part);  // one relay for each edition of it
   bool has_answered(SiteId site) { return answers().contains(site); }
 
  private:
@@ -35,6 +37,7 @@ class Survey {
 
   Depots relays_;
   Depots last_resort_;
+  const size_t wanted_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::map<SiteId, Stamps> answers_;
@@ -44,7 +47,8 @@ class Survey {
 };
 
 // Gives each relay the revocations, and nothing else. Names those that lack one in the end, and why.
-std::map<SiteId, std::string> give_revocations(const wire::Trust& trust, const Depots& relays);
+std::map<SiteId, std::string> give_revocations(const wire::Trust& trust, const EarlierKeys& earlier,
+                                               const Depots& relays);
 
 bool is_ahead(const Stamp& theirs, const Stamp& ours);
 

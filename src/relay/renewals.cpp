@@ -9,8 +9,8 @@ const wire::Credential* renewal_for(const wire::Credential& held, const Context&
   const wire::Listed* listed = context.config.credentials->find(held.role, held.id);
   if (listed == nullptr) return nullptr;
   const wire::Credential& next = listed->credential;
-  return wire::same_keys(held, next) && next.serial == held.serial && next.expiry > held.expiry ? &next
-                                                                                                : nullptr;
+  return wire::same_keys(held, next) && next.serial == held.serial && wire::supersedes(next, held) ? &next
+                                                                                                   : nullptr;
 }
 
 Bytes take_renewal(Session& session, WallTime expiry_held, KnownCars& known_cars, Context& context) {
@@ -21,11 +21,16 @@ Bytes take_renewal(Session& session, WallTime expiry_held, KnownCars& known_cars
     context.counters.add(Counter::kRenewalsFaulty);
     return {};
   }
-  if (expiry_held >= renewal->expiry) {
+  // Only its very date shows that a shorter one has arrived. A car that keeps refusing it does not pay for
+  // ever.
+  constexpr uint8_t kRecordsAskedMax = 24;
+  const bool shorter = renewal->expiry < session.credential.expiry;
+  if (shorter ? expiry_held == renewal->expiry : expiry_held >= renewal->expiry) {
     session.credential = *renewal;
     known_cars.introduce(*renewal);
     return {};
   }
+  if (shorter && session.records_asked > kRecordsAskedMax) return {};
   session.renewal_waits = true;  // until the car says that it has arrived
   context.counters.add(Counter::kRenewalsSent);
   return wire::pack_renewal(*renewal);

@@ -7,7 +7,7 @@
 
 namespace sidelink::relay {
 
-// The list's credential for the same keys, if it outlasts this one. Its signature is not yet checked.
+// The list's credential for the same keys, if it supersedes this one. Its signature is not yet checked.
 const wire::Credential* renewal_for(const wire::Credential& held, const Context& context);
 
 // Answers a car that says when its best credential expires. It gives nothing if the car has its renewal, and

@@ -51,6 +51,7 @@ struct City {
   bool even_placement = false;         // see ledger/homes/placement.h. A metro or a weight implies it
   // These serve no cars and get no shards. They hand over what they hold, until their keys are revoked.
   std::vector<Site> retired{};
+  std::string history{};  // see fleet/city_history.h. It is not signed
 
   const Site* find(SiteId id) const;
   const Site* find_relay(SiteId id) const;  // a retired one too

@@ -18,6 +18,7 @@ constexpr const char* kSignatureRemark = "signature";
 constexpr const char* kCityRemark = "city-must-be-signed";
 constexpr const char* kPlacementRemark = "placement";  // cars of release 0.5.0 would refuse a key
 constexpr const char* kRetiredRemark = "retired";
+constexpr const char* kHistoryRemark = "follows";
 constexpr int64_t kSiteIdMax = raw(kNoSite) - 1;
 
 std::string to_base64(ByteView bytes) { return absl::Base64Escape(std::string(bytes.begin(), bytes.end())); }
@@ -194,6 +195,7 @@ Result<City> read_city(const Result<TomlTable>& file) {
   if (const auto signature = file->remark(kSignatureRemark))
     city.signature = ByteReader(from_base64(*signature)).get_array<sizeof(Signature)>();
   city.even_placement = file->remark(kPlacementRemark) == "even";
+  city.history = file->remark(kHistoryRemark).value_or("");
   city.trust = read_trust(file->table("fleet"));
   const std::vector<TomlTable> tables = file->tables("sites");
   if (tables.empty() || tables.size() > kSitesMax)
@@ -225,6 +227,7 @@ Result<> save_city(const std::filesystem::path& path, const City& city) {
       to_base64(city.trust.root().key));
   for (const Bytes& record : city.trust.records()) text += fmt::format("  \"{}\",\n", to_base64(record));
   text += "]\n";
+  if (!city.history.empty()) text += fmt::format("\n# {}: {}\n", kHistoryRemark, city.history);
   if (city.even_placement) text += fmt::format("\n# {}: even\n", kPlacementRemark);
   for (const Site& site : city.sites) text += format_site(site);
   return write_file_atomically(path, text + format_retired(city.retired));

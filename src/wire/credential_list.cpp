@@ -89,6 +89,12 @@ void CredentialList::add(const Listed& listed) {
   }
 }
 
+void CredentialList::note_held(const Credential& credential) {
+  const auto found = members_.find({credential.role, credential.id});
+  if (found != members_.end() && same_keys(found->second.credential, credential))
+    found->second.first_expiry = std::min(found->second.first_expiry, credential.expiry);
+}
+
 void CredentialList::note_old_keys_retired() {
   for (auto& [member, listed] : members_) listed.void_expiry = listed.old_key_expiry;
 }

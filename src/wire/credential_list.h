@@ -32,6 +32,7 @@ class CredentialList {
   void add(const Listed& listed);
   void add(const Credential& credential) { add({credential, credential.expiry}); }
 
+  void note_held(const Credential& credential);  // its member may have no longer one
   void note_old_keys_retired();
 
   const Listed* find(Role role, uint32_t id) const;

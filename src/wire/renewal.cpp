@@ -29,6 +29,11 @@ bool same_keys(const Credential& a, const Credential& b) {
          a.signing_key == b.signing_key;
 }
 
+bool supersedes(const Credential& next, const Credential& held) {
+  const auto keys_later = static_cast<int8_t>(next.issuer - held.issuer);  // their numbers wrap
+  return keys_later == 0 ? next.expiry > held.expiry : keys_later > 0;
+}
+
 Bytes pack_renewal(const Credential& renewed) {
   Bytes bytes;
   ByteWriter out(bytes);
@@ -44,7 +49,7 @@ std::optional<Credential> unpack_renewal(ByteView renewal, const Credential& hel
   renewed.expiry = WallTime(std::chrono::seconds(in.get<uint32_t>()));
   renewed.issuer = in.get<uint8_t>();
   renewed.signature = in.get_array<sizeof(Signature)>();
-  if (!in.finished() || renewed.expiry <= held.expiry || !trust.issued(renewed)) return std::nullopt;
+  if (!in.finished() || !supersedes(renewed, held) || !trust.issued(renewed)) return std::nullopt;
   return renewed;
 }
 

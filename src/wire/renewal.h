@@ -13,11 +13,15 @@ bool is_request(const Credential& credential);  // and an undamaged one
 
 bool same_keys(const Credential& a, const Credential& b);  // of the same member
 
+// A later fleet key signed it, or the same one signed it for longer. The first may be shorter, if the folder
+// that made it came from a backup.
+bool supersedes(const Credential& next, const Credential& held);
+
 // A renewal travels as the fields that differ: the expiry, the issuer and the signature.
 inline constexpr size_t kRenewalBytes = 4 + 1 + sizeof(Signature);
 static_assert(kRenewalBytes <= kRevocationBytesMax, "a car pays for either one alike");
 Bytes pack_renewal(const Credential& renewed);
-// Nothing unless the fleet signed it for these keys, and it outlasts `held`.
+// Nothing unless the fleet signed it for these keys, and it supersedes `held`.
 std::optional<Credential> unpack_renewal(ByteView renewal, const Credential& held, const Trust& trust);
 
 }  // namespace sidelink::wire

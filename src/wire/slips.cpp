@@ -9,11 +9,8 @@ namespace {
 constexpr size_t kBodyBytesMax = kRevocationBytesMax - kRecordBytesMin;
 constexpr size_t kRangeBytesMax = 10;
 constexpr double kValueSteps = 1000;
+constexpr Setting kVersion{255};
 constexpr double kDegreeSteps = 1e7;
-
-// Fewer than a car names, so that a site which has moved away does not crowd out one that is near.
-constexpr size_t kSitesAround = 12;
-static_assert(kSitesAround < Holdings::kSitesMax);
 
 Bytes signed_part_of_slip(ByteView unsigned_slip) {
   Bytes message;
@@ -43,12 +40,17 @@ double get_degrees(ByteReader& in) { return in.get<uint32_t>() / kDegreeSteps - 
 }  // namespace
 
 std::vector<Bytes> settings_slips(const Settings& values, std::span<const CarRange> cars, uint32_t version,
-                                  const SigningKeys& fleet) {
+                                  const SigningKeys& fleet, WallTime date) {
+  const auto seconds = static_cast<uint32_t>(date.time_since_epoch() / 1s);
   std::vector<Bytes> slips;
   while (!cars.empty()) {
     Bytes body;
     ByteWriter out(body);
-    out.put(static_cast<uint8_t>(values.size()));
+    out.put(static_cast<uint8_t>(values.size() + (seconds > 0 ? 1 : 0)));
+    if (seconds > 0) {
+      out.put(kVersion);
+      out.put_varint(version);
+    }
     for (const auto& [setting, value] : values) {
       out.put(setting);
       out.put_varint(std::llround(value * kValueSteps));
@@ -59,7 +61,7 @@ std::vector<Bytes> settings_slips(const Settings& values, std::span<const CarRan
       out.put_varint(cars[0].first - std::exchange(from, cars[0].last));
       out.put_varint(cars[0].last - cars[0].first);
     }
-    slips.push_back(make_slip(version, RecordKind::kSettings, body, fleet));
+    slips.push_back(make_slip(seconds > 0 ? seconds : version, RecordKind::kSettings, body, fleet));
   }
   return slips;
 }
@@ -104,12 +106,16 @@ bool Slips::add(ByteView slip) {
   return record_kind(slip) == RecordKind::kSite && add_site(record_number(slip), slip);
 }
 
-bool Slips::add_settings(uint32_t version, ByteView slip) {
+bool Slips::add_settings(uint32_t rank, ByteView slip) {
   ByteReader in(record_body(slip));
   Settings values;
+  uint32_t version = rank;
   for (auto count = in.get<uint8_t>(); count > 0; --count) {
-    const auto* rule = std::ranges::find(kSettingRules, in.get<Setting>(), &SettingRule::setting);
-    const double value = static_cast<double>(in.get_varint()) / kValueSteps;
+    const auto setting = in.get<Setting>();
+    const uint64_t steps = in.get_varint();
+    if (setting == kVersion) version = static_cast<uint32_t>(steps);
+    const auto* rule = std::ranges::find(kSettingRules, setting, &SettingRule::setting);
+    const double value = static_cast<double>(steps) / kValueSteps;
     if (rule != kSettingRules.end()) values[rule->setting] = std::clamp(value, rule->min, rule->max);
   }
   std::vector<CarRange> cars;
@@ -117,8 +123,9 @@ bool Slips::add_settings(uint32_t version, ByteView slip) {
     const auto first = static_cast<uint32_t>((cars.empty() ? 0 : cars.back().last) + in.get_varint());
     cars.push_back({first, static_cast<uint32_t>(first + in.get_varint())});
   }
-  if (!in.ok() || cars.empty() || version < settings_version_) return false;
-  if (version > std::exchange(settings_version_, version)) {
+  if (!in.ok() || cars.empty() || rank < settings_rank_) return false;
+  if (rank > std::exchange(settings_rank_, rank)) {
+    settings_version_ = version;
     settings_.clear();
     ranges_.clear();
   }
@@ -197,7 +204,7 @@ std::vector<const Slips::OfSite*> Slips::around(const Holdings& held, size_t cou
 }
 
 Holdings Slips::holdings(uint32_t city_version, SiteId home, const std::optional<Position>& position) const {
-  Holdings held{settings_version_, city_version, home};
+  Holdings held{settings_rank_, city_version, home};
   if (position) held.position = Holdings::rounded(*position);
   for (const OfSite* each : around(held, Holdings::kSitesMax))
     held.sites.emplace_back(each->site.id, each->version);
@@ -205,7 +212,7 @@ Holdings Slips::holdings(uint32_t city_version, SiteId home, const std::optional
 }
 
 std::optional<Bytes> Slips::news_for(CarId car, const Holdings& held) const {
-  if (const OfCars* own = find(car); own != nullptr && settings_version_ > held.settings_version)
+  if (const OfCars* own = find(car); own != nullptr && settings_rank_ > held.settings_version)
     return own->bytes;
   for (const OfSite* each : around(held, kSitesAround)) {
     const auto is_it = [&](const auto& has) {

@@ -1,13 +1,19 @@
 // Slips are the fleet's records that replace one another: some cars' settings, or one site. They travel and
-// are stored as revocations are, but only the highest version counts.
+// are stored as revocations are, but only the highest rank counts.
 //
-// A slip is: u32 version, u8 kind, the kind's body, and a fleet key's signature.
+// A slip is: u32 rank, u8 kind, the kind's body, and a fleet key's signature. The rank is its version, except
+// in settings that have a date: it is that date, in seconds, and the version is among their values.
 #pragma once
 
 #include "wire/city.h"
 #include "wire/settings.h"
 
 namespace sidelink::wire {
+
+// How many sites a relay tells of. It is fewer than a car names, so that a site which has moved away does not
+// crowd out one that is near.
+inline constexpr size_t kSitesAround = 12;
+static_assert(kSitesAround < Holdings::kSitesMax);
 
 struct CarRange {
   uint32_t first = 0;
@@ -16,7 +22,7 @@ struct CarRange {
 
 // As many slips as it takes to name those cars, which must be in ascending order.
 std::vector<Bytes> settings_slips(const Settings& values, std::span<const CarRange> cars, uint32_t version,
-                                  const SigningKeys& fleet);
+                                  const SigningKeys& fleet, WallTime date = {});
 // `version` is the city's. It has room for 18 neighbours at least, or 56 with ids under 128, and leaves out
 // the rest.
 Bytes site_slip(const Site& site, uint32_t version, const SigningKeys& fleet);
@@ -38,6 +44,7 @@ class Slips {
 
   uint32_t settings_version() const { return settings_version_; }
   std::optional<Settings> settings_of(CarId car) const;
+  uint32_t site_version_max() const { return site_version_max_; }
   const std::map<SiteId, OfSite>& sites() const { return sites_; }
   City laid_over(City city) const;  // with the sites that have changed since its version
 
@@ -51,11 +58,12 @@ class Slips {
     Bytes bytes;
   };
 
-  bool add_settings(uint32_t version, ByteView slip);
+  bool add_settings(uint32_t rank, ByteView slip);
   bool add_site(uint32_t version, ByteView slip);
   const OfCars* find(CarId car) const;
   std::vector<const OfSite*> around(const Holdings& held, size_t count) const;
 
+  uint32_t settings_rank_ = 0;
   uint32_t settings_version_ = 0;
   std::vector<OfCars> settings_;
   std::map<uint32_t, std::pair<uint32_t, size_t>> ranges_;  // by last car: the first, and which of the above

@@ -39,7 +39,7 @@ struct BuyerTest : testing::Test {
   Budget budget{0.08, 250'000};
   UsageLog usage{context};
   RelayLink link{context, usage};
-  SenderPath path{context, link, StreamId{}, budget, 500'000};
+  SenderPath path{context, link, StreamId{}, budget, 500'000, 500'000};
   Buyer buyer{context, budget, path, false};
   Instant now{1h};
 };

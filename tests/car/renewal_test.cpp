@@ -53,6 +53,28 @@ class Renewal : public Reports {
   uint64_t count(relay::Counter counter) { return trip->core(SiteId{0}).relay().counters()[counter]; }
 };
 
+TEST_F(Renewal, UnderANewFleetKeyIsTakenAndAwaitedThoughItIsShorter) {
+  trip->fleet.rotate_key(trip->entropy);
+  trip->publish();
+  wire::CredentialList list;
+  for (const CarId id : kCars)
+    list.add(trip->fleet.renew(trip->car_identities.at(id).credential, kStart + 12h));
+  const auto awaited = [&] {
+    const auto standings = ledger::read_standings(ledger::layout_of(trip->city), ask()).value();
+    return std::ranges::count_if(ledger::expiring_cars(list, standings, trip->fleet.trust(), kStart + 100h),
+                                 [](const ledger::ExpiringCar& car) { return car.renewal.has_value(); });
+  };
+  EXPECT_EQ(awaited(), 3);
+  hand_to_relays(trip->fleet, kStart + 12h);
+  trip->run(8s);
+  EXPECT_EQ(count(relay::Counter::kRenewalsSent) +
+                trip->core(SiteId{1}).relay().counters()[relay::Counter::kRenewalsSent],
+            3);
+  for (const CarId id : kCars) adopt(id, kStart + 12h);
+  trip->run(8s);
+  EXPECT_EQ(awaited(), 0);
+}
+
 TEST_F(Renewal, ReachesEveryCarOnceAndCostsNoFrame) {
   const auto sent_by_both = [&] {
     return count(relay::Counter::kRenewalsSent) +

@@ -264,7 +264,7 @@ TEST_F(Delivery, EachCarGetsItsOwnValueOrElseItsGroupsOrElseTheFleets) {
       read("budget_percent = 8\n" + singles + "[[groups]]\nname = 'vans'\nbudget_percent = 4.5\ncars = [" +
            vans + "]\n[[groups]]\nname = 'trial'\nresend = true\ncars = [" + trial + "]\n");
   wire::Slips relay;
-  for (const Bytes& slip : slips_of(plan.value(), 1, fleet.keys()))
+  for (const Bytes& slip : slips_of(plan.value(), 1, {}, fleet.keys()))
     ASSERT_TRUE(wire::is_signed_slip(slip, trust) && relay.add(slip));
   for (uint32_t id = 0; id < wanted.size(); ++id) {
     wire::Slips car;

@@ -1,6 +1,7 @@
 // What is in force when a folder, a list or a car's knowledge is behind.
 #include <set>
 
+#include "fleet/fleet_folder.h"
 #include "fleet/survey.h"
 #include "keys/key_commands.h"
 #include "node/car/links/site_choice.h"
@@ -49,19 +50,20 @@ TEST(Survey, AsksLapsedRelaysOnlyIfNoOtherAnswers) {
   }
 }
 
-TEST_F(KnownBugOfKeys, ACarTakesANewFleetKeysCredentialThoughItIsShorter) {
+TEST_F(KeyCommands, ACarTakesANewFleetKeysCredentialThoughItIsShorter) {
   const Credential held = member("car-1").credential;
   ASSERT_EQ(error_of("rotate fleet"), "");
   const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
   const Bytes renewal = pack_renewal(fleet.renew(held, held.expiry - 24h));
-  known_bug([&] { EXPECT_TRUE(unpack_renewal(renewal, held, fleet.trust())); });
+  const Credential taken = unpack_renewal(renewal, held, fleet.trust()).value();
+  EXPECT_FALSE(unpack_renewal(pack_renewal(held), taken, fleet.trust()));
 }
 
-TEST_F(KnownBugOfKeys, RenewingAKeyFileNeverShortensItUnasked) {
+TEST_F(KeyCommands, RenewingAKeyFileNeverShortensItUnasked) {
   ASSERT_EQ(error_of("enrol car 9 --days 900"), "");
   const WallTime before = member("car-9").credential.expiry;
   ASSERT_EQ(error_of("renew car-9.key"), "");
-  known_bug([&] { EXPECT_GE(member("car-9").credential.expiry, before); });
+  EXPECT_GE(member("car-9").credential.expiry, before);
 }
 
 TEST_F(KnownBugOfKeys, RevokedKeysThatOnlyALostFolderSignedAreNotSignedAgain) {
@@ -72,7 +74,7 @@ TEST_F(KnownBugOfKeys, RevokedKeysThatOnlyALostFolderSignedAreNotSignedAgain) {
   known_bug([&] { EXPECT_NE(error_of("sign lost.csv"), ""); });
 }
 
-TEST_F(KnownBugOfKeys, ARelayThatHasOnlyHeardOfAFinishedRotationStartsAgain) {
+TEST_F(KeyCommands, ARelayThatHasOnlyHeardOfAFinishedRotationStartsAgain) {
   std::filesystem::create_directory(folder / "relay");
   hand("relay", "city.toml");
   const node::MemberConfig config{folder / "relay/city.toml", folder / "relay-0.key", folder / "relay"};
@@ -80,10 +82,10 @@ TEST_F(KnownBugOfKeys, ARelayThatHasOnlyHeardOfAFinishedRotationStartsAgain) {
   const WallTime now = member("relay-0").credential.expiry;
   ASSERT_TRUE(node::load_member_files(config, Role::kRelay, now));
   node::keep_city(config, city());
-  known_bug([&] { EXPECT_TRUE(node::load_member_files(config, Role::kRelay, now)); });
+  EXPECT_TRUE(node::load_member_files(config, Role::kRelay, now));
 }
 
-TEST_F(KnownBugOfKeys, ASiteIsRetiredBesideOneThatOnlyKeepsTheLedger) {
+TEST_F(KeyCommands, ASiteIsRetiredBesideOneThatOnlyKeepsTheLedger) {
   std::string text = "id,address,latitude,longitude,serves_cars\n";
   for (int site = 0; site < 5; ++site)
     text += fmt::format("{0},127.0.0.1:740{0},52.5{0},13.4,{1}\n", site, site < 4);
@@ -91,10 +93,10 @@ TEST_F(KnownBugOfKeys, ASiteIsRetiredBesideOneThatOnlyKeepsTheLedger) {
   ASSERT_EQ(error_of("init town --sites sites.csv --cars 0"), "");
   const std::string refusal = error_of("site retire 1 --fleet town");
   EXPECT_TRUE(load_city(folder / "town/city.toml"));
-  known_bug([&] { EXPECT_EQ(refusal, ""); });
+  EXPECT_EQ(refusal, "");
 }
 
-TEST_F(KnownBugOfKeys, TheCarsOfARetiredSiteStayTogetherOnceItIsRevoked) {
+TEST_F(KeyCommands, TheCarsOfARetiredSiteStayTogetherOnceItIsRevoked) {
   const auto sites_of_the_convoy = [&] {
     const City town = load_city(folder / "town/city.toml").value();
     std::set<SiteId> sites;
@@ -105,25 +107,96 @@ TEST_F(KnownBugOfKeys, TheCarsOfARetiredSiteStayTogetherOnceItIsRevoked) {
     ASSERT_EQ(error_of(step), "");
   ASSERT_EQ(sites_of_the_convoy(), 1);
   ASSERT_EQ(error_of("revoke relay 0 16 --fleet town"), "");
-  known_bug([&] { EXPECT_EQ(sites_of_the_convoy(), 1); });
+  EXPECT_EQ(sites_of_the_convoy(), 1);
 }
 
-TEST_F(KnownBugOfKeys, ACarLearnsTheNewKeysOfRelaysAcrossTown) {
+TEST_F(KeyCommands, ACarIsToldOfLaterSettingsWhateverTheirVersion) {
   const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
-  Slips of_relay, of_car;
-  for (const Site& site : grid_sites(25)) of_relay.add(site_slip(site, 2, fleet.keys()));
-  while (const auto slip = of_relay.news_for(CarId{1}, of_car.holdings(1, SiteId{0}, Position{})))
-    ASSERT_TRUE(of_car.add(*slip));
-  known_bug([&] { EXPECT_TRUE(of_car.sites().contains(SiteId{24})); });
+  const auto slip = [&](double cap, uint32_t version, WallTime date) {
+    return settings_slips({{Setting::kBudgetPercent, cap}}, std::array{CarRange{1, 1}}, version, fleet.keys(),
+                          date)[0];
+  };
+  const WallTime date = fleet::expiry_after(0);
+  for (const uint32_t version : {1, 2, 3}) {
+    for (const WallTime earlier : {WallTime{}, date - 1s}) {
+      Slips of_relay, of_car;
+      of_car.add(slip(20, 2, earlier));
+      of_relay.add(slip(5, version, date));
+      EXPECT_FALSE(of_car.news_for(CarId{1}, of_relay.holdings(1, SiteId{0}, {})));
+      ASSERT_TRUE(of_car.add(of_relay.news_for(CarId{1}, of_car.holdings(1, SiteId{0}, {})).value()));
+      EXPECT_EQ(of_car.settings_of(CarId{1}), (Settings{{Setting::kBudgetPercent, 5}}));
+      EXPECT_EQ(of_car.settings_version(), version);
+    }
+  }
 }
 
-TEST_F(KnownBugOfKeys, ACarIsToldOfOtherSettingsUnderTheVersionThatItHolds) {
-  const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
-  Slips of_relay, of_car;
-  for (const auto& [slips, cap] : {std::pair(&of_car, 20), {&of_relay, 5}})
-    slips->add(
-        settings_slips({{Setting::kBudgetPercent, cap}}, std::array{CarRange{1, 1}}, 2, fleet.keys())[0]);
-  known_bug([&] { EXPECT_TRUE(of_relay.news_for(CarId{1}, of_car.holdings(1, SiteId{0}, {}))); });
+TEST_F(KeyCommands, AParkedCarTakesTheRelaysKeysFromTheListThatBringsANewFleetKey) {
+  make_own_keys("parked", 9);
+  for (const char* step : {"sign parked.csv", "rotate relay 0-2", "rotate relay 0-2 --finish", "rotate fleet",
+                           "renew", "rotate fleet --finish"})
+    ASSERT_EQ(error_of(step), "");
+  hand("parked", "credentials.csv");
+  const node::MemberConfig config{folder / "parked/city.toml", folder / "parked/car.key", folder / "parked"};
+  EXPECT_EQ(node::load_member_files(config, Role::kCar, fleet::expiry_after(0)).value().city->sites,
+            city().sites);
+}
+
+TEST_F(KeyCommands, AKeyFileThatIsShortenedOnPurposeIsListedWithItsNewDate) {
+  for (const char* step : {"enrol car 9 --days 900", "renew car-9.key --days 30"})
+    ASSERT_EQ(error_of(step), "");
+  EXPECT_EQ(load_credential_list(folder / "credentials.csv")->find(Role::kCar, 9)->first_expiry,
+            member("car-9").credential.expiry);
+}
+
+TEST_F(KeyCommands, TheEarlierFleetKeysAreKeptUntilTheRotationIsFinished) {
+  for (const char* step : {"rotate fleet", "revoke car 1", "rotate fleet"}) ASSERT_EQ(error_of(step), "");
+  const fleet::EarlierKeys earlier = fleet::load_earlier_keys(folder / "fleet.key");
+  EXPECT_EQ(earlier.size(), 2);
+  ASSERT_EQ(error_of("revoke car 2"), "");
+  Trust of_relay(city().trust.root());
+  for (const Bytes& record : fleet::revocations_for({}, city().trust, earlier))
+    EXPECT_TRUE(of_relay.apply_revocations(record, Trust::Bearer::kAnyone));
+  EXPECT_TRUE(of_relay.revoked(Role::kCar, 1, 0) && of_relay.revoked(Role::kCar, 2, 0));
+  EXPECT_EQ(of_relay.keys().size(), 1);
+  EXPECT_TRUE(city().trust.extends(of_relay));
+  for (const char* step : {"renew", "rotate fleet --finish"}) ASSERT_EQ(error_of(step), "");
+  EXPECT_TRUE(fleet::load_earlier_keys(folder / "fleet.key").empty());
+}
+
+TEST_F(KeyCommands, ACityKnowsWhichLayoutsItHasHad) {
+  std::vector<fleet::Layout> own{fleet::layout_of(city())};
+  for (const char* step :
+       {"revoke car 1", "rotate relay 1", "revoke car 2", "site retire 2", "revoke car 3"}) {
+    ASSERT_EQ(error_of(step), "");
+    own.push_back(fleet::layout_of(city()));
+  }
+  const fleet::CityHistory history(city().history);
+  for (const fleet::Layout& each : own) EXPECT_TRUE(history.may_have_had(each));
+  EXPECT_FALSE(history.may_have_had({own[1].version, 12345}));
+  EXPECT_FALSE(history.may_have_had({own[3].version, own[0].digest}));  // another folder went back to it
+}
+
+TEST_F(KeyCommands, ARotationIsNotFinishedWhileTheListLacksARelaysPresentKeys) {
+  std::filesystem::create_directory(folder / "backup");
+  for (const char* file : {"credentials.csv", "known-keys.csv", "fleet.key"}) hand("backup", file);
+  ASSERT_EQ(error_of("rotate relay 1"), "");
+  hand("backup", "city.toml");
+  for (const char* step : {"rotate fleet --fleet backup", "renew --fleet backup"})
+    ASSERT_EQ(error_of(step), "");
+  EXPECT_THAT(error_of("rotate fleet --finish --fleet backup"), testing::HasSubstr("shut out relay 1"));
+  hand("backup", "relay-1.key");
+  for (const char* step : {"renew backup/relay-1.key --fleet backup", "rotate fleet --finish --fleet backup"})
+    EXPECT_EQ(error_of(step), "");
+}
+
+TEST(Survey, WaitsForAsManyRelaysAsAreWanted) {
+  fleet::Depot depot({}, {.city_in_use = [] { return fleet::Stamp{1, 1}; }});
+  const fleet::DepotCall quick = [&](const std::string& request) { return depot.answer(1, request, {}); };
+  const fleet::DepotCall slow = [&](const std::string& request) {
+    std::this_thread::sleep_for(600ms);
+    return quick(request);
+  };
+  EXPECT_TRUE(fleet::Survey({{SiteId{0}, quick}, {SiteId{1}, slow}}, {}, 2).has_answered(SiteId{1}));
 }
 
 }  // namespace

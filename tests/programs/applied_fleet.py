@@ -1,8 +1,10 @@
 """Three relays that have had one `sidelink apply`, and two copies of the folder as it was then."""
 
 import shutil
+import subprocess
 from pathlib import Path
 
+from fleet import SIDELINK, until
 from homes import HomesTest
 
 
@@ -23,6 +25,13 @@ class AppliedFleet(HomesTest):
         copy = self.folder.with_name(name)
         shutil.copytree(self.folder, copy, ignore=shutil.ignore_patterns("data"))
         return copy
+
+    def await_status(self, code: int = 0, saying: str = "") -> None:
+        def agrees() -> bool:
+            done = subprocess.run([SIDELINK, "status"], cwd=self.folder, capture_output=True, text=True)
+            return done.returncode == code and saying in done.stdout
+
+        until(f"status exits {code} {saying}", agrees)
 
     def rotate_relays(self) -> None:
         self.sidelink("rotate", "relay", "0-2")

@@ -186,8 +186,6 @@ class Apply(HomesTest):
         self.hand_key_to(self.parked)
         shutil.copy(self.folder / LIST, self.home(self.parked))
         self.hand_key_to(self.down)
-        self.assertRegex(self.sidelink("relay", str(self.down.config), expect=2), "the newest city file$")
-        shutil.copy(self.folder / CITY, self.home(self.down))
         self.end_the_wait()
         until("no car is left", lambda: self.expiring(30) == {})
 
@@ -220,8 +218,6 @@ class Apply(HomesTest):
             shutil.copy(self.folder / CITY, self.home(car))
         self.apply("rotate", "relay", "0-2", "--finish")
         hand_out_keys()
-        self.assertIn("different key", self.sidelink("relay", str(self.down.config), expect=2))
-        shutil.copy(self.folder / CITY, self.home(self.down))
         self.end_the_wait()
 
     def test_a_lost_folders_backup_is_given_the_site_that_it_lacks_and_overwrites(self) -> None:
@@ -237,7 +233,6 @@ class Apply(HomesTest):
         self.assertIn("something newer", self.sidelink("apply", expect=2))
         self.sidelink(*add)
         self.hand_key_to(added)
-        shutil.copy(backup / CITY, self.home(added))
         added.reload()
         self.assertIn("3 of 4 relays", self.sidelink("apply", "--overwrite", expect=1))
         self.end_the_wait()

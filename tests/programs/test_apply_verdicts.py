@@ -1,13 +1,11 @@
 """What `sidelink apply` delivers when it refuses a folder, and over which relays it counts its success."""
 
 import json
-import shutil
 import subprocess
 
 from applied_fleet import AppliedFleet
 from fleet import SIDELINK, until
 from homes import CITY
-from known_bug import known_bug
 
 
 class Verdicts(AppliedFleet):
@@ -23,20 +21,28 @@ class Verdicts(AppliedFleet):
         self.sidelink("apply", expect=2)
         self.assertEqual(self.relays_that_serve_the_thief(), 0)
 
-    def test_known_bug_a_revocation_after_a_rotation_passes_a_mistyped_file(self) -> None:
+    def test_a_revocation_after_a_rotation_passes_a_mistyped_file(self) -> None:
         (self.folder / "settings.toml").write_text("resend = 3\n")
         self.sidelink("rotate", "fleet")
         self.sidelink("revoke", "operator", "2")
-        said = self.sidelink("apply", expect=2)
-        with known_bug():
-            self.assertIn("3 of 3 relays have this folder's revocations", said)
-            self.assertEqual(self.relays_that_serve_the_thief(), 0)
+        done = subprocess.run([SIDELINK, "apply"], cwd=self.folder, capture_output=True, text=True)
+        self.assertEqual(done.returncode, 2)
+        self.assertIn("3 of 3 relays have this folder's revocations", done.stdout)
+        self.assertEqual(self.relays_that_serve_the_thief(), 0)
+        (self.folder / "settings.toml").unlink()
+        self.sidelink("apply")
+        self.await_status()
 
     def test_the_key_that_lasts_longest_is_replaced(self) -> None:
         self.sidelink("revoke", "operator", "2")
         self.sidelink("enrol", "operator", "2")
         self.sidelink("apply")
         self.assertEqual(self.relays_that_serve_the_thief(), 0)
+
+    def test_the_relay_that_lasts_longest_gets_new_keys(self) -> None:
+        self.sidelink("renew", "relay-1.key", "--days", "900")
+        self.sidelink("apply")
+        self.rotate_relays()
 
     def test_a_refused_folder_changes_no_fleet_key(self) -> None:
         self.sidelink("enrol", "reader", "1")
@@ -67,11 +73,10 @@ class Verdicts(AppliedFleet):
         self.assertIn("3 of 3", self.sidelink("apply", "--overwrite"))
         self.sidelink("rotate", "fleet")
         self.sidelink("renew", "--days", "400")
-        for site, relay in enumerate(self.relays):
-            self.assertIn(f"shut out relay {site}", self.sidelink("rotate", "fleet", "--finish", expect=2))
-            shutil.copy(self.home(relay) / f"{relay.name}.key", self.folder)
-            self.sidelink("renew", f"{relay.name}.key")
+        self.sidelink("apply")
         self.sidelink("rotate", "fleet", "--finish")
+        self.sidelink("apply")
+        self.await_status()
 
     def test_a_revoked_relay_is_told_and_named_and_no_relay_is_no_success(self) -> None:
         until("it is ready", self.relays[0].ready)

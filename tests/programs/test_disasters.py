@@ -145,6 +145,8 @@ class DisasterTest(ChangingFleet):
             self.lower_bound(machine, f"--day={date(2)}")
             self.billed(machine, f"--day={date(3)}")
         self.sidelink(*close)
+        self.assertIn("it lacks version", self.sidelink("status", expect=1))
+        self.sidelink("apply")
         self.settle()
         self.sidelink("status", office)
 

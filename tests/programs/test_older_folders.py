@@ -1,12 +1,9 @@
 """A fleet's folder, or a relay's, is older than what has been applied."""
 
 import shutil
-import subprocess
 
 from applied_fleet import AppliedFleet
-from fleet import SIDELINK, until
 from homes import CITY, LIST
-from known_bug import known_bug
 
 
 class OlderFolders(AppliedFleet):
@@ -22,7 +19,7 @@ class OlderFolders(AppliedFleet):
         self.relays[0].start()
         self.assertIn("something newer", self.sidelink("apply", expect=2))
 
-    def test_known_bug_one_that_has_counted_past_the_relays_undoes_no_domain(self) -> None:
+    def test_one_that_has_counted_past_the_relays_undoes_no_domain(self) -> None:
         city = self.folder / CITY
         newer = city.read_text().replace("\nversion = 2", "\nversion = 3")
         city.write_text(newer.replace("\nid = 0\n", '\nid = 0\ndomain = "north"\n'))
@@ -30,19 +27,39 @@ class OlderFolders(AppliedFleet):
         self.sidelink("apply")
         for car in "12":
             self.sidelink("revoke", "car", car, "--fleet", str(self.backup))
-        done = subprocess.run([SIDELINK, "apply"], cwd=self.backup, capture_output=True)
-        with known_bug():
-            self.assertEqual(done.returncode, 2)
+        self.assertIn("something newer", self.sidelink("apply", "--fleet", str(self.backup), expect=2))
+        for words in ("apply", "--overwrite"), ("revoke", "car", "3"), ("apply",):
+            self.sidelink(*words, "--fleet", str(self.backup))
 
-    def test_known_bug_overwriting_keeps_or_names_a_car_that_was_enrolled_since(self) -> None:
-        self.sidelink("enrol", "car", "9")
+    def test_overwriting_takes_in_the_members_and_renewals_since(self) -> None:
+        for name in "first", "second":
+            (self.thief / f"{name}.csv").write_text(self.sidelink("keygen", "car", "8", f"../{name}.key"))
+        for words in ("enrol", "car", "9"), ("sign", "../thief/first.csv"), ("renew", "--days", "120"):
+            self.sidelink(*words)
         self.sidelink("apply")
-        said = self.sidelink("apply", "--overwrite", "--fleet", str(self.backup))
-        self.assertIn("car,9,", (self.folder / LIST).read_text())
-        with known_bug():
-            self.assertTrue("car 9" in said or "car,9," in (self.backup / LIST).read_text())
+        lost = (self.folder / LIST).read_text().splitlines()
+        self.folder = self.backup
+        self.sidelink("sign", "../thief/second.csv")
+        self.assertIn("car 8, car 9", self.sidelink("apply", "--overwrite"))
+        kept = (self.folder / LIST).read_text().splitlines()
+        self.assertEqual([line[:6] for line in set(lost) - set(kept)], ["car,8,"])
+        for words in ("enrol", "car", "10"), ("apply",), ("revoke", "car", "8"):
+            self.sidelink(*words)
+        self.assertIn("these keys were revoked", self.sidelink("sign", "../thief/first.csv", expect=2))
 
-    def test_known_bug_two_folders_cannot_give_one_version_to_different_settings(self) -> None:
+    def test_status_fails_if_every_relay_has_lost_what_was_applied(self) -> None:
+        (self.folder / "settings.toml").write_text("resend = true\n")
+        self.sidelink("apply")
+        for relay in self.relays:
+            relay.stop(9)
+            next(self.home(relay).rglob("delivered-settings")).unlink()
+        for relay in self.relays:
+            relay.start()
+        self.await_status(1, "lacks version 1 of the settings")
+        self.sidelink("apply")
+        self.await_status()
+
+    def test_two_settings_of_one_version_fail_status_until_one_overwrites(self) -> None:
         for folder, absent in (self.folder, self.relays[2:]), (self.backup, self.relays[:2]):
             for relay in absent:
                 relay.stop(9)
@@ -50,22 +67,25 @@ class OlderFolders(AppliedFleet):
                 self.relays[2].start()
             (folder / "settings.toml").write_text(f"budget_percent = {len(absent)}\n")
             self.sidelink("apply", "--fleet", str(folder), expect=1)
-        self.relays[0].start()
-        versions = [self.relays[site].metric('delivered_version{part="settings"}') for site in (0, 2)]
-        with known_bug():
-            self.assertNotEqual(*versions)
+        for relay in self.relays[:2]:
+            relay.start()
+        self.await_status(1, "two folders have each made a version 1 of the settings")
+        self.sidelink("apply", expect=2)
+        self.sidelink("apply", "--overwrite")
+        self.await_status()
 
-    def test_known_bug_a_rotated_relay_starts_without_its_data_folder(self) -> None:
+    def test_a_rotated_relay_starts_without_its_data_folder(self) -> None:
         relay = self.relays[2]
+        self.sidelink("rotate", "fleet")
+        self.sidelink("apply")
         self.rotate_relays()
         shutil.copy(self.folder / "relay-2.key", self.home(relay))
+        self.await_status()
         relay.stop()
         shutil.rmtree(self.home(relay) / "data")
-        log = self.home(relay) / "start.log"
-        with log.open("w") as out, subprocess.Popen([SIDELINK, "relay", relay.config], stderr=out) as process:
-            try:
-                until("it starts or ends", lambda: process.poll() or " is on " in log.read_text())
-            finally:
-                process.kill()
-        with known_bug():
-            self.assertNotIn("has a different key", log.read_text())
+        for peer in self.relays[:2]:
+            peer.stop()
+        self.assertRegex(self.sidelink("relay", str(relay.config), expect=2), "the newest city file$")
+        for each in self.relays:
+            each.start()
+        self.await_status()

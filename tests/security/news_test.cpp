@@ -141,15 +141,84 @@ TEST_F(News, NoCapOfTheFleetsKeepsCarsFromAsking) {
   }
 }
 
-using KnownBugOfNews = News;
+TEST_F(News, ASenderWithALowFloorSaysThatItHasNoRepairsAndDropsARevokedViewer) {
+  for (const double floor_share : {0.0, 0.005, 0.02}) {
+    set_out(kFullBytes, 2, floor_share);
+    trip->run(3s);
+    ASSERT_TRUE(has_video(kNear));
+    EXPECT_EQ(trip->car(kSender).path_state(), car::PathState::kThin);
+    trip->fleet.revoke(Role::kCar, raw(kNear));
+    trip->publish();
+    trip->run(15s);
+    EXPECT_FALSE(has_video(kNear)) << floor_share;
+    EXPECT_THAT(trip->violations(), IsEmpty());
+  }
+}
 
-TEST_F(KnownBugOfNews, ASenderWithAFloorOfZeroDropsARevokedViewer) {
-  set_out(kFullBytes, 2, 0);
+TEST_P(NewsAtRate, TheViewersOfASenderWithoutServiceAskForIt) {
+  set_out(GetParam());
+  trip->car(kSender).set_modem_up(false, trip->now());
+  trip->run(6s);
+  ASSERT_TRUE(has_video(kNear));
   trip->fleet.revoke(Role::kCar, raw(kNear));
   trip->publish();
-  trip->run(15s);
-  known_bug([&] { EXPECT_FALSE(has_video(kNear)); });
+  trip->run(20s);
+  EXPECT_FALSE(has_video(kNear));
+  EXPECT_TRUE(has_video(kFar));
 }
+
+TEST_P(NewsAtRate, AViewerWithoutServiceHearsOfItsSendersRevocationFromAnother) {
+  set_out(GetParam());
+  trip->car(kNear).set_modem_up(false, trip->now());
+  trip->run(6s);
+  ASSERT_TRUE(has_video(kNear));
+  trip->fleet.revoke(Role::kCar, raw(kSender));
+  trip->publish();
+  trip->run(15s);
+  EXPECT_FALSE(has_video(kNear));
+}
+
+TEST_F(News, TheViewersOfASlowStreamWithAnEncodersFloorAskASecondRelay) {
+  set_out(kLeastBytes, 5, 0.25);
+  revoke_only_at(SiteId{1}, Role::kCar, raw(kSender));
+  for (const SiteId site : {SiteId{2}, SiteId{3}, SiteId{4}})
+    trip->core(site).relay().set_trust(trip->fleet.trust());
+  trip->run(2s);
+  ASSERT_TRUE(has_video(kNear));
+  trip->run(15s);
+  EXPECT_FALSE(has_video(kNear));
+  EXPECT_FALSE(has_video(kFar));
+}
+
+// The rest of the city is only in the cars' file and the slips, since no car drives there.
+TEST_F(News, CarsLearnOfChangedSitesAcrossTown) {
+  for (const SiteId first_changed : {SiteId{2}, SiteId{35}}) {
+    set_out(kFullBytes);
+    wire::City town = trip->city;
+    const auto slips = std::make_shared<wire::Slips>();
+    for (wire::Site site : wire::grid_sites(36)) {
+      const bool is_real = raw(site.id) < 2;
+      if (!is_real) town.sites.push_back(site);
+      site.key_serial = 1;
+      slips->add(site.id < first_changed
+                     ? wire::site_slip(town.sites[raw(site.id)], town.version, trip->fleet.keys())
+                     : wire::site_slip(site, town.version + 1, trip->fleet.keys()));
+    }
+    for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->core(site).relay().set_slips(slips);
+    for (const CarId car : {kSender, kNear})
+      trip->car(car).set_city(std::make_shared<wire::City>(town), trip->now());
+    const auto have_all = [&] {
+      return trip->car(kSender).slips().sites().size() == 36 - raw(first_changed) &&
+             trip->car(kNear).slips().sites().size() == 36 - raw(first_changed);
+    };
+    for (int seconds = 0; seconds < (first_changed == SiteId{2} ? 30 : 150) && !have_all(); ++seconds)
+      trip->run(1s);
+    EXPECT_TRUE(have_all()) << raw(first_changed);
+    EXPECT_THAT(trip->violations(), IsEmpty());
+  }
+}
+
+using KnownBugOfNews = News;
 
 TEST_F(KnownBugOfNews, TheLedgerLearnsOfARenewalInAStreamWithoutRepairs) {
   set_out(kThinBytes);
@@ -168,18 +237,6 @@ TEST_F(KnownBugOfNews, TheLedgerLearnsOfARenewalInAStreamWithoutRepairs) {
   };
   ledger::Standings standings = ledger::read_standings(ledger::layout_of(trip->city), ask).value();
   known_bug([&] { EXPECT_EQ(standings[kNear].expiry, kStart + 2000h); });
-}
-
-TEST_F(KnownBugOfNews, ACarKeepsTheRelaysKeysThatItHasLearntWhenAFleetKeyIsRetired) {
-  set_out(kThinBytes);
-  trip->car(kNear).restore(
-      {}, {wire::site_slip(trip->city.sites[0], trip->city.version + 1, trip->fleet.keys())});
-  ASSERT_EQ(trip->car(kNear).slips().sites().size(), 1);
-  trip->fleet.rotate_key(trip->entropy);
-  trip->fleet.retire_old_keys();
-  trip->car(kNear).restore({}, trip->fleet.trust().records());
-  trip->run(1s);
-  known_bug([&] { EXPECT_EQ(trip->car(kNear).slips().sites().size(), 1); });
 }
 
 }  // namespace

@@ -47,6 +47,18 @@ TEST_F(FleetSettings, ComeWithoutAGapAndHoldFromTheNextStream) {
   EXPECT_THAT(trip->repairs, IsEmpty());
 }
 
+TEST_F(FleetSettings, WaitThroughAChangeOfTheStreamsKey) {
+  begin();
+  give_relays(slips({{kBitrateMbps, 2.5}}, 1, trip->fleet));
+  trip->run(5s);
+  const auto stream = trip->car(kSender).own_stream();
+  trip->fleet.revoke(wire::Role::kCar, raw(kFar));
+  trip->publish();
+  trip->run(5s);
+  EXPECT_EQ(trip->car(kSender).own_stream(), stream);
+  EXPECT_THAT(trip->car(kSender).settings(), IsEmpty());
+}
+
 TEST_F(FleetSettings, HoldAtAViewerThatGoesStraightIntoItsSendersNextStream) {
   begin();
   give_relays(slips({{kResend, 1}}, 1, trip->fleet));

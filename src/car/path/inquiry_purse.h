@@ -4,6 +4,7 @@
 
 #include "base/frame.h"
 #include "car/common/allowance.h"
+#include "car/path/upkeep.h"
 
 namespace sidelink::car {
 
@@ -13,6 +14,20 @@ inline constexpr double kUsualFloorShare = 0.25;
 // the nominal rate, the source falls to its floor, and new receivers take the seats and earn anew.
 constexpr double inquiry_share(double budget_share, double floor_share) {
   return budget_share * floor_share / (1.1 * (kReceiversMax + 1) + floor_share * (kReceiversMax + 1));
+}
+
+// What one car needs to ask every 10 s.
+inline double asking_bytes_per_s(const Prices& prices) {
+  return inquiry_share(Policy().budget_share, kUsualFloorShare) * wire::kAskingMbps * 1e6 / 8 *
+         message_bytes(prices) / message_bytes({kIpv4HeaderBytes});
+}
+
+// A floor near zero would pay for no question, and a revoked viewer would stay. So a low floor counts as the
+// one that pays for them, which is about 50 kbit/s, or as the usual share if that is less.
+inline double inquiry_share(double budget_share, const SourceInfo& source, const Prices& prices) {
+  const double full = std::max(source.full_bytes_per_s(), 1.0);
+  return std::max(inquiry_share(budget_share, std::min(source.floor_bytes_per_s / full, 1.0)),
+                  std::min(inquiry_share(budget_share, kUsualFloorShare), asking_bytes_per_s(prices) / full));
 }
 
 // It spends no more in any 10 s than its share of the video that the car has had in them.

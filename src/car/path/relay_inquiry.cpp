@@ -143,8 +143,13 @@ void RelayInquiry::ask_beside_path(Instant now) {
   if (news_.heard_lately(now) == 0 || !news_.is_due(now)) return;
   const SiteId site = news_.next(link_.candidates(stream_), now);
   if (site == kNoSite || news_.heard_lately(site, now)) return;
-  const int64_t kept = context_.prices(*lent_).for_headers(kCreditKept) / 2;
-  if (link_.attach({{site, stream_, context_.id()}, *lent_, kept}, now)) news_.note_asked(site, now);
+  // A viewer of a slow stream is never lent enough for both a question and the usual reserve.
+  unpaid_since_ = std::min(unpaid_since_, now);
+  const int64_t kept =
+      context_.prices(*lent_).for_headers(kCreditKept) / (now - unpaid_since_ < kFailoverMax ? 2 : 10);
+  if (!link_.attach({{site, stream_, context_.id()}, *lent_, kept}, now)) return;
+  news_.note_asked(site, now);
+  unpaid_since_ = kNever;
 }
 
 void RelayInquiry::tick(Instant now) {

@@ -43,6 +43,7 @@ class RelayInquiry {
   std::optional<InquiryPurse> purse_;  // in one that has none
   NewsSchedule news_;
   Instant looked_beside_at_ = kLongAgo;
+  Instant unpaid_since_ = kNever;  // a question beside the path has been due
   Instant video_at_ = kLongAgo;
   Instant due_ = kNever;
   bool seated_ = false;  // by any relay, in this stream

@@ -236,14 +236,28 @@ void RelayLink::close(const Route& route, bool in_rhythm, Instant now) {
   while (entries_max > 0 && !send(route, message, entries_max, now, in_rhythm)) entries_max /= 2;
 }
 
-wire::Concerns RelayLink::concerns() const {
+wire::Concerns RelayLink::concerns(SiteId about) const {
   const wire::City& city = *context_.config.city;
-  std::optional<Position> position = city.find(home_) != nullptr ? city.find(home_)->position : std::nullopt;
-  if (context_.pose) position = context_.pose->position();
+  const SiteId centre = about == kNoSite ? home_ : about;
+  std::optional<Position> position =
+      city.find(centre) != nullptr ? city.find(centre)->position : std::nullopt;
+  if (context_.pose && about == kNoSite) position = context_.pose->position();
   wire::Concerns all = context_.trust.concerns(context_.dealings);
-  all.holdings = context_.slips.holdings(city.version, home_, position);
+  all.holdings = context_.slips.holdings(city.version, centre, position);
   all.holdings->placement = wire::placement_digest(city);
   return all;
+}
+
+// It leaves enough for the next question about revocations. A relay gives a session only so many slips.
+SiteId RelayLink::next_in_sweep(const Route& route, const RelaySession::Question& last, Instant now) {
+  constexpr size_t kRecordsAskedMax = 48;
+  const wire::City& city = *context_.config.city;
+  if (last.about != kNoSite) sweep_.note_answered(city, last.about);
+  const SiteId site = sweep_.next(city, context_.slips.site_version_max() > city.version, now);
+  const bool may_ask = site != kNoSite && last.records_asked <= kRecordsAskedMax &&
+                       route.allowance.available(now) >=
+                           route.kept + context_.prices(route.allowance).for_headers(kCreditKept) / 2;
+  return may_ask ? site : kNoSite;
 }
 
 bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_question) {
@@ -253,13 +267,22 @@ bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
   if (session->more_revocations) context_.relays_have_records = true;
   const RelaySession::Question& last = session->question;
   const bool told = last.answered && last.dealings_version == context_.dealings_version;
-  const bool fleet_has_changed = context_.fleet_has_records() || context_.config.city->version > 1;
-  if (!fleet_has_changed || (told && !session->more_revocations)) return true;
+  const wire::City& city = *context_.config.city;
+  const bool fleet_has_changed = context_.fleet_has_records() || city.version > 1;
+  if (!fleet_has_changed) return true;
+  SiteId about = last.dealings_version == context_.dealings_version ? last.about : kNoSite;
+  if (told && !session->more_revocations) {
+    about = next_in_sweep(route, last, now);
+    if (about == last.about) return true;
+  }
   const bool fruitless = !last.answered || last.records_held == context_.records_learnt();
   if (fruitless && now - last.sent < kRepeatGap) return true;
 
-  wire::UpMessage message{{.reply_wanted = true, .concerns = concerns()}};
-  RelaySession::Question question{.sent = now, .dealings_version = context_.dealings_version};
+  wire::UpMessage message{{.reply_wanted = true, .concerns = concerns(about)}};
+  RelaySession::Question question{.sent = now,
+                                  .dealings_version = context_.dealings_version,
+                                  .about = about,
+                                  .records_asked = last.records_asked};
   if (in_one_question || (session->more_revocations && last.sent != kLongAgo)) {
     // Two relays would send the same record.
     const RelaySession* other = sessions_.find(fetched_last_);
@@ -269,8 +292,10 @@ bool RelayLink::fetch_revocations(const Route& route, Instant now, bool in_one_q
     message.heartbeat.revocations_after = trust.revocation_version();
     message.heartbeat.expiry_held = context_.renewal.value_or(context_.config.identity.credential).expiry;
     question.records_held = context_.records_learnt();
+    ++question.records_asked;
   }
   if (!send(route, message, 0, now)) return false;
+  if (about != kNoSite) sweep_.note_asked(now);
   sessions_.note_asked(route.place, question);
   return true;
 }

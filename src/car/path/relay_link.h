@@ -5,6 +5,7 @@
 
 #include "car/common/allowance.h"
 #include "car/path/relay_sessions.h"
+#include "car/path/site_sweep.h"
 
 namespace sidelink::car {
 
@@ -77,10 +78,11 @@ class RelayLink {
     Instant due;
   };
 
-  wire::Concerns concerns() const;
+  wire::Concerns concerns(SiteId about = kNoSite) const;
   void end_last_reports(const auto& is_over);
   bool post_try_with_report(Route route, wire::UpMessage& message, Instant now);
   bool post_parting_try(const Route& route, wire::UpMessage& message, Instant now);
+  SiteId next_in_sweep(const Route& route, const RelaySession::Question& last, Instant now);
   bool hand_in_deposit(Route route, const wire::UpMessage& message, Instant now);
   bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now,
             bool in_rhythm = true);
@@ -88,6 +90,7 @@ class RelayLink {
   Context& context_;
   UsageLog& usage_;
   RelaySessions sessions_{context_, usage_};
+  SiteSweep sweep_{raw(context_.writer)};
   SiteId home_ = kNoSite;
   bool modem_up_ = true;
   uint32_t address_changes_ = 0;

@@ -49,6 +49,8 @@ struct RelaySession {
     uint32_t dealings_version = 0;
     std::optional<size_t> records_held;  // if it paid for one more
     bool answered = false;
+    SiteId about = kNoSite;    // if it was not about the car's own surroundings
+    size_t records_asked = 0;  // in the whole session
   } question;
 };
 

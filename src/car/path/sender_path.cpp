@@ -8,7 +8,9 @@ namespace sidelink::car {
 using std::views::values;
 
 bool SenderPath::affordable() const {
-  return nominal_ + 1 > path_paying_bytes_per_s(context_.prices(budget_), context_.policy());
+  constexpr double kPathFloorShare = 0.2;  // under this, upkeep leaves a window nothing for a repair
+  return std::min(nominal_, floor_ / kPathFloorShare) + 1 >
+         path_paying_bytes_per_s(context_.prices(budget_), context_.policy());
 }
 
 void SenderPath::begin(Instant now) {

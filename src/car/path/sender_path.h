@@ -42,8 +42,13 @@ class SenderPath {
   };
 
   SenderPath(Context& context, RelayLink& link, StreamId stream, Allowance& budget,
-             double nominal_bytes_per_s)
-      : context_(context), link_(link), stream_(stream), budget_(budget), nominal_(nominal_bytes_per_s) {}
+             double nominal_bytes_per_s, double floor_bytes_per_s)
+      : context_(context),
+        link_(link),
+        stream_(stream),
+        budget_(budget),
+        nominal_(nominal_bytes_per_s),
+        floor_(floor_bytes_per_s) {}
 
   void begin(Instant now);  // unless the stream is too thin for its present cars' headers
   void end(Instant now);
@@ -87,7 +92,7 @@ class SenderPath {
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }
   bool thin() const { return rest_state_ == PathState::kThin; }
-  bool affordable() const;  // the nominal rate pays for a path
+  bool affordable() const;  // the nominal rate and the floor pay for a path
   PathStatus status(Instant now) const;
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
@@ -203,6 +208,7 @@ class SenderPath {
   const StreamId stream_;
   Allowance& budget_;
   const double nominal_;
+  const double floor_;
   double income_ = 1;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
   std::map<SiteId, Way> ways_;

@@ -3,6 +3,7 @@
 namespace sidelink::car {
 namespace {
 
+constexpr size_t kRevokedStreamsKept = 8;
 constexpr size_t kEntriesMax = 512;
 constexpr size_t kEarlierRunsKept = 256;
 constexpr Duration kListedFor = 1500ms;
@@ -65,6 +66,11 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived, st
     // It may be genuine, under a fleet key that we have yet to hear of.
     if (offer->credential.issuer != context_.trust.newest_issuer() && wire::is_signed(*offer, datagram))
       compare_records(*offer, true, arrived);
+    if (context_.trust.revoked(wire::Role::kCar, raw(car), offer->credential.serial) &&
+        std::ranges::count(revoked_streams_, offer->stream) == 0) {
+      if (revoked_streams_.size() == kRevokedStreamsKept) revoked_streams_.pop_front();
+      revoked_streams_.push_back(offer->stream);
+    }
     return {};
   }
   compare_records(*offer, std::ranges::count(watched, car) != 0, arrived);
@@ -112,6 +118,11 @@ void OfferBoard::compare_records(const wire::Offer& offer, bool close, Instant n
   if (offer.revocation_version > 0 || offer.credential.issuer != context_.trust.root().number ||
       context_.fleet_has_records())
     send(exchange_.begin(offer.stream, CarId{offer.credential.id}, close, now), now);
+}
+
+void OfferBoard::on_viewer(StreamId stream, CarId viewer, Instant now) {
+  if (viewer != context_.id() && std::ranges::count(revoked_streams_, stream) > 0)
+    send(exchange_.begin(stream, viewer, true, now), now);
 }
 
 void OfferBoard::send(const std::optional<Bytes>& datagram, Instant now) {

@@ -1,6 +1,7 @@
 // The cars in range that offer video, as far as their signatures show.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "car/common/context.h"
@@ -33,6 +34,8 @@ class OfferBoard {
   std::optional<CarId> on_offer(ByteView datagram, Instant arrived, std::span<const CarId> watched = {},
                                 std::span<const StreamId> live = {});
   void on_records(ByteView datagram, Instant now) { send(exchange_.on_datagram(datagram), now); }
+  // A viewer of a revoked car may have no other way to hear of that.
+  void on_viewer(StreamId stream, CarId viewer, Instant now);
 
   const wire::RecordExchange& exchange() const { return exchange_; }
   const Entry* find(CarId car) const;
@@ -51,6 +54,7 @@ class OfferBoard {
   bool repeated_;
   wire::RecordExchange exchange_;
   std::map<CarId, Entry> entries_;
+  std::deque<StreamId> revoked_streams_;  // the last few that were offered
   Duration check_gap_{};
   Instant counted_at_ = kLongAgo;
 };

@@ -41,7 +41,7 @@ Sender::Sender(Context& context, RelayLink& link, const SourceInfo& source)
       source_(source),
       stream_(make_stream_id({}, context.entropy.next())),
       budget_(context.policy().budget_share, source.floor_bytes_per_s),
-      path_(context, link, stream_, budget_, source.full_bytes_per_s()),
+      path_(context, link, stream_, budget_, source.full_bytes_per_s(), source.floor_bytes_per_s),
       inquiry_(context, link, stream_) {}
 
 bool Sender::continues(Instant capture) const {
@@ -369,8 +369,7 @@ void Sender::answer_joins(Instant now) {
     inquiry_.end();
   }
   if (watched()) path_.begin(now);
-  const double floor_share = source_.floor_bytes_per_s / std::max(source_.full_bytes_per_s(), 1.0);
-  const double share = inquiry_share(context_.policy().budget_share, std::min(floor_share, 1.0));
+  const double share = inquiry_share(context_.policy().budget_share, source_, context_.prices(budget_));
   if (path_.thin() || (watched() && !context_.policy().repair)) inquiry_.begin_without_path(share, now);
   audience_.answer_joins({.codec = source_.codec,
                           .timing = timing,

@@ -45,7 +45,13 @@ Layout::Layout(std::vector<SiteId> sites, const std::vector<SiteId>& homes) : si
 }
 
 Layout::Layout(const wire::City& city) : Layout(ids_of(city.sites), in_turn(place_shards(city))) {
-  retired_ = ids_of(city.retired);
+  // One retired site always counts, or new relays could take the city for that of a new fleet.
+  std::vector<wire::Site> retired = city.retired;
+  std::erase_if(retired, [&](const wire::Site& site) {
+    return city.trust.revoked(wire::Role::kRelay, raw(site.id), site.key_serial);
+  });
+  if (retired.empty() && !city.retired.empty()) retired = {city.retired.back()};
+  retired_ = ids_of(retired);
   places_ = std::make_shared<const wire::City>(wire::City{.sites = city.sites, .retired = city.retired});
 }
 

@@ -44,10 +44,16 @@ std::vector<ExpiringCar> expiring_cars(const wire::CredentialList& list, const S
     const bool listed_is_void = !trust.still_valid(listed.credential, listed.credential.expiry);
     const auto* later = car.standing && car.standing->by_later_key ? &*car.standing->by_later_key : nullptr;
     const bool has_newest_key = later != nullptr && later->issuer == trust.newest_issuer();
-    if (has_newest_key && car.expiry <= listed.old_key_expiry) car.expiry = later->expiry;
-    if (listed.credential.expiry > car.expiry && !listed_is_void) car.renewal = listed.credential.expiry;
+    // A list from a backup may never have had the longest credential that an earlier key signed.
+    const bool outlasts_list =
+        car.expiry > listed.credential.expiry && listed.credential.issuer != trust.root().number;
+    const bool lacks_listed_key =
+        outlasts_list && (later == nullptr || later->issuer != listed.credential.issuer) && !has_newest_key;
+    if (has_newest_key && (car.expiry <= listed.old_key_expiry || outlasts_list)) car.expiry = later->expiry;
+    if ((listed.credential.expiry > car.expiry || lacks_listed_key) && !listed_is_void)
+      car.renewal = listed.credential.expiry;
     const bool rotating = trust.keys().size() > 1;
-    car.is_void = listed_is_void ||
+    car.is_void = listed_is_void || (lacks_listed_key && !rotating) ||
                   (!has_newest_key && car.expiry <= (rotating ? listed.void_expiry : listed.old_key_expiry));
     // Release 0.4.0 kept no dates of its rotations, so only the listed credential itself is known to be good.
     const bool seen_good =

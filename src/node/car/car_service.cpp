@@ -340,7 +340,8 @@ void CarService::follow_settings() {
   if (std::exchange(slip_changes_, core.slip_changes()) != core.slip_changes()) follow_city();
   const auto given = core.settings().find(wire::Setting::kBitrateMbps);
   const double mbps = given == core.settings().end() ? config_.video.encoder.bitrate_mbps : given->second;
-  if (bitrate_mbps_.exchange(mbps) != mbps) {
+  // The core took it between two streams, but the next may have begun since.
+  if (!core.watched() && bitrate_mbps_.exchange(mbps) != mbps) {
     direct_->set_stream_mbps(mbps);
     feeds_->reopen();
   }

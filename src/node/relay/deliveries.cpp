@@ -95,7 +95,8 @@ fleet::Depot::Calls Deliveries::depot_calls() {
           .on_change = [this] { send_couriers(); },
           .city_in_use = city_in_use,
           .take_records = take_records,
-          .saved = [this] { return saved(); }};
+          .saved = [this] { return saved(); },
+          .layout_in_use = [this] { return fleet::layout_of(*own().city); }};
 }
 
 // All are told before any is waited for.
@@ -118,13 +119,17 @@ Result<> Deliveries::catch_up(bool for_write_off) {
   if (const std::optional<wire::Trust> original = calls_.read_original())
     return calls_.use_records({.trust = *original});
   const Own self = own();
-  const bool alone =
-      fleet::peers_to_ask(*self.city, static_cast<SiteId>(self.identity.credential.id), 0).empty();
-  if (alone || vigil_.ask_now() || system_now() - applied_at_.load() < kAppliedHolds) return {};
+  const size_t peers =
+      fleet::peers_to_ask(*self.city, static_cast<SiteId>(self.identity.credential.id), 0).size();
+  // A few that have missed the same revocation must not satisfy each other. With these, it has half the city.
+  const size_t needed = std::min(
+      peers, std::clamp<size_t>((self.city->sites.size() - 1) / 2, 1, fleet::Inquiry::kAskedAtOnce / 2));
+  const size_t heard = peers == 0 ? 0 : vigil_.ask_now();
+  if (heard >= needed || system_now() - applied_at_.load() < kAppliedHolds) return {};
   return fail(
-      "no other relay answers it, so it cannot know whether this key has been revoked. Start another relay, "
+      "{} it, so it cannot know whether this key has been revoked. Start another relay, "
       "or run `sidelink apply` and then this again within {} minutes",
-      kAppliedHolds.count());
+      heard == 0 ? "no other relay answers" : "too few other relays answer", kAppliedHolds.count());
 }
 
 Deliveries::Own Deliveries::own() const {
@@ -278,6 +283,13 @@ std::map<std::string, std::pair<uint32_t, uint64_t>> Deliveries::stamps() const 
   for (const Part part : fleet::kParts)
     named[std::string(name_of(part))] = {held[raw(part)].version, held[raw(part)].digest};
   return named;
+}
+
+uint32_t Deliveries::settings_rank() const {
+  const auto settings = depot_.held()[raw(Part::kSettings)];
+  if (!settings) return 0;
+  return std::max(settings->head.stamp.version,
+                  static_cast<uint32_t>(settings->head.expiry_max.time_since_epoch() / 1s));
 }
 
 void Deliveries::add_metrics(Metrics& out) const {

@@ -73,6 +73,40 @@ void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
   out.counter("ledger_messages_foreign", "Messages from a relay of another ledger", count.messages_foreign);
 }
 
+// During a rotation the city may name either of the relay's two keys.
+bool has_key_of(const wire::Site& site, const wire::Identity& identity) {
+  const auto [newest, previous] = identity.exchange_public_keys();
+  return site.key == newest || site.key == previous;
+}
+
+// A site that two folders have added within a second has two sets of keys with one serial.
+bool is_ahead_of(const wire::Site& site, const wire::Identity& identity) {
+  return identity.credential.serial >= std::max(site.key_serial, 1U);
+}
+
+// Cars and peers address the key that the city names, so a new key file does not end that one.
+MemberFiles with_key_in_use(MemberFiles next, const wire::Identity& running) {
+  const wire::Site* listed = next.city->find_relay(static_cast<SiteId>(running.credential.id));
+  if (listed == nullptr || has_key_of(*listed, next.identity) || !has_key_of(*listed, running) ||
+      !is_ahead_of(*listed, next.identity) ||
+      next.city->trust.revoked(wire::Role::kRelay, raw(listed->id), listed->key_serial))
+    return next;
+  next.identity.previous_exchange =
+      listed->key == running.credential.exchange_key ? running.exchange_keys() : running.previous_exchange;
+  return next;
+}
+
+// A relay that has lost its data folder may have a key file from a fleet key that only a delivery told it of.
+void learn_fleet_key(const MemberConfig& config, wire::Trust& trust) {
+  Result<wire::City> city = wire::load_city(config.city);
+  const Result<wire::Identity> identity = wire::load_identity(config.identity);
+  if (!city || !identity || identity->credential.issuer <= trust.newest_issuer() ||
+      city->find_relay(static_cast<SiteId>(identity->credential.id)) == nullptr)
+    return;
+  city->trust = trust;
+  trust = inquire_of_peers(*city, *identity)->findings().trust;
+}
+
 // With two addresses, a relay listens on all that its machine has. A NAT may stand before the cars' one.
 Address own_address(const wire::Site& site) {
   return site.backhaul ? Address{.port = site.backhaul->port} : site.address;
@@ -98,7 +132,8 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
     if (edition && !add_edition(delivered, *edition)) edition.reset();
   }
   Result<MemberFiles> member_files =
-      load_member_files(config.member, wire::Role::kRelay, Clock().wall(), nullptr, {}, delivered);
+      load_member_files(config.member, wire::Role::kRelay, Clock().wall(), nullptr,
+                        std::bind_front(learn_fleet_key, config.member), delivered);
   if (!member_files) return fail(member_files.error());
   std::unique_ptr<RelayService> service(new RelayService(loop, std::move(config), *member_files));
   if (delivered.root == member_files->city->trust.root().key) service->delivered_ = delivered;
@@ -111,16 +146,16 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
   return service;
 }
 
-// During a rotation the city may name either of the relay's two keys.
+// Its own key file may be ahead of the city, which a delivery then brings. No city is taken that goes over to
+// a key which it lacks.
 Result<> RelayService::check_listed(const MemberFiles& member_files) const {
   const wire::Site* listed = member_files.city->find_relay(site_);
-  const wire::Identity& identity = member_files.identity;
   if (listed == nullptr) return fail("{}: has no site {}", config_.member.city.string(), raw(site_));
-  if (listed->key != identity.credential.exchange_key &&
-      !(identity.previous_exchange && listed->key == identity.previous_exchange->public_key))
-    return fail("{}: site {} has a different key from {}", config_.member.city.string(), raw(site_),
-                config_.member.identity.string());
-  return {};
+  if (has_key_of(*listed, member_files.identity) ||
+      (listed->key == site().key && is_ahead_of(*listed, member_files.identity)))
+    return {};
+  return fail("{}: site {} has a different key from {}", config_.member.city.string(), raw(site_),
+              config_.member.identity.string());
 }
 
 Result<> RelayService::start_core() {
@@ -245,7 +280,8 @@ void RelayService::finish_reload(const Result<MemberFiles>& loaded,
     reloads_asked_ = 0;
     return reload();
   }
-  reloaded_ = loaded.and_then([this](const MemberFiles& next) { return adopt(next); });
+  reloaded_ = loaded.and_then(
+      [this](const MemberFiles& next) { return adopt(with_key_in_use(next, member_files_.identity)); });
   if (!reloaded_) take_records(if_refused);
   keep_city_in_use();
   log_reload(reloaded_);
@@ -436,7 +472,13 @@ Result<> RelayService::readiness() const {
   if (!socket_->bind_error().empty()) return fail("it has no socket: {}", socket_->bind_error());
   if (const Result<> open = process_->workers_have_sockets(); !open)
     return fail("its workers have no sockets: {}", open.error().message);
-  if (!member_files_.city->trust.still_valid(member_files_.identity.credential, clock_.wall()))
+  if (!has_key_of(site(), member_files_.identity))
+    return fail("its city file names another key for it; run `sidelink apply`, or copy the newest");
+  const wire::Credential& own = member_files_.identity.credential;
+  if (!member_files_.city->trust.still_valid(own, own.expiry) && member_files_.city->trust.once_issued(own))
+    return fail("the fleet key that signed its credential is retired; run `sidelink apply`, or copy {}",
+                wire::kCredentialListName);
+  if (!member_files_.city->trust.still_valid(own, clock_.wall()))
     return fail("its credential has expired, by a clock that reads {}", text_of(clock_.wall()));
   if (Result<> timely = store_->timely(); !timely) return timely;
   if (store_->damaged()) return fail("its ledger.db is damaged");
@@ -471,6 +513,7 @@ RelayStatus RelayService::status() const {
           .cars_by_version = census_.by_version,
           .cars_expiring = census_.expiring,
           .cars_by_settings = census_.by_settings,
+          .settings_rank = deliveries_->settings_rank(),
           .editions = deliveries_->stamps(),
           .cars_counted = counted_cars_,
           .city_version = member_files_.city->version,

@@ -15,7 +15,8 @@ struct RelayStatus {
   std::string version;
   std::map<std::string, uint64_t> cars_by_version;  // its part of the city's cars, as is the next
   uint64_t cars_expiring = 0;
-  std::map<uint32_t, uint64_t> cars_by_settings;
+  std::map<uint32_t, uint64_t> cars_by_settings;                  // by the rank of their slips
+  uint32_t settings_rank = 0;                                     // of those that it has
   std::map<std::string, std::pair<uint32_t, uint64_t>> editions;  // the version and digest of each
   bool cars_counted = true;                                       // since its ledger first caught up
   uint32_t city_version = 0;
@@ -53,6 +54,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, c
                                                 disk_failing, file_damaged, shards_without_majority,
                                                 cars_counted, missing, past_cover, shards_stranded, twins,
                                                 datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
-                                                cars_by_settings, editions)
+                                                cars_by_settings, settings_rank, editions)
 
 }  // namespace sidelink::node

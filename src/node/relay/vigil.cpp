@@ -32,20 +32,20 @@ Instant Vigil::last_woken() {
 
 void Vigil::await_if_woken() { ask_unless_asked_since(last_woken()); }
 
-bool Vigil::ask_now() { return ask_unless_asked_since(system_now()); }
+size_t Vigil::ask_now() { return ask_unless_asked_since(system_now()); }
 
-bool Vigil::ask_unless_asked_since(Instant since) {
+size_t Vigil::ask_unless_asked_since(Instant since) {
   const std::scoped_lock lock(asking_mutex_);
-  if (asked_at_ >= since) return answered_;
+  if (asked_at_ >= since) return answers_;
   while (!inquiries_.empty() && system_now() - inquiries_.front().first > kInquiryEndsIn)
     inquiries_.pop_front();
   asked_at_ = system_now();
   const fleet::Inquiry::Findings found =
       inquiries_.emplace_back(asked_at_, calls_.inquire()).second->findings(kSilenceWait);
-  if (found.peers_heard == 0 && answered_)
+  if (found.peers_heard == 0 && answers_ > 0)
     spdlog::info("no other relay answers, so this one judges operators by the revocations that it has");
   calls_.take_records(found.trust);
-  return answered_ = found.peers_heard > 0;
+  return answers_ = found.peers_heard;
 }
 
 }  // namespace sidelink::node

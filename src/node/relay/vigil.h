@@ -20,11 +20,11 @@ class Vigil {
 
   // Any thread may call these. They return once what was heard is in force.
   void await_if_woken();
-  bool ask_now();  // whether any peer answered
+  size_t ask_now();  // gives how many peers answered
 
  private:
   Instant last_woken();
-  bool ask_unless_asked_since(Instant since);
+  size_t ask_unless_asked_since(Instant since);
 
   const Calls calls_;
   std::mutex clock_mutex_;
@@ -32,7 +32,7 @@ class Vigil {
   Instant woke_at_ = kLongAgo;
   std::mutex asking_mutex_;
   Instant asked_at_ = kLongAgo;
-  bool answered_ = false;
+  size_t answers_ = 0;
   // With when each began. To end one is to wait for its silent peers.
   std::deque<std::pair<Instant, std::unique_ptr<fleet::Inquiry>>> inquiries_;
   std::jthread thread_;

@@ -30,7 +30,7 @@ Result<wire::CredentialList> load_list(const MemberConfig& config) {
 
 void take_if_better(wire::Credential& held, const wire::Credential& other, const wire::Trust& trust) {
   if (wire::same_keys(held, other) && trust.issued(other) &&
-      (other.expiry > held.expiry || !trust.issued(held)))
+      (wire::supersedes(other, held) || !trust.issued(held)))
     held = other;
 }
 
@@ -119,12 +119,18 @@ bool is_original(const wire::City& city, const MemberConfig& config) {
   return wire::load_fleet(config.city.parent_path() / wire::kFleetKeyName, city.trust).has_value();
 }
 
+// The second outlasts the loss of the data folder, but its folder may be read-only.
+std::array<std::filesystem::path, 2> signed_marks(const std::filesystem::path& data,
+                                                  const std::filesystem::path& key_file) {
+  return {data / kSignedMarkName, fmt::format("{}.{}", key_file.string(), kSignedMarkName)};
+}
+
 // A disk that does not answer may have the mark.
 bool has_used_signed_city(const MemberConfig& config, const MemberFiles* running) {
   if (running != nullptr) return running->signed_city_unasked || running->identity.needs_signed_city;
-  const auto look = [path = config.data / kSignedMarkName] {
+  const auto look = [marks = signed_marks(config.data, config.identity)] {
     std::error_code ignored;
-    return std::filesystem::exists(path, ignored);
+    return std::filesystem::exists(marks[0], ignored) || std::filesystem::exists(marks[1], ignored);
   };
   return !config.data.empty() && ask_disk(look, true);
 }
@@ -201,6 +207,19 @@ wire::City with_own_queries(wire::City delivered, const wire::City& own) {
   return delivered;
 }
 
+// A car that was parked through a rotation of the fleet's key drops the sites that the old key told it of.
+// The list that it is given has the relays' keys too, signed by the new one.
+void take_relays_keys(const wire::CredentialList& list, wire::City& city) {
+  for (wire::Site& site : city.sites) {
+    const wire::Listed* listed = list.find(wire::Role::kRelay, raw(site.id));
+    if (listed == nullptr || listed->credential.serial <= site.key_serial ||
+        !city.trust.issued(listed->credential))
+      continue;
+    site.key = listed->credential.exchange_key;
+    site.key_serial = listed->credential.serial;
+  }
+}
+
 using SharedList = std::shared_ptr<const wire::CredentialList>;
 
 SharedList beyond(const SharedList& delivered, const SharedList& own) {
@@ -208,8 +227,9 @@ SharedList beyond(const SharedList& delivered, const SharedList& own) {
   const auto newer = std::make_shared<wire::CredentialList>();
   for (const auto& [member, line] : own->members()) {
     const wire::Listed* other = delivered->find(member.first, member.second);
-    if (other == nullptr || std::pair(other->credential.serial, other->credential.expiry) <
-                                std::pair(line.credential.serial, line.credential.expiry))
+    if (other == nullptr || other->credential.serial < line.credential.serial ||
+        (other->credential.serial == line.credential.serial &&
+         wire::supersedes(line.credential, other->credential)))
       newer->add(line);
   }
   return newer;
@@ -315,11 +335,13 @@ void keep_city(const MemberConfig& config, const wire::City& city) {
 }
 
 void note_signed_city(const std::filesystem::path& data, const MemberFiles& files) {
+  if (!files.signed_city_unasked || data.empty()) return;
   std::error_code error;
-  if (!files.signed_city_unasked || data.empty() || std::filesystem::exists(data / kSignedMarkName, error))
-    return;
+  const auto [in_data, beside_key] = signed_marks(data, files.key_file);
+  if (!std::filesystem::exists(beside_key, error)) std::ignore = write_file_atomically(beside_key, "yes\n");
+  if (std::filesystem::exists(in_data, error)) return;
   std::filesystem::create_directories(data, error);
-  if (const Result<> saved = write_file_atomically(data / kSignedMarkName, "yes\n"); !saved)
+  if (const Result<> saved = write_file_atomically(in_data, "yes\n"); !saved)
     spdlog::error("{}; until a reload writes it, the next start would take an unsigned city file",
                   saved.error().message);
 }
@@ -357,6 +379,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   if (credential.role != role)
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
   if (delivered.root != city->trust.root().key) delivered = {};
+  const wire::Trust in_own_file = city->trust;
   if (const Result<> ours = check_origin(*city, *identity, config, running, delivered.city.get()); !ours)
     return fail(ours.error());
   const bool signed_unasked = (city->signature && !identity->needs_signed_city) ||
@@ -400,7 +423,11 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                                : LateRenewal();
   // The stored records may have brought the key that signed it.
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
-  if (const Result<> good = check_credential(credential, listed, city->trust, config, wall); !good) {
+  // A relay may have heard that a rotation is finished before its renewal came. Only a running one gets that.
+  const bool awaits_renewal = role == wire::Role::kRelay && running == nullptr &&
+                              in_own_file.accepts(credential, wall) && city->trust.once_issued(credential);
+  if (const Result<> good = check_credential(credential, listed, city->trust, config, wall);
+      !good && !awaits_renewal) {
     const bool unread = late.valid() && is_answered(late) && !late.get().first;
     return unread
                ? fail("{}. Without that renewal, {}", late.get().first.error().message, good.error().message)
@@ -408,6 +435,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   }
   drop_void_key(*identity, city->trust);
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
+  if (role == wire::Role::kCar && in_own_file.newest_issuer() != city->trust.newest_issuer())
+    take_relays_keys(*list, *city);
   if (role == wire::Role::kCar) list = std::make_shared<const wire::CredentialList>();
   return MemberFiles{std::make_shared<const wire::City>(std::move(*city)),
                      *identity,
@@ -415,7 +444,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                      late,
                      revocations_given,
                      signed_unasked,
-                     role == wire::Role::kRelay ? only_in_file : nullptr};
+                     role == wire::Role::kRelay ? only_in_file : nullptr,
+                     config.identity};
 }
 
 }  // namespace sidelink::node

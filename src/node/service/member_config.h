@@ -38,6 +38,7 @@ struct MemberFiles {
       false;  // its city file has been signed, though its key file does not demand that
   std::shared_ptr<const wire::CredentialList>
       only_in_file{};  // the lines of a relay's list that no delivery has
+  std::filesystem::path key_file{};
 };
 
 // What `sidelink apply` has brought a relay. It counts where it is newer than the relay's own files.
@@ -55,7 +56,7 @@ size_t read_overhead_bytes(const TomlTable& table);
 // cause.
 tl::unexpected<Error> blame(const std::optional<TomlTable>& table, std::string_view key, const Error& cause);
 
-// The identity gets the longest-lasting credential for its keys: the key file's, the list's, or a stored
+// The identity gets the newest credential for its keys: the key file's, the list's, or a stored
 // renewal. Also checks that it has that role, and that the city's fleet accepts it. On a reload, `running` is
 // what it is to replace: the member must stay the same, and the city must not go back. `add_learnt` applies
 // the records that a starting car has stored, and is called only if a credential's fleet key is unknown.
@@ -74,8 +75,8 @@ std::shared_ptr<const wire::City> with_records_of(const wire::City& refused, con
 void drop_void_key(wire::Identity& identity, const wire::Trust& trust);
 // A relay keeps a copy of the city in use in its data folder, whose records no later start goes back on.
 void keep_city(const MemberConfig& config, const wire::City& city);
-// Leaves a mark in the data folder, by which no later start takes an unsigned city file. It waits for the
-// disk.
+// Leaves a mark in the data folder and beside the key file, by which no later start takes an unsigned city
+// file. It waits for the disk.
 void note_signed_city(const std::filesystem::path& data, const MemberFiles& files);
 // Those of the member's city file as it is now, if that lies beside the fleet's key.
 std::optional<wire::Trust> records_of_original(const MemberConfig& config);

@@ -20,7 +20,7 @@ std::string PathMonitor::trouble(const car::Car& core) const {
     case kOff:
       return "this car, or the one that it watches, has repairs switched off";
     case kThin:
-      return "the stream's rate is too low to pay for a repair path, so it has no repairs";
+      return "the stream's rate or its floor is too low to pay for a repair path, so it has no repairs";
     case kOffline:
       return "the modem is down";
     case kSlow:

@@ -1,0 +1,31 @@
+// What a city file follows. A version is only a count, and a folder from a backup can count past the relays'.
+// So the file also lists, in a remark, how its sites have been laid out since each version.
+#pragma once
+
+#include <map>
+
+#include "wire/city.h"
+
+namespace sidelink::fleet {
+
+// A city but for its version and its records.
+struct Layout {
+  uint32_t version = 0;  // of the city that has it
+  uint64_t digest = 0;
+};
+Layout layout_of(wire::City city);
+
+class CityHistory {
+ public:
+  explicit CityHistory(const std::string& text = "");  // as City::history has it
+  std::string text() const;
+
+  void note(const Layout& layout);
+  // Of a version from before the history begins, nothing is known, and this is true.
+  bool may_have_had(const Layout& layout) const;
+
+ private:
+  std::map<uint32_t, std::vector<uint64_t>> since_;  // several, if it was edited under one version
+};
+
+}  // namespace sidelink::fleet
