@@ -12,4 +12,4 @@ process and the viewer has no other relay.
 **Test.** `Resuming.TheOnlyRelayIsUsedSoonAfterASlowStart`, in which 9 of 36 scenes took over a second without the fix, and up to 1,376 ms.
 
 The test on the real programs also counted the time that the system takes to load the program, which is 0.4 to 0.8 s under the sanitizers and about 30 ms without. No path can exist by then. It now allows 1.9 s from when the
-relay has its port, in place of 2 s from when it is spawned.
+relay has its port. A reviewer found that looser for the shipped build, so that must also keep the old 2 s from when it is spawned.

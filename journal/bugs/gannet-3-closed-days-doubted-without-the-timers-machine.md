@@ -12,4 +12,4 @@ We weighed two other places for the list. In the manifest, every bill would read
 
 **Test.** `StampsAfterAShortClose.TheLossOfEveryDiskHidesNoRollbackThatNobodyHadSeen`, which was the expected failure, and `Stamps.AStatementWhoseCloserFoundOurStampsIsSoundThoughItsMachineIsLostToo`. `Stamps.AnOldDiskAmongEmptyOnesVouchesOnlyForTheStatementsFromBeforeTheLoss` is for gannet-8. The finder's scripts hold.
 
-**Cost.** A close makes one more read in each shard, and stores one row for each stamp and day. Days that 0.6.0 closed have no such rows, so a machine that has not seen them doubts them, as 0.6.0 did. So it does in a shard that has had over 132 starts for which no majority vouched.
+**Cost.** A close makes one more read in each shard, and stores one row for each stamp and day. Days that 0.6.0 closed have no such rows, so a machine that has not seen them doubts them, as 0.6.0 did. Every `stamps-seen` that was ever used adds to each later statement: forty of them gave 341,254 rows for a month. At first the starts had one row, and a tester overflowed it with 135 restarts of the fleet (cobalt-4). They now take as many as they need.

@@ -98,8 +98,9 @@ TEST(Reconcile, ARecordThatIsNotInItsColumnsIsAnErrorThatNamesItsLine) {
 TEST(Reconcile, AShiftedRecordWithoutItsSimOrBesideTheWordTotalIsAnError) {
   const std::string sound = "sim,day,plan,bytes\na,2027-03-01,Home,3\n";
   ASSERT_EQ(used(sound, {.date = "day"}), "3");
-  for (const std::string& line : {std::string(",2027-03-01,1250"), std::string("; 2027-03-01; Home; 1250"),
-                                  "," + kIccid + ",IoT Total,1250"}) {
+  for (const std::string& line :
+       {std::string(",2027-03-01,1250"), std::string("; 2027-03-01; Home; 1250"),
+        "," + kIccid + ",IoT Total,1250", std::string(",2027-03-01,IoT Total,1250")}) {
     EXPECT_THAT(used(sound + line, {.date = "day"}), HasSubstr("f.csv:3: ")) << line;
   }
 }

@@ -10,6 +10,7 @@
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
+#include "ledger/query/found_stamps.h"
 #include "ledger/seeds.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
@@ -680,6 +681,22 @@ TEST_F(KnownBugOfStamps, AMachineThatMissedACloseOfAnEarlierReleaseDoubtsItsDay)
   lose_every_disk_and_restore(city_, backup);
   const bool doubted = doubts(0, 0);
   known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
+TEST_F(Stamps, AStatementKeepsAnyNumberOfStarts) {
+  FoundStamps found{.counts = {{7, 3}}};
+  while (found.starts.size() < 1000) found.starts.insert(static_cast<uint32_t>(city_.entropy.next()) | 1);
+  found.start_count = found.starts.size();
+  const Proposal statement{day(0), 5};
+  std::vector<Row> rows = rows_of_found(kShard, statement, found);
+  normalize(rows);
+  for (const Row& row : rows) {
+    ASSERT_TRUE(write_rows(layout_, kShard, std::array{row}, city_.ask()));
+    const FoundStamps kept = read_found_stamps(layout_, kShard, city_.ask()).value().at(statement.id());
+    EXPECT_FALSE(kept.came_before(*found.starts.rbegin()));
+    EXPECT_EQ(kept.came_before(2), kept.starts == found.starts);
+  }
+  EXPECT_TRUE(read_found_stamps(layout_, kShard, city_.ask()).value().at(statement.id()).came_before(2));
 }
 
 TEST_F(Stamps, AnEarlierWordDoubtsTheDaysThatALaterOneSpared) {

@@ -34,6 +34,10 @@ def free_port() -> int:
             return port
 
 
+def is_sanitized() -> bool:
+    return any(name in SIDELINK.read_bytes() for name in (b"libasan", b"libtsan"))
+
+
 def until(what: str, probe: Callable[[], object]) -> Any:
     deadline = time.monotonic() + PATIENCE_S
     while not (outcome := probe()):

@@ -3,7 +3,7 @@
 import resource
 import subprocess
 
-from fleet import SIDELINK, FleetTest, free_port, until
+from fleet import SIDELINK, FleetTest, free_port, is_sanitized, until
 
 
 class FewDescriptors(FleetTest):
@@ -22,7 +22,7 @@ class FewDescriptors(FleetTest):
                 process.kill()
 
     def test_it_starts_or_exits_with_the_cause(self) -> None:
-        if any(name in SIDELINK.read_bytes() for name in (b"libasan", b"libtsan")):
+        if is_sanitized():
             self.skipTest("the sanitizers need descriptors of their own")
         for limit in range(16, 100):
             if (code := self.exit_code_under(limit)) is None:

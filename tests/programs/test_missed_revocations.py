@@ -9,7 +9,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fleet import SIDELINK, free_port, until
+from fleet import SIDELINK, free_port, is_sanitized, until
 from homes import CITY, HomesTest
 
 
@@ -164,7 +164,7 @@ class MissedRevocations(HomesTest):
         bound = f":{int(address.split(':')[1]):04X} "
         with ThreadPoolExecutor() as pool:
             started = pool.submit(self.relay.start)
-            began = time.monotonic()
+            spawned = began = time.monotonic()
             while not started.done() and bound not in open_udp_sockets():
                 began = time.monotonic()
                 time.sleep(0.01)
@@ -172,6 +172,8 @@ class MissedRevocations(HomesTest):
             started.result()
         until("it has one again", lambda: self.relay.metric("seats_total"))
         self.assertLess(time.monotonic() - began, 1.9)
+        if not is_sanitized():
+            self.assertLess(time.monotonic() - spawned, 2)
 
     def test_limit_a_relay_that_no_peer_answers_admits_those_whose_revocation_it_missed(self) -> None:
         self.relay.stop()

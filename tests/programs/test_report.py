@@ -161,6 +161,19 @@ class Report(BrowserTest):
             "From 11.0 s on: the site is retired, at site 4.",
             "From 13.0 s on: the direct link loses 100%, at site 0. It hits only group 1."])
 
+    def test_faults_at_one_time_and_place_keep_their_own_groups(self) -> None:
+        self.simulate("""
+            duration_s = 4
+            convoys = [{ count = 1, sites = [0] }, { count = 1, sites = [0] }]
+            events = [{ at_s = 1, do = "blackout", site = 0, group = 0, for_s = 1, level = 0.5 },
+                      { at_s = 1, do = "blackout", site = 0, group = 1, for_s = 1, level = 0.2 },
+                      { at_s = 1, do = "pause", site = 0, for_s = 1 }]
+            """)
+        self.assertEqual(sorted(line.partition(": the ")[2] for line in self.text("fault-list").splitlines()), [
+            "direct link loses 20%, at site 0. It hits only group 1.",
+            "direct link loses 50%, at site 0. It hits only group 0.",
+            "relay is frozen, at site 0."])
+
     def test_a_promise_names_the_waits_for_a_channel_that_it_counts(self) -> None:
         self.simulate(BRIEF)
         self.assertRegex(self.text("promises"), "turn on the radio channel. If a relay fails")

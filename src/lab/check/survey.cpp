@@ -54,10 +54,6 @@ FaultSpan describe(const SiteFault& fault, const RunRecords& records, size_t sit
                  receiver_hit_by(fault, records),
                  details_of(fault, sites)};
   span.drawn = fault.process == RelayProcess::kEither;
-  for (const Remark& remark : records.all<Remark>())
-    if (remark.what.empty() && remark.at == span.at && remark.until == span.until &&
-        remark.where == span.where)
-      span.how = remark.how;
   const auto is_this = [&](const PowerCut& cut) { return cut.at == fault.at && cut.site == fault.site; };
   if (fault.trouble == SiteTrouble::kBlackout) {
     span.what = fmt::format("direct link loses {}%", fault.loss_percent);
@@ -104,10 +100,19 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
     relay.rss_mb.raise(static_cast<double>(figures.rss_bytes_max) / 1e6);
   }
   for (const HarnessLag& lag : records.all<HarnessLag>()) findings.harness_lag_ms_p99.raise(to_ms(lag.p99));
-  for (const SiteFault& fault : faults.injected())
-    findings.faults.push_back(describe(fault, records, faults.site_count()));
-  for (const Remark& remark : records.all<Remark>())
-    if (!remark.what.empty())
+  std::vector<Remark> remarks = records.all<Remark>();
+  for (const SiteFault& fault : faults.injected()) {
+    FaultSpan& span = findings.faults.emplace_back(describe(fault, records, faults.site_count()));
+    const auto its = std::ranges::find_if(remarks, [&](const Remark& each) {
+      return std::tie(each.at, each.until, each.where, each.amends, each.loss_percent) ==
+             std::tie(span.at, span.until, span.where, fault.trouble, fault.loss_percent);
+    });
+    if (its == remarks.end()) continue;
+    span.how = its->how;
+    remarks.erase(its);
+  }
+  for (const Remark& remark : remarks)
+    if (!remark.amends)
       findings.remarks.push_back({remark.at, remark.until, remark.where, remark.what, 0, remark.how});
   return findings;
 }

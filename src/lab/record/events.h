@@ -206,9 +206,11 @@ struct Remark {
   Instant at;
   Instant until;
   std::string where;
-  std::string what;  // if empty, `how` is about the fault that begins there and then
+  std::string what;
   std::string how;
-  SIDELINK_FIELDS(at, until, where, what, how)
+  std::optional<SiteTrouble> amends;  // `how` is only about a fault of that kind there and then
+  uint8_t loss_percent = 0;           // and of this level
+  SIDELINK_FIELDS(at, until, where, what, how, amends, loss_percent)
 };
 
 // The billed bytes of one car for one stream at one site.

@@ -209,7 +209,8 @@ class Reader {
     };
     const bool surely_totals =
         totals && (!row.fields[sim_column_].empty() || std::ranges::any_of(row.fields, labels));
-    if (!surely_totals && has_sim_and_amount(line)) return hidden_record(row, sim_column_);
+    const bool dated = totals && date_column_ && !dates_in(row.fields[*date_column_]).empty();
+    if (!surely_totals && (dated || has_sim_and_amount(line))) return hidden_record(row, sim_column_);
     const auto amounts = std::ranges::count_if(pieces_of(line, ";\t|"), is_amount);
     if (!is_title && !is_total(row) && amounts > (is_amount(row.fields[sim_column_]) ? 1 : 0))
       return hidden_record(row, sim_column_);

@@ -23,15 +23,14 @@ Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const As
   const Day day = stamp_key(shard, 0).day();
   return read_days(layout, shard, day, day, ask).map([](const std::vector<Row>& rows) {
     FoundStamps found;
-    std::set<uint32_t> starts;
     for (const Row& row : rows) {
       if (is_beginning(row.key)) {
-        starts.insert(static_cast<uint32_t>(mark_of(row.key).serial));
+        found.starts.insert(static_cast<uint32_t>(mark_of(row.key).serial));
       } else {
         found.counts[stamp_name(row.key)] = row.up;
       }
     }
-    if (starts.size() * sizeof(uint32_t) <= kRowPayloadBytesMax) found.starts = std::move(starts);
+    found.start_count = found.starts.size();
     return found;
   });
 }
@@ -40,16 +39,19 @@ Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const As
 std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const FoundStamps& found) {
   std::vector<Row> rows;
   if (!is_plausible(statement.day) || found.counts.empty()) return rows;
-  const auto add = [&](uint32_t name, uint64_t count) -> Row& {
-    RowKey key = marked_key(shard, Section::kLosses, {.serial = statement.statement, .tag = name});
+  const auto add = [&](uint32_t name, uint64_t count, size_t part = 0) {
+    RowKey key =
+        marked_key(shard, Section::kLosses, {static_cast<uint16_t>(part), statement.statement, name});
     std::copy_n(car_day_key(shard, Section::kLosses, statement.day).bytes.begin(), raw(Level::kDay),
                 key.bytes.begin());
-    return rows.emplace_back(Row{key, count});
+    rows.push_back({key, count});
   };
   for (const auto& [name, count] : found.counts) add(name, count);
-  if (found.starts) {
-    ByteWriter out(add(kBeginnings, 1).payload);
-    for (const uint32_t start : *found.starts) out.put(start);
+  const auto add_part = [&] { add(kBeginnings, found.start_count + 1, rows.size() - found.counts.size()); };
+  add_part();
+  for (const uint32_t start : found.starts) {
+    if (rows.back().payload.size() + sizeof start > kRowPayloadBytesMax) add_part();
+    ByteWriter(rows.back().payload).put(start);
   }
   return rows;
 }
@@ -66,8 +68,9 @@ Result<std::map<StreamId, FoundStamps>> read_found_stamps(const Layout& layout, 
             found.counts[mark.tag] = row.up;
             continue;
           }
-          std::set<uint32_t>& starts = found.starts.emplace();
-          for (ByteReader in(row.payload); in.ok() && in.remaining() > 0;) starts.insert(in.get<uint32_t>());
+          found.start_count = row.up - 1;
+          for (ByteReader in(row.payload); in.ok() && in.remaining() > 0;)
+            found.starts.insert(in.get<uint32_t>());
         }
         return all;
       });

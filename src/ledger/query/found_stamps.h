@@ -10,11 +10,13 @@ namespace sidelink::ledger {
 
 struct FoundStamps {
   std::map<uint32_t, uint64_t> counts;  // by name
-  // The low halves of the ids of the homes' starts. None if they were too many to keep.
-  std::optional<std::set<uint32_t>> starts;
+  std::set<uint32_t> starts;            // the low halves of the ids of the homes' starts
+  size_t start_count = SIZE_MAX;        // which shows whether all their rows are there
 
   bool had(uint32_t name, uint64_t count) const { return counts.contains(name) && counts.at(name) >= count; }
-  bool came_before(uint64_t start) const { return starts && !starts->contains(static_cast<uint32_t>(start)); }
+  bool came_before(uint64_t start) const {
+    return starts.size() == start_count && !starts.contains(static_cast<uint32_t>(start));
+  }
 };
 
 Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask);
