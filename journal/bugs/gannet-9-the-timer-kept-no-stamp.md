@@ -6,6 +6,6 @@
 
 **Cause.** A failure to keep the stamp was only logged, since the bill at hand is right all the same. Nobody reads a timer's log.
 
-**Fix.** The timer still closes the days that are due, and then exits 1 with the folder and the remedy.
+**Fix.** The timer still closes the days that are due, and then exits 1 with the folder and the remedy. The first version only asked whether the folder may be written, and another tester passed it with a full disk (nettle-2). It now goes by whether the stamps were saved.
 
 **Test.** `test_the_timer_fails_if_it_can_keep_no_stamp`, which exits 0 without the fix.

@@ -70,12 +70,10 @@ int report_losses(const Relays& relays, const Options& options) {
                                         {.left_out = relays.lacking.shards()}, Purpose::kRows);
   if (!verdict) return unsure(verdict.error());
   if (verdict->needs_the_operator()) return unsure({"the ledger cannot be sure: " + verdict->warning()});
-  const Result<> kept = witnesses.check_stamps_can_be_kept();
-  return kept ? kExitOk
-              : unsure({fmt::format(
-                    "this machine can keep no stamp, so it would not notice a rollback: {}. If its "
-                    "unit hides that folder, name it in ReadWritePaths",
-                    kept.error().message)});
+  if (verdict->stamped) return kExitOk;
+  return unsure(
+      {"this machine can keep no stamp, so it would not notice a rollback. If its unit hides that folder, "
+       "name it in ReadWritePaths"});
 }
 
 // Closes a period, and says where its details are.

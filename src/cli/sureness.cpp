@@ -36,6 +36,7 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
   Verdict verdict{.archived = witnesses.check_archives(layout, filter, ask)};
   const auto look = [&](bool stamps) {
     return (stamps ? witness.look_and_stamp(ask) : witness.look(ask)).map([&] {
+      verdict.stamped = witness.stamped();
       verdict.witnessed = witness.warning();
       verdict.unrecorded = witness.unrecorded_warning();
       verdict.unrecorded_losses = witness.unrecorded_losses();

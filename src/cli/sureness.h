@@ -12,6 +12,7 @@ std::string joined(const std::string& one,
 struct Verdict {
   ledger::Doubts recorded;  // in the ledger itself
   Result<> archived;        // it has what this machine's archives have
+  Result<> stamped;         // this machine could keep its stamps
   std::string witnessed;    // what this machine's stamps show
   // The part of that which the ledger has no record of, and its rows if it has any.
   std::string unrecorded;

@@ -49,16 +49,6 @@ Witnesses witnesses_of(const fs::path& city_file, const wire::Credential& asker)
   return all;
 }
 
-Result<> Witnesses::check_stamps_can_be_kept() const {
-  Result<> kept;
-  for (const fs::path& path : stamps) {
-    kept =
-        StampsSeen::load(path).and_then([](const StampsSeen& seen) { return can_write_beside(seen.path()); });
-    if (kept) break;
-  }
-  return kept;
-}
-
 Result<> Witnesses::check_archives(const Layout& layout, const Filter& filter, const AskSite& ask) const {
   return for_each_index(archives.size(), 1, [&](size_t index) {
     return check_against_archives(layout, filter, archives[index], ask, kShardThreads);
@@ -130,9 +120,10 @@ Result<> Witness::look_and_stamp(const AskSite& ask) {
     });
     if (!stamped) errors.push_back(stamped.error());
   }
-  if (!errors.empty() && errors.size() == files_.size())
-    fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
-               errors.front().message);
+  if (errors.empty() || errors.size() < files_.size()) return {};
+  stamped_ = fail(errors.front());
+  fmt::print(stderr, "sidelink: later bills cannot be checked against this one: {}\n",
+             errors.front().message);
   return {};
 }
 

@@ -13,8 +13,6 @@ struct Witnesses {
   std::vector<std::filesystem::path> stamps;    // see ledger/billing/stamps_seen.h
   std::optional<uint32_t> reader;               // if the command has a reader's key
 
-  Result<> check_stamps_can_be_kept() const;
-
   // Fails if the relays lack a statement of those days that is in an archive.
   Result<> check_archives(const ledger::Layout& layout, const ledger::Filter& filter,
                           const ledger::AskSite& ask) const;
@@ -29,6 +27,7 @@ class Witness {
 
   Result<> look(const ledger::AskSite& ask);
   Result<> look_and_stamp(const ledger::AskSite& ask);
+  const Result<>& stamped() const { return stamped_; }  // whether that could keep its stamps
   // Empty if no look has put those days in doubt. The second passes over shards whose every open day the
   // ledger doubts by itself.
   std::string warning() const { return warning(false); }
@@ -58,6 +57,7 @@ class Witness {
   const ledger::Layout layout_;
   const ledger::Filter filter_;
   std::vector<File> files_;
+  Result<> stamped_;
 };
 
 }  // namespace sidelink::cli

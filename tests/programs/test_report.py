@@ -169,7 +169,8 @@ class Report(BrowserTest):
                       { at_s = 1, do = "blackout", site = 0, group = 1, for_s = 1, level = 0.2 },
                       { at_s = 1, do = "pause", site = 0, for_s = 1 }]
             """)
-        self.assertEqual(sorted(line.partition(": the ")[2] for line in self.text("fault-list").splitlines()), [
+        lines = self.text("fault-list").splitlines()
+        self.assertEqual(sorted(line.partition(": the ")[2] for line in lines), [
             "direct link loses 20%, at site 0. It hits only group 1.",
             "direct link loses 50%, at site 0. It hits only group 0.",
             "relay is frozen, at site 0."])

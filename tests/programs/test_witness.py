@@ -76,6 +76,9 @@ class WitnessTest(FleetTest):
 
     def test_the_timer_fails_if_it_can_keep_no_stamp(self) -> None:
         self.sidelink("ledger", "close", "--older-than=1")
+        self.operator_prefix = ["sh", "-c", 'trap "" XFSZ; ulimit -f 1; exec "$0" "$@"']  # as on a full disk
+        self.sidelink("ledger", "close", "--older-than=1", expect=1)
+        self.operator_prefix = []
         busy = self.folder / "data/relay-0/stamps-seen"
         (self.folder / "stamps-seen").rename(busy)
         (self.folder / "stamps-seen").symlink_to(busy)

@@ -44,8 +44,7 @@ void record_remarks(const Scenario& scenario, const Event& event, record::Record
     remark.until = remark.at;
     remark.how = fmt::format("It moves by {:g} ms.", event.ms);
   } else if (event.group) {
-    remark.amends =
-        event.fault == Fault::kBlackout ? record::SiteTrouble::kBlackout : record::SiteTrouble::kCellOutage;
+    remark.amends = record::SiteTrouble::kBlackout;
     remark.loss_percent = static_cast<uint8_t>(std::lround(100 * event.level));
     remark.how = fmt::format("It hits only group {}.", *event.group);
   } else if (event.fault != Fault::kRetire && !event.runs_a_second_process()) {
