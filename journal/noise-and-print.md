@@ -32,10 +32,33 @@ What lost:
 
 A texture that fills the picture evenly, and moves slowly, changes as noise does. A drawn one lost all its pictures, where it had lost half.
 
+### Noise that starves an encoder
+
+That rule passed none of the benchmark's pictures, and the finder's own case then still showed 118 of 450. Its noise had driven the encoder to its coarsest quantiser. Up to 97% of cells stayed exactly as they were,
+and the rest jumped by 3 to 10 levels, so the typical change was none. We added 15 such cameras, with 1,104 stale pictures.
+
+| a compressing camera's change must also exceed | stale ones live |
+| --- | ---: |
+| nothing, in 0.6.0 | 693 |
+| nothing, with the rule above | 533 |
+| 3 times the median of the changes that are over a level | 76 |
+| 2.4 times the largest change in a typical one of 72 tiles, without the rule above | 15 |
+| 2.4 times that of a typical tile among those that changed by a level | 0, but a drawn dim road was withheld |
+| **2.2 times that of the tile three tenths up among all that changed, or 20 levels** | 0 |
+| the same with 2 times | 13 |
+
+The last two rows are of runs without a restart. The margin is small: at four tenths up, the drawn dim road lost 16 of 90 pictures. The rule withholds 115 more of the 5,040 dimmed pictures, and 96% of those behind a noisy link.
+It costs none by day. Reading the quantiser from the stream would be surer, and is still not tried.
+
 ## Print
 
 Counting only the strips that had a part in a band's change took 217 of 1,899 stale pictures to none. With 40 cells to a strip in place of 80, it saved 26 MB and withheld about 60 more of 25,000 healthy pictures.
 A strip is quiet under a fifth of its band's loudest, less one level. A third, with no allowance for rounding, withheld a third more of the dimmed ones. Dropping the older count of bands gained little, and passed 6 blends where 3 had passed.
+
+## A stuck buffer
+
+One old picture raised a doubt for the next four, since the next seemed to jump from it. Now, if the next picture carries on from those before the old one, the old one is dropped from the sequence. That picture is still
+judged in full. The test's ten stuck buffers cost 10 pictures in place of 42, or 16 with a share of 1.25 in place of 1.5.
 
 ## Blends of sketches
 

@@ -124,6 +124,19 @@ TEST(Liveness, AFrozenSensorIsSeenThroughItsEncodersRefinements) {
   }
 }
 
+// The encoder has no bits left for the scene, and draws it in blocks that come and go.
+TEST(Liveness, HeavyNoiseAheadOfAnEncoderIsNoLife) {
+  const auto dusk = [](int, int, int, double sample) { return 16 + sample / 5; };
+  SeededEntropy entropy(1);
+  for (const uint64_t levels : {16, 24, 32}) {
+    const auto noisy = [&](int, int, int, double sample) {
+      return sample + static_cast<double>(entropy.next() % levels + entropy.next() % levels);
+    };
+    const std::vector<Picture> frozen(120, lit(film("road", 1), dusk)[0]);
+    EXPECT_EQ(judge(encoded(lit(frozen, noisy), "1M")).substr(6), std::string(114, 's')) << levels;
+  }
+}
+
 TEST(Liveness, ALoopIsStillAndATickingClockDoesNotHideIt) {
   const std::vector<Picture> road = film("road", 120);
   for (const size_t loop : {1, 4, 32}) {
@@ -231,9 +244,9 @@ std::string verdicts_with_a_stuck_buffer() {
   return judge(encoded(road, "1M"));
 }
 
-TEST(KnownBug, AStuckBufferCostsTheHealthyPicturesAfterIt) {
+TEST(Liveness, AStuckBufferCostsNoHealthyPictureAfterIt) {
   const std::string verdicts = verdicts_with_a_stuck_buffer();
-  known_bug([&] { EXPECT_EQ(std::ranges::count(verdicts, 's'), 10); });
+  EXPECT_EQ(std::ranges::count(verdicts, 's'), 10);
 }
 
 TEST(Liveness, AStuckBufferIsSeenThroughItsEncodersNoise) {

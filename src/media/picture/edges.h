@@ -46,7 +46,8 @@ class Edges {
 
   Steps steps() const;  // to the right, in quarters
   bool shares_scene(const Edges& other) const;
-  Noise noise_beside(const Edges& other) const;
+  Noise noise_beside(const Edges& other, bool compressed) const;
+  float coarseness_beside(const Edges& other, int first) const;
   int changed_strips(const Edges& other, int band, double error, const Noise& noise) const;
 
   bool flat_ = true;

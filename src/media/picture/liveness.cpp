@@ -26,6 +26,8 @@ constexpr double kBusyMargin = 1.4;
 // jumped back. Less will keep a doubt than raise one, so that a loop that has been noticed is not lost again.
 constexpr double kRaisesDoubtShare = 0.6;
 constexpr double kKeepsDoubtShare = 0.95;
+constexpr double kCarriesOnShare = 1.5;  // of the change over two pictures
+constexpr double kLeavesShare = 0.85;
 // A scene that repeats echoes steadily, and a fault suddenly.
 constexpr size_t kEchoBeyond = 3;  // pictures
 constexpr double kEchoMax = 0.71;
@@ -188,7 +190,21 @@ void Liveness::note_doubt(bool raised, bool kept) {
     doubted_ = std::max(doubted_ - 1, kept ? kDoubtedAfterJump / 2 : 0);
 }
 
+// One old picture casts no doubt on the next, if that carries on from those before it. It is remembered
+// already.
+void Liveness::pass_over_stuck_buffer() {
+  if (std::exchange(stuck_buffer_, 0) != memory_.added() || seen_.size() < 5) return;
+  const double from_before = seen_[0].edges.distance(seen_[2].edges);
+  if (from_before > kCarriesOnShare * seen_[2].edges.distance(seen_[4].edges) ||
+      from_before > kLeavesShare * seen_[0].edges.distance(seen_[1].edges))
+    return;
+  seen_.erase(seen_.begin() + 1);
+  std::shift_left(echoes_.begin(), echoes_.end(), 1);
+  doubted_ = 0;
+}
+
 Life Liveness::judge_edges(double bits) {
+  pass_over_stuck_buffer();
   const Seen& now = seen_[0];
   if (now.edges.flat() || now.capture - seen_.back().capture < kNewWithin) moved_at_ = now.capture;
   if (now.edges.flat()) return Life::kUnknown;
@@ -222,6 +238,7 @@ Life Liveness::judge_edges(double bits) {
   const double from_old = distance_from_blends(nearest, false);
   const double from_recent = std::min(moved, distance_from_blends(nearest, true));
   const bool nearer = from_old < kKeepsDoubtShare * from_recent;
+  if (doubted_ == 0 && life != Life::kLive) stuck_buffer_ = memory_.added() + 1;
   note_doubt(jumped || from_old < kRaisesDoubtShare * from_recent || (nearer && life == Life::kOld),
              (nearer || recall.echo > kSketchEchoKeepsDoubt) && doubted_ > 0);
   // One odd picture does not end a stillness that has lasted.

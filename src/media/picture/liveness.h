@@ -63,6 +63,7 @@ class Liveness {
   Life judge_newest(const Provenance& from);
   bool has_fresh_noise() const;
   Life judge_edges(double bits);
+  void pass_over_stuck_buffer();
   double distance_from_blends(const Nearest& nearest, bool recent) const;
   void note_doubt(bool raised, bool kept);
   Recall recall_newest();
@@ -84,8 +85,9 @@ class Liveness {
   double bits_ = 0;                  // for each pixel, of late
   double seconds_ = 0;               // in which those came
   int doubted_ = 0;                  // pictures still to come that follow a jump back
-  size_t doubt_age_ = 0;             // in pictures
-  std::array<double, 4> echoes_{};   // of the last pictures, the newest first
+  size_t stuck_buffer_ = 0;         // how many sketches there were after an old picture that came in no doubt
+  size_t doubt_age_ = 0;            // in pictures
+  std::array<double, 4> echoes_{};  // of the last pictures, the newest first
 };
 
 }  // namespace sidelink::media
