@@ -56,6 +56,7 @@ struct Commons {
   SharedMap<int> served;  // how many sessions of each car count toward `cars_max`
   std::atomic<size_t> accounts = 0;
   std::atomic<bool> ledger_may_be_outdated = false;
+  std::atomic<bool> ledger_full = false;  // it could not keep the counts of a further session
   UnsavedCounts unsaved;
   CellGauges cells;
   Guarded<AnsweredAttaches> answered;

@@ -22,6 +22,9 @@ inline constexpr size_t kLedgerMessageBytesMax = 1180;
 // A relay remembers this many attaches that it has answered, and as many more of those without a date.
 inline constexpr size_t kAnsweredMax = 200'000;
 
+// About 2 GB of unsaved entries. Only a relay that can reach neither a majority nor its own disk gets there.
+inline constexpr size_t kEntriesHeldMax = 8'000'000;
+
 struct Commons;
 
 struct Config {
@@ -38,6 +41,7 @@ struct Config {
   std::optional<Duration> heal_after{};  // the ledger replaces a home that has been dead for so long
   Duration listen_for{};  // at the start, for relays that know of later homes. See Replica::listen_until()
   bool folder_copied = false;  // the ledger's folder is not the one in which it last caught up
+  size_t entries_held_max = kEntriesHeldMax;
 
   // A relay with workers has a Relay for each, which serves some of the streams.
   struct Worker {

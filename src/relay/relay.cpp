@@ -271,6 +271,11 @@ void Relay::set_ledger_may_be_outdated(bool may) {
   if (known != may) known = may;
 }
 
+void Relay::set_ledger_full(bool full) {
+  std::atomic<bool>& known = parts_->context.commons.ledger_full;
+  if (known != full) known = full;
+}
+
 Instant Relay::last_knock() const { return parts_->backhaul.last_knock(); }
 
 void Relay::on_ledger_saved(uint64_t ticket, Instant now) {

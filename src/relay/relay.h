@@ -50,6 +50,7 @@ class Relay {
   Instant last_knock() const;                                  // see Backhaul
   // If so, a car that knows a later city than this relay gets no acknowledgement, and keeps its totals.
   void set_ledger_may_be_outdated(bool may);
+  void set_ledger_full(bool full);  // new sessions are then refused
 
   // Tells cars to go elsewhere, and serves them until they have.
   void drain(Instant now);

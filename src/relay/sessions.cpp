@@ -25,7 +25,7 @@ constexpr size_t kSessionsSpare = 1024;
 Session* Sessions::add(Session session, Instant now) {
   make_room_for(session);
   if (!session.is_seat()) session.cell = context_.commons.cells.unnamed();
-  if (!has_place_for(session.car) ||
+  if (!has_place_for(session.car) || context_.commons.ledger_full ||
       sessions_.size() >= kSessionsPerCar * context_.config.cars_max + kSessionsSpare) {
     context_.counters.add(Counter::kLimitReached);
     return nullptr;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/city_steps.h"
+#include "support/known_bug.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -149,6 +150,40 @@ TEST(BadMoves, ShardsLeaveADeadRelayOfTheOldestReleaseOnceItIsRetired) {
   give_file(city, first_sites(5));
   EXPECT_TRUE(settles(city));
   EXPECT_EQ(shards_at(city, site(5)), 0);
+}
+
+// No founder can say that it acknowledged nothing after the end of its epoch.
+TEST(KnownBugOfMoves, ARelayThatReturnsWithAHungDiskAfterAllItsFellowsHaveLeftStopsNoBill) {
+  ModelCity city(3, 1);
+  const std::vector later{site(3), site(4), site(5)};
+  begin(city);
+  for (const SiteId id : first_sites(3)) city.stop(id);
+  for (const SiteId id : first_sites(3)) ASSERT_TRUE(city.start(id));
+  ASSERT_TRUE(settles(city));
+  city.run_for(2s);
+  cut_off(city, site(0), true);
+  for (const SiteId id : later) city.links[{site(0), id}].cut = city.links[{id, site(0)}].cut = true;
+  give_file(city, later);
+  city.run_for(20s);
+  ASSERT_EQ(count_entries(city, later), 1000);
+  city.nodes[site(0)].store->set_sync_extra(1h);
+  city.links.clear();
+  city.run_for(20s);
+  known_bug([&] { EXPECT_TRUE(count_entries(city, later)); });
+}
+
+TEST(KnownBugOfMoves, NoShardMovesThoughTheOthersRestartWhileTheLastRelayOfTheOldestReleaseIsDown) {
+  ModelCity city(6, 1);
+  begin(city, 5s);
+  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
+    if (from == site(5)) hello.release = Release::kLast;
+  };
+  city.run_for(2s);
+  city.stop(site(5));
+  const size_t had = shards_at(city, site(5));
+  ASSERT_TRUE(city.start(site(0)));
+  city.run_for(20s);
+  known_bug([&] { EXPECT_EQ(shards_at(city, site(5)), had); });
 }
 
 }  // namespace

@@ -66,6 +66,7 @@ void Street::start_relay(SiteId site) {
   host.store = std::make_unique<ledger::MemoryStore>(host.disk);
   relay::Config config{site, relay_identities[raw(site)], std::make_shared<wire::City>(city)};
   config.cache_bytes_max = plan_.cache_bytes_max;
+  config.entries_held_max = plan_.entries_held_max;
   host.core =
       ledger::RelayWithLedger::start(config, *host.store, new_entropy(), wall, clock(host.machine)).value();
 }

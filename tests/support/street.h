@@ -60,6 +60,7 @@ struct Plan {
   Camera camera;
   car::Policy policy;
   size_t cache_bytes_max = relay::Config{}.cache_bytes_max;
+  size_t entries_held_max = relay::kEntriesHeldMax;
 };
 
 // What a car or a relay runs on.

@@ -37,12 +37,11 @@ constexpr Duration kShelveAfter = 30s;
 constexpr size_t kRecalledMax = kOutboxShardRows / 2;  // in one round
 // Cars have their reports' totals too, so those are taken on only while fewer entries than this wait.
 constexpr size_t kTakenOnMax = 500'000;
-// About 2 GB. Only a relay that can reach neither a majority nor its own disk gets there.
-constexpr size_t kHeldMax = 8'000'000;
 
 }  // namespace
 
-Outbox::Outbox(Replica& replica, const std::vector<Row>& kept) : replica_(replica) {
+Outbox::Outbox(Replica& replica, const std::vector<Row>& kept, size_t held_max)
+    : replica_(replica), held_max_(held_max) {
   for (const Row& row : kept) {
     hold(row, kLongAgo).on_disk = true;
     if (shards_[row.key.shard()].waiting == kOutboxShardRows) set_shelved(row.key.shard(), 1, row.key);
@@ -80,7 +79,7 @@ Outbox::Waiting& Outbox::hold(const Row& row, Instant now) {
 }
 
 void Outbox::add(const Row& row, Instant now) {
-  if (waiting_.size() >= kHeldMax && !waiting_.contains(row.key)) {
+  if (waiting_.size() >= held_max_ && !waiting_.contains(row.key)) {
     ++refused_;
     return;
   }

@@ -31,7 +31,7 @@ namespace sidelink::ledger {
 class Outbox {
  public:
   // `kept` is what an earlier run left on the disk.
-  Outbox(Replica& replica, const std::vector<Row>& kept);
+  Outbox(Replica& replica, const std::vector<Row>& kept, size_t held_max = relay::kEntriesHeldMax);
 
   void submit(relay::Submission submission, Instant now);
   void tick(Instant now);            // before the replica's
@@ -46,6 +46,8 @@ class Outbox {
   // one for each shard, until they are recalled.
   size_t entries_waiting() const { return waiting_.size() + shelved_; }
   size_t entries_in_memory() const { return waiting_.size(); }
+  // What room is left is for the sessions that have begun.
+  bool nearly_full() const { return waiting_.size() >= held_max_ - held_max_ / 8; }
   uint64_t entries_refused() const { return refused_; }
   size_t shards_stalled() const;
   // No majority has lately taken a total of that car's shard, or of any, though one was sent.
@@ -100,6 +102,7 @@ class Outbox {
   void tend_shelf(Instant now);
 
   Replica& replica_;
+  const size_t held_max_;
   // Entries come and go in rounds, which are too large for the allocator's quick path.
   std::pmr::unsynchronized_pool_resource pool_;
 #ifdef __SANITIZE_ADDRESS__

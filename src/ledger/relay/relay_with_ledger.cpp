@@ -44,6 +44,7 @@ void RelayWithLedger::tick_ledger(Instant now) {
                                   started_ + kListeningsMax * listen_for_));
   replica_->tick(now);
   relay_.set_ledger_may_be_outdated(replica_->may_be_outdated());
+  relay_.set_ledger_full(outbox_.nearly_full());
   for (const Ticket ticket : outbox_.take_saved())
     workers_ ? workers_(ticket) : relay_.on_ledger_saved(ticket, now);
   for (const auto& [to, bytes] : replica_->take_messages()) relay_.send_ledger(to, bytes, now);

@@ -51,7 +51,7 @@ class RelayWithLedger {
                   WallTime wall, Instant now)
       : store_(store),
         replica_(std::move(replica)),
-        outbox_(*replica_, store.take_outbox()),
+        outbox_(*replica_, store.take_outbox(), config.entries_held_max),
         started_(now),
         listen_for_(config.listen_for),
         relay_(std::move(config), entropy, wall, now) {
