@@ -24,10 +24,11 @@ const char* need_of(const ExpiringCar& car, WallTime now, WallTime until) {
 Sheet sheet_of(const std::vector<ExpiringCar>& cars, WallTime now, WallTime until) {
   Sheet sheet{.columns = {"car", "expires", "renewed_until", "last_seen", "version", "needs"}};
   for (const ExpiringCar& car : cars) {
+    const bool reported = car.standing && car.standing->version != Version{};
     sheet.rows.push_back({uint64_t{raw(car.car)}, wire::date_of(car.expiry),
                           car.renewal ? Cell{wire::date_of(*car.renewal)} : Cell{},
-                          car.standing ? Cell{wire::date_of(car.standing->seen)} : Cell{},
-                          car.standing ? Cell{to_string(car.standing->version)} : Cell{},
+                          reported ? Cell{wire::date_of(car.standing->seen)} : Cell{},
+                          reported ? Cell{to_string(car.standing->version)} : Cell{},
                           need_of(car, now, until)});
   }
   return sheet;

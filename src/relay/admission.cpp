@@ -183,6 +183,8 @@ void Admission::answer_once_saved(OwedAnswer owed, const Uplink& uplink, const w
   Strays::Entries entries{{leg, attach.counted_up + billed(uplink, attach.tariff)}};
   for (const wire::ReportEntry& entry : attach.counts) entries.push_back(entry.of(attach.car, attach.writer));
   if (deposited) entries.insert(entries.end(), deposited->begin(), deposited->end());
+  std::ranges::copy(standing_if_renewed(sessions_.find(owed.session)->credential, context_),
+                    std::back_inserter(entries));
   accounts_.submit_attach(owed.session, entries, uplink.moment.now);
   if (context_.ledger_lags(attach.car, uplink.moment.now)) return answer(owed, true, uplink.moment.now);
   answers_.push_back(owed);

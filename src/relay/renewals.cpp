@@ -1,5 +1,6 @@
 #include "relay/renewals.h"
 
+#include "base/car_standing.h"
 #include "wire/renewal.h"
 
 namespace sidelink::relay {
@@ -34,6 +35,16 @@ Bytes take_renewal(Session& session, WallTime expiry_held, KnownCars& known_cars
   session.renewal_waits = true;  // until the car says that it has arrived
   context.counters.add(Counter::kRenewalsSent);
   return wire::pack_renewal(*renewal);
+}
+
+std::vector<LedgerEntry> standing_if_renewed(const wire::Credential& shown, const Context& context) {
+  const wire::Listed* listed =
+      context.config.credentials ? context.config.credentials->find(shown.role, shown.id) : nullptr;
+  if (listed == nullptr || (listed->first_expiry == shown.expiry && shown.issuer == 0)) return {};
+  const CarStanding standing{.car = CarId{shown.id}, .serial = shown.serial, .expiry = shown.expiry};
+  std::vector entries{to_entry(standing)};
+  if (shown.issuer != 0) entries.push_back(to_entry(standing, shown.issuer));
+  return entries;
 }
 
 }  // namespace sidelink::relay

@@ -14,4 +14,8 @@ const wire::Credential* renewal_for(const wire::Credential& held, const Context&
 // the relay then knows the car by that.
 Bytes take_renewal(Session& session, WallTime expiry_held, KnownCars& known_cars, Context& context);
 
+// For a car that sends no reports, and so tells no standing. Its credential shows whether it has been
+// renewed.
+std::vector<LedgerEntry> standing_if_renewed(const wire::Credential& shown, const Context& context);
+
 }  // namespace sidelink::relay

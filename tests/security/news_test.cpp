@@ -1,7 +1,6 @@
 // Cars hear of revocations whatever their peers' modems do, and whichever relay hides them. The fixture's
 // meter checks the cap throughout.
 #include "ledger/query/standings.h"
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -218,14 +217,13 @@ TEST_F(News, CarsLearnOfChangedSitesAcrossTown) {
   }
 }
 
-using KnownBugOfNews = News;
-
-TEST_F(KnownBugOfNews, TheLedgerLearnsOfARenewalInAStreamWithoutRepairs) {
+TEST_F(News, TheLedgerLearnsOfARenewalInAStreamWithoutRepairs) {
   set_out(kThinBytes);
   wire::Identity& identity = trip->car_identities.at(kNear);
   identity.credential = trip->fleet.renew(identity.credential, kStart + 24h);
   trip->start_car(identity);
   const auto list = std::make_shared<wire::CredentialList>();
+  list->add(identity.credential);
   list->add(trip->fleet.renew(identity.credential, kStart + 2000h));
   trip->core(SiteId{0}).relay().set_credentials(list);
   trip->run(15s);
@@ -236,7 +234,7 @@ TEST_F(KnownBugOfNews, TheLedgerLearnsOfARenewalInAStreamWithoutRepairs) {
     return trip->core(site).answer(question);
   };
   ledger::Standings standings = ledger::read_standings(ledger::layout_of(trip->city), ask).value();
-  known_bug([&] { EXPECT_EQ(standings[kNear].expiry, kStart + 2000h); });
+  EXPECT_EQ(standings[kNear].expiry, kStart + 2000h);
 }
 
 }  // namespace

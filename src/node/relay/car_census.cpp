@@ -28,7 +28,7 @@ Result<CarCensus> take_census(const ledger::RowSource& store, const ledger::Layo
           census.expiring += led[ledger::shard_of(each.car)] ? 1 : 0;
         for (const auto& [car, standing] : standings) {
           if (trust.revoked(wire::Role::kCar, raw(car), standing.serial)) continue;
-          ++census.by_version[to_string(standing.version)];
+          if (standing.version != Version{}) ++census.by_version[to_string(standing.version)];
           ++census.by_settings[standing.settings_version];
         }
         return census;
