@@ -16,7 +16,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Ledger
 
-- **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [queues that drop late](queues-that-drop-late.md); [transmit stamps](stamps-as-evidence.md); [second counts](second-counts.md); [keeping a count until it is saved](counts-until-saved.md); [the last wrong bills](last-wrong-bills.md), and [a second look at them](bills-that-stayed.md); [counts that only one car had](tries-and-bursts.md); [seats and greetings](seats-and-greetings.md); [measured figures](measured-figures.md); [evidence that was there](evidence-that-was-there.md); [the outbox](usage-outbox.md), [its pace](outbox-pace.md) and [its shelf](outbox-shelf.md); [whose clock dates a byte](usage-dates.md); [one view of each queue](one-view-of-each-queue.md).
+- **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [queues that drop late](queues-that-drop-late.md); [transmit stamps](stamps-as-evidence.md); [second counts](second-counts.md); [keeping a count until it is saved](counts-until-saved.md); [the last wrong bills](last-wrong-bills.md), and [a second look at them](bills-that-stayed.md); [counts that only one car had](tries-and-bursts.md); [seats and greetings](seats-and-greetings.md); [measured figures](measured-figures.md); [evidence that was there](evidence-that-was-there.md); [the outbox](usage-outbox.md), [its pace](outbox-pace.md) and [its shelf](outbox-shelf.md); [whose clock dates a byte](usage-dates.md); [one view of each queue](one-view-of-each-queue.md); [short bills](short-bills.md).
 - **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs and healing](ledger-epochs.md); [founders](ledger-founders.md); [metros](metros.md); [old relays and new disks](old-relays-and-new-disks.md); [failed syncs](failed-syncs.md); [ended epochs](ledger-ended-epochs.md); [the fleet's mark](fleet-mark.md); [one verdict](one-verdict.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
 - **The store:** [a log inside SQLite](ledger-store.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
@@ -25,11 +25,11 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 ## Security
 
 - **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
-- **Keys:** [revocations stand alone](revocations-stand-alone.md); [retired keys](retired-keys.md); [delivery](delivery.md); [asking at the start](asking-at-the-start.md); [merging at every visit](merging-at-every-visit.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md); [asking for news](asking-for-news.md).
+- **Keys:** [revocations stand alone](revocations-stand-alone.md); [retired keys](retired-keys.md); [delivery](delivery.md); [asking at the start](asking-at-the-start.md); [merging at every visit](merging-at-every-visit.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md); [asking for news](asking-for-news.md); [what an edition follows](what-an-edition-follows.md).
 
 ## Video
 
-- **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md); [sensors' counts](sensor-counts.md); [gates at the screens](gates-at-the-screens.md).
+- **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md); [sensors' counts](sensor-counts.md); [gates at the screens](gates-at-the-screens.md); [noise and print](noise-and-print.md).
 - **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
 - **Displays:** [the display checks last](display-checks-last.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **In the car:** [GStreamer's elements](gstreamer-elements.md); [what an overlay needs](frame-annex.md).

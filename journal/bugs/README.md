@@ -706,3 +706,38 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A pipe's reader finished a picture late](suspects-25-picture-finished-late.md)
 - [A loss that an empty relay accepted never ended](suspects-5-doubt-that-never-ended.md)
 - [Shards moved while the last relay of 0.5.0 was down](tools-12-moves-past-the-last-old-relay.md)
+- [A step of the clock during a join left bytes undated](A16-a-step-during-a-join.md)
+- [Before Linux 6.9, sending waited for changes to any link](A3-the-lock-on-all-links.md)
+- [A stuck buffer cost the healthy pictures after it](A30-stuck-buffer.md)
+- [A lone viewer's tries went unbilled](A5-a-lone-viewers-tries.md)
+- [Video did not return after a camera's clock stepped back](H1-clock-set-back.md)
+- [A relay that could keep no more entries went on serving](N19-full-outbox-went-on-serving.md)
+- [Short reports kept leaving out one relay's bytes](N3-short-reports.md)
+- [Cars that could not ask kept revoked peers](alder-1-cars-that-cannot-ask.md)
+- [An older folder undid changes by counting past the relays](changes-11-a-count-was-taken-for-a-history.md)
+- [New settings cut a view that had begun](changes-13-new-rate-cuts-a-view.md)
+- [`expiring` never saw the renewals of cars without repairs](changes-14-renewals-without-repairs.md)
+- [A relay could not start while its own city file was behind its keys](changes-15-relay-ahead-of-its-city.md)
+- [Cars knew no new relay keys across town](changes-16-sites-across-town.md)
+- [Cars passed over a new fleet key's credential if it was shorter](changes-4-shorter-credential-of-a-new-key.md)
+- [A parked car forgot the relays' keys](changes-9-parked-car-forgets-relays-keys.md)
+- [Rotating the longest-lived relay made every `apply` exit 2](gannet-4-rotation-blocks-apply.md)
+- [Repairs after a lost greeting went unbilled](greeting-repairs-after-a-lost-one.md)
+- [A low floor silently ended repairs and revocations](heron-3-low-floor.md)
+- [Heavy noise made a frozen camera live](inputs-1-noise-passed-for-life.md)
+- [Four lines of print hid a freeze](inputs-4-four-lines-of-print.md)
+- [A paused relay threw away a stranger's counts](late-attaches-of-strangers.md)
+- [A camera's name was looked up, and HTTP answered, by the modem](names-and-http-by-the-modem.md)
+- [A screen in GL memory kept its road](osprey-8-gl-screens.md)
+- [No site could be retired beside one that only keeps the ledger](quartz-1-retire-beside-a-ledger-site.md)
+- [`renew FILE` shortened a credential](quartz-5-renewal-shortens-a-key-file.md)
+- [A refused `apply` held back a revocation that followed `rotate fleet`](sable-6-revocation-after-a-rotation.md)
+- [Revoking a retired site scattered its convoy](sable-7-revoked-site-scatters-its-convoy.md)
+- [A member that lost its data folder took an unsigned city file again](signed-city-note-lost.md)
+- [Two stale relays satisfied each other for `recover`](stale-relays-obey-recover.md)
+- [Different settings shared a version, and `status` passed them](suspects-10-two-settings-of-one-version.md)
+- [A burst on a shared channel lost every copy of a car's counts](suspects-14-deposits-among-streams.md)
+- [`apply --overwrite` forgot the lost folder's members, keys and renewals](suspects-17-overwrite-takes-in-credentials.md)
+- [Downlinks to a restarting car went unbilled](suspects-21-downlinks-to-a-dead-run.md)
+- [A blending camera's old pictures passed after a restart](suspects-24-blends-after-a-restart.md)
+- [Slow disks double a relay's memory](workers-8-slow-disks-take-memory.md)
