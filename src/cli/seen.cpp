@@ -56,7 +56,9 @@ Result<> print_lines(const Options& options, const Span& span, Timelines& timeli
   const auto print_before = [&] {
     for (const auto& [output, line] : std::exchange(before, {})) {
       using enum node::Timeline::State;
-      if (timelines[output].has(line.lost ? kLost : kVideo, span.from - absl::Nanoseconds(1)))
+      const node::Timeline& timeline = timelines[output];
+      if (timeline.has(line.lost ? kLost : kVideo, span.from - absl::Nanoseconds(1)) ||
+          timeline.ends_lost_by(span.from))
         fmt::print("{}\n", line.text);
       else
         fmt::print("{}\t{}\tunknown\t\tthere is no record of this time\n",

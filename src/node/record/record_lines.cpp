@@ -82,6 +82,7 @@ void Timeline::add(const RecordLine& line) {
   else if (follows || passed < held)
     eras_.back().erase(last_at_ + held);
   broken_ = false;
+  watching_in_vain_ = line.lost && !line.text.ends_with(kWatchEnded);
   last_at_ = *line.at;
   eras_.back()[last_at_] = last_ = line.lost ? State::kLost : State::kVideo;
   // Unless another follows on from it, a line holds for only as long as a picture does.

@@ -20,6 +20,7 @@ inline constexpr std::string_view kLinesExtension = ".txt";
 inline constexpr const char* kRecordTimeFormat = "%Y-%m-%dT%H:%M:%E3SZ";
 inline constexpr Duration kLineGap = 1s;  // while video is shown
 inline constexpr std::string_view kNothingShownYet = "nothing has been shown yet";
+inline constexpr std::string_view kWatchEnded = "the watch has ended";
 
 struct RecordLine {
   // None in a break, after which an output's next line does not follow on from its last.
@@ -60,6 +61,8 @@ class Timeline {
   void add(const RecordLine& line);
   // A clock that was set back covers some times twice, so two states may be on record for them.
   bool has(State state, absl::Time time) const;
+  // Whether the record ends by then in a lost view whose watch goes on. Its car may well still be running.
+  bool ends_lost_by(absl::Time time) const { return watching_in_vain_ && !broken_ && last_at_ <= time; }
   // How far the record goes on from that time without a hole, and how far it has video in that.
   absl::Time known_until(absl::Time from) const { return reach(from, State::kLost); }
   absl::Time video_until(absl::Time from) const { return reach(from, State::kVideo); }
@@ -76,6 +79,7 @@ class Timeline {
   absl::Time last_at_ = absl::InfiniteFuture();
   bool broken_ = false;  // since the last line
   State last_ = State::kUnknown;
+  bool watching_in_vain_ = false;  // by the last line
   bool has_breaks_ = false;
 };
 

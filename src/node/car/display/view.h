@@ -17,8 +17,6 @@
 
 namespace sidelink::node {
 
-inline constexpr std::string_view kWatchEnded = "the watch has ended";
-
 struct ViewCounters {
   std::atomic<uint64_t> shown = 0;
   std::atomic<uint64_t> narrow = 0;  // of those shown
