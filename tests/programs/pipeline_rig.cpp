@@ -5,6 +5,7 @@
 // CLOCK_MONOTONIC, and then `drawn PANEL CAPTURE DEADLINE`, `said MESSAGE` or `done`.
 // One named `wayland` drops a picture that comes within 25 ms of the last. A `testv4l2src` is a videotestsrc
 // of v4l2src's type name, and the sensor's stopping is said.
+// Pictures that leave the element named `upload` are said to be in GL memory.
 // The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME`,
 // `starve NAME` and `free`.
 #include <gst/video/video.h>
@@ -42,6 +43,17 @@ GstPadProbeReturn paint(GstPad* pad, GstPadProbeInfo* probe, gpointer sensor) {
     for (int bit = 0; bit < kBits; ++bit)
       gst_buffer_memset(buffer, y * info.stride[0] + bit * bar,
                         (capture >> bit & 1) == (y < info.height / 2) ? 225 : 25, bar);
+  return GST_PAD_PROBE_OK;
+}
+
+GstPadProbeReturn claim_gl_memory(GstPad* /*pad*/, GstPadProbeInfo* probe, gpointer /*data*/) {
+  if (GST_EVENT_TYPE(probe->data) != GST_EVENT_CAPS) return GST_PAD_PROBE_OK;
+  g_autoptr(GstEvent) given = GST_EVENT(probe->data);
+  GstCaps* plain = nullptr;
+  gst_event_parse_caps(given, &plain);
+  g_autoptr(GstCaps) caps = gst_caps_copy(plain);
+  gst_caps_set_features(caps, 0, gst_caps_features_from_string("memory:GLMemory"));
+  probe->data = gst_event_new_caps(caps);
   return GST_PAD_PROBE_OK;
 }
 
@@ -149,6 +161,9 @@ int main(int argc, char** argv) {
   gst_bus_set_sync_handler(GST_ELEMENT_BUS(pipeline), report, nullptr, nullptr);
   if (GstElement* sensor = gst_bin_get_by_name(GST_BIN(pipeline), "sensor"))
     gst_pad_add_probe(GST_PAD(sensor->srcpads->data), GST_PAD_PROBE_TYPE_BUFFER, paint, sensor, nullptr);
+  if (GstElement* upload = gst_bin_get_by_name(GST_BIN(pipeline), "upload"))
+    gst_pad_add_probe(GST_PAD(upload->srcpads->data), GST_PAD_PROBE_TYPE_EVENT_DOWNSTREAM, claim_gl_memory,
+                      nullptr, nullptr);
   gst_element_set_state(pipeline, GST_STATE_PLAYING);
   for (std::string line; std::getline(std::cin, line); say(now_ms(), "done")) obey(pipeline, line);
   std::_Exit(0);

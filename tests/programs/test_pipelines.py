@@ -320,9 +320,7 @@ class Source(CameraTest):
             screen.await_roads()
 
     def test_nothing_after_an_upload_holds_up_the_blank_of_a_screen_in_gl_memory(self) -> None:
-        upload = ('capssetter replace=true caps="video/x-raw(memory:GLMemory),format=I420,'
-                  'width=256,height=144,framerate=0/1"')
-        screen = self.showing(f"video/x-raw,width=256,height=144 ! {upload} ! valve name=way ! tee name=t ! "
+        screen = self.showing("identity name=upload ! valve name=way ! tee name=t ! "
                               f"{PANEL} async=false t. ! testpanel async=false", panels=2)
         for upset, remedy in (("set way drop true", "set way drop false"),
                               ("state all PAUSED", "state all PLAYING")):

@@ -43,9 +43,12 @@ class Unverified(CameraTest):
 
         def inherits() -> bool:
             with player() as first:
-                while (got := first.recvfrom(2000))[0][7] % 4 != UNVERIFIED or got[0][1] == ANSWER:
-                    if got[0][1] != ANSWER:
-                        first.sendto(question(got[0]), got[1])
+                unverified = 0
+                while unverified < 3:
+                    packet, car = first.recvfrom(2000)
+                    if packet[1] != ANSWER:
+                        first.sendto(question(packet), car)
+                        unverified += packet[7] % 4 == UNVERIFIED
             self.receiver.await_more("frames_received_total", 3)
             with player() as second:
                 return any(each[1] != ANSWER and each[7] % 4 == UNVERIFIED
