@@ -1,4 +1,5 @@
-// Preloaded into a program, it stands for a thread that is still using OpenSSL after the exit handlers have run.
+// Preloaded into a program, it stands for a thread that is still using OpenSSL after the exit handlers have
+// run.
 #include <openssl/crypto.h>
 
 #include <cstdio>
@@ -6,7 +7,8 @@
 namespace {
 
 [[gnu::destructor]] void use_openssl() {
-  std::fputs(OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr) == 1 ? "OpenSSL works\n" : "OpenSSL is gone\n",
+  std::fputs(OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CRYPTO_STRINGS, nullptr) == 1 ? "OpenSSL works\n"
+                                                                                 : "OpenSSL is gone\n",
              stderr);
 }
 
