@@ -6,8 +6,10 @@
 
 **Cause.** By the faulting address, a thread was walking OpenSSL's list of its own handlers, which had been freed. The car is destroyed on a detached thread, whose answer comes before that thread has ended, and OpenSSL's exit handler frees every thread's list.
 
-**Fix.** The programs tell OpenSSL not to clean up at exit, as [the library](cabin-8-global-vehicle-crashes.md) does.
+**Fix.** A detached thread gives its OpenSSL state up before it answers.
 
-**Test.** `test_openssl_outlasts_the_threads_of_a_car_that_cannot_start` shows the cause, and not the race.
+**Test.** `Detached.AThreadLeavesOpenSslNothingToFreeAfterItsAnswer` shows the cause, and not the race.
 
 **Cost.** None.
+
+**Wrong guesses.** We first gave `OPENSSL_INIT_NO_ATEXIT` at the start of `main`. A debugger showed that it comes too late, because a shared library initialises OpenSSL as it loads.

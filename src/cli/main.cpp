@@ -1,5 +1,3 @@
-#include <openssl/crypto.h>
-
 #include <algorithm>
 #include <map>
 #include <string_view>
@@ -57,8 +55,6 @@ int run(int argc, char** argv) {
 }  // namespace sidelink::cli
 
 int main(int argc, char** argv) {
-  // A detached thread may still be ending as the program does, and OpenSSL's clean-up would free its state.
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   try {
     return sidelink::cli::run(argc, argv);
   } catch (const std::system_error& error) {  // such as a message that cannot be written

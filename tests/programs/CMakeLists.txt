@@ -52,7 +52,7 @@ set_property(TEST programs.rolling_upgrade APPEND PROPERTY
 set_property(TEST programs.rolling_upgrade_from_oldest programs.test_apply_beside_earlier APPEND PROPERTY
   ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/oldest/build/release/sidelink)
 
-foreach(mock mock_camera mock_hangs mock_late_thread mock_time_daemon)
+foreach(mock mock_camera mock_hangs mock_time_daemon)
   add_library(${mock} MODULE ${mock}.cpp)
   set_target_properties(${mock} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
   target_compile_options(${mock} PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
@@ -63,4 +63,3 @@ add_library(wrong_date MODULE ${PROJECT_SOURCE_DIR}/tests/outside/wrong_date.cpp
 set_target_properties(wrong_date PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_compile_options(wrong_date PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
 target_link_options(wrong_date PRIVATE -fno-sanitize=all)
-target_link_libraries(mock_late_thread PRIVATE OpenSSL::Crypto)

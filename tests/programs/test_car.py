@@ -46,13 +46,6 @@ class Car(FleetTest):
         cars[0].api("DELETE", "streaming")
         until("the view is lost", lambda: cars[1].api("GET", "status")["watching"][0]["view_lost"])
 
-    def test_openssl_outlasts_the_threads_of_a_car_that_cannot_start(self) -> None:
-        self.found_city(cars=1)
-        car = self.loopback_car(1, OUTPUT + "watch = 1")
-        mock = SIDELINK.with_name("mock_late_thread.so")
-        self.operator_prefix = ["env", f"LD_PRELOAD={mock}", "ASAN_OPTIONS=verify_asan_link_order=0"]
-        self.assertIn("OpenSSL works", self.sidelink("car", str(car.config), expect=2))
-
     def test_a_site_or_a_position_picks_the_relay(self) -> None:
         self.found_city(cars=2)
         self.start_relays()
