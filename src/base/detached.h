@@ -6,8 +6,8 @@
 
 namespace sidelink {
 
-// OpenSSL frees a thread's state as that thread ends, and every thread's as the program does. The two must not
-// meet, and the program may end as soon as it has its answer.
+// OpenSSL frees a thread's state as that thread ends, and every thread's as the program does. The two must
+// not meet, and the program may end as soon as it has its answer.
 struct CryptoUser {
   ~CryptoUser();
 };
