@@ -37,6 +37,23 @@ TEST(RelayCounts, NeverPassWhatWasSentAndHaveAllUpToTheLastReply) {
   }
 }
 
+TEST(RelayCounts, OfQuestionsToManyRelaysInTurnStayFewAndPushOutNoOther) {
+  RelayCounts counts;
+  const auto at = [](uint16_t site, uint64_t session) {
+    return EntryKey{kKey.car, kKey.stream, SiteId{site}, Side::kRelay, WriterId{session}};
+  };
+  counts.restore({at(20, 1), 0, 70});
+  counts.note_received(at(21, 2), {0, 9000}, Instant{1h});
+  for (uint16_t question = 0; question < 100; ++question) {
+    counts.note_received(at(question % 9, 10 + question), {0, 73}, Instant{1h} + question * 5s);
+    ASSERT_LE(counts.size(), 7);
+  }
+  std::vector<LedgerEntry> held;
+  counts.add_held(held);
+  for (const EntryKey& key : {at(20, 1), at(21, 2), at(0, 109), at(8, 108)})
+    EXPECT_EQ(std::ranges::count(held, key, &LedgerEntry::key), 1);
+}
+
 TEST(RelayCounts, AreReportedOnceTheCarMovesOnAndHeldUntilAllIsSaved) {
   RelayCounts counts;
   counts.note_received(kKey, {5, 100, 1000}, Instant{});

@@ -43,6 +43,7 @@ class RelayCounts {
   };
 
   void make_room_for(const EntryKey& key);
+  void forget_old_questions(const EntryKey& key, Instant now);
 
   std::map<EntryKey, Copy> copies_;
 };
