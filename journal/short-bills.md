@@ -6,7 +6,15 @@ The fixes have their own entries: [deposits](bugs/suspects-14-deposits-among-str
 
 ## What they cost together
 
-The scenario of seed 183, a stream of 0.5 Mbps amid many faults, missed 18.86% of frames before and 18.83% after, over 40 seeds.
+These are missed frames in the simulator. The later program still had the first design for dead runs, which cost more.
+
+| scenario | seeds | before | after |
+| --- | --- | --- | --- |
+| four convoys with handoffs, whose relay dies for 3 s | 16 | 5.81% | 5.81% |
+| six streams that swamp one channel, with all relays dead | 16 | 80.24% | 80.19% |
+| that of seed 183: 0.5 Mbps amid many faults | 40 | 18.86% | 18.83% |
+
+The tester's load of generated cars, with five or six orderly restarts in 45 s, was exact to the byte with 0, 3 and 16 workers.
 
 ## A thin stream's lost questions (A11): tried, and left
 
