@@ -6,7 +6,7 @@
 
 **Cause.** The relay judged its files before any peer could bring it the rest.
 
-**Fix.** A key file may be ahead of the city. The relay runs, is not ready, and says why. At a reload it goes on answering to the key that the city names. One whose key file has an unknown fleet key asks its peers first.
+**Fix.** A key file may be ahead of the city. The relay runs, is not ready, and says why. At a reload it goes on answering to the key that the city names. One whose key file has an unknown fleet key asks its peers first. Seed 3 of `test_drawn_procedures.py`, with 18 steps, showed that the first fix still refused a key file from between two rotations that the relay's city lacked.
 
 **Test.** `test_a_rotated_relay_starts_without_its_data_folder`, and `KeyCommands.ARelayThatHasOnlyHeardOfAFinishedRotationStartsAgain`. Three cases of `test_apply.py` no longer copy the city file, and two of them had expected a refusal.
 

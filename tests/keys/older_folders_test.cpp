@@ -85,6 +85,25 @@ TEST_F(KeyCommands, ARelayThatHasOnlyHeardOfAFinishedRotationStartsAgain) {
   EXPECT_TRUE(node::load_member_files(config, Role::kRelay, now));
 }
 
+TEST_F(KeyCommands, ARelayStartsWithAKeyFileFromBetweenTwoRotationsThatItsCityLacks) {
+  std::filesystem::create_directory(folder / "relay");
+  hand("relay", "city.toml");
+  for (const char* step :
+       {"rotate fleet", "renew relay-0.key", "rotate fleet", "renew", "rotate fleet --finish"})
+    ASSERT_EQ(error_of(step), "");
+  const auto starts = [&](WallTime now) {
+    const node::MemberConfig config{folder / "relay/city.toml", folder / "relay-0.key", folder / "relay"};
+    return node::load_member_files(config, Role::kRelay, now, nullptr,
+                                   [&](Trust& own) { own = city().trust; })
+        .has_value();
+  };
+  const WallTime expiry = member("relay-0").credential.expiry;
+  EXPECT_TRUE(starts(expiry));
+  EXPECT_FALSE(starts(expiry + 48h));
+  hand("relay", "city.toml");
+  EXPECT_FALSE(starts(expiry));
+}
+
 TEST_F(KeyCommands, ASiteIsRetiredBesideOneThatOnlyKeepsTheLedger) {
   std::string text = "id,address,latitude,longitude,serves_cars\n";
   for (int site = 0; site < 5; ++site)

@@ -424,8 +424,10 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   // The stored records may have brought the key that signed it.
   if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
   // A relay may have heard that a rotation is finished before its renewal came. Only a running one gets that.
-  const bool awaits_renewal = role == wire::Role::kRelay && running == nullptr &&
-                              in_own_file.accepts(credential, wall) && city->trust.once_issued(credential);
+  const bool void_in_own_file = in_own_file.once_issued(credential) && !in_own_file.issued(credential);
+  const bool awaits_renewal = role == wire::Role::kRelay && running == nullptr && !void_in_own_file &&
+                              wall <= credential.expiry + wire::kExpiryGrace &&
+                              city->trust.once_issued(credential);
   if (const Result<> good = check_credential(credential, listed, city->trust, config, wall);
       !good && !awaits_renewal) {
     const bool unread = late.valid() && is_answered(late) && !late.get().first;
