@@ -8,6 +8,6 @@
 
 **Fix.** A synchronised wall clock that agrees with the fixes ends that.
 
-**Test.** `TimedFixes.WhoseClockIsSetBackInAGapAreComparedWithUntimedCarsOnceASynchronisedClockAgrees`. It replaces an expected failure that demanded the same with no second clock, where the fixes equal those of a receiver that has become late, and the car behind would seem ahead.
+**Test.** `TimedFixes.WhoseClockIsSetBackInAGapAreComparedWithUntimedCarsOnceASynchronisedClockAgrees`. `KnownBugOfFixes.AClockThatIsSetBackInAGapHidesCarsThatGiveNoTimeForGood` stays for a car with no such clock, where the fixes equal those of a receiver that has become late, and the car behind would seem ahead.
 
 **Cost.** None. A third car's time still does not end it.

@@ -1,9 +1,11 @@
 // sidelinksink: a whole car, which streams the pipeline's pictures. A buffer's timestamp, less the config's
 // delay, is its capture time.
+#include <gst/base/gstbasesrc.h>
 #include <gst/video/video.h>
 #include <sidelink/sidelink.h>
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <set>
 #include <string_view>
@@ -25,6 +27,7 @@ constexpr int kProbation = 15;
 // Once v4l2src has had a picture that is 10 s old, it takes every picture for one frame old, until it is
 // restarted. It does not say so. This leaves room for pictures that were queued on their way here.
 constexpr int64_t kDriverDoubtedAfter = 5 * GST_SECOND;
+constexpr int64_t kRestarting = INT64_MAX;
 
 struct Sink {
   static inline GstElementClass* parent = nullptr;
@@ -34,11 +37,11 @@ struct Sink {
   SidelinkVehicle* vehicle;
   GstVideoInfo info;
   bool live;        // the source of this segment has said so
-  bool networked;   // and stamps what it reads, however long that has waited in its socket
+  bool read_times;   // and stamps what it reads, however long that has waited
   Pace pace;        // of those stamps
   int probation;    // pictures still to be withheld
-  int64_t fed_ns;   // when it last had a picture; 0 if its camera has just been restarted
-  bool restarting;  // its camera, whose new stream has not begun
+  int64_t fed_ns;  // when it last had a picture
+  std::atomic<int64_t> resumed_ns;  // when the camera that it last restarted gave its first
 };
 
 Sink& sink_of(GstBaseSink* base) { return *reinterpret_cast<Sink*>(base); }
@@ -48,6 +51,7 @@ gboolean start(GstBaseSink* base) {
   g_object_get(base, "config", &path, nullptr);
   sink_of(base).vehicle = sidelink_open(path);
   sink_of(base).fed_ns = sidelink_now_ns();
+  sink_of(base).resumed_ns = 0;
   if (sink_of(base).vehicle != nullptr) return TRUE;
   GST_ELEMENT_ERROR(base, RESOURCE, OPEN_WRITE,
                     ("%s", path == nullptr ? "set `config` to a car's config file" : sidelink_error()),
@@ -131,8 +135,9 @@ std::vector<std::shared_ptr<GstElement>> sources_of(GstBaseSink* base) {
   return sources;
 }
 
-bool reads_the_network(const std::shared_ptr<GstElement>& source) {
-  return is_of_kind(source.get(), "Network");
+bool stamps_at_reading(const std::shared_ptr<GstElement>& source) {
+  const bool told_to = GST_IS_BASE_SRC(source.get()) && gst_base_src_get_do_timestamp(GST_BASE_SRC(source.get()));
+  return told_to || is_of_kind(source.get(), "Network");
 }
 
 // The sources are asked too, since an element that paces its pictures says that they are live wherever they
@@ -143,22 +148,32 @@ bool is_live(GstBaseSink* base) {
          });
 }
 
+// Not every element passes a new stream's start on, so its first picture is awaited at the camera's own pad.
+void restart(GstElement* camera, gpointer sink) {
+  const GstPadProbeCallback note_first = [](GstPad*, GstPadProbeInfo*, gpointer waiting) {
+    sink_of(GST_BASE_SINK(waiting)).resumed_ns = sidelink_now_ns();
+    return GST_PAD_PROBE_REMOVE;
+  };
+  gst_element_set_state(camera, GST_STATE_READY);
+  g_autoptr(GstPad) output = gst_element_get_static_pad(camera, "src");
+  gst_pad_add_probe(output, GST_PAD_PROBE_TYPE_BUFFER, note_first, gst_object_ref(sink), gst_object_unref);
+  gst_element_sync_state_with_parent(camera);
+}
+
 // True while pictures must be withheld for that.
-bool restarts_camera(Sink& sink) {
+bool restarts_camera(Sink& sink, int64_t stamp_ns) {
   const int64_t now_ns = sidelink_now_ns();
   const int64_t fed_ns = std::exchange(sink.fed_ns, now_ns);
-  if (sink.restarting || fed_ns == 0 || now_ns - fed_ns < kDriverDoubtedAfter) return sink.restarting;
-  const GstElementCallAsyncFunc restart = [](GstElement* camera, gpointer) {
-    gst_element_set_state(camera, GST_STATE_READY);
-    gst_element_sync_state_with_parent(camera);
-  };
+  const int64_t resumed_ns = sink.resumed_ns;
+  if (resumed_ns == kRestarting || now_ns - std::max(fed_ns, resumed_ns) < kDriverDoubtedAfter)
+    return stamp_ns < resumed_ns;
   for (const std::shared_ptr<GstElement>& source : sources_of(&sink.base)) {
     if (std::string_view(G_OBJECT_TYPE_NAME(source.get())) != "GstV4l2Src") continue;
     withhold(&sink.base, "v4l2src is restarted, since it may give wrong capture times after so long a gap");
-    gst_element_call_async(source.get(), restart, nullptr, nullptr);
-    sink.restarting = true;
+    sink.resumed_ns = kRestarting;
+    gst_element_call_async(source.get(), restart, gst_object_ref(&sink.base), gst_object_unref);
   }
-  return sink.restarting;
+  return stamp_ns < sink.resumed_ns;
 }
 
 bool is_believed(Sink& sink, int64_t age_ns) {
@@ -178,10 +193,9 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, buffer->pts);
   if (!GST_CLOCK_TIME_IS_VALID(running)) return GST_FLOW_OK;
   Sink& sink = sink_of(base);
-  if (restarts_camera(sink)) return GST_FLOW_OK;
   if (!sink.live) {
     sink.live = is_live(base);
-    sink.networked = std::ranges::any_of(sources_of(base), reads_the_network);
+    sink.read_times = std::ranges::any_of(sources_of(base), stamps_at_reading);
     sink.pace = {};
   }
   if (!sink.live)
@@ -196,7 +210,8 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
     return GST_FLOW_OK;
   const int64_t stamp_ns = static_cast<int64_t>(running) - *lead + gst_base_sink_get_ts_offset(base);
   const int64_t now_ns = sidelink_now_ns();
-  if (sink.networked && !sink.pace.is_kept_by(stamp_ns)) return GST_FLOW_OK;
+  if (restarts_camera(sink, stamp_ns)) return GST_FLOW_OK;
+  if (sink.read_times && !sink.pace.is_kept_by(stamp_ns)) return GST_FLOW_OK;
   if (!is_believed(sink, now_ns - stamp_ns)) return GST_FLOW_OK;
 
   GstVideoFrame frame;
@@ -224,8 +239,6 @@ void make_class(gpointer type, gpointer /*data*/) {
   };
   sink->event = [](GstBaseSink* base, GstEvent* event) {
     if (GST_EVENT_TYPE(event) == GST_EVENT_SEGMENT) sink_of(base).live = false;
-    if (GST_EVENT_TYPE(event) == GST_EVENT_STREAM_START && std::exchange(sink_of(base).restarting, false))
-      sink_of(base).fed_ns = 0;
     return GST_BASE_SINK_CLASS(Sink::parent)->event(base, event);
   };
   sink->set_caps = [](GstBaseSink* base, GstCaps* caps) {

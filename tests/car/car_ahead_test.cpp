@@ -431,6 +431,15 @@ TEST(TimedFixes, ThatASynchronisedClockShowsToBeLateAreComparedWithNoUntimedCar)
   EXPECT_TRUE(is_compared(1h, 0s)) << "a recorded drive";
 }
 
+TEST(KnownBugOfFixes, AClockThatIsSetBackInAGapHidesCarsThatGiveNoTimeForGood) {
+  Fixes fixes;
+  ASSERT_TRUE(fixes.take({.time = 1h}, kStart));
+  ASSERT_TRUE(agree_on_the_present(fixes.newest().value(), {}));
+  for (Duration time = 7s; time < 1h; time += 1s)
+    ASSERT_TRUE(fixes.take({.time = 1h + time - 2s}, kStart + time));
+  known_bug([&] { EXPECT_TRUE(agree_on_the_present(fixes.newest().value(), {})); });
+}
+
 // Until then, its fixes are those of a receiver that has become two seconds late.
 TEST(TimedFixes, WhoseClockIsSetBackInAGapAreComparedWithUntimedCarsOnceASynchronisedClockAgrees) {
   Fixes fixes;

@@ -185,19 +185,19 @@ TEST_F(RawOutputTest, AReaderThatKeepsPausingInsidePicturesGetsNoRoadsUntilItSto
   EXPECT_TRUE(road);
 }
 
-// A busy machine may hold the output up as well, so one try in time is enough.
+// A busy machine may now and then hold the output up for that long too.
 TEST_F(RawOutputTest, AReaderThatPausesPastTheDeadlineCannotFinishThePicture) {
-  bool late = true;
-  for (int tries = 0; tries < 5 && late; ++tries) {
+  int late = 0;
+  for (int tries = 0; tries < 5; ++tries) {
     reader_ = Descriptor();
     connect();
+    show(1s);
     const Instant deadline = system_now() + 1s;
-    std::future<ViewTrouble> delivery = show(1s);
     begin_road();
-    delivery.wait_until(to_steady(deadline + 60ms));
-    late = read(kBytes - 1000).size() == kBytes - 1000;
+    std::this_thread::sleep_until(to_steady(deadline + 10ms));
+    late += read(kBytes - 1000).size() == kBytes - 1000;
   }
-  EXPECT_FALSE(late);
+  EXPECT_LE(late, 2);
 }
 
 TEST_F(RawOutputTest, APipeThatIsRemovedIsMadeAgainAndAFileInItsPlaceIsLeftAlone) {

@@ -7,7 +7,7 @@
 // of v4l2src's type name, and the sensor's stopping is said.
 // Pictures that leave the element named `upload` are said to be in GL memory.
 // The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME`,
-// `starve NAME` and `free`.
+// `starve NAME`, `mute NAME` and `free`.
 #include <gst/video/video.h>
 
 #include <atomic>
@@ -120,6 +120,11 @@ GstPadProbeReturn starve(GstPad* /*pad*/, GstPadProbeInfo* /*probe*/, gpointer /
   return blocked ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_REMOVE;
 }
 
+// As a compositor does, whose own stream goes on.
+GstPadProbeReturn drop_starts(GstPad* /*pad*/, GstPadProbeInfo* probe, gpointer /*data*/) {
+  return GST_EVENT_TYPE(probe->data) == GST_EVENT_STREAM_START ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_OK;
+}
+
 void obey(GstElement* pipeline, const std::string& line) {
   std::string order, name, key, value;
   std::istringstream(line) >> order >> name >> key >> value;
@@ -130,6 +135,8 @@ void obey(GstElement* pipeline, const std::string& line) {
   if (order == "rewind") gst_element_get_state(pipeline, nullptr, nullptr, 10 * GST_SECOND);
   for (const GstState state : {GST_STATE_NULL, GST_STATE_READY, GST_STATE_PAUSED, GST_STATE_PLAYING})
     if (order == "state" && key == gst_element_state_get_name(state)) gst_element_set_state(element, state);
+  if (order == "mute")
+    gst_pad_add_probe(GST_PAD(element->srcpads->data), GST_PAD_PROBE_TYPE_EVENT_DOWNSTREAM, drop_starts, nullptr, nullptr);
   const GstPadProbeCallback probe = order == "block" ? hold_up : order == "starve" ? starve : nullptr;
   if (probe != nullptr || order == "free") blocked = probe != nullptr;
   blocked.notify_all();

@@ -104,6 +104,8 @@ class Car(FleetTest):
         receiver = self.loopback_car(
             2, OUTPUT + 'watch = 1\nraw = "view.y4m"\nwidth = 640\nheight = 360'
         ).start()
+        with (self.folder / "view.y4m").open("rb", buffering=0) as pipe:
+            self.assertTrue(pipe.readline().startswith(b"YUV4MPEG2 W640 H360 "))
         pictures = pictures_of(self.folder / "view.y4m")
         lost = next(pictures)
         self.assertEqual(len(lost), 640 * 360 * 3 // 2)
@@ -111,6 +113,7 @@ class Car(FleetTest):
         self.assertGreater(len({next(pictures) for _ in range(60)}), 20)
         sender.stop()
         until("the view is lost", lambda: next(pictures) == lost)
+        self.assertNotIn("stalled inside", receiver.log.read_text())
         self.assertEqual(receiver.stop(), 0)
 
     def test_an_output_for_another_codec_says_what_it_needs(self) -> None:

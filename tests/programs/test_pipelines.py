@@ -128,9 +128,9 @@ class Sink(CameraTest):
         screen.await_roads()
 
     def test_v4l2src_is_restarted_after_a_long_gap(self) -> None:
-        camera, screen = self.start(CAMERA.replace("videotestsrc", "testv4l2src"))
+        camera, screen = self.start(CAMERA.replace("videotestsrc", "testv4l2src") + " ! identity name=mixer")
         screen.await_roads()
-        camera.order("state all PAUSED")
+        camera.order("mute mixer", "state all PAUSED")
         time.sleep(5)
         camera.order("state all PLAYING")
         camera.await_said("the sensor has stopped")
@@ -148,18 +148,25 @@ class Sink(CameraTest):
         _, screen = self.start_network_camera(f"rtpjitterbuffer name=buffer latency=0 {reports} buffer. !")
         screen.await_roads()
 
-    def test_a_network_cameras_backlog_is_not_sent_as_live(self) -> None:
-        camera, screen = self.start_network_camera("")
-        shown_late = 0
-        for _ in range(3):
+    def expect_no_backlog(self, camera: Pipeline, screen: Pipeline) -> None:
+        for _ in range(2):
             screen.await_roads()
-            before = len(screen.roads())
             camera.process.send_signal(signal.SIGSTOP)
             time.sleep(0.4)
             camera.process.send_signal(signal.SIGCONT)
-            screen.await_roads()
-            shown_late += any(each.at - each.capture > AGE_MAX_MS for each in screen.roads()[before:])
-        self.assertLess(shown_late, 3)  # A busy computer may read a backlog at just the camera's pace.
+        screen.await_roads()
+        self.assertLessEqual(max(each.at - each.capture for each in screen.roads()), AGE_MAX_MS)
+
+    def test_a_network_cameras_backlog_is_not_sent_as_live(self) -> None:
+        self.expect_no_backlog(*self.start_network_camera(""))
+
+    def test_nor_is_that_of_another_source_that_stamps_what_it_reads(self) -> None:
+        Pipeline(self, f"{CAMERA} ! shmsink socket-path=shm wait-for-connection=false sync=false")
+        until("it listens", (self.folder / "shm").exists)
+        self.expect_no_backlog(*self.start(
+            "shmsrc socket-path=shm is-live=true do-timestamp=true ! "
+            "video/x-raw,format=I420,width=256,height=144,framerate=30/1,pixel-aspect-ratio=1/1,"
+            "interlace-mode=progressive"))
 
     def test_the_local_api_does_not_claim_to_stop_the_pipeline(self) -> None:
         self.start(CAMERA)[1].await_roads()
