@@ -36,11 +36,11 @@ struct Sink {
   char* path;
   SidelinkVehicle* vehicle;
   GstVideoInfo info;
-  bool live;        // the source of this segment has said so
-  bool read_times;   // and stamps what it reads, however long that has waited
-  Pace pace;        // of those stamps
-  int probation;    // pictures still to be withheld
-  int64_t fed_ns;  // when it last had a picture
+  bool live;                        // the source of this segment has said so
+  bool read_times;                  // and stamps what it reads, however long that has waited
+  Pace pace;                        // of those stamps
+  int probation;                    // pictures still to be withheld
+  int64_t fed_ns;                   // when it last had a picture
   std::atomic<int64_t> resumed_ns;  // when the camera that it last restarted gave its first
 };
 
@@ -136,7 +136,8 @@ std::vector<std::shared_ptr<GstElement>> sources_of(GstBaseSink* base) {
 }
 
 bool stamps_at_reading(const std::shared_ptr<GstElement>& source) {
-  const bool told_to = GST_IS_BASE_SRC(source.get()) && gst_base_src_get_do_timestamp(GST_BASE_SRC(source.get()));
+  const bool told_to =
+      GST_IS_BASE_SRC(source.get()) && gst_base_src_get_do_timestamp(GST_BASE_SRC(source.get()));
   return told_to || is_of_kind(source.get(), "Network");
 }
 

@@ -136,7 +136,8 @@ void obey(GstElement* pipeline, const std::string& line) {
   for (const GstState state : {GST_STATE_NULL, GST_STATE_READY, GST_STATE_PAUSED, GST_STATE_PLAYING})
     if (order == "state" && key == gst_element_state_get_name(state)) gst_element_set_state(element, state);
   if (order == "mute")
-    gst_pad_add_probe(GST_PAD(element->srcpads->data), GST_PAD_PROBE_TYPE_EVENT_DOWNSTREAM, drop_starts, nullptr, nullptr);
+    gst_pad_add_probe(GST_PAD(element->srcpads->data), GST_PAD_PROBE_TYPE_EVENT_DOWNSTREAM, drop_starts,
+                      nullptr, nullptr);
   const GstPadProbeCallback probe = order == "block" ? hold_up : order == "starve" ? starve : nullptr;
   if (probe != nullptr || order == "free") blocked = probe != nullptr;
   blocked.notify_all();
