@@ -10,4 +10,4 @@
 
 **Test.** `PaceTest`, and `test_nor_is_that_of_another_source_that_stamps_what_it_reads`.
 
-**Cost.** A long loss costs seven more pictures. An `appsrc` with `do-timestamp` whose pictures are over 15 ms uneven loses some, and a slow one loses its first few seconds.
+**Cost.** A long loss costs seven more pictures. An `appsrc` with `do-timestamp` whose pictures are over 15 ms uneven loses some, and a slow one loses up to 16 at its start.

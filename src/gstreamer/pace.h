@@ -18,6 +18,8 @@ class Pace {
     const bool late = gap > usual_ns_ + kUnevenMaxNs;
     const bool hurried = gap < usual_ns_ * 3 / 4;
     behind_ = behind_ || late;
+    slow_ = late ? slow_ + 1 : 0;
+    if (slow_ >= kSteadyMax && gap < kSlowestNs) usual_ns_ = gap;  // The camera has slowed down.
     steady_ = late || hurried ? 0 : std::min(steady_ + 1, kSteadyMax);
     // A camera may change its rate, but a backlog lasts as long as the gap before it, and teaches nothing.
     owed_ns_ = behind_ ? std::clamp<int64_t>(owed_ns_ + gap - usual_ns_, 0, kOwedMaxNs) : 0;
@@ -30,8 +32,10 @@ class Pace {
  private:
   static constexpr int64_t kUnevenMaxNs = 15'000'000;
   static constexpr int64_t kOwedMaxNs = 10'000'000'000;
+  static constexpr int64_t kSlowestNs = 250'000'000;
   static constexpr int kSteadyMax = 8;
 
+  int slow_ = 0;  // late pictures in a row
   int steady_ = 0;  // pictures in a row at the usual pace
   int64_t last_ns_ = 0;
   int64_t usual_ns_ = 33'333'333;
