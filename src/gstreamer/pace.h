@@ -35,7 +35,7 @@ class Pace {
   static constexpr int64_t kSlowestNs = 250'000'000;
   static constexpr int kSteadyMax = 8;
 
-  int slow_ = 0;  // late pictures in a row
+  int slow_ = 0;    // late pictures in a row
   int steady_ = 0;  // pictures in a row at the usual pace
   int64_t last_ns_ = 0;
   int64_t usual_ns_ = 33'333'333;
