@@ -10,4 +10,4 @@
 
 **Test.** `BadMoves.ANewcomerWhoseDiskHangsKeepsNoShardSealed` and `HealingPassesOverAStandInWhoseDiskIsFull`, which were expected failures, and `ANewcomerWhoseDiskIsMendedGetsItsShards`.
 
-**Cost.** A shard can still be sealed for about 5 s. A disk whose syncs always take 2 s gets no shards, and a brief fault can cause a second move. A relay of 0.6.0 does not tell of its disk.
+**Cost.** A shard can still be sealed for about 5 s. A job can wait for two syncs, so a disk whose syncs always take over 1 s gets no shards, and a brief fault can cause a second move. A relay of 0.6.0 does not tell of its disk.

@@ -8,8 +8,10 @@
 
 **Fix.** A car whose city is past version 1 sends its concerns with every report, until that session has answered a question or acknowledged a report.
 
-**Test.** `LaterCity.IsToldWithEveryReportUntilTheRelayHasHeardOfIt`.
+**Test.** `ToldCity.GoesWithEveryReportUntilTheRelayHasHeardOfIt`.
 
 **Cost.** The concerns' bytes on a report that overtakes the question. A car of 0.6.0 can still be acknowledged.
 
 Making the relay wait for the concerns lost on paper: after any power cut, every car would have to ask before its first acknowledgement, in every session.
+
+A tester then showed (nettle-4) that a car with a first city file, which had learnt of new sites as it drove, told nothing after its restart. Such sites now count as a later city.

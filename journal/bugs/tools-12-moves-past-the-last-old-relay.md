@@ -11,3 +11,6 @@
 **Test.** `BadMoves.NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown`, which was an expected failure, and `ShardsLeaveADeadRelayOfTheOldestReleaseOnceItIsRetired`.
 
 **Cost.** Nothing heals until that relay is upgraded or retired. A relay that restarts meanwhile forgets it.
+
+**A lead.** By a tester's reading, a relay that had once heard an old one, and shared no shard with it, would never learn of its upgrade. It now greets such a site until it has.
+That has no test: the tester's scene and two of ours held without the change. `KnownBugOfMoves` has the restart.

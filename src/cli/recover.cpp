@@ -102,7 +102,10 @@ Result<int> run(const Options& options) {
     if (options.none_put_back && order.sites == sites && !order.loss_accepted && past_cover(reports)) {
       order.sites.push_back(ledger::kNonePutBack);
     } else if (!order.loss_accepted && (past_cover(reports) || strands_a_shard(reports))) {
-      if (!options.accept_loss) return refuse_loss(options);
+      if (!options.accept_loss) {
+        std::ignore = tell_all(client, reports, {});
+        return refuse_loss(options);
+      }
       order.loss_accepted = node::Clock().wall();
       order.sites = sites;  // the others remember the word
     }

@@ -43,9 +43,22 @@ TEST_F(LaterCity, RelaysThatHaveAllRestartedAcknowledgeNothingUntilTheyHaveThatC
   EXPECT_GT(acknowledgements_in(10s), 0);
 }
 
-TEST_F(LaterCity, IsToldWithEveryReportUntilTheRelayHasHeardOfIt) {
+class ToldCity : public LaterCity, public testing::WithParamInterface<bool> {
+ protected:
+  void give_cars_a_slip_of_a_later_city() {
+    const auto slips = std::make_shared<wire::Slips>();
+    slips->add(wire::site_slip(trip->city.sites[0], trip->city.version + 1, trip->fleet.keys()));
+    for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->core(site).relay().set_slips(slips);
+    trip->run(10s);
+    for (const CarId car : {kSender, kNear, kFar}) ASSERT_EQ(trip->car(car).slips().sites().size(), 1);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BySlip, ToldCity, testing::Bool());
+
+TEST_P(ToldCity, GoesWithEveryReportUntilTheRelayHasHeardOfIt) {
   begin();
-  give_cars_a_later_city();
+  GetParam() ? give_cars_a_slip_of_a_later_city() : give_cars_a_later_city();
   trip->drops = [](const Datagram& datagram) {
     const auto cellular = wire::parse_cellular(datagram.bytes);
     if (datagram.path != Datagram::Path::kToRelay || !cellular) return false;
@@ -55,6 +68,7 @@ TEST_F(LaterCity, IsToldWithEveryReportUntilTheRelayHasHeardOfIt) {
   for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->start_relay(site);
   trip->run(100ms);
   EXPECT_EQ(acknowledgements_in(10s), 0);
+  ++trip->city.version;
   trip->publish();
   EXPECT_GT(acknowledgements_in(10s), 0);
 }

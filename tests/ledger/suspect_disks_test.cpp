@@ -121,6 +121,28 @@ TEST_F(SuspectDisks, AreDoneWithOnlyUnderADoubtThatTheMissingDiskEnds) {
   EXPECT_EQ(count_entries(city, first_sites(5)), 1);
 }
 
+TEST_F(SuspectDisks, StaySuspectWhileThoseThatWereLeftOutAreSilentAgain) {
+  start({0, 1});
+  recover({site(2)});
+  for (const size_t i : {3, 4}) cut_off(city, site(i), true);
+  city.run_for(6s);
+  city.links.clear();
+  city.run_for(3s);
+  EXPECT_THAT(doubt(), HasSubstr("still catching up"));
+}
+
+TEST_F(MissingWitness, IsWaitedForOnceTheOperatorsWordIsTakenBack) {
+  stop({2, 3});
+  start({0, 1, 4});
+  for (const size_t i : {0, 1, 4}) {
+    ASSERT_TRUE(city.nodes[site(i)].replica->write_off(std::array{site(2)}));
+    ASSERT_TRUE(city.nodes[site(i)].replica->write_off({}));
+  }
+  start({3});
+  city.run_for(8s);
+  EXPECT_THAT(doubt(), HasSubstr("still catching up"));
+}
+
 TEST_F(SuspectDisks, AreSoundOnTheOperatorsWord) {
   start({0, 1});
   recover({site(2), kNonePutBack});

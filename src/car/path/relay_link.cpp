@@ -185,8 +185,7 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
   const bool reports = entries_max > 0 && session != nullptr;
   if (std::exchange(heartbeat.report, {})) heartbeat.concerns.reset();  // of a try that could not be paid for
   // A relay from before a change of sites must know of our city before it acknowledges anything.
-  if (reports && !session->knows_our_city && context_.config.city->version > 1)
-    heartbeat.concerns = concerns();
+  if (reports && !session->knows_our_city && city_has_changed()) heartbeat.concerns = concerns();
   heartbeat.cell = sessions_.cell_to_tell(place, now);
   heartbeat.tariff = sessions_.tariff_to_tell(place, message.probe && message.probe->trying);
   if (message.probe && (message.probe->trying || heartbeat.closing)) message.origin = sessions_.origin(place);
@@ -234,6 +233,10 @@ void RelayLink::close(const Route& route, bool in_rhythm, Instant now) {
   wire::UpMessage message{{.closing = true}};
   size_t entries_max = wire::kReportEntriesMax;
   while (entries_max > 0 && !send(route, message, entries_max, now, in_rhythm)) entries_max /= 2;
+}
+
+bool RelayLink::city_has_changed() const {
+  return context_.config.city->version > 1 || !context_.slips.sites().empty();
 }
 
 wire::Concerns RelayLink::concerns(SiteId about) const {

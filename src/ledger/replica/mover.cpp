@@ -111,7 +111,7 @@ Duration Mover::patience(Shard shard) const {
 
 void Mover::review() {
   has_room_ = false;
-  awaits_upgrade_ = roster_.lists_one_of_last_release();
+  awaits_upgrade_ = roster_.awaits_an_upgrade();
   absences_.clear();
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (context_.at_home[shard]) review(shard);

@@ -130,6 +130,10 @@ void Recovery::write_off(SiteId site, std::optional<WallTime> loss_accepted) {
   for (const Shard shard : shards_) progress_[shard].complete &= !again[shard];
 }
 
+void Recovery::take_back_write_offs() {
+  if (!loss_accepted_) written_off_.clear();
+}
+
 ShardSet Recovery::stranded() const {
   const auto is_left = [&](SiteId home) { return !is_written_off(home) || roster_.reachable(home); };
   ShardSet shards;

@@ -61,6 +61,7 @@ class Recovery {
   void on_record_written();
   // Until this replica has caught up, or the site is back, its disk counts as lost.
   void write_off(SiteId site, std::optional<WallTime> loss_accepted);
+  void take_back_write_offs();                   // unless a loss was accepted
   void trust_disks() { disks_trusted_ = true; }  // for as long as those sites are written off
   bool is_given_up(SiteId site) const { return loss_accepted_ && is_written_off(site); }
   // Those whose homes make no majority without the sites that are written off.

@@ -83,6 +83,7 @@ Result<> Replica::write_off(std::span<const SiteId> sites, std::optional<WallTim
         context_.layout.shards_of(site).none())
       return fail("its city file has no site {}", raw(site));
   }
+  if (sites.empty()) recovery_.take_back_write_offs();
   for (const SiteId site : sites)
     site == kNonePutBack ? recovery_.trust_disks() : recovery_.write_off(site, loss_accepted);
   publish();

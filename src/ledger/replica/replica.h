@@ -50,7 +50,7 @@ class Replica {
   bool may_be_outdated() const { return context_.record.unproven.any(); }
   // An operator's word that these sites will not be back soon. Their disks count as lost, until this replica
   // has caught up or they are heard from. It goes past the cover only with the time at which that loss was
-  // accepted.
+  // accepted. With no sites, a word that went no further is taken back.
   Result<> write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted = {});
 
   // It only carries the relays' times to each other.

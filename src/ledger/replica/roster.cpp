@@ -281,7 +281,7 @@ bool Roster::has_revived(SiteId site, Shard shard) const {
 }
 
 bool Roster::knows_of_a_split(SiteId site) const {
-  return site == context_.self ? split_ : reachable(site) && peers_.at(site).split;
+  return site == context_.self ? split_ : met(site) && peers_.at(site).split;
 }
 
 // A majority are silent now, or they all fell silent together, however soon some have started again.
@@ -482,11 +482,14 @@ bool Roster::has_failing_disk(SiteId site) const {
   return site == context_.self ? context_.disk_failing() : reachable(site) && peers_.at(site).disk_failing;
 }
 
-bool Roster::lists_one_of_last_release() const {
-  return std::ranges::any_of(peers_, [&](const auto& peer) {
-    return peer.second.release == Release::kLast &&
-           std::ranges::binary_search(context_.plan.sites(), peer.first);
-  });
+bool Roster::awaits_an_upgrade() {
+  bool awaits = false;
+  for (const auto& [site, peer] : peers_) {
+    if (peer.release != Release::kLast || !std::ranges::binary_search(context_.plan.sites(), site)) continue;
+    watch(site);  // only a fellow home would say by itself that it has been upgraded
+    awaits = true;
+  }
+  return awaits;
 }
 
 std::optional<SiteId> Roster::of_last_release() const {

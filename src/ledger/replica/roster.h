@@ -67,7 +67,7 @@ class Roster {
   bool has_failing_disk(SiteId site) const;
   const std::set<SiteId>& too_old() const { return too_old_; }  // by their last hellos
   std::optional<SiteId> of_last_release() const;                // one that was heard lately
-  bool lists_one_of_last_release() const;  // the city file does, however long ago that site was heard
+  bool awaits_an_upgrade();  // the city file lists one, however long ago it was heard
   // Of those sites, the ones that have yet to agree with the layout in this replica's life.
   std::vector<SiteId> yet_to_agree(std::span<const SiteId> sites, const ShardSet& on = ~ShardSet()) const;
   // Whether that other ledger has taken the place of ours among the homes of some shard: a majority hold it
@@ -83,7 +83,8 @@ class Roster {
   ShardSet revived_elsewhere() const;  // by the relays in reach
   bool has_revived(SiteId site, Shard shard) const;
   // That site knows of a time at which some of a shard's homes may have saved entries among themselves, and
-  // a majority has not caught up since.
+  // a majority has not caught up since. Its last word stands while it is silent, as what was merged from it
+  // does.
   bool knows_of_a_split(SiteId site) const;
   void note_silences();  // due about twice a second
   const std::vector<SiteId>& fellow_homes() const { return fellow_homes_; }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <charconv>
 #include <fstream>
 
 #include "base/file.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr const char* kName = "folder-mark";
 constexpr const char* kAnchor = "folder-anchor";  // empty, and never touched after its birth
+constexpr const char* kReach = "folder-reach";    // the ledger's count of commits, a moment ago
 
 struct Times {
   std::pair<int64_t, int64_t> written, changed;  // seconds and nanoseconds
@@ -43,6 +45,14 @@ bool is_copied_folder(const std::filesystem::path& data) {
          was_replaced_since_the_mark(file) || was_replaced_since_the_mark(file.string() + "-wal");
 }
 
+// A ledger that cannot be read has no commits.
+bool has_gone_back(const std::filesystem::path& data, uint64_t commits) {
+  const std::string text = read_file(data / kReach).value_or("");
+  uint64_t reached = 0;
+  std::from_chars(text.data(), text.data() + text.size(), reached);
+  return commits > 0 && commits < reached;
+}
+
 void mark_folder(const std::filesystem::path& data) {
   const bool is_whole = read_file(data / kName) == last_change_of(data / kAnchor) && !is_copied_folder(data);
   if (!is_whole && std::ofstream(data / kAnchor, std::ios::app))
@@ -51,6 +61,17 @@ void mark_folder(const std::filesystem::path& data) {
 
 void mark_folder_as_copy(const std::filesystem::path& data) {
   std::ofstream(data / kName, std::ios::app) << "a copy\n";
+}
+
+void MarkKeeper::renew(const std::filesystem::path& data, uint64_t file, uint64_t commits) {
+  if (std::exchange(file_, file) != file) written_.reset();
+  if (written_ && read_file(data / kReach) != *written_) return;
+  mark_folder(data);
+  const std::string text = fmt::format("{:020}\n", commits);
+  if (text == written_) return;
+  // In place, so that it needs neither room nor a sync.
+  std::ofstream out(data / kReach, written_ ? std::ios::in : std::ios::trunc);
+  if (out << text << std::flush) written_ = text;
 }
 
 }  // namespace sidelink::node

@@ -12,7 +12,6 @@
 #include "node/io/ask.h"
 #include "node/io/usage.h"
 #include "node/relay/answered_file.h"
-#include "node/relay/folder_mark.h"
 #include "node/service/monitoring.h"
 #include "wire/city_file.h"
 
@@ -186,8 +185,8 @@ Result<> RelayService::start_core() {
   core.city = member_files_.city;
   core.credentials = member_files_.credentials;
   core.listen_for = kListenFor;
-  core.folder_copied = folder_copied;
-  folder_copied ? mark_folder_as_copy(config_.member.data) : mark_folder(config_.member.data);
+  core.folder_copied = folder_copied || has_gone_back(config_.member.data, store_->commits());
+  core.folder_copied ? mark_folder_as_copy(config_.member.data) : mark_folder(config_.member.data);
   core.undated_answered = load_answered(config_.member.data);
   auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_,
                                      Workers::open(clock_, *socket_, config_.workers));
@@ -418,10 +417,9 @@ Instant RelayService::review_alarms() {
   (void)store_->timely();  // which logs a disk that hangs
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   alarms_.review(site_, ledger, twins());
-  // A change of owner or rights looks like a copy, so the mark is kept up for as long as the ledger is sound.
   if (ledger.ready() && !marking_folder_.exchange(true)) {
-    data_disk_.loop().post([this] {
-      mark_folder(config_.member.data);
+    data_disk_.loop().post([this, file = ledger.counters.files_lost, commits = store_->commits()] {
+      mark_keeper_.renew(config_.member.data, file, commits);
       marking_folder_ = false;
     });
   }

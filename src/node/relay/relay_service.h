@@ -10,6 +10,7 @@
 #include "node/io/udp_socket.h"
 #include "node/relay/car_census.h"
 #include "node/relay/deliveries.h"
+#include "node/relay/folder_mark.h"
 #include "node/relay/ledger_alarms.h"
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
@@ -89,6 +90,7 @@ class RelayService {
   std::map<std::string, VersionMonitor> version_monitors_;  // one for each relay, and one for all cars
   Task sampler_;
   LedgerAlarms alarms_;
+  MarkKeeper mark_keeper_;  // on the thread of `data_disk_`
   std::atomic<bool> marking_folder_ = false;
   Task alarm_reviewer_;
   std::optional<std::chrono::sys_days> oldest_open_day_;
