@@ -73,3 +73,7 @@ An outline is a sum of edges, so an echo can be measured on it too, more roughly
 
 With no wiper, none of 8,700 healthy pictures echoed over 0.6. A wiper comes again in every sketch, and an outline has no columns by which to discount it. Taking off the echo of the last five seconds,
 or demanding a sudden rise, told the two apart no better. So the bug is smaller, and stays open.
+
+Most of what still passed after a restart was the first picture or two that could be judged at all. So a run now begins in a doubt, which the least disorder or echo keeps. On seed 201's loops and shuffles, that took about 40 to 8.
+The finder's case still showed three pictures in one run of two. A doubt that always lasts three pictures left 3 on that set, but a test demands those pictures of a healthy start.
+So it lasts only if some sketch echoes by over 0.3, which costs such a start about five pictures. The case still failed in one run of two. At 0.15 it held three times, but that test failed.

@@ -6,8 +6,9 @@
 
 **Cause.** A blend of two old pictures is like neither one's sketch. The echo that finds it was measured only against the last two minutes.
 
-**Fix.** The echo is measured against the nearest sketches too. [The decision](../noise-and-print.md#blends-of-sketches) has the measurements.
+**Fix.** The echo is measured against the nearest sketches too, and a run begins in doubt. [The decision](../noise-and-print.md#blends-of-sketches) has the measurements.
 
 **What is left.** A fault's first picture or two, and some dim ones. A wiper echoes as strongly as those do.
 
 **Test.** `Liveness.BlendsOfShuffledPicturesOfOverTwoMinutesAgoAreFoundUnderAWiper` was an expected failure. `KnownBug.UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOneDoes` still is one.
+The finder's ffmpeg is now refused for [its reports](maple-8-impossible-reports.md), so a copy of the case gives it the manual's options. With the echo alone, that still showed one picture. CASE24

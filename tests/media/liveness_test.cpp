@@ -667,6 +667,22 @@ TEST(Liveness, BlendsOfShuffledPicturesAreFoundAfterARestart) {
   EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts;
 }
 
+TEST(Liveness, NoneOfTheFirstBlendsAfterARestartIsLiveInAnyShuffle) {
+  std::vector<Picture> road = film("road", 41), blended;
+  for (size_t n = 1; n < road.size(); ++n) blended.push_back(blend(road[n - 1], road[n]));
+  const LongMemory memory = memory_of(lit(blended, wiper));
+  SeededEntropy entropy(1);
+  for (int shuffle = 0; shuffle < 60; ++shuffle) {
+    std::vector<Picture> camera;
+    for (size_t last = 0; camera.size() < 10;) {
+      const size_t next = entropy.next() % road.size();
+      camera.push_back(blend(road[std::exchange(last, next)], road[next]));
+    }
+    const std::string verdicts = lives(camera, kAmplyCompressed, memory);
+    EXPECT_EQ(verdicts.find('.'), std::string::npos) << shuffle << " " << verdicts;
+  }
+}
+
 TEST(Liveness, ShuffledPicturesOfOverTwoMinutesAgoAreFound) {
   const std::vector<Picture> road = film("road", 120);
   std::vector<Picture> camera(3600, Picture({16, 16}));

@@ -35,7 +35,8 @@ constexpr double kEchoAndRiseMax = 0.8;
 // In a full memory, chance gives up to 0.55, and a wiper seldom over 0.7.
 constexpr double kSketchEchoRaisesDoubt = 0.7;
 constexpr double kSketchEchoKeepsDoubt = 0.5;
-constexpr size_t kRunMax = 15;  // pictures before the newest that are compared with sketches
+constexpr double kSketchEchoAtStart = 0.3;  // raises one, where chance costs only a few pictures
+constexpr size_t kRunMax = 15;              // pictures before the newest that are compared with sketches
 constexpr size_t kShuffledWithin = 3 * kBuffersMax;
 constexpr size_t kInOrder = 4;
 constexpr double kInOrderShare = 0.9;  // raises a doubt, which any disorder keeps
@@ -215,8 +216,12 @@ Life Liveness::judge_edges(double bits) {
       nearest.emplace_back(nearest.empty() ? 0 : now.edges.rough_distance(old.edges), back);
     ++back;
   }
-  // So little movement is no measure of what an earlier run's picture may differ by.
-  if (nearest.empty() && seen_.back().sketches_before > 0) return Life::kUnknown;
+  // So little movement is no measure of what an earlier run's picture may differ by. Nor can so few
+  // pictures show disorder, so a run begins in a doubt that its first picture can lift.
+  if (nearest.empty() && seen_.back().sketches_before > 0) {
+    doubted_ = std::max(doubted_, 1);
+    return Life::kUnknown;
+  }
   if (nearest.empty()) return now.edges.differ(seen_.back().edges, bits) ? Life::kLive : Life::kUnknown;
   const double moved = now.edges.distance(seen_[nearest[0].second].edges);
   const bool busy = moved > kBusyChangePerBit * bits;
@@ -226,7 +231,9 @@ Life Liveness::judge_edges(double bits) {
   }
   const bool echoed = echoes(nearest);
   const Recall recall = recall_newest();
-  bool jumped = recall.matches || recall.echo > kSketchEchoRaisesDoubt || echoed || begins_out_of_order();
+  const bool early = now.capture - seen_.back().capture < kRepeatsMax;
+  bool jumped = recall.matches || recall.echo > (early ? kSketchEchoAtStart : kSketchEchoRaisesDoubt) ||
+                echoed || begins_out_of_order();
   Life life = Life::kLive;
   for (const auto& [distance, back] : nearest) {
     const Edges& old = seen_[back].edges;
