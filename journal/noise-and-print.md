@@ -30,7 +30,7 @@ What lost:
 - **Seven in ten** withheld 4 of 70 pictures of a drawn scene whose lower half is all rough ground. The median would be fooled sooner by black bars.
 - **The rule for every pair** withheld snow and other test patterns, which three tests caught. Pictures whose brightness is not correlated are no old scene under noise, so it leaves them alone.
 
-A texture that fills the picture evenly, and moves slowly, changes as noise does. A drawn one lost all its pictures, where it had lost half.
+A texture that fills the picture evenly changes as noise does. We saw that on a drawn one and took it for unreal, until a tester drew [a wooded lane](bugs/walrus-2-wooded-lane.md). That entry has the limit which both rules now have.
 
 ### Noise that starves an encoder
 

@@ -11,4 +11,5 @@
 **What is left.** A fault's first picture or two, and some dim ones. A wiper echoes as strongly as those do.
 
 **Test.** `Liveness.BlendsOfShuffledPicturesOfOverTwoMinutesAgoAreFoundUnderAWiper` was an expected failure. `KnownBug.UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOneDoes` still is one.
-The finder's ffmpeg is now refused for [its reports](maple-8-impossible-reports.md), so a copy of the case gives it the manual's options. With the echo alone, that still showed one picture. CASE24
+The finder's ffmpeg is now refused for [its reports](maple-8-impossible-reports.md), so a copy of the case gives it the manual's options. It held in one of two runs, and showed three pictures in the other.
+`Liveness.NoneOfTheFirstBlendsAfterARestartIsLiveInAnyShuffle` is new.

@@ -115,6 +115,17 @@ TEST(CaptureClock, OddTimestampsExcuseNoQueueOnTheWay) {
     EXPECT_GT(least_from(ages(2400, arrival, stamp, {}, Reports{nominal, nominal}), 500), 50);
 }
 
+TEST(CaptureClock, TimestampsThatAreLateNowAndThenExcuseNoQueueOnTheWay) {
+  const auto arrival = [](int n) { return nominal(n) + (n < 400 ? 0 : 100); };
+  for (const int every : {11, 13, 17, 30, 45})
+    for (const int late_for : {1, every / 3})
+      for (const double late : {7, 10, 15}) {
+        const auto stamp = [=](int n) { return nominal(n) + (n % every < late_for ? late : 0); };
+        EXPECT_GT(least_from(ages(1500, arrival, stamp, {}, Reports{nominal, nominal}), 400), 100 - late - 3)
+            << every << " " << late_for << " " << late;
+      }
+}
+
 // As ffmpeg with -use_wallclock_as_timestamps. It stalls at each 40th picture, and then reads those that
 // wait.
 Milliseconds read_after(double stall, double pace) {

@@ -8,7 +8,6 @@
 #include "media/picture/liveness.h"
 #include "media/picture/raw_picture.h"
 #include "media/sources/road.h"
-#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -190,9 +189,36 @@ TEST(Evidence, CoarseNoiseOrStripesOnAFrozenSceneAreNoLife) {
       EXPECT_EQ(live_under_grains(grain, dimming), 0) << dimming << " " << grain.width;
 }
 
-// They change only a quarter of the steps, and so stand out as a road's edges do.
-TEST(KnownBugOfEvidence, StreaksOnAFrozenSceneAreNoLife) {
-  known_bug([] { EXPECT_EQ(live_under_grains({32, 2}, 2), 0); });
+// They change only a quarter of the steps.
+TEST(Evidence, StreaksOnAFrozenSceneAreNoLife) { EXPECT_EQ(live_under_grains({32, 2}, 2), 0); }
+
+TEST(Evidence, ABlackBorderHidesNoNoise) {
+  SeededEntropy entropy(1);
+  const auto add = [&](Picture& picture) {
+    for (int y = 0; y < kSize.height; ++y) {
+      for (int x = 0; x < kSize.width; ++x) {
+        const bool inside = x >= 80 && x < 560 && y >= 44 && y < 314;
+        picture.row(0, y)[x] =
+            static_cast<uint8_t>(inside ? 16 + picture.row(0, y)[x] / 12 + entropy.next() % 49 : 16);
+      }
+    }
+  };
+  EXPECT_EQ(live_of_frozen(road(1)[0], add), 0);
+}
+
+// As between trees, with their shade on the road.
+TEST(Evidence, ASceneThatIsRoughAllOverBelowAStripOfSkyGoesBy) {
+  Liveness liveness;
+  Picture picture(kSize);
+  for (int n = 0; n < 40; ++n) {
+    for (int y = 0; y < kSize.height; ++y) {
+      for (int x = 0; x < kSize.width; ++x) {
+        const uint64_t leaf = SeededEntropy(y / 12 * 1000 + (x + 5 * n) / 12).next() % 40;
+        picture.row(0, y)[x] = static_cast<uint8_t>(y < 50 ? 220 : 60 + leaf);
+      }
+    }
+    EXPECT_TRUE(liveness.judge(picture, at(n), {}) == Life::kLive || n < 5) << n;
+  }
 }
 
 TEST(Evidence, ARoadGoesByUnderHeavyNoise) {

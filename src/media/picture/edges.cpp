@@ -28,11 +28,11 @@ constexpr float kBeyondNoise = 5.6F;
 constexpr int kNoiseSampleEvery = 7;
 // Noise can also take all of an encoder's bits. That leaves most cells as they were, and changes a few in
 // every part of the picture by a whole step of its quantiser.
-constexpr int kTileColumns = 10;
-constexpr int kTileBands = 5;
 constexpr double kTypicalTileRank = 0.3;
 constexpr float kBeyondCoarseness = 2.2F;
-constexpr float kCoarseLevelsMax = 20;
+// A scene that is rough all over changes as noise does, but by more. So a larger change is put down to noise
+// only if even the quietest tiles come near it.
+constexpr float kNoiseLevelsMax = 20;
 constexpr double kSharedMin = 0.25;  // chance gives a few hundredths
 constexpr double kQuietShare = 0.2;  // of the change in a band's loudest strip
 
@@ -166,26 +166,22 @@ bool Edges::shares_scene(const Edges& other) const {
   return correlation(dot(own, old), dot(own, own), dot(old, old)) > kSharedMin;
 }
 
-// How large a change a coarse quantiser could explain, going by the largest in each tile that has changed.
-// `first` is the place of the first step of that direction.
-float Edges::coarseness_beside(const Edges& other, int first) const {
-  constexpr int kAcross = kColumns / kTileColumns;
-  std::array<float, size_t{kAcross} * kBands / kTileBands> tiles{};
+// The largest change in each, from the highest down. `first` is the place of the first step of a direction.
+Edges::Tiles Edges::tiles_beside(const Edges& other, int first) const {
+  Tiles tiles{};
   for (int band = 0; band < kBands; ++band) {
     for (int x = 0; x < kColumns; ++x) {
-      float& tile = tiles[band / kTileBands * kAcross + x / kTileColumns];
+      float& tile = tiles[band / kTileBands * (kColumns / kTileColumns) + x / kTileColumns];
       tile = std::max(tile, change_of_height(bands_[band][first + x], other.bands_[band][first + x]));
     }
   }
   std::ranges::sort(tiles, std::greater{});
-  const auto changed = std::ranges::count_if(tiles, [](float change) { return change > 0; });
-  const auto typical = static_cast<size_t>((1 - kTypicalTileRank) * static_cast<double>(changed));
-  return std::min(kBeyondCoarseness * tiles[typical], kCoarseLevelsMax / unit_);
+  return tiles;
 }
 
 // It is measured for each pair of pictures, since an encoder may keep the same noise for many. Steps downward
 // have their own, since a link can add stripes.
-Edges::Noise Edges::noise_beside(const Edges& other, bool compressed) const {
+Edges::Noise Edges::noise_beside(const Edges& other) const {
   Noise noise{};
   for (int first = 0; float& most : noise) {
     std::array<float, (kBands * kColumns + kNoiseSampleEvery - 1) / kNoiseSampleEvery> changes{};
@@ -196,7 +192,13 @@ Edges::Noise Edges::noise_beside(const Edges& other, bool compressed) const {
     }
     const auto typical = static_cast<size_t>(kTypicalRank * changes.size());
     std::ranges::nth_element(changes, changes.begin() + typical);
-    most = std::max(kBeyondNoise * changes[typical], compressed ? coarseness_beside(other, first) : 0);
+    const Tiles tiles = tiles_beside(other, first);
+    const auto changed = std::ranges::count_if(tiles, [](float change) { return change > 0; });
+    const float coarse = tiles[static_cast<size_t>((1 - kTypicalTileRank) * static_cast<double>(changed))];
+    most = std::min(std::max(kBeyondNoise * changes[typical], kBeyondCoarseness * coarse),
+                    kNoiseLevelsMax / unit_);
+    const float everywhere = kBeyondCoarseness * tiles[tiles.size() * 9 / 10];
+    if (everywhere > most && shares_scene(other)) most = everywhere;
     first += kColumns;
   }
   return noise;
@@ -248,7 +250,7 @@ bool Edges::differ(const Edges& other, double bits, double margin) const {
   int across = 0;
   for (int x = 0; x < kColumns; ++x) across += std::max(columns[x], columns[kColumns + x]) > error ? 1 : 0;
   if (across <= kColumnsOfPrint) return false;
-  const Noise noise = shares_scene(other) ? noise_beside(other, std::isfinite(bits)) : Noise{};
+  const Noise noise = noise_beside(other);
   for (int band = 0, bands = 0, strips = 0; band < kBands; ++band) {
     const int changed = largest[band] > error ? changed_strips(other, band, error, noise) : 0;
     bands += changed > 0 ? 1 : 0;

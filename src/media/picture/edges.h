@@ -40,14 +40,17 @@ class Edges {
   static constexpr int kColumns = 80;
   static constexpr int kStrips = 4;                 // of a band
   using Strip = std::array<uint8_t, kColumns / 2>;  // the brightness along it
+  static constexpr int kTileColumns = 10;
+  static constexpr int kTileBands = 5;
+  using Tiles = std::array<float, size_t{kColumns / kTileColumns} * (kBands / kTileBands)>;
   using Noise = std::array<float, 2>;  // the most that it changes a step to the right, and one downward
   using Band = std::array<uint8_t, size_t{2} * kColumns>;  // the steps to the right, and then those downward
   using Steps = std::array<int16_t, size_t{kBands} * kColumns>;
 
   Steps steps() const;  // to the right, in quarters
+  Noise noise_beside(const Edges& other) const;
   bool shares_scene(const Edges& other) const;
-  Noise noise_beside(const Edges& other, bool compressed) const;
-  float coarseness_beside(const Edges& other, int first) const;
+  Tiles tiles_beside(const Edges& other, int first) const;
   int changed_strips(const Edges& other, int band, double error, const Noise& noise) const;
 
   bool flat_ = true;

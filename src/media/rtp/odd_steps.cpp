@@ -10,25 +10,35 @@ namespace {
 constexpr size_t kEvenSteps = 8;            // that show what is usual
 constexpr Duration kShortByMin = 6ms;       // less is worn away as drift
 constexpr Duration kReportLeadMax = 250ms;  // it may come before the two frames that show the step
+constexpr Duration kAheadForgotten = 10s;
 constexpr Duration kReportError = 2ms;
 
-Duration shortest_of(const FrameSpacing& steps) {
-  Duration shortest = steps[0];
-  for (size_t back = 1; back < kEvenSteps; ++back) shortest = std::min(shortest, steps[back]);
-  return shortest;
+// The most by which one of the last steps was longer or shorter than usual.
+Duration unevenness_of(const FrameSpacing& steps) {
+  const Duration usual = steps.median();
+  Duration most{};
+  for (size_t back = 0; back < kEvenSteps; ++back)
+    most = std::max(most, std::chrono::abs(steps[back] - usual));
+  return most;
 }
 
 }  // namespace
 
 void SetBack::on_frame(Duration step, Duration gap, Instant arrived, const FrameSpacing& earlier) {
+  if (earlier[kEvenSteps - 1] == 0us) return;
   const Duration short_by = earlier.median() - step;
   // A long step makes up for a timestamp that was only early, and a second short one is a new frame rate.
   if (const Duration last = std::exchange(suspected_, {}); std::chrono::abs(short_by) < last / 2) {
     shown_ += last;
     shown_at_ = arrived;
   }
-  const Duration shortest = shortest_of(earlier);
-  if (shortest > 0us && short_by >= kShortByMin && std::min(shortest, gap) - step > short_by / 2)
+  // Timestamps that had run ahead only come back with a short step.
+  if (shown_ < 0us && arrived - shown_at_ > kAheadForgotten) shown_ = {};
+  if (short_by <= -kShortByMin / 2) {
+    shown_ += short_by;
+    if (shown_ < 0us) shown_at_ = arrived;
+  }
+  if (short_by >= kShortByMin && unevenness_of(earlier) < short_by / 2 && gap - step > short_by / 2)
     suspected_ = short_by;
 }
 
@@ -38,7 +48,7 @@ void SetBack::on_report(Duration lost, Instant arrived) {
 }
 
 Duration SetBack::take() {
-  if (shown_ == 0us || reported_at_ + kReportLeadMax < shown_at_) return {};
+  if (shown_ <= 0us || reported_at_ + kReportLeadMax < shown_at_) return {};
   const Duration proved =
       lost_ > shown_ / 2 ? std::min(shown_, std::exchange(lost_, {}) + kReportError) : 0us;
   shown_ = reported_at_ > shown_at_ ? 0us : shown_ - proved;

@@ -18,7 +18,7 @@ class SetBack {
 
  private:
   Duration suspected_{};  // by the last step
-  Duration shown_{};      // by short steps after which the usual ones went on
+  Duration shown_{};      // by short steps after which the usual ones went on, less long ones
   Instant shown_at_ = kLongAgo;
   Duration lost_{};
   Instant reported_at_ = kLongAgo;
