@@ -6,7 +6,7 @@ This changes parts of [live only on evidence](liveness.md) and [replays](replays
 one behind a link with noise of 5 to 18 levels, one with two to eight lines of print in nearly a quarter of its rows, and one that blends and shuffles.
 
 The rules were tuned on seeds 201 to 203: 224 cameras on a highway, a city freeway, a freeway at dusk and an unlit road. Each picture's cells were stored and given to the real judge, with the encoder's true bits.
-Healthy pictures below are those of cameras of 2 Mbps or more. The [benchmark's figures](../docs/benchmarks.md#live-and-dead-cameras) are from other clips, and were first seen after the last change.
+Healthy pictures below are those of cameras of 2 Mbps or more. All the figures here are from footage that was tuned on. A held-out set was filmed, but there was no time to judge it.
 
 ## Noise
 
@@ -49,6 +49,8 @@ and the rest jumped by 3 to 10 levels, so the typical change was none. We added 
 
 The last two rows are of runs without a restart. The margin is small: at four tenths up, the drawn dim road lost 16 of 90 pictures. The rule withholds 115 more of the 5,040 dimmed pictures, and 96% of those behind a noisy link.
 It costs none by day. Reading the quantiser from the stream would be surer, and is still not tried.
+
+With that limit, the tuning sets pass none of 6,044 stale pictures behind a noisy link. They withhold 376 of 7,104 by day, 935 of 4,924 at night and 1,515 of 5,040 dimmed, where the old rules withheld 340, 876 and 1,115.
 
 ## Print
 

@@ -10,4 +10,4 @@
 
 **Cost.** A clock that is set back within 10 s of a skipped picture may still look like a queue.
 
-**Test.** `CaptureClock.TimestampsThatAreLateNowAndThenExcuseNoQueueOnTheWay`. The finder's case holds.
+**Test.** `CaptureClock.TimestampsThatAreLateNowAndThenExcuseNoQueueOnTheWay`. It allows 6 ms for drift, as other tests do: 4 ms were worn away with `SetBack` switched off too. The finder's case holds.

@@ -121,7 +121,7 @@ TEST(CaptureClock, TimestampsThatAreLateNowAndThenExcuseNoQueueOnTheWay) {
     for (const int late_for : {1, every / 3})
       for (const double late : {7, 10, 15}) {
         const auto stamp = [=](int n) { return nominal(n) + (n % every < late_for ? late : 0); };
-        EXPECT_GT(least_from(ages(1500, arrival, stamp, {}, Reports{nominal, nominal}), 400), 100 - late - 3)
+        EXPECT_GT(least_from(ages(1500, arrival, stamp, {}, Reports{nominal, nominal}), 400), 100 - late - 6)
             << every << " " << late_for << " " << late;
       }
 }

@@ -8,6 +8,7 @@
 #include "media/picture/liveness.h"
 #include "media/picture/raw_picture.h"
 #include "media/sources/road.h"
+#include "support/known_bug.h"
 
 namespace sidelink::media {
 namespace {
@@ -191,6 +192,20 @@ TEST(Evidence, CoarseNoiseOrStripesOnAFrozenSceneAreNoLife) {
 
 // They change only a quarter of the steps.
 TEST(Evidence, StreaksOnAFrozenSceneAreNoLife) { EXPECT_EQ(live_under_grains({32, 2}, 2), 0); }
+
+// They are bright, and spare much of the picture, as a road's edges do.
+TEST(KnownBugOfEvidence, SparklesOnAFrozenSceneAreNoLife) {
+  SeededEntropy entropy(1);
+  const auto add = [&](Picture& picture) {
+    for (uint8_t& sample : picture.bytes()) sample = static_cast<uint8_t>(16 + sample / 6);
+    for (int n = 0; n < 40; ++n) {
+      const auto x = static_cast<uint16_t>(entropy.next() % 310 * 2);
+      const auto y = static_cast<uint16_t>(entropy.next() % 179 * 2);
+      fill(picture, {x, y, 16, 2}, {235, 128, 128});
+    }
+  };
+  known_bug([&] { EXPECT_EQ(live_of_frozen(road(1)[0], add), 0); });
+}
 
 TEST(Evidence, ABlackBorderHidesNoNoise) {
   SeededEntropy entropy(1);
