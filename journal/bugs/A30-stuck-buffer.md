@@ -8,4 +8,6 @@
 
 **Fix.** If a picture carries on from those before a lone old one, that one is dropped from the sequence and its doubt ends. [The decision](../noise-and-print.md#a-stuck-buffer) has the figures.
 
+Our first version also dropped the pictures of a still scene, and so missed a driver's loop there. `test_a_driver_that_goes_round_its_old_buffers_is_withheld` caught that. The old picture must now have jumped.
+
 **Test.** `Liveness.AStuckBufferCostsNoHealthyPictureAfterIt` was the expected failure.

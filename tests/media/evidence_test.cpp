@@ -52,6 +52,15 @@ TEST(Evidence, ALoopIsDeadThoughEachPictureComesSeveralTimes) {
   }
 }
 
+TEST(Evidence, ALoopOfAStillSceneIsDeadFromItsFirstPicture) {
+  SeededEntropy entropy(1);
+  std::vector<Picture> scene(30, road(1)[0]);
+  for (Picture& picture : scene) picture.row(0, 180)[entropy.next() % 640] ^= 1 + entropy.next() % 3;
+  Liveness liveness;
+  for (size_t n = 0; n < 50; ++n)
+    EXPECT_EQ(liveness.judge(scene[n < 30 ? n : 26 + (n - 30) % 4], at(n), {}) == Life::kDead, n >= 30) << n;
+}
+
 TEST(Evidence, TheSecondCopyOfAReplayedPictureIsNotLiveByItsCount) {
   const std::vector<Picture> pictures = road(50);
   Liveness liveness;

@@ -197,7 +197,7 @@ void Liveness::pass_over_stuck_buffer() {
   if (std::exchange(stuck_buffer_, 0) != memory_.added() || seen_.size() < 5) return;
   const double from_before = seen_[0].edges.distance(seen_[2].edges);
   if (from_before > kCarriesOnShare * seen_[2].edges.distance(seen_[4].edges) ||
-      from_before > kLeavesShare * seen_[0].edges.distance(seen_[1].edges))
+      from_before >= kLeavesShare * seen_[0].edges.distance(seen_[1].edges))
     return;
   seen_.erase(seen_.begin() + 1);
   std::shift_left(echoes_.begin(), echoes_.end(), 1);
@@ -245,7 +245,8 @@ Life Liveness::judge_edges(double bits) {
   const double from_old = distance_from_blends(nearest, false);
   const double from_recent = std::min(moved, distance_from_blends(nearest, true));
   const bool nearer = from_old < kKeepsDoubtShare * from_recent;
-  if (doubted_ == 0 && life != Life::kLive) stuck_buffer_ = memory_.added() + 1;
+  if (doubted_ == 0 && life != Life::kLive && jumped && moved_at_ == seen_[1].capture)
+    stuck_buffer_ = memory_.added() + 1;
   note_doubt(jumped || from_old < kRaisesDoubtShare * from_recent || (nearer && life == Life::kOld),
              (nearer || recall.echo > kSketchEchoKeepsDoubt) && doubted_ > 0);
   // One odd picture does not end a stillness that has lasted.
