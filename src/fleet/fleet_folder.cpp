@@ -141,7 +141,9 @@ std::vector<wire::Credential> FleetFolder::take_in(const wire::CredentialList& l
     const wire::Credential& held = line.credential;
     const wire::Listed* known = credentials_.find(held.role, held.id);
     const bool revoked = fleet_.trust().revoked(held.role, held.id, held.serial);
-    if ((known != nullptr && known->credential == held) || (!revoked && !fleet_.trust().once_issued(held)))
+    if ((known != nullptr && wire::same_keys(known->credential, held) &&
+         !wire::supersedes(held, known->credential)) ||
+        (!revoked && !fleet_.trust().once_issued(held)))
       continue;
     lists_changed_ = true;
     const bool other_keys = known != nullptr && !wire::same_keys(known->credential, held);

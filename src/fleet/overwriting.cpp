@@ -72,7 +72,12 @@ Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays,
                        const std::vector<Bytes>& records) {
   const wire::Trust trust = with_records(city.trust, records);
   for (const auto& [id, slip] : at_relays.sites()) {
-    if (city.find_relay(id) == nullptr && !trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
+    // A retired site's number may have been used again.
+    const wire::Site* own = city.find_relay(id);
+    const bool lacks =
+        own == nullptr || (city.find(id) == nullptr && own->key_serial < slip.site.key_serial &&
+                           city.trust.revoked(wire::Role::kRelay, raw(id), own->key_serial));
+    if (lacks && !trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
       return fail(
           "the relays have site {0} at {1}, which this folder lacks. Add it again with `sidelink site add`, "
           "and give its relay the new key file and the city file. If it was retired and has handed "

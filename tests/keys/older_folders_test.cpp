@@ -2,6 +2,7 @@
 #include <set>
 
 #include "fleet/fleet_folder.h"
+#include "fleet/overwriting.h"
 #include "fleet/survey.h"
 #include "keys/key_commands.h"
 #include "node/car/links/site_choice.h"
@@ -206,6 +207,54 @@ TEST_F(KeyCommands, ARotationIsNotFinishedWhileTheListLacksARelaysPresentKeys) {
   hand("backup", "relay-1.key");
   for (const char* step : {"renew backup/relay-1.key --fleet backup", "rotate fleet --finish --fleet backup"})
     EXPECT_EQ(error_of(step), "");
+}
+
+TEST_F(KeyCommands, ABackupLacksASiteWhoseNumberWasUsedAgain) {
+  for (const char* step : {"site retire 2", "revoke relay 2"}) ASSERT_EQ(error_of(step), "");
+  const City backup = city();
+  const Fleet fleet = load_fleet(folder / "fleet.key", backup.trust).value();
+  Slips told;
+  told.add(site_slip(backup.retired.at(0), backup.version, fleet.keys()));
+  EXPECT_TRUE(fleet::check_has_all(backup, told, {}));
+  ASSERT_EQ(error_of("site add 2 --address 127.0.0.1:7499 --position 0.01,0.01"), "");
+  told.add(site_slip(*city().find(SiteId{2}), city().version, fleet.keys()));
+  EXPECT_FALSE(fleet::check_has_all(backup, told, {}));
+  EXPECT_TRUE(fleet::check_has_all(city(), told, {}));
+}
+
+TEST_F(KeyCommands, ALostFoldersLongerCredentialsDoNotReplaceANewKeys) {
+  const Fleet old = load_fleet(folder / "fleet.key", city().trust).value();
+  CredentialList lost;
+  lost.add(old.renew(member("car-1").credential, fleet::expiry_after(900)));
+  for (const char* step : {"rotate fleet", "renew", "rotate fleet --finish"}) ASSERT_EQ(error_of(step), "");
+  Result<fleet::FleetFolder> backup = fleet::FleetFolder::open(folder.path());
+  backup->take_in(lost);
+  EXPECT_TRUE(city().trust.issued(backup->credentials().find(Role::kCar, 1)->credential));
+}
+
+TEST_F(KnownBugOfKeys, ARelayTakesANewKeyFileAfterARevocationHasComeAlone) {
+  std::filesystem::create_directory(folder / "relay");
+  hand("relay", "city.toml");
+  const node::MemberConfig config{folder / "relay/city.toml", folder / "relay-0.key", folder / "relay"};
+  node::MemberFiles running = node::load_member_files(config, Role::kRelay, fleet::expiry_after(0)).value();
+  for (const char* step : {"rotate relay 0", "revoke car 1"}) ASSERT_EQ(error_of(step), "");
+  running.city = node::with_records_of(city(), *running.city);
+  known_bug(
+      [&] { EXPECT_TRUE(node::load_member_files(config, Role::kRelay, fleet::expiry_after(0), &running)); });
+}
+
+TEST_F(KnownBugOfKeys, AHistoryThatBeginsAtTheRelaysVersionShowsThatTheyDiffer) {
+  fleet::CityHistory history;
+  history.note({3, 1});
+  known_bug([&] { EXPECT_FALSE(history.may_have_had({3, 2})); });
+}
+
+TEST_F(KnownBugOfKeys, ACarTakesUndatedSettingsThatFollowDatedOnes) {
+  const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
+  const std::array cars{CarRange{1, 1}};
+  Slips of_car;
+  of_car.add(settings_slips({}, cars, 1, fleet.keys(), fleet::expiry_after(0))[0]);
+  known_bug([&] { EXPECT_TRUE(of_car.add(settings_slips({}, cars, 2, fleet.keys())[0])); });
 }
 
 TEST(Survey, WaitsForAsManyRelaysAsAreWanted) {

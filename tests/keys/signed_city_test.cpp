@@ -114,6 +114,9 @@ TEST_F(SignedCity, AMemberThatHasUsedASignedFileTakesNoUnsignedOne) {
   EXPECT_FALSE(node::load_member_files(config, Role::kCar, now, &running));
   ASSERT_TRUE(node::load_member_files(config, Role::kCar, now));
   node::note_signed_city(config.data, running);
+  ASSERT_TRUE(std::filesystem::remove(folder / "car/car.key.city-must-be-signed"));
+  EXPECT_FALSE(node::load_member_files(config, Role::kCar, now));
+  node::note_signed_city(config.data, running);
   std::filesystem::remove_all(config.data);
   EXPECT_FALSE(node::load_member_files(config, Role::kCar, now));
 }
