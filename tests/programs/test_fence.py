@@ -60,8 +60,16 @@ class Fence(NamespaceTest):
 
     def test_a_cameras_name_is_sought_in_files_and_on_its_own_link_and_not_by_the_modem(self) -> None:
         self.city()
+        self.seek_a_cameras_name("")
+
+    def test_a_name_server_on_a_closed_link_is_asked_though_the_camera_has_another(self) -> None:
+        self.city()
+        self.seek_a_cameras_name('interface = "camera0"\n')
+
+    def seek_a_cameras_name(self, keys: str) -> None:
         camera = '[video]\nsource = "rtsp://camera.example/road"\ncapture_delay_ms = 5\nautostart = true\n'
-        car = self.parked_car(1, camera)
+        car = self.parked_car(1, camera + keys)
+        self.shell(car.prefix, "ip link add camera0 up type veth peer name lens0; ip link set lens0 up")
         self.shell(
             self.hub,
             """ip address add 10.54.0.9/24 dev air; nft add counter inet carrier asked
@@ -76,7 +84,8 @@ class Fence(NamespaceTest):
         until("it says why", lambda: "name server 10.53.1.1 was not asked" in car.log.read_text())
         self.assertNotIn("packets 0 ", self.shell(self.hub, "nft list counter inet carrier asked"))
         hosts.write_text("10.54.0.9 camera.example\n")
-        until("it finds the camera", lambda: "cannot connect" in str(car.api("GET", "status")))
+        if not keys:
+            until("it finds the camera", lambda: "cannot connect" in str(car.api("GET", "status")))
         self.assertEqual(self.strays(), 0)
 
     def test_an_open_http_port_answers_by_any_link_but_the_modem(self) -> None:
@@ -89,6 +98,23 @@ class Fence(NamespaceTest):
         self.shell(self.hub, "ip address add 10.54.0.9/24 dev air")
         self.assertEqual(self.shell(self.hub, fetch.format("10.54.0.1", port)), "200")
         self.assertEqual(self.shell(self.relays[0].prefix, fetch.format("10.53.1.2", port)), "000")
+
+    def test_a_link_local_client_is_answered_on_a_link_that_came_up_after_the_modem(self) -> None:
+        self.city()
+        car = self.parked_car(1, "")
+        port = car.http.split(":")[1]
+        car.config.write_text(car.config.read_text().replace(car.http, f"[::]:{port}"))
+        self.shell(
+            car.prefix,
+            """echo 0 > /proc/sys/net/ipv6/conf/all/disable_ipv6
+            ip link set modem0 arp off; ip address add fe80::7/64 dev modem0 nodad metric 1
+            ip address add fe80::2/64 dev radio0 nodad""",
+        )
+        self.shell(self.hub, "echo 0 > /proc/sys/net/ipv6/conf/air/disable_ipv6")
+        self.shell(self.hub, "ip address add fe80::9/64 dev air nodad")
+        car.start()
+        fetch = "curl -gs --noproxy '*' -m 20 -o /dev/null -w '%{http_code}' 'http://[fe80::2%25air]:"
+        self.assertEqual(self.shell(self.hub, f"{fetch}{port}/metrics' || true"), "200")
 
     def test_a_dead_radio_is_named_and_its_traffic_stays_off_the_modem(self) -> None:
         self.city()

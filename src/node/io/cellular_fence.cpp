@@ -1,10 +1,13 @@
 #include "node/io/cellular_fence.h"
 
+#include <ifaddrs.h>
 #include <net/if.h>
 #include <resolv.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cstring>
+#include <memory>
 #include <map>
 #include <mutex>
 
@@ -72,13 +75,30 @@ Result<> check_unnamed(const Routes::Way& way, const Address& to, const Orders& 
       ip_to_string(to), way.name, closed.error().message, orders.device.key);
 }
 
-Result<> check_name_server(const Address& server) {
+// `scope` is the link that a link-local server is given with.
+Result<> check_name_server(const Address& server, unsigned scope) {
+  const std::optional<Orders> orders = orders_for(server);
   const Result<unsigned> allowed = way_off_cellular(server);
-  if (allowed.value_or(1) == 0) return {};
+  if (!orders || allowed.value_or(1) == 0) return {};
   Result<Routes> routes = Routes::open();
-  if (allowed && routes && routes->way_to(server).value_or(Routes::Way{}).interface == *allowed) return {};
+  const std::optional<Routes::Way> way = routes ? routes->way_to(server, {}, scope) : std::nullopt;
+  if (way && (way->interface == allowed.value_or(0) || check_unnamed(*way, server, *orders))) return {};
   return fail("the name server {} was not asked, since its route may lead over cellular",
               ip_to_string(server));
+}
+
+// Every link has a route to the link-local addresses, so only our own address shows which one is meant.
+unsigned scope_of(const Address& local) {
+  ifaddrs* found = nullptr;
+  if (!is_link_local(local) || getifaddrs(&found) != 0) return 0;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> all(found, freeifaddrs);
+  for (const ifaddrs* each = found; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET6) continue;
+    SocketAddress own{};
+    std::memcpy(&own.v6, each->ifa_addr, sizeof own.v6);
+    if (from_socket_address(own).ip == local.ip) return own.v6.sin6_scope_id;
+  }
+  return 0;
 }
 
 }  // namespace
@@ -134,7 +154,7 @@ Result<> keep_resolver_off_cellular() {
     sockaddr_in& server = _res.nsaddr_list[index];
     const sockaddr_in6* ipv6 = server.sin_family == 0 ? _res._u._ext.nsaddrs[index] : nullptr;
     Result<> safe = check_name_server(
-        from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}));
+        from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}), ipv6 != nullptr ? ipv6->sin6_scope_id : 0);
     if (safe) continue;
     server = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};  // nothing can listen on port 0
     all = std::move(safe);
@@ -146,7 +166,7 @@ bool answers_by_modem(const Address& peer, const Address& local) {
   const std::optional<Orders> orders = is_loopback(peer) ? std::nullopt : orders_for(peer);
   if (!orders) return false;
   Result<Routes> routes = Routes::open();
-  const std::optional<Routes::Way> way = routes ? routes->way_to(peer, local, 0, IPPROTO_TCP) : std::nullopt;
+  const std::optional<Routes::Way> way = routes ? routes->way_to(peer, local, scope_of(local), IPPROTO_TCP) : std::nullopt;
   if (!way || way->local || way->neighbour) return false;
   const Result<Links> links = Links::read_layout(routes->socket());
   return links && links->has_modem(way->interface, orders->modems);
