@@ -741,3 +741,12 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Downlinks to a restarting car went unbilled](suspects-21-downlinks-to-a-dead-run.md)
 - [A blending camera's old pictures passed after a restart](suspects-24-blends-after-a-restart.md)
 - [Slow disks double a relay's memory](workers-8-slow-disks-take-memory.md)
+- [A viewer without repairs held five entries for each relay](counts-4-copies-at-many-relays.md)
+- [A car that could not start now and then crashed as it exited](exit-crashed-in-openssl.md)
+- [A `recover` that was refused took effect later](nettle-1-refused-recover-acted-later.md)
+- [Two ways of putting a folder back left no sign](nettle-3-copies-that-left-no-sign.md)
+- [The fence around the modem refused honest name servers and clients](sorrel-1-honest-names-and-clients-were-refused.md)
+- [Timestamps that were late now and then excused a queue](walrus-1-late-stamps-excused-a-queue.md)
+- [A wooded lane was taken for a frozen camera](walrus-2-wooded-lane.md)
+- [The restart of v4l2src ended the video behind a compositor](walrus-3-restart-behind-a-compositor.md)
+- [A hiccup let a source's backlog through](walrus-4-hiccup-in-a-backlog.md)

@@ -7,8 +7,8 @@
 
 #include <algorithm>
 #include <cstring>
-#include <memory>
 #include <map>
+#include <memory>
 #include <mutex>
 
 #include "node/io/links.h"
@@ -154,7 +154,8 @@ Result<> keep_resolver_off_cellular() {
     sockaddr_in& server = _res.nsaddr_list[index];
     const sockaddr_in6* ipv6 = server.sin_family == 0 ? _res._u._ext.nsaddrs[index] : nullptr;
     Result<> safe = check_name_server(
-        from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}), ipv6 != nullptr ? ipv6->sin6_scope_id : 0);
+        from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}),
+        ipv6 != nullptr ? ipv6->sin6_scope_id : 0);
     if (safe) continue;
     server = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};  // nothing can listen on port 0
     all = std::move(safe);
@@ -166,7 +167,8 @@ bool answers_by_modem(const Address& peer, const Address& local) {
   const std::optional<Orders> orders = is_loopback(peer) ? std::nullopt : orders_for(peer);
   if (!orders) return false;
   Result<Routes> routes = Routes::open();
-  const std::optional<Routes::Way> way = routes ? routes->way_to(peer, local, scope_of(local), IPPROTO_TCP) : std::nullopt;
+  const std::optional<Routes::Way> way =
+      routes ? routes->way_to(peer, local, scope_of(local), IPPROTO_TCP) : std::nullopt;
   if (!way || way->local || way->neighbour) return false;
   const Result<Links> links = Links::read_layout(routes->socket());
   return links && links->has_modem(way->interface, orders->modems);
