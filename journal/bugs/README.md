@@ -750,3 +750,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A wooded lane was taken for a frozen camera](walrus-2-wooded-lane.md)
 - [The restart of v4l2src ended the video behind a compositor](walrus-3-restart-behind-a-compositor.md)
 - [A hiccup let a source's backlog through](walrus-4-hiccup-in-a-backlog.md)
+- [`--overwrite` retired a live site, and put void credentials back](marten-2-overwrite-regressions.md)

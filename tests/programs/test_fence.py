@@ -1,9 +1,13 @@
 """Nothing but the repair path leaves by the modem, whichever of the car's other links is down."""
 
 import json
+import sys
 import time
+from contextlib import suppress
+from subprocess import PIPE, Popen
 
 from fleet import GENERATED, Member, until, watching
+from known_bug import known_bug
 from namespaces import NamespaceTest
 
 MODEM = '[cellular]\ninterface = "modem0"\n'
@@ -115,6 +119,28 @@ class Fence(NamespaceTest):
         car.start()
         fetch = "curl -gs --noproxy '*' -m 20 -o /dev/null -w '%{http_code}' 'http://[fe80::2%25air]:"
         self.assertEqual(self.shell(self.hub, f"{fetch}{port}/metrics' || true"), "200")
+
+    def test_known_bug_an_open_http_connection_falls_back_to_the_modem(self) -> None:
+        self.city()
+        car = self.parked_car(1, "")
+        port = car.http.split(":")[1]
+        car.config.write_text(car.config.read_text().replace(car.http, f"0.0.0.0:{port}"))
+        car.start()
+        self.shell(self.hub, "ip address add 10.54.0.9/24 dev air")
+        ask = f"""import socket, sys
+link = socket.create_connection(("10.54.0.1", {port}))
+link.sendall(b"GET /health HTTP/1.1\\r\\nHost: 10.54.0.1:{port}\\r\\n\\r\\n")
+print(link.recv(12).decode(), flush=True)
+sys.stdin.read()"""
+        with Popen([*self.hub, sys.executable, "-c", ask], stdin=PIPE, stdout=PIPE, text=True) as client:
+            assert client.stdout
+            self.assertIn(" 200", client.stdout.readline())
+            self.shell(car.prefix, "ip link set radio0 down")
+            car.stop()
+            with suppress(AssertionError):
+                until("its farewell leaves", self.strays)
+            with known_bug():
+                self.assertEqual(self.strays(), 0)
 
     def test_a_dead_radio_is_named_and_its_traffic_stays_off_the_modem(self) -> None:
         self.city()
