@@ -15,3 +15,13 @@ Models that had not written the changes read each changed test. Nothing was muta
 
 Three cases from outside needed changed copies. ledger-5 names a `ledger.db-shm` that no longer exists, and heron-1's viewer must now read a frame's warning. Both copies were found as strict.
 That of prism-4 follows the manual's new pipeline, and so proves only that the manual is mended.
+
+## After 0a9ce050
+
+Five models that wrote none of the changes read the tests that were changed or removed. They did not run them.
+
+- **As strict:** the two halves of `test_witness`, which keep all 15 cases; the ledger's replaced tests; those of greetings, deposits and short reports, though `ShortReports` runs 6 seeds where the search ran up to 20.
+- **Timeouts.** Only those of sanitized tests were doubled. They end a test that hangs, and judge no promise. Five tests had come within a quarter of theirs.
+- **Found looser, and then tightened by their authors, with no second reading:** `test_cars_are_back_within_2_s_though_no_peer_answers`, the test of a pipe's deadline, that of a network source's backlog, and the expected failure of a clock that is set back.
+- **Still looser.** `expect_known_breach_in_search` keeps a bug known if any of 60 other seeds of its scenario shows it, and the badly heard joiner has 100 seeds in place of 20. Neither guards a promise. The successor of the test of a parked car's keys gives it `credentials.csv`, and the reviewer also found the test of the signed city's mark weaker.
+- **Read by nobody else:** the ffmpeg cameras of `test_seen` and `test_dead_camera`, which now have options for true reports, and whatever changed after each reviewer's commit.
