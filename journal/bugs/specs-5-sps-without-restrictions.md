@@ -11,3 +11,7 @@
 **Test.** `Reordering.AnSpsWithNoRestrictionsIsMadeToSayThatThereIsNone`.
 
 **Cost.** A few bytes in each key frame.
+
+**The finder's case.** Its camera films only noise on a flat grey, which [is now no evidence of life](../noise-and-print.md), so the sender withholds it and the case gives no verdict. A copy films a brightened highway instead, and is
+otherwise the same. It holds, with 447 of 449 frames, and fails on 0.6.0, with 120 of 447. Nobody else has checked that copy. We tried to spare a picture that is not like itself two bands further down. That did not help the case,
+and let coarse noise on a frozen road pass, so it was not kept.
