@@ -90,7 +90,7 @@ TEST_F(SlowTurns, NoShuntingLeavesAWrongHeading) {
       const double speed = draw(0.4, 2.5) * (draw(0, 1) < 0.5 ? -1 : 1);
       const auto seconds = static_cast<int>(draw(1, 8));
       go(seconds, speed, draw(-13, 13) * speed * seconds);  // on a circle of 4.4 m or more
-      go(static_cast<int>(draw(0, 4)), 0);
+      go(static_cast<int>(draw(0, 4)), 0.0);
       expect_no_wrong_heading();
     }
     go(4, 9);
