@@ -6,7 +6,8 @@
 
 **Cause.** The output said that nothing is reordered only in an SPS that had that field. Without it, the decoder guessed, and held every picture back.
 
-**Fix.** The restrictions are added, and a VUI if there is none.
+**Fix.** The restrictions are added, and a VUI if there is none. At first that was done to every SPS, and the check from outside failed in CI, since key frames were no longer byte for byte as sent. An SPS with `pic_order_cnt_type` 2
+cannot reorder, and is now left as it is.
 
 **Test.** `Reordering.AnSpsWithNoRestrictionsIsMadeToSayThatThereIsNone`.
 

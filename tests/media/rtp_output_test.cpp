@@ -208,6 +208,11 @@ TEST(Reordering, AnSpsWithNoRestrictionsIsMadeToSayThatThereIsNone) {
     EXPECT_EQ(h264::without_reordering(sps(malformed)), sps(malformed)) << malformed;
 }
 
+TEST(Reordering, AnSpsWhosePicturesHaveNoOrderOfTheirOwnIsLeftAsItIs) {
+  const Bytes sps{0x67, 0x42, 0xc0, 0x1f, 0xda, 0x79};  // pic_order_cnt_type 2, and no VUI
+  EXPECT_EQ(h264::without_reordering(sps), sps);
+}
+
 TEST_F(RtpOutputTest, AFrameInAnotherCodecIsAnError) {
   EXPECT_THAT(output.on_frame({.codec = Codec::kVp8}, {}).error().message, testing::HasSubstr("sends VP8"));
 }

@@ -15,7 +15,7 @@ constexpr uint32_t kMacroblocksKnownMax = 36'864;
 
 struct Sps {
   SliceFormat format;
-  uint32_t references = 0;  // the most
+  PictureOrder order;
   bool plain = true;
   bool separate_planes = false;
   bool progressive = true;
@@ -63,7 +63,7 @@ std::optional<Sps> read_sps(BitReader& in) {
     in.skip_golombs(2);
     in.skip_golombs(in.get_golomb(255));
   }
-  sps.references = in.get_golomb();
+  sps.order = {in.get_golomb(), order_type == 2};
   // Many encoders allow gaps in frame_num and make none, so a gap is always taken for a loss.
   in.skip(1);
   format.width = in.get_golomb(kSideMax) + 1;
@@ -136,11 +136,11 @@ std::optional<StreamForm> parse_form(ByteView sps) {
                     read->plain, 1U << format.frame_number_bits, read_video_signal(in)};
 }
 
-std::optional<uint32_t> skip_to_usability(BitReader& sps) {
+std::optional<PictureOrder> skip_to_usability(BitReader& sps) {
   const std::optional<Sps> read = read_sps(sps);
   if (!read) return std::nullopt;
   skip_cropping(sps);
-  return sps.ok() ? std::optional(read->references) : std::nullopt;
+  return sps.ok() ? std::optional(read->order) : std::nullopt;
 }
 
 bool suits_openh264(const StreamForm& form) {

@@ -24,8 +24,12 @@ struct SliceFormat {
 
 // None if the SPS is malformed.
 std::optional<StreamForm> parse_form(ByteView sps);
-// To the flag before its VUI. Gives the most references that it allows, or none if it is malformed.
-std::optional<uint32_t> skip_to_usability(BitReader& sps);
+struct PictureOrder {
+  uint32_t references = 0;  // the most that are allowed
+  bool as_decoded = false;  // pictures cannot be shown in any other order
+};
+// To the flag before its VUI. None if it is malformed.
+std::optional<PictureOrder> skip_to_usability(BitReader& sps);
 
 // OpenH264 reads only plain video, up to the size that level 5.2 allows.
 bool suits_openh264(const StreamForm& form);

@@ -45,11 +45,11 @@ void put_golomb(std::vector<bool>& bits, uint32_t value) {
 }  // namespace
 
 // With no restrictions, a decoder may hold back as many pictures as its buffer takes (E.2.1). So they are
-// added.
+// added, unless its pictures have no order of their own.
 Bytes without_reordering(ByteView sps) {
   constexpr size_t kFlagsBeforeRestrictions = 8;
   BitReader in(sps);
-  const std::optional<uint32_t> references = skip_to_usability(in);
+  const std::optional<PictureOrder> order = skip_to_usability(in);
   const bool has_usability = BitReader(in).get_flag();
   if (has_usability) skip_to_restrictions(in);
   size_t kept = in.position();
@@ -60,7 +60,7 @@ Bytes without_reordering(ByteView sps) {
     kept = in.position();
   }
   const bool amendable = restricted ? in.get_golomb() != 0 && in.has_more() : in.finished();
-  if (!references || !amendable) return {sps.begin(), sps.end()};
+  if (!order || !amendable || (!restricted && order->as_decoded)) return {sps.begin(), sps.end()};
 
   std::vector<bool> bits;
   for (BitReader again(sps); again.position() < kept;) bits.push_back(again.get_flag());
@@ -72,8 +72,8 @@ Bytes without_reordering(ByteView sps) {
     bits.insert(bits.end(), {true, true});  // There are restrictions, and motion may leave the picture.
     for (const uint32_t no_limit : {0, 0, 15, 15}) put_golomb(bits, no_limit);
   }
-  put_golomb(bits, 0);                             // max_num_reorder_frames
-  if (!restricted) put_golomb(bits, *references);  // max_dec_frame_buffering
+  put_golomb(bits, 0);                                   // max_num_reorder_frames
+  if (!restricted) put_golomb(bits, order->references);  // max_dec_frame_buffering
   while (in.has_more()) bits.push_back(in.get_flag());
   bits.push_back(true);  // the end
   bits.resize((bits.size() + 7) / 8 * 8);
