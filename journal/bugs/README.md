@@ -751,3 +751,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The restart of v4l2src ended the video behind a compositor](walrus-3-restart-behind-a-compositor.md)
 - [A hiccup let a source's backlog through](walrus-4-hiccup-in-a-backlog.md)
 - [`--overwrite` retired a live site, and put void credentials back](marten-2-overwrite-regressions.md)
+- [The marking of a reduced picture flickered after missed pictures](ci-a-marking-flickered-after-missed-pictures.md)

@@ -11,3 +11,5 @@
 **Test.** `KeyCommands.TheCarsOfARetiredSiteStayTogetherOnceItIsRevoked`.
 
 **Cost.** The file grows by one table for each retired site. `apply` and `status` still try its address, and wait up to 3 s if that is silent.
+
+`test_two_of_three_sites_are_retired_at_once` demanded that just one of two revoked sites stays in the file, and failed in CI. It now demands both. That one still counts for the ledger is now the layout's rule.

@@ -54,6 +54,22 @@ TEST(SteadyMarking, OutlastsFullFramesAndOtherCausesForTwoSeconds) {
   EXPECT_TRUE(marking.of({}, now += 2s).whole());
 }
 
+TEST(SteadyMarking, LastsTwoSecondsFromTheFirstPictureThatIsShownWithIt) {
+  const Coverage lossy{1280, 720, {0, 320, 1280, 160}, Narrowing::kLoss};
+  SteadyMarking marking;
+  const auto show_whole = [&](Instant at) {
+    const Coverage drawn = marking.of({}, at);
+    marking.note_shown(at);
+    return drawn;
+  };
+  const Instant missed{1h};
+  marking.of(lossy, missed);
+  for (const Duration later : {1500ms, 2500ms, 3400ms}) EXPECT_EQ(show_whole(missed + later), lossy);
+  EXPECT_TRUE(show_whole(missed + 3500ms).whole());
+  marking.of(lossy, missed + 10s);
+  for (const Duration later : {12000ms, 12100ms}) EXPECT_TRUE(show_whole(missed + later).whole());
+}
+
 TEST(Overlay, SaysWhyAndKeepsItsWordsToTheEdges) {
   SeededEntropy entropy(22);
   const Picture before = noise({1280, 720}, entropy);

@@ -69,7 +69,7 @@ class LedgerTest(FleetTest):
         for relay in self.relays[1:]:
             relay.stop()
         self.sidelink("revoke", "relay", "1-2")
-        self.assertEqual((self.folder / "city.toml").read_text().count("# retired: [[sites]]"), 1)
+        self.assertEqual((self.folder / "city.toml").read_text().count("# retired: [[sites]]"), 2)
         self.assertEqual(self.bill(), bill)
 
     def test_a_damaged_file_is_rebuilt_and_a_backup_outlives_every_disk(self) -> None:

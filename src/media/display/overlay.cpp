@@ -54,10 +54,17 @@ Coverage SteadyMarking::of(const Coverage& coverage, Instant now) {
   if (coverage.whole()) return now - reduced_at_ < kMarkingHeld ? marked_ : coverage;
   const Narrowing cause = now - cause_seen_at_ < kMarkingHeld ? marked_.cause : coverage.cause;
   if (cause == coverage.cause) cause_seen_at_ = now;
+  if (now - reduced_at_ >= kMarkingHeld) unseen_since_ = now;
   reduced_at_ = now;
   marked_ = coverage;
   marked_.cause = cause;
   return marked_;
+}
+
+void SteadyMarking::note_shown(Instant of_frame) {
+  if (of_frame < unseen_since_) return;
+  unseen_since_ = kNever;
+  if (of_frame - reduced_at_ < kMarkingHeld) reduced_at_ = std::max(reduced_at_, of_frame);
 }
 
 void draw_overlay(Picture& picture, const Overlay& overlay) {

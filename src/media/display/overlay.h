@@ -23,11 +23,14 @@ class SteadyMarking {
  public:
   // What to draw on a frame that has that coverage.
   Coverage of(const Coverage& coverage, Instant now);
+  // The frame of that time has reached the screen. Those that began the marking may not have.
+  void note_shown(Instant of_frame);
 
  private:
   Coverage marked_;
   Instant reduced_at_ = kLongAgo;
   Instant cause_seen_at_ = kLongAgo;
+  Instant unseen_since_ = kNever;  // the marking began, and no picture with it has been shown
 };
 
 // Says in a corner that the picture is reduced and why, marks where its sharp rows end, and adds the other

@@ -244,6 +244,7 @@ void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
   lost_ = false;
   shown_at_ = at;
   display_.note_shown(at);
+  renderer_.note_shown(passage.deadline);
 }
 
 void View::note_missed(ViewTrouble cause) {

@@ -1,0 +1,11 @@
+# The marking of a reduced picture flickered after missed pictures
+
+**Found by** the check from outside, in one CI run: `pictures.marking_flickers`.
+
+**How it showed.** A pipe's reader got nothing for 2 s, and then had the marking for under 1.5 s.
+
+**Cause.** By the logs and the code, the marking's two seconds ran from the last reduced frame that was drawn, whether or not that reached the screen. The scene was not reproduced.
+
+**Fix.** They run at least from the first picture that is shown with the marking.
+
+**Test.** `SteadyMarking.LastsTwoSecondsFromTheFirstPictureThatIsShownWithIt`.
