@@ -24,4 +24,5 @@ Five models that wrote none of the changes read the tests that were changed or r
 - **Timeouts.** Only those of sanitized tests were doubled. They end a test that hangs, and judge no promise. Five tests had come within a quarter of theirs.
 - **Found looser, and then tightened by their authors, with no second reading:** `test_cars_are_back_within_2_s_though_no_peer_answers`, the test of a pipe's deadline, that of a network source's backlog, and the expected failure of a clock that is set back.
 - **Still looser.** `expect_known_breach_in_search` keeps a bug known if any of 60 other seeds of its scenario shows it, and the badly heard joiner has 100 seeds in place of 20. Neither guards a promise. The successor of the test of a parked car's keys gives it `credentials.csv`, and the reviewer also found the test of the signed city's mark weaker.
+- **A sixth model** found `test_two_of_three_sites_are_retired_at_once` as strict, and the test of cars that are back within 2 s as strict for the shipped build. Under the sanitizers that one is looser: it leaves out the 0.4 to 0.8 s before the relay has its port.
 - **Read by nobody else:** the ffmpeg cameras of `test_seen` and `test_dead_camera`, which now have options for true reports, and whatever changed after each reviewer's commit.

@@ -9,3 +9,5 @@
 **Fix.** They run at least from the first picture that is shown with the marking.
 
 **Test.** `SteadyMarking.LastsTwoSecondsFromTheFirstPictureThatIsShownWithIt`.
+
+**What is left.** By a reviewer's reading, a receipt that comes just as the hold ends can let one picture go unmarked before the marking returns, and a picture that a pipe's reader finishes late gets a shorter hold.
