@@ -79,3 +79,8 @@ or demanding a sudden rise, told the two apart no better. So the bug is smaller,
 Most of what still passed after a restart was the first picture or two that could be judged at all. So a run now begins in a doubt, which the least disorder or echo keeps. On seed 201's loops and shuffles, that took about 40 to 8.
 The finder's case still showed three pictures in one run of two. A doubt that always lasts three pictures left 3 on that set, but a test demands those pictures of a healthy start.
 So it lasts only if some sketch echoes by over 0.3, which costs such a start about five pictures. The case still failed in one run of two. At 0.15 it held three times, but that test failed.
+
+## Under the sanitizers
+
+The new rules made a sanitized sender too slow for 30 pictures a second, and `test_the_manuals_cameras_give_live_video_that_is_passed_through` failed there with frames 227 ms old. `perf` put nearly all of its time in `edges.cpp`.
+That file is now built as the codec is: plain in the programs, and instrumented in the media's tests and the fuzzers. The test is unchanged. A slow computer in a car pays the same cost, and that was not measured.

@@ -24,12 +24,16 @@ function(sidelink_python_test name cores folder)
     ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
 endfunction()
 
-# The library's copy of the VP8 codec is never instrumented. Under sanitizers, this gives a program one that is.
+# The library's copies of the VP8 codec and of the comparison of edges are never instrumented. Under sanitizers,
+# this gives a program ones that are.
 function(sidelink_instrument_codec program)
   if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
     file(GLOB vp8 CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/media/vp8/*.cpp)
     target_sources(${program} PRIVATE ${vp8})
     set_source_files_properties(${vp8} PROPERTIES COMPILE_OPTIONS "-O2;-fwrapv")
+    set(edges ${PROJECT_SOURCE_DIR}/src/media/picture/edges.cpp)
+    target_sources(${program} PRIVATE ${edges})
+    set_source_files_properties(${edges} PROPERTIES COMPILE_OPTIONS "-O3;-U_GLIBCXX_ASSERTIONS;-fno-sanitize=thread")
   endif()
 endfunction()
 

@@ -12,6 +12,8 @@ set_source_files_properties(picture/colour_matrix.cpp picture/halving.cpp ${live
   COMPILE_OPTIONS "-O3;-U_GLIBCXX_ASSERTIONS")  # to vectorise them
 # It reads every picture on the way out, and under ThreadSanitizer no frame would then leave in time.
 set_property(SOURCE ${liveness} APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)
+# Nor under the others, if it compares edges. Its own tests link an instrumented copy, as the codec's do.
+set_property(SOURCE picture/edges.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
 
 # The codec's loops must be unrolled and vectorised, and a damaged frame's coefficients may wrap around.
 # Under sanitizers it could not keep a real-time test's deadlines, so its own tests link an instrumented copy.
