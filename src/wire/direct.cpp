@@ -193,25 +193,28 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   bool has_summons = false;
   bool second = false;
   bool third = false;
-  get_flags(in, has_summons, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third);
+  bool has_key = false;
+  get_flags(in, has_summons, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third, has_key);
+  const size_t key_bytes = has_key ? sizeof(Key) : 0;
   notice.receivers = third ? 3 : second ? 2 : 1;
   notice.credit = in.get_varint();
   notice.site = in.get<SiteId>();
   if (has_summons) notice.summons = in.get<uint8_t>();
   if (has_timing) notice.timing = get_timing(in);
-  if (in.remaining() > 0) notice.trouble = in.get<SenderTrouble>();
-  if (in.remaining() > 0) notice.refusal = in.get<MissCause>();
-  if (in.remaining() > 0) notice.sent = in.get<Stamp>();
-  if (notice.sent && in.remaining() > 0)
+  if (in.remaining() > key_bytes) notice.trouble = in.get<SenderTrouble>();
+  if (in.remaining() > key_bytes) notice.refusal = in.get<MissCause>();
+  if (in.remaining() > key_bytes) notice.sent = in.get<Stamp>();
+  if (notice.sent && in.remaining() > key_bytes)
     notice.shared_time = {*notice.sent, in.get<Stamp>(), in.get<uint8_t>() * kClockUnit};
-  if (!in.ok()) return {};
+  if (!in.ok() || in.remaining() < key_bytes) return {};
+  if (has_key) notice.key = ByteReader(sealed.last(key_bytes + kTagBytes)).get_array<sizeof(Key)>();
   return notice;
 }
 
 void put_notice(ByteWriter& out, const Notice& notice) {
   out.put(notice.counter);
   put_flags(out, notice.summons.has_value(), notice.ended, notice.large_refused, notice.timing.has_value(),
-            notice.rejoin, notice.receivers > 1, notice.receivers > 2);
+            notice.rejoin, notice.receivers > 1, notice.receivers > 2, notice.key.has_value());
   out.put_varint(notice.credit);
   out.put(notice.site);
   if (notice.summons) out.put(*notice.summons);
@@ -221,9 +224,11 @@ void put_notice(ByteWriter& out, const Notice& notice) {
   if (has_refusal || notice.trouble != SenderTrouble::kNone) out.put(notice.trouble);
   if (has_refusal) out.put(notice.refusal);
   if (sent) out.put(*sent);
-  if (!notice.shared_time) return;
-  out.put(notice.shared_time->wall);
-  put_span(out, notice.shared_time->error, kClockUnit);
+  if (notice.shared_time) {
+    out.put(notice.shared_time->wall);
+    put_span(out, notice.shared_time->error, kClockUnit);
+  }
+  if (notice.key) out.put_bytes(*notice.key);
 }
 
 Notice::Timing get_timing(ByteReader& in) {

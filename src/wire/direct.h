@@ -120,6 +120,9 @@ struct Notice {
   std::optional<SharedTime> shared_time;  // only on the direct link
   // The same. A shared time begins with it, and a car of 0.5.0 takes it in no other way.
   std::optional<Stamp> sent;
+  // With `rejoin`, the new key itself, which spares the join. It is the notice's last field, and its only
+  // secret one: parse_notice() gives it still encrypted.
+  std::optional<Key> key;
 };
 std::optional<Notice> parse_notice(ByteView sealed);
 void put_notice(ByteWriter& out, const Notice& notice);

@@ -104,7 +104,7 @@ Bytes encode(const Join& join) {
   put_wall_time(out, join.wall);
   out.put(join.overhead_bytes);
   out.put(join.writer);
-  if (!join.outdated) put_flags(out, /*since_0_4=*/true, join.withdrawn, join.since_0_6);
+  if (!join.outdated) put_flags(out, /*since_0_4=*/true, join.withdrawn, join.since_0_6, join.since_0_7);
   return payload;
 }
 
@@ -112,7 +112,7 @@ std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
   Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>()};
   bool since_0_4 = false;
-  if (in.remaining() > 0) get_flags(in, since_0_4, join.withdrawn, join.since_0_6);
+  if (in.remaining() > 0) get_flags(in, since_0_4, join.withdrawn, join.since_0_6, join.since_0_7);
   join.outdated = !since_0_4;
   return in.ok() ? std::optional(join) : std::nullopt;
 }

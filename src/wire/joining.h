@@ -42,6 +42,7 @@ struct Join {
   bool withdrawn = false;      // it no longer waits to watch
   bool outdated = false;       // it has no flags, as those of every release that we serve do
   bool since_0_6 = true;
+  bool since_0_7 = true;
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);

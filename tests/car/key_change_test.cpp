@@ -1,5 +1,6 @@
 // What a change of the stream's key costs the receivers that stay.
-#include "support/known_bug.h"
+#include <set>
+
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -26,7 +27,7 @@ TEST_P(KeyChange, EachLostNoticeCostsOneFrame) {
 INSTANTIATE_TEST_SUITE_P(Notices, KeyChange, testing::Values(1, 10));
 
 // The far car has had the key, and has stopped watching.
-struct KnownBugOfKeyChanges : TripTest {
+struct KeyChanges : TripTest {
   void SetUp() override {
     begin();
     trip->car(kFar).unwatch(kSender, trip->now());
@@ -50,7 +51,7 @@ struct KnownBugOfKeyChanges : TripTest {
   }
 };
 
-TEST_F(KnownBugOfKeyChanges, OneBlanksAViewerThatTheSenderCannotHear) {
+TEST_F(KeyChanges, AViewerThatTheSenderCannotHearGetsTheNewKey) {
   trip->hears = [](CarId listener, const Datagram& datagram) {
     return listener != kSender || Street::car_at(datagram.from) != kNear;
   };
@@ -58,11 +59,10 @@ TEST_F(KnownBugOfKeyChanges, OneBlanksAViewerThatTheSenderCannotHear) {
   ASSERT_NO_FATAL_FAILURE(revoke());
   trip->run(3s);
   ASSERT_EQ(trip->run_counting_missed(1s, {CarId{4}}), 0);
-  const size_t missed = trip->run_counting_missed(5s, {kNear});
-  known_bug([&] { EXPECT_EQ(missed, 0); });
+  EXPECT_EQ(trip->run_counting_missed(5s, {kNear}), 0);
 }
 
-TEST_F(KnownBugOfKeyChanges, OneGivesAwayThePlaceOfAViewerInABurst) {
+TEST_F(KeyChanges, AViewerInABurstKeepsItsPlace) {
   const CarId waiting{6};
   for (const CarId car : {CarId{5}, waiting}) {
     trip->add_car(car, kSender, SiteId{0});
@@ -75,10 +75,31 @@ TEST_F(KnownBugOfKeyChanges, OneGivesAwayThePlaceOfAViewerInABurst) {
   trip->run(1300ms);
   trip->hears = [](CarId, const Datagram&) { return true; };
   ASSERT_EQ(trip->run_counting_missed(4s, {CarId{4}, CarId{5}}), 0);
-  known_bug([&] {
-    EXPECT_EQ(trip->frames_shown(waiting), 0);
-    EXPECT_EQ(trip->car(kNear).watch_state(kSender), car::WatchState::kWatching);
-  });
+  EXPECT_EQ(trip->frames_shown(waiting), 0);
+  EXPECT_EQ(trip->run_counting_missed(1s, {kNear}), 0);
+}
+
+TEST_F(KeyChanges, AViewerThatMissesEveryRepeatGetsTheKeyWithItsNextNotice) {
+  trip->hears = [](CarId listener, const Datagram&) { return listener != kNear; };
+  ASSERT_NO_FATAL_FAILURE(revoke());
+  trip->run(7s);
+  trip->hears = [](CarId, const Datagram&) { return true; };
+  EXPECT_LE(trip->run_counting_missed(2s, {kNear}), 4);
+}
+
+// Each notice is encrypted afresh, so one key in clear would show as the same bytes again.
+TEST_F(KeyChanges, TheKeyIsNeverOnTheAirInClear) {
+  ASSERT_NO_FATAL_FAILURE(revoke());
+  std::multiset<wire::Key> seen;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.kind() != Kind::kNotice) return false;
+    const auto key = wire::parse_notice(wire::parse_direct(datagram.bytes).value().body).value().key;
+    if (key) seen.insert(*key);
+    return false;
+  };
+  trip->run(1s);
+  ASSERT_GT(seen.size(), 30);
+  for (const wire::Key& each : seen) EXPECT_EQ(seen.count(each), 1);
 }
 
 }  // namespace

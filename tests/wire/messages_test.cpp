@@ -228,13 +228,25 @@ TEST(Layout, HandshakePayloads) {
                         .wall = WallTime{7s},
                         .tags = {{0x77}}};
   expect_layout(Join{5, WallTime{7s}, 48, kWriter}, write, parse_join,
-                hex("00000005 00000007 30 1112131415161718 05"), 17);
+                hex("00000005 00000007 30 1112131415161718 0d"), 17);
   EXPECT_FALSE(parse_join(hex("00000005 00000007 30 1112131415161718 01"))->outdated);  // as 0.5.0 has it
   EXPECT_TRUE(parse_join(hex("00000005 00000007 30 1112131415161718"))->outdated);
   expect_layout(welcome, write, parse_welcome,
                 hex("03 02 99000000000000000000000000000000 88000000000000000000000000000000 "
                     "21222324 31323334 41424344 00000005 ac02 00 00000007 770000000000000000000000"),
                 kTagBytes);
+}
+
+TEST(Layout, ANoticesKeyComesLastWhateverElseItHas) {
+  const Notice notice{.counter = 7, .rejoin = true, .receivers = 1, .key = Key{0x99}};
+  expect_layout(notice, tagged(put_notice), parse_notice,
+                hex("00000007 90 00 ffff 99000000000000000000000000000000") + tag());
+  Notice stamped = notice;
+  stamped.sent = kSent;
+  const Notice parsed = parse_notice(written(put_notice, stamped) + tag()).value();
+  EXPECT_EQ(parsed.sent, kSent);
+  EXPECT_FALSE(parsed.shared_time);
+  EXPECT_EQ(parsed.key, notice.key);
 }
 
 TEST(Layout, Offer) {

@@ -69,10 +69,14 @@ void Receiver::take_credit(const wire::Welcome& welcome, Instant now) {
   header_bytes_paid_ = context_.prices(credit_).header_bytes;
 }
 
+void Receiver::set_key(const wire::Key& key) {
+  key_ = wire::Sealer(key);
+  companions_.set_key(key);
+}
+
 void Receiver::readmit(const wire::SessionKeys& keys, const wire::Welcome& welcome, Instant now) {
   channel_ = wire::Channel(keys);
-  key_ = wire::Sealer(welcome.stream_key);
-  companions_.set_key(welcome.stream_key);
+  set_key(welcome.stream_key);
   take_credit(welcome, now);
   clock_.on_rejoin(welcome.timing.clock);
   joined_at_ = last_direct_ = last_notice_ = feedback_at_ = wakeup_ = now;
@@ -180,10 +184,19 @@ Circumstances Receiver::circumstances(Instant now) const {
           .large_refused = large_refused_};
 }
 
+std::optional<wire::Notice> Receiver::open_notice(ByteView sealed) {
+  std::optional<wire::Notice> notice = wire::parse_notice(sealed);
+  if (!notice) return {};
+  const std::span<uint8_t> secret = notice->key ? *notice->key : std::span<uint8_t>();
+  if (!channel_.open(sealed, notice->counter, secret)) return {};
+  if (notice->key && notice->counter == channel_.newest()) set_key(*notice->key);
+  return notice;
+}
+
 void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arrived, Instant now) {
   const bool direct = !via;
-  const std::optional<wire::Notice> notice = wire::parse_notice(sealed);
-  if (!notice || !channel_.open(sealed, notice->counter)) return context_.counters.add(Counter::kUnauthentic);
+  const std::optional<wire::Notice> notice = open_notice(sealed);
+  if (!notice) return context_.counters.add(Counter::kUnauthentic);
   wakeup_ = kLongAgo;
   credit_.renew(notice->credit, arrived);
   // Credit shows that the stream can now pay for a path, as when a car with long headers has left it.
@@ -192,7 +205,7 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
     inquiry_.begin({.repairs = true}, credit_, now);
   }
   if (notice->ended) over_at_ = std::min(over_at_, arrived + kFrameDeadline);
-  last_notice_ = notice->rejoin ? kLongAgo : arrived;
+  last_notice_ = notice->rejoin && !notice->key ? kLongAgo : arrived;
   if (direct) last_direct_ = last_direct_notice_ = arrived;
   if (Troubles::Watched* watched = context_.troubles.find(sender_); watched && direct)
     watched->sender = {notice->trouble, arrived};
@@ -228,9 +241,9 @@ void Receiver::on_notice(ByteView sealed, std::optional<SiteId> via, Instant arr
 }
 
 void Receiver::on_early_notice(ByteView sealed, Instant arrived, Instant now) {
-  const std::optional<wire::Notice> notice = wire::parse_notice(sealed);
+  const std::optional<wire::Notice> notice = open_notice(sealed);
   // It may be for an earlier join, which is no sign of forgery.
-  if (!notice || !channel_.open(sealed, notice->counter)) return;
+  if (!notice) return;
   credit_.renew(notice->credit, arrived);
   path_.on_notice(*notice, true, now);
 }

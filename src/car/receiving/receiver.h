@@ -57,6 +57,8 @@ class Receiver {
 
  private:
   Journey journey() const;
+  std::optional<wire::Notice> open_notice(ByteView sealed);  // and take any new key from it
+  void set_key(const wire::Key& key);
   void take_credit(const wire::Welcome& welcome, Instant now);
   void on_answer(const RelayLink::Delivery& delivery, Instant now);
   void report_echo(SiteId via, Instant now);

@@ -225,12 +225,13 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   if (!applicant.refused_before) remember({applicant.join_name, welcome.full});
   if (welcome.full) return;
 
-  if (std::ranges::count(key_holders_, peer) == 0) key_holders_.push_back(peer);
+  note_key_holder(peer);
   const Instant arrived = applicant.arrived;
   Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived, arrived};
   watcher.credential = peer;
   watcher.writer = applicant.said.writer;
   watcher.since_0_6 = applicant.said.since_0_6;
+  watcher.since_0_7 = applicant.said.since_0_7;
   watcher.header_bytes = applicant.said.overhead_bytes;
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);
@@ -429,10 +430,25 @@ void Audience::write_off(const Watcher& watcher, Instant now) {
   if (watcher.held() > 0) debts_.push_back({watcher.held(), lapses, watcher.proved});
 }
 
-void Audience::remove_all(Instant now) {
-  while (!watchers_.empty()) remove(watchers_.back().car, now);
-  while (!pending_.empty()) drop_oldest_pending(now);
+void Audience::note_new_key(Instant now) {
+  const auto is_dropped = [&](const Watcher& watcher) {
+    const bool invalid = !context_.trust.still_valid(watcher.credential, context_.wall);
+    if (invalid) write_off(watcher, now);
+    return invalid;
+  };
+  std::erase_if(watchers_, is_dropped);
+  std::erase_if(pending_, [&](const Pending& each) { return is_dropped(each.watcher); });
   key_holders_.clear();
+  const auto keep = [&](Watcher& watcher) {
+    watcher.key_changed = true;
+    note_key_holder(watcher.credential);
+  };
+  for (Watcher& watcher : watchers_) keep(watcher);
+  for (Pending& each : pending_) keep(each.watcher);
+}
+
+void Audience::note_key_holder(const wire::Credential& holder) {
+  if (std::ranges::count(key_holders_, holder) == 0) key_holders_.push_back(holder);
 }
 
 bool Audience::has_invalid() const {

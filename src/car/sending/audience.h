@@ -36,6 +36,8 @@ struct Watcher {
   WriterId writer{};
   size_t header_bytes = 0;  // as it said on joining
   bool since_0_6 = true;
+  bool since_0_7 = true;
+  bool key_changed = false;  // since its welcome
 
   wire::Feedback state;  // the newest, without its requests
   std::optional<wire::Feedback::Decoded> decoded;
@@ -85,7 +87,7 @@ class Audience {
   // Lends it a try or two beyond what it seems to hold, since it cannot report what it has spent.
   bool advance_credit(Watcher& watcher, Instant now);
   void leave(CarId car, Instant now);
-  void remove_all(Instant now);
+  void note_new_key(Instant now);  // drops those that may not have it
   void expire(Instant now);
   const std::vector<wire::Credential>& key_holders() const { return key_holders_; }
   bool has_invalid() const;  // someone who was given the key has since been revoked, or has expired
@@ -142,6 +144,7 @@ class Audience {
   void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);
   Watcher* admit(CarId car, ByteView sealed, uint32_t counter, Instant now);
   void review_headers();
+  void note_key_holder(const wire::Credential& holder);
   int64_t search_credit_max(int64_t seats) const;
   int64_t search_credit(int64_t seats) const;
   int64_t credit_due(const Watcher& watcher, Instant now) const;

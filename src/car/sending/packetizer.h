@@ -15,6 +15,7 @@ class Packetizer {
 
   // Those who knew the stream's key can read no later frame.
   void change_key();
+  const wire::Key& key() const { return stream_key_; }
 
   // Frame numbers must rise: they are the nonces. `receivers` has at most kReceiversMax cars.
   void begin(const SourceFrame& frame, std::span<const CarId> receivers);

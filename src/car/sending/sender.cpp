@@ -124,6 +124,7 @@ void Sender::open_frame(const SourceFrame& frame, Instant now) {
   gap_seen_at_ = kNever;
   outlet_ = begun() && wanted(frame, now) ? Outlet::kAir : Outlet::kGathered;
   if (outlet_ != Outlet::kAir) return;
+  repeat_new_key(now);
   notify_ahead(now);
   number_frame(frame, now);
   begin_packets(frame, now);
@@ -212,7 +213,6 @@ void Sender::finish_frame(size_t bytes, Instant now) {
   granter_.finish_frame(newest_capture_, bytes, now);
   answer_joins(now);
   audience_.repeat_welcomes(now);
-  call_back(now);
   inquiry_.tick(now);  // no timer wakes a sender without a path
   if (!path_.repairs()) return;
   update_path(now);
@@ -347,7 +347,6 @@ void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
   const bool was_asked_for = audience_.is_asked_for(now);
   if (!audience_.on_join(join, advertiser_, arrived, now)) return;
-  rejoin_notices_.erase(join.receiver);
   if (was_asked_for && !audience_.is_asked_for(now) &&
       context_.channel.standing() == wire::Standing::kWaiting)
     context_.channel.leave(now);
@@ -475,6 +474,9 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (direct) notice.trouble = context_.own_trouble();
   if (direct && watcher.since_0_6) notice.sent = wire::stamp(now);
   if (direct) notice.shared_time = context_.shared_time_at(now);
+  // A notice that already tells a car to join again is for one that has no place.
+  if (direct && watcher.key_changed && !std::exchange(notice.rejoin, true) && watcher.since_0_7)
+    notice.key = packetizer_.key();
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
@@ -496,7 +498,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   ByteWriter out(datagram);
   wire::put_notice(out, notice);
   if (padded_to > 0) datagram.resize(padded_to - wire::kTagBytes);
-  watcher.channel.seal(datagram, start);
+  watcher.channel.seal(datagram, start, notice.key ? sizeof(wire::Key) : 0);
   watcher.last_notice = now;
   return datagram;
 }
@@ -573,23 +575,25 @@ void Sender::end(Instant now) {
 
 void Sender::drop_invalid(Instant now) {
   if (!audience_.has_invalid()) return;
-  // It knows the stream's key, so all must join again for a new one.
+  // It knows the stream's key, so the others get a new one.
   packetizer_.change_key();
   rejoins_until_ = now + kRejoinWait;
   granter_.forget_all();
   if (outlet_ == Outlet::kAir) outlet_ = Outlet::kNone;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    send_notice(*watcher, {.rejoin = true}, now);
-    if (context_.trust.still_valid(watcher->credential, context_.wall))
-      rejoin_notices_[watcher->car] = context_.output.direct.back();
+    if (!context_.trust.still_valid(watcher->credential, context_.wall)) send_notice(*watcher, {.rejoin = true}, now);
   }
-  audience_.remove_all(now);
+  audience_.note_new_key(now);
+  repeat_new_key(now);
 }
 
-// A receiver that has missed the change of key can open nothing, so it is told again with each frame.
-void Sender::call_back(Instant now) {
-  if (now >= rejoins_until_) rejoin_notices_.clear();
-  for (const auto& [car, notice] : rejoin_notices_) context_.send_in_gap(notice, kUrgentWaitMax, now);
+// A receiver that has missed the change of key can open nothing, so it is told again ahead of each frame.
+// After that, its usual notices tell it.
+void Sender::repeat_new_key(Instant now) {
+  if (now >= rejoins_until_) return;
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    if (watcher->key_changed) send_notice(*watcher, {}, now);
+  }
 }
 
 void Sender::tick(Instant now) {

@@ -81,7 +81,7 @@ class Sender {
   void notify_ahead(Instant now);
   void notify(Watcher& watcher, Instant now);  // on the direct link, in its next gap
   void send_notice(Watcher& watcher, const wire::Notice& notice, Instant now);
-  void call_back(Instant now);
+  void repeat_new_key(Instant now);
   void update_path(Instant now);
   void answer_probes(Instant now);
   bool answer_probes_at(SiteId site, Instant now);
@@ -122,7 +122,6 @@ class Sender {
   Instant resumed_at_ = kLongAgo;          // after the last long break in sending
   Instant quiet_from_ = kNever;            // once nobody watches: when the last reports will be over
   Instant rejoins_until_ = kLongAgo;       // after a change of key, the stream waits for its receivers
-  std::map<CarId, Bytes> rejoin_notices_;  // for those whose joins have not been heard since
 };
 
 }  // namespace sidelink::car
