@@ -30,6 +30,15 @@ TEST(Reserve, TheHungrierAReceiverIsTheMoreOfItItMayHave) {
   }
 }
 
+TEST(Hunger, AReceiverWhoseMissesAreAllDearWaitsNoLongerForARescue) {
+  const Instant now{1h};
+  car::Hunger hunger;
+  for (int frame = 0; frame < 14; ++frame) hunger.note_miss(2, 1, 0);
+  EXPECT_EQ(hunger.for_repair(2, 1, now), 0.5);
+  EXPECT_EQ(hunger.for_repair(1, 1, now), 0.5);
+  EXPECT_EQ(hunger.for_repair(2, 0.5, now), 0);
+}
+
 TEST(Hunger, GrowsWithCheapMissesOutsideHeavyBurstsAndEndsWithARescue) {
   const Instant now{1h};
   car::Hunger hunger;

@@ -162,7 +162,8 @@ bool RequestRouter::admits(const wire::Feedback& request, bool timely, Instant n
     if (!newest.doubtful.empty() || now - long_shot_at_ < kLongShotGap) return false;
     long_shot_at_ = now;
   }
-  return context_.channel.admits(Sort::kRequest, ration_, now);
+  const bool lesser = packets > kCheapPacketsMax || newest.frame == kept_.frame;
+  return context_.channel.admits(lesser ? Sort::kLesserRequest : Sort::kRequest, ration_, now);
 }
 
 bool RequestRouter::keep_for_gap(const wire::Feedback& request, bool timely, Instant now) {
