@@ -1,4 +1,5 @@
 // Joining and finding a path while another stream shares the radio, and short messages are lost.
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
 
@@ -57,6 +58,26 @@ TEST_F(CrowdedRadio, ReceiversGetTheirCreditThoughEveryNoticeThatFollowsAFrameIs
   trip->hears = [](CarId, const Datagram&) { return false; };
   run_in_company(2s);
   for (const CarId car : {kNear, kFar}) EXPECT_EQ(trip->car(car).path_state(), car::PathState::kWorking);
+}
+
+using KnownBugOfNotices = CrowdedRadio;
+
+// They may be the only ones that get through, and a slow join leaves a viewer a loose bound.
+TEST_F(KnownBugOfNotices, ThoseAheadOfAFrameDoNotBoundTheClocks) {
+  Instant video_at = kLongAgo;
+  int ahead = 0;
+  int untimed = 0;
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.kind() == Kind::kVideo) video_at = trip->now();
+    if (datagram.kind() == Kind::kNotice && trip->now() - video_at >= 33ms) {
+      ++ahead;
+      untimed += wire::parse_notice(wire::parse_direct(datagram.bytes).value().body).value().timing ? 0 : 1;
+    }
+    return datagram.path != Datagram::Path::kDirect;
+  };
+  run_in_company(3s);
+  ASSERT_GT(ahead, 10);
+  known_bug([&] { EXPECT_EQ(untimed, 0); });
 }
 
 TEST_F(CrowdedRadio, AViewerThatRestartsIsOfferedAFullStreamAsOftenAsAnyOther) {

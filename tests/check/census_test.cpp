@@ -29,6 +29,15 @@ TEST(Census, TheLeastRateFollowsTheCapAndTheHeaders) {
   EXPECT_LT(places_of(group, 0.02), 5);
 }
 
+TEST(Census, AClaimIsBelievedUpToTheAirtimeOfTheRadioThatItsCarWasToldOf) {
+  Group group;
+  group.video.adaptive = true;
+  group.direct.nr_v2x.emplace();
+  const uint32_t described = places_of(group, 0.08);
+  group.direct.nr_v2x->described = false;
+  EXPECT_LT(places_of(group, 0.08), described);
+}
+
 TEST(Census, AStreamIsCountedThroughAShortBreakUnlessItHasGivenUpItsPlace) {
   const Group group;
   const Propagation propagation(group, 2, Dice(1));

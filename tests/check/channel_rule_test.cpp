@@ -138,6 +138,19 @@ Drive withholding(Duration spare) {
   return drive;
 }
 
+// The best feedback is 42 ms old, so 200 ppm between the clocks are 8 microseconds.
+TEST(ChannelRule, TheDoubtFollowsTheClocksTrueDriftBothWays) {
+  const auto broken = [](Duration spare, double receivers_ppm) {
+    Drive drive = withholding(spare);
+    drive.run.convoys[0].drifts_ppm = {0, receivers_ppm};
+    return drive.broken();
+  };
+  EXPECT_THAT(broken(4025us, 0), only(kDirectInterrupted));
+  EXPECT_THAT(broken(4025us, 200), nothing());
+  EXPECT_THAT(broken(4015us, 0), nothing());
+  EXPECT_THAT(broken(4015us, -200), only(kDirectInterrupted));
+}
+
 // The margin is 4 ms for the feedback, and 20 microseconds of drift.
 TEST(ChannelRule, AFrameMayBeWithheldOnlyForTheWaitThatItsFeedbackHad) {
   EXPECT_THAT(withholding(4000us).broken(), nothing());

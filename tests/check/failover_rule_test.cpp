@@ -286,6 +286,20 @@ TEST(FailoverRule, TheSimulatorsDecoderGetsOnlyTheTimeThatItIsCharged) {
   EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
 }
 
+// The link's least delay is 1.5 ms, and no bound on the clocks can be tighter.
+TEST(FailoverRule, AStreamMustStartOnceItsFramesComeInTimeToBeShown) {
+  const auto arriving_after = [](Duration age) {
+    Drive drive;
+    for (FrameNumber frame = 0; frame <= 100; ++frame) {
+      drive.lose(frame);
+      drive.of<DirectFrame>(frame).receptions[0].stragglers[0].arrival = capture_of(frame) + age;
+    }
+    return drive.broken();
+  };
+  EXPECT_THAT(arriving_after(48500us), only(kNeverStarted));
+  EXPECT_THAT(arriving_after(48501us), nothing());
+}
+
 TEST(FailoverRule, TheTimeRunsOnThroughAHandoff) {
   Drive drive = drive_with(kKill);
   drive.add(Moved{at(3s), kReceiver, kNeighbour, 50ms});

@@ -94,8 +94,9 @@ TEST(KnownBug, AViewerOfASlowStreamThatRestartsIntoABlackoutHasItsPathLate) {
   expect_known_breach_in_search(857001111, "failover.no_repair_path");
 }
 
+// Its joins are slow, and the records do not have them.
 TEST(KnownBug, TheCheckerAllowsNoDoubtOfClocksBeforeAViewersFirstNotice) {
-  expect_known_breach_in_search(857001305, "failover.direct_video_interrupted");
+  expect_known_breach_in_search(79000000131, "failover.direct_video_interrupted");
 }
 
 TEST(KnownBug, OneOfAThinStreamsReceiversGoesSecondsWithoutARescue) {
@@ -138,15 +139,6 @@ TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
   scenario.midnight_at = 100s;  // a midnight delays the answers, which hides the bug in this seed
   const std::string verdict = judged_run(scenario, 1).verdict;
   known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[failover.no_repair_path]"))); });
-}
-
-// Six senders of 6 Mbps come and go on a channel of three places.
-TEST(KnownBugOfTheSearch, AWholeFrameIsNotShown) {
-  expect_known_breach_in_search(660001041, "failover.direct_video_interrupted");
-}
-
-TEST(KnownBugOfTheSearch, AStreamDoesNotStart) {
-  expect_known_breach_in_search(660003209, "failover.stream_did_not_start");
 }
 
 TEST(KnownBugOfTheSearch, AStreamStartsOnAFullChannel) {
@@ -203,8 +195,8 @@ TEST(Greetings, NoRepairGoesUnbilledIfOneIsLostAndItsRelayThenLosesPower) {
 
 TEST(Tries, TellOfTheDayBefore) { expect_no_breach_in_search(857002273, "ledger.incomplete"); }
 
-TEST(KnownBug, TheCheckerDemandsTheFramesOfAViewingWithinAPause) {
-  expect_known_breach_in_search(857002164, "ledger.video_figures");
+TEST(Pauses, TheCheckerDemandsNoFramesOfAViewingWithinOne) {
+  expect_no_breach_in_search(857002164, "ledger.video_figures");
 }
 
 TEST(Invitations, ALateOneForAnEndedRunUnseatsNoViewer) {
@@ -249,11 +241,14 @@ TEST(KnownBug, AFrameThatIsJustInTimeAfterAStallIsNowAndThenWithheld) {
 }
 
 TEST(KnownBug, AViewerGetsNoFirstFrameOnARoadThatFixedStreamsSwamp) {
-  expect_known_breach(R"(
+  const Scenario scenario = scenario_from(R"(
     duration_s = 10
     video = {keyframe_every = 30, keyframe_on_request = false}
-    convoys = [{count = 7, channel = 7, road_spacing_m = 469}])",
-                      "failover.stream_did_not_start", 40);
+    convoys = [{count = 7, channel = 7, road_spacing_m = 469}])");
+  int without = 0;
+  for (const check::Judgement& each : judged_seeds(scenario, 4))
+    without += each.summary["frames"]["viewings_without_a_frame"].get<int>();
+  known_bug([&] { EXPECT_EQ(without, 0); });
 }
 
 }  // namespace

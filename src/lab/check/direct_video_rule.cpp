@@ -38,29 +38,6 @@ bool showable(const Frame& frame, CarId receiver, Duration margin) {
           (frame.reference != nullptr && frame.reference->delivery(receiver).shown != kNever));
 }
 
-void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
-  // No frame of such a source can be in time, unless the car makes it smaller.
-  const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
-  Duration waited{};
-  Instant previous = viewing.from;
-  for (const Frame& frame : viewing.frames) {
-    if (frame.deadline() >= viewing.first_shown) return;
-    const Duration interval = frame.capture() - std::exchange(previous, frame.capture());
-    if ((too_slow && !faults.any_relay_failed(frame.capture())) ||
-        !is_judged(convoy, viewing, frame, faults) || !link_good(convoy, frame, viewing.receiver) ||
-        convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
-      continue;
-    // A joiner can only begin at a key frame, and a chained source makes them when it pleases.
-    if (viewing.stream->chained && frame.captured->reference && waited + interval > kStartWithin) continue;
-    waited += interval;
-    if (waited > kStartWithin &&
-        (!viewing.stream->chained || frame.delivery(viewing.receiver).shown == kNever))
-      return findings.violate(kNeverStarted, frame.capture(),
-                              fmt::format("{} had asked to watch at {:.3f} s, and still had no frame",
-                                          convoy.name_of(viewing.receiver), seconds_at(viewing.from)));
-  }
-}
-
 Instant arrival_at(const DirectMessage& message, CarId car) {
   const auto fate = std::ranges::find(message.fates, car, &DirectFate::listener);
   return fate == message.fates.end() ? kNever : fate->arrival;
@@ -88,9 +65,15 @@ bool neglected_clocks(const Convoy& convoy, const Viewing& viewing, const Frame&
   return sent < kFeedbacksLeast || (heard >= kFeedbacksLeast && !answered);
 }
 
+double drift_of(const Convoy& convoy, CarId car) {
+  const ConvoyInfo& info = convoy.info();
+  const auto position = static_cast<size_t>(std::ranges::find(info.cars, car) - info.cars.begin());
+  return position < info.drifts_ppm.size() ? 1e-6 * info.drifts_ppm[position] : 0;
+}
+
 // The messages that bound the two clocks may all have been slow, above all on a shared channel. A receiver
 // learns a bound when a feedback of its own has reached the sender, and a later notice has come back. The
-// bound is loose by that feedback's delay, and by the drift since. This is how much the best such bound of
+// bound is loose by that feedback's delay, and by how far the drift that it must allow for since exceeds the true one. This is how much the best such bound of
 // this viewing's exceeds the link's least delay when the frame is whole.
 Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   const bool shared = convoy.channel().is_shared();
@@ -105,12 +88,14 @@ Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& 
         arrival_at(message, viewing.receiver) <= whole)
       echoed = std::max(echoed, message.at);
   }
+  const double loosening =
+      1.0 / wire::ClockBound::kDriftDivisor + drift_of(convoy, viewing.receiver) - drift_of(convoy, sender);
   Duration best = kFrameDeadline;
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
     if (message.car != viewing.receiver || message.stream != frame.sent->stream || message.at < viewing.from)
       continue;
     if (const Instant heard = arrival_at(message, sender); heard <= echoed)
-      best = std::min(best, heard - message.at + (whole - heard) / wire::ClockBound::kDriftDivisor);
+      best = std::min(best, heard - message.at + std::chrono::floor<Duration>((whole - heard) * loosening));
   }
   return best == kFrameDeadline
              ? 0us
@@ -123,6 +108,38 @@ Duration decode_excess(const Convoy& convoy, const Frame& frame) {
   if (is_real(convoy) || !group.own_encoder) return {};
   const double work = codec_work_of(1, frame.captured->bytes / group.frame_bytes());
   return from_ms(to_ms(group.decode_time) * std::max(work - 1, 0.0));
+}
+
+// A frame that was sent shows a good link only if it came in time, as a frame of a running stream must.
+bool came_too_late(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
+  const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
+  if (delivery.reception == nullptr) return false;
+  const Instant ready = delivery.whole_first_sent + time_to_show(convoy, viewing) + decode_excess(convoy, frame);
+  return ready > frame.deadline() || ready + clock_doubt(convoy, viewing, frame) > frame.deadline();
+}
+
+void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
+  // No frame of such a source can be in time, unless the car makes it smaller.
+  const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
+  Duration waited{};
+  Instant previous = viewing.from;
+  for (const Frame& frame : viewing.frames) {
+    if (frame.deadline() >= viewing.first_shown) return;
+    const Duration interval = frame.capture() - std::exchange(previous, frame.capture());
+    if ((too_slow && !faults.any_relay_failed(frame.capture())) ||
+        !is_judged(convoy, viewing, frame, faults) || !link_good(convoy, frame, viewing.receiver) ||
+        convoy.halt_of(viewing.receiver, frame.capture(), frame.deadline()) != nullptr)
+      continue;
+    // A joiner can only begin at a key frame, and a chained source makes them when it pleases.
+    if (viewing.stream->chained && frame.captured->reference && waited + interval > kStartWithin) continue;
+    if (came_too_late(convoy, viewing, frame)) continue;
+    waited += interval;
+    if (waited > kStartWithin &&
+        (!viewing.stream->chained || frame.delivery(viewing.receiver).shown == kNever))
+      return findings.violate(kNeverStarted, frame.capture(),
+                              fmt::format("{} had asked to watch at {:.3f} s, and still had no frame",
+                                          convoy.name_of(viewing.receiver), seconds_at(viewing.from)));
+  }
 }
 
 void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {

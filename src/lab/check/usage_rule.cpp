@@ -267,6 +267,7 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
       const std::vector<const DirectMessage*> offers = offers_heard(convoy, viewing);
       const Instant asked = running_from(convoy, viewing.receiver, viewing.from);
       findings.ledger.frames_due_unheard_of += std::ranges::count_if(viewing.frames, [&](const Frame& frame) {
+        if (asked >= viewing.closed) return true;  // its car was paused throughout, and never asked
         if (is_before_an_offer(frame, asked, offers)) return false;
         const bool before = stream.first_sent == nullptr || frame.capture() < stream.first_capture();
         return (before && too_slow) ||

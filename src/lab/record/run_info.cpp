@@ -30,7 +30,7 @@ json describe(const RunInfo& run) {
                       {"own_encoder", group.own_encoder}});
   json convoys = json::array();
   for (const ConvoyInfo& convoy : run.convoys)
-    convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}});
+    convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}, {"drifts_ppm", convoy.drifts_ppm}});
   return {
       {"version", kFormatVersion},
       {"mode", run.mode},
@@ -66,7 +66,8 @@ RunInfo interpret(const json& in) {
                           Duration{group.value("encode_us", 0)}, group.value("description", ""),
                           group.value("shared_clock", false), group.value("clocks_off", false),
                           group.value("own_encoder", false)});
-  for (const json& convoy : in.at("convoys")) run.convoys.push_back({convoy.at("group"), convoy.at("cars")});
+  for (const json& convoy : in.at("convoys"))
+    run.convoys.push_back({convoy.at("group"), convoy.at("cars"), convoy.value("drifts_ppm", std::vector<double>())});
   run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
   if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())
     run.wall_at_start = WallTime{std::chrono::seconds{wall.get<int64_t>()}};

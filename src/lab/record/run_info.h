@@ -40,6 +40,7 @@ struct GroupInfo {
 struct ConvoyInfo {
   uint32_t group = 0;
   std::vector<CarId> cars;
+  std::vector<double> drifts_ppm{};  // of their clocks; empty if all are alike
 };
 
 struct RunInfo {

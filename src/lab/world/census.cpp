@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "base/frame.h"
 #include "lab/link/contention.h"
 #include "lab/link/direct.h"
+#include "lab/link/nr_pool.h"
 #include "lab/record/least_rate.h"
 
 namespace sidelink::lab {
@@ -24,6 +26,12 @@ constexpr size_t kPacketBytes = 1200;
 
 Duration packet_time(const DirectSpec& spec) {
   return spec.nr_v2x ? airtime_of(spec, kPacketBytes) : Contention::mean_time(spec, kPacketBytes);
+}
+
+// Cars that are not told of their radio's slots must take it for one of that rate which waits for access.
+Duration packet_time_as_told(DirectSpec spec) {
+  if (spec.nr_v2x && !spec.nr_v2x->described) spec.rate_mbps = NrPool(*std::exchange(spec.nr_v2x, {})).rate_mbps();
+  return packet_time(spec);
 }
 
 uint32_t sum(std::span<const uint32_t> slots) { return std::accumulate(slots.begin(), slots.end(), 0U); }
@@ -45,14 +53,14 @@ Census::Census(const Group& group, const Propagation& propagation, double budget
       cars_(propagation.cars(), {.load = load_of(kSmallestFrameBytes)}),
       heard_(cars_.size() * cars_.size()) {}
 
-double Census::load_of(double frame_bytes) const {
+double Census::load_of(double frame_bytes) const { return load_of(frame_bytes, packet_time(group_.direct)); }
+
+double Census::load_of(double frame_bytes, Duration each_packet) const {
   const double packets_per_s = std::ceil(frame_bytes / kPacketVideoBytes) * group_.video.fps;
-  return packets_per_s * to_seconds(packet_time(group_.direct)) + kUpkeepLoad;
+  return packets_per_s * to_seconds(each_packet) + kUpkeepLoad;
 }
 
-double Census::nominal_load() const {
-  return load_of(group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps);
-}
+double Census::nominal_frame_bytes() const { return group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps; }
 
 void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].video_bytes.front() += bytes;
@@ -62,8 +70,8 @@ void Census::note_video(uint32_t car, size_t bytes) {
 
 // A claim is believed only within what the promises allow, or a large one would excuse any wait.
 void Census::note_claim(uint32_t car, const wire::Claim& claim) {
-  const double most =
-      std::max(load_of(smallest_frame_bytes_max_), group_.video.adapts() ? 0 : nominal_load());
+  const double bytes = std::max(smallest_frame_bytes_max_, group_.video.adapts() ? 0 : nominal_frame_bytes());
+  const double most = load_of(bytes, packet_time_as_told(group_.direct));
   cars_[car].load = std::clamp(claim.need.load_least, load_of(kSmallestFrameBytes), most);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
   cars_[car].left = claim.standing < wire::Standing::kSending;

@@ -35,7 +35,9 @@ class Census {
   };
 
   double load_of(double frame_bytes) const;
-  double nominal_load() const;
+  double load_of(double frame_bytes, Duration each_packet) const;
+  double nominal_frame_bytes() const;
+  double nominal_load() const { return load_of(nominal_frame_bytes()); }
 
   const Group& group_;
   const Propagation& propagation_;
