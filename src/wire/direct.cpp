@@ -194,7 +194,8 @@ std::optional<Notice> parse_notice(ByteView sealed) {
   bool second = false;
   bool third = false;
   bool has_key = false;
-  get_flags(in, has_summons, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third, has_key);
+  get_flags(in, has_summons, notice.ended, notice.large_refused, has_timing, notice.rejoin, second, third,
+            has_key);
   const size_t key_bytes = has_key ? sizeof(Key) : 0;
   notice.receivers = third ? 3 : second ? 2 : 1;
   notice.credit = in.get_varint();

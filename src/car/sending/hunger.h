@@ -26,8 +26,9 @@ class Hunger {
     packets_ += weight * static_cast<double>(packets);
   }
 
-  // From 0, if that repair must go by the market, to 1. The dearer it is than those that were missed, and the less likely to be in time,
-  // the more must have been missed first. No cheaper one may ever come: a radio with slots loses packets in twos.
+  // From 0, if that repair must go by the market, to 1. The dearer it is than those that were missed, and the
+  // less likely to be in time, the more must have been missed first. No cheaper one may ever come: a radio
+  // with slots loses packets in twos.
   double for_repair(size_t packets, double chance, Instant now) const {
     if (misses_ == 0) return 0;
     const double yield = chance * std::min(packets_ / misses_ / static_cast<double>(packets), 1.0);

@@ -581,7 +581,8 @@ void Sender::drop_invalid(Instant now) {
   granter_.forget_all();
   if (outlet_ == Outlet::kAir) outlet_ = Outlet::kNone;
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (!context_.trust.still_valid(watcher->credential, context_.wall)) send_notice(*watcher, {.rejoin = true}, now);
+    if (!context_.trust.still_valid(watcher->credential, context_.wall))
+      send_notice(*watcher, {.rejoin = true}, now);
   }
   audience_.note_new_key(now);
   repeat_new_key(now);

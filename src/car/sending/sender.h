@@ -119,9 +119,9 @@ class Sender {
   bool stopped_ = false;
   bool large_refused_ = false;
   Instant large_judged_at_ = kLongAgo;
-  Instant resumed_at_ = kLongAgo;          // after the last long break in sending
-  Instant quiet_from_ = kNever;            // once nobody watches: when the last reports will be over
-  Instant rejoins_until_ = kLongAgo;       // after a change of key, the stream waits for its receivers
+  Instant resumed_at_ = kLongAgo;     // after the last long break in sending
+  Instant quiet_from_ = kNever;       // once nobody watches: when the last reports will be over
+  Instant rejoins_until_ = kLongAgo;  // after a change of key, the stream waits for its receivers
 };
 
 }  // namespace sidelink::car

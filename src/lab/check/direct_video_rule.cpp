@@ -73,8 +73,9 @@ double drift_of(const Convoy& convoy, CarId car) {
 
 // The messages that bound the two clocks may all have been slow, above all on a shared channel. A receiver
 // learns a bound when a feedback of its own has reached the sender, and a later notice has come back. The
-// bound is loose by that feedback's delay, and by how far the drift that it must allow for since exceeds the true one. This is how much the best such bound of
-// this viewing's exceeds the link's least delay when the frame is whole.
+// bound is loose by that feedback's delay, and by how far the drift that it must allow for since exceeds the
+// true one. This is how much the best such bound of this viewing's exceeds the link's least delay when the
+// frame is whole.
 Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   const bool shared = convoy.channel().is_shared();
   if (!shared && is_real(convoy)) return {};
@@ -114,7 +115,8 @@ Duration decode_excess(const Convoy& convoy, const Frame& frame) {
 bool came_too_late(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
   if (delivery.reception == nullptr) return false;
-  const Instant ready = delivery.whole_first_sent + time_to_show(convoy, viewing) + decode_excess(convoy, frame);
+  const Instant ready =
+      delivery.whole_first_sent + time_to_show(convoy, viewing) + decode_excess(convoy, frame);
   return ready > frame.deadline() || ready + clock_doubt(convoy, viewing, frame) > frame.deadline();
 }
 

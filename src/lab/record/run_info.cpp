@@ -67,7 +67,8 @@ RunInfo interpret(const json& in) {
                           group.value("shared_clock", false), group.value("clocks_off", false),
                           group.value("own_encoder", false)});
   for (const json& convoy : in.at("convoys"))
-    run.convoys.push_back({convoy.at("group"), convoy.at("cars"), convoy.value("drifts_ppm", std::vector<double>())});
+    run.convoys.push_back(
+        {convoy.at("group"), convoy.at("cars"), convoy.value("drifts_ppm", std::vector<double>())});
   run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
   if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())
     run.wall_at_start = WallTime{std::chrono::seconds{wall.get<int64_t>()}};

@@ -30,7 +30,8 @@ Duration packet_time(const DirectSpec& spec) {
 
 // Cars that are not told of their radio's slots must take it for one of that rate which waits for access.
 Duration packet_time_as_told(DirectSpec spec) {
-  if (spec.nr_v2x && !spec.nr_v2x->described) spec.rate_mbps = NrPool(*std::exchange(spec.nr_v2x, {})).rate_mbps();
+  if (spec.nr_v2x && !spec.nr_v2x->described)
+    spec.rate_mbps = NrPool(*std::exchange(spec.nr_v2x, {})).rate_mbps();
   return packet_time(spec);
 }
 

@@ -108,7 +108,8 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
     for (uint32_t position = 0; position < scenario.groups[added.group].cars; ++position)
       added.cars.push_back(car_at(scenario, convoy, position));
     if (const Range& drift = scenario.groups[added.group].clock_drift_ppm; drift.low == drift.high) continue;
-    for (const CarPlan& car : plan_convoy(scenario, convoy).cars) added.drifts_ppm.push_back(car.clock.drift_ppm);
+    for (const CarPlan& car : plan_convoy(scenario, convoy).cars)
+      added.drifts_ppm.push_back(car.clock.drift_ppm);
   }
   return info;
 }
