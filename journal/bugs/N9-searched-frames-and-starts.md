@@ -19,7 +19,8 @@
 - Frames with 1 to 8 µs to spare are still withheld, as [before](J49-just-in-time.md). The scene of 660001041 has them in 9 of 24 seeds.
 - The records have no joins, so the checker still allows no doubt before a viewer's first notice (77000001210).
 - In 660003209 nearly every key frame comes too late, which is K9. The rule had caught that only if one came in its last milliseconds, so K9's test now counts viewings without a frame.
-- 770000225 waits with room in 17 of 24 seeds, and 78000000173 in its own. We did not find out why.
+- 78000000173 waits though the checker sees room. Its neighbours' channel is full by the same count, so the car probably holds back for their sake. That is not proved.
+- N9's own seed had 44.3 ms, like the drifting ones, and now passes.
 
 **Test.** `ChannelRule.TheDoubtFollowsTheClocksTrueDriftBothWays`, `FailoverRule.AStreamMustStartOnceItsFramesComeInTimeToBeShown`,
 `Census.AClaimIsBelievedUpToTheAirtimeOfTheRadioThatItsCarWasToldOf` and `Pauses.TheCheckerDemandsNoFramesOfAViewingWithinOne`.

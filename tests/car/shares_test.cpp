@@ -30,10 +30,15 @@ TEST_F(Sharing, StreamsThatOnlyOurReceiversOrNeighboursHearAreCounted) {
 struct DetailedScene : Sharing {
   // Of 300 pictures on a full channel, how many are sent.
   int send_frames_of(uint16_t packets, bool skips) {
+    return send_frames(kPlaces - 1, skips, [=](int, double) { return packets; });
+  }
+
+  int send_frames(int others, bool skips, const std::function<uint16_t(int frame, double asked)>& packets_in) {
     int sent = 0;
     for (int frame = 0; frame < 300; ++frame, now += kPeriod) {
-      hear_offers(1, kPlaces - 1, Standing::kSending);
+      hear_offers(1, others, Standing::kSending);
       const double bytes = channel.fair_bytes_per_s(now).value() * to_seconds(channel.period());
+      const uint16_t packets = packets_in(frame, bytes);
       if (!channel.allow(now, static_cast<size_t>(bytes)) && skips) continue;
       channel.note_picture(now, now);
       std::vector<Bytes> out;
@@ -56,6 +61,21 @@ TEST_F(DetailedScene, AStreamClaimsTheSizeThatItsSmallestFramesReallyHave) {
   EXPECT_GT(channel.claim(now).need.load_least, 1.2 * kUsualNeed.load_least);
   send_frames_of(4, false);
   EXPECT_NEAR(channel.claim(now).need.load_least, kUsualNeed.load_least, 0.005);
+}
+
+TEST_F(DetailedScene, LargeKeyFramesDoNotMakeAStreamClaimAllThatItNowTakes) {
+  run(1s, [] {});
+  send_frames(3, false, [](int frame, double asked) {
+    return static_cast<uint16_t>((frame % 10 == 0 ? 3 : 1) * std::lround(asked / kPacketVideoBytes));
+  });
+  EXPECT_GT(channel.claim(now).need.load_least, 1.05 * kUsualNeed.load_least);
+  EXPECT_LT(channel.claim(now).need.load_least, 1.3 * kUsualNeed.load_least);
+}
+
+TEST_F(DetailedScene, AStreamThatDoesNotShrinkClaimsAllThatItTakesWhileThereIsRoomToo) {
+  run(1s, [] {});
+  send_frames(3, false, [](int, double) { return 10; });
+  EXPECT_GT(channel.claim(now).need.load_least, 2.2 * kUsualNeed.load_least);
 }
 
 TEST_F(DetailedScene, AStreamThatSkipsPicturesKeepsToItsShareAndItsClaim) {

@@ -154,6 +154,25 @@ TEST_F(ThreeHungryReceivers, OneIsRescuedInTimeThoughThreeOfItsRepairsComeLate) 
 
 using KnownBugOfRepairs = Recovery;
 
+TEST_F(KnownBugOfRepairs, AStreamWithNoIdleBudgetFindsTheOneRelayThatHealsLate) {
+  Duration longest{};
+  for (const uint16_t healed : {0, 2, 6, 8}) {
+    Plan plan = thin_plan(0.5, 0.9);
+    plan.relays = 9;
+    begin(plan);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    lose_a_packet_of_every(5);
+    trip->run(3s);
+    trip->drops = [](const Datagram& datagram) { return goes_down(datagram, kFar); };
+    trip->run(12s);
+    trip->drops = [=](const Datagram& datagram) {
+      return goes_down(datagram, kFar) && !touches(datagram, SiteId(healed));
+    };
+    longest = std::max(longest, time_to_round_trip(kFar));
+  }
+  known_bug([&] { EXPECT_LE(to_ms(longest), 2000); });
+}
+
 TEST_F(KnownBugOfRepairs, TheSearchForADeafReceiverCostsAThinStreamsOthersNoRepairs) {
   std::array<size_t, 2> repairs{};
   for (const bool deaf : {false, true}) {

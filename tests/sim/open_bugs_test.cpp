@@ -145,8 +145,31 @@ TEST(KnownBugOfTheSearch, AStreamStartsOnAFullChannel) {
   expect_known_breach_in_search(770001745, "failover.started_on_full_channel");
 }
 
+TEST(KeyFrames, LargeOnesKeepNoStreamWaitingWhileItsChannelHasRoom) {
+  expect_no_breach_in_search(770000225, "failover.waited_though_channel_had_room");
+}
+
+// A sender restarts on a road of six streams.
 TEST(KnownBugOfTheSearch, AStreamWaitsThoughItsChannelHasRoom) {
-  expect_known_breach_in_search(770000225, "failover.waited_though_channel_had_room");
+  expect_known_breach_in_search(78000000173, "failover.waited_though_channel_had_room");
+}
+
+// Narrowing takes what its windows had counted on, just as its relay fails.
+TEST(KnownBugOfTheSearch, ANarrowedStreamHasNoRescuesAfterAFault) {
+  expect_known_breach_in_search(883002013, "failover.no_rescues");
+}
+
+TEST(KnownBugOfTheSearch, AStreamAtTheLeastRateOnSlotsGetsNoRepairOnceAllHasHealed) {
+  Scenario scenario = random_scenario(77000000686);
+  size_t stalls = 0;
+  for (uint64_t other = 1; other <= 60 && stalls == 0; scenario.seed = other++) {
+    const ScratchFolder folder;
+    ASSERT_TRUE(simulate(scenario, {folder / "out", 1}));
+    ASSERT_TRUE(check::judge(folder / "out", 1, [&](const check::Convoy& convoy) {
+      stalls += find_stalls(scenario, convoy).size();
+    }));
+  }
+  known_bug([&] { EXPECT_EQ(stalls, 0); });
 }
 
 TEST(ShortStreams, NoneWaitsWhileOnlyOneOtherIsOnTheAir) {

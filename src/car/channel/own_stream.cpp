@@ -66,9 +66,10 @@ bool OwnStream::allow(Instant capture, size_t bytes) {
     const double excess = to_seconds(taken_) / to_seconds(allowed_) - 1;
     arrears_ = std::clamp(arrears_ + excess - kExcessBorne, kArrearsMin, kArrearsMax);
     excess_ += (excess - excess_) / kExcessMemory;
+    oversized_ += ((excess > kExcessBorne ? 1 : 0) - oversized_) / kExcessMemory;
   } else {
     arrears_ = kArrearsMin;
-    excess_ = 0;
+    excess_ = oversized_ = 0;
   }
   taken_ = 0us;
   allowed_ = airtime_.of_frame(static_cast<double>(bytes));
@@ -86,7 +87,9 @@ double OwnStream::load_of(double frame_bytes) const {
 wire::Need OwnStream::need() const {
   wire::Need need = need_if_obedient();
   if (arrears_ < kArrearsMax - 1 || excess_ <= kExcessBorne) return need;
-  const double taken = (1 + excess_) * to_seconds(allowed_) / period_s_ + kUpkeepLoad;
+  // If only a few are too large, as key frames are, the source can still shrink.
+  const Duration least = oversized_ < 0.5 ? airtime_.of_frame(least_frame_bytes()) : allowed_;
+  const double taken = (1 + excess_) * to_seconds(least) / period_s_ + kUpkeepLoad;
   need.load_least = std::max(need.load_least, std::min(taken, need.load_most - kLoadStep));
   return need;
 }

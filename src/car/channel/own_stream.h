@@ -60,6 +60,7 @@ class OwnStream {
   Duration taken_{};    // since then
   double arrears_ = 0;  // in such allowances
   double excess_ = 0;   // the share by which frames lately exceeded them
+  double oversized_ = 0;  // the share of recent frames that had any
 };
 
 }  // namespace sidelink::car
