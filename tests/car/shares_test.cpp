@@ -33,7 +33,8 @@ struct DetailedScene : Sharing {
     return send_frames(kPlaces - 1, skips, [=](int, double) { return packets; });
   }
 
-  int send_frames(int others, bool skips, const std::function<uint16_t(int frame, double asked)>& packets_in) {
+  int send_frames(int others, bool skips,
+                  const std::function<uint16_t(int frame, double asked)>& packets_in) {
     int sent = 0;
     for (int frame = 0; frame < 300; ++frame, now += kPeriod) {
       hear_offers(1, others, Standing::kSending);

@@ -56,10 +56,10 @@ class OwnStream {
   double usual_bytes_per_s_ = 0;
   double sizes_seen_ = 0;
   Duration usual_length_{};
-  Duration allowed_{};  // on the air, for the newest picture; 0 if it is not narrowed
-  Duration taken_{};    // since then
-  double arrears_ = 0;  // in such allowances
-  double excess_ = 0;   // the share by which frames lately exceeded them
+  Duration allowed_{};    // on the air, for the newest picture; 0 if it is not narrowed
+  Duration taken_{};      // since then
+  double arrears_ = 0;    // in such allowances
+  double excess_ = 0;     // the share by which frames lately exceeded them
   double oversized_ = 0;  // the share of recent frames that had any
 };
 
