@@ -17,7 +17,6 @@
 - Numbering a frame before its notices gives them the bound, and mended 857001305. It was not kept, since `Simulate.CellularStillRescuesFramesWhenStreamsThatShareAChannelResend` then fails. That asks one seed
   for rescues of 5% of the resent frames. Over 32 seeds they were 5.1% before and 4.6% after, with a deviation of 2 points between seeds. `KnownBugOfNotices.ThoseAheadOfAFrameDoNotBoundTheClocks` shows the bug.
 - Frames with 1 to 8 µs to spare are still withheld, as [before](J49-just-in-time.md). The scene of 660001041 has them in 9 of 24 seeds.
-- The records have no joins, so the checker still allows no doubt before a viewer's first notice (77000001210).
 - In 660003209 nearly every key frame comes too late, which is K9. The rule had caught that only if one came in its last milliseconds, so K9's test now counts viewings without a frame.
 - 78000000173 waits though the checker sees room. Its neighbours' channel is full by the same count, so the car probably holds back for their sake. That is not proved.
 - N9's own seed had 44.3 ms, like the drifting ones, and now passes.

@@ -325,11 +325,12 @@ TEST_P(ExactFixes, OfTwoCarsThatSeemAbreastInOurLaneNeitherIsShown) {
 }
 
 // The two cars give the same fixes, so no rule could show only the first.
-TEST_P(Limit, AnErrorOfALaneThatLastsCannotBeSeen) {
+TEST_P(KnownBug, AnErrorOfALaneThatLastsCannotBeSeen) {
   const Driver ahead{steady(20, 20)};
   const Driver beside{.far = steady(20, 20), .left = steady(kLane), .error = {-kLane, 0}};
   EXPECT_NEAR(fix_of(ahead, 9).longitude, fix_of(beside, 9).longitude, 1e-9);
-  EXPECT_EQ(drive({{steady(0, 20)}, beside}, 30s), drive({{steady(0, 20)}, ahead}, 30s));
+  EXPECT_THAT(drive({{steady(0, 20)}, ahead}, 30s), ElementsAre(1));
+  known_bug([&] { EXPECT_THAT(drive({{steady(0, 20)}, beside}, 30s), IsEmpty()); });
   EXPECT_THAT(drive({{steady(0, 20)}, {.far = beside.far, .left = beside.left, .error = {-1.5, 0}}}, 300s),
               IsEmpty());
 }

@@ -2,6 +2,7 @@
 // what they knew of that clock.
 #include "base/random.h"
 #include "car/loss/sender_clock.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -98,13 +99,13 @@ TEST(ClockJumps, ThatAreLongerThanARoundTripAreFoundByTheNextNotice) {
 }
 
 // Every stamp and arrival reads the same as if notices had become that much quicker, and feedback slower.
-TEST(ClockLimit, APauseWithinARoundTripMakesDeadlinesLateByLessThanANoticesWay) {
+TEST(KnownBugOfClocks, APauseWithinARoundTripMakesDeadlinesLateByLessThanANoticesWay) {
   Trip trip;
   slow_down(trip, 5ms);
   trip.run(4s);
   trip.machine(kNear).clock_offset -= 5ms;
   trip.run(10s);
-  EXPECT_GT(lateness_since(trip, {}), 0us);
+  known_bug([&] { EXPECT_LE(lateness_since(trip, {}), 0us); });
   EXPECT_LT(lateness_since(trip, {}), 5ms);
   const Instant worn_out = trip.now();
   trip.run(1s);

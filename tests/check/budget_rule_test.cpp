@@ -207,7 +207,7 @@ TEST(BudgetRule, ABrokenFloorExcusesOnlyWhatTheFloorWouldHaveCovered) {
   Drive drive = drive_that_slows(2000);
   drive.spend(at(20s), 179'000);
   const Judgement judgement = drive.judge();
-  EXPECT_TRUE(judgement.passed);
+  EXPECT_THAT(drive.broken(), nothing());
   EXPECT_EQ(judgement.summary["cellular"]["streams_below_floor"], 1);
   EXPECT_THAT(judgement.verdict, testing::HasSubstr("139000 bytes over the cap"));
   drive.spend(at(20s), 5000);
@@ -262,7 +262,7 @@ TEST(BudgetRule, TheWorstWindowIsTheOneThatBruteForceFinds) {
     const double worst = worst_share_by_trying_all(drive);
     const Judgement judgement = drive.judge();
     EXPECT_EQ(judgement.summary["cellular"]["worst_window_share"], worst) << "seed " << seed;
-    EXPECT_EQ(judgement.passed, worst < 0.08) << "seed " << seed;
+    EXPECT_EQ(drive.broken().empty(), worst < 0.08) << "seed " << seed;
   }
 }
 

@@ -121,11 +121,10 @@ TEST(ChannelRule, NoStreamStaysOnAnOverfullChannelBeyondItsTenureAndItsWarning) 
 
 constexpr FrameNumber kWithheld = 200;  // captured at 8 s
 
-// A relay is down, and a frame that was whole with `spare` left is not shown. The receiver sends feedback
+// A frame that was whole with `spare` left is not shown. The receiver sends feedback
 // every 250 ms. Each takes 4 ms, where the link's least delay is 1.5 ms, and a notice answers it.
 Drive withholding(Duration spare) {
   Drive drive(9s);
-  drive.fault({at(0s), kNeighbour, SiteTrouble::kKilled, at(9s)});
   add_crowd(drive, 9s, false);
   drive.lose(kWithheld);
   drive.of<DirectFrame>(kWithheld).receptions[0].stragglers[0].arrival =
@@ -164,6 +163,14 @@ TEST(ChannelRule, AFrameMayBeWithheldOnlyForTheWaitThatItsFeedbackHad) {
   EXPECT_THAT(unshared.broken(), nothing());
 }
 
+TEST(ChannelRule, WhileARelayIsDownNoDoubtOfClocksExcusesAWithheldFrame) {
+  for (const Duration spare : {4000us, 4050us}) {
+    Drive drive = withholding(spare);
+    drive.fault({at(0s), kNeighbour, SiteTrouble::kKilled, at(9s)});
+    EXPECT_THAT(drive.broken(), only(spare == 4ms ? kWithheldInDoubt : kDirectInterrupted));
+  }
+}
+
 TEST(ChannelRule, OneQuickFeedbackEndsTheExcuseOnceANoticeHasFollowedIt) {
   for (const bool followed : {true, false}) {
     Drive drive = withholding(3ms);
@@ -181,6 +188,18 @@ TEST(ChannelRule, ANoticeToAnotherReceiverTellsThisOneNothing) {
     if (message.kind == DirectKind::kNotice) message.to = message.at > at(7900ms) ? kBystander : kReceiver;
   }
   EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(ChannelRule, UntilANoticeComesTheDoubtIsThatOfTheJoin) {
+  for (const Duration join_took : {1500us, 4000us}) {
+    Drive drive = withholding(7ms);
+    for (DirectMessage& message : drive.all<DirectMessage>())
+      if (message.kind == DirectKind::kNotice) message.fates[0].arrival = kNever;
+    drive.add(DirectMessage{at(0s), kReceiver, DirectKind::kJoin, kStream, {}, {{kSender, at(join_took)}}});
+    drive.add(
+        DirectMessage{at(5ms), kSender, DirectKind::kWelcome, kStream, {}, {{kReceiver, at(7ms)}}, kReceiver});
+    EXPECT_EQ(drive.broken().empty(), join_took == 4ms) << "8 s of drift are 4 ms";
+  }
 }
 
 TEST(ChannelRule, AFeedbackFromBeforeTheViewingBoundsNoClock) {

@@ -160,6 +160,7 @@ std::vector<std::string> Drive::broken() {
     EXPECT_GT(judgement.summary["violations"][promise], 0);
   }
   EXPECT_EQ(judgement.passed, clauses.empty());
+  if (!has_all_round_trips) std::erase(clauses, "failover.path_lost");
   return clauses;
 }
 

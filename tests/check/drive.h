@@ -77,6 +77,8 @@ class Drive {
   // A car with no settled answer gets one that matches the meter, unless this is cleared.
   bool settle_ledger = true;
   bool blank_on_time = true;
+  // Most drives leave out the round trips that their rule does not need, so `path_lost` is left out too.
+  bool has_all_round_trips = false;
   RunInfo run;
 
   void write(const std::filesystem::path& folder);

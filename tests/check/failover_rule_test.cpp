@@ -32,11 +32,11 @@ TEST(FailoverRule, ARoundTripIsDueWithinTwoSecondsOfEachKindOfFault) {
 TEST(FailoverRule, TheVerdictSaysWhatTheSlowestRecoveryLeavesOut) {
   Drive drive = drive_with(kKill);
   drive.fault({at(2s), kNeighbour, SiteTrouble::kKilled, at(6s)});
-  drive.round_trip(at(6280ms));
+  for (Duration begun = 6280ms; begun < 20s; begun += 3s) drive.round_trip(at(begun));
   EXPECT_THAT(drive.judge().verdict, testing::ContainsRegex("took 300 ms. That leaves out .* was 4300 ms"));
 
   Drive one = drive_with(kKill);
-  one.round_trip(at(2280ms));
+  for (Duration begun = 2280ms; begun < 20s; begun += 3s) one.round_trip(at(begun));
   EXPECT_THAT(one.judge().verdict, testing::HasSubstr("took 300 ms.\n"));
 
   Drive for_good(6s);
@@ -164,7 +164,7 @@ TEST(FailoverRule, AFailureOfTheRelayThatTheStreamMovedToHasItsOwnTwoSecondsAndI
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
   drive.round_trip(at(4880ms));
   const Judgement judgement = drive.judge();
-  EXPECT_TRUE(judgement.passed);
+  EXPECT_THAT(drive.broken(), nothing());
   EXPECT_EQ(judgement.summary["set_aside"][0]["clause"], kSecondFailure.clause);
 }
 
@@ -372,7 +372,7 @@ TEST(FailoverRule, AReceiverWithTwentyEasyChancesIsOwedARescueAndSoAreAllWithFif
   drive.round_trip(at(1s));
   for (FrameNumber loss = 0; loss < 19; ++loss) drive.lose(100 + 2 * loss);
   const Judgement judgement = drive.judge();
-  EXPECT_TRUE(judgement.passed);
+  EXPECT_THAT(drive.broken(), nothing());
   EXPECT_EQ(judgement.summary["failovers"]["rescues"]["the start"]["repairable"], 19);
   drive.lose(140);
   EXPECT_THAT(drive.broken(), only(kRescuesStopped));
@@ -533,7 +533,7 @@ TEST(FailoverRule, TheCapWinsUntilTheNextDirectDatagramAndIsListed) {
   EXPECT_THAT(drive.broken(), only(kNoRepairPath));
   drive.round_trip(at(5990ms));
   const Judgement judgement = drive.judge();
-  EXPECT_TRUE(judgement.passed);
+  EXPECT_THAT(drive.broken(), nothing());
   EXPECT_EQ(judgement.summary["set_aside"][0]["clause"], "cap_wins");
   EXPECT_THAT(judgement.verdict, testing::HasSubstr("before its stream could pay"));
 }
@@ -564,6 +564,21 @@ TEST(FailoverRule, TheCapDoesNotWinOnceTheVideoHeardCouldPay) {
   told.round_trip(at(4100ms));
   told.add(DirectMessage{at(1s), kSender, DirectKind::kNotice, kStream, {}, {{kReceiver, at(1002ms)}}});
   EXPECT_THAT(told.broken(), only(kNoRepairPath));
+}
+
+TEST(FailoverRule, AViewerHasARoundTripEveryFourSecondsThoughNoRelayHasFailed) {
+  for (const Duration gap : {3900ms, 4100ms}) {
+    Drive drive(8s);
+    drive.has_all_round_trips = true;
+    for (const Duration begun : {Duration{1s}, 1s + gap}) drive.round_trip(at(begun));
+    if (gap < 4s) {
+      EXPECT_THAT(drive.broken(), nothing());
+      continue;
+    }
+    EXPECT_THAT(drive.broken(), only(kPathLost));
+    drive.add(CarFault{at(3s), kReceiver, CarTrouble::kUplinkStalled, at(3100ms)});
+    EXPECT_THAT(drive.broken(), nothing());
+  }
 }
 
 }  // namespace

@@ -139,6 +139,7 @@ TEST(LedgerRule, WhatACarStillHoldsIsSetAside) {
 TEST(LedgerRule, SoIsWhatAnotherCarKeepsOfItUntilARelayAnswersThatCar) {
   Drive drive = drive_with_report();
   answer(drive, at(9s), 0, true);
+  drive.add(CarFault{at(3500ms), kReceiver, CarTrouble::kUplinkStalled, kNever});
   for (int copy = 0; copy < 2; ++copy)
     drive.add(record::KeptEntry{at(9s), kReceiver, kSender, {kStream, kHome, 25'000, 0}});
   drive.add(HeldEntry{at(9s), kSender, {kStream, kHome, 25'000, 0}});
@@ -147,6 +148,17 @@ TEST(LedgerRule, SoIsWhatAnotherCarKeepsOfItUntilARelayAnswersThatCar) {
   EXPECT_THAT(drive.broken(), nothing());
   drive.send(at(5s), kReceiver, Direction::kDown, CellularKind::kOther, 1);
   EXPECT_THAT(drive.broken(), testing::Contains("ledger.incomplete"));
+}
+
+TEST(LedgerRule, ButNotDeliveredBytesOnceTheirKeeperHasHadASecondsReachToARelay) {
+  Drive drive = drive_with_report();
+  drive.run.duration = 9s;
+  answer(drive, at(9s), 0, true);
+  drive.add(record::KeptEntry{at(9s), kReceiver, kSender, {kStream, kHome, 50'000, 0}});
+  drive.add(CarFault{at(3s), kSender, CarTrouble::kUplinkStalled, kNever});
+  EXPECT_THAT(drive.broken(), only(kIncomplete));
+  for (MeteredDatagram& datagram : drive.all<MeteredDatagram>()) datagram.fate = CellularFate::kLost;
+  EXPECT_THAT(drive.broken(), nothing());
 }
 
 TEST(LedgerRule, SoIsAKilledCarsLastSecondAndNoMore) {

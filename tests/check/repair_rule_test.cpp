@@ -95,6 +95,21 @@ TEST(OnceRule, ASecondResendNeedsARequestMadeAfterTheFirstCouldHaveCome) {
   }
 }
 
+TEST(OnceRule, OnlyAHaltBeforeTheFirstCopyLetsAnEarlierRequestCount) {
+  for (const Duration halted : {13ms, 20ms}) {
+    Drive drive;
+    drive.lose(50);
+    drive.ask(50);
+    resend(drive, 16ms);
+    DirectMessage& again = drive.ask(50);
+    again.at += 3ms;
+    again.fates[0].arrival += 3ms;
+    resend(drive, 25ms);
+    drive.add(CarFault{capture_of(50) + halted, kSender, CarTrouble::kStalled, capture_of(50) + halted + 3ms});
+    EXPECT_EQ(drive.broken().empty(), halted == 13ms);
+  }
+}
+
 TEST(OnceRule, AnUploadForNoOne) {
   Drive drive;
   drive.upload(50).receivers.clear();

@@ -1,12 +1,13 @@
 """The car's computer stalls between its last reading of the clock and its handing a picture over.
 
-A display that checks deadlines drops that picture. Any other player gets it late, which is a stated limit.
+A display that checks deadlines drops that picture. Any other player gets it late, which is a known bug.
 """
 
 import socket
 import time
 
 from fleet import until
+from known_bug import known_bug
 from scripted_camera import Camera, age_ms, number_of, shoot
 from test_cameras import RAW, UNMARKED, CameraTest
 
@@ -20,16 +21,18 @@ class StalledOutputs(CameraTest):
         self.receiver.let_hang(self.folder)
         self.receiver.start()
 
-    def test_limit_a_pipes_reader_gets_the_picture_late(self) -> None:
+    def test_known_bug_a_pipes_reader_gets_the_picture_late(self) -> None:
         self.start(RAW)
         screen = self.open_screen()
         for _ in range(STALLS):
             screen.await_more(3)
             (self.folder / "stall").touch()
             until("it has stalled", lambda: not (self.folder / "stall").exists())
-        self.assertGreaterEqual(max(age_ms(number_of(each[UNMARKED:]), at) for each, at in screen.seen), 100)
+        oldest_ms = max(age_ms(number_of(each[UNMARKED:]), at) for each, at in screen.seen)
+        with known_bug():
+            self.assertLessEqual(oldest_ms, 50)
 
-    def test_limit_a_player_that_does_not_ask_the_time_gets_it_late(self) -> None:
+    def test_known_bug_a_player_that_does_not_ask_the_time_gets_it_late(self) -> None:
         player = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         player.bind(("127.0.0.1", 0))
         player.settimeout(30)
@@ -46,4 +49,5 @@ class StalledOutputs(CameraTest):
             if len(overdue_ms) % 5 == 0:
                 (self.folder / "stall").touch()
         self.assertLess(min(overdue_ms), 0)
-        self.assertGreaterEqual(max(overdue_ms), 40)
+        with known_bug():
+            self.assertLessEqual(max(overdue_ms), 0)

@@ -9,6 +9,7 @@ import threading
 import time
 
 from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watching
+from known_bug import known_bug
 from test_seen import CAMERA
 
 ALONE = "[cellular]\nrepair = false\n"
@@ -117,7 +118,7 @@ class Ends(FleetTest):
             until("it has spent bytes", lambda: car.metric("cellular_bytes_total") > 0)
         self.assertEqual(program.returncode, 0)
 
-    def test_limit_a_killed_car_leaves_a_player_without_a_timer_its_last_road(self) -> None:
+    def test_known_bug_a_killed_car_leaves_a_player_without_a_timer_its_last_road(self) -> None:
         self.found_city(2)
         self.loopback_car(1, ALONE + ROAD).start()
         player = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
@@ -127,4 +128,5 @@ class Ends(FleetTest):
         car.stop(signal.SIGKILL)
         while select.select([player], [], [], 0)[0]:
             player.recv(2000)
-        self.assertFalse(select.select([player], [], [], 1)[0])
+        with known_bug():
+            self.assertTrue(select.select([player], [], [], 1)[0], "nothing replaces the last road")

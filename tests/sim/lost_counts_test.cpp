@@ -209,8 +209,8 @@ TEST(Limit, ABurstThatLosesEveryDepositLeavesNoCount) {
 }
 
 // The counts are billed once the sender is back, so a run of 20 s passes.
-TEST(Deposits, ThatAThinStreamsViewerStillKeepsAsTheRunEndsAreSetAside) {
-  expect_no_breach(R"(
+TEST(KnownBugOfDeposits, ThoseThatAThinStreamsViewerKeepsWaitForItsNextQuestion) {
+  const Scenario scenario = scenario_from(R"(
     duration_s = 9
     cellular.overhead_bytes = 48
     city.sites = 1
@@ -218,8 +218,10 @@ TEST(Deposits, ThatAThinStreamsViewerStillKeepsAsTheRunEndsAreSetAside) {
     direct = {fade_loss = 0, burst_loss = 0}
     convoys = [{count = 1, cars = 2, sites = [0]}]
     events = [{at_s = 0.1, do = "kill", site = [0], for_s = 7},
-              {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 3, disk = "old", ms = 7000}])",
-                   "ledger.incomplete", 1);
+              {at_s = 7, do = "kill_car", convoy = 0, car = 0, for_s = 3, disk = "old", ms = 7000}])");
+  const std::string verdict = judged_seeds(scenario, 1).front().verdict;
+  EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.acknowledged_entry_lost]")));
+  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[ledger.incomplete]"))); });
 }
 
 TEST(Deposits, OutliveTwoCarsThatLoseTheirDisksOneAfterTheOther) {

@@ -94,9 +94,9 @@ TEST(KnownBug, AViewerOfASlowStreamThatRestartsIntoABlackoutHasItsPathLate) {
   expect_known_breach_in_search(857001111, "failover.no_repair_path");
 }
 
-// Its joins are slow, and the records do not have them.
-TEST(KnownBug, TheCheckerAllowsNoDoubtOfClocksBeforeAViewersFirstNotice) {
-  expect_known_breach_in_search(79000000131, "failover.direct_video_interrupted");
+// Every message that could have bounded the clocks was slow, so the viewer cannot know the frame to be in time.
+TEST(KnownBug, AWholeFrameIsWithheldWhileTheClocksAreInDoubt) {
+  expect_known_breach_in_search(77000001436, "failover.withheld_in_doubt");
 }
 
 TEST(KnownBug, OneOfAThinStreamsReceiversGoesSecondsWithoutARescue) {

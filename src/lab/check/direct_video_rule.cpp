@@ -58,7 +58,7 @@ bool neglected_clocks(const Convoy& convoy, const Viewing& viewing, const Frame&
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
     if (message.stream != frame.sent->stream || message.at < from || message.at > until) continue;
     answered = answered || message.is_notice_to(viewing.receiver);
-    if (message.car != viewing.receiver) continue;
+    if (message.car != viewing.receiver || !message.is_feedback()) continue;
     ++sent;
     if (arrival_at(message, sender) <= until) ++heard;
   }
@@ -72,8 +72,8 @@ double drift_of(const Convoy& convoy, CarId car) {
 }
 
 // The messages that bound the two clocks may all have been slow, above all on a shared channel. A receiver
-// learns a bound when a feedback of its own has reached the sender, and a later notice has come back. The
-// bound is loose by that feedback's delay, and by how far the drift that it must allow for since exceeds the
+// learns a bound when a feedback of its own has reached the sender, and a later notice has come back, and
+// likewise from a join and its first welcome. The bound is loose by that message's delay, and by how far the drift that it must allow for since exceeds the
 // true one. This is how much the best such bound of this viewing's exceeds the link's least delay when the
 // frame is whole.
 Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
@@ -83,21 +83,31 @@ Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& 
   if (neglected_clocks(convoy, viewing, frame)) return {};
   const Instant whole = frame.delivery(viewing.receiver).whole_first_sent;
   const CarId sender = viewing.stream->sender;
-  Instant echoed = kLongAgo;
+  Instant noticed = kLongAgo;
+  Instant welcomed = kLongAgo;
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
-    if (message.is_notice_to(viewing.receiver) && message.stream == frame.sent->stream &&
-        arrival_at(message, viewing.receiver) <= whole)
-      echoed = std::max(echoed, message.at);
+    if (message.stream != frame.sent->stream || message.at < viewing.from ||
+        arrival_at(message, viewing.receiver) > whole)
+      continue;
+    if (message.is_notice_to(viewing.receiver)) noticed = message.at;
+    if (message.kind == DirectKind::kWelcome && message.to == viewing.receiver && welcomed == kLongAgo)
+      welcomed = message.at;
   }
   const double loosening =
       1.0 / wire::ClockBound::kDriftDivisor + drift_of(convoy, viewing.receiver) - drift_of(convoy, sender);
   Duration best = kFrameDeadline;
+  std::optional<Duration> worst_join;  // the records do not say which one the welcome answers
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
-    if (message.car != viewing.receiver || message.stream != frame.sent->stream || message.at < viewing.from)
+    const Instant heard = arrival_at(message, sender);
+    if (message.car != viewing.receiver || message.stream != frame.sent->stream ||
+        message.at < viewing.from || heard > whole)
       continue;
-    if (const Instant heard = arrival_at(message, sender); heard <= echoed)
-      best = std::min(best, heard - message.at + std::chrono::floor<Duration>((whole - heard) * loosening));
+    const Duration bound = heard - message.at + std::chrono::floor<Duration>((whole - heard) * loosening);
+    if (message.is_feedback() && heard <= noticed) best = std::min(best, bound);
+    if (message.kind == DirectKind::kJoin && heard <= welcomed)
+      worst_join = std::max(worst_join.value_or(bound), bound);
   }
+  best = std::min(best, worst_join.value_or(best));
   return best == kFrameDeadline
              ? 0us
              : std::min(best - least_delay(convoy), shared ? kFrameDeadline : kOwnRadioDoubtMax);
@@ -160,10 +170,12 @@ void check_flow(const Convoy& convoy, const Viewing& viewing, const SiteFaults& 
     const Duration doubt = clock_doubt(convoy, viewing, frame);
     if (showable(frame, viewing.receiver, margin + doubt)) {
       findings.violate(kDirectInterrupted, frame.deadline(), detail);
-    } else {
-      findings.set_aside(kClockInDoubt, frame.deadline(),
-                         fmt::format("{}, with the clocks {:.1f} ms more in doubt", detail, to_ms(doubt)));
+      continue;
     }
+    // The promise knows no such excuse, so it holds only for the times that the promise does not cover.
+    const std::string why = fmt::format("{}, with the clocks {:.1f} ms more in doubt", detail, to_ms(doubt));
+    faults.any_relay_failed(frame.capture()) ? findings.violate(kWithheldInDoubt, frame.deadline(), why)
+                                             : findings.set_aside(kClockInDoubt, frame.deadline(), why);
   }
 }
 

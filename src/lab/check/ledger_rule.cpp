@@ -217,12 +217,17 @@ class CarLedger {
     return std::min(amount(held, line), unentered_that_car_saw(line));
   }
 
-  // The least that the line would gain from another car's deposit, if that car has had no chance to hand it
-  // in.
-  uint64_t still_kept(const Line& line) const {
+  // The least that the line would gain from another car's deposit, if no relay has answered that car since.
+  // Once it has had a second's reach to one, that leaves only what was not delivered.
+  uint64_t still_kept(const Line& line, const SiteFaults& faults) const {
     Instant last_at = kLongAgo;
-    for (const MeteredDatagram* datagram : datagrams_)
-      if (line_of(*datagram) == line) last_at = datagram->at;
+    uint64_t undelivered = 0;
+    for (const MeteredDatagram* datagram : datagrams_) {
+      if (line_of(*datagram) != line) continue;
+      last_at = datagram->at;
+      if (billed(*datagram) && datagram->fate != CellularFate::kDelivered) undelivered += datagram->bytes;
+    }
+    if (last_at == kLongAgo) return 0;
     uint64_t most = 0;
     for (const KeptEntry& entry : convoy_.all<KeptEntry>()) {
       const LedgerRow& row = entry.totals;
@@ -232,8 +237,10 @@ class CarLedger {
             return each.car == entry.car && each.direction == Direction::kDown && each.at > last_at;
           });
       const uint64_t total = line.direction == Direction::kUp ? row.up : row.down;
-      if (!answered)
-        most = std::max(most, total - std::min(total, entered({row.stream, row.site}, line.direction)));
+      if (answered) continue;
+      const uint64_t gain = total - std::min(total, entered({row.stream, row.site}, line.direction));
+      most = std::max(
+          most, car_could_report(convoy_, faults, entry.car, last_at) ? std::min(gain, undelivered) : gain);
     }
     return std::min(most, unentered_that_car_saw(line));
   }
@@ -264,7 +271,7 @@ class CarLedger {
           fmt::format("{} bytes of {}{} {}", bytes, convoy_.name_of(car_),
                       line.site == kNoSite ? "" : fmt::format(" at site {}", raw(line.site)), why));
     };
-    set_aside(kStillHeld, settled_->at, std::max(still_held(line), still_kept(line)),
+    set_aside(kStillHeld, settled_->at, std::max(still_held(line), still_kept(line, faults)),
               "are still held by a car");
     for (const bool last_second : {true, false}) {
       uint64_t bytes = 0;

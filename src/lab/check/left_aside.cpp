@@ -171,18 +171,19 @@ bool relay_keeps_count(const SiteFaults& faults, SiteId relay, Instant counted) 
   return false;
 }
 
-// Whether the run of the car that sent it then had an unbroken second's reach to such a relay.
-bool car_could_report(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& uplink) {
-  const Instant end = std::min(life_of(convoy, uplink.car, uplink.at).killed, Instant{convoy.run().duration});
+}  // namespace
+
+bool car_could_report(const Convoy& convoy, const SiteFaults& faults, CarId car, Instant from) {
+  const Instant end = std::min(life_of(convoy, car, from).killed, Instant{convoy.run().duration});
   std::map<SiteId, Instant> reached_since;
-  for (Instant at = uplink.at; at < end; at += kReachStep) {
+  for (Instant at = from; at < end; at += kReachStep) {
     const bool mute = std::ranges::any_of(convoy.all<CarFault>(), [&](const CarFault& fault) {
-      return fault.car == uplink.car && in_force(fault, at) &&
+      return fault.car == car && in_force(fault, at) &&
              (halts(fault) || fault.trouble == CarTrouble::kUplinkStalled);
     });
     std::map<SiteId, Instant> reached;
     for (const SiteId relay :
-         mute ? std::vector<SiteId>{} : faults.relays_in_reach(site_of(convoy, uplink.car, at), at)) {
+         mute ? std::vector<SiteId>{} : faults.relays_in_reach(site_of(convoy, car, at), at)) {
       reached[relay] = reached_since.contains(relay) ? reached_since[relay] : at;
       if (at - reached[relay] >= kSecond && relay_keeps_count(faults, relay, at)) return true;
     }
@@ -190,8 +191,6 @@ bool car_could_report(const Convoy& convoy, const SiteFaults& faults, const Mete
   }
   return false;
 }
-
-}  // namespace
 
 bool car_keeps_count(const Convoy& convoy, CarId car, Instant counted) {
   return !life_of(convoy, car, counted).ends_within_a_second() &&
@@ -214,7 +213,7 @@ bool in_last_second(const Convoy& convoy, const SiteFaults& faults, const Metere
 bool never_reached_a_disk(const Convoy& convoy, const SiteFaults& faults, const MeteredDatagram& datagram) {
   if (car_kept_its_count(convoy, datagram)) return false;
   const bool up = datagram.direction == Direction::kUp;
-  if (up && car_could_report(convoy, faults, datagram)) return false;
+  if (up && car_could_report(convoy, faults, datagram.car, datagram.at)) return false;
   if (up && !relay_could_count(convoy, faults, datagram)) return true;
   const Instant counted = up ? datagram.arrival : datagram.at;
   return !relay_keeps_count(faults, datagram.relay, counted);

@@ -5,6 +5,9 @@
 
 namespace sidelink::lab::check {
 
+// Whether the run of that car then had an unbroken second's reach to a relay whose counts survive.
+bool car_could_report(const Convoy& convoy, const SiteFaults& faults, CarId car, Instant from);
+
 // Whether what the car counts at that moment is still on its disk when the run ends.
 bool car_keeps_count(const Convoy& convoy, CarId car, Instant counted);
 

@@ -19,6 +19,9 @@ constexpr Duration kRescuesWatchedFor = 3s;
 constexpr uint64_t kChancesOfOne = 20;
 constexpr uint64_t kChancesOfAll = 50;
 
+// Two failures in a row may take this long.
+constexpr Duration kPathSeenEvery = 2 * kFailoverWithin;
+
 constexpr double kCapUsedMax = 0.85;  // with less of it spent, there is always room for a rescue
 
 // Whether the car is served by that site, or last sent to its relay, or last heard from it.
@@ -218,6 +221,21 @@ void check_rescues_go_on(const Convoy& convoy, const RepairPath& path, Findings&
                     convoy.name_of(viewing.receiver), ever.repairable));
 }
 
+// A viewer can lose its path after a relay's fault is over, or with none, and have too few losses to show it.
+void check_path_goes_on(const Convoy& convoy, const RepairPath& path, Findings& findings) {
+  const Viewing& viewing = path.viewing();
+  const Instant end = std::min(viewing.until, viewing.stream->last_capture());
+  for (Instant from = std::max(path.joined(), viewing.stream->first_capture()); from < end;) {
+    const Instant until = std::min(path.first_round_trip(from), end);
+    if (until - from > kPathSeenEvery &&
+        path.longest_existence({from, until}, path.find_unaffordable()) > kPathSeenEvery)
+      findings.violate(kPathLost, from,
+                       fmt::format("{} had no round trip to its sender for {:.0f} ms",
+                                   convoy.name_of(viewing.receiver), to_ms(until - from)));
+    from = until;
+  }
+}
+
 }  // namespace
 
 void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Findings& findings) {
@@ -235,6 +253,7 @@ void check_repair_paths(const Convoy& convoy, const SiteFaults& faults, Findings
       const RepairPath path(convoy, viewing, faults);
       if (!strikes.empty()) check_after_faults(convoy, path, strikes, findings);
       check_rescues_go_on(convoy, path, findings);
+      check_path_goes_on(convoy, path, findings);
     }
   }
 }

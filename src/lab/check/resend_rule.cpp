@@ -43,11 +43,12 @@ void check_resends(const Convoy& convoy, Findings& findings) {
       Instant& last =
           last_copies.try_emplace({message.car, message.stream, packet.frame, packet.first}, frame->sent->at)
               .first->second;
-      const Instant overdue = std::exchange(last, message.at) + delay_min;
-      // A car that was held up between its clock and its radio takes its copy for older than it is.
-      const bool held_up = convoy.halt_of(message.car, frame->capture(), message.at) != nullptr;
+      const Instant copied = std::exchange(last, message.at);
+      // A car that was held up between its clock and its radio takes its copy for that much older than it is.
+      const CarFault* halt = convoy.halt_of(message.car, frame->capture(), copied);
+      const Instant overdue = (halt != nullptr ? halt->at : copied) + delay_min;
       return std::ranges::any_of(requests[{message.stream, packet.frame}], [&](const DirectMessage* request) {
-        return (request->at >= overdue || held_up) && asks_for(*request, message, frame->stream->sender);
+        return request->at >= overdue && asks_for(*request, message, frame->stream->sender);
       });
     };
     if (frame != nullptr && answered()) continue;

@@ -58,6 +58,8 @@ inline constexpr Rule kStartedWhenFull{"failover", "started_on_full_channel"};
 inline constexpr Rule kStayedWhenOverfull{"failover", "stayed_on_overfull_channel"};
 inline constexpr Rule kNoRepairPath{"failover", "no_repair_path"};
 inline constexpr Rule kNoPathBeforeJoining{"failover", "no_path_before_joining"};
+inline constexpr Rule kWithheldInDoubt{"failover", "withheld_in_doubt"};
+inline constexpr Rule kPathLost{"failover", "path_lost"};
 inline constexpr Rule kNoRescues{"failover", "no_rescues"};
 inline constexpr Rule kRescuesStopped{"failover", "rescues_stopped"};
 

@@ -124,8 +124,7 @@ namespace {
 
 Instant first_feedback(const Convoy& convoy, const Viewing& viewing) {
   for (const DirectMessage& message : convoy.all<DirectMessage>()) {
-    if (message.car == viewing.receiver && message.at >= viewing.from &&
-        (message.kind == DirectKind::kFeedback || message.kind == DirectKind::kRequest))
+    if (message.car == viewing.receiver && message.at >= viewing.from && message.is_feedback())
       return message.at;
   }
   return kNever;

@@ -136,9 +136,11 @@ DirectReading read_direct(ByteView datagram) {
     reading.kind = DirectKind::kOffer;
     if (const auto offer = wire::parse_offer(datagram))
       reading.standing = Standing{raw(offer->claim.standing)};
-  } else if (direct->kind == Kind::kNotice) {
-    reading.kind = DirectKind::kNotice;
+  } else if (direct->kind == Kind::kNotice || direct->kind == Kind::kWelcome) {
+    reading.kind = direct->kind == Kind::kNotice ? DirectKind::kNotice : DirectKind::kWelcome;
     reading.to = direct->receiver;
+  } else if (direct->kind == Kind::kJoin) {
+    reading.kind = DirectKind::kJoin;
   } else if (direct->kind == Kind::kFeedback) {
     const wire::Feedback feedback = wire::parse_feedback(direct->body).value_or(wire::Feedback{});
     reading.packets = requested_in(feedback);

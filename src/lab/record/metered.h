@@ -55,7 +55,7 @@ struct DirectFrame {
 };
 
 // kFeedback is one that holds no request.
-enum class DirectKind : uint8_t { kOffer, kRequest, kResend, kNotice, kFeedback };
+enum class DirectKind : uint8_t { kOffer, kRequest, kResend, kNotice, kFeedback, kJoin, kWelcome };
 
 struct DirectMessage {
   Instant at;
@@ -64,10 +64,11 @@ struct DirectMessage {
   StreamId stream{};
   std::vector<PacketRange> packets;
   std::vector<DirectFate> fates;
-  std::optional<CarId> to;  // of a notice, or of a request that another receiver is to answer
+  std::optional<CarId> to;  // of a notice or a welcome, or of a request that another receiver is to answer
   static constexpr size_t kFieldsUntilVersion4 = 6;
   SIDELINK_FIELDS(at, car, kind, stream, packets, fates, to)
 
+  bool is_feedback() const { return kind == DirectKind::kFeedback || kind == DirectKind::kRequest; }
   bool is_notice_to(CarId receiver) const {
     return kind == DirectKind::kNotice && to.value_or(receiver) == receiver;
   }
