@@ -196,8 +196,8 @@ TEST(ChannelRule, UntilANoticeComesTheDoubtIsThatOfTheJoin) {
     for (DirectMessage& message : drive.all<DirectMessage>())
       if (message.kind == DirectKind::kNotice) message.fates[0].arrival = kNever;
     drive.add(DirectMessage{at(0s), kReceiver, DirectKind::kJoin, kStream, {}, {{kSender, at(join_took)}}});
-    drive.add(
-        DirectMessage{at(5ms), kSender, DirectKind::kWelcome, kStream, {}, {{kReceiver, at(7ms)}}, kReceiver});
+    drive.add(DirectMessage{
+        at(5ms), kSender, DirectKind::kWelcome, kStream, {}, {{kReceiver, at(7ms)}}, kReceiver});
     EXPECT_EQ(drive.broken().empty(), join_took == 4ms) << "8 s of drift are 4 ms";
   }
 }

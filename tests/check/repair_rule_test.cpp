@@ -105,7 +105,8 @@ TEST(OnceRule, OnlyAHaltBeforeTheFirstCopyLetsAnEarlierRequestCount) {
     again.at += 3ms;
     again.fates[0].arrival += 3ms;
     resend(drive, 25ms);
-    drive.add(CarFault{capture_of(50) + halted, kSender, CarTrouble::kStalled, capture_of(50) + halted + 3ms});
+    drive.add(
+        CarFault{capture_of(50) + halted, kSender, CarTrouble::kStalled, capture_of(50) + halted + 3ms});
     EXPECT_EQ(drive.broken().empty(), halted == 13ms);
   }
 }

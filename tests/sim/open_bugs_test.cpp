@@ -94,7 +94,8 @@ TEST(KnownBug, AViewerOfASlowStreamThatRestartsIntoABlackoutHasItsPathLate) {
   expect_known_breach_in_search(857001111, "failover.no_repair_path");
 }
 
-// Every message that could have bounded the clocks was slow, so the viewer cannot know the frame to be in time.
+// Every message that could have bounded the clocks was slow, so the viewer cannot know the frame to be in
+// time.
 TEST(KnownBug, AWholeFrameIsWithheldWhileTheClocksAreInDoubt) {
   expect_known_breach_in_search(77000001436, "failover.withheld_in_doubt");
 }

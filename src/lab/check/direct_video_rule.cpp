@@ -73,9 +73,9 @@ double drift_of(const Convoy& convoy, CarId car) {
 
 // The messages that bound the two clocks may all have been slow, above all on a shared channel. A receiver
 // learns a bound when a feedback of its own has reached the sender, and a later notice has come back, and
-// likewise from a join and its first welcome. The bound is loose by that message's delay, and by how far the drift that it must allow for since exceeds the
-// true one. This is how much the best such bound of this viewing's exceeds the link's least delay when the
-// frame is whole.
+// likewise from a join and its first welcome. The bound is loose by that message's delay, and by how far the
+// drift that it must allow for since exceeds the true one. This is how much the best such bound of this
+// viewing's exceeds the link's least delay when the frame is whole.
 Duration clock_doubt(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
   const bool shared = convoy.channel().is_shared();
   if (!shared && is_real(convoy)) return {};
