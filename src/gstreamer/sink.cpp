@@ -1,18 +1,17 @@
 // sidelinksink: a whole car, which streams the pipeline's pictures. A buffer's timestamp, less the config's
 // delay, is its capture time.
-#include <gst/base/gstbasesrc.h>
+#include <gst/base/gstbasesink.h>
 #include <gst/video/video.h>
 #include <sidelink/sidelink.h>
 
 #include <algorithm>
 #include <atomic>
 #include <memory>
-#include <set>
 #include <string_view>
 #include <vector>
 
 #include "elements.h"
-#include "pace.h"
+#include "intake.h"
 
 namespace sidelink::gstreamer {
 namespace {
@@ -28,6 +27,7 @@ constexpr int kProbation = 15;
 // restarted. It does not say so. This leaves room for pictures that were queued on their way here.
 constexpr int64_t kDriverDoubtedAfter = 5 * GST_SECOND;
 constexpr int64_t kRestarting = INT64_MAX;
+constexpr int kBacklogSaidAfter = 30;  // pictures
 
 struct Sink {
   static inline GstElementClass* parent = nullptr;
@@ -37,8 +37,7 @@ struct Sink {
   SidelinkVehicle* vehicle;
   GstVideoInfo info;
   bool live;                        // the source of this segment has said so
-  bool read_times;                  // and stamps what it reads, however long that has waited
-  Pace pace;                        // of those stamps
+  int backlog;                      // pictures in a row that may have been part of one
   int probation;                    // pictures still to be withheld
   int64_t fed_ns;                   // when it last had a picture
   std::atomic<int64_t> resumed_ns;  // when the camera that it last restarted gave its first
@@ -97,55 +96,11 @@ bool is_told_live(GstPad* input) {
   return live;
 }
 
-struct Walk {
-  std::set<GstPad*> met;
-  std::vector<std::shared_ptr<GstPad>> inputs;  // that a source feeds directly
-};
-
-// Such an input is linked to its element's video inside, but brings none.
-bool takes_only_reports(GstPad* input) {
-  g_autoptr(GstCaps) taken = gst_pad_get_pad_template_caps(input);
-  g_autoptr(GstCaps) reports = gst_caps_from_string("application/x-rtcp; application/x-srtcp");
-  return gst_caps_is_subset(taken, reports);
-}
-
-gboolean walk_back(GstPad* input, gpointer data) {
-  Walk& walk = *static_cast<Walk*>(data);
-  g_autoptr(GstPad) output = gst_pad_get_peer(input);
-  if (output == nullptr || takes_only_reports(input) || !walk.met.insert(input).second) return FALSE;
-  const GstPadForwardFunction any = [](GstPad*, gpointer) -> gboolean { return TRUE; };
-  if (gst_pad_forward(output, any, nullptr)) return gst_pad_forward(output, walk_back, data);
-  walk.inputs.emplace_back(GST_PAD(gst_object_ref(input)), gst_object_unref);
-  return FALSE;  // to go on with the other inputs
-}
-
-std::vector<std::shared_ptr<GstPad>> inputs_from_sources(GstBaseSink* base) {
-  Walk walk;
-  walk_back(base->sinkpad, &walk);
-  return walk.inputs;
-}
-
-std::vector<std::shared_ptr<GstElement>> sources_of(GstBaseSink* base) {
-  std::vector<std::shared_ptr<GstElement>> sources;
-  for (const std::shared_ptr<GstPad>& input : inputs_from_sources(base)) {
-    g_autoptr(GstPad) output = gst_pad_get_peer(input.get());
-    if (GstElement* source = output == nullptr ? nullptr : gst_pad_get_parent_element(output))
-      sources.emplace_back(source, gst_object_unref);
-  }
-  return sources;
-}
-
-bool stamps_at_reading(const std::shared_ptr<GstElement>& source) {
-  const bool told_to =
-      GST_IS_BASE_SRC(source.get()) && gst_base_src_get_do_timestamp(GST_BASE_SRC(source.get()));
-  return told_to || is_of_kind(source.get(), "Network");
-}
-
 // The sources are asked too, since an element that paces its pictures says that they are live wherever they
 // came from.
 bool is_live(GstBaseSink* base) {
-  return is_told_live(base->sinkpad) && std::ranges::all_of(inputs_from_sources(base), [](const auto& input) {
-           return is_told_live(input.get());
+  return is_told_live(base->sinkpad) && std::ranges::all_of(ways_to(base->sinkpad), [](const Way& way) {
+           return is_told_live(way.inputs.back().get());
          });
 }
 
@@ -168,13 +123,29 @@ bool restarts_camera(Sink& sink, int64_t stamp_ns) {
   const int64_t resumed_ns = sink.resumed_ns;
   if (resumed_ns == kRestarting || now_ns - std::max(fed_ns, resumed_ns) < kDriverDoubtedAfter)
     return stamp_ns < resumed_ns;
-  for (const std::shared_ptr<GstElement>& source : sources_of(&sink.base)) {
-    if (std::string_view(G_OBJECT_TYPE_NAME(source.get())) != "GstV4l2Src") continue;
+  for (const Way& way : ways_to(sink.base.sinkpad)) {
+    const std::shared_ptr<GstElement>& source = way.source;
+    if (!source || std::string_view(G_OBJECT_TYPE_NAME(source.get())) != "GstV4l2Src") continue;
     withhold(&sink.base, "v4l2src is restarted, since it may give wrong capture times after so long a gap");
     sink.resumed_ns = kRestarting;
     gst_element_call_async(source.get(), restart, gst_object_ref(&sink.base), gst_object_unref);
   }
   return stamp_ns < sink.resumed_ns;
+}
+
+// None if the picture may have been part of a backlog.
+std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
+  // Only the little that a mixer adds to a stamp is taken off. One that is further ahead is not believed.
+  const bool far_ahead = stamp_ns > sidelink_now_ns() + kFrameLife;
+  std::optional<int64_t> came_ns = stamp_ns;
+  for (const Way& way : ways_to(sink.base.sinkpad))
+    came_ns = std::min(came_ns, came_in_by(way, stamp_ns));
+  sink.backlog = came_ns ? 0 : std::min(sink.backlog + 1, kBacklogSaidAfter + 1);
+  if (sink.backlog == kBacklogSaidAfter)
+    withhold(&sink.base,
+             "pictures are withheld: the source stamps them as it reads them, and they come too late or too "
+             "unevenly to be told from a backlog");
+  return came_ns && far_ahead ? stamp_ns : came_ns;
 }
 
 bool is_believed(Sink& sink, int64_t age_ns) {
@@ -189,16 +160,13 @@ bool is_believed(Sink& sink, int64_t age_ns) {
 }
 
 GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
+  Sink& sink = sink_of(base);
+  // A camera's restart can leave an element with one such picture.
   if (!GST_BUFFER_PTS_IS_VALID(buffer) || base->segment.format != GST_FORMAT_TIME)
-    return refuse(base, "a picture has no timestamp, so its capture time is not known");
+    return (sink.resumed_ns == 0 ? refuse : withhold)(base, "a picture has no timestamp, so its capture time is not known");
   const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, buffer->pts);
   if (!GST_CLOCK_TIME_IS_VALID(running)) return GST_FLOW_OK;
-  Sink& sink = sink_of(base);
-  if (!sink.live) {
-    sink.live = is_live(base);
-    sink.read_times = std::ranges::any_of(sources_of(base), stamps_at_reading);
-    sink.pace = {};
-  }
+  sink.live = sink.live || is_live(base);
   if (!sink.live)
     return refuse(base,
                   "the source is not live, so its timestamps are not capture times, and a pipe or a file "
@@ -209,10 +177,11 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   const GstClockTime paused_at = gst_element_get_start_time(GST_ELEMENT(base));
   if (GST_CLOCK_TIME_IS_VALID(paused_at) && paused_at > 0 && running < paused_at + kPausingTime)
     return GST_FLOW_OK;
-  const int64_t stamp_ns = static_cast<int64_t>(running) - *lead + gst_base_sink_get_ts_offset(base);
+  const std::optional<int64_t> came_ns = time_of_coming(sink, static_cast<int64_t>(running) - *lead);
+  if (!came_ns) return GST_FLOW_OK;
+  const int64_t stamp_ns = *came_ns + gst_base_sink_get_ts_offset(base);
   const int64_t now_ns = sidelink_now_ns();
   if (restarts_camera(sink, stamp_ns)) return GST_FLOW_OK;
-  if (sink.read_times && !sink.pace.is_kept_by(stamp_ns)) return GST_FLOW_OK;
   if (!is_believed(sink, now_ns - stamp_ns)) return GST_FLOW_OK;
 
   GstVideoFrame frame;

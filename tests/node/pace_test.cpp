@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
+
 namespace sidelink::gstreamer {
 namespace {
 
@@ -43,6 +45,20 @@ TEST_F(PaceTest, ACameraMayChangeItsRate) {
     kept_of(60, gap_ms);
     EXPECT_EQ(kept_of(30, gap_ms), 30) << gap_ms;
   }
+}
+
+using KnownBugOfPaces = PaceTest;
+
+TEST_F(KnownBugOfPaces, ASourceThatLeavesOutEveryThirdPictureIsWithheld) {
+  int kept = 0;
+  for (int pair = 0; pair < 100; ++pair) kept += kept_of(1, 33) + kept_of(1, 67);
+  known_bug([&] { EXPECT_GT(kept, 150); });
+}
+
+// The two give the same stamps.
+TEST_F(KnownBugOfPaces, ASlowReaderIsTakenForACameraThatHasSlowedDown) {
+  const int kept = kept_of(30, 60);
+  known_bug([&] { EXPECT_EQ(kept, 0); });
 }
 
 }  // namespace

@@ -136,12 +136,12 @@ class Sink(CameraTest):
         camera.await_said("the sensor has stopped")
         screen.await_roads()
 
-    def start_network_camera(self, between: str) -> tuple[Pipeline, Pipeline]:
+    def start_network_camera(self, between: str, after: str = "") -> tuple[Pipeline, Pipeline]:
         sending = f"udpsink host=127.0.0.1 port={self.port} sync=false"
         Pipeline(self, f"{CAMERA} ! jpegenc quality=30 ! rtpjpegpay ! {sending}")
         caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=JPEG"
         source = f"udpsrc address=127.0.0.1 port={self.port} caps={caps}"
-        return self.start(f"{source} ! {between} rtpjpegdepay ! jpegdec")
+        return self.start(f"{source} ! {between} rtpjpegdepay ! jpegdec {after}")
 
     def test_an_input_for_rtcp_does_not_make_a_network_camera_stored(self) -> None:
         reports = "appsrc caps=application/x-rtcp ! buffer.sink_rtcp"
@@ -160,7 +160,14 @@ class Sink(CameraTest):
     def test_a_network_cameras_backlog_is_not_sent_as_live(self) -> None:
         self.expect_no_backlog(*self.start_network_camera(""))
 
-    def test_nor_is_that_of_another_source_that_stamps_what_it_reads(self) -> None:
+    def test_nor_is_one_that_is_stamped_again_on_an_even_grid(self) -> None:
+        self.expect_no_backlog(*self.start_network_camera("", "! videorate ! video/x-raw,framerate=30/1"))
+
+    def test_a_mixers_video_returns_after_a_stall(self) -> None:
+        mixer = "! compositor ! video/x-raw,format=I420,width=256,height=144"
+        self.expect_no_backlog(*self.start_network_camera("", mixer))
+
+    def test_no_backlog_is_sent_from_another_source_that_stamps_what_it_reads(self) -> None:
         Pipeline(self, f"{CAMERA} ! shmsink socket-path=shm wait-for-connection=false sync=false")
         until("it listens", (self.folder / "shm").exists)
         self.expect_no_backlog(*self.start(

@@ -213,10 +213,11 @@ class Seen(FleetTest):
         line = "2027-01-01T12:{0}:{1}.000Z\tdash\tlost\t\twhy {1}\n".format
         runs = [line(minute, 10) + line(minute, 20) for minute in (10, 30)]
         (folder / "0000000001.txt").write_text("".join("\tdash\n" + run for run in runs))
-        for at, view in ("10:15", "lost"), ("20:00", "unknown"), ("30:15", "lost"), ("40:00", "lost"):
+        for at, view in (("10:15", "lost"), ("20:00", "unknown"), ("30:15", "lost"), ("30:21", "lost"),
+                         ("30:22", "unknown")):
             self.assertEqual(self.lines("--from", f"2027-01-01T12:{at}Z")[0][2], view)
         (folder / "0000000002.txt").write_text(line(30, 30).replace("why 30", "the watch has ended"))
-        self.assertEqual(self.lines("--from", "2027-01-01T12:40:00Z")[0][2], "unknown")
+        self.assertEqual(self.lines("--from", "2027-01-01T12:30:31Z")[0][2], "unknown")
 
     def test_a_quick_cameras_film_runs_in_real_time(self) -> None:
         self.record_two_seconds(120)

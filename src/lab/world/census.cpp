@@ -63,7 +63,8 @@ double Census::load_of(double frame_bytes, Duration each_packet) const {
 
 double Census::nominal_frame_bytes() const { return group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps; }
 
-void Census::note_video(uint32_t car, size_t bytes) {
+void Census::note_video(uint32_t car, size_t bytes, Instant at) {
+  cars_[car].video_at = at;
   cars_[car].video_bytes.front() += bytes;
   ++cars_[car].video_datagrams.front();
   cars_[car].left = false;
@@ -101,7 +102,7 @@ record::Crowd Census::around(uint32_t car) const {
   return crowd;
 }
 
-record::Places Census::places_around(uint32_t car) const {
+record::Places Census::places_around(uint32_t car, Instant now) const {
   const bool large = nominal_load() > load_of(smallest_frame_bytes_max_);
   const bool shrinks = group_.video.adapts() && large && nominal_load() > cars_[car].load;
   const bool judged = shrinks || (large && !group_.video.adapts());
@@ -113,7 +114,8 @@ record::Places Census::places_around(uint32_t car) const {
     if (sum(each.waiting_offers) > 0 && propagation_.distance_m(car, other) <= kRangeM)
       ++places.streams_waiting;
     const Slots& heard = heard_[other * cars_.size() + car];
-    if (!judged || each.left || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
+    const bool ended = each.left || now - each.video_at > kCaptureGapMax;
+    if (!judged || ended || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
     load = std::min(load, each.load);
   }

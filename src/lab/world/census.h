@@ -15,13 +15,13 @@ class Census {
   // The references must outlive it.
   Census(const Group& group, const Propagation& propagation, double budget_share);
 
-  void note_video(uint32_t car, size_t bytes);
+  void note_video(uint32_t car, size_t bytes, Instant at);
   void note_video_heard(uint32_t from, uint32_t by) { ++heard_[from * cars_.size() + by].front(); }
   void note_claim(uint32_t car, const wire::Claim& claim);
 
   // What that car has had around it in the last second. The caller fills in the time and the car's id.
   record::Crowd around(uint32_t car) const;
-  record::Places places_around(uint32_t car) const;
+  record::Places places_around(uint32_t car, Instant now) const;
   void next_slot();  // every record::kCrowdSlot
 
  private:
@@ -30,6 +30,7 @@ class Census {
     Slots video_bytes{};
     Slots video_datagrams{};
     Slots waiting_offers{};
+    Instant video_at = kLongAgo;
     double load = 0;    // of its smallest frames
     bool left = false;  // since its last video, it has said that it has no place
   };

@@ -12,6 +12,7 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kClockStepMin = 100ms;
+constexpr Duration kNextLineWithin = kLineGap + 2 * media::kViewLostAfter;
 
 std::string field(std::string_view text) {
   return absl::StrReplaceAll(std::string(text), {{"\t", " "}, {"\n", " "}});
@@ -63,7 +64,7 @@ std::string LineWriter::line(std::string_view view, std::string_view whose, std:
   called_wall_ = wall;
   rest_ = fmt::format("{}\t{}\t{}\t{}", output_, view, whose, field(why));
   const std::string gist = fmt::format("{}\t{}\t{}", view, whose.substr(0, whose.find(',')), why);
-  const bool same = std::exchange(said_, gist) == gist && (whose.empty() || now - said_at_ < kLineGap);
+  const bool same = std::exchange(said_, gist) == gist && now - said_at_ < kLineGap;
   if (same && lines.empty()) return {};
   said_at_ = now;
   return lines + dated(wall, rest_);
@@ -76,7 +77,7 @@ void Timeline::add(const RecordLine& line) {
   if (!line.at) return;
   const absl::Duration held = absl::FromChrono(media::kViewLostAfter);
   const absl::Duration passed = *line.at - last_at_;
-  const bool follows = !broken_ && (last_ == State::kLost || passed <= absl::FromChrono(kLineGap) + 2 * held);
+  const bool follows = !broken_ && (last_ == State::kLost || passed <= absl::FromChrono(kNextLineWithin));
   if (passed < absl::ZeroDuration())
     eras_.push_back({{absl::InfinitePast(), State::kUnknown}});
   else if (follows || passed < held)
@@ -87,6 +88,10 @@ void Timeline::add(const RecordLine& line) {
   eras_.back()[last_at_] = last_ = line.lost ? State::kLost : State::kVideo;
   // Unless another follows on from it, a line holds for only as long as a picture does.
   eras_.back()[last_at_ + held] = State::kUnknown;
+}
+
+bool Timeline::ends_lost_by(absl::Time time) const {
+  return watching_in_vain_ && !broken_ && last_at_ <= time && time - last_at_ <= absl::FromChrono(kNextLineWithin);
 }
 
 bool Timeline::has(State state, absl::Time time) const {

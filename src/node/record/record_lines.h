@@ -18,7 +18,7 @@ namespace sidelink::node {
 inline constexpr std::string_view kRecordFolder = "seen";
 inline constexpr std::string_view kLinesExtension = ".txt";
 inline constexpr const char* kRecordTimeFormat = "%Y-%m-%dT%H:%M:%E3SZ";
-inline constexpr Duration kLineGap = 1s;  // while video is shown
+inline constexpr Duration kLineGap = 1s;  // while a watch goes on
 inline constexpr std::string_view kNothingShownYet = "nothing has been shown yet";
 inline constexpr std::string_view kWatchEnded = "the watch has ended";
 
@@ -61,8 +61,8 @@ class Timeline {
   void add(const RecordLine& line);
   // A clock that was set back covers some times twice, so two states may be on record for them.
   bool has(State state, absl::Time time) const;
-  // Whether the record ends by then in a lost view whose watch goes on. Its car may well still be running.
-  bool ends_lost_by(absl::Time time) const { return watching_in_vain_ && !broken_ && last_at_ <= time; }
+  // Whether the record ends in a lost view whose watch goes on, and whose next line is not yet due by then.
+  bool ends_lost_by(absl::Time time) const;
   // How far the record goes on from that time without a hole, and how far it has video in that.
   absl::Time known_until(absl::Time from) const { return reach(from, State::kLost); }
   absl::Time video_until(absl::Time from) const { return reach(from, State::kVideo); }

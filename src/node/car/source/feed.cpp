@@ -26,7 +26,7 @@ void Feed::note_problem(std::string text, SenderTrouble trouble) {
 }
 
 void Feed::warn_of_floor(std::string text) {
-  spdlog::warn("streaming: {}", text);
+  if (!text.empty()) spdlog::warn("streaming: {}", text);
   loop_.post([state = state_, text = std::move(text)] { state->floor_warning = text; });
 }
 

@@ -9,6 +9,11 @@
 #include "node/io/busy.h"
 
 namespace sidelink::node {
+namespace {
+
+constexpr Duration kFloorRisesAfter = 1s;
+
+}  // namespace
 
 Result<std::unique_ptr<PictureStream>> PictureStream::open(EventLoop& loop, CarProcess& car, Feed& feed,
                                                            const media::EncoderSettings& settings) {
@@ -29,20 +34,27 @@ PictureStream::PictureStream(EventLoop& loop, CarProcess& car, Feed& feed,
       horizon_memory_(settings.horizon_file, encoder_->finder()),
       liveness_(settings.sketches_file, std::bind_front(&Feed::note_disk_trouble, &feed)),
       stream_(loop, car, feed, encoder_->info()) {
-  limit_floor(settings.format.size);
+  limit_floor(settings.format.size, system_now());
 }
 
-// The camera's pictures may be smaller than the config allows.
-void PictureStream::limit_floor(media::PictureSize size) {
-  SourceInfo source = encoder_->info();
+// The camera's pictures may be smaller than the config allows. A change of the floor ends the stream, so it
+// rises only once larger pictures have lasted.
+void PictureStream::limit_floor(media::PictureSize size, Instant now) {
   const double floor = media::floor_bytes_per_s(settings_, size);
-  if (floor >= floor_bytes_per_s_) return;
-  floor_bytes_per_s_ = floor;
-  feed_.warn_of_floor(fmt::format(
+  if (floor <= floor_bytes_per_s_) floor_needed_at_ = now;
+  if (floor >= floor_bytes_per_s_ && now - floor_needed_at_ < kFloorRisesAfter) return;
+  floor_needed_at_ = now;
+  SourceInfo source = encoder_->info();
+  const double declared = std::min(source.floor_bytes_per_s, std::exchange(floor_bytes_per_s_, floor));
+  feed_.warn_of_floor(
+      floor >= settings_.floor_bytes_per_s()
+          ? ""
+          : fmt::format(
       "a dark road at {}x{} cannot fill floor_percent of bitrate_mbps, so the floor is {:.2g} Mbps in "
       "place of {:.2g}, and pays for fewer repairs; use a larger picture or a lower rate",
       size.width, size.height, floor * 8e-6, settings_.floor_bytes_per_s() * 8e-6));
-  if (std::exchange(source.floor_bytes_per_s, floor) > floor) stream_.declare(source);
+  source.floor_bytes_per_s = std::min(source.floor_bytes_per_s, floor);
+  if (source.floor_bytes_per_s != declared) stream_.declare(source);
 }
 
 Result<> PictureStream::send(const media::Picture& picture, Instant capture,
@@ -50,7 +62,7 @@ Result<> PictureStream::send(const media::Picture& picture, Instant capture,
                              const std::function<bool(Coverage&)>& finishes) {
   const Busy busy("encoding a picture");
   horizon_memory_.keep(system_now());
-  limit_floor(picture.size());
+  limit_floor(picture.size(), system_now());
   // A picture that has waited for the encoder would be late, and would keep the next one waiting too.
   if (system_now() - std::exchange(free_at_, kLongAgo) < frame_gap_ / 8 && slow_frames_ >= 3) {
     feed_.note_problem(

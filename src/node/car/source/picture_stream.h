@@ -26,7 +26,7 @@ class PictureStream {
   PictureStream(EventLoop& loop, CarProcess& car, Feed& feed, std::unique_ptr<media::TileEncoder> encoder,
                 const media::EncoderSettings& settings);
 
-  void limit_floor(media::PictureSize size);
+  void limit_floor(media::PictureSize size, Instant now);
   // `finishes` may mark the frame, and says whether its last piece may go.
   Result<> send(const media::Picture& picture, Instant capture, const media::RowWaiter& await_rows,
                 const std::function<bool(Coverage&)>& finishes);
@@ -35,6 +35,7 @@ class PictureStream {
   std::unique_ptr<media::TileEncoder> encoder_;
   const media::EncoderSettings settings_;
   double floor_bytes_per_s_;  // that the stream counts on
+  Instant floor_needed_at_;   // when a picture could last fill no more
   const Duration frame_gap_;
   media::EncodingPace pace_;
   HorizonMemory horizon_memory_;

@@ -1,0 +1,112 @@
+#include "intake.h"
+
+#include <gst/base/gstbasesrc.h>
+#include <sidelink/sidelink.h>
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+
+#include "elements.h"
+#include "pace.h"
+#include "rtp_lag.h"
+
+namespace sidelink::gstreamer {
+namespace {
+
+constexpr const char* kIntakeKey = "sidelink-intake";
+
+// It belongs to the pad that it watches.
+struct Intake {
+  bool is_rtp = false;
+  RtpLag lag;
+  Pace pace;
+  std::mutex mutex;
+  int64_t newest_ns = 0;
+  int64_t doubted_ns = 0;  // the newest that may have waited
+};
+
+// A jitter buffer smooths its stamps, so they can be a little ahead.
+int64_t stamp_of(GstPad* input, GstBuffer* buffer) {
+  const int64_t now_ns = sidelink_now_ns();
+  g_autoptr(GstEvent) event = gst_pad_get_sticky_event(input, GST_EVENT_SEGMENT, 0);
+  g_autoptr(GstElement) element = gst_pad_get_parent_element(input);
+  if (event == nullptr || element == nullptr || !GST_BUFFER_PTS_IS_VALID(buffer)) return now_ns;
+  const GstSegment* segment = nullptr;
+  gst_event_parse_segment(event, &segment);
+  const std::optional<GstClockTimeDiff> lead = running_lead(element);
+  if (!lead || segment->format != GST_FORMAT_TIME) return now_ns;
+  const GstClockTime running = gst_segment_to_running_time(segment, GST_FORMAT_TIME, buffer->pts);
+  return GST_CLOCK_TIME_IS_VALID(running) ? std::min(now_ns, static_cast<int64_t>(running) - *lead) : now_ns;
+}
+
+void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
+  std::array<uint8_t, 12> header{};
+  if (intake.is_rtp && gst_buffer_extract(buffer, 0, header.data(), header.size()) < header.size()) return;
+  const int64_t stamp_ns = stamp_of(input, buffer);
+  const RtpLag::Packet packet{GST_READ_UINT16_BE(&header[2]), GST_READ_UINT32_BE(&header[4]),
+                              GST_READ_UINT32_BE(&header[8])};
+  const bool prompt = intake.is_rtp ? intake.lag.is_prompt(packet, stamp_ns) : intake.pace.is_kept_by(stamp_ns);
+  const std::lock_guard lock(intake.mutex);
+  intake.newest_ns = std::max(intake.newest_ns, stamp_ns);
+  if (!prompt) intake.doubted_ns = intake.newest_ns;
+}
+
+GstPadProbeReturn watch(GstPad* input, GstPadProbeInfo* info, gpointer data) {
+  Intake& intake = *static_cast<Intake*>(data);
+  if ((info->type & GST_PAD_PROBE_TYPE_BUFFER) != 0) {
+    take(intake, input, gst_pad_probe_info_get_buffer(info));
+  } else {
+    GstBufferList* list = gst_pad_probe_info_get_buffer_list(info);
+    for (guint i = 0; i < gst_buffer_list_length(list); ++i) take(intake, input, gst_buffer_list_get(list, i));
+  }
+  return GST_PAD_PROBE_OK;
+}
+
+Intake& intake_at(GstPad* input, bool is_rtp) {
+  static std::mutex mutex;  // Two sinks may share a camera.
+  const std::lock_guard lock(mutex);
+  if (g_object_get_data(G_OBJECT(input), kIntakeKey) == nullptr) {
+    auto* intake = new Intake{.is_rtp = is_rtp};
+    g_object_set_data_full(G_OBJECT(input), kIntakeKey, intake,
+                           [](gpointer old) { delete static_cast<Intake*>(old); });
+    gst_pad_add_probe(input,
+                      static_cast<GstPadProbeType>(GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST),
+                      watch, intake, nullptr);
+  }
+  return *static_cast<Intake*>(g_object_get_data(G_OBJECT(input), kIntakeKey));
+}
+
+bool stamps_at_reading(GstElement* source) {
+  return source == nullptr || is_of_kind(source, "Network") ||
+         (GST_IS_BASE_SRC(source) && gst_base_src_get_do_timestamp(GST_BASE_SRC(source)));
+}
+
+bool has_pictures(GstPad* input) {
+  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(input);
+  return caps != nullptr && gst_structure_has_name(gst_caps_get_structure(caps, 0), "video/x-raw");
+}
+
+// RTP has the camera's own times, up to its depayloader. Otherwise there is only the pace of the pictures.
+Intake* intake_on(const Way& way) {
+  if (!stamps_at_reading(way.source.get())) return nullptr;
+  for (const std::shared_ptr<GstPad>& input : way.inputs)
+    if (takes_only(input.get(), "application/x-rtp,clock-rate=90000"))
+      return &intake_at(input.get(), true);
+  for (size_t i = way.inputs.size(); i-- > 0;)
+    if (has_pictures(way.inputs[i].get())) return &intake_at(way.inputs[i].get(), false);
+  return nullptr;
+}
+
+}  // namespace
+
+std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns) {
+  Intake* intake = intake_on(way);
+  if (intake == nullptr) return stamp_ns;
+  const std::lock_guard lock(intake->mutex);
+  const int64_t came_ns = std::min(stamp_ns, intake->newest_ns);
+  // A mixer, or an element that evens the rate, may move a stamp on by a picture.
+  return came_ns > intake->doubted_ns + kFrameLife ? std::optional(came_ns) : std::nullopt;
+}
+
+}  // namespace sidelink::gstreamer

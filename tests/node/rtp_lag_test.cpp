@@ -1,0 +1,79 @@
+#include "gstreamer/rtp_lag.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace sidelink::gstreamer {
+namespace {
+
+class RtpLagTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(prompt_of(30, 33, 33), 29); }
+
+  // Pictures of one packet, which are filmed and read with those gaps.
+  int prompt_of(int pictures, int filmed_ms, int read_ms) {
+    int prompt = 0;
+    while (pictures-- > 0) {
+      ++packet.sequence;
+      packet.ticks += 90 * filmed_ms;
+      prompt += lag_.is_prompt(packet, now_ns_ += int64_t{read_ms} * 1'000'000);
+    }
+    return prompt;
+  }
+
+  RtpLag::Packet packet{65'500, UINT32_MAX - 200'000, 7};
+
+ private:
+  RtpLag lag_;
+  int64_t now_ns_ = 1;
+};
+
+TEST_F(RtpLagTest, ASlowReaderGetsNothingUntilItHasCaughtUp) {
+  EXPECT_EQ(prompt_of(32, 33, 60), 0);
+  EXPECT_EQ(prompt_of(26, 33, 1), 0);
+  EXPECT_EQ(prompt_of(1, 33, 1) + prompt_of(30, 33, 33), 31);
+}
+
+TEST_F(RtpLagTest, AnUnevenCameraAndLostPacketsCostNothing) {
+  for (int pair = 0; pair < 100; ++pair) {
+    ++packet.sequence;
+    EXPECT_EQ(prompt_of(1, 33, 33) + prompt_of(1, 67, 67), 2);
+  }
+}
+
+TEST_F(RtpLagTest, ABacklogAtACamerasStartIsNotPrompt) {
+  ++packet.source;
+  packet.ticks = 0;
+  EXPECT_EQ(prompt_of(40, 8, 1), 0);
+  EXPECT_EQ(prompt_of(30, 8, 8), 30);
+}
+
+TEST_F(RtpLagTest, AClockThatStepsBackIsForgivenButAFullQueueIsNot) {
+  EXPECT_EQ(prompt_of(1, -500, 33) + prompt_of(60, 33, 33), 0);
+  EXPECT_GE(prompt_of(30, 33, 33), 28);
+  EXPECT_EQ(prompt_of(1, 33, 500), 0);
+  for (int second = 0; second < 20; ++second) {
+    ++packet.sequence;
+    EXPECT_EQ(prompt_of(15, 66, 66), 0);
+  }
+}
+
+TEST_F(RtpLagTest, NoPictureThatWaitedInARandomStallIsPrompt) {
+  std::mt19937 random(1);
+  int waited_ms = 0;
+  int lost = 0;  // though they had not waited
+  for (int picture = 0; picture < 20'000; ++picture) {
+    const int filmed_ms = 20 + static_cast<int>(random() % 50);
+    const int stall_ms = random() % 40 == 0 ? static_cast<int>(random() % 600) : 0;
+    const int read_ms = std::max(filmed_ms - waited_ms, 1) + stall_ms;
+    waited_ms += read_ms - filmed_ms;
+    const bool prompt = prompt_of(1, filmed_ms, read_ms) == 1;
+    ASSERT_FALSE(prompt && waited_ms > 20) << picture;
+    lost += !prompt && waited_ms == 0;
+  }
+  EXPECT_LT(lost, 20);
+}
+
+}  // namespace
+}  // namespace sidelink::gstreamer
