@@ -4,6 +4,7 @@
 #include <random>
 
 #include "car/ahead/fixes.h"
+#include "support/known_bug.h"
 
 namespace sidelink::car {
 namespace {
@@ -15,7 +16,7 @@ class SlowTurns : public testing::Test {
   void arrive() {
     fixes = {};
     facing = 90;
-    noise = 0;
+    noise = velocity_noise = 0;
     for (const double speed : {9, 9, 9, 9, 9, 9, 9, 6, 3, 0, 0}) go(1, speed);
     ASSERT_NEAR(fixes.newest().value().heading.value(), 90, 1);
   }
@@ -30,14 +31,19 @@ class SlowTurns : public testing::Test {
       if (std::abs(speed) > holds_under)
         course = std::fmod(facing + noise * normal(random) + (speed < 0 && !compass ? 1260 : 1080), 360);
       time += 1s;
-      ASSERT_TRUE(fixes.take({place.latitude, place.longitude, course, std::abs(speed), 0.7, 0us, time},
+      double given = std::abs(speed);
+      if (velocity_noise > 0) {
+        const Offset velocity = direction_of(facing) * speed + Offset{normal(random), normal(random)} * velocity_noise;
+        given = velocity.length();
+        course = heading_of(velocity);
+      }
+      ASSERT_TRUE(fixes.take({place.latitude, place.longitude, course, given, 0.7, 0us, time},
                              Instant{time}));
     }
   }
 
-  void expect_no_wrong_heading() const {
-    EXPECT_LT(std::abs(turn_between(fixes.newest()->heading.value_or(facing), facing)), 45);
-  }
+  bool is_wrong() const { return std::abs(turn_between(fixes.newest()->heading.value_or(facing), facing)) >= 45; }
+  void expect_no_wrong_heading() const { EXPECT_FALSE(is_wrong()) << error(); }
 
   // Infinite if the heading is not known.
   double error() const {
@@ -54,6 +60,7 @@ class SlowTurns : public testing::Test {
   Duration time = 1h;
   double holds_under = 0;  // metres a second
   double noise = 0;        // of its courses, in degrees
+  double velocity_noise = 0;  // on each axis
   bool compass = false;
   std::mt19937_64 random{1};
   std::normal_distribution<double> normal;
@@ -117,6 +124,35 @@ TEST_F(SlowTurns, ACourseThatIsHeldAtWalkingPaceDoesNotOutvoteThePositions) {
   go(10, 1, 40);
   go(10, 1);
   EXPECT_LT(error(), 10);
+}
+
+TEST_F(SlowTurns, OneAtACrawlLeavesNoWrongHeading) {
+  int wrong = 0;
+  for (int trial = 0; trial < 300; ++trial) {
+    arrive();
+    const double speed = draw(0.1, 0.3);
+    const auto seconds = static_cast<int>(draw(10, 60));
+    go(seconds, speed, draw(-13, 13) * speed * seconds);
+    wrong += is_wrong();
+  }
+  EXPECT_EQ(wrong, 0);
+}
+
+TEST_F(SlowTurns, VeryNoisyVelocitiesLeaveNoWrongHeadingInAStraightJam) {
+  int wrong = 0;
+  int unknown = 0;
+  for (int trial = 0; trial < 1000; ++trial) {
+    arrive();
+    velocity_noise = 0.25;
+    for (int leg = 0; leg < 10; ++leg) {
+      go(5, draw(0.5, 2));
+      go(10, 0);
+    }
+    wrong += is_wrong();
+    unknown += !fixes.newest()->heading;
+  }
+  EXPECT_EQ(wrong, 0) << unknown;
+  EXPECT_EQ(unknown, 0);
 }
 
 }  // namespace

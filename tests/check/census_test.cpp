@@ -13,13 +13,28 @@ uint32_t places_of(const Group& group, double budget_share) {
   wire::Claim claim;
   claim.need.load_least = 1;
   census.note_claim(0, claim);
-  return census.places_around(0).places;
+  return census.places_around(0, {}).places;
 }
 
 TEST(Census, AStreamOfFixedSizeHasPlacesTooSoThatItCannotStarveUnseen) {
   Group group;
   group.video.adaptive = false;
   EXPECT_EQ(places_of(group, 0.08), 2);
+}
+
+TEST(Census, AStreamThatHasEndedWithinASlotTakesNoPlace) {
+  Group group;
+  group.video.adaptive = false;
+  const Propagation propagation(group, 2, Dice(1));
+  Census census(group, propagation, 0.08);
+  Instant now{};
+  for (; now < Instant{1s}; now += record::kCrowdSlot) {
+    census.next_slot();
+    census.note_video(1, 1200, now);
+    census.note_video_heard(1, 0);
+  }
+  EXPECT_EQ(census.places_around(0, now - 50ms).streams_heard, 1);
+  EXPECT_EQ(census.places_around(0, now - 49ms).streams_heard, 0);
 }
 
 TEST(Census, TheLeastRateFollowsTheCapAndTheHeaders) {
@@ -43,7 +58,7 @@ TEST(Census, AStreamIsCountedThroughAShortBreakUnlessItHasGivenUpItsPlace) {
   const Propagation propagation(group, 2, Dice(1));
   Census census(group, propagation, 0.08);
   const auto send = [&] {
-    census.note_video(1, 1200);
+    census.note_video(1, 1200, {});
     census.note_video_heard(1, 0);
   };
   for (int slot = 0; slot < 4; ++slot) {
@@ -51,11 +66,11 @@ TEST(Census, AStreamIsCountedThroughAShortBreakUnlessItHasGivenUpItsPlace) {
     send();
   }
   census.note_claim(1, {wire::Standing::kSending});
-  EXPECT_EQ(census.places_around(0).streams_heard, 1);
+  EXPECT_EQ(census.places_around(0, {}).streams_heard, 1);
   census.note_claim(1, {wire::Standing::kIdle});
-  EXPECT_EQ(census.places_around(0).streams_heard, 0);
+  EXPECT_EQ(census.places_around(0, {}).streams_heard, 0);
   send();
-  EXPECT_EQ(census.places_around(0).streams_heard, 1) << "video counts, whatever its car claims";
+  EXPECT_EQ(census.places_around(0, {}).streams_heard, 1) << "video counts, whatever its car claims";
 }
 
 }  // namespace

@@ -5,7 +5,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from . import cars, judge, record, relays, roles
+from . import cars, judge, machine, record, relays, roles
 from .machine import BrokenRecord, Clock, pick_cpu
 from .scenes.catalogue import SCENES
 from .verdict import Verdict
@@ -37,6 +37,8 @@ def _arguments() -> argparse.Namespace:
             command.add_argument("--only", type=_numbers, required=True, help="sites or convoys, such as 0,1")
             command.add_argument("--start", type=float, required=True, help="Unix time, the same for all")
             command.add_argument("--out", type=lambda text: Path(text).resolve(), required=True)
+    commands["run"].add_argument("--packaged", action="store_true",
+                                 help="give the product its packages' priorities, and no real-time one")
     commands["prepare"].add_argument("--addresses", required=True, help="six or more IPv4:PORT, with commas")
     commands["pictures"].add_argument("--clip", type=Path, help="paint the cars into this video")
     return parser.parse_args()
@@ -67,6 +69,7 @@ def _act(options: argparse.Namespace) -> None:
     if options.thin:
         size.update(thin=True, epilogue=0)
     if options.command == "run":
+        machine.as_packaged = options.packaged
         roles.run_here(program, options.folder, options.seed, size)
     else:
         roles.prepare(program, options.folder, options.seed, size, options.addresses.split(","))

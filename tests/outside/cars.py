@@ -126,7 +126,8 @@ def _drive(program: str, fleet: Path, plan: Plan, number: int, cpu: int, clock: 
 
     def surroundings() -> None:
         # Sharing the cars' processor, the links stall when they do, so a stalled car is sent no frames.
-        os.sched_setaffinity(0, {cpu})
+        # They would outrank cars that run as packaged, so they then keep off that processor.
+        os.sched_setaffinity(0, {machine.pick_cpu(-1 - number) if machine.as_packaged else cpu})
         log = Log(folder / "road.jsonl")
         Road(plan, number, {n: car.ports for n, car in cars.items()}, camera, clock, log).run()
         log.close()

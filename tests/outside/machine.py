@@ -25,6 +25,10 @@ _PR_SET_PDEATHSIG = 1
 # product, so that the product's own busyness is never taken for a stall of the machine.
 STARTING_PRIORITY, HARNESS_PRIORITY, PRODUCT_PRIORITY, PROBE_PRIORITY = 5, 10, 20, 30
 
+# Set before any part is forked. The product then runs with the niceness that its packages give it.
+as_packaged = False
+PACKAGED_NICENESS = {"car": -15, "relay": 0}
+
 
 class BrokenRecord(Exception):
     """The harness failed, so the record says nothing about the product."""
@@ -146,7 +150,7 @@ def may_prioritise() -> bool:
 
 
 def promote(process: int) -> None:
-    for thread in os.listdir(f"/proc/{process}/task"):
+    for thread in [] if as_packaged else os.listdir(f"/proc/{process}/task"):
         with suppress(ProcessLookupError):
             prioritise(PRODUCT_PRIORITY, int(thread))
 
@@ -165,8 +169,13 @@ def spawn(command: list[str], output: Path, cpu: int | None = None,
     """With `cpu` it is the product, and is kept to the processor whose stalls are being measured."""
     def prepare() -> None:
         _die_with_parent()
-        if cpu is not None:
-            os.sched_setaffinity(0, {cpu})
+        if cpu is None:
+            return
+        os.sched_setaffinity(0, {cpu})
+        if as_packaged:
+            stop_prioritising()
+            os.setpriority(os.PRIO_PROCESS, 0, PACKAGED_NICENESS[command[-2]])
+        else:
             prioritise(priority)
 
     with output.open("ab") as file:

@@ -175,6 +175,19 @@ class Sink(CameraTest):
             "video/x-raw,format=I420,width=256,height=144,framerate=30/1,pixel-aspect-ratio=1/1,"
             "interlace-mode=progressive"))
 
+    def test_the_floor_rises_again_after_small_pictures(self) -> None:
+        self.sender = self.loopback_car(1, "[video]\nbitrate_mbps = 0.5\nwidth = 640\nheight = 360\n")
+        size = "video/x-raw,width={},height={},pixel-aspect-ratio=1/1".format
+        camera = Pipeline(self, f"{CAMERA} ! videoscale ! capsfilter name=size caps={size(16, 16)} ! {SINK}")
+        until("it is up", self.sender.ready)
+
+        def warning() -> str:
+            return str((self.sender.api("GET", "status")["streaming"] or {}).get("floor_warning"))
+
+        until("the floor has fallen", lambda: "16x16" in warning())
+        camera.order(f"set size caps {size(640, 360)}")
+        until("it has risen", lambda: warning() == "None")
+
     def test_the_local_api_does_not_claim_to_stop_the_pipeline(self) -> None:
         self.start(CAMERA)[1].await_roads()
         code, answer = self.sender.call("DELETE", "/v1/streaming")

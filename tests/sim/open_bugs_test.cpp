@@ -142,8 +142,8 @@ TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
   known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[failover.no_repair_path]"))); });
 }
 
-TEST(KnownBugOfTheSearch, AStreamStartsOnAFullChannel) {
-  expect_known_breach_in_search(770001745, "failover.started_on_full_channel");
+TEST(Places, AStreamMayBeginBetweenTwoThatFollowEachOther) {
+  expect_no_breach_in_search(770001745, "failover.started_on_full_channel");
 }
 
 TEST(KeyFrames, LargeOnesKeepNoStreamWaitingWhileItsChannelHasRoom) {

@@ -90,7 +90,7 @@ void SharedRadio::take_census() {
       recorder_.add(count);
     };
     add(census_.around(car));
-    add(census_.places_around(car, census_at_));
+    add(census_.places_around(car, recorded(census_at_)));
   }
   census_.next_slot();
   census_at_ =
@@ -114,7 +114,7 @@ void SharedRadio::deliver(const Medium::Outcome& outcome, const Queued& queued) 
   EmulatedConvoy& home = *convoys_[outcome.from / group_.cars];
   const uint32_t position = outcome.from % group_.cars;
   const bool video = wire::kind_of(queued.datagram) == wire::Kind::kVideo;
-  if (video) census_.note_video(outcome.from, queued.datagram.size(), outcome.start);
+  if (video) census_.note_video(outcome.from, queued.datagram.size(), recorded(outcome.start));
   if (const std::optional<wire::Offer> offer = wire::parse_offer(queued.datagram))
     census_.note_claim(outcome.from, offer->claim);
   const double street_loss = home.loss_chance(position, outcome.start);
