@@ -1,7 +1,7 @@
 # GStreamer's plugin. It uses only the public library. To try it from here, set GST_PLUGIN_PATH to its folder.
 pkg_check_modules(gstreamer REQUIRED IMPORTED_TARGET gstreamer-video-1.0)
 add_library(sidelink_gstreamer MODULE
-  intake.cpp pictures.cpp plugin.cpp screen.cpp screens.cpp sink.cpp source.cpp upstream.cpp)
+  camera_restart.cpp intake.cpp pictures.cpp plugin.cpp screen.cpp screens.cpp sink.cpp source.cpp upstream.cpp)
 set_target_properties(sidelink_gstreamer PROPERTIES
   OUTPUT_NAME gstsidelink LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/gstreamer CXX_VISIBILITY_PRESET hidden)
 target_compile_definitions(sidelink_gstreamer PRIVATE PACKAGE="sidelink" VERSION="${PROJECT_VERSION}")

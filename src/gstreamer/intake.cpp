@@ -46,7 +46,8 @@ void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
   const int64_t stamp_ns = stamp_of(input, buffer);
   const RtpLag::Packet packet{GST_READ_UINT16_BE(&header[2]), GST_READ_UINT32_BE(&header[4]),
                               GST_READ_UINT32_BE(&header[8])};
-  const bool prompt = intake.is_rtp ? intake.lag.is_prompt(packet, stamp_ns) : intake.pace.is_kept_by(stamp_ns);
+  const bool prompt =
+      intake.is_rtp ? intake.lag.is_prompt(packet, stamp_ns) : intake.pace.is_kept_by(stamp_ns);
   const std::lock_guard lock(intake.mutex);
   intake.newest_ns = std::max(intake.newest_ns, stamp_ns);
   if (!prompt) intake.doubted_ns = intake.newest_ns;
@@ -58,7 +59,8 @@ GstPadProbeReturn watch(GstPad* input, GstPadProbeInfo* info, gpointer data) {
     take(intake, input, gst_pad_probe_info_get_buffer(info));
   } else {
     GstBufferList* list = gst_pad_probe_info_get_buffer_list(info);
-    for (guint i = 0; i < gst_buffer_list_length(list); ++i) take(intake, input, gst_buffer_list_get(list, i));
+    for (guint i = 0; i < gst_buffer_list_length(list); ++i)
+      take(intake, input, gst_buffer_list_get(list, i));
   }
   return GST_PAD_PROBE_OK;
 }
@@ -70,9 +72,9 @@ Intake& intake_at(GstPad* input, bool is_rtp) {
     auto* intake = new Intake{.is_rtp = is_rtp};
     g_object_set_data_full(G_OBJECT(input), kIntakeKey, intake,
                            [](gpointer old) { delete static_cast<Intake*>(old); });
-    gst_pad_add_probe(input,
-                      static_cast<GstPadProbeType>(GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST),
-                      watch, intake, nullptr);
+    gst_pad_add_probe(
+        input, static_cast<GstPadProbeType>(GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST),
+        watch, intake, nullptr);
   }
   return *static_cast<Intake*>(g_object_get_data(G_OBJECT(input), kIntakeKey));
 }
@@ -91,8 +93,7 @@ bool has_pictures(GstPad* input) {
 Intake* intake_on(const Way& way) {
   if (!stamps_at_reading(way.source.get())) return nullptr;
   for (const std::shared_ptr<GstPad>& input : way.inputs)
-    if (takes_only(input.get(), "application/x-rtp,clock-rate=90000"))
-      return &intake_at(input.get(), true);
+    if (takes_only(input.get(), "application/x-rtp,clock-rate=90000")) return &intake_at(input.get(), true);
   for (size_t i = way.inputs.size(); i-- > 0;)
     if (has_pictures(way.inputs[i].get())) return &intake_at(way.inputs[i].get(), false);
   return nullptr;

@@ -5,11 +5,8 @@
 #include <sidelink/sidelink.h>
 
 #include <algorithm>
-#include <atomic>
-#include <memory>
-#include <string_view>
-#include <vector>
 
+#include "camera_restart.h"
 #include "elements.h"
 #include "intake.h"
 
@@ -23,10 +20,6 @@ constexpr int64_t kAheadMax = GST_MSECOND;
 // Timestamps that run ahead would make a picture that was held up seem fresh. So after one from the future,
 // this many must seem fresh before they are believed again.
 constexpr int kProbation = 15;
-// Once v4l2src has had a picture that is 10 s old, it takes every picture for one frame old, until it is
-// restarted. It does not say so. This leaves room for pictures that were queued on their way here.
-constexpr int64_t kDriverDoubtedAfter = 5 * GST_SECOND;
-constexpr int64_t kRestarting = INT64_MAX;
 constexpr int kBacklogSaidAfter = 30;  // pictures
 
 struct Sink {
@@ -36,11 +29,11 @@ struct Sink {
   char* path;
   SidelinkVehicle* vehicle;
   GstVideoInfo info;
-  bool live;                        // the source of this segment has said so
-  int backlog;                      // pictures in a row that may have been part of one
-  int probation;                    // pictures still to be withheld
-  int64_t fed_ns;                   // when it last had a picture
-  std::atomic<int64_t> resumed_ns;  // when the camera that it last restarted gave its first
+  bool live;      // the source of this segment has said so
+  bool stamped;   // It has had a picture with a timestamp.
+  int backlog;    // pictures in a row that may have been part of one
+  int probation;  // pictures still to be withheld
+  int64_t started_ns;
 };
 
 Sink& sink_of(GstBaseSink* base) { return *reinterpret_cast<Sink*>(base); }
@@ -49,8 +42,7 @@ gboolean start(GstBaseSink* base) {
   g_autofree char* path = nullptr;
   g_object_get(base, "config", &path, nullptr);
   sink_of(base).vehicle = sidelink_open(path);
-  sink_of(base).fed_ns = sidelink_now_ns();
-  sink_of(base).resumed_ns = 0;
+  sink_of(base).started_ns = sidelink_now_ns();
   if (sink_of(base).vehicle != nullptr) return TRUE;
   GST_ELEMENT_ERROR(base, RESOURCE, OPEN_WRITE,
                     ("%s", path == nullptr ? "set `config` to a car's config file" : sidelink_error()),
@@ -104,42 +96,14 @@ bool is_live(GstBaseSink* base) {
          });
 }
 
-// Not every element passes a new stream's start on, so its first picture is awaited at the camera's own pad.
-void restart(GstElement* camera, gpointer sink) {
-  const GstPadProbeCallback note_first = [](GstPad*, GstPadProbeInfo*, gpointer waiting) {
-    sink_of(GST_BASE_SINK(waiting)).resumed_ns = sidelink_now_ns();
-    return GST_PAD_PROBE_REMOVE;
-  };
-  gst_element_set_state(camera, GST_STATE_READY);
-  g_autoptr(GstPad) output = gst_element_get_static_pad(camera, "src");
-  gst_pad_add_probe(output, GST_PAD_PROBE_TYPE_BUFFER, note_first, gst_object_ref(sink), gst_object_unref);
-  gst_element_sync_state_with_parent(camera);
-}
-
-// True while pictures must be withheld for that.
-bool restarts_camera(Sink& sink, int64_t stamp_ns) {
-  const int64_t now_ns = sidelink_now_ns();
-  const int64_t fed_ns = std::exchange(sink.fed_ns, now_ns);
-  const int64_t resumed_ns = sink.resumed_ns;
-  if (resumed_ns == kRestarting || now_ns - std::max(fed_ns, resumed_ns) < kDriverDoubtedAfter)
-    return stamp_ns < resumed_ns;
-  for (const Way& way : ways_to(sink.base.sinkpad)) {
-    const std::shared_ptr<GstElement>& source = way.source;
-    if (!source || std::string_view(G_OBJECT_TYPE_NAME(source.get())) != "GstV4l2Src") continue;
-    withhold(&sink.base, "v4l2src is restarted, since it may give wrong capture times after so long a gap");
-    sink.resumed_ns = kRestarting;
-    gst_element_call_async(source.get(), restart, gst_object_ref(&sink.base), gst_object_unref);
-  }
-  return stamp_ns < sink.resumed_ns;
-}
-
 // None if the picture may have been part of a backlog.
 std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
   // Only the little that a mixer adds to a stamp is taken off. One that is further ahead is not believed.
   const bool far_ahead = stamp_ns > sidelink_now_ns() + kFrameLife;
   std::optional<int64_t> came_ns = stamp_ns;
   for (const Way& way : ways_to(sink.base.sinkpad))
-    came_ns = std::min(came_ns, came_in_by(way, stamp_ns));
+    came_ns =
+        std::min(came_ns, is_kept_sound(way, sink.started_ns) ? came_in_by(way, stamp_ns) : std::nullopt);
   sink.backlog = came_ns ? 0 : std::min(sink.backlog + 1, kBacklogSaidAfter + 1);
   if (sink.backlog == kBacklogSaidAfter)
     withhold(&sink.base,
@@ -163,9 +127,11 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   Sink& sink = sink_of(base);
   // A camera's restart can leave an element with one such picture.
   if (!GST_BUFFER_PTS_IS_VALID(buffer) || base->segment.format != GST_FORMAT_TIME)
-    return (sink.resumed_ns == 0 ? refuse : withhold)(base, "a picture has no timestamp, so its capture time is not known");
+    return (sink.stamped ? withhold : refuse)(base,
+                                              "a picture has no timestamp, so its capture time is not known");
   const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, buffer->pts);
   if (!GST_CLOCK_TIME_IS_VALID(running)) return GST_FLOW_OK;
+  sink.stamped = true;
   sink.live = sink.live || is_live(base);
   if (!sink.live)
     return refuse(base,
@@ -181,7 +147,6 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   if (!came_ns) return GST_FLOW_OK;
   const int64_t stamp_ns = *came_ns + gst_base_sink_get_ts_offset(base);
   const int64_t now_ns = sidelink_now_ns();
-  if (restarts_camera(sink, stamp_ns)) return GST_FLOW_OK;
   if (!is_believed(sink, now_ns - stamp_ns)) return GST_FLOW_OK;
 
   GstVideoFrame frame;

@@ -136,6 +136,15 @@ class Sink(CameraTest):
         camera.await_said("the sensor has stopped")
         screen.await_roads()
 
+    def test_so_it_is_behind_a_mixer_that_hides_the_gap(self) -> None:
+        camera, screen = self.start(CAMERA.replace("videotestsrc", "testv4l2src") + " ! identity name=slow"
+                                    " ! compositor ! video/x-raw,format=I420")
+        screen.await_roads()
+        camera.order("set slow sleep-time 5200000")
+        screen.await_blank()
+        camera.order("set slow sleep-time 0")
+        camera.await_said("the sensor has stopped")
+
     def start_network_camera(self, between: str, after: str = "") -> tuple[Pipeline, Pipeline]:
         sending = f"udpsink host=127.0.0.1 port={self.port} sync=false"
         Pipeline(self, f"{CAMERA} ! jpegenc quality=30 ! rtpjpegpay ! {sending}")

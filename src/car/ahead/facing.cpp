@@ -28,6 +28,7 @@ constexpr double kReversedMax = 200;
 constexpr double kDegreesPerMetreMax = 20;
 constexpr double kRoughError = 12;
 constexpr double kAstrayMax = 3;
+constexpr double kNoiseSpeed = 0.3;  // which a receiver may give while its car stands
 
 constexpr double kCreptMin = 4;     // metres
 constexpr double kCreptErrors = 5;  // standard errors, which noise alone does not reach
@@ -80,7 +81,7 @@ void Facing::drive(const Position& position, const Course& course, double speed)
 void Facing::linger(const Lingering& fix) {
   lingered_ = true;
   // Exactly 0 is what many receivers say when they have no course.
-  if (fix.heading.value_or(0) != 0) creep(fix.position, *fix.heading, fix.crept.value_or(0));
+  if (fix.heading.value_or(0) != 0) creep(fix, *fix.heading);
   if (has_backed(fix)) {
     doubted_at_ = doubted_at_.value_or(fix.position);
     position_ = fix.position;
@@ -94,7 +95,7 @@ void Facing::linger(const Lingering& fix) {
 
 // A turn in three points may end where it began, so its fixes show it only by going back on their way.
 bool Facing::has_backed(const Lingering& fix) {
-  if (!driven_ || fix.crept == 0) return false;
+  if (!driven_ || fix.speed.value_or(INFINITY) <= kNoiseSpeed) return false;
   // The smoothed position overshoots at a stop, and the other is noisy, so both must agree.
   const auto along = [&](const Position& position) {
     return offset_between(position_, position).along(direction_of(driven_->heading));
@@ -105,19 +106,23 @@ bool Facing::has_backed(const Lingering& fix) {
   return furthest_ - std::max(smoothed, unsmoothed) > std::max(kBackedMin, kCreptErrors * fix.scatter);
 }
 
-void Facing::creep(const Position& position, double heading, double metres) {
-  const bool held = std::exchange(last_given_, heading) == heading;
+// Noise gives headings at random, while those of a car that moves follow one another.
+void Facing::creep(const Lingering& fix, double heading) {
+  const double change = turn_between(std::exchange(last_given_, heading), heading);
+  const double speed = fix.speed.value_or(0);
+  const double most = kDegreesPerMetreMax * speed * fix.seconds;
+  const bool follows = change != 0 && std::abs(std::remainder(change, 180)) <= most + kRoughError;
+  const double metres = follows || speed > kNoiseSpeed ? speed * fix.seconds : 0;
   const double turn = turn_to(heading);
   const bool astray = std::abs(turn) > kSameWay;
   crept_astray_ = std::clamp(crept_astray_ + (astray ? metres : -metres), 0.0, 2 * kAstrayMax);
   if (!driven_ || metres == 0) return;
-  if (!held && !is_across(turn)) {
-    const double most = kDegreesPerMetreMax * metres;
+  if (follows && !is_across(turn)) {
     const double step = std::clamp(std::remainder(turn, 180), -most, most);  // in either gear
     steered_ = std::fmod(heading - turn + step + 720, 360);
     steered_lately_ = true;
   }
-  if (crept_astray_ > kAstrayMax) doubt(position, heading);
+  if (crept_astray_ > kAstrayMax) doubt(fix.position, heading);
 }
 
 void Facing::jump_to(const Position& position, bool unseen) {

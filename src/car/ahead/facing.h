@@ -25,7 +25,7 @@ struct Lingering {
   double error = 0;               // of that position, in metres
   double scatter = 0;             // the part of that error which its fixes show
   std::optional<double> heading;  // whatever the fix had
-  std::optional<double> crept;  // the metres that its speed, if it gave one, has covered since the fix before
+  std::optional<double> speed;
 };
 
 class Facing {
@@ -45,7 +45,7 @@ class Facing {
   void doubt(const Position& position, double heading);
   double turn_to(double heading) const;
   bool has_backed(const Lingering& fix);
-  void creep(const Position& position, double heading, double metres);
+  void creep(const Lingering& fix, double heading);
 
   Position position_;  // where the car last had a course
   std::optional<Course> driven_;

@@ -160,13 +160,11 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
     filter.see_velocity(direction_of(*fix.heading) * *fix.speed,
                         kSpeedError + *fix.speed * to_radians(Course{}.error));
 
-  std::optional<double> crept;
-  if (fix.speed) crept = *fix.speed > kSpeedError ? *fix.speed * gap_seconds_ : 0;
   if (const std::optional<Course> course = course_of(fix, filter))
     facing_.drive(filter.position(), *course, fix.speed.value_or(filter.velocity().length()));
   else
     facing_.linger(
-        {filter.position(), seen.position, gap_seconds_, error, scatter_.metres(), fix.heading, crept});
+        {filter.position(), seen.position, gap_seconds_, error, scatter_.metres(), fix.heading, fix.speed});
   const double seen_speed = moves_clearly(filter) ? std::min(filter.velocity().length(), kSpeedMax) : 0;
   const std::optional<Course> facing = facing_.course();
   const std::optional<Duration> lag = lag_of(fix, present_min);

@@ -91,7 +91,8 @@ void Timeline::add(const RecordLine& line) {
 }
 
 bool Timeline::ends_lost_by(absl::Time time) const {
-  return watching_in_vain_ && !broken_ && last_at_ <= time && time - last_at_ <= absl::FromChrono(kNextLineWithin);
+  return watching_in_vain_ && !broken_ && last_at_ <= time &&
+         time - last_at_ <= absl::FromChrono(kNextLineWithin);
 }
 
 bool Timeline::has(State state, absl::Time time) const {

@@ -49,10 +49,10 @@ void PictureStream::limit_floor(media::PictureSize size, Instant now) {
   feed_.warn_of_floor(
       floor >= settings_.floor_bytes_per_s()
           ? ""
-          : fmt::format(
-      "a dark road at {}x{} cannot fill floor_percent of bitrate_mbps, so the floor is {:.2g} Mbps in "
-      "place of {:.2g}, and pays for fewer repairs; use a larger picture or a lower rate",
-      size.width, size.height, floor * 8e-6, settings_.floor_bytes_per_s() * 8e-6));
+          : fmt::format("a dark road at {}x{} cannot fill floor_percent of bitrate_mbps, so the floor is "
+                        "{:.2g} Mbps in "
+                        "place of {:.2g}, and pays for fewer repairs; use a larger picture or a lower rate",
+                        size.width, size.height, floor * 8e-6, settings_.floor_bytes_per_s() * 8e-6));
   source.floor_bytes_per_s = std::min(source.floor_bytes_per_s, floor);
   if (source.floor_bytes_per_s != declared) stream_.declare(source);
 }
