@@ -145,7 +145,7 @@ function showRelays(run, ended) {
 
 function showLedger({ rows, unsure, final }, relays) {
   const sure = final ? "The final bill in kB, as the checker judged it." : "Billed kB, read from a majority of the relays.";
-  byId("ledger-note").textContent = unsure ? `Too few relays ${final ? "answered the last query" : "can answer just now"}. The ledger gives no total rather than a low one.` : sure;
+  byId("ledger-note").textContent = unsure ? `Too few relays ${final ? "answered the last query" : "can answer just now, since some are down or still catching up"}. The ledger gives no total rather than a low one.` : sure;
   byId("ledger").hidden = Boolean(unsure);
   if (unsure) return;
   const sum = (chosen) => kilobytes(chosen.reduce((total, row) => total + row.bytes, 0));
