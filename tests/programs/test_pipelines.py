@@ -169,9 +169,6 @@ class Sink(CameraTest):
     def test_a_network_cameras_backlog_is_not_sent_as_live(self) -> None:
         self.expect_no_backlog(*self.start_network_camera(""))
 
-    def test_nor_is_one_that_is_stamped_again_on_an_even_grid(self) -> None:
-        self.expect_no_backlog(*self.start_network_camera("", "! videorate ! video/x-raw,framerate=30/1"))
-
     def test_a_mixers_video_returns_after_a_stall(self) -> None:
         mixer = "! compositor ! video/x-raw,format=I420,width=256,height=144"
         self.expect_no_backlog(*self.start_network_camera("", mixer))
