@@ -80,12 +80,17 @@ Supervisor::~Supervisor() = default;
 
 Result<> Supervisor::open_folder() {
   const record::RunInfo info = run_info(scenario_, "run");
-  if (Result<> begun = record::begin_records(run_setup_.folder, info); !begun) return begun;
-  for (const char* leftover : {"disks", "views"}) {
-    std::error_code error;
-    if (!options_.part) std::filesystem::remove_all(run_setup_.folder / leftover, error);
-    if (error) return fail("{}: {}", (run_setup_.folder / leftover).string(), error.message());
+  std::error_code error;
+  const bool has_had_a_run = std::filesystem::exists(run_setup_.folder / record::kRunFile, error);
+  for (const char* name : {"disks", "views"}) {
+    const std::filesystem::path leftover = run_setup_.folder / name;
+    if (options_.part || !std::filesystem::exists(leftover, error)) continue;
+    if (!has_had_a_run)
+      return fail("{}: a run would delete this, and no run made it; give another --out", leftover.string());
+    std::filesystem::remove_all(leftover, error);
+    if (error) return fail("{}: {}", leftover.string(), error.message());
   }
+  if (Result<> begun = record::begin_records(run_setup_.folder, info); !begun) return begun;
   auto recorder = record::Recorder::open(run_setup_.folder, records_name("supervisor", options_.part), info);
   if (!recorder) return fail(recorder.error());
   recorder_ = std::move(*recorder);

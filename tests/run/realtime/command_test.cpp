@@ -212,6 +212,13 @@ TEST_F(RunCommand, ARelayThatCrashesEndsTheRun) { expect_clean_stop("relay-1", S
 
 TEST_F(RunCommand, ACarThatCrashesEndsTheRun) { expect_clean_stop("car-3", SIGKILL, 2, "car-3 died"); }
 
+TEST_F(RunCommand, DeletesNoFolderThatNoRunMade) {
+  write_scenario(kOneConvoy);
+  std::filesystem::create_directories(folder / "out/views/holiday");
+  for (int time = 0; time < 2; ++time) expect_exit("run s.toml --out out", 2, "out/views");
+  EXPECT_TRUE(std::filesystem::exists(folder / "out/views/holiday"));
+}
+
 TEST_F(RunCommand, BadInputIsNamed) {
   write_scenario(kOneConvoy);
   expect_exit("run missing.toml --out out", 2, "missing.toml");
