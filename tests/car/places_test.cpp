@@ -130,6 +130,7 @@ bool both_take_the_last_place(const std::array<StreamId, 2>& names) {
     car->note_offered(names[own++]);
     car->note_listening(now);
   }
+  bool used = false;
   for (; now < Instant{1h + 5s}; now += kPeriod) {
     const std::array claims{first.claim(now), second.claim(now)};
     for (uint32_t own = 0; own < 2; ++own) {
@@ -141,16 +142,17 @@ bool both_take_the_last_place(const std::array<StreamId, 2>& names) {
       car.note_wanted(now);
     }
     if (first.has_place() && second.has_place()) return true;
+    used = used || first.has_place() || second.has_place();
   }
+  EXPECT_TRUE(used);
   return false;
 }
 
-TEST_F(KnownBugOfSharing, TwoStreamsThatBeginTogetherDoNotBothTakeTheLastPlace) {
+TEST_F(Sharing, TwoStreamsThatBeginTogetherDoNotBothTakeTheLastPlace) {
   int both = 0;
   for (uint32_t name = 11; name < 200'000; name += 4096)
     both += both_take_the_last_place({StreamId{10}, StreamId{name}}) ? 1 : 0;
-  ASSERT_LT(both, 25) << "most pairs of names listen for times that are over a frame apart";
-  known_bug([&] { EXPECT_EQ(both, 0); });
+  EXPECT_EQ(both, 0);
 }
 
 TEST_F(Sharing, AFreePlaceIsNotLeftForLongToAStreamWhoseOffersHaveStopped) {

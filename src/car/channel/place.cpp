@@ -21,6 +21,7 @@ constexpr double kBeyondWeight = 0.6;
 
 void Place::become(Standing standing, Instant now) {
   standing_ = standing;
+  announcing_ = false;
   since_ = used_at_ = now;
   cause_since_ = kNever;
   if (standing != Standing::kIdle) turn_ = std::min(turn_, now);
@@ -44,11 +45,17 @@ bool Place::cause_has_lasted(std::optional<Duration> patience, Instant now) {
 
 void Place::note_wanted(const wire::Need& need, Instant now) {
   const bool anew = now - std::exchange(wanted_at_, now) > kHesitation;
+  if (announcing_ && now - since_ >= kListening && queue(need, now).has_room()) announcing_ = false;
   if (standing_ != Standing::kIdle || now - listening_since_ < kListening) return;
   if (anew) cause_since_ = kNever;
   if (now - since_ >= kTenure) turn_ = kNever;
-  const std::optional<Duration> patience = queue(need, now).patience_to_begin(listening_since_);
-  if (cause_has_lasted(patience, now)) return become(Standing::kSending, now);
+  const Queue seen = queue(need, now);
+  const std::optional<Duration> patience = seen.patience_to_begin(listening_since_);
+  if (cause_has_lasted(patience, now)) {
+    become(Standing::kSending, now);
+    announcing_ = !seen.has_room_for_two() && !neighbours_.all().empty();
+    return;
+  }
   if (patience && now - cause_since_ < kHesitation) return;
   standing_ = Standing::kWaiting;
   turn_ = std::min({turn_, cause_since_, now});

@@ -33,6 +33,7 @@ class Place {
 
   wire::Standing standing() const { return standing_; }
   bool held() const { return standing_ >= wire::Standing::kSending; }
+  bool usable() const { return held() && !announcing_; }
   Instant since() const { return standing_ == wire::Standing::kWaiting ? turn_ : since_; }
   uint64_t own_bits() const;
 
@@ -52,6 +53,7 @@ class Place {
   StreamId offered_{};
   std::optional<StreamId> claimant_;  // the last that was offered as having a place
   wire::Standing standing_ = wire::Standing::kIdle;
+  bool announcing_ = false;  // the last place, which another car may have taken at the same moment
   Instant listening_since_ = kLongAgo;
   Instant since_;          // it is idle, or has its place
   Instant turn_ = kNever;  // when it began to wait. It keeps that until it has used a place, or left

@@ -58,7 +58,7 @@ class SharedChannel {
   void leave(Instant now) { place_.leave(now); }  // its place, or the queue
   void note_offered(StreamId stream) { place_.note_offered(stream); }
   wire::Standing standing() const { return place_.standing(); }
-  bool has_place() const { return place_.held(); }
+  bool has_place() const { return place_.usable(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
   bool allow(Instant capture, size_t bytes) { return own_.allow(capture, bytes); }
   void note_damage(FrameNumber frame);  // a receiver has asked for a part of it
