@@ -30,3 +30,17 @@ None came near to keeping the promise.
 its scene had 32 breaches in eight seeds, and now has 16.
 
 **Cost.** The late share in those scenes rose from 33% to 35%, and the share of frames missed from 29.4% to 29.7%.
+
+**Later attempts, with N10 and H4.** In 600 fresh seeds, all six failures were of this kind, and all had slots. We listed their spending by the second.
+
+- In H4's scene and three of those, the radio leaves so little time that most requests are refused as late. The sender then blames its relays, and soundings and tries take a third to all of the budget.
+- N10's stream has headers of 100 bytes, and a dozen faults in its first 5 s. Its path takes 60% of the cap until they end, and its two repairs are lost to them.
+
+| in 30 such scenes, two seeds each | runs that fail | late share |
+| --- | --- | --- |
+| before | 38 of 60 | 35% |
+| tries and soundings at relays that fail repairs are [paced](rudder-4-soundings-came-in-bursts.md), and calls give back what they do not use (kept) | 39 | 32% |
+| and a viewer reaches the whole reserve after 14 misses in place of 28 | 37 | 31% |
+| and is overdue after 4 misses in place of 8 | 35 | 34% |
+
+None of these differences is beyond chance.

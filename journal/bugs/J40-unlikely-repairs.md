@@ -16,3 +16,6 @@ So nearly all late bytes are those of repairs that seemed likelier to be in time
 And timely repairs were refused, which failed `Recovery.ASlowDownlinkAtTheSenderStopsNoRepair`. The change was not kept.
 
 **Test.** `KnownBugOfRepairs.NoRepairIsBoughtThatIsLikelierToBeLateThanNot` is expected to fail.
+
+**A later attempt (A9)** refused a chance under 50% only while its viewer was not overdue for a rescue, so that the fifth promise would keep its repairs. In 30 scenes that lack rescues, over two seeds each, the late share went from
+31.8% to 31.6%, rescues fell by 5%, and 43 runs broke a promise in place of 39. It was not kept. The expected failure cannot be met in full: one in three of its repairs would be in time, and the fifth promise demands a rescue within 20 such chances.

@@ -19,3 +19,6 @@ with the pace alone. We first asked for two thirds, and settled for half. The fi
 
 **A later attempt** kept the served receivers' two repairs from the search's first second as well. It changed nothing: they had 2 repairs in 5 s, against 4 with no fault. The search itself cannot be slower. When only one relay
 of nine reached the receiver, a stream of 0.6 Mbps took up to 1.8 s to find it, and until then a deaf receiver looks the same. Eight auditions cost about 8 kB, or three repairs, from the same cap.
+
+**No fix can remove the cost.** A viewer with no downlink looks like one whose relays are all down, and that one is promised a path within 2 s of any relay's return. A try takes five datagrams, or 390 bytes. Nine every 2 s are
+1.75 kB a second, from a cap that a slow stream's repairs would fill. [The search now comes first](no-idle-budget-slow-search.md). In the first 5 s at 0.6 Mbps the other viewer has 1 repair, against 4 with no fault.

@@ -1,5 +1,4 @@
 // Joining and finding a path while another stream shares the radio, and short messages are lost.
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
 
@@ -60,10 +59,8 @@ TEST_F(CrowdedRadio, ReceiversGetTheirCreditThoughEveryNoticeThatFollowsAFrameIs
   for (const CarId car : {kNear, kFar}) EXPECT_EQ(trip->car(car).path_state(), car::PathState::kWorking);
 }
 
-using KnownBugOfNotices = CrowdedRadio;
-
 // They may be the only ones that get through, and a slow join leaves a viewer a loose bound.
-TEST_F(KnownBugOfNotices, ThoseAheadOfAFrameDoNotBoundTheClocks) {
+TEST_F(CrowdedRadio, NoticesAheadOfAFrameBoundTheClocksToo) {
   Instant video_at = kLongAgo;
   int ahead = 0;
   int untimed = 0;
@@ -77,7 +74,7 @@ TEST_F(KnownBugOfNotices, ThoseAheadOfAFrameDoNotBoundTheClocks) {
   };
   run_in_company(3s);
   ASSERT_GT(ahead, 10);
-  known_bug([&] { EXPECT_EQ(untimed, 0); });
+  EXPECT_EQ(untimed, 0);
 }
 
 TEST_F(CrowdedRadio, AViewerThatRestartsIsOfferedAFullStreamAsOftenAsAnyOther) {

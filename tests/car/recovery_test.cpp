@@ -463,13 +463,15 @@ TEST_F(Recovery, ABlindReceiverFindsTheOneRelayOfNineThatReachesIt) {
   EXPECT_LE(longest, 2s);
 }
 
-TEST_F(KnownBugOfRepairs, ABlindReceiverFindsAnotherRelayAfterAllHaveBeenOutForLong) {
-  begin_with(9);
-  black_out();
-  for (const wire::Site& site : trip->city.sites) trip->stop_relay(site.id);
-  trip->run(4s);
-  trip->start_relay(SiteId{0});
-  known_bug([&] { EXPECT_LE(time_to_round_trip(kNear), 2s); });
+TEST_F(Recovery, ABlindReceiverFindsAnotherRelayAfterAllHaveBeenOutForLong) {
+  for (const auto& [outage, site] : {std::pair(4000ms, 0), {5300ms, 8}, {7100ms, 2}, {8600ms, 6}}) {
+    begin_with(9);
+    black_out();
+    for (const wire::Site& each : trip->city.sites) trip->stop_relay(each.id);
+    trip->run(outage);
+    trip->start_relay(SiteId(site));
+    EXPECT_LE(to_ms(time_to_round_trip(kNear)), 2000) << site;
+  }
 }
 
 }  // namespace

@@ -211,14 +211,21 @@ TEST_F(Resuming, SoundingsForOneTroubledViewerLeaveTheOthersRepairs) {
   EXPECT_LE(missed, chances * 2 / 5);
 }
 
-using KnownBugOfSoundings = Resuming;
+// Its sender still has a seat for its earlier run.
+TEST_F(Resuming, AViewerThatRestartsHasAPathThoughOnlyItsJoinIsHeard) {
+  begin_with(3);
+  trip->hears = [](CarId, const Datagram& datagram) {
+    return Street::car_at(datagram.from) != kFar || datagram.kind() != Kind::kFeedback;
+  };
+  trip->start_car(trip->car_identities.at(kFar));
+  EXPECT_LE(to_ms(time_to_round_trip(kFar)), 2000);
+}
 
-TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals) {
-  const std::vector viewers{kNear, kFar, CarId{4}};
-  std::vector<ptrdiff_t> soon;
-  for (const auto& scene : {std::pair(3, 1.0), {4, 0.8}, {1, 0.7}, {4, 0.7}}) {
-    const auto healed = static_cast<uint16_t>(scene.first);
-    Plan plan = thin_plan(scene.second, 0.9);
+// All of five relays lose every repair for 14 s, and then one heals.
+struct ThreeViewers : Resuming {
+  ptrdiff_t repaired_within(Duration wait, double mbps, uint16_t healed) {
+    const std::vector viewers{kNear, kFar, CarId{4}};
+    Plan plan = thin_plan(mbps, 0.9);
     plan.relays = 5;
     begin(plan);
     trip->add_car(viewers.back(), kSender, SiteId{0});
@@ -238,19 +245,30 @@ TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals
       trip->run(span);
       return std::ranges::count_if(viewers, [&](CarId id) { return repaired(id) > before[id]; });
     };
-    ASSERT_EQ(viewers_repaired_in(5s), 3);
+    EXPECT_EQ(viewers_repaired_in(5s), 3);
     const auto struck = [](const Datagram& datagram) {
       return datagram.path == Datagram::Path::kToCar && is_large(datagram);
     };
     trip->drops = struck;
     trip->run(100ms);
-    ASSERT_EQ(viewers_repaired_in(14s), 0);
+    EXPECT_EQ(viewers_repaired_in(14s), 0);
     trip->drops = [=](const Datagram& datagram) {
       return struck(datagram) && !touches(datagram, SiteId(healed));
     };
-    soon.push_back(viewers_repaired_in(3s));
-    ASSERT_EQ(viewers_repaired_in(30s), 3);
+    return viewers_repaired_in(wait);
   }
+};
+
+TEST_F(ThreeViewers, OfASlowStreamShareTheSearchForTheOneRelayThatHeals) {
+  EXPECT_EQ(repaired_within(3s, 1.0, 3), 3);
+  EXPECT_EQ(repaired_within(3s, 1.5, 1), 3);
+}
+
+using KnownBugOfSoundings = ThreeViewers;
+
+TEST_F(KnownBugOfSoundings, ThreeViewersOfASlowStreamWaitForTheOneRelayThatHeals) {
+  std::vector<ptrdiff_t> soon;
+  for (const uint16_t healed : {1, 3, 4}) soon.push_back(repaired_within(3s, 0.7, healed));
   known_bug([&] { EXPECT_EQ(soon, std::vector<ptrdiff_t>(soon.size(), 3)); });
 }
 

@@ -152,9 +152,14 @@ TEST_F(ThreeHungryReceivers, OneIsRescuedInTimeThoughThreeOfItsRepairsComeLate) 
   EXPECT_LE(time_to_rescue_after(3), 4s);
 }
 
-using KnownBugOfRepairs = Recovery;
+TEST_F(Recovery, AFloorThatIsLowButPaysForRepairsHasThem) {
+  begin(thin_plan(4, 0.024));
+  lose_a_packet_of_every(30);
+  trip->run(10s);
+  EXPECT_GT(trip->repairs.size(), 10);
+}
 
-TEST_F(KnownBugOfRepairs, AStreamWithNoIdleBudgetFindsTheOneRelayThatHealsLate) {
+TEST_F(Recovery, AStreamWithNoIdleBudgetFindsTheOneRelayThatHealsInTime) {
   Duration longest{};
   for (const uint16_t healed : {0, 2, 6, 8}) {
     Plan plan = thin_plan(0.5, 0.9);
@@ -170,7 +175,22 @@ TEST_F(KnownBugOfRepairs, AStreamWithNoIdleBudgetFindsTheOneRelayThatHealsLate) 
     };
     longest = std::max(longest, time_to_round_trip(kFar));
   }
-  known_bug([&] { EXPECT_LE(to_ms(longest), 2000); });
+  EXPECT_LE(to_ms(longest), 2000);
+}
+
+using KnownBugOfRepairs = Recovery;
+
+TEST_F(KnownBugOfRepairs, ABlindReceiverOfASlowStreamFindsAnotherRelayAfterAllHaveBeenOutForLong) {
+  Plan plan = thin_plan(0.5, 0.9);
+  plan.relays = 9;
+  begin(plan);
+  for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+  trip->run(2s);
+  black_out();
+  for (const wire::Site& site : trip->city.sites) trip->stop_relay(site.id);
+  trip->run(4s);
+  trip->start_relay(SiteId{0});
+  known_bug([&] { EXPECT_LE(time_to_round_trip(kNear), 2s); });
 }
 
 TEST_F(KnownBugOfRepairs, TheSearchForADeafReceiverCostsAThinStreamsOthersNoRepairs) {

@@ -84,20 +84,20 @@ TEST(Tries, ThatWereLostBeforeMidnightAreBilledThoughTheirLoneCarForgetsThem) {
 // By site, for a viewer that loses its sender and relay 0 at 8 s, and then its disk. The relays of odd seeds
 // have no list of credentials.
 std::vector<int64_t> unbilled_after_a_search(int sites, const std::string& events, int seed = 1,
-                                             double search_s = 4.5) {
+                                             double search_s = 4.5, double mbps = 1) {
   const ScratchFolder folder;
   EXPECT_TRUE(simulate(scenario_from(fmt::format(R"(
     seed = {}
     duration_s = {}
     city.sites = {}
-    video.bitrate_mbps = 1
+    video.bitrate_mbps = {}
     direct = {{fade_loss = 0, burst_loss = 0}}
     convoys = [{{count = 1, cars = 2, sites = [0], cellular.loss = 0}}]
     events = [{}
               {{at_s = 8, do = "kill", site = [0], for_s = {}}},
               {{at_s = 8, do = "kill_car", convoy = 0, car = 0, for_s = {}}},
               {{at_s = {}, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = {}}}])",
-                                                 seed, search_s + 13.5, sites, events, search_s + 0.5,
+                                                 seed, search_s + 13.5, sites, mbps, events, search_s + 0.5,
                                                  search_s + 5.5, 8 + search_s, 1000 * (8 + search_s))),
                        {folder / "out", 1}));
   const auto records = record::Archive::open(folder / "out").value().read_convoy(0).value();
@@ -162,7 +162,9 @@ TEST(Tries, OfALoneViewerAreBilledThoughItLosesItsDiskAmidItsSearch) {
 
 // Its search is still under way, and the credit that is left is for its own relay.
 TEST(KnownBugOfTries, ALoneViewersLastAtItsDeadRelayGoUnbilledIfItThenLosesItsDisk) {
-  const int64_t unbilled = unbilled_after_a_search(9, "", 1, 9)[0];
+  int64_t unbilled = 0;
+  for (double search_s = 5; search_s < 12 && unbilled == 0; search_s += 0.5)
+    unbilled = unbilled_after_a_search(9, "", 1, search_s, 0.8)[0];
   known_bug([&] { EXPECT_EQ(unbilled, 0); });
 }
 

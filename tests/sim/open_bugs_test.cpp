@@ -135,11 +135,10 @@ TEST(KnownBug, AStreamAtTheLeastRateRunsOutOfBudgetInAFailoverAmidHandoffsAndSpi
 }
 
 // The sender's uplinks are held for 22 s, and its only relay restarts meanwhile.
-TEST(KnownBug, ALostAttachCostsASecondAfterAModemHasHeldTheOthers) {
+TEST(Attaches, ALostOneIsSoonRepeatedAfterAModemHasHeldTheOthers) {
   Scenario scenario = random_scenario(830001527);
   scenario.midnight_at = 100s;  // a midnight delays the answers, which hides the bug in this seed
-  const std::string verdict = judged_run(scenario, 1).verdict;
-  known_bug([&] { EXPECT_THAT(verdict, testing::Not(testing::HasSubstr("[failover.no_repair_path]"))); });
+  EXPECT_THAT(judged_run(scenario, 1).verdict, testing::Not(testing::HasSubstr("[failover.no_repair_path]")));
 }
 
 TEST(Places, AStreamMayBeginBetweenTwoThatFollowEachOther) {

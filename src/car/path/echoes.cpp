@@ -29,7 +29,8 @@ void Echoes::keep_only(std::span<const SiteId> in_reach, Instant now) {
   for (const SiteId site : in_reach) {
     Record& record = records_.try_emplace(site, Record{.fell_at = now}).first->second;
     if (record.repairs_failed == 1 && now - record.repair_failed_at > kRoundGap) doubt_size(site, now);
-    if (record.grade == kNone || now - record.graded <= 3 * kRoundGap) continue;
+    const Duration life = 3 * kRoundGap + (fails_repairs(site) ? kFailingTryGapMax : 0us);
+    if (record.grade == kNone || now - record.graded <= life) continue;
     if (std::exchange(record.grade, kNone) == kGood) record.fell_at = now;
   }
 }

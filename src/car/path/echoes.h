@@ -41,6 +41,7 @@ class Echoes {
   bool fails_repairs(SiteId site) const;
   bool was_sounded_in_vain(SiteId site) const { return record(site).padded_in_vain > 0; }
   Instant fell_at(SiteId site) const { return record(site).fell_at; }  // from good, or when it came in reach
+  Instant failed_repair_at(SiteId site) const { return record(site).repair_failed_at; }  // or sounding
   // When its last repair was missed, or kLongAgo if that came.
   Instant lost_repair_at(SiteId site) const { return record(site).lost_repair_at; }
   Instant doubted_at() const { return doubted_at_; }  // a good way last failed

@@ -68,6 +68,7 @@ void ReceiverPath::on_notice(const wire::Notice& notice, bool direct, Instant no
     move_to(notice.site, now);
   if (!direct) return;
   last_notice_ = now;
+  held_at_notice_ = credit_.available(now);
   if (notice.site != kNoSite) named_ = notice.site;
   if (!notice.summons) summoned_ = false;
   if (!notice.summons || std::exchange(summons_, notice.summons) == notice.summons) return;
@@ -285,6 +286,13 @@ void ReceiverPath::note_repair(FrameNumber frame, bool late, Instant arrived) {
   if (unwoken_.contains(frame))
     context_.modem_sleep.note_idle_downlink(late && is_held_up(arrived - unwoken_.at(frame)));
   unwoken_.clear();
+}
+
+// A sender that can afford it lends enough to try every relay in reach for a whole lease, besides requests.
+int64_t ReceiverPath::credit_kept() const {
+  const Prices prices = context_.prices(credit_);
+  return std::clamp(held_at_notice_ - prices.for_headers(kCreditForRequests), sweeps_credit(prices, 0),
+                    sweeps_credit(prices, link_.candidates(stream_).size()));
 }
 
 void ReceiverPath::report(SiteId via, ByteView feedback, Instant now) {

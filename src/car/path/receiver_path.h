@@ -30,6 +30,8 @@ class ReceiverPath {
   void tick(const std::function<Bytes()>& feedback, Instant now);
   Instant next_wakeup() const;
 
+  int64_t credit_kept() const;  // for a search
+
   // False if it could not be paid for with `kept` to spare.
   bool request(ByteView feedback, bool answer_wanted, int64_t kept, Instant now);
 
@@ -77,6 +79,7 @@ class ReceiverPath {
   std::optional<uint8_t> summons_;           // the last that was heard
   Instant relay_silent_from_ = kLongAgo;  // until then, its own replies show that the relay in use is there
   Instant last_notice_ = kLongAgo;
+  int64_t held_at_notice_ = 0;   // of credit
   Instant overdue_at_ = kNever;  // the answer to the oldest probe that has had none
   Instant probe_at_ = kNever;
   bool withheld_feedback_ = false;  // from the last probe, for want of credit

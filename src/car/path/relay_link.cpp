@@ -39,6 +39,10 @@ size_t caused_bytes(const wire::UpMessage& message, const Prices& prices) {
 
 }  // namespace
 
+int64_t RelayLink::unused_by_reply(size_t probes) {
+  return static_cast<int64_t>((kReceiversMax - std::min(probes, kReceiversMax)) * kProbeBytesMax);
+}
+
 bool RelayLink::in_reach(SiteId cell, SiteId relay) const {
   const wire::Site* site = context_.config.city->find(cell);
   return site == nullptr || cell == relay || std::ranges::count(site->neighbours, relay) != 0;

@@ -8,7 +8,7 @@ namespace sidelink::car {
 using std::views::values;
 
 bool SenderPath::affordable() const {
-  constexpr double kPathFloorShare = 0.2;  // under this, upkeep leaves a window nothing for a repair
+  constexpr double kPathFloorShare = 1.0 / 6;  // under this, upkeep leaves a window nothing for a repair
   return std::min(nominal_, floor_ / kPathFloorShare) + 1 >
          path_paying_bytes_per_s(context_.prices(budget_), context_.policy());
 }
@@ -98,6 +98,7 @@ PathStatus SenderPath::status(Instant now) const {
 }
 
 void SenderPath::note_granted(CarId car, SiteId site, FrameNumber frame, Instant now) {
+  note_risked(peers_.at(car), site, now);
   peers_.at(car).echoes.note_granted(site, frame, now);
 }
 
@@ -120,6 +121,7 @@ std::optional<Instant> SenderPath::note_arrival(CarId car, uint16_t number, Inst
   seat.echoed = std::max(seat.echoed, echo->sent);
   // Only a relay that has the receiver's seat can bring it a sounding.
   if (echo->padded) seat.heard = std::max(seat.heard, echo->sent);
+  if (echo->padded && !peer.echoes.fails_repairs(echo->site)) ways_[echo->site].carried = now;
   wakeup_ = now;
   if (ways_[echo->site].unfit) peer.echoes.lower(echo->site, Grade::kDoubtful, now);
   // A receiver follows the answer to its newest probe.

@@ -70,13 +70,14 @@ class SenderPath {
 
   // A sounding only measures the way to a receiver, and the caller adds the notice that pads it. It gives the
   // number under which the receiver will report it, or none if it could not be paid for.
-  std::optional<Sounding> sounding_owed(CarId car, Instant now) const;
+  std::optional<Sounding> sounding_owed(Instant now) const;
   std::optional<uint16_t> sound(const Sounding& sounding, ByteView notice, Instant now);
   // Of any answer. If it was padded, and its relay is now the one for repairs, this gives when it was sent.
   std::optional<Instant> note_arrival(CarId car, uint16_t number, Instant arrived, Instant now);
 
   // For repairs. The relay is one that route() has just given, and the caller has paid.
   std::optional<SiteId> route(CarId car) const;
+  bool may_risk(CarId car, SiteId site, Instant now) const;  // a datagram of a packet's size that way
   void send(SiteId site, wire::Kind kind, ByteView body, Instant now, Instant send_by);
   wire::Stamp to_relay_clock(SiteId site, Instant ours) const { return session(site)->clock.to_relay(ours); }
   void note_granted(CarId car, SiteId site, FrameNumber frame, Instant now);
@@ -90,9 +91,12 @@ class SenderPath {
 
   bool misses(CarId car) const { return peers_.contains(car) && peers_.at(car).missed(); }
 
+  size_t relays_in_reach(CarId car) const { return peers_.contains(car) ? peers_.at(car).ranking.size() : 0; }
+
   bool repairs() const { return rest_state_ == PathState::kWorking; }
   bool thin() const { return rest_state_ == PathState::kThin; }
   bool affordable() const;  // the nominal rate and the floor pay for a path
+  double upkeep_bytes_per_s(Instant now) const;
   PathStatus status(Instant now) const;
   const RoundTrip& round_trip() const { return link_.sessions().round_trip(); }
 
@@ -108,7 +112,9 @@ class SenderPath {
     Instant called = kLongAgo;
     Duration took{};  // by the last round trip
     bool unfit = false;
-    Instant call_at = kNever;  // outside the rounds
+    Instant call_at = kNever;    // outside the rounds
+    Instant sounded = kLongAgo;  // by a padded sounding for any receiver
+    Instant carried = kLongAgo;  // one, in time
 
     bool poor() const { return unfit || took >= kFrameDeadline; }
   };
@@ -129,7 +135,8 @@ class SenderPath {
     Instant invited = kNever;  // the first time
     Instant invited_last = kLongAgo;
     Instant echoed = kLongAgo;  // when the newest answer that has reached it was sent
-    bool introduced = false;    // the relay should have its credential
+    Instant sounded = kLongAgo;
+    bool introduced = false;  // the relay should have its credential
 
     // If its greeting was lost, it could neither open nor count a repair.
     bool has_keys() const { return echoed > invited_last; }
@@ -158,6 +165,10 @@ class SenderPath {
     bool asks(Instant now) const { return now - kAskingFor < news.asked_at; }  // for repairs
     bool sought() const { return news.blind || !news.offline; }
     bool missed() const { return next.site == kNoSite && sought(); }
+    // It hears its summonses, and has had no relay for longer than a failover takes.
+    bool stranded(Instant now) const {
+      return best == Grade::kNone && !news.blind && !news.offline && now >= fell_at + kFailoverMax;
+    }
     size_t kept() const { return std::min<size_t>(news.alternates ? 2 : 1, ranking.size()); }  // relays
   };
 
@@ -188,6 +199,10 @@ class SenderPath {
   bool collect(SiteId site, Instant now);
   bool call(SiteId site, Instant now);
 
+  // sender_soundings.cpp
+  void note_risked(const Peer& peer, SiteId site, Instant now);
+  bool is_vouched_for(const Peer& peer, SiteId site) const;
+
   // sender_tries.cpp
   Instant try_due(const Peer& peer, size_t rank, Instant now) const;
   bool is_preferred(SiteId site) const;
@@ -196,6 +211,8 @@ class SenderPath {
   int64_t kept_for_others(const Peer& peer, Instant now) const;
   bool is_pressing(const Peer& peer, Instant now) const;
   Instant tried_at(const Peer& peer, SiteId site) const;
+  double sweep_bytes(const Peer& peer) const;
+  Duration sweep_gap(const Peer& peer) const;
   Instant search_due(const Peer& peer, Instant now) const;
   bool can_wait(const Peer& peer, size_t rank, Instant now) const;
   bool attach(SiteId site, int64_t kept, Instant now);
@@ -227,6 +244,7 @@ class SenderPath {
   Instant searched_ = kLongAgo;  // the last try at a relay that its receiver does not keep
   Instant summoned_ = kLongAgo;
   Instant ration_paid_ = kLongAgo;  // the tries that could have waited are earned by then
+  Instant risks_paid_ = kLongAgo;   // and so is what was sent through relays that fail repairs
   uint16_t soundings_count_ = 0;
   uint32_t address_changes_ = 0;
   Instant wakeup_ = kNever;

@@ -83,6 +83,10 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
   const bool attached = delivery.kind == wire::Kind::kAttached;
   Way& way = ways_[site];
   wakeup_ = now;
+  // A probe that the relay passes on at once is no reply to a call.
+  const bool to_call = !attached && std::ranges::none_of(delivery.message.probes, &wire::Probe::urgent);
+  if (to_call && way.asked != kNever && delivery.asked == way.called)
+    budget_.spend(-RelayLink::unused_by_reply(delivery.message.probes.size()));
   // A call that was lost may have had credentials.
   const bool strangers = reply.strangers || (attached && way.asked != kNever);
   if (attached) way = {.attached = way.attached, .fresh = true};
@@ -100,9 +104,7 @@ void SenderPath::on_delivery(const RelayLink::Delivery& delivery, Instant now) {
     if (reply.unfit) peer.echoes.lower(site, Grade::kDoubtful, now);
   }
   for (const wire::Probe& probe : delivery.message.probes) on_probe(probe, delivery, now);
-  // A probe that the relay passes on at once is no reply to a call.
-  if (!attached && std::ranges::none_of(delivery.message.probes, &wire::Probe::urgent))
-    note_missing(site, std::min(delivery.asked, way.called), now);
+  if (to_call) note_missing(site, std::min(delivery.asked, way.called), now);
 }
 
 // The probes that a call at that time should have found have failed.
@@ -268,38 +270,6 @@ bool SenderPath::take_reminder(CarId car, Instant now) {
   if (!peer.news.blind || now - kFailoverMax / 2 < std::max(peer.fell_at, peer.reminded)) return false;
   peer.reminded = now;
   return true;
-}
-
-std::optional<SenderPath::Sounding> SenderPath::sounding_owed(CarId car, Instant now) const {
-  if (!peers_.contains(car)) return {};
-  const Peer& peer = peers_.at(car);
-  const bool needed = peer.best < Grade::kShaken;
-  const bool pressing = is_pressing(peer, now);
-  const auto due = [&](SiteId site) {
-    return needed || site == link_.home() ? peer.echoes.padded_due(site, needed, pressing, now) : kNever;
-  };
-  const auto first = std::ranges::min_element(peer.ranking, {}, due);
-  if (first == peer.ranking.end() || due(*first) > now) return {};
-  // Repeats give way to the others' repairs, but never cease.
-  const bool gives_way = peer.echoes.was_sounded_in_vain(*first) && now - kFailoverMax < peer.padded_at;
-  if (budget_.spare(now) < kTwoRepairsBytes / 2 + (gives_way ? kept_for_others(peer, now) : 0)) return {};
-  return Sounding{car, *first, true};
-}
-
-// Its number is far from those of the receiver's probes, so that nobody takes it for the answer to one.
-std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView notice, Instant now) {
-  if (!peers_.contains(sounding.car)) return {};
-  Peer& peer = peers_.at(sounding.car);
-  const auto number = static_cast<uint16_t>(peer.answered_until + 0x4000 + ++soundings_count_ % 0x4000);
-  const wire::Answer answer{
-      .car = sounding.car, .echo = number, .elsewhere = sounding.site, .notice = notice};
-  const int64_t kept = sounding.padded ? std::max<int64_t>(budget_.available(now) - budget_.spare(now), 0)
-                       : peer.best < Grade::kGood ? try_bytes(context_.prices(budget_), 1)
-                                                  : 0;
-  if (!post_answers(sounding.site, {answer}, kept, now)) return {};
-  peer.echoes.note_sent({number, sounding.site, now, sounding.padded});
-  if (sounding.padded) peer.padded_at = now;
-  return number;
 }
 
 }  // namespace sidelink::car

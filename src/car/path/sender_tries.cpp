@@ -23,6 +23,11 @@ constexpr double kLongSearchShare = 0.25;
 constexpr double kBetteringShare = 0.08;
 constexpr Duration kRationSaved = 12s;
 
+// Of the income, for tries at all relays in turn: for a stranded receiver, and at relays that fail repairs.
+constexpr double kSweepShare = 0.15;
+constexpr double kFailingShare = 0.2;
+constexpr Duration kSweepGapMax = kFailoverMax - kRepeatGap;
+
 }  // namespace
 
 // The sender's own relay is the nearest, and receivers share their uploads if they share a relay.
@@ -68,6 +73,26 @@ bool SenderPath::is_pressing(const Peer& peer, Instant now) const {
          budget_.spare(now) >= kTwoRepairsBytes + kept_for_others(peer, now);
 }
 
+// A try at each of its relays, whose sessions are open.
+double SenderPath::sweep_bytes(const Peer& peer) const {
+  const auto alike = std::ranges::count(values(peers_), peer.best, &Peer::best);
+  return static_cast<double>(peer.ranking.size()) * round_bytes(context_.prices(budget_), alike);
+}
+
+Duration SenderPath::sweep_gap(const Peer& peer) const {
+  return std::clamp(from_seconds(sweep_bytes(peer) / (kSweepShare * income_)), kRoundGap, kSweepGapMax);
+}
+
+// A stranded receiver's search is upkeep, so the others' repairs must leave room for it.
+double SenderPath::upkeep_bytes_per_s(Instant now) const {
+  double search = 0;
+  for (const Peer& peer : values(peers_)) {
+    if (peer.stranded(now) && std::ranges::count(values(peers_), kNone, &Peer::best) < std::ssize(peers_))
+      search = sweep_bytes(peer) / to_seconds(sweep_gap(peer));
+  }
+  return path_bytes_per_s(context_.prices(budget_), peers_.size(), search);
+}
+
 Instant SenderPath::tried_at(const Peer& peer, SiteId site) const {
   return std::max(peer.seats.at(site).tried, ways_.at(site).attached);
 }
@@ -93,7 +118,8 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
   if (way.fresh && way.unfit)
     return std::max(way.attached + kRepeatGap, seat.tried + (peer.best == kNone ? 0us : 2 * kRoundGap));
   const Instant tried = is_open(site, now) ? seat.tried : way.attached;
-  const Duration gap = std::max(kRepeatGap, reply_wait(way));
+  // Round trips from before an attach may be those of a hold that is over.
+  const Duration gap = std::clamp(reply_wait(way), kRepeatGap, kFailoverMax / (is_open(site, now) ? 2 : 4));
   const auto repeat = [&](Instant since, Duration gap_max) {
     return repeat_at(tried, since, gap, std::max(gap, gap_max));
   };
@@ -103,11 +129,15 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
     // Trouble that is soon over was a spike. It needs no handshake, and one good relay is enough.
     const bool first = peer.best == kGood ? kept && (grade == kGood || peer.kept() == 1) : rank < 2;
     const bool polls = peer.news.blind && peer.best == kNone && is_open(site, now);  // for its own tries
+    if (peer.stranded(now) && !is_preferred(site)) return tried + std::max(gap, sweep_gap(peer));
     const Instant due = repeat(peer.fell_at + (first      ? 0us
                                                : rank < 2 ? kRepeatGap / 2
                                                           : kRepeatGap),
                                polls ? kRepeatGap : (kept || peer.best == kNone ? 1 : 2) * kRoundGap);
-    return site == peer.next.site && due > peer.next.due - kRepeatGap ? kNever : due;
+    if (site == peer.next.site && due > peer.next.due - kRepeatGap) return kNever;
+    if (peer.missed() || grade != kSlow || !peer.echoes.fails_repairs(site)) return due;
+    return std::max(due, tried + std::min(from_seconds(sweep_bytes(peer) / (kFailingShare * income_)),
+                                          kFailingTryGapMax));
   }
   if (grade == kGood) return kept && tried < peer.fell_at - kAnswerWait ? peer.fell_at : kNever;
   // A lost repair is a new trouble, so the gaps that had grown at other relays begin again.
@@ -137,14 +167,14 @@ Instant SenderPath::search_due(const Peer& peer, Instant now) const {
                        static_cast<double>(peers_.size()) * (hurried ? 1 : kLongSearchShare);
   const auto bytes = static_cast<double>(try_bytes(context_.prices(budget_), std::max<ptrdiff_t>(needy, 1)));
   Duration gap = from_seconds(bytes / (share * context_.policy().budget_share * nominal_));
-  if (is_pressing(peer, now)) gap = std::min(gap, kSweepGap / std::ssize(peer.ranking));
+  if (peer.stranded(now) || is_pressing(peer, now)) gap = std::min(gap, kSweepGap / std::ssize(peer.ranking));
   return searched_ + std::max(gap, peer.best < kGood || hurried ? kTryGap : kRoundGap);
 }
 
 // Such a try leaves the rescues of the receivers that are served.
 bool SenderPath::can_wait(const Peer& peer, size_t rank, Instant now) const {
   if (peer.best == kGood && !peer.missed()) return lost_repair_at(peer.route) == kLongAgo;
-  return now >= peer.fell_at + kFailoverMax && !(rank == 0 && peer.missed()) &&
+  return now >= peer.fell_at + kFailoverMax && !(rank == 0 && peer.missed()) && !peer.stranded(now) &&
          std::ranges::count(values(peers_), kGood, &Peer::best) > 0;
 }
 
@@ -173,7 +203,8 @@ void SenderPath::try_next(Instant now) {
       const bool searches =
           rank >= 2 && !(open && ways_[site].fresh) && (!is_preferred(site) || (!open && peer.best < kGood));
       // In a long search some relay is always due, so one that went last would never have its turn.
-      const bool by_turns = now >= peer.fell_at + kFailoverMax && is_pressing(peer, now);
+      const bool by_turns =
+          peer.stranded(now) || (now >= peer.fell_at + kFailoverMax && is_pressing(peer, now));
       const Way& way = ways_[site];
       if (is_due(open ? summoned_ + kSummonsGap : attached_ + kTryGap, now) &&
           (!searches || is_due(search_due(peer, now), now)))

@@ -27,6 +27,10 @@ inline constexpr Duration kSummonsGap = kTryGap / 3;
 inline constexpr size_t kSweptMax = 9;
 inline constexpr Duration kSweepGap = 1500ms;  // until it comes back to each
 
+// Between tries at a relay that fails repairs. They only show that it still has the seat that a sounding
+// needs.
+inline constexpr Duration kFailingTryGapMax = 4s;
+
 // A car that has left a stream repeats its last report until that is acknowledged.
 inline constexpr int kLastReportTries = 3;
 inline constexpr Duration kLastReportGap = 600ms;

@@ -2,6 +2,7 @@
 // planning. Each message is paid for at its own size.
 #pragma once
 
+#include "car/common/allowance.h"
 #include "car/common/context.h"
 #include "car/path/timing.h"
 
@@ -28,10 +29,18 @@ inline int64_t failover_bytes(const Prices& prices, size_t receivers) {
   return try_bytes(prices, receivers) + static_cast<int64_t>((2 + receivers) * wire::kCredentialBytes);
 }
 
-// What the budget keeps for the path: the rounds, a tenth more for ledger reports, and a failover every 3 s.
-inline double path_bytes_per_s(const Prices& prices, size_t receivers) {
+// What a receiver that hears nothing needs to try so many relays in turn until its credit lapses.
+inline int64_t sweeps_credit(const Prices& prices, size_t relays) {
+  constexpr int64_t kTryBytes = 120;  // with its share of the reports and replies
+  const auto tries = static_cast<int64_t>(std::min(relays, kSweptMax)) * (kCreditLease / kSweepGap);
+  return prices.for_headers(std::max(kCreditKept, tries * kTryBytes));
+}
+
+// What the budget keeps for the path: the rounds, a tenth more for ledger reports, and a failover every 3 s
+// or the search that is under way.
+inline double path_bytes_per_s(const Prices& prices, size_t receivers, double search_bytes_per_s = 0) {
   return 1.1 * round_bytes(prices, receivers) / to_seconds(kRoundGap) +
-         static_cast<double>(failover_bytes(prices, receivers)) / 3;
+         std::max(static_cast<double>(failover_bytes(prices, receivers)) / 3, search_bytes_per_s);
 }
 
 // The thinnest video that has a repair path: 0.5 Mbps over IPv4, under a cap of 8%. It earns a search at full

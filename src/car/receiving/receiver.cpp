@@ -386,7 +386,7 @@ void Receiver::ask(bool fresh, Instant now) {
     const bool in_reach = !detector_.requests(path_.round_trip().mean() / 2 + decode_time_, now).empty();
     if (path_.usable(now) && in_reach && router_.worth_cellular(feedback, sender, now)) {
       wire::Feedback paid = feedback;
-      const int64_t kept = context_.prices(credit_).for_headers(kCreditKept);
+      const int64_t kept = path_.credit_kept();
       paid.notice_wanted = credit_.available(now) < kept + kCreditForRequests / 2 && !path_.awaits_answer();
       if (path_.request(seal(paid), paid.notice_wanted, kept, now))
         context_.counters.add(Counter::kRequestsOverCellular);

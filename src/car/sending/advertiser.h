@@ -30,7 +30,7 @@ class Advertiser {
   void advertise(Vacancy vacancy, Instant now);
 
   // A car hears the video, and lacks the offer. Anyone can say so, and gains only offers with each picture.
-  void note_hail() { hailed_left_ = kFirstOffers; }
+  void note_hail() { hailed_left_ = kHailedOffers; }
 
   // Whether a join that answers the offer with that number can still be genuine, and not a recording.
   bool is_recent(uint32_t number, Instant now) const;
@@ -39,6 +39,9 @@ class Advertiser {
   // One for each picture: a new stream's receivers may be waiting, and neighbours must learn its standing at
   // once.
   static constexpr int kFirstOffers = 4;
+
+  // A radio that has lost the usual offers loses most hails too, so one must do for half a second.
+  static constexpr int kHailedOffers = 15;
 
   struct Replaced {
     uint32_t number = 0;

@@ -69,9 +69,21 @@ std::vector<Watcher*> Audience::unproved(Instant now) {
   return newest;
 }
 
+// A car that has restarted may have no way to prove its new join but a repair path. Its earlier run has the
+// seat until then, and the path again if it is heard after all.
+Watcher& Audience::latest_run(Watcher& seated, Instant now) {
+  for (Pending& each : std::views::reverse(pending_)) {
+    Watcher& joined = each.watcher;
+    if (joined.car == seated.car && joined.writer != seated.writer && joined.welcomed > seated.last_heard &&
+        seated.blind(now))
+      return joined;
+  }
+  return seated;
+}
+
 std::vector<Watcher*> Audience::welcomed(Instant now) {
   std::vector<Watcher*> all = unproved(now);
-  for (Watcher& watcher : watchers_) all.push_back(&watcher);
+  for (Watcher& watcher : watchers_) all.push_back(&latest_run(watcher, now));
   return all;
 }
 
@@ -337,10 +349,15 @@ int64_t Audience::credit_max(const Watcher& watcher, Instant now) const {
   const Prices prices = context_.prices(budget_);
   const bool mute =
       watcher.blind(now) && watcher.last_in_range > std::max(watcher.last_direct, now - kFailoverMax);
-
-  return std::clamp(income / seats_taken(),
+  // On a shared channel the stream may be narrowed, and credit that is held would then take its repairs.
+  const bool sweeps = watcher.since_0_7 && !context_.channel.is_crowded(now);
+  const int64_t for_search =
+      std::clamp(budget_.lendable() / (kHeldDivisor * seats_taken()), sweeps_credit(prices, 0),
+                 sweeps_credit(prices, sweeps ? path_.relays_in_reach(watcher.car) : 0));
+  // Under a low floor, little of the income can be counted on.
+  return std::clamp(std::min(income, budget_.lendable() / 3) / seats_taken(),
                     mute ? prices.for_headers(kCreditKept + kCreditForRequests * 2 / 3) : 0,
-                    prices.for_headers(kCreditKept + kCreditForRequests));
+                    for_search + prices.for_headers(kCreditForRequests));
 }
 
 // Beyond its part of the receivers' half, a receiver waits until the sender could pay for a failover.

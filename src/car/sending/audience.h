@@ -101,7 +101,7 @@ class Audience {
   const std::vector<Watcher>& watchers() const { return watchers_; }
   // Cars that were welcomed and still have room, but have not been heard since, each by its newest join.
   std::vector<Watcher*> unproved(Instant now);
-  std::vector<Watcher*> welcomed(Instant now);  // the unproved and the watchers
+  std::vector<Watcher*> welcomed(Instant now);  // the unproved, and each watcher's latest run
   Vacancy vacancy(Instant now) const;
 
  private:
@@ -139,6 +139,7 @@ class Audience {
     bool proved = false;
   };
 
+  Watcher& latest_run(Watcher& seated, Instant now);
   bool has_room_for(CarId car, Instant now) const;
   bool was_out_of_range(CarId car, WriterId run, Instant now);
   void answer(const Applicant& applicant, wire::Welcome welcome, Packetizer& packetizer, Instant now);

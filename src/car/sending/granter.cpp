@@ -271,6 +271,7 @@ void Granter::decide(Instant now) {
 std::optional<Counter> Granter::obstacle(const SentFrame& frame, const Ask& ask, Instant now) const {
   if (budget_.below_floor()) return Counter::kRefusedFloor;
   if (frame.unaired || ask.unreachable || !path_.route(ask.car)) return Counter::kRefusedNoPath;
+  if (!path_.may_risk(ask.car, *path_.route(ask.car), now)) return Counter::kRefusedNoPath;
   if (ask.wanted.size() > quota_.left(ask.car, now)) return Counter::kRefusedHalf;
   if (frame.deadline - now <= journey_min(ask)) return Counter::kRefusedLate;
   return {};

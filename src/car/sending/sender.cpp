@@ -124,9 +124,10 @@ void Sender::open_frame(const SourceFrame& frame, Instant now) {
   gap_seen_at_ = kNever;
   outlet_ = begun() && wanted(frame, now) ? Outlet::kAir : Outlet::kGathered;
   if (outlet_ != Outlet::kAir) return;
+  // Notices count this frame, or a receiver that awaits it would take them for word of a stalled camera.
+  number_frame(frame, now);
   repeat_new_key(now);
   notify_ahead(now);
-  number_frame(frame, now);
   begin_packets(frame, now);
 }
 
@@ -488,10 +489,8 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
     large_judged_at_ = now;
   }
   notice.large_refused = large_refused_;
-  // Just ahead of a frame, the newest one's timing would be taken for a stalled camera.
-  if (direct ? outlet_ != Outlet::kAir || last_capture_ == newest_capture_ : watcher.blind(now)) {
+  if (direct || watcher.blind(now))
     notice.timing = {*watcher.clock.best(), newest_, wire::stamp(newest_capture_)};
-  }
 
   Bytes datagram = direct ? wire::begin_direct(wire::Kind::kNotice, stream_, watcher.car) : Bytes{};
   const size_t start = datagram.size();
@@ -545,7 +544,7 @@ void Sender::update_path(Instant now) {
   }
   path_.set_receivers(receivers, now);
   path_.set_income(budget_.income_per_s());
-  budget_.set_upkeep(path_bytes_per_s(context_.prices(budget_), receivers.size()),
+  budget_.set_upkeep(path_.upkeep_bytes_per_s(now),
                      failover_bytes(context_.prices(budget_), receivers.size()));
 }
 
@@ -611,7 +610,8 @@ void Sender::tick(Instant now) {
   if (!path_ticks) return;
   for (Watcher* watcher : audience_.welcomed(now)) {
     if (path_.take_news(watcher->car)) notify(*watcher, now);
-    if (const auto sounding = path_.sounding_owed(watcher->car, now)) sound(*watcher, *sounding, now);
+    if (const auto sounding = path_.sounding_owed(now); sounding && sounding->car == watcher->car)
+      sound(*watcher, *sounding, now);
   }
 }
 
