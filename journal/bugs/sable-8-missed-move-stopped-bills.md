@@ -8,6 +8,12 @@
 
 **Fix.** It asks for no such wait if each majority of the old homes has a founder of the new epoch that has nothing left to hand in. Its usual hand-in follows at leisure.
 
-**Test.** `BadMoves.ARelayThatReturnsWithAHungDiskStopsNoBill`, which was an expected failure.
+**Test.** `AMissedHealing.ARelayThatReturnsWithAHungDiskStopsNoBill`, which was an expected failure.
 
-**Cost.** None. If most of the old homes have left too, bills still wait until that relay is stopped or mended.
+**Cost.** None.
+
+**The rest.** A home that has left is now a witness too, if it says that it has handed everything in, and still runs the life that was seen to serve. `AMissedRetirement.*` has that scene, which was
+an expected failure, and fellows whose disks were replaced.
+
+**What is left.** If those fellows have stopped, the relay is just like a pilot that was put back and acknowledged alone before its disk hung. One bad disk is within the cover, so a sure bill could be low.
+We weighed, on paper, counting a hung disk as a stopped relay, and did not for that reason. `KnownBugOfMoves` has the scene.

@@ -10,7 +10,10 @@
 
 **Test.** `BadMoves.NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown`, which was an expected failure, and `ShardsLeaveADeadRelayOfTheOldestReleaseOnceItIsRetired`.
 
-**Cost.** Nothing heals until that relay is upgraded or retired. A relay that restarts meanwhile forgets it.
+**Cost.** Nothing heals until that relay is upgraded or retired.
+
+**The rest.** A relay that restarted forgot it. Its record now keeps that for each site that it has seen with a shard. `BadMoves.NoShardMovesThoughTheOthersRestartWhileTheLastRelayOfTheOldestReleaseIsDown` was an expected failure.
+A relay that has never heard that site, as on an empty disk, still cannot know.
 
 **A lead.** By a tester's reading, a relay that had once heard an old one, and shared no shard with it, would never learn of its upgrade. It now greets such a site until it has.
-That has no test: the tester's scene and two of ours held without the change. `KnownBugOfMoves` has the restart.
+That has no test: the tester's scene and two of ours held without the change.

@@ -18,6 +18,22 @@ size_t shards_at(const ModelCity& city, SiteId id) {
   return city.nodes.at(site(0)).replica->layout().shards_of(id).count();
 }
 
+// Afterwards, a move that a relay has missed could be that of an epoch which it had revived.
+void cut_power(ModelCity& city) {
+  for (const auto& [id, node] : city.nodes) city.stop(id);
+  for (const auto& [id, node] : city.nodes) ASSERT_TRUE(city.start(id));
+  ASSERT_TRUE(settles(city));
+  city.run_for(2s);
+}
+
+void lose_a_relay_of_the_oldest_release(ModelCity& city, SiteId id) {
+  city.rewrite_hello = [id](SiteId from, SiteId, Hello& hello) {
+    if (from == id) hello.release = Release::kLast;
+  };
+  city.run_for(2s);
+  city.stop(id);
+}
+
 TEST(BadMoves, ANewcomerWhoseDiskHangsKeepsNoShardSealed) {
   ModelCity city(5, 1);
   begin(city);
@@ -28,26 +44,82 @@ TEST(BadMoves, ANewcomerWhoseDiskHangsKeepsNoShardSealed) {
   EXPECT_TRUE(count_entries(city, first_sites(5)));
 }
 
-// After a power cut, the move that it missed could be that of an epoch which it had revived.
-TEST(BadMoves, ARelayThatReturnsWithAHungDiskStopsNoBill) {
-  ModelCity city(6, 1);
-  const auto billed = [&] { return count_entries(city, first_sites(6)).value_or(0); };
-  begin(city, 5s);
-  for (const SiteId id : first_sites(6)) city.stop(id);
-  for (const SiteId id : first_sites(6)) ASSERT_TRUE(city.start(id));
-  ASSERT_TRUE(settles(city));
-  city.run_for(2s);
-  city.stop(site(5));
-  ASSERT_TRUE(city.run_until([&] { return shards_at(city, site(5)) == 0; }, 60s));
-  city.run_for(5s);
-  cut_off(city, site(5), true);
-  ASSERT_TRUE(city.start(site(5)));
-  city.run_for(2s);
-  ASSERT_EQ(billed(), 1000);
-  city.nodes[site(5)].store->set_sync_extra(1h);
-  cut_off(city, site(5), false);
-  city.run_for(30s);
+// Relay 5 is down while its shards heal.
+struct AMissedHealing : testing::Test {
+  void SetUp() override {
+    begin(city, 5s);
+    cut_power(city);
+    city.stop(site(5));
+    ASSERT_TRUE(city.run_until([&] { return shards_at(city, site(5)) == 0; }, 60s));
+    city.run_for(5s);
+  }
+
+  void return_with_a_hung_disk() {
+    cut_off(city, site(5), true);
+    ASSERT_TRUE(city.start(site(5)));
+    city.run_for(2s);
+    ASSERT_EQ(billed(), 1000);
+    city.nodes[site(5)].store->set_sync_extra(1h);
+    cut_off(city, site(5), false);
+    city.run_for(30s);
+  }
+
+  size_t billed() const { return count_entries(city, first_sites(6)).value_or(0); }
+
+  ModelCity city{6, 1};
+};
+
+TEST_F(AMissedHealing, ARelayThatReturnsWithAHungDiskStopsNoBill) {
+  return_with_a_hung_disk();
   EXPECT_EQ(billed(), 1000);
+}
+
+TEST_F(AMissedHealing, NorIfTheOthersHaveRestartedSince) {
+  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city.start(id) && comes_up(city, 5s));
+  return_with_a_hung_disk();
+  EXPECT_EQ(billed(), 1000);
+}
+
+// Relay 0 is cut off while all three are retired.
+struct AMissedRetirement : testing::Test {
+  void SetUp() override {
+    begin(city);
+    cut_power(city);
+    cut_off(city, site(0), true);
+    for (const SiteId id : later) city.links[{site(0), id}].cut = city.links[{id, site(0)}].cut = true;
+    give_file(city, later);
+    city.run_for(20s);
+    ASSERT_EQ(count_entries(city, later), 1000);
+  }
+
+  void return_with_a_hung_disk() {
+    city.nodes[site(0)].store->set_sync_extra(1h);
+    city.links.clear();
+    city.run_for(20s);
+  }
+
+  ModelCity city{3, 1};
+  const std::vector<SiteId> later{site(3), site(4), site(5)};
+};
+
+TEST_F(AMissedRetirement, ARelayThatReturnsWithAHungDiskAfterAllItsFellowsHaveLeftStopsNoBill) {
+  return_with_a_hung_disk();
+  EXPECT_TRUE(count_entries(city, later));
+}
+
+TEST_F(AMissedRetirement, FellowsWhoseDisksWereReplacedAreNoWitnesses) {
+  for (const size_t i : {1, 2}) restart_empty(city, site(i));
+  return_with_a_hung_disk();
+  EXPECT_FALSE(count_entries(city, later));
+}
+
+struct KnownBugOfMoves : AMissedRetirement {};
+
+// Nobody can say that it acknowledged nothing after the end of its epoch.
+TEST_F(KnownBugOfMoves, ARelayThatReturnsWithAHungDiskAfterItsFellowsHaveStoppedStopsNoBill) {
+  for (const size_t i : {1, 2}) city.stop(site(i));
+  return_with_a_hung_disk();
+  known_bug([&] { EXPECT_TRUE(count_entries(city, later)); });
 }
 
 TEST(BadMoves, HealingPassesOverAStandInWhoseDiskIsFull) {
@@ -87,15 +159,18 @@ TEST(BadMoves, HomesThatOnlyMissedAMoveAreNoLostDisks) {
 TEST(BadMoves, NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown) {
   ModelCity city(6, 1);
   begin(city, 5s);
-  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
-    if (from == site(5)) hello.release = Release::kLast;
-  };
-  city.run_for(2s);
-  city.stop(site(5));
+  lose_a_relay_of_the_oldest_release(city, site(5));
   const size_t had = shards_at(city, site(5));
   city.run_for(20s);
   EXPECT_EQ(shards_at(city, site(5)), had);
   EXPECT_TRUE(city.settled());
+}
+
+void accept_a_loss_at_an_empty_relay(ModelCity& city) {
+  restart_empty(city, site(0));
+  for (int round = 0; round < 16; ++round, city.run_for(500ms))
+    ASSERT_TRUE(
+        city.nodes[site(0)].replica->write_off(std::array{site(1), site(2), site(3), site(4)}, city.wall));
 }
 
 TEST(AcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {
@@ -103,10 +178,7 @@ TEST(AcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {
   begin(city);
   cut_off(city, site(0), true);
   city.run_for(1s);
-  restart_empty(city, site(0));
-  for (int round = 0; round < 16; ++round, city.run_for(500ms))
-    ASSERT_TRUE(
-        city.nodes[site(0)].replica->write_off(std::array{site(1), site(2), site(3), site(4)}, city.wall));
+  accept_a_loss_at_an_empty_relay(city);
   city.links.clear();
   city.run_for(60s);
   const std::string warning = read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning();
@@ -118,10 +190,7 @@ TEST(AcceptedLosses, DisksThatNobodyKnowsAndThatStartAfterwardsEndNoDoubt) {
   begin(city);
   for (const SiteId id : first_sites(5)) city.stop(id);
   city.run_for(1s);
-  restart_empty(city, site(0));
-  for (int round = 0; round < 16; ++round, city.run_for(500ms))
-    ASSERT_TRUE(
-        city.nodes[site(0)].replica->write_off(std::array{site(1), site(2), site(3), site(4)}, city.wall));
+  accept_a_loss_at_an_empty_relay(city);
   for (const size_t i : {1, 2, 3, 4}) ASSERT_TRUE(city.start(site(i)));
   city.run_for(60s);
   EXPECT_NE(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(), "");
@@ -141,49 +210,33 @@ TEST(BadMoves, ANewcomerWhoseDiskIsMendedGetsItsShards) {
 TEST(BadMoves, ShardsLeaveADeadRelayOfTheOldestReleaseOnceItIsRetired) {
   ModelCity city(6, 1);
   begin(city);
-  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
-    if (from == site(5)) hello.release = Release::kLast;
-  };
-  city.run_for(2s);
-  city.stop(site(5));
+  lose_a_relay_of_the_oldest_release(city, site(5));
   city.run_for(3s);
   give_file(city, first_sites(5));
   EXPECT_TRUE(settles(city));
   EXPECT_EQ(shards_at(city, site(5)), 0);
 }
 
-// No founder can say that it acknowledged nothing after the end of its epoch.
-TEST(KnownBugOfMoves, ARelayThatReturnsWithAHungDiskAfterAllItsFellowsHaveLeftStopsNoBill) {
-  ModelCity city(3, 1);
-  const std::vector later{site(3), site(4), site(5)};
-  begin(city);
-  for (const SiteId id : first_sites(3)) city.stop(id);
-  for (const SiteId id : first_sites(3)) ASSERT_TRUE(city.start(id));
-  ASSERT_TRUE(settles(city));
-  city.run_for(2s);
-  cut_off(city, site(0), true);
-  for (const SiteId id : later) city.links[{site(0), id}].cut = city.links[{id, site(0)}].cut = true;
-  give_file(city, later);
-  city.run_for(20s);
-  ASSERT_EQ(count_entries(city, later), 1000);
-  city.nodes[site(0)].store->set_sync_extra(1h);
-  city.links.clear();
-  city.run_for(20s);
-  known_bug([&] { EXPECT_TRUE(count_entries(city, later)); });
-}
-
-TEST(KnownBugOfMoves, NoShardMovesThoughTheOthersRestartWhileTheLastRelayOfTheOldestReleaseIsDown) {
+TEST(BadMoves, NoShardMovesThoughTheOthersRestartWhileTheLastRelayOfTheOldestReleaseIsDown) {
   ModelCity city(6, 1);
   begin(city, 5s);
-  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
-    if (from == site(5)) hello.release = Release::kLast;
-  };
-  city.run_for(2s);
-  city.stop(site(5));
+  lose_a_relay_of_the_oldest_release(city, site(5));
   const size_t had = shards_at(city, site(5));
   ASSERT_TRUE(city.start(site(0)));
   city.run_for(20s);
-  known_bug([&] { EXPECT_EQ(shards_at(city, site(5)), had); });
+  EXPECT_EQ(shards_at(city, site(5)), had);
+}
+
+TEST(BadMoves, ShardsHealOnceThatRelayIsUpgradedThoughTheOthersRestart) {
+  ModelCity city(6, 1);
+  begin(city, 5s);
+  lose_a_relay_of_the_oldest_release(city, site(5));
+  city.rewrite_hello = nullptr;
+  ASSERT_TRUE(city.start(site(5)) && settles(city));
+  city.run_for(2s);
+  city.stop(site(5));
+  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city.start(id) && comes_up(city, 5s));
+  EXPECT_TRUE(city.run_until([&] { return shards_at(city, site(5)) == 0; }, 60s));
 }
 
 }  // namespace

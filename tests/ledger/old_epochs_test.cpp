@@ -5,6 +5,7 @@
 #include "ledger/city_steps.h"
 #include "ledger/seeds.h"
 #include "support/known_bug.h"
+#include "wire/fleet.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -157,6 +158,16 @@ class ThreeThatForgot : public testing::Test {
     city.run_for(5s);
   }
 
+  // It runs until those relays know where the shards are, and have said what they have to hand in.
+  void let_them_hear(const std::vector<SiteId>& sites) {
+    const auto has_heard_all = [&](SiteId id) {
+      return city.nodes[id].replica->layout().shards_of(id) ==
+             city.nodes[site(8)].replica->layout().shards_of(id);
+    };
+    ASSERT_TRUE(city.run_until([&] { return std::ranges::all_of(sites, has_heard_all); }, 5s));
+    city.run_for(100ms);
+  }
+
   Metros city{"..."};
 };
 
@@ -184,14 +195,27 @@ TEST_F(ThreeThatForgot, HandInWhatTheyAcknowledgedBeforeTheNewHomesAnswerAgain) 
   for (const SiteId id : first_sites(3)) city.stop(id);
   city.links.clear();
   for (const SiteId id : first_sites(3)) city.install(id);
-  const auto has_heard_all = [&](SiteId id) {
-    return city.nodes[id].replica->layout().shards_of(id) ==
-           city.nodes[site(8)].replica->layout().shards_of(id);
-  };
-  ASSERT_TRUE(city.run_until([&] { return std::ranges::all_of(first_sites(3), has_heard_all); }, 5s));
-  city.run_for(100ms);
+  let_them_hear(first_sites(3));
   city.run_checking(15s);
   city.expect_whole();
+}
+
+TEST_F(ThreeThatForgot, TheLastToHaveWhatTheyAcknowledgedTakesNoReplacedFounderForAWitness) {
+  ASSERT_TRUE(city.drives(site(0)));
+  city.links.clear();
+  cut_off(city, site(2), true);
+  for (const SiteId id : first_sites(2)) {
+    city.stop(id);
+    city.nodes[id].disk = {};
+  }
+  for (const SiteId id : first_sites(2)) city.install(id);
+  city.run_for(10s);
+  city.violations.clear();  // see the next test
+  city.links.clear();
+  city.install(site(2));
+  let_them_hear({site(2)});
+  city.run_checking(15s);
+  EXPECT_THAT(city.violations, IsEmpty());
 }
 
 class KnownBugOfOldEpochs : public ThreeThatForgot {};
@@ -218,6 +242,28 @@ TEST(OldEpochs, NewRelaysWithTheFirstNumbersBeginNothing) {
     city.links.clear();
     city.expect_whole();
   });
+}
+
+TEST(OldEpochs, EverySiteThatWasRetiredCanBeWrittenOffThoughItIsRevoked) {
+  ModelCity city(0, 1);
+  wire::Fleet fleet(city.entropy);
+  for (const uint32_t id : {1, 2}) fleet.revoke(wire::Role::kRelay, id);
+  wire::City file{.sites = {{.id = site(0)}}, .retired = {{.id = site(1)}, {.id = site(2)}}};
+  file.trust = fleet.trust();
+  city.nodes[site(0)].file = Plan(file);
+  ASSERT_TRUE(city.start(site(0)));
+  Replica& replica = *city.nodes[site(0)].replica;
+  EXPECT_FALSE(replica.write_off(std::array{site(3)}));
+  EXPECT_TRUE(replica.write_off(std::array{site(1), site(2)}, city.wall));
+  EXPECT_TRUE(comes_up(city, 10s));
+}
+
+// Its relays are just those of a fleet that has lost every disk but that of the retired site.
+TEST(KnownBugOfNewFleets, OneBeginsThoughASiteWasRetiredBeforeItEverRan) {
+  ModelCity city(0, 1);
+  city.nodes[site(0)].file = Plan(wire::City{.sites = {{.id = site(0)}}, .retired = {{.id = site(1)}}});
+  ASSERT_TRUE(city.start(site(0)));
+  known_bug([&] { EXPECT_TRUE(comes_up(city, 30s)); });
 }
 
 TEST(OldEpochs, AreNotSuspectedInAFleetThatNeverRestarted) {

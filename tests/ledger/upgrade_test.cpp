@@ -57,6 +57,30 @@ TEST(OldRelays, OneOf050IsSentNothingThatItCannotReadAndNoShardMovesBesideIt) {
   EXPECT_TRUE(city.run_until([&] { return shards_of_the_dead().none(); }, 20s));
 }
 
+// Under 0.5.0, a change of sites gave the ledger another fingerprint.
+TEST(OldRelays, AnUpgradedOneThatGoesBackToBeforeTheirChangeOfSitesCatchesUpFromThem) {
+  for (const size_t sites : {5, 7}) {
+    ModelCity before(4, 1);
+    ASSERT_TRUE(comes_up(before));
+    before.run_for(2s);
+    ModelCity city(sites, 2);
+    ASSERT_TRUE(comes_up(city) && saves(city, site(0), many_entries(300)));
+    city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
+      if (from == site(3)) return;
+      hello.release = Release::kLast;
+      hello.ledger.reset();
+    };
+    city.stop(site(3));
+    city.nodes[site(3)].disk = before.nodes[site(3)].disk;
+    ASSERT_TRUE(city.start(site(3)));
+    const Replica& upgraded = *city.nodes[site(3)].replica;
+    EXPECT_TRUE(city.run_until([&] { return upgraded.status().ready(); }, 10s)) << city.describe();
+    EXPECT_EQ(upgraded.layout().fingerprint(), Layout(first_sites(sites)).fingerprint());
+    city.check_everything();
+    EXPECT_THAT(city.violations, testing::IsEmpty());
+  }
+}
+
 // Those releases put the earlier sites after the present ones.
 void begin_an_old_change(const std::filesystem::path& file) {
   Database database(file, Database::Access::kWrite, {});

@@ -6,8 +6,10 @@ namespace {
 
 // Format 5 has room for readings of clocks, and for its own changes of sites.
 using Unused = uint64_t;
-// No clock gave this reading. It says that the rest of that room holds `unproven` and `missed`.
+// No clock gave this reading. It says that the rest of that room holds `unproven`, and each site's flags.
 constexpr uint64_t kRoomReused = 0x8888'8888'8888'8888;
+constexpr uint64_t kMissed = 1;
+constexpr uint64_t kAwaitsUpgrade = 2;
 
 Sighting joined(const Sighting& known, const Sighting& other) {
   return {std::max(known.stamp, other.stamp), known.shards | other.shards};
@@ -62,7 +64,8 @@ Bytes encode(const DiskRecord& record) {
     }
   }
   out.put(kNoSite);
-  for (const auto& [site, sightings] : record.seen) out.put(uint64_t{sightings.missed ? 1U : 0U});
+  for (const auto& [site, sightings] : record.seen)
+    out.put((sightings.missed ? kMissed : 0) | (sightings.awaits_upgrade ? kAwaitsUpgrade : 0));
   out.put(Unused{});
   for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
   for (const Start& start : record.unwitnessed) {
@@ -88,7 +91,11 @@ DiskRecord decode_disk_record(ByteReader in) {
     if (site == kNoSite) break;
     record.seen[site] = {{get_stamp(in), get_shards(in)}, {get_stamp(in), get_shards(in)}};
   }
-  for (auto& [site, sightings] : record.seen) sightings.missed = in.get<uint64_t>() != 0 && reused;
+  for (auto& [site, sightings] : record.seen) {
+    const auto flags = in.get<uint64_t>();
+    sightings.missed = reused && (flags & kMissed) != 0;
+    sightings.awaits_upgrade = reused && (flags & kAwaitsUpgrade) != 0;
+  }
   if (in.remaining() > 0) in.get<Unused>();
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};
   while (in.remaining() >= sizeof(Stamp)) {

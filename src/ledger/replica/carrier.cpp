@@ -152,7 +152,8 @@ void Carrier::review() {
   ShardSet forsaken;
   for (const auto& [shard, work] : work_) forsaken[shard] = context_.now - work.asked >= kCopyLasts;
   if (forsaken.any()) restart(forsaken);
-  const ShardSet due = context_.record.owed | context_.revived;
+  // A relay of 0.5.0 could not read the order.
+  const ShardSet due = context_.revived | (roster_.of_last_release() ? ShardSet() : context_.record.owed);
   for (size_t shard = 0; shard < kShards && due.any(); ++shard) {
     if (due[shard]) hand_in(shard);
   }
@@ -162,16 +163,25 @@ size_t Carrier::takers_needed(Shard shard) const {
   return context_.layout.majority(shard) - (context_.at_home[shard] ? 1 : 0);
 }
 
-// It could acknowledge nothing after its epoch's end if each majority of that has a founder of the present
-// one, which has nothing left to hand in.
-bool Carrier::only_missed_the_move(Shard shard) const {
-  const auto ended = context_.revived_in.find(shard);
-  if (!context_.revived[shard] || ended == context_.revived_in.end()) return false;
-  const size_t witnesses = std::ranges::count_if(ended->second.homes, [&](SiteId home) {
-    return context_.layout.epoch(shard).founder(home) != Incarnation{} && roster_.caught_up(home, shard) &&
-           !roster_.has_revived(home, shard);
-  });
-  return witnesses + ended->second.majority() > ended->second.homes.size();
+// Whether the shard's present homes have all that this disk took in the ended epoch. A disk that has been
+// replaced since is no witness, whatever its site was.
+bool Carrier::has_passed_on(const SiteIncarnation& seen, Shard shard) {
+  const SiteId home = seen.site;
+  roster_.watch(home);
+  if (roster_.has_revived(home, shard)) return false;
+  const Epoch& epoch = context_.layout.epoch(shard);
+  if (!epoch.has(home)) return roster_.is_newest(seen) && roster_.has_handed_in(home, shard);
+  return epoch.founder(home) != Incarnation{} && roster_.caught_up(home, shard) &&
+         (roster_.is_newest({home, epoch.founder(home)}) || roster_.has_handed_in(home, shard));
+}
+
+// It has no acknowledged entry that they lack if each majority of its epoch has such a witness.
+bool Carrier::only_missed_the_move(Shard shard) {
+  const auto ended = context_.revived_with.find(shard);
+  if (!context_.revived[shard] || ended == context_.revived_with.end()) return false;
+  const size_t witnesses = std::ranges::count_if(
+      ended->second, [&](const SiteIncarnation& seen) { return has_passed_on(seen, shard); });
+  return 2 * witnesses >= ended->second.size();
 }
 
 // It first reads the shard's losses, to say so if this is a disk that they wait for.
@@ -208,7 +218,7 @@ void Carrier::end_hand_in(Shard shard) {
   context_.record_news = true;
   if (!context_.revived[shard]) return void(context_.record.owed.reset(shard));
   context_.revived.reset(shard);
-  context_.revived_in.erase(shard);
+  context_.revived_with.erase(shard);
   context_.record.unproven.reset(shard);
   if (context_.revived.none()) roster_.greet_watched_soon();
 }

@@ -31,7 +31,7 @@ void Context::read_record() {
   for (size_t shard = 0; has_moved_ && shard < kShards; ++shard) layout.set(shard, found.epochs[shard]);
   index_layout();
   revived = record.unproven & (record.outdated | ~at_home);
-  revived_in.clear();
+  revived_with.clear();
   if (was_founded && !founded_) join(known.fingerprint());
   all_met &= known.fingerprint() == layout.fingerprint();
   for (size_t shard = 0; was_founded && shard < kShards; ++shard)
@@ -81,6 +81,11 @@ void Context::join(uint64_t ledger) {
   index_layout();
 }
 
+void Context::adopt_the_plan() {
+  for (size_t shard = 0; shard < kShards; ++shard) adopt(shard, plan.epoch(shard));
+  guess_layout();
+}
+
 ShardSet Context::adopt(std::span<const std::pair<Shard, Epoch>> epochs) {
   ShardSet adopted;
   for (const auto& [shard, epoch] : epochs) {
@@ -92,6 +97,15 @@ ShardSet Context::adopt(std::span<const std::pair<Shard, Epoch>> epochs) {
   return adopted;
 }
 
+std::vector<SiteIncarnation> Context::lives_seen_with(Shard shard) const {
+  std::vector<SiteIncarnation> lives;
+  for (const SiteId home : layout.homes(shard)) {
+    const Sighting& newest = sightings_of(home).newest;
+    lives.push_back({home, newest.shards[shard] ? newest.stamp.life : Incarnation{}});
+  }
+  return lives;
+}
+
 // What was seen of the new homes was of earlier epochs. Of this one, the founders are known to hold it.
 void Context::adopt(Shard shard, const Epoch& next) {
   const EpochNumber step = next.number - layout.epoch(shard).number;
@@ -99,7 +113,7 @@ void Context::adopt(Shard shard, const Epoch& next) {
       !record.filled[shard] || next.founder(self) == Incarnation{} || (step != 1 && step != kForcedStep);
   record.owed[shard] = !next.has(self) && (record.owed[shard] || layout.is_home(self, shard));
   if (step == 1 && record.promises.contains(shard) && !revived[shard]) record.unproven.reset(shard);
-  if (record.unproven[shard] && !revived[shard]) revived_in[shard] = layout.epoch(shard);
+  if (record.unproven[shard] && !revived[shard]) revived_with[shard] = lives_seen_with(shard);
   revived[shard] = record.unproven[shard];
   record_on_disk.outdated.set(shard);
   for (DiskRecord* each : {&record, &record_on_disk}) {
@@ -136,6 +150,14 @@ void Context::note_on_disk(const Membership& written) {
     record_on_disk.filled.reset(shard);
     record_on_disk.promises.erase(shard);
   }
+}
+
+bool Context::has_handed_in() const {
+  for (size_t shard = 0; has_moved_ && shard < kShards; ++shard) {
+    const Incarnation life = layout.epoch(shard).founder(self);
+    if (life != Incarnation{} && std::ranges::count(record.lives, life) == 0) return false;
+  }
+  return record.owed.none();
 }
 
 ShardSet Context::serving() const {

@@ -54,6 +54,8 @@ class Context {
   bool renew_if_file_lost();
 
   bool ready() const { return caught_up == at_home; }
+  // It owes no shard, and each life of this site that founded a present epoch ran on this file.
+  bool has_handed_in() const;
   ShardSet serving() const;  // it votes and answers for these: they have caught up, and are not sealed
   // From the one at `turn` on, but retired sites last: they may have been stopped a moment ago.
   std::vector<SiteId> in_turn(std::vector<SiteId> sites, uint64_t turn) const;
@@ -65,6 +67,7 @@ class Context {
   bool may_agree() const { return founded() || has_written_; }
   void guess_layout();
   void join(uint64_t ledger);
+  void adopt_the_plan();  // after it has joined the ledger whose first epochs those are
   // Takes on those that are later than the layout's, and gives their shards.
   ShardSet adopt(std::span<const std::pair<Shard, Epoch>> epochs);
   Membership membership() const;  // without the incarnations
@@ -113,8 +116,10 @@ class Context {
   ShardSet held_back;  // of those, the ones that a later city file shows may have moved
   // It may have served these in epochs that had ended, and their homes have yet to take in what it has.
   ShardSet revived;
-  std::map<Shard, Epoch> revived_in;  // those epochs, unless it has restarted since it learnt of their end
-  bool copied = false;                // see Claim
+  // The homes of those epochs, each with the life that was last seen to serve in it, if any. A restart
+  // forgets them.
+  std::map<Shard, std::vector<SiteIncarnation>> revived_with;
+  bool copied = false;  // see Claim
   struct FirstCatchUp {
     Instant at;
     std::set<WallTime> losses;  // that the shard had by then
@@ -145,6 +150,7 @@ class Context {
 
   void read_record();
   void adopt(Shard shard, const Epoch& next);
+  std::vector<SiteIncarnation> lives_seen_with(Shard shard) const;
   void index_layout();
   bool put_back() const;
   void note_put_back(const ShardSet& counted);

@@ -43,10 +43,11 @@ constexpr uint8_t kHasLedger = 128;
 constexpr uint8_t kFounded = 1;
 constexpr uint8_t kAllMet = 2;
 constexpr uint8_t kHasSeals = 4;
-constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these four
+constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these five
 constexpr uint8_t kSplit = 16;
 constexpr uint8_t kCopied = 32;
 constexpr uint8_t kDiskFailing = 64;
+constexpr uint8_t kHasHandedIn = 128;
 
 // Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
 using Unused = uint32_t;
@@ -69,6 +70,7 @@ void put(ByteWriter& out, const Hello& hello) {
         (hello.ledger->founded ? kFounded : 0) | (hello.ledger->all_met ? kAllMet : 0) |
         (hello.ledger->sealed.any() ? kHasSeals : 0) | (hello.ledger->revived ? kRevived : 0) |
         (hello.ledger->split ? kSplit : 0) | (hello.ledger->disk_failing ? kDiskFailing : 0) |
+        (hello.ledger->has_handed_in ? kHasHandedIn : 0) |
         (hello.more && hello.more->claim.copied ? kCopied : 0)));
     out.put(hello.ledger->digest);
     if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
@@ -101,6 +103,7 @@ void get(ByteReader& in, Hello& hello) {
     hello.ledger->revived = (state & kRevived) != 0;
     hello.ledger->split = (state & kSplit) != 0;
     hello.ledger->disk_failing = (state & kDiskFailing) != 0;
+    hello.ledger->has_handed_in = (state & kHasHandedIn) != 0;
   }
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;

@@ -42,6 +42,7 @@ struct Hello {
     bool revived = false;  // `sealed` also has the shards of Context::revived
     bool split = false;    // see Roster::knows_of_a_split()
     bool disk_failing = false;
+    bool has_handed_in = false;  // see Context::has_handed_in()
   };
   std::optional<Ledger> ledger{};
 };

@@ -79,7 +79,7 @@ Result<> Replica::set_plan(const Plan& plan) {
 Result<> Replica::write_off(std::span<const SiteId> sites, std::optional<WallTime> loss_accepted) {
   for (const SiteId site : sites) {
     if (site == context_.self) return fail("site {} is running", raw(site));
-    if (site != kNonePutBack && !context_.plan.has(site) && !roster_.met(site) &&
+    if (site != kNonePutBack && context_.plan.city().find_relay(site) == nullptr && !roster_.met(site) &&
         context_.layout.shards_of(site).none())
       return fail("its city file has no site {}", raw(site));
   }
@@ -170,12 +170,16 @@ void Replica::handle(SiteId from, Message message) {
 // has begun again without it joins too.
 void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) {
   const bool guessed_right = message.layout == context_.layout.fingerprint();
-  const bool founded =
-      hello.ledger ? hello.ledger->founded : guessed_right && hello.more && hello.more->claim.held.any();
+  // Release 0.5.0 tells of no epochs. Its ledger has only the first ones, which its city file gives.
+  const bool by_our_file = hello.release == Release::kLast && message.layout == context_.plan.fingerprint();
+  const bool founded = hello.ledger
+                           ? hello.ledger->founded
+                           : (guessed_right || by_our_file) && hello.more && hello.more->claim.held.any();
   if (!context_.plan.has(from) && !guessed_right && !founded) return;
   const auto join = [&] {
     context_.join(message.layout);
     if (guessed_right) return;
+    if (by_our_file) context_.adopt_the_plan();
     acceptor_.abandon_rounds();
     roster_.forget_stamps();
     roster_.greet_afresh();

@@ -171,6 +171,7 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
       note_ledger(from, peer, message, hello);
       note_disk(from, peer, *hello.more, hello.told);
     }
+    note_release(from, hello.release);
   }
   const bool newly_told = reachable(from) && reached_.insert(from).second;
   if (!context_.all_met && reachable(from) && peer.ahead.none()) check_all_met(hello);
@@ -192,12 +193,21 @@ void Roster::check_all_met(const Hello& hello) {
   next_wake_ = std::min(next_wake_, context_.now + kNewsDelay);
 }
 
+// Only of a site that has been seen with a shard, since a record of any would pass for a founded ledger.
+void Roster::note_release(SiteId site, Release release) {
+  const auto seen = context_.record.seen.find(site);
+  const bool old = release == Release::kLast;
+  if (seen != context_.record.seen.end())
+    context_.record_news |= std::exchange(seen->second.awaits_upgrade, old) != old;
+}
+
 void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello) {
   peer.epochs = message.epochs;
   peer.sealed = hello.ledger ? hello.ledger->sealed : ShardSet();
   peer.revived = hello.ledger && hello.ledger->revived;
   peer.split = hello.ledger && hello.ledger->split;
   peer.disk_failing = hello.ledger && hello.ledger->disk_failing;
+  peer.has_handed_in = hello.ledger && hello.ledger->has_handed_in;
   greeted_ = true;
   compare_epochs(peer);
   if (!hello.ledger || peer.layout != context_.layout.fingerprint()) return;
@@ -258,10 +268,10 @@ void Roster::greet(SiteId site) {
                   put_back_from(site, peer),
                   peer.last_heard};
   if (peer.release == Release::kOurs)
-    hello.ledger = {context_.founded(),     context_.all_met,
-                    context_.digest,        (context_.caught_up & ~context_.serving()) | context_.revived,
-                    context_.revived.any(), split_,
-                    context_.disk_failing()};
+    hello.ledger = {context_.founded(),      context_.all_met,
+                    context_.digest,         (context_.caught_up & ~context_.serving()) | context_.revived,
+                    context_.revived.any(),  split_,
+                    context_.disk_failing(), context_.has_handed_in()};
   context_.send(site, hello, hello.ledger ? context_.numbers : EpochNumbers{});
   if (watch == watches_.end()) return;
   watch->second.hello_due = context_.now + (peer.knows_us ? kHelloInterval : watch->second.retry);
@@ -278,6 +288,10 @@ ShardSet Roster::revived_elsewhere() const {
 
 bool Roster::has_revived(SiteId site, Shard shard) const {
   return reachable(site) && peers_.at(site).revived && peers_.at(site).sealed[shard];
+}
+
+bool Roster::has_handed_in(SiteId site, Shard shard) const {
+  return reachable(site, shard) && peers_.at(site).has_handed_in;
 }
 
 bool Roster::knows_of_a_split(SiteId site) const {
@@ -485,7 +499,9 @@ bool Roster::has_failing_disk(SiteId site) const {
 bool Roster::awaits_an_upgrade() {
   bool awaits = false;
   for (const auto& [site, peer] : peers_) {
-    if (peer.release != Release::kLast || !std::ranges::binary_search(context_.plan.sites(), site)) continue;
+    const bool old =
+        peer.release ? peer.release == Release::kLast : context_.sightings_of(site).awaits_upgrade;
+    if (!old || !std::ranges::binary_search(context_.plan.sites(), site)) continue;
     watch(site);  // only a fellow home would say by itself that it has been upgraded
     awaits = true;
   }

@@ -82,6 +82,7 @@ class Roster {
   ShardSet may_count_on_an_earlier_life() const;
   ShardSet revived_elsewhere() const;  // by the relays in reach
   bool has_revived(SiteId site, Shard shard) const;
+  bool has_handed_in(SiteId site, Shard shard) const;  // and it is in our epoch of that shard
   // That site knows of a time at which some of a shard's homes may have saved entries among themselves, and
   // a majority has not caught up since. Its last word stands while it is silent, as what was merged from it
   // does.
@@ -103,6 +104,7 @@ class Roster {
     bool revived = false;
     bool split = false;
     bool disk_failing = false;
+    bool has_handed_in = false;
     Claim claim;
     std::optional<Release> release{};  // once it has been heard
     Instant heard = kLongAgo;
@@ -118,6 +120,7 @@ class Roster {
   void compare_epochs(Peer& peer) const;
   ShardSet agreed(const Peer& peer) const;
   void check_all_met(const Hello& hello);
+  void note_release(SiteId site, Release release);
   void note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello);
   void note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
