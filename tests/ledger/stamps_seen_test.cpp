@@ -1,80 +1,14 @@
 // What a machine's stamps show once every disk is lost, and that they raise no doubt otherwise.
-#include "ledger/billing/stamps_seen.h"
-
-#include <fmt/ranges.h>
-
 #include <fstream>
 
 #include "base/file.h"
-#include "ledger/billing/reported_loss.h"
-#include "ledger/city_steps.h"
-#include "ledger/closing_city.h"
 #include "ledger/open_store.h"
-#include "ledger/query/found_stamps.h"
 #include "ledger/seeds.h"
+#include "ledger/stamping_city.h"
 #include "support/known_bug.h"
-#include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
 namespace {
-
-constexpr int kUndated = -20'000;
-
-class Stamps : public Closing {
- protected:
-  using Disks = std::map<SiteId, MemoryDisk>;
-
-  // Whether that machine doubts the car's bill. It stamps the shard if no stamp is missing.
-  bool doubts(int first = 0, int last = 99, const char* machine = "ours") {
-    StampsSeen seen = StampsSeen::load(folder_ / machine).value();
-    const StampsSeen::Look look = seen.look(layout_, kShard, city_.ask()).value();
-    EXPECT_TRUE(seen.note(layout_, look, city_.ask()) && seen.save());
-    return look.doubts(day(first), day(last)) ||
-           !read_doubts(layout_, {day(first), day(last), kCar}, city_.ask()).value().losses.empty();
-  }
-  void name_the_day(int last) {
-    StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
-    ASSERT_TRUE(seen.stamp(layout_, seen.look(layout_, kShard, city_.ask()).value(), city_.ask()) &&
-                seen.save());
-    ASSERT_TRUE(name_last_day(layout_, kShard, day(last), {}, city_.ask()));
-  }
-  void close_now(int number) {
-    ASSERT_TRUE(close_days(layout_, kShard, std::array{day(number)}, city_.entropy, city_.ask()).value());
-  }
-  Disks snapshot() {
-    Disks disks;
-    for (const auto& [id, node] : city_.nodes) disks[id] = node.disk;
-    return disks;
-  }
-  void start_on(Disks disks) {
-    city_.acknowledged.clear();
-    for (const SiteId id : first_sites(5)) city_.stop(id);
-    city_.run_for(1s);
-    city_.links.clear();
-    for (auto& [id, node] : city_.nodes) node.disk = disks[id];
-    for (const SiteId id : first_sites(5)) ASSERT_TRUE(city_.start(id));
-  }
-  void put_back(Disks disks) {
-    start_on(std::move(disks));
-    ASSERT_TRUE(comes_up(city_, 10s));
-  }
-  // As release 0.5.0 wrote them.
-  void note_old_sums(const std::map<int, uint64_t>& by_day, const std::string& finer = {}) {
-    std::string text =
-        "# Bytes that `sidelink ledger` has seen, by day and shard. A bill with fewer is unsure.\n";
-    text += finer;
-    for (const auto& [on, bytes] : by_day) {
-      std::array<uint64_t, kShards> shards{};
-      shards[kShard] = bytes;
-      text += fmt::format("{} {}\n", to_string(day(on)), fmt::join(shards, " "));
-    }
-    std::ofstream(folder_ / "bills-seen.txt")
-        << fmt::format("sha256 {:02x}\n", fmt::join(wire::sha256(bytes_of(text)), "")) << text;
-  }
-  int draw(size_t bound) { return static_cast<int>(city_.entropy.next() % bound); }
-
-  const ScratchFolder folder_;
-};
 
 TEST_F(Stamps, NoNewBytesHideALoss) {
   close_now(-1);
@@ -106,16 +40,12 @@ TEST_F(Stamps, BytesThatNoBillHadShownAreMissedThoughTheLastBackupIsRestored) {
 
 TEST_F(Stamps, OneOldDiskThatBringsThemBackEndsNoDoubt) {
   EXPECT_FALSE(doubts());
-  city_.run_for(45s);
-  const MemoryDisk survivor = city_.nodes[site(4)].disk;
-  city_.stop(site(4));
+  const MemoryDisk survivor = take_out(site(4));
   save({count(0, Side::kCar, 100, 0)});
   put_back({});
   EXPECT_TRUE(doubts());
   put_back(snapshot());
-  Disks mixed = snapshot();
-  mixed[site(4)] = survivor;
-  put_back(mixed);
+  restart_all_with(site(4), survivor);
   city_.run_for(45s);
   ASSERT_EQ(read_doubts(layout_, {.car = kCar}, city_.ask()).value().warning(), "");
   EXPECT_TRUE(doubts());
@@ -144,8 +74,6 @@ TEST_F(Stamps, ALossThatIsMadeUpDuringABillLeavesNoDoubt) {
   EXPECT_FALSE(doubts());
 }
 
-struct KnownBugOfStamps : Stamps {};
-
 TEST_F(KnownBugOfStamps, DisksThatAreAllPutBackToAfterTheLastStampShowNoLoss) {
   EXPECT_FALSE(doubts());
   const Disks older = snapshot();
@@ -168,14 +96,10 @@ TEST_F(Stamps, ABillAdvisesTheArchiveForACloseThatALossHasUndone) {
 
 TEST_F(Stamps, OneOldDiskThatReturnsBeforeAnyBillHidesNoLoss) {
   EXPECT_FALSE(doubts());
-  city_.run_for(45s);
-  const MemoryDisk survivor = city_.nodes[site(4)].disk;
-  city_.stop(site(4));
+  const MemoryDisk survivor = take_out(site(4));
   save({count(0, Side::kCar, 100, 0)});
   put_back({});
-  Disks mixed = snapshot();
-  mixed[site(4)] = survivor;
-  put_back(mixed);
+  restart_all_with(site(4), survivor);
   city_.run_for(45s);
   ASSERT_EQ(total(0, 0).billed.up, 0);
   EXPECT_TRUE(doubts());
@@ -260,14 +184,10 @@ TEST_F(Stamps, ACityThatBeganAnewIsNoticedThoughOldDisksReturnBeforeAnyBill) {
 TEST_F(Stamps, ANewerDiskThatJoinsDisksThatWereAllPutBackHidesNoLoss) {
   const Disks older = snapshot();
   EXPECT_FALSE(doubts());
-  city_.run_for(45s);
-  const MemoryDisk survivor = city_.nodes[site(4)].disk;
-  city_.stop(site(4));
+  const MemoryDisk survivor = take_out(site(4));
   save({count(0, Side::kCar, 100, 0)});
   put_back(older);
-  Disks mixed = snapshot();
-  mixed[site(4)] = survivor;
-  put_back(mixed);
+  restart_all_with(site(4), survivor);
   ASSERT_EQ(total(0, 0).billed.up, 0);
   EXPECT_TRUE(doubts());
 }
@@ -276,9 +196,7 @@ TEST_F(Stamps, ANewerDiskThatJoinsDisksThatWereAllPutBackHidesNoLoss) {
 TEST_F(Stamps, NorIfThoseStartedOnFullDisks) {
   const Disks older = snapshot();
   EXPECT_FALSE(doubts());
-  city_.run_for(45s);
-  const MemoryDisk survivor = city_.nodes[site(4)].disk;
-  city_.stop(site(4));
+  const MemoryDisk survivor = take_out(site(4));
   save({count(0, Side::kCar, 100, 0)});
   start_on(older);
   const auto fill_disks = [&] {
@@ -293,9 +211,7 @@ TEST_F(Stamps, NorIfThoseStartedOnFullDisks) {
   for (auto& [id, node] : city_.nodes) node.store->set_full(false);
   city_.run_for(5s);
   ASSERT_TRUE(city_.all_ready());
-  Disks mixed = snapshot();
-  mixed[site(4)] = survivor;
-  put_back(mixed);
+  restart_all_with(site(4), survivor);
   ASSERT_EQ(total(0, 0).billed.up, 0);
   EXPECT_TRUE(doubts());
 }
@@ -431,8 +347,7 @@ TEST_F(Stamps, ALossReachesPastADayThatAnotherMachineClosedEarly) {
   EXPECT_FALSE(doubts());
   ASSERT_TRUE(
       close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(0) + 12h).value());
-  auto backup = city_.nodes[layout_.homes(kShard)[kShard % 5]].disk.totals;
-  erase_if(backup, [](const auto& row) { return is_stamp(row.first); });
+  const Rows backup = rows_without_stamps();
   save({count(0, Side::kCar, 100, 0)});
   ASSERT_EQ(total(1, 1).billed.up, 100);
   lose_every_disk_and_restore(city_, backup);
@@ -471,60 +386,6 @@ TEST_F(Stamps, AFileWithAnyByteChangedOrItsEndCutOffIsRefused) {
   }
 }
 
-TEST_F(Stamps, ADoubtOfTheLastReleasesSumsOutlastsTheUpgrade) {
-  save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 99, 0)});
-  close_now(0);
-  note_old_sums({{0, 10}, {1, 100}});
-  EXPECT_FALSE(doubts(0, 0));
-  EXPECT_TRUE(doubts(1, 1));
-  name_the_day(1);
-  EXPECT_TRUE(doubts(1, 1));
-  EXPECT_FALSE(doubts(2, 99));
-}
-
-TEST_F(Stamps, TakeOverFromSumsThatAgree) {
-  close_now(0);
-  save({count(0, Side::kCar, 10, 0), count(1, Side::kCar, 100, 0)});
-  note_old_sums({{0, 10}, {1, 100}});
-  EXPECT_FALSE(doubts());
-  std::ofstream(folder_ / "bills-seen.txt", std::ios::app) << "0";
-  EXPECT_FALSE(StampsSeen::load(folder_ / "other"));
-}
-
-TEST_F(Stamps, LaterBytesHideNoLossFromTheLastReleasesFinerSums) {
-  close_now(0);
-  const LedgerEntry late = count(0, Side::kCar, 10, 0);
-  const LedgerEntry own = count(1, Side::kCar, 100, 0);
-  save({late, own, count(1, Side::kCar, 5000, 0, 2), count(kUndated, Side::kCar, 7, 0)});
-  const auto stream = [](const LedgerEntry& entry) { return mix(mix(raw(entry.key.stream)) + raw(kCar)); };
-  const auto line = [](const char* kind, int on, uint64_t first, uint64_t second) {
-    return fmt::format("{} {} {} {} {}\n", kind, to_string(day(on)), kShard, first, second);
-  };
-  for (const uint64_t lost : {0, 1}) {
-    for (const std::string& finer :
-         {line("legs", 1, mix(stream(own)), 100 + lost), line("streams", 1, stream(own), 100 + lost),
-          line("legs", 0, mix(stream(late)), 10 + lost), line("cars", 1, raw(kCar), 5100 + lost),
-          line("adjustments", 1, 10 + lost, 7), line("adjustments", 1, 10, 7 + lost)}) {
-      std::filesystem::remove(folder_ / "ours");
-      note_old_sums({{1, 101}}, finer);
-      EXPECT_EQ(doubts(), lost > 0) << finer;
-    }
-  }
-}
-
-TEST_F(Stamps, SumsThatFallShortPutTheOtherShardsInDoubtButNotTheirClosedDays) {
-  const Shard other = kShard ^ 1;
-  ASSERT_TRUE(close_days(layout_, other, std::array{day(0)}, city_.entropy, city_.ask()).value());
-  note_old_sums({{1, 100}}, fmt::format("cars {} {} {} 100\n", to_string(day(1)), kShard, raw(kCar)));
-  StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
-  EXPECT_TRUE(seen.look(layout_, kShard, city_.ask()).value().unnoticed);
-  EXPECT_TRUE(seen.shows_a_loss_elsewhere(layout_, other, city_.ask(), 1));
-  seen.doubt_every_shard();
-  const StampsSeen::Look look = seen.look(layout_, other, city_.ask()).value();
-  EXPECT_FALSE(look.doubts(day(0), day(0)));
-  EXPECT_TRUE(look.doubts(day(1), day(1)));
-}
-
 TEST_F(Stamps, ALinkedFileStaysBehindItsLinkAndIsMissedIfItIsGone) {
   EXPECT_FALSE(doubts());
   std::filesystem::rename(folder_ / "ours", folder_ / "far");
@@ -550,163 +411,6 @@ TEST_F(Stamps, ABillThatOverlapsTheNamingOfTheDayDoesNotUndoIt) {
     EXPECT_TRUE(doubts(on, on));
     EXPECT_FALSE(doubts(on + 1));
   }
-}
-
-TEST_F(Stamps, ARecordedLossVouchesForTheDaysThatWereClosedBeforeItAndNoLaterOnes) {
-  EXPECT_FALSE(doubts(0, 99, "office"));
-  close_now(0);
-  const Disks older = snapshot();
-  EXPECT_FALSE(doubts());
-  auto backup = older.at(layout_.homes(kShard)[kShard % 5]).totals;
-  erase_if(backup, [](const auto& row) { return is_stamp(row.first); });
-  lose_every_disk_and_restore(city_, backup);
-  name_the_day(1);
-  close_now(5);  // for all that the office knows, after a second loss
-  EXPECT_FALSE(doubts(0, 0, "office"));
-  for (const int on : {1, 5}) EXPECT_TRUE(doubts(on, on, "office")) << on;
-}
-
-// Only the office misses a stamp, so our machine closes the day short.
-struct StampsAfterAShortClose : Stamps {
-  void SetUp() override {
-    Stamps::SetUp();
-    EXPECT_FALSE(doubts());
-    const Disks older = snapshot();
-    save({count(0, Side::kCar, 100, 0)});
-    EXPECT_FALSE(doubts(0, 0, "office"));
-    put_back(older);
-    close_now(0);
-    EXPECT_FALSE(doubts());
-  }
-  void lose_every_disk() {
-    auto backup = city_.nodes[layout_.homes(kShard)[kShard % 5]].disk.totals;
-    erase_if(backup, [](const auto& row) { return is_stamp(row.first); });
-    lose_every_disk_and_restore(city_, backup);
-    name_the_day(3);
-    EXPECT_FALSE(doubts(0, 0));
-  }
-};
-
-TEST_F(StampsAfterAShortClose, AnOperatorsWordEndsNoDoubt) {
-  ASSERT_TRUE(record_operators_word(layout_, day(3), city_.ask(), 1));
-  EXPECT_TRUE(doubts(0, 0, "office"));
-}
-
-TEST_F(StampsAfterAShortClose, AReaderGivesUpNoDoubtThatTheLedgerLacks) {
-  ASSERT_TRUE(record_operators_word(layout_, day(3), city_.ask(), 1));
-  StampsSeen seen = StampsSeen::load(folder_ / "office").value();
-  EXPECT_FALSE(
-      seen.stamp_once_named(layout_, seen.look(layout_, kShard, city_.ask()).value(), day(3), city_.ask()));
-  ASSERT_TRUE(seen.save());
-  EXPECT_TRUE(doubts(0, 0, "office"));
-}
-
-TEST_F(StampsAfterAShortClose, NorDoesTheRecordOfALaterRollback) {
-  const Disks older = snapshot();
-  EXPECT_FALSE(doubts());
-  put_back(older);
-  name_the_day(3);
-  EXPECT_TRUE(doubts(0, 0, "office"));
-}
-
-TEST_F(StampsAfterAShortClose, ADoubtThatWasSeenOutlastsTheLossOfEveryDisk) {
-  EXPECT_TRUE(doubts(0, 0, "office"));
-  lose_every_disk();
-  for (int bill = 0; bill < 2; ++bill) EXPECT_TRUE(doubts(0, 0, "office"));
-}
-
-TEST_F(StampsAfterAShortClose, TheLossOfEveryDiskHidesNoRollbackThatNobodyHadSeen) {
-  lose_every_disk();
-  EXPECT_TRUE(doubts(0, 0, "office"));
-}
-
-TEST_F(Stamps, AStatementWhoseCloserFoundOurStampsIsSoundThoughItsMachineIsLostToo) {
-  EXPECT_FALSE(doubts());
-  close_now(0);
-  std::vector<Row> rows;
-  ASSERT_TRUE(read_sections(layout_, {}, city_.ask(), append_to(rows)));
-  decltype(MemoryDisk::totals) backup;
-  for (const Row& row : rows) backup[row.key] = row;
-  lose_every_disk_and_restore(city_, backup);
-  EXPECT_TRUE(doubts(1, 1));
-  name_the_day(1);
-  EXPECT_FALSE(doubts(0, 0));
-  EXPECT_TRUE(doubts(1, 1));
-}
-
-TEST_F(Stamps, AnOldDiskAmongEmptyOnesVouchesOnlyForTheStatementsFromBeforeTheLoss) {
-  EXPECT_FALSE(doubts());
-  close_now(0);
-  city_.run_for(45s);
-  const MemoryDisk survivor = city_.nodes[site(4)].disk;
-  city_.stop(site(4));
-  save({count(1, Side::kCar, 100, 0)});
-  put_back({});
-  Disks mixed = snapshot();
-  mixed[site(4)] = survivor;
-  put_back(mixed);
-  city_.run_for(45s);
-  close_now(1);
-  for (int bill = 0; bill < 2; ++bill) {
-    EXPECT_FALSE(doubts(0, 0));
-    EXPECT_TRUE(doubts(1, 1));
-  }
-}
-
-// As when another shard, the only one that this machine has stamped, shows the loss.
-TEST_F(Stamps, AShardThatWeNeverStampedKeepsTheStatementsFromBeforeTheLossOfEveryDisk) {
-  EXPECT_FALSE(doubts());
-  close_now(0);
-  std::vector<Row> rows;
-  ASSERT_TRUE(read_sections(layout_, {}, city_.ask(), append_to(rows)));
-  decltype(MemoryDisk::totals) backup;
-  for (const Row& row : rows) backup[row.key] = row;
-  lose_every_disk_and_restore(city_, backup);
-  EXPECT_FALSE(doubts(1, 1, "new"));
-  close_now(1);
-  StampsSeen desk = StampsSeen::load(folder_ / "desk").value();
-  desk.doubt_every_shard();
-  ASSERT_TRUE(desk.save());
-  for (int bill = 0; bill < 2; ++bill) {
-    EXPECT_FALSE(doubts(0, 0, "desk"));
-    EXPECT_TRUE(doubts(1, 1, "desk"));
-  }
-}
-
-TEST_F(KnownBugOfStamps, AMachineThatMissedACloseOfAnEarlierReleaseDoubtsItsDay) {
-  EXPECT_FALSE(doubts());
-  close_now(0);
-  auto backup = city_.nodes[layout_.homes(kShard)[kShard % 5]].disk.totals;
-  erase_if(backup, [](const auto& row) { return row.first.section() == Section::kLosses; });
-  lose_every_disk_and_restore(city_, backup);
-  const bool doubted = doubts(0, 0);
-  known_bug([&] { EXPECT_FALSE(doubted); });
-}
-
-TEST_F(Stamps, AStatementKeepsAnyNumberOfStarts) {
-  FoundStamps found{.counts = {{7, 3}}};
-  while (found.starts.size() < 1000) found.starts.insert(static_cast<uint32_t>(city_.entropy.next()) | 1);
-  found.start_count = found.starts.size();
-  const Proposal statement{day(0), 5};
-  std::vector<Row> rows = rows_of_found(kShard, statement, found);
-  normalize(rows);
-  for (const Row& row : rows) {
-    ASSERT_TRUE(write_rows(layout_, kShard, std::array{row}, city_.ask()));
-    const FoundStamps kept = read_found_stamps(layout_, kShard, city_.ask()).value().at(statement.id());
-    EXPECT_FALSE(kept.came_before(*found.starts.rbegin()));
-    EXPECT_EQ(kept.came_before(2), kept.starts == found.starts);
-  }
-  EXPECT_TRUE(read_found_stamps(layout_, kShard, city_.ask()).value().at(statement.id()).came_before(2));
-}
-
-TEST_F(Stamps, AnEarlierWordDoubtsTheDaysThatALaterOneSpared) {
-  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(1)).value());
-  ASSERT_EQ(record_operators_word(layout_, day(4), city_.ask(), 1), kShards);
-  EXPECT_EQ(record_operators_word(layout_, day(2), city_.ask(), 1), 0);
-  ASSERT_FALSE(doubts(0, 0));
-  EXPECT_EQ(record_operators_word(layout_, day(0), city_.ask(), 1), kShards);
-  EXPECT_TRUE(doubts(0, 0));
-  EXPECT_EQ(record_operators_word(layout_, day(0), city_.ask(), 1), 0);
 }
 
 TEST(StampsOfFourHomes, ADiskThatComesBackWithAnEarlierStartRaisesNoDoubt) {

@@ -25,11 +25,7 @@ Result<bool> word_doubts_more(const Layout& layout, Day last, const AskSite& ask
     if (!days) return fail(days.error());
     const Losses word(rows_of_word(shard, last, *days));
     return read_losses(layout, shard, ask).map([&](const Losses& known) {
-      return known.named_as_far_as(layout, last) &&
-             std::ranges::any_of(days->standing({}, kNoDay), [&](const Proposal& each) {
-               return word.touch(layout, *days, each.day, each.day) &&
-                      !known.touch(layout, *days, each.day, each.day);
-             });
+      return known.named_as_far_as(layout, last) && first_day_spared(layout, *days, word, known, kNoDay);
     });
   };
   bool more = false;
@@ -50,6 +46,15 @@ Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
   return Losses(std::move(rows));
 }
 
+std::optional<Day> first_day_spared(const Layout& layout, const ClosedDays& days, const Losses& doubted,
+                                    const Losses& recorded, Day last) {
+  for (const Proposal& each : days.standing({}, last)) {
+    if (doubted.touch(layout, days, each.day, each.day) && !recorded.touch(layout, days, each.day, each.day))
+      return each.day;
+  }
+  return std::nullopt;
+}
+
 Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
   bool named = false;
   const auto read = [&](Shard shard) { return read_losses(layout, shard, ask); };
@@ -68,8 +73,10 @@ Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSi
   const auto note = [&](const Losses& losses) {
     if (losses.all().contains(word)) lacking.left_out.set(losses.rows().front().key.shard());
     named |= losses.named_as_far_as(layout, last);
-    for (const Loss& loss : losses.all()) named_just_so |= losses.last_day(loss) == last;
-    for (const Loss& loss : losses.made_up(layout)) {
+    const std::set<Loss> ended = losses.made_up(layout);
+    for (const Loss& loss : losses.all())
+      named_just_so |= losses.last_day(loss) == last && !ended.contains(loss);
+    for (const Loss& loss : ended) {
       if (day_of(loss.when) >= last) made_up = day_of(loss.when);
     }
   };

@@ -210,7 +210,7 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   const bool stayed =
       seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kStampsStayed;
   Result<std::map<StreamId, FoundStamps>> all_found;
-  if ((is_stamped(seen) || old_sums_.empty()) && !stayed && (signs.stamp_missing || !after_loss.empty()))
+  if ((is_stamped(seen) || old_sums_.empty()) && (signs.stamp_missing || !after_loss.empty()))
     all_found = read_found_stamps(layout, look.shard, ask);
   if (!all_found) return fail(all_found.error());
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
@@ -220,7 +220,8 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
     const auto was_found = [&](const auto& stamp) {
       return stamp.first == kNeverWritten || found.had(stamp.first, stamp.second.count);
     };
-    return std::ranges::all_of(seen.stamps, was_found) &&
+    // The start that followed the loss may have been lost in its turn.
+    return std::ranges::all_of(seen.stamps, was_found) && (!stayed || found.had_no_start_but(seen.events)) &&
            std::ranges::all_of(after_loss, [&](uint64_t start) { return found.came_before(start); });
   });
   return look;
@@ -241,7 +242,7 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   Look look{shard,
             std::move(*days),
             Losses(),
-            {stamp_key(shard, reader_ ? name_for_reader(*reader_, name) : name)}};
+            {stamp_key(shard, reader_ ? name_for_reader(*reader_, name) : name_for_operator(name))}};
 
   const Seen& seen = shards_[shard];
   const AskSite ask_and_note = [&](SiteId home, const Question& question) {
@@ -316,17 +317,13 @@ Result<> StampsSeen::stamp(const Layout& layout, const Look& look, const AskSite
 
 Result<> StampsSeen::stamp_once_named(const Layout& layout, const Look& look, Day last, const AskSite& ask) {
   return read_losses(layout, look.shard, ask).and_then([&](const Losses& recorded) -> Result<> {
-    for (const Proposal& each : look.days.standing({}, kNoDay)) {
-      if (each.day <= last && look.doubts(each.day, each.day) && recorded.named_as_far_as(layout, last) &&
-          !recorded.touch(layout, look.days, each.day, each.day))
-        return fail(
-            "this machine doubts {}, and the ledger does not. Only an operator's key can record that, so "
-            "give one "
-            "here, with --identity",
-            to_string(each.day));
-    }
-    if (look.lost.rows().empty() || recorded.named_as_far_as(layout, last))
-      return raise(layout, look, {}, ask);
+    const bool named = recorded.named_as_far_as(layout, last);
+    if (const auto spared = first_day_spared(layout, look.days, look.lost, recorded, last); spared && named)
+      return fail(
+          "this machine doubts {}, and the ledger does not. Only an operator's key can record that, so give "
+          "one here, with --identity",
+          to_string(*spared));
+    if (look.lost.rows().empty() || named) return raise(layout, look, {}, ask);
     return fail(
         "no operator has named {} or a later day for the loss that this machine has seen. If theirs "
         "shows "
@@ -385,7 +382,27 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   // The record of a loss can be lost in its turn, and must not take its doubt with it.
   for (const Proposal& each : look.days.standing({}, kNoDay))
     (losses->touch(layout, look.days, each.day, each.day) ? given_up : added).statements.insert(each.id());
+  if (look.lost.rows().empty()) note_closes_under_way(layout, look, *losses, ask);
   return {};
+}
+
+// A closer that began before the stamp was raised may not have found it. Its statement is known by its
+// ballot, which is there by now. If that cannot be read, the statement is only doubted after a loss.
+void StampsSeen::note_closes_under_way(const Layout& layout, const Look& look, const Losses& losses,
+                                       const AskSite& ask) {
+  const Result<ClosedDays> days = read_closed_days(layout, look.shard, ask);
+  if (!days) return;
+  std::set<StreamId> begun;
+  for (const auto& [day, state] : days->begun()) {
+    if (look.days.closed(day) || losses.touch(layout, *days, day, day)) continue;
+    if (state.statement != 0) begun.insert(days->statement(day));
+    if (!days->closed(day)) begun.insert(statement_id(day, state.highest));
+  }
+  const auto is_sound = [&](const std::vector<Row>& stamps) {
+    return count_in(stamps, look.next_stamp.key) >= look.next_stamp.up && !shows_a_loss(look.shard, stamps);
+  };
+  if (!begun.empty() && read_stamps(layout, look.shard, ask, {look.next_stamp.key}).map(is_sound) == true)
+    changes_[look.shard].added.statements.merge(begun);
 }
 
 }  // namespace sidelink::ledger

@@ -12,7 +12,8 @@
 // majority has one of those homes. So a new start of theirs that lacked the stamp shows a loss, as does any
 // new beginning.
 //
-// The machine also keeps the statements that it has seen stand in no doubt, which no later loss can touch.
+// The machine also keeps the statements that it has seen stand in no doubt, which no later loss can touch,
+// and those that were being made as it raised its stamp.
 #pragma once
 
 #include <filesystem>
@@ -93,6 +94,8 @@ class StampsSeen {
   Result<> read_file();
   Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask,
                  int looks = 1);
+  void note_closes_under_way(const Layout& layout, const Look& look, const Losses& losses,
+                             const AskSite& ask);
 
   std::filesystem::path path_;
   std::optional<uint32_t> reader_;  // whose key the command has

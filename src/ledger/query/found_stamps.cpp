@@ -19,6 +19,12 @@ Result<std::vector<Row>> read_days(const Layout& layout, Shard shard, Day first,
 
 }  // namespace
 
+bool FoundStamps::had_no_start_but(const std::set<uint64_t>& known) const {
+  std::set<uint32_t> others = starts;
+  for (const uint64_t id : known) others.erase(static_cast<uint32_t>(id));
+  return starts.size() == start_count && others.empty();
+}
+
 Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask) {
   const Day day = stamp_key(shard, 0).day();
   return read_days(layout, shard, day, day, ask).map([](const std::vector<Row>& rows) {
@@ -40,11 +46,9 @@ std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const Fou
   std::vector<Row> rows;
   if (!is_plausible(statement.day) || found.counts.empty()) return rows;
   const auto add = [&](uint32_t name, uint64_t count, size_t part = 0) {
-    RowKey key =
-        marked_key(shard, Section::kLosses, {static_cast<uint16_t>(part), statement.statement, name});
-    std::copy_n(car_day_key(shard, Section::kLosses, statement.day).bytes.begin(), raw(Level::kDay),
-                key.bytes.begin());
-    rows.push_back({key, count});
+    rows.push_back({with_mark(car_day_key(shard, Section::kLosses, statement.day),
+                              {static_cast<uint16_t>(part), statement.statement, name}),
+                    count});
   };
   for (const auto& [name, count] : found.counts) add(name, count);
   const auto add_part = [&] { add(kBeginnings, found.start_count + 1, rows.size() - found.counts.size()); };
@@ -56,6 +60,8 @@ std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const Fou
   return rows;
 }
 
+StreamId statement_of_found(const Row& row) { return statement_id(row.key.day(), mark_of(row.key).serial); }
+
 Result<std::map<StreamId, FoundStamps>> read_found_stamps(const Layout& layout, Shard shard,
                                                           const AskSite& ask) {
   return read_days(layout, shard, kFirstPlausibleDay, kLastPlausibleDay, ask)
@@ -63,7 +69,7 @@ Result<std::map<StreamId, FoundStamps>> read_found_stamps(const Layout& layout, 
         std::map<StreamId, FoundStamps> all;
         for (const Row& row : rows) {
           const Mark mark = mark_of(row.key);
-          FoundStamps& found = all[statement_id(row.key.day(), mark.serial)];
+          FoundStamps& found = all[statement_of_found(row)];
           if (mark.tag != kBeginnings) {
             found.counts[mark.tag] = row.up;
             continue;

@@ -17,11 +17,13 @@ struct FoundStamps {
   bool came_before(uint64_t start) const {
     return starts.size() == start_count && !starts.contains(static_cast<uint32_t>(start));
   }
+  bool had_no_start_but(const std::set<uint64_t>& known) const;
 };
 
 Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask);
 std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const FoundStamps& found);
-// By statement. Those that a release before 0.7.0 made have none.
+StreamId statement_of_found(const Row& row);
+// By statement. Those that a release before 0.7.0 made have none, until a backup has given them its own.
 Result<std::map<StreamId, FoundStamps>> read_found_stamps(const Layout& layout, Shard shard,
                                                           const AskSite& ask);
 

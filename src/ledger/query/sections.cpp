@@ -1,5 +1,6 @@
 #include "ledger/query/sections.h"
 
+#include "ledger/query/found_stamps.h"
 #include "ledger/query/late_entries.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
@@ -56,11 +57,11 @@ class ShardCopier {
     read = read.and_then(
                    [&] { return check_statements(layout_, shard(), ClosedDays(ballots_).decided(), ask_); })
                .and_then([&] { return take_(ballots_); });
-    for (const Section section :
-         {Section::kStatements, Section::kOldDetails, Section::kDetails, Section::kOldTallies,
-          Section::kStandings, Section::kLegs, Section::kLosses})
+    for (const Section section : {Section::kStatements, Section::kOldDetails, Section::kDetails,
+                                  Section::kOldTallies, Section::kStandings, Section::kLegs})
       read = read.and_then([&] { return copy(section); });
-    return read.and_then([&] { return read_losses(layout_, shard(), ask_); })
+    return read.and_then([&] { return copy_found_stamps(); })
+        .and_then([&] { return read_losses(layout_, shard(), ask_); })
         .and_then([&](const Losses& losses) {
           return take_(losses.for_backup(*losses_before, layout_, all_days));
         });
@@ -72,10 +73,29 @@ class ShardCopier {
   Result<> copy(Section section) const {
     Question question = question_;
     question.filter.section = section;
-    // Under such days it has only the stamps that closers found.
-    if (section == Section::kLosses)
-      question.filter.day_first = std::max<Day>(question.filter.day_first, kFirstPlausibleDay);
     return read_rows(layout_, question, ask_, take_);
+  }
+
+  // A statement of an earlier release has none. It was made before now, so it gets those that are here now.
+  Result<> copy_found_stamps() const {
+    Question question = question_;
+    question.filter.section = Section::kLosses;  // under plausible days, that has nothing else
+    question.filter.day_first = std::max<Day>(question.filter.day_first, kFirstPlausibleDay);
+    std::vector<Proposal> bare = ClosedDays(ballots_).standing(question.filter.day_first, kLastPlausibleDay);
+    std::set<StreamId> found;
+    const Result<> read = read_rows(layout_, question, ask_, [&](const std::vector<Row>& rows) {
+      for (const Row& row : rows) found.insert(statement_of_found(row));
+      return take_(rows);
+    });
+    std::erase_if(bare, [&](const Proposal& each) { return found.contains(each.id()); });
+    if (!read || bare.empty()) return read;
+    return read_every_stamp(layout_, shard(), ask_).and_then([&](const FoundStamps& stamps) {
+      std::vector<Row> rows;
+      for (const Proposal& each : bare)
+        std::ranges::move(rows_of_found(shard(), each, stamps), std::back_inserter(rows));
+      normalize(rows);
+      return take_(rows);
+    });
   }
 
   Result<> read_ballots() {

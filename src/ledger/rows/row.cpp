@@ -73,7 +73,10 @@ Level below(Level level) {
 KeyRange shard_range(Shard shard) { return branch(RowKey{{shard}}, Level::kShard); }
 
 RowKey marked_key(Shard shard, Section section, const Mark& mark) {
-  RowKey key = car_day_key(shard, section, {});
+  return with_mark(car_day_key(shard, section, {}), mark);
+}
+
+RowKey with_mark(RowKey key, const Mark& mark) {
   const std::pair stored{htobe64(uint64_t{mark.tag} << 16 | mark.number), htobe64(mark.serial)};
   std::memcpy(&key.bytes[raw(Level::kCar)], &stored.first, sizeof stored.first);
   std::memcpy(&key.bytes[kKeyBytes - sizeof stored.second], &stored.second, sizeof stored.second);

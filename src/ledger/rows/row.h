@@ -138,6 +138,7 @@ struct Mark {
   uint32_t tag = 0;  // tells apart rows about one number and serial
 };
 RowKey marked_key(Shard shard, Section section, const Mark& mark);
+RowKey with_mark(RowKey key, const Mark& mark);  // in that key's day and car
 inline Mark mark_of(const RowKey& key) {
   return {static_cast<uint16_t>(key.word_at(8)), key.word_at(17),
           static_cast<uint32_t>(key.word_at(8) >> 16)};

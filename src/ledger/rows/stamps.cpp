@@ -9,11 +9,7 @@ constexpr std::chrono::sys_days kDayOfStamps{std::chrono::days(1)};
 constexpr size_t kStampBytesMax = 14;
 
 // The mark's tag is the first name, and the row's `down` the last. A beginning has neither.
-RowKey key_of(Shard shard, const Mark& mark) {
-  RowKey key = marked_key(shard, Section::kLosses, mark);
-  std::copy_n(stamp_key(shard, kBeginnings).bytes.begin(), raw(Level::kCar), key.bytes.begin());
-  return key;
-}
+RowKey key_of(Shard shard, const Mark& mark) { return with_mark(stamp_key(shard, kBeginnings), mark); }
 
 }  // namespace
 

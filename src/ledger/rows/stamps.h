@@ -14,10 +14,12 @@ namespace sidelink::ledger {
 RowKey stamp_key(Shard shard, uint32_t name);
 uint32_t stamp_name(const RowKey& key);
 bool is_stamp(const RowKey& key);  // or one of the other two
-// A reader's key may raise only the stamps whose names begin with its own number.
+// A reader's key may raise only the stamps whose names begin with the low 15 bits of its own number. No two
+// readers that share those are enrolled.
 constexpr uint32_t name_for_reader(uint32_t reader, uint32_t name) {
   return (reader | 0x8000) << 16 | (name & 0xffff);
 }
+constexpr uint32_t name_for_operator(uint32_t name) { return name & ~name_for_reader(0, 0); }
 
 // Beginnings and starts are in the branch of this name. Those that were made together share their `id`.
 inline constexpr uint32_t kBeginnings = 1;

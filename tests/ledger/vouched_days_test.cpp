@@ -1,0 +1,245 @@
+// Which closed days stay sure after a loss past the cover.
+#include "ledger/billing/reported_loss.h"
+#include "ledger/query/found_stamps.h"
+#include "ledger/stamping_city.h"
+#include "support/known_bug.h"
+
+namespace sidelink::ledger {
+namespace {
+
+TEST_F(Stamps, ARecordedLossVouchesForTheDaysThatWereClosedBeforeItAndNoLaterOnes) {
+  EXPECT_FALSE(doubts(0, 99, "office"));
+  close_now(0);
+  const Rows backup = rows_without_stamps();
+  EXPECT_FALSE(doubts());
+  lose_every_disk_and_restore(city_, backup);
+  name_the_day(1);
+  close_now(5);  // for all that the office knows, after a second loss
+  EXPECT_FALSE(doubts(0, 0, "office"));
+  for (const int on : {1, 5}) EXPECT_TRUE(doubts(on, on, "office")) << on;
+}
+
+// Only the office misses a stamp, so our machine closes the day short.
+struct StampsAfterAShortClose : Stamps {
+  void SetUp() override {
+    Stamps::SetUp();
+    EXPECT_FALSE(doubts());
+    const Disks older = snapshot();
+    save({count(0, Side::kCar, 100, 0)});
+    EXPECT_FALSE(doubts(0, 0, "office"));
+    put_back(older);
+    close_now(0);
+    EXPECT_FALSE(doubts());
+  }
+  void lose_every_disk() {
+    lose_every_disk_and_restore(city_, rows_without_stamps());
+    name_the_day(3);
+    EXPECT_FALSE(doubts(0, 0));
+  }
+};
+
+TEST_F(StampsAfterAShortClose, AnOperatorsWordEndsNoDoubt) {
+  ASSERT_TRUE(record_operators_word(layout_, day(3), city_.ask(), 1));
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(StampsAfterAShortClose, AReaderGivesUpNoDoubtThatTheLedgerLacks) {
+  ASSERT_TRUE(record_operators_word(layout_, day(3), city_.ask(), 1));
+  StampsSeen seen = StampsSeen::load(folder_ / "office").value();
+  EXPECT_FALSE(
+      seen.stamp_once_named(layout_, seen.look(layout_, kShard, city_.ask()).value(), day(3), city_.ask()));
+  ASSERT_TRUE(seen.save());
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(StampsAfterAShortClose, NorDoesTheRecordOfALaterRollback) {
+  const Disks older = snapshot();
+  EXPECT_FALSE(doubts());
+  put_back(older);
+  name_the_day(3);
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(StampsAfterAShortClose, ADoubtThatWasSeenOutlastsTheLossOfEveryDisk) {
+  EXPECT_TRUE(doubts(0, 0, "office"));
+  lose_every_disk();
+  for (int bill = 0; bill < 2; ++bill) EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(StampsAfterAShortClose, TheLossOfEveryDiskHidesNoRollbackThatNobodyHadSeen) {
+  lose_every_disk();
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(Stamps, AStatementWhoseCloserFoundOurStampsIsSoundThoughItsMachineIsLostToo) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  lose_every_disk_and_restore(city_, backup());
+  EXPECT_TRUE(doubts(1, 1));
+  name_the_day(1);
+  EXPECT_FALSE(doubts(0, 0));
+  EXPECT_TRUE(doubts(1, 1));
+}
+
+TEST_F(Stamps, AnOldDiskAmongEmptyOnesVouchesOnlyForTheStatementsFromBeforeTheLoss) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  const MemoryDisk survivor = take_out(site(4));
+  save({count(1, Side::kCar, 100, 0)});
+  put_back({});
+  restart_all_with(site(4), survivor);
+  city_.run_for(45s);
+  close_now(1);
+  for (int bill = 0; bill < 2; ++bill) {
+    EXPECT_FALSE(doubts(0, 0));
+    EXPECT_TRUE(doubts(1, 1));
+  }
+}
+
+// As when another shard, the only one that this machine has stamped, shows the loss.
+TEST_F(Stamps, AShardThatWeNeverStampedKeepsTheStatementsFromBeforeTheLossOfEveryDisk) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  lose_every_disk_and_restore(city_, backup());
+  EXPECT_FALSE(doubts(1, 1, "new"));
+  close_now(1);
+  StampsSeen desk = StampsSeen::load(folder_ / "desk").value();
+  desk.doubt_every_shard();
+  ASSERT_TRUE(desk.save());
+  for (int bill = 0; bill < 2; ++bill) {
+    EXPECT_FALSE(doubts(0, 0, "desk"));
+    EXPECT_TRUE(doubts(1, 1, "desk"));
+  }
+}
+
+TEST_F(Stamps, ABillAtAnyStepOfACloseLeavesItsDaySure) {
+  for (int step = 0, today = 0; today < 12; step += 3, ++today) {
+    EXPECT_FALSE(doubts(today));
+    StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+    const StampsSeen::Look look = seen.look(layout_, kShard, city_.ask()).value();
+    const auto finish_the_bill = [&] { EXPECT_TRUE(seen.note(layout_, look, city_.ask()) && seen.save()); };
+    int asked = 0;
+    const AskSite ask = [&](SiteId home, const Question& question) {
+      if (asked++ == step) finish_the_bill();
+      return city_.ask()(home, question);
+    };
+    ASSERT_TRUE(close_days(layout_, kShard, std::array{day(today)}, city_.entropy, ask).value());
+    if (asked <= step) finish_the_bill();
+    std::filesystem::copy(folder_ / "ours", folder_ / std::to_string(today));
+  }
+  lose_every_disk_and_restore(city_, backup());
+  for (int today = 0; today < 12; ++today)
+    EXPECT_FALSE(doubts(today, today, std::to_string(today).c_str())) << today;
+}
+
+TEST_F(Stamps, ACloseThatIsBegunAgainAfterARollbackIsDoubtedThoughABillMetItsFirstTry) {
+  EXPECT_FALSE(doubts());
+  const std::array begun{ballot_row(kShard, kFirstKeepingBallot, CloseStage::kPrepared, {day(0)})};
+  ASSERT_TRUE(write_rows(layout_, kShard, begun, city_.ask()));
+  const Disks older = snapshot();
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_FALSE(doubts(1, 1));
+  put_back(older);
+  close_now(0);
+  lose_every_disk_and_restore(city_, backup());
+  EXPECT_TRUE(doubts(0, 0));
+}
+
+// Only another shard misses a stamp, and the bill that finds that comes before the restore.
+TEST_F(Stamps, AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollback) {
+  EXPECT_FALSE(doubts());
+  city_.run_for(45s);
+  const Disks older = snapshot();
+  close_now(0);
+  const Rows archive = backup();
+  put_back(older);
+  StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+  seen.doubt_every_shard();
+  ASSERT_TRUE(seen.note(layout_, seen.look(layout_, kShard, city_.ask()).value(), city_.ask()) &&
+              seen.save());
+  Disks restored = snapshot();
+  for (auto& [id, disk] : restored) disk.totals.insert(archive.begin(), archive.end());
+  put_back(restored);
+  close_now(1);
+  for (int losses = 1; losses <= 2; ++losses) {
+    EXPECT_FALSE(doubts(0, 0));
+    EXPECT_TRUE(doubts(1, 1));
+    lose_every_disk_and_restore(city_, backup());
+  }
+}
+
+TEST_F(Stamps, ABackupVouchesForTheStatementsOfAnEarlierRelease) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  forget_what_closers_found();
+  lose_every_disk_and_restore(city_, backup());
+  name_the_day(1);
+  EXPECT_FALSE(doubts(0, 0));
+  EXPECT_TRUE(doubts(1, 1));
+}
+
+TEST_F(StampsAfterAShortClose, NoBackupVouchesForThatOfAnEarlierRelease) {
+  forget_what_closers_found();
+  lose_every_disk_and_restore(city_, backup());
+  name_the_day(3);
+  EXPECT_FALSE(doubts(0, 0));
+  EXPECT_TRUE(doubts(0, 0, "office"));
+}
+
+TEST_F(KnownBugOfStamps, AMachineThatMissedACloseOfAnEarlierReleaseDoubtsItsDay) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  auto backup = city_.nodes[layout_.homes(kShard)[kShard % 5]].disk.totals;
+  erase_if(backup, [](const auto& row) { return row.first.section() == Section::kLosses; });
+  lose_every_disk_and_restore(city_, backup);
+  const bool doubted = doubts(0, 0);
+  known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
+TEST_F(Stamps, AStatementKeepsAnyNumberOfStarts) {
+  FoundStamps found{.counts = {{7, 3}}};
+  while (found.starts.size() < 1000) found.starts.insert(static_cast<uint32_t>(city_.entropy.next()) | 1);
+  found.start_count = found.starts.size();
+  const Proposal statement{day(0), 5};
+  std::vector<Row> rows = rows_of_found(kShard, statement, found);
+  normalize(rows);
+  for (const Row& row : rows) {
+    ASSERT_TRUE(write_rows(layout_, kShard, std::array{row}, city_.ask()));
+    const FoundStamps kept = read_found_stamps(layout_, kShard, city_.ask()).value().at(statement.id());
+    EXPECT_FALSE(kept.came_before(*found.starts.rbegin()));
+    EXPECT_EQ(kept.came_before(2), kept.starts == found.starts);
+  }
+  EXPECT_TRUE(read_found_stamps(layout_, kShard, city_.ask()).value().at(statement.id()).came_before(2));
+}
+
+TEST_F(Stamps, AnEarlierWordDoubtsTheDaysThatALaterOneSpared) {
+  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(1)).value());
+  ASSERT_EQ(record_operators_word(layout_, day(4), city_.ask(), 1), kShards);
+  EXPECT_EQ(record_operators_word(layout_, day(2), city_.ask(), 1), 0);
+  ASSERT_FALSE(doubts(0, 0));
+  EXPECT_EQ(record_operators_word(layout_, day(0), city_.ask(), 1), kShards);
+  EXPECT_TRUE(doubts(0, 0));
+  EXPECT_EQ(record_operators_word(layout_, day(0), city_.ask(), 1), 0);
+}
+
+TEST_F(Stamps, ALossThatWasMadeUpDoesNotStandInForAWordOfItsDay) {
+  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(1)).value());
+  const std::array missing{site(1), site(2)};
+  city_.run_for(1s);
+  for (const SiteId id : missing) city_.stop(id);
+  restart_empty(city_, site(0));
+  for (int round = 0; round < 8; ++round) {
+    for (const int id : {0, 3, 4}) ASSERT_TRUE(city_.nodes[site(id)].replica->write_off(missing, day(0)));
+    city_.run_for(1s);
+  }
+  ASSERT_TRUE(name_last_day(layout_, kShard, day(0), {}, city_.ask()).value());
+  for (const SiteId id : missing) ASSERT_TRUE(city_.start(id));
+  city_.run_for(60s);
+  ASSERT_EQ(record_operators_word(layout_, day(4), city_.ask(), 1), kShards);
+  ASSERT_FALSE(doubts(0, 0));
+  EXPECT_EQ(record_operators_word(layout_, day(0), city_.ask(), 1), kShards);
+  EXPECT_TRUE(doubts(0, 0));
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
