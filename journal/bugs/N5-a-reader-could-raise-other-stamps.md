@@ -10,4 +10,9 @@
 
 **Test.** `Reader.RaisesNoStampButItsOwn`, which was the expected failure, and talks to real query servers.
 
-**Cost.** A command of 0.6.0 with a reader's key leaves no stamp at upgraded relays, and says so. Machines that share one reader's key can still raise each other's stamps. One operator's stamp in 65,536 has a name that a given reader may write.
+**Cost.** A command of 0.6.0 with a reader's key leaves no stamp at upgraded relays, and says so. Machines that share one reader's key can still raise each other's stamps.
+
+**The rest.** A name has room for 15 bits of the number, so readers whose numbers differed by a multiple of 32,768 shared their names, and half of all operators' names were some reader's.
+An operator's name now never has the readers' bit, and `enrol` and `sign` refuse the second of such a pair. A pair that 0.6.0 enrolled stays until one is revoked.
+A longer name lost on paper, because the rows of starts, which 0.6.0 writes too, have 32 bits for it.
+`Reader.NoneMayRaiseAnOperatorsStamp` failed before, and `test_readers.py` has the refusals.

@@ -11,4 +11,5 @@ The 5 s run from the last answer, so a large request now also takes a new connec
 
 **Test.** `Uplinks.LargeRequestsGoOneAtATimeUntilOneHasBeenQuick` tests the window. Only the tester's script has a slow link.
 
-**What is left.** By arithmetic, one full request alone still takes too long under about 0.45 Mbit/s.
+**The rest.** One full request alone still took too long under about 0.45 Mbit/s. A write now has at most 16 kB, and no request is larger than the window, which begins at 24 kB.
+`Reader.NoWriteIsTooLargeForASlowUplink` and `Batcher.NorOverTheUplinksRoomUnlessOneQuestionIs` test that. By arithmetic the limit is now about 40 kbit/s.

@@ -23,6 +23,9 @@ Result<int> run(const Options& options) {
   for (const uint32_t id : *ids) {
     if (const Result<> free = check_replaceable(*folder, role, id); !free) return fail(free.error());
   }
+  if (role == wire::Role::kReader) {
+    if (const Result<> apart = check_readers_apart(*folder, *ids); !apart) return fail(apart.error());
+  }
   const Result<> done =
       folder->issue_all(role, *ids, options.days)
           .and_then(

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "ledger/rows/stamps.h"
 #include "wire/renewal.h"
 
 namespace sidelink::fleet {
@@ -58,6 +59,11 @@ Result<wire::CredentialList> answer_all(const FleetFolder& folder, const std::ve
     return answer(folder, requests[i], options).map([&](const wire::Credential& made) { answers[i] = made; });
   });
   if (!done) return fail(done.error());
+  std::vector<uint32_t> readers;
+  for (const wire::Credential& each : answers) {
+    if (each.role == wire::Role::kReader) readers.push_back(each.id);
+  }
+  if (const Result<> apart = check_readers_apart(folder, readers); !apart) return fail(apart.error());
   wire::CredentialList list;
   list.set_records(folder.fleet().trust().records_to_newest_key());
   for (const wire::Credential& each : answers) {
@@ -83,6 +89,24 @@ Result<> check_replaceable(FleetFolder& folder, wire::Role role, uint32_t id) {
     return {};
   return fail("{} {} is already enrolled; renew it, or revoke it first to give it new keys", name_of(role),
               id);
+}
+
+Result<> check_readers_apart(const FleetFolder& folder, std::span<const uint32_t> readers) {
+  std::map<uint32_t, uint32_t> by_stamp;
+  for (const auto& [member, listed] : folder.credentials().members()) {
+    const wire::Credential& held = listed.credential;
+    if (held.role == wire::Role::kReader && !folder.fleet().trust().revoked(held.role, held.id, held.serial))
+      by_stamp[ledger::name_for_reader(held.id, 0)] = held.id;
+  }
+  for (const uint32_t id : readers) {
+    const uint32_t other = by_stamp.try_emplace(ledger::name_for_reader(id, 0), id).first->second;
+    if (other != id)
+      return fail(
+          "reader {} would share its stamps with reader {}, since their numbers differ by a multiple of "
+          "32768; give it another number",
+          id, other);
+  }
+  return {};
 }
 
 }  // namespace sidelink::fleet

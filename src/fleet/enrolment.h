@@ -22,4 +22,7 @@ Result<wire::CredentialList> answer_all(const FleetFolder& folder, const std::ve
 // An error while the member has keys that are in force.
 Result<> check_replaceable(FleetFolder& folder, wire::Role role, uint32_t id);
 
+// An error if two readers, of those and the ones in force, could raise each other's stamps.
+Result<> check_readers_apart(const FleetFolder& folder, std::span<const uint32_t> readers);
+
 }  // namespace sidelink::fleet

@@ -14,7 +14,8 @@ namespace {
 using testing::ElementsAre;
 
 // The size of each request but the first, which lasts until every question has been asked.
-std::vector<size_t> requests_for(size_t count, size_t question_bytes, size_t answers_max) {
+std::vector<size_t> requests_for(size_t count, size_t question_bytes, size_t answers_max,
+                                 size_t bytes_max = SIZE_MAX) {
   Batcher batcher;
   std::vector<size_t> sizes;
   const Batcher::Send send = [&](std::span<const std::string_view> questions) {
@@ -27,7 +28,9 @@ std::vector<size_t> requests_for(size_t count, size_t question_bytes, size_t ans
   };
   EXPECT_TRUE(for_each_index(count, count, [&](size_t number) {
     const std::string question = std::to_string(number) + std::string(question_bytes, '.');
-    return batcher.ask(question, send).map([&](const std::string& answer) { EXPECT_EQ(answer, question); });
+    return batcher.ask(question, send, false, bytes_max).map([&](const std::string& answer) {
+      EXPECT_EQ(answer, question);
+    });
   }));
   return {sizes.begin() + 1, sizes.end()};
 }
@@ -40,6 +43,11 @@ TEST(Batcher, ThoseThatWereNotAnsweredAreAskedAgain) {
 
 TEST(Batcher, NoRequestIsOverARelaysLimit) {
   EXPECT_THAT(requests_for(6, kQuestionBytesMax / 3, 64), ElementsAre(2, 2, 1));
+}
+
+TEST(Batcher, NorOverTheUplinksRoomUnlessOneQuestionIs) {
+  EXPECT_THAT(requests_for(6, 1000, 64, 2500), ElementsAre(2, 2, 1));
+  EXPECT_THAT(requests_for(3, 1000, 64, 500), ElementsAre(1, 1));
 }
 
 TEST(Batcher, AReplyThatIsCutShortInsideAPartIsRefused) {

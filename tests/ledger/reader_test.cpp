@@ -8,6 +8,7 @@
 #include "ledger/service/query_client.h"
 #include "ledger/service/query_server.h"
 #include "ledger/service/tls.h"
+#include "ledger/service/uplink.h"
 #include "ledger/service/voucher.h"
 #include "support/scratch_folder.h"
 #include "wire/fleet.h"
@@ -89,6 +90,25 @@ TEST_F(Reader, ItsBillIsHeldByAMajoritySoThatNoLaterOneIsLower) {
   EXPECT_EQ(total_for(writer), all);
 }
 
+// A relay allows a request 5 s, which is 40 kB at 64 kbit/s.
+TEST_F(Reader, NoWriteIsTooLargeForASlowUplink) {
+  std::vector<Row> rows;
+  for (uint64_t stream = 1; stream <= 5000; ++stream)
+    rows.push_back(to_row(entry_of(1, 10, 5, stream << 16)));
+  normalize(rows);
+  const QueryClient client(city, writer);
+  const AskSite ask = client.ask();
+  std::atomic<size_t> largest = 0;
+  const AskSite measuring = [&](SiteId home, const Question& question) {
+    largest = std::max<size_t>(largest, encode(question).size());
+    return ask(home, question);
+  };
+  ASSERT_TRUE(write_rows(client.layout(), rows.front().key.shard(), rows, measuring));
+  EXPECT_LE(largest, Uplink().room());
+  EXPECT_LE(Uplink().room(), 30'000);
+  EXPECT_EQ(total_for(writer), (Traffic{50'000, 25'000}));
+}
+
 TEST_F(Reader, CannotWriteWhatNoRelayHas) {
   for (const size_t i : {0, 1, 2}) put(i, entry_of(1, 10, 5));
   const Row raised = to_row(entry_of(1, 11, 5));
@@ -126,6 +146,17 @@ TEST_F(Reader, RaisesNoStampButItsOwn) {
     ASSERT_TRUE(seen.note(client.layout(), look, client.ask()));
     const std::string answer = post(reader, kQuestionPath, encode(write_of({look.next_stamp.key, 1000})));
     EXPECT_EQ(answer == kOnlyReads, owner.credential != reader.credential);
+  }
+}
+
+TEST_F(Reader, NoneMayRaiseAnOperatorsStamp) {
+  const ScratchFolder folder;
+  const QueryClient client(city, writer);
+  const AskSite ask = client.ask();
+  for (int machine = 0; machine < 40; ++machine) {
+    const StampsSeen seen = StampsSeen::load(folder / std::to_string(machine)).value();
+    const Row stamp = seen.look(client.layout(), 0, ask).value().next_stamp;
+    EXPECT_FALSE(is_open_to_reader(stamp_name(stamp.key) >> 16, write_of(stamp)));
   }
 }
 

@@ -46,6 +46,17 @@ class Readers(FleetTest):
         self.sidelink("ledger", "--from", later, *AS_READER)
         self.sidelink("ledger", "--from", last, *AS_READER, expect=1)
 
+    def test_no_two_readers_are_enrolled_that_could_raise_each_others_stamps(self) -> None:
+        self.assertIn("with reader 1,", self.sidelink("enrol", "reader", "32769", expect=2))
+        self.assertIn("with reader 2,", self.sidelink("enrol", "reader", "2", "65538", expect=2))
+        (self.folder / "request.csv").write_text(self.sidelink("keygen", "reader", "65537", "../far.key"))
+        self.assertIn("with reader 1,", self.sidelink("sign", "request.csv", expect=2))
+        self.sidelink("enrol", "reader", "32770")
+        self.sidelink("enrol", "operator", "32769")
+        self.sidelink("revoke", "reader", "1")
+        for _ in range(2):
+            self.sidelink("sign", "request.csv")
+
     def test_a_reader_reads_everything_changes_nothing_and_can_be_revoked(self) -> None:
         self.loopback_car(1, GENERATED, "site = 0").start()
         self.loopback_car(2, watching(1), "site = 0").start()

@@ -6,7 +6,7 @@
 
 namespace sidelink::ledger {
 
-Result<std::string> Batcher::ask(std::string question, const Send& send, bool writes) {
+Result<std::string> Batcher::ask(std::string question, const Send& send, bool writes, size_t bytes_max) {
   Call call{std::move(question), writes};
   std::unique_lock lock(mutex_);
   calls_.push_back(&call);
@@ -14,19 +14,19 @@ Result<std::string> Batcher::ask(std::string question, const Send& send, bool wr
   if (call.outcome) return std::move(*call.outcome);
 
   sending_ = true;
-  while (!call.outcome) send_some(send, lock);
+  while (!call.outcome) send_some(send, std::min(bytes_max, kQuestionBytesMax), lock);
   sending_ = false;
   if (!calls_.empty()) calls_.front()->changed.notify_one();
   return std::move(*call.outcome);
 }
 
-void Batcher::send_some(const Send& send, std::unique_lock<std::mutex>& lock) {
+void Batcher::send_some(const Send& send, size_t bytes_max, std::unique_lock<std::mutex>& lock) {
   std::ranges::stable_partition(calls_, &Call::writes);
   std::vector<std::string_view> questions;
   size_t bytes = 0;
   for (const Call* each : calls_) {
     bytes += kPartOverheadMax + each->question.size();
-    if (bytes > kQuestionBytesMax && !questions.empty()) break;
+    if (bytes > bytes_max && !questions.empty()) break;
     questions.emplace_back(each->question);
   }
   lock.unlock();

@@ -23,7 +23,9 @@ class Batcher {
 
   // A question is sent only after it was asked, so its answer is as fresh as if it had gone alone.
   // Writes go first, because a relay does all of a request's at once, and can answer only the first few.
-  Result<std::string> ask(std::string question, const Send& send, bool writes = false);
+  // A request has no more than `bytes_max`, unless its one question has.
+  Result<std::string> ask(std::string question, const Send& send, bool writes = false,
+                          size_t bytes_max = SIZE_MAX);
   size_t waiting() const;  // those that are under way too
 
  private:
@@ -34,7 +36,7 @@ class Batcher {
     std::condition_variable changed{};
   };
 
-  void send_some(const Send& send, std::unique_lock<std::mutex>& lock);
+  void send_some(const Send& send, size_t bytes_max, std::unique_lock<std::mutex>& lock);
 
   mutable std::mutex mutex_;
   std::deque<Call*> calls_;

@@ -82,7 +82,8 @@ class QueryClient::Session {
     const auto send_all = [&](std::span<const std::string_view> questions) { return send(id, questions); };
     for (;; std::this_thread::sleep_for(kMovePause)) {
       Result<Answer> answer =
-          lane.batcher.ask(encode(question), send_all, question.want == Question::Want::kWrite)
+          lane.batcher
+              .ask(encode(question), send_all, question.want == Question::Want::kWrite, uplink_.room())
               .and_then(decode_answer);
       if (answer && !answer->referral && question.outgrown &&
           ignorant_since(id) > *question.outgrown + kRounding)

@@ -22,4 +22,9 @@ void Uplink::send(size_t bytes, const std::function<void()>& request) {
   request();
 }
 
+size_t Uplink::room() const {
+  const std::scoped_lock lock(mutex_);
+  return room_;
+}
+
 }  // namespace sidelink::ledger

@@ -17,11 +17,12 @@ class Uplink {
 
   // Calls `request` once there is room for that many bytes.
   void send(size_t bytes, const std::function<void()>& request);
+  size_t room() const;  // no request should be larger
 
  private:
-  static constexpr size_t kRoomMin = 128 << 10;
+  static constexpr size_t kRoomMin = 24 << 10;  // which takes 3 s at 64 kbit/s
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable freed_;
   size_t room_ = kRoomMin;  // grows while requests that fill it are quick, and is halved by a slow one
   size_t under_way_ = 0;
