@@ -117,7 +117,8 @@ LedgerAction add_restore(CLI::App& parent, LedgerOptions& options) {
                 "gives this site");
   app->add_flag(
       "--of-this-fleet", own->of_this_fleet,
-      "Take a file from before 0.7.0, which names no fleet, though it has another statement of a closed day");
+      "Take a file of the fleet that this one replaces. Or take one from before 0.7.0, which names no fleet, "
+      "though it has another statement of a closed day");
   add_city(*app, options);
   return {app, [own, &options] { return restore(options, *own); }};
 }

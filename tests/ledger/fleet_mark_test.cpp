@@ -5,6 +5,7 @@
 #include "ledger/sqlite/ledger_file.h"
 #include "ledger/sqlite/schema.h"
 #include "ledger/whole_reads.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
@@ -96,6 +97,36 @@ TEST_F(FleetMarks, AnArchiveWithNoMarkChangesNoClosedDayWithoutTheOperatorsWord)
   EXPECT_THAT(rows_in(*OpenStore(relay_)), testing::ElementsAre(ballot));
   EXPECT_EQ(refusal(restore_backup(archive, relay_, {.fleet = kOurs, .of_this_fleet = true})), "");
   EXPECT_EQ(refusal(restore_backup(archive, relay_, {.fleet = kOurs})), "");
+}
+
+TEST_F(FleetMarks, AFleetThatIsMadeAnewTakesItsBackupsOnTheOperatorsWord) {
+  back_up(kTheirs);
+  EXPECT_EQ(
+      restore_backup(backup_, relay_, {.fleet = kOurs, .of_this_fleet = true}).value_or(Restored{}).rows,
+      200);
+  EXPECT_EQ(start(kOurs), "");
+}
+
+TEST_F(FleetMarks, NoWordLetsAnotherFleetsArchiveChangeAClosedDay) {
+  const Day closed{std::chrono::year{2027} / 1 / 10};
+  const auto decided = [&](Ballot ballot) {
+    return std::vector{ballot_row(200, ballot, CloseStage::kDecided, {closed, ballot})};
+  };
+  OpenStore(relay_).run({.kind = StoreJob::Kind::kCopy, .rows = decided(kFirstKeepingBallot)});
+  ASSERT_TRUE(write_backup(
+      backup_, [&](const RowSink& take) { return take(decided(kFirstKeepingBallot + 1)); }, {}, {kTheirs}));
+  EXPECT_THAT(refusal(restore_backup(backup_, relay_, {.fleet = kOurs, .of_this_fleet = true})),
+              HasSubstr("another statement of 2027-01-10"));
+  EXPECT_EQ(rows_in(*OpenStore(relay_)), decided(kFirstKeepingBallot));
+}
+
+class KnownBugOfFleetMarks : public FleetMarks {};
+
+// No bit of such a file depends on its fleet's keys.
+TEST_F(KnownBugOfFleetMarks, AnotherFleetsFileOfAnEarlierReleaseIsRefusedWithoutItsCity) {
+  take_released(VERSION_6_FILES);
+  fs::remove(relay_ / "city-in-use.toml");
+  known_bug([&] { EXPECT_THAT(start(kOurs), HasSubstr("another fleet's ledger")); });
 }
 
 TEST_F(FleetMarks, ARestoreOfItsOwnShardsHeedsTheFoldersEpochs) {

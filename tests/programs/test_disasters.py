@@ -12,7 +12,6 @@ from pathlib import Path
 from changing_fleet import ChangingFleet
 from dates import DAY_S, shifted
 from fleet import SIDELINK, until
-from known_bug import known_bug
 
 TO_NOON = DAY_S * 3 / 2 - time.time() % DAY_S  # of tomorrow, so that no test meets midnight
 
@@ -95,15 +94,19 @@ class DisasterTest(ChangingFleet):
         for name in "ledger.db", "ledger.db-wal":
             self.assertTrue((data / name).read_bytes() == (first / "data/relay-0" / name).read_bytes())
 
-    def test_known_bug_a_fleet_that_is_made_anew_takes_its_ledger_along(self) -> None:
+    def test_a_fleet_that_is_made_anew_takes_its_ledger_along(self) -> None:
         self.found(sites=1, cars=2)
+        self.drive(0)
         self.sidelink("ledger", "backup", "all.db")
+        billed = self.billed("--backup=all.db")
         self.stop_relays()
         first = self.folder.rename(self.folder.with_name("first"))
         self.found(sites=1, cars=2)
         self.stop_relays()
-        with known_bug():
-            self.restore(str(first / "all.db"), 0, "--of-this-fleet")
+        self.restore(str(first / "all.db"), 0, "--of-this-fleet")
+        self.running[0].start()
+        self.settle()
+        self.assertEqual(self.billed(), billed)
 
     def test_the_manuals_steps_restore_a_changed_fleet_for_every_machine(self) -> None:
         self.found(sites=4, cars=4)

@@ -203,7 +203,7 @@ Result<> check_room(const fs::path& backup, const fs::path& folder) {
 }
 
 // Without a mark, this is the only sign of another fleet. A day that was closed twice shows it too.
-Result<> check_same_statements(const fs::path& backup, LedgerFile& source, LedgerFile& target) {
+std::optional<Day> day_stated_otherwise(LedgerFile& source, LedgerFile& target) {
   for (size_t shard = 0; shard < kShards; ++shard) {
     const auto days_in = [&](LedgerFile& file) {
       std::vector<Row> ballots;
@@ -216,15 +216,11 @@ Result<> check_same_statements(const fs::path& backup, LedgerFile& source, Ledge
       const auto knows = [&](const ClosedDays& days, StreamId id) {
         return std::ranges::count(days.decided(each.day, each.day), id, &Proposal::id) > 0;
       };
-      if (!ours.closed(each.day) || knows(ours, each.id()) || knows(theirs, ours.statement(each.day)))
-        continue;
-      return fail(
-          "{}: it is too old to name its fleet, and has another statement of {} than this relay. Nothing was "
-          "restored. If it is this fleet's, and that day was closed twice, give --of-this-fleet",
-          backup.string(), to_string(each.day));
+      if (ours.closed(each.day) && !knows(ours, each.id()) && !knows(theirs, ours.statement(each.day)))
+        return each.day;
     }
   }
-  return {};
+  return std::nullopt;
 }
 
 }  // namespace
@@ -239,8 +235,12 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
     return Result<FleetMark>((*source)->file().fleet());
   });
   if (!mark) return fail(mark.error());
-  if (are_of_two_fleets(*mark, order.fleet))
-    return fail("{}: it is another fleet's, and nothing was restored", backup.string());
+  const bool foreign = are_of_two_fleets(*mark, order.fleet);
+  if (foreign && !order.of_this_fleet)
+    return fail(
+        "{}: it is another fleet's, and nothing was restored. If this fleet was made anew in place of that "
+        "one, give --of-this-fleet",
+        backup.string());
   const Result<Folder> claimed = Folder::claim(folder);
   if (!claimed) return fail(claimed.error());
   if (const Result<> ours = check_fleet_of(folder, order.fleet); !ours) return fail(ours.error());
@@ -259,10 +259,12 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
     Transaction transaction(target.database());
     target.set_membership(membership);
     transaction.commit();
-    if (order.fleet && !*mark && !order.of_this_fleet) {
-      if (const Result<> same = check_same_statements(backup, (*source)->file(), target); !same)
-        return fail(same.error());
-    }
+    const bool unsure_of_it = foreign || (order.fleet && !*mark && !order.of_this_fleet);
+    if (const auto day = unsure_of_it ? day_stated_otherwise((*source)->file(), target) : std::nullopt)
+      return fail(
+          "{}: it {}, and has another statement of {} than this relay. Nothing was restored{}",
+          backup.string(), foreign ? "names another fleet" : "is too old to name its fleet", to_string(*day),
+          foreign ? "" : ". If it is this fleet's, and that day was closed twice, give --of-this-fleet");
 
     const ShardSet shards =
         order.only ? *order.only | shards_by_its_own_files(folder, membership, site) : ~ShardSet();

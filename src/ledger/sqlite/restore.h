@@ -15,7 +15,7 @@ struct RestoreOrder {
   // With none it takes every shard, since no file can say where the shards will be once the relays run.
   // Otherwise it takes these, and any that the folder's own files give the site.
   std::optional<ShardSet> only{};
-  bool of_this_fleet = false;  // the operator's word, for a backup that has no mark
+  bool of_this_fleet = false;  // the operator's word, for a backup that has no mark, or an earlier one
 };
 
 struct Restored {
