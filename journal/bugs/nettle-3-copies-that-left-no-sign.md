@@ -8,6 +8,6 @@
 
 **Fix.** A relay notes its count of commits in `folder-reach` each second, and a ledger with fewer is suspect. It renews no mark while that file is not as it left it. `restore` first marks a copy as one.
 
-**Test.** `FolderMark.*`. The change to `restore` has only its case.
+**Test.** `FolderMark.*`, and `test_so_does_one_that_a_backup_was_then_restored_into`.
 
 **Cost.** One small write a second, with no sync.

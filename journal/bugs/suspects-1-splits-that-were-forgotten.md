@@ -18,3 +18,9 @@
 | --- | --- |
 | Always ask for `--none-put-back` | On paper. It is the only rule that leaves nothing. But `recover` after a plain power cut is its documented use, and operator-12 and epochs-5 demand it. |
 | Suspect whenever a running home is in a minority of those that serve | On paper. The control of epochs-4 is such a scene, with only one lost disk. |
+| Let a plain `recover` work, and record a doubt where nobody can vouch | On paper. Nobody can vouch in operator-12 either; see below. |
+
+**Why no rule does both.** Call the homes A to E. In one history all lose power at a moment T, and C stays dark. In another, D and E stop at T, and the disks of A and B are copied at T.
+A, B and C then acknowledge an entry, C dies, and A and B go back. When `recover --without C` is run, the four disks are the same in both, and so are the operator's stamps, if no bill was read after T.
+The car that holds the entry may be parked. So whatever the relays and the command do, they do it in both. operator-12 is the first history, and demands exit 0 and a sure bill, which is low in the second.
+The second loses three disks, so it is past the cover.

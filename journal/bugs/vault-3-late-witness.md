@@ -28,3 +28,6 @@ is false, and if two relays are down, bills wait for one. The relay does not kno
 **What was tried for that.** In a city of up to five the witness is itself a home with a copy, so we spared every relay there that was ready. That cured the expected failure. But four disks that had been put back
 together then went unnoticed, in `LateWitnesses.FindOutDisksThatWerePutBackSeveralLivesAndHaveRestartedInTurn`, so it was taken out again. A safe rule must know that the disks which were counted had not been put
 back. Only their own records of their starts can show that to the witness, and in this scene those disks are lost or down.
+
+**A design that was not built.** A relay could keep the stamps with which the disks that it counted began, and hold them against the witness's sightings. The witness's hello names only the relay's own disk, though,
+so it would have to stop serving until it had fetched the rest, and keep all that across restarts. The scene needs `recover` beside a rollback and then two more lost disks, and its error is a doubt, never a low bill.

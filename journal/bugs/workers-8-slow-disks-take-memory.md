@@ -10,3 +10,7 @@
 A total that waits is lost with its relay's disk, so that would trade bytes of the bill for memory, and we took it out. It was not run on the real programs.
 
 **Test.** `KnownBugOfSlowDisks.SeveralTotalsOfEachCarAreUnderWayAtOnce`.
+
+**Tried again.** A fix stays in whatever it costs, unless it breaks a promise, so we put the throttle back. With 20,000 cars and syncs of 1 s, 4,904 totals had not left their relay a second after they were counted.
+Only a killed relay's last second may go unbilled, so it breaks the ledger's promise, and it left the expected failure as it was. Any rule that keeps one total of each car under way does the same, since an answer takes two syncs.
+`OutboxTest.ANewerTotalLeavesWithinASecondThoughSlowDisksHaveNotAnsweredTheOlder` fails with the throttle. What could still help is a smaller record for each entry under way, which we did not try.

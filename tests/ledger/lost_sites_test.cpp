@@ -330,11 +330,11 @@ TEST(KnownBugOfRetiring, AnAdditionThatIsUndoneNeedsNoPersonAndEveryLostDiskIsNa
   for (const size_t i : {5, 0, 1}) city.stop(site(i));
   for (const size_t i : {0, 1}) city.nodes[site(i)].disk = {};
   give_file(city, first_sites(5));
-  known_bug([&] {
-    ASSERT_TRUE(comes_up(city, 5s));
-    EXPECT_THAT(read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning(),
-                testing::HasSubstr("(site 0, site 1, site 5)"));
-  });
+  const bool came_up = comes_up(city, 5s);
+  const Result<Doubts> doubts = read_doubts(Layout(first_sites(5)), {}, city.ask());
+  EXPECT_EQ(doubts.has_value(), came_up);
+  EXPECT_TRUE(!doubts || doubts->warning().find("(site 0, site 1, site 5)") != std::string::npos);
+  known_bug([&] { EXPECT_TRUE(came_up); });
 }
 
 // Until site 5 returns, the others see just what they see in the test above.

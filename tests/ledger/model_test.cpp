@@ -123,16 +123,22 @@ class Storm {
 
   std::string doubts() const { return read_doubts(Layout(sites_), {}, city_.ask()).value().warning(); }
 
-  void heal() {
+  // Says whether the city settles once every fault has ended. Nothing may be missing either way.
+  bool calm_down() {
     for (; !later_.empty(); later_.erase(later_.begin())) later_.begin()->second();
     city_.loss_percent = 0;
-    ASSERT_TRUE(city_.run_until([&] { return settled(); }, 20s)) << city_.describe();
+    const bool has_settled = city_.run_until([&] { return settled(); }, 20s);
+    city_.check_everything();
+    EXPECT_THAT(city_.violations, testing::IsEmpty());
+    return has_settled;
+  }
+
+  void heal() {
+    ASSERT_TRUE(calm_down()) << city_.describe();
     std::vector<LedgerEntry> everything;
     everything.reserve(city_.submitted.size());
     for (const auto& [key, row] : city_.submitted) everything.push_back(to_entry(row));
     const auto read = [&] { return read_entries(Layout(sites_), {}, city_.ask()).value(); };
-    city_.check_everything();
-    ASSERT_THAT(city_.violations, testing::IsEmpty());
     ASSERT_GE(read().size(), city_.acknowledged.size());
 
     const Ticket ticket = city_.submit(any_site(), everything);
@@ -405,9 +411,17 @@ TEST(LedgerModel, NothingIsMissingThoughRetiredRelaysDieAtOnce) {
 }
 
 TEST(KnownBugOfRetiring, AHealedCityMakesProgressThoughARetiredRelayDiedAtOnce) {
-  Storm storm(2);
-  storm.rage_while_retired_relays_die(12s);
-  known_bug([&] { storm.heal(); });
+  size_t stuck = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Storm storm(seed);
+    storm.rage_while_retired_relays_die(12s);
+    if (storm.calm_down()) {
+      storm.heal();
+    } else {
+      ++stuck;
+    }
+  }
+  known_bug([&] { EXPECT_EQ(stuck, 0); });
 }
 
 TEST(LedgerModel, TheSameWhileChangesOverlapAndShardsHeal) { search(20, &Storm::upheave); }

@@ -96,6 +96,21 @@ TEST_F(KnownBugOfSlowDisks, SeveralTotalsOfEachCarAreUnderWayAtOnce) {
   known_bug([&] { EXPECT_LE(most, kCars); });
 }
 
+// That is why they are: the relay may die with its disk, and only its last second may go unbilled.
+TEST_F(OutboxTest, ANewerTotalLeavesWithinASecondThoughSlowDisksHaveNotAnsweredTheOlder) {
+  constexpr uint32_t kCars = 20'000;
+  turns = 4;
+  for (Relay& relay : relays) relay.store->set_sync_extra(1s);
+  for (uint64_t total = 1; total <= 3; ++total) {
+    for (uint32_t car = 1; car <= kCars; ++car) submit(entry_of(car, total, total));
+    run(1s);
+  }
+  cut = true;
+  run(10s);
+  const auto is_newest = [](const auto& row) { return row.second.up == 3; };
+  EXPECT_EQ(std::ranges::count_if(relays[1].disk.totals, is_newest), kCars);
+}
+
 TEST_F(OutboxTest, RowsThatWereMeantForALostFileHoldUpNoLaterOnes) {
   cut = true;
   relays[0].store->set_sync_extra(2s);

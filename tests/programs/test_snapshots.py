@@ -92,6 +92,20 @@ class SnapshotTest(ChangingFleet):
         self.start_sites([1])
         until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())
 
+    def test_so_does_one_that_a_backup_was_then_restored_into(self) -> None:
+        self.found(sites=2, cars=2)
+        self.sidelink("ledger", "backup", "all.db")
+        self.take_snapshot()
+        self.destroy(1)
+        relay = self.running[0]
+        relay.stop(signal.SIGKILL)
+        data = self.folder / "data" / relay.name
+        shutil.copy2(self.folder / "snapshot" / relay.name / "ledger.db-wal", data)
+        self.sidelink("ledger", "restore", "all.db", "--site=0", f"--data={data}")
+        relay.start()
+        self.start_sites([1])
+        until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())
+
     def test_a_folder_whose_rights_were_set_under_its_relay_is_no_copy(self) -> None:
         self.found(sites=2, cars=2)
         relay = self.running[0]
