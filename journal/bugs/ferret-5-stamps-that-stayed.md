@@ -6,8 +6,9 @@
 
 **Cause.** In a shard whose stamps had stayed, a later closer would find them too, so no closer's findings were believed there.
 
-**Fix.** They are believed if the closer found no start but those that this machine knew before the loss.
+**Fix.** A machine that sees a loss remembers the starts that were new to it, and believes a closer that found none of them.
+Our first rule believed only a closer that had found no unknown start at all. The tester's script showed that wrong, since relays that are stopped for a snapshot make one.
 
 **Test.** `Stamps.AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollback` failed before. It also closes a day after the rollback, which stays in doubt through a second loss.
 
-**Cost.** None. If all relays restarted between that machine's last bill and the close, the day is still doubted.
+**Cost.** By the code, a day can be trusted wrongly after three losses in a row with no `doubt` between them: a rollback that the machine sees, another that it does not, a close by a machine that sees neither, and the loss of every disk.

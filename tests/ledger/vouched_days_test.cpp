@@ -150,6 +150,7 @@ TEST_F(Stamps, AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollbac
   EXPECT_FALSE(doubts());
   city_.run_for(45s);
   const Disks older = snapshot();
+  put_back(older);  // they were stopped for the snapshots
   close_now(0);
   const Rows archive = backup();
   put_back(older);
@@ -161,9 +162,10 @@ TEST_F(Stamps, AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollbac
   for (auto& [id, disk] : restored) disk.totals.insert(archive.begin(), archive.end());
   put_back(restored);
   close_now(1);
-  for (int losses = 1; losses <= 2; ++losses) {
-    EXPECT_FALSE(doubts(0, 0));
-    EXPECT_TRUE(doubts(1, 1));
+  std::filesystem::copy(folder_ / "ours", folder_ / "idle");
+  for (const char* machine : {"ours", "ours", "idle"}) {
+    EXPECT_FALSE(doubts(0, 0, machine));
+    EXPECT_TRUE(doubts(1, 1, machine));
     lose_every_disk_and_restore(city_, backup());
   }
 }

@@ -42,6 +42,19 @@ uint64_t next_giving_up(const std::set<uint64_t>& events) {
   return count;
 }
 
+// The events also have each start that was new when a loss was seen, since it may be lost in its turn. A
+// statement keeps only the low half of its id.
+uint64_t as_suspect(uint64_t start) { return uint64_t{UINT32_MAX} << 32 | start; }
+
+bool found_a_suspect(const FoundStamps& found, const std::set<uint64_t>& events) {
+  std::set<uint32_t> starts = found.starts;
+  for (const uint64_t known : events) {
+    if (known != as_suspect(known)) starts.erase(static_cast<uint32_t>(known));
+  }
+  return found.starts.size() != found.start_count ||
+         std::ranges::any_of(starts, [&](uint32_t start) { return events.contains(as_suspect(start)); });
+}
+
 template <typename Id>
 void put_set(ByteWriter& out, const std::set<Id>& ids) {
   out.put_varint(ids.size());
@@ -220,8 +233,7 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
     const auto was_found = [&](const auto& stamp) {
       return stamp.first == kNeverWritten || found.had(stamp.first, stamp.second.count);
     };
-    // The start that followed the loss may have been lost in its turn.
-    return std::ranges::all_of(seen.stamps, was_found) && (!stayed || found.had_no_start_but(seen.events)) &&
+    return std::ranges::all_of(seen.stamps, was_found) && !(stayed && found_a_suspect(found, seen.events)) &&
            std::ranges::all_of(after_loss, [&](uint64_t start) { return found.came_before(start); });
   });
   return look;
@@ -304,6 +316,9 @@ Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite&
         is_stamped(shards_[look.shard]) && !(stamps && signs_in(look.shard, *stamps).stamp_missing);
     Seen& added = changes_[look.shard].added;
     added.stamps[kNeverWritten] = {stayed ? kStampsStayed : 1};
+    for (const uint64_t start : look.events) {
+      if (!shards_[look.shard].events.contains(start)) added.events.insert(as_suspect(start));
+    }
     for (const Proposal& each : look.days.standing({}, kNoDay)) {
       if (!look.doubts(each.day, each.day) && !recorded.touch(layout, look.days, each.day, each.day))
         added.statements.insert(each.id());

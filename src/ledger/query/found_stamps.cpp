@@ -19,12 +19,6 @@ Result<std::vector<Row>> read_days(const Layout& layout, Shard shard, Day first,
 
 }  // namespace
 
-bool FoundStamps::had_no_start_but(const std::set<uint64_t>& known) const {
-  std::set<uint32_t> others = starts;
-  for (const uint64_t id : known) others.erase(static_cast<uint32_t>(id));
-  return starts.size() == start_count && others.empty();
-}
-
 Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask) {
   const Day day = stamp_key(shard, 0).day();
   return read_days(layout, shard, day, day, ask).map([](const std::vector<Row>& rows) {

@@ -17,7 +17,6 @@ struct FoundStamps {
   bool came_before(uint64_t start) const {
     return starts.size() == start_count && !starts.contains(static_cast<uint32_t>(start));
   }
-  bool had_no_start_but(const std::set<uint64_t>& known) const;
 };
 
 Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask);

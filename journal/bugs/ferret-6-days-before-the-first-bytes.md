@@ -1,0 +1,16 @@
+# The timer leaves the days before a fleet's first bytes open
+
+**Found by** a model that tested from outside. It is ferret-6, and is open.
+
+**How it showed.** After a loss past the cover, the bill of the fleet's first month exited 1 for good, though each day that had bytes was closed and sure.
+
+**Cause.** The timer begins at the first day that has entries, and a loss touches every open day. That doubt is not false, since bytes with a wrong date can be in such a day.
+
+| option | why it was not taken |
+| --- | --- |
+| Begin at the first of that month | On paper. The first run would close up to 30 more days, at seconds each and with an archive each. The length of every test that runs the timer would depend on the date. |
+| Close that month as one period once it is over | On paper. It would write a second archive of the whole month, unasked. |
+
+**What changed.** The manual says to close the first month by hand.
+
+**Test.** `KnownBugOfTheTimer.ItClosesTheDaysOfAMonthBeforeItsFirstBytes`.
