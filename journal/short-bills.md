@@ -39,11 +39,9 @@ send 226 bytes a second spend 904, and the cap on that floor is 625.
 
 Seed 840001817 (N4) already passed before these changes, so we could not trace it. It is now a test.
 
-## A bill that is too high behind a bridge of two ports: traced, and left
+## A bill that is too high behind a bridge of two ports
 
-A tester's lead resets a modem that is one of a bridge's two ports. Its uplinks are then billed 2.5% too high, and in about a quarter of our runs over 20%.
+It was first left, and is now [mended](bugs/bridge-flooded-uplinks-were-billed.md).
 
 **Wrong guess.** We thought that the car had missed the port's return, and made it follow news of a port's master. The kernel already sends news of the bridge, and 1 of 14 runs was as high with that change, so we took it out.
-
-In that run the other port had sent 18 kB more than usual, which is about the excess. So the bridge had flooded those datagrams, and they did leave the machine, though not by the modem. A car
-does not know which port of its `interface` is the modem. Give such a bridge one port.
+In that run the other port had sent 18 kB more than usual, which is about the excess.

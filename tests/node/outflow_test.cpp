@@ -279,7 +279,8 @@ TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfAQueue) {
 }
 
 constexpr const char* kMakeItAPort =
-    "ip link add both up type bridge mcast_snooping 0 && ip address flush dev modem && ip link set modem "
+    "ip link add both up address 2:0:0:0:0:2 type bridge mcast_snooping 0 && ip address flush dev modem && "
+    "ip link set modem "
     "master both &&"
     "for a in 10.0.0.2/24 fd00::2/64; do ip address add $a dev both nodad; done &&"
     "for a in 10.0.0.1 fd00::1; do ip neigh add $a lladdr 2:0:0:0:0:1 dev both; ip route replace default "
@@ -297,6 +298,69 @@ TEST_P(Outflows, LeaveOutWhatIsPushedOutOfTheQueueOfAPort) {
   push_one_out();
   expect_those_that_left_to_arrive();
 }
+
+// The bridge keeps its carrier by another port, which it floods.
+class BridgedOutflows : public Outflows {
+ protected:
+  void SetUp() override {
+    Outflows::SetUp();
+    if (IsSkipped()) return;
+    shell(kMakeItAPort);
+    shell("ip link add cabin up master both type veth peer name seat && ip link set seat up");
+    await_forwarding("cabin");
+    hear_the_gateway_on("modem");
+    send(100);
+    ASSERT_THAT(settled(), ElementsAre(1, 2));
+  }
+
+  static void await_forwarding(const std::string& port) {
+    ASSERT_TRUE(await([&] {
+      return std::system(("bridge link show dev " + port + " | grep -q forwarding").c_str()) == 0;
+    }));
+  }
+  static void hear_the_gateway_on(const std::string& port) {
+    await_forwarding(port);
+    shell("bridge fdb replace 2:0:0:0:0:1 master dynamic dev " + port);
+  }
+  bool next_leaves() {
+    send(100);
+    return settled().contains(sent_);
+  }
+};
+
+TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedWhileTheModemIsReset) {
+  shell("tc qdisc add dev cabin root pfifo && ip link del modem");
+  EXPECT_FALSE(next_leaves());
+  shell("ip link add modem up type veth peer name cell && ip link set cell up");
+  EXPECT_FALSE(next_leaves()) << "it is not a port yet";
+  shell("ip link set modem master both");
+  await_forwarding("modem");
+  EXPECT_TRUE(next_leaves()) << "though the gateway has not been heard since";
+}
+
+TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedWhileTheModemHasNoCarrier) {
+  socket_ = UdpSocket::open({.billed = true, .counted = true}).value();  // which has had no news
+  far("ip link set cell down");
+  EXPECT_FALSE(next_leaves());
+  far("ip link set cell up");
+  hear_the_gateway_on("modem");
+  EXPECT_TRUE(next_leaves());
+}
+
+TEST_P(BridgedOutflows, CountWhatIsFloodedToAGatewayThatHasOnlyBeenSilent) {
+  shell("bridge fdb del 2:0:0:0:0:1 master dev modem");
+  EXPECT_TRUE(next_leaves());
+  shell("ip link del cabin");
+  EXPECT_TRUE(next_leaves());
+}
+
+TEST_P(BridgedOutflows, FollowAGatewayToAnotherPort) {
+  shell("ip link del modem");
+  hear_the_gateway_on("cabin");
+  EXPECT_TRUE(next_leaves());
+}
+
+INSTANTIATE_TEST_SUITE_P(Family, BridgedOutflows, testing::Bool());
 
 TEST_P(Outflows, LeaveOutWhatAQueueHeldWhenItWasReplaced) {
   shell("tc qdisc add dev modem root tbf rate 8bit burst 1000 limit 100k");

@@ -47,14 +47,17 @@ void Outflow::read_news() {
   const auto note_changed = [&](unsigned interface) {
     for (auto& [index, link] : links_) link.note_changed(interface, system_now());
   };
+  bool missed = false;
   for (std::array<uint8_t, 8192> block;;) {
     const ssize_t size = recv(news_.get(), block.data(), block.size(), 0);
     bool stale = size < 0 && errno == ENOBUFS;  // some news was missed
-    if (size <= 0 && !stale) return;
+    if (size <= 0 && !stale) break;
+    missed |= stale;
     while (stale && !waiting_.empty()) end_wait(waiting_.begin()->first, false);
     if (stale) note_changed(0);
     for (const auto& [header, body] :
          netlink::split(ByteView(block).first(stale ? 0 : size), &nlmsghdr::nlmsg_len)) {
+      bridges_.note(header.nlmsg_type, body);
       if (header.nlmsg_type == RTM_NEWNEIGH || header.nlmsg_type == RTM_DELNEIGH)
         note_neighbour(body, header.nlmsg_type == RTM_DELNEIGH);
       else
@@ -69,6 +72,7 @@ void Outflow::read_news() {
     mtus_.clear();
     clear_.clear();
   }
+  if (missed) bridges_.read(routes_.socket());
 }
 
 void Outflow::note_queue_deleted(ByteView message) {
@@ -256,6 +260,11 @@ bool Outflow::carries(unsigned interface) {
   return known->second;
 }
 
+bool Outflow::reaches(const Hop& hop) {
+  const unsigned port = bridges_.port_to(hop);
+  return carries(hop.interface) && (port == hop.interface || (port != 0 && carries(port)));
+}
+
 // None waits for an older one's fate, since the carrier might go meanwhile.
 void Outflow::settle_stamped(Instant now) {
   const auto end = std::find_if(queue_.rbegin(), queue_.rend(), std::mem_fn(&Datagram::stamped)).base();
@@ -263,7 +272,7 @@ void Outflow::settle_stamped(Instant now) {
     each.overtaken = true;
     if (!each.stamped) continue;
     if (!carriers_.contains(each.hop.interface)) link(each.hop).queue().note_stamp(now);
-    dequeue(each, carries(each.hop.interface));
+    dequeue(each, reaches(each.hop));
   }
   queue_.erase(std::remove_if(queue_.begin(), end, std::mem_fn(&Datagram::stamped)), end);
 }
@@ -300,7 +309,7 @@ void Outflow::settle_unstamped(size_t held_bytes, Instant now) {
       read_news();
       if (queue_.size() > before) break;  // the bytes are out of date
     }
-    dequeue(oldest, carries(interface) && !(lacks_stamp(oldest) && was_dropped(oldest, now)));
+    dequeue(oldest, reaches(oldest.hop) && !(lacks_stamp(oldest) && was_dropped(oldest, now)));
   }
 }
 

@@ -1,7 +1,7 @@
 // Says once, of each datagram that the kernel took from a socket, whether it left the machine. It has left
 // unless the kernel shows that it dropped it, in one of three ways:
 //
-// - Its link has no carrier when the kernel lets go of it.
+// - Its link has no carrier when the kernel lets go of it, or is a bridge that has lost its next hop's port.
 // - It waited for its next hop's hardware address, and the kernel gave that neighbour up.
 // - A driver that stamps all that it is given did not stamp it, and the kernel counted a drop on its link or
 //   one below, or it waited for its next hop, where drops are not counted.
@@ -13,6 +13,7 @@
 #include <deque>
 
 #include "base/prefetch_map.h"
+#include "node/io/bridges.h"
 #include "node/io/egress.h"
 #include "node/io/fingerprint.h"
 #include "node/io/port.h"
@@ -67,7 +68,9 @@ class Outflow {
   Instant oldest_held() const;  // when that was sent, or kNever. It is one that nothing has overtaken
 
  private:
-  Outflow(Routes routes, Descriptor news) : routes_(std::move(routes)), news_(std::move(news)) {}
+  Outflow(Routes routes, Descriptor news) : routes_(std::move(routes)), news_(std::move(news)) {
+    bridges_.read(routes_.socket());
+  }
 
   QueueShare& link(const Hop& hop);
   void enqueue(const Datagram& datagram, Instant now);
@@ -78,6 +81,7 @@ class Outflow {
   void settle_stamped(Instant now);
   void settle_unstamped(size_t held_bytes, Instant now);
   bool carries(unsigned interface);
+  bool reaches(const Hop& hop);
   bool lacks_stamp(const Datagram& datagram);
   bool was_dropped(const Datagram& unstamped, Instant now);
   void note_queue_deleted(ByteView message);
@@ -88,6 +92,7 @@ class Outflow {
 
   Routes routes_;
   Descriptor news_;  // of neighbours, links, routes and rules
+  Bridges bridges_;
   std::array<Descriptor, 2> outlets_;
   std::array<bool, 2> stamped_{};  // whether a stamp was ever asked for in that outlet's family
   size_t stamps_unread_ = 0;
