@@ -8,4 +8,4 @@
 
 **Fix.** A name server may be on the camera's link or on any closed one, and is looked up with its scope. A client's scope is the link that has the address to which it connected.
 
-**Test.** `test_a_name_server_on_a_closed_link_is_asked_though_the_camera_has_another` and `test_a_link_local_client_is_answered_on_a_link_that_came_up_after_the_modem`. sorrel-2 has only its finder's script.
+**Test.** `test_a_name_server_on_a_closed_link_is_asked_though_the_camera_has_another` and `test_a_link_local_client_is_answered_on_a_link_that_came_up_after_the_modem`. sorrel-2 has `test_a_link_local_name_server_on_the_modem_is_not_asked`.

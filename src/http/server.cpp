@@ -60,10 +60,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     socket_.set_option(tcp::no_delay(true), ignored);
     peer_ = address_of(socket_.remote_endpoint(ignored));
     local_ = address_of(socket_.local_endpoint(ignored));
-    if (shared_.options.shuns && shared_.options.shuns(peer_, local_)) {
-      socket_.set_option(tcp::socket::linger(true, 0), ignored);
-      return close();
-    }
+    if (!admit()) return;
     allow(kRequestTimeMax);
     if (!shared_.options.set_up_tls) return read();
     tls_.emplace(socket_, shared_.tls);
@@ -90,6 +87,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   using Done = std::function<void(error_code, size_t)>;
+
+  bool admit() {
+    if (!shared_.options.admits || shared_.options.admits(socket_.native_handle(), peer_, local_))
+      return true;
+    error_code ignored;
+    socket_.set_option(tcp::socket::linger(true, 0), ignored);
+    close();
+    return false;
+  }
 
   void read() {
     parser_.emplace();
@@ -135,7 +141,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void hand_over() {
-    if (shared_.stopping) return;
+    if (shared_.stopping || !admit()) return;
     answering_ = true;
     timer_.cancel();
     auto message = parser_->release();

@@ -48,7 +48,8 @@ class Server {
     std::function<Response(int status, const std::string& reason)> refuse;  // words a refusal; must not block
     std::function<void(SSL_CTX&)> set_up_tls;                               // none: plain HTTP
     std::function<void()> on_thread_start;
-    std::function<bool(const Address& peer, const Address& local)> shuns;  // it is sent nothing but a reset
+    // Asked of each connection, and again before each answer. One that fails is sent nothing but a reset.
+    std::function<bool(int socket, const Address& peer, const Address& local)> admits;
   };
 
   static Result<std::unique_ptr<Server>> open(Options options);

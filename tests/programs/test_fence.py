@@ -1,14 +1,10 @@
 """Nothing but the repair path leaves by the modem, whichever of the car's other links is down."""
 
 import json
-import sys
 import time
-from contextlib import suppress
-from subprocess import PIPE, Popen
 
+from fence import FenceTest
 from fleet import GENERATED, Member, until, watching
-from known_bug import known_bug
-from namespaces import NamespaceTest
 
 MODEM = '[cellular]\ninterface = "modem0"\n'
 ANSWER_FOR_OTHERS = "echo 1 > /proc/sys/net/ipv4/conf/all/proxy_arp"
@@ -24,18 +20,7 @@ DEPOT_COMES_AND_GOES = (
 ROAD = '[video]\nsource = "road"\nwidth = 320\nheight = 180\nautostart = true\n'
 
 
-class Fence(NamespaceTest):
-    def city(self, ipv6: bool = False) -> None:
-        self.build_city(ipv6)
-        relays = "ip6 daddr fd53:100::/24" if ipv6 else "ip daddr 10.53.100.0/22"
-        self.shell(
-            self.hub,
-            f"""nft add counter inet carrier stray
-            nft 'add chain inet carrier door {{ type filter hook prerouting priority 0; }}'
-            nft 'add rule inet carrier door {relays} accept'
-            nft 'add rule inet carrier door iifname "cell*" meta l4proto {{udp,tcp}} counter name stray'""",
-        )
-
+class Fence(FenceTest):
     def peer(self, number: int, tables: str, keys: str = "") -> Member:
         """One of two cars that name each other, and not their radios."""
         host = self.host(f"car{number}")
@@ -43,10 +28,6 @@ class Fence(NamespaceTest):
         self.shell(host, f"ip address add fd54::{number}/64 dev radio0")
         other = f"[fd54::{3 - number}]:7401" if self.ipv6 else f"10.54.0.{3 - number}:7401"
         return self.member("car", number, f'{keys}\n[direct]\npeers = ["{other}"]\n{tables}', host)
-
-    def strays(self) -> int:
-        listing = json.loads(self.shell(self.hub, "nft -j list counter inet carrier stray"))
-        return int(listing["nftables"][-1]["counter"]["bytes"])
 
     def check_dead_radios(self, cellular: str, route: str = "") -> None:
         sender = self.peer(1, cellular + GENERATED).start()
@@ -61,86 +42,6 @@ class Fence(NamespaceTest):
             self.shell(car.prefix, f"ip link set radio0 up; ip address replace fd54::{number}/64 dev radio0")
         receiver.await_more("frames_received_total", 10)
         self.assertEqual(self.strays(), 0)
-
-    def test_a_cameras_name_is_sought_in_files_and_on_its_own_link_and_not_by_the_modem(self) -> None:
-        self.city()
-        self.seek_a_cameras_name("")
-
-    def test_a_name_server_on_a_closed_link_is_asked_though_the_camera_has_another(self) -> None:
-        self.city()
-        self.seek_a_cameras_name('interface = "camera0"\n')
-
-    def seek_a_cameras_name(self, keys: str) -> None:
-        camera = '[video]\nsource = "rtsp://camera.example/road"\ncapture_delay_ms = 5\nautostart = true\n'
-        car = self.parked_car(1, camera + keys)
-        self.shell(car.prefix, "ip link add camera0 up type veth peer name lens0; ip link set lens0 up")
-        self.shell(
-            self.hub,
-            """ip address add 10.54.0.9/24 dev air; nft add counter inet carrier asked
-            nft 'insert rule inet carrier door iifname air udp dport 53 counter name asked'""",
-        )
-        resolver, hosts = self.folder / "resolv.conf", self.folder / "hosts"
-        resolver.write_text("nameserver 10.53.1.1\nnameserver 10.54.0.9\n")
-        hosts.touch()
-        mounts = f'mount --bind {resolver} /etc/resolv.conf; mount --bind {hosts} /etc/hosts; exec "$@"'
-        car.program[:0] = ["unshare", "--mount", "sh", "-ec", mounts, "-"]
-        car.start()
-        until("it says why", lambda: "name server 10.53.1.1 was not asked" in car.log.read_text())
-        self.assertNotIn("packets 0 ", self.shell(self.hub, "nft list counter inet carrier asked"))
-        hosts.write_text("10.54.0.9 camera.example\n")
-        if not keys:
-            until("it finds the camera", lambda: "cannot connect" in str(car.api("GET", "status")))
-        self.assertEqual(self.strays(), 0)
-
-    def test_an_open_http_port_answers_by_any_link_but_the_modem(self) -> None:
-        self.city()
-        car = self.parked_car(1, "")
-        port = car.http.split(":")[1]
-        car.config.write_text(car.config.read_text().replace(car.http, f"0.0.0.0:{port}"))
-        car.start()
-        fetch = "curl -s --noproxy '*' -m 20 -o /dev/null -w '%{{http_code}}' {}:{}/metrics || true"
-        self.shell(self.hub, "ip address add 10.54.0.9/24 dev air")
-        self.assertEqual(self.shell(self.hub, fetch.format("10.54.0.1", port)), "200")
-        self.assertEqual(self.shell(self.relays[0].prefix, fetch.format("10.53.1.2", port)), "000")
-
-    def test_a_link_local_client_is_answered_on_a_link_that_came_up_after_the_modem(self) -> None:
-        self.city()
-        car = self.parked_car(1, "")
-        port = car.http.split(":")[1]
-        car.config.write_text(car.config.read_text().replace(car.http, f"[::]:{port}"))
-        self.shell(
-            car.prefix,
-            """echo 0 > /proc/sys/net/ipv6/conf/all/disable_ipv6
-            ip link set modem0 arp off; ip address add fe80::7/64 dev modem0 nodad metric 1
-            ip address add fe80::2/64 dev radio0 nodad""",
-        )
-        self.shell(self.hub, "echo 0 > /proc/sys/net/ipv6/conf/air/disable_ipv6")
-        self.shell(self.hub, "ip address add fe80::9/64 dev air nodad")
-        car.start()
-        fetch = "curl -gs --noproxy '*' -m 20 -o /dev/null -w '%{http_code}' 'http://[fe80::2%25air]:"
-        self.assertEqual(self.shell(self.hub, f"{fetch}{port}/metrics' || true"), "200")
-
-    def test_known_bug_an_open_http_connection_falls_back_to_the_modem(self) -> None:
-        self.city()
-        car = self.parked_car(1, "")
-        port = car.http.split(":")[1]
-        car.config.write_text(car.config.read_text().replace(car.http, f"0.0.0.0:{port}"))
-        car.start()
-        self.shell(self.hub, "ip address add 10.54.0.9/24 dev air")
-        ask = f"""import socket, sys
-link = socket.create_connection(("10.54.0.1", {port}))
-link.sendall(b"GET /health HTTP/1.1\\r\\nHost: 10.54.0.1:{port}\\r\\n\\r\\n")
-print(link.recv(12).decode(), flush=True)
-sys.stdin.read()"""
-        with Popen([*self.hub, sys.executable, "-c", ask], stdin=PIPE, stdout=PIPE, text=True) as client:
-            assert client.stdout
-            self.assertIn(" 200", client.stdout.readline())
-            self.shell(car.prefix, "ip link set radio0 down")
-            car.stop()
-            with suppress(AssertionError):
-                until("its farewell leaves", self.strays)
-            with known_bug():
-                self.assertEqual(self.strays(), 0)
 
     def test_a_dead_radio_is_named_and_its_traffic_stays_off_the_modem(self) -> None:
         self.city()

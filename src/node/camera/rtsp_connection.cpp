@@ -1,16 +1,15 @@
 #include "node/camera/rtsp_connection.h"
 
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
 #include <cstring>
 
-#include "base/detached.h"
 #include "node/camera/live_camera.h"
 #include "node/io/cellular_fence.h"
 #include "node/io/clock.h"
+#include "node/io/name_lookup.h"
 #include "node/io/socket_address.h"
 
 namespace sidelink::node {
@@ -35,26 +34,6 @@ bool may_begin_packet(ByteView bytes, uint8_t channel) {
 void switch_on(int socket, int level, int option) {
   const int on = 1;
   setsockopt(socket, level, option, &on, sizeof on);
-}
-
-using Places = std::shared_ptr<addrinfo>;
-
-// A silent name server holds getaddrinfo() for many seconds, and nothing can interrupt that.
-Result<Places> look_up(const std::string& host, const std::string& port, const std::stop_token& stop) try {
-  auto answer = run_detached([host, port]() -> Result<Places> {
-    const addrinfo hints{.ai_socktype = SOCK_STREAM};
-    addrinfo* found = nullptr;
-    const Result<> all_asked = keep_resolver_off_cellular();
-    const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &found);
-    if (error == 0) return Places(found, freeaddrinfo);
-    if (all_asked) return fail("{}", gai_strerror(error));
-    return fail("{}: give the camera's address, or put its name in /etc/hosts", all_asked.error().message);
-  });
-  while (answer.wait_for(LiveCamera::kWaitMax) != std::future_status::ready)
-    if (stop.stop_requested()) return fail("the search was stopped");
-  return answer.get();
-} catch (const std::system_error& error) {
-  return fail("{}", error.what());
 }
 
 }  // namespace

@@ -1,17 +1,15 @@
 #include "node/io/cellular_fence.h"
 
-#include <ifaddrs.h>
 #include <net/if.h>
-#include <resolv.h>
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <cstring>
 #include <map>
-#include <memory>
 #include <mutex>
+#include <utility>
 
 #include "node/io/links.h"
+#include "node/io/netlink.h"
 #include "node/io/routes.h"
 #include "node/io/socket_address.h"
 
@@ -75,30 +73,55 @@ Result<> check_unnamed(const Routes::Way& way, const Address& to, const Orders& 
       ip_to_string(to), way.name, closed.error().message, orders.device.key);
 }
 
-// `scope` is the link that a link-local server is given with.
-Result<> check_name_server(const Address& server, unsigned scope) {
-  const std::optional<Orders> orders = orders_for(server);
-  const Result<unsigned> allowed = way_off_cellular(server);
-  if (!orders || allowed.value_or(1) == 0) return {};
+// By the link that the orders name, or else by a closed one. `scope` picks among the latter.
+Result<unsigned> find_way(const Address& to, const Address& from, uint8_t protocol, const Orders& orders,
+                          unsigned scope = 0) {
   Result<Routes> routes = Routes::open();
-  const std::optional<Routes::Way> way = routes ? routes->way_to(server, {}, scope) : std::nullopt;
-  if (way && (way->interface == allowed.value_or(0) || check_unnamed(*way, server, *orders))) return {};
-  return fail("the name server {} was not asked, since its route may lead over cellular",
-              ip_to_string(server));
+  if (!routes) return fail(routes.error());
+  std::optional<Routes::Way> way = routes->way_to(to, from, scope, protocol);
+  if (way && way->local) return 0;
+
+  const Device& device = orders.device;
+  const bool named = !device.interface.empty();
+  if (named) {
+    const unsigned index = if_nametoindex(device.interface.c_str());
+    way = routes->way_to(to, from, index, protocol);
+    if (!way || way->interface != index || (scope != 0 && scope != index))
+      return fail("\"{}\", which {} names, is missing or has no route to {}", device.interface, device.key,
+                  ip_to_string(to));
+  }
+  if (!way) return fail("there is no route to {}", ip_to_string(to));
+  if (const Result<> safe = (named ? check_named : check_unnamed)(*way, to, orders); !safe)
+    return fail(safe.error());
+  if (!has_carrier(way->name)) return fail("\"{}\" has no carrier", way->name);
+  return way->interface;
 }
 
-// Every link has a route to the link-local addresses, so only our own address shows which one is meant.
-unsigned scope_of(const Address& local) {
-  ifaddrs* found = nullptr;
-  if (!is_link_local(local) || getifaddrs(&found) != 0) return 0;
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> all(found, freeifaddrs);
-  for (const ifaddrs* each = found; each != nullptr; each = each->ifa_next) {
-    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET6) continue;
-    SocketAddress own{};
-    std::memcpy(&own.v6, each->ifa_addr, sizeof own.v6);
-    if (from_socket_address(own).ip == local.ip) return own.v6.sin6_scope_id;
+// The link by which an accepted connection came, which the kernel keeps as the one for its multicast.
+unsigned link_of_arrival(int socket) {
+  unsigned link = 0;
+  socklen_t size = sizeof link;
+  if (getsockopt(socket, IPPROTO_IPV6, IPV6_MULTICAST_IF, &link, &size) == 0 && link != 0) return link;
+  const int on = 1;
+  std::array<uint8_t, CMSG_SPACE(sizeof(in_pktinfo))> said{};
+  size = sizeof said;
+  setsockopt(socket, IPPROTO_IP, IP_PKTINFO, &on, sizeof on);
+  getsockopt(socket, IPPROTO_IP, IP_PKTOPTIONS, said.data(), &size);
+  return netlink::head_of<in_pktinfo>(netlink::after(said, sizeof(cmsghdr))).ipi_ifindex;
+}
+
+// Where a tunnel's packets go cannot be seen, so it is taken to go the way of the rest of the internet.
+bool may_be_cellular(const Routes::Way& way, bool ipv4, Routes& routes, const std::vector<unsigned>& modems) {
+  const Result<Links> links = Links::read_layout(routes.socket());
+  if (!links) return false;
+  if (!links->is_tunnel(way.interface)) return !way.neighbour && links->has_modem(way.interface, modems);
+  if (!links->has_any_modem(modems)) return false;
+  for (const bool family : {ipv4, !ipv4}) {
+    // These addresses are set aside for documentation, so only a default route has them.
+    if (const auto out = routes.way_to(*parse_address(family ? "203.0.113.1:1" : "[2001:db8::1]:1")))
+      return links->is_tunnel(out->interface) || links->has_modem(out->interface, modems);
   }
-  return 0;
+  return false;
 }
 
 }  // namespace
@@ -116,25 +139,7 @@ CellularFence::~CellularFence() {
 Result<unsigned> way_off_cellular(const Address& to, const Address& from, uint8_t protocol) {
   const std::optional<Orders> orders = is_loopback(to) ? std::nullopt : orders_for(to);
   if (!orders) return 0;
-  Result<Routes> routes = Routes::open();
-  if (!routes) return fail(routes.error());
-  std::optional<Routes::Way> way = routes->way_to(to, from, 0, protocol);
-  if (way && way->local) return 0;
-
-  const Device& device = orders->device;
-  const bool named = !device.interface.empty();
-  if (named) {
-    const unsigned index = if_nametoindex(device.interface.c_str());
-    way = routes->way_to(to, from, index, protocol);
-    if (!way || way->interface != index)
-      return fail("\"{}\", which {} names, is missing or has no route to {}", device.interface, device.key,
-                  ip_to_string(to));
-  }
-  if (!way) return fail("there is no route to {}", ip_to_string(to));
-  if (const Result<> safe = (named ? check_named : check_unnamed)(*way, to, *orders); !safe)
-    return fail(safe.error());
-  if (!has_carrier(way->name)) return fail("\"{}\" has no carrier", way->name);
-  return way->interface;
+  return find_way(to, from, protocol, *orders);
 }
 
 Result<> keep_off_cellular(int socket, const Address& to) {
@@ -147,31 +152,30 @@ Result<> keep_off_cellular(int socket, const Address& to) {
   return {};
 }
 
-// Each thread has a resolver of its own, which keeps what its program has changed.
-Result<> keep_resolver_off_cellular() {
-  Result<> all;
-  for (int index = 0, count = res_init() == 0 ? _res.nscount : 0; index < count; ++index) {
-    sockaddr_in& server = _res.nsaddr_list[index];
-    const sockaddr_in6* ipv6 = server.sin_family == 0 ? _res._u._ext.nsaddrs[index] : nullptr;
-    Result<> safe = check_name_server(
-        from_socket_address(ipv6 != nullptr ? SocketAddress{.v6 = *ipv6} : SocketAddress{.v4 = server}),
-        ipv6 != nullptr ? ipv6->sin6_scope_id : 0);
-    if (safe) continue;
-    server = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};  // nothing can listen on port 0
-    all = std::move(safe);
-  }
-  return all;
+bool keep_client_off_cellular(int socket, const Address& peer, const Address& local) {
+  const std::optional<Orders> orders = is_loopback(peer) ? std::nullopt : orders_for(peer);
+  if (!orders) return true;
+  Result<Routes> routes = Routes::open();
+  if (!routes) return true;
+  // A socket that is held to a link hears only that one. So a peer that cannot be answered by its own is left
+  // to the routes.
+  const unsigned arrival = link_of_arrival(socket);
+  std::optional<Routes::Way> way = routes->way_to(peer, local, arrival, IPPROTO_TCP);
+  if (!way || way->interface != arrival) way = routes->way_to(peer, local, 0, IPPROTO_TCP);
+  if (!way || way->local || is_local(peer)) return true;
+  if (way->interface == arrival) setsockopt(socket, SOL_SOCKET, SO_BINDTOIFINDEX, &arrival, sizeof arrival);
+  return !may_be_cellular(*way, is_ipv4(peer), *routes, orders->modems);
 }
 
-bool answers_by_modem(const Address& peer, const Address& local) {
-  const std::optional<Orders> orders = is_loopback(peer) ? std::nullopt : orders_for(peer);
-  if (!orders) return false;
-  Result<Routes> routes = Routes::open();
-  const std::optional<Routes::Way> way =
-      routes ? routes->way_to(peer, local, scope_of(local), IPPROTO_TCP) : std::nullopt;
-  if (!way || way->local || way->neighbour) return false;
-  const Result<Links> links = Links::read_layout(routes->socket());
-  return links && links->has_modem(way->interface, orders->modems);
+Result<unsigned> way_to_name_server(const Address& server, unsigned scope) {
+  std::optional<Orders> orders = is_loopback(server) ? std::nullopt : orders_for(server);
+  if (!orders) return 0;
+  Result<unsigned> way = find_way(server, {}, IPPROTO_UDP, *orders, scope);
+  if (!way && !std::exchange(orders->device.interface, {}).empty())
+    way = find_way(server, {}, IPPROTO_UDP, *orders, scope);
+  if (way) return way;
+  return fail("the name server {} was not asked, since its route may lead over cellular",
+              ip_to_string(server));
 }
 
 }  // namespace sidelink::node

@@ -43,12 +43,12 @@ Result<unsigned> way_off_cellular(const Address& to, const Address& from = {},
 // Holds a stream socket to that way. Call it before connecting.
 Result<> keep_off_cellular(int socket, const Address& to);
 
-// The same for this thread's questions to name servers, whose sockets cannot be bound to a link: those
-// servers that the kernel would reach by another way are passed over. An error names one. Files are still
-// read.
-Result<> keep_resolver_off_cellular();
+// The same for one that was accepted, which is held to the link that its peer came by. Gives false if the
+// answer would go to a modem or beyond one, or into a tunnel that a modem may carry.
+bool keep_client_off_cellular(int socket, const Address& peer, const Address& local);
 
-// Whether the answer to a peer that has connected to `local` would go to a modem, or beyond one.
-bool answers_by_modem(const Address& peer, const Address& local);
+// The way to a name server, which may be on the camera's link or on any closed one. `scope` is the link that
+// a link-local one is given with.
+Result<unsigned> way_to_name_server(const Address& server, unsigned scope);
 
 }  // namespace sidelink::node

@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <functional>
 
@@ -167,6 +168,26 @@ bool Links::has_modem(unsigned link, const std::vector<unsigned>& modems) const 
   for (const auto& [index, each] : links_)
     if ((index == parent || each.master == link) && has_modem(index, modems)) return true;
   return is_modem(link, upper.name, modems);
+}
+
+bool Links::has_any_modem(const std::vector<unsigned>& modems) const {
+  return std::ranges::any_of(
+      links_, [&](const auto& each) { return is_modem(each.first, each.second.name, modems); });
+}
+
+bool Links::is_tunnel(unsigned link) const {
+  static constexpr std::array kKinds{"tun",    "wireguard", "ovpn",   "ovpn-dco",  "vxlan", "geneve",
+                                     "gre",    "gretap",    "ip6gre", "ip6gretap", "ipip",  "sit",
+                                     "ip6tnl", "vti",       "vti6",   "xfrm"};
+  if (!links_.contains(link)) return false;
+  const auto wraps = [&](const Link& each) { return std::ranges::count(kKinds, each.kind) > 0; };
+  bool has_port = false;
+  for (const auto& [index, port] : links_) {
+    if (port.master != link) continue;
+    if (!wraps(port)) return false;
+    has_port = true;
+  }
+  return has_port || wraps(links_.at(link));
 }
 
 bool Links::is_on(unsigned link, const Address& address) const {

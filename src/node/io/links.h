@@ -31,6 +31,8 @@ class Links {
   std::set<unsigned> below(unsigned link) const;  // itself, and the parents and ports that it sends through
   bool has_modem(unsigned link,
                  const std::vector<unsigned>& modems) const;  // it is one, or shares one's wire
+  bool has_any_modem(const std::vector<unsigned>& modems) const;
+  bool is_tunnel(unsigned link) const;                      // a VPN's, or a bridge of nothing else
   bool is_on(unsigned link, const Address& address) const;  // its subnets cover it, or it never leaves a link
   bool has_ipv6_address(unsigned link) const;               // other than a link-local one
 

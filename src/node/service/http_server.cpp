@@ -53,7 +53,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::open(const Address& listen,
                           .answer = [routes = std::move(compiled)](
                                         const http::Request& request) { return dispatch(routes, request); },
                           .refuse = error_reply,
-                          .shuns = answers_by_modem});
+                          .admits = keep_client_off_cellular});
   if (!server) return fail("cannot serve HTTP on {}", server.error().message);
   return std::unique_ptr<HttpServer>(new HttpServer(std::move(*server)));
 }
