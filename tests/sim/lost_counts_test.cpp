@@ -51,6 +51,23 @@ TEST(LostUplinks, ToDeadRelaysAreBilledThoughTheirCarForgetsThemBeforeOneIsBack)
                    "ledger.incomplete", 10);
 }
 
+// The relay that is back answers an attach, and is gone again before it has had a report.
+TEST(LostUplinks, OfASearchAreBilledThoughOneAnswerInterruptsIt) {
+  for (int gone_ms = 1850; gone_ms <= 1950; gone_ms += 20) {
+    const std::string text = fmt::format(R"(
+      duration_s = 7
+      city.sites = 5
+      video.bitrate_mbps = 1
+      direct = {{fade_loss = 0, burst_loss = 0}}
+      convoys = [{{count = 1, cars = 2, sites = [0], cellular.loss = 0, start_s = [0, 0], join_s = [0, 0]}}]
+      events = [{{at_s = 1.1, do = "kill", site = [0, 1, 2, 3, 4], for_s = 0.7}},
+                {{at_s = {}, do = "cut", site = [0, 1, 2, 3, 4], from = "cars", for_s = 1.2}},
+                {{at_s = 2.6, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 2500}}])",
+                                         gone_ms / 1e3);
+    EXPECT_EQ(judged_run(scenario_from(text), 1).summary["ledger"]["short_bytes"], 0) << gone_ms;
+  }
+}
+
 TEST(Tries, AreBilledThoughNoRelayHasSeatedTheirCarAndItForgetsThem) {
   expect_no_breach(R"(
     duration_s = 10

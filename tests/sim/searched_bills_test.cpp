@@ -21,6 +21,8 @@ TEST(SearchedBills, HaveTheBytesOfASlowStreamThatMeetsABlackoutCutsAndLostDisks)
   expect_right_bill(840001817);
 }
 
+TEST(SearchedBills, HaveTheTriesOfASearchThatOneAnswerInterrupted) { expect_right_bill(79000000326); }
+
 // The only relay is dead and the radio is out from before the missing uplinks until both cars lose their
 // disks.
 TEST(Limit, ASearchedScenarioLeavesNoCountOfItsTriesAtADeadRelay) {

@@ -93,6 +93,7 @@ void UsageLog::advance(Instant now) {
   context_.calendar.update(context_.wall, now);
   if (today() != kNoDay) file_waiting_video();
   if (unanswered() || now - kUnacknowledgedMax > unacknowledged_since_) stranded_ = true;
+  for (const auto& [site, since] : attaching_since_) stranded_ |= now - kUnansweredMax > since;
 }
 
 bool UsageLog::unanswered() const { return now_ - kUnansweredMax > unanswered_since_; }
@@ -141,7 +142,9 @@ void UsageLog::add(const LedgerEntry& entry) {
 
 Charge UsageLog::charge_for(SiteId site, ByteView datagram) {
   ++unsettled_;
-  return {wire::parse_cellular(datagram)->stream_on_day(), site,
+  const auto parsed = wire::parse_cellular(datagram);
+  if (parsed->kind == wire::Kind::kAttach) attaching_since_.try_emplace(site, now_);
+  return {parsed->stream_on_day(), site,
           context_.tariff_up(site).billed(datagram.size()), now_};
 }
 
@@ -159,6 +162,7 @@ uint64_t UsageLog::count_received(const wire::CellularDatagram& parsed, size_t d
   const EntryKey key = key_of(parsed.stream_on_day(), parsed.site);
   add({.key = key, .down = billed});
   unanswered_since_ = kNever;
+  attaching_since_.erase(parsed.site);
   relay_counts_.note_received(relays(key, session), {parsed.counter, billed, relays_count}, now_);
   return billed;
 }
@@ -352,6 +356,7 @@ void UsageLog::note_told(const wire::Origin& origin, StreamId stream_on_day, Sit
 void UsageLog::note_taken(const wire::Reply& reply, ByteView deposit) {
   stranded_ = reply.unsaved;
   unacknowledged_since_ = kNever;
+  attaching_since_.clear();
   spares_.note_handed_in(deposit, reply.deposit_saved, now_);
 }
 

@@ -138,6 +138,8 @@ class UsageLog {
   size_t unsettled_ = 0;
   Instant unanswered_since_ = kNever;      // the first uplink since the last downlink
   Instant unacknowledged_since_ = kNever;  // and since the last acknowledgement
+  // Another relay's answer says nothing for these, since an attach tells of no other leg.
+  std::map<SiteId, Instant> attaching_since_;
   bool stranded_ = false;
 };
 
