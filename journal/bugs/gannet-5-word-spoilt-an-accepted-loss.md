@@ -8,6 +8,6 @@
 
 **Fix.** That order leaves it out. Later relays have had the word by then, and keep it.
 
-**Test.** Its case, which needs relays of 0.6.0. The repository has none of its own.
+**Test.** `test_recover_beside_earlier.py`, with relays of 0.6.0.
 
 **Cost.** None.

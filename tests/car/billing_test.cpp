@@ -120,7 +120,7 @@ TEST(Budget, KeepsAnAnswerInEveryWindowUntilSomethingLaterIsAnswered) {
 
 // Attaches that are held look like lost ones, and room that was kept for all those would leave none to
 // attach.
-TEST(Limit, ABudgetKeepsNoRoomForARelayThatAnswersEveryHeldAttach) {
+TEST(KnownBugOfBudgets, ABudgetKeepsNoRoomForARelayThatAnswersEveryHeldAttach) {
   constexpr int64_t kAnswerBytes = 93;
   car::Budget budget(0.08, 25'000);
   car::Budget untouched = budget;
@@ -133,7 +133,7 @@ TEST(Limit, ABudgetKeepsNoRoomForARelayThatAnswersEveryHeldAttach) {
   }
   const int64_t kept = untouched.available(now) - budget.available(now);
   EXPECT_GT(kept, 0);
-  EXPECT_GT(owed, 2 * kept);
+  known_bug([&] { EXPECT_GE(kept, owed); });
 }
 
 TEST(Budget, EarnsNothingFromVideoThatNeverLeftTheCar) {

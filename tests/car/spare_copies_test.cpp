@@ -199,10 +199,7 @@ TEST_F(Spares, AViewerOfASlowStreamHandsADepositInToo) {
   EXPECT_EQ(trip->car(kNear).path_state(), car::PathState::kWorking);
 }
 
-using LimitOfDeposits = Spares;
-
-// The thief of that key would sign the very same bytes.
-TEST_F(LimitOfDeposits, OneWhoseKeyHasBeenRevokedSinceIsNotBilled) {
+TEST_F(Spares, ADepositThatTheThiefOfARevokedKeyHasSignedIsNotBilled) {
   begin(plan());
   const wire::Identity gone = trip->fleet.issue(wire::Role::kCar, raw(kGone), trip->entropy);
   trip->fleet.revoke(wire::Role::kCar, raw(kGone));
@@ -212,6 +209,18 @@ TEST_F(LimitOfDeposits, OneWhoseKeyHasBeenRevokedSinceIsNotBilled) {
     return trip->core(site).relay().counters()[relay::Counter::kUnauthentic];
   };
   EXPECT_EQ(refused_at(SiteId{0}) + refused_at(SiteId{1}), 1);
+}
+
+using KnownBugOfRevokedDeposits = Spares;
+
+// Its own car signed the very bytes that the thief above does.
+TEST_F(KnownBugOfRevokedDeposits, OneWhoseKeyHasBeenRevokedSinceIsNotBilled) {
+  begin(plan());
+  const wire::Identity gone = trip->fleet.issue(wire::Role::kCar, raw(kGone), trip->entropy);
+  trip->fleet.revoke(wire::Role::kCar, raw(kGone));
+  trip->publish();
+  const auto billed = billed_of_deposit(gone);
+  known_bug([&] { EXPECT_EQ(billed, left.entries[0].up); });
 }
 
 // As a relay of release 0.5.0 does.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace sidelink::node {
@@ -47,11 +48,12 @@ TEST(StateFile, OfAnEarlierReleaseBelongsToTheFirstFleetThatSavesIt) {
   EXPECT_EQ(StateFile::open(folder.path(), kCar, {2})->state(), CarState{});
 }
 
-TEST(Limit, AStateFileOfAnEarlierReleaseIsTakenInByAnyFleet) {
+TEST(KnownBugOfStateFiles, OneOfAnEarlierReleaseIsTakenInByAnyFleet) {
   const ScratchFolder folder;
   std::filesystem::copy(VERSION_1_FILES, folder.path());
-  for (const wire::PublicKey& fleet : {kFleet, wire::PublicKey{2}})
-    EXPECT_EQ(StateFile::open(folder.path(), kCar, fleet)->state().entries.size(), 2);
+  EXPECT_EQ(StateFile::open(folder.path(), kCar, kFleet)->state().entries.size(), 2);
+  const CarState taken = StateFile::open(folder.path(), kCar, {2})->state();
+  known_bug([&] { EXPECT_TRUE(taken.entries.empty()); });
 }
 
 TEST(StateFile, OpensTheFirstReleasesFileWhole) {

@@ -14,7 +14,7 @@ from fleet import GENERATED, SIDELINK, FleetTest, Member, free_port, until, watc
 class ReplicaCity(FleetTest):
     """Each relay has its own city file. One that gives a peer a deaf address cuts the backhaul."""
 
-    def found(self, sites: int) -> None:
+    def found(self, sites: int, program: Sequence[str] = ()) -> None:
         self.addresses = [f"127.0.0.1:{free_port()}" for _ in range(sites)]
         self.found_city(cars=2, addresses=self.addresses)
         self.city = (self.folder / "city.toml").read_text()
@@ -23,6 +23,7 @@ class ReplicaCity(FleetTest):
         self.relays = [self.relay(site, f"relay-{site}") for site in range(sites)]
         self.rewire()
         for relay in self.relays:
+            relay.program = list(program) or relay.program
             relay.start()
         self.await_ready(self.relays)
 

@@ -143,8 +143,10 @@ TEST(Tries, OfAStrangerAreBilledThoughItsSenderItsRelayAndItsDiskAreAllLost) {
   }
 }
 
-TEST(Limit, WhatALoneViewerSendsWhileNoRelayWorksGoesUnbilledIfItThenLosesItsDisk) {
-  EXPECT_THAT(unbilled_after_a_search(1, "")[0], testing::AllOf(testing::Gt(0), testing::Lt(2000)));
+TEST(KnownBugOfTries, WhatALoneViewerSendsWhileNoRelayWorksGoesUnbilledIfItThenLosesItsDisk) {
+  const int64_t unbilled = unbilled_after_a_search(1, "")[0];
+  EXPECT_THAT(unbilled, testing::AllOf(testing::Ge(0), testing::Lt(2000)));
+  known_bug([&] { EXPECT_EQ(unbilled, 0); });
 }
 
 TEST(Tries, AtARelayThatNobodyCouldTellOfAStrangerAreBilledByTheOthers) {
@@ -213,7 +215,7 @@ TEST(Deposits, OfEitherCarGetThroughARadioThatLosesSixDatagramsInSeven) {
 }
 
 // A few datagrams of each car still arrive, but no deposit need be among them.
-TEST(Limit, ABurstThatLosesEveryDepositLeavesNoCount) {
+TEST(KnownBugOfDeposits, ABurstThatLosesEveryDepositLeavesNoCount) {
   const auto runs = judged_seeds(scenario_from(R"(
     duration_s = 12
     city.sites = 3
@@ -222,9 +224,9 @@ TEST(Limit, ABurstThatLosesEveryDepositLeavesNoCount) {
               {at_s = 3, do = "blackout", site = 0, for_s = 4, level = 0.98},
               {at_s = 6.5, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 3500}])"),
                                  10);
-  EXPECT_TRUE(std::ranges::any_of(runs, [](const check::Judgement& run) {
-    return run.verdict.find("[ledger.incomplete]") != std::string::npos;
-  }));
+  known_bug([&] {
+    for (const check::Judgement& run : runs) EXPECT_EQ(run.summary["ledger"]["short_bytes"], 0);
+  });
 }
 
 // The counts are billed once the sender is back, so a run of 20 s passes.
@@ -387,12 +389,12 @@ TEST(FramesDue, AreNoneWhileBothCarsSleep) {
 }
 
 // The program is not running when it would ask, nor when it would stop asking.
-TEST(DueLimit, AWishThatBeginsAndEndsInAPauseIsLikeNoWish) {
+TEST(KnownBugOfFramesDue, AWishThatBeginsAndEndsInAPauseIsLikeNoWish) {
   const auto wished = frames_due("session_s = [4, 4], idle_s = [1, 1]", pause_of(1, 5), 12);
   const auto unwished = frames_due("session_s = [4, 4], idle_s = [6, 6]", pause_of(1, 5), 12);
-  EXPECT_EQ(wished.first, unwished.first);
   EXPECT_NEAR(unwished.first, unwished.second, 3);
   EXPECT_NEAR(wished.second, unwished.second + 120, 3);
+  known_bug([&] { EXPECT_NEAR(wished.first, wished.second, 3); });
 }
 
 TEST(FramesDue, IncludeThoseOfASendersStall) {
@@ -490,7 +492,7 @@ TEST(UnacknowledgedBytes, OfAThinStreamAreBilledThoughTheirCarAndALoneRelayLoseT
 }
 
 // The other car keeps its disk, but hears no deposit.
-TEST(Limit, UnacknowledgedBytesGoUnbilledIfNoCarHearsTheirCarAndItAndALoneRelayLoseThem) {
+TEST(KnownBugOfDeposits, UnacknowledgedBytesGoUnbilledIfNoCarHearsTheirCarAndItAndALoneRelayLoseThem) {
   const auto short_bytes = [](double blackout) {
     return judged_run(scenario_from(fmt::format(R"(
       duration_s = 16
@@ -506,11 +508,12 @@ TEST(Limit, UnacknowledgedBytesGoUnbilledIfNoCarHearsTheirCarAndItAndALoneRelayL
         .summary["ledger"]["short_bytes"];
   };
   EXPECT_EQ(short_bytes(0.05), 0);
-  EXPECT_GT(short_bytes(1), 0);
+  const auto unheard = short_bytes(1);
+  known_bug([&] { EXPECT_EQ(unheard, 0); });
 }
 
 // The relays are back for a second, but only a message for the bill's sake could have used it.
-TEST(Limit, AThinStreamsLostQuestionsGoUnbilledIfAllItsCarsForgetThemBeforeTheNext) {
+TEST(KnownBug, AThinStreamsLostQuestionsGoUnbilledIfAllItsCarsForgetThemBeforeTheNext) {
   const check::Judgement judgement = judged_run(scenario_from(R"(
     duration_s = 12
     city.sites = 3
@@ -520,9 +523,40 @@ TEST(Limit, AThinStreamsLostQuestionsGoUnbilledIfAllItsCarsForgetThemBeforeTheNe
     events = [{at_s = 0, do = "cut", site = [0, 1, 2], from = "cars", for_s = 4.8},
               {at_s = 5.95, do = "kill_car", convoy = 0, car = 0, for_s = 1, disk = "old", ms = 5950},
               {at_s = 5.95, do = "kill_car", convoy = 0, car = 1, for_s = 1, disk = "old", ms = 5950}])"));
-  EXPECT_THAT(judgement.summary["ledger"]["short_bytes"].get<int>(),
-              testing::AllOf(testing::Gt(0), testing::Lt(1000)));
+  EXPECT_LT(judgement.summary["ledger"]["short_bytes"], 1000);
   known_bug([&] { EXPECT_EQ(judgement.summary["ledger"]["short_bytes"], 0); });
+}
+
+// No car reads them, and their relay reaches no disk.
+TEST(KnownBugOfDownlinks, ThoseToACarThatStaysOffGoUnbilledIfTheirRelayCanSaveNothingAndDies) {
+  const auto unbilled = [](const char* trouble) {
+    const ScratchFolder folder;
+    EXPECT_TRUE(simulate(scenario_from(fmt::format(R"(
+      duration_s = 10
+      city.sites = 1
+      video.bitrate_mbps = 0.5
+      direct = {{fade_loss = 0, burst_loss = 0}}
+      convoys = [{{count = 1, cars = 2, sites = [0]}}]
+      events = [{}
+                {{at_s = 4, do = "kill_car", convoy = 0, car = 0, for_s = 60}},
+                {{at_s = 8, do = "kill", site = [0], for_s = 1}}])",
+                                                   trouble)),
+                         {folder / "out", 1}));
+    const auto records = record::Archive::open(folder / "out").value().read_convoy(0).value();
+    constexpr CarId kSender{1};
+    int64_t bytes = 0;
+    for (const auto& datagram : records.all<record::MeteredDatagram>())
+      if (datagram.car == kSender && datagram.direction == record::Direction::kDown) bytes += datagram.bytes;
+    for (const auto& answer : records.all<record::LedgerAnswer>()) {
+      if (!answer.settled || answer.car != kSender) continue;
+      for (const record::LedgerRow& row : answer.rows) bytes -= static_cast<int64_t>(row.down);
+      break;
+    }
+    return bytes;
+  };
+  EXPECT_EQ(unbilled(""), 0);
+  const int64_t unsaved = unbilled(R"({at_s = 3, do = "full_disk", site = [0], for_s = 5.5},)");
+  known_bug([&] { EXPECT_EQ(unsaved, 0); });
 }
 
 // The saved losses come after the unsaved counts; before them; and after the last that a car hears of a run.

@@ -25,12 +25,12 @@ TEST(SearchedBills, HaveTheTriesOfASearchThatOneAnswerInterrupted) { expect_righ
 
 // The only relay is dead and the radio is out from before the missing uplinks until both cars lose their
 // disks.
-TEST(Limit, ASearchedScenarioLeavesNoCountOfItsTriesAtADeadRelay) {
+TEST(KnownBugOfBills, ASearchedScenarioLeavesNoCountOfItsTriesAtADeadRelay) {
   known_bug([] { expect_right_bill(77000000864); });
 }
 
-// A modem holds attaches while the clocks skip months. To their relay, they are just like replays.
-TEST(Limit, ASearchedScenarioHasTheAnswersToOldAttachesUnderTheirDay) {
+// A modem holds attaches while the clocks skip months. Their relay keeps no lasting list of those that it has answered.
+TEST(KnownBugOfBills, ASearchedScenarioHasTheAnswersToOldAttachesUnderTheirDay) {
   known_bug([] { expect_right_bill(78000000155); });
 }
 
