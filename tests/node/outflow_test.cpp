@@ -624,6 +624,31 @@ TEST_P(Ipv4Outflows, CountTheFragmentsThatAQueueTookBeforeItRefusedOne) {
   }
 }
 
+constexpr const char* kRouteByMark =
+    "ip route del default && ip route add default via 10.0.0.1 table 7 && ip rule add fwmark 7 table 7";
+
+TEST_P(Ipv4Outflows, LeaveOutWhatWaitsInVainForTheGatewayOfAMarkedRoute) {
+  shell(kRouteByMark);
+  shell(
+      "nft 'add table ip marks; add chain ip marks out { type route hook output priority -150; };"
+      "add rule ip marks out meta mark set 7' && ip ntable change name arp_cache dev modem retrans 100");
+  socket_ = UdpSocket::open({.interface = "modem", .billed = true, .counted = true}).value();
+  send(100);
+  ASSERT_THAT(settled(), ElementsAre(1, 2));
+  silence_the_gateway();
+  send(100);
+  expect_those_that_left_to_arrive();
+}
+
+// The kernel then asks for the relay's own hardware address.
+TEST_P(Ipv4Outflows, LeaveOutWhatLacksTheMarkOfTheOnlyRoute) {
+  shell(kRouteByMark);
+  shell("ip ntable change name arp_cache dev modem retrans 100");
+  socket_ = UdpSocket::open({.interface = "modem", .billed = true, .counted = true}).value();
+  send(100, *parse_address("10.9.0.3:9"));
+  expect_those_that_left_to_arrive();
+}
+
 // The upload's first datagram makes ours wait, and its second is refused meanwhile.
 TEST_P(Ipv4Outflows, CountWhatADriverWithoutStampsSendsWhileItsQueueRefusesAnUpload) {
   shell(

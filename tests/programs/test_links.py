@@ -27,9 +27,8 @@ class Links(NamespaceTest):
         self.shell(car.prefix, mend)
         car.await_more("frames_repaired_total", 1)
 
-    def test_sending_does_not_wait_for_the_kernels_lock_on_all_links(self) -> None:
-        """A question about one link takes it (RTM_GETLINK), and so do RTM_GETQDISC and SIOCGIFADDR."""
-        sender, _ = self.pair(ipv6=False)
+    def calls_of(self, sender: Member) -> str:
+        """A question about one link takes the kernel's lock (RTM_GETLINK), as do RTM_GETQDISC and SIOCGIFADDR."""
         assert sender.process
         calls = sender.log.with_suffix(".calls")
         calls.touch()
@@ -40,8 +39,19 @@ class Links(NamespaceTest):
             finally:
                 tracer.terminate()
         self.assertIn("nlmsg_type=0x", calls.read_text())
-        self.assertEqual(re.findall(r"nlmsg_type=0x(?:12|16),", calls.read_text()), [])
-        self.assertLess(len(re.findall(r"nlmsg_type=0x26,|ioctl\(\d+, 0x8915", calls.read_text())), 10)
+        return calls.read_text()
+
+    def test_sending_does_not_wait_for_the_kernels_lock_on_all_links(self) -> None:
+        calls = self.calls_of(self.pair(ipv6=False)[0])
+        self.assertEqual(re.findall(r"nlmsg_type=0x(?:12|16),", calls), [])
+        self.assertLess(len(re.findall(r"nlmsg_type=0x26,|ioctl\(\d+, 0x8915", calls)), 10)
+
+    def test_known_bug_sending_waits_for_that_lock_if_a_queue_drops_late(self) -> None:
+        sender, _ = self.pair(ipv6=False)
+        self.shell(sender.prefix, "tc qdisc add dev radio0 root pfifo_head_drop")
+        calls = self.calls_of(sender)
+        with known_bug():
+            self.assertLess(calls.count("nlmsg_type=0x26,"), 10)
 
     def test_an_idle_car_hears_offers_after_its_radio_was_away(self) -> None:
         self.build_city(ipv6=True)
@@ -152,7 +162,7 @@ class Links(NamespaceTest):
         self.shell(car.prefix, "ip address del fd53:2::2/64 dev modem0")
         self.check_modem_goes_and_returns(car, "no address", bearer)
 
-    def test_known_bug_a_modem_that_is_routed_by_a_firewalls_mark_is_not_used(self) -> None:
+    def test_a_modem_that_is_routed_by_a_firewalls_mark_is_used(self) -> None:
         self.build_city(ipv6=False)
         self.car(1, GENERATED)
         car = self.parked_car(2, watching(1))
@@ -163,10 +173,8 @@ class Links(NamespaceTest):
             nft add chain ip marks out '{ type route hook output priority -150; }'
             nft add rule ip marks out udp dport 7400 meta mark set 7""",
         )
-        car.start().await_more("frames_received_total", 30)
-        trouble = car.api("GET", "status")["modem_trouble"]
-        with known_bug():
-            self.assertIsNone(trouble)
+        car.start().await_more("frames_repaired_total", 1)
+        self.assertIsNone(car.api("GET", "status")["modem_trouble"])
 
     def test_of_two_translators_only_one_that_is_named_is_used(self) -> None:
         self.build_city(ipv6=False)

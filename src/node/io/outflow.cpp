@@ -7,6 +7,7 @@
 
 #include "node/io/clock.h"
 #include "node/io/netlink.h"
+#include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
 
 namespace sidelink::node {
@@ -181,15 +182,26 @@ size_t Outflow::room(const Hop& hop, Instant now) {
   return std::min(link(hop).room(now), clear_.contains(hop) ? SIZE_MAX : 1);
 }
 
-void Outflow::note_taken(const Datagram& datagram) {
-  const Hop& hop = datagram.hop;
-  link(hop).note_taken();
+bool Outflow::waits_for(const Hop& hop, Instant now) {
   if (clear_.size() >= kExitsMax) clear_.clear();  // with no gateway, each car is a hop
-  if (!waiting_.contains(hop) && clear_.insert(hop).second) ask_about_neighbours(datagram.sent);
-  if (const auto waiting = waiting_.find(hop); waiting != waiting_.end())
-    waiting->second.emplace_back(datagram).place = egress_->wait_for(hop);
-  else
+  if (!waiting_.contains(hop) && clear_.insert(hop).second) ask_about_neighbours(now);
+  return waiting_.contains(hop);
+}
+
+void Outflow::note_taken(const Datagram& datagram, bool by_mark) {
+  Hop hop = datagram.hop;
+  link(hop).note_taken();
+  if (by_mark) {
+    const Hop unmarked = Hop::of(hop.interface, ip_of(datagram.to));
+    if (waits_for(unmarked, datagram.sent)) hop = unmarked;
+  }
+  if (waits_for(hop, datagram.sent)) {
+    Datagram& waiting = waiting_[hop].emplace_back(datagram);
+    waiting.hop = hop;
+    waiting.place = egress_->wait_for(hop);
+  } else {
     enqueue(datagram, datagram.sent);
+  }
   if (datagram.print.empty()) return;
   stamped_[is_ipv4(datagram.to) ? 0 : 1] = true;
   stamps_unread_ += datagram.count;

@@ -55,7 +55,7 @@ class Outflow {
   std::unique_lock<std::mutex> take_turn(const Hop& hop, Instant now);  // from room() to note_taken()
   size_t room(const Hop& hop, Instant now);  // in its link's queue, for one system call
   void note_refused(const Hop& hop) { link(hop).queue().note_refusal(); }
-  void note_taken(const Datagram& datagram);
+  void note_taken(const Datagram& datagram, bool by_mark);
   void note_socket_closed();
   void settle(const Datagram& datagram, bool left);
   // These look at the outlets too.
@@ -73,6 +73,7 @@ class Outflow {
   }
 
   QueueShare& link(const Hop& hop);
+  bool waits_for(const Hop& hop, Instant now);
   void enqueue(const Datagram& datagram, Instant now);
   void dequeue(const Datagram& datagram, bool left);
   void read_stamps();

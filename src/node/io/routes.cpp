@@ -1,5 +1,6 @@
 #include "node/io/routes.h"
 
+#include <linux/fib_rules.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
 
@@ -10,16 +11,20 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "node/io/clock.h"
 #include "node/io/netlink.h"
 #include "node/io/socket_address.h"
 
 namespace sidelink::node {
 namespace {
 
+constexpr Duration kMarksKeptFor = 2s;
+constexpr size_t kMarksMax = 32;
+
 struct RouteQuestion {
   nlmsghdr header;
   rtmsg route;
-  std::array<uint8_t, 6 * RTA_SPACE(sizeof(in6_addr))> attributes;
+  std::array<uint8_t, 7 * RTA_SPACE(sizeof(in6_addr))> attributes;
 
   void add(uint16_t type, ByteView value) {
     const rtattr attribute{static_cast<uint16_t>(RTA_LENGTH(value.size())), type};
@@ -56,7 +61,7 @@ Result<Routes> Routes::open() {
 }
 
 std::optional<Routes::Route> Routes::find(const Address& to, const Address& from, unsigned interface,
-                                          unsigned flags, uint8_t protocol) {
+                                          unsigned flags, uint8_t protocol, uint32_t mark) {
   RouteQuestion question{
       {.nlmsg_len = NLMSG_LENGTH(sizeof(rtmsg)), .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
       {.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6), .rtm_flags = flags}};
@@ -65,6 +70,7 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
     question.add(RTA_SRC, ip_of(from));
   if (interface != 0) question.add(RTA_OIF, {reinterpret_cast<const uint8_t*>(&interface), sizeof interface});
   // A rule may pick the table by any of these.
+  if (mark != 0) question.add(RTA_MARK, {reinterpret_cast<const uint8_t*>(&mark), sizeof mark});
   question.add(RTA_IP_PROTO, {&protocol, 1});
   for (const auto& [type, port] : {std::pair(RTA_SPORT, from.port), std::pair(RTA_DPORT, to.port)})
     question.add(type, std::array{static_cast<uint8_t>(port >> 8), static_cast<uint8_t>(port)});
@@ -79,6 +85,25 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
     if (metric.rta_type == RTAX_MTU) mtu = netlink::head_of<uint32_t>(value);
   return Route{answer.head, netlink::head_of<unsigned>(answer[RTA_OIF]),
                !gateway.empty() || answer.has(RTA_MULTIPATH), Bytes(gateway.begin(), gateway.end()), mtu};
+}
+
+// A firewall sees a datagram only once it has a route, and only an IPv4 socket that is bound to an interface
+// always has one. Whether ours get the mark cannot be asked.
+std::optional<Routes::Route> Routes::find_by_mark(const Address& to, const Address& from, unsigned interface) {
+  if (interface == 0 || !is_ipv4(to) || is_multicast(to) || find(to, from, interface, RTM_F_FIB_MATCH)) return {};
+  if (const Instant now = system_now(); now >= marks_read_at_ + kMarksKeptFor) {
+    marks_read_at_ = now;
+    marks_.clear();
+    const auto take = [&](ByteView rule) {
+      const auto mark = netlink::head_of<uint32_t>(netlink::Message<fib_rule_hdr>(rule)[FRA_FWMARK]);
+      if (mark != 0 && marks_.size() < kMarksMax) marks_.push_back(mark);
+    };
+    if (netlink::ask_for_all(netlink_, RTM_GETRULE, AF_INET)) netlink::read_table(netlink_, take);
+  }
+  for (const uint32_t mark : marks_)
+    if (find(to, from, interface, RTM_F_FIB_MATCH, IPPROTO_UDP, mark))
+      return find(to, from, interface, 0, IPPROTO_UDP, mark);
+  return {};
 }
 
 // Only the table's entry shows that there is a route, and only the resolved route has one interface.
@@ -106,6 +131,8 @@ Hop Hop::of(unsigned interface, ByteView ip) {
 Exit Routes::exit_to(const Address& to, const Address& from, unsigned interface) {
   const Route route = find(to, from, interface, 0).value_or(Route{.interface = interface});
   if (route.interface == kLoopback) return {{kLoopback}, route.mtu};
+  if (const auto marked = route.gateway ? std::nullopt : find_by_mark(to, from, interface); marked && marked->gateway)
+    return {Hop::of(interface, marked->gateway_ip), marked->mtu, true};
   return {Hop::of(route.interface, route.gateway_ip.empty() ? ip_of(to) : route.gateway_ip), route.mtu};
 }
 
@@ -121,7 +148,8 @@ std::optional<Routes::Source> Routes::source_for(const Address& to, const Addres
   }
   // An IPv4 socket that is bound to an interface takes any address to be on that link, so only the table can
   // say whether there is a route.
-  if (!find(to, from, device.ifr_ifindex, RTM_F_FIB_MATCH)) return {};
+  if (!find(to, from, device.ifr_ifindex, RTM_F_FIB_MATCH) && !find_by_mark(to, from, device.ifr_ifindex))
+    return {};
   if (!is_running(exit_to(to, from, device.ifr_ifindex).hop.interface, netlink_)) return {};
 
   std::optional<Source>& last = last_sources_[is_ipv4(to) ? 0 : 1];

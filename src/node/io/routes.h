@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/result.h"
+#include "base/time.h"
 
 namespace sidelink::node {
 
@@ -32,6 +33,8 @@ struct Hop {
 struct Exit {
   Hop hop;
   size_t mtu = 0;  // 0 if the route has none of its own
+  // Only a firewall's mark picks this route. Without it, the kernel seeks the destination on that link.
+  bool by_mark = false;
 };
 
 class Routes {
@@ -72,9 +75,12 @@ class Routes {
   explicit Routes(Descriptor netlink) : netlink_(std::move(netlink)) {}
   bool has_ipv4_address(unsigned interface);
   std::optional<Route> find(const Address& to, const Address& from, unsigned interface, unsigned flags,
-                            uint8_t protocol = IPPROTO_UDP);
+                            uint8_t protocol = IPPROTO_UDP, uint32_t mark = 0);
+  std::optional<Route> find_by_mark(const Address& to, const Address& from, unsigned interface);
 
   Descriptor netlink_;
+  std::vector<uint32_t> marks_;  // that the rules name
+  Instant marks_read_at_ = kLongAgo;
   std::array<std::optional<Source>, 2> last_sources_;  // for IPv4 and IPv6
 };
 
