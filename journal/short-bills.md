@@ -32,12 +32,22 @@ send 226 bytes a second spend 904, and the cap on that floor is 625.
 
 - **77000000864.** The only relay is dead from 5.286 s, and the radio loses everything from 5.234 s, both until 9.239 s. The cars lose their disks at 7.142 and 8.808 s. What they sent after
   5.286 s was counted only by themselves, and neither of their links could carry a count to anyone.
-- **78000000155.** A modem holds attaches for 21 s, in which the clocks skip over four months. Their relay started after those days had passed, so it gets exactly the bytes that a replay would give.
-  An answer under today's date would bill each replay anew. The totals are exact, and 292 bytes of answers stay on the day of their attaches.
+  A model that had not written this checked it against the records. The 1,179 and 1,428 bytes that are missing are exactly the uplinks that reached the relay's address after its death.
 - **991000178 (N20).** The promise leaves aside an undelivered datagram whose sender never had a second's reach to a disk, and this relay's syncs took over a second. We did not trace it again.
   `SlowDisks.ThatAddUpToUnderASecondExcuseNoLostDownlink` now shows that a smaller sum excuses nothing.
 
 Seed 840001817 (N4) already passed before these changes, so we could not trace it. It is now a test.
+
+## Old attaches: a proof that did not hold
+
+In seed 78000000155 a modem holds attaches for 21 s, in which the clocks skip over four months. The totals are exact, but 292 bytes of answers stay on the day of their attaches. We had called this a limit,
+since a relay gets the very bytes that a replay would give. The same check refuted that: this relay had kept its disk, so a lasting list of the attaches that it has answered would have told the two apart.
+Only a relay that has lost its disk cannot know. Such a list grows with every attach for as long as credentials last, and was not built. It is now a known issue.
+
+## A relay with four times its cars
+
+It delivers 44 to 70% of its peak. No promise is about a relay's capacity: its bills were exact, it shed what would be late, and no relay was left to which its streams could fail over.
+Virtual time has no cost of computing, so it cannot show this. It is now among the requirements, and raising the figure is speed work.
 
 ## A bill that is too high behind a bridge of two ports
 

@@ -31,7 +31,8 @@ while True:
     record = bytes.fromhex("c00c 0001 0001 0000003c 0004 0a360009") if question[-3] == 1 else b""
     head = question[:2] + bytes([0x81, 0x80, 0, 1, 0, len(record) > 0, 0, 0, 0, 0])
     port.sendto(head + question[12:] + record, asker)"""
-VPN = """ip link add vpn0 up type vxlan id 7 remote {far} dstport 4789; ip address add 10.200.0.{own}/24 dev vpn0"""
+VPN = """ip link add vpn0 up type vxlan id 7 remote {far} dstport 4789
+    ip address add 10.200.0.{own}/24 dev vpn0"""
 
 
 class Names(FenceTest):
@@ -48,8 +49,8 @@ class Names(FenceTest):
         self.hosts_file, listed = self.folder / "hosts", self.folder / "resolv.conf"
         listed.write_text(resolver)
         self.hosts_file.touch()
-        mounts = f'mount --bind {listed} /etc/resolv.conf; mount --bind {self.hosts_file} /etc/hosts; exec "$@"'
-        car.program[:0] = ["unshare", "--mount", "sh", "-ec", mounts, "-"]
+        mounts = f"mount --bind {listed} /etc/resolv.conf; mount --bind {self.hosts_file} /etc/hosts"
+        car.program[:0] = ["unshare", "--mount", "sh", "-ec", mounts + '; exec "$@"', "-"]
         return car
 
     def was_asked(self) -> bool:
@@ -161,7 +162,8 @@ class Clients(FenceTest):
             car.prefix,
             """ip address add 10.54.0.77/24 dev depot0 metric 9
             for each in all depot0 radio0; do echo 0 > /proc/sys/net/ipv4/conf/$each/rp_filter; done
-            echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore; echo 2 > /proc/sys/net/ipv4/conf/all/arp_announce""",
+            echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore
+            echo 2 > /proc/sys/net/ipv4/conf/all/arp_announce""",
         )
         car.start()
         client = self.connect(self.hub, "10.54.0.77")

@@ -28,7 +28,7 @@ class Links(NamespaceTest):
         car.await_more("frames_repaired_total", 1)
 
     def calls_of(self, sender: Member) -> str:
-        """A question about one link takes the kernel's lock (RTM_GETLINK), as do RTM_GETQDISC and SIOCGIFADDR."""
+        """RTM_GETLINK takes the kernel's lock on all links, and so do RTM_GETQDISC and SIOCGIFADDR."""
         assert sender.process
         calls = sender.log.with_suffix(".calls")
         calls.touch()

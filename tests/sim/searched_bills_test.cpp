@@ -29,7 +29,8 @@ TEST(KnownBugOfBills, ASearchedScenarioLeavesNoCountOfItsTriesAtADeadRelay) {
   known_bug([] { expect_right_bill(77000000864); });
 }
 
-// A modem holds attaches while the clocks skip months. Their relay keeps no lasting list of those that it has answered.
+// A modem holds attaches while the clocks skip months. Their relay keeps no lasting list of those that it has
+// answered.
 TEST(KnownBugOfBills, ASearchedScenarioHasTheAnswersToOldAttachesUnderTheirDay) {
   known_bug([] { expect_right_bill(78000000155); });
 }

@@ -144,8 +144,7 @@ Charge UsageLog::charge_for(SiteId site, ByteView datagram) {
   ++unsettled_;
   const auto parsed = wire::parse_cellular(datagram);
   if (parsed->kind == wire::Kind::kAttach) attaching_since_.try_emplace(site, now_);
-  return {parsed->stream_on_day(), site,
-          context_.tariff_up(site).billed(datagram.size()), now_};
+  return {parsed->stream_on_day(), site, context_.tariff_up(site).billed(datagram.size()), now_};
 }
 
 void UsageLog::settle(const Charge& charge, bool left) {

@@ -83,8 +83,10 @@ unsigned Bridges::port_to(const Hop& hop) const {
   if (heard == heard_.end()) return hop.interface;
   auto port = ports_.find(heard->second.port);
   if (port == ports_.end())
-    port = std::ranges::find_if(ports_, [&](const auto& each) { return each.second.name == heard->second.name; });
-  return port != ports_.end() && port->second.bridge == hop.interface && port->second.forwards ? port->first : 0;
+    port = std::ranges::find_if(ports_,
+                                [&](const auto& each) { return each.second.name == heard->second.name; });
+  return port != ports_.end() && port->second.bridge == hop.interface && port->second.forwards ? port->first
+                                                                                               : 0;
 }
 
 }  // namespace sidelink::node

@@ -1,5 +1,5 @@
-// By which port of a bridge each neighbour is reached. A bridge that has lost that port keeps its carrier while
-// it has another, and floods the rest with the neighbour's datagrams, which then reach nobody.
+// By which port of a bridge each neighbour is reached. A bridge that has lost that port keeps its carrier
+// while it has another, and floods the rest with the neighbour's datagrams, which then reach nobody.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,7 +17,8 @@ class Bridges {
   void note(uint16_t type, ByteView news);
 
   // The port on which that neighbour was last heard, or one that has since taken its name, as a modem does
-  // after a reset. It is 0 while the bridge sends nothing by that port, and the hop's own link if none is known.
+  // after a reset. It is 0 while the bridge sends nothing by that port, and the hop's own link if none is
+  // known.
   unsigned port_to(const Hop& hop) const;
 
  private:

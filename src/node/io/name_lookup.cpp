@@ -1,5 +1,5 @@
-// The C library's resolver cannot hold its sockets to a link. So it is told that its servers are ports of ours
-// on loopback, and we pass its questions on.
+// The C library's resolver cannot hold its sockets to a link. So it is told that its servers are ports of
+// ours on loopback, and we pass its questions on.
 #include "node/io/name_lookup.h"
 
 #include <poll.h>

@@ -89,8 +89,10 @@ std::optional<Routes::Route> Routes::find(const Address& to, const Address& from
 
 // A firewall sees a datagram only once it has a route, and only an IPv4 socket that is bound to an interface
 // always has one. Whether ours get the mark cannot be asked.
-std::optional<Routes::Route> Routes::find_by_mark(const Address& to, const Address& from, unsigned interface) {
-  if (interface == 0 || !is_ipv4(to) || is_multicast(to) || find(to, from, interface, RTM_F_FIB_MATCH)) return {};
+std::optional<Routes::Route> Routes::find_by_mark(const Address& to, const Address& from,
+                                                  unsigned interface) {
+  if (interface == 0 || !is_ipv4(to) || is_multicast(to) || find(to, from, interface, RTM_F_FIB_MATCH))
+    return {};
   if (const Instant now = system_now(); now >= marks_read_at_ + kMarksKeptFor) {
     marks_read_at_ = now;
     marks_.clear();
@@ -131,7 +133,8 @@ Hop Hop::of(unsigned interface, ByteView ip) {
 Exit Routes::exit_to(const Address& to, const Address& from, unsigned interface) {
   const Route route = find(to, from, interface, 0).value_or(Route{.interface = interface});
   if (route.interface == kLoopback) return {{kLoopback}, route.mtu};
-  if (const auto marked = route.gateway ? std::nullopt : find_by_mark(to, from, interface); marked && marked->gateway)
+  if (const auto marked = route.gateway ? std::nullopt : find_by_mark(to, from, interface);
+      marked && marked->gateway)
     return {Hop::of(interface, marked->gateway_ip), marked->mtu, true};
   return {Hop::of(route.interface, route.gateway_ip.empty() ? ip_of(to) : route.gateway_ip), route.mtu};
 }

@@ -303,7 +303,8 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
     const size_t bytes = part ? part->bytes : batch.vectors[i].iov_len;
     if (outflow_)
       outflow_->note_taken({each.ticket, each.to, bytes, now, each.exit.hop, part, print,
-                            batch.starts[i + 1] - batch.starts[i]}, each.exit.by_mark);
+                            batch.starts[i + 1] - batch.starts[i]},
+                           each.exit.by_mark);
   }
   if (sent > 0) {
     if (const Instant done = options_.on_stall ? system_now() : now; done - now > kStall)
