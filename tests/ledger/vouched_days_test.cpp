@@ -1,6 +1,7 @@
 // Which closed days stay sure after a loss past the cover.
 #include "ledger/billing/reported_loss.h"
 #include "ledger/query/found_stamps.h"
+#include "ledger/query/silent_sites.h"
 #include "ledger/stamping_city.h"
 #include "support/known_bug.h"
 
@@ -168,6 +169,21 @@ TEST_F(Stamps, AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollbac
     EXPECT_TRUE(doubts(1, 1, machine));
     lose_every_disk_and_restore(city_, backup());
   }
+}
+
+TEST_F(Stamps, TheLastDayIsNamedForALossThatOnlyASlowHomeHasRecordedYet) {
+  const SiteId slow = layout_.homes(kShard)[(kShard + 4) % 5];
+  const Question write{.layout = layout_.fingerprint(),
+                       .shard = kShard,
+                       .want = Question::Want::kWrite,
+                       .rows = {emptied_row(kShard, site(0), 1)}};
+  ASSERT_TRUE(city_.ask()(slow, write));
+  SilentSites silent;
+  for (const SiteId home : first_sites(5)) silent.note_write(home, home == slow ? 1s : 1ms);
+  EXPECT_TRUE(name_last_day(layout_, kShard, day(0), {}, silent.asking_last(city_.ask())).value());
+  city_.run_for(45s);
+  EXPECT_TRUE(doubts(0, 0));
+  EXPECT_FALSE(doubts(1));
 }
 
 TEST_F(Stamps, ABackupVouchesForTheStatementsOfAnEarlierRelease) {

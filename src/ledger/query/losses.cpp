@@ -336,12 +336,16 @@ Result<Losses> read_losses(const Layout& layout, Shard shard, const AskSite& ask
   });
 }
 
-// Each home records a loss by itself, and may not have passed that on yet. So all are asked.
+// Each home records a loss by itself, and may not have passed that on yet. So all are asked, also the slow.
 Result<bool> name_last_day(const Layout& layout, Shard shard, Day last, std::optional<Day> instead_of,
                            const AskSite& ask) {
   Result<std::vector<Row>> known = read_marked_rows(layout, shard, Section::kLosses, ask);
   if (!known) return fail(known.error());
-  std::ranges::move(read_from_every_home(layout, car_day_key(shard, Section::kLosses, {}), ask),
+  const AskSite insist = [&](SiteId home, Question question) {
+    question.last_resort = true;
+    return ask(home, question);
+  };
+  std::ranges::move(read_from_every_home(layout, car_day_key(shard, Section::kLosses, {}), insist),
                     std::back_inserter(*known));
   return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
     const std::vector<Row> rows = Losses(std::move(*known)).naming(last, instead_of, days);
