@@ -8,10 +8,12 @@
 and the viewers' searches took what came in.
 
 **Fix.** All that has a packet's size and goes through a relay that fails repairs is paid at a steady pace, from 55% of the income. Relays take turns, and a turn is one viewer's sounding. If that gets through, the others sound
-the relay at once. Small tries at such relays have about a fifth of the income.
+the relay at once. Small tries at such relays have about a fifth of the income, and need no idle money.
+
+**What lost.** With one pace for the whole stream, the relay in use took nearly every turn, because the others still waited for a try. At 0.7 Mbps the wait was then over 8 s. So each relay has only its own turn.
 
 **What is left, and why.** A sounding costs 2.4 kB, so testing five relays every 2 s takes all that 0.6 Mbps earns, and nine take 1.1 Mbps. Below about twice that, no pace can keep both the cap and the 2 s.
-Over six outages of 6 to 18 s, all three viewers had a rescue within 1.2 s at 2 Mbps, and after 0.7 to 8.1 s at 1 Mbps.
+Over nine outages of 6 to 18 s, all three viewers had a rescue after 1.2 to 5.4 s at 1 Mbps, and after 1.2 to 6.3 s at 0.7.
 
 **Test.** `ThreeViewers.OfASlowStreamShareTheSearchForTheOneRelayThatHeals`. `KnownBugOfSoundings` is expected to fail at 0.7 Mbps.
 

@@ -62,6 +62,17 @@ TEST_F(KeyChanges, AViewerThatTheSenderCannotHearGetsTheNewKey) {
   EXPECT_EQ(trip->run_counting_missed(5s, {kNear}), 0);
 }
 
+// Another car could be passing it the packets.
+TEST_F(KeyChanges, AViewerThatHearsNoDirectNoticeGetsTheNewKeyOverCellular) {
+  trip->hears = [](CarId listener, const Datagram& datagram) {
+    return listener != kNear || datagram.kind() == Kind::kVideo;
+  };
+  ASSERT_EQ(trip->run_counting_missed(3s, {kNear}), 0);
+  ASSERT_NO_FATAL_FAILURE(revoke());
+  trip->run(1s);
+  EXPECT_EQ(trip->run_counting_missed(3s, {kNear}), 0);
+}
+
 TEST_F(KeyChanges, AViewerInABurstKeepsItsPlace) {
   const CarId waiting{6};
   for (const CarId car : {CarId{5}, waiting}) {

@@ -113,8 +113,8 @@ class SenderPath {
     Duration took{};  // by the last round trip
     bool unfit = false;
     Instant call_at = kNever;    // outside the rounds
-    Instant sounded = kLongAgo;  // by a padded sounding for any receiver
-    Instant carried = kLongAgo;  // one, in time
+    Instant risked = kLongAgo;   // a repair or a padded sounding, though it fails them
+    Instant carried = kLongAgo;  // any receiver's padded sounding
 
     bool poor() const { return unfit || took >= kFrameDeadline; }
   };
@@ -200,6 +200,7 @@ class SenderPath {
   bool call(SiteId site, Instant now);
 
   // sender_soundings.cpp
+  Duration risk_gap() const;
   void note_risked(const Peer& peer, SiteId site, Instant now);
   bool is_vouched_for(const Peer& peer, SiteId site) const;
 

@@ -10,6 +10,7 @@ namespace {
 // ten seconds' income at once, and a relay that healed in the next ten would go unnoticed.
 constexpr double kRiskedShare = 0.55;
 constexpr Duration kRisksSaved = 1s;
+constexpr Duration kTurnGapMax = 2 * kFailoverMax;
 
 }  // namespace
 
@@ -19,15 +20,23 @@ bool SenderPath::is_vouched_for(const Peer& peer, SiteId site) const {
          ways_.at(site).carried > std::max(peer.seats.at(site).sounded, peer.echoes.failed_repair_at(site));
 }
 
+// The time in which one is earned.
+Duration SenderPath::risk_gap() const {
+  return std::min(from_seconds(kTwoRepairsBytes / (2 * kRiskedShare * income_)), kFailoverMax);
+}
+
 bool SenderPath::may_risk(CarId car, SiteId site, Instant now) const {
   const Peer& peer = peers_.at(car);
-  return now >= risks_paid_ || !peer.echoes.fails_repairs(site) || is_vouched_for(peer, site);
+  if (!peer.echoes.fails_repairs(site) || is_vouched_for(peer, site)) return true;
+  // The relay in use has no more than its turn, even while the others wait for a try.
+  const auto others = std::ranges::count_if(peer.ranking, [&](SiteId each) { return each != site; });
+  return now >= risks_paid_ && now - std::min(others * risk_gap(), kTurnGapMax) >= ways_.at(site).risked;
 }
 
 void SenderPath::note_risked(const Peer& peer, SiteId site, Instant now) {
   if (!peer.echoes.fails_repairs(site)) return;
-  const Duration earned_in = from_seconds(kTwoRepairsBytes / (2 * kRiskedShare * income_));
-  risks_paid_ = std::min(std::max(risks_paid_, now - kRisksSaved) + earned_in, now + kFailoverMax);
+  risks_paid_ = std::max(risks_paid_, now - kRisksSaved) + risk_gap();
+  ways_[site].risked = now;
 }
 
 // Relays take turns, and each turn goes to the receiver that has waited longest. What one of them finds, the
@@ -42,7 +51,7 @@ std::optional<SenderPath::Sounding> SenderPath::sounding_owed(Instant now) const
         continue;
       const bool vouched = needed && is_vouched_for(peer, site);
       const Instant due = peer.echoes.padded_due(site, needed, is_pressing(peer, now), now);
-      const std::tuple turn{!vouched, ways_.at(site).sounded, due};
+      const std::tuple turn{!vouched, ways_.at(site).risked, due};
       if ((due > now && !vouched) || turn >= first_turn || !is_open(site, now) || !may_risk(car, site, now))
         continue;
       // Repeats give way to the others' repairs, but never cease.
@@ -70,7 +79,7 @@ std::optional<uint16_t> SenderPath::sound(const Sounding& sounding, ByteView not
   if (!post_answers(sounding.site, {answer}, kept, now)) return {};
   if (sounding.padded) {
     note_risked(peer, sounding.site, now);
-    peer.padded_at = peer.seats[sounding.site].sounded = ways_[sounding.site].sounded = now;
+    peer.padded_at = peer.seats[sounding.site].sounded = now;
   }
   peer.echoes.note_sent({number, sounding.site, now, sounding.padded});
   return number;

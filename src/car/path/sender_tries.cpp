@@ -135,7 +135,8 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
                                                           : kRepeatGap),
                                polls ? kRepeatGap : (kept || peer.best == kNone ? 1 : 2) * kRoundGap);
     if (site == peer.next.site && due > peer.next.due - kRepeatGap) return kNever;
-    if (peer.missed() || grade != kSlow || !peer.echoes.fails_repairs(site)) return due;
+    if (peer.missed() || (peer.best != kSlow && grade != kSlow) || !peer.echoes.fails_repairs(site))
+      return due;
     return std::max(due, tried + std::min(from_seconds(sweep_bytes(peer) / (kFailingShare * income_)),
                                           kFailingTryGapMax));
   }
@@ -196,8 +197,9 @@ void SenderPath::try_next(Instant now) {
       const SiteId site = peer.ranking[rank];
       const Instant due = try_due(peer, rank, now);
       if (!is_due(due, now) || (can_wait(peer, rank, now) && budget_.spare(now) < kTwoRepairsBytes)) continue;
-      const bool betters =
-          peer.best > kNone && !peer.missed() && !is_way_out(peer, site, now) && !is_pressing(peer, now);
+      const bool betters = peer.best > kNone && !peer.missed() && !is_way_out(peer, site, now) &&
+                           !is_pressing(peer, now) &&
+                           !(peer.best == kSlow && peer.asks(now) && peer.echoes.fails_repairs(site));
       if (betters && !is_due(ration_paid_ - (peer.best == kSlow ? 2 : 1) * kRationSaved, now)) continue;
       const bool open = is_open(site, now);
       const bool searches =

@@ -476,7 +476,9 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (direct && watcher.since_0_6) notice.sent = wire::stamp(now);
   if (direct) notice.shared_time = context_.shared_time_at(now);
   // A notice that already tells a car to join again is for one that has no place.
-  if (direct && watcher.key_changed && !std::exchange(notice.rejoin, true) && watcher.since_0_7)
+  // The key must come last, so a padded one has none.
+  if (watcher.key_changed && (direct || (watcher.since_0_7 && padded_to == 0)) &&
+      !std::exchange(notice.rejoin, true) && watcher.since_0_7)
     notice.key = packetizer_.key();
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
@@ -584,6 +586,10 @@ void Sender::drop_invalid(Instant now) {
       send_notice(*watcher, {.rejoin = true}, now);
   }
   audience_.note_new_key(now);
+  for (Watcher* watcher : audience_.welcomed(now)) {
+    if (watcher->since_0_7 && (watcher->blind(now) || watcher->deaf()))
+      path_.tell({.car = watcher->car, .notice = seal(*watcher, {}, false, now)}, now);
+  }
   repeat_new_key(now);
 }
 
