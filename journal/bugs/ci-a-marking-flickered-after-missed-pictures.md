@@ -11,3 +11,7 @@
 **Test.** `SteadyMarking.LastsTwoSecondsFromTheFirstPictureThatIsShownWithIt`.
 
 **What is left.** By a reviewer's reading, a receipt that comes just as the hold ends can let one picture go unmarked before the marking returns, and a picture that a pipe's reader finishes late gets a shorter hold.
+
+**Two more, found by reading.** The two seconds ran from that picture's deadline, though a pipe's reader can finish it much later. And if its receipt came after the next picture had been drawn bare, the marking came on, off and on again.
+Now each picture that is drawn renews a marking that nobody has seen, and the two seconds run from when one reached the screen. `LastsTwoSecondsFromWhenALatePictureReachedTheScreen` and
+`ComesOnceAndLastsWhateverIsMissedAndHoweverLateReceiptsAre` show them. Neither was seen on the real programs.

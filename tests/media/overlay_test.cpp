@@ -59,7 +59,7 @@ TEST(SteadyMarking, LastsTwoSecondsFromTheFirstPictureThatIsShownWithIt) {
   SteadyMarking marking;
   const auto show_whole = [&](Instant at) {
     const Coverage drawn = marking.of({}, at);
-    marking.note_shown(at);
+    marking.note_shown(at, at);
     return drawn;
   };
   const Instant missed{1h};
@@ -68,6 +68,34 @@ TEST(SteadyMarking, LastsTwoSecondsFromTheFirstPictureThatIsShownWithIt) {
   EXPECT_TRUE(show_whole(missed + 3500ms).whole());
   marking.of(lossy, missed + 10s);
   for (const Duration later : {12000ms, 12100ms}) EXPECT_TRUE(show_whole(missed + later).whole());
+}
+
+TEST(SteadyMarking, LastsTwoSecondsFromWhenALatePictureReachedTheScreen) {
+  const Coverage lossy{1280, 720, {0, 320, 1280, 160}, Narrowing::kLoss};
+  SteadyMarking marking;
+  const Instant deadline{1h};
+  marking.of(lossy, deadline);
+  marking.note_shown(deadline, deadline + 800ms);
+  EXPECT_EQ(marking.of({}, deadline + 2700ms), lossy);
+  EXPECT_TRUE(marking.of({}, deadline + 2800ms).whole());
+}
+
+TEST(SteadyMarking, ComesOnceAndLastsWhateverIsMissedAndHoweverLateReceiptsAre) {
+  const Coverage lossy{1280, 720, {0, 320, 1280, 160}, Narrowing::kLoss};
+  const auto time_of = [](int frame) { return Instant{1h} + frame * 33ms; };
+  for (int missed = 0; missed < 70; ++missed)
+    for (const int receipt_after : {0, 1, 3}) {
+      SteadyMarking marking;
+      std::string screen;
+      for (int n = 0; n < 200; ++n) {
+        const bool marked = !marking.of(n == 0 ? lossy : Coverage{}, time_of(n)).whole();
+        if (n >= missed) screen += marked ? 'M' : '.';
+        if (const int shown = n - receipt_after; shown >= missed)
+          marking.note_shown(time_of(shown), time_of(shown));
+      }
+      const size_t end = screen.find('.');
+      ASSERT_TRUE(end >= 60 && end < 66 && screen.rfind('M') < end) << missed << " " << screen;
+    }
 }
 
 TEST(Overlay, SaysWhyAndKeepsItsWordsToTheEdges) {

@@ -44,7 +44,9 @@ struct CarContext {
   void publish(CarId sender, FrameNumber number, media::Picture& picture, const Coverage& coverage,
                bool repaired) const {
     if (!options.on_picture) return;
-    media::draw_overlay(picture, {markings[sender].of(coverage, plan.clock.read(host.now()))});
+    const Instant now = clock_now();
+    media::draw_overlay(picture, {markings[sender].of(coverage, now)});
+    markings[sender].note_shown(now, now);
     options.on_picture(plan.id, sender, number, picture, repaired);
   }
   Instant clock_now() const { return plan.clock.read(host.now()); }

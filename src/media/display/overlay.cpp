@@ -51,20 +51,24 @@ void mark_reduced(Picture& picture, const Coverage& coverage, int top) {
 }  // namespace
 
 Coverage SteadyMarking::of(const Coverage& coverage, Instant now) {
-  if (coverage.whole()) return now - reduced_at_ < kMarkingHeld ? marked_ : coverage;
+  const bool held = now - reduced_at_ < kMarkingHeld;
+  if (!held) unseen_since_ = coverage.whole() ? kNever : now;
+  if (coverage.whole()) {
+    if (unseen_since_ != kNever) reduced_at_ = std::max(reduced_at_, now);
+    return held ? marked_ : coverage;
+  }
   const Narrowing cause = now - cause_seen_at_ < kMarkingHeld ? marked_.cause : coverage.cause;
   if (cause == coverage.cause) cause_seen_at_ = now;
-  if (now - reduced_at_ >= kMarkingHeld) unseen_since_ = now;
-  reduced_at_ = now;
+  reduced_at_ = std::max(reduced_at_, now);
   marked_ = coverage;
   marked_.cause = cause;
   return marked_;
 }
 
-void SteadyMarking::note_shown(Instant of_frame) {
+void SteadyMarking::note_shown(Instant of_frame, Instant at) {
   if (of_frame < unseen_since_) return;
   unseen_since_ = kNever;
-  if (of_frame - reduced_at_ < kMarkingHeld) reduced_at_ = std::max(reduced_at_, of_frame);
+  reduced_at_ = std::max(reduced_at_, at);
 }
 
 void draw_overlay(Picture& picture, const Overlay& overlay) {

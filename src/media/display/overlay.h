@@ -23,8 +23,9 @@ class SteadyMarking {
  public:
   // What to draw on a frame that has that coverage.
   Coverage of(const Coverage& coverage, Instant now);
-  // The frame of that time has reached the screen. Those that began the marking may not have.
-  void note_shown(Instant of_frame);
+  // The frame of that time reached the screen `at` that one. A marking's two seconds do not begin until one
+  // that bears it has.
+  void note_shown(Instant of_frame, Instant at);
 
  private:
   Coverage marked_;

@@ -24,7 +24,7 @@ class Renderer {
   // The picture is valid until the next call.
   Result<const media::Picture*> render(const ReceivedFrame& frame, std::string caption, std::string warning);
 
-  void note_shown(Instant deadline) { marking_.note_shown(deadline); }
+  void note_shown(Instant deadline, Instant at) { marking_.note_shown(deadline, at); }
 
   // The same frame in plain VP8. It is a key frame, or else refers to the one that this made before it.
   Result<ReceivedFrame> encode_again(const ReceivedFrame& frame, const media::Picture& picture,

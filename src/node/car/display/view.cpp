@@ -244,7 +244,7 @@ void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
   lost_ = false;
   shown_at_ = at;
   display_.note_shown(at);
-  renderer_.note_shown(passage.deadline);
+  renderer_.note_shown(passage.deadline, at);
 }
 
 void View::note_missed(ViewTrouble cause) {
