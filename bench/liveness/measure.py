@@ -5,7 +5,7 @@
 
 Five seconds of each clip, from the second after its @, are filmed by many drawn cameras. Each has a scene,
 a sensor's noise, print and an encoder. It is healthy at first, and then freezes, loops or gives old buffers.
-Three more in each scene have a noisy link, print that is spread out, or blending.
+Four more in each scene have a noisy link, print that is spread out, blending, or sparkles.
 DIR keeps what the compressing cameras sent, so a second run only judges. It also gets each case's verdicts,
 and a picture of its first wrong one. Dimming, wipers, flicker and noise are made up.
 """
@@ -115,10 +115,20 @@ def link_noise(draw: random.Random) -> str:
     return draw.choice([noise, noise, f"scale=720:480,{noise},scale={WIDTH}:{HEIGHT}"])
 
 
+def sparkles(draw: random.Random) -> str:
+    """Bright or dark specks, from a few to a few hundred in each picture."""
+    across, down = draw.choice([(320, 360), (160, 240), (80, 180), (160, 90)])
+    share = draw.choice([10, 20, 40, 60, 100, 300]) / (across * down)
+    test, mode = draw.choice([("lt", "lighten")] * 3 + [("gt", "darken")])
+    return (f"split[a][b];[b]scale={across}:{down},geq=lum='255*{test}(random(1),{share})':cb=128:cr=128,"
+            f"scale={WIDTH}:{HEIGHT},setsar=1[specks];[a]setsar=1[c];[c][specks]blend=c0_mode={mode}")
+
+
 TRAITS: dict[str, Callable[[random.Random], str]] = {
     "noisy link": link_noise,
     "spread print": spread_print,
     "blending": lambda draw: draw.choice(["tmix=2", "phase=t", print_filter("blended", draw)]),
+    "sparkles": sparkles,
 }
 HARD_CAMERAS = [("H.264", 4000)] * 3 + [("H.264", 2000)] * 3
 HARD_CAMERAS += [("H.265", 2000), ("MJPEG", 0), ("analogue", 0)]

@@ -8,6 +8,6 @@
 
 **Fix.** Each comparison measures its own noise, and a change counts only if it stands out from that. [The decision](../noise-and-print.md) has the rule, what lost and the cost.
 
-**What is left.** Noise that changes whole cells by over 20 levels, and spares a tenth of the picture, stands out as a road does. Bright sparkles can do that.
+**What is left.** Noise that changes whole cells by over 20 levels, and spares a tenth of the picture, stands out as a road does. [Sparkles](walrus-6-sparkles.md) did that.
 
 **Test.** `Evidence.HeavyNoiseOnADimFrozenSceneIsNoLife` was the expected failure. `Liveness.HeavyNoiseAheadOfAnEncoderIsNoLife`, `CoarseNoiseOrStripesOnAFrozenSceneAreNoLife` and `ARoadGoesByUnderHeavyNoise` are new.

@@ -202,18 +202,36 @@ TEST(Evidence, CoarseNoiseOrStripesOnAFrozenSceneAreNoLife) {
 // They change only a quarter of the steps.
 TEST(Evidence, StreaksOnAFrozenSceneAreNoLife) { EXPECT_EQ(live_under_grains({32, 2}, 2), 0); }
 
+void add_sparkles(Picture& picture, int count, PictureSize size, uint64_t seed) {
+  SeededEntropy entropy(seed);
+  for (uint8_t& sample : picture.bytes()) sample = static_cast<uint8_t>(16 + sample / 6);
+  while (count-- > 0) {
+    const auto x = static_cast<uint16_t>(entropy.next() % 310 * 2);
+    const auto y = static_cast<uint16_t>(entropy.next() % 178 * 2);
+    fill(picture, {x, y, static_cast<uint16_t>(size.width), static_cast<uint16_t>(size.height)},
+         {235, 128, 128});
+  }
+}
+
+// Each set of them stays for so many pictures.
+int live_under_sparkles(int count, PictureSize size, int stays) {
+  int n = 0;
+  return live_of_frozen(road(1)[0], [&](Picture& picture) {
+    add_sparkles(picture, count, size, 1 + n / stays);
+    picture.row(0, 180)[n++] ^= 1;
+  });
+}
+
 // They are bright, and spare much of the picture, as a road's edges do.
-TEST(KnownBugOfEvidence, SparklesOnAFrozenSceneAreNoLife) {
-  SeededEntropy entropy(1);
-  const auto add = [&](Picture& picture) {
-    for (uint8_t& sample : picture.bytes()) sample = static_cast<uint8_t>(16 + sample / 6);
-    for (int n = 0; n < 40; ++n) {
-      const auto x = static_cast<uint16_t>(entropy.next() % 310 * 2);
-      const auto y = static_cast<uint16_t>(entropy.next() % 179 * 2);
-      fill(picture, {x, y, 16, 2}, {235, 128, 128});
-    }
-  };
-  known_bug([&] { EXPECT_EQ(live_of_frozen(road(1)[0], add), 0); });
+TEST(Evidence, SparklesOnAFrozenSceneAreNoLife) {
+  for (const int count : {10, 20, 40, 60, 100, 300})
+    for (const PictureSize size : {PictureSize{16, 2}, {4, 4}, {2, 2}})
+      for (const int stays : {1, 2})
+        EXPECT_EQ(live_under_sparkles(count, size, stays), 0) << count << " " << size.width << " " << stays;
+}
+
+TEST(KnownBugOfEvidence, SpecksThatStayForSeveralPicturesAreNoLife) {
+  known_bug([] { EXPECT_EQ(live_under_sparkles(40, {16, 2}, 4), 0); });
 }
 
 TEST(Evidence, ABlackBorderHidesNoNoise) {
@@ -230,19 +248,27 @@ TEST(Evidence, ABlackBorderHidesNoNoise) {
   EXPECT_EQ(live_of_frozen(road(1)[0], add), 0);
 }
 
-// As between trees, with their shade on the road.
-TEST(Evidence, ASceneThatIsRoughAllOverBelowAStripOfSkyGoesBy) {
+// As between trees, with their shade on the road. Gives how many are not live, after the first five.
+int withheld_of_rough_scene(uint64_t levels) {
   Liveness liveness;
   Picture picture(kSize);
+  int withheld = 0;
   for (int n = 0; n < 40; ++n) {
     for (int y = 0; y < kSize.height; ++y) {
       for (int x = 0; x < kSize.width; ++x) {
-        const uint64_t leaf = SeededEntropy(y / 12 * 1000 + (x + 5 * n) / 12).next() % 40;
+        const uint64_t leaf = SeededEntropy(y / 12 * 1000 + (x + 5 * n) / 12).next() % levels;
         picture.row(0, y)[x] = static_cast<uint8_t>(y < 50 ? 220 : 60 + leaf);
       }
     }
-    EXPECT_TRUE(liveness.judge(picture, at(n), {}) == Life::kLive || n < 5) << n;
+    withheld += liveness.judge(picture, at(n), {}) != Life::kLive && n >= 5 ? 1 : 0;
   }
+  return withheld;
+}
+
+TEST(Evidence, ASceneThatIsRoughAllOverBelowAStripOfSkyGoesBy) { EXPECT_EQ(withheld_of_rough_scene(40), 0); }
+
+TEST(KnownBugOfEvidence, ADimSceneThatIsRoughAllOverGoesBy) {
+  known_bug([] { EXPECT_EQ(withheld_of_rough_scene(10), 0); });
 }
 
 TEST(Evidence, ARoadGoesByUnderHeavyNoise) {

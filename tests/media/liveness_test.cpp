@@ -642,6 +642,30 @@ TEST(Liveness, ALoopIsKnownAfterARestartAndTheRoadBeyondItIsLive) {
   EXPECT_EQ(verdicts.substr(66), std::string(54, '.'));
 }
 
+// A car that has driven before sets off again, with a camera that bobs by two rows six times a second.
+std::string shaken_after_a_restart(double fps, const std::function<double(int, int, int, double)>& light) {
+  const std::vector<Picture> road = film("road", 90, fps);
+  std::vector<Picture> camera = road;
+  for (int n = 0; Picture & picture : camera) {
+    const auto by = static_cast<int>(std::lround(2 * std::sin(1.3 * n)));
+    for (int y = 0; y < kSize.height; ++y)
+      std::copy_n(road[n].row(0, std::clamp(y + by, 0, kSize.height - 1)), kSize.width, picture.row(0, y));
+    ++n;
+  }
+  return lives(lit(camera, light), kAmplyCompressed, memory_of({Picture(kSize)})).substr(15);
+}
+
+double plain(int, int, int, double sample) { return sample; }
+
+TEST(Liveness, ACameraThatShakesIsNotTakenForOneThatShuffles) {
+  EXPECT_EQ(shaken_after_a_restart(20, plain), std::string(75, '.'));
+}
+
+TEST(KnownBug, ACameraThatShakesOnASlowRoadOrUnderAWiperIsTakenForOneThatShuffles) {
+  const std::string verdicts = shaken_after_a_restart(60, plain) + shaken_after_a_restart(20, wiper);
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(150, '.')); });
+}
+
 TEST(Liveness, ADirectSensorsOldNoiseIsKnownAfterARestartUnderNewPrint) {
   const std::vector<Picture> still = with_noise(std::vector(20, film("road", 1)[0]));
   const std::string verdicts =
@@ -705,7 +729,7 @@ TEST(Liveness, BlendsOfShuffledPicturesOfOverTwoMinutesAgoAreFoundUnderAWiper) {
   EXPECT_EQ(verdicts, std::string(30, 's'));
 }
 
-TEST(Limit, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {
+TEST(KnownBug, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {
   const std::vector<Picture> road = film("road", 40);
   std::vector<Picture> twice = road;
   twice.insert(twice.end(), road.begin(), road.end());
@@ -715,7 +739,9 @@ TEST(Limit, AReplayOfPicturesThatAreNotRememberedIsLiveForOnePass) {
     return lives(with_noise(twice), kAmplyCompressed, std::move(memory));
   };
   EXPECT_EQ(after(LongMemory::kSketchesMax - road.size()).rfind('.'), std::string::npos);
-  EXPECT_EQ(after(LongMemory::kSketchesMax).rfind('.'), 39U);
+  const std::string forgotten = after(LongMemory::kSketchesMax);
+  EXPECT_EQ(forgotten.find('.', road.size()), std::string::npos);
+  known_bug([&] { EXPECT_EQ(forgotten.find('.'), std::string::npos); });
 }
 
 TEST(Liveness, OneOddPictureDoesNotLiftTheDoubt) {

@@ -20,6 +20,7 @@ constexpr double kErrorMax = 180;
 constexpr double kJumpShareMax = 0.72;  // an old picture itself gives 0.5, and the next about 1
 constexpr double kStarvedBits = 1.1;    // 1 Mbps at 720p
 constexpr double kLackHarmless = 0.55;
+constexpr int kShakenChangeMax = 30;  // summed over a band's strips, so that print or a wiper has little say
 constexpr size_t kSampleEvery = 11;
 // Noise is everywhere, and its largest changes are under four times those that six in ten stay within.
 // Those of a road that goes by stand out further.
@@ -34,20 +35,30 @@ constexpr float kBeyondCoarseness = 2.2F;
 // only if even the quietest tiles come near it.
 constexpr float kNoiseLevelsMax = 20;
 constexpr double kSharedMin = 0.25;  // chance gives a few hundredths
+constexpr double kKeptShare = 0.3;   // of the mean change
 constexpr double kQuietShare = 0.2;  // of the change in a band's loudest strip
+// Sparkles spare most of a picture, as a road's edges do, but fall in new places each time.
+constexpr double kSparklesVaryBy = 1.3;  // the change that they make, from one pair of pictures to another
+constexpr double kLargeShare = 0.3;      // of a band's largest change
+constexpr double kAgainShare = 0.3;      // of such a change
+constexpr double kBeyondChance = 0.2;    // the share of those changes that must recur, in a band that counts
+constexpr double kRecurringShareMax = 0.5;  // or a scene that is rough all over would not
+constexpr int kRecurringBandsSure = 17;
+constexpr int kBeyondSpeck = 2;  // bands
+
+const std::array<float, 256> kHeights = [] {
+  std::array<float, 256> all{};
+  for (float stored = -128; float& height : all) {
+    height = std::copysign(std::expm1(std::abs(stored) / kScale), stored);
+    ++stored;
+  }
+  return all;
+}();
+
+uint8_t change_of(uint8_t one, uint8_t other) { return std::max(one, other) - std::min(one, other); }
 
 // Between two stored steps. Unlike the change of their logarithms, it is the same wherever noise falls.
-float change_of_height(uint8_t one, uint8_t other) {
-  static const std::array<float, 256> heights = [] {
-    std::array<float, 256> all{};
-    for (float stored = -128; float& height : all) {
-      height = std::copysign(std::expm1(std::abs(stored) / kScale), stored);
-      ++stored;
-    }
-    return all;
-  }();
-  return std::abs(heights[one] - heights[other]);
-}
+float change_of_height(uint8_t one, uint8_t other) { return std::abs(kHeights[one] - kHeights[other]); }
 
 // An encoder's errors are everywhere, and what moves stands out from them. So the mean change of all edges
 // shows how large an error may be, although ever less of it is error as it grows.
@@ -149,7 +160,40 @@ double Edges::distance(const Edges& one, const Edges& other) const {
   return static_cast<double>(sum) / (kBands * kColumns);
 }
 
-// Whether their brightness is correlated. If not, neither is the other under noise, as in a test pattern.
+double Edges::steadied_distance(const Edges& other) const {
+  const auto apart = [&](int shift) {
+    int sum = 0;
+    for (int top = kStrips; top + kStrips < std::ssize(strips_); top += kStrips) {
+      std::array<int16_t, sizeof(Strip)> changes{};
+      for (int n = top; n < top + kStrips; ++n)
+        for (size_t x = 0; x < sizeof(Strip); ++x)
+          changes[x] = static_cast<int16_t>(changes[x] + strips_[n][x] - other.strips_[n + shift][x]);
+      for (size_t x = 1; x < sizeof(Strip); ++x)
+        sum += std::min(std::abs(changes[x] - changes[x - 1]), kShakenChangeMax);
+    }
+    return std::max(sum, 1);
+  };
+  const int unmoved = apart(0);
+  int least = unmoved;
+  for (const int shift : {-3, -2, -1, 1, 2, 3}) least = std::min(least, apart(shift));
+  return distance(other) * least / unmoved;
+}
+
+// Whether most cells have all but kept their brightness, however much the rest have changed.
+bool Edges::is_mostly(const Edges& other) const {
+  constexpr int kCells = sizeof strips_;
+  int sum = 0, kept = 0;
+  for (size_t n = 0; n < strips_.size(); ++n)
+    for (size_t x = 0; x < sizeof(Strip); ++x) sum += change_of(strips_[n][x], other.strips_[n][x]);
+  const auto little = static_cast<uint8_t>(kKeptShare * sum / kCells);
+  for (size_t n = 0; n < strips_.size(); ++n)
+    for (size_t x = 0; x < sizeof(Strip); ++x)
+      kept += change_of(strips_[n][x], other.strips_[n][x]) <= little ? 1 : 0;
+  return 3 * kept > 2 * kCells;
+}
+
+// Whether their brightness is correlated or mostly the same. If not, neither is the other under noise, as in
+// a test pattern.
 bool Edges::shares_scene(const Edges& other) const {
   using Cells = std::array<int16_t, kBands * sizeof(Strip)>;
   const auto from_mean = [](const Edges& edges) {
@@ -163,7 +207,7 @@ bool Edges::shares_scene(const Edges& other) const {
     return cells;
   };
   const Cells own = from_mean(*this), old = from_mean(other);
-  return correlation(dot(own, old), dot(own, own), dot(old, old)) > kSharedMin;
+  return correlation(dot(own, old), dot(own, own), dot(old, old)) > kSharedMin || is_mostly(other);
 }
 
 // The largest change in each, from the highest down. `first` is the place of the first step of a direction.
@@ -226,15 +270,46 @@ int Edges::changed_strips(const Edges& other, int band, double error, const Nois
       std::count_if(changes.begin(), changes.begin() + kStrips, [&](int change) { return change >= quiet; }));
 }
 
-bool Edges::differ(const Edges& other, double bits, double margin) const {
-  std::array<uint8_t, kBands> largest{};  // change in each band
-  Band columns{};                         // and in each column
+// Whether a band's changes over `least` lie where the earlier pair differed too, or are taller than a speck,
+// as a wiper's are.
+bool Edges::recurs(const Edges& other, const Pair& earlier, int band, uint8_t least) const {
+  const int beyond = band < kBeyondSpeck ? band + kBeyondSpeck : band - kBeyondSpeck;
+  const auto least_again = static_cast<uint8_t>(kAgainShare * least);
+  const Band &one = earlier.one.bands_[band], &two = earlier.other.bands_[band];
+  uint8_t places = 0, recurring = 0, backed = 0;
+  for (size_t i = 0; i < sizeof(Band); ++i) {
+    const uint8_t changed = change_of(bands_[band][i], other.bands_[band][i]) > least ? 1 : 0;
+    const uint8_t again = change_of(one[i], two[i]) > least_again ? 1 : 0;
+    const uint8_t tall = change_of(bands_[beyond][i], other.bands_[beyond][i]) > least ? 1 : 0;
+    places += changed;
+    recurring += changed & (again | tall);
+    backed += again | tall;
+  }
+  const double by_chance = static_cast<double>(backed) / sizeof(Band);
+  return recurring >= places * std::min(by_chance + kBeyondChance, kRecurringShareMax);
+}
+
+bool Edges::only_sparkles(const Edges& other, const Pair& earlier, const Largest& largest,
+                          double error) const {
+  if (distance(other) >= kSparklesVaryBy * distance(earlier.one)) return false;
+  int changed = 0, recurring = 0;
+  for (int band = 0; band < kBands && recurring < kRecurringBandsSure; ++band) {
+    if (largest[band] <= error) continue;
+    ++changed;
+    const auto least = static_cast<uint8_t>(std::max(error, kLargeShare * largest[band]));
+    recurring += recurs(other, earlier, band, least) ? 1 : 0;
+  }
+  return recurring < kRecurringBandsSure && 2 * recurring < changed && shares_scene(other);
+}
+
+bool Edges::differ(const Edges& other, const Pair& earlier, double bits, double margin) const {
+  Largest largest{};
+  Band columns{};  // the largest change in each
   int sum = 0;
   for (int band = 0; band < kBands; ++band) {
     uint8_t most = 0;
     for (size_t i = 0; i < sizeof(Band); ++i) {
-      const uint8_t a = bands_[band][i], b = other.bands_[band][i];
-      const uint8_t change = std::max(a, b) - std::min(a, b);
+      const uint8_t change = change_of(bands_[band][i], other.bands_[band][i]);
       most = std::max(most, change);
       columns[i] = std::max(columns[i], change);
       sum += change;
@@ -249,7 +324,7 @@ bool Edges::differ(const Edges& other, double bits, double margin) const {
   const double error = std::min(usual * std::max(1 + levels / unit_, lack * lack), kErrorMax);
   int across = 0;
   for (int x = 0; x < kColumns; ++x) across += std::max(columns[x], columns[kColumns + x]) > error ? 1 : 0;
-  if (across <= kColumnsOfPrint) return false;
+  if (across <= kColumnsOfPrint || only_sparkles(other, earlier, largest, error)) return false;
   const Noise noise = noise_beside(other);
   for (int band = 0, bands = 0, strips = 0; band < kBands; ++band) {
     const int changed = largest[band] > error ? changed_strips(other, band, error, noise) : 0;

@@ -14,6 +14,10 @@ class Edges {
  public:
   static constexpr int kBands = 45;
   using Outline = std::array<uint8_t, 128>;
+  struct Pair {
+    const Edges& one;
+    const Edges& other;
+  };
 
   explicit Edges(const Picture& picture);
 
@@ -25,9 +29,12 @@ class Edges {
   // shutter turns a lamp's flicker into stripes that do come again.
   double distance(const Edges& other) const { return distance(other, other); }
   double distance(const Edges& one, const Edges& other) const;  // from a blend of the two
+  // The same from one, less the share that goes if that is moved up or down a little, as a camera shakes.
+  double steadied_distance(const Edges& other) const;
   // Whether edges have changed in more rows and columns than print fills, and by more than noise or an
   // encoder changes them. `bits` is what that was given for each pixel in a second.
-  bool differ(const Edges& other, double bits, double margin = 1) const;
+  // `earlier` has a picture from just before each of the two, where most changes must show as well.
+  bool differ(const Edges& other, const Pair& earlier, double bits, double margin = 1) const;
   // Whether this is that old picture, or a blend of it and the last, rather than the next after the last. It
   // holds however large the encoder's errors are, if the jump is larger.
   bool jump_to(const Edges& old, const Edges& last) const;
@@ -46,10 +53,14 @@ class Edges {
   using Noise = std::array<float, 2>;  // the most that it changes a step to the right, and one downward
   using Band = std::array<uint8_t, size_t{2} * kColumns>;  // the steps to the right, and then those downward
   using Steps = std::array<int16_t, size_t{kBands} * kColumns>;
+  using Largest = std::array<uint8_t, kBands>;  // change in each band
 
   Steps steps() const;  // to the right, in quarters
   Noise noise_beside(const Edges& other) const;
+  bool is_mostly(const Edges& other) const;
   bool shares_scene(const Edges& other) const;
+  bool recurs(const Edges& other, const Pair& earlier, int band, uint8_t least) const;
+  bool only_sparkles(const Edges& other, const Pair& earlier, const Largest& largest, double error) const;
   Tiles tiles_beside(const Edges& other, int first) const;
   int changed_strips(const Edges& other, int band, double error, const Noise& noise) const;
 

@@ -38,6 +38,7 @@ constexpr double kSketchEchoKeepsDoubt = 0.5;
 constexpr double kSketchEchoAtStart = 0.3;  // raises one, where chance costs only a few pictures
 constexpr size_t kRunMax = 15;              // pictures before the newest that are compared with sketches
 constexpr size_t kShuffledWithin = 3 * kBuffersMax;
+constexpr size_t kSparkleLasts = 2;  // pictures, if the camera blends or doubles them
 constexpr size_t kInOrder = 4;
 constexpr double kInOrderShare = 0.9;  // raises a doubt, which any disorder keeps
 
@@ -161,7 +162,7 @@ bool Liveness::begins_out_of_order() const {
   if (seen_.back().sketches_before == 0 || since_start > kShuffledWithin) return false;
   double farthest = 0;
   for (size_t back = 1; back <= kInOrder && back < seen_.size(); ++back) {
-    const double distance = seen_[0].edges.distance(seen_[back].edges);
+    const double distance = seen_[0].edges.steadied_distance(seen_[back].edges);
     if (distance < (doubted_ > 0 ? 1 : kInOrderShare) * farthest) return true;
     farthest = std::max(farthest, distance);
   }
@@ -204,6 +205,12 @@ void Liveness::pass_over_stuck_buffer() {
   doubted_ = 0;
 }
 
+// Amid a doubt, the pictures before the newest may be old ones, and no guide to where it should change.
+bool Liveness::differs_from(size_t back, double bits, double margin) const {
+  const size_t lag = doubted_ <= 1 && back + kSparkleLasts < seen_.size() ? kSparkleLasts : 0;
+  return seen_[0].edges.differ(seen_[back].edges, {seen_[lag].edges, seen_[back + lag].edges}, bits, margin);
+}
+
 Life Liveness::judge_edges(double bits) {
   pass_over_stuck_buffer();
   const Seen& now = seen_[0];
@@ -222,7 +229,7 @@ Life Liveness::judge_edges(double bits) {
     doubted_ = std::max(doubted_, 1);
     return Life::kUnknown;
   }
-  if (nearest.empty()) return now.edges.differ(seen_.back().edges, bits) ? Life::kLive : Life::kUnknown;
+  if (nearest.empty()) return differs_from(seen_.size() - 1, bits) ? Life::kLive : Life::kUnknown;
   const double moved = now.edges.distance(seen_[nearest[0].second].edges);
   const bool busy = moved > kBusyChangePerBit * bits;
   if (nearest.size() > kComparedMax) {
@@ -237,10 +244,10 @@ Life Liveness::judge_edges(double bits) {
   Life life = Life::kLive;
   for (const auto& [distance, back] : nearest) {
     const Edges& old = seen_[back].edges;
-    if (!now.edges.differ(old, bits)) life = std::max(life, back <= kBuffersMax ? Life::kStill : Life::kOld);
+    if (!differs_from(back, bits)) life = std::max(life, back <= kBuffersMax ? Life::kStill : Life::kOld);
     jumped = jumped || now.edges.jump_to(old, seen_[1].edges) ||
              (busy && now.edges.distance(old) < kBusyNearerShare * moved &&
-              !now.edges.differ(old, bits, kBusyMargin));
+              !differs_from(back, bits, kBusyMargin));
   }
   const double from_old = distance_from_blends(nearest, false);
   const double from_recent = std::min(moved, distance_from_blends(nearest, true));

@@ -63,6 +63,7 @@ class Liveness {
   Life judge_newest(const Provenance& from);
   bool has_fresh_noise() const;
   Life judge_edges(double bits);
+  bool differs_from(size_t back, double bits, double margin = 1) const;
   void pass_over_stuck_buffer();
   double distance_from_blends(const Nearest& nearest, bool recent) const;
   void note_doubt(bool raised, bool kept);
