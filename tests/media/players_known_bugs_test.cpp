@@ -7,7 +7,8 @@
 namespace sidelink::media {
 namespace {
 
-// The player that asked has gone, and one that draws no label had its port before any packet bounced.
+// The player that asked, and wished for no disguise, has gone, and one that draws no label had its port
+// before any packet bounced.
 TEST(KnownBugOfPlayers, TheNextOnAPortGetsUnverifiedFramesIfNoPacketBounced) {
   RtpOutput output(Codec::kH264, 1);
   output.note_labelling_player({});

@@ -179,6 +179,13 @@ class PlayerFaults(CameraTest):
         until("the strip is amber", lambda: self.roads[-1][0][WIDTH * HEIGHT * 5 // 4] == 168)
         self.assertEqual(set(self.roads[-1][0][:12 * WIDTH]), {16, 178})
 
+    def test_it_shows_the_frames_that_the_car_has_disguised(self) -> None:
+        output = f'rtp = "127.0.0.1:{free_port()}"\nsdp = "ahead.sdp"\ncodec = "h264"'
+        self.start_rtp(Camera(shoot()), "reencode = false\nrequire_reports = false", output)
+        self.play()
+        self.await_roads()
+        self.assertEqual(self.roads[-1][0][WIDTH * HEIGHT * 5 // 4], 168)
+
     def test_video_resumes_after_the_cars_computer_has_restarted(self) -> None:
         self.start_by_proxy("vp8")
         self.clock_back_s = 100

@@ -56,3 +56,18 @@ class Unverified(CameraTest):
 
         # On a busy computer, all of those frames may be late, so that none meets the closed port.
         self.assertLess(sum(inherits() for _ in range(3)), 3)
+
+    def test_frames_for_a_player_that_wishes_a_disguise_are_no_rtp_to_the_next(self) -> None:
+        port = free_port()
+        output = f'rtp = "127.0.0.1:{port}"\ncodec = "h264"'
+        self.start_rtp(Camera(shoot()), "reencode = false\nrequire_reports = false", output)
+        with socket.socket(type=socket.SOCK_DGRAM) as player:
+            player.bind(("127.0.0.1", port))
+            player.settimeout(30)
+            first_bytes: list[int] = []
+            while len(first_bytes) < 30:
+                packet, car = player.recvfrom(2000)
+                if packet[1] != ANSWER:
+                    player.sendto(question(packet)[:20] + bytes([0, 0, 0, 1, 0, 0, 0, 0]), car)
+                    first_bytes += packet[:1] if packet[7] % 4 == UNVERIFIED else b""
+        self.assertEqual(set(first_bytes), {0})

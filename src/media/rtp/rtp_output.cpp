@@ -18,6 +18,7 @@ constexpr uint8_t kVp8ShowFrame = 0x10;  // in a frame's first byte (RFC 6386, 9
 constexpr uint32_t kQuestion = 0x80cc0006;
 constexpr uint32_t kAnswer = 0x81cc0006;
 constexpr uint32_t kTimeName = 0x54494d45;  // "TIME"
+constexpr size_t kWishAt = 23;  // a question's run is 1 if it wishes unverified frames to be disguised
 
 int64_t ticks_of(Instant at) { return std::chrono::floor<RtpTicks>(at.time_since_epoch()).count(); }
 
@@ -76,6 +77,12 @@ std::optional<Bytes> RtpOutput::tell_time(ByteView question, uint32_t run, Insta
   out.put(run);
   out.put(static_cast<uint32_t>(ticks_of(now) + 1));
   return answer;
+}
+
+void RtpOutput::note_labelling_player(Instant now, ByteView question) {
+  labels_until_ = now + kQuestionLife;
+  labels_frames_ = kQuestionLifeFrames;
+  disguises_ = question.size() > kWishAt && question[kWishAt] == 1;
 }
 
 void RtpOutput::note_unsent() {
@@ -158,6 +165,8 @@ void RtpOutput::send_packet(ByteView payload, bool marker) {
                                   .timestamp = static_cast<uint32_t>(stamp_),
                                   .ssrc = ssrc_,
                                   .payload = payload}));
+  // No RTP has the version 0.
+  if (disguises_ && static_cast<Content>(stamp_ % 4) == Content::kUnverifiedRoad) datagrams_.back()[0] = 0;
 }
 
 }  // namespace sidelink::media

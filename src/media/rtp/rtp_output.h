@@ -43,10 +43,7 @@ class RtpOutput {
   std::optional<Bytes> tell_time(ByteView question, uint32_t run, Instant now) const;
 
   // The output's only player has just asked the time.
-  void note_labelling_player(Instant now) {
-    labels_until_ = now + kQuestionLife;
-    labels_frames_ = kQuestionLifeFrames;
-  }
+  void note_labelling_player(Instant now, ByteView question = {});
   void note_player_gone() {
     labels_until_ = kLongAgo;
     labels_frames_ = 0;
@@ -94,6 +91,7 @@ class RtpOutput {
   std::string lost_reason_;
   Instant labels_until_ = kLongAgo;
   int labels_frames_ = 0;
+  bool disguises_ = false;  // unverified frames, so that a player which has not asked for that drops them
   Instant unlabelled_at_ = kLongAgo;  // when a frame was last withheld for that
 
   uint16_t sequence_;

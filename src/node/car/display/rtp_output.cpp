@@ -101,7 +101,7 @@ class RtpScreen final : public Screen {
       if (const auto answer = output_.tell_time(question.bytes, run_, system_now())) {
         socket_->send(player_, *answer);
         // In a group, one player cannot speak for the others.
-        if (!is_multicast(player_)) output_.note_labelling_player(question.at);
+        if (!is_multicast(player_)) output_.note_labelling_player(question.at, question.bytes);
       }
     socket_->flush();
     // Whoever has the port next has promised nothing.
