@@ -14,4 +14,8 @@ option does nothing. The test now lets the car run on for a second after the sta
 **Cost.** We first loaded OpenSSL's texts, so a program's own options against those, or against cleaning up at exit, came too late. The library now gives only
 `OPENSSL_INIT_NO_ATEXIT`, which has no opposite. That still allocates, so `CRYPTO_set_mem_functions()` comes too late.
 
+**What we tried since.** A small program gave that option only when it first needed OpenSSL, as the library could when a vehicle opens. It ended cleanly by itself. If its `main` had used OpenSSL first, the option was ignored,
+and a static object that used OpenSSL at exit ended in SIGSEGV. That is this bug again, for any host that speaks TLS. Closing every vehicle from an exit handler was not built, since the host's threads may still be calling it.
+So `KnownBugOfTheLibrary.LoadingItLeavesOpenSslAsItWas` stays.
+
 **Test.** `Ends.test_a_global_vehicle_closes_at_exit_while_no_relay_answers`.

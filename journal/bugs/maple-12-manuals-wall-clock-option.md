@@ -12,7 +12,10 @@ From then on it doubts that camera's first frame after any such gap too.
 **What lost.** Doubting the first frame after every gap made the finder's case hold: none of 299 pictures was late. But it takes a frame from each camera that skips two, and the check from outside demands that frame.
 We learnt that by reading the check, which we could not run.
 
-**What is left.** The first picture after a camera's first long stall is shown. When it comes, every packet so far is that of a camera that skipped pictures, so no rule can show the one and withhold the other.
+**A second attempt.** That doubt now holds from the start for a camera whose first frame names x264, since ffmpeg and GStreamer can both stamp as they read. Such a camera loses the frame after each true skip of two or more.
+`CaptureClock.TheFirstPictureAfterAGapIsOldIfItComesFromX264` shows it. We thought of sparing any gap that is a whole number of intervals, but a camera whose timestamps jitter would then lose that frame at random.
+
+**What is left.** The first picture after any other camera's first long stall is shown. When it comes, every packet so far is that of a camera that skipped pictures, so no rule can show the one and withhold the other.
 Stalls of under 50 ms are believed, and an encoder that stays behind its queue looks like a slower camera. So the requirements still demand times of capture.
 
 **Test.** `CaptureClock.AnEncoderThatStampsPicturesAsItReadsThemHidesNoLongStallOnceItsQueueHasShown`, and the expected failure `TheFirstPictureAfterSuchAnEncodersFirstStallIsKnownToBeOld`.

@@ -13,7 +13,7 @@ that reports have shown to run fast are allowed for. Every feed now has the car'
 **What lost.** The first offset could be kept on the disk as a calibration, which would spare that camera. But a camera that already lags when a car first hears it would still pass. A limit of zero would refuse
 ffmpeg as most people run it: we measured -1 to -6 ms, and an earlier entry has -40.
 
-**What is left.** Reports that understate by under 50 ms hide as much of a lag from a car that has just started. A camera whose reports are wrong by more is refused whenever it is prompt, so it is found when it is installed.
+**What is left.** [A later change](../understated-reports.md) corrects such reports, and shows that ffmpeg's video where it safely can. Before it, reports that understated by under 50 ms hid as much of a lag from a car that had just started. A camera whose reports are wrong by more is refused whenever it is prompt, so it is found when it is installed.
 
 **Cost.** An ffmpeg that waits over 50 ms between its first picture and opening its output has no video, until it is given those options or `require_reports = false`.
 

@@ -14,5 +14,5 @@ cannot reorder, and is now left as it is.
 **Cost.** A few bytes in each key frame.
 
 **The finder's case.** Its camera films only noise on a flat grey, which [is now no evidence of life](../noise-and-print.md), so the sender withholds it and the case gives no verdict. A copy films a brightened highway instead, and is
-otherwise the same. It holds, with 447 of 449 frames, and fails on 0.6.0, with 120 of 447. Nobody else has checked that copy. We tried to spare a picture that is not like itself two bands further down. That did not help the case,
+otherwise the same. It holds, with 447 of 449 frames, and fails on 0.6.0, with 120 of 447. A model that had not written it compared it with the original: only the camera's source differs, with the same size, rate, length, encoder settings, fault and verdict. We tried to spare a picture that is not like itself two bands further down. That did not help the case,
 and let coarse noise on a frozen road pass, so it was not kept.

@@ -126,6 +126,39 @@ TEST(CaptureClock, TimestampsThatAreLateNowAndThenExcuseNoQueueOnTheWay) {
       }
 }
 
+TEST(CaptureClock, TimestampsThatRunFastAndArePutRightExcuseNoQueueOnTheWay) {
+  for (const int every : {13, 20, 45, 100})
+    for (const double ahead : {7, 9, 15})
+      for (int from = 400; from < 550; from += 7) {
+        const auto arrival = [=](int n) { return nominal(n) + (n < from ? 0 : 100); };
+        const auto stamp = [=](int n) { return nominal(n) + ahead * (n % every) / (every - 1); };
+        ASSERT_GT(least_from(ages(1500, arrival, stamp, {}, Reports{nominal, nominal}), from),
+                  100 - ahead - 6)
+            << every << " " << ahead << " " << from;
+      }
+}
+
+TEST(CaptureClock, TwoStepsBackBetweenTwoReportsAreBothForgiven) {
+  const auto stepped = [](int n) { return nominal(n) - (n >= 200 ? 25 : 0) - (n >= 230 ? 30 : 0); };
+  EXPECT_LT(most_from(ages(900, nominal, stepped, {}, Reports{stepped, stepped}), 320), 5);
+}
+
+// Its packets are those of timestamps that jitter, behind a queue.
+TEST(KnownBugOfCameraClocks, VideoReturnsAfterAClockIsSetBackAmidJitter) {
+  const auto stepped = [](int n) { return nominal(n) - (n >= 200 ? 55 : 0); };
+  const auto stamp = [&](int n) { return stepped(n) - (n % 4 == 2 ? 30 : 0); };
+  const double age = ages(901, nominal, stamp, {}, Reports{stepped, stepped}).back();
+  known_bug([&] { EXPECT_LT(age, 20); });
+}
+
+// Its timestamps are those of a camera that ran ahead, and came back.
+TEST(KnownBugOfCameraClocks, VideoReturnsAfterAClockIsSetBackJustAfterASkip) {
+  const auto taken = [](int n) { return nominal(n + (n >= 180 ? 2 : 0)); };
+  const auto stepped = [&](int n) { return taken(n) - (n >= 200 ? 55 : 0); };
+  const double age = ages(900, taken, stepped, {}, Reports{stepped, stepped}).back();
+  known_bug([&] { EXPECT_LT(age, 20); });
+}
+
 // As ffmpeg with -use_wallclock_as_timestamps. It stalls at each 40th picture, and then reads those that
 // wait.
 Milliseconds read_after(double stall, double pace) {

@@ -78,6 +78,7 @@ class Camera:
         self.udp = socket.socket(type=socket.SOCK_DGRAM)
         self.behind_s = 0.0  # frames leave this long after their timestamps
         self.stalled_until = 0.0
+        self.understated_s = 0.0  # by its sender reports
         self.ticks_added = 0  # to each timestamp
         self.ticks_lost_per_frame = 0  # as when timestamps count frames, and the sensor slows down
         # A sender report follows every tenth frame.
@@ -111,7 +112,7 @@ class Camera:
 
     def sender_report(self) -> bytes:
         now = time.monotonic()
-        ticks = (round(now * 90000) + self.ticks_added) % 2**32
+        ticks = (round((now - self.understated_s) * 90000) + self.ticks_added) % 2**32
         return struct.pack("!BBHIQIII", 0x80, 200, 6, 1, int(now * 2**32), ticks, 0, 0)
 
     def close(self) -> None:

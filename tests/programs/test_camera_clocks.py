@@ -48,6 +48,28 @@ class CameraClocks(FleetTest):
             self.assertEqual(self.receiver.metric("frames_shown_total"), shown)
             sender.stop()
 
+    def test_reports_that_understate_hide_no_lag_from_a_car_that_has_restarted(self) -> None:
+        camera = Camera(shoot())
+        self.addCleanup(camera.close)
+        camera.understated_s = 0.045
+        camera.send_to(self.port)
+        for reencode in ("true", "false"):
+            camera.behind_s = 0
+            sender = self.start_sender(f"reencode = {reencode}")
+            until("it is kept", lambda: any(self.folder.rglob("camera-reports")))
+            sender.stop()
+            camera.behind_s = 0.5
+            sender.start()
+
+            def lag_ms(car: Member = sender) -> int:
+                found = re.search(r"one for (\d+) ms", car.api("GET", "status")["streaming"]["trouble"] or "")
+                return int(found[1]) if found else 0
+
+            # The reports alone would say 455 ms.
+            until("the lag is known", lambda: lag_ms() >= 475)
+            sender.stop()
+            next(self.folder.rglob("camera-reports")).unlink()
+
     def test_the_manuals_cameras_give_live_video_that_is_passed_through(self) -> None:
         section = MANUAL.read_text().partition("### RTP in")[2]
         commands = re.findall(r"```sh\n(.*?)```", section, re.S)[0].strip().split("\n\n")

@@ -70,9 +70,11 @@ void RtpDecoder::on_packet(const RtpPacket& packet, Instant arrived) {
         mpeg4_decoder_.push(packet, [this](bool bidirectional) { return capture_of(bidirectional); }));
   const Result<std::vector<ByteView>> units = depacketiser_.push(packet.payload);
   if (!units) return on_loss(sequence_.explain_unreadable(units.error().message));
-  for (const ByteView& unit : *units)
+  for (const ByteView& unit : *units) {
+    if (codec_ == CameraCodec::kH264) clock_.on_unit(unit, timestamp_, arrived);
     note(nal_decoder_.push(unit, packet.marker && &unit == &units->back(),
                            [this](bool bidirectional) { return capture_of(bidirectional); }));
+  }
 }
 
 // Takes the step in the timestamps from the last packet to this one.

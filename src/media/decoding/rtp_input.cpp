@@ -99,6 +99,7 @@ void RtpInput::on_unit(ByteView unit) {
     if (frame_.state == State::kArriving) prove_at_ = now_ + (clock_.settled() ? 0us : kBacklogWait);
     return;
   }
+  clock_.on_unit(unit, timestamp_, now_);
   // Delimiters say nothing that a frame does not, and streams are never padded.
   if (h264::is_reserved(type) || (type >= UnitType::kDelimiter && type <= UnitType::kFiller)) return;
   if (type < UnitType::kKeySlice) return on_loss("slices in partitions are not supported");

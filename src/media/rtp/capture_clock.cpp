@@ -49,9 +49,10 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
 // it would excuse any lag.
 bool CaptureClock::read_report() {
   const std::optional<SenderReport> report = std::exchange(report_new_, std::nullopt);
-  if (report) ++reports_in_vain_;
-  const bool usable = report && std::ranges::count(timestamps_, report->timestamp) == 0;
-  if (!usable) return false;
+  if (!report) return false;
+  ++reports_in_vain_;
+  understatement_.on_report(*report);
+  if (std::ranges::count(timestamps_, report->timestamp) > 0) return false;
   lag_unjudged_ = reports_.empty() ? lag() : 0us;
   vouched_before_ = vouched_;
   reports_.add(*report);
@@ -62,9 +63,11 @@ bool CaptureClock::read_report() {
 // A report that was held up can make frames older, but never younger. So it may well give an impossible age.
 void CaptureClock::read_age() {
   const std::optional<Duration> age = reports_.age_of(timestamps_[0], due_);
-  vouched_ = age && (reports_.is_possible(*age, due_) || (reports_.held_up() && vouched_before_));
+  vouched_ = age && (reports_.is_possible(*age, due_) || understatement_.explained() ||
+                     (reports_.held_up() && vouched_before_));
   if (age && vouched_) {
-    delay_reported_ = reports_.held_up() ? std::max(*age, delay_reported_) : *age;
+    if (!reports_.held_up()) understatement_.on_age(*age + lag());
+    delay_reported_ = reports_.held_up() ? std::max(corrected(*age), delay_reported_) : corrected(*age);
     delay_lapses_ = kNever;
     reports_in_vain_ = 0;
   } else if (arrived_ >= delay_lapses_) {
@@ -72,10 +75,17 @@ void CaptureClock::read_age() {
   }
 }
 
+// The frame that showed the amount had been on its way for the least delay too.
+Duration CaptureClock::corrected(Duration age) const {
+  const Duration amount = understatement_.amount();
+  return amount == 0us ? age : age + amount + timing_.delay_min - kReportError;
+}
+
 void CaptureClock::forget() {
-  const Instant answered = answered_;
-  *this = CaptureClock(timing_, rtp_);
-  answered_ = answered;
+  CaptureClock fresh(timing_, rtp_);
+  fresh.answered_ = answered_;
+  fresh.understatement_ = understatement_;
+  *this = fresh;
 }
 
 bool CaptureClock::is_behind_last(uint32_t timestamp) const {
@@ -93,7 +103,8 @@ std::string_view CaptureClock::doubt() const {
   if (reports_.age_of(timestamps_[0], due_))
     return "frames are withheld because the camera's RTCP sender reports say that they arrive before their "
            "capture, and so cannot show that they are fresh; if it is ffmpeg, give it timestamps of the wall "
-           "clock, with -copyts -start_time_realtime 1; or measure its delay and set require_reports = false";
+           "clock, with -copyts -start_time_realtime 1, or start it after the car, with -c:v libx264 -tune "
+           "zerolatency; or measure its delay and set require_reports = false";
   // ffmpeg's first report may bear its first frame's timestamp, so one says little of the rest.
   if (reports_in_vain_ > 1)
     return "frames are withheld because the camera's RTCP sender reports only repeat a frame's timestamp, or "
@@ -137,6 +148,7 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
     reports_.note_jump();
   }
   set_back_.on_frame(step, gap, arrived, steps_);
+  if (understatement_.heard_x264()) queue_.suspect();
   queue_.on_frame(step, !broken_, steps_);
   steps_.add(step);
   due_ += step;

@@ -16,6 +16,7 @@
 #include "media/rtp/clock_drift.h"
 #include "media/rtp/odd_steps.h"
 #include "media/rtp/sender_reports.h"
+#include "media/rtp/understatement.h"
 
 namespace sidelink::media {
 
@@ -24,6 +25,7 @@ struct CaptureTiming {
   // Without reports, a camera that lags from its start, or creeps, is shown stale. Turn this off only for one
   // that cannot send them, and has been measured. See journal/bugs/K3-lags-without-evidence.md.
   bool require_reports = true;
+  std::optional<Understatement::Record> recalled{};  // from the car's last run
 };
 
 class CaptureClock {
@@ -34,11 +36,16 @@ class CaptureClock {
   // one before, unless a report has shown that those were too late.
   FrameTime time_of(uint32_t timestamp, Instant arrived);
   void on_report(const SenderReport& report) { report_new_ = report; }
+  // Of H.264, before its frame's time is asked for.
+  void on_unit(ByteView unit, uint32_t timestamp, Instant arrived) {
+    understatement_.on_unit(unit, timestamp, arrived);
+  }
   // Frames may be missing before the next, or the camera may have started again.
   void note_break() { broken_ = true; }
   void forget();  // what came so far was not the camera's video
 
   const RtpClock& rtp() const { return rtp_; }
+  const Understatement& understatement() const { return understatement_; }
   bool is_behind_last(uint32_t timestamp) const;
   // Whether frames have come at their own pace yet. Until then they may all be a backlog of unknown age.
   bool settled() const { return settled_; }
@@ -53,6 +60,7 @@ class CaptureClock {
   bool is_jump(Duration step, Duration gap) const;
   bool read_report();
   void read_age();
+  Duration corrected(Duration age) const;
   void start_afresh(Duration step, Instant arrived);
   uint32_t follow(Duration step, Instant arrived);
   Duration find_slip();
@@ -81,6 +89,7 @@ class CaptureClock {
   SetBack set_back_;
   HiddenQueue queue_;
   SenderReports reports_{rtp_};
+  Understatement understatement_{rtp_, timing_.recalled};
   std::optional<SenderReport> report_new_;  // since the last frame
   size_t reports_in_vain_ = 0;              // since one last gave an age
   bool vouched_ = false;                    // the last frame's age is known from one, and is possible

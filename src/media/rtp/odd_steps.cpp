@@ -11,6 +11,7 @@ constexpr size_t kEvenSteps = 8;            // that show what is usual
 constexpr Duration kShortByMin = 6ms;       // less is worn away as drift
 constexpr Duration kReportLeadMax = 250ms;  // it may come before the two frames that show the step
 constexpr Duration kAheadForgotten = 10s;
+constexpr Duration kShortForgotten = 30s;
 constexpr Duration kReportError = 2ms;
 
 // The most by which one of the last steps was longer or shorter than usual.
@@ -38,8 +39,16 @@ void SetBack::on_frame(Duration step, Duration gap, Instant arrived, const Frame
     shown_ += short_by;
     if (shown_ < 0us) shown_at_ = arrived;
   }
-  if (short_by >= kShortByMin && unevenness_of(earlier) < short_by / 2 && gap - step > short_by / 2)
-    suspected_ = short_by;
+  if (short_by >= kShortByMin && unevenness_of(earlier) < short_by / 2 && gap - step > short_by / 2) {
+    // Timestamps that have made up for the last short step run fast, and are only being put right.
+    const bool made_up = arrived - short_at_ < kShortForgotten && lost_since_ < short_last_ / 2;
+    if (made_up) shown_ = std::min(shown_, 0us);
+    suspected_ = made_up ? 0us : short_by;
+    short_last_ = short_by;
+    short_at_ = arrived;
+    lost_since_ = {};
+  }
+  lost_since_ += gap - step;
 }
 
 void SetBack::on_report(Duration lost, Instant arrived) {

@@ -20,17 +20,21 @@ class SetBack {
   Duration suspected_{};  // by the last step
   Duration shown_{};      // by short steps after which the usual ones went on, less long ones
   Instant shown_at_ = kLongAgo;
+  Duration short_last_{};  // by how much the last short step was, and when
+  Instant short_at_ = kLongAgo;
+  Duration lost_since_{};  // by the timestamps against our clock, with that step
   Duration lost_{};
   Instant reported_at_ = kLongAgo;
 };
 
 // An encoder that stamps pictures as it reads them hides its stalls: after a long step come the pictures that
 // had queued, in short ones. The first looks just like one that follows a skip, so it is in doubt only once
-// the camera has given itself away.
+// the camera has given itself away, or is known to be a program that may do so.
 class HiddenQueue {
  public:
   // `whole` says that no frame was lost on the way.
   void on_frame(Duration step, bool whole, const FrameSpacing& earlier);
+  void suspect() { given_away_ = true; }
   // How much older than its timestamp the last frame may be.
   Duration wait() const { return given_away_ ? wait_ : 0us; }
 

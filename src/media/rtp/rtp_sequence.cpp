@@ -40,9 +40,9 @@ void RtpSequence::on_datagram(ByteView datagram, Instant arrived) {
 
 void RtpSequence::on_rtcp(ByteView datagram, Instant arrived) {
   const std::optional<SenderReport> report = parse_sender_report(datagram, arrived);
-  if (!report || (ssrc_ && report->ssrc != ssrc_)) return;
-  report_ = report;
-  if (ssrc_) reader_.on_report(*report);
+  if (!report) return;
+  (report->ssrc == ssrc_ ? report_ : strangers_report_) = report;
+  if (report->ssrc == ssrc_) reader_.on_report(*report);
 }
 
 // Only key frames show it, so it is remembered. Video that is being read is never put to the test.
@@ -84,6 +84,8 @@ void RtpSequence::adopt(const RtpPacket& packet, Instant arrived) {
   held_.clear();
   give_up_at_ = kNever;
   reader_.on_new_source(std::exchange(confirmed_, false), arrived);
+  if (strangers_report_ && strangers_report_->ssrc == ssrc_)
+    report_ = std::exchange(strangers_report_, std::nullopt);
   if (report_ && report_->ssrc != ssrc_) report_.reset();
   if (report_) reader_.on_report(*report_);
 }

@@ -81,8 +81,9 @@ class RtpSequence {
   Instant heard_ = kLongAgo;
   uint32_t timestamp_ = 0;  // that was heard then
   Instant key_began_ = kLongAgo;
-  std::deque<uint32_t> strangers_;      // the last few other SSRCs
-  std::optional<SenderReport> report_;  // the source's last, or anyone's while there is no source
+  std::deque<uint32_t> strangers_;                // the last few other SSRCs
+  std::optional<SenderReport> report_;            // the source's last
+  std::optional<SenderReport> strangers_report_;  // a camera's first may come before its first frame
   uint32_t lost_ = 0;
 
   int64_t next_ = 0;                    // unwrapped

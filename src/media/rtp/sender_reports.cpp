@@ -14,11 +14,11 @@ constexpr Duration kUnrelated = 30s;  // a report so far from the frames is not 
 // ffmpeg's reports count from when its encoder had started, so they understate ages by up to 40 ms.
 constexpr Duration kUnderstatedMax = 50ms;
 
-Duration wall_between(uint64_t from, uint64_t to) {
-  return from_seconds(std::ldexp(static_cast<double>(static_cast<int64_t>(to - from)), -32));
-}
-
 }  // namespace
+
+Duration wall_between(const SenderReport& from, const SenderReport& to) {
+  return from_seconds(std::ldexp(static_cast<double>(static_cast<int64_t>(to.wall - from.wall)), -32));
+}
 
 void SenderReports::add(const SenderReport& report) {
   const std::optional<SenderReport> before = std::exchange(last_, report);
@@ -28,7 +28,7 @@ void SenderReports::add(const SenderReport& report) {
   // Our clock would be misled by a report that the network held up, so the camera's own is believed, unless
   // it has been set forward.
   const Duration ours = report.arrived - before->arrived;
-  const Duration theirs = wall_between(before->wall, report.wall);
+  const Duration theirs = wall_between(*before, report);
   const bool has_wall_clock = report.wall != before->wall;  // RFC 3550 lets a sender do without
   held_up_ = has_wall_clock && ours > theirs + kTransitError;
   const Duration passed = theirs > ours + kTransitError ? ours : theirs;

@@ -11,6 +11,8 @@
 
 namespace sidelink::media {
 
+Duration wall_between(const SenderReport& from, const SenderReport& to);  // by the camera's wall clock
+
 class SenderReports {
  public:
   explicit SenderReports(RtpClock clock) : clock_(clock) {}

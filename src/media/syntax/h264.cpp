@@ -50,6 +50,13 @@ std::optional<uint32_t> parse_recovery_point(ByteView sei) {
   return std::nullopt;
 }
 
+bool announces_prompt_x264(ByteView sei) {
+  const std::string_view text(reinterpret_cast<const char*>(sei.data()), sei.size());
+  const auto has = [text](std::string_view words) { return text.find(words) != std::string_view::npos; };
+  return has("x264 - core ") && has(" bframes=0 ") && (has(" threads=1 ") || has(" sliced_threads=1 ")) &&
+         (has(" rc_lookahead=0 ") || !has(" rc_lookahead="));
+}
+
 void append_unit(Bytes& frame, ByteView unit) {
   ByteWriter out(frame);
   out.put_bytes(kStartCode);

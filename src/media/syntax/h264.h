@@ -45,6 +45,8 @@ std::optional<SliceStart> parse_slice(ByteView unit);
 
 // If this SEI unit marks a recovery point, the number of frames after it that are not yet right.
 std::optional<uint32_t> parse_recovery_point(ByteView sei);
+// Whether this SEI unit is the one with which x264 begins, and its settings there hold no picture back.
+bool announces_prompt_x264(ByteView sei);
 
 // A frame travels as Annex B: each NAL unit behind a start code.
 void append_unit(Bytes& frame, ByteView unit);

@@ -19,14 +19,19 @@ void skip_buffer_model(BitReader& in) {
   in.skip(20);
 }
 
-// E.1.1, from the flag before a VUI to the flag before its restrictions
-void skip_to_restrictions(BitReader& in) {
+// E.1.1, from the flag before a VUI to the end of its timing
+bool read_fixed_rate(BitReader& in) {
   read_video_signal(in);
   if (in.get_flag()) in.skip_golombs(2);  // where the colour's samples lie
-  if (in.get_flag()) {                    // timing
-    in.skip(32);
-    in.skip(33);
-  }
+  if (!in.get_flag()) return false;
+  in.skip(32);
+  in.skip(32);
+  return in.get_flag();
+}
+
+// The same, to the flag before its restrictions
+void skip_to_restrictions(BitReader& in) {
+  read_fixed_rate(in);
   bool modelled = false;
   for (int model = 0; model < 2; ++model) {
     if (!in.get_flag()) continue;
@@ -43,6 +48,11 @@ void put_golomb(std::vector<bool>& bits, uint32_t value) {
 }
 
 }  // namespace
+
+bool has_fixed_rate(ByteView sps) {
+  BitReader in(sps);
+  return skip_to_usability(in) && BitReader(in).get_flag() && read_fixed_rate(in);
+}
 
 // With no restrictions, a decoder may hold back as many pictures as its buffer takes (E.2.1). So they are
 // added, unless its pictures have no order of their own.

@@ -16,6 +16,12 @@ bool is_address(const std::string& source) { return source.find("://") != std::s
 
 }  // namespace
 
+media::CaptureTiming CameraSettings::recalled_timing() const {
+  media::CaptureTiming recalled = timing;
+  if (!memory->clock) recalled.recalled = memory->reports.recall();
+  return recalled;
+}
+
 bool is_live_camera(const std::string& source) {
   std::error_code ignored;
   return is_address(source) || std::filesystem::is_character_file(source, ignored) ||

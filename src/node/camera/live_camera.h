@@ -10,12 +10,16 @@
 #include "media/picture/liveness.h"
 #include "media/rtp/capture_clock.h"
 #include "media/sources/picture_source.h"
+#include "node/camera/reports_memory.h"
 #include "node/io/port.h"
 
 namespace sidelink::node {
 
 // What outlasts one opening of a camera.
 struct CameraMemory {
+  explicit CameraMemory(std::filesystem::path reports_file = {}) : reports(std::move(reports_file)) {}
+
+  ReportsMemory reports;
   std::optional<media::CaptureClock> clock;  // as it was when the camera was last open
   int refusals = 0;                          // of the password, since it was last accepted
   Instant login_at = kLongAgo;               // before this, the camera is not asked again
@@ -37,6 +41,9 @@ struct CameraSettings {
   std::stop_token stop;  // ends any wait
   std::shared_ptr<CameraMemory> memory = std::make_shared<CameraMemory>();
   SensorSettings sensor;
+
+  // For a network camera. It may ask the disk.
+  media::CaptureTiming recalled_timing() const;
 };
 
 struct Reading {

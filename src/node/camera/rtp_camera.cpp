@@ -42,7 +42,8 @@ RtpCamera::RtpCamera(std::shared_ptr<RtpTransport> transport, const media::Video
     : transport_(std::move(transport)),
       memory_(settings.memory),
       from_{.compressed = true, .dated = settings.timing.require_reports},
-      decoder_(video, settings.timing, settings.format.size, static_cast<uint32_t>(SystemEntropy().next())),
+      decoder_(video, settings.recalled_timing(), settings.format.size,
+               static_cast<uint32_t>(SystemEntropy().next())),
       heard_(system_now() + kStartAllowance),
       report_at_(system_now() + kReportEvery) {
   if (memory_->clock) decoder_.resume(*memory_->clock);
@@ -78,6 +79,7 @@ Result<Reading> RtpCamera::read() {
       transport_->send_rtcp(decoder_.receiver_report(now));
     }
     if (const std::optional<Bytes> request = decoder_.take_key_request(now)) transport_->send_rtcp(*request);
+    memory_->reports.keep(decoder_.clock().understatement().record(), now);
     Reading reading{decoder_.take_picture(), decoder_.take_problem(), from_};
     if (reading.picture) from_.bytes = 0;
     // Frames that wait for the decoder look like those of a camera that is behind.

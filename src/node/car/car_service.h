@@ -172,8 +172,9 @@ class CarService {
   std::optional<media::Horizon> horizon_ = config_.video.horizon;
 
   bool running_ = false;
-  std::vector<std::pair<std::string, std::shared_ptr<Outlet>>> outputs_;            // fixed once it is open
-  std::shared_ptr<CameraMemory> camera_memory_ = std::make_shared<CameraMemory>();  // for one feed at a time
+  std::vector<std::pair<std::string, std::shared_ptr<Outlet>>> outputs_;  // fixed once it is open
+  std::shared_ptr<CameraMemory> camera_memory_ =
+      std::make_shared<CameraMemory>(config_.member.data / "camera-reports");  // for one feed at a time
   CameraGate camera_gate_{
       // likewise
       config_.video.rtp_from, CameraGate::locator(own_users_, config_.direct.interface, config_.direct_to)};

@@ -178,13 +178,13 @@ class PassThrough {
   void run(const CameraSettings& camera) {
     std::optional<media::CaptureClock>& clock = camera.memory->clock;
     if (clock) input_.resume(*clock);
-    pass(camera.stop);
+    pass(camera);
     clock = input_.clock();
   }
 
  private:
-  void pass(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
+  void pass(const CameraSettings& camera) {
+    while (!camera.stop.stop_requested()) {
       Instant now = system_now();
       const Result<Batch> batch = port_.receive();
       if (!batch) return;
@@ -198,6 +198,7 @@ class PassThrough {
       for (const Arrival& arrival : port_.receive_rtcp().arrivals)
         if (media::is_rtcp(arrival.bytes)) input_.on_datagram(arrival.bytes, arrival.at);
       ask_for_key(now);
+      camera.memory->reports.keep(input_.clock().understatement().record(), now);
       for (std::string& problem : input_.take_problems()) feed_.note_problem(std::move(problem));
       if (batch->drained)
         wait_for(port_.descriptor(), POLLIN, std::min(input_.next_wakeup(), now + kLookEvery));
@@ -276,7 +277,7 @@ struct RtpStep {
         port->codec() == described.codec ? described : media::VideoDescription{port->codec()};
     if (video.codec != CameraCodec::kH264 || config.reencode) return decode(video);
     const media::RtpInputSettings settings{
-        .timing = config.timing,
+        .timing = feed.settings().recalled_timing(),
         .video = video,
         .floor_bytes_per_s = config.outside_floor_share * config.encoder.bitrate_mbps * 1e6 / 8,
         .nominal_bytes_per_s = config.encoder.bitrate_mbps * 1e6 / 8,

@@ -1,0 +1,56 @@
+// ffmpeg's sender reports count from when it opened its output, and not from its first picture's capture. So
+// they understate every age by as long as that picture had waited, and would hide as much of a later lag. The
+// quickest frames show how long that was.
+#pragma once
+
+#include <optional>
+
+#include "media/rtp/rtcp.h"
+#include "media/rtp/rtp.h"
+
+namespace sidelink::media {
+
+class Understatement {
+ public:
+  // All that a car's next run needs. It is of one run of the camera, which any of its reports identifies.
+  struct Record {
+    SenderReport first;
+    Duration amount{};
+    bool explained = false;
+  };
+
+  Understatement(RtpClock clock, const std::optional<Record>& recalled) : clock_(clock), record_(recalled) {}
+
+  // Give it the SPS and SEI units of H.264, with their frame's timestamp.
+  void on_unit(ByteView unit, uint32_t timestamp, Instant arrived);
+  void on_report(const SenderReport& report);
+  // A frame was that old when it came, by the last report, which is not known to have been held up.
+  void on_age(Duration age);
+
+  // What a reported age lacks. Less than a report can be held up unnoticed is taken for nothing.
+  Duration amount() const;
+  // Whether any amount is only that wait. The reports must have been true of the camera's first frame, and
+  // its encoder must have said that it holds no picture back, since they would hide that too.
+  bool explained() const { return record_ && record_->explained; }
+  bool heard_x264() const { return start_.has_value(); }
+  std::optional<Record> record() const;  // if it is worth keeping
+
+ private:
+  struct Start {
+    uint32_t timestamp = 0;
+    Instant arrived;
+  };
+
+  bool is_of_same_run(const SenderReport& report) const;
+  bool is_true_of_start(const SenderReport& report) const;
+
+  RtpClock clock_;
+  std::optional<Record> record_;  // its amount is what two reports in a row have shown
+  bool fixed_rate_ = false;       // by the last SPS
+  std::optional<Start> start_;    // the first frame of an encoder that holds none back
+  bool new_report_ = true;        // it has given no age yet
+  std::optional<Duration> by_report_before_;
+  std::optional<Duration> by_report_;
+};
+
+}  // namespace sidelink::media
