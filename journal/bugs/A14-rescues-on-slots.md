@@ -34,7 +34,7 @@ its scene had 32 breaches in eight seeds, and now has 16.
 **Later attempts, with N10 and H4.** In 600 fresh seeds, all six failures were of this kind, and all had slots. We listed their spending by the second.
 
 - In H4's scene and three of those, the radio leaves so little time that most requests are refused as late. The sender then blames its relays, and soundings and tries take a third to all of the budget.
-- N10's stream has headers of 100 bytes, and a dozen faults in its first 5 s. Its path takes 60% of the cap until they end, and its two repairs are lost to them.
+- N10 has [another cause](N10-narrowed-stream-without-rescues.md).
 
 | in 30 such scenes, two seeds each | runs that fail | late share |
 | --- | --- | --- |
