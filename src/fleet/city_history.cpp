@@ -40,9 +40,16 @@ void CityHistory::note(const Layout& layout) {
 bool CityHistory::may_have_had(const Layout& layout) const {
   const auto next = since_.lower_bound(layout.version);
   const bool changed_then = next != since_.end() && next->first == layout.version;
-  if (next == since_.begin()) return true;
-  return std::prev(next)->second.back() == layout.digest ||
-         (changed_then && std::ranges::count(next->second, layout.digest) > 0);
+  if (changed_then && std::ranges::count(next->second, layout.digest) > 0) return true;
+  return next == since_.begin() ? !changed_then : std::prev(next)->second.back() == layout.digest;
+}
+
+Result<> check_has_had(const wire::City& next, const wire::City& in_use) {
+  if (next.version <= in_use.version || CityHistory(next.history).may_have_had(layout_of(in_use))) return {};
+  return fail(
+      "it is from a folder that never had the sites of version {}, which is in use. Use the folder that was "
+      "last applied, or `sidelink apply --overwrite`",
+      in_use.version);
 }
 
 }  // namespace sidelink::fleet

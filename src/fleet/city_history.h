@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/result.h"
 #include "wire/city.h"
 
 namespace sidelink::fleet {
@@ -27,5 +28,8 @@ class CityHistory {
  private:
   std::map<uint32_t, std::vector<uint64_t>> since_;  // several, if it was edited under one version
 };
+
+// For a relay. `sidelink apply` judges only by the relays that it hears, which may all be stale.
+Result<> check_has_had(const wire::City& next, const wire::City& in_use);
 
 }  // namespace sidelink::fleet

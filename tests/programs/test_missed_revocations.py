@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -11,6 +12,9 @@ from pathlib import Path
 
 from fleet import SIDELINK, free_port, is_sanitized, until
 from homes import CITY, HomesTest
+from known_bug import known_bug
+
+CUT_ATTACH = bytes([0x68]) + bytes(8)  # it goes where a car's would
 
 
 def open_udp_sockets() -> str:
@@ -129,6 +133,27 @@ class MissedRevocations(HomesTest):
 
         self.assertFalse(any(thief_is_first() for _ in range(8)))
 
+    def test_a_relay_that_wakes_holds_its_cars_while_it_asks_silent_peers(self) -> None:
+        for peer in self.peers:
+            peer.send(signal.SIGSTOP)
+        config = self.relay.config.read_text()
+        for workers in 0, 2:
+            self.relay.stop(signal.SIGKILL)
+            self.relay.config.write_text(f"workers = {workers}\n{config}")
+            self.relay.start()
+            self.relay.send(signal.SIGSTOP)
+            time.sleep(1.1)
+            with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+                stranger.sendto(CUT_ATTACH, self.cars_address())
+            woke = time.monotonic()
+            self.relay.send(signal.SIGCONT)
+            until("it reads what has come", lambda: self.relay.metric("malformed_total"))
+            self.assertGreater(time.monotonic() - woke, 0.5)
+
+    def cars_address(self) -> tuple[str, int]:
+        host, port = tomllib.loads((self.folder / CITY).read_text())["sites"][0]["address"].split(":")
+        return host, int(port)
+
     def test_one_that_no_file_reached_learns_from_peers_in_a_fleet_that_only_copies(self) -> None:
         self.relay.stop()
         self.relay.start()
@@ -160,8 +185,7 @@ class MissedRevocations(HomesTest):
             peer.send(signal.SIGSTOP)
         self.relay.stop(signal.SIGKILL)
         # The time runs from when it has its port. A sanitized program takes up to a second just to load.
-        address = tomllib.loads((self.folder / CITY).read_text())["sites"][0]["address"]
-        bound = f":{int(address.split(':')[1]):04X} "
+        bound = f":{self.cars_address()[1]:04X} "
         with ThreadPoolExecutor() as pool:
             started = pool.submit(self.relay.start)
             spawned = began = time.monotonic()
@@ -175,11 +199,13 @@ class MissedRevocations(HomesTest):
         if not is_sanitized():
             self.assertLess(time.monotonic() - spawned, 2)
 
-    def test_limit_a_relay_that_no_peer_answers_admits_those_whose_revocation_it_missed(self) -> None:
+    def test_known_bug_a_relay_that_no_peer_answers_admits_those_whose_revocation_it_missed(self) -> None:
         self.relay.stop()
         self.revoke(apply_exits=1)
         for peer in self.peers:
             peer.send(signal.SIGSTOP)
         self.relay.start()
-        self.assertTrue(self.answers_the_thief())
+        answered = self.answers_the_thief()
+        with known_bug():
+            self.assertFalse(answered)
         until("it says so", lambda: "no other relay answers" in self.relay.log.read_text())

@@ -74,7 +74,7 @@ Deliveries::Deliveries(std::filesystem::path data, const fleet::Editions& stored
               [this](const wire::Trust& trust) {
                 if (!own().city->trust.extends(trust)) std::ignore = calls_.use_records({.trust = trust});
               },
-              [this] { send_couriers(); }}) {
+              [this] { send_couriers(); }, calls_.let_cars_in}) {
   for (const auto& edition : depot_.held()) {
     if (!edition) continue;
     take_slips(edition);

@@ -29,6 +29,7 @@ class Deliveries {
     std::function<void(std::shared_ptr<const wire::Slips>)> use_slips;
     std::function<void(std::function<void()>)> on_data_disk;
     std::function<std::optional<wire::Trust>()> read_original;  // if the relay runs in the fleet's folder
+    std::function<void(const PauseGate&)> let_cars_in;
   };
 
   Deliveries(std::filesystem::path data, const fleet::Editions& stored, const MemberFiles& files,

@@ -64,6 +64,12 @@ void RelayProcess::set_identity(const wire::Identity& identity) {
   change([identity](relay::Relay& each) { each.set_identity(identity); });
 }
 
+void RelayProcess::set_gate(const PauseGate& gate) {
+  if (workers_) return workers_->set_gate(gate);
+  gate_ = gate;
+  wake();
+}
+
 std::vector<Address> RelayProcess::take_old_version_senders() {
   std::vector<Address> senders = core_->relay().take_old_version_senders();
   if (workers_) workers_->take_old_version_senders(senders);
@@ -86,6 +92,10 @@ Result<> RelayProcess::write_off(std::span<const SiteId> sites, std::optional<Wa
 }
 
 Instant RelayProcess::cycle() {
+  if (gate_.is_shut(system_now())) {
+    task_.unwatch(port_.descriptor());
+    return kNever;
+  }
   began_ = std::min(began_, system_now());
   const Instant began = pump_->read_clock();
   core_->relay().set_wall_time(clock_.wall());

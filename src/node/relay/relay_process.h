@@ -41,6 +41,7 @@ class RelayProcess {
   void set_slips(const std::shared_ptr<const wire::Slips>& slips);
   void set_trust(const wire::Trust& trust);
   void set_identity(const wire::Identity& identity);
+  void set_gate(const PauseGate& gate);  // it takes effect after the calls above that came before it
 
   // Sends its cars elsewhere, ends its intake, collects the last counts and saves them. `done` is called
   // within 4.7 s.
@@ -69,6 +70,7 @@ class RelayProcess {
   SystemEntropy entropy_;
   std::unique_ptr<ledger::RelayWithLedger> core_;
   std::optional<Pump> pump_;
+  PauseGate gate_;  // unless workers serve the cars
   Pacer pacer_;
   Instant began_ = kNever;  // the first cycle since the port was last empty, on the system clock
   size_t reads_ = 0;        // datagrams, since then

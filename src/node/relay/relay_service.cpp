@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/version.h"
+#include "fleet/city_history.h"
 #include "fleet/sites.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/read.h"
@@ -318,9 +319,12 @@ void RelayService::start_deliveries(const fleet::Editions& stored) {
   const auto on_data_disk = [this](const auto& job) {
     loop_.post([this, job] { data_disk_.loop().post(job); });
   };
+  const auto let_cars_in = [this](const PauseGate& gate) {
+    loop_.post([this, gate] { process_->set_gate(gate); });
+  };
   deliveries_.emplace(config_.member.data, stored, member_files_,
                       Deliveries::Calls{use, use_records, use_slips, on_data_disk,
-                                        [this] { return records_of_original(config_.member); }});
+                                        [this] { return records_of_original(config_.member); }, let_cars_in});
 }
 
 Result<> RelayService::use_delivery(const Delivered& news, const Result<wire::City>& own_file) {
@@ -328,6 +332,7 @@ Result<> RelayService::use_delivery(const Delivered& news, const Result<wire::Ci
   Result<> safe = own_file ? fleet::check_outgrows_safely(*own_file, *news.city) : Result<>();
   if (safe && own_file && !fleet::numbers_beyond(*news.city, *own_file).empty())
     safe = fleet::check_outgrows_safely(*member_files_.city, *news.city);
+  if (safe && news.city) safe = fleet::check_has_had(*news.city, *member_files_.city);
   const wire::Trust& in_force = member_files_.city->trust;
   wire::Trust of_files = own_file && in_force.extends(own_file->trust) ? own_file->trust : in_force;
   if (delivered_.city) of_files.catch_up_with(delivered_.city->trust);

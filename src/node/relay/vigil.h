@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "fleet/inquiry.h"
+#include "node/relay/pauses.h"
 
 namespace sidelink::node {
 
@@ -14,6 +15,7 @@ class Vigil {
     std::function<std::unique_ptr<fleet::Inquiry>()> inquire;
     std::function<void(const wire::Trust&)> take_records;
     std::function<void()> on_long_pause;
+    std::function<void(const PauseGate&)> let_cars_in;  // after the records that it must follow
   };
 
   explicit Vigil(Calls calls);
@@ -25,8 +27,10 @@ class Vigil {
  private:
   Instant last_woken();
   size_t ask_unless_asked_since(Instant since);
+  void guard_cars(const std::stop_token& stop);
 
   const Calls calls_;
+  const std::shared_ptr<Pauses> pauses_;
   std::mutex clock_mutex_;
   Instant looked_at_;
   Instant woke_at_ = kLongAgo;
@@ -36,6 +40,7 @@ class Vigil {
   // With when each began. To end one is to wait for its silent peers.
   std::deque<std::pair<Instant, std::unique_ptr<fleet::Inquiry>>> inquiries_;
   std::jthread thread_;
+  std::jthread cars_thread_;
 };
 
 }  // namespace sidelink::node

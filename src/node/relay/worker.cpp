@@ -86,7 +86,7 @@ void Worker::take(const Arrival& arrival) {
   ++taken_waiting_;
   post([this, arrival, bytes = Bytes(arrival.bytes.begin(), arrival.bytes.end())] {
     --taken_waiting_;
-    pump_->feed({arrival.from, arrival.at, bytes});
+    if (!gate_.is_shut(system_now())) pump_->feed({arrival.from, arrival.at, bytes});
   });
 }
 
@@ -101,6 +101,10 @@ void Worker::close_sockets() {
 
 void Worker::replace(Sockets sockets) {
   post([this, sockets = std::move(sockets)]() mutable { use(std::move(sockets)); });
+}
+
+void Worker::set_gate(const PauseGate& gate) {
+  post([this, gate] { gate_ = gate; });
 }
 
 void Worker::drain() {
@@ -177,7 +181,12 @@ bool Worker::polls() const {
   return poller_.polls(pump_->now()) && pump_->now() > checks_begun_ + kChecksTake;
 }
 
+// While the gate is shut, datagrams wait in the sockets as they did during the pause.
 Instant Worker::cycle() {
+  if (gate_.is_shut(system_now())) {
+    listen(false);
+    return kNever;
+  }
   relay_.set_wall_time(clock_.wall());
   const Instant until = pump_->read_clock() + kCycle;
   for (bool more = true; more && pump_->now() < until;) {

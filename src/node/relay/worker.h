@@ -8,6 +8,7 @@
 
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
+#include "node/relay/pauses.h"
 #include "node/relay/poller.h"
 #include "node/relay/pump.h"
 #include "relay/shared_map.h"
@@ -47,6 +48,7 @@ class Worker {
   void take(const Arrival& arrival);  // that came to another thread
   void close_sockets();               // until replace()
   void replace(Sockets sockets);
+  void set_gate(const PauseGate& gate);
   void drain();
   void end_intake();
   std::future<void> survey();
@@ -69,6 +71,7 @@ class Worker {
   std::optional<Pump> pump_;
   Traffic earlier_{.work = {0us}};  // through sockets that were replaced
   Poller poller_;
+  PauseGate gate_;
   Instant checks_begun_ = kLongAgo;
   Instant mailed_at_ = kLongAgo;
   size_t turns_behind_ = 0;

@@ -125,6 +125,10 @@ void Workers::change(const std::function<void(relay::Relay&)>& work) {
   for (const auto& worker : workers_) worker->change(work);
 }
 
+void Workers::set_gate(const PauseGate& gate) {
+  for (const auto& worker : workers_) worker->set_gate(gate);
+}
+
 void Workers::drain() {
   for (const auto& worker : workers_) worker->drain();
 }

@@ -25,6 +25,7 @@ class Workers {
   void follow_interface();    // which inform() does too
 
   void change(const std::function<void(relay::Relay&)>& work);  // soon, on each one's thread
+  void set_gate(const PauseGate& gate);
   void drain();
   void end_intake();
   // Both are as of collect().
