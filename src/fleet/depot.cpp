@@ -195,6 +195,10 @@ Result<Bytes> Depot::on_offer(uint64_t giver, ByteReader& in, Instant now) {
   if (own && head.stamp.version <= own->head.stamp.version)
     return fail("version {} is not newer than the one in use, {}", head.stamp.version,
                 own->head.stamp.version);
+  if (own && head.part == Part::kSettings && head.expiry_max == WallTime{} &&
+      own->head.expiry_max != WallTime{})
+    return fail(
+        "cars would pass over settings that 0.6.0 has signed; run a later release's `sidelink apply`");
   if (giver != arrival.giver && now - arrival.heard < kTurnLasts &&
       head.stamp.version <= arrival.head.stamp.version)
     return Bytes{raw(Progress::kBusy)};

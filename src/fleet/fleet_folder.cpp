@@ -61,7 +61,8 @@ Result<FleetFolder> FleetFolder::open(const std::filesystem::path& path) {
   remove_key_drafts(path);
   FleetFolder folder(path, std::move(*change), std::move(*city), std::move(*fleet));
   folder.history_ = CityHistory(folder.city_.history);
-  folder.history_.note(layout_of(folder.city_));
+  // An edit by hand belongs to the version under which it is signed.
+  if (wire::is_signed(folder.city_, folder.city_.trust)) folder.history_.note(layout_of(folder.city_));
   folder.keys_in_file_ = load_earlier_keys(path / kFleetKeyName);
   folder.keys_in_file_.push_back(folder.fleet_.keys());
   return folder.load_lists().and_then([&] { return folder.list_key_files(); }).map([&] {

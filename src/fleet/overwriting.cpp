@@ -74,10 +74,19 @@ Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays,
   for (const auto& [id, slip] : at_relays.sites()) {
     // A retired site's number may have been used again.
     const wire::Site* own = city.find_relay(id);
-    const bool lacks =
-        own == nullptr || (city.find(id) == nullptr && own->key_serial < slip.site.key_serial &&
-                           city.trust.revoked(wire::Role::kRelay, raw(id), own->key_serial));
-    if (lacks && !trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial))
+    if (trust.revoked(wire::Role::kRelay, raw(id), slip.site.key_serial)) continue;
+    const bool replaced = own != nullptr && own->key_serial < slip.site.key_serial &&
+                          trust.revoked(wire::Role::kRelay, raw(id), own->key_serial);
+    const bool retired = own != nullptr && city.find(id) == nullptr;
+    const bool free = retired && city.trust.revoked(wire::Role::kRelay, raw(id), own->key_serial);
+    if (replaced && !free && (own->address != slip.site.address || (retired && slip.site.serves_cars)))
+      return fail(
+          "the relays have a later site {0}, at {1}, than this folder's. Run {2}`sidelink revoke relay {0}`, "
+          "add "
+          "it again with `sidelink site add`, and give its relay the new key file and the city file",
+          raw(id), to_string(slip.site.address),
+          retired ? "" : fmt::format("`sidelink site retire {}` and ", raw(id)));
+    if (own == nullptr || (replaced && free))
       return fail(
           "the relays have site {0} at {1}, which this folder lacks. Add it again with `sidelink site add`, "
           "and give its relay the new key file and the city file. If it was retired and has handed "

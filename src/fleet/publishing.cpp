@@ -202,11 +202,12 @@ Result<Publication> Publication::read(const std::filesystem::path& folder, bool 
 }
 
 // Cars order settings by their date, since a folder and its relays that are all put back count a version
-// twice.
+// twice. Those that have no date are signed anew, since cars may hold dated ones from before them.
 Edition Publication::settings_edition(uint32_t version, WallTime told) const {
   const auto& last = last_[raw(Part::kSettings)];
   WallTime date = last ? last->head.expiry_max : WallTime{};
-  if (!last || version != last->head.stamp.version) date = std::max({expiry_after(0), date + 1s, told + 1s});
+  if (date == WallTime{} || version != last->head.stamp.version)
+    date = std::max({expiry_after(0), date + 1s, told + 1s});
   Edition edition = edition_of(Part::kSettings, slips_of(*settings_, version, date, fleet_.keys()));
   edition.head.expiry_max = date;
   return edition;

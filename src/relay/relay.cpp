@@ -170,12 +170,12 @@ bool Relay::Parts::on_message(Session& session, const Uplink& uplink) {
   }
   if (!heartbeat.reply_wanted) return true;
 
-  const std::optional<Bytes> record =
-      heartbeat.revocations_after ? sessions.take_news(session) : std::nullopt;
+  std::optional<Bytes> record = heartbeat.revocations_after ? sessions.take_news(session) : std::nullopt;
   // A renewal may be signed by a fleet key that only a record announces, so the records go first.
   Bytes renewal;
-  if (heartbeat.revocations_after && !record)
+  if (heartbeat.revocations_after && (!record || renewal_goes_before(*record, session, context)))
     renewal = take_renewal(session, heartbeat.expiry_held, admission.known_cars(), context);
+  if (!renewal.empty()) record.reset();
   wire::Reply reply = sessions.take_reply(session, moment.now);
   reply.renewal = renewal;
   if (message->probe && message->probe->trying) reply.greeting = {session.name, context.wall};

@@ -14,6 +14,13 @@ const wire::Credential* renewal_for(const wire::Credential& held, const Context&
                                                                                                    : nullptr;
 }
 
+// Under a new fleet key the slips go first. The old key may be retired as soon as the car is seen renewed,
+// and the car then drops what that key signed.
+bool renewal_goes_before(ByteView record, const Session& session, const Context& context) {
+  const wire::Credential* renewal = renewal_for(session.credential, context);
+  return wire::is_slip(record) && renewal != nullptr && renewal->issuer == session.credential.issuer;
+}
+
 Bytes take_renewal(Session& session, WallTime expiry_held, KnownCars& known_cars, Context& context) {
   const bool waited = std::exchange(session.renewal_waits, false);
   const wire::Credential* renewal = waited ? renewal_for(session.credential, context) : nullptr;

@@ -13,6 +13,8 @@ const wire::Credential* renewal_for(const wire::Credential& held, const Context&
 // Answers a car that says when its best credential expires. It gives nothing if the car has its renewal, and
 // the relay then knows the car by that.
 Bytes take_renewal(Session& session, WallTime expiry_held, KnownCars& known_cars, Context& context);
+// Whether the car's renewal should be sent before that record.
+bool renewal_goes_before(ByteView record, const Session& session, const Context& context);
 
 // For a car that sends no reports, and so tells no standing. Its credential shows whether it has been
 // renewed.

@@ -277,10 +277,8 @@ TEST_F(Spares, AViewerOfASenderWithoutRepairsPilesUpNoEntriesAndStopsAtOnce) {
   EXPECT_TRUE(trip->car(kNear).closed());
 }
 
-using KnownBugOfSpares = Spares;
-
-// It asks every relay in reach in turn, and holds entries for each.
-TEST_F(KnownBugOfSpares, AViewerOfASenderWithoutRepairsHoldsNoMoreAmongManyRelays) {
+// It asks every relay in reach in turn.
+TEST_F(Spares, AViewerOfASenderWithoutRepairsHoldsNoMoreAmongManyRelays) {
   Plan crowded = plan();
   crowded.relays = 12;
   crowded.all_neighbours = true;
@@ -288,7 +286,7 @@ TEST_F(KnownBugOfSpares, AViewerOfASenderWithoutRepairsHoldsNoMoreAmongManyRelay
   trip->start_car(trip->car_identities.at(kSender), car::Policy{.repair = false});
   trip->run(120s);
   ASSERT_GT(trip->sent[Kind::kAttach], 20);
-  known_bug([&] { EXPECT_LE(trip->car(kNear).held_entries().size(), 10); });
+  EXPECT_LE(trip->car(kNear).held_entries().size(), 10);
 }
 
 TEST_F(Spares, ACarThatNeverHasRepairsReportsALongBacklog) {

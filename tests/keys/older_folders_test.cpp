@@ -3,6 +3,7 @@
 
 #include "fleet/fleet_folder.h"
 #include "fleet/overwriting.h"
+#include "fleet/publishing.h"
 #include "fleet/survey.h"
 #include "keys/key_commands.h"
 #include "node/car/links/site_choice.h"
@@ -73,6 +74,12 @@ TEST_F(KnownBugOfKeys, RevokedKeysThatOnlyALostFolderSignedAreNotSignedAgain) {
   for (const char* step : {"sign lost.csv --fleet lost", "sign second.csv", "revoke car 9"})
     ASSERT_EQ(error_of(step), "");
   known_bug([&] { EXPECT_NE(error_of("sign lost.csv"), ""); });
+}
+
+// The folder sees just what it does in the test above, so it cannot refuse one request and sign the other.
+TEST_F(KeyCommands, ANewComputersKeysAreSignedThoughTheyWereMadeBeforeTheOldOnesWereRevoked) {
+  for (const char* home : {"new", "old"}) make_own_keys(home, 9);
+  for (const char* step : {"sign old.csv", "revoke car 9", "sign new.csv"}) EXPECT_EQ(error_of(step), "");
 }
 
 TEST_F(KeyCommands, ARelayThatHasOnlyHeardOfAFinishedRotationStartsAgain) {
@@ -222,6 +229,24 @@ TEST_F(KeyCommands, ABackupLacksASiteWhoseNumberWasUsedAgain) {
   EXPECT_TRUE(fleet::check_has_all(city(), told, {}));
 }
 
+TEST_F(KeyCommands, ABackupFromBeforeASitesRevocationLacksTheNextOfItsNumber) {
+  const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
+  const auto is_whole = [&](const City& backup) {
+    Slips told;
+    told.add(site_slip(*city().find(SiteId{2}), city().version, fleet.keys()));
+    return fleet::check_has_all(backup, told, city().trust.records()).has_value();
+  };
+  const City live = city();
+  for (const char* step : {"rotate relay 2", "rotate relay 2 --finish"}) ASSERT_EQ(error_of(step), "");
+  EXPECT_TRUE(is_whole(live)) << "it only has new keys";
+  ASSERT_EQ(error_of("site retire 2"), "");
+  const City retired = city();
+  for (const char* step : {"revoke relay 2", "site add 2 --address 127.0.0.1:7499 --position 0.01,0.01"})
+    ASSERT_EQ(error_of(step), "");
+  EXPECT_FALSE(is_whole(live));
+  EXPECT_FALSE(is_whole(retired));
+}
+
 TEST_F(KeyCommands, ALostFoldersLongerCredentialsDoNotReplaceANewKeys) {
   const Fleet old = load_fleet(folder / "fleet.key", city().trust).value();
   CredentialList lost;
@@ -232,29 +257,100 @@ TEST_F(KeyCommands, ALostFoldersLongerCredentialsDoNotReplaceANewKeys) {
   EXPECT_TRUE(city().trust.issued(backup->credentials().find(Role::kCar, 1)->credential));
 }
 
-TEST_F(KnownBugOfKeys, ARelayTakesANewKeyFileAfterARevocationHasComeAlone) {
+TEST_F(KeyCommands, ARelayTakesANewKeyFileAfterARevocationHasComeAlone) {
   std::filesystem::create_directory(folder / "relay");
   hand("relay", "city.toml");
   const node::MemberConfig config{folder / "relay/city.toml", folder / "relay-0.key", folder / "relay"};
   node::MemberFiles running = node::load_member_files(config, Role::kRelay, fleet::expiry_after(0)).value();
   for (const char* step : {"rotate relay 0", "revoke car 1"}) ASSERT_EQ(error_of(step), "");
   running.city = node::with_records_of(city(), *running.city);
-  known_bug(
-      [&] { EXPECT_TRUE(node::load_member_files(config, Role::kRelay, fleet::expiry_after(0), &running)); });
+  const auto next = node::load_member_files(config, Role::kRelay, fleet::expiry_after(0), &running);
+  ASSERT_TRUE(next);
+  EXPECT_EQ(next->identity.credential, member("relay-0").credential);
+  EXPECT_TRUE(next->city->trust.revoked(Role::kCar, 1, 0));
 }
 
-TEST_F(KnownBugOfKeys, AHistoryThatBeginsAtTheRelaysVersionShowsThatTheyDiffer) {
+TEST_F(KeyCommands, AHistoryThatBeginsAtTheRelaysVersionShowsThatTheyDiffer) {
   fleet::CityHistory history;
   history.note({3, 1});
-  known_bug([&] { EXPECT_FALSE(history.may_have_had({3, 2})); });
+  EXPECT_FALSE(history.may_have_had({3, 2}));
+  EXPECT_TRUE(history.may_have_had({3, 1}));
+  EXPECT_TRUE(history.may_have_had({2, 2}));
 }
 
-TEST_F(KnownBugOfKeys, ACarTakesUndatedSettingsThatFollowDatedOnes) {
-  const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
-  const std::array cars{CarRange{1, 1}};
+TEST_F(KeyCommands, AFileWithoutAHistoryMayBeEditedBeforeACommandRaisesItsVersion) {
+  const City at_relays = city();
+  City edited = at_relays;
+  edited.history.clear();
+  edited.sites[0].domain = "north";
+  ASSERT_TRUE(save_city(folder / "city.toml", edited));
+  ASSERT_EQ(error_of("revoke car 1"), "");
+  EXPECT_TRUE(fleet::check_has_had(city(), at_relays));
+}
+
+// Release 0.6.0 tells only a digest of its city, of which the folder's history has none.
+TEST_F(KnownBugOfKeys, AFolderThatCountedPastRelaysOfTheLastReleaseIsSeenToBeOlder) {
+  City theirs = city();
+  ++theirs.version;
+  theirs.sites[0].domain = "north";
+  for (const char* step : {"revoke car 1", "revoke car 2"}) ASSERT_EQ(error_of(step), "");
+  fleet::Depot depot({}, {.trust = [&] { return theirs.trust; },
+                          .city_in_use =
+                              [&] {
+                                return fleet::Stamp{theirs.version, digest_of(theirs)};
+                              }});
+  const fleet::DepotCall call = [&](const std::string& request) { return depot.answer(1, request, {}); };
+  const fleet::Fleetwide relays = fleet::Survey({{SiteId{0}, call}}, {}).compare_with(city());
+  ASSERT_EQ(relays.city_version_max, theirs.version);
+  known_bug([&] { EXPECT_TRUE(relays.city_is_ahead); });
+}
+
+// To the car, a folder and relays that were put back are like relays that missed the change.
+TEST_F(KnownBugOfKeys, ACarGoesBackToASiteOfAFleetThatWasPutBack) {
+  const City backup = city();
+  const Fleet fleet = load_fleet(folder / "fleet.key", backup.trust).value();
+  ASSERT_EQ(error_of("rotate relay 1"), "");
   Slips of_car;
-  of_car.add(settings_slips({}, cars, 1, fleet.keys(), fleet::expiry_after(0))[0]);
-  known_bug([&] { EXPECT_TRUE(of_car.add(settings_slips({}, cars, 2, fleet.keys())[0])); });
+  of_car.add(site_slip(city().sites[1], city().version, fleet.keys()));
+  of_car.add(site_slip(backup.sites[1], backup.version, fleet.keys()));
+  known_bug([&] { EXPECT_EQ(of_car.laid_over(backup).sites[1].key, backup.sites[1].key); });
+}
+
+TEST_F(KeyCommands, SettingsWithoutADateAreSignedAnewAndNeverFollowDatedOnes) {
+  const auto publish = [&] {
+    Result<fleet::Publication> made = fleet::Publication::read(folder.path(), false);
+    made->sign({}, {});
+    EXPECT_TRUE(made->remember());
+    return *made->editions()[raw(fleet::Part::kSettings)];
+  };
+  ASSERT_TRUE(write_file_atomically(folder / "settings.toml", "budget_percent = 7\n"));
+  const fleet::Edition dated = publish();
+  EXPECT_EQ(publish().head.stamp, dated.head.stamp);
+
+  // As 0.6.0 applies the next ones.
+  ASSERT_TRUE(write_file_atomically(folder / "settings.toml", "budget_percent = 5\n"));
+  const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
+  const fleet::SettingsPlan plan = fleet::load_settings(folder / "settings.toml").value();
+  fleet::Edition undated =
+      fleet::edition_of(fleet::Part::kSettings, fleet::slips_of(plan, 2, {}, fleet.keys()));
+  undated.sign(2, fleet);
+  ASSERT_TRUE(fleet::save_edition(folder / "applied-settings", {undated.head}));
+
+  const auto takes = [&](const std::vector<fleet::Edition>& editions) {
+    fleet::Depot depot({}, {[&] { return fleet.trust(); }, [](const auto&) { return Result<>(); }, [] {}});
+    const auto call = [&](const std::string& request) { return depot.answer(1, request, Instant(1h)); };
+    return std::ranges::all_of(editions, [&](const auto& each) {
+      return hand_over(each, call, [] { return true; }).value_or(false);
+    });
+  };
+  std::this_thread::sleep_until(dated.head.expiry_max + 1s);  // dates are in seconds
+  const fleet::Edition mended = publish();
+  EXPECT_FALSE(takes({dated, undated}));
+  EXPECT_TRUE(takes({undated, mended}));
+  EXPECT_TRUE(takes({dated, mended}));
+  Slips of_car;
+  for (const fleet::Edition& each : {dated, mended}) add_slips(each, of_car);
+  EXPECT_EQ(of_car.settings_of(CarId{1}), (Settings{{Setting::kBudgetPercent, 5}}));
 }
 
 TEST(Survey, WaitsForAsManyRelaysAsAreWanted) {

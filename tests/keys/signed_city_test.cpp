@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "keys/key_commands.h"
+#include "support/known_bug.h"
 
 namespace sidelink::wire {
 namespace {
@@ -119,6 +120,20 @@ TEST_F(SignedCity, AMemberThatHasUsedASignedFileTakesNoUnsignedOne) {
   node::note_signed_city(config.data, running);
   std::filesystem::remove_all(config.data);
   EXPECT_FALSE(node::load_member_files(config, Role::kCar, now));
+}
+
+using KnownBugOfSignedCities = SignedCity;
+
+// Its files are then those of a member whose fleet has never signed, which must start.
+TEST_F(KnownBugOfSignedCities, AMemberWithAnOldKeyFileThatLosesItsOnlyMarkTakesNoUnsignedFile) {
+  edit("car/car.key", "# city-must-be-signed: yes\n", "");
+  const node::MemberConfig config{folder / "car/city.toml", folder / "car/car.key", folder / "car/data"};
+  const WallTime now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  node::note_signed_city(config.data, node::load_member_files(config, Role::kCar, now).value());
+  ASSERT_TRUE(std::filesystem::remove(folder / "car/car.key.city-must-be-signed"));  // as if read-only
+  std::filesystem::remove_all(config.data);
+  edit("car/city.toml", "# signature: .*\n", "");
+  known_bug([&] { EXPECT_FALSE(node::load_member_files(config, Role::kCar, now)); });
 }
 
 }  // namespace

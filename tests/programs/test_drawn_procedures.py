@@ -5,6 +5,7 @@ draw other sequences.
 """
 
 import json
+import math
 import os
 import random
 import shutil
@@ -112,25 +113,48 @@ class DrawnProcedures(AppliedFleet):
             self.apply()
         self.back_up()
 
-    def test_no_revoked_key_is_served_and_no_member_is_stranded(self) -> None:
+    def draw(self, faults: list[str], steps: int) -> None:
         procedures = [self.set_the_cap, self.renew, self.steal_a_key, self.lose_the_folder]
         procedures += [self.rotate_the_fleets_key, self.rotate_a_relay]
-        steps = int(os.environ.get("PROCEDURES_STEPS", len(procedures)))
-        for procedure in self.dice.sample(procedures * (steps // len(procedures)), steps):
-            fault = self.dice.choice(["none", "down", "emptied"])
+        steps = int(os.environ.get("PROCEDURES_STEPS", steps))
+        for procedure in self.dice.sample(procedures * math.ceil(steps / len(procedures)), steps):
+            fault = self.dice.choice(faults)
             print(procedure.__name__, fault, flush=True)
             if fault != "none":
                 self.absent = self.dice.choice(self.relays)
-                self.absent.stop(signal.SIGKILL)
+                self.absent.send(signal.SIGSTOP) if fault == "cut off" else self.absent.stop(signal.SIGKILL)
             procedure()
             if relay := self.absent:
                 if fault == "emptied":
                     shutil.rmtree(self.home(relay) / "data")
-                relay.start()
+                if fault == "cut off":
+                    relay.send(signal.SIGCONT)
+                    if procedure == self.rotate_a_relay:
+                        relay.reload()
+                else:
+                    relay.start()
                 self.absent = None
             self.check_that_no_revoked_key_is_served()
             self.check_that_nobody_is_stranded()
 
+    def test_a_revoked_car_is_out_though_a_relay_is_cut_off(self) -> None:
+        """A relay is cut off by a pause, which also has its peers and `apply` wait in vain."""
+        self.draw(["cut off"], steps=1)
+        shutil.copy(self.folder / LIST, self.home(self.parked))
+        self.parked.start().await_more("frames_received_total", 3)
+        self.absent = self.dice.choice(self.relays)
+        self.absent.send(signal.SIGSTOP)
+        self.sidelink("revoke", "car", "3")
+        self.sidelink("apply", expect=1)
+        until("the stolen car is out", lambda: self.parked.metric("views_lost_total"))
+        self.absent.send(signal.SIGCONT)
+        self.check_that_nobody_is_stranded()
+        received = self.parked.metric("frames_received_total")
+        self.viewer.await_more("frames_received_total", 30)
+        self.assertEqual(self.parked.metric("frames_received_total"), received)
+
+    def test_no_revoked_key_is_served_and_no_member_is_stranded(self) -> None:
+        self.draw(["none", "down", "emptied"], steps=6)
         for car in self.parked, self.unplugged:
             shutil.copy(self.folder / LIST, self.home(car))
             car.start().await_more("frames_received_total", 3)

@@ -3,6 +3,7 @@
 import shutil
 
 from applied_fleet import AppliedFleet
+from fleet import until
 from homes import CITY, LIST
 
 
@@ -30,6 +31,30 @@ class OlderFolders(AppliedFleet):
         self.assertIn("something newer", self.sidelink("apply", "--fleet", str(self.backup), expect=2))
         for words in ("apply", "--overwrite"), ("revoke", "car", "3"), ("apply",):
             self.sidelink(*words, "--fleet", str(self.backup))
+
+    def test_one_that_hears_only_a_stale_relay_undoes_no_domain_at_the_others(self) -> None:
+        stale, *others = self.relays
+        stale.stop(9)
+        city = self.folder / CITY
+        newer = city.read_text().replace("\nversion = 2", "\nversion = 3")
+        city.write_text(newer.replace("\nid = 0\n", '\nid = 0\ndomain = "north"\n'))
+        self.sidelink("sign-city")
+        self.sidelink("apply", expect=1)
+        for relay in others:
+            relay.stop(9)
+        stale.start()
+        for words in ("revoke", "car", "1"), ("revoke", "car", "2"):
+            self.sidelink(*words, "--fleet", str(self.backup))
+        self.sidelink("apply", "--fleet", str(self.backup), expect=1)
+        for relay in others:
+            relay.start()
+        for relay in others:
+            until("it refuses that city", lambda: "never had the sites" in relay.log.read_text())
+        self.await_status(1)
+        self.sidelink("apply", "--overwrite")
+        self.await_status()
+        in_use = next(self.home(stale).rglob("city-in-use.toml"))
+        until("it has the domain", lambda: '"north"' in in_use.read_text())
 
     def test_overwriting_takes_in_the_members_and_renewals_since(self) -> None:
         for name in "first", "second":

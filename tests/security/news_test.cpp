@@ -1,6 +1,8 @@
 // Cars hear of revocations whatever their peers' modems do, and whichever relay hides them. The fixture's
 // meter checks the cap throughout.
+#include "car/path/site_sweep.h"
 #include "ledger/query/standings.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -154,6 +156,17 @@ TEST_F(News, ASenderWithALowFloorSaysThatItHasNoRepairsAndDropsARevokedViewer) {
   }
 }
 
+using KnownBugOfNews = News;
+
+TEST_F(KnownBugOfNews, VideoThatFallsToAFloorOfAlmostNothingStaysUnderTheCap) {
+  set_out(kFullBytes, 2, 0.001);
+  trip->run(15s);
+  trip->camera.bytes = [](FrameNumber) { return 20; };
+  trip->run(15s);
+  known_bug([&] { EXPECT_THAT(trip->violations(), IsEmpty()); });
+  trip.reset();
+}
+
 TEST_P(NewsAtRate, TheViewersOfASenderWithoutServiceAskForIt) {
   set_out(GetParam());
   trip->car(kSender).set_modem_up(false, trip->now());
@@ -215,6 +228,80 @@ TEST_F(News, CarsLearnOfChangedSitesAcrossTown) {
     EXPECT_TRUE(have_all()) << raw(first_changed);
     EXPECT_THAT(trip->violations(), IsEmpty());
   }
+}
+
+TEST(SiteSweep, BeginsAnewAfterARestAndWhenTheFleetsKeysChange) {
+  const wire::City town{.sites = wire::grid_sites(36)};
+  car::SiteSweep sweep(1);
+  Instant now{1h};
+  const auto questions = [&](const std::vector<wire::FleetKey>& keys) {
+    size_t count = 0;
+    for (const Instant end = now + 1min; now < end; now += 1s) {
+      sweep.note_video(500'000);
+      const SiteId site = sweep.next({town, keys, true, 0, 0.08}, now);
+      if (site == kNoSite) continue;
+      sweep.note_asked(now);
+      sweep.note_answered(town, site);
+      ++count;
+    }
+    return count;
+  };
+  const size_t all = questions({{0}});
+  EXPECT_GE(all, 6);
+  EXPECT_EQ(questions({{0}}), 0);
+  EXPECT_EQ(questions({{0}, {1}}), all);
+  now += 10min;
+  EXPECT_EQ(questions({{0}, {1}}), all);
+}
+
+TEST(SiteSweep, TakesLittleOfASlowStreamsCap) {
+  const wire::City town{.sites = wire::grid_sites(400)};
+  car::SiteSweep sweep(1);
+  constexpr size_t kBytesPerS = 75'000, kSeconds = 200, kSlipBytes = 400;
+  uint32_t slips = 0;
+  for (size_t second = 0; second < kSeconds; ++second) {
+    const Instant now{1h + 1s * second};
+    sweep.note_video(kBytesPerS);
+    const SiteId site = sweep.next({town, {}, true, slips, 0.08}, now);
+    if (site == kNoSite) continue;
+    sweep.note_asked(now);
+    sweep.note_answered(town, site);
+    slips += 6;
+  }
+  EXPECT_GT(slips, 60);
+  EXPECT_LT((kReceiversMax + 1) * slips * kSlipBytes, kBytesPerS * kSeconds / 100);
+}
+
+// A thief of that key could have signed the same slip, and its retirement must void all that a thief signed.
+TEST_F(KnownBugOfNews, ACarKeepsTheRelaysKeysThatItHasLearntWhenAFleetKeyIsRetired) {
+  set_out(kThinBytes);
+  trip->car(kNear).restore(
+      {}, {wire::site_slip(trip->city.sites[0], trip->city.version + 1, trip->fleet.keys())});
+  ASSERT_EQ(trip->car(kNear).slips().sites().size(), 1);
+  trip->fleet.rotate_key(trip->entropy);
+  trip->fleet.retire_old_keys();
+  trip->car(kNear).restore({}, trip->fleet.trust().records());
+  trip->run(1s);
+  known_bug([&] { EXPECT_EQ(trip->car(kNear).slips().sites().size(), 1); });
+}
+
+TEST_F(News, ARenewalDoesNotWaitForTheSitesOfACity) {
+  set_out(kThinBytes, 2, 0.25);
+  wire::Identity& identity = trip->car_identities.at(kNear);
+  identity.credential = trip->fleet.renew(identity.credential, kStart + 24h);
+  trip->start_car(identity);
+  const auto list = std::make_shared<wire::CredentialList>();
+  list->add(trip->fleet.renew(identity.credential, kStart + 2000h));
+  const auto slips = std::make_shared<wire::Slips>();
+  for (const wire::Site& site : wire::grid_sites(12))
+    slips->add(wire::site_slip(site, trip->city.version + 1, trip->fleet.keys()));
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) {
+    trip->core(site).relay().set_credentials(list);
+    trip->core(site).relay().set_slips(slips);
+  }
+  trip->run(25s);
+  EXPECT_TRUE(trip->car(kNear).renewal());
+  EXPECT_THAT(trip->violations(), IsEmpty());
 }
 
 TEST_F(News, TheLedgerLearnsOfARenewalInAStreamWithoutRepairs) {

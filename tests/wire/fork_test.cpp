@@ -189,14 +189,14 @@ TEST_F(Theft, KnownBugACarBelievesARetiredKeysRevocationFromItsRelay) {
   known_bug([&] { EXPECT_TRUE(car.issued(honest)); });
 }
 
-TEST(Limit, AnOldFolderWithASlowClockMissesKeysThatFollowedARevocation) {
+TEST(KnownBug, AnOldFolderWithASlowClockMissesKeysThatFollowedARevocation) {
   SeededEntropy entropy(1);
   Fleet fleet(entropy);
   Fleet backup = fleet;
   fleet.revoke(Role::kCar, 1, kNow);
   const Credential stolen = fleet.issue(Role::kCar, 1, entropy).credential;
   backup.revoke(Role::kCar, 1, kNow - 1h);
-  EXPECT_TRUE(merged(fleet.trust(), backup.trust()).issued(stolen));
+  known_bug([&] { EXPECT_FALSE(merged(fleet.trust(), backup.trust()).issued(stolen)); });
   EXPECT_FALSE(backup.trust().extends(fleet.trust())) << "so every relay tells the operator to start again";
 }
 

@@ -43,11 +43,12 @@ class InquiryPurse final : public Allowance {
     steps_.back().video += bytes;
   }
 
-  int64_t earned(Instant now) const {
+  double video_bytes(Instant now) const {
     size_t video = 0;
     for (const Step& step : steps_) video += now - step.began <= kWindow ? step.video : 0;
-    return static_cast<int64_t>(share_ * static_cast<double>(video));
+    return static_cast<double>(video);
   }
+  int64_t earned(Instant now) const { return static_cast<int64_t>(share_ * video_bytes(now)); }
 
   int64_t available(Instant now) const override {
     int64_t left = earned(now);

@@ -9,8 +9,10 @@ constexpr Duration kSilenceMax = kFailoverMax + 500ms;
 constexpr Duration kRepeatAfter = 900ms;
 constexpr Duration kSessionLasts = 1500ms;  // a relay forgets an attach that nothing has followed
 
-// Entries wait for a stream with repairs. A car that never has one reports those beyond this many.
-constexpr size_t kBacklogMax = 512;
+// A stream without repairs reports once its car holds more entries than two relays' questions make. A thin
+// one spends only on questions, so its entries wait for a better stream, unless the car never has one.
+constexpr size_t kBacklogMax = 6;
+constexpr size_t kThinBacklogMax = 512;
 
 constexpr size_t kCountsInAttachMax = 6;
 
@@ -49,6 +51,7 @@ void RelayInquiry::end() {
 
 void RelayInquiry::on_video(size_t bytes, Instant arrived) {
   video_at_ = arrived;
+  link_.note_video(bytes);
   if (earned_at_ == kNever) earned_at_ = arrived + kFailoverMax + 2 * kFrameDeadline;
   if (purse_) purse_->on_video(bytes, arrived);
 }
@@ -112,9 +115,12 @@ void RelayInquiry::use_session(Allowance& funds, Instant now) {
   const RelayLink::Route route{{answered_by_, stream_, context_.id()}, funds};
   link_.fetch_revocations(route, now, purse_.has_value());
   const RelaySession* session = link_.sessions().find(route.place);
-  if (!purse_ || link_.usage().held_count() <= kBacklogMax || session == nullptr ||
-      session->more_revocations || (context_.fleet_has_records() && !session->question.answered))
+  if (!purse_ || session == nullptr || session->more_revocations ||
+      (context_.fleet_has_records() && !session->question.answered))
     return;
+  const bool thin = purse_->video_bytes(now) / to_seconds(InquiryPurse::kWindow) <
+                    path_paying_bytes_per_s(context_.prices(funds), context_.policy());
+  if (link_.usage().held_count() <= (thin ? kThinBacklogMax : kBacklogMax)) return;
   answered_at_ = kLongAgo;
   reported_at_ = now;
   link_.close({route.place, funds, question_bytes(context_.prices(funds))}, false, now);

@@ -260,7 +260,10 @@ SiteId RelayLink::next_in_sweep(const Route& route, const RelaySession::Question
   constexpr size_t kRecordsAskedMax = 48;
   const wire::City& city = *context_.config.city;
   if (last.about != kNoSite) sweep_.note_answered(city, last.about);
-  const SiteId site = sweep_.next(city, context_.slips.site_version_max() > city.version, now);
+  const SiteId site =
+      sweep_.next({city, context_.trust.keys(), context_.slips.site_version_max() > city.version,
+                   context_.slip_changes, context_.policy().budget_share},
+                  now);
   const bool may_ask = site != kNoSite && last.records_asked <= kRecordsAskedMax &&
                        route.allowance.available(now) >=
                            route.kept + context_.prices(route.allowance).for_headers(kCreditKept) / 2;

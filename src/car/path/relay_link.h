@@ -58,6 +58,7 @@ class RelayLink {
   bool fetch_revocations(const Route& route, Instant now, bool in_one_question = false);
   // The same at a relay that carries no repairs, and so may die unnoticed: once for each word from it.
   bool fetch_if_answering(const Route& route, Instant now);
+  void note_video(size_t bytes) { sweep_.note_video(bytes); }  // which pays for questions about far sites
 
   // A stream's last report is paid for as the car leaves it, and is tried up to three times.
   void enter(StreamId stream);

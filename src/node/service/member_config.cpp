@@ -165,7 +165,7 @@ Result<> check_signers(const wire::City& city, wire::Trust known, const MemberCo
 std::filesystem::path kept_city_path(const MemberConfig& config) { return config.data / "city-in-use.toml"; }
 
 // A relay that is started with an older city file than it has had must not let revoked keys back in.
-Result<> restore_kept_records(const MemberConfig& config, wire::City& city) {
+Result<> restore_kept_records(const MemberConfig& config, wire::City& city, wire::Trust& had_in_files) {
   if (std::error_code error; !std::filesystem::exists(kept_city_path(config), error)) return {};
   const Result<wire::City> kept = wire::load_city(kept_city_path(config));
   if (!kept) spdlog::warn("{}; it is passed over", kept.error().message);
@@ -175,6 +175,7 @@ Result<> restore_kept_records(const MemberConfig& config, wire::City& city) {
     spdlog::error("{} lacks revocations of {}, which stay in force", config.city.string(),
                   kept_city_path(config).string());
     city.trust.catch_up_with(kept->trust);
+    if (kept->version > city.version) had_in_files = kept->trust;
   });
 }
 
@@ -193,6 +194,12 @@ Result<> check_follows(const wire::City& city, const wire::City& running, const 
       "{}: lacks revocations that are in force, so it was made from an older copy. Only its own "
       "revocations are taken; `sidelink apply --overwrite` merges them",
       config.city.string());
+}
+
+// Records may have come alone since, which does not make it an older copy.
+bool is_in_use(wire::City city, const wire::City& running) {
+  city.trust.catch_up_with(running.trust);
+  return city.version == running.version && wire::digest_of(city) == wire::digest_of(running);
 }
 
 // Those addresses are not signed, and in the operator's file they may lead through tunnels.
@@ -380,6 +387,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     return fail("{}: its role is {}, and {} is needed", name, name_of(credential.role), name_of(role));
   if (delivered.root != city->trust.root().key) delivered = {};
   const wire::Trust in_own_file = city->trust;
+  wire::Trust had_in_files = in_own_file;
   if (const Result<> ours = check_origin(*city, *identity, config, running, delivered.city.get()); !ours)
     return fail(ours.error());
   const bool signed_unasked = (city->signature && !identity->needs_signed_city) ||
@@ -397,11 +405,13 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     if (const uint32_t id = running->identity.credential.id; credential.id != id)
       return fail("{}: is for {} {}, and this is {} {}", name, name_of(role), credential.id, name_of(role),
                   id);
-    if (const Result<> next = check_follows(*city, *running->city, running->city->trust, role, config); !next)
+    const wire::Trust& needed =
+        is_in_use(*city, *running->city) ? running->had_in_files : running->city->trust;
+    if (const Result<> next = check_follows(*city, *running->city, needed, role, config); !next)
       return fail(next.error());
     city->trust.catch_up_with(running->city->trust);
   } else if (role == wire::Role::kRelay) {
-    if (const Result<> restored = restore_kept_records(config, *city); !restored)
+    if (const Result<> restored = restore_kept_records(config, *city, had_in_files); !restored)
       return fail(restored.error());
   }
   Result<wire::CredentialList> own_list = load_list(config);
@@ -447,7 +457,8 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                      revocations_given,
                      signed_unasked,
                      role == wire::Role::kRelay ? only_in_file : nullptr,
-                     config.identity};
+                     config.identity,
+                     had_in_files};
 }
 
 }  // namespace sidelink::node

@@ -39,6 +39,7 @@ struct MemberFiles {
   std::shared_ptr<const wire::CredentialList>
       only_in_file{};  // the lines of a relay's list that no delivery has
   std::filesystem::path key_file{};
+  wire::Trust had_in_files{};  // the records that came with its city files, and not alone
 };
 
 // What `sidelink apply` has brought a relay. It counts where it is newer than the relay's own files.
