@@ -7,7 +7,7 @@
 **Cause.** The questions are paid for as if the floor were 50 kbit/s. A window that has just begun is sure of no more than the floor, and streams are never padded. So under such a floor a stream must risk the cap,
 or ask nothing and keep a revoked viewer, or not run.
 
-**What was tried.** The questions went by the true floor, and a config was refused if its floor could not pay for them, which took 1.4% at the default rate and cap. The cap then held, and so did the script of heron-3.
+**What was tried.** The questions went by the true floor, and a config was refused if its floor could not pay for them, which took 1.4% at the default rate and cap. The script of heron-3 held.
 But the built-in encoder withholds a picture that cannot fill the floor, so a floor of 0 is how flat pictures are sent at all: 8 tests of `test_cameras` had no video with the least floor that was allowed. It was taken out.
 To go by the true floor without the refusal brings heron-3 back, which is worse.
 

@@ -159,12 +159,16 @@ TEST_F(News, ASenderWithALowFloorSaysThatItHasNoRepairsAndDropsARevokedViewer) {
 using KnownBugOfNews = News;
 
 TEST_F(KnownBugOfNews, VideoThatFallsToAFloorOfAlmostNothingStaysUnderTheCap) {
-  set_out(kFullBytes, 2, 0.001);
-  trip->run(15s);
-  trip->camera.bytes = [](FrameNumber) { return 20; };
-  trip->run(15s);
-  known_bug([&] { EXPECT_THAT(trip->violations(), IsEmpty()); });
+  size_t violations = 0;
+  for (Duration falls_after = 5s; falls_after < 16s; falls_after += 1s) {  // at every phase of the questions
+    set_out(kFullBytes, 2, 0.001);
+    trip->run(falls_after);
+    trip->camera.bytes = [](FrameNumber) { return 20; };
+    trip->run(12s);
+    violations += trip->violations().size();
+  }
   trip.reset();
+  known_bug([&] { EXPECT_EQ(violations, 0); });
 }
 
 TEST_P(NewsAtRate, TheViewersOfASenderWithoutServiceAskForIt) {
