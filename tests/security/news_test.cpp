@@ -160,10 +160,12 @@ using KnownBugOfNews = News;
 
 TEST_F(KnownBugOfNews, VideoThatFallsToAFloorOfAlmostNothingStaysUnderTheCap) {
   size_t violations = 0;
-  for (Duration falls_after = 5s; falls_after < 16s; falls_after += 1s) {  // at every phase of the questions
-    set_out(kFullBytes, 2, 0.001);
+  for (Duration falls_after = 10s; falls_after < 22s; falls_after += 1s) {  // at every phase of the questions
+    set_out(kFullBytes, 2, 0);
+    trip->fleet.revoke(Role::kCar, 99);
+    trip->publish();
     trip->run(falls_after);
-    trip->camera.bytes = [](FrameNumber) { return 20; };
+    trip->camera.bytes = [](FrameNumber) { return 10; };
     trip->run(12s);
     violations += trip->violations().size();
   }
