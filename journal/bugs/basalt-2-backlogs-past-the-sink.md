@@ -14,7 +14,7 @@ The gap that restarts `v4l2src` is likewise measured at its own pad, since a com
 
 **Options that lost.** Neither was built. Learning how far stamps run ahead would have taken the quickest picture for one with no delay at all. Learning a recurring gap as the camera's pace would have learnt a slow reader's too.
 
-**Test.** `RtpLagTest.*`, `test_a_mixers_video_returns_after_a_stall`, and `test_so_it_is_behind_a_mixer_that_hides_the_gap`. The finder's scripts failed before, and hold. basalt-1 and the case of `videorate` have only their scripts: that element holds each picture for a whole frame, so at some phases of its grid none is in time, and a test would be flaky.
+**Test.** `RtpLagTest.*`, `test_a_mixers_video_returns_after_a_stall`, and `test_so_it_is_behind_a_mixer_that_hides_the_gap`. The finder's scripts failed before, and hold. basalt-1 has only its script. `test_nor_is_one_that_videorate_stamps_again` demands no video, since at some phases of that element's grid no picture is in time.
 
 **Cost.** One more picture is withheld after each late one. A camera whose RTP timestamps lose over 0.2% against the clock gets no video, and a warning.
 

@@ -6,7 +6,7 @@
 
 **Cause.** One threshold of speed told movement from noise. Under it a true turn was ignored, and over it noise steered the heading.
 
-**Fix.** A heading steers only if it follows the one before as closely as a car can turn, at any speed.
+**Fix.** A heading steers only if it follows the one before as closely as a car can turn. At a crawl that [proved wrong](thistle-1-to-8-second-look-at-the-sink.md), and a mean velocity now decides there.
 
 **Test.** `SlowTurns.OneAtACrawlLeavesNoWrongHeading`. It was not run on the real programs.
 

@@ -2,33 +2,43 @@
 
 #include <sidelink/sidelink.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <string_view>
+#include <utility>
 
 namespace sidelink::gstreamer {
 namespace {
 
-constexpr const char* kFedKey = "sidelink-fed";
-// This leaves room for pictures that wait in the driver.
-constexpr int64_t kDriverDoubtedAfter = 5 * GST_SECOND;
-constexpr int64_t kRestarting = INT64_MAX;
-constexpr int64_t kRestarted = INT64_MAX - 1;
+constexpr const char* kGapsKey = "sidelink-gaps";
+// A picture waits in the driver for as many gaps as there are buffers. These leave room for sixteen.
+constexpr int64_t kHarmlessGap = 300 * GST_MSECOND;
+constexpr int64_t kDriverDoubtedAfter = 5 * GST_SECOND - kHarmlessGap;
 
-using FedAt = std::atomic<int64_t>;  // when the camera last gave a picture. It belongs to the camera.
+// It belongs to the camera.
+struct Gaps {
+  int64_t fed_ns = 0;  // when it last gave a picture
+  int64_t excess_ns = 0;
+  std::atomic<bool> restarting = false;
+};
 
-void restart(GstElement* camera, gpointer fed_ns) {
+void restart(GstElement* camera, gpointer data) {
+  Gaps& gaps = *static_cast<Gaps*>(data);
   gst_element_set_state(camera, GST_STATE_READY);
-  *static_cast<FedAt*>(fed_ns) = kRestarted;
+  gaps.fed_ns = gaps.excess_ns = 0;
+  gaps.restarting = false;
   gst_element_sync_state_with_parent(camera);
 }
 
 GstPadProbeReturn watch(GstPad* output, GstPadProbeInfo* /*info*/, gpointer data) {
-  FedAt& fed_ns = *static_cast<FedAt*>(data);
-  if (fed_ns == kRestarting) return GST_PAD_PROBE_DROP;
+  Gaps& gaps = *static_cast<Gaps*>(data);
+  if (gaps.restarting) return GST_PAD_PROBE_DROP;
   const int64_t now_ns = sidelink_now_ns();
-  if (now_ns - fed_ns.exchange(now_ns) < kDriverDoubtedAfter) return GST_PAD_PROBE_OK;
-  fed_ns = kRestarting;
+  if (const int64_t fed_ns = std::exchange(gaps.fed_ns, now_ns); fed_ns != 0)
+    gaps.excess_ns = std::max<int64_t>(gaps.excess_ns + now_ns - fed_ns - kHarmlessGap, 0);
+  if (gaps.excess_ns < kDriverDoubtedAfter) return GST_PAD_PROBE_OK;
+  gaps.restarting = true;
   g_autoptr(GstElement) camera = gst_pad_get_parent_element(output);
   GST_ELEMENT_WARNING(camera, STREAM, FAILED,
                       ("v4l2src is restarted, since it may give wrong capture times after so long a gap"),
@@ -44,12 +54,12 @@ bool is_kept_sound(const Way& way, int64_t started_ns) {
   if (camera == nullptr || std::string_view(G_OBJECT_TYPE_NAME(camera)) != "GstV4l2Src") return true;
   static std::mutex mutex;  // Two sinks may share a camera.
   const std::lock_guard lock(mutex);
-  if (g_object_get_data(G_OBJECT(camera), kFedKey) != nullptr) return true;
-  auto* fed_ns = new FedAt(started_ns);
-  g_object_set_data_full(G_OBJECT(camera), kFedKey, fed_ns,
-                         [](gpointer old) { delete static_cast<FedAt*>(old); });
+  if (g_object_get_data(G_OBJECT(camera), kGapsKey) != nullptr) return true;
+  auto* gaps = new Gaps{started_ns};
+  g_object_set_data_full(G_OBJECT(camera), kGapsKey, gaps,
+                         [](gpointer old) { delete static_cast<Gaps*>(old); });
   g_autoptr(GstPad) output = gst_element_get_static_pad(camera, "src");
-  gst_pad_add_probe(output, GST_PAD_PROBE_TYPE_BUFFER, watch, fed_ns, nullptr);
+  gst_pad_add_probe(output, GST_PAD_PROBE_TYPE_BUFFER, watch, gaps, nullptr);
   return false;
 }
 

@@ -101,6 +101,16 @@ Intake* intake_on(const Way& way) {
 
 }  // namespace
 
+bool is_too_slow_for_a_camera(const Way& way) {
+  constexpr int64_t kCameraFpsMin = 10;
+  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(way.inputs.back().get());
+  int pictures = 0;
+  int seconds = 1;
+  return caps != nullptr &&
+         gst_structure_get_fraction(gst_caps_get_structure(caps, 0), "framerate", &pictures, &seconds) &&
+         pictures > 0 && pictures < kCameraFpsMin * seconds;
+}
+
 std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns) {
   Intake* intake = intake_on(way);
   if (intake == nullptr) return stamp_ns;

@@ -17,45 +17,53 @@ class RtpLag {
     uint32_t source = 0;
   };
 
-  // False for a packet that has waited longer than the quickest, and for one that shows that those before it
-  // had all waited.
+  // False for the packets of a picture that has waited longer than the quickest, or that shows that those
+  // before it had all waited.
   bool is_prompt(const Packet& packet, int64_t read_ns) {
     const std::optional<Packet> last = std::exchange(last_, packet);
-    const int64_t waited_ns = read_ns - std::exchange(read_ns_, read_ns);
-    if (!last || last->source != packet.source) return begin_anew(read_ns);
-    lag_ns_ += waited_ns - waited_ns / kDriftDivisor -
-               static_cast<int32_t>(packet.ticks - last->ticks) * kSecondNs / kTicksPerSecond;
-    if (lag_ns_ < -kGainMaxNs) return begin_anew(read_ns);
-    lag_ns_ = std::max<int64_t>(lag_ns_, 0);
-    // A queue that is read at the camera's pace would empty, and a full one would lose packets. So a lag that
-    // does neither is a step of the camera's clock.
-    if (packet.sequence != static_cast<uint16_t>(last->sequence + 1) ||
-        std::abs(lag_ns_ - steady_lag_ns_) > kLagMaxNs || lag_ns_ <= kLagMaxNs) {
-      steady_lag_ns_ = lag_ns_;
+    const bool same_camera = last && last->source == packet.source;
+    if (!same_camera || packet.sequence != static_cast<uint16_t>(last->sequence + 1))
       steady_since_ns_ = read_ns;
-    }
-    return read_ns - steady_since_ns_ > kForgivenAfterNs ? begin_anew(read_ns) : lag_ns_ <= kLagMaxNs;
+    if (same_camera && packet.ticks == last->ticks) return prompt_ && read_ns - begun_ns_ <= kSpreadMaxNs;
+    const int64_t waited_ns = read_ns - std::exchange(begun_ns_, read_ns);
+    const int64_t growth_ns =
+        same_camera ? waited_ns - waited_ns / kDriftDivisor -
+                          static_cast<int32_t>(packet.ticks - last->ticks) * kSecondNs / kTicksPerSecond
+                    : 0;
+    const bool were_late = !same_camera || lag_ns_ + growth_ns < -kGainMaxNs;
+    lag_ns_ = were_late ? 0 : std::max<int64_t>(lag_ns_ + growth_ns, 0);
+    forgive_a_step(growth_ns, read_ns);
+    return prompt_ = !were_late && lag_ns_ <= kLagMaxNs;
   }
 
  private:
   static constexpr int64_t kSecondNs = 1'000'000'000;
   static constexpr int64_t kTicksPerSecond = 90'000;
   static constexpr int64_t kLagMaxNs = 15'000'000;
-  static constexpr int64_t kGainMaxNs = 4'000'000;  // half the gap between pictures at the highest rate
+  static constexpr int64_t kSpreadMaxNs = 35'000'000;  // from a picture's first packet to its last
+  static constexpr int64_t kGainMaxNs = 4'000'000;     // half the gap between pictures at the highest rate
   static constexpr int64_t kForgivenAfterNs = 2 * kSecondNs;
   static constexpr int64_t kDriftDivisor = 500;  // The camera's clock may lose one part in so many.
 
-  bool begin_anew(int64_t read_ns) {
-    lag_ns_ = steady_lag_ns_ = 0;
-    steady_since_ns_ = read_ns;
-    return false;
+  // A queue that is read at the camera's pace would empty, and a full one would lose packets. So a sudden lag
+  // that does neither is a step of the camera's clock.
+  void forgive_a_step(int64_t growth_ns, int64_t read_ns) {
+    if (std::abs(lag_ns_ - steady_lag_ns_) > kLagMaxNs) {
+      steady_lag_ns_ = lag_ns_;
+      steady_since_ns_ = read_ns;
+      step_ns_ = growth_ns > kLagMaxNs ? growth_ns : 0;
+    }
+    if (step_ns_ == 0 || read_ns - steady_since_ns_ <= kForgivenAfterNs) return;
+    steady_lag_ns_ = lag_ns_ = std::max<int64_t>(lag_ns_ - std::exchange(step_ns_, 0), 0);
   }
 
   std::optional<Packet> last_;
-  int64_t read_ns_ = 0;
-  int64_t lag_ns_ = 0;  // behind the quickest packet
+  int64_t begun_ns_ = 0;  // when the newest picture's first packet was read
+  bool prompt_ = false;   // that packet
+  int64_t lag_ns_ = 0;    // behind the quickest picture
   int64_t steady_lag_ns_ = 0;
   int64_t steady_since_ns_ = 0;
+  int64_t step_ns_ = 0;  // with which that lag began
 };
 
 }  // namespace sidelink::gstreamer

@@ -101,7 +101,9 @@ std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
   // Only the little that a mixer adds to a stamp is taken off. One that is further ahead is not believed.
   const bool far_ahead = stamp_ns > sidelink_now_ns() + kFrameLife;
   std::optional<int64_t> came_ns = stamp_ns;
-  for (const Way& way : ways_to(sink.base.sinkpad))
+  std::vector<Way> ways = ways_to(sink.base.sinkpad);
+  if (!std::ranges::all_of(ways, is_too_slow_for_a_camera)) std::erase_if(ways, is_too_slow_for_a_camera);
+  for (const Way& way : ways)
     came_ns =
         std::min(came_ns, is_kept_sound(way, sink.started_ns) ? came_in_by(way, stamp_ns) : std::nullopt);
   sink.backlog = came_ns ? 0 : std::min(sink.backlog + 1, kBacklogSaidAfter + 1);

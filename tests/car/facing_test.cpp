@@ -16,7 +16,7 @@ class SlowTurns : public testing::Test {
   void arrive() {
     fixes = {};
     facing = 90;
-    noise = velocity_noise = 0;
+    noise = velocity_noise = noise_kept = 0;
     for (const double speed : {9, 9, 9, 9, 9, 9, 9, 6, 3, 0, 0}) go(1, speed);
     ASSERT_NEAR(fixes.newest().value().heading.value(), 90, 1);
   }
@@ -33,8 +33,10 @@ class SlowTurns : public testing::Test {
       time += 1s;
       double given = std::abs(speed);
       if (velocity_noise > 0) {
-        const Offset velocity =
-            direction_of(facing) * speed + Offset{normal(random), normal(random)} * velocity_noise;
+        velocity_error =
+            velocity_error * noise_kept + Offset{normal(random), normal(random)} *
+                                              (velocity_noise * std::sqrt(1 - noise_kept * noise_kept));
+        const Offset velocity = direction_of(facing) * speed + velocity_error;
         given = velocity.length();
         course = heading_of(velocity);
       }
@@ -54,6 +56,19 @@ class SlowTurns : public testing::Test {
     return heading ? std::abs(turn_between(*heading, facing)) : INFINITY;
   }
 
+  int wrong_after_crawls(double speed_min, double speed_max, double scatter) {
+    int wrong = 0;
+    for (int trial = 0; trial < 300; ++trial) {
+      arrive();
+      velocity_noise = scatter;
+      const double speed = draw(speed_min, speed_max);
+      const auto seconds = static_cast<int>(draw(10, 60));
+      go(seconds, speed, draw(-13, 13) * speed * seconds);
+      wrong += is_wrong();
+    }
+    return wrong;
+  }
+
   double draw(double least, double most) { return std::uniform_real_distribution(least, most)(random); }
 
   Fixes fixes;
@@ -64,6 +79,8 @@ class SlowTurns : public testing::Test {
   double holds_under = 0;     // metres a second
   double noise = 0;           // of its courses, in degrees
   double velocity_noise = 0;  // on each axis
+  double noise_kept = 0;      // the share of that which lasts from one fix to the next
+  Offset velocity_error;
   bool compass = false;
   std::mt19937_64 random{1};
   std::normal_distribution<double> normal;
@@ -130,18 +147,27 @@ TEST_F(SlowTurns, ACourseThatIsHeldAtWalkingPaceDoesNotOutvoteThePositions) {
 }
 
 TEST_F(SlowTurns, OneAtACrawlLeavesNoWrongHeading) {
-  int wrong = 0;
+  for (const double scatter : {0.0, 0.1}) EXPECT_EQ(wrong_after_crawls(0.2, 0.3, scatter), 0) << scatter;
+}
+
+TEST_F(SlowTurns, NoiseThatLastsDoesNotTakeTheHeadingAtARedLight) {
+  int lost = 0;
   for (int trial = 0; trial < 300; ++trial) {
     arrive();
-    const double speed = draw(0.1, 0.3);
-    const auto seconds = static_cast<int>(draw(10, 60));
-    go(seconds, speed, draw(-13, 13) * speed * seconds);
-    wrong += is_wrong();
+    velocity_noise = 0.1;
+    noise_kept = 0.6;
+    go(90, 0);
+    lost += error() >= 45;
   }
-  EXPECT_EQ(wrong, 0);
+  EXPECT_LT(lost, 15);
 }
 
 using KnownBugOfHeadings = SlowTurns;
+
+TEST_F(KnownBugOfHeadings, ATurnThatIsAsSlowAsNoiseCanLeaveAWrongOne) {
+  const int wrong = wrong_after_crawls(0.1, 0.16, 0);
+  known_bug([&] { EXPECT_EQ(wrong, 0); });
+}
 
 TEST_F(KnownBugOfHeadings, VeryNoisyVelocitiesCanLeaveAWrongOneInAStraightJam) {
   int wrong = 0;

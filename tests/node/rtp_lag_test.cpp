@@ -59,6 +59,19 @@ TEST_F(RtpLagTest, AClockThatStepsBackIsForgivenButAFullQueueIsNot) {
   }
 }
 
+TEST_F(RtpLagTest, ALagThatCreepsIsNeverForgiven) {
+  for (int second = 0; second < 60; ++second) {
+    const int prompt = prompt_of(7, 33, 34) + prompt_of(23, 33, 33);
+    EXPECT_TRUE(second < 4 || prompt == 0) << second;
+  }
+}
+
+TEST_F(RtpLagTest, APicturesPacketsMayBeSpreadButNotStalled) {
+  EXPECT_EQ(prompt_of(10, 0, 2), 10);
+  for (int picture = 0; picture < 30; ++picture) EXPECT_EQ(prompt_of(1, 33, 13) + prompt_of(10, 0, 2), 11);
+  EXPECT_EQ(prompt_of(1, 0, 100), 0);
+}
+
 TEST_F(RtpLagTest, NoPictureThatWaitedInARandomStallIsPrompt) {
   std::mt19937 random(1);
   int waited_ms = 0;

@@ -10,6 +10,7 @@ import time
 from typing import NamedTuple
 
 from fleet import SIDELINK, until, watching
+from known_bug import known_bug
 from plugin import with_plugin
 from test_cameras import RAW, CameraTest
 from test_gstreamer import MANUAL, OWN_PICTURES
@@ -169,6 +170,22 @@ class Sink(CameraTest):
     def test_a_network_cameras_backlog_is_not_sent_as_live(self) -> None:
         self.expect_no_backlog(*self.start_network_camera(""))
 
+    def test_nor_is_one_that_videorate_stamps_again(self) -> None:
+        """That element holds each picture for a frame, so at some phases of its grid none is in time."""
+        camera, screen = self.start_network_camera("", "! videorate ! video/x-raw,framerate=30/1")
+        until("it streams", lambda: self.sender.ready() and self.sender.api("GET", "status")["streaming"])
+        for stall_s in 0.4, 0.41, 0.42:
+            camera.process.send_signal(signal.SIGSTOP)
+            time.sleep(stall_s)
+            camera.process.send_signal(signal.SIGCONT)
+            time.sleep(0.7)
+        self.assertEqual([each for each in screen.roads() if each.at - each.capture > AGE_MAX_MS], [])
+
+    def test_a_slow_overlay_does_not_withhold_the_camera(self) -> None:
+        gauge = ("videotestsrc is-live=true do-timestamp=true ! video/x-raw,width=16,height=16,framerate=2/1"
+                 " ! imagefreeze allow-replace=true is-live=true ! video/x-raw,framerate=30/1 ! queue ! mixer.")
+        self.start(f"{gauge} {CAMERA} ! compositor name=mixer ! video/x-raw,format=I420")[1].await_roads()
+
     def test_a_mixers_video_returns_after_a_stall(self) -> None:
         mixer = "! compositor ! video/x-raw,format=I420,width=256,height=144"
         self.expect_no_backlog(*self.start_network_camera("", mixer))
@@ -191,8 +208,18 @@ class Sink(CameraTest):
             return str((self.sender.api("GET", "status")["streaming"] or {}).get("floor_warning"))
 
         until("the floor has fallen", lambda: "16x16" in warning())
+        self.loopback_car(2, watching(1)).start()
+
+        def watched_stream() -> object:
+            streaming = self.sender.api("GET", "status")["streaming"]
+            return streaming and streaming["receivers"] and streaming["stream"]
+
+        stream = until("it is watched", watched_stream)
         camera.order(f"set size caps {size(640, 360)}")
         until("it has risen", lambda: warning() == "None")
+        later = until("it is watched again", watched_stream)
+        with known_bug():
+            self.assertEqual(later, stream)
 
     def test_the_local_api_does_not_claim_to_stop_the_pipeline(self) -> None:
         self.start(CAMERA)[1].await_roads()

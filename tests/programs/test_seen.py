@@ -141,6 +141,7 @@ class Seen(FleetTest):
         # Without a position there is no car ahead. The film has that gap from its first moment.
         viewer.api("PUT", "watching/ahead", output="dash")
         until("it is on record", lambda: "position" in self.lines()[-1][4])
+        until("it is repeated", lambda: sum("position" in line[4] for line in self.lines()) > 2)
         viewer.stop()
         ended = [line for line in self.lines() if line[4] == "the watch has ended"][0][0]
         after = datetime.fromisoformat(ended) + timedelta(seconds=0.02)

@@ -243,6 +243,10 @@ TEST(DenseFrames, TheCheckerBlamesNoCarForAFrameThatTheLabDecodedSlowly) {
                    "failover.direct_video_interrupted", 20);
 }
 
+TEST(KnownBugOfTheSearch, AWholeFrameIsNotShown) {
+  expect_known_breach_in_search(660001041, "failover.direct_video_interrupted");
+}
+
 TEST(KnownBug, AFrameIsWithheldThatTheBestClockBoundWouldJustAllow) {
   expect_known_breach(R"(
     duration_s = 10

@@ -30,6 +30,11 @@ constexpr double kRoughError = 12;
 constexpr double kAstrayMax = 3;
 constexpr double kNoiseSpeed = 0.3;  // which a receiver may give while its car stands
 
+constexpr double kCrawlSpeedMax = 0.45;
+constexpr double kCrawlSpeedMin = 0.16;  // of the mean, which noise alone seldom reaches
+constexpr double kCrawlSeconds = 8;
+constexpr double kCrawlTurnMax = 22;  // The mean lags in a turn by about as many degrees again.
+
 constexpr double kCreptMin = 4;     // metres
 constexpr double kCreptErrors = 5;  // standard errors, which noise alone does not reach
 
@@ -75,6 +80,7 @@ void Facing::follow(const Position& position, const Course& course, double speed
 
 void Facing::drive(const Position& position, const Course& course, double speed) {
   steered_lately_ = false;
+  crawl_ = {};
   follow(position, course, speed, std::exchange(lingered_, false) ? kSetOffMax : kReversal);
 }
 
@@ -82,6 +88,7 @@ void Facing::linger(const Lingering& fix) {
   lingered_ = true;
   // Exactly 0 is what many receivers say when they have no course.
   if (fix.heading.value_or(0) != 0) creep(fix, *fix.heading);
+  if (has_crawled_astray(fix)) doubt(fix.position, heading_of(crawl_));
   if (has_backed(fix)) {
     doubted_at_ = doubted_at_.value_or(fix.position);
     position_ = fix.position;
@@ -91,6 +98,15 @@ void Facing::linger(const Lingering& fix) {
   if (crept_astray_ == 0 && chord.length() > std::max(kCreptMin, kCreptErrors * fix.error))
     follow(fix.position, {heading_of(chord), std::atan2(fix.error, chord.length()) / to_radians(1)}, 0,
            kReversal);
+}
+
+// One velocity at a crawl is mostly noise, but their mean over some seconds is not.
+bool Facing::has_crawled_astray(const Lingering& fix) {
+  const bool crawls = fix.heading.value_or(0) != 0 && fix.speed.value_or(INFINITY) < kCrawlSpeedMax;
+  const Offset velocity = crawls ? direction_of(*fix.heading) * *fix.speed : Offset{};
+  crawl_ = crawl_ + (velocity - crawl_) * std::min(fix.seconds / kCrawlSeconds, 1.0);
+  return crawl_.length() > kCrawlSpeedMin &&
+         std::abs(std::remainder(turn_to(heading_of(crawl_)), 180)) > kCrawlTurnMax;
 }
 
 // A turn in three points may end where it began, so its fixes show it only by going back on their way.
@@ -112,7 +128,7 @@ void Facing::creep(const Lingering& fix, double heading) {
   const double speed = fix.speed.value_or(0);
   const double most = kDegreesPerMetreMax * speed * fix.seconds;
   const bool follows = change != 0 && std::abs(std::remainder(change, 180)) <= most + kRoughError;
-  const double metres = follows || speed > kNoiseSpeed ? speed * fix.seconds : 0;
+  const double metres = speed > kNoiseSpeed ? speed * fix.seconds : 0;
   const double turn = turn_to(heading);
   const bool astray = std::abs(turn) > kSameWay;
   crept_astray_ = std::clamp(crept_astray_ + (astray ? metres : -metres), 0.0, 2 * kAstrayMax);

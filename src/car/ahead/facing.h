@@ -45,6 +45,7 @@ class Facing {
   void doubt(const Position& position, double heading);
   double turn_to(double heading) const;
   bool has_backed(const Lingering& fix);
+  bool has_crawled_astray(const Lingering& fix);
   void creep(const Lingering& fix, double heading);
 
   Position position_;  // where the car last had a course
@@ -57,6 +58,7 @@ class Facing {
   // The way that it faces by the rough headings of walking pace.
   std::optional<double> steered_;
   bool steered_lately_ = false;  // since `position_`
+  Offset crawl_;                 // the mean of its latest velocities at a crawl
   double last_given_ = 0;
 };
 

@@ -122,12 +122,14 @@ Duration decode_excess(const Convoy& convoy, const Frame& frame) {
 }
 
 // A frame that was sent shows a good link only if it came in time, as a frame of a running stream must.
-bool came_too_late(const Convoy& convoy, const Viewing& viewing, const Frame& frame) {
+bool came_too_late(const Convoy& convoy, const Viewing& viewing, const Frame& frame,
+                   const SiteFaults& faults) {
   const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
   if (delivery.reception == nullptr) return false;
   const Instant ready =
       delivery.whole_first_sent + time_to_show(convoy, viewing) + decode_excess(convoy, frame);
-  return ready > frame.deadline() || ready + clock_doubt(convoy, viewing, frame) > frame.deadline();
+  return ready > frame.deadline() || (!faults.any_relay_failed(frame.capture()) &&
+                                      ready + clock_doubt(convoy, viewing, frame) > frame.deadline());
 }
 
 void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
@@ -144,7 +146,7 @@ void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults&
       continue;
     // A joiner can only begin at a key frame, and a chained source makes them when it pleases.
     if (viewing.stream->chained && frame.captured->reference && waited + interval > kStartWithin) continue;
-    if (came_too_late(convoy, viewing, frame)) continue;
+    if (came_too_late(convoy, viewing, frame, faults)) continue;
     waited += interval;
     if (waited > kStartWithin &&
         (!viewing.stream->chained || frame.delivery(viewing.receiver).shown == kNever))

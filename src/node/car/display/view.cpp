@@ -78,6 +78,7 @@ void View::explain_absence(std::string reason) {
   thread_.loop().post([this, reason = std::move(reason)] {
     absence_ = reason;
     record_loss();
+    timer_.wake();
   });
 }
 
@@ -292,7 +293,8 @@ Instant View::watch_for_loss() {
   const Instant now = system_now();
   if (display_.tick(now)) blank();
   if (!lost_) return std::min(display_.next_wakeup(), now + media::kLookEvery);
-  if (!watching_ || !screen_.witness) return kNever;
+  const bool seeking = !absence_.empty() && absence_ != kWatchEnded;  // the car ahead
+  if ((!watching_ && !seeking) || !screen_.witness) return kNever;
   if (now >= explained_at_ + kExplainEvery) record_loss();
   return explained_at_ + kExplainEvery;
 }
