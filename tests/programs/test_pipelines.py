@@ -183,7 +183,8 @@ class Sink(CameraTest):
 
     def test_a_slow_overlay_does_not_withhold_the_camera(self) -> None:
         gauge = ("videotestsrc is-live=true do-timestamp=true ! video/x-raw,width=16,height=16,framerate=2/1"
-                 " ! imagefreeze allow-replace=true is-live=true ! video/x-raw,framerate=30/1 ! queue ! mixer.")
+                 " ! imagefreeze allow-replace=true is-live=true ! video/x-raw,framerate=30/1"
+                 " ! queue ! mixer.")
         self.start(f"{gauge} {CAMERA} ! compositor name=mixer ! video/x-raw,format=I420")[1].await_roads()
 
     def test_a_mixers_video_returns_after_a_stall(self) -> None:

@@ -293,7 +293,7 @@ Instant View::watch_for_loss() {
   const Instant now = system_now();
   if (display_.tick(now)) blank();
   if (!lost_) return std::min(display_.next_wakeup(), now + media::kLookEvery);
-  const bool seeking = !absence_.empty() && absence_ != kWatchEnded;  // the car ahead
+  const bool seeking = !absence_.empty() && absence_ != kWatchEnded;  // something to show
   if ((!watching_ && !seeking) || !screen_.witness) return kNever;
   if (now >= explained_at_ + kExplainEvery) record_loss();
   return explained_at_ + kExplainEvery;
