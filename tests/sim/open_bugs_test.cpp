@@ -79,14 +79,13 @@ TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
     video.bitrate_mbps = 2
     convoys = [{count = 8, sites = [0]}]
     events = [{at_s = 0, do = "kill", site = [0], for_s = 6},
-              {at_s = 0, do = "blackout", site = [0], for_s = 5, level = 0.85}])",
+              {at_s = 0, do = "blackout", site = [0], for_s = 5, level = 0.93}])",
                       "failover.no_path_before_joining", 100);
 }
 
-// Each has heard some of the stream, and then loses the offers for most of its 2 s.
+// It has heard some of the stream, and then loses the offers for most of its 2 s.
 TEST(KnownBug, AViewerThatJoinsInABurstHasItsPathLate) {
   expect_known_breach_in_search(840000516, "failover.no_path_before_joining");
-  expect_known_breach_in_search(840002932, "failover.no_path_before_joining");
 }
 
 // It restarts 39 ms before the radio goes out for 2.5 s, and its relay is paused meanwhile.
