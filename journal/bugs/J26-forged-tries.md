@@ -13,4 +13,7 @@
 **What is left.** A flood from many addresses, or forged ones, is like a crowd of real tries until their invitations come. To check one sooner, a try would need the
 name of its sender and its run, from which its key comes. `KnownBugOfSecurity.ForgedTriesFromManyHostsDoNotPushOutARealOne` shows it.
 
+**A second attempt** let the room grow with the flood, to 262,144 places, or 55 MB. The real try outlived 40,000 forged ones from its own address under 10 of 10 keys, and 400,000 under none.
+So it only moves the limit, and lets a stranger take that memory. It was not kept. No room of a bounded size can do better, since nothing tells the real try from the others until its invitation comes.
+
 **Test.** `WaitingRoom.ForgedTriesFromAFewHostsDoNotPushOutARealOne`.
