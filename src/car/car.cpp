@@ -117,8 +117,13 @@ struct Car::Parts {
       least = std::min(least.value_or(1), now - heard > kBlindAfter ? 1 : loss);
     };
     if (sender) {
-      for (const Watcher& each : sender->audience().watchers())
+      const auto& watchers = sender->audience().watchers();
+      const bool all_know_pleas = std::ranges::all_of(watchers, &Watcher::since_0_7);
+      for (const Watcher& each : watchers) {
         add_link(each.last_direct, each.state.burst_loss);
+        if (all_know_pleas)
+          depositor.plead_if_unheard({sender->stream(), each.car, each.last_direct, each.state.unreachable}, now);
+      }
     }
     for (const Watch& watch : watches) {
       if (const Receiver* receiver = watch.receiver(); receiver != nullptr && !receiver->ended())

@@ -1,14 +1,13 @@
 // A viewer hears its sender well, while a burst takes most of what it sends.
 #include "car/recovery.h"
-#include "support/known_bug.h"
 
 namespace sidelink::test {
 namespace {
 
-using KnownBugOfDeposits = Recovery;
+using OneWayBurst = Recovery;
 
 // With 86% lost, forty copies all fail one time in 400.
-TEST_F(KnownBugOfDeposits, AViewerThatIsHeardBadlyDepositsNoMoreOften) {
+TEST_F(OneWayBurst, LosesFewOfAViewersDeposits) {
   begin();
   for (const uint16_t site : {0, 1}) trip->stop_relay(SiteId(site));
   size_t deposits = 0;
@@ -18,8 +17,21 @@ TEST_F(KnownBugOfDeposits, AViewerThatIsHeardBadlyDepositsNoMoreOften) {
     return trip->entropy.next() % 100 >= 86;
   };
   trip->run(3500ms);
-  ASSERT_GT(deposits, 0);
-  known_bug([&] { EXPECT_GE(deposits, 40); });
+  EXPECT_GE(deposits, 40);
+}
+
+TEST_F(OneWayBurst, IsNotAssumedOfAViewerThatIsHeardWell) {
+  begin();
+  for (const uint16_t site : {0, 1}) trip->stop_relay(SiteId(site));
+  size_t deposits = 0;
+  trip->hears = [&](CarId listener, const Datagram& datagram) {
+    if (Street::car_at(datagram.from) == kFar && listener == kSender && datagram.kind() == Kind::kDeposit)
+      ++deposits;
+    return true;
+  };
+  trip->run(3500ms);
+  EXPECT_GT(deposits, 0);
+  EXPECT_LT(deposits, 10);
 }
 
 }  // namespace

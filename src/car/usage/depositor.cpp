@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "car/common/allowance.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -18,6 +20,8 @@ Duration gap_at(double loss, bool crowded) {
   if (!crowded) return kGapMin;
   return std::max(kGapMin, std::chrono::round<Duration>(1.0s * std::log(loss) / std::log(kAllLost)));
 }
+
+constexpr Duration kPleaLasts = 2s;
 
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
@@ -37,6 +41,8 @@ Instant Depositor::next_wakeup() const {
 
 void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
   ticked_at_ = now;
+  if (now - plea_heard_at_ < kPleaLasts) loss = 1;
+  std::erase_if(pleaded_at_, [&](const auto& each) { return now - each.second >= kDepositGap; });
   // A relay that answers has a count of its own, and the requests for its repairs need the air.
   gap_ = usage_.unanswered() ? gap_at(loss, context_.channel.is_crowded(now)) : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
@@ -54,6 +60,16 @@ void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now
   wire::Deposit deposit{context_.id(), context_.writer, ++number_};
   if (usage_.stranded()) deposit.entries = usage_.newest_unsaved_bytes();
   send(wire::sign_deposit(deposit, context_.config.identity), now);
+}
+
+void Depositor::plead_if_unheard(const Viewer& viewer, Instant now) {
+  if (now - viewer.last_heard <= kBlindAfter || !(viewer.without_relay || usage_.unanswered())) return;
+  // Among other streams a viewer speaks less often.
+  if (context_.channel.is_crowded(now) && now - viewer.last_heard <= 3 * kBlindAfter) return;
+  if (!pleaded_at_.try_emplace(viewer.car, now).second) return;
+  Bytes datagram = wire::begin_direct(wire::Kind::kDeposit, viewer.stream, {});
+  ByteWriter(datagram).put(viewer.car);
+  context_.send_in_gap(datagram, kRoutineWaitMax, now);
 }
 
 void Depositor::send(ByteView deposit, Instant now) {
@@ -76,7 +92,12 @@ void Depositor::take_back(const wire::Deposit& deposit) {
 }
 
 void Depositor::on_deposit(StreamId stream, ByteView bytes, Instant now) {
-  if (!streams_.contains(stream) || now - forged_at_ < kPauseAfterForgery) return;
+  if (!streams_.contains(stream)) return;
+  if (bytes.size() == sizeof(CarId)) {
+    if (ByteReader(bytes).get<CarId>() == context_.id()) plea_heard_at_ = now;
+    return;
+  }
+  if (now - forged_at_ < kPauseAfterForgery) return;
   if (const auto deposit = wire::check_deposit(bytes, context_.trust, context_.wall)) {
     if (deposit->car != context_.id())
       usage_.spares().keep(*deposit, bytes, now);

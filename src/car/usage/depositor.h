@@ -17,6 +17,15 @@ class Depositor {
   // `streams` are those that the car is in, and `loss` is what a burst takes of its best link in them.
   void tick(std::span<const StreamId> streams, double loss, Instant now);
   Instant next_wakeup() const;
+
+  struct Viewer {
+    StreamId stream{};
+    CarId car{};
+    Instant last_heard;  // on the direct link
+    bool without_relay = false;
+  };
+  // Only a sender knows that it hears a viewer badly. It then pleads for more of that viewer's deposits.
+  void plead_if_unheard(const Viewer& viewer, Instant now);
   void on_deposit(StreamId stream, ByteView bytes, Instant now);
 
  private:
@@ -31,6 +40,8 @@ class Depositor {
   int withdrawals_owed_ = 0;
   Instant sent_at_ = kLongAgo;
   Duration gap_ = kDepositGap;
+  std::map<CarId, Instant> pleaded_at_;
+  Instant plea_heard_at_ = kLongAgo;
   Instant given_back_at_ = kLongAgo;
   RecentSet<std::set<std::pair<WriterId, uint32_t>>> taken_back_{
       kDepositsKeptMax};  // a repeat costs no report
