@@ -122,7 +122,8 @@ struct Car::Parts {
       for (const Watcher& each : watchers) {
         add_link(each.last_direct, each.state.burst_loss);
         if (all_know_pleas)
-          depositor.plead_if_unheard({sender->stream(), each.car, each.last_direct, each.state.unreachable}, now);
+          depositor.plead_if_unheard({sender->stream(), each.car, each.last_direct, each.state.unreachable},
+                                     now);
       }
     }
     for (const Watch& watch : watches) {
