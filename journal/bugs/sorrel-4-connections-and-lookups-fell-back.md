@@ -10,6 +10,8 @@
 The C library's resolver cannot bind its sockets, so it is pointed at ports of ours on loopback, and we pass its questions on by sockets that are bound. Its search list and its files work as before.
 A tunnel is taken to go the way of the default route, and is asked about again before each answer.
 
+**Wrong guess.** At first a tap counted as a tunnel. A tester showed that this reset a virtual machine on the car's own computer. A tap is now answered, also if it is a VPN's.
+
 **Test.** `test_fence_names_and_http.py`: four of its tests failed before. It also has the test that sorrel-2 lacked, and honest clients and servers that must still be served.
 
 **What is left.** A resolver on the car is another program, and nothing tells beforehand whether it will answer from its own table. We weighed passing over every server on loopback, which would

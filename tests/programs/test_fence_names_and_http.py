@@ -1,6 +1,8 @@
 """No question to a name server, and no answer to an HTTP client, leaves by the modem."""
 
+import os
 import sys
+import unittest
 from subprocess import PIPE, Popen
 
 from fence import FenceTest
@@ -31,6 +33,16 @@ while True:
     record = bytes.fromhex("c00c 0001 0001 0000003c 0004 0a360009") if question[-3] == 1 else b""
     head = question[:2] + bytes([0x81, 0x80, 0, 1, 0, len(record) > 0, 0, 0, 0, 0])
     port.sendto(head + question[12:] + record, asker)"""
+# Two taps, and the wire between them.
+HYPERVISOR = """import contextlib, fcntl, os, select, struct
+taps = [os.open("/dev/net/tun", os.O_RDWR) for _ in range(2)]
+for tap, name in zip(taps, (b"host0", b"guest0")):
+    fcntl.ioctl(tap, 0x400454CA, struct.pack("16sH22x", name, 0x1002))
+print("ready", flush=True)
+while True:
+    for tap in select.select(taps, [], [])[0]:
+        with contextlib.suppress(OSError):
+            os.write(sum(taps) - tap, os.read(tap, 9000))"""
 VPN = """ip link add vpn0 up type vxlan id 7 remote {far} dstport 4789
     ip address add 10.200.0.{own}/24 dev vpn0"""
 
@@ -185,6 +197,19 @@ class Clients(FenceTest):
 
     def test_nor_does_one_to_a_port_of_both_families(self) -> None:
         self.check_an_open_connection_stays_off_the_modem("[::]")
+
+    @unittest.skipUnless(os.path.exists("/dev/net/tun"), "this machine has no taps")
+    def test_a_virtual_machine_on_a_tap_is_answered(self) -> None:
+        car, guest = self.open_car(), self.host("guest")
+        wire = self.enterContext(Popen([*car.prefix, sys.executable, "-c", HYPERVISOR], stdout=PIPE))
+        self.addCleanup(wire.kill)
+        assert wire.stdout
+        self.assertEqual(wire.stdout.readline(), b"ready\n")
+        self.shell(car.prefix, f"ip link set guest0 netns {guest[-1]}")
+        for host, name, number in ((car.prefix, "host0", 1), (guest, "guest0", 2)):
+            self.shell(host, f"ip link set {name} up; ip address add 10.201.0.{number}/24 dev {name}")
+        car.start()
+        self.assertEqual(self.ask(self.connect(guest, "10.201.0.1")), 200)
 
     def test_a_vpn_is_answered_only_while_the_default_route_is_not_the_modems(self) -> None:
         car = self.open_car()

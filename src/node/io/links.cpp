@@ -180,7 +180,10 @@ bool Links::is_tunnel(unsigned link) const {
                                      "gre",    "gretap",    "ip6gre", "ip6gretap", "ipip",  "sit",
                                      "ip6tnl", "vti",       "vti6",   "xfrm"};
   if (!links_.contains(link)) return false;
-  const auto wraps = [&](const Link& each) { return std::ranges::count(kKinds, each.kind) > 0; };
+  // A tap has the kind of a tun, and is what joins a virtual machine to its host.
+  const auto wraps = [&](const Link& each) {
+    return std::ranges::count(kKinds, each.kind) > 0 && !(each.kind == "tun" && each.ethernet);
+  };
   bool has_port = false;
   for (const auto& [index, port] : links_) {
     if (port.master != link) continue;
