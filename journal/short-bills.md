@@ -14,7 +14,7 @@ These are missed frames in the simulator. The later program still had the first 
 | six streams that swamp one channel, with all relays dead | 16 | 80.24% | 80.19% |
 | that of seed 183: 0.5 Mbps amid many faults | 40 | 18.86% | 18.83% |
 
-The tester's load of generated cars, with five or six orderly restarts in 45 s, was exact to the byte with 0, 3 and 16 workers.
+The tester's load of generated cars, with five or six orderly restarts in 45 s, was exact to the byte with 0, 3 and 16 workers. So it was again after the fix of bridges, with 600 streams and five to seven restarts.
 
 ## A thin stream's lost questions (A11): tried, and left
 
@@ -42,7 +42,10 @@ Seed 840001817 (N4) already passed before these changes, so we could not trace i
 
 In seed 78000000155 a modem holds attaches for 21 s, in which the clocks skip over four months. The totals are exact, but 292 bytes of answers stay on the day of their attaches. We had called this a limit,
 since a relay gets the very bytes that a replay would give. The same check refuted that: this relay had kept its disk, so a lasting list of the attaches that it has answered would have told the two apart.
-Only a relay that has lost its disk cannot know. Such a list grows with every attach for as long as credentials last, and was not built. It is now a known issue.
+Only a relay that has lost its disk cannot know. Such a list grows with every attach for as long as credentials last, and was not built.
+
+We tried the fix without a list: a relay answers every earlier day's attach under the day on which two clocks agree. Both expected failures then held. But two tests of `Accounts`, on how far a
+silent car's day may be moved, failed, and by the code a recorded attach could be replayed for a new bill on every day. That trades a wrong day for a wrong total, so it is now a known issue.
 
 ## A relay with four times its cars
 

@@ -13,7 +13,7 @@
 | The viewer counts its requests for a notice that none follows. | A sender without a relay sends notices unasked, so only 6 deposits were sent where 40 were due. |
 | A viewer without a relay always sends 40 a second. | With all relays dead, lone convoys of four missed 28% of frames in place of 16%, and one of two runs of shared channels broke a promise. With pleas those four runs are as before. |
 
-**Test.** `OneWayBurst.LosesFewOfAViewersDeposits`, and `OneWayBurst.IsNotAssumedOfAViewerThatIsHeardWell` for the honest case.
+**Test.** `OneWayBurst.LosesFewOfAViewersDeposits`, and `OneWayBurst.IsNotAssumedOfAViewerThatIsHeardWell` for the honest case. The case on the real programs now lacks nothing for its eight viewers, and its control holds.
 
 **What is left.** A car of 0.6.0 would count a plea as a forgery, so a stream that has one sends none.
 
