@@ -6,7 +6,7 @@ This changes parts of [live only on evidence](liveness.md) and [replays](replays
 one behind a link with noise of 5 to 18 levels, one with two to eight lines of print in nearly a quarter of its rows, and one that blends and shuffles.
 
 The rules were tuned on seeds 201 to 203: 224 cameras on a highway, a city freeway, a freeway at dusk and an unlit road. Each picture's cells were stored and given to the real judge, with the encoder's true bits.
-Healthy pictures below are those of cameras of 2 Mbps or more. All the figures here are from footage that was tuned on. A held-out set was filmed, but there was no time to judge it.
+Healthy pictures below are those of cameras of 2 Mbps or more. All the figures here are from footage that was tuned on. [Held-out figures](held-out-cameras.md) came later.
 
 ## Noise
 

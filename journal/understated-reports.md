@@ -23,6 +23,8 @@ The report that comes with it must be true of it, so reports that are simply wro
 The amount is the most by which frames came early under two reports in a row, since one may have been held up. Under 20 ms it is taken for nothing: a report can be held up by that much unnoticed, and a sound camera
 must not grow older for it. It is kept in `camera-reports`, with the first report. The offset between a report's two clocks tells that run of the camera from the next, even with the same SSRC.
 
+On the real programs, the finders' own cases of maple-8, maple-12 and suspects-24 now get video and hold, with no change to their ffmpeg. After a restart, the car put maple-8's lag of 300 ms at 307.
+
 **What is left.**
 
 - Such an ffmpeg is still refused if it started before the car was streaming, or has another encoder. The status gives both remedies.

@@ -10,4 +10,4 @@
 
 **Cost.** Of two true steps back within 30 s, the second is not forgiven if a queue drains between them.
 
-**Test.** `CaptureClock.TimestampsThatRunFastAndArePutRightExcuseNoQueueOnTheWay`. `TwoStepsBackBetweenTwoReportsAreBothForgiven` has the honest case.
+**Test.** `CaptureClock.TimestampsThatRunFastAndArePutRightExcuseNoQueueOnTheWay`. `TwoStepsBackBetweenTwoReportsAreBothForgiven` has the honest case. The first fails without the fix. The finder's case and its control hold.

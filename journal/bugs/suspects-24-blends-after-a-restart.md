@@ -13,3 +13,5 @@
 **Test.** `Liveness.BlendsOfShuffledPicturesOfOverTwoMinutesAgoAreFoundUnderAWiper` was an expected failure. `KnownBug.UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOneDoes` still is one.
 The finder's ffmpeg is now refused for [its reports](maple-8-impossible-reports.md), so a copy of the case gives it the manual's options. It held in one of two runs, and showed three pictures in the other.
 `Liveness.NoneOfTheFirstBlendsAfterARestartIsLiveInAnyShuffle` is new.
+
+That ffmpeg is [accepted again](../understated-reports.md). The unchanged case then held in four runs of four, and its control in one. No rule on blends was changed, so its earlier failure may come again.

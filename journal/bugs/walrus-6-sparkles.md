@@ -26,4 +26,6 @@ The fourth row failed the drawn test with 40 to 300 specks, the fifth took the t
 
 **Cost.** The table has it. A healthy camera behind such a link loses most of its dim pictures: 1,143 of 1,440, where it lost 803.
 
+The rule made a verdict about 8% slower. A tighter loop over the tiles took that back, with the same verdicts. The finder's case now shows none of 240.
+
 **Test.** `Evidence.SparklesOnAFrozenSceneAreNoLife` was the expected failure, and now has 36 kinds of specks. `KnownBugOfEvidence.SpecksThatStayForSeveralPicturesAreNoLife` shows what is left.

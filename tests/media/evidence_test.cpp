@@ -1,6 +1,7 @@
 // Nothing that befalls a picture on its way from the sensor may add to the evidence that it is live.
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <functional>
 
 #include "base/random.h"
@@ -232,6 +233,18 @@ TEST(Evidence, SparklesOnAFrozenSceneAreNoLife) {
 
 TEST(KnownBugOfEvidence, SpecksThatStayForSeveralPicturesAreNoLife) {
   known_bug([] { EXPECT_EQ(live_under_sparkles(40, {16, 2}, 4), 0); });
+}
+
+// A camera that turns past a far scene gives the same pictures.
+TEST(KnownBugOfEvidence, AStabilisersSwayingCropOfAFrozenSceneIsNoLife) {
+  const Picture scene = road(1)[0];
+  int n = 0;
+  const int live = live_of_frozen(scene, [&](Picture& picture) {
+    const auto left = static_cast<int>(std::lround(16 + 16 * std::sin(0.1 * n++)));
+    for (int y = 0; y < kSize.height; ++y)
+      for (int x = 0; x < kSize.width; ++x) picture.row(0, y)[x] = scene.row(0, y)[left + x * 19 / 20];
+  });
+  known_bug([&] { EXPECT_EQ(live, 0); });
 }
 
 TEST(Evidence, ABlackBorderHidesNoNoise) {

@@ -683,6 +683,20 @@ TEST(Liveness, SketchesFindADimLoopThatIsEncodedAnew) {
   EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts;
 }
 
+TEST(KnownBug, SketchesMissASlowDimLoopUnderFreshNoise) {
+  const std::vector<Picture> road = film("road", 60, 90);
+  std::vector<Picture> twice = road;
+  twice.insert(twice.end(), road.begin(), road.end());
+  SeededEntropy entropy(1);
+  const auto dim_and_noisy = [&](int, int, int, double sample) {
+    return std::floor(16 + sample / 5) + static_cast<double>(entropy.next() % 24 + entropy.next() % 24);
+  };
+  const std::vector<Picture> camera = encoded(lit(twice, dim_and_noisy), "500k");
+  const std::string verdicts = lives({camera.begin() + 60, camera.end()}, kAmplyCompressed,
+                                     memory_of({camera.begin(), camera.begin() + 60}));
+  known_bug([&] { EXPECT_EQ(std::ranges::count(verdicts, '.'), 0); });
+}
+
 TEST(Liveness, BlendsOfShuffledPicturesAreFoundAfterARestart) {
   const std::vector<Picture> road = film("road", 60);
   std::vector<Picture> camera;

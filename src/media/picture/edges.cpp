@@ -214,9 +214,12 @@ bool Edges::shares_scene(const Edges& other) const {
 Edges::Tiles Edges::tiles_beside(const Edges& other, int first) const {
   Tiles tiles{};
   for (int band = 0; band < kBands; ++band) {
-    for (int x = 0; x < kColumns; ++x) {
-      float& tile = tiles[band / kTileBands * (kColumns / kTileColumns) + x / kTileColumns];
-      tile = std::max(tile, change_of_height(bands_[band][first + x], other.bands_[band][first + x]));
+    float* tile = &tiles[static_cast<size_t>(band / kTileBands) * (kColumns / kTileColumns)];
+    for (int left = first; left < first + kColumns; left += kTileColumns, ++tile) {
+      float most = *tile;
+      for (int x = left; x < left + kTileColumns; ++x)
+        most = std::max(most, change_of_height(bands_[band][x], other.bands_[band][x]));
+      *tile = most;
     }
   }
   std::ranges::sort(tiles, std::greater{});
