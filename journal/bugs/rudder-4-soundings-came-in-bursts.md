@@ -11,6 +11,7 @@ and the viewers' searches took what came in.
 the relay at once. Small tries at such relays have about a fifth of the income, and need no idle money.
 
 **What lost.** With one pace for the whole stream, the relay in use took nearly every turn, because the others still waited for a try. At 0.7 Mbps the wait was then over 8 s. So each relay has only its own turn.
+At first dead relays had turns too, which a model that tested from outside found. Only those with an echo count now (`Resuming.DeadRelaysKeepNoTurnsFromTheOneThatHeals`).
 
 **What is left, and why.** A sounding costs 2.4 kB, so testing five relays every 2 s takes all that 0.6 Mbps earns, and nine take 1.1 Mbps. Below about twice that, no pace can keep both the cap and the 2 s.
 Over nine outages of 6 to 18 s, all three viewers had a rescue after 1.2 to 5.4 s at 1 Mbps, and after 1.2 to 6.3 s at 0.7.

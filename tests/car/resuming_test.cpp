@@ -211,6 +211,32 @@ TEST_F(Resuming, SoundingsForOneTroubledViewerLeaveTheOthersRepairs) {
   EXPECT_LE(missed, chances * 2 / 5);
 }
 
+TEST_F(Resuming, DeadRelaysKeepNoTurnsFromTheOneThatHeals) {
+  for (const Duration outage : {3000ms, 4400ms, 5800ms, 7200ms}) {
+    Plan plan = thin_plan(1, 0.9);
+    plan.relays = 9;
+    begin(plan);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    trip->run(1s);
+    for (const wire::Site& site : trip->city.sites)
+      if (site.id != kMiddle) trip->stop_relay(site.id);
+    trip->hears = [](CarId listener, const Datagram& datagram) {
+      const auto packet = packet_in(datagram);
+      return listener != kFar || !packet || packet->frame % 15 != 0 || packet->index != 1;
+    };
+    trip->run(4s);
+    trip->drops = [](const Datagram& datagram) { return goes_down(datagram, kFar) && is_large(datagram); };
+    trip->run(outage);
+    bool tried = false;
+    trip->drops = [&](const Datagram& datagram) {
+      tried = tried || (goes_down(datagram, kFar) && is_large(datagram));
+      return false;
+    };
+    trip->run(2s);
+    EXPECT_TRUE(tried) << to_ms(outage);
+  }
+}
+
 // Its sender still has a seat for its earlier run.
 TEST_F(Resuming, AViewerThatRestartsHasAPathThoughOnlyItsJoinIsHeard) {
   begin_with(3);

@@ -28,8 +28,9 @@ Duration SenderPath::risk_gap() const {
 bool SenderPath::may_risk(CarId car, SiteId site, Instant now) const {
   const Peer& peer = peers_.at(car);
   if (!peer.echoes.fails_repairs(site) || is_vouched_for(peer, site)) return true;
-  // The relay in use has no more than its turn, even while the others wait for a try.
-  const auto others = std::ranges::count_if(peer.ranking, [&](SiteId each) { return each != site; });
+  // Each relay that the receiver reaches has its turn, and the one in use has no more.
+  const auto others = std::ranges::count_if(
+      peer.ranking, [&](SiteId each) { return each != site && peer.echoes.grade(each) > Grade::kNone; });
   return now >= risks_paid_ && now - std::min(others * risk_gap(), kTurnGapMax) >= ways_.at(site).risked;
 }
 
