@@ -355,6 +355,13 @@ TEST_P(BridgedOutflows, CountWhatIsFloodedToAGatewayThatHasOnlyBeenSilent) {
   EXPECT_TRUE(next_leaves());
 }
 
+TEST_P(BridgedOutflows, KnownBugASocketThatOpensDuringAResetCountsWhatIsFlooded) {
+  shell("ip link del modem");
+  socket_ = UdpSocket::open({.billed = true, .counted = true}).value();
+  const bool billed = next_leaves();
+  known_bug([&] { EXPECT_FALSE(billed); });
+}
+
 TEST_P(BridgedOutflows, FollowAGatewayToAnotherPort) {
   shell("ip link del modem");
   hear_the_gateway_on("cabin");
