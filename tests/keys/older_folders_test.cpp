@@ -288,6 +288,17 @@ TEST_F(KeyCommands, AFileWithoutAHistoryMayBeEditedBeforeACommandRaisesItsVersio
   EXPECT_TRUE(fleet::check_has_had(city(), at_relays));
 }
 
+TEST_F(KnownBugOfKeys, AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionIsRaised) {
+  ASSERT_EQ(error_of("revoke car 2"), "");
+  const City at_relays = city();
+  City edited = at_relays;
+  edited.history.clear();
+  edited.sites[0].domain = "north";
+  ASSERT_TRUE(save_city(folder / "city.toml", edited));
+  for (const char* step : {"sign-city", "revoke car 1"}) ASSERT_EQ(error_of(step), "");
+  known_bug([&] { EXPECT_TRUE(fleet::check_has_had(city(), at_relays)); });
+}
+
 // Release 0.6.0 tells only a digest of its city, of which the folder's history has none.
 TEST_F(KnownBugOfKeys, AFolderThatCountedPastRelaysOfTheLastReleaseIsSeenToBeOlder) {
   City theirs = city();
