@@ -226,8 +226,8 @@ TEST_F(News, CarsLearnOfChangedSitesAcrossTown) {
     for (const CarId car : {kSender, kNear})
       trip->car(car).set_city(std::make_shared<wire::City>(town), trip->now());
     const auto have_all = [&] {
-      return trip->car(kSender).slips().sites().size() == 36 - raw(first_changed) &&
-             trip->car(kNear).slips().sites().size() == 36 - raw(first_changed);
+      return trip->car(kSender).slips().sites().size() == 36U - raw(first_changed) &&
+             trip->car(kNear).slips().sites().size() == 36U - raw(first_changed);
     };
     for (int seconds = 0; seconds < (first_changed == SiteId{2} ? 30 : 150) && !have_all(); ++seconds)
       trip->run(1s);
