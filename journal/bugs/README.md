@@ -752,3 +752,62 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A hiccup let a source's backlog through](walrus-4-hiccup-in-a-backlog.md)
 - [`--overwrite` retired a live site, and put void credentials back](marten-2-overwrite-regressions.md)
 - [The marking of a reduced picture flickered after missed pictures](ci-a-marking-flickered-after-missed-pictures.md)
+- [Viewers on a radio with slots went without rescues](A14-rescues-on-slots.md)
+- [A strobe or a wiper hides a slow unlit road](A30-strobe-and-wiper.md)
+- [Tests demanded the wrong result](A32-tests-that-demanded-wrong-results.md)
+- [The checker excused more than the promises do](A33-A35-A40-N22-checker-excuses.md)
+- [A viewer that hears its sender badly joins late](A8-joins-over-a-bad-radio.md)
+- [Replayed offers and forged marks steer the channel](J21-J22-replayed-offers-and-forged-marks.md)
+- [A narrowed stream has no rescues after a fault](N10-narrowed-stream-without-rescues.md)
+- [Breaches that were seen once on real processes](N11-N15-seen-once.md)
+- [Seeds in which a whole frame was not shown, or a stream did not start](N9-searched-frames-and-starts.md)
+- [A stabiliser made a frozen camera live](basalt-15-stabiliser.md)
+- [`sidelinksink` judged a network camera by stamps that other elements had changed](basalt-2-backlogs-past-the-sink.md)
+- [One small picture ended a car's repairs for its whole run](basalt-5-floor-never-rose.md)
+- [Timestamps that drifted and were put right excused a queue](basalt-6-corrected-stamps.md)
+- [`sidelink seen` said `lost` for video that a failed disk did not record](basalt-7-lost-for-ever.md)
+- [A camera that shook was taken for one that shuffles](basalt-8-shaking-camera.md)
+- [`run` and `demo` deleted folders that were not theirs](basalt-run-deleted-folders.md)
+- [Uplinks that a bridge flooded were billed](bridge-flooded-uplinks-were-billed.md)
+- [A disaster left the days that 0.6.0 had closed in doubt](cobalt-1-days-that-an-earlier-release-closed.md)
+- [A viewer without repairs held entries for every relay in reach](entries-for-every-relay.md)
+- [A car asked about far sites only once in a run](far-sites-asked-once.md)
+- [A bill that overlapped a close let a disaster put that day in doubt](ferret-1-bill-beside-a-close.md)
+- [`--overwrite` still dropped a site whose number was used again](ferret-2-number-used-again.md)
+- [A new fleet waits for a site that was retired before it ran](ferret-3-site-retired-before-it-ran.md)
+- [`recover` refused a retired site that had been revoked](ferret-4-recover-refused-revoked-sites.md)
+- [A rollback that only one shard showed put a restored day in doubt](ferret-5-stamps-that-stayed.md)
+- [The timer leaves the days before a fleet's first bytes open](ferret-6-days-before-the-first-bytes.md)
+- [Video with a floor of almost nothing can pass the cap](floor-of-almost-nothing.md)
+- [A modem that was routed by a firewall's mark was not used](fwmark-a-marked-modem-was-not-used.md)
+- [Notices just ahead of a frame had no clock bound](juniper-1-notices-lacked-the-clock-bound.md)
+- [The sweep of a large city took a slow stream's repairs](juniper-2-sweep-took-the-repairs.md)
+- [A stream with a low floor lost repairs that it had in 0.6.0](juniper-3-low-floor-lost-its-repairs.md)
+- [A change of key blanked a viewer that could not hear its sender](juniper-5-new-key-over-cellular.md)
+- [Three faults of keys that no member can tell from honest use](keys-that-nothing-can-tell.md)
+- [A fleet that was made anew could not restore its backups](larch-5-new-fleet-takes-its-ledger.md)
+- [`doubt` passed over a slow home's record of the loss](ledger-doubt-passed-over-a-slow-home.md)
+- [A loss that was made up made `doubt` ignore an earlier day](ledger-made-up-loss-hid-a-word.md)
+- [An upgraded relay that went back did not catch up from relays of 0.5.0](ledger-put-back-among-old-relays.md)
+- [A founder whose disk had been replaced was taken for a witness](ledger-replaced-founder-as-witness.md)
+- [A retired relay that dies early needs a person](ledger-retired-relay-dies-early.md)
+- [Another fleet's file from before 0.7.0 can pass for ours](ledger-unmarked-file-of-another-fleet.md)
+- [A lost attach cost a second after a long hold](lost-attach-after-a-hold.md)
+- [A revocation kept a relay from its new key file](marten-1-key-file-after-a-revocation.md)
+- [An older folder still undid failure domains](marten-5-older-folder-unseen.md)
+- [Settings that 0.6.0 applied afterwards reached no car](marten-6-undated-settings.md)
+- [A stream with no idle budget found a healed relay late](no-idle-budget-slow-search.md)
+- [A thin stream fetched every site before its renewal](renewal-waited-for-sites.md)
+- [A viewer that restarted had no path until its feedback was heard](restarted-viewer-had-no-path.md)
+- [A change of key cost sound viewers their places or their pictures](rudder-1-3-new-key-in-notices.md)
+- [Three viewers of a slow stream waited for a healed relay](rudder-4-soundings-came-in-bursts.md)
+- [One answer amid a search kept a car's counts from a deposit](search-an-answer-kept-counts-from-a-deposit.md)
+- [Large key frames made a stream claim a second place](search-key-frames-claimed-a-place.md)
+- [The checker counted two streams that followed each other as two at once](search-streams-that-followed-each-other.md)
+- [A dim, noisy loop can pass once after a restart](sketches-miss-a-dim-noisy-loop.md)
+- [An open HTTP connection, or a lookup under way, fell back to the modem](sorrel-4-connections-and-lookups-fell-back.md)
+- [A one-way burst lost every copy of a viewer's counts](sorrel-5-one-way-bursts.md)
+- [What the fixes of the sink, the record and slow turns missed or broke](thistle-1-to-8-second-look-at-the-sink.md)
+- [Two streams took the last place together](two-streams-took-the-last-place.md)
+- [Sparkles made a frozen camera live](walrus-6-sparkles.md)
+- [A turn at a crawl left a wrong heading](walrus-turns-at-a-crawl.md)
