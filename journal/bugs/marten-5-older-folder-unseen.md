@@ -16,7 +16,3 @@ Each relay also compares a delivered city's history with the sites that it has i
 
 **What is left.** A relay of 0.6.0 tells only a digest of its whole city, records and all, which cannot be compared with a layout. To refuse every change of sites while one runs would stop rotations during an upgrade.
 A history of whole digests would be code for that release alone, and was not built. `KnownBugOfKeys.AFolderThatCountedPastRelaysOfTheLastReleaseIsSeenToBeOlder` shows it.
-
-The fix brought garnet-2, which a model found from outside. A folder of 0.6.0 whose first edit is signed before its version is raised is now taken for an older one, until `apply --overwrite`. Its city file is then just
-like the backup's above: the history begins at the relays' version, with other sites. The fix stays, since a refusal is better than a lost domain. `applied-sites` could sometimes show that the version was not raised, which was not tried.
-`KnownBugOfKeys.AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionIsRaised` shows it.

@@ -4,13 +4,14 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "wire/city_file.h"
 
 namespace sidelink::fleet {
 Layout layout_of(wire::City city) {
   const uint32_t version = std::exchange(city.version, 0);
   city.trust = wire::Trust(city.trust.root());
-  return {version, wire::digest_of(city)};
+  return {version, wire::digest_of(city), city.signature ? content_hash(*city.signature) : 0};
 }
 
 CityHistory::CityHistory(const std::string& text) {
@@ -36,11 +37,16 @@ void CityHistory::note(const Layout& layout) {
     since_[layout.version].push_back(layout.digest);
 }
 
+void CityHistory::begin_with(const Layout& edited) {
+  if (since_.empty() && edited.signature != 0) note({edited.version, edited.signature});
+}
+
 // A file may have been edited before its version was raised, so the layout before that version counts too.
 bool CityHistory::may_have_had(const Layout& layout) const {
   const auto next = since_.lower_bound(layout.version);
   const bool changed_then = next != since_.end() && next->first == layout.version;
-  if (changed_then && std::ranges::count(next->second, layout.digest) > 0) return true;
+  const auto is_it = [&](uint64_t each) { return each == layout.digest || each == layout.signature; };
+  if (changed_then && std::ranges::any_of(next->second, is_it)) return true;
   return next == since_.begin() ? !changed_then : std::prev(next)->second.back() == layout.digest;
 }
 

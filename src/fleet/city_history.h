@@ -13,6 +13,7 @@ namespace sidelink::fleet {
 struct Layout {
   uint32_t version = 0;  // of the city that has it
   uint64_t digest = 0;
+  uint64_t signature = 0;  // a digest of its file's, or 0 if that has none
 };
 Layout layout_of(wire::City city);
 
@@ -22,6 +23,9 @@ class CityHistory {
   std::string text() const;
 
   void note(const Layout& layout);
+  // A file that was edited by hand still has the signature of the one that it was made from. If that is all
+  // that is known of it, it stands for that layout.
+  void begin_with(const Layout& edited);
   // Of a version from before the history begins, nothing is known, and this is true.
   bool may_have_had(const Layout& layout) const;
 

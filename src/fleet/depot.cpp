@@ -104,6 +104,7 @@ Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Inst
     const Layout layout = calls_.layout_in_use();
     out.put(layout.version);
     out.put(layout.digest);
+    out.put(layout.signature);
     return text(reply);
   }
   if (verb == Verb::kSiteSlips) {
@@ -272,7 +273,7 @@ Result<Stamps> stamps_in_use_at(const DepotCall& call) {
 Result<Layout> layout_in_use_at(const DepotCall& call) {
   return send(call, {raw(Verb::kLayoutInUse)}).map([](const std::string& reply) {
     ByteReader in(bytes_of(reply));
-    return Layout{in.get<uint32_t>(), in.get<uint64_t>()};
+    return Layout{in.get<uint32_t>(), in.get<uint64_t>(), in.get<uint64_t>()};
   });
 }
 

@@ -362,6 +362,7 @@ Result<> FleetFolder::save() {
 }
 
 Result<> FleetFolder::sign_city() {
+  if (city_.version == saved_city_.version) history_.begin_with(layout_of(saved_city_));
   wire::sign(city_, fleet_);
   history_.note(layout_of(city_));
   city_.history = history_.text();

@@ -288,7 +288,7 @@ TEST_F(KeyCommands, AFileWithoutAHistoryMayBeEditedBeforeACommandRaisesItsVersio
   EXPECT_TRUE(fleet::check_has_had(city(), at_relays));
 }
 
-TEST_F(KnownBugOfKeys, AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionIsRaised) {
+TEST_F(KeyCommands, AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionIsRaised) {
   ASSERT_EQ(error_of("revoke car 2"), "");
   const City at_relays = city();
   City edited = at_relays;
@@ -296,7 +296,11 @@ TEST_F(KnownBugOfKeys, AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionI
   edited.sites[0].domain = "north";
   ASSERT_TRUE(save_city(folder / "city.toml", edited));
   for (const char* step : {"sign-city", "revoke car 1"}) ASSERT_EQ(error_of(step), "");
-  known_bug([&] { EXPECT_TRUE(fleet::check_has_had(city(), at_relays)); });
+  EXPECT_TRUE(fleet::check_has_had(city(), at_relays));
+  City of_another_folder = at_relays;
+  of_another_folder.sites[1].domain = "south";
+  sign(of_another_folder, load_fleet(folder / "fleet.key", city().trust).value());
+  EXPECT_FALSE(fleet::check_has_had(city(), of_another_folder));
 }
 
 // Release 0.6.0 tells only a digest of its city, of which the folder's history has none.
