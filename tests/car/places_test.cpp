@@ -27,6 +27,23 @@ TEST_F(Sharing, AStreamWaitsWhileTheChannelIsFullAndBehindThoseThatWaitedLonger)
   EXPECT_EQ(channel.standing(), Standing::kSending) << "the others did not take the place";
 }
 
+TEST_F(Sharing, AFreePlaceIsNotLeftToAnOlderStreamThatHasNoRoomWhereItStands) {
+  const auto others = [&] {
+    hear_offers(1, kPlaces - 1, Standing::kSending, 5s);
+    wire::Claim elder{Standing::kWaiting, 8s, kUsualNeed, wire::bit_of(StreamId{50})};
+    for (uint64_t stream = 1; stream < kPlaces; ++stream) elder.neighbours |= wire::bit_of(StreamId{stream});
+    channel.note_offer(CarId{30}, StreamId{30}, elder, now, now);
+  };
+  run(2s, [&] {
+    others();
+    hear_offers(kPlaces, 1, Standing::kSending, 5s);
+  });
+  ASSERT_EQ(channel.standing(), Standing::kWaiting);
+  hear_offers(kPlaces, 1, Standing::kIdle);
+  run(300ms, others);
+  EXPECT_EQ(channel.standing(), Standing::kSending);
+}
+
 TEST_F(Sharing, APlaceIsFreeAtOnceWhenItsStreamYieldsThoughOthersStillNameThatStream) {
   const auto others = [&] {
     const wire::Claim claim{Standing::kSending, 5s, kUsualNeed, wire::bit_of(StreamId{7})};

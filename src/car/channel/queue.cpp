@@ -51,14 +51,8 @@ bool Queue::is_due(const Neighbour& waiting) const {
          now_ - waiting.since >= kOverdue + kTenure;
 }
 
-// Whether our stream would overfill the channel where a neighbour stands, or keep an overdue one waiting.
-bool Queue::would_harm(const Neighbour& other) const {
-  const bool matters =
-      other.waits(now_)
-          ? !other.repeated && own_.since - other.since >= kSameAge && now_ - other.since >= kOverdue
-          : !own_.overdue && other.on_air(now_) && !neighbours_.is_silent(other, now_) &&
-                now_ - other.offered_at < kPatience;
-  if (!matters) return false;
+// By the streams that its offer names, ours aside.
+double Queue::taken_beside(const Neighbour& other) const {
   uint64_t theirs = other.neighbours & ~neighbours_.bits_off_air(now_) & ~own_.bits;
   double taken = 0;
   for (const Neighbour& each : neighbours_.all()) {
@@ -67,7 +61,18 @@ bool Queue::would_harm(const Neighbour& other) const {
     taken += neighbours_.is_silent(each, now_) ? 0 : each.need.load_least;
   }
   // Those that we do not hear are taken to be like the lesser of us two.
-  taken += std::popcount(theirs) * std::min(own_.load, other.need.load_least);
+  return taken + std::popcount(theirs) * std::min(own_.load, other.need.load_least);
+}
+
+// Whether our stream would overfill the channel where a neighbour stands, or keep an overdue one waiting.
+bool Queue::would_harm(const Neighbour& other) const {
+  const bool matters =
+      other.waits(now_)
+          ? !other.repeated && own_.since - other.since >= kSameAge && now_ - other.since >= kOverdue
+          : !own_.overdue && other.on_air(now_) && !neighbours_.is_silent(other, now_) &&
+                now_ - other.offered_at < kPatience;
+  if (!matters) return false;
+  const double taken = taken_beside(other);
   // One that has room, and has fallen silent, is not coming.
   if (now_ - other.offered_at >= kPatience && fits(taken, other.need.load_least)) return false;
   return !fits(taken + other.need.load_least, own_.load);
@@ -91,6 +96,8 @@ std::optional<Duration> Queue::patience_to_begin(Instant listening_since) const 
     if (would_harm(each)) return {};
     if (!each.waits(now_) || !is_older(each)) continue;
     if (!each.repeated && is_due(each) && !fits(taken_, each.need.load_least)) return {};
+    // It cannot take room that we have while streams that we do not hear fill the channel where it stands.
+    if (fits(taken_, each.need.load_least) && !fits(taken_beside(each), each.need.load_least)) continue;
     ++elders;
     (now_ - each.offered_at < kPatience ? ahead : ahead_unheard) += each.need.load_least;
   }

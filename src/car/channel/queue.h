@@ -47,6 +47,7 @@ class Queue {
   bool fits(double taken, double load) const { return taken == 0 || taken + load <= share_; }
   bool is_older(const Neighbour& other) const;
   bool is_due(const Neighbour& waiting) const;
+  double taken_beside(const Neighbour& other) const;
   bool would_harm(const Neighbour& other) const;
   bool is_unsettled(Duration stagger, Instant listening_since) const;
   bool goes_first(const Neighbour& yielding, Instant warned_at) const;
