@@ -59,6 +59,32 @@ TEST_F(CrowdedRadio, ReceiversGetTheirCreditThoughEveryNoticeThatFollowsAFrameIs
   for (const CarId car : {kNear, kFar}) EXPECT_EQ(trip->car(car).path_state(), car::PathState::kWorking);
 }
 
+// Seven streams leave each viewer a ration of nine requests a second.
+TEST_F(CrowdedRadio, AViewerThatIsOverdueForARescueAsksBeyondItsUsualRation) {
+  std::vector<wire::Identity> others;
+  for (uint32_t car = 10; car < 16; ++car) others.push_back(trip->fleet.issue(wire::Role::kCar, car, trip->entropy));
+  trip->run(2s);
+  int requests = 0;
+  trip->loses = [](const wire::PacketHeader& header) { return header.index == 1; };
+  trip->drops = [&](const Datagram& datagram) {
+    if (datagram.path != Datagram::Path::kDirect) return true;
+    requests += Street::car_at(datagram.from) == kNear && wire::is_request(datagram.bytes) ? 1 : 0;
+    return false;
+  };
+  for (int round = 0; round < 60; ++round) {
+    if (round == 10) requests = 0;
+    for (uint64_t stream = 10; const wire::Identity& other : others) {
+      const wire::Offer offer{.stream = StreamId{stream++},
+                              .number = ++offers,
+                              .claim = {wire::Standing::kSending, 10s, {0.095, 0.3, 33ms}}};
+      trip->car(kNear).on_direct(wire::sign_offer(offer, other), trip->now(), trip->now());
+    }
+    trip->run(100ms);
+  }
+  EXPECT_GT(requests, 5 * 14);
+  EXPECT_LT(requests, 5 * 20);
+}
+
 // They may be the only ones that get through, and a slow join leaves a viewer a loose bound.
 TEST_F(CrowdedRadio, NoticesAheadOfAFrameBoundTheClocksToo) {
   Instant video_at = kLongAgo;

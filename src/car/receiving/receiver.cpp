@@ -261,7 +261,10 @@ void Receiver::tick(Instant now) {
   const size_t before = context_.output.frames.size();
   const Instant deliver_at = assembler_.deliver(decode_time_, frame_clock_.interval(), now);
   for (const ReceivedFrame& frame : std::span(context_.output.frames).subspan(before)) {
-    rescues_ += frame.repaired && now + decode_time_ <= frame.deadline ? 1 : 0;
+    if (frame.repaired && now + decode_time_ <= frame.deadline) {
+      ++rescues_;
+      router_.note_rescue();
+    }
     if (context_.policy().direct_resend && now + decode_time_ <= frame.deadline)
       needed_repairs_.note_in_time(frame.number, detector_.loss_now() > 0);
     if (!frame.reference) needed_repairs_.note_key_frame(frame.number);
@@ -381,7 +384,7 @@ void Receiver::ask(bool fresh, Instant now) {
                                     notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter,
                                     companions_.has_helper()};
   if (fresh) {
-    router_.note_fresh_loss();
+    router_.note_fresh_loss(feedback);
     context_.counters.add(Counter::kPacketsAsked, feedback.requests.back().packets.size());
     const bool in_reach = !detector_.requests(path_.round_trip().mean() / 2 + decode_time_, now).empty();
     if (path_.usable(now) && in_reach && router_.worth_cellular(feedback, sender, now)) {

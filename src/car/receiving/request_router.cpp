@@ -44,6 +44,10 @@ constexpr size_t kRequestBytes = 80;
 constexpr int kCheapPacketsMax = 2;
 constexpr Duration kLongShotGap = 1s;
 
+// A receiver is overdue for a rescue after so many cheap misses, outside bursts that take this share.
+constexpr int kOverdueMisses = 7;
+constexpr double kHeavyLoss = 0.5;
+
 bool is_open_ended(const wire::Request& request) { return request.whole || request.rest; }
 
 // A request that only repeats the last, has doubts, or is large, is less likely to rescue a frame.
@@ -55,10 +59,14 @@ bool is_lesser(const wire::Request& request, const wire::Request& last) {
 
 }  // namespace
 
-void RequestRouter::note_fresh_loss() {
+void RequestRouter::note_fresh_loss(const wire::Feedback& request) {
   copies_sent_ = batches_sent_ = 0;
   // A heavy burst may have taken the resends.
-  if (detector_.loss_now() < 0.5) losses_unresent_ = std::min(losses_unresent_ + 1, kLossesUnresentMax);
+  if (detector_.loss_now() >= kHeavyLoss) return;
+  losses_unresent_ = std::min(losses_unresent_ + 1, kLossesUnresentMax);
+  const FrameNumber frame = request.requests.back().frame;
+  if (packets_in(request) <= kCheapPacketsMax && std::exchange(missed_, frame) != frame)
+    cheap_misses_ = std::min(cheap_misses_ + 1, kOverdueMisses);
 }
 
 int RequestRouter::copies_least() const { return detector_.overtaken_share() > kOvertakenOften ? 2 : 1; }
@@ -144,6 +152,17 @@ int RequestRouter::take_copies(const wire::Feedback& request, const Heard& sende
   return copies_now;
 }
 
+// Doubts, repeats and large requests can use up the usual ration, and the sender then never hears of the
+// frames that it could rescue. So an overdue receiver has another, for one cheap request in each frame.
+bool RequestRouter::admits_as_overdue(const wire::Feedback& request, Instant now) {
+  const wire::Request& newest = request.requests.back();
+  if (cheap_misses_ < kOverdueMisses || packets_in(request) > kCheapPacketsMax || !newest.doubtful.empty() ||
+      admitted_overdue_ == newest.frame || !context_.channel.admits(Sort::kRequest, overdue_ration_, now))
+    return false;
+  admitted_overdue_ = newest.frame;
+  return true;
+}
+
 // In slots there are no gaps, and any request can destroy a block that nothing has announced. So it must have
 // a fair chance of a rescue. Now and then another goes, which tells the sender of damage and of a slow relay.
 bool RequestRouter::admits(const wire::Feedback& request, bool timely, Instant now) {
@@ -170,7 +189,7 @@ bool RequestRouter::keep_for_gap(const wire::Feedback& request, bool timely, Ins
   SharedChannel& channel = context_.channel;
   if (!channel.is_crowded(now)) return false;
   const bool paid = std::exchange(in_rounds_, false);
-  if (wait_.is_begun() || !(paid || admits(request, timely, now))) return true;
+  if (wait_.is_begun() || !(paid || admits_as_overdue(request, now) || admits(request, timely, now))) return true;
   kept_ = request.requests.back();
   wait_.begin(now, channel.request_wait_max(now));
   return true;

@@ -29,7 +29,8 @@ class RequestRouter {
   Duration round_trip() const { return round_trip_; }  // on the direct link; few take longer
   Duration measured_round_trip() const { return round_trips_.empty() ? 0us : std::max(round_trip_, 1us); }
 
-  void note_fresh_loss();
+  void note_fresh_loss(const wire::Feedback& request);
+  void note_rescue() { cheap_misses_ = 0; }
   bool worth_cellular(const wire::Feedback& request, const Heard& sender, Instant now) const;
 
   // On a link that reorders heavily, one copy alone is often held back.
@@ -56,6 +57,7 @@ class RequestRouter {
   int copies_needed() const;
   int packets_in(const wire::Feedback& request) const;
   bool admits(const wire::Feedback& request, bool timely, Instant now);
+  bool admits_as_overdue(const wire::Feedback& request, Instant now);
   bool is_dead(const Heard& sender, Instant now) const;
   std::optional<int> take_round(const wire::Feedback& request, const Heard& sender, Instant now);
   int copies(const wire::Feedback& request, const Heard& sender, Instant now) const;
@@ -72,6 +74,11 @@ class RequestRouter {
   Ration ration_;
   Instant long_shot_at_ = kLongAgo;
   wire::Request kept_;  // the newest of the last request that was kept
+
+  int cheap_misses_ = 0;  // frames, since its last rescue
+  std::optional<FrameNumber> missed_;
+  std::optional<FrameNumber> admitted_overdue_;
+  Ration overdue_ration_;
 
   Ration rounds_ration_;
   bool in_rounds_ = false;  // that ration has paid for the newest request
