@@ -149,8 +149,8 @@ TEST(KeyFrames, LargeOnesKeepNoStreamWaitingWhileItsChannelHasRoom) {
 }
 
 // A sender restarts on a road of six streams.
-TEST(KnownBugOfTheSearch, AStreamWaitsThoughItsChannelHasRoom) {
-  expect_known_breach_in_search(78000000173, "failover.waited_though_channel_had_room");
+TEST(FoundSeed, AStreamDoesNotWaitBecauseANeighboursChannelIsFull) {
+  expect_no_breach_in_search(78000000173, "failover.waited_though_channel_had_room");
 }
 
 // Narrowing takes what its windows had counted on, just as its relay fails.

@@ -64,14 +64,10 @@ double Queue::taken_beside(const Neighbour& other) const {
   return taken + std::popcount(theirs) * std::min(own_.load, other.need.load_least);
 }
 
-// Whether our stream would overfill the channel where a neighbour stands, or keep an overdue one waiting.
+// Whether our stream would keep an overdue one waiting.
 bool Queue::would_harm(const Neighbour& other) const {
-  const bool matters =
-      other.waits(now_)
-          ? !other.repeated && own_.since - other.since >= kSameAge && now_ - other.since >= kOverdue
-          : !own_.overdue && other.on_air(now_) && !neighbours_.is_silent(other, now_) &&
-                now_ - other.offered_at < kPatience;
-  if (!matters) return false;
+  if (!other.waits(now_) || other.repeated || own_.since - other.since < kSameAge || now_ - other.since < kOverdue)
+    return false;
   const double taken = taken_beside(other);
   // One that has room, and has fallen silent, is not coming.
   if (now_ - other.offered_at >= kPatience && fits(taken, other.need.load_least)) return false;
