@@ -62,7 +62,8 @@ TEST_F(CrowdedRadio, ReceiversGetTheirCreditThoughEveryNoticeThatFollowsAFrameIs
 // Seven streams leave each viewer a ration of nine requests a second.
 TEST_F(CrowdedRadio, AViewerThatIsOverdueForARescueAsksBeyondItsUsualRation) {
   std::vector<wire::Identity> others;
-  for (uint32_t car = 10; car < 16; ++car) others.push_back(trip->fleet.issue(wire::Role::kCar, car, trip->entropy));
+  for (uint32_t car = 10; car < 16; ++car)
+    others.push_back(trip->fleet.issue(wire::Role::kCar, car, trip->entropy));
   trip->run(2s);
   int requests = 0;
   trip->loses = [](const wire::PacketHeader& header) { return header.index == 1; };

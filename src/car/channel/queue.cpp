@@ -66,7 +66,8 @@ double Queue::taken_beside(const Neighbour& other) const {
 
 // Whether our stream would keep an overdue one waiting.
 bool Queue::would_harm(const Neighbour& other) const {
-  if (!other.waits(now_) || other.repeated || own_.since - other.since < kSameAge || now_ - other.since < kOverdue)
+  if (!other.waits(now_) || other.repeated || own_.since - other.since < kSameAge ||
+      now_ - other.since < kOverdue)
     return false;
   const double taken = taken_beside(other);
   // One that has room, and has fallen silent, is not coming.

@@ -189,7 +189,8 @@ bool RequestRouter::keep_for_gap(const wire::Feedback& request, bool timely, Ins
   SharedChannel& channel = context_.channel;
   if (!channel.is_crowded(now)) return false;
   const bool paid = std::exchange(in_rounds_, false);
-  if (wait_.is_begun() || !(paid || admits_as_overdue(request, now) || admits(request, timely, now))) return true;
+  if (wait_.is_begun() || !(paid || admits_as_overdue(request, now) || admits(request, timely, now)))
+    return true;
   kept_ = request.requests.back();
   wait_.begin(now, channel.request_wait_max(now));
   return true;
