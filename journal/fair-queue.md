@@ -32,7 +32,7 @@ the street's losses and seed 1. All rows have the first mend. A star marks a run
 We had taken the count of streams two hops away for a protection, and it was the largest waste: without it three times fewer frames are missed
 at 160 m, and the streams that are served miss no more. The last row costs two to four points. It stays because the share is also what leaves room
 for safety beacons at that neighbour, and most places come free within those 15 s. A crossing is the same in every row.
-It has [since been taken out](bugs/search-3-seeds-of-the-shared-channel.md), because it broke the fifth promise.
+It has [since been taken out](bugs/search-seeds-of-the-shared-channel.md), because it broke the fifth promise.
 
 A neighbour's list of streams is up to a second old. At first a list that named streams which had just gone kept a free place empty, so a car
 now strikes out those that it knows have ended.

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
+
 namespace sidelink::lab {
 namespace {
 
@@ -35,6 +37,22 @@ TEST(Census, AStreamThatHasEndedWithinASlotTakesNoPlace) {
   }
   EXPECT_EQ(census.places_around(0, now - 50ms).streams_heard, 1);
   EXPECT_EQ(census.places_around(0, now - 49ms).streams_heard, 0);
+}
+
+// The car waits for that stream, and the checker then says that it had room.
+TEST(KnownBugOfTheCensus, AStreamThatIsHeardFromFarAwayTakesAPlace) {
+  Group group;
+  group.video.adaptive = false;
+  group.direct.channel_share = 0.12;
+  group.road_spacing_m = 1200;
+  const Propagation propagation(group, 4, Dice(1));
+  uint32_t far = 0;
+  while (far < propagation.cars() && propagation.distance_m(0, far) < 500) ++far;
+  ASSERT_LT(far, propagation.cars());
+  Census census(group, propagation, 0.08);
+  census.note_video(far, 1200, {});
+  census.note_video_heard(far, 0);
+  known_bug([&] { EXPECT_TRUE(census.around(0).full); });
 }
 
 TEST(Census, TheLeastRateFollowsTheCapAndTheHeaders) {

@@ -148,11 +148,6 @@ TEST(KeyFrames, LargeOnesKeepNoStreamWaitingWhileItsChannelHasRoom) {
   expect_no_breach_in_search(770000225, "failover.waited_though_channel_had_room");
 }
 
-// It knows of a stream that is farther off than the checker counts.
-TEST(KnownBugOfTheSearch, AStreamWaitsThoughItsChannelHasRoom) {
-  expect_known_breach_in_search(78000000023, "failover.waited_though_channel_had_room");
-}
-
 // A sender restarts on a road of six streams.
 TEST(FoundSeed, AStreamDoesNotWaitBecauseANeighboursChannelIsFull) {
   expect_no_breach_in_search(78000000173, "failover.waited_though_channel_had_room");

@@ -15,6 +15,7 @@ The seed misses 7.9% of frames in place of 16.7%. A road of 14 streams, 200 m ap
 **Cost.** A neighbour's range can be over its share until a stream there has had its 30 s and its warning, which leaves less room for beacons. That could already happen after a wait of 15 s. We did not measure the beacons.
 
 **Tests.** `Sharing.AFreePlaceIsNotLeftToAnOlderStreamThatHasNoRoomWhereItStands` and `FoundSeed.AStreamDoesNotWaitBecauseANeighboursChannelIsFull`.
+`KnownBugOfTheCensus.AStreamThatIsHeardFromFarAwayTakesAPlace` is expected to fail.
 
 ## Whole frames that were not shown
 
