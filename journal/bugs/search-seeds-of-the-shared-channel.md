@@ -59,3 +59,6 @@ later than promised in that test's one scene. Those tests pass narrowly, and the
 **Wrong guess.** We took the sender's blindness to unheard misses for the main cause. Telling it of them did nothing, since what it lacked was a request to grant.
 
 **Cost.** Up to twice as many requests from a viewer that goes without rescues, and 0.7 points more frames missed in those scenes.
+
+**What starting beside a full neighbour costs,** measured afterwards by a second reader. Twenty convoys stood 50 m apart on the road of `shared-channel`, with beacons, for 20 s and seeds 1 to 3.
+Lost beacons rose from 36, 37 and 34% to 38, 45 and 39%, and missed frames from 81, 81 and 80% to 82, 85 and 83%. Those runs also have the two other changes of this entry.
