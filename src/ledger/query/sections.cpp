@@ -83,7 +83,7 @@ class ShardCopier {
     question.filter.day_first = std::max<Day>(question.filter.day_first, kFirstPlausibleDay);
     std::vector<Proposal> bare = ClosedDays(ballots_).standing(question.filter.day_first, kLastPlausibleDay);
     std::set<StreamId> found;
-    const Result<> read = read_rows(layout_, question, ask_, [&](const std::vector<Row>& rows) {
+    Result<> read = read_rows(layout_, question, ask_, [&](const std::vector<Row>& rows) {
       for (const Row& row : rows) found.insert(statement_of_found(row));
       return take_(rows);
     });
