@@ -7,7 +7,7 @@
 **Cause.** The office saw the day open, the closer read the stamps, and the office then raised its own. So neither had seen the other.
 
 **Fix.** A closer writes its ballot before it reads the stamps. So a machine now reads the ballots again after it has raised a stamp, and trusts their statements if that stamp is still there.
-A close that is begun again has another ballot, and is judged by what it finds.
+[A later fix](plover-1-paused-close-across-a-loss.md) also demands that the closer found no new start. A close that is begun again has another ballot, and is judged by what it finds.
 
 **Test.** `Stamps.ABillAtAnyStepOfACloseLeavesItsDaySure` failed at 7 of its 12 steps. `ACloseThatIsBegunAgainAfterARollbackIsDoubtedThoughABillMetItsFirstTry` guards the other side.
 

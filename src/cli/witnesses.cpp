@@ -27,6 +27,18 @@ Result<> can_write_beside(const fs::path& file) {
   return fail("{}: {}", file.parent_path().string(), cause);
 }
 
+// A loss that one car's bill shows must be remembered as each shard shows it now, since another may follow.
+void add_other_losses(const StampsSeen& seen, const Layout& layout, const AskSite& ask,
+                      std::vector<StampsSeen::Look>& looks) {
+  const Filter others{.left_out = ShardSet().set(looks.front().shard)};
+  const auto read = [&](Shard shard) -> Result<StampsSeen::Look> {
+    return seen.look(layout, shard, ask).value_or(StampsSeen::Look{.days = ClosedDays(), .lost = Losses()});
+  };
+  std::ignore = gather_shards(others, kShardThreads, read, [&](StampsSeen::Look& look) {
+    if (!look.lost.rows().empty()) looks.push_back(std::move(look));
+  });
+}
+
 }  // namespace
 
 Witnesses witnesses_of(const fs::path& city_file, const wire::Credential& asker) {
@@ -113,8 +125,10 @@ Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping
 Result<> Witness::look_and_stamp(const AskSite& ask) {
   std::vector<Error> errors;
   for (File& file : files_) {
-    const Result<Looks> looks = look(file, ask);
+    Result<Looks> looks = look(file, ask);
     if (!looks) return fail(looks.error());
+    if (filter_.car && !looks->empty() && !looks->front().lost.rows().empty())
+      add_other_losses(*file.seen, layout_, ask, *looks);
     const Result<> stamped = stamp(file, *looks, [&](StampsSeen& seen, const StampsSeen::Look& look) {
       return seen.note(layout_, look, ask);
     });

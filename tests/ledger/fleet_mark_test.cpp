@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/open_store.h"
+#include "ledger/query/found_stamps.h"
 #include "ledger/sqlite/ledger_file.h"
 #include "ledger/sqlite/schema.h"
 #include "ledger/whole_reads.h"
@@ -105,6 +106,15 @@ TEST_F(FleetMarks, AFleetThatIsMadeAnewTakesItsBackupsOnTheOperatorsWord) {
       restore_backup(backup_, relay_, {.fleet = kOurs, .of_this_fleet = true}).value_or(Restored{}).rows,
       200);
   EXPECT_EQ(start(kOurs), "");
+}
+
+TEST_F(FleetMarks, ItLeavesOutTheStampsThatTheOldFleetsClosersFound) {
+  const Proposal statement{Day{std::chrono::year{2027} / 1 / 10}, kFirstKeepingBallot};
+  std::vector<Row> found = rows_of_found(200, statement, {.counts = {{7, 3}}, .start_count = 0});
+  normalize(found);
+  ASSERT_TRUE(write_backup(backup_, [&](const RowSink& take) { return take(found); }, {}, {kTheirs}));
+  ASSERT_TRUE(restore_backup(backup_, relay_, {.fleet = kOurs, .of_this_fleet = true}));
+  EXPECT_THAT(rows_in(*OpenStore(relay_)), testing::IsEmpty());
 }
 
 TEST_F(FleetMarks, NoWordLetsAnotherFleetsArchiveChangeAClosedDay) {

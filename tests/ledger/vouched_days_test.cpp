@@ -186,6 +186,40 @@ TEST_F(Stamps, TheLastDayIsNamedForALossThatOnlyASlowHomeHasRecordedYet) {
   EXPECT_FALSE(doubts(1));
 }
 
+TEST_F(Stamps, ACloseThatIsPausedAtAnyStepAcrossTheLossOfEveryDiskLeavesNoSureBillThatIsLow) {
+  for (int step = 0, today = 0; today < 14; step += 3, ++today) {
+    std::filesystem::remove(folder_ / "ours");
+    EXPECT_FALSE(doubts(today));
+    const Rows older = backup();
+    save({count(today, Side::kCar, 100, 0)});
+    int asked = 0;
+    const AskSite ask = [&](SiteId home, const Question& question) {
+      if (asked++ == step) {
+        doubts(today);
+        lose_every_disk_and_restore(city_, older);
+      }
+      return city_.ask()(home, question);
+    };
+    std::ignore = close_days(layout_, kShard, std::array{day(today)}, city_.entropy, ask);
+    const auto bill = lines(today, today);
+    EXPECT_TRUE(!bill || sum_of(*bill).billed.up == 100 || doubts(today, today)) << step;
+    put_back({});
+  }
+}
+
+TEST_F(Stamps, SeveralBackupsVouchAsOneDoes) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  forget_what_closers_found();
+  Rows all;
+  for (int count = 0; count < 5; ++count) {
+    for (const auto& [key, row] : backup()) merge(all.try_emplace(key, row).first->second, row);
+    put_back(snapshot());
+  }
+  lose_every_disk_and_restore(city_, all);
+  EXPECT_FALSE(doubts(0, 0));
+}
+
 TEST_F(Stamps, ABackupVouchesForTheStatementsOfAnEarlierRelease) {
   EXPECT_FALSE(doubts());
   close_now(0);

@@ -166,6 +166,24 @@ class DisasterTest(ChangingFleet):
         self.stop_relays()
         self.restore("all.db", 0, expect=1)
 
+    def test_a_loss_that_one_cars_bill_shows_is_remembered_in_every_shard(self) -> None:
+        self.found(sites=1, cars=2)
+        timer, office = self.machine("timer"), self.machine("office")
+        self.billed(office)
+        self.stop_relays()
+        shutil.copytree(self.folder / "data", self.folder / "snapshot")
+        self.start_relays_on(0)
+        self.billed(office, "--car=1")
+        self.stop_relays(lose_disks=True)
+        (self.folder / "snapshot").rename(self.folder / "data")
+        self.start_relays_on(0)
+        self.lower_bound(office, "--car=1")
+        self.sidelink("ledger", "close", date(-3), "--archive=timer/archive", timer)
+        self.stop_relays(lose_disks=True)
+        self.restore(f"timer/archive/{date(-3)}.db", 0)
+        self.start_relays_on(0)
+        self.lower_bound(office, "--car=2", f"--day={date(-3)}")
+
     def test_a_loss_that_only_the_operator_knows_of_is_recorded(self) -> None:
         self.found(sites=1, cars=2)
         self.stop_relays()

@@ -46,13 +46,23 @@ uint64_t next_giving_up(const std::set<uint64_t>& events) {
 // statement keeps only the low half of its id.
 uint64_t as_suspect(uint64_t start) { return uint64_t{UINT32_MAX} << 32 | start; }
 
-bool found_a_suspect(const FoundStamps& found, const std::set<uint64_t>& events) {
+std::set<uint32_t> unknown_starts(const FoundStamps& found, const std::set<uint64_t>& events) {
   std::set<uint32_t> starts = found.starts;
   for (const uint64_t known : events) {
     if (known != as_suspect(known)) starts.erase(static_cast<uint32_t>(known));
   }
-  return found.starts.size() != found.start_count ||
-         std::ranges::any_of(starts, [&](uint32_t start) { return events.contains(as_suspect(start)); });
+  return starts;
+}
+
+bool found_a_suspect(const FoundStamps& found, const std::set<uint64_t>& events) {
+  return !found.is_whole() || std::ranges::any_of(unknown_starts(found, events), [&](uint32_t start) {
+    return events.contains(as_suspect(start));
+  });
+}
+
+// Among the statements, it stands for one that was yet to be made. Giving up the stamps voids it.
+StreamId as_begun(StreamId statement, const std::set<uint64_t>& events) {
+  return StreamId{mix(raw(statement) + next_giving_up(events))};
 }
 
 template <typename Id>
@@ -230,10 +240,15 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
     if (statement.day < sound_before || seen.statements.contains(statement.id())) return true;
     if (!all_found->contains(statement.id())) return false;
     const FoundStamps& found = all_found->at(statement.id());
+    // A close that overlapped our bill need not have found the stamp, if no loss can have come between.
+    if (seen.statements.contains(as_begun(statement.id(), seen.events)) && found.is_whole() &&
+        unknown_starts(found, seen.events).empty())
+      return true;
     const auto was_found = [&](const auto& stamp) {
       return stamp.first == kNeverWritten || found.had(stamp.first, stamp.second.count);
     };
-    return std::ranges::all_of(seen.stamps, was_found) && !(stayed && found_a_suspect(found, seen.events)) &&
+    return std::ranges::all_of(seen.stamps, was_found) &&
+           !((stayed || !is_stamped(seen)) && found_a_suspect(found, seen.events)) &&
            std::ranges::all_of(after_loss, [&](uint64_t start) { return found.came_before(start); });
   });
   return look;
@@ -411,7 +426,8 @@ void StampsSeen::note_closes_under_way(const Layout& layout, const Look& look, c
   for (const auto& [day, state] : days->begun()) {
     if (look.days.closed(day) || losses.touch(layout, *days, day, day)) continue;
     if (state.statement != 0) begun.insert(days->statement(day));
-    if (!days->closed(day)) begun.insert(statement_id(day, state.highest));
+    if (!days->closed(day))
+      begun.insert(as_begun(statement_id(day, state.highest), shards_[look.shard].events));
   }
   const auto is_sound = [&](const std::vector<Row>& stamps) {
     return count_in(stamps, look.next_stamp.key) >= look.next_stamp.up && !shows_a_loss(look.shard, stamps);

@@ -58,7 +58,6 @@ class Attempt {
   Result<> propose() {
     const Result<FoundStamps> stamps = read_every_stamp(layout_, shard_, ask_);
     if (!stamps) return fail(stamps.error());
-    std::vector<Row> found;
     // Entries of other days are taken in as undated ones, since any earlier statement may have had them.
     const Filter period{std::max(proposals_.front().day, kFirstPlausibleDay),
                         std::min(proposals_.back().day, kLastPlausibleDay)};
@@ -73,13 +72,21 @@ class Attempt {
         ready =
             write_statement(proposal.day, std::ranges::equal_range(*car_days, proposal.day, {}, &RowKey::day),
                             proposal.manifest->weight);
-        std::ranges::move(rows_of_found(shard_, proposal, *stamps), std::back_inserter(found));
       } else {
         ready = check_statements(layout_, shard_, {proposal}, ask_);
       }
       if (!ready) return ready;
     }
-    return note_losses(std::move(found));
+    // Disks may have been lost while the entries were read.
+    return read_every_stamp(layout_, shard_, ask_).and_then([&](FoundStamps throughout) {
+      throughout.narrow_to(*stamps);
+      std::vector<Row> found;
+      for (const Proposal& proposal : proposals_) {
+        if (proposal.statement == ballot_)
+          std::ranges::move(rows_of_found(shard_, proposal, throughout), std::back_inserter(found));
+      }
+      return note_losses(std::move(found));
+    });
   }
 
   // After the entries were read, because a home records a loss before it answers for what is left.

@@ -19,6 +19,13 @@ Result<std::vector<Row>> read_days(const Layout& layout, Shard shard, Day first,
 
 }  // namespace
 
+void FoundStamps::narrow_to(const FoundStamps& other) {
+  std::erase_if(counts, [&](const auto& stamp) { return !other.counts.contains(stamp.first); });
+  for (auto& [name, count] : counts) count = std::min(count, other.counts.at(name));
+  starts.insert(other.starts.begin(), other.starts.end());
+  start_count = starts.size();
+}
+
 Result<FoundStamps> read_every_stamp(const Layout& layout, Shard shard, const AskSite& ask) {
   const Day day = stamp_key(shard, 0).day();
   return read_days(layout, shard, day, day, ask).map([](const std::vector<Row>& rows) {
@@ -45,7 +52,10 @@ std::vector<Row> rows_of_found(Shard shard, const Proposal& statement, const Fou
                     count});
   };
   for (const auto& [name, count] : found.counts) add(name, count);
-  const auto add_part = [&] { add(kBeginnings, found.start_count + 1, rows.size() - found.counts.size()); };
+  // Two backups that found different starts must not share a row, of which a merge would keep one payload.
+  size_t part = 0;
+  for (const uint32_t start : found.starts) part += mix(start);
+  const auto add_part = [&] { add(kBeginnings, found.start_count + 1, part++); };
   add_part();
   for (const uint32_t start : found.starts) {
     if (rows.back().payload.size() + sizeof start > kRowPayloadBytesMax) add_part();
@@ -68,7 +78,8 @@ Result<std::map<StreamId, FoundStamps>> read_found_stamps(const Layout& layout, 
             found.counts[mark.tag] = row.up;
             continue;
           }
-          found.start_count = row.up - 1;
+          found.start_count =
+              std::max(found.start_count == SIZE_MAX ? 0 : found.start_count, size_t{row.up - 1});
           for (ByteReader in(row.payload); in.ok() && in.remaining() > 0;)
             found.starts.insert(in.get<uint32_t>());
         }

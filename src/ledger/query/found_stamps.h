@@ -1,6 +1,6 @@
-// The stamps that a closer found before it read a day's entries. They are kept, backed up and restored with
-// its statement. So after the loss of every disk, a machine can tell which statements were made while the
-// ledger still had all that it had seen; see billing/stamps_seen.h.
+// The stamps that a closer found both before and after it read a day's entries. They are kept, backed up and
+// restored with its statement. So after the loss of every disk, a machine can tell which statements were made
+// while the ledger still had all that it had seen; see billing/stamps_seen.h.
 #pragma once
 
 #include "ledger/query/query.h"
@@ -14,8 +14,10 @@ struct FoundStamps {
   size_t start_count = SIZE_MAX;        // which shows whether all their rows are there
 
   bool had(uint32_t name, uint64_t count) const { return counts.contains(name) && counts.at(name) >= count; }
+  bool is_whole() const { return starts.size() >= start_count; }  // several backups may each have added some
+  void narrow_to(const FoundStamps& other);  // to the stamps of both, with the starts of either
   bool came_before(uint64_t start) const {
-    return starts.size() == start_count && !starts.contains(static_cast<uint32_t>(start));
+    return is_whole() && !starts.contains(static_cast<uint32_t>(start));
   }
 };
 

@@ -37,7 +37,8 @@ Result<std::vector<Row>> missing_manifests(const Backup& source, Shard shard) {
 }
 
 // In one transaction, so that no day is ever closed here without its statement.
-Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target) {
+Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target,
+                             bool foreign) {
   const Result<std::vector<Row>> manifests = missing_manifests(source, shard);
   if (!manifests) return fail(manifests.error());
   Transaction transaction(target.database());
@@ -56,6 +57,8 @@ Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& 
     return written;
   };
   const Result<> scanned = source.scan(std::array{shard_range(shard)}, [&](const Row& row) {
+    // Another fleet's closers found none of our stamps. Our next backup gives their statements those.
+    if (foreign && row.key.section() == Section::kLosses && is_plausible(row.key.day())) return;
     // A relay's file has stamps, and a copy of it lacks what came after it as any backup does.
     if (!states_what_is_due(row) && !states_what_is_unsettled(row) && !is_stamp(row.key)) rows.push_back(row);
     if (rows.size() == kRowsAtOnce) flush();
@@ -271,7 +274,7 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
     restored.shards = shards.count();
     for (size_t shard = 0; shard < kShards; ++shard) {
       if (!shards[shard]) continue;
-      const Result<size_t> rows = restore_shard(**source, shard, claimed->file(), target);
+      const Result<size_t> rows = restore_shard(**source, shard, claimed->file(), target, foreign);
       if (!rows) return fail(rows.error());
       restored.rows += *rows;
     }
