@@ -11,3 +11,6 @@
 **Test.** `test_a_loss_that_one_cars_bill_shows_is_remembered_in_every_shard` failed before.
 
 **Cost.** One car's bill reads every shard while its machine is in doubt. A shard that does not answer then keeps only the mark, until a later bill.
+
+**A lone relay.** That test, which has one relay, still failed with the fix. A lone relay writes no starts, so the fixes of ferret-1 and ferret-5 trusted too much there. Neither now applies without a start to go by,
+so a fleet of one relay keeps those two false doubts.

@@ -13,3 +13,4 @@ The 5 s run from the last answer, so a large request now also takes a new connec
 
 **The rest.** One full request alone still took too long under about 0.45 Mbit/s. A write now has at most 16 kB, and no request is larger than the window, which begins at 24 kB.
 `Reader.NoWriteIsTooLargeForASlowUplink` and `Batcher.NorOverTheUplinksRoomUnlessOneQuestionIs` test that. By arithmetic the limit is now about 40 kbit/s.
+Rows of losses still go in pieces of 256 kB, since a tester pointed out that an interrupted run could save a loss without its days (`Stamps.ALossIsWrittenInOnePieceWithYearsOfOpenDays`).

@@ -227,6 +227,21 @@ TEST(BadMoves, NoShardMovesThoughTheOthersRestartWhileTheLastRelayOfTheOldestRel
   EXPECT_EQ(shards_at(city, site(5)), had);
 }
 
+TEST(KnownBugOfUpgrades, ARelayThatMissedTheLastOneSettlesThoughThatRelayHasDied) {
+  ModelCity city(7, 1);
+  begin(city, 5s);
+  lose_a_relay_of_the_oldest_release(city, site(5));
+  city.stop(site(0));
+  city.rewrite_hello = nullptr;
+  ASSERT_TRUE(city.start(site(5)));
+  city.run_for(3s);
+  city.stop(site(5));
+  ASSERT_TRUE(city.start(site(0)));
+  city.run_for(60s);
+  EXPECT_EQ(count_entries(city, first_sites(7)), 1000);
+  known_bug([&] { EXPECT_FALSE(city.nodes[site(0)].replica->status().moving); });
+}
+
 TEST(BadMoves, ShardsHealOnceThatRelayIsUpgradedThoughTheOthersRestart) {
   ModelCity city(6, 1);
   begin(city, 5s);

@@ -220,6 +220,18 @@ TEST_F(Stamps, SeveralBackupsVouchAsOneDoes) {
   EXPECT_FALSE(doubts(0, 0));
 }
 
+TEST_F(Stamps, ALossIsWrittenInOnePieceWithYearsOfOpenDays) {
+  std::vector<Day> open;
+  for (int number = 0; number < 2000; ++number) open.push_back(day(number));
+  const Row loss = emptied_row(kShard, kNoSite, 1);
+  std::vector<Row> rows = Losses({loss}).still_open(open, ClosedDays());
+  rows.insert(rows.begin(), loss);
+  EXPECT_TRUE(write_rows(layout_, kShard, rows, [&](SiteId home, const Question& question) {
+    EXPECT_EQ(question.rows.size(), 2001);
+    return city_.ask()(home, question);
+  }));
+}
+
 TEST_F(Stamps, ABackupVouchesForTheStatementsOfAnEarlierRelease) {
   EXPECT_FALSE(doubts());
   close_now(0);

@@ -60,6 +60,9 @@ bool found_a_suspect(const FoundStamps& found, const std::set<uint64_t>& events)
   });
 }
 
+// A lone relay writes no starts, so nothing would tell a closer that came after the loss.
+bool has_a_suspect(const std::set<uint64_t>& events) { return events.lower_bound(as_suspect(0)) != events.end(); }
+
 // Among the statements, it stands for one that was yet to be made. Giving up the stamps voids it.
 StreamId as_begun(StreamId statement, const std::set<uint64_t>& events) {
   return StreamId{mix(raw(statement) + next_giving_up(events))};
@@ -238,7 +241,7 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   if (!all_found) return fail(all_found.error());
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
     if (statement.day < sound_before || seen.statements.contains(statement.id())) return true;
-    if (!all_found->contains(statement.id())) return false;
+    if (!all_found->contains(statement.id()) || (stayed && !has_a_suspect(seen.events))) return false;
     const FoundStamps& found = all_found->at(statement.id());
     // A close that overlapped our bill need not have found the stamp, if no loss can have come between.
     if (seen.statements.contains(as_begun(statement.id(), seen.events)) && found.is_whole() &&
@@ -426,7 +429,7 @@ void StampsSeen::note_closes_under_way(const Layout& layout, const Look& look, c
   for (const auto& [day, state] : days->begun()) {
     if (look.days.closed(day) || losses.touch(layout, *days, day, day)) continue;
     if (state.statement != 0) begun.insert(days->statement(day));
-    if (!days->closed(day))
+    if (!days->closed(day) && layout.homes(look.shard).size() > 1)
       begun.insert(as_begun(statement_id(day, state.highest), shards_[look.shard].events));
   }
   const auto is_sound = [&](const std::vector<Row>& stamps) {

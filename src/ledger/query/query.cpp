@@ -283,7 +283,9 @@ Result<std::map<Day, uint64_t>> weigh_days(const Layout& layout, Question questi
 Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const AskSite& ask) {
   constexpr size_t kBytesAtOnce = 16 << 10;  // a relay waits only seconds for them, however slow the link
   while (!rows.empty()) {
-    const std::span<const Row> batch = rows.first(rows_fitting(rows, kBytesAtOnce));
+    // A loss must not be saved without the days that it touches.
+    const size_t bytes_max = rows.front().key.section() == Section::kLosses ? kWriteBytesMax : kBytesAtOnce;
+    const std::span<const Row> batch = rows.first(rows_fitting(rows, bytes_max));
     rows = rows.subspan(batch.size());
     const Question write{.layout = layout.fingerprint(),
                          .shard = shard,
