@@ -61,7 +61,9 @@ bool found_a_suspect(const FoundStamps& found, const std::set<uint64_t>& events)
 }
 
 // A lone relay writes no starts, so nothing would tell a closer that came after the loss.
-bool has_a_suspect(const std::set<uint64_t>& events) { return events.lower_bound(as_suspect(0)) != events.end(); }
+bool has_a_suspect(const std::set<uint64_t>& events) {
+  return events.lower_bound(as_suspect(0)) != events.end();
+}
 
 // Among the statements, it stands for one that was yet to be made. Giving up the stamps voids it.
 StreamId as_begun(StreamId statement, const std::set<uint64_t>& events) {
