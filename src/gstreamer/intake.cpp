@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <mutex>
 
 #include "elements.h"
@@ -49,8 +50,8 @@ void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
   const bool prompt =
       intake.is_rtp ? intake.lag.is_prompt(packet, stamp_ns) : intake.pace.is_kept_by(stamp_ns);
   const std::lock_guard lock(intake.mutex);
-  intake.newest_ns = std::max(intake.newest_ns, stamp_ns);
-  if (!prompt) intake.doubted_ns = intake.newest_ns;
+  intake.newest_ns = std::max(intake.newest_ns, intake.is_rtp ? intake.lag.due_ns() : stamp_ns);
+  if (!prompt) intake.doubted_ns = std::max(intake.doubted_ns, stamp_ns);
 }
 
 GstPadProbeReturn watch(GstPad* input, GstPadProbeInfo* info, gpointer data) {
@@ -99,19 +100,47 @@ Intake* intake_on(const Way& way) {
   return nullptr;
 }
 
-}  // namespace
+// Such an element gives one picture again and again, each time with a new stamp.
+bool holds_a_still(const Way& way) {
+  return std::ranges::any_of(way.inputs, [](const std::shared_ptr<GstPad>& input) {
+    g_autoptr(GstElement) element = gst_pad_get_parent_element(input.get());
+    return element != nullptr && std::string_view(G_OBJECT_TYPE_NAME(element)) == "GstImageFreeze";
+  });
+}
 
-bool is_too_slow_for_a_camera(const Way& way) {
-  constexpr int64_t kCameraFpsMin = 10;
-  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(way.inputs.back().get());
+// As far as a way's source says. If it does not, it may be as large and as quick as any.
+struct Format {
+  int width = INT_MAX;
   int pictures = 0;
   int seconds = 1;
-  return caps != nullptr &&
-         gst_structure_get_fraction(gst_caps_get_structure(caps, 0), "framerate", &pictures, &seconds) &&
-         pictures > 0 && pictures < kCameraFpsMin * seconds;
+
+  bool is_too_slow_for_a_camera() const { return pictures > 0 && pictures < int64_t{10} * seconds; }
+};
+
+Format format_of(const Way& way) {
+  Format format;
+  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(way.inputs.back().get());
+  if (caps == nullptr) return format;
+  const GstStructure* said = gst_caps_get_structure(caps, 0);
+  gst_structure_get_int(said, "width", &format.width);
+  gst_structure_get_fraction(said, "framerate", &format.pictures, &format.seconds);
+  return format;
+}
+
+}  // namespace
+
+std::vector<Way> without_overlays(std::vector<Way> ways) {
+  int widest = 0;
+  for (const Way& way : ways) widest = std::max(widest, format_of(way).width);
+  std::erase_if(ways, [widest](const Way& way) {
+    const Format format = format_of(way);
+    return format.width < widest && (format.is_too_slow_for_a_camera() || holds_a_still(way));
+  });
+  return ways;
 }
 
 std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns) {
+  if (holds_a_still(way)) return std::nullopt;
   Intake* intake = intake_on(way);
   if (intake == nullptr) return stamp_ns;
   const std::lock_guard lock(intake->mutex);

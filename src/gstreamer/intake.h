@@ -8,11 +8,11 @@
 
 namespace sidelink::gstreamer {
 
-// Whether that way's source says that it gives fewer pictures than any camera, as an overlay's may.
-bool is_too_slow_for_a_camera(const Way& way);
+// Leaves out the ways whose pictures are smaller than another's, and come more seldom than any camera's.
+std::vector<Way> without_overlays(std::vector<Way> ways);
 
 // The latest that a picture with that stamp can have come in by that way, which is watched from the first
-// call on. None if it may have been part of a backlog. Times are the library's.
+// call on. None if it may have been part of a backlog, or a repeat. Times are the library's.
 std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns);
 
 }  // namespace sidelink::gstreamer

@@ -36,6 +36,9 @@ class RtpLag {
     return prompt_ = !were_late && lag_ns_ <= kLagMaxNs;
   }
 
+  // When the newest picture would have begun to come, had it been as quick as the quickest.
+  int64_t due_ns() const { return begun_ns_ - lag_ns_; }
+
  private:
   static constexpr int64_t kSecondNs = 1'000'000'000;
   static constexpr int64_t kTicksPerSecond = 90'000;
@@ -51,8 +54,9 @@ class RtpLag {
     if (std::abs(lag_ns_ - steady_lag_ns_) > kLagMaxNs) {
       steady_lag_ns_ = lag_ns_;
       steady_since_ns_ = read_ns;
-      step_ns_ = growth_ns > kLagMaxNs ? growth_ns : 0;
     }
+    if (std::abs(growth_ns) > kLagMaxNs) step_ns_ += growth_ns;
+    step_ns_ = std::clamp<int64_t>(step_ns_, 0, lag_ns_);
     if (step_ns_ == 0 || read_ns - steady_since_ns_ <= kForgivenAfterNs) return;
     steady_lag_ns_ = lag_ns_ = std::max<int64_t>(lag_ns_ - std::exchange(step_ns_, 0), 0);
   }
@@ -63,7 +67,7 @@ class RtpLag {
   int64_t lag_ns_ = 0;    // behind the quickest picture
   int64_t steady_lag_ns_ = 0;
   int64_t steady_since_ns_ = 0;
-  int64_t step_ns_ = 0;  // with which that lag began
+  int64_t step_ns_ = 0;  // the part of the lag that came suddenly
 };
 
 }  // namespace sidelink::gstreamer

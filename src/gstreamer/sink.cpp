@@ -101,16 +101,14 @@ std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
   // Only the little that a mixer adds to a stamp is taken off. One that is further ahead is not believed.
   const bool far_ahead = stamp_ns > sidelink_now_ns() + kFrameLife;
   std::optional<int64_t> came_ns = stamp_ns;
-  std::vector<Way> ways = ways_to(sink.base.sinkpad);
-  if (!std::ranges::all_of(ways, is_too_slow_for_a_camera)) std::erase_if(ways, is_too_slow_for_a_camera);
-  for (const Way& way : ways)
+  for (const Way& way : without_overlays(ways_to(sink.base.sinkpad)))
     came_ns =
         std::min(came_ns, is_kept_sound(way, sink.started_ns) ? came_in_by(way, stamp_ns) : std::nullopt);
   sink.backlog = came_ns ? 0 : std::min(sink.backlog + 1, kBacklogSaidAfter + 1);
   if (sink.backlog == kBacklogSaidAfter)
     withhold(&sink.base,
              "pictures are withheld: the source stamps them as it reads them, and they come too late or too "
-             "unevenly to be told from a backlog");
+             "unevenly to be told from a backlog; or imagefreeze repeats them");
   return came_ns && far_ahead ? stamp_ns : came_ns;
 }
 

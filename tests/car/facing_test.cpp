@@ -150,6 +150,14 @@ TEST_F(SlowTurns, OneAtACrawlLeavesNoWrongHeading) {
   for (const double scatter : {0.0, 0.1}) EXPECT_EQ(wrong_after_crawls(0.2, 0.3, scatter), 0) << scatter;
 }
 
+TEST_F(SlowTurns, NorDoesOneInFitsAndStarts) {
+  for (int fit = 0; fit < 14; ++fit) {
+    go(2, 0.28, -6);
+    go(2, 0);
+    expect_no_wrong_heading();
+  }
+}
+
 TEST_F(SlowTurns, NoiseThatLastsDoesNotTakeTheHeadingAtARedLight) {
   int lost = 0;
   for (int trial = 0; trial < 300; ++trial) {

@@ -139,6 +139,31 @@ TEST(CaptureClock, TheFirstPictureAfterAGapIsOldIfItComesFromX264) {
   EXPECT_NEAR(camera.send(1, clock).value_or(-1), kDeclared, 2);
 }
 
+TEST(CaptureClock, AnX264CameraWhoseGapsAreSkipsLosesNoPictureAfterTheSecond) {
+  Ffmpeg camera;
+  CaptureClock clock = new_car();
+  for (int skip = 0; skip < 6; ++skip) {
+    camera.send(40, clock);
+    camera.next += 2;
+    EXPECT_EQ(camera.send(1, clock).value_or(-1) < kDeclared + 2, skip >= 2) << skip;
+  }
+}
+
+TEST(Understatement, SeveralLateReportsInARowAreNotHeldAgainstTheCamera) {
+  for (const int sound_first : {0, 300})
+    for (const int late : {3, 30}) {
+      Ffmpeg camera;
+      CaptureClock clock = new_car();
+      camera.send(sound_first, clock);
+      camera.report_held_up = 45;
+      camera.send(150 * late, clock);
+      camera.report_held_up = 0;
+      EXPECT_NEAR(camera.send(450, clock).value_or(-1), kDeclared, 2) << sound_first << " " << late;
+      clock = restarted(clock);
+      EXPECT_NEAR(camera.send(200, clock).value_or(-1), kDeclared, 2) << sound_first << " " << late;
+    }
+}
+
 TEST(Understatement, ItIsNotHeldAgainstTheCamerasNextRun) {
   Ffmpeg before{500}, after{.base = 12345, .next = 1000};
   CaptureClock clock = new_car();

@@ -22,6 +22,8 @@ class RtpLagTest : public testing::Test {
     return prompt;
   }
 
+  int64_t waited_ms() const { return (now_ns_ - lag_.due_ns()) / 1'000'000; }
+
   RtpLag::Packet packet{65'500, UINT32_MAX - 200'000, 7};
 
  private:
@@ -57,6 +59,17 @@ TEST_F(RtpLagTest, AClockThatStepsBackIsForgivenButAFullQueueIsNot) {
     ++packet.sequence;
     EXPECT_EQ(prompt_of(15, 66, 66), 0);
   }
+}
+
+TEST_F(RtpLagTest, AStepIsForgivenThoughAPictureIsSlowMeanwhile) {
+  EXPECT_EQ(prompt_of(1, -1000, 33) + prompt_of(10, 33, 33) + prompt_of(1, 33, 53) + prompt_of(1, 33, 13), 0);
+  prompt_of(70, 33, 33);
+  EXPECT_EQ(prompt_of(30, 33, 33), 30);
+}
+
+TEST_F(RtpLagTest, WhatAPictureHasWaitedCountsInItsAge) {
+  EXPECT_EQ(prompt_of(1, 33, 43) + prompt_of(1, 0, 31), 2);
+  EXPECT_EQ(waited_ms(), 40);
 }
 
 TEST_F(RtpLagTest, ALagThatCreepsIsNeverForgiven) {

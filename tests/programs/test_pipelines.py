@@ -187,6 +187,12 @@ class Sink(CameraTest):
                  " ! queue ! mixer.")
         self.start(f"{gauge} {CAMERA} ! compositor name=mixer ! video/x-raw,format=I420")[1].await_roads()
 
+    def test_a_camera_whose_pictures_are_repeated_under_new_stamps_is_withheld(self) -> None:
+        camera, screen = self.start(f"{CAMERA},framerate=9/1 ! imagefreeze allow-replace=true is-live=true"
+                                    " ! video/x-raw,framerate=30/1")
+        camera.await_said("imagefreeze repeats them")
+        self.assertEqual(screen.roads(), [])
+
     def test_a_mixers_video_returns_after_a_stall(self) -> None:
         mixer = "! compositor ! video/x-raw,format=I420,width=256,height=144"
         self.expect_no_backlog(*self.start_network_camera("", mixer))

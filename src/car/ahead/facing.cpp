@@ -30,6 +30,7 @@ constexpr double kRoughError = 12;
 constexpr double kAstrayMax = 3;
 constexpr double kNoiseSpeed = 0.3;  // which a receiver may give while its car stands
 
+constexpr double kStoppedSpeed = 0.01;
 constexpr double kCrawlSpeedMax = 0.45;
 constexpr double kCrawlSpeedMin = 0.16;  // of the mean, which noise alone seldom reaches
 constexpr double kCrawlSeconds = 8;
@@ -102,6 +103,8 @@ void Facing::linger(const Lingering& fix) {
 
 // One velocity at a crawl is mostly noise, but their mean over some seconds is not.
 bool Facing::has_crawled_astray(const Lingering& fix) {
+  // A true stop must not dilute the mean of a car that inches on in fits.
+  if (fix.speed.value_or(INFINITY) < kStoppedSpeed) return false;
   const bool crawls = fix.heading.value_or(0) != 0 && fix.speed.value_or(INFINITY) < kCrawlSpeedMax;
   const Offset velocity = crawls ? direction_of(*fix.heading) * *fix.speed : Offset{};
   crawl_ = crawl_ + (velocity - crawl_) * std::min(fix.seconds / kCrawlSeconds, 1.0);

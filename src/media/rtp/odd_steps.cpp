@@ -66,15 +66,15 @@ Duration SetBack::take() {
 
 void HiddenQueue::on_frame(Duration step, bool whole, const FrameSpacing& earlier) {
   const Duration most = earlier.usual_most();
-  if (wait_ > 0us && step < (given_away_ ? usual_ * 9 / 10 : usual_ / 2)) {
+  if (wait_ > 0us && step < (is_believed() ? usual_ * 9 / 10 : usual_ / 2)) {
     given_away_ = true;
     wait_ = std::max(wait_ + step - usual_, 0us);
   } else if (whole && earlier[kEvenSteps] != 0us && step > most + kFrameDeadline &&
              earlier[0] <= most + kFrameDeadline) {  // or else the rate has fallen
     usual_ = earlier.median();
     wait_ = step - usual_;
-  } else {
-    wait_ = {};
+  } else if (std::exchange(wait_, {}) > 0us) {
+    skips_ = std::min(skips_ + 1, kSkipsToClear);
   }
 }
 

@@ -34,14 +34,21 @@ class HiddenQueue {
  public:
   // `whole` says that no frame was lost on the way.
   void on_frame(Duration step, bool whole, const FrameSpacing& earlier);
-  void suspect() { given_away_ = true; }
+  // Its gaps count as stalls too, unless the first few prove to be skips.
+  void suspect() { suspected_ = true; }
   // How much older than its timestamp the last frame may be.
-  Duration wait() const { return given_away_ ? wait_ : 0us; }
+  Duration wait() const { return is_believed() ? wait_ : 0us; }
 
  private:
+  static constexpr int kSkipsToClear = 2;
+
+  bool is_believed() const { return given_away_ || (suspected_ && skips_ < kSkipsToClear); }
+
   Duration usual_{};  // step, before the stall
   Duration wait_{};
   bool given_away_ = false;
+  bool suspected_ = false;
+  int skips_ = 0;  // gaps that no short step followed
 };
 
 }  // namespace sidelink::media

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kClocksApartMax = 10ms;  // a report's two, from where they were in the first
 constexpr Duration kStartError = 5ms;
+constexpr int kDriftDivisor = 1000;  // No camera's clock loses more than one part in so many.
 
 }  // namespace
 
@@ -35,10 +36,24 @@ bool Understatement::is_true_of_start(const SenderReport& report) const {
          -kStartError;
 }
 
+// By the camera's own clock. A report that is quicker than all before it shows that those were held up.
+void Understatement::follow_hold(const SenderReport& before, const SenderReport& report) {
+  const Duration passed = report.arrived - before.arrived;
+  const Duration held = held_ + passed - wall_between(before, report);
+  held_ = std::max<Duration>(held - passed / kDriftDivisor, 0us);
+  if (held >= -SenderReports::kTransitError) return;
+  record_->amount = std::max(record_->amount + held, recalled_);
+  by_report_ = by_report_before_ = std::nullopt;
+}
+
 void Understatement::on_report(const SenderReport& report) {
+  const std::optional<SenderReport> before = std::exchange(last_, report);
   if (!is_of_same_run(report)) {
     record_ = {.first = report};
     by_report_ = by_report_before_ = std::nullopt;
+    held_ = recalled_ = {};
+  } else if (before) {
+    follow_hold(*before, report);
   }
   record_->explained = record_->explained || is_true_of_start(report);
   new_report_ = true;
@@ -46,6 +61,7 @@ void Understatement::on_report(const SenderReport& report) {
 
 void Understatement::on_age(Duration age) {
   if (!record_) return;
+  age += held_;
   if (std::exchange(new_report_, false)) by_report_before_ = std::exchange(by_report_, -age);
   by_report_ = std::max(by_report_.value_or(-age), -age);
   // One report may have been held up.

@@ -19,7 +19,8 @@ class Understatement {
     bool explained = false;
   };
 
-  Understatement(RtpClock clock, const std::optional<Record>& recalled) : clock_(clock), record_(recalled) {}
+  Understatement(RtpClock clock, const std::optional<Record>& recalled)
+      : clock_(clock), record_(recalled), recalled_(recalled ? recalled->amount : 0us) {}
 
   // Give it the SPS and SEI units of H.264, with their frame's timestamp.
   void on_unit(ByteView unit, uint32_t timestamp, Instant arrived);
@@ -43,12 +44,16 @@ class Understatement {
 
   bool is_of_same_run(const SenderReport& report) const;
   bool is_true_of_start(const SenderReport& report) const;
+  void follow_hold(const SenderReport& before, const SenderReport& report);
 
   RtpClock clock_;
   std::optional<Record> record_;  // its amount is what two reports in a row have shown
-  bool fixed_rate_ = false;       // by the last SPS
-  std::optional<Start> start_;    // the first frame of an encoder that holds none back
-  bool new_report_ = true;        // it has given no age yet
+  Duration recalled_;             // the part of that which no report of this run can take back
+  std::optional<SenderReport> last_;
+  Duration held_{};             // how much longer it was on its way than the quickest
+  bool fixed_rate_ = false;     // by the last SPS
+  std::optional<Start> start_;  // the first frame of an encoder that holds none back
+  bool new_report_ = true;      // it has given no age yet
   std::optional<Duration> by_report_before_;
   std::optional<Duration> by_report_;
 };
