@@ -173,7 +173,7 @@ TEST_F(SlowTurns, NoiseThatLastsDoesNotTakeTheHeadingAtARedLight) {
 using KnownBugOfHeadings = SlowTurns;
 
 TEST_F(KnownBugOfHeadings, ATurnThatIsAsSlowAsNoiseCanLeaveAWrongOne) {
-  const int wrong = wrong_after_crawls(0.1, 0.16, 0);
+  const int wrong = wrong_after_crawls(0.1, 0.2, 0);
   known_bug([&] { EXPECT_EQ(wrong, 0); });
 }
 

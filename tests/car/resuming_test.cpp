@@ -290,6 +290,8 @@ TEST_F(ThreeViewers, OfASlowStreamShareTheSearchForTheOneRelayThatHeals) {
   EXPECT_EQ(repaired_within(3s, 1.5, 1), 3);
   EXPECT_EQ(repaired_within(8s, 0.7, 1), 3);
   EXPECT_EQ(repaired_within(8s, 0.7, 4), 3);
+  EXPECT_EQ(repaired_within(8s, 0.7, 3), 3);
+  EXPECT_EQ(repaired_within(8s, 0.8, 4), 3);
 }
 
 using KnownBugOfSoundings = ThreeViewers;

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "support/known_bug.h"
+
 namespace sidelink::gstreamer {
 namespace {
 
@@ -77,6 +79,15 @@ TEST_F(RtpLagTest, ALagThatCreepsIsNeverForgiven) {
     const int prompt = prompt_of(7, 33, 34) + prompt_of(23, 33, 33);
     EXPECT_TRUE(second < 4 || prompt == 0) << second;
   }
+}
+
+using KnownBugOfRtpLags = RtpLagTest;
+
+// A camera whose clock is that much slow gives the same packets.
+TEST_F(KnownBugOfRtpLags, OneThatGrowsByAMillisecondASecondIsNeverSeen) {
+  int prompt = 0;
+  for (int second = 0; second < 100; ++second) prompt = prompt_of(1, 33, 34) + prompt_of(29, 33, 33);
+  known_bug([&] { EXPECT_EQ(prompt, 0); });
 }
 
 TEST_F(RtpLagTest, APicturesPacketsMayBeSpreadButNotStalled) {

@@ -181,6 +181,7 @@ TEST(Tries, OfALoneViewerAreBilledThoughItLosesItsDiskAmidItsSearch) {
 
 // Its search is still under way, and the credit that is left is for its own relay.
 TEST(KnownBugOfTries, ALoneViewersLastAtItsDeadRelayGoUnbilledIfItThenLosesItsDisk) {
+  EXPECT_EQ(unbilled_after_a_search(9, "", 1, 9)[0], 0) << "at 1 Mbps its credit lasts";
   int64_t unbilled = 0;
   for (double search_s = 5; search_s < 12 && unbilled == 0; search_s += 0.5)
     unbilled = unbilled_after_a_search(9, "", 1, search_s, 0.8)[0];

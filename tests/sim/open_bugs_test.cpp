@@ -83,6 +83,18 @@ TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
                       "failover.no_path_before_joining", 100);
 }
 
+TEST(LateJoins, AReceiverThatLosesMostOfItsSendersDatagramsHasARepairPath) {
+  expect_no_breach(R"(
+    duration_s = 6
+    city.sites = 3
+    video.bitrate_mbps = 2
+    convoys = [{count = 8, sites = [0]}]
+    events = [{at_s = 0, do = "kill", site = [0], for_s = 6},
+              {at_s = 0, do = "blackout", site = [0], for_s = 5, level = 0.85}])",
+                   "failover.no_path_before_joining", 8);
+  expect_no_breach_in_search(840002932, "failover.no_path_before_joining");
+}
+
 // It has heard some of the stream, and then loses the offers for most of its 2 s.
 TEST(KnownBug, AViewerThatJoinsInABurstHasItsPathLate) {
   expect_known_breach_in_search(840000516, "failover.no_path_before_joining");
