@@ -178,6 +178,25 @@ TEST_F(Recovery, AStreamWithNoIdleBudgetFindsTheOneRelayThatHealsInTime) {
   EXPECT_LE(to_ms(longest), 2000);
 }
 
+// A relay that wakes among paused ones drops what comes in its first 250 ms.
+TEST_F(Recovery, ASlowStreamFindsTheOneRelayThatWakesInTime) {
+  Duration longest{};
+  for (Duration outage = 4s; outage < 6s; outage += 170ms) {
+    Plan plan = thin_plan(0.5, 0.9);
+    plan.relays = 9;
+    begin(plan);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    trip->run(10s);
+    const Instant serves_from = trip->now() + outage + 250ms;
+    trip->drops = [=, this](const Datagram& datagram) {
+      return is_uplink_of(kSender, datagram) && (trip->now() < serves_from || !touches(datagram, SiteId{8}));
+    };
+    trip->run(outage);
+    longest = std::max(longest, time_to_round_trip(kFar));
+  }
+  EXPECT_LE(to_ms(longest), 2000);
+}
+
 using KnownBugOfRepairs = Recovery;
 
 TEST_F(KnownBugOfRepairs, ABlindReceiverOfASlowStreamFindsAnotherRelayAfterAllHaveBeenOutForLong) {
