@@ -189,7 +189,7 @@ TEST_F(Recovery, ASlowStreamFindsTheOneRelayThatWakesInTime) {
     trip->run(10s);
     const Instant serves_from = trip->now() + outage + 250ms;
     trip->drops = [=, this](const Datagram& datagram) {
-      return is_uplink_of(kSender, datagram) && (trip->now() < serves_from || !touches(datagram, SiteId{8}));
+      return goes_up(datagram, kSender) && (trip->now() < serves_from || !touches(datagram, SiteId{8}));
     };
     trip->run(outage);
     longest = std::max(longest, time_to_round_trip(kFar));
