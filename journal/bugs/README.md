@@ -811,3 +811,11 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Two streams took the last place together](two-streams-took-the-last-place.md)
 - [Sparkles made a frozen camera live](walrus-6-sparkles.md)
 - [A turn at a crawl left a wrong heading](walrus-turns-at-a-crawl.md)
+- [An edit that was signed before its version was raised made the only folder an older one](garnet-2-signed-before-raised.md)
+- [A relay that woke among paused ones brought the path back after 2.2 s](garnet-3-waking-relay-dropped-tries.md)
+- [What the fixes of sender reports and of the sink missed or broke](linden-1-to-6-third-look-at-cameras.md)
+- [A paused close was trusted across the loss of every disk](plover-1-paused-close-across-a-loss.md)
+- [A loss that one car's bill showed was forgotten in the other shards](plover-2-loss-in-one-cars-bill.md)
+- [Restored findings put whole days in doubt](plover-4-findings-of-several-backups.md)
+- [A relay that missed the last upgrade stays "not ready"](plover-7-missed-the-last-upgrade.md)
+- [What became of the searched seeds that broke the fifth promise](search-seeds-of-the-shared-channel.md)

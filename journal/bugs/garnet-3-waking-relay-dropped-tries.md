@@ -11,7 +11,7 @@
 **Options that lost.** The same at any time, with or without the test of spare money, spent the budget of a stream whose uplinks were held for 22 s, and failed `ReleasedUplinks`.
 Answering the old tries would spend bytes for which the stream has kept no room. A shorter hold would serve revoked cars whenever peers are slow.
 
-**Test.** Only the finder's script, on the real programs. The repository has none that fails without the fix.
+**Test.** `Recovery.ASlowStreamFindsTheOneRelayThatWakesInTime`, which took 2,081 ms before, and the finder's script.
 
 **Cost.** More bytes go to the search in an outage's first 10 s.
 

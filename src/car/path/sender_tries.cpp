@@ -27,7 +27,8 @@ constexpr Duration kRationSaved = 12s;
 constexpr double kSweepShare = 0.15;
 constexpr double kFailingShare = 0.2;
 constexpr Duration kSweepGapMax = kFailoverMax - kRepeatGap;
-// While money from before the outage lies idle. A relay that wakes from a pause may drop the tries of its first moments.
+// While money from before the outage lies idle. A relay that wakes from a pause may drop the tries of its
+// first moments.
 constexpr Duration kIdleSweepGapMax = kSweepGapMax - 400ms;
 constexpr Duration kIdleSweepsFor = 10s;  // a window of the cap
 
@@ -133,7 +134,8 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
     const bool first = peer.best == kGood ? kept && (grade == kGood || peer.kept() == 1) : rank < 2;
     const bool polls = peer.news.blind && peer.best == kNone && is_open(site, now);  // for its own tries
     if (peer.stranded(now) && !is_preferred(site)) {
-      const bool idle = now - peer.fell_at < kIdleSweepsFor && static_cast<double>(budget_.spare(now)) >= 2 * sweep_bytes(peer);
+      const bool idle = now - peer.fell_at < kIdleSweepsFor &&
+                        static_cast<double>(budget_.spare(now)) >= 2 * sweep_bytes(peer);
       return tried + std::max(gap, std::min(sweep_gap(peer), idle ? kIdleSweepGapMax : kSweepGapMax));
     }
     const Instant due = repeat(peer.fell_at + (first      ? 0us
