@@ -222,6 +222,7 @@ TEST_F(Stamps, SeveralBackupsVouchAsOneDoes) {
 
 TEST_F(Stamps, ALossIsWrittenInOnePieceWithYearsOfOpenDays) {
   std::vector<Day> open;
+  open.reserve(2000);
   for (int number = 0; number < 2000; ++number) open.push_back(day(number));
   const Row loss = emptied_row(kShard, kNoSite, 1);
   std::vector<Row> rows = Losses({loss}).still_open(open, ClosedDays());
