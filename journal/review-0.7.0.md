@@ -45,3 +45,5 @@ Models that wrote none of the changes read the changed tests and the checker's r
 | The requirement of cores for each relay | Sizing is fair, but an overloaded relay delivers well under its peak, which is mendable and has no test. | Nothing. |
 
 Of the two searched seeds with wrong bills, a second reader confirmed the proof for 77000000864 and refuted that for 78000000155, which is a known issue again.
+
+The last reader found that `FoundSeed.AStreamDoesNotWaitBecauseANeighboursChannelIsFull` passed without its fix. It now runs three seeds that this reader saw fail without it.

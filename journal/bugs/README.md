@@ -819,3 +819,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Restored findings put whole days in doubt](plover-4-findings-of-several-backups.md)
 - [A relay that missed the last upgrade stays "not ready"](plover-7-missed-the-last-upgrade.md)
 - [What became of the searched seeds that broke the fifth promise](search-seeds-of-the-shared-channel.md)
+- [A day that was closed short after a rollback became sure after a second loss](otter-1-to-3-closers-after-a-rollback.md)

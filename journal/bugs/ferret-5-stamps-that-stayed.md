@@ -12,3 +12,5 @@ Our first rule believed only a closer that had found no unknown start at all. Th
 **Test.** `Stamps.AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollback` failed before. It also closes a day after the rollback, which stays in doubt through a second loss.
 
 **Cost.** By the code, a day can be trusted wrongly after three losses in a row with no `doubt` between them: a rollback that the machine sees, another that it does not, a close by a machine that sees neither, and the loss of every disk.
+
+**Undone.** That fix gave [sure bills that were low](otter-1-to-3-closers-after-a-rollback.md), so this bug is open again, and its test is an expected failure.

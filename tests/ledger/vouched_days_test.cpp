@@ -147,7 +147,7 @@ TEST_F(Stamps, ACloseThatIsBegunAgainAfterARollbackIsDoubtedThoughABillMetItsFir
 }
 
 // Only another shard misses a stamp, and the bill that finds that comes before the restore.
-TEST_F(Stamps, AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollback) {
+TEST_F(KnownBugOfStamps, AShardWhoseStampsStayedDoubtsAStatementFromBeforeTheRollback) {
   EXPECT_FALSE(doubts());
   city_.run_for(45s);
   const Disks older = snapshot();
@@ -164,10 +164,35 @@ TEST_F(Stamps, AShardWhoseStampsStayedKeepsOnlyTheStatementsFromBeforeTheRollbac
   put_back(restored);
   close_now(1);
   std::filesystem::copy(folder_ / "ours", folder_ / "idle");
+  bool doubted = false;
   for (const char* machine : {"ours", "ours", "idle"}) {
-    EXPECT_FALSE(doubts(0, 0, machine));
+    doubted |= doubts(0, 0, machine);
     EXPECT_TRUE(doubts(1, 1, machine));
     lose_every_disk_and_restore(city_, backup());
+  }
+  known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
+// Another shard shows the rollback. This one is either down just then, or is put back once more.
+TEST_F(Stamps, ADayThatIsClosedAfterARollbackThatOurStampsOutlivedStaysInDoubt) {
+  for (const int today : {0, 1}) {
+    std::filesystem::remove(folder_ / "ours");
+    EXPECT_FALSE(doubts(today));
+    city_.run_for(45s);
+    const Disks older = snapshot();
+    save({count(today, Side::kCar, 100, 0)});
+    put_back(older);
+    StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+    seen.doubt_every_shard();
+    if (today == 1) {
+      ASSERT_TRUE(seen.note(layout_, seen.look(layout_, kShard, city_.ask()).value(), city_.ask()));
+      put_back(older);
+    }
+    ASSERT_TRUE(seen.save());
+    close_now(today);
+    lose_every_disk_and_restore(city_, backup());
+    for (int bill = 0; bill < 2; ++bill) EXPECT_TRUE(doubts(today, today)) << today;
+    put_back({});
   }
 }
 

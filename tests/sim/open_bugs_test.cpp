@@ -162,7 +162,12 @@ TEST(KeyFrames, LargeOnesKeepNoStreamWaitingWhileItsChannelHasRoom) {
 
 // A sender restarts on a road of six streams.
 TEST(FoundSeed, AStreamDoesNotWaitBecauseANeighboursChannelIsFull) {
-  expect_no_breach_in_search(78000000173, "failover.waited_though_channel_had_room");
+  Scenario scenario = random_scenario(78000000173);
+  for (const uint64_t seed : {20, 33, 36}) {
+    scenario.seed = seed;
+    EXPECT_THAT(judged_run(scenario, 1).verdict,
+                testing::Not(testing::HasSubstr("[failover.waited_though_channel_had_room]")));
+  }
 }
 
 // Narrowing takes what its windows had counted on, just as its relay fails.

@@ -60,11 +60,6 @@ bool found_a_suspect(const FoundStamps& found, const std::set<uint64_t>& events)
   });
 }
 
-// A lone relay writes no starts, so nothing would tell a closer that came after the loss.
-bool has_a_suspect(const std::set<uint64_t>& events) {
-  return events.lower_bound(as_suspect(0)) != events.end();
-}
-
 // Among the statements, it stands for one that was yet to be made. Giving up the stamps voids it.
 StreamId as_begun(StreamId statement, const std::set<uint64_t>& events) {
   return StreamId{mix(raw(statement) + next_giving_up(events))};
@@ -223,7 +218,8 @@ std::set<Loss> StampsSeen::new_among(Shard shard, const Losses& recorded) const 
 }
 
 // A statement is sound if it was made before the loss: its closer found all our stamps, and no start that
-// followed it. Where only other shards show the loss, any new start may have.
+// followed it. Where only other shards show the loss, any new start may have. If our stamps outlived a loss,
+// a closer that came after it found them too, so no closer is believed.
 Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, Day sound_before,
                                                const AskSite& ask) const {
   const Result<Losses> recorded = read_losses(layout, look.shard, ask);
@@ -243,7 +239,7 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   if (!all_found) return fail(all_found.error());
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
     if (statement.day < sound_before || seen.statements.contains(statement.id())) return true;
-    if (!all_found->contains(statement.id()) || (stayed && !has_a_suspect(seen.events))) return false;
+    if (!all_found->contains(statement.id()) || stayed) return false;
     const FoundStamps& found = all_found->at(statement.id());
     // A close that overlapped our bill need not have found the stamp, if no loss can have come between.
     if (seen.statements.contains(as_begun(statement.id(), seen.events)) && found.is_whole() &&
@@ -253,7 +249,7 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
       return stamp.first == kNeverWritten || found.had(stamp.first, stamp.second.count);
     };
     return std::ranges::all_of(seen.stamps, was_found) &&
-           !((stayed || !is_stamped(seen)) && found_a_suspect(found, seen.events)) &&
+           (is_stamped(seen) || !found_a_suspect(found, seen.events)) &&
            std::ranges::all_of(after_loss, [&](uint64_t start) { return found.came_before(start); });
   });
   return look;
@@ -316,8 +312,10 @@ bool StampsSeen::shows_a_loss_elsewhere(const Layout& layout, Shard shard, const
 
 void StampsSeen::doubt_every_shard() {
   for (size_t shard = 0; shard < kShards; ++shard) {
-    shards_[shard].stamps.try_emplace(kNeverWritten, Count{1});
-    changes_[shard].added.stamps.try_emplace(kNeverWritten, Count{1});
+    // Unless a look is noted, nothing shows that this shard's stamps went with the others.
+    const bool is_new = shards_[shard].stamps.try_emplace(kNeverWritten, Count{1}).second;
+    changes_[shard].added.stamps.try_emplace(kNeverWritten,
+                                             Count{is_new && is_stamped(shards_[shard]) ? kStampsStayed : 1});
   }
 }
 
@@ -325,17 +323,19 @@ void StampsSeen::doubt_every_shard() {
 Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite& ask) {
   if (look.lost.rows().empty()) return stamp(layout, look, ask);
   return read_losses(layout, look.shard, ask).map([&](const Losses& recorded) {
+    const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
+    const bool stayed =
+        is_stamped(shards_[look.shard]) && !(stamps && signs_in(look.shard, *stamps).stamp_missing);
+    const Count mark{stayed ? kStampsStayed : 1};
+    Seen& added = changes_[look.shard].added;
+    if (added.stamps.contains(kNeverWritten)) added.stamps[kNeverWritten] = mark;
     if (recorded.await_a_last_day(layout)) return;
     // The relays may have made up the loss since the look.
     if (!look.unnoticed && !recorded.made_up(layout).empty()) {
       const Result<Look> again = this->look(layout, look.shard, ask);
       if (again && again->lost.rows().empty()) return;
     }
-    const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
-    const bool stayed =
-        is_stamped(shards_[look.shard]) && !(stamps && signs_in(look.shard, *stamps).stamp_missing);
-    Seen& added = changes_[look.shard].added;
-    added.stamps[kNeverWritten] = {stayed ? kStampsStayed : 1};
+    added.stamps[kNeverWritten] = mark;
     for (const uint64_t start : look.events) {
       if (!shards_[look.shard].events.contains(start)) added.events.insert(as_suspect(start));
     }
