@@ -51,6 +51,8 @@
 - [The fault search after 0.4.0](search-after-0.4.0.md)
 - [Bugs left in security](bugs-left-in-security.md)
 - [What the fixes since 0.5.0 cost](costs-0.6.0.md)
+- [What the fixes since 0.6.0 cost](costs-0.7.0.md)
+- [Review of the tests and rules that changed after 0.6.0](review-0.7.0.md)
 - [The check from outside, for 0.6.0](outside-check-0.6.0.md)
 - [The check from outside, after the metros' redesigns](outside-check-metros.md)
 - [The check from outside, for the release of 0.6.0](outside-check-release.md)
