@@ -4,20 +4,21 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 #include <string_view>
 #include <utility>
+
+#include "watcher.h"
 
 namespace sidelink::gstreamer {
 namespace {
 
-constexpr const char* kGapsKey = "sidelink-gaps";
 // A picture waits in the driver for as many gaps as there are buffers. These leave room for sixteen.
 constexpr int64_t kHarmlessGap = 300 * GST_MSECOND;
 constexpr int64_t kDriverDoubtedAfter = 5 * GST_SECOND - kHarmlessGap;
 
-// It belongs to the camera.
 struct Gaps {
+  static constexpr const char* kKey = "sidelink-gaps";
+
   int64_t fed_ns = 0;  // when it last gave a picture
   int64_t excess_ns = 0;
   std::atomic<bool> restarting = false;
@@ -52,15 +53,8 @@ GstPadProbeReturn watch(GstPad* output, GstPadProbeInfo* /*info*/, gpointer data
 bool is_kept_sound(const Way& way, int64_t started_ns) {
   GstElement* camera = way.source.get();
   if (camera == nullptr || std::string_view(G_OBJECT_TYPE_NAME(camera)) != "GstV4l2Src") return true;
-  static std::mutex mutex;  // Two sinks may share a camera.
-  const std::lock_guard lock(mutex);
-  if (g_object_get_data(G_OBJECT(camera), kGapsKey) != nullptr) return true;
-  auto* gaps = new Gaps{started_ns};
-  g_object_set_data_full(G_OBJECT(camera), kGapsKey, gaps,
-                         [](gpointer old) { delete static_cast<Gaps*>(old); });
   g_autoptr(GstPad) output = gst_element_get_static_pad(camera, "src");
-  gst_pad_add_probe(output, GST_PAD_PROBE_TYPE_BUFFER, watch, gaps, nullptr);
-  return false;
+  return !watcher_at<Gaps>(output, GST_PAD_PROBE_TYPE_BUFFER, watch, started_ns).is_new;
 }
 
 }  // namespace sidelink::gstreamer

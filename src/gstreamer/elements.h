@@ -17,6 +17,17 @@ GType register_sink();
 // What to add to a time of the library's to get the element's running time. None while it has no clock.
 std::optional<GstClockTimeDiff> running_lead(GstElement* element);
 
+inline bool is_stamped(const GstBuffer& buffer, const GstSegment& segment) {
+  return GST_CLOCK_TIME_IS_VALID(buffer.pts) && segment.format == GST_FORMAT_TIME;
+}
+
+// None if it is not stamped, or lies outside the segment.
+inline std::optional<GstClockTime> running_time_of(const GstBuffer& buffer, const GstSegment& segment) {
+  if (!is_stamped(buffer, segment)) return std::nullopt;
+  const GstClockTime running = gst_segment_to_running_time(&segment, GST_FORMAT_TIME, buffer.pts);
+  return GST_CLOCK_TIME_IS_VALID(running) ? std::optional(running) : std::nullopt;
+}
+
 inline bool is_of_kind(GstElement* element, std::string_view word) {
   const char* kind = gst_element_get_metadata(element, GST_ELEMENT_METADATA_KLASS);
   return kind != nullptr && std::string_view(kind).find(word) != std::string_view::npos;

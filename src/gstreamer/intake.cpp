@@ -11,14 +11,14 @@
 #include "elements.h"
 #include "pace.h"
 #include "rtp_lag.h"
+#include "watcher.h"
 
 namespace sidelink::gstreamer {
 namespace {
 
-constexpr const char* kIntakeKey = "sidelink-intake";
-
-// It belongs to the pad that it watches.
 struct Intake {
+  static constexpr const char* kKey = "sidelink-intake";
+
   bool is_rtp = false;
   RtpLag lag;
   Pace pace;
@@ -32,13 +32,12 @@ int64_t stamp_of(GstPad* input, GstBuffer* buffer) {
   const int64_t now_ns = sidelink_now_ns();
   g_autoptr(GstEvent) event = gst_pad_get_sticky_event(input, GST_EVENT_SEGMENT, 0);
   g_autoptr(GstElement) element = gst_pad_get_parent_element(input);
-  if (event == nullptr || element == nullptr || !GST_BUFFER_PTS_IS_VALID(buffer)) return now_ns;
+  if (event == nullptr || element == nullptr) return now_ns;
   const GstSegment* segment = nullptr;
   gst_event_parse_segment(event, &segment);
   const std::optional<GstClockTimeDiff> lead = running_lead(element);
-  if (!lead || segment->format != GST_FORMAT_TIME) return now_ns;
-  const GstClockTime running = gst_segment_to_running_time(segment, GST_FORMAT_TIME, buffer->pts);
-  return GST_CLOCK_TIME_IS_VALID(running) ? std::min(now_ns, static_cast<int64_t>(running) - *lead) : now_ns;
+  const std::optional<GstClockTime> running = running_time_of(*buffer, *segment);
+  return lead && running ? std::min(now_ns, static_cast<int64_t>(*running) - *lead) : now_ns;
 }
 
 void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
@@ -67,17 +66,8 @@ GstPadProbeReturn watch(GstPad* input, GstPadProbeInfo* info, gpointer data) {
 }
 
 Intake& intake_at(GstPad* input, bool is_rtp) {
-  static std::mutex mutex;  // Two sinks may share a camera.
-  const std::lock_guard lock(mutex);
-  if (g_object_get_data(G_OBJECT(input), kIntakeKey) == nullptr) {
-    auto* intake = new Intake{.is_rtp = is_rtp};
-    g_object_set_data_full(G_OBJECT(input), kIntakeKey, intake,
-                           [](gpointer old) { delete static_cast<Intake*>(old); });
-    gst_pad_add_probe(
-        input, static_cast<GstPadProbeType>(GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST),
-        watch, intake, nullptr);
-  }
-  return *static_cast<Intake*>(g_object_get_data(G_OBJECT(input), kIntakeKey));
+  return watcher_at<Intake>(input, GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST, watch, is_rtp)
+      .state;
 }
 
 bool stamps_at_reading(GstElement* source) {

@@ -126,11 +126,11 @@ bool is_believed(Sink& sink, int64_t age_ns) {
 GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   Sink& sink = sink_of(base);
   // A camera's restart can leave an element with one such picture.
-  if (!GST_BUFFER_PTS_IS_VALID(buffer) || base->segment.format != GST_FORMAT_TIME)
+  if (!is_stamped(*buffer, base->segment))
     return (sink.stamped ? withhold : refuse)(base,
                                               "a picture has no timestamp, so its capture time is not known");
-  const GstClockTime running = gst_segment_to_running_time(&base->segment, GST_FORMAT_TIME, buffer->pts);
-  if (!GST_CLOCK_TIME_IS_VALID(running)) return GST_FLOW_OK;
+  const std::optional<GstClockTime> running = running_time_of(*buffer, base->segment);
+  if (!running) return GST_FLOW_OK;
   sink.stamped = true;
   sink.live = sink.live || is_live(base);
   if (!sink.live)
@@ -141,9 +141,9 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   if (!lead) return refuse(base, "the pipeline has no clock, so capture times are not known");
   // Running time stands still in a pause, so a picture from before one would seem that much younger.
   const GstClockTime paused_at = gst_element_get_start_time(GST_ELEMENT(base));
-  if (GST_CLOCK_TIME_IS_VALID(paused_at) && paused_at > 0 && running < paused_at + kPausingTime)
+  if (GST_CLOCK_TIME_IS_VALID(paused_at) && paused_at > 0 && *running < paused_at + kPausingTime)
     return GST_FLOW_OK;
-  const std::optional<int64_t> came_ns = time_of_coming(sink, static_cast<int64_t>(running) - *lead);
+  const std::optional<int64_t> came_ns = time_of_coming(sink, static_cast<int64_t>(*running) - *lead);
   if (!came_ns) return GST_FLOW_OK;
   const int64_t stamp_ns = *came_ns + gst_base_sink_get_ts_offset(base);
   const int64_t now_ns = sidelink_now_ns();
