@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <climits>
 #include <mutex>
 
 #include "elements.h"
@@ -15,6 +14,9 @@
 
 namespace sidelink::gstreamer {
 namespace {
+
+// That of a camera's print, which is too little to pass for a live road.
+constexpr double kOverlaysShareMax = 0.25;
 
 struct Intake {
   static constexpr const char* kKey = "sidelink-intake";
@@ -98,35 +100,60 @@ bool holds_a_still(const Way& way) {
   });
 }
 
-// As far as a way's source says. If it does not, it may be as large and as quick as any.
-struct Format {
-  int width = INT_MAX;
+// As far as its source says.
+bool is_too_slow_for_a_camera(const Way& way) {
+  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(way.inputs.back().get());
   int pictures = 0;
   int seconds = 1;
+  if (caps != nullptr)
+    gst_structure_get_fraction(gst_caps_get_structure(caps, 0), "framerate", &pictures, &seconds);
+  return pictures > 0 && pictures < int64_t{10} * seconds;
+}
 
-  bool is_too_slow_for_a_camera() const { return pictures > 0 && pictures < int64_t{10} * seconds; }
-};
+// Zero if it is not known.
+int height_at(GstPad* pad) {
+  g_autoptr(GstCaps) caps = pad != nullptr ? gst_pad_get_current_caps(pad) : nullptr;
+  int height = 0;
+  if (caps != nullptr) gst_structure_get_int(gst_caps_get_structure(caps, 0), "height", &height);
+  return height;
+}
 
-Format format_of(const Way& way) {
-  Format format;
-  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(way.inputs.back().get());
-  if (caps == nullptr) return format;
-  const GstStructure* said = gst_caps_get_structure(caps, 0);
-  gst_structure_get_int(said, "width", &format.width);
-  gst_structure_get_fraction(said, "framerate", &format.pictures, &format.seconds);
-  return format;
+// A mixer's input may be told to scale its pictures.
+int drawn_height(GstPad* input) {
+  const GParamSpec* property = g_object_class_find_property(G_OBJECT_GET_CLASS(input), "height");
+  int height = 0;
+  if (property != nullptr && property->value_type == G_TYPE_INT)
+    g_object_get(input, "height", &height, nullptr);
+  return height > 0 ? height : height_at(input);
+}
+
+// Of the picture's rows. A way fills them all unless a mixer is known to give it fewer.
+double share_of_rows(const Way& way) {
+  double share = 1;
+  for (const std::shared_ptr<GstPad>& input : way.inputs) {
+    g_autoptr(GstElement) mixer = gst_pad_get_parent_element(input.get());
+    if (mixer == nullptr || !is_of_kind(mixer, "Compositor")) continue;
+    g_autoptr(GstPad) output = gst_element_get_static_pad(mixer, "src");
+    const int drawn = drawn_height(input.get());
+    const int whole = height_at(output);
+    if (drawn > 0 && whole > 0) share = std::min(share, static_cast<double>(drawn) / whole);
+  }
+  return share;
 }
 
 }  // namespace
 
-std::vector<Way> without_overlays(std::vector<Way> ways) {
-  int widest = 0;
-  for (const Way& way : ways) widest = std::max(widest, format_of(way).width);
-  std::erase_if(ways, [widest](const Way& way) {
-    const Format format = format_of(way);
-    return format.width < widest && (format.is_too_slow_for_a_camera() || holds_a_still(way));
-  });
-  return ways;
+std::vector<Way> without_overlays(const std::vector<Way>& ways) {
+  std::vector<Way> cameras;
+  double covered = 0;
+  for (const Way& way : ways) {
+    const double share = is_too_slow_for_a_camera(way) || holds_a_still(way) ? share_of_rows(way) : 1;
+    if (share <= kOverlaysShareMax)
+      covered += share;
+    else
+      cameras.push_back(way);
+  }
+  return covered <= kOverlaysShareMax && !cameras.empty() ? cameras : ways;
 }
 
 std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns) {

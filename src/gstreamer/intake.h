@@ -8,8 +8,9 @@
 
 namespace sidelink::gstreamer {
 
-// Leaves out the ways whose pictures are smaller than another's, and come more seldom than any camera's.
-std::vector<Way> without_overlays(std::vector<Way> ways);
+// Leaves out the ways whose pictures come more seldom than any camera's, if together they fill no more than a
+// quarter of the rows.
+std::vector<Way> without_overlays(const std::vector<Way>& ways);
 
 // The latest that a picture with that stamp can have come in by that way, which is watched from the first
 // call on. None if it may have been part of a backlog, or a repeat. Times are the library's.

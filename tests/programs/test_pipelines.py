@@ -20,6 +20,7 @@ CAMERA = ("videotestsrc name=sensor is-live=true pattern=snow foreground-color=0
 SINK = "sidelinksink name=car config=car-1.toml"
 SOURCE = "sidelinksrc name=source raw=ahead.y4m"
 PANEL = "testpanel name=one"
+BACKGROUND = "videotestsrc is-live=true pattern=black ! video/x-raw,format=I420,framerate=30/1"
 SOUND = "audiotestsrc ! fakesink name=speaker sync=true"
 SLOW_CAMERA = "videotestsrc is-live=true ! video/x-raw,width=16,height=16,framerate=5/1 ! fakesink sync=true"
 # The promises are 50 and 200 ms. A busy computer may stall the rig between the gate and its panel.
@@ -192,6 +193,20 @@ class Sink(CameraTest):
                                     " ! video/x-raw,framerate=30/1")
         camera.await_said("imagefreeze repeats them")
         self.assertEqual(screen.roads(), [])
+
+    def expect_repeats_withheld(self, beside: str, mixer: str) -> None:
+        slow = (f"{CAMERA},framerate=5/1 ! imagefreeze allow-replace=true is-live=true"
+                " ! video/x-raw,framerate=30/1 ! queue ! mixer.")
+        camera, screen = self.start(f"{beside} ! mixer. {slow} {mixer} name=mixer ! video/x-raw,format=I420")
+        until("it decides", lambda: "imagefreeze repeats them" in camera.said or len(screen.roads()) > 30)
+        self.assertEqual([each.at - each.capture for each in screen.roads()], [])
+
+    def test_so_it_is_beside_a_wider_input(self) -> None:
+        self.expect_repeats_withheld(f"{BACKGROUND},width=258,height=144", "compositor")
+
+    def test_so_it_is_if_it_is_small_and_the_mixer_enlarges_it(self) -> None:
+        self.expect_repeats_withheld(f"{BACKGROUND},width=1024,height=576",
+                                     "compositor sink_1::width=1024 sink_1::height=576")
 
     def test_a_mixers_video_returns_after_a_stall(self) -> None:
         mixer = "! compositor ! video/x-raw,format=I420,width=256,height=144"
