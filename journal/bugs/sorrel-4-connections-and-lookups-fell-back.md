@@ -10,12 +10,12 @@
 The C library's resolver cannot bind its sockets, so it is pointed at ports of ours on loopback, and we pass its questions on by sockets that are bound. Its search list and its files work as before.
 A tunnel is taken to go the way of the default route, and is asked about again before each answer.
 
-**Wrong guess.** At first a tap counted as a tunnel. A tester showed that this reset a virtual machine on the car's own computer. A tap is now answered, also if it is a VPN's.
+**Wrong guess.** At first a tap counted as a tunnel. A tester showed that this reset a virtual machine on the car's own computer. Every tap was then answered, until [otter-4](otter-4-vpn-on-a-tap.md).
 
 **Test.** `test_fence_names_and_http.py`: four of its tests failed before. It also has the test that sorrel-2 lacked, and honest clients and servers that must still be served. Both cases on the real programs hold, and so do their controls.
 
 **What is left.** A resolver on the car is another program, and nothing tells beforehand whether it will answer from its own table. We weighed passing over every server on loopback, which would
-lose a camera that the car's own `dnsmasq` names, and did not build it. `test_known_bug_a_resolver_on_the_car_passes_a_name_on_by_the_modem` shows it. The kernel still answers a connection's first packet,
+lose a camera that the car's own `dnsmasq` names, and built it only [later](resolver-on-the-car.md). The kernel still answers a connection's first packet,
 a client whose link has no route back is not held, and a VPN can move while one answer is in flight.
 
 **Cost.** Metrics can no longer be scraped through a VPN while the modem has the default route. A name server is not asked again by TCP when its answer is cut short.

@@ -327,6 +327,15 @@ class BridgedOutflows : public Outflows {
     send(100);
     return settled().contains(sent_);
   }
+  void restart() { socket_ = UdpSocket::open({.billed = true, .counted = true}).value(); }
+  void answer() {
+    relay_->send(
+        {parse_address(GetParam() ? "[fd00::2]:1" : "10.0.0.2:1")->ip, socket_->local_address().port},
+        Bytes(9));
+    relay_->flush();
+    ASSERT_TRUE(await(
+        [&, answers = size_t{0}]() mutable { return (answers += socket_->receive().arrivals.size()) > 0; }));
+  }
 };
 
 TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedWhileTheModemIsReset) {
@@ -355,11 +364,60 @@ TEST_P(BridgedOutflows, CountWhatIsFloodedToAGatewayThatHasOnlyBeenSilent) {
   EXPECT_TRUE(next_leaves());
 }
 
-TEST_P(BridgedOutflows, KnownBugASocketThatOpensDuringAResetCountsWhatIsFlooded) {
+TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedByASocketThatOpensDuringAReset) {
   shell("ip link del modem");
-  socket_ = UdpSocket::open({.billed = true, .counted = true}).value();
-  const bool billed = next_leaves();
-  known_bug([&] { EXPECT_FALSE(billed); });
+  restart();
+  send(100);
+  shell("ip link add modem up master both type veth peer name cell && ip link set cell up");
+  await_forwarding("modem");
+  send(100);
+  hear_the_gateway_on("modem");
+  EXPECT_THAT(settled(), ElementsAre(1, 2, 4));
+}
+
+TEST_P(BridgedOutflows, CountWhatANewSocketFloodsToASilentGatewayOnceThatIsHeard) {
+  shell("bridge link set dev modem learning off && bridge fdb del 2:0:0:0:0:1 master dev modem");
+  restart();
+  send(100);
+  shell("bridge link set dev modem learning on");
+  hear_the_gateway_on("modem");
+  EXPECT_THAT(settled(), ElementsAre(1, 2, 3));
+}
+
+// It sees just what it would if the modem were being reset, and the bridge had two other ports.
+TEST_P(BridgedOutflows, KnownBugANewSocketThatHearsNothingCountsNothing) {
+  shell("bridge link set dev modem learning off && bridge fdb del 2:0:0:0:0:1 master dev modem");
+  restart();
+  send(100);
+  known_bug([&] { EXPECT_EQ(fates_.size(), sent_); });
+}
+
+TEST_P(BridgedOutflows, GoByAnswersIfTheBridgeNeverLearnsItsGateway) {
+  shell("bridge link set dev modem learning off && bridge fdb del 2:0:0:0:0:1 master dev modem");
+  far("for a in 10.0.0.2 fd00::2; do ip neigh replace $a lladdr 2:0:0:0:0:2 dev cell; done");
+  restart();
+  send(100);
+  answer();
+  EXPECT_TRUE(next_leaves());
+  shell("ip link set modem nomaster");
+  send(100);
+  shell("ip link set modem master both && bridge link set dev modem learning off");
+  await_forwarding("modem");
+  answer();
+  EXPECT_THAT(settled(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedBelowAMacvlan) {
+  shell(
+      "ip address flush dev both && ip link add upper link both up type macvlan &&"
+      "for a in 10.0.0.2/24 fd00::2/64; do ip address add $a dev upper nodad; done &&"
+      "for a in 10.0.0.1 fd00::1; do ip neigh add $a lladdr 2:0:0:0:0:1 dev upper &&"
+      "ip route replace default via $a dev upper; done");
+  EXPECT_TRUE(next_leaves());
+  restart();
+  EXPECT_TRUE(next_leaves());
+  shell("ip link del modem");
+  EXPECT_FALSE(next_leaves());
 }
 
 TEST_P(BridgedOutflows, FollowAGatewayToAnotherPort) {

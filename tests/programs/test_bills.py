@@ -152,6 +152,52 @@ class Drivers(BillsTest):
         self.check_bills(*cars, settle_s=4)
 
 
+class Bridged(BillsTest):
+    """The sender's modem is one of two ports of a bridge, and its gateway's hardware address is fixed."""
+
+    def pair(self, link: str) -> tuple[Member, Member]:
+        self.build_city(ipv6=False)
+        sender, receiver = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        # Its downlinks are counted by the carrier, since the car's meter misses those during a reset.
+        self.shell(sender.prefix, "nft flush chain inet meter1 door")
+        self.shell(
+            self.hub,
+            f"""ip link set cell1 address 2:0:0:0:0:1
+            nft 'add chain inet meter1 down {{ type filter hook forward priority 0; }}'
+            nft 'add rule inet meter1 down oifname cell1 {COUNT_UDP}'""",
+        )
+        self.shell(
+            sender.prefix,
+            f"""ip address flush dev modem0; ip link set modem0 down; ip link set modem0 name usb0
+            {link}
+            ip link set usb0 up master $bridge
+            ip link add cabin up master $bridge type veth peer name seat; ip link set seat up
+            ip address add 10.53.1.2/24 dev modem0; ip route add default via 10.53.1.1
+            ip neigh add 10.53.1.1 lladdr 2:0:0:0:0:1 dev modem0""",
+        )
+        return sender, receiver
+
+    def test_a_car_that_starts_while_its_modem_is_reset_bills_nothing_that_was_flooded(self) -> None:
+        sender, receiver = self.pair("bridge=modem0; ip link add modem0 up address 2:0:0:0:0:2 type bridge")
+        self.shell(sender.prefix, "ip link set usb0 nomaster")
+        sender.start()
+        receiver.start().await_more("frames_shown_total", 90)
+        self.shell(sender.prefix, "ip link set usb0 master modem0")
+        receiver.await_more("frames_repaired_total", 3)
+        self.check_bills(sender, receiver)
+
+    def test_nor_does_one_on_a_macvlan_of_the_bridge(self) -> None:
+        sender, receiver = self.pair(
+            "bridge=both; ip link add both up type bridge; ip link add modem0 link both up type macvlan"
+        )
+        self.drive(sender, receiver)
+        self.shell(sender.prefix, "ip link set usb0 nomaster")
+        receiver.await_more("frames_shown_total", 90)
+        self.shell(sender.prefix, "ip link set usb0 master both")
+        receiver.await_more("frames_repaired_total", 3)
+        self.check_bills(sender, receiver)
+
+
 class NeverLeft(BillsTest):
     def pair(self, sites: int = 3) -> tuple[Member, Member]:
         self.build_city(ipv6=False, sites=sites)

@@ -2,12 +2,10 @@
 
 import os
 import sys
-import unittest
 from subprocess import PIPE, Popen
 
 from fence import FenceTest
 from fleet import Member, until
-from known_bug import known_bug
 
 CAMERA = '[video]\nsource = "rtsp://camera.example/road"\ncapture_delay_ms = 5\nautostart = true\n'
 # Each line of its input makes it ask once more on the same connection.
@@ -33,11 +31,22 @@ while True:
     record = bytes.fromhex("c00c 0001 0001 0000003c 0004 0a360009") if question[-3] == 1 else b""
     head = question[:2] + bytes([0x81, 0x80, 0, 1, 0, len(record) > 0, 0, 0, 0, 0])
     port.sendto(head + question[12:] + record, asker)"""
-# Two taps, and the wire between them.
-HYPERVISOR = """import contextlib, fcntl, os, select, struct
+# It stands where nscd does, and passes each lookup of the camera on by the modem.
+NAME_CACHE = """import socket, sys
+door = socket.socket(socket.AF_UNIX)
+door.bind(sys.argv[1])
+door.listen()
+print("ready", flush=True)
+while True:
+    with door.accept()[0] as asker:
+        if b"camera" in asker.recv(512):
+            socket.socket(socket.AF_INET, socket.SOCK_DGRAM).sendto(b"camera", ("10.53.1.1", 53))"""
+# Two taps, and the wire between them. They are opened with the flags of QEMU, or of OpenVPN.
+OF_GUEST, OF_VPN = 0x5002, 0x1002
+TAPS = """import contextlib, fcntl, os, select, struct, sys
 taps = [os.open("/dev/net/tun", os.O_RDWR) for _ in range(2)]
 for tap, name in zip(taps, (b"host0", b"guest0")):
-    fcntl.ioctl(tap, 0x400454CA, struct.pack("16sH22x", name, 0x1002))
+    fcntl.ioctl(tap, 0x400454CA, struct.pack("16sH22x", name, int(sys.argv[1])))
 print("ready", flush=True)
 while True:
     for tap in select.select(taps, [], [])[0]:
@@ -68,8 +77,8 @@ class Names(FenceTest):
     def was_asked(self) -> bool:
         return "packets 0 " not in self.shell(self.hub, "nft list counter inet carrier asked")
 
-    def serve_names(self, host: list[str], *addresses: str) -> None:
-        server = self.enterContext(Popen([*host, sys.executable, "-c", NAME_SERVER, *addresses], stdout=PIPE))
+    def serve_names(self, host: list[str], *addresses: str, script: str = NAME_SERVER) -> None:
+        server = self.enterContext(Popen([*host, sys.executable, "-c", script, *addresses], stdout=PIPE))
         self.addCleanup(server.kill)
         assert server.stdout
         self.assertEqual(server.stdout.readline(), b"ready\n")
@@ -120,12 +129,31 @@ class Names(FenceTest):
         until("it has given up", lambda: "cannot find" in car.log.read_text())
         self.assertEqual(self.strays(), 0)
 
-    def test_known_bug_a_resolver_on_the_car_passes_a_name_on_by_the_modem(self) -> None:
-        car = self.seeker("nameserver 127.0.0.53\n")
-        self.serve_names(car.prefix, "127.0.0.53", "10.53.1.1")
+    def test_a_resolver_on_the_car_is_not_asked(self) -> None:
+        car = self.seeker("nameserver 127.0.0.53\nnameserver 10.54.0.1\n")
+        for address in ("127.0.0.53", "10.54.0.1"):
+            self.serve_names(car.prefix, address, "10.53.1.1")
+        car.start()
+        until("it has looked", lambda: "cannot " in str(car.api("GET", "status")))
+        self.assertEqual(self.strays(), 0)
+        self.assertIn("it runs on this car", str(car.api("GET", "status")))
+        self.hosts_file.write_text("10.54.0.8 other # camera.example\n10.54.0.9\tfront Camera.example\n")
+        self.await_the_camera(car)
+        self.assertEqual(self.strays(), 0)
+
+    def test_nor_is_one_that_the_c_library_would_reach_by_a_socket_of_its_own(self) -> None:
+        car = self.seeker("nameserver 10.54.0.9\n")
+        (self.folder / "nscd").mkdir()
+        self.serve_names(car.prefix, str(self.folder / "nscd/socket"), script=NAME_CACHE)
+        self.serve_names(self.hub, "10.54.0.9")
+        mount = f"mount -t tmpfs none /run; ln -s {self.folder}/nscd /run/nscd"
+        car.program[:0] = ["unshare", "--mount", "sh", "-ec", mount + '; exec "$@"', "-"]
         self.await_the_camera(car.start())
-        with known_bug():
-            self.assertEqual(self.strays(), 0)
+        self.assertEqual(self.strays(), 0)
+
+    def test_nor_is_a_router_that_is_the_modem_though_the_camera_is_on_its_link(self) -> None:
+        self.pass_over_the_modems_server('interface = "modem0"\n')
+        self.assertEqual(self.strays(), 0)
 
 
 class Clients(FenceTest):
@@ -198,18 +226,46 @@ class Clients(FenceTest):
     def test_nor_does_one_to_a_port_of_both_families(self) -> None:
         self.check_an_open_connection_stays_off_the_modem("[::]")
 
-    @unittest.skipUnless(os.path.exists("/dev/net/tun"), "this machine has no taps")
-    def test_a_virtual_machine_on_a_tap_is_answered(self) -> None:
-        car, guest = self.open_car(), self.host("guest")
-        wire = self.enterContext(Popen([*car.prefix, sys.executable, "-c", HYPERVISOR], stdout=PIPE))
+    def beyond_a_tap(self, car: Member, flags: int) -> list[str]:
+        if not os.path.exists("/dev/net/tun"):
+            self.skipTest("this machine has no taps")
+        guest = self.host("guest")
+        wire = self.enterContext(Popen([*car.prefix, sys.executable, "-c", TAPS, str(flags)], stdout=PIPE))
         self.addCleanup(wire.kill)
         assert wire.stdout
         self.assertEqual(wire.stdout.readline(), b"ready\n")
         self.shell(car.prefix, f"ip link set guest0 netns {guest[-1]}")
         for host, name, number in ((car.prefix, "host0", 1), (guest, "guest0", 2)):
             self.shell(host, f"ip link set {name} up; ip address add 10.201.0.{number}/24 dev {name}")
+        return guest
+
+    def test_a_virtual_machine_on_a_tap_is_answered(self) -> None:
+        car = self.open_car()
+        guest = self.beyond_a_tap(car, OF_GUEST)
         car.start()
         self.assertEqual(self.ask(self.connect(guest, "10.201.0.1")), 200)
+
+    def test_a_vpn_on_a_tap_is_answered_only_while_the_default_route_is_not_the_modems(self) -> None:
+        car = self.open_car()
+        office = self.beyond_a_tap(car, OF_VPN)
+        car.start()
+        self.assertEqual(self.ask(self.connect(office, "10.201.0.1")), 0)
+        self.shell(car.prefix, "ip route replace default via 10.54.0.9")
+        self.assertEqual(self.ask(self.connect(office, "10.201.0.1")), 200)
+
+    def test_of_a_bridge_with_such_a_vpn_only_the_other_ports_are_answered(self) -> None:
+        car, seat = self.open_car(), self.host("seat")
+        office = self.beyond_a_tap(car, OF_VPN)
+        self.shell(
+            car.prefix,
+            f"""ip link add name lan up type bridge; ip address flush dev host0; ip link set host0 master lan
+            ip link add cabin up master lan type veth peer name seat0 netns {seat[-1]}
+            ip address add 10.201.0.1/24 dev lan""",
+        )
+        self.shell(seat, "ip link set seat0 up; ip address add 10.201.0.3/24 dev seat0")
+        car.start()
+        self.assertEqual(self.ask(self.connect(seat, "10.201.0.1")), 200)
+        self.assertEqual(self.ask(self.connect(office, "10.201.0.1")), 0)
 
     def test_a_vpn_is_answered_only_while_the_default_route_is_not_the_modems(self) -> None:
         car = self.open_car()

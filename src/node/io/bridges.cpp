@@ -14,6 +14,8 @@ void Bridges::read(const Descriptor& netlink) {
       netlink::read_table(netlink, [&](ByteView entry) { note(type, entry); });
   };
   ports_.clear();
+  parents_.clear();
+  take(RTM_GETLINK, AF_UNSPEC, RTM_NEWLINK);
   take(RTM_GETLINK, AF_BRIDGE, RTM_NEWLINK);
   if (ports_.empty()) return;
   take(RTM_GETNEIGH, AF_BRIDGE, RTM_NEWNEIGH);
@@ -23,23 +25,45 @@ void Bridges::read(const Descriptor& netlink) {
 void Bridges::note(uint16_t type, ByteView news) {
   const bool of_bridge = netlink::head_of<uint8_t>(news) == AF_BRIDGE;
   if (type == RTM_NEWLINK || type == RTM_DELLINK) {
-    if (of_bridge) note_port(news, type == RTM_DELLINK);
+    of_bridge ? note_port(news, type == RTM_DELLINK) : note_link(news, type == RTM_DELLINK);
   } else if (type == RTM_NEWNEIGH || type == RTM_DELNEIGH) {
     of_bridge ? note_station(news, type == RTM_DELNEIGH) : note_neighbour(news, type == RTM_DELNEIGH);
   }
 }
 
+unsigned Bridges::base_of(unsigned link) const {
+  for (size_t steps = 0; steps < parents_.size() && parents_.contains(link); ++steps)
+    link = parents_.at(link);
+  return link;
+}
+
+bool Bridges::has_ports(unsigned link) const {
+  return std::ranges::any_of(ports_, [&](const auto& each) { return each.second.bridge == link; });
+}
+
+void Bridges::note_link(ByteView news, bool deleted) {
+  static constexpr std::array kKinds{"vlan", "macvlan", "ipvlan"};
+  const netlink::Message<ifinfomsg> link(news);
+  parents_.erase(link.head.ifi_index);
+  if (deleted || link.has(IFLA_LINK_NETNSID)) return;
+  for (const auto& [attribute, value] : netlink::split(link[IFLA_LINKINFO], &rtattr::rta_len))
+    if (attribute.rta_type == IFLA_INFO_KIND && std::ranges::count(kKinds, netlink::text_in(value)) > 0)
+      parents_[link.head.ifi_index] = netlink::head_of<unsigned>(link[IFLA_LINK]);
+}
+
 void Bridges::note_port(ByteView news, bool deleted) {
   const netlink::Message<ifinfomsg> port(news);
   if (deleted) {
-    ports_.erase(port.head.ifi_index);
+    changes_ += ports_.erase(port.head.ifi_index);
     return;
   }
   for (const auto& [attribute, value] : netlink::split(port[IFLA_PROTINFO], &rtattr::rta_len)) {
     if (attribute.rta_type != IFLA_BRPORT_STATE) continue;
-    ports_[port.head.ifi_index] = {netlink::head_of<unsigned>(port[IFLA_MASTER]),
-                                   netlink::text_in(port[IFLA_IFNAME]),
-                                   netlink::head_of<uint8_t>(value) == BR_STATE_FORWARDING};
+    const auto bridge = netlink::head_of<unsigned>(port[IFLA_MASTER]);
+    const bool forwards = netlink::head_of<uint8_t>(value) == BR_STATE_FORWARDING;
+    Port& known = ports_[port.head.ifi_index];
+    const bool same = known.bridge == bridge && known.forwards == forwards;
+    known = {bridge, netlink::text_in(port[IFLA_IFNAME]), forwards, same ? known.since : ++changes_};
   }
 }
 
@@ -63,9 +87,9 @@ void Bridges::note_neighbour(ByteView news, bool deleted) {
   const ByteView address = entry[NDA_LLADDR];
   if (!deleted && address.empty()) return;
   const auto before = neighbours_.extract(hop);
-  const auto is_its_port = [&](const auto& each) { return each.second.bridge == hop.interface; };
-  if (!deleted && (before || std::ranges::any_of(ports_, is_its_port)))
-    neighbours_[hop] = {hop.interface, Bytes(address.begin(), address.end())};
+  const unsigned bridge = base_of(hop.interface);
+  if (!deleted && (before || has_ports(bridge)))
+    neighbours_[hop] = {bridge, Bytes(address.begin(), address.end())};
   if (before) forget_if_unused(before.mapped());
 }
 
@@ -76,17 +100,25 @@ void Bridges::forget_if_unused(const Station& station) {
     heard_.erase(heard);
 }
 
-unsigned Bridges::port_to(const Hop& hop) const {
-  if (heard_.empty()) return hop.interface;
+std::optional<unsigned> Bridges::port_to(const Hop& hop) const {
+  if (heard_.empty() && ports_.empty()) return hop.interface;
+  const unsigned bridge = base_of(hop.interface);
   const auto neighbour = neighbours_.find(hop);
   const auto heard = neighbour == neighbours_.end() ? heard_.end() : heard_.find(neighbour->second);
-  if (heard == heard_.end()) return hop.interface;
+  if (heard == heard_.end()) return has_ports(bridge) ? std::nullopt : std::optional(hop.interface);
   auto port = ports_.find(heard->second.port);
   if (port == ports_.end())
     port = std::ranges::find_if(ports_,
                                 [&](const auto& each) { return each.second.name == heard->second.name; });
-  return port != ports_.end() && port->second.bridge == hop.interface && port->second.forwards ? port->first
-                                                                                               : 0;
+  return port != ports_.end() && port->second.bridge == bridge && port->second.forwards ? port->first : 0;
+}
+
+bool Bridges::has_reached_since(const Hop& hop, uint64_t changes) const {
+  if (const std::optional<unsigned> port = port_to(hop))
+    return ports_.contains(*port) && ports_.at(*port).since <= changes;
+  return std::ranges::none_of(ports_, [&, bridge = base_of(hop.interface)](const auto& each) {
+    return each.second.bridge == bridge && each.second.forwards && each.second.since > changes;
+  });
 }
 
 }  // namespace sidelink::node

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "node/io/routes.h"
@@ -17,9 +18,13 @@ class Bridges {
   void note(uint16_t type, ByteView news);
 
   // The port on which that neighbour was last heard, or one that has since taken its name, as a modem does
-  // after a reset. It is 0 while the bridge sends nothing by that port, and the hop's own link if none is
-  // known.
-  unsigned port_to(const Hop& hop) const;
+  // after a reset. It is 0 while the bridge sends nothing by that port, and the hop's own link if that is
+  // neither a bridge nor a VLAN or macvlan of one. There is none if the neighbour has not been heard.
+  std::optional<unsigned> port_to(const Hop& hop) const;
+
+  uint64_t changes() const { return changes_; }  // of any port. It is never 0
+  // For a neighbour that is reached now: whether its port has forwarded ever since that many changes.
+  bool has_reached_since(const Hop& hop, uint64_t changes) const;
 
  private:
   using Station = std::pair<unsigned, Bytes>;  // a bridge and a hardware address
@@ -28,6 +33,7 @@ class Bridges {
     unsigned bridge = 0;
     std::string name;
     bool forwards = false;
+    uint64_t since = 0;  // which change made it so
   };
   struct Heard {
     unsigned port = 0;
@@ -35,11 +41,16 @@ class Bridges {
     bool forgotten = false;  // by the bridge
   };
 
+  unsigned base_of(unsigned link) const;
+  bool has_ports(unsigned link) const;
+  void note_link(ByteView news, bool deleted);
   void note_port(ByteView news, bool deleted);
   void note_station(ByteView news, bool deleted);
   void note_neighbour(ByteView news, bool deleted);
   void forget_if_unused(const Station& station);
 
+  uint64_t changes_ = 1;
+  std::map<unsigned, unsigned> parents_;  // of VLANs and macvlans
   std::map<unsigned, Port> ports_;
   std::map<Station, Heard> heard_;
   absl::flat_hash_map<Hop, Station> neighbours_;

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <utility>
 
+#include "node/io/bridges.h"
 #include "node/io/links.h"
 #include "node/io/netlink.h"
 #include "node/io/routes.h"
@@ -110,16 +111,27 @@ unsigned link_of_arrival(int socket) {
   return netlink::head_of<in_pktinfo>(netlink::after(said, sizeof(cmsghdr))).ipi_ifindex;
 }
 
+// A bridge may join a tunnel to other links, and then knows by which of them the hop is reached.
+bool leads_into_tunnel(const Hop& hop, const Links& links, const Routes& routes) {
+  if (!links.has_tunnel(hop.interface)) return false;
+  Bridges bridges;
+  bridges.read(routes.socket());
+  const unsigned port = bridges.port_to(hop).value_or(0);
+  return port == 0 || links.has_tunnel(port);
+}
+
 // Where a tunnel's packets go cannot be seen, so it is taken to go the way of the rest of the internet.
-bool may_be_cellular(const Routes::Way& way, bool ipv4, Routes& routes, const std::vector<unsigned>& modems) {
+bool may_be_cellular(const Routes::Way& way, const Address& to, const Address& from, Routes& routes,
+                     const std::vector<unsigned>& modems) {
   const Result<Links> links = Links::read_layout(routes.socket());
   if (!links) return false;
-  if (!links->is_tunnel(way.interface)) return !way.neighbour && links->has_modem(way.interface, modems);
+  if (!leads_into_tunnel(routes.exit_to(to, from, way.interface).hop, *links, routes))
+    return !way.neighbour && links->has_modem(way.interface, modems);
   if (!links->has_any_modem(modems)) return false;
-  for (const bool family : {ipv4, !ipv4}) {
+  for (const bool family : {is_ipv4(to), !is_ipv4(to)}) {
     // These addresses are set aside for documentation, so only a default route has them.
     if (const auto out = routes.way_to(*parse_address(family ? "203.0.113.1:1" : "[2001:db8::1]:1")))
-      return links->is_tunnel(out->interface) || links->has_modem(out->interface, modems);
+      return links->has_tunnel(out->interface) || links->has_modem(out->interface, modems);
   }
   return false;
 }
@@ -164,18 +176,24 @@ bool keep_client_off_cellular(int socket, const Address& peer, const Address& lo
   if (!way || way->interface != arrival) way = routes->way_to(peer, local, 0, IPPROTO_TCP);
   if (!way || way->local || is_local(peer)) return true;
   if (way->interface == arrival) setsockopt(socket, SOL_SOCKET, SO_BINDTOIFINDEX, &arrival, sizeof arrival);
-  return !may_be_cellular(*way, is_ipv4(peer), *routes, orders->modems);
+  return !may_be_cellular(*way, peer, local, *routes, orders->modems);
 }
 
 Result<unsigned> way_to_name_server(const Address& server, unsigned scope) {
-  std::optional<Orders> orders = is_loopback(server) ? std::nullopt : orders_for(server);
+  std::optional<Orders> orders = orders_for(server);
   if (!orders) return 0;
-  Result<unsigned> way = find_way(server, {}, IPPROTO_UDP, *orders, scope);
+  Result<unsigned> way = is_loopback(server) ? 0 : find_way(server, {}, IPPROTO_UDP, *orders, scope);
   if (!way && !std::exchange(orders->device.interface, {}).empty())
     way = find_way(server, {}, IPPROTO_UDP, *orders, scope);
-  if (way) return way;
-  return fail("the name server {} was not asked, since its route may lead over cellular",
-              ip_to_string(server));
+  const auto refuse = [&](const char* why) {
+    return fail("the name server {} was not asked, since {}", ip_to_string(server), why);
+  };
+  if (!way) return refuse("its route may lead over cellular");
+  if (*way == 0) return refuse("it runs on this car, and may pass the question on over cellular");
+  if (const Result<Links> links = Links::read_layout(netlink::open());
+      !links || links->has_modem(*way, orders->modems))
+    return refuse("it is on the modem's link, and may pass the question on over cellular");
+  return way;
 }
 
 }  // namespace sidelink::node

@@ -47,8 +47,9 @@ Result<> keep_off_cellular(int socket, const Address& to);
 // answer would go to a modem or beyond one, or into a tunnel that a modem may carry.
 bool keep_client_off_cellular(int socket, const Address& peer, const Address& local);
 
-// The way to a name server, which may be on the camera's link or on any closed one. `scope` is the link that
-// a link-local one is given with.
+// The way to a name server, which may be on the camera's link or on any closed one. There is none to
+// one on the car or on its modem's link, whose own questions no fence holds. `scope` is the link that a
+// link-local one is given with.
 Result<unsigned> way_to_name_server(const Address& server, unsigned scope);
 
 }  // namespace sidelink::node

@@ -83,8 +83,13 @@ void Links::add_link(ByteView message) {
   link.ethernet = said.head.ifi_type == ARPHRD_ETHER;
   link.master = head_of<unsigned>(said[IFLA_MASTER]);
   if (!said.has(IFLA_LINK_NETNSID)) link.parent = head_of<unsigned>(said[IFLA_LINK]);
-  for (const auto& [attribute, value] : split(said[IFLA_LINKINFO], &rtattr::rta_len))
+  for (const auto& [attribute, value] : split(said[IFLA_LINKINFO], &rtattr::rta_len)) {
     if (attribute.rta_type == IFLA_INFO_KIND) link.kind = text_in(value);
+    if (attribute.rta_type != IFLA_INFO_DATA || link.kind != "tun" || !link.ethernet) continue;
+    // A tap has the kind of a tun. Hypervisors ask it for virtio's headers, and VPNs do not.
+    for (const auto& [detail, setting] : split(value, &rtattr::rta_len))
+      if (detail.rta_type == IFLA_TUN_VNET_HDR) link.of_guest = head_of<uint8_t>(setting) != 0;
+  }
 }
 
 void Links::add_address(ByteView message) {
@@ -175,22 +180,15 @@ bool Links::has_any_modem(const std::vector<unsigned>& modems) const {
       links_, [&](const auto& each) { return is_modem(each.first, each.second.name, modems); });
 }
 
-bool Links::is_tunnel(unsigned link) const {
+bool Links::has_tunnel(unsigned link) const {
   static constexpr std::array kKinds{"tun",    "wireguard", "ovpn",   "ovpn-dco",  "vxlan", "geneve",
                                      "gre",    "gretap",    "ip6gre", "ip6gretap", "ipip",  "sit",
                                      "ip6tnl", "vti",       "vti6",   "xfrm"};
-  if (!links_.contains(link)) return false;
-  // A tap has the kind of a tun, and is what joins a virtual machine to its host.
-  const auto wraps = [&](const Link& each) {
-    return std::ranges::count(kKinds, each.kind) > 0 && !(each.kind == "tun" && each.ethernet);
-  };
-  bool has_port = false;
-  for (const auto& [index, port] : links_) {
-    if (port.master != link) continue;
-    if (!wraps(port)) return false;
-    has_port = true;
-  }
-  return has_port || wraps(links_.at(link));
+  return std::ranges::any_of(below(link), [&](unsigned index) {
+    const auto each = links_.find(index);
+    return each != links_.end() && std::ranges::count(kKinds, each->second.kind) > 0 &&
+           !each->second.of_guest;
+  });
 }
 
 bool Links::is_on(unsigned link, const Address& address) const {

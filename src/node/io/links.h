@@ -32,7 +32,7 @@ class Links {
   bool has_modem(unsigned link,
                  const std::vector<unsigned>& modems) const;  // it is one, or shares one's wire
   bool has_any_modem(const std::vector<unsigned>& modems) const;
-  bool is_tunnel(unsigned link) const;                      // a VPN's, or a bridge of nothing else
+  bool has_tunnel(unsigned link) const;                     // it is a VPN's, or may send through one
   bool is_on(unsigned link, const Address& address) const;  // its subnets cover it, or it never leaves a link
   bool has_ipv6_address(unsigned link) const;               // other than a link-local one
 
@@ -47,8 +47,9 @@ class Links {
     std::string name;
     std::string kind;  // empty for hardware
     bool ethernet = false;
-    unsigned master = 0;  // the bridge or bond that it is a port of
-    unsigned parent = 0;  // what it is a VLAN of, if that is in our namespace
+    bool of_guest = false;  // a virtual machine's tap
+    unsigned master = 0;    // the bridge or bond that it is a port of
+    unsigned parent = 0;    // what it is a VLAN of, if that is in our namespace
     std::vector<Prefix> subnets;
     std::vector<Prefix> beyond;  // where its other routes lead
 

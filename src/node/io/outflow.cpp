@@ -21,6 +21,7 @@ constexpr size_t kWaitingMax = 48;
 constexpr size_t kStampsUnreadMax = 48;  // which the smallest usual buffer holds
 constexpr size_t kStampsMax = 40'000;
 constexpr size_t kStampBytesMax = 1500;
+constexpr size_t kFloodedMax = 10'000;
 constexpr size_t kExitsMax = 100'000;
 // A route's MTU changes without news. A relay has too many to ask again, and is sent no such changes.
 constexpr size_t kExitsAskedAgainMax = 64;
@@ -34,14 +35,15 @@ constexpr std::array<uint16_t, 6> kLinkNews{RTM_NEWLINK,  RTM_DELLINK,   RTM_NEW
 
 }  // namespace
 
-Result<Outflow> Outflow::open() {
+Result<Outflow> Outflow::open(bool uplinks) {
   Descriptor news = netlink::open();
   const sockaddr_nl name{.nl_family = AF_NETLINK,
                          .nl_groups = RTMGRP_NEIGH | RTMGRP_LINK | RTMGRP_TC | RTMGRP_IPV4_ROUTE |
                                       RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1)};
   if (!news || bind(news.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
     return fail("cannot ask the kernel about its neighbours: {}", last_error());
-  return Routes::open().map([&](Routes routes) { return Outflow(std::move(routes), std::move(news)); });
+  return Routes::open().map(
+      [&](Routes routes) { return Outflow(std::move(routes), std::move(news), uplinks); });
 }
 
 void Outflow::read_news() {
@@ -130,7 +132,10 @@ QueueShare& Outflow::link(const Hop& hop) {
 void Outflow::dequeue(const Datagram& datagram, bool left) {
   link(datagram.hop).note_gone();
   queue_bytes_ -= datagram.bytes;
-  settle(datagram, left);
+  if (left && uplinks_ && answered_at_ != bridges_.changes() && !bridges_.port_to(datagram.hop))
+    flooded_.push_back({datagram, bridges_.changes()});
+  else
+    settle(datagram, left);
 }
 
 void Outflow::enqueue(const Datagram& datagram, Instant now) {
@@ -212,6 +217,7 @@ void Outflow::note_taken(const Datagram& datagram, bool by_mark) {
 void Outflow::note_socket_closed() {
   while (!waiting_.empty()) end_wait(waiting_.begin()->first, true);
   for (const Datagram& datagram : std::exchange(queue_, {})) dequeue(datagram, false);
+  for (const Flooded& each : std::exchange(flooded_, {})) settle(each.datagram, false);
   for (Descriptor& outlet : outlets_) outlet = Descriptor();
   exits_.clear();
 }
@@ -273,7 +279,7 @@ bool Outflow::carries(unsigned interface) {
 }
 
 bool Outflow::reaches(const Hop& hop) {
-  const unsigned port = bridges_.port_to(hop);
+  const unsigned port = bridges_.port_to(hop).value_or(hop.interface);
   return carries(hop.interface) && (port == hop.interface || (port != 0 && carries(port)));
 }
 
@@ -287,6 +293,16 @@ void Outflow::settle_stamped(Instant now) {
     dequeue(each, reaches(each.hop));
   }
   queue_.erase(std::remove_if(queue_.begin(), end, std::mem_fn(&Datagram::stamped)), end);
+}
+
+void Outflow::settle_flooded() {
+  if (!flooded_.empty()) read_news();
+  for (; !flooded_.empty(); flooded_.pop_front()) {
+    const auto& [datagram, at] = flooded_.front();
+    const bool heard = answered_at_ >= at || bridges_.port_to(datagram.hop).has_value();
+    if (!heard && flooded_.size() <= kFloodedMax) return;
+    settle(datagram, heard && bridges_.has_reached_since(datagram.hop, at));
+  }
 }
 
 bool Outflow::lacks_stamp(const Datagram& datagram) {
@@ -340,6 +356,7 @@ void Outflow::review(const Descriptor& socket) {
   carriers_.clear();
   settle_stamped(now);
   settle_unstamped(held, now);
+  settle_flooded();
   if (!waiting_.empty() && system_now() - asked_at_ >= kAskGap) ask_about_neighbours(system_now());
 }
 
