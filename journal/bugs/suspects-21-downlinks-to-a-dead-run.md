@@ -13,5 +13,6 @@
 **Test.** `Downlinks.ToARestartingCarAreBilledThoughTheirRelayCanSaveNothingAndDies`. The case on the real programs is exact, and its control holds.
 
 **What is left.** If the car stays off, or returns only in a stream without repairs, the relay still has the only count. No car read those downlinks, and their sender never reached a disk.
+In the expected failure 714 bytes are missing, and 566 of them went in the 0.23 s after the car died. So a relay cannot mend this by sending nothing to a silent car. It would have to leave signed counts with the stream's other cars, which takes a new message and was not built.
 
 **Cost.** About 50 bytes for each of three questions after a restart, only while a ledger lags.
