@@ -45,6 +45,12 @@ struct Recovery : TripTest {
     };
   }
 
+  void begin_amid_nine_relays(Plan plan) {
+    plan.relays = 9;
+    begin(plan);
+    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+  }
+
   uint64_t moves_seen = 0;
 
   // One packet of every fifth frame is lost from then on.

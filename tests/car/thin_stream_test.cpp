@@ -162,10 +162,7 @@ TEST_F(Recovery, AFloorThatIsLowButPaysForRepairsHasThem) {
 TEST_F(Recovery, AStreamWithNoIdleBudgetFindsTheOneRelayThatHealsInTime) {
   Duration longest{};
   for (const uint16_t healed : {0, 2, 6, 8}) {
-    Plan plan = thin_plan(0.5, 0.9);
-    plan.relays = 9;
-    begin(plan);
-    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    begin_amid_nine_relays(thin_plan(0.5, 0.9));
     lose_a_packet_of_every(5);
     trip->run(3s);
     trip->drops = [](const Datagram& datagram) { return goes_down(datagram, kFar); };
@@ -182,10 +179,7 @@ TEST_F(Recovery, AStreamWithNoIdleBudgetFindsTheOneRelayThatHealsInTime) {
 TEST_F(Recovery, ASlowStreamFindsTheOneRelayThatWakesInTime) {
   Duration longest{};
   for (Duration outage = 4s; outage < 6s; outage += 170ms) {
-    Plan plan = thin_plan(0.5, 0.9);
-    plan.relays = 9;
-    begin(plan);
-    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    begin_amid_nine_relays(thin_plan(0.5, 0.9));
     trip->run(10s);
     const Instant serves_from = trip->now() + outage + 250ms;
     trip->drops = [=, this](const Datagram& datagram) {
@@ -200,10 +194,7 @@ TEST_F(Recovery, ASlowStreamFindsTheOneRelayThatWakesInTime) {
 using KnownBugOfRepairs = Recovery;
 
 TEST_F(KnownBugOfRepairs, ABlindReceiverOfASlowStreamFindsAnotherRelayAfterAllHaveBeenOutForLong) {
-  Plan plan = thin_plan(0.5, 0.9);
-  plan.relays = 9;
-  begin(plan);
-  for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+  begin_amid_nine_relays(thin_plan(0.5, 0.9));
   trip->run(2s);
   black_out();
   for (const wire::Site& site : trip->city.sites) trip->stop_relay(site.id);
@@ -215,10 +206,7 @@ TEST_F(KnownBugOfRepairs, ABlindReceiverOfASlowStreamFindsAnotherRelayAfterAllHa
 TEST_F(KnownBugOfRepairs, TheSearchForADeafReceiverCostsAThinStreamsOthersNoRepairs) {
   std::array<size_t, 2> repairs{};
   for (const bool deaf : {false, true}) {
-    Plan plan = thin_plan(0.6, 0.9);
-    plan.relays = 9;
-    begin(plan);
-    for (const CarId car : {kSender, kNear, kFar}) trip->hand_off(car, kMiddle);
+    begin_amid_nine_relays(thin_plan(0.6, 0.9));
     lose_a_packet_of_every(5);
     trip->run(12s);
     trip->drops = [=](const Datagram& datagram) { return deaf && goes_down(datagram, kFar); };

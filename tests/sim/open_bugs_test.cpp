@@ -1,4 +1,5 @@
 // Runs of the whole product that break a promise today. The README's known issues name each test.
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "lab/sim/healed.h"
@@ -72,26 +73,24 @@ TEST(Downlinks, ToARestartingCarAreBilledThoughTheirRelayCanSaveNothingAndDies) 
                    "ledger.incomplete", 20);
 }
 
-TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
-  expect_known_breach(R"(
+// Viewers join while their relay is dead, and the radio loses that share of datagrams.
+std::string joins_in_a_blackout(double level) {
+  return fmt::format(R"(
     duration_s = 6
     city.sites = 3
     video.bitrate_mbps = 2
-    convoys = [{count = 8, sites = [0]}]
-    events = [{at_s = 0, do = "kill", site = [0], for_s = 6},
-              {at_s = 0, do = "blackout", site = [0], for_s = 5, level = 0.93}])",
-                      "failover.no_path_before_joining", 100);
+    convoys = [{{count = 8, sites = [0]}}]
+    events = [{{at_s = 0, do = "kill", site = [0], for_s = 6}},
+              {{at_s = 0, do = "blackout", site = [0], for_s = 5, level = {}}}])",
+                     level);
+}
+
+TEST(KnownBug, AReceiverThatHearsItsSenderTooBadlyToJoinHasNoRepairPath) {
+  expect_known_breach(joins_in_a_blackout(0.93), "failover.no_path_before_joining", 100);
 }
 
 TEST(LateJoins, AReceiverThatLosesMostOfItsSendersDatagramsHasARepairPath) {
-  expect_no_breach(R"(
-    duration_s = 6
-    city.sites = 3
-    video.bitrate_mbps = 2
-    convoys = [{count = 8, sites = [0]}]
-    events = [{at_s = 0, do = "kill", site = [0], for_s = 6},
-              {at_s = 0, do = "blackout", site = [0], for_s = 5, level = 0.85}])",
-                   "failover.no_path_before_joining", 8);
+  expect_no_breach(joins_in_a_blackout(0.85), "failover.no_path_before_joining", 8);
   expect_no_breach_in_search(840002932, "failover.no_path_before_joining");
 }
 

@@ -28,7 +28,6 @@ constexpr double kReversedMax = 200;
 constexpr double kDegreesPerMetreMax = 20;
 constexpr double kRoughError = 12;
 constexpr double kAstrayMax = 3;
-constexpr double kNoiseSpeed = 0.3;  // which a receiver may give while its car stands
 
 constexpr double kStoppedSpeed = 0.01;
 constexpr double kCrawlSpeedMax = 0.45;
@@ -114,7 +113,7 @@ bool Facing::has_crawled_astray(const Lingering& fix) {
 
 // A turn in three points may end where it began, so its fixes show it only by going back on their way.
 bool Facing::has_backed(const Lingering& fix) {
-  if (!driven_ || fix.speed.value_or(INFINITY) <= kNoiseSpeed) return false;
+  if (!driven_ || fix.speed.value_or(INFINITY) <= kSpeedError) return false;
   // The smoothed position overshoots at a stop, and the other is noisy, so both must agree.
   const auto along = [&](const Position& position) {
     return offset_between(position_, position).along(direction_of(driven_->heading));
@@ -131,7 +130,7 @@ void Facing::creep(const Lingering& fix, double heading) {
   const double speed = fix.speed.value_or(0);
   const double most = kDegreesPerMetreMax * speed * fix.seconds;
   const bool follows = change != 0 && std::abs(std::remainder(change, 180)) <= most + kRoughError;
-  const double metres = speed > kNoiseSpeed ? speed * fix.seconds : 0;
+  const double metres = speed > kSpeedError ? speed * fix.seconds : 0;
   const double turn = turn_to(heading);
   const bool astray = std::abs(turn) > kSameWay;
   crept_astray_ = std::clamp(crept_astray_ + (astray ? metres : -metres), 0.0, 2 * kAstrayMax);

@@ -11,6 +11,9 @@
 
 namespace sidelink::car {
 
+// In metres a second. A receiver may give this speed while its car stands.
+inline constexpr double kSpeedError = 0.3;
+
 // In degrees.
 struct Course {
   double heading = 0;

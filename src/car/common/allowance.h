@@ -9,6 +9,8 @@
 
 namespace sidelink::car {
 
+inline constexpr Duration kBudgetWindow = 10s;  // over which the cap holds
+
 // Credit is the part of a stream's budget that its sender lends to one receiver, for that receiver's own
 // cellular messages. Requests for repairs leave this much of it, which is some 27 tries at a relay. The
 // sum grows with the headers: see Prices::for_headers().

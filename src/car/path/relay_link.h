@@ -30,10 +30,10 @@ class RelayLink {
   bool online() const { return modem_up_ && home_ != kNoSite; }
   uint32_t address_changes() const { return address_changes_; }  // relays must hear from the car after each
 
-  // Whether a car in that cell can reach that relay. One whose cell is unknown may.
   // A call pays for as many probes as its reply can hold. This is what one with so many has left over.
   static int64_t unused_by_reply(size_t probes);
 
+  // Whether a car in that cell can reach that relay. One whose cell is unknown may.
   bool in_reach(SiteId cell, SiteId relay) const;
   // The relays in our reach: our own site's, and then the others in an order that all of a stream's cars
   // share.

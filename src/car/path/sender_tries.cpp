@@ -30,7 +30,6 @@ constexpr Duration kSweepGapMax = kFailoverMax - kRepeatGap;
 // While money from before the outage lies idle. A relay that wakes from a pause may drop the tries of its
 // first moments.
 constexpr Duration kIdleSweepGapMax = kSweepGapMax - 400ms;
-constexpr Duration kIdleSweepsFor = 10s;  // a window of the cap
 
 }  // namespace
 
@@ -134,7 +133,7 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
     const bool first = peer.best == kGood ? kept && (grade == kGood || peer.kept() == 1) : rank < 2;
     const bool polls = peer.news.blind && peer.best == kNone && is_open(site, now);  // for its own tries
     if (peer.stranded(now) && !is_preferred(site)) {
-      const bool idle = now - peer.fell_at < kIdleSweepsFor &&
+      const bool idle = now - peer.fell_at < kBudgetWindow &&
                         static_cast<double>(budget_.spare(now)) >= 2 * sweep_bytes(peer);
       return tried + std::max(gap, std::min(sweep_gap(peer), idle ? kIdleSweepGapMax : kSweepGapMax));
     }

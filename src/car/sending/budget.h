@@ -9,8 +9,6 @@
 
 namespace sidelink::car {
 
-inline constexpr Duration kBudgetWindow = 10s;
-
 class Budget final : public Allowance {
  public:
   Budget(double share, double floor_bytes_per_s)
