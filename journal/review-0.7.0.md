@@ -37,10 +37,10 @@ Models that wrote none of the changes read the changed tests and the checker's r
 | `SlowTurns.OneAtACrawlLeavesNoWrongHeading` | It covered 0.1 to 0.3 m/s for the half hour in which the rule behind thistle-2 stood, and now begins at 0.2. | The rest of that range is an expected failure. |
 | `KnownBugOfTheSearch.AWholeFrameIsNotShown` | It had been removed while its bug lived. | It is back. |
 | `ThreeViewers`, the lone viewer's tries, and late joins | Scenes that had been mended were dropped. | They are back as plain tests. |
-| The checker's `stream_did_not_start` | It excused a doubt of clocks while a relay had failed. It also no longer catches key frames that always come late (K9). | The first is mended. **The second is still looser.** |
-| The checker's census | It leaves out a stream that has been silent for 200 ms, also one that the radio starved. | **It is looser by that.** |
+| The checker's `stream_did_not_start` | It excused a doubt of clocks while a relay had failed. It also no longer catches key frames that always come late (K9). | Both are mended, the second [later](bugs/checker-late-key-frames-and-starved-streams.md). |
+| The checker's census | It leaves out a stream that has been silent for 200 ms, also one that the radio starved. | It now counts a starved one. |
 | The checker's doubt before a first notice | Seed 857001305 passed through it while its bug was open. | That bug has since been mended. |
-| `KnownBugOfFramesDue` | It no longer asserts that two runs count alike. | Nothing. |
+| `KnownBugOfFramesDue` | It no longer asserts that two runs count alike. | That is back. |
 | The requirement that a relay which can save nothing must not die | A fix is possible. | It is a known issue again. |
 | The requirement of cores for each relay | Sizing is fair, but an overloaded relay delivers well under its peak, which is mendable and has no test. | Nothing. |
 

@@ -24,7 +24,7 @@ TEST(Census, AStreamOfFixedSizeHasPlacesTooSoThatItCannotStarveUnseen) {
   EXPECT_EQ(places_of(group, 0.08), 2);
 }
 
-TEST(Census, AStreamThatHasEndedWithinASlotTakesNoPlace) {
+TEST(Census, AStreamThatHasEndedWithinASlotTakesNoPlaceButOneThatItsRadioHoldsBackDoes) {
   Group group;
   group.video.adaptive = false;
   const Propagation propagation(group, 2, Dice(1));
@@ -32,11 +32,14 @@ TEST(Census, AStreamThatHasEndedWithinASlotTakesNoPlace) {
   Instant now{};
   for (; now < Instant{1s}; now += record::kCrowdSlot) {
     census.next_slot();
-    census.note_video(1, 1200, now);
+    census.note_video_queued(1, now);
+    census.note_video(1, 1200);
     census.note_video_heard(1, 0);
   }
   EXPECT_EQ(census.places_around(0, now - 50ms).streams_heard, 1);
   EXPECT_EQ(census.places_around(0, now - 49ms).streams_heard, 0);
+  census.note_video_queued(1, now - 100ms);
+  EXPECT_EQ(census.places_around(0, now - 49ms).streams_heard, 1);
 }
 
 // The car waits for that stream, and the checker then says that it had room.
@@ -50,7 +53,7 @@ TEST(KnownBugOfTheCensus, AStreamThatIsHeardFromFarAwayTakesAPlace) {
   while (far < propagation.cars() && propagation.distance_m(0, far) < 500) ++far;
   ASSERT_LT(far, propagation.cars());
   Census census(group, propagation, 0.08);
-  census.note_video(far, 1200, {});
+  census.note_video(far, 1200);
   census.note_video_heard(far, 0);
   known_bug([&] { EXPECT_TRUE(census.around(0).full); });
 }
@@ -76,7 +79,8 @@ TEST(Census, AStreamIsCountedThroughAShortBreakUnlessItHasGivenUpItsPlace) {
   const Propagation propagation(group, 2, Dice(1));
   Census census(group, propagation, 0.08);
   const auto send = [&] {
-    census.note_video(1, 1200, {});
+    census.note_video_queued(1, {});
+    census.note_video(1, 1200);
     census.note_video_heard(1, 0);
   };
   for (int slot = 0; slot < 4; ++slot) {

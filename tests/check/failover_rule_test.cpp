@@ -286,8 +286,8 @@ TEST(FailoverRule, TheSimulatorsDecoderGetsOnlyTheTimeThatItIsCharged) {
   EXPECT_THAT(drive.broken(), only(kDirectInterrupted));
 }
 
-// The link's least delay is 1.5 ms, and no bound on the clocks can be tighter.
-TEST(FailoverRule, AStreamMustStartOnceItsFramesComeInTimeToBeShown) {
+// The link's least delay is 1.5 ms, so no car could show a frame that came after 48.5 ms.
+TEST(FailoverRule, AStreamMustStartThoughItsFramesComeTooNearTheirDeadlineToBeShown) {
   const auto arriving_after = [](Duration age) {
     Drive drive;
     for (FrameNumber frame = 0; frame <= 100; ++frame) {
@@ -296,8 +296,8 @@ TEST(FailoverRule, AStreamMustStartOnceItsFramesComeInTimeToBeShown) {
     }
     return drive.broken();
   };
-  EXPECT_THAT(arriving_after(48500us), only(kNeverStarted));
-  EXPECT_THAT(arriving_after(48501us), nothing());
+  for (const Duration age : {48500us, 48501us, 50000us})
+    EXPECT_THAT(arriving_after(age), only(kNeverStarted)) << age.count();
 }
 
 TEST(FailoverRule, TheTimeRunsOnThroughAHandoff) {

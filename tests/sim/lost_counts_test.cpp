@@ -393,6 +393,7 @@ TEST(FramesDue, AreNoneWhileBothCarsSleep) {
 TEST(KnownBugOfFramesDue, AWishThatBeginsAndEndsInAPauseIsLikeNoWish) {
   const auto wished = frames_due("session_s = [4, 4], idle_s = [1, 1]", pause_of(1, 5), 12);
   const auto unwished = frames_due("session_s = [4, 4], idle_s = [6, 6]", pause_of(1, 5), 12);
+  EXPECT_EQ(wished.first, unwished.first) << "the car can tell them apart, so this has a fix";
   EXPECT_NEAR(unwished.first, unwished.second, 3);
   EXPECT_NEAR(wished.second, unwished.second + 120, 3);
   known_bug([&] { EXPECT_NEAR(wished.first, wished.second, 3); });

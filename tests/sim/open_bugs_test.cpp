@@ -283,14 +283,23 @@ TEST(KnownBug, AFrameThatIsJustInTimeAfterAStallIsNowAndThenWithheld) {
 }
 
 TEST(KnownBug, AViewerGetsNoFirstFrameOnARoadThatFixedStreamsSwamp) {
-  const Scenario scenario = scenario_from(R"(
+  expect_known_breach(R"(
     duration_s = 10
     video = {keyframe_every = 30, keyframe_on_request = false}
-    convoys = [{count = 7, channel = 7, road_spacing_m = 469}])");
-  int without = 0;
-  for (const check::Judgement& each : judged_seeds(scenario, 4))
-    without += each.summary["frames"]["viewings_without_a_frame"].get<int>();
-  known_bug([&] { EXPECT_EQ(without, 0); });
+    convoys = [{count = 7, channel = 7, road_spacing_m = 469}])",
+                      "failover.stream_did_not_start", 40);
+}
+
+// Three streams fill the channel as the radio goes out, and their viewers then leave.
+TEST(KnownBugOfBlackouts, ACarThatHearsNothingWaitsForStreamsThatHaveEnded) {
+  expect_known_breach(R"(
+    duration_s = 9
+    city.sites = 1
+    video = {bitrate_mbps = 2, adaptive = true}
+    direct = {channel_share = 0.3, fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 6, channel = 6, sites = [0], session_s = [3, 8], idle_s = [5, 5]}]
+    events = [{at_s = 3, do = "blackout", site = [0], for_s = 6, level = 1}])",
+                      "failover.waited_though_channel_had_room", 40);
 }
 
 }  // namespace

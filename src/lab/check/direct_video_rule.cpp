@@ -121,17 +121,6 @@ Duration decode_excess(const Convoy& convoy, const Frame& frame) {
   return from_ms(to_ms(group.decode_time) * std::max(work - 1, 0.0));
 }
 
-// A frame that was sent shows a good link only if it came in time, as a frame of a running stream must.
-bool came_too_late(const Convoy& convoy, const Viewing& viewing, const Frame& frame,
-                   const SiteFaults& faults) {
-  const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
-  if (delivery.reception == nullptr) return false;
-  const Instant ready =
-      delivery.whole_first_sent + time_to_show(convoy, viewing) + decode_excess(convoy, frame);
-  return ready > frame.deadline() || (!faults.any_relay_failed(frame.capture()) &&
-                                      ready + clock_doubt(convoy, viewing, frame) > frame.deadline());
-}
-
 void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults& faults, Findings& findings) {
   // No frame of such a source can be in time, unless the car makes it smaller.
   const bool too_slow = convoy.group().capture_time + convoy.group().encode_time > kFrameDeadline;
@@ -146,7 +135,6 @@ void check_start(const Convoy& convoy, const Viewing& viewing, const SiteFaults&
       continue;
     // A joiner can only begin at a key frame, and a chained source makes them when it pleases.
     if (viewing.stream->chained && frame.captured->reference && waited + interval > kStartWithin) continue;
-    if (came_too_late(convoy, viewing, frame, faults)) continue;
     waited += interval;
     if (waited > kStartWithin &&
         (!viewing.stream->chained || frame.delivery(viewing.receiver).shown == kNever))

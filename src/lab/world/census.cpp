@@ -63,8 +63,7 @@ double Census::load_of(double frame_bytes, Duration each_packet) const {
 
 double Census::nominal_frame_bytes() const { return group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps; }
 
-void Census::note_video(uint32_t car, size_t bytes, Instant at) {
-  cars_[car].video_at = at;
+void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].video_bytes.front() += bytes;
   ++cars_[car].video_datagrams.front();
   cars_[car].left = false;
@@ -114,7 +113,7 @@ record::Places Census::places_around(uint32_t car, Instant now) const {
     if (sum(each.waiting_offers) > 0 && propagation_.distance_m(car, other) <= kRangeM)
       ++places.streams_waiting;
     const Slots& heard = heard_[other * cars_.size() + car];
-    const bool ended = each.left || now - each.video_at > kCaptureGapMax;
+    const bool ended = each.left || now - each.queued_at > kCaptureGapMax;
     if (!judged || ended || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
     load = std::min(load, each.load);

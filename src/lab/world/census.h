@@ -15,7 +15,9 @@ class Census {
   // The references must outlive it.
   Census(const Group& group, const Propagation& propagation, double budget_share);
 
-  void note_video(uint32_t car, size_t bytes, Instant at);
+  // Its stream goes on, however long the radio then holds that video back.
+  void note_video_queued(uint32_t car, Instant at) { cars_[car].queued_at = at; }
+  void note_video(uint32_t car, size_t bytes);
   void note_video_heard(uint32_t from, uint32_t by) { ++heard_[from * cars_.size() + by].front(); }
   void note_claim(uint32_t car, const wire::Claim& claim);
 
@@ -30,7 +32,7 @@ class Census {
     Slots video_bytes{};
     Slots video_datagrams{};
     Slots waiting_offers{};
-    Instant video_at = kLongAgo;
+    Instant queued_at = kLongAgo;
     double load = 0;    // of its smallest frames
     bool left = false;  // since its last video, it has said that it has no place
   };

@@ -58,7 +58,9 @@ Duration SharedRadio::socket_delay(Dice dice) const {
 }
 
 void SharedRadio::send(uint32_t convoy, uint32_t position, RunTime sent, ByteView datagram) {
-  queue((convoy - first_convoy_) * group_.cars + position, sent, datagram, datagram.size());
+  const uint32_t car = (convoy - first_convoy_) * group_.cars + position;
+  if (wire::kind_of(datagram) == wire::Kind::kVideo) census_.note_video_queued(car, recorded(sent));
+  queue(car, sent, datagram, datagram.size());
 }
 
 void SharedRadio::queue(uint32_t car, RunTime sent, ByteView datagram, size_t bytes) {
@@ -114,7 +116,7 @@ void SharedRadio::deliver(const Medium::Outcome& outcome, const Queued& queued) 
   EmulatedConvoy& home = *convoys_[outcome.from / group_.cars];
   const uint32_t position = outcome.from % group_.cars;
   const bool video = wire::kind_of(queued.datagram) == wire::Kind::kVideo;
-  if (video) census_.note_video(outcome.from, queued.datagram.size(), recorded(outcome.start));
+  if (video) census_.note_video(outcome.from, queued.datagram.size());
   if (const std::optional<wire::Offer> offer = wire::parse_offer(queued.datagram))
     census_.note_claim(outcome.from, offer->claim);
   const double street_loss = home.loss_chance(position, outcome.start);
