@@ -1,4 +1,6 @@
 // When a stream may begin on a shared channel, and when it must yield.
+#include <deque>
+
 #include "car/sharing.h"
 #include "support/known_bug.h"
 
@@ -136,40 +138,48 @@ TEST_F(KnownBugOfSharing, NoStreamBeginsBesideOneThatABurstHidesAltogether) {
   known_bug([&] { EXPECT_EQ(channel.standing(), Standing::kWaiting); });
 }
 
-// Two cars start their cameras together beside one free place, and hear each other's offers a frame late.
-bool both_take_the_last_place(const std::array<StreamId, 2>& names) {
-  SharedChannel first({}, 1);
-  SharedChannel second({}, 2);
-  const std::array<SharedChannel*, 2> cars{&first, &second};
+// Cars start their cameras together beside so many free places, and hear each other's offers a frame late.
+// The most of them that have a place at once.
+size_t places_taken(const std::vector<StreamId>& names, uint32_t free) {
+  std::deque<SharedChannel> cars;
   Instant now{1h};
-  for (size_t own = 0; SharedChannel * car : cars) {
-    car->set_source(kFullRate, true);
-    car->note_offered(names[own++]);
-    car->note_listening(now);
+  for (const StreamId name : names) {
+    SharedChannel& car = cars.emplace_back(ChannelSettings{}, cars.size() + 1);
+    car.set_source(kFullRate, true);
+    car.note_offered(name);
+    car.note_listening(now);
   }
-  bool used = false;
+  size_t most = 0;
   for (; now < Instant{1h + 5s}; now += kPeriod) {
-    const std::array claims{first.claim(now), second.claim(now)};
-    for (uint32_t own = 0; own < 2; ++own) {
-      SharedChannel& car = *cars[own];
-      for (uint32_t other = 1; other < kPlaces; ++other)
+    std::vector<wire::Claim> claims;
+    for (const SharedChannel& car : cars) claims.push_back(car.claim(now));
+    for (uint32_t own = 0; own < cars.size(); ++own) {
+      SharedChannel& car = cars[own];
+      for (uint32_t other = 1; other + free <= kPlaces; ++other)
         car.note_offer(CarId{other}, StreamId{other}, {Standing::kSending, 5s, kUsualNeed}, now, now);
-      car.note_offer(CarId{20}, names[1 - own], claims[1 - own], now, now);
+      for (uint32_t other = 0; other < cars.size(); ++other)
+        if (other != own) car.note_offer(CarId{20 + other}, names[other], claims[other], now, now);
       car.note_picture(now, now);
       car.note_wanted(now);
     }
-    if (first.has_place() && second.has_place()) return true;
-    used = used || first.has_place() || second.has_place();
+    most = std::max<size_t>(most, std::ranges::count_if(cars, &SharedChannel::has_place));
   }
-  EXPECT_TRUE(used);
-  return false;
+  return most;
 }
 
 TEST_F(Sharing, TwoStreamsThatBeginTogetherDoNotBothTakeTheLastPlace) {
-  int both = 0;
   for (uint32_t name = 11; name < 200'000; name += 4096)
-    both += both_take_the_last_place({StreamId{10}, StreamId{name}}) ? 1 : 0;
-  EXPECT_EQ(both, 0);
+    EXPECT_EQ(places_taken({StreamId{10}, StreamId{name}}, 1), 1) << name;
+}
+
+TEST_F(Sharing, StreamsThatBeginTogetherTakeJustThePlacesThatAreFree) {
+  for (uint32_t free = 2; free <= kPlaces; ++free) {
+    for (const uint64_t step : {1, 4096, 30'000}) {
+      std::vector<StreamId> names;
+      for (uint32_t car = 0; car <= free; ++car) names.push_back(StreamId{10 + car * step});
+      EXPECT_EQ(places_taken(names, free), free) << step;
+    }
+  }
 }
 
 TEST_F(Sharing, AFreePlaceIsNotLeftForLongToAStreamWhoseOffersHaveStopped) {

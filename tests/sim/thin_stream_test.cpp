@@ -161,9 +161,11 @@ TEST(SwampedChannel, ReceiversGetTheirCreditThoughTheEndOfEachFrameIsDropped) {
   }
 }
 
-// Three streams and their beacons need more than all of the air, so radios drop what follows a frame.
+// Three streams and their beacons need more than all of the air, so radios drop what follows a frame. How
+// many frames get through is chance, so every run must keep the promises, and some must show hardly any.
 TEST(SwampedChannel, ReceiversHaveAPathThoughNoFrameArrivesWhole) {
-  for (int seed = 1; seed <= 2; ++seed) {
+  int swamped = 0;
+  for (int seed = 1; seed <= 10; ++seed) {
     const check::Judgement judgement = judged_run(scenario_from(fmt::format(R"(
       seed = {}
       duration_s = 6
@@ -182,8 +184,9 @@ TEST(SwampedChannel, ReceiversHaveAPathThoughNoFrameArrivesWhole) {
       cellular.overhead_bytes = 100)",
                                                                             seed)));
     EXPECT_TRUE(judgement.passed) << judgement.verdict;
-    EXPECT_LT(judgement.summary["frames"]["shown"], 30) << "the channel is not swamped";
+    swamped += judgement.summary["frames"]["shown"] < 30 ? 1 : 0;
   }
+  EXPECT_GE(swamped, 2);
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ void Place::note_wanted(const wire::Need& need, Instant now) {
   const std::optional<Duration> patience = seen.patience_to_begin(listening_since_);
   if (cause_has_lasted(patience, now)) {
     become(Standing::kSending, now);
-    announcing_ = !seen.has_room_for_two() && !neighbours_.all().empty();
+    announcing_ = !seen.has_room_for_all() && !neighbours_.all().empty();
     return;
   }
   if (patience && now - cause_since_ < kHesitation) return;

@@ -53,7 +53,7 @@ class Place {
   StreamId offered_{};
   std::optional<StreamId> claimant_;  // the last that was offered as having a place
   wire::Standing standing_ = wire::Standing::kIdle;
-  bool announcing_ = false;  // the last place, which another car may have taken at the same moment
+  bool announcing_ = false;  // a place that other cars may have taken at the same moment
   Instant listening_since_ = kLongAgo;
   Instant since_;          // it is idle, or has its place
   Instant turn_ = kNever;  // when it began to wait. It keeps that until it has used a place, or left

@@ -29,6 +29,14 @@ Queue::Queue(const Neighbours& neighbours, double share, const Own& own, Instant
   }
 }
 
+// At least one may be, though its offers have been lost.
+bool Queue::has_room_for_all() const {
+  double others = 0;
+  for (const Neighbour& each : neighbours_.all())
+    others += !each.has_place() && each.is_in_touch(now_) ? each.need.load_least : 0;
+  return fits(taken_ + own_.load, std::max(others, own_.load));
+}
+
 // Among the streams that wait, or those that have places. A whole row of streams that each began just after
 // the last is of one age, or three could each be older than the next.
 bool Queue::is_older(const Neighbour& other) const {

@@ -36,7 +36,7 @@ class Queue {
   Queue(const Neighbours& neighbours, double share, const Own& own, Instant now);
 
   bool has_room() const { return fits(taken_, own_.load); }
-  bool has_room_for_two() const { return fits(taken_ + own_.load, own_.load); }
+  bool has_room_for_all() const;  // that may be beginning just as ours is
 
   // None if there is no cause.
   std::optional<Duration> patience_to_begin(Instant listening_since) const;
