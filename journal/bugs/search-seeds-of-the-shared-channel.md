@@ -62,3 +62,17 @@ later than promised in that test's one scene. Those tests pass narrowly, and the
 
 **What starting beside a full neighbour costs,** measured afterwards by a second reader. Twenty convoys stood 50 m apart on the road of `shared-channel`, with beacons, for 20 s and seeds 1 to 3.
 Lost beacons rose from 36, 37 and 34% to 38, 45 and 39%, and missed frames from 81, 81 and 80% to 82, 85 and 83%. Those runs also have the two other changes of this entry.
+
+**It stays.** We then switched only that rule, on the same road. The standard errors of the differences are about 0.7 for beacons, and up to 0.5 for frames.
+
+| old rule, new rule | seeds | beacons lost | frames missed |
+| --- | --- | --- | --- |
+| 50 m apart, for 20 s | 12 | 39.5%, 41.4% | 83.9%, 84.4% |
+| 50 m, for 60 s | 6 | 41.3%, 42.3% | 84.4%, 84.6% |
+| 100 m, for 20 s | 6 | 38.8%, 42.4% | 57.0%, 57.8% |
+| 200 m, for 20 s | 6 | 15.8%, 15.8% | 14.3%, 14.3% |
+
+The old rule broke the fifth promise: a car with room in its range gave no video for up to 15 s, and said that its channel was full. All three seeds of its test still do so with that rule.
+No promise covers beacons, and the fifth allows an overfull range until a stream has had its 30 s and its warning. So the one to four points are a cost, and the old bug was worse.
+Nor did the old rule protect beacons, since it only put those starts off, and two in five were lost either way. An operator protects them with a lower `channel_percent`.
+Two of the 30 runs broke a clause with the new rule, `rescues_stopped` and `direct_video_interrupted`, and none with the old. That is too few to tell the rules apart, and we did not trace them.
