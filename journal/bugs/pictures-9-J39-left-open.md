@@ -31,13 +31,4 @@ help most. It was not kept. These are the frames missed by ten convoys in 20 s, 
 | 0.3 | 7.9% | 13.7% | 10.7% | 10.2% |
 | 0.5 | 11.3% | 18.5% | 14.9% | 13.5% |
 
-**The lone stream of J39** is stopped by the rule that a ration must pay for twice the usual losses. With once in place of twice, `KnownBugOfResends.ALoneStreamUsesItsAirtimeAtTheDefaultRadioRate` no longer shows
-its bug, and the two tests of `BothPaths` pass. These are the frames missed by ten convoys in 10 s, over three seeds.
-
-| crowding | twice | once |
-| --- | --- | --- |
-| 0.15 | 0.6% | 0.7% |
-| 0.2 | 6.6% | 2.9% |
-| 0.3 | 9.1% | 9.3% |
-
-It is not in, because we had not yet run the other tests with it, or measured a shared channel and its beacons. It is the change to try next.
+The lone stream of J39, and the harm of resends without a reading, have [a file of their own](J39-lone-stream-resent-little.md).

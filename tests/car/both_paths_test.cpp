@@ -1,7 +1,6 @@
 // Resends on the direct link, beside repairs over cellular.
 #include <random>
 
-#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -65,14 +64,12 @@ TEST_F(Resend, KeepsToItsAirtimeCap) {
   EXPECT_GT(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 12);
 }
 
-using KnownBugOfResends = Resend;
-
-// With no reading of the channel, its own video passes for a crowd.
-TEST_F(KnownBugOfResends, ALoneStreamUsesItsAirtimeAtTheDefaultRadioRate) {
+// It has no reading of the channel, and its own video takes much of the room.
+TEST_F(Resend, ALoneStreamUsesItsAirtimeAtTheDefaultRadioRate) {
   start(0.1);
   trip->loses = [](const wire::PacketHeader& header) { return header.frame % 4 == 0 && header.index > 0; };
   trip->run(20s);
-  known_bug([&] { EXPECT_GT(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 12); });
+  EXPECT_GT(trip->bytes_sent[Kind::kResend], trip->bytes_sent[Kind::kVideo] / 12);
 }
 
 TEST_F(Resend, GoesOnWhileEveryFrameIsDamagedOnAnIdleChannel) {

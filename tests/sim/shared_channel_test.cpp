@@ -166,6 +166,22 @@ TEST(BothPaths, ResendsDoNoHarmOnACrowdedChannel) {
               street_with_resends(false, direct)["missed_share"]);
 }
 
+TEST(KnownBugOfResends, TheyDoNoHarmOnACrowdedChannelThatTheRadioDoesNotRead) {
+  Scenario scenario = scenario_from(R"(
+    duration_s = 8
+    city.sites = 1
+    video.adaptive = true
+    direct = {crowding = 0.3, gives_busy_share = false}
+    convoys = [{count = 10}])");
+  const auto missed = [&](bool resend) {
+    scenario.policy.direct_resend = resend;
+    return judged_run(scenario).summary["frames"]["missed_share"].get<double>();
+  };
+  const double with = missed(true);
+  const double without = missed(false);
+  known_bug([&] { EXPECT_LE(with, without); });
+}
+
 TEST(BothPaths, ScatteredLossIsNotTakenForCrowding) {
   EXPECT_LT(street_with_resends(
                 true, "fade_loss = 0.036, fade_ms = 0.12, burst_loss = 0, shared = 0.1")["missed_share"],

@@ -12,7 +12,7 @@ constexpr int kDriftDivisor = 1000;  // No computer's clock gains more than one 
 constexpr double kErrorMin = 0.1;  // metres
 constexpr double kScatterMin = 1;  // A receiver that smooths its fixes is less exact than it looks.
 constexpr int kScatterSamples = 20;
-constexpr double kJump = 6;  // standard errors
+constexpr double kJump = 6;           // standard errors
 constexpr double kClearSpeed = 3;     // standard errors
 constexpr double kCourseAgrees = 45;  // degrees
 

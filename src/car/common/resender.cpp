@@ -83,7 +83,7 @@ bool Resender::answer(FrameNumber frame, std::span<const Packet> packets, const 
 
 bool Resender::has_savings(Instant now) const {
   Ration trial = ration_;
-  return has_room() && bytes_allowed_ > wire::kDatagramBytesMax &&
+  return has_room(now) && bytes_allowed_ > wire::kDatagramBytesMax &&
          context_.air.take(trial, kSmallestFramePackets, wire::kDatagramBytesMax, depth_for(0.1), now);
 }
 

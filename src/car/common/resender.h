@@ -55,8 +55,10 @@ class Resender {
   // A frame is over, and had lost so many packets outside bursts.
   void note_need(size_t packets, Instant now);
   // Resends that cannot mend all the usual losses mostly add to them, so there must be room for all of
-  // them, and for as many again.
-  bool has_room() const { return context_.air.packets_per_s() > 2 * need_per_s_; }
+  // them. Other streams' resends take the same room, so beside those there must be as much again.
+  bool has_room(Instant now) const {
+    return context_.air.packets_per_s() > (context_.channel.is_crowded(now) ? 2 : 1) * need_per_s_;
+  }
 
   // That rounds of resends alone would bring so many packets in time.
   double chance(size_t packets, const Race& race, Instant now) const;

@@ -213,7 +213,7 @@ void Granter::weigh_misses(Ask& ask, Instant now) {
 // Gives the chance that the radio alone brings what is wanted. A repair may be late, so its packet is resent
 // too.
 double Granter::resend(const SentFrame& frame, Ask& ask, Instant now) {
-  if (!ask.direct || !(ask.helped || resender_.has_room())) return 0;
+  if (!ask.direct || !(ask.helped || resender_.has_room(now))) return 0;
   Race& race = ask.race;
   const bool failed = race.made - ask.first_made > race.round_trip * 3 / 2;
   race.loss = ask.in_burst && !ask.helped ? ask.burst_loss : failed ? kLaterRoundFails : kFirstRoundFails;

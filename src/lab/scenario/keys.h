@@ -75,6 +75,7 @@ void visit_direct(auto& direct, auto&& key) {
   key("turns", direct.turns);
   key("priority", direct.priority);
   key("crowding", direct.crowding, Limits{0, 1000});
+  key("gives_busy_share", direct.gives_busy_share);
 }
 
 void visit_nr_v2x(auto& radio, auto&& key) {

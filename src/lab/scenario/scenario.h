@@ -150,6 +150,7 @@ struct DirectSpec {
   double shared = 0.5;
   double at_receiver = 0.0;  // the share of a link's own bursts that strike all the links of its rear car
   double crowding = 0.0;
+  bool gives_busy_share = true;
   double channel_share = 0.7;  // the next two are settings of the cars on a shared channel
   bool turns = true;
   bool priority = true;

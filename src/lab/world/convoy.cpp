@@ -344,7 +344,8 @@ void EmulatedConvoy::survey_radios(RunTime now) {
         shared_radio_ != nullptr ? shared_radio_->busy_time(plan_.index, position) : seat.sensed,
         crowding > 0 ? crowding * (1 + sites_[raw(car.site_at(now))].airtime.excess(now)) : 0,
         Dice(scenario_.seed).of("survey")[raw(car.id)]);
-    if (reading && seat.alive && !seat.paused) seat.car->set_busy_share(*reading);
+    if (reading && group_.direct.gives_busy_share && seat.alive && !seat.paused)
+      seat.car->set_busy_share(*reading);
   }
   survey_at_ = now < scenario_.duration() ? now + RadioSurvey::kPeriod : kEndOfTime;
 }
