@@ -152,6 +152,7 @@ size_t places_taken(const std::vector<StreamId>& names, uint32_t free) {
   size_t most = 0;
   for (; now < Instant{1h + 5s}; now += kPeriod) {
     std::vector<wire::Claim> claims;
+    claims.reserve(cars.size());
     for (const SharedChannel& car : cars) claims.push_back(car.claim(now));
     for (uint32_t own = 0; own < cars.size(); ++own) {
       SharedChannel& car = cars[own];
