@@ -12,3 +12,6 @@
 **Test.** `Stamps.ABillAtAnyStepOfACloseLeavesItsDaySure` failed at 7 of its 12 steps. `ACloseThatIsBegunAgainAfterARollbackIsDoubtedThoughABillMetItsFirstTry` guards the other side.
 
 **Cost.** Each bill reads every shard's ballots once more.
+
+**What is left.** A lone relay writes no starts, so no ballot is trusted there, and this bug stays in a city of one site. `KnownBugOfLoneRelays.ABillThatOverlapsACloseLeavesItsDaySure` shows it.
+A closer now notices that relay's restart by itself, so the exception may no longer be needed. It stays, since removing it could only make more bills sure, and no tester has tried that.

@@ -227,7 +227,7 @@ TEST(BadMoves, NoShardMovesThoughTheOthersRestartWhileTheLastRelayOfTheOldestRel
   EXPECT_EQ(shards_at(city, site(5)), had);
 }
 
-TEST(KnownBugOfUpgrades, ARelayThatMissedTheLastOneSettlesThoughThatRelayHasDied) {
+TEST(BadMoves, ARelayThatMissedTheLastUpgradeSettlesThoughThatRelayHasDied) {
   ModelCity city(7, 1);
   begin(city, 5s);
   lose_a_relay_of_the_oldest_release(city, site(5));
@@ -239,7 +239,7 @@ TEST(KnownBugOfUpgrades, ARelayThatMissedTheLastOneSettlesThoughThatRelayHasDied
   ASSERT_TRUE(city.start(site(0)));
   city.run_for(60s);
   EXPECT_EQ(count_entries(city, first_sites(7)), 1000);
-  known_bug([&] { EXPECT_FALSE(city.nodes[site(0)].replica->status().moving); });
+  EXPECT_FALSE(city.nodes[site(0)].replica->status().moving);
 }
 
 TEST(BadMoves, ShardsHealOnceThatRelayIsUpgradedThoughTheOthersRestart) {

@@ -236,6 +236,19 @@ TEST(LateWitnesses, RaiseNoDoubtOverDisksThatOnlyRestartedAndEndTheirWait) {
     EXPECT_THAT(node.disk.membership.record.unwitnessed, IsEmpty());
 }
 
+// The disk that is left has been through the same as in the known bug below.
+TEST(LateWitnesses, FindOutADiskThatCountedTwoOthersWhichWerePutBackWithItAndAreLostSince) {
+  LateWitness scene(5, site(4));
+  ModelCity& city = scene.city;
+  scene.put_back({site(0), site(1), site(2)});
+  ASSERT_EQ(city.acknowledged.begin()->second, to_row(count(0, Side::kCar, 200, 0)));
+  city.nodes[site(4)].disk.totals = city.nodes[site(3)].disk.totals;  // as if that write had not reached it
+  scene.restart_all_but_witness();
+  scene.lose_two_disks_as_witness_returns(site(1), site(2));
+  ASSERT_EQ(sum_of(read_bill(scene.layout, {.car = kCar}, kBySite, city.ask()).value()).billed.up, 100);
+  EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty()));
+}
+
 TEST(KnownBugOfWitnesses, ADiskThatCaughtUpByCountingIsLostAgainWhenItsWitnessReturns) {
   LateWitness scene(5, site(4));
   scene.put_back({site(0)});

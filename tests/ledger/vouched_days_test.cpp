@@ -232,6 +232,122 @@ TEST_F(Stamps, ACloseThatIsPausedAtAnyStepAcrossTheLossOfEveryDiskLeavesNoSureBi
   }
 }
 
+// A bill meets the close, and every disk then goes back to before the day's bytes.
+struct APausedCloseOnTheOldestRelays : Stamps {
+  // Relays of 0.5.0 write no starts.
+  Result<Answer> ask_old(SiteId home, const Question& question) const {
+    Result<Answer> answer = city_.ask()(home, question);
+    if (answer) std::erase_if(answer->rows, [](const Row& row) { return is_beginning(row.key); });
+    return answer;
+  }
+  void prepare(int today) {
+    std::filesystem::remove(folder_ / "ours");
+    EXPECT_FALSE(doubts(today));
+    older_ = snapshot();
+    save({count(today, Side::kCar, 100, 0)});
+  }
+  void bill_and_roll_back(int today) {
+    EXPECT_FALSE(doubts(today));
+    put_back(older_);
+  }
+
+  Disks older_;
+};
+
+TEST_F(APausedCloseOnTheOldestRelays, LeavesNoSureBillThatIsLow) {
+  for (int step = 0, today = 0; today < 12; step += 2, ++today) {
+    prepare(today);
+    int asked = 0;
+    const AskSite ask = [&](SiteId home, const Question& question) {
+      if (asked++ == step) bill_and_roll_back(today);
+      return ask_old(home, question);
+    };
+    for (int tries = 0; tries < 2; ++tries)
+      std::ignore = close_days(layout_, kShard, std::array{day(today)}, city_.entropy, ask);
+    ASSERT_TRUE(read_closed_days(layout_, kShard, city_.ask()).value().closed(day(today)));
+    const auto bill = lines(today, today);
+    EXPECT_TRUE(!bill || sum_of(*bill).billed.up == 100 || doubts(today, today)) << step;
+    put_back({});
+  }
+}
+
+// Such a closer goes on regardless, and its statement has only what a later backup finds.
+TEST_F(APausedCloseOnTheOldestRelays, NorDoesOneOfAnEarlierRelease) {
+  prepare(0);
+  const auto write = [&](CloseStage stage, const Proposal& proposal) {
+    const std::array rows{ballot_row(kShard, kFirstKeepingBallot, stage, proposal)};
+    ASSERT_TRUE(write_rows(layout_, kShard, rows, city_.ask()));
+  };
+  write(CloseStage::kPrepared, {day(0)});
+  bill_and_roll_back(0);
+  write(CloseStage::kDecided, {day(0), kFirstKeepingBallot, Manifest{}});
+  std::vector<Row> rows;
+  ASSERT_TRUE(read_sections(
+      layout_, {}, [&](SiteId home, const Question& question) { return ask_old(home, question); },
+      append_to(rows)));
+  Rows all;
+  for (const Row& row : rows) merge(all.try_emplace(row.key, row).first->second, row);
+  lose_every_disk_and_restore(city_, all);
+  ASSERT_EQ(total(0, 0).billed.up, 0);
+  EXPECT_TRUE(doubts(0, 0));
+}
+
+TEST_F(Stamps, ACloseGoesOnThoughAHomeRestartsAtAnyStep) {
+  for (int step = 0, today = 0; today < 12; step += 3, ++today) {
+    int asked = 0;
+    const AskSite ask = [&](SiteId home, const Question& question) {
+      if (asked++ == step) {
+        EXPECT_TRUE(city_.start(home) && comes_up(city_, 5s));
+      }
+      return city_.ask()(home, question);
+    };
+    EXPECT_TRUE(close_days(layout_, kShard, std::array{day(today)}, city_.entropy, ask).value()) << step;
+  }
+}
+
+// A city of one site, whose relay writes no starts.
+struct KnownBugOfLoneRelays : testing::Test {
+  void SetUp() override { ASSERT_TRUE(comes_up(city)); }
+
+  bool doubts_the_day() {
+    StampsSeen seen = StampsSeen::load(folder / "ours").value();
+    const StampsSeen::Look look = seen.look(layout, kShard, city.ask()).value();
+    EXPECT_TRUE(seen.note(layout, look, city.ask()) && seen.save());
+    return look.doubts(day(0), day(0));
+  }
+  void lose_the_disk_and_restore() {
+    std::vector<Row> rows;
+    ASSERT_TRUE(read_sections(layout, {}, city.ask(), append_to(rows)));
+    city.stop(site(0));
+    MemoryDisk& disk = city.nodes[site(0)].disk = {};
+    for (const Row& row : rows) merge(disk.totals.try_emplace(row.key, row).first->second, row);
+    ASSERT_TRUE(city.start(site(0)) && comes_up(city));
+  }
+
+  ModelCity city{1, 1};
+  const Layout layout{first_sites(1)};
+  const ScratchFolder folder;
+};
+
+TEST_F(KnownBugOfLoneRelays, ABillThatOverlapsACloseLeavesItsDaySure) {
+  ASSERT_FALSE(doubts_the_day());
+  StampsSeen seen = StampsSeen::load(folder / "ours").value();
+  const StampsSeen::Look look = seen.look(layout, kShard, city.ask()).value();
+  bool billed = false;
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    const bool reads_entries =
+        question.want == Question::Want::kDigests && question.filter.section == Section::kEntries;
+    if (reads_entries && !std::exchange(billed, true)) {
+      EXPECT_TRUE(seen.note(layout, look, city.ask()) && seen.save());
+    }
+    return city.ask()(home, question);
+  };
+  ASSERT_TRUE(close_days(layout, kShard, std::array{day(0)}, city.entropy, ask).value() && billed);
+  lose_the_disk_and_restore();
+  const bool doubted = doubts_the_day();
+  known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
 TEST_F(Stamps, SeveralBackupsVouchAsOneDoes) {
   EXPECT_FALSE(doubts());
   close_now(0);

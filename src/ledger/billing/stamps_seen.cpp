@@ -234,12 +234,12 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   const bool stayed =
       seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kStampsStayed;
   Result<std::map<StreamId, FoundStamps>> all_found;
-  if ((is_stamped(seen) || old_sums_.empty()) && (signs.stamp_missing || !after_loss.empty()))
+  if (!stayed && (is_stamped(seen) || old_sums_.empty()) && (signs.stamp_missing || !after_loss.empty()))
     all_found = read_found_stamps(layout, look.shard, ask);
   if (!all_found) return fail(all_found.error());
   look.lost = reported_loss(look.shard, SystemEntropy().next(), look.days, [&](const Proposal& statement) {
     if (statement.day < sound_before || seen.statements.contains(statement.id())) return true;
-    if (!all_found->contains(statement.id()) || stayed) return false;
+    if (!all_found->contains(statement.id())) return false;
     const FoundStamps& found = all_found->at(statement.id());
     // A close that overlapped our bill need not have found the stamp, if no loss can have come between.
     if (seen.statements.contains(as_begun(statement.id(), seen.events)) && found.is_whole() &&

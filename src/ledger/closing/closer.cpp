@@ -16,21 +16,26 @@ namespace {
 class Attempt {
  public:
   Attempt(const Layout& layout, Shard shard, std::span<const Day> days, const AskSite& ask, WallTime now)
-      : layout_(layout), shard_(shard), ask_(ask), now_(now) {
+      : layout_(layout), shard_(shard), ask_(noting_lives(ask)), now_(now) {
     for (const Day day : days) proposals_.push_back({day});
   }
 
   Result<bool> run(Entropy& entropy) {
     if (const Result<> read = read_ballots(); !read) return fail(read.error());
+    const std::set<SiteIncarnation> before_the_ballot = answered_;
     Ballot highest = kFirstKeepingBallot;
     for (const Proposal& each : proposals_) highest = std::max(highest, known_.state(each.day).highest);
     ballot_ = ((highest >> 32) + 1) << 32 | entropy.next() >> 32;
 
     for (const CloseStage stage : {CloseStage::kPrepared, CloseStage::kAccepted}) {
       if (proposals_.empty()) return true;
-      const Result<> reached = (stage == CloseStage::kAccepted ? propose() : Result<>{})
-                                   .and_then([&] { return write_ballots(stage); })
-                                   .and_then([&] { return read_ballots(); });
+      if (stage == CloseStage::kAccepted) {
+        if (const Result<> proposed = propose(); !proposed) return fail(proposed.error());
+        // A machine that has seen this ballot trusts its statement, so a home must have run all along.
+        if (std::ranges::none_of(before_the_ballot, [&](auto life) { return answered_.contains(life); }))
+          return false;
+      }
+      const Result<> reached = write_ballots(stage).and_then([&] { return read_ballots(); });
       if (!reached) return fail(reached.error());
       if (std::ranges::any_of(proposals_,
                               [&](const Proposal& each) { return known_.state(each.day).highest > ballot_; }))
@@ -40,6 +45,16 @@ class Attempt {
   }
 
  private:
+  AskSite noting_lives(const AskSite& ask) {
+    return [this, &ask](SiteId home, const Question& question) {
+      Result<Answer> answer = ask(home, question);
+      if (!answer || answer->referral) return answer;
+      const auto own = std::ranges::find(answer->lives, home, &SiteIncarnation::site);
+      answered_.insert(own == answer->lives.end() ? SiteIncarnation{home} : *own);  // a bare store has none
+      return answer;
+    };
+  }
+
   Result<> read_ballots() {
     return read_closed_days(layout_, shard_, ask_).map([&](ClosedDays days) {
       known_ = std::move(days);
@@ -78,6 +93,7 @@ class Attempt {
       if (!ready) return ready;
     }
     // Disks may have been lost while the entries were read.
+    answered_.clear();
     return read_every_stamp(layout_, shard_, ask_).and_then([&](FoundStamps throughout) {
       throughout.narrow_to(*stamps);
       std::vector<Row> found;
@@ -168,8 +184,9 @@ class Attempt {
 
   const Layout& layout_;
   const Shard shard_;
-  const AskSite& ask_;
+  const AskSite ask_;
   const WallTime now_;
+  std::set<SiteIncarnation> answered_;  // once the entries have been read, only since then
   ClosedDays known_;
   Ballot ballot_ = 0;
   std::vector<Proposal> proposals_;  // for the days that are not closed yet

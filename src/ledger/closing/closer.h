@@ -18,8 +18,8 @@
 
 namespace sidelink::ledger {
 
-// `days` ascend. Gives false if another closer overtook this one: wait a little, and call it again. The
-// statements are dated `now`.
+// `days` ascend. Gives false if another closer overtook this one, or no home answered in one life from its
+// beginning to its last entry: wait a little, and call it again. The statements are dated `now`.
 Result<bool> close_days(const Layout& layout, Shard shard, std::span<const Day> days, Entropy& entropy,
                         const AskSite& ask, WallTime now = {});
 

@@ -10,6 +10,8 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr int kTriesMax = 5;
+// No machine knows this start. It stands for any that a relay of 0.5.0, which writes none, made in a close.
+constexpr uint32_t kUnwrittenStart = 0;
 
 // Among the losses, with the day and the car as their mark.
 constexpr uint32_t kUnsettled = kFirstStatedTag;  // plus the kind
@@ -89,7 +91,9 @@ class ShardCopier {
     });
     std::erase_if(bare, [&](const Proposal& each) { return found.contains(each.id()); });
     if (!read || bare.empty()) return read;
-    return read_every_stamp(layout_, shard(), ask_).and_then([&](const FoundStamps& stamps) {
+    return read_every_stamp(layout_, shard(), ask_).and_then([&](FoundStamps stamps) {
+      stamps.starts.insert(kUnwrittenStart);
+      stamps.start_count = stamps.starts.size();
       std::vector<Row> rows;
       for (const Proposal& each : bare)
         std::ranges::move(rows_of_found(shard(), each, stamps), std::back_inserter(rows));

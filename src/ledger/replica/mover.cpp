@@ -75,8 +75,9 @@ std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
     const size_t dead_before = dead.size();
     for (const SiteId site : sites) {
       const Duration awaited_for = epoch.has(site) ? heal_after_ : std::min(heal_after_, kNewcomerAwaitedFor);
-      if ((absent_for(site) >= awaited_for && (forced || !awaits_upgrade_)) ||
-          (forced && recovery_.is_given_up(site)) || (!epoch.has(site) && roster_.has_failing_disk(site)))
+      const bool stays = !forced && awaits_upgrade_ && epoch.has(site);
+      if ((absent_for(site) >= awaited_for && !stays) || (forced && recovery_.is_given_up(site)) ||
+          (!epoch.has(site) && roster_.has_failing_disk(site)))
         dead.insert(site);
     }
     if (dead.size() > dead_before) continue;
