@@ -26,7 +26,11 @@ Result<Day> parse_day(const std::string& text) {
 int take_the_operators_word(const Layout& layout, Day last, const AskSite& ask) {
   const Result<size_t> shards = record_operators_word(layout, last, ask, kShardThreads);
   if (!shards) return unsure(shards.error());
-  if (*shards == 0) {
+  const Result<size_t> extended = extend_to_every_shard(layout, last, ask, kShardThreads);
+  if (!extended) return unsure({extended.error().message + ". Run the command again"});
+  if (*shards == 0 && *extended > 0) {
+    fmt::print("The loss that reaches {} is now recorded in {} more shards.\n", to_string(last), *extended);
+  } else if (*shards == 0) {
     fmt::print("No loss is waiting for its last day: the ledger already has one that reaches {}.\n",
                to_string(last));
   } else {
@@ -68,8 +72,10 @@ Result<int> name_the_day(const LedgerOptions& shared, Day last, std::optional<Da
   if (!done) return unsure({done.error().message + ". Run the command again"});
   if (shards == 0 && instead_of) return fail("no loss has {} as its last day", to_string(*instead_of));
   if (shards == 0) return take_the_operators_word(layout, last, ask);
+  if (const Result<size_t> extended = extend_to_every_shard(layout, last, ask, kShardThreads); !extended)
+    return unsure({extended.error().message + ". Run the command again"});
   fmt::print("In {} shards, the days up to {} that were open stay lower bounds. Later days are sure again.\n",
-             shards, to_string(last));
+             kShards, to_string(last));
   return kExitOk;
 }
 

@@ -68,7 +68,7 @@ Result<> Witnesses::check_archives(const Layout& layout, const Filter& filter, c
 }
 
 Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
-    : layout_(std::move(layout)), filter_(std::move(filter)) {
+    : layout_(std::move(layout)), filter_(std::move(filter)), reader_(witnesses.reader) {
   for (const fs::path& path : witnesses.stamps)
     files_.push_back({path, StampsSeen::load(path, witnesses.reader)});
 }
@@ -91,6 +91,7 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask) const {
     looked = look_at_all();
   }
   for (const StampsSeen::Look& look : looks) {
+    file.shows_a_loss |= !look.lost.rows().empty();
     if (!look.doubts(filter_.day_first, filter_.day_last)) continue;
     file.lost[look.shard] = look.lost;
     file.on_record[look.shard] = look.on_record;
@@ -106,7 +107,7 @@ Result<> Witness::look(const AskSite& ask) {
 }
 
 // It stamps as many as it can. Several commands may run at once.
-Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping) {
+Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping, const AskSite& ask) const {
   if (!file.seen) return {};
   if (Result<> writable = can_write_beside(file.seen->path()); !writable) return writable;
   std::vector<Result<>> stamped(looks.size());
@@ -115,7 +116,9 @@ Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping
     return Result<>();
   });
   Result<> all = fleet::lock_folder(file.seen->path().parent_path()).and_then([&](const Descriptor&) {
-    return file.seen->save();
+    const Result<bool> lost = file.seen->compare_with_the_file(layout_, ask, kShardThreads);
+    file.overtaken = lost == true;
+    return file.seen->save().and_then([&] { return lost.map([](bool) {}); });
   });
   for (const Result<>& each : stamped) all = all ? each : all;
   return all;
@@ -125,14 +128,19 @@ Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping
 Result<> Witness::look_and_stamp(const AskSite& ask) {
   std::vector<Error> errors;
   for (File& file : files_) {
+    // Other commands may have left stamps during the reading.
+    if (file.seen && !file.shows_a_loss) file.seen = StampsSeen::load(file.path, reader_);
     Result<Looks> looks = look(file, ask);
     if (!looks) return fail(looks.error());
     if (filter_.car && !looks->empty() && !looks->front().lost.rows().empty())
       add_other_losses(*file.seen, layout_, ask, *looks);
-    const Result<> stamped = stamp(file, *looks, [&](StampsSeen& seen, const StampsSeen::Look& look) {
+    const auto note = [&](StampsSeen& seen, const StampsSeen::Look& look) {
       return seen.note(layout_, look, ask);
-    });
-    if (!stamped) errors.push_back(stamped.error());
+    };
+    if (const Result<> stamped = stamp(file, *looks, note, ask); !stamped) errors.push_back(stamped.error());
+    if (file.overtaken)
+      return fail(
+          "the ledger cannot be sure: disks were lost or put back while this command ran; run it again");
   }
   if (errors.empty() || errors.size() < files_.size()) return {};
   stamped_ = fail(errors.front());
@@ -142,19 +150,19 @@ Result<> Witness::look_and_stamp(const AskSite& ask) {
 }
 
 std::string Witness::warning(bool only_unrecorded) const {
-  for (const auto& [path, seen, lost, on_record] : files_) {
-    if (!seen)
+  for (const File& file : files_) {
+    if (!file.seen)
       return fmt::format(
           "the earlier bills cannot be compared: {}. Mend that, or move the file away, and then run "
           "`sidelink "
           "ledger doubt` if disks may have been lost or put back",
-          seen.error().message);
-    if (lost.size() > (only_unrecorded ? on_record.count() : 0))
+          file.seen.error().message);
+    if (file.lost.size() > (only_unrecorded ? file.on_record.count() : 0))
       return fmt::format(
           "the relays lack the stamps that an earlier bill had, so disks were lost or put back, and no "
           "backup has what came after it. That puts {} shards in doubt. Bring those disks back if you can, "
           "or move {} away if it is another city's. {}",
-          lost.size(), path.string(), kNameTheLastDay);
+          file.lost.size(), file.path.string(), kNameTheLastDay);
   }
   return {};
 }
@@ -187,7 +195,7 @@ Result<> Witness::stamp_every_shard(const AskSite& ask, const Stamping& stamping
     const Result<Looks> looks = look(file, ask);
     if (!looks) return fail(looks.error());
     if (file.lost.empty() && !can_write_beside(file.seen->path())) continue;
-    if (Result<> stamped = stamp(file, *looks, stamping); !stamped) return stamped;
+    if (Result<> stamped = stamp(file, *looks, stamping, ask); !stamped) return stamped;
   }
   return {};
 }

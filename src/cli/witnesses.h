@@ -45,17 +45,20 @@ class Witness {
     Result<ledger::StampsSeen> seen;
     std::map<ledger::Shard, ledger::Losses> lost{};  // as far as it touches those days
     ledger::ShardSet on_record{};
+    bool shows_a_loss = false;  // of any day
+    bool overtaken = false;     // saving it has shown one, beside another command's stamps
   };
   using Looks = std::vector<ledger::StampsSeen::Look>;
   using Stamping = std::function<Result<>(ledger::StampsSeen&, const ledger::StampsSeen::Look&)>;
 
   std::string warning(bool only_unrecorded) const;
   Result<Looks> look(File& file, const ledger::AskSite& ask) const;
-  static Result<> stamp(File& file, const Looks& looks, const Stamping& stamping);
+  Result<> stamp(File& file, const Looks& looks, const Stamping& stamping, const ledger::AskSite& ask) const;
   Result<> stamp_every_shard(const ledger::AskSite& ask, const Stamping& stamping);
 
   const ledger::Layout layout_;
   const ledger::Filter filter_;
+  const std::optional<uint32_t> reader_;
   std::vector<File> files_;
   Result<> stamped_;
 };

@@ -236,7 +236,7 @@ TEST(LateWitnesses, RaiseNoDoubtOverDisksThatOnlyRestartedAndEndTheirWait) {
     EXPECT_THAT(node.disk.membership.record.unwitnessed, IsEmpty());
 }
 
-// The disk that is left has been through the same as in the known bug below.
+// The disk that is left has been through the same as in the last known bug below.
 TEST(LateWitnesses, FindOutADiskThatCountedTwoOthersWhichWerePutBackWithItAndAreLostSince) {
   LateWitness scene(5, site(4));
   ModelCity& city = scene.city;
@@ -247,6 +247,21 @@ TEST(LateWitnesses, FindOutADiskThatCountedTwoOthersWhichWerePutBackWithItAndAre
   scene.lose_two_disks_as_witness_returns(site(1), site(2));
   ASSERT_EQ(sum_of(read_bill(scene.layout, {.car = kCar}, kBySite, city.ask()).value()).billed.up, 100);
   EXPECT_THAT(scene.doubts().value().losses, Not(IsEmpty()));
+}
+
+TEST(KnownBugOfWitnesses, OneThatComesAfterACloseLeavesNoSureBillOfThatDayThatIsLow) {
+  LateWitness scene = with_a_witness_that_is_no_home();
+  const std::span<const SiteId> homes = scene.layout.homes(kShard);
+  ModelCity& city = scene.city;
+  scene.put_back({homes[0], homes[1], homes[2]});
+  scene.catch_up_without_witness();
+  ASSERT_TRUE(close_days(scene.layout, kShard, std::array{day(0)}, city.entropy, city.ask()).value());
+  scene.witness_returns();
+  ASSERT_THAT(scene.doubts().value().losses, Not(IsEmpty()));
+  const Filter closed{day(0), day(0), kCar};
+  ASSERT_EQ(sum_of(read_bill(scene.layout, closed, kBySite, city.ask()).value()).billed.up, 100);
+  known_bug(
+      [&] { EXPECT_THAT(read_doubts(scene.layout, closed, city.ask()).value().losses, Not(IsEmpty())); });
 }
 
 TEST(KnownBugOfWitnesses, ADiskThatCaughtUpByCountingIsLostAgainWhenItsWitnessReturns) {

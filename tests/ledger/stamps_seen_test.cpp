@@ -398,6 +398,28 @@ TEST_F(Stamps, ALinkedFileStaysBehindItsLinkAndIsMissedIfItIsGone) {
   EXPECT_FALSE(StampsSeen::load(folder_ / "ours"));
 }
 
+// One of them is held up, either before it looks or before it saves, and every relay restarts meanwhile.
+TEST_F(Stamps, TwoBillsThatOverlapHideNoRollbackAndMakeUpNone) {
+  for (const bool stamps_first : {false, true}) {
+    for (const bool rolled_back : {false, true}) {
+      std::filesystem::remove(folder_ / "ours");
+      EXPECT_FALSE(doubts());
+      city_.run_for(45s);
+      const Disks older = snapshot();
+      StampsSeen held = StampsSeen::load(folder_ / "ours").value();
+      const auto stamp = [&] {
+        EXPECT_TRUE(held.note(layout_, held.look(layout_, kShard, city_.ask()).value(), city_.ask()));
+      };
+      stamps_first ? stamp() : void(doubts());
+      put_back(rolled_back ? older : snapshot());
+      stamps_first ? void(doubts()) : stamp();
+      EXPECT_EQ(held.compare_with_the_file(layout_, city_.ask(), 1).value(), rolled_back);
+      ASSERT_TRUE(held.save());
+      EXPECT_EQ(doubts(), rolled_back) << stamps_first;
+    }
+  }
+}
+
 TEST_F(Stamps, ABillThatOverlapsTheNamingOfTheDayDoesNotUndoIt) {
   for (const int on : {0, 1}) {
     EXPECT_FALSE(doubts(on));

@@ -348,6 +348,22 @@ TEST_F(KnownBugOfLoneRelays, ABillThatOverlapsACloseLeavesItsDaySure) {
   known_bug([&] { EXPECT_FALSE(doubted); });
 }
 
+TEST_F(KnownBugOfLoneRelays, ABillThatIsHeldUpAsItStampsHidesNoRollback) {
+  ASSERT_FALSE(doubts_the_day());
+  const MemoryDisk older = city.nodes[site(0)].disk;
+  StampsSeen held = StampsSeen::load(folder / "ours").value();
+  const StampsSeen::Look look = held.look(layout, kShard, city.ask()).value();
+  ASSERT_TRUE(saves(city, site(0), {count(0, Side::kCar, 100, 0)}));
+  ASSERT_FALSE(doubts_the_day());
+  city.stop(site(0));
+  city.nodes[site(0)].disk = older;
+  ASSERT_TRUE(city.start(site(0)) && comes_up(city));
+  ASSERT_FALSE(held.note(layout, look, city.ask()));  // it learns of the restart only once it has written
+  ASSERT_TRUE(held.compare_with_the_file(layout, city.ask(), 1).has_value() && held.save());
+  const bool doubted = doubts_the_day();
+  known_bug([&] { EXPECT_TRUE(doubted); });
+}
+
 TEST_F(Stamps, SeveralBackupsVouchAsOneDoes) {
   EXPECT_FALSE(doubts());
   close_now(0);
@@ -416,6 +432,33 @@ TEST_F(Stamps, AStatementKeepsAnyNumberOfStarts) {
     EXPECT_EQ(kept.came_before(2), kept.starts == found.starts);
   }
   EXPECT_TRUE(read_found_stamps(layout_, kShard, city_.ask()).value().at(statement.id()).came_before(2));
+}
+
+// Day 0 was closed everywhere before the loss, day 1 is archived, and day 2 was closed only here.
+TEST_F(Stamps, ANamedLossOfOneShardReachesTheSameDaysInEveryShard) {
+  constexpr Shard kOther = kShard + 1;
+  for (size_t shard = 0; shard < kShards; ++shard)
+    ASSERT_TRUE(close_days(layout_, shard, std::array{day(0)}, city_.entropy, city_.ask()).value());
+  for (const int on : {1, 2}) close_now(on);
+  ASSERT_TRUE(mark_archived(layout_, kShard, std::array{day(1)}, city_.ask()));
+  ASSERT_EQ(extend_to_every_shard(layout_, day(3), city_.ask(), 1), 0);
+  ASSERT_TRUE(write_rows(layout_, kOther, std::array{emptied_row(kOther, site(0), 1)}, city_.ask()));
+  ASSERT_TRUE(name_last_day(layout_, kOther, day(3), {}, city_.ask()).value());
+  ASSERT_FALSE(doubts());
+  EXPECT_EQ(extend_to_every_shard(layout_, day(3), city_.ask(), 1), kShards - 1);
+  for (const int on : {0, 1, 2, 3, 4}) EXPECT_EQ(doubts(on, on), on == 2 || on == 3) << on;
+  EXPECT_EQ(extend_to_every_shard(layout_, day(3), city_.ask(), 1), 0);
+}
+
+// As when a witness tells of a rollback after the timer has closed a day in the shards that answered.
+TEST_F(Stamps, ADayThatALossFindsHalfClosedIsInDoubtInEveryShardOnceTheLossIsNamed) {
+  close_now(0);
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    ASSERT_TRUE(write_rows(layout_, shard, std::array{emptied_row(shard, site(0), 1)}, city_.ask()));
+    ASSERT_TRUE(name_last_day(layout_, shard, day(1), {}, city_.ask()).value());
+  }
+  EXPECT_EQ(extend_to_every_shard(layout_, day(1), city_.ask(), 1), 1);
+  EXPECT_TRUE(doubts(0, 0));
 }
 
 TEST_F(Stamps, AnEarlierWordDoubtsTheDaysThatALaterOneSpared) {

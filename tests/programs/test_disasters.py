@@ -1,5 +1,6 @@
 """The manual's steps for a disaster, and the operator's slips, with a folder for each machine."""
 
+import contextlib
 import fcntl
 import json
 import os
@@ -165,6 +166,46 @@ class DisasterTest(ChangingFleet):
         self.lower_bound("--backup=all.db", "--car=1")
         self.stop_relays()
         self.restore("all.db", 0, expect=1)
+
+    def test_a_loss_that_only_some_shards_show_is_named_in_all(self) -> None:
+        self.found(sites=7, cars=2)
+        for site in range(3):
+            self.destroy(site)
+        self.start_sites(range(3))
+        self.settle()
+        self.sidelink("ledger", "doubt", f"--until={date(0)}")
+        for car in range(1, 9):
+            self.lower_bound(f"--car={car}", f"--day={date(0)}")
+        self.billed(f"--day={date(1)}")
+
+    def test_a_backup_that_is_held_up_across_a_rollback_hides_no_missing_stamp(self) -> None:
+        self.found(sites=1, cars=2)
+        self.billed()
+        self.stop_relays()
+        shutil.copytree(self.folder / "data", self.folder / "snapshot")
+        self.start_relays_on(0)
+        stamps = self.folder / "stamps-seen"
+        older = stamps.read_bytes()
+        stamps.unlink()
+        os.mkfifo(stamps)  # the backup waits there, and then gets what the file had
+
+        def is_reading() -> int:
+            with contextlib.suppress(OSError):
+                return os.open(stamps, os.O_WRONLY | os.O_NONBLOCK)
+            return 0
+
+        backup = subprocess.Popen([SIDELINK, "ledger", "backup", "all.db"], cwd=self.folder)
+        self.addCleanup(backup.kill)
+        with open(until("the backup reads the stamps", is_reading), "wb") as pipe:
+            stamps.unlink()
+            stamps.write_bytes(older)
+            self.billed()
+            self.stop_relays(lose_disks=True)
+            (self.folder / "snapshot").rename(self.folder / "data")
+            self.start_relays_on(0)
+            pipe.write(older)
+        self.assertEqual(backup.wait(120), 1)
+        self.lower_bound()
 
     def test_a_loss_that_one_cars_bill_shows_is_remembered_in_every_shard(self) -> None:
         self.found(sites=1, cars=2)

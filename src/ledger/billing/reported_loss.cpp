@@ -1,5 +1,7 @@
 #include "ledger/billing/reported_loss.h"
 
+#include <atomic>
+
 #include "ledger/query/read.h"
 
 namespace sidelink::ledger {
@@ -7,15 +9,19 @@ namespace {
 
 uint64_t name_of_word(Day last) { return mix(static_cast<uint64_t>(last.time_since_epoch().count())); }
 
+std::vector<Row> with_last_day(const Losses& loss, Day last, const ClosedDays& days) {
+  std::vector<Row> rows = loss.naming(last, std::nullopt, days);
+  rows.insert(rows.end(), loss.rows().begin(), loss.rows().end());
+  normalize(rows);
+  return rows;
+}
+
 // It spares the statements that were made before that day.
 std::vector<Row> rows_of_word(Shard shard, Day last, const ClosedDays& days) {
   const Losses loss = reported_loss(shard, name_of_word(last), days, [&](const Proposal& statement) {
     return statement.manifest && day_of(statement.manifest->made) < last;
   });
-  std::vector<Row> rows = loss.naming(last, std::nullopt, days);
-  rows.insert(rows.end(), loss.rows().begin(), loss.rows().end());
-  normalize(rows);
-  return rows;
+  return with_last_day(loss, last, days);
 }
 
 // A loss that has a later last day may have come later too, and then spares days that the word does not.
@@ -60,6 +66,48 @@ Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& as
   const auto read = [&](Shard shard) { return read_losses(layout, shard, ask); };
   const auto note = [&](const Losses& losses) { named |= losses.named_as_far_as(layout, last); };
   return gather_shards({}, threads, read, note).map([&] { return named; });
+}
+
+// A shard that lacks a day with an archive only waits for its restore, which says nothing of the others.
+Result<size_t> extend_to_every_shard(const Layout& layout, Day last, const AskSite& ask, size_t threads) {
+  std::vector<ClosedDays> days(kShards);
+  std::vector<Losses> losses(kShards);
+  const Result<> read = for_each_shard({}, threads, [&](Shard shard) {
+    return read_closed_days(layout, shard, ask).and_then([&](ClosedDays closed) {
+      days[shard] = std::move(closed);
+      return read_losses(layout, shard, ask).map([&](Losses known) { losses[shard] = std::move(known); });
+    });
+  });
+  if (!read) return fail(read.error());
+  std::map<Day, bool> archived;  // of the days that are closed in any shard
+  for (const ClosedDays& closed : days) {
+    for (const Proposal& each : closed.standing({}, last))
+      archived[each.day] |= closed.state(each.day).stage == CloseStage::kArchived;
+  }
+  std::set<Day> doubted;
+  bool named = false;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const std::set<Loss> ended = losses[shard].made_up(layout);
+    for (const Loss& loss : losses[shard].all()) {
+      if (ended.contains(loss) || losses[shard].last_day(loss) < last) continue;
+      named = true;
+      for (const auto& [day, has_archive] : archived) {
+        if ((days[shard].closed(day) || !has_archive) && losses[shard].touches(loss, days[shard], day, day))
+          doubted.insert(day);
+      }
+    }
+  }
+  std::atomic<size_t> extended = 0;
+  const auto extend = [&](Shard shard) -> Result<> {
+    const Losses loss = reported_loss(shard, mix(name_of_word(last)), days[shard],
+                                      [&](const Proposal& each) { return !doubted.contains(each.day); });
+    if (!named || (losses[shard].named_as_far_as(layout, last) &&
+                   !first_day_spared(layout, days[shard], loss, losses[shard], last)))
+      return {};
+    ++extended;
+    return write_rows(layout, shard, with_last_day(loss, last, days[shard]), ask);
+  };
+  return for_each_shard({}, threads, extend).map([&] { return extended.load(); });
 }
 
 // The day names the loss, so a run that was interrupted is finished by the next.

@@ -16,6 +16,11 @@ Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& as
 // loss in every shard, and gives their number. It spares the statements that were made before that day.
 Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSite& ask, size_t threads);
 
+// A loss that some shards show may have struck the others unseen. So this puts the days that one with that
+// last day, or a later one, touches in any shard in doubt in all, and gives the number of shards that lacked
+// some.
+Result<size_t> extend_to_every_shard(const Layout& layout, Day last, const AskSite& ask, size_t threads);
+
 // Of the closed days up to `last` that `doubted` touches, the first that `recorded` does not.
 std::optional<Day> first_day_spared(const Layout& layout, const ClosedDays& days, const Losses& doubted,
                                     const Losses& recorded, Day last);

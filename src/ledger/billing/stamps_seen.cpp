@@ -178,6 +178,34 @@ Result<> StampsSeen::save() const {
   return write_file_atomically(path_, std::string(bytes.begin(), bytes.end()));
 }
 
+Result<bool> StampsSeen::compare_with_the_file(const Layout& layout, const AskSite& ask, size_t threads) {
+  StampsSeen file;
+  file.path_ = path_;
+  if (Result<> read = file.read_file(); !read) return fail(read.error());
+  std::vector<Result<bool>> lost(kShards, false);
+  std::ignore = for_each_shard({}, threads, [&](Shard shard) -> Result<> {
+    auto& [added, given_up] = changes_[shard];
+    const Seen& theirs = file.shards_[shard];
+    Seen ours = added;
+    ours.events.insert(shards_[shard].events.begin(), shards_[shard].events.end());
+    const bool recorded =
+        !given_up.stamps.empty() || next_giving_up(theirs.events) != next_giving_up(ours.events);
+    if (!is_stamped(added) || recorded || theirs.stamps == shards_[shard].stamps ||
+        theirs.events == ours.events)
+      return {};
+    lost[shard] = read_stamps(layout, shard, ask).map([&](const std::vector<Row>& rows) {
+      return !signs_in(theirs, shard, rows).lacking_starts.empty() ||
+             !signs_in(ours, shard, rows).lacking_starts.empty();
+    });
+    if (lost[shard] != false) added = {};
+    if (lost[shard] == true) added.stamps[kNeverWritten] = {kStampsStayed};
+    return {};
+  });
+  if (std::ranges::any_of(lost, [](const Result<bool>& each) { return each == true; })) return true;
+  const auto unread = std::ranges::find_if(lost, [](const Result<bool>& each) { return !each.has_value(); });
+  return unread == lost.end() ? false : *unread;
+}
+
 Result<std::vector<Row>> StampsSeen::read_stamps(const Layout& layout, Shard shard, const AskSite& ask,
                                                  std::set<RowKey> keys) const {
   keys.insert(stamp_key(shard, kBeginnings));
@@ -189,8 +217,7 @@ Result<std::vector<Row>> StampsSeen::read_stamps(const Layout& layout, Shard sha
       .map([&] { return std::move(rows); });
 }
 
-StampsSeen::Signs StampsSeen::signs_in(Shard shard, const std::vector<Row>& stamps) const {
-  const Seen& seen = shards_[shard];
+StampsSeen::Signs StampsSeen::signs_in(const Seen& seen, Shard shard, const std::vector<Row>& stamps) {
   Signs signs;
   for (const auto& [name, stamp] : seen.stamps)
     signs.stamp_missing |= name != kNeverWritten && count_in(stamps, stamp_key(shard, name)) < stamp.count;
@@ -208,7 +235,7 @@ StampsSeen::Signs StampsSeen::signs_in(Shard shard, const std::vector<Row>& stam
 }
 
 bool StampsSeen::shows_a_loss(Shard shard, const std::vector<Row>& stamps) const {
-  return shards_[shard].stamps.contains(kNeverWritten) || signs_in(shard, stamps).any();
+  return shards_[shard].stamps.contains(kNeverWritten) || signs_in(shards_[shard], shard, stamps).any();
 }
 
 std::set<Loss> StampsSeen::new_among(Shard shard, const Losses& recorded) const {
@@ -229,7 +256,7 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
   const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
   if (!stamps) return fail(stamps.error());
   const Seen& seen = shards_[look.shard];
-  const Signs signs = signs_in(look.shard, *stamps);
+  const Signs signs = signs_in(seen, look.shard, *stamps);
   const std::set<uint64_t>& after_loss = signs.any() ? signs.lacking_starts : signs.new_starts;
   const bool stayed =
       seen.stamps.contains(kNeverWritten) && seen.stamps.at(kNeverWritten).count == kStampsStayed;
@@ -324,8 +351,8 @@ Result<> StampsSeen::note(const Layout& layout, const Look& look, const AskSite&
   if (look.lost.rows().empty()) return stamp(layout, look, ask);
   return read_losses(layout, look.shard, ask).map([&](const Losses& recorded) {
     const Result<std::vector<Row>> stamps = read_stamps(layout, look.shard, ask);
-    const bool stayed =
-        is_stamped(shards_[look.shard]) && !(stamps && signs_in(look.shard, *stamps).stamp_missing);
+    const bool stayed = is_stamped(shards_[look.shard]) &&
+                        !(stamps && signs_in(shards_[look.shard], look.shard, *stamps).stamp_missing);
     const Count mark{stayed ? kStampsStayed : 1};
     Seen& added = changes_[look.shard].added;
     if (added.stamps.contains(kNeverWritten)) added.stamps[kNeverWritten] = mark;

@@ -32,6 +32,10 @@ class StampsSeen {
   const std::filesystem::path& path() const { return path_; }  // behind any link
   // Adds what has changed to the file as it is now. The caller keeps other writers out.
   Result<> save() const;
+  // Due before that, under the same lock. If another command has saved meanwhile, a start that only one of
+  // the two has seen may lack the other's stamp. It gives true if so, and the shard is then saved as in
+  // doubt.
+  Result<bool> compare_with_the_file(const Layout& layout, const AskSite& ask, size_t threads);
 
   // One shard, as the relays had it.
   struct Look {
@@ -64,6 +68,8 @@ class StampsSeen {
   struct Count {
     uint64_t count = 0;
     std::set<SiteId> homes{};  // that took it. Format 1 did not say
+
+    friend bool operator==(const Count&, const Count&) = default;
   };
   struct Seen {
     std::map<uint32_t, Count> stamps;  // by name
@@ -86,7 +92,7 @@ class StampsSeen {
   // This machine's stamps, the beginnings and the starts, and the branches of `keys`.
   Result<std::vector<Row>> read_stamps(const Layout& layout, Shard shard, const AskSite& ask,
                                        std::set<RowKey> keys = {}) const;
-  Signs signs_in(Shard shard, const std::vector<Row>& stamps) const;
+  static Signs signs_in(const Seen& seen, Shard shard, const std::vector<Row>& stamps);
   bool shows_a_loss(Shard shard, const std::vector<Row>& stamps) const;
   static bool is_stamped(const Seen& shard);
   std::set<Loss> new_among(Shard shard, const Losses& recorded) const;
