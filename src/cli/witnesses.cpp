@@ -39,6 +39,11 @@ void add_other_losses(const StampsSeen& seen, const Layout& layout, const AskSit
   });
 }
 
+bool doubts_a_closed_day(const StampsSeen::Look& look, const Filter& filter) {
+  return std::ranges::any_of(look.days.standing(filter.day_first, filter.day_last),
+                             [&](const Proposal& each) { return look.doubts(each.day, each.day); });
+}
+
 }  // namespace
 
 Witnesses witnesses_of(const fs::path& city_file, const wire::Credential& asker) {
@@ -134,6 +139,12 @@ Result<> Witness::look_and_stamp(const AskSite& ask) {
     if (!looks) return fail(looks.error());
     if (filter_.car && !looks->empty() && !looks->front().lost.rows().empty())
       add_other_losses(*file.seen, layout_, ask, *looks);
+    // A day that was closed after the loss in one shard may have been so in this car's too.
+    for (const StampsSeen::Look& other : *looks) {
+      if (!filter_.car || !doubts_a_closed_day(other, filter_)) continue;
+      file.lost[other.shard] = other.lost;
+      file.on_record[other.shard] = other.on_record;
+    }
     const auto note = [&](StampsSeen& seen, const StampsSeen::Look& look) {
       return seen.note(layout_, look, ask);
     };

@@ -211,6 +211,19 @@ TEST_F(Stamps, TheLastDayIsNamedForALossThatOnlyASlowHomeHasRecordedYet) {
   EXPECT_FALSE(doubts(1));
 }
 
+TEST_F(Stamps, ACloseKnowsOfANamedLossThatOnlyOneHomeHadRecorded) {
+  const Question write{.layout = layout_.fingerprint(),
+                       .shard = kShard,
+                       .want = Question::Want::kWrite,
+                       .rows = {emptied_row(kShard, site(0), 1)}};
+  ASSERT_TRUE(city_.ask()(layout_.homes(kShard)[(kShard + 4) % 5], write));
+  ASSERT_TRUE(name_last_day(layout_, kShard, day(0), {}, city_.ask()).value());
+  close_now(0);
+  city_.run_for(45s);
+  EXPECT_TRUE(doubts(0, 0));
+  EXPECT_FALSE(doubts(1));
+}
+
 TEST_F(Stamps, ACloseThatIsPausedAtAnyStepAcrossTheLossOfEveryDiskLeavesNoSureBillThatIsLow) {
   for (int step = 0, today = 0; today < 14; step += 3, ++today) {
     std::filesystem::remove(folder_ / "ours");

@@ -178,6 +178,27 @@ class DisasterTest(ChangingFleet):
             self.lower_bound(f"--car={car}", f"--day={date(0)}")
         self.billed(f"--day={date(1)}")
 
+    def test_a_day_that_one_shard_shows_to_be_closed_after_a_loss_is_in_doubt_for_every_car(self) -> None:
+        self.found(sites=1, cars=2)
+        timer = self.machine("timer")
+        self.billed()
+        self.stop_relays()
+        shutil.copytree(self.folder / "data", self.folder / "snapshot")
+        self.start_relays_on(0)
+        self.billed("--car=1")
+        self.stop_relays(lose_disks=True)
+        (self.folder / "snapshot").rename(self.folder / "data")
+        self.start_relays_on(1)
+        self.sidelink("ledger", "close", date(0), "--archive=timer/archive", timer)
+        self.sidelink("ledger", "backup", "all.db", timer)
+        self.stop_relays(lose_disks=True)
+        self.restore("all.db", 0)
+        self.start_relays_on(1)
+        for _ in range(2):
+            self.lower_bound("--car=2", f"--day={date(0)}")
+        self.sidelink("ledger", "doubt", f"--until={date(1)}")
+        self.lower_bound("--car=2", f"--day={date(0)}", self.machine("new"))
+
     def test_a_backup_that_is_held_up_across_a_rollback_hides_no_missing_stamp(self) -> None:
         self.found(sites=1, cars=2)
         self.billed()

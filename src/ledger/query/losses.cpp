@@ -348,7 +348,11 @@ Result<bool> name_last_day(const Layout& layout, Shard shard, Day last, std::opt
   std::ranges::move(read_from_every_home(layout, car_day_key(shard, Section::kLosses, {}), insist),
                     std::back_inserter(*known));
   return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
-    const std::vector<Row> rows = Losses(std::move(*known)).naming(last, instead_of, days);
+    const Losses losses(std::move(*known));
+    std::vector<Row> rows = losses.naming(last, instead_of, days);
+    // The next closer must know of every loss that is named.
+    if (!rows.empty()) rows.insert(rows.end(), losses.rows().begin(), losses.rows().end());
+    normalize(rows);
     return write_rows(layout, shard, rows, ask).map([&] { return !rows.empty(); });
   });
 }
