@@ -8,7 +8,7 @@
 
 | option | why it was not taken |
 | --- | --- |
-| Begin at the first of that month | On paper. The first run would close up to 30 more days, at seconds each and with an archive each. The length of every test that runs the timer would depend on the date. |
+| Begin at the first of that month | It is two lines, and cures the expected failure. But for a fleet that began on the 29th, the timer's first run on three real relays went from 19 s to over 120 s, where we stopped it. The machine was heavily loaded. Tests that run the timer on today's date would then fail late in a month. |
 | Close that month as one period once it is over | On paper. It would write a second archive of the whole month, unasked. |
 
 **What changed.** The manual says to close the first month by hand.

@@ -31,3 +31,7 @@ back. Only their own records of their starts can show that to the witness, and i
 
 **A design that was not built.** A relay could keep the stamps with which the disks that it counted began, and hold them against the witness's sightings. The witness's hello names only the relay's own disk, though,
 so it would have to stop serving until it had fetched the rest, and keep all that across restarts. The scene needs `recover` beside a rollback and then two more lost disks, and its error is a doubt, never a low bill.
+
+**A second try.** In a city of up to five, we spared a shard that had been merged from every other home but one. That cured the expected failure, and failed 2 of the 11 tests of `LateWitnesses`.
+One of them is new: in `FindOutADiskThatCountedTwoOthersWhichWerePutBackWithItAndAreLostSince` the two lost disks had been put back too, and the bill was a sure 100 of 200 bytes. So it was taken out again.
+The design above also needs more in a hello, whose flags are all in use.
