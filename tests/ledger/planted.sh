@@ -10,6 +10,7 @@ cd "$scratch"
 cmake --preset release "$@" >/dev/null
 
 directed='SqliteStore.WhatItReportedSurvivesPowerLoss:*CannotSlip*:WokenProcess.*:*.WhatOneHomeHeldIsStillGiven*'
+directed+=':Replica.AVoteDoesNotOutliveTheDiskBehindIt'
 passes() { build/release/ledger_tests --gtest_fail_fast --gtest_filter="$1" >log 2>&1; }
 
 missed=0
