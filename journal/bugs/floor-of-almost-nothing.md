@@ -11,6 +11,10 @@ or ask nothing and keep a revoked viewer, or not run.
 But the built-in encoder withholds a picture that cannot fill the floor, so a floor of 0 is how flat pictures are sent at all: 8 tests of `test_cameras` had no video with the least floor that was allowed. It was taken out.
 To go by the true floor without the refusal brings heron-3 back, which is worse.
 
-**What might work.** A sender could withhold video whose floor cannot pay, once the test of an empty picture has a setting of its own.
+**What was weighed, and not built.** Questions are already paid only from video that has aired, which keeps the cap over a stream's life but not in a window that begins with one.
+To end the stream when its video falls adds no video to that window. The checker rightly judges across such an end while a viewer goes on watching, and the promise forbids it.
+To stop serving a stream that cannot pay for a question is the refusal above. It would also take all video under 0.16 Mbps, whose cars ask nobody.
+
+That search found [a worse bug beside it](low-floor-video-under-its-rate.md), which is fixed.
 
 **Test.** `KnownBugOfNews.VideoThatFallsToAFloorOfAlmostNothingStaysUnderTheCap`.

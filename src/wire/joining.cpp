@@ -148,7 +148,13 @@ Bytes encode(const Welcome& welcome) {
   out.put(welcome.overhead_bytes);
   put_wall_time(out, welcome.wall);
   for (const FrameTag& tag : welcome.tags) out.put_bytes(tag);
-  if (welcome.inquiry_share) out.put(static_cast<uint32_t>(std::min(*welcome.inquiry_share, 1.0) * 1e6));
+  // All this must be shorter than a tag.
+  const auto put_share = [&](double share) { out.put(static_cast<uint32_t>(std::min(share, 1.0) * 1e6)); };
+  if (welcome.inquiry_share) put_share(*welcome.inquiry_share);
+  if (welcome.inquiry_share && welcome.inquiry_terms) {
+    put_share(welcome.inquiry_terms->share);
+    out.put(static_cast<uint16_t>(std::min<int64_t>(welcome.inquiry_terms->bytes_max, UINT16_MAX)));
+  }
   return payload;
 }
 
@@ -167,6 +173,8 @@ std::optional<Welcome> parse_welcome(ByteView payload) {
     welcome.tags.push_back(in.get_array<kTagBytes>());
   if (!welcome.repairs && in.remaining() >= sizeof(uint32_t))
     welcome.inquiry_share = in.get<uint32_t>() / 1e6;
+  if (welcome.inquiry_share && in.remaining() >= sizeof(uint32_t) + sizeof(uint16_t))
+    welcome.inquiry_terms = InquiryTerms{in.get<uint32_t>() / 1e6, in.get<uint16_t>()};
   if (!in.ok() || raw(welcome.codec) >= kCodecNames.size()) return {};
   return welcome;
 }

@@ -56,6 +56,12 @@ std::optional<Stamp> open_join_stamp(ByteView body, const Key& key);
 
 inline constexpr size_t kWelcomeTagsMax = 2;
 
+// A car may spend this share of the video of any 10 s to hear of revocations, up to so many bytes.
+struct InquiryTerms {
+  double share = 0;
+  int64_t bytes_max = INT64_MAX;
+};
+
 struct Welcome {
   bool full = false;          // a refusal: nothing else means anything
   bool repairs = true;        // the sender has them switched on
@@ -72,6 +78,7 @@ struct Welcome {
   // Without repairs: the share of the video that each car may spend to hear of revocations. 0.5.0 does not
   // say.
   std::optional<double> inquiry_share;
+  std::optional<InquiryTerms> inquiry_terms;  // they replace it, if the stream's floor is low
 };
 Bytes encode(const Welcome& welcome);
 std::optional<Welcome> parse_welcome(ByteView payload);

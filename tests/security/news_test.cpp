@@ -156,6 +156,24 @@ TEST_F(News, ASenderWithALowFloorSaysThatItHasNoRepairsAndDropsARevokedViewer) {
   }
 }
 
+TEST_F(News, VideoFarUnderItsNominalRateAndOverItsLowFloorPaysForQuestions) {
+  for (const CarId stolen : {kNear, kSender}) {
+    for (const double floor_share : {0.0, 0.02}) {
+      for (const size_t frame_bytes : {kFullBytes / 2, kFullBytes / 16}) {
+        set_out(kFullBytes, 2, floor_share);
+        trip->camera.bytes = [=](FrameNumber) { return frame_bytes; };
+        trip->run(3s);
+        ASSERT_TRUE(has_video(kNear));
+        trip->fleet.revoke(Role::kCar, raw(stolen));
+        trip->publish();
+        trip->run(15s);
+        EXPECT_FALSE(has_video(kNear)) << raw(stolen) << " " << floor_share << " " << frame_bytes;
+        EXPECT_THAT(trip->violations(), IsEmpty());
+      }
+    }
+  }
+}
+
 using KnownBugOfNews = News;
 
 TEST_F(KnownBugOfNews, VideoThatFallsToAFloorOfAlmostNothingStaysUnderTheCap) {

@@ -5,6 +5,7 @@
 #include "base/frame.h"
 #include "car/common/allowance.h"
 #include "car/path/upkeep.h"
+#include "wire/joining.h"
 
 namespace sidelink::car {
 
@@ -22,20 +23,12 @@ inline double asking_bytes_per_s(const Prices& prices) {
          message_bytes(prices) / message_bytes({kIpv4HeaderBytes});
 }
 
-// A floor near zero would pay for no question, and a revoked viewer would stay. So a low floor counts as the
-// one that pays for them, which is about 50 kbit/s, or as the usual share if that is less.
-inline double inquiry_share(double budget_share, const SourceInfo& source, const Prices& prices) {
-  const double full = std::max(source.full_bytes_per_s(), 1.0);
-  return std::max(inquiry_share(budget_share, std::min(source.floor_bytes_per_s / full, 1.0)),
-                  std::min(inquiry_share(budget_share, kUsualFloorShare), asking_bytes_per_s(prices) / full));
-}
-
 // It spends no more in any 10 s than its share of the video that the car has had in them.
 class InquiryPurse final : public Allowance {
  public:
   static constexpr Duration kWindow = 10s;
 
-  explicit InquiryPurse(double share) : share_(share) {}
+  explicit InquiryPurse(const wire::InquiryTerms& terms) : terms_(terms) {}
 
   void on_video(size_t bytes, Instant now) {
     while (!steps_.empty() && now - steps_.front().began > kWindow + kSpentLate) steps_.pop_front();
@@ -48,7 +41,9 @@ class InquiryPurse final : public Allowance {
     for (const Step& step : steps_) video += now - step.began <= kWindow ? step.video : 0;
     return static_cast<double>(video);
   }
-  int64_t earned(Instant now) const { return static_cast<int64_t>(share_ * video_bytes(now)); }
+  int64_t earned(Instant now) const {
+    return std::min(static_cast<int64_t>(terms_.share * video_bytes(now)), terms_.bytes_max);
+  }
 
   int64_t available(Instant now) const override {
     int64_t left = earned(now);
@@ -71,8 +66,23 @@ class InquiryPurse final : public Allowance {
 
   int64_t awaited_max(Instant /*now*/) const override { return 0; }
 
-  double share_;
+  wire::InquiryTerms terms_;
   std::deque<Step> steps_;
 };
+
+// Video with a low floor may run far under its nominal rate for good. So it earns as a stream would whose
+// usual floor that is, and what it has beyond that stream's rate earns nothing. A floor near zero would pay
+// for no question, and a revoked viewer would stay, so it counts as the one that does, which is about 50
+// kbit/s.
+inline wire::InquiryTerms inquiry_terms(double budget_share, const SourceInfo& source, const Prices& prices) {
+  const double full = std::max(source.full_bytes_per_s(), 1.0);
+  const double floor_share = std::min(source.floor_bytes_per_s / full, 1.0);
+  if (floor_share >= kUsualFloorShare) return {inquiry_share(budget_share, floor_share)};
+  const double share = inquiry_share(budget_share, kUsualFloorShare);
+  const double bytes_per_s =
+      std::min(share * full,
+               std::max(share * source.floor_bytes_per_s / kUsualFloorShare, asking_bytes_per_s(prices)));
+  return {share, static_cast<int64_t>(bytes_per_s * to_seconds(InquiryPurse::kWindow))};
+}
 
 }  // namespace sidelink::car

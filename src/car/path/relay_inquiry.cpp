@@ -27,9 +27,11 @@ bool may_ask(const Policy& policy) { return policy.repair || policy.asks_without
 
 // A sender of 0.5.0 names no share, and is taken to have our cap.
 void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now) {
-  if (!welcome.repairs)
+  if (!welcome.repairs) {
+    const double usual = inquiry_share(context_.policy().budget_share, kUsualFloorShare);
     return begin_without_path(
-        welcome.inquiry_share.value_or(inquiry_share(context_.policy().budget_share, kUsualFloorShare)), now);
+        welcome.inquiry_terms.value_or(wire::InquiryTerms{welcome.inquiry_share.value_or(usual)}), now);
+  }
   if (!may_ask(context_.policy())) return;
   purse_.reset();
   lent_ = &lent;
@@ -37,9 +39,9 @@ void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now
   due_ = now + kSilenceMax;
 }
 
-void RelayInquiry::begin_without_path(double share, Instant now) {
+void RelayInquiry::begin_without_path(const wire::InquiryTerms& terms, Instant now) {
   if (!may_ask(context_.policy()) || purse_) return;
-  purse_.emplace(share);
+  purse_.emplace(terms);
   due_ = now + kSilenceMax;
 }
 

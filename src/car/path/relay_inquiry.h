@@ -20,7 +20,7 @@ class RelayInquiry {
 
   // Neither does anything at a car whose own repairs are off.
   void begin(const wire::Welcome& welcome, Credit& lent, Instant now);  // as a receiver
-  void begin_without_path(double share, Instant now);                   // see inquiry_share()
+  void begin_without_path(const wire::InquiryTerms& terms, Instant now);
   void end();
 
   void on_video(size_t bytes, Instant arrived);

@@ -369,12 +369,16 @@ void Sender::answer_joins(Instant now) {
     inquiry_.end();
   }
   if (watched()) path_.begin(now);
-  const double share = inquiry_share(context_.policy().budget_share, source_, context_.prices(budget_));
-  if (path_.thin() || (watched() && !context_.policy().repair)) inquiry_.begin_without_path(share, now);
-  audience_.answer_joins({.codec = source_.codec,
-                          .timing = timing,
-                          .inquiry_share = path_.repairs() ? std::nullopt : std::optional(share)},
-                         packetizer_, now);
+  const wire::InquiryTerms terms =
+      inquiry_terms(context_.policy().budget_share, source_, context_.prices(budget_));
+  if (path_.thin() || (watched() && !context_.policy().repair)) inquiry_.begin_without_path(terms, now);
+  wire::Welcome welcome{.codec = source_.codec, .timing = timing};
+  if (!path_.repairs()) {
+    const double full_window = std::max(source_.full_bytes_per_s(), 1.0) * to_seconds(InquiryPurse::kWindow);
+    welcome.inquiry_share = std::min(terms.share, static_cast<double>(terms.bytes_max) / full_window);
+    if (*welcome.inquiry_share < terms.share) welcome.inquiry_terms = terms;
+  }
+  audience_.answer_joins(welcome, packetizer_, now);
 }
 
 void Sender::on_direct_feedback(CarId car, ByteView sealed, Instant arrived, Instant now) {
