@@ -14,5 +14,11 @@ Each relay also compares a delivered city's history with the sites that it has i
 
 **Cost.** The stale relay and the others then have different cities, and `status` exits 1, until the operator runs `apply --overwrite` in one of the folders.
 
-**What is left.** A relay of 0.6.0 tells only a digest of its whole city, records and all, which cannot be compared with a layout. To refuse every change of sites while one runs would stop rotations during an upgrade.
-A history of whole digests would be code for that release alone, and was not built. `KnownBugOfKeys.AFolderThatCountedPastRelaysOfTheLastReleaseIsSeenToBeOlder` shows it.
+**The rest.** A relay of 0.6.0 tells only a digest of its whole city, and a file that 0.6.0 signed has no history. `apply` took either silence for consent. On real relays it exited 0 in both cases, and now exits 2.
+It must now be shown that the folder comes from the relays' newest city. The history shows that by its layouts, or by the digests of its last 16 files. So does a city that has the folder's own sites,
+which is seen by giving the folder's city the relay's version and records. The tests are `Lineage.*`, of which `AFolderThatCountedPastRelaysOfTheLastReleaseIsSeenToBeOlder` was an expected failure.
+
+To refuse every change of sites while a relay of 0.6.0 runs would have stopped rotations during an upgrade. With the digests, a relay's rotation, the fleet's, and a retirement were all applied to three such relays.
+The only folder needs `--overwrite` once if 0.6.0 signed a change of sites and did not apply it, or if its file of 0.6.0 is edited by hand before any relay is upgraded.
+
+**What is left.** A relay of 0.6.0 takes an older folder's city from a stale peer, and only its own code could refuse it. `KnownBugOfLineage.AFolderThatAStaleRelayHasTakenIsSeenToBeOlderThanARelayOfTheLastRelease` shows that the next `apply` cannot tell.

@@ -149,6 +149,12 @@ Result<Published> publish(const Options& options, fleet::Survey& survey, bool& a
   }
   fleet::Publication& files = **made;
   files.sign(relays.stamps, *told);
+  if (!options.overwrite && relays.is_guess && !files.is_behind())
+    return fail(
+        "the relays have other sites than this folder, and nothing shows that it comes from their version {} "
+        "of the city file, so nothing but its revocations is applied. If no other folder has been applied "
+        "since this one, run `sidelink apply --overwrite`",
+        relays.city_version_max);
   if (!options.overwrite && (relays.city_is_ahead || files.is_behind()))
     return fail(
         "the relays have something newer than this folder, so nothing but its revocations is applied. Use "

@@ -8,6 +8,13 @@
 #include "wire/city_file.h"
 
 namespace sidelink::fleet {
+namespace {
+
+constexpr std::string_view kFileWord = "file";
+constexpr size_t kFilesMax = 16;
+
+}  // namespace
+
 Layout layout_of(wire::City city) {
   const uint32_t version = std::exchange(city.version, 0);
   city.trust = wire::Trust(city.trust.root());
@@ -17,9 +24,10 @@ Layout layout_of(wire::City city) {
 CityHistory::CityHistory(const std::string& text) {
   for (const auto word : absl::StrSplit(text, ' ')) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(word, '/');
-    if (Layout layout;
-        absl::SimpleAtoi(parts.first, &layout.version) && absl::SimpleHexAtoi(parts.second, &layout.digest))
-      note(layout);
+    Layout layout;
+    if (!absl::SimpleHexAtoi(parts.second, &layout.digest)) continue;
+    if (parts.first == kFileWord) files_.push_back(layout.digest);
+    if (absl::SimpleAtoi(parts.first, &layout.version)) note(layout);
   }
 }
 
@@ -28,6 +36,7 @@ std::string CityHistory::text() const {
   for (const auto& [version, digests] : since_) {
     for (const uint64_t digest : digests) words.push_back(fmt::format("{}/{:016x}", version, digest));
   }
+  for (const uint64_t digest : files_) words.push_back(fmt::format("{}/{:016x}", kFileWord, digest));
   return fmt::format("{}", fmt::join(words, " "));
 }
 
@@ -48,6 +57,24 @@ bool CityHistory::may_have_had(const Layout& layout) const {
   const auto is_it = [&](uint64_t each) { return each == layout.digest || each == layout.signature; };
   if (changed_then && std::ranges::any_of(next->second, is_it)) return true;
   return next == since_.begin() ? !changed_then : std::prev(next)->second.back() == layout.digest;
+}
+
+// The first may have been edited by hand, and its signature is then all that is left of the file before it.
+void CityHistory::note_file(const wire::City& city) {
+  if (files_.empty() && city.signature) files_.push_back(content_hash(*city.signature));
+  const uint64_t digest = wire::digest_of(city);
+  std::erase(files_, digest);
+  files_.push_back(digest);
+  if (files_.size() > kFilesMax) files_.erase(files_.begin());
+}
+
+bool CityHistory::surely_follows(uint64_t digest, const std::optional<Layout>& layout) const {
+  const auto had_file = [&](uint64_t each) { return std::ranges::count(files_, each) > 0; };
+  if (had_file(digest)) return true;
+  if (!layout || since_.empty()) return false;
+  const auto& [first, digests] = *since_.begin();
+  if (layout->version >= first) return may_have_had(*layout);
+  return had_file(layout->signature) || std::ranges::count(digests, layout->digest) > 0;
 }
 
 Result<> check_has_had(const wire::City& next, const wire::City& in_use) {

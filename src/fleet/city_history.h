@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/result.h"
 #include "wire/city.h"
@@ -29,8 +30,14 @@ class CityHistory {
   // Of a version from before the history begins, nothing is known, and this is true.
   bool may_have_had(const Layout& layout) const;
 
+  // It also keeps the digests of its last few files, for relays about which the layouts say nothing.
+  void note_file(const wire::City& city);
+  // Whether it shows that it comes from a city with that digest, and with that layout if one is known.
+  bool surely_follows(uint64_t digest, const std::optional<Layout>& layout) const;
+
  private:
   std::map<uint32_t, std::vector<uint64_t>> since_;  // several, if it was edited under one version
+  std::vector<uint64_t> files_;                      // the newest last
 };
 
 // For a relay. `sidelink apply` judges only by the relays that it hears, which may all be stale.

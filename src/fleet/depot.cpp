@@ -30,6 +30,13 @@ Result<std::string> send(const DepotCall& call, const Bytes& request) {
   return call({request.begin(), request.end()});
 }
 
+// Nothing, if that relay's release does not know the request.
+Result<std::optional<std::string>> send_if_known(const DepotCall& call, const Bytes& request) {
+  const Result<std::string> reply = send(call, request);
+  if (!reply && reply.error().message.find(kMalformed) != std::string::npos) return std::nullopt;
+  return reply;
+}
+
 Result<Stamps> stamps_in(const std::string& reply) {
   ByteReader in(bytes_of(reply));
   Stamps stamps;
@@ -270,18 +277,19 @@ Result<Stamps> stamps_in_use_at(const DepotCall& call) {
   return send(call, {raw(Verb::kStampsInUse)}).and_then(stamps_in);
 }
 
-Result<Layout> layout_in_use_at(const DepotCall& call) {
-  return send(call, {raw(Verb::kLayoutInUse)}).map([](const std::string& reply) {
-    ByteReader in(bytes_of(reply));
+Result<std::optional<Layout>> layout_in_use_at(const DepotCall& call) {
+  return send_if_known(call, {raw(Verb::kLayoutInUse)}).map([](const auto& reply) -> std::optional<Layout> {
+    if (!reply) return std::nullopt;
+    ByteReader in(bytes_of(*reply));
     return Layout{in.get<uint32_t>(), in.get<uint64_t>(), in.get<uint64_t>()};
   });
 }
 
 Result<std::optional<Head>> head_at(const DepotCall& call, Part part, const wire::FleetKey& root) {
-  const Result<std::string> reply = send(call, {raw(Verb::kRead), raw(part)});
-  if (!reply && reply.error().message.find(kMalformed) != std::string::npos) return std::nullopt;
+  const auto reply = send_if_known(call, {raw(Verb::kRead), raw(part)});
   if (!reply) return fail(reply.error());
-  ByteReader in(bytes_of(*reply));
+  if (!*reply) return std::nullopt;
+  ByteReader in(bytes_of(**reply));
   const Head head = get_head(in);
   if (!in.finished() || head.part != part) return fail("{}", kMalformed);
   return check_head(head, wire::Trust(root)).map([&] { return std::optional(head); });

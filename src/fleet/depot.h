@@ -71,8 +71,8 @@ void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs);
 
 // The giver's end.
 Result<Stamps> stamps_at(const DepotCall& call);
-Result<Stamps> stamps_in_use_at(const DepotCall& call);  // its city may have come as a file
-Result<Layout> layout_in_use_at(const DepotCall& call);
+Result<Stamps> stamps_in_use_at(const DepotCall& call);                 // its city may have come as a file
+Result<std::optional<Layout>> layout_in_use_at(const DepotCall& call);  // a relay of 0.6.0 does not tell
 Result<bool> is_saved_at(const DepotCall& call);
 Result<wire::Slips> site_slips_at(const DepotCall& call);
 Result<std::vector<Bytes>> records_at(const DepotCall& call);

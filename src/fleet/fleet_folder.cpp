@@ -363,7 +363,9 @@ Result<> FleetFolder::save() {
 
 Result<> FleetFolder::sign_city() {
   if (city_.version == saved_city_.version) history_.begin_with(layout_of(saved_city_));
+  if (saved_city_.version != 0) history_.note_file(saved_city_);
   wire::sign(city_, fleet_);
+  history_.note_file(city_);
   history_.note(layout_of(city_));
   city_.history = history_.text();
   if (Result<> saved = wire::save_city(draft_of(kCityName), city_); !saved) return saved;

@@ -10,6 +10,14 @@ namespace {
 
 constexpr Duration kStragglersWait = 300ms;
 
+// Whether the city with that stamp and those records differs from ours in nothing else.
+bool has_same_sites(wire::City own, const Stamp& theirs, const std::vector<Bytes>& records) {
+  own.version = theirs.version;
+  own.trust = wire::Trust(own.trust.root());
+  for (const Bytes& record : records) own.trust.apply_revocations(record);
+  return wire::digest_of(own) == theirs.digest;
+}
+
 }  // namespace
 
 bool is_ahead(const Stamp& theirs, const Stamp& ours) {
@@ -51,24 +59,39 @@ std::map<SiteId, Stamps> Survey::answers() {
 Fleetwide Survey::compare_with(const wire::City& city) {
   Fleetwide all;
   const Stamp own{city.version, wire::digest_of(city)};
+  const CityHistory history(city.history);
+  uint32_t followed_max = 0;  // the latest version of theirs that ours is seen to come from
+  std::set<uint64_t> judged;
   std::set<uint64_t> read;
   std::set<Bytes> records;
   for (const auto& [site, held] : answers()) {
     const Stamp theirs = all.stamps.emplace_back(held)[raw(Part::kCity)];
     all.city_version_max = std::max(all.city_version_max, theirs.version);
     all.city_is_ahead |= is_ahead(theirs, own);
-    if (theirs == own || read.contains(theirs.digest)) continue;
-    if (const Result<Layout> layout = layout_in_use_at(relays_.at(site)))
-      all.city_is_ahead |= !CityHistory(city.history).may_have_had(*layout);
-    if (const auto found = records_at(relays_.at(site))) {
-      read.insert(theirs.digest);
-      records.insert(found->begin(), found->end());
+    bool follows = theirs == own;
+    if (!follows && !judged.contains(theirs.digest)) {
+      const std::optional<Layout> layout = layout_in_use_at(relays_.at(site)).value_or(std::nullopt);
+      all.city_is_ahead |= layout && !history.may_have_had(*layout);
+      follows = history.surely_follows(theirs.digest, layout);
+      if (layout) judged.insert(theirs.digest);
     }
+    if (theirs != own && !read.contains(theirs.digest)) {
+      if (const auto found = records_at(relays_.at(site))) {
+        read.insert(theirs.digest);
+        records.insert(found->begin(), found->end());
+        follows = follows || has_same_sites(city, theirs, *found);
+      }
+    }
+    if (!follows) continue;
+    judged.insert(theirs.digest);
+    followed_max = std::max(followed_max, theirs.version);
   }
   all.records = read.empty() ? city.trust.records() : std::vector(records.begin(), records.end());
   wire::Trust both = city.trust;
   for (const Bytes& record : records) both.apply_revocations(record);
   all.city_is_ahead |= !city.trust.extends(both);
+  all.is_guess = !all.city_is_ahead && followed_max < all.city_version_max;
+  all.city_is_ahead |= all.is_guess;
   return all;
 }
 

@@ -15,7 +15,8 @@ struct Fleetwide {
   std::vector<Stamps> stamps;  // each with the city that is in use, which may have come as a file
   std::vector<Bytes> records;
   uint32_t city_version_max = 0;
-  bool city_is_ahead = false;
+  bool city_is_ahead = false;  // or may be
+  bool is_guess = false;       // nothing shows whether the folder comes from their newest city
 };
 
 // It begins to ask them all at once. A revocation must not wait for a few that are dead. But the first to

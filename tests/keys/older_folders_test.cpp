@@ -303,21 +303,109 @@ TEST_F(KeyCommands, AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionIsRa
   EXPECT_FALSE(fleet::check_has_had(city(), of_another_folder));
 }
 
-// Release 0.6.0 tells only a digest of its city, of which the folder's history has none.
-TEST_F(KnownBugOfKeys, AFolderThatCountedPastRelaysOfTheLastReleaseIsSeenToBeOlder) {
-  City theirs = city();
-  ++theirs.version;
-  theirs.sites[0].domain = "north";
-  for (const char* step : {"revoke car 1", "revoke car 2"}) ASSERT_EQ(error_of(step), "");
-  fleet::Depot depot({}, {.trust = [&] { return theirs.trust; },
-                          .city_in_use =
-                              [&] {
-                                return fleet::Stamp{theirs.version, digest_of(theirs)};
-                              }});
-  const fleet::DepotCall call = [&](const std::string& request) { return depot.answer(1, request, {}); };
-  const fleet::Fleetwide relays = fleet::Survey({{SiteId{0}, call}}, {}).compare_with(city());
-  ASSERT_EQ(relays.city_version_max, theirs.version);
-  known_bug([&] { EXPECT_TRUE(relays.city_is_ahead); });
+// Release 0.6.0 tells only a digest of its city.
+fleet::DepotCall relay_with(const City& city, bool tells_layout) {
+  fleet::Depot::Calls calls{.trust = [=] { return city.trust; },
+                            .city_in_use =
+                                [=] {
+                                  return fleet::Stamp{city.version, digest_of(city)};
+                                }};
+  if (tells_layout) calls.layout_in_use = [=] { return fleet::layout_of(city); };
+  return [depot = std::make_shared<fleet::Depot>(fleet::Editions(), calls)](const std::string& request) {
+    return depot->answer(1, request, {});
+  };
+}
+
+class Lineage : public KeyCommands {
+ protected:
+  bool is_refused_by(const std::vector<fleet::DepotCall>& relays) {
+    fleet::Depots depots;
+    for (const fleet::DepotCall& call : relays) depots.emplace(static_cast<SiteId>(depots.size()), call);
+    return fleet::Survey(depots, {}, depots.size()).compare_with(city()).city_is_ahead;
+  }
+
+  City signed_copy(City edited) {
+    sign(edited, load_fleet(folder / "fleet.key", city().trust).value());
+    return edited;
+  }
+
+  City of_another_folder() {
+    City theirs = city();
+    ++theirs.version;
+    theirs.sites[0].domain = "north";
+    return signed_copy(theirs);
+  }
+
+  void write_as_the_last_release(City file) {
+    file.history.clear();
+    ASSERT_TRUE(save_city(folder / "city.toml", file));
+  }
+
+  void run_all(std::initializer_list<const char*> steps) {
+    for (const char* step : steps) ASSERT_EQ(error_of(step), "");
+  }
+};
+using KnownBugOfLineage = Lineage;
+
+TEST_F(Lineage, AFolderThatCountedPastRelaysOfTheLastReleaseIsSeenToBeOlder) {
+  const City stale = city(), theirs = of_another_folder();
+  run_all({"revoke car 1", "revoke car 2"});
+  EXPECT_TRUE(is_refused_by({relay_with(theirs, false)}));
+  EXPECT_TRUE(is_refused_by({relay_with(stale, true), relay_with(theirs, false)}));
+}
+
+TEST_F(Lineage, AFolderThatTheLastReleaseCountedPastTheRelaysIsSeenToBeOlder) {
+  const City theirs = of_another_folder();
+  run_all({"revoke car 1", "revoke car 2"});
+  write_as_the_last_release(city());
+  for (const bool tells : {false, true}) EXPECT_TRUE(is_refused_by({relay_with(theirs, tells)}));
+  run_all({"sign-city"});
+  for (const bool tells : {false, true}) EXPECT_TRUE(is_refused_by({relay_with(theirs, tells)}));
+}
+
+TEST_F(Lineage, TheOnlyFolderMayChangeSitesAtRelaysOfEitherRelease) {
+  run_all({"revoke car 1", "rotate fleet", "renew", "rotate fleet --finish"});
+  const City theirs = city();
+  run_all({"revoke car 2"});
+  write_as_the_last_release(city());
+  for (const bool tells : {false, true}) EXPECT_FALSE(is_refused_by({relay_with(theirs, tells)}));
+  write_as_the_last_release(theirs);
+  run_all({"revoke car 2", "rotate relay 1", "site retire 2"});
+  for (const bool tells : {false, true}) EXPECT_FALSE(is_refused_by({relay_with(theirs, tells)}));
+}
+
+TEST_F(Lineage, AFirstEditByHandIsFollowedOnceARelayTellsItsLayout) {
+  const City theirs = city();
+  for (const uint32_t raised : {0, 1}) {
+    City edited = theirs;
+    edited.version += raised;
+    edited.sites[0].domain = "north";
+    write_as_the_last_release(edited);
+    run_all({raised == 0 ? "revoke car 1" : "sign-city"});
+    EXPECT_FALSE(is_refused_by({relay_with(theirs, false), relay_with(theirs, true)})) << raised;
+  }
+}
+
+// The folder is byte for byte a backup that was given this edit, and the relays' version by hand.
+TEST_F(KnownBugOfLineage, AnEditThatLeftNoTraceOfTheRelaysFileIsFollowed) {
+  const City theirs = city();
+  for (const bool signed_before : {false, true}) {
+    City edited = theirs;
+    edited.sites[0].domain = "north";
+    edited.signature.reset();
+    write_as_the_last_release(signed_before ? signed_copy(edited) : edited);
+    run_all({"sign-city", "revoke car 1"});
+    const bool refused = is_refused_by({relay_with(theirs, true)});
+    known_bug([&] { EXPECT_FALSE(refused); });
+  }
+}
+
+// A relay of 0.6.0 that is behind looks like one that has missed a change, and takes what its peers have.
+TEST_F(KnownBugOfLineage, AFolderThatAStaleRelayHasTakenIsSeenToBeOlderThanARelayOfTheLastRelease) {
+  const City theirs = of_another_folder();
+  run_all({"revoke car 1", "revoke car 2"});
+  const bool refused = is_refused_by({relay_with(city(), true), relay_with(theirs, false)});
+  known_bug([&] { EXPECT_TRUE(refused); });
 }
 
 // To the car, a folder and relays that were put back are like relays that missed the change.

@@ -1,6 +1,7 @@
 """A fleet's folder, or a relay's, is older than what has been applied."""
 
 import shutil
+import time
 
 from applied_fleet import AppliedFleet
 from fleet import until
@@ -55,6 +56,45 @@ class OlderFolders(AppliedFleet):
         self.await_status()
         in_use = next(self.home(stale).rglob("city-in-use.toml"))
         until("it has the domain", lambda: '"north"' in in_use.read_text())
+
+    def test_a_relay_that_refuses_its_city_takes_nothing_else_of_it(self) -> None:
+        stale, *others = self.relays
+        stale.stop(9)
+        city = self.folder / CITY
+        newer = city.read_text().replace("\nversion = 2", "\nversion = 3")
+        city.write_text(newer.replace("\nid = 0\n", '\nid = 0\ndomain = "north"\n'))
+        self.sidelink("sign-city")
+        self.sidelink("apply", expect=1)
+        for relay in others:
+            relay.stop(9)
+        stale.start()
+        (self.backup / "settings.toml").write_text("repair = false\n")
+        for words in ("rotate", "relay", "1"), ("revoke", "car", "2"):
+            self.sidelink(*words, "--fleet", str(self.backup))
+        self.sidelink("apply", "--fleet", str(self.backup), expect=1)
+        for relay in others:
+            relay.start()
+        for relay in others:
+            until("it refuses that city", lambda: "never had the sites" in relay.log.read_text())
+        time.sleep(1)  # the rest would follow in the same visit
+        for relay in others:
+            self.assertNotRegex(relay.log.read_text(), "took .*(settings|2 of the (sites|credentials))")
+        shutil.copy(self.backup / "relay-1.key", self.home(others[0]))
+        others[0].reload()
+        self.sidelink("apply", "--overwrite")
+        self.await_status()
+
+    def test_a_relay_whose_city_file_is_later_than_any_delivery_gets_the_rest(self) -> None:
+        (self.folder / "settings.toml").write_text("resend = true\n")
+        self.sidelink("apply")
+        self.sidelink("revoke", "car", "2")
+        relay = self.relays[0]
+        relay.stop(9)
+        for path in list(self.home(relay).rglob("delivered-*")):
+            path.unlink()
+        shutil.copy(self.folder / CITY, self.home(relay))
+        relay.start()
+        until("it has the settings again", lambda: any(self.home(relay).rglob("delivered-settings")))
 
     def test_overwriting_takes_in_the_members_and_renewals_since(self) -> None:
         for name in "first", "second":

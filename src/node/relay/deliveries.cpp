@@ -33,6 +33,13 @@ fleet::Editions of_fleet(fleet::Editions editions, const wire::Trust& trust) {
   return editions;
 }
 
+// Editions do not say which folder made them. But a peer with other sites than ours may have refused our city
+// as an older folder's, and must then have nothing else of that folder.
+bool has_same_sites(const wire::City& own, const fleet::DepotCall& peer) {
+  const Result<std::optional<fleet::Layout>> theirs = fleet::layout_in_use_at(peer);
+  return theirs && (!*theirs || (*theirs)->digest == fleet::layout_of(own).digest);
+}
+
 }  // namespace
 
 fleet::Editions load_editions(const std::filesystem::path& data) {
@@ -268,6 +275,7 @@ Deliveries::Visit Deliveries::visit(int64_t distance, const std::stop_token& sto
   for (const Part part : fleet::kParts) {
     const auto& edition = held[raw(part)];
     const bool is_new = edition && edition->head.stamp.version > (*theirs)[raw(part)].version;
+    if (is_new && part != Part::kCity && !has_same_sites(*self.city, call)) return Visit::kUnfinished;
     const Result<bool> has = is_new ? fleet::hand_over(*edition, call, wanted) : Result<bool>(true);
     has_all &= has.value_or(false);
     const bool is_on_its_way = has && !*has;
