@@ -27,11 +27,11 @@ run_tests = $(call in_time,virtual,ctest --preset $(1) -j $(JOBS) -LE realtime);
   $(call in_time,real,ctest --preset $(1) -j $$(tests/isolated.py --probe && echo $(JOBS) || echo 4) -L realtime) && \
   exit $$status
 
-run_arm64_units = $(EMULATE_ARM64) build/arm64/media_tests --gtest_brief=1 --gtest_filter='Vp8.*:PlainVp8.*' && \
+run_arm64_units = tests/bounded $(EMULATE_ARM64) build/arm64/media_tests --gtest_filter='Vp8.*:PlainVp8.*' && \
   for tests in $(ARM64_TESTS); do for shard in $$(seq 0 23); do \
-    echo GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests --gtest_brief=1 \
+    echo GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests \
       "--gtest_filter='-$(TOO_LONG_TO_EMULATE)'"; \
-  done; done | xargs -L 1 -P $(JOBS) env
+  done; done | xargs -L 1 -P $(JOBS) tests/bounded
 run_arm64_stream = cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
   SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 

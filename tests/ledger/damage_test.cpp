@@ -1,4 +1,5 @@
 // What sets a ledger file aside and what does not, and a start without room on the disk.
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
@@ -334,8 +335,10 @@ TEST(SlowDisk, QueriesThatAlwaysOverlapDoNotLetTheLogGrowWithoutBound) {
       });
     }
   };
-  const std::jthread one(read_on, 0);
+  std::jthread one(read_on, 0);
   const std::jthread other(read_on, 2);
+  // The other can be waiting for a new log, and that for the first one's snapshot.
+  const absl::Cleanup stop_one_first = [&] { one.request_stop(); };
   uintmax_t largest = 0;
   for (; writes < 100; ++writes) {
     std::vector<Row> rows(4000, {.up = writes + 1, .payload = Bytes(kRowPayloadBytesMax, 1)});
