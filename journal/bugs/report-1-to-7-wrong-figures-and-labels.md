@@ -8,4 +8,4 @@
 
 **Fix.** A new record, `Remark`, tells such events to the report alone, so the checker excuses nothing more. The ideal starts from what resends left. The live page follows the worse of its two streams. Viewings without a frame are counted and named. A tester then found that faults at one time and place took each other's groups (cobalt-5), so each remark now amends one fault of its own kind.
 
-**Test.** The seven expected failures in `test_report.py` and `test_demo_ends.py` are now plain tests, in a real browser. The ledger's note now says that relays which run may still be catching up, and has no test. The size of the notice of reduced detail on the demo's page is not mended.
+**Test.** The seven expected failures in `test_report.py` and `test_demo_ends.py` are now plain tests, in a real browser. The ledger's note now says that relays which run may still be catching up, and has no test. The notice of reduced detail was under 5 pixels high on the demo's page, whose four views are a third of their size. The lab now draws it twice as large (`Overlay.EnlargedWordsCanBeReadAtAThirdOfTheDemosSize`).

@@ -29,6 +29,15 @@ TEST(Overlay, MarksTheBandsEdgesAndHidesNothingOfTheRoad) {
   EXPECT_EQ(after.row(0, 0)[1279], kSlate.y);
 }
 
+TEST(Overlay, EnlargedWordsCanBeReadAtAThirdOfTheDemosSize) {
+  Picture picture({960, 540});
+  draw_overlay(picture, {.coverage = {960, 540, {0, 240, 960, 120}, Narrowing::kLoss}, .enlargement = 2});
+  int rows_of_letters = 0;
+  for (int y = 0; y < 200; ++y)
+    rows_of_letters += std::count(picture.row(0, y), picture.row(0, y) + 960, kWhite) > 0 ? 1 : 0;
+  EXPECT_GE(rows_of_letters / 3, 9);
+}
+
 TEST(Overlay, AnyCoverageIsSafeToDrawOnAnyPicture) {
   SeededEntropy entropy(21);
   const auto below = [&](int limit) { return static_cast<uint16_t>(entropy.next() % limit); };

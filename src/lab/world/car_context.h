@@ -41,11 +41,12 @@ struct CarContext {
   // In real time the codec shares its thread with the network, so it cannot wait for rows.
   Duration readout() const { return from_ms(charges_codec() ? video.readout_ms : 0); }
   // Hands a picture whose pixels have been checked to whoever looks on, marked as a driver would see it.
+  // The demo's page shows four abreast, so the words are larger.
   void publish(CarId sender, FrameNumber number, media::Picture& picture, const Coverage& coverage,
                bool repaired) const {
     if (!options.on_picture) return;
     const Instant now = clock_now();
-    media::draw_overlay(picture, {markings[sender].of(coverage, now)});
+    media::draw_overlay(picture, {.coverage = markings[sender].of(coverage, now), .enlargement = 2});
     markings[sender].note_shown(now, now);
     options.on_picture(plan.id, sender, number, picture, repaired);
   }

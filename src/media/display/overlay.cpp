@@ -15,8 +15,7 @@ constexpr Duration kMarkingHeld = 2s;
 
 Box all_of(const Picture& picture) { return {0, 0, picture.width(), picture.height()}; }
 
-int letter_scale(const Picture& picture) { return std::max(1, picture.height() / 240); }
-int strip_height(const Picture& picture) { return even(letter_scale(picture) * (Text::kLetterHeight + 6)); }
+int strip_height(int letter_scale) { return even(letter_scale * (Text::kLetterHeight + 6)); }
 
 // The dashes change only colour, so they hide nothing. Only the ends are solid.
 void mark_edge(Picture& picture, int row) {
@@ -31,12 +30,12 @@ void mark_edge(Picture& picture, int row) {
   for (const int x : {0, picture.width() - length}) fill(picture, {x, even(row), length, 2}, kCyan);
 }
 
-void mark_reduced(Picture& picture, const Coverage& coverage, int top) {
+void mark_reduced(Picture& picture, const Coverage& coverage, int letter_scale, int top) {
   std::string reason = "REDUCED DETAIL";
   if (const std::string_view cause = describe(coverage.cause); !cause.empty())
     reason.append(": ").append(cause);
-  const int height = strip_height(picture);
-  const Text words = Text(reason, letter_scale(picture)).fitted(picture.width() - height);
+  const int height = strip_height(letter_scale);
+  const Text words = Text(reason, letter_scale).fitted(picture.width() - height);
   const int width = even(words.width() + height);
   // The sky has room, unless the camera looks down. Then the bonnet has.
   const Box corner{picture.width() - width,
@@ -72,11 +71,12 @@ void SteadyMarking::note_shown(Instant of_frame, Instant at) {
 }
 
 void draw_overlay(Picture& picture, const Overlay& overlay) {
-  const int height = strip_height(picture);
+  const int letter_scale = overlay.enlargement * std::max(1, picture.height() / 240);
+  const int height = strip_height(letter_scale);
   if (!overlay.coverage.whole())
-    mark_reduced(picture, overlay.coverage, overlay.warning.empty() ? 0 : height);
+    mark_reduced(picture, overlay.coverage, letter_scale, overlay.warning.empty() ? 0 : height);
   if (!overlay.caption.empty()) {
-    const Text words = Text(overlay.caption, letter_scale(picture)).fitted(picture.width() - height);
+    const Text words = Text(overlay.caption, letter_scale).fitted(picture.width() - height);
     const Box corner{0, picture.height() - height, even(words.width() + height), height};
     fill(picture, corner, kSlate);
     words.draw_centred(picture, corner, kWhite);
@@ -84,7 +84,7 @@ void draw_overlay(Picture& picture, const Overlay& overlay) {
   if (!overlay.warning.empty()) {
     const Box top{0, 0, picture.width(), height};
     fill(picture, top, kAmber);
-    Text(overlay.warning, letter_scale(picture)).draw_centred(picture, top, kBlack);
+    Text(overlay.warning, letter_scale).draw_centred(picture, top, kBlack);
   }
 }
 

@@ -13,6 +13,7 @@ struct Overlay {
   Coverage coverage;
   std::string caption;  // whose camera it is, for the bottom left corner
   std::string warning;  // for a strip along the top
+  int enlargement = 1;  // of the words, for a picture that will be shown much smaller
 
   bool empty() const { return coverage.whole() && caption.empty() && warning.empty(); }
 };
