@@ -48,6 +48,17 @@ TEST_F(FailedSync, WhatIsSavedAfterARestartSurvivesAPowerCut) {
   EXPECT_TRUE(rows_after_a_power_cut() == some_rows(300, 3));
 }
 
+TEST_F(FailedSync, AFileThatWasCopiedAndNeverSyncedIsSyncedBeforeAnythingRestsOnIt) {
+  disk_.set_syncs_ignored(true);
+  start();
+  ASSERT_TRUE(save(some_rows(300, 1)));
+  file_.reset();
+  disk_.set_syncs_ignored(false);
+  start();
+  ASSERT_TRUE(save(some_rows(301, 1)));
+  EXPECT_TRUE(rows_after_a_power_cut() == some_rows(301, 1));
+}
+
 TEST_F(FailedSync, NoQueryIsGivenWhatItLeft) {
   const auto expect_only_saved_rows = [&] {
     (void)file_->read([](LedgerFile& reader, bool) {
@@ -88,11 +99,14 @@ TEST_F(FailedSync, NoOrderOfFailuresRestartsAndCheckpointsLosesWhatWasSaved) {
   ASSERT_TRUE(save(some_rows(300, 1)));
   for (uint64_t up = 2, saved = 1; up < 150; ++up) {
     const bool log_fails = entropy.next() % 3 == 0;
-    disk_.set_syncs_failing(log_fails, entropy.next() % 3 == 0);
+    const bool file_fails = entropy.next() % 3 == 0;
+    disk_.set_syncs_failing(log_fails, file_fails);
+    const bool opens = !file_ || saved + 1 != up;  // as after any failed sync
     if (!file_) start();
-    if (entropy.next() % 4 == 0) checkpoint();
+    const bool checkpoints = entropy.next() % 4 == 0;
+    if (checkpoints) checkpoint();
     if (save(some_rows(300, up))) saved = up;
-    ASSERT_EQ(saved == up, !log_fails);
+    ASSERT_EQ(saved == up, !log_fails && !(file_fails && (opens || checkpoints))) << up;
     ASSERT_EQ(file_->generation(), 0) << "a failed sync is no lost disk";
     if (entropy.next() % 3 == 0) file_.reset();
     const std::vector<Row> rows = rows_after_a_power_cut();

@@ -243,6 +243,34 @@ TEST(CaptureClock, AnEncoderThatStaysBehindStaysStale) {
       }
 }
 
+double warming_up(int frame, double ms) { return ms * std::max(1 - frame / 90.0, 0.0); }
+
+TEST(CaptureClock, AnEncoderThatWarmsUpIsNoEvidenceAgainstASlowClock) {
+  for (const double warm_up : {5, 10, 20, 40})
+    for (const double drift : {3e-4, 1e-3, 1.5e-3}) {
+      const auto all = ages(9000, [&](int n) { return nominal(n) * (1 + drift) + warming_up(n, warm_up); });
+      EXPECT_LT(most_from(all, 0), 3) << warm_up << " ms, drift " << drift;
+    }
+}
+
+TEST(CaptureClock, ALagThatCreepsAfterAWarmUpIsStillALag) {
+  for (const double growth : {5e-4, 1e-3, 2e-3})
+    for (const double drift : {-1e-3, 0.0, 1e-3}) {
+      const auto lag = [&](int n) { return std::clamp(nominal(n - 1800) * growth, 0.0, 200.0); };
+      const auto plain = [&](int n) { return nominal(n) * (1 + drift) + lag(n); };
+      const auto all = ages(30'000, [&](int n) { return plain(n) + warming_up(n, 20); });
+      EXPECT_GT(least_from(all, 15'000), std::min(190.0, least_from(ages(30'000, plain), 15'000) - 1))
+          << growth << " on top of " << drift;
+    }
+}
+
+TEST(KnownBugOfCameraClocks, VideoReturnsAfterALongLagThatFollowsAWarmUp) {
+  const auto lag = [](int n) { return n < 1050 ? std::max(n - 150, 0) / 3.0 : 0; };
+  const auto arrival = [&](int n) { return nominal(n) + warming_up(n, 20) + lag(n); };
+  const auto all = ages(2400, [&](int n) { return std::max(arrival(n), arrival(std::min(n, 1049))); });
+  known_bug([&] { EXPECT_LT(most_from(all, 1500), 10); });
+}
+
 TEST(CaptureClock, ALagThatGrowsAsSlowlyAsAClockMightDriftIsStillALag) {
   for (const double growth : {5e-4, 1e-3, 2e-3, 5e-3})
     for (const double drift : {-1e-4, 0.0, 1e-3}) {

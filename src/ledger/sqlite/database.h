@@ -60,9 +60,9 @@ class Database {
 };
 
 // A sync proves only what it wrote. What a failed one left in SQLite's log can be read until the power goes,
-// and every later frame would go with it. So this writes all of the log again. Nothing may have the file
-// open.
-void rewrite_log(const std::filesystem::path& database, const std::string& vfs);
+// and every later frame would go with it. So this writes all of the log again. It also syncs the file itself,
+// which commits do not, and which may just have been copied. Nothing may have the file open.
+void make_durable(const std::filesystem::path& database, const std::string& vfs);
 
 // It is prepared when it is first run.
 class Statement {

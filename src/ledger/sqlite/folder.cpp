@@ -61,6 +61,17 @@ bool Folder::is_in_use(const fs::path& path) {
   return folder && flock(folder.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
+// Peers have copies of the other files, and the folder above may not be ours to read.
+Result<> Folder::sync() const {
+  for (const fs::path& each : files_in(path_)) {
+    std::error_code error;
+    if (each.string().starts_with(file().string()) || !fs::is_regular_file(each, error)) continue;
+    if (const Result<Descriptor> other = open_to_read(each)) fsync(other->get());
+  }
+  std::ignore = sync_folder(path_ / "..");
+  return sync_folder(path_);
+}
+
 Result<fs::path> Folder::set_file_aside() const {
   std::error_code error;
   fs::path aside;

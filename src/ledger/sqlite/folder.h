@@ -29,6 +29,9 @@ class Folder {
 
   static std::filesystem::path file_in(const std::filesystem::path& path) { return path / "ledger.db"; }
   std::filesystem::path file() const { return file_in(path_); }
+  // Makes its name and those in it durable, and what its other files hold, since it may just have been
+  // copied.
+  Result<> sync() const;
   // Renames the file, which must be closed, and its side files. Gives the new name.
   Result<std::filesystem::path> set_file_aside() const;
 

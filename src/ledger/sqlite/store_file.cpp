@@ -100,7 +100,9 @@ void StoreFile::open_writer() {
     folder_ = std::move(*claimed);
   }
   try {
-    rewrite_log(file_, vfs_);
+    make_durable(file_, vfs_);
+    if (const Result<> synced = folder_->sync(); !synced)
+      throw DatabaseError(SQLITE_IOERR_FSYNC, synced.error().message);
     writer_.emplace(file_, vfs_, fleet_);
     if (!unseen_ && writer_->commits() < commits_) throw FileChanged("it has had fewer commits");
     if (unseen_) adopt(writer_->membership(), writer_->commits());

@@ -19,6 +19,9 @@ constexpr Duration kError = 8ms;
 
 constexpr Duration kTrustedAfter = 3s;
 
+// What frames gain in this time may be an encoder's warming up, and so says nothing against a slow clock.
+constexpr Duration kWarmUp = 10s;
+
 }  // namespace
 
 Duration ClockDrift::follow(Duration passed, Duration lag, Instant arrived) {
@@ -61,7 +64,8 @@ void ClockDrift::measure(const Slip& slip) {
   proved_ = {proved_.passed + slip.passed, proved_.slipped + slip.slipped};
   const double rate = to_ms(proved_.slipped) / to_ms(proved_.passed);
   const double doubt = to_ms(kError) / to_ms(proved_.passed) + kWander;
-  rate_most_ = std::clamp(rate + doubt, kWander, rate_most_);
+  if (proved_.passed < kWarmUp) warmed_by_ = std::max(warmed_by_, -proved_.slipped);
+  rate_most_ = std::clamp(rate + to_ms(warmed_by_) / to_ms(proved_.passed) + doubt, kWander, rate_most_);
   rate_least_ = std::clamp(rate - doubt, rate_least_, -kWander);
 }
 

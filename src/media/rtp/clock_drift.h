@@ -42,6 +42,7 @@ class ClockDrift {
   Instant level_since_;
   Slip trial_;  // which has yet to prove to be drift
   Slip proved_{.passed = 1us};
+  Duration warmed_by_{};
   double rate_least_ = -kMax;
   double rate_most_ = kMax;
   double rate_ = kMax;  // at which the due time moves now
