@@ -44,7 +44,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A reader that was paced by its screen kept one road for seconds](clients-14-paced-reader-keeps-a-road.md)
 - [A camera that did not answer stopped the API and SIGTERM](clients-15-hung-camera-stops-the-api.md)
 - [The film said VIEW LOST for video that a full disk had not kept](clients-16-film-says-lost-after-full-disk.md)
-- [The film said VIEW LOST where it had no record](port-9-film-says-lost.md)
+- [The incident film said VIEW LOST for video that the driver had](port-9-film-says-lost.md)
 - [Cars that could not show a stream kept its places, and bought repairs](clients-17-refused-viewers-keep-places.md)
 - [A second program that was refused deleted the running car's video](clients-18-refused-program-deletes-video.md)
 - [The view ahead was lost while that car was also watched by its number](clients-19-ahead-blank-while-watched.md)
@@ -298,7 +298,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [The encoder overshot when its camera sped up](pictures-3-rate-overshoot.md)
 - [One bad link kept the others' pictures reduced](pictures-4-bad-link.md)
 - [A viewer with a bad link was shown nothing for up to 12 s](wheel-2-bad-link-shut-out.md)
-- [One bad link kept the others' pictures reduced past the limits, through the encoder's own delay](port-1-ration-missed-the-aftermath.md)
+- [One bad link kept the others' pictures reduced past the limits](port-1-ration-missed-the-aftermath.md)
 - [The built-in encoder kept a good viewer's pictures reduced for over 15 s a minute](port-10-encoder-stayed-reduced.md)
 - [A stream that could not shrink jumped the queue](pictures-5-fixed-stream-jumped-the-queue.md)
 - [A slow radio, a yield or a turn hid the frozen camera's warning](pictures-6-warning-hidden.md)
@@ -361,7 +361,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A viewer that was heard only over cellular kept the others' pictures reduced](meter-6-unheard-viewer-reduced-the-others.md)
 - [At a slow camera, a viewer heard only over cellular still kept the others' pictures reduced](lane-1-unheard-viewer-at-a-slow-camera.md)
 - [Offers that a viewer passed on cut off a stream on an empty channel](lane-2-passed-on-offers-reach-too-far.md)
-- [A blind viewer's failover is late among many slow neighbours](lane-3-blind-viewer-among-slow-neighbours.md)
+- [A blind viewer's failover was late among many slow neighbours](lane-3-blind-viewer-among-slow-neighbours.md)
 - [A sender moved to a standby that had died during the wait](spoke-1-standby-that-died-unseen.md)
 - [A dead standby is kept if it was quicker than the others](birch-2-dead-standby-that-was-quicker.md)
 - [A test's display began to listen in the middle of a picture](ci-1-display-that-listened-late.md)
@@ -501,8 +501,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [After one lost sentence, no fix from gpsd had a heading again](gpsd-1-second-report.md)
 - [A healthy camera under lamps that flicker was withheld as frozen](lens-1-flickering-light.md)
 - [What recordings, forgers and altered members can still do](../bugs-left-in-security.md)
-- [A probe that was answered twice let a late repair through](seed-503-two-answers-one-number.md)
-- [A silent waiter held a free place](silent-waiter-held-a-free-place.md)
+- [A probe that was answered twice made a relay send late repairs](seed-503-two-answers-one-number.md)
+- [An empty channel was called full for a stream that had gone](silent-waiter-held-a-free-place.md)
 - [Held attaches that came out of order broke the cap](held-attaches-out-of-order.md)
 - [On starved cores, the ledger's frames due were not the meter's](H2-frames-due-on-starved-cores.md)
 - [The test of an upgrade failed by chance](H3-upgrade-test-failed-by-chance.md)
@@ -646,7 +646,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A late car vouched for later fixes](prism-3-late-voucher.md)
 - [The manual's recording ended the driver's video](prism-4-manuals-recording.md)
 - [A standby spoilt the measured pace of a count](prism-5-standby-spoilt-the-pace.md)
-- [An unreadable file of sketches ends a moving car's video](prism-6-unreadable-sketches.md)
+- [An unreadable file of sketches ended a moving car's video](prism-6-unreadable-sketches.md)
 - [The record said video through a hang](prism-7-receipt-after-blank.md)
 - [An upgrade or another stride forgot a direct sensor's pictures](prism-8-upgrade-forgot-pictures.md)
 - [A probe on the screen's pad left a frozen road](prism-9-probe-on-the-screen.md)
@@ -817,6 +817,18 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A paused close was trusted across the loss of every disk](plover-1-paused-close-across-a-loss.md)
 - [A loss that one car's bill showed was forgotten in the other shards](plover-2-loss-in-one-cars-bill.md)
 - [Restored findings put whole days in doubt](plover-4-findings-of-several-backups.md)
-- [A relay that missed the last upgrade stays "not ready"](plover-7-missed-the-last-upgrade.md)
+- [A relay that missed the last upgrade stayed "not ready"](plover-7-missed-the-last-upgrade.md)
 - [What became of the searched seeds that broke the fifth promise](search-seeds-of-the-shared-channel.md)
 - [A day that was closed short after a rollback became sure after a second loss](otter-1-to-3-closers-after-a-rollback.md)
+- [A lone stream resent little](J39-lone-stream-resent-little.md)
+- [The checker excused late first frames, and overlooked starved streams](checker-late-key-frames-and-starved-streams.md)
+- [CI hung in the emulated ARM64 tests](ci-hung-under-emulation.md)
+- [A relay never synced the ledger file that it started on](hazel-1-copied-ledger-never-synced.md)
+- [An encoder's warming up was taken for a fast clock](kestrel-8-warm-up-taken-for-a-fast-clock.md)
+- [A camera behind `imagefreeze` was still taken for an overlay](linden-4-camera-taken-for-an-overlay.md)
+- [A VPN on a tap was answered over the modem](otter-4-vpn-on-a-tap.md)
+- [A bridge's floods were billed if the car had just started, or used a macvlan of it](plover-6-a-bridge-that-knew-no-port.md)
+- [A resolver on the car passed a camera's name on by the modem](resolver-on-the-car.md)
+- [Streams that began together took more places than were free](three-streams-took-two-places.md)
+- [A command that was held up across a rollback erased the evidence of it](wren-1-held-up-command-hid-a-rollback.md)
+- [`doubt` left out the shards that showed no loss](wren-2-to-4-doubt-left-shards-out.md)
