@@ -832,3 +832,8 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [Streams that began together took more places than were free](three-streams-took-two-places.md)
 - [A command that was held up across a rollback erased the evidence of it](wren-1-held-up-command-hid-a-rollback.md)
 - [`doubt` left out the shards that showed no loss](wren-2-to-4-doubt-left-shards-out.md)
+- [Video with a low floor kept a revoked viewer if it ran under its nominal rate](low-floor-video-under-its-rate.md)
+- [An edit that left no trace makes the only folder an older one](otter-5-edit-without-a-trace.md)
+- [A relay refused an older folder's city, and took the rest of that folder](refused-city-brought-its-settings.md)
+- [A day that one shard showed to be closed after a loss was believed in the others](wren-5-one-shard-knew-of-a-short-close.md)
+- [A prompt close after `doubt` left the next day in doubt](wren-6-named-loss-that-a-closer-missed.md)
