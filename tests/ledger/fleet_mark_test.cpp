@@ -117,6 +117,19 @@ TEST_F(FleetMarks, ItLeavesOutTheStampsThatTheOldFleetsClosersFound) {
   EXPECT_THAT(rows_in(*OpenStore(relay_)), testing::IsEmpty());
 }
 
+// A file from before 0.7.0 has no mark.
+TEST_F(FleetMarks, ItLeavesOutTheExpiriesOfTheOldFleetsCars) {
+  const std::vector<Row> standing{{car_day_key(200, Section::kStandings, {}, CarId{7}), 1}};
+  for (const FleetMark& mark : {FleetMark(kTheirs), FleetMark()}) {
+    fs::remove(backup_);
+    ASSERT_TRUE(write_backup(backup_, [&](const RowSink& take) { return take(standing); }, {}, {mark}));
+    ASSERT_TRUE(restore_backup(backup_, relay_, {.fleet = kOurs, .of_this_fleet = true}));
+    EXPECT_THAT(rows_in(*OpenStore(relay_)), testing::IsEmpty());
+  }
+  ASSERT_TRUE(restore_backup(backup_, relay_, {.fleet = kOurs}));
+  EXPECT_EQ(rows_in(*OpenStore(relay_)), standing);
+}
+
 TEST_F(FleetMarks, NoWordLetsAnotherFleetsArchiveChangeAClosedDay) {
   const Day closed{std::chrono::year{2027} / 1 / 10};
   const auto decided = [&](Ballot ballot) {

@@ -38,7 +38,7 @@ Result<std::vector<Row>> missing_manifests(const Backup& source, Shard shard) {
 
 // In one transaction, so that no day is ever closed here without its statement.
 Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& path, LedgerFile& target,
-                             bool foreign) {
+                             bool foreign, bool may_be_foreign) {
   const Result<std::vector<Row>> manifests = missing_manifests(source, shard);
   if (!manifests) return fail(manifests.error());
   Transaction transaction(target.database());
@@ -59,6 +59,8 @@ Result<size_t> restore_shard(const Backup& source, Shard shard, const fs::path& 
   const Result<> scanned = source.scan(std::array{shard_range(shard)}, [&](const Row& row) {
     // Another fleet's closers found none of our stamps. Our next backup gives their statements those.
     if (foreign && row.key.section() == Section::kLosses && is_plausible(row.key.day())) return;
+    // Its cars' keys may have the serials of ours, and would hide when those expire.
+    if (may_be_foreign && row.key.section() == Section::kStandings) return;
     // A relay's file has stamps, and a copy of it lacks what came after it as any backup does.
     if (!states_what_is_due(row) && !states_what_is_unsettled(row) && !is_stamp(row.key)) rows.push_back(row);
     if (rows.size() == kRowsAtOnce) flush();
@@ -274,7 +276,8 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
     restored.shards = shards.count();
     for (size_t shard = 0; shard < kShards; ++shard) {
       if (!shards[shard]) continue;
-      const Result<size_t> rows = restore_shard(**source, shard, claimed->file(), target, foreign);
+      const Result<size_t> rows = restore_shard(**source, shard, claimed->file(), target, foreign,
+                                                foreign || (order.of_this_fleet && !*mark));
       if (!rows) return fail(rows.error());
       restored.rows += *rows;
     }
