@@ -837,3 +837,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A relay refused an older folder's city, and took the rest of that folder](refused-city-brought-its-settings.md)
 - [A day that one shard showed to be closed after a loss was believed in the others](wren-5-one-shard-knew-of-a-short-close.md)
 - [A prompt close after `doubt` left the next day in doubt](wren-6-named-loss-that-a-closer-missed.md)
+- [Without reports, a wandering lag is worn away](kestrel-10-wandering-lag-worn-away.md)

@@ -264,6 +264,22 @@ TEST(CaptureClock, ALagThatCreepsAfterAWarmUpIsStillALag) {
     }
 }
 
+double wandering_lag(int frame, int first) {
+  return frame < first ? 0 : 110 + 10 * std::sin((frame - first) / 15.0);
+}
+
+TEST(KnownBugOfCameraClocks, ARiseInTheFirstSecondsWearsNoWanderingLagAway) {
+  const auto rise = [](int n) { return std::min(n / 15.0, 12.0); };
+  const auto all = ages(9000, [&](int n) { return nominal(n) + rise(n) + wandering_lag(n, 210); });
+  known_bug([&] { EXPECT_GT(least_from(all, 210), 70); });
+}
+
+TEST(CaptureClock, ASlowClockThatIsWellKnownHasItsVideoBackAfterAWanderingLag) {
+  const auto arrival = [](int n) { return nominal(n) * 1.001 + (n < 3600 ? wandering_lag(n, 1800) : 0); };
+  const auto all = ages(4500, [&](int n) { return std::max(arrival(n), arrival(std::min(n, 3599))); });
+  EXPECT_LT(most_from(all, 3700), 6);
+}
+
 TEST(KnownBugOfCameraClocks, VideoReturnsAfterALongLagThatFollowsAWarmUp) {
   const auto lag = [](int n) { return n < 1050 ? std::max(n - 150, 0) / 3.0 : 0; };
   const auto arrival = [&](int n) { return nominal(n) + warming_up(n, 20) + lag(n); };
