@@ -15,4 +15,4 @@ Answering the old tries would spend bytes for which the stream has kept no room.
 
 **Cost.** More bytes go to the search in an outage's first 10 s.
 
-**Left.** By the code, the wait can still be 2.2 s after a longer outage.
+**Since replaced** by [one gap for every outage](hazel-2-waking-relay-after-a-long-outage.md), since the wait was still 2.2 s after a longer one.

@@ -191,6 +191,31 @@ TEST_F(Recovery, ASlowStreamFindsTheOneRelayThatWakesInTime) {
   EXPECT_LE(to_ms(longest), 2000);
 }
 
+// It wakes at the worst moment, and asks its peers for 500 ms. It then drops a try that has waited for just
+// over 250 ms, and says for a while that it is unfit.
+TEST_F(Recovery, ASlowStreamFindsARelayThatWakesAfterALongOutageInTime) {
+  constexpr SiteId kWaking{8};
+  static constexpr Duration kLeg = 20ms;
+  for (const Duration outage : {4s, 11s, 12s}) {
+    begin_amid_nine_relays(thin_plan(0.5, 0.9));
+    trip->drops = [](const Datagram& datagram) {
+      return goes_up(datagram, kSender) && !touches(datagram, kWaking);
+    };
+    trip->machine(kWaking).paused = true;
+    trip->run(outage);
+    bool tried = false;
+    trip->extra_delay = [&](const Datagram& datagram) {
+      tried = tried || (goes_up(datagram, kSender) && touches(datagram, kWaking));
+      return datagram.path == Datagram::Path::kDirect ? 0us : kLeg - kCellularDelay;
+    };
+    for (const Instant end = trip->now() + 2s; !tried && trip->now() < end;) trip->run(1ms);
+    ASSERT_TRUE(tried);
+    trip->run(kLeg + 255ms);
+    trip->machine(kWaking).paused = false;
+    EXPECT_LE(to_ms(500ms + time_to_round_trip(kFar)), 2000) << to_seconds(outage);
+  }
+}
+
 using KnownBugOfRepairs = Recovery;
 
 TEST_F(KnownBugOfRepairs, ABlindReceiverOfASlowStreamFindsAnotherRelayAfterAllHaveBeenOutForLong) {

@@ -26,10 +26,9 @@ constexpr Duration kRationSaved = 12s;
 // Of the income, for tries at all relays in turn: for a stranded receiver, and at relays that fail repairs.
 constexpr double kSweepShare = 0.15;
 constexpr double kFailingShare = 0.2;
-constexpr Duration kSweepGapMax = kFailoverMax - kRepeatGap;
-// While money from before the outage lies idle. A relay that wakes from a pause may drop the tries of its
-// first moments.
-constexpr Duration kIdleSweepGapMax = kSweepGapMax - 400ms;
+// The promised time must also hold a round trip, and the first moments of a relay that wakes from a pause,
+// whose tries it may drop.
+constexpr Duration kSweepGapMax = kFailoverMax - 500ms;
 
 }  // namespace
 
@@ -118,8 +117,10 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
       (peer.best == kGood || std::ranges::any_of(peer.ranking | std::views::take(kSweptMax), untried)))
     return std::max((peer.best < kGood ? std::min(peer.fell_at, way.attached) : way.attached) + 2 * kRoundGap,
                     seat.tried + kRepeatGap);
+  // A stranded receiver has waited long enough for a better one.
   if (way.fresh && way.unfit)
-    return std::max(way.attached + kRepeatGap, seat.tried + (peer.best == kNone ? 0us : 2 * kRoundGap));
+    return std::max(way.attached + (peer.stranded(now) ? 0us : kRepeatGap),
+                    seat.tried + (peer.best == kNone ? 0us : 2 * kRoundGap));
   const Instant tried = is_open(site, now) ? seat.tried : way.attached;
   // Round trips from before an attach may be those of a hold that is over.
   const Duration gap = std::clamp(reply_wait(way), kRepeatGap, kFailoverMax / (is_open(site, now) ? 2 : 4));
@@ -132,11 +133,7 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
     // Trouble that is soon over was a spike. It needs no handshake, and one good relay is enough.
     const bool first = peer.best == kGood ? kept && (grade == kGood || peer.kept() == 1) : rank < 2;
     const bool polls = peer.news.blind && peer.best == kNone && is_open(site, now);  // for its own tries
-    if (peer.stranded(now) && !is_preferred(site)) {
-      const bool idle = now - peer.fell_at < kBudgetWindow &&
-                        static_cast<double>(budget_.spare(now)) >= 2 * sweep_bytes(peer);
-      return tried + std::max(gap, std::min(sweep_gap(peer), idle ? kIdleSweepGapMax : kSweepGapMax));
-    }
+    if (peer.stranded(now) && !is_preferred(site)) return tried + std::max(gap, sweep_gap(peer));
     const Instant due = repeat(peer.fell_at + (first      ? 0us
                                                : rank < 2 ? kRepeatGap / 2
                                                           : kRepeatGap),
