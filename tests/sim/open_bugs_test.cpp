@@ -174,6 +174,22 @@ TEST(KnownBugOfTheSearch, ANarrowedStreamHasNoRescuesAfterAFault) {
   expect_known_breach_in_search(883002013, "failover.no_rescues");
 }
 
+TEST(KnownBugOfTheSearch, AFailoverAtTheFullRateTakesJustOverTwoSeconds) {
+  expect_known_breach_in_search(93000001794, "failover.no_repair_path");
+}
+
+TEST(KnownBugOfTheSearch, ASlowCameraOnSlotsNeverStarts) {
+  expect_known_breach_in_search(93000006200, "failover.stream_did_not_start");
+}
+
+TEST(KnownBugOfTheSearch, AStreamThatSharesItsChannelHasNoRescues) {
+  expect_known_breach_in_search(93000000706, "failover.no_rescues");
+}
+
+TEST(KnownBugOfTheSearch, ALoneFastStreamOnSlotsHasNoRescues) {
+  expect_known_breach_in_search(93000003781, "failover.rescues_stopped");
+}
+
 TEST(KnownBugOfTheSearch, AStreamAtTheLeastRateOnSlotsGetsNoRepairOnceAllHasHealed) {
   Scenario scenario = random_scenario(77000000686);
   size_t stalls = 0;
