@@ -5,7 +5,7 @@
 
 Five seconds of each clip, from the second after its @, are filmed by many drawn cameras. Each has a scene,
 a sensor's noise, print and an encoder. It is healthy at first, and then freezes, loops or gives old buffers.
-Four more in each scene have a noisy link, print that is spread out, blending, or sparkles.
+Five more in each scene have a noisy link, print that is spread out, blending, sparkles, or a stabiliser.
 DIR keeps what the compressing cameras sent, so a second run only judges. It also gets each case's verdicts,
 and a picture of its first wrong one. Dimming, wipers, flicker and noise are made up.
 """
@@ -124,11 +124,25 @@ def sparkles(draw: random.Random) -> str:
             f"scale={WIDTH}:{HEIGHT},setsar=1[specks];[a]setsar=1[c];[c][specks]blend=c0_mode={mode}")
 
 
+def stabiliser(draw: random.Random) -> str:
+    """Its crop sways by up to 2.5% of the width and turns by up to a degree, a few times in 5 s or in one."""
+    def wave(most: float) -> str:
+        size, pace, phase = most * draw.uniform(0.1, 1), draw.uniform(0.08, 0.5), draw.random() * 6
+        return f"({size:.4f}*sin({pace:.3f}*in+{phase:.2f}))"
+
+    right, down, turn = wave(0.025 * WIDTH), wave(0.015 * WIDTH), wave(0.0175)
+    corners = [(x * 0.45 * WIDTH, y * 0.42 * HEIGHT) for y in (-1, 1) for x in (-1, 1)]
+    places = (f"x{n}='W/2+{x}+{right}-({y})*{turn}':y{n}='H/2+{y}+{down}+({x})*{turn}'"
+              for n, (x, y) in enumerate(corners))
+    return f"perspective={':'.join(places)}:eval=frame,{print_filter(draw.choice(PRINTS[:4]), draw)}"
+
+
 TRAITS: dict[str, Callable[[random.Random], str]] = {
     "noisy link": link_noise,
     "spread print": spread_print,
     "blending": lambda draw: draw.choice(["tmix=2", "phase=t", print_filter("blended", draw)]),
     "sparkles": sparkles,
+    "stabiliser": stabiliser,
 }
 HARD_CAMERAS = [("H.264", 4000)] * 3 + [("H.264", 2000)] * 3
 HARD_CAMERAS += [("H.265", 2000), ("MJPEG", 0), ("analogue", 0)]

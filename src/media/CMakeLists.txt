@@ -7,13 +7,13 @@ sidelink_library(media sidelink_base PkgConfig::vpx PkgConfig::openh264 PkgConfi
   absl::strings Threads::Threads)
 file(GLOB parts CONFIGURE_DEPENDS syntax/*.cpp picture/*.cpp display/*.cpp sources/*.cpp codec/*.cpp rtp/*.cpp)
 target_sources(sidelink_media PRIVATE ${parts})
-set(liveness picture/edges.cpp picture/liveness.cpp picture/long_memory.cpp)
+set(liveness picture/edges.cpp picture/liveness.cpp picture/long_memory.cpp picture/sway.cpp)
 set_source_files_properties(picture/colour_matrix.cpp picture/halving.cpp ${liveness} PROPERTIES
   COMPILE_OPTIONS "-O3;-U_GLIBCXX_ASSERTIONS")  # to vectorise them
 # It reads every picture on the way out, and under ThreadSanitizer no frame would then leave in time.
 set_property(SOURCE ${liveness} APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)
 # Nor under the others, if it compares edges. Its own tests link an instrumented copy, as the codec's do.
-set_property(SOURCE picture/edges.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
+set_property(SOURCE picture/edges.cpp picture/sway.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
 
 # The codec's loops must be unrolled and vectorised, and a damaged frame's coefficients may wrap around.
 # Under sanitizers it could not keep a real-time test's deadlines, so its own tests link an instrumented copy.

@@ -235,8 +235,7 @@ TEST(KnownBugOfEvidence, SpecksThatStayForSeveralPicturesAreNoLife) {
   known_bug([] { EXPECT_EQ(live_under_sparkles(40, {16, 2}, 4), 0); });
 }
 
-// A camera that turns past a far scene gives the same pictures.
-TEST(KnownBugOfEvidence, AStabilisersSwayingCropOfAFrozenSceneIsNoLife) {
+TEST(Evidence, AStabilisersSwayingCropOfAFrozenSceneIsNoLife) {
   const Picture scene = road(1)[0];
   int n = 0;
   const int live = live_of_frozen(scene, [&](Picture& picture) {
@@ -244,7 +243,42 @@ TEST(KnownBugOfEvidence, AStabilisersSwayingCropOfAFrozenSceneIsNoLife) {
     for (int y = 0; y < kSize.height; ++y)
       for (int x = 0; x < kSize.width; ++x) picture.row(0, y)[x] = scene.row(0, y)[left + x * 19 / 20];
   });
-  known_bug([&] { EXPECT_EQ(live, 0); });
+  EXPECT_EQ(live, 0);
+}
+
+// A stabiliser's nth crop, which moves each way and turns.
+Picture swayed(const Picture& scene, double n) {
+  const double right = 12 * std::sin(0.15 * n), down = 8 * std::sin(0.23 * n),
+               turn = 0.015 * std::sin(0.11 * n);
+  Picture crop = scene;
+  for (int y = 0; y < kSize.height; ++y)
+    for (int x = 0; x < kSize.width; ++x)
+      crop.row(0, y)[x] =
+          scene.row(0, static_cast<int>(27 + 0.85 * (y + turn * (x - 320)) +
+                                        down))[static_cast<int>(48 + 0.85 * (x - turn * (y - 180)) + right)];
+  return crop;
+}
+
+// After the 40th, the sensor gives its last so many pictures again and again. A dot is a live one.
+std::string lives_behind_a_stabiliser(size_t loop) {
+  const std::vector<Picture> sensor = road(40);
+  Liveness liveness;
+  std::string lives;
+  for (size_t n = 0; n < 80; ++n) {
+    const Picture picture = swayed(sensor[n < 40 ? n : 40 - loop + (n - 40) % loop], static_cast<double>(n));
+    lives += liveness.judge(picture, at(n), {}) == Life::kLive ? '.' : 's';
+  }
+  return lives;
+}
+
+TEST(Evidence, ARoadGoesByBehindAStabiliserUntilItsSensorFreezes) {
+  const std::string lives = lives_behind_a_stabiliser(1);
+  EXPECT_EQ(lives.substr(5, 35), std::string(35, '.'));
+  EXPECT_EQ(lives.substr(45), std::string(35, 's'));
+}
+
+TEST(KnownBugOfEvidence, ALoopBehindAStabiliserIsNoLife) {
+  known_bug([] { EXPECT_EQ(lives_behind_a_stabiliser(38).substr(40), std::string(40, 's')); });
 }
 
 TEST(Evidence, ABlackBorderHidesNoNoise) {

@@ -113,6 +113,7 @@ void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
   seen.sketch = sketch_of(original);
   seen.sketch.outline = seen.edges.outline();
   std::ranges::copy(original.band_hashes, seen.band_hashes.begin());
+  sway_.add(picture, capture);
   as_fitted_.reset();
   if (picture.original) as_fitted_ = sketch_of(as_original(picture));
 }
@@ -211,6 +212,13 @@ bool Liveness::differs_from(size_t back, double bits, double margin) const {
   return seen_[0].edges.differ(seen_[back].edges, {seen_[lag].edges, seen_[back + lag].edges}, bits, margin);
 }
 
+bool Liveness::only_sways(double bits) const {
+  const std::optional<Sway::Pair> pair = sway_.undo(kNewWithin);
+  if (!pair) return false;
+  const Edges newest(pair->newest), earlier(pair->earlier);
+  return !newest.differ(earlier, {newest, earlier}, bits);
+}
+
 Life Liveness::judge_edges(double bits) {
   pass_over_stuck_buffer();
   const Seen& now = seen_[0];
@@ -256,6 +264,7 @@ Life Liveness::judge_edges(double bits) {
     stuck_buffer_ = memory_.added() + 1;
   note_doubt(jumped || from_old < kRaisesDoubtShare * from_recent || (nearer && life == Life::kOld),
              (nearer || recall.echo > kSketchEchoKeepsDoubt) && doubted_ > 0);
+  if (life == Life::kLive && only_sways(bits)) life = Life::kStill;
   // One odd picture does not end a stillness that has lasted.
   const bool was_still = now.capture - moved_at_ > kRepeatsMax && moved_at_ < seen_[1].capture;
   if (life != Life::kStill) moved_at_ = now.capture;

@@ -10,6 +10,7 @@
 
 #include "media/picture/long_memory.h"
 #include "media/picture/sensor_counter.h"
+#include "media/picture/sway.h"
 
 namespace sidelink::media {
 
@@ -64,6 +65,7 @@ class Liveness {
   bool has_fresh_noise() const;
   Life judge_edges(double bits);
   bool differs_from(size_t back, double bits, double margin = 1) const;
+  bool only_sways(double bits) const;
   void pass_over_stuck_buffer();
   double distance_from_blends(const Nearest& nearest, bool recent) const;
   void note_doubt(bool raised, bool kept);
@@ -78,6 +80,7 @@ class Liveness {
   bool count_failed_ = false;  // so it proves nothing for now
   std::deque<Seen> seen_;      // the newest first
   LongMemory memory_;
+  Sway sway_;
   std::optional<Sketch> as_fitted_;  // the newest picture's, in the form that release 0.6.0 stored
   Instant changed_at_;               // when a picture last had other bytes than the one before
   bool replayed_ = false;            // those had come before
