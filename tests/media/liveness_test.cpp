@@ -596,11 +596,18 @@ TEST(KnownBug, UnderAWiperAHealthyPictureEchoesItsPastMoreThanABlendWithAnOldOne
   std::vector<const Edges*> newest_first(edges.size());
   std::iota(newest_first.begin(), newest_first.end(), edges.data());
   const auto echo = [&, all = std::span(newest_first)](size_t back) {
-    return edges[back].echo(all.subspan(back + 1, 3), all.subspan(back + 5));
+    return edges[back].echo(all.subspan(back + 1, 3), all.subspan(back + 5)).overall;
   };
   double healthy = 0;
   for (size_t back = 1; back < 30; ++back) healthy = std::max(healthy, echo(back));
   EXPECT_GT(healthy, echo(0));
+}
+
+TEST(Liveness, UnderAWiperABlendWithAnOldPictureIsFoundByItsEchoInEveryColumn) {
+  const auto dim = [](int, int, int, double sample) { return 16 + 0.3 * sample; };
+  const std::vector<Picture> road = lit(lit(film("road", 60), dim), wiper);
+  for (const size_t old : {20, 45})
+    EXPECT_EQ(judge(blending_until(road, old), 500).substr(20), std::string(39, '.') + 's') << old;
 }
 
 TEST(Liveness, ABlendOfTwoOldPicturesIsNotNew) {
@@ -703,6 +710,20 @@ TEST(Liveness, BlendsOfShuffledPicturesAreFoundAfterARestart) {
   for (size_t n = 0; n < 30; ++n) camera.push_back(blend(road[n * n % 59], road[(n + 1) * (n + 1) % 59]));
   const std::string verdicts = lives(camera, kAmplyCompressed, memory_of(road));
   EXPECT_EQ(verdicts.find('.'), std::string::npos) << verdicts;
+}
+
+TEST(Liveness, NoneOfASlowCamerasFirstBlendsAfterARestartIsLive) {
+  const std::vector<Picture> road = film("road", 41);
+  const LongMemory memory = memory_of(lit(road, wiper));
+  SeededEntropy entropy(1);
+  for (int shuffle = 0; shuffle < 40; ++shuffle) {
+    Liveness liveness(memory);
+    for (size_t n = 0, last = 0; n < 6; ++n) {
+      const size_t next = entropy.next() % road.size();
+      const Picture picture = blend(road[std::exchange(last, next)], road[next]);
+      EXPECT_NE(liveness.judge(picture, at(3 * n), kAmplyCompressed), Life::kLive) << shuffle << " " << n;
+    }
+  }
 }
 
 TEST(Liveness, NoneOfTheFirstBlendsAfterARestartIsLiveInAnyShuffle) {

@@ -350,7 +350,7 @@ Edges::Steps Edges::steps() const {
   return all;
 }
 
-double Edges::echo(std::span<const Edges* const> recent, std::span<const Edges* const> old) const {
+Edges::Echo Edges::echo(std::span<const Edges* const> recent, std::span<const Edges* const> old) const {
   std::vector<std::pair<Steps, double>> known;  // at right angles to each other, with their squares
   const auto new_in = [&](const Edges& edges) {
     Steps rest = edges.steps();
@@ -374,7 +374,7 @@ double Edges::echo(std::span<const Edges* const> recent, std::span<const Edges* 
     if (alike > most) likest = each;
     most = std::max(most, alike);
   }
-  if (likest == nullptr) return 0;
+  if (likest == nullptr) return {};
 
   // A wiper comes again too, but in few columns. So the typical column has half of the say.
   const auto [other, other_square] = new_in(*likest);
@@ -387,8 +387,9 @@ double Edges::echo(std::span<const Edges* const> recent, std::span<const Edges* 
     }
     columns[x] = correlation(dot(a, b), dot(a, a), dot(b, b));
   }
-  std::ranges::nth_element(columns, columns.begin() + kColumns / 2);
-  return (correlation(dot(own, other), own_square, other_square) + columns[kColumns / 2]) / 2;
+  std::ranges::sort(columns);
+  return {(correlation(dot(own, other), own_square, other_square) + columns[kColumns / 2]) / 2,
+          columns[kColumns / 4]};
 }
 
 }  // namespace sidelink::media

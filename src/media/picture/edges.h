@@ -19,6 +19,11 @@ class Edges {
     const Edges& other;
   };
 
+  struct Echo {
+    double overall = 0;     // a live picture's is mostly about 0.2
+    double everywhere = 0;  // what three columns in four reach; a live picture's is mostly about 0
+  };
+
   explicit Edges(const Picture& picture);
 
   bool flat() const { return flat_; }
@@ -39,9 +44,8 @@ class Edges {
   // holds however large the encoder's errors are, if the jump is larger.
   bool jump_to(const Edges& old, const Edges& last) const;
   // How much of what is new in this one, beyond the `recent` ones, is in one of the `old`. It is a
-  // correlation, so it finds an old picture that has been blended in at any weight. A live picture's is
-  // mostly about 0.2.
-  double echo(std::span<const Edges* const> recent, std::span<const Edges* const> old) const;
+  // correlation, so it finds an old picture that has been blended in at any weight.
+  Echo echo(std::span<const Edges* const> recent, std::span<const Edges* const> old) const;
 
  private:
   static constexpr int kColumns = 80;

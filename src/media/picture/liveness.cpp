@@ -32,6 +32,10 @@ constexpr double kLeavesShare = 0.85;
 constexpr size_t kEchoBeyond = 3;  // pictures
 constexpr double kEchoMax = 0.71;
 constexpr double kEchoAndRiseMax = 0.8;
+// An old picture is blended into every column, and a wiper is not. So a fainter echo will do there, if the
+// picture has also changed by more than the last did.
+constexpr double kEchoEverywhereMax = 0.34;
+constexpr double kSuddenShare = 1.15;
 // In a full memory, chance gives up to 0.55, and a wiper seldom over 0.7.
 constexpr double kSketchEchoRaisesDoubt = 0.7;
 constexpr double kSketchEchoKeepsDoubt = 0.5;
@@ -177,11 +181,13 @@ bool Liveness::echoes(const Nearest& nearest) {
     recent.push_back(&seen_[back].edges);
   for (const auto& [rough, back] : nearest)
     if (back > kEchoBeyond) old.push_back(&seen_[back].edges);
-  const double echo = seen_[0].edges.echo(recent, old);
+  const auto [echo, everywhere] = seen_[0].edges.echo(recent, old);
   const double rise = echoes_.back() == 0 ? 0 : echo - std::ranges::max(echoes_);
   std::shift_right(echoes_.begin(), echoes_.end(), 1);
   echoes_[0] = echo;
-  return echo > kEchoMax || echo + rise / 2 > kEchoAndRiseMax;
+  const bool sudden = seen_.size() > 2 && seen_[0].edges.distance(seen_[1].edges) >
+                                              kSuddenShare * seen_[1].edges.distance(seen_[2].edges);
+  return echo > kEchoMax || echo + rise / 2 > kEchoAndRiseMax || (sudden && everywhere > kEchoEverywhereMax);
 }
 
 // A camera that has been at fault for long is trusted again more slowly.
@@ -233,7 +239,7 @@ Life Liveness::judge_edges(double bits) {
   }
   // So little movement is no measure of what an earlier run's picture may differ by. Nor can so few
   // pictures show disorder, so a run begins in a doubt that its first picture can lift.
-  if (nearest.empty() && seen_.back().sketches_before > 0) {
+  if ((nearest.empty() || seen_.size() <= kInOrder) && seen_.back().sketches_before > 0) {
     doubted_ = std::max(doubted_, 1);
     return Life::kUnknown;
   }
@@ -246,7 +252,7 @@ Life Liveness::judge_edges(double bits) {
   }
   const bool echoed = echoes(nearest);
   const Recall recall = recall_newest();
-  const bool early = now.capture - seen_.back().capture < kRepeatsMax;
+  const bool early = now.capture - seen_.back().capture < kRepeatsMax || seen_.size() == kInOrder + 1;
   bool jumped = recall.matches || recall.echo > (early ? kSketchEchoAtStart : kSketchEchoRaisesDoubt) ||
                 echoed || begins_out_of_order();
   Life life = Life::kLive;
