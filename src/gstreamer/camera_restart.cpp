@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "elements.h"
 #include "watcher.h"
 
 namespace sidelink::gstreamer {
@@ -32,13 +33,15 @@ void restart(GstElement* camera, gpointer data) {
   gst_element_sync_state_with_parent(camera);
 }
 
-GstPadProbeReturn watch(GstPad* output, GstPadProbeInfo* /*info*/, gpointer data) {
+GstPadProbeReturn watch(GstPad* output, GstPadProbeInfo* info, gpointer data) {
   Gaps& gaps = *static_cast<Gaps*>(data);
   if (gaps.restarting) return GST_PAD_PROBE_DROP;
   const int64_t now_ns = sidelink_now_ns();
   if (const int64_t fed_ns = std::exchange(gaps.fed_ns, now_ns); fed_ns != 0)
     gaps.excess_ns = std::max<int64_t>(gaps.excess_ns + now_ns - fed_ns - kHarmlessGap, 0);
-  if (gaps.excess_ns < kDriverDoubtedAfter) return GST_PAD_PROBE_OK;
+  // A mixer or a decoder would not pass the driver's mark on.
+  if (gaps.excess_ns < kDriverDoubtedAfter)
+    return is_damaged(*gst_pad_probe_info_get_buffer(info)) ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_OK;
   gaps.restarting = true;
   g_autoptr(GstElement) camera = gst_pad_get_parent_element(output);
   GST_ELEMENT_WARNING(camera, STREAM, FAILED,

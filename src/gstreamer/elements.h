@@ -17,6 +17,10 @@ GType register_sink();
 // What to add to a time of the library's to get the element's running time. None while it has no clock.
 std::optional<GstClockTimeDiff> running_lead(GstElement* element);
 
+inline bool is_damaged(const GstBuffer& buffer) {
+  return (buffer.mini_object.flags & GST_BUFFER_FLAG_CORRUPTED) != 0;
+}
+
 inline bool is_stamped(const GstBuffer& buffer, const GstSegment& segment) {
   return GST_CLOCK_TIME_IS_VALID(buffer.pts) && segment.format == GST_FORMAT_TIME;
 }

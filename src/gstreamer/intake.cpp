@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <mutex>
 
 #include "elements.h"
 #include "pace.h"
+#include "rtp_chain.h"
 #include "rtp_lag.h"
 #include "watcher.h"
 
@@ -18,15 +20,18 @@ namespace {
 // That of a camera's print, which is too little to pass for a live road.
 constexpr double kOverlaysShareMax = 0.25;
 
+constexpr size_t kSendersMax = 16;
+
 struct Intake {
   static constexpr const char* kKey = "sidelink-intake";
 
   bool is_rtp = false;
-  RtpLag lag;
+  std::map<uint32_t, RtpLag> lags;  // by sender, so that a stray packet makes it forget none
+  RtpChain chain;
   Pace pace;
   std::mutex mutex;
   int64_t newest_ns = 0;
-  int64_t doubted_ns = 0;  // the newest that may have waited
+  int64_t doubted_ns = 0;  // the newest that may have waited, or be damaged
 };
 
 // A jitter buffer smooths its stamps, so they can be a little ahead.
@@ -42,17 +47,60 @@ int64_t stamp_of(GstPad* input, GstBuffer* buffer) {
   return lead && running ? std::min(now_ns, static_cast<int64_t>(*running) - *lead) : now_ns;
 }
 
-void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
+void note(Intake& intake, int64_t due_ns, int64_t stamp_ns, bool sound) {
+  intake.newest_ns = std::max(intake.newest_ns, due_ns);
+  if (!sound) intake.doubted_ns = std::max(intake.doubted_ns, stamp_ns);
+}
+
+// None for a report, which may come to the same port, or for what is not RTP at all.
+std::optional<RtpLag::Packet> packet_in(GstBuffer* buffer) {
   std::array<uint8_t, 12> header{};
-  if (intake.is_rtp && gst_buffer_extract(buffer, 0, header.data(), header.size()) < header.size()) return;
+  if (gst_buffer_extract(buffer, 0, header.data(), header.size()) < header.size() || header[0] >> 6 != 2 ||
+      (header[1] >= 192 && header[1] < 224))
+    return std::nullopt;
+  return RtpLag::Packet{GST_READ_UINT16_BE(&header[2]), GST_READ_UINT32_BE(&header[4]),
+                        GST_READ_UINT32_BE(&header[8])};
+}
+
+void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
   const int64_t stamp_ns = stamp_of(input, buffer);
-  const RtpLag::Packet packet{GST_READ_UINT16_BE(&header[2]), GST_READ_UINT32_BE(&header[4]),
-                              GST_READ_UINT32_BE(&header[8])};
-  const bool prompt =
-      intake.is_rtp ? intake.lag.is_prompt(packet, stamp_ns) : intake.pace.is_kept_by(stamp_ns);
   const std::lock_guard lock(intake.mutex);
-  intake.newest_ns = std::max(intake.newest_ns, intake.is_rtp ? intake.lag.due_ns() : stamp_ns);
-  if (!prompt) intake.doubted_ns = std::max(intake.doubted_ns, stamp_ns);
+  if (!intake.is_rtp) {
+    note(intake, stamp_ns, stamp_ns, intake.pace.is_kept_by(stamp_ns));
+  } else if (const std::optional<RtpLag::Packet> packet = packet_in(buffer)) {
+    if (intake.lags.size() == kSendersMax && !intake.lags.contains(packet->source))
+      intake.lags.erase(
+          std::ranges::min_element(intake.lags, {}, [](const auto& each) { return each.second.due_ns(); }));
+    RtpLag& lag = intake.lags[packet->source];
+    const bool prompt = lag.is_prompt(*packet, stamp_ns);
+    intake.chain.on_packet(*packet, buffer->pts);
+    note(intake, lag.due_ns(), stamp_ns, prompt && intake.chain.is_whole());
+  }
+}
+
+// A depayloader may give that name to anything with parameter sets, which a camera may repeat between key
+// frames.
+bool is_key_frame(GstPad* output, GstBuffer* buffer) {
+  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(output);
+  if (caps == nullptr || GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)) return false;
+  const GstStructure* said = gst_caps_get_structure(caps, 0);
+  const bool is_h265 = gst_structure_has_name(said, "video/x-h265");
+  if (!is_h265 && !gst_structure_has_name(said, "video/x-h264")) return true;
+  GstMapInfo memory;
+  if (!gst_buffer_map(buffer, &memory, GST_MAP_READ)) return false;
+  const bool is_key =
+      has_key_slice({memory.data, memory.size}, is_h265,
+                    g_strcmp0(gst_structure_get_string(said, "stream-format"), "byte-stream") == 0);
+  gst_buffer_unmap(buffer, &memory);
+  return is_key;
+}
+
+GstPadProbeReturn watch_key_frames(GstPad* output, GstPadProbeInfo* info, gpointer data) {
+  Intake& intake = *static_cast<Intake*>(data);
+  GstBuffer* buffer = gst_pad_probe_info_get_buffer(info);
+  const std::lock_guard lock(intake.mutex);
+  if (!intake.chain.is_whole() && is_key_frame(output, buffer)) intake.chain.on_key_frame(buffer->pts);
+  return GST_PAD_PROBE_OK;
 }
 
 GstPadProbeReturn watch(GstPad* input, GstPadProbeInfo* info, gpointer data) {
@@ -68,8 +116,17 @@ GstPadProbeReturn watch(GstPad* input, GstPadProbeInfo* info, gpointer data) {
 }
 
 Intake& intake_at(GstPad* input, bool is_rtp) {
-  return watcher_at<Intake>(input, GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST, watch, is_rtp)
-      .state;
+  const Watcher<Intake> watcher =
+      watcher_at<Intake>(input, GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST, watch, is_rtp);
+  if (is_rtp && watcher.is_new)
+    gst_pad_forward(
+        input,
+        [](GstPad* output, gpointer intake) -> gboolean {
+          gst_pad_add_probe(output, GST_PAD_PROBE_TYPE_BUFFER, watch_key_frames, intake, nullptr);
+          return FALSE;
+        },
+        &watcher.state);
+  return watcher.state;
 }
 
 bool stamps_at_reading(GstElement* source) {
@@ -92,12 +149,20 @@ Intake* intake_on(const Way& way) {
   return nullptr;
 }
 
-// Such an element gives one picture again and again, each time with a new stamp.
-bool holds_a_still(const Way& way) {
-  return std::ranges::any_of(way.inputs, [](const std::shared_ptr<GstPad>& input) {
+bool is_a(GstElement* element, std::string_view type) {
+  return element != nullptr && G_OBJECT_TYPE_NAME(element) == type;
+}
+
+bool passes_through(const Way& way, std::string_view type) {
+  return std::ranges::any_of(way.inputs, [type](const std::shared_ptr<GstPad>& input) {
     g_autoptr(GstElement) element = gst_pad_get_parent_element(input.get());
-    return element != nullptr && std::string_view(G_OBJECT_TYPE_NAME(element)) == "GstImageFreeze";
+    return is_a(element, type);
   });
+}
+
+// These give one picture again and again, each time with a new stamp.
+bool holds_a_still(const Way& way) {
+  return passes_through(way, "GstImageFreeze") || is_a(way.source.get(), "GstInterVideoSrc");
 }
 
 // As far as its source says.
@@ -159,7 +224,8 @@ std::vector<Way> without_overlays(const std::vector<Way>& ways) {
 std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns) {
   if (holds_a_still(way)) return std::nullopt;
   Intake* intake = intake_on(way);
-  if (intake == nullptr) return stamp_ns;
+  // Then the stamp is all that dates a picture, and videorate replaces it.
+  if (intake == nullptr) return passes_through(way, "GstVideoRate") ? std::nullopt : std::optional(stamp_ns);
   const std::lock_guard lock(intake->mutex);
   const int64_t came_ns = std::min(stamp_ns, intake->newest_ns);
   // A mixer, or an element that evens the rate, may move a stamp on by a picture.

@@ -13,7 +13,8 @@ namespace sidelink::gstreamer {
 std::vector<Way> without_overlays(const std::vector<Way>& ways);
 
 // The latest that a picture with that stamp can have come in by that way, which is watched from the first
-// call on. None if it may have been part of a backlog, or a repeat. Times are the library's.
+// call on. None if it may have been part of a backlog, a repeat, or damaged by a lost packet. Times are the
+// library's.
 std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns);
 
 }  // namespace sidelink::gstreamer

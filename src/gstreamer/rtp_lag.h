@@ -55,8 +55,10 @@ class RtpLag {
       steady_lag_ns_ = lag_ns_;
       steady_since_ns_ = read_ns;
     }
-    if (std::abs(growth_ns) > kLagMaxNs) step_ns_ += growth_ns;
-    step_ns_ = std::clamp<int64_t>(step_ns_, 0, lag_ns_);
+    if (step_ns_ == 0) crept_ns_ = std::max<int64_t>(lag_ns_ - growth_ns, 0);
+    if (growth_ns > kLagMaxNs) step_ns_ += growth_ns;
+    step_ns_ = std::min(step_ns_, lag_ns_ - crept_ns_);  // What drains, however slowly, was a queue.
+    if (step_ns_ <= kLagMaxNs) step_ns_ = 0;
     if (step_ns_ == 0 || read_ns - steady_since_ns_ <= kForgivenAfterNs) return;
     steady_lag_ns_ = lag_ns_ = std::max<int64_t>(lag_ns_ - std::exchange(step_ns_, 0), 0);
   }
@@ -67,7 +69,8 @@ class RtpLag {
   int64_t lag_ns_ = 0;    // behind the quickest picture
   int64_t steady_lag_ns_ = 0;
   int64_t steady_since_ns_ = 0;
-  int64_t step_ns_ = 0;  // the part of the lag that came suddenly
+  int64_t step_ns_ = 0;   // the part of the lag that came suddenly
+  int64_t crept_ns_ = 0;  // and the part that was there before
 };
 
 }  // namespace sidelink::gstreamer

@@ -81,19 +81,25 @@ GstFlowReturn withhold(GstBaseSink* base, const char* cause) {
   return GST_FLOW_OK;
 }
 
-bool is_told_live(GstPad* input) {
+// None if it cannot say yet, as a camera that has not fixed its rate.
+std::optional<bool> is_told_live(GstPad* input) {
   g_autoptr(GstQuery) query = gst_query_new_latency();
+  if (!gst_pad_peer_query(input, query)) return std::nullopt;
   gboolean live = FALSE;
-  if (gst_pad_peer_query(input, query)) gst_query_parse_latency(query, &live, nullptr, nullptr);
-  return live;
+  gst_query_parse_latency(query, &live, nullptr, nullptr);
+  return live != FALSE;
 }
 
 // The sources are asked too, since an element that paces its pictures says that they are live wherever they
 // came from.
-bool is_live(GstBaseSink* base) {
-  return is_told_live(base->sinkpad) && std::ranges::all_of(ways_to(base->sinkpad), [](const Way& way) {
-           return is_told_live(way.inputs.back().get());
-         });
+std::optional<bool> is_live(GstBaseSink* base) {
+  std::optional<bool> live = true;
+  for (const Way& way : ways_to(base->sinkpad)) {
+    const std::optional<bool> told = is_told_live(way.inputs.back().get());
+    if (told == false) return false;
+    if (!told) live.reset();
+  }
+  return live ? is_told_live(base->sinkpad) : live;
 }
 
 // None if the picture may have been part of a backlog.
@@ -108,7 +114,8 @@ std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
   if (sink.backlog == kBacklogSaidAfter)
     withhold(&sink.base,
              "pictures are withheld: the source stamps them as it reads them, and they come too late or too "
-             "unevenly to be told from a backlog; or imagefreeze repeats them");
+             "unevenly to be told from a backlog; or a lost packet has spoilt them until the next key frame; "
+             "or videorate or intervideosrc stamps them anew, or imagefreeze repeats them");
   return came_ns && far_ahead ? stamp_ns : came_ns;
 }
 
@@ -132,7 +139,9 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   const std::optional<GstClockTime> running = running_time_of(*buffer, base->segment);
   if (!running) return GST_FLOW_OK;
   sink.stamped = true;
-  sink.live = sink.live || is_live(base);
+  const std::optional<bool> live = sink.live ? true : is_live(base);
+  if (!live) return withhold(base, "a picture is withheld: its source has not said whether it is live");
+  sink.live = *live;
   if (!sink.live)
     return refuse(base,
                   "the source is not live, so its timestamps are not capture times, and a pipe or a file "
@@ -148,6 +157,8 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   const int64_t stamp_ns = *came_ns + gst_base_sink_get_ts_offset(base);
   const int64_t now_ns = sidelink_now_ns();
   if (!is_believed(sink, now_ns - stamp_ns)) return GST_FLOW_OK;
+
+  if (is_damaged(*buffer)) return withhold(base, "a picture is withheld: it is marked as damaged");
 
   GstVideoFrame frame;
   if (!gst_video_frame_map(&frame, &sink.info, buffer, GST_MAP_READ))

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <vector>
 
+#include "gstreamer/rtp_chain.h"
 #include "support/known_bug.h"
 
 namespace sidelink::gstreamer {
@@ -78,6 +80,45 @@ TEST_F(RtpLagTest, ALagThatCreepsIsNeverForgiven) {
   for (int second = 0; second < 60; ++second) {
     const int prompt = prompt_of(7, 33, 34) + prompt_of(23, 33, 33);
     EXPECT_TRUE(second < 4 || prompt == 0) << second;
+  }
+}
+
+TEST_F(RtpLagTest, HiccupsGetNoCreepingLagForgiven) {
+  for (int round = 0; round < 20; ++round) {
+    int prompt = prompt_of(1, 33, 63) + prompt_of(3, 33, 23);
+    for (int second = 0; second < 3; ++second) prompt += prompt_of(7, 33, 34) + prompt_of(23, 33, 33);
+    EXPECT_TRUE(round < 2 || prompt == 0) << round;
+  }
+}
+
+TEST(RtpChain, OnlyAKeyFrameThatBeganAfterALossMendsIt) {
+  RtpChain chain;
+  const auto is_whole_after_key = [&](uint16_t sequence, uint32_t picture) {
+    chain.on_packet({sequence, picture * 3000, 7}, picture);
+    chain.on_key_frame(picture);
+    return chain.is_whole();
+  };
+  EXPECT_FALSE(is_whole_after_key(65'535, 1));
+  EXPECT_TRUE(is_whole_after_key(0, 2));
+  EXPECT_FALSE(is_whole_after_key(2, 3));
+  EXPECT_FALSE(is_whole_after_key(3, 3));
+  chain.on_packet({4, 4 * 3000, 7}, 4);
+  chain.on_key_frame(3);  // A depayloader may hold a picture until the next begins.
+  EXPECT_FALSE(chain.is_whole());
+  EXPECT_TRUE(is_whole_after_key(5, 5));
+}
+
+TEST(RtpChain, ParameterSetsMakeNoKeyFrame) {
+  for (const bool has_start_codes : {false, true}) {
+    const auto is_key = [&](bool is_h265, uint8_t sets, uint8_t slice) {
+      const uint8_t size = has_start_codes ? 1 : 2;
+      return has_key_slice(std::vector<uint8_t>{0, 0, 0, size, sets, 0x65, 0, 0, 0, size, slice, 0x26},
+                           is_h265, has_start_codes);
+    };
+    EXPECT_TRUE(is_key(false, 0x67, 0x65));
+    EXPECT_FALSE(is_key(false, 0x67, 0x41));
+    EXPECT_TRUE(is_key(true, 0x42, 0x26));
+    EXPECT_FALSE(is_key(true, 0x42, 0x02));
   }
 }
 

@@ -7,7 +7,7 @@
 // of v4l2src's type name, and the sensor's stopping is said.
 // Pictures that leave the element named `upload` are said to be in GL memory.
 // The orders on its input are `state NAME STATE`, `set NAME PROPERTY VALUE`, `rewind NAME`, `block NAME`,
-// `starve NAME`, `mute NAME` and `free`.
+// `starve NAME`, `mute NAME`, `damage NAME`, `hush NAME`, `key NAME` and `free`.
 #include <gst/video/video.h>
 
 #include <atomic>
@@ -125,6 +125,17 @@ GstPadProbeReturn drop_starts(GstPad* /*pad*/, GstPadProbeInfo* probe, gpointer 
   return GST_EVENT_TYPE(probe->data) == GST_EVENT_STREAM_START ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_OK;
 }
 
+GstPadProbeReturn mark_as_damaged(GstPad* /*pad*/, GstPadProbeInfo* probe, gpointer /*data*/) {
+  probe->data = gst_buffer_make_writable(GST_BUFFER(probe->data));
+  GST_BUFFER_FLAG_SET(probe->data, GST_BUFFER_FLAG_CORRUPTED);
+  return GST_PAD_PROBE_OK;
+}
+
+// As v4l2src does until it has fixed its rate.
+GstPadProbeReturn fail_latency(GstPad* /*pad*/, GstPadProbeInfo* probe, gpointer /*data*/) {
+  return blocked && GST_QUERY_TYPE(probe->data) == GST_QUERY_LATENCY ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_OK;
+}
+
 void obey(GstElement* pipeline, const std::string& line) {
   std::string order, name, key, value;
   std::istringstream(line) >> order >> name >> key >> value;
@@ -138,6 +149,17 @@ void obey(GstElement* pipeline, const std::string& line) {
   if (order == "mute")
     gst_pad_add_probe(GST_PAD(element->srcpads->data), GST_PAD_PROBE_TYPE_EVENT_DOWNSTREAM, drop_starts,
                       nullptr, nullptr);
+  if (order == "key")
+    gst_pad_send_event(GST_PAD(element->srcpads->data),
+                       gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, TRUE, 0));
+  if (order == "damage")
+    gst_pad_add_probe(GST_PAD(element->srcpads->data), GST_PAD_PROBE_TYPE_BUFFER, mark_as_damaged, nullptr,
+                      nullptr);
+  if (order == "hush") {
+    blocked = true;
+    gst_pad_add_probe(GST_PAD(element->srcpads->data), GST_PAD_PROBE_TYPE_QUERY_UPSTREAM, fail_latency,
+                      nullptr, nullptr);
+  }
   const GstPadProbeCallback probe = order == "block" ? hold_up : order == "starve" ? starve : nullptr;
   if (probe != nullptr || order == "free") blocked = probe != nullptr;
   blocked.notify_all();

@@ -4,6 +4,7 @@ import os
 import random
 import re
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -147,9 +148,11 @@ class Sink(CameraTest):
         camera.order("set slow sleep-time 0")
         camera.await_said("the sensor has stopped")
 
+    def sending(self) -> str:
+        return f"udpsink host=127.0.0.1 port={self.port} sync=false"
+
     def start_network_camera(self, between: str, after: str = "") -> tuple[Pipeline, Pipeline]:
-        sending = f"udpsink host=127.0.0.1 port={self.port} sync=false"
-        Pipeline(self, f"{CAMERA} ! jpegenc quality=30 ! rtpjpegpay ! {sending}")
+        Pipeline(self, f"{CAMERA} ! jpegenc quality=30 ! rtpjpegpay ! {self.sending()}")
         caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=JPEG"
         source = f"udpsrc address=127.0.0.1 port={self.port} caps={caps}"
         return self.start(f"{source} ! {between} rtpjpegdepay ! jpegdec {after}")
@@ -207,6 +210,61 @@ class Sink(CameraTest):
     def test_so_it_is_if_it_is_small_and_the_mixer_enlarges_it(self) -> None:
         self.expect_repeats_withheld(f"{BACKGROUND},width=1024,height=576",
                                      "compositor sink_1::width=1024 sink_1::height=576")
+
+    def test_a_camera_behind_videorate_is_withheld(self) -> None:
+        camera, screen = self.start(f"{CAMERA},framerate=100/1 ! videorate ! video/x-raw,framerate=30/1")
+        until("it decides", lambda: "stamps them anew" in camera.said or len(screen.roads()) > 30)
+        self.assertEqual(screen.roads(), [])
+
+    def test_a_picture_that_is_marked_as_damaged_is_withheld(self) -> None:
+        camera, screen = self.start(CAMERA)
+        screen.await_roads()
+        camera.order("damage sensor")
+        marked = now_ms()
+        screen.await_blank()
+        self.assertEqual([each for each in screen.roads() if each.capture > marked], [])
+
+    def test_a_source_that_cannot_yet_say_whether_it_is_live_is_not_refused(self) -> None:
+        camera, screen = self.start(CAMERA)
+        screen.await_roads()
+        camera.order("hush sensor", "state sensor READY", "state sensor PLAYING")
+        camera.await_said("live")
+        camera.order("free")
+        self.assertNotIn("error", camera.said)
+        screen.await_roads()
+
+    def test_nothing_is_sent_from_a_lost_packet_to_the_next_key_frame(self) -> None:
+        coded = ("x264enc name=encoder tune=zerolatency speed-preset=ultrafast threads=1 key-int-max=9000"
+                 " ! rtph264pay config-interval=1")
+        sensor = Pipeline(self, f"{CAMERA} ! {coded} ! identity name=link ! {self.sending()}")
+        caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=H264"
+        source = f"udpsrc address=127.0.0.1 port={self.port} caps={caps}"
+        _, screen = self.start(f"{source} ! rtph264depay ! avdec_h264 max-threads=1")
+
+        def shows_after_a_key_frame() -> bool:
+            asked = now_ms()
+            sensor.order("key encoder")
+            time.sleep(0.5)
+            return any(each.capture > asked for each in screen.roads())
+
+        until("it is shown", shows_after_a_key_frame)
+        sensor.order("starve link")
+        time.sleep(0.3)
+        sensor.order("free")
+        lost = now_ms()
+        time.sleep(1.5)
+        self.assertEqual([each for each in screen.drawn if each.deadline > lost], [])
+        until("it is shown again", shows_after_a_key_frame)
+
+    def test_reports_on_the_videos_port_are_not_taken_for_another_camera(self) -> None:
+        _, screen = self.start_network_camera("")
+        screen.await_roads()
+        began = now_ms()
+        with socket.socket(type=socket.SOCK_DGRAM) as camera:
+            for _ in range(200):
+                camera.sendto(bytes([0x80, 200, 0, 6]) + bytes(24), ("127.0.0.1", self.port))
+                time.sleep(0.01)
+        self.assertTrue([each for each in screen.roads() if began + 200 < each.capture < now_ms() - 200])
 
     def test_a_mixers_video_returns_after_a_stall(self) -> None:
         mixer = "! compositor ! video/x-raw,format=I420,width=256,height=144"

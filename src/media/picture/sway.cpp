@@ -117,8 +117,9 @@ std::optional<Sway::Pair> Sway::undo(Duration age) const {
         std::abs(move.turn) <= kTurnMax))
     return std::nullopt;
   Pair pair{newest.fine, newest.fine};  // What has come into view shows no change.
-  each_moved(best->fine, move,
-             [&](int x, int y, float old) { pair.earlier.row(0, y)[x] = static_cast<uint8_t>(old + 0.5F); });
+  each_moved(best->fine, move, [&](int x, int y, float old) {
+    pair.earlier.row(0, y)[x] = static_cast<uint8_t>(std::lrint(old));
+  });
   return pair;
 }
 

@@ -1,0 +1,50 @@
+// A decoder hides a lost packet with parts of older pictures, and builds on those until a key frame.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "rtp_lag.h"
+
+namespace sidelink::gstreamer {
+
+// Whether that H.264 or H.265 has a key frame's slice. Its units follow start codes, or lengths of four
+// bytes.
+inline bool has_key_slice(std::span<const uint8_t> bytes, bool is_h265, bool has_start_codes) {
+  for (size_t at = 0; at + 4 < bytes.size();) {
+    const size_t length = size_t{bytes[at]} << 24 | bytes[at + 1] << 16 | bytes[at + 2] << 8 | bytes[at + 3];
+    const int header = !has_start_codes ? bytes[at + 4] : length >> 8 == 1 ? bytes[at + 3] : 0;
+    if (is_h265 ? header >> 1 >= 16 && header >> 1 <= 21 : (header & 31) == 5) return true;
+    at += has_start_codes ? 1 : 4 + length;
+  }
+  return false;
+}
+
+// It begins broken, since packets may have been lost before it saw any. Stamps are the buffers' own.
+class RtpChain {
+ public:
+  void on_packet(const RtpLag::Packet& packet, uint64_t stamp) {
+    const std::optional<RtpLag::Packet> last = std::exchange(last_, packet);
+    if (!last || last->source != packet.source ||
+        packet.sequence != static_cast<uint16_t>(last->sequence + 1)) {
+      whole_ = false;
+      whole_from_.reset();
+    } else if (!whole_from_ && packet.ticks != last->ticks) {
+      whole_from_ = stamp;
+    }
+  }
+
+  // The picture in which a loss showed may be a key frame that lacks a part.
+  void on_key_frame(uint64_t stamp) { whole_ = whole_ || (whole_from_ && stamp >= *whole_from_); }
+
+  bool is_whole() const { return whole_; }
+
+ private:
+  std::optional<RtpLag::Packet> last_;
+  std::optional<uint64_t> whole_from_;  // the stamp of the first picture that began after the last loss
+  bool whole_ = false;
+};
+
+}  // namespace sidelink::gstreamer
