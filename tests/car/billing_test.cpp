@@ -118,6 +118,26 @@ TEST(Budget, KeepsAnAnswerInEveryWindowUntilSomethingLaterIsAnswered) {
   EXPECT_EQ(untouched.available(now), budget.available(now));
 }
 
+// Repairs take what they may for 3 s. The radio then drops 85% of the video, and nothing more is spent.
+TEST(KnownBugOfBudgets, AWindowStaysUnderTheCapThoughItsRadioSlowsAfterABurst) {
+  constexpr int64_t kFrameBytes = 20'000;
+  car::Budget budget(0.08, 450'000);
+  int64_t aired = 0;
+  int64_t spent = 0;
+  for (Instant now{}; now < Instant{22s}; now += 40ms) {
+    budget.on_frame(now, kFrameBytes, now);
+    if (now < Instant{12s}) continue;
+    const bool slow = now >= Instant{15s};
+    const int64_t dropped = slow ? kFrameBytes * 85 / 100 : 0;
+    if (slow) budget.take_back(dropped);
+    aired += kFrameBytes - dropped;
+    const int64_t repairs = slow ? 0 : std::clamp<int64_t>(budget.available_for_repairs(now), 0, 4000);
+    budget.spend(repairs);
+    spent += repairs;
+  }
+  known_bug([&] { EXPECT_LT(spent, aired * 8 / 100); });
+}
+
 // Attaches that are held look like lost ones, and room that was kept for all those would leave none to
 // attach.
 TEST(KnownBugOfBudgets, ABudgetKeepsNoRoomForARelayThatAnswersEveryHeldAttach) {
