@@ -17,4 +17,4 @@ A depayloader may mark any picture with parameter sets as a key frame, so H.264 
 showed 123 whole pictures in place of 160. A camera with intra refresh gets no video through the sink. Neither does a V4L2 camera behind `videorate`.
 
 **Left.** A depayloader that calls every picture a key frame, as that of MPEG-TS does, is believed at once. A compressed V4L2 picture that is dropped spoils those that refer to it. Neither was tried.
-kestrel-9 had no attempt: after one timestamp that goes back, `v4l2src` stamps pictures as it reads them, and the sink does not notice.
+[Two more](kestrel-9-and-11-stamps-and-standing-lags.md) came later.

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "driver_stamps.h"
 #include "elements.h"
 #include "watcher.h"
 
@@ -22,6 +23,7 @@ struct Gaps {
 
   int64_t fed_ns = 0;  // when it last gave a picture
   int64_t excess_ns = 0;
+  DriverStamps stamps{};
   std::atomic<bool> restarting = false;
 };
 
@@ -29,6 +31,7 @@ void restart(GstElement* camera, gpointer data) {
   Gaps& gaps = *static_cast<Gaps*>(data);
   gst_element_set_state(camera, GST_STATE_READY);
   gaps.fed_ns = gaps.excess_ns = 0;
+  gaps.stamps = {};
   gaps.restarting = false;
   gst_element_sync_state_with_parent(camera);
 }
@@ -39,13 +42,20 @@ GstPadProbeReturn watch(GstPad* output, GstPadProbeInfo* info, gpointer data) {
   const int64_t now_ns = sidelink_now_ns();
   if (const int64_t fed_ns = std::exchange(gaps.fed_ns, now_ns); fed_ns != 0)
     gaps.excess_ns = std::max<int64_t>(gaps.excess_ns + now_ns - fed_ns - kHarmlessGap, 0);
-  // A mixer or a decoder would not pass the driver's mark on.
-  if (gaps.excess_ns < kDriverDoubtedAfter)
-    return is_damaged(*gst_pad_probe_info_get_buffer(info)) ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_OK;
-  gaps.restarting = true;
   g_autoptr(GstElement) camera = gst_pad_get_parent_element(output);
+  const GstBuffer& buffer = *gst_pad_probe_info_get_buffer(info);
+  const std::optional<GstClockTimeDiff> lead = running_lead(camera);
+  const bool given_up = lead && GST_CLOCK_TIME_IS_VALID(buffer.pts) &&
+                        GST_CLOCK_TIME_IS_VALID(buffer.duration) &&
+                        gaps.stamps.are_given_up(now_ns + *lead - static_cast<int64_t>(buffer.pts),
+                                                 static_cast<int64_t>(buffer.duration));
+  // A mixer or a decoder would not pass the driver's mark on.
+  if (gaps.excess_ns < kDriverDoubtedAfter && !given_up)
+    return is_damaged(buffer) ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_OK;
+  gaps.restarting = true;
   GST_ELEMENT_WARNING(camera, STREAM, FAILED,
-                      ("v4l2src is restarted, since it may give wrong capture times after so long a gap"),
+                      ("v4l2src is restarted, since it may give wrong capture times after %s",
+                       given_up ? "an odd timestamp" : "so long a gap"),
                       (nullptr));
   gst_element_call_async(camera, restart, data, nullptr);
   return GST_PAD_PROBE_DROP;

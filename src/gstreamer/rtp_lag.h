@@ -26,8 +26,10 @@ class RtpLag {
       steady_since_ns_ = read_ns;
     if (same_camera && packet.ticks == last->ticks) return prompt_ && read_ns - begun_ns_ <= kSpreadMaxNs;
     const int64_t waited_ns = read_ns - std::exchange(begun_ns_, read_ns);
+    // A lag that has been seen is never worn away.
+    const int64_t drift_ns = lag_ns_ <= kLagMaxNs ? waited_ns / kDriftDivisor : 0;
     const int64_t growth_ns =
-        same_camera ? waited_ns - waited_ns / kDriftDivisor -
+        same_camera ? waited_ns - drift_ns -
                           static_cast<int32_t>(packet.ticks - last->ticks) * kSecondNs / kTicksPerSecond
                     : 0;
     const bool were_late = !same_camera || lag_ns_ + growth_ns < -kGainMaxNs;

@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "gstreamer/driver_stamps.h"
 #include "gstreamer/rtp_chain.h"
 #include "support/known_bug.h"
 
@@ -89,6 +90,33 @@ TEST_F(RtpLagTest, HiccupsGetNoCreepingLagForgiven) {
     for (int second = 0; second < 3; ++second) prompt += prompt_of(7, 33, 34) + prompt_of(23, 33, 33);
     EXPECT_TRUE(round < 2 || prompt == 0) << round;
   }
+}
+
+TEST_F(RtpLagTest, ALagThatHasGrownAndStandsIsNotWornAway) {
+  prompt_of(100, 33, 34);
+  EXPECT_EQ(prompt_of(30'000, 33, 33), 0);
+  prompt_of(10, 33, 23);
+  EXPECT_EQ(prompt_of(30, 33, 33), 30);
+}
+
+// Of a camera whose pictures are first so old, and then as old as they last.
+bool is_seen_to_give_up(int64_t age_ns) {
+  constexpr int64_t kDurationNs = 33'333'333;
+  DriverStamps stamps;
+  bool seen = false;
+  for (int n = 0; n < 30; ++n) EXPECT_FALSE(stamps.are_given_up(age_ns, kDurationNs));
+  for (int n = 0; n < 5; ++n) seen = stamps.are_given_up(kDurationNs + 50'000, kDurationNs);
+  return seen;
+}
+
+TEST(DriverStamps, ASourceThatBeginsToStampAtReadingIsSeen) {
+  EXPECT_TRUE(is_seen_to_give_up(2'000'000));
+  EXPECT_TRUE(is_seen_to_give_up(36'000'000));
+}
+
+TEST(KnownBugOfDriverStamps, NotIfItsPicturesWereAlwaysOneFrameOld) {
+  const bool seen = is_seen_to_give_up(33'000'000);
+  known_bug([&] { EXPECT_TRUE(seen); });
 }
 
 TEST(RtpChain, OnlyAKeyFrameThatBeganAfterALossMendsIt) {
