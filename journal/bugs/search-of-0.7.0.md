@@ -19,6 +19,8 @@ Of those, 85 failed. A seed can break several clauses, and two broke none but ha
 **The short bill** is seed 93000006682, of 230 bytes. A thin stream's sender attached to a dead relay while its only viewer was dead too, and then lost its disk. Nobody else could have counted that,
 so it is among the [requirements](../../docs/requirements.md#what-software-cannot-see).
 
+**After those changes,** 11 of 1,000 seeds from 93000010000 on failed. Ten broke clauses above, of failover, and one had [another short bill](search-lost-answer-hides-a-later-one.md).
+
 **The wait with room** is seed 93000000655. The radio lost everything for 6 s, and the streams that had filled the channel ended meanwhile. A deaf car [counts their places for 4 s](J54-killed-senders-place.md).
 Without that it would start on a full channel in every long burst, so we tried no fix.
 
