@@ -13,6 +13,6 @@ and so does any other on which the gateway is then heard. Sending is not held up
 
 **Test.** `BridgedOutflows.*`. The lead on the real programs was 0.0% off in 12 runs of 12.
 
-**What was left.** A gateway that was never heard since the process began had no known port, and a VLAN or macvlan on top of a bridge was not followed. Both are [mended](plover-6-a-bridge-that-knew-no-port.md).
+**What is left.** A gateway that was never heard since the process began has no known port. An [attempt](plover-6-a-bridge-that-knew-no-port.md) at that was undone. A VLAN or macvlan on top of a bridge is now followed.
 
 **Cost.** While a gateway moves to another port, uplinks that are lost before it is heard there are not billed.

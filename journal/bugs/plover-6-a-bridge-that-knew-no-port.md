@@ -2,6 +2,8 @@
 
 **Found by** a model that tested from outside. It is plover-6, and the rest of [an earlier bug](bridge-flooded-uplinks-were-billed.md).
 
+**Only the fix for VLANs and macvlans stands.** The wait that is described here [lost bytes behind a bridge of one port](fennel-1-a-bridge-of-one-port-lost-uplinks.md), and was undone. That entry names today's tests.
+
 **How it showed.** The modem was one of a bridge's two ports, and was reset. Sure bills were up to 43% too high if the car started meanwhile, or sent through a VLAN or macvlan of the bridge.
 
 **Cause.** A gateway with no known port was taken to be reached. Only the bridge's own neighbours had ports at all.

@@ -2,6 +2,8 @@
 
 **Found by** a model that tested from outside. It is the rest of [sorrel-4](sorrel-4-connections-and-lookups-fell-back.md).
 
+**Only the refusal of those servers stands.** The lookup of our own that is described here [broke the system's rules](fennel-2-names-left-the-systems-rules.md), and was undone. That entry names today's tests.
+
 **How it showed.** With a name server on loopback, each lookup sent 120 bytes over cellular, which were in no bill.
 
 **Cause.** The fence held our own questions, but we also asked programs whose questions it cannot hold. There were three ways: a server on one of the car's addresses, a router on the modem's link if the camera's link was named as that one,

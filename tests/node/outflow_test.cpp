@@ -364,7 +364,7 @@ TEST_P(BridgedOutflows, CountWhatIsFloodedToAGatewayThatHasOnlyBeenSilent) {
   EXPECT_TRUE(next_leaves());
 }
 
-TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedByASocketThatOpensDuringAReset) {
+TEST_P(BridgedOutflows, KnownBugASocketThatOpensDuringAResetCountsWhatIsFlooded) {
   shell("ip link del modem");
   restart();
   send(100);
@@ -372,10 +372,11 @@ TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedByASocketThatOpensDuringAReset) {
   await_forwarding("modem");
   send(100);
   hear_the_gateway_on("modem");
-  EXPECT_THAT(settled(), ElementsAre(1, 2, 4));
+  const auto left = settled();
+  known_bug([&] { EXPECT_THAT(left, ElementsAre(1, 2, 4)); });
 }
 
-TEST_P(BridgedOutflows, CountWhatANewSocketFloodsToASilentGatewayOnceThatIsHeard) {
+TEST_P(BridgedOutflows, CountWhatANewSocketFloodsToASilentGatewayThatIsHeardLater) {
   shell("bridge link set dev modem learning off && bridge fdb del 2:0:0:0:0:1 master dev modem");
   restart();
   send(100);
@@ -384,15 +385,23 @@ TEST_P(BridgedOutflows, CountWhatANewSocketFloodsToASilentGatewayOnceThatIsHeard
   EXPECT_THAT(settled(), ElementsAre(1, 2, 3));
 }
 
-// It sees just what it would if the modem were being reset, and the bridge had two other ports.
-TEST_P(BridgedOutflows, KnownBugANewSocketThatHearsNothingCountsNothing) {
+TEST_P(BridgedOutflows, CountWhatANewSocketSendsThoughItHearsNothing) {
   shell("bridge link set dev modem learning off && bridge fdb del 2:0:0:0:0:1 master dev modem");
   restart();
-  send(100);
-  known_bug([&] { EXPECT_EQ(fates_.size(), sent_); });
+  EXPECT_TRUE(next_leaves());
 }
 
-TEST_P(BridgedOutflows, GoByAnswersIfTheBridgeNeverLearnsItsGateway) {
+TEST_P(BridgedOutflows, CountWhatLeftByTheOnlyPortBeforeItLostItsCarrier) {
+  shell("ip link del cabin && bridge link set dev modem learning off");
+  shell("bridge fdb del 2:0:0:0:0:1 master dev modem");
+  restart();
+  send(100);
+  shell("ip link set modem down && ip link set modem up");
+  hear_the_gateway_on("modem");
+  EXPECT_THAT(settled(), ElementsAre(1, 2, 3));
+}
+
+TEST_P(BridgedOutflows, KnownBugABridgeThatNeverLearnsItsGatewayCountsWhatIsFlooded) {
   shell("bridge link set dev modem learning off && bridge fdb del 2:0:0:0:0:1 master dev modem");
   far("for a in 10.0.0.2 fd00::2; do ip neigh replace $a lladdr 2:0:0:0:0:2 dev cell; done");
   restart();
@@ -404,7 +413,8 @@ TEST_P(BridgedOutflows, GoByAnswersIfTheBridgeNeverLearnsItsGateway) {
   shell("ip link set modem master both && bridge link set dev modem learning off");
   await_forwarding("modem");
   answer();
-  EXPECT_THAT(settled(), ElementsAre(1, 2, 3, 4));
+  const auto left = settled();
+  known_bug([&] { EXPECT_THAT(left, ElementsAre(1, 2, 3, 4)); });
 }
 
 TEST_P(BridgedOutflows, LeaveOutWhatIsFloodedBelowAMacvlan) {

@@ -5,6 +5,7 @@ import signal
 import time
 
 from fleet import GENERATED, Member, until, watching
+from known_bug import known_bug
 from namespaces import NamespaceTest
 
 COUNT_UDP = "meta l4proto udp counter name seen"
@@ -177,16 +178,17 @@ class Bridged(BillsTest):
         )
         return sender, receiver
 
-    def test_a_car_that_starts_while_its_modem_is_reset_bills_nothing_that_was_flooded(self) -> None:
+    def test_known_bug_a_car_that_starts_while_its_modem_is_reset_bills_what_was_flooded(self) -> None:
         sender, receiver = self.pair("bridge=modem0; ip link add modem0 up address 2:0:0:0:0:2 type bridge")
         self.shell(sender.prefix, "ip link set usb0 nomaster")
         sender.start()
         receiver.start().await_more("frames_shown_total", 90)
         self.shell(sender.prefix, "ip link set usb0 master modem0")
         receiver.await_more("frames_repaired_total", 3)
-        self.check_bills(sender, receiver)
+        with known_bug():
+            self.check_bills(sender, receiver)
 
-    def test_nor_does_one_on_a_macvlan_of_the_bridge(self) -> None:
+    def test_a_car_on_a_macvlan_of_the_bridge_bills_nothing_that_was_flooded(self) -> None:
         sender, receiver = self.pair(
             "bridge=both; ip link add both up type bridge; ip link add modem0 link both up type macvlan"
         )

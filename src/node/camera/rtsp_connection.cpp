@@ -48,13 +48,15 @@ Result<> RtspConnection::connect() {
   if (!places) return fail("cannot find {}: {}", address_.host, places.error().message);
   begin_ = end_ = 0;
   std::string cause;
-  for (const SocketAddress& peer : *places) {
-    socket_ = Descriptor(socket(peer.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  for (const addrinfo* place = places->get(); place != nullptr; place = place->ai_next) {
+    socket_ = Descriptor(socket(place->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    SocketAddress peer{};
+    std::memcpy(&peer, place->ai_addr, std::min<size_t>(place->ai_addrlen, sizeof peer));
     if (const Result<> kept = keep_off_cellular(descriptor(), from_socket_address(peer)); !kept) {
       cause = kept.error().message;
       continue;
     }
-    int error = ::connect(descriptor(), &peer.any, sizeof peer) == 0 ? 0 : errno;
+    int error = ::connect(descriptor(), place->ai_addr, place->ai_addrlen) == 0 ? 0 : errno;
     socklen_t size = sizeof error;
     if (error == EINPROGRESS) error = wait(POLLOUT, system_now() + kPatience) ? 0 : ETIMEDOUT;
     if (error == 0) getsockopt(descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);

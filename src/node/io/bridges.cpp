@@ -54,16 +54,14 @@ void Bridges::note_link(ByteView news, bool deleted) {
 void Bridges::note_port(ByteView news, bool deleted) {
   const netlink::Message<ifinfomsg> port(news);
   if (deleted) {
-    changes_ += ports_.erase(port.head.ifi_index);
+    ports_.erase(port.head.ifi_index);
     return;
   }
   for (const auto& [attribute, value] : netlink::split(port[IFLA_PROTINFO], &rtattr::rta_len)) {
     if (attribute.rta_type != IFLA_BRPORT_STATE) continue;
     const auto bridge = netlink::head_of<unsigned>(port[IFLA_MASTER]);
     const bool forwards = netlink::head_of<uint8_t>(value) == BR_STATE_FORWARDING;
-    Port& known = ports_[port.head.ifi_index];
-    const bool same = known.bridge == bridge && known.forwards == forwards;
-    known = {bridge, netlink::text_in(port[IFLA_IFNAME]), forwards, same ? known.since : ++changes_};
+    ports_[port.head.ifi_index] = {bridge, netlink::text_in(port[IFLA_IFNAME]), forwards};
   }
 }
 
@@ -111,14 +109,6 @@ std::optional<unsigned> Bridges::port_to(const Hop& hop) const {
     port = std::ranges::find_if(ports_,
                                 [&](const auto& each) { return each.second.name == heard->second.name; });
   return port != ports_.end() && port->second.bridge == bridge && port->second.forwards ? port->first : 0;
-}
-
-bool Bridges::has_reached_since(const Hop& hop, uint64_t changes) const {
-  if (const std::optional<unsigned> port = port_to(hop))
-    return ports_.contains(*port) && ports_.at(*port).since <= changes;
-  return std::ranges::none_of(ports_, [&, bridge = base_of(hop.interface)](const auto& each) {
-    return each.second.bridge == bridge && each.second.forwards && each.second.since > changes;
-  });
 }
 
 }  // namespace sidelink::node

@@ -22,10 +22,6 @@ class Bridges {
   // neither a bridge nor a VLAN or macvlan of one. There is none if the neighbour has not been heard.
   std::optional<unsigned> port_to(const Hop& hop) const;
 
-  uint64_t changes() const { return changes_; }  // of any port. It is never 0
-  // For a neighbour that is reached now: whether its port has forwarded ever since that many changes.
-  bool has_reached_since(const Hop& hop, uint64_t changes) const;
-
  private:
   using Station = std::pair<unsigned, Bytes>;  // a bridge and a hardware address
 
@@ -33,7 +29,6 @@ class Bridges {
     unsigned bridge = 0;
     std::string name;
     bool forwards = false;
-    uint64_t since = 0;  // which change made it so
   };
   struct Heard {
     unsigned port = 0;
@@ -49,7 +44,6 @@ class Bridges {
   void note_neighbour(ByteView news, bool deleted);
   void forget_if_unused(const Station& station);
 
-  uint64_t changes_ = 1;
   std::map<unsigned, unsigned> parents_;  // of VLANs and macvlans
   std::map<unsigned, Port> ports_;
   std::map<Station, Heard> heard_;

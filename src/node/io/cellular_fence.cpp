@@ -130,8 +130,10 @@ bool may_be_cellular(const Routes::Way& way, const Address& to, const Address& f
   if (!links->has_any_modem(modems)) return false;
   for (const bool family : {is_ipv4(to), !is_ipv4(to)}) {
     // These addresses are set aside for documentation, so only a default route has them.
-    if (const auto out = routes.way_to(*parse_address(family ? "203.0.113.1:1" : "[2001:db8::1]:1")))
-      return links->has_tunnel(out->interface) || links->has_modem(out->interface, modems);
+    const Address far = *parse_address(family ? "203.0.113.1:1" : "[2001:db8::1]:1");
+    if (const auto out = routes.way_to(far))
+      return links->has_modem(out->interface, modems) ||
+             leads_into_tunnel(routes.exit_to(far, {}, out->interface).hop, *links, routes);
   }
   return false;
 }

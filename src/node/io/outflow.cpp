@@ -21,7 +21,6 @@ constexpr size_t kWaitingMax = 48;
 constexpr size_t kStampsUnreadMax = 48;  // which the smallest usual buffer holds
 constexpr size_t kStampsMax = 40'000;
 constexpr size_t kStampBytesMax = 1500;
-constexpr size_t kFloodedMax = 10'000;
 constexpr size_t kExitsMax = 100'000;
 // A route's MTU changes without news. A relay has too many to ask again, and is sent no such changes.
 constexpr size_t kExitsAskedAgainMax = 64;
@@ -35,15 +34,14 @@ constexpr std::array<uint16_t, 6> kLinkNews{RTM_NEWLINK,  RTM_DELLINK,   RTM_NEW
 
 }  // namespace
 
-Result<Outflow> Outflow::open(bool uplinks) {
+Result<Outflow> Outflow::open() {
   Descriptor news = netlink::open();
   const sockaddr_nl name{.nl_family = AF_NETLINK,
                          .nl_groups = RTMGRP_NEIGH | RTMGRP_LINK | RTMGRP_TC | RTMGRP_IPV4_ROUTE |
                                       RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1)};
   if (!news || bind(news.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
     return fail("cannot ask the kernel about its neighbours: {}", last_error());
-  return Routes::open().map(
-      [&](Routes routes) { return Outflow(std::move(routes), std::move(news), uplinks); });
+  return Routes::open().map([&](Routes routes) { return Outflow(std::move(routes), std::move(news)); });
 }
 
 void Outflow::read_news() {
@@ -132,10 +130,7 @@ QueueShare& Outflow::link(const Hop& hop) {
 void Outflow::dequeue(const Datagram& datagram, bool left) {
   link(datagram.hop).note_gone();
   queue_bytes_ -= datagram.bytes;
-  if (left && uplinks_ && answered_at_ != bridges_.changes() && !bridges_.port_to(datagram.hop))
-    flooded_.push_back({datagram, bridges_.changes()});
-  else
-    settle(datagram, left);
+  settle(datagram, left);
 }
 
 void Outflow::enqueue(const Datagram& datagram, Instant now) {
@@ -217,7 +212,6 @@ void Outflow::note_taken(const Datagram& datagram, bool by_mark) {
 void Outflow::note_socket_closed() {
   while (!waiting_.empty()) end_wait(waiting_.begin()->first, true);
   for (const Datagram& datagram : std::exchange(queue_, {})) dequeue(datagram, false);
-  for (const Flooded& each : std::exchange(flooded_, {})) settle(each.datagram, false);
   for (Descriptor& outlet : outlets_) outlet = Descriptor();
   exits_.clear();
 }
@@ -295,16 +289,6 @@ void Outflow::settle_stamped(Instant now) {
   queue_.erase(std::remove_if(queue_.begin(), end, std::mem_fn(&Datagram::stamped)), end);
 }
 
-void Outflow::settle_flooded() {
-  if (!flooded_.empty()) read_news();
-  for (; !flooded_.empty(); flooded_.pop_front()) {
-    const auto& [datagram, at] = flooded_.front();
-    const bool heard = answered_at_ >= at || bridges_.port_to(datagram.hop).has_value();
-    if (!heard && flooded_.size() <= kFloodedMax) return;
-    settle(datagram, heard && bridges_.has_reached_since(datagram.hop, at));
-  }
-}
-
 bool Outflow::lacks_stamp(const Datagram& datagram) {
   return !datagram.print.empty() && datagram.sent > overflowed_by_ &&
          (datagram.queued || (datagram.waited && link(datagram.hop).queue().has_stamped()));
@@ -356,7 +340,6 @@ void Outflow::review(const Descriptor& socket) {
   carriers_.clear();
   settle_stamped(now);
   settle_unstamped(held, now);
-  settle_flooded();
   if (!waiting_.empty() && system_now() - asked_at_ >= kAskGap) ask_about_neighbours(system_now());
 }
 

@@ -5,9 +5,6 @@
 // - It waited for its next hop's hardware address, and the kernel gave that neighbour up.
 // - A driver that stamps all that it is given did not stamp it, and the kernel counted a drop on its link or
 //   one below, or it waited for its next hop, where drops are not counted.
-//
-// A bridge that has not heard the next hop floods its ports, of which none need be the modem. Such an uplink
-// has no fate until the hop is heard or an answer comes. It has left if the port for that was already there.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -45,7 +42,7 @@ class Outflow {
     Egress::Place place;     // while it does
   };
 
-  static Result<Outflow> open(bool uplinks);  // whether it is a modem's
+  static Result<Outflow> open();
 
   Descriptor& outlet(bool ipv4) { return outlets_[ipv4 ? 0 : 1]; }  // for what is stamped: see open_outlet()
   void read_news();  // before each send, so that nothing older is laid to its datagrams
@@ -59,7 +56,6 @@ class Outflow {
   size_t room(const Hop& hop, Instant now);  // in its link's queue, for one system call
   void note_refused(const Hop& hop) { link(hop).queue().note_refusal(); }
   void note_taken(const Datagram& datagram, bool by_mark);
-  void note_arrival() { answered_at_ = bridges_.changes(); }
   void note_socket_closed();
   void settle(const Datagram& datagram, bool left);
   // These look at the outlets too.
@@ -67,18 +63,12 @@ class Outflow {
   void review(const Descriptor& socket);
   void take_fates(std::vector<Fate>& out);
 
-  bool holds_any() const { return !queue_.empty() || !waiting_.empty() || !flooded_.empty(); }
+  bool holds_any() const { return !queue_.empty() || !waiting_.empty(); }
   bool holds_for(const Address& to) const;
   Instant oldest_held() const;  // when that was sent, or kNever. It is one that nothing has overtaken
 
  private:
-  struct Flooded {
-    Datagram datagram;
-    uint64_t at = 0;  // in the bridges' changes
-  };
-
-  Outflow(Routes routes, Descriptor news, bool uplinks)
-      : routes_(std::move(routes)), news_(std::move(news)), uplinks_(uplinks) {
+  Outflow(Routes routes, Descriptor news) : routes_(std::move(routes)), news_(std::move(news)) {
     bridges_.read(routes_.socket());
   }
 
@@ -91,7 +81,6 @@ class Outflow {
   Datagram* owner_of(ByteView stamp);
   void settle_stamped(Instant now);
   void settle_unstamped(size_t held_bytes, Instant now);
-  void settle_flooded();
   bool carries(unsigned interface);
   bool reaches(const Hop& hop);
   bool lacks_stamp(const Datagram& datagram);
@@ -104,10 +93,7 @@ class Outflow {
 
   Routes routes_;
   Descriptor news_;  // of neighbours, links, routes and rules
-  bool uplinks_;
   Bridges bridges_;
-  std::deque<Flooded> flooded_;  // oldest first
-  uint64_t answered_at_ = 0;     // in the bridges' changes
   std::array<Descriptor, 2> outlets_;
   std::array<bool, 2> stamped_{};  // whether a stamp was ever asked for in that outlet's family
   size_t stamps_unread_ = 0;

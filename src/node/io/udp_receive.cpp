@@ -95,7 +95,6 @@ Batch UdpSocket::receive() {
     if (count < 0 && outflow_ && !(polled_ && error == EAGAIN)) outflow_->read_errors(socket_);
   }
   if (count <= 0) return {};
-  if (outflow_) outflow_->note_arrival();
 
   const StampReader stamps(wall_offset_, slewed_);
   stamps_suspect_ = stamps_suspect_ || !stamps.steady();

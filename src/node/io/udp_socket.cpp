@@ -90,7 +90,7 @@ Result<> UdpSocket::take(Descriptor socket) {
     return fail("descriptor {} is not a socket: {}", socket.get(), last_error());
   if (readable_ && !readable_->add(socket.get())) return fail("cannot watch a UDP socket: {}", last_error());
   if (options_.counted && !outflow_) {
-    Result<Outflow> outflow = Outflow::open(options_.billed && !options_.serves);
+    Result<Outflow> outflow = Outflow::open();
     if (!outflow) return fail(outflow.error());
     outflow_ = std::move(*outflow);
   }
