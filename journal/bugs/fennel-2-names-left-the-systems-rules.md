@@ -20,4 +20,4 @@
 **Test.** Four tests in `test_fence_names_and_http.py` failed before: `test_the_search_ends_in_the_first_domain_that_has_an_ipv4_address` and the three that follow it. The tester's cases hold with a real `dnsmasq`.
 
 **Cost.** `nscd`, or systemd's resolver as a source in `nsswitch.conf`, can again pass a name on by the modem, at about 120 unbilled bytes a lookup. That is less bad than another camera's picture.
-`test_known_bug_a_name_cache_on_the_car_passes_a_name_on_by_the_modem` shows it.
+`test_known_bug_a_name_cache_on_the_car_passes_a_name_on_by_the_modem` shows it. A name in `.local` had never been kept from them (fennel-8).

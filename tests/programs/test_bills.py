@@ -170,6 +170,7 @@ class Bridged(BillsTest):
         self.shell(
             sender.prefix,
             f"""ip address flush dev modem0; ip link set modem0 down; ip link set modem0 name usb0
+            echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore  # or other links answer for the modem's address
             {link}
             ip link set usb0 up master $bridge
             ip link add cabin up master $bridge type veth peer name seat; ip link set seat up
