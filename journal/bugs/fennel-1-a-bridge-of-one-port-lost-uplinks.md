@@ -16,5 +16,5 @@ Such a car sees the same whether the only port is its modem, or is what a reset 
 
 **A fault in a test.** The macvlan's test in `test_bills.py` had no path in 5 of 16 starts, with or without this change, because the bridge answered ARP for the macvlan's address. It now sets `arp_ignore`.
 
-**Cost.** Part of plover-6 is open again. A bridge of several ports bills its floods if the car starts during a reset or just after one, or if it never learns. One such case of the tester's, which was 14% too low, is now 2.7% too high. The two known bugs of `BridgedOutflows` show that, and so does
+**Cost.** Part of plover-6 is open again. A bridge of several ports bills its floods if the car starts during a reset or just after one, or if it never learns. The wait had not wholly mended the latter (fennel-9). One such case of the tester's, which was 14% too low, is now 2.7% too high. The two known bugs of `BridgedOutflows` show that, and so does
 `test_known_bug_a_car_that_starts_while_its_modem_is_reset_bills_what_was_flooded`.
