@@ -163,9 +163,9 @@ std::set<SiteId> find_homes(const QueryClient& client, SilentSites& silent) {
   return homes;
 }
 
-// The time that this machine and a majority of the ledger's homes have all reached, each by its own clock. So
-// no single clock closes a day that is still running, even if a relay shares it with this machine.
-Result<WallTime> time_by_all(const QueryClient& client, const wire::City& city, SilentSites& silent) {
+// The time that a majority of the ledger's homes have reached, each by its own clock. It dates the
+// statements.
+Result<WallTime> time_by_relays(const QueryClient& client, const wire::City& city, SilentSites& silent) {
   const std::set<SiteId> homes = find_homes(client, silent);
   const size_t majority = homes.size() / 2 + 1;
   std::vector<WallTime> times;
@@ -181,7 +181,7 @@ Result<WallTime> time_by_all(const QueryClient& client, const wire::City& city, 
     return fail("the ledger cannot be sure of the date: that takes {} of the {} relays, and {} answered",
                 majority, homes.size(), times.size());
   std::ranges::sort(times, std::greater{});
-  return std::min(node::Clock().wall(), times[majority - 1]);
+  return times[majority - 1];
 }
 
 // Only wrong clocks give such dates, and nothing else would show that those bytes are in no bill yet.
@@ -207,7 +207,7 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   const QueryClient client(*member->city, member->identity);
   SilentSites silent;
   const Result<WallTime> agreed =
-      time_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
+      time_by_relays(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
   Relays relays{client.layout(),
                 [&] { return silent.asking_last(client.ask()); },
@@ -215,7 +215,8 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
                 node::Clock().wall() - *agreed,
                 Lacking(member->credentials),
                 member->city->trust.root().key};
-  const Day today = day_of(*agreed);
+  // So no single clock closes a day that is still running, even if a relay shares it with this machine.
+  const Day today = day_of(std::min(node::Clock().wall(), *agreed));
   const bool may_close = period->last < today || (options.early && period->first <= today);
   const Result<bool> allowed = may_close ? true : has_begun_to_close(relays, *period);
   if (!allowed) return unsure(allowed.error());

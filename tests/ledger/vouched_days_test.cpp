@@ -211,6 +211,44 @@ TEST_F(Stamps, TheLastDayIsNamedForALossThatOnlyASlowHomeHasRecordedYet) {
   EXPECT_FALSE(doubts(1));
 }
 
+TEST_F(Stamps, ADayThatIsClosedWhileALossIsBeingRecordedStaysInDoubt) {
+  const Disks older = snapshot();
+  save({count(0, Side::kCar, 100, 0)});
+  EXPECT_FALSE(doubts());
+  put_back(older);
+  StampsSeen seen = StampsSeen::load(folder_ / "ours").value();
+  const StampsSeen::Look look = seen.look(layout_, kShard, city_.ask()).value();
+  close_now(0);
+  ASSERT_TRUE(seen.stamp(layout_, look, city_.ask()) && seen.save());
+  ASSERT_TRUE(name_last_day(layout_, kShard, day(1), {}, city_.ask()));
+  EXPECT_TRUE(doubts(0, 0));
+  EXPECT_FALSE(doubts(2));
+}
+
+TEST_F(Stamps, SoDoesOneThatIsClosedWhileAnOperatorsWordIs) {
+  bool closed = false;
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    if (question.shard == kShard && question.want == Question::Want::kWrite && !std::exchange(closed, true))
+      close_now(0);
+    return city_.ask()(home, question);
+  };
+  ASSERT_EQ(record_operators_word(layout_, day(1), ask, 1), kShards);
+  EXPECT_TRUE(doubts(0, 0));
+  EXPECT_FALSE(doubts(2));
+}
+
+// The desk has stamped only another shard, which shows the rollback.
+TEST_F(KnownBugOfStamps, AShardThatWeNeverStampedKeepsTheStatementsFromBeforeARollback) {
+  EXPECT_FALSE(doubts());
+  close_now(0);
+  put_back(snapshot());
+  StampsSeen desk = StampsSeen::load(folder_ / "desk").value();
+  desk.doubt_every_shard();
+  ASSERT_TRUE(desk.save());
+  const bool doubted = doubts(0, 0, "desk");
+  known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
 TEST_F(Stamps, ACloseKnowsOfANamedLossThatOnlyOneHomeHadRecorded) {
   const Question write{.layout = layout_.fingerprint(),
                        .shard = kShard,

@@ -199,6 +199,16 @@ class DisasterTest(ChangingFleet):
         self.sidelink("ledger", "doubt", f"--until={date(1)}")
         self.lower_bound("--car=2", f"--day={date(0)}", self.machine("new"))
 
+    def test_a_closers_slow_clock_lets_no_day_escape_the_operators_word(self) -> None:
+        self.found(sites=1, cars=2)
+        self.stop_relays()
+        self.start_relays_on(3)
+        right, self.operator_prefix = self.operator_prefix, shifted(TO_NOON + 2 * DAY_S)
+        self.sidelink("ledger", "close", date(0))
+        self.operator_prefix = right
+        self.sidelink("ledger", "doubt", f"--until={date(3)}")
+        self.lower_bound(f"--day={date(0)}")
+
     def test_a_backup_that_is_held_up_across_a_rollback_hides_no_missing_stamp(self) -> None:
         self.found(sites=1, cars=2)
         self.billed()

@@ -16,6 +16,13 @@ std::vector<Row> with_last_day(const Losses& loss, Day last, const ClosedDays& d
   return rows;
 }
 
+Result<> write_loss(const Layout& layout, Shard shard, const std::vector<Row>& rows, const ClosedDays& days,
+                    const AskSite& ask) {
+  return write_rows(layout, shard, rows, ask).and_then([&] {
+    return mark_closes_meanwhile(layout, shard, Losses(rows), days, ask);
+  });
+}
+
 // It spares the statements that were made before that day.
 std::vector<Row> rows_of_word(Shard shard, Day last, const ClosedDays& days) {
   const Losses loss = reported_loss(shard, name_of_word(last), days, [&](const Proposal& statement) {
@@ -50,6 +57,17 @@ Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
   std::vector<Row> rows = Losses({loss}).still_open(open, days);
   rows.push_back(loss);
   return Losses(std::move(rows));
+}
+
+Result<> mark_closes_meanwhile(const Layout& layout, Shard shard, const Losses& loss, const ClosedDays& days,
+                               const AskSite& ask) {
+  return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& now) {
+    std::vector<Day> open;
+    for (const auto& [day, state] : now.begun()) {
+      if (!days.closed(day)) open.push_back(day);
+    }
+    return write_rows(layout, shard, loss.still_open(open, days), ask);
+  });
 }
 
 std::optional<Day> first_day_spared(const Layout& layout, const ClosedDays& days, const Losses& doubted,
@@ -105,7 +123,7 @@ Result<size_t> extend_to_every_shard(const Layout& layout, Day last, const AskSi
                    !first_day_spared(layout, days[shard], loss, losses[shard], last)))
       return {};
     ++extended;
-    return write_rows(layout, shard, with_last_day(loss, last, days[shard]), ask);
+    return write_loss(layout, shard, with_last_day(loss, last, days[shard]), days[shard], ask);
   };
   return for_each_shard({}, threads, extend).map([&] { return extended.load(); });
 }
@@ -141,7 +159,7 @@ Result<size_t> record_operators_word(const Layout& layout, Day last, const AskSi
         to_string(*made_up));
   const auto record = [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& days) {
-      return write_rows(layout, shard, rows_of_word(shard, last, days), ask);
+      return write_loss(layout, shard, rows_of_word(shard, last, days), days, ask);
     });
   };
   return for_each_shard(lacking, threads, record).map([&] { return kShards - lacking.left_out.count(); });

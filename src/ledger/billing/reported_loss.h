@@ -9,6 +9,11 @@ namespace sidelink::ledger {
 Losses reported_loss(Shard shard, uint64_t random, const ClosedDays& days,
                      const std::function<bool(const Proposal&)>& was_closed);
 
+// Due once such a loss has been written. A closer may have read the losses before that, so this marks each
+// day that has a ballot now, and was not closed in the `days` from which the loss was made.
+Result<> mark_closes_meanwhile(const Layout& layout, Shard shard, const Losses& loss, const ClosedDays& days,
+                               const AskSite& ask);
+
 // Whether the ledger has a loss with that last day, or a later one, in any shard.
 Result<bool> is_named_anywhere(const Layout& layout, Day last, const AskSite& ask, size_t threads);
 

@@ -423,6 +423,8 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
     again->days = look.days;
     return raise(layout, *again, with, ask_others, looks + 1);
   }
+  if (!with.empty()) written = mark_closes_meanwhile(layout, look.shard, look.lost, look.days, ask);
+  if (!written) return written;
   const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());
   auto& [added, given_up] = changes_[look.shard];
