@@ -573,6 +573,26 @@ TEST_P(Outflows, CountWhatOvertookAnotherBeforeTheCarrierWent) {
   EXPECT_EQ(settled().size(), sent_ - 1);
 }
 
+// Port 10's class holds a datagram for 3 s, port 9 has none, and port 11's drops another program's.
+TEST_P(Outflows, CountWhatWaitsLongWhileOthersPassAndAnotherProgramsAreDropped) {
+  shell(
+      "tc qdisc add dev modem root handle 1: htb && for port in 10 11; do "
+      "tc class add dev modem classid 1:$port htb rate 3200bit burst 1 cburst 1 quantum 1500 &&"
+      "tc qdisc add dev modem parent 1:$port pfifo limit 1 &&"
+      "tc filter add dev modem parent 1: protocol ip u32 match ip dport $port 0xffff flowid 1:$port &&"
+      "tc filter add dev modem parent 1: protocol ipv6 u32 match ip6 dport $port 0xffff flowid 1:$port; "
+      "done");
+  for (int i = 0; i < 2; ++i) send(1200, {to_.ip, 10});
+  const auto other = UdpSocket::open({.billed = true, .offload = false}).value();
+  for (int i = 0; i < 4; ++i) {
+    other->send({to_.ip, 11}, Bytes(1200));
+    other->flush();
+    socket_->send(to_, Bytes(1200));
+    socket_->flush();
+  }
+  EXPECT_THAT(settled(), ElementsAre(1, 2, 3));
+}
+
 TEST_P(Outflows, TellTwoViewersCopiesOfARepairApart) {
   shell(kHoldPortTen);
   send(1200, {to_.ip, 10});
