@@ -838,3 +838,18 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A day that one shard showed to be closed after a loss was believed in the others](wren-5-one-shard-knew-of-a-short-close.md)
 - [A prompt close after `doubt` left the next day in doubt](wren-6-named-loss-that-a-closer-missed.md)
 - [Without reports, a wandering lag is worn away](kestrel-10-wandering-lag-worn-away.md)
+- [Uplinks that left by a bridge of one port were never billed](fennel-1-a-bridge-of-one-port-lost-uplinks.md)
+- [A camera's name was not sought by the system's rules](fennel-2-names-left-the-systems-rules.md)
+- [A VPN's client was reset though the default route was by Ethernet](fennel-6-a-default-route-by-a-bridge-with-a-tap.md)
+- [A relay that woke after a long outage was found late](hazel-2-waking-relay-after-a-long-outage.md)
+- [A radio that slows after a burst takes a stream past its cap](hazel-3-slow-radio-passes-the-cap.md)
+- [Downlinks that waited over 2 s were taken for another program's drops](hazel-4-slow-class-taken-for-drops.md)
+- [`sidelinksink` sent damaged and late pictures](kestrel-1-to-7-damage-and-lag-at-the-sink.md)
+- [`sidelinksink` missed a source's change of stamps, and wore a lag away](kestrel-9-and-11-stamps-and-standing-lags.md)
+- [The ledger's model found a false doubt amid overlapping moves](search-false-doubt-amid-moves.md)
+- [A lost answer hides a later one from the bill](search-lost-answer-hides-a-later-one.md)
+- [What the last fault search of 0.7.0 found](search-of-0.7.0.md)
+- [After a rollback, a machine that reads only single cars' bills doubts every closed day](wren-10-one-cars-machine-after-a-rollback.md)
+- [A closer's slow clock let a short day escape the operator's word](wren-11-slow-closer-escaped-the-word.md)
+- [A fleet that was made anew inherited the old one's expiry dates](wren-7-and-8-a-fleet-that-is-made-anew.md)
+- [`doubt` beside a running close left that day sure and short](wren-9-doubt-beside-a-close.md)
