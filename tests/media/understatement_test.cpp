@@ -39,6 +39,7 @@ struct Ffmpeg {
   double report_held_up = 0;
   uint32_t base = 0xfff00000;
   int next = 0;
+  double wall_rate = 1;  // of the clock from which both times of a report come
 
   static double capture(int n) { return n * 100.0 / 3; }
   uint32_t ticks(double ms) const { return base + static_cast<uint32_t>(std::llround(ms * 90)); }
@@ -49,7 +50,7 @@ struct Ffmpeg {
     for (const int end = next + frames; next < end; ++next) {
       const double at = std::max(capture(next) + lag, waited + 2.0 * next) + kDeclared;
       const Instant arrived{from_ms(at)};
-      const double sent = at - report_held_up;
+      const double sent = at * wall_rate - report_held_up;
       if (next % 150 == 0)
         clock.on_report({7, static_cast<uint64_t>(std::ldexp(3.9e9 + sent / 1e3, 32)),
                          ticks(sent - waited - kDeclared + 1), arrived});
@@ -162,6 +163,99 @@ TEST(Understatement, SeveralLateReportsInARowAreNotHeldAgainstTheCamera) {
       clock = restarted(clock);
       EXPECT_NEAR(camera.send(200, clock).value_or(-1), kDeclared, 2) << sound_first << " " << late;
     }
+}
+
+std::optional<double> age_after_reports_late_by(const std::vector<double>& holds, int sound_first) {
+  Ffmpeg camera;
+  CaptureClock clock = new_car();
+  camera.send(sound_first, clock);
+  for (const double hold : holds) {
+    camera.report_held_up = hold;
+    camera.send(150, clock);
+  }
+  camera.report_held_up = 0;
+  camera.send(450, clock);
+  clock = restarted(clock);
+  return camera.send(200, clock);
+}
+
+TEST(Understatement, NorAreOnesThatBecomePromptByDegrees) {
+  for (const int sound_first : {0, 300})
+    for (const std::vector<double>& holds :
+         {std::vector<double>{48, 48, 32, 16}, {48, 48, 36, 24, 12}, {48, 48, 48, 48, 48, 48, 48, 30, 15}})
+      EXPECT_NEAR(age_after_reports_late_by(holds, sound_first).value_or(-1), kDeclared, 2)
+          << sound_first << " " << holds.size();
+}
+
+// A camera with a fast clock, whose frames fall behind as slowly, gives the same packets.
+TEST(KnownBugOfCameraClocks, ReportsThatBecomePromptByUnder2MsASecondEndNoVideo) {
+  const std::optional<double> age = age_after_reports_late_by({48, 48, 40, 32, 24, 16, 8}, 0);
+  known_bug([&] { EXPECT_NEAR(age.value_or(-1), kDeclared, 2); });
+}
+
+// One whose clock was set back, and which then lags, gives the same packets.
+TEST(KnownBugOfCameraClocks, ReportsThatAreLateUntilTheCarRestartsEndNoVideo) {
+  Ffmpeg camera;
+  CaptureClock clock = new_car();
+  camera.report_held_up = 45;
+  camera.send(300, clock);
+  camera.report_held_up = 0;
+  clock = restarted(clock);
+  known_bug([&] { EXPECT_NEAR(camera.send(450, clock).value_or(-1), kDeclared, 2); });
+}
+
+TEST(Understatement, AFastClockTakesNothingBackDuringALag) {
+  Ffmpeg camera{500};
+  CaptureClock clock = new_car();
+  camera.send(400, clock);
+  const Duration amount = clock.understatement().amount();
+  camera.lag = 300;
+  camera.wall_rate = 1.0019;
+  camera.report_held_up = Ffmpeg::capture(300) * 0.0019;  // so that it has not stepped
+  camera.send(3000, clock);
+  EXPECT_EQ(clock.understatement().amount(), amount);
+}
+
+// Reports whose clocks are set back are just like reports that are held up from then on.
+TEST(Understatement, AClockThatWasSetBackHidesNoLagFromTheCarsNextRun) {
+  for (const double waited : {0, 120})
+    for (const double step : {100, 1000})
+      for (const double lag : {100, 200, 1000})
+        for (const int lagging : {60, 9000}) {
+          Ffmpeg camera{waited};
+          CaptureClock clock = new_car();
+          camera.send(400, clock);
+          camera.report_held_up = step;
+          camera.send(450, clock);
+          camera.lag = lag;
+          camera.send(lagging, clock);
+          clock = restarted(clock);
+          EXPECT_GT(camera.send(200, clock).value_or(-1), lag + kDeclared - 26)
+              << waited << " " << step << " " << lag << " " << lagging;
+          camera.lag = 0;
+          clock = restarted(clock);
+          EXPECT_NEAR(camera.send(200, clock).value_or(-1), kDeclared, 2) << waited << " " << step;
+        }
+}
+
+std::optional<double> age_after_an_unseen_step(double step, double lag) {
+  Ffmpeg camera{120};
+  CaptureClock clock = new_car();
+  camera.send(400, clock);
+  camera.report_held_up = step;
+  camera.lag = lag;
+  clock = restarted(clock);
+  return camera.send(400, clock);
+}
+
+TEST(Understatement, OneThatWasSetBackWhileTheCarWasOffVouchesForNoFrame) {
+  EXPECT_EQ(age_after_an_unseen_step(1000, 200), std::nullopt);
+}
+
+// Its packets are those of a prompt camera.
+TEST(KnownBugOfCameraClocks, AClockThatIsSetBackWhileTheCarIsOffHidesNoLagOfThatSize) {
+  const std::optional<double> age = age_after_an_unseen_step(200, 200);
+  known_bug([&] { EXPECT_GT(age.value_or(200), 150); });
 }
 
 TEST(Understatement, ItIsNotHeldAgainstTheCamerasNextRun) {

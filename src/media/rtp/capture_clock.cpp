@@ -63,7 +63,7 @@ bool CaptureClock::read_report() {
 // A report that was held up can make frames older, but never younger. So it may well give an impossible age.
 void CaptureClock::read_age() {
   const std::optional<Duration> age = reports_.age_of(timestamps_[0], due_);
-  vouched_ = age && (reports_.is_possible(*age, due_) || understatement_.explained() ||
+  vouched_ = age && (reports_.is_possible(*age + understatement_.explained(), due_) ||
                      (reports_.held_up() && vouched_before_));
   if (age && vouched_) {
     if (!reports_.held_up()) understatement_.on_age(*age + lag());

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/frame.h"
+#include "media/rtp/clock_drift.h"
 #include "media/rtp/sender_reports.h"
 #include "media/syntax/h264.h"
 #include "media/syntax/h264_reordering.h"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kClocksApartMax = 10ms;  // a report's two, from where they were in the first
 constexpr Duration kStartError = 5ms;
+constexpr Duration kAnyWait = 1h;
 constexpr int kDriftDivisor = 1000;  // No camera's clock loses more than one part in so many.
 
 }  // namespace
@@ -36,14 +38,28 @@ bool Understatement::is_true_of_start(const SenderReport& report) const {
          -kStartError;
 }
 
-// By the camera's own clock. A report that is quicker than all before it shows that those were held up.
+// A report that is quicker than all before it shows that those were held up.
+void Understatement::take_back(Duration gain, bool beyond_drift) {
+  const Duration before = beyond_drift ? gained_ : 0us;
+  gained_ = before + gain;
+  if (gained_ <= SenderReports::kTransitError) return;
+  const Duration untaken = before > SenderReports::kTransitError ? gain : gained_;
+  record_->amount = std::max(record_->amount - untaken, recalled_);
+  by_report_ = by_report_before_ = std::nullopt;
+}
+
+// By the camera's own clock.
 void Understatement::follow_hold(const SenderReport& before, const SenderReport& report) {
   const Duration passed = report.arrived - before.arrived;
-  const Duration held = held_ + passed - wall_between(before, report);
-  held_ = std::max<Duration>(held - passed / kDriftDivisor, 0us);
-  if (held >= -SenderReports::kTransitError) return;
-  record_->amount = std::max(record_->amount + held, recalled_);
-  by_report_ = by_report_before_ = std::nullopt;
+  const Duration gain = wall_between(before, report) - passed;
+  take_back(std::max(gain - held_, 0us), to_ms(gain) > to_ms(passed) * ClockDrift::kMax);
+  held_ = std::max(held_ - gain, 0us);
+  early_ = std::min(early_, record_->amount + held_);
+  const Duration faded = std::min<Duration>(held_, passed / kDriftDivisor);
+  held_ -= faded;
+  // Frames that have since fallen behind would not show it again.
+  record_->amount = std::max(record_->amount, std::min(record_->amount + faded, early_));
+  if (early_ <= record_->amount) early_ = {};
 }
 
 void Understatement::on_report(const SenderReport& report) {
@@ -51,16 +67,20 @@ void Understatement::on_report(const SenderReport& report) {
   if (!is_of_same_run(report)) {
     record_ = {.first = report};
     by_report_ = by_report_before_ = std::nullopt;
-    held_ = recalled_ = {};
+    held_ = gained_ = early_ = recalled_ = {};
+    heard_start_ = false;
   } else if (before) {
     follow_hold(*before, report);
   }
-  record_->explained = record_->explained || is_true_of_start(report);
+  heard_start_ = heard_start_ || is_true_of_start(report);
+  record_->explained = record_->explained || heard_start_;
   new_report_ = true;
 }
 
 void Understatement::on_age(Duration age) {
   if (!record_) return;
+  // Reports that stay late may be those of a clock that was set back.
+  if (std::min(held_, -age - record_->amount) > SenderReports::kTransitError) early_ = std::max(early_, -age);
   age += held_;
   if (std::exchange(new_report_, false)) by_report_before_ = std::exchange(by_report_, -age);
   by_report_ = std::max(by_report_.value_or(-age), -age);
@@ -75,9 +95,15 @@ Duration Understatement::amount() const {
   return most > SenderReports::kTransitError ? most : 0us;
 }
 
+Duration Understatement::explained() const {
+  if (!record_ || !record_->explained) return {};
+  return heard_start_ ? kAnyWait : record_->amount + held_;
+}
+
+// The next run cannot compare its reports with these, so it is told how late they have become too.
 std::optional<Understatement::Record> Understatement::record() const {
-  if (!record_ || amount() == 0us) return std::nullopt;
-  return Record{record_->first, amount(), record_->explained};
+  if (!record_) return std::nullopt;
+  return Record{record_->first, std::max(amount(), early_), record_->explained};
 }
 
 }  // namespace sidelink::media

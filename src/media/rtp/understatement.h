@@ -16,6 +16,8 @@ class Understatement {
   struct Record {
     SenderReport first;
     Duration amount{};
+    // Whether any amount is only that wait. The reports must have been true of the camera's first frame, and
+    // its encoder must have said that it holds no picture back, since they would hide that too.
     bool explained = false;
   };
 
@@ -30,11 +32,11 @@ class Understatement {
 
   // What a reported age lacks. Less than a report can be held up unnoticed is taken for nothing.
   Duration amount() const;
-  // Whether any amount is only that wait. The reports must have been true of the camera's first frame, and
-  // its encoder must have said that it holds no picture back, since they would hide that too.
-  bool explained() const { return record_ && record_->explained; }
+  // By how much frames may come early for an explained cause. A clock may have been set while the car was
+  // off, so a run that did not hear the camera start explains only what it knows of.
+  Duration explained() const;
   bool heard_x264() const { return start_.has_value(); }
-  std::optional<Record> record() const;  // if it is worth keeping
+  std::optional<Record> record() const;
 
  private:
   struct Start {
@@ -44,6 +46,8 @@ class Understatement {
 
   bool is_of_same_run(const SenderReport& report) const;
   bool is_true_of_start(const SenderReport& report) const;
+  bool has_stepped() const;
+  void take_back(Duration gain, bool beyond_drift);
   void follow_hold(const SenderReport& before, const SenderReport& report);
 
   RtpClock clock_;
@@ -51,6 +55,9 @@ class Understatement {
   Duration recalled_;             // the part of that which no report of this run can take back
   std::optional<SenderReport> last_;
   Duration held_{};             // how much longer it was on its way than the quickest
+  Duration gained_{};           // on the quickest, by reports in a row that each gained more than a clock can
+  Duration early_{};            // how early frames have come by such slower reports, while those last
+  bool heard_start_ = false;    // and a report that was true of it
   bool fixed_rate_ = false;     // by the last SPS
   std::optional<Start> start_;  // the first frame of an encoder that holds none back
   bool new_report_ = true;      // it has given no age yet

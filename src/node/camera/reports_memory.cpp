@@ -24,7 +24,8 @@ std::optional<ReportsMemory::Record> ReportsMemory::recall() const {
 void ReportsMemory::keep(const std::optional<Record>& record, Instant now) {
   if (!record || note_.file().empty()) return;
   const media::SenderReport& first = record->first;
-  if (first.wall == kept_.first.wall && std::chrono::abs(record->amount - kept_.amount) <= 1ms) return;
+  const Duration kept = first.wall == kept_.first.wall ? kept_.amount : 0us;
+  if (std::chrono::abs(record->amount - kept) <= 1ms) return;
   if (note_.write(fmt::format("{} {} {} {} {:d}\n", first.ssrc, first.wall, first.timestamp,
                               record->amount / 1us, record->explained),
                   now))
