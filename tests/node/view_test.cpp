@@ -5,10 +5,12 @@
 #include <set>
 #include <thread>
 
+#include "base/file.h"
 #include "media/codec/tile_encoder.h"
 #include "media/rtp/lost_view.h"
 #include "media/sources/road.h"
 #include "node/car/display/notes.h"
+#include "node/car/display/rtp_output.h"
 #include "node/io/clock.h"
 #include "support/scratch_folder.h"
 
@@ -401,6 +403,32 @@ TEST(View, AReceiptThatIsReadAfterTheBlankDoesNotProlongTheVideo) {
   }
   const std::vector<absl::Time> dates = dates_of_lines(folder);
   EXPECT_LT(dates.at(3) - dates.at(2), absl::Milliseconds(300));
+}
+
+TEST(View, TheRecordHasNoWarningThatAPlayerCouldNotGet) {
+  const auto record_with = [](const char* caption) {
+    const ScratchFolder folder;
+    const auto player = UdpSocket::open({.bind = parse_address("127.0.0.1:0").value()}).value();
+    {
+      const auto screen =
+          open_rtp_output({.rtp = player->local_address(), .codec = Codec::kVp8}, folder.path()).value();
+      DriverRecord record(folder.path(), 0);
+      screen->witness = std::make_shared<Witness>(record, "ahead");
+      ViewCounters counters;
+      View view(*screen, counters, [] {});
+      view.annotate({.caption = caption, .warning = "CHANNEL FULL"});
+      ReceivedFrame sent = frame(1, {}, 1h, Codec::kVp8);
+      sent.bytes = media::PlainVp8Encoder().encode(media::Picture({640, 360}), true).value().bytes;
+      view.offer(sent);
+    }
+    std::string lines;
+    for (const auto& file : std::filesystem::directory_iterator(folder.path() / kRecordFolder))
+      lines += read_file(file.path()).value();
+    return lines;
+  };
+  using ::testing::HasSubstr;
+  EXPECT_THAT(record_with("CAR 1"), HasSubstr("CHANNEL FULL"));  // The car draws both.
+  EXPECT_THAT(record_with(""), AllOf(HasSubstr("whole"), Not(HasSubstr("CHANNEL FULL"))));
 }
 
 TEST(View, PlainVp8IsEncodedAgainForAPlayerOnlyToGiveItACaption) {

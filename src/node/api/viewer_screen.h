@@ -25,6 +25,9 @@ class ViewerScreen final : public node::Screen {
   void skip(const ReceivedFrame& frame) override;
   void blank() override;
   void annotate(const node::Notes& notes) override;
+  std::string own_warning(const ReceivedFrame& /*frame*/, const node::Notes& notes) const override {
+    return reads_details_ ? notes.warning : "";
+  }
 
  private:
   template <typename Callback>

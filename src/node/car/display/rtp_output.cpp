@@ -94,6 +94,10 @@ class RtpScreen final : public Screen {
     thread_.loop().post([this, reason = notes.lost_reason] { output_.set_lost_reason(reason); });
   }
 
+  std::string own_warning(const ReceivedFrame& frame, const Notes&) const override {
+    return std::string(frame.coverage.still ? media::kUnverifiedText : "");
+  }
+
  private:
   // Answers go where the video goes, so a stranger who asks learns nothing.
   void answer_player() {

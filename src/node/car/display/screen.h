@@ -67,6 +67,10 @@ class Screen {
   }
   virtual void blank() {}
   virtual void annotate(const Notes& /*notes*/) {}
+  // What it can show of those notes' warning, on a frame that the view has not drawn on.
+  virtual std::string own_warning(const ReceivedFrame& /*frame*/, const Notes& notes) const {
+    return notes.warning;
+  }
 
   const Traits traits;
   std::atomic<bool> needs_key = false;  // A decoder beyond the screen has nothing to build on.

@@ -169,14 +169,14 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
   if (!renders(frame.codec)) {
     if (!screen_.decode(frame)) return give_up();
     if (screen_.witness) screen_.witness->decoding(frame);
-    show_if_in_time(frame, nullptr, way);
+    show_if_in_time(frame, nullptr, false, way);
     if (screen_.needs_key) want_key();
     return;
   }
   const Result<const media::Picture*> picture =
       renderer_.render(frame, screen_.traits.caption ? notes_.caption : "", notes_.warning);
   if (!picture) return give_up();
-  if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, way);
+  if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, true, way);
   present_as_plain_vp8(frame, **picture, way);
 }
 
@@ -193,7 +193,7 @@ void View::present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture
   };
   const Result<ReceivedFrame> plain = encode(plain_key_at_ == kLongAgo || screen_.needs_key);
   if (!plain) return note_missed(ViewTrouble::kUndecoded);
-  show_if_in_time(*plain, nullptr, way);
+  show_if_in_time(*plain, nullptr, true, way);
 
   // A regular key frame repeats the picture that has just gone, and is not shown, so it delays no picture.
   const Duration key_gap = frame.deadline - now > kTimeForKey ? kRegularKeyGap / 2 : kRegularKeyGap;
@@ -201,7 +201,8 @@ void View::present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture
   if (const Result<ReceivedFrame> key = encode(true)) screen_.skip(*key);
 }
 
-void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, const Way& way) {
+void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, bool drawn_on,
+                           const Way& way) {
   const Instant now = system_now();
   decode_time_ = now - way->offered;
   if (display_.admit(frame, now) != media::Showing::kShown) {
@@ -212,7 +213,9 @@ void View::show_if_in_time(const ReceivedFrame& frame, const media::Picture* pic
   way->deadline = frame.deadline;
   given_ = true;
   const std::optional<ViewTrouble> answer = screen_.show(frame, picture, receipt_for(way));
-  way->showing = {frame.sender, frame.coverage, notes_.caption, notes_.warning, nullptr, picture == nullptr};
+  std::string warning = drawn_on ? notes_.warning : screen_.own_warning(frame, notes_);
+  way->showing = {frame.sender,       frame.coverage, notes_.caption,
+                  std::move(warning), nullptr,        picture == nullptr};
   if (screen_.witness && answer.value_or(kShown) == kShown)
     way->showing.picture = screen_.witness->copy(picture);
   if (answer) settle(*way, *answer, now);

@@ -111,7 +111,8 @@ class View {
   void gather(ReceivedPiece piece);
   void present(const ReceivedFrame& frame, const Way& way);
   void present_as_plain_vp8(const ReceivedFrame& frame, const media::Picture& picture, const Way& way);
-  void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, const Way& way);
+  void show_if_in_time(const ReceivedFrame& frame, const media::Picture* picture, bool drawn_on,
+                       const Way& way);
   Receipt receipt_for(const Way& way);
   void settle(const Passage& passage, ViewTrouble answer, Instant at);
   void note_missed(ViewTrouble cause);
