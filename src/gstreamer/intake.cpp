@@ -160,11 +160,6 @@ bool passes_through(const Way& way, std::string_view type) {
   });
 }
 
-// These give one picture again and again, each time with a new stamp.
-bool holds_a_still(const Way& way) {
-  return passes_through(way, "GstImageFreeze") || is_a(way.source.get(), "GstInterVideoSrc");
-}
-
 // As far as its source says.
 bool is_too_slow_for_a_camera(const Way& way) {
   g_autoptr(GstCaps) caps = gst_pad_get_current_caps(way.inputs.back().get());
@@ -207,6 +202,10 @@ double share_of_rows(const Way& way) {
 }
 
 }  // namespace
+
+bool holds_a_still(const Way& way) {
+  return passes_through(way, "GstImageFreeze") || is_a(way.source.get(), "GstInterVideoSrc");
+}
 
 std::vector<Way> without_overlays(const std::vector<Way>& ways) {
   std::vector<Way> cameras;

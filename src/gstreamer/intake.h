@@ -8,6 +8,9 @@
 
 namespace sidelink::gstreamer {
 
+// Whether it gives one picture again and again, each time with a new stamp.
+bool holds_a_still(const Way& way);
+
 // Leaves out the ways whose pictures come more seldom than any camera's, if together they fill no more than a
 // quarter of the rows.
 std::vector<Way> without_overlays(const std::vector<Way>& ways);

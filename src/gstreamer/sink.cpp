@@ -91,10 +91,12 @@ std::optional<bool> is_told_live(GstPad* input) {
 }
 
 // The sources are asked too, since an element that paces its pictures says that they are live wherever they
-// came from.
+// came from. A logo may come from a file: a still beside a camera is an overlay, or else is withheld.
 std::optional<bool> is_live(GstBaseSink* base) {
   std::optional<bool> live = true;
-  for (const Way& way : ways_to(base->sinkpad)) {
+  std::vector<Way> ways = ways_to(base->sinkpad);
+  if (!std::ranges::all_of(ways, holds_a_still)) std::erase_if(ways, holds_a_still);
+  for (const Way& way : ways) {
     const std::optional<bool> told = is_told_live(way.inputs.back().get());
     if (told == false) return false;
     if (!told) live.reset();

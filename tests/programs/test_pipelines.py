@@ -191,6 +191,20 @@ class Sink(CameraTest):
                  " ! queue ! mixer.")
         self.start(f"{gauge} {CAMERA} ! compositor name=mixer ! video/x-raw,format=I420")[1].await_roads()
 
+    def start_with_logo(self, height: int) -> tuple[Pipeline, Pipeline]:
+        draw = f"ffmpeg -v error -f lavfi -i color=red:32x{height} -frames:v 1 logo.png"
+        subprocess.run(draw.split(), cwd=self.folder, check=True, timeout=60)
+        logo = "filesrc location=logo.png ! pngdec ! imagefreeze is-live=true ! mixer."
+        return self.start(f"{CAMERA} ! mixer. {logo} compositor name=mixer ! video/x-raw,format=I420")
+
+    def test_a_logo_may_come_from_a_file(self) -> None:
+        self.start_with_logo(16)[1].await_roads()
+
+    def test_a_files_picture_that_is_too_tall_for_a_logo_is_withheld(self) -> None:
+        camera, screen = self.start_with_logo(100)
+        camera.await_said("imagefreeze repeats them")
+        self.assertEqual(screen.roads(), [])
+
     def test_a_camera_whose_pictures_are_repeated_under_new_stamps_is_withheld(self) -> None:
         camera, screen = self.start(f"{CAMERA},framerate=9/1 ! imagefreeze allow-replace=true is-live=true"
                                     " ! video/x-raw,framerate=30/1")
