@@ -298,6 +298,7 @@ TEST(FailoverRule, AStreamMustStartThoughItsFramesComeTooNearTheirDeadlineToBeSh
   };
   for (const Duration age : {48500us, 48501us, 50000us})
     EXPECT_THAT(arriving_after(age), only(kNeverStarted)) << age.count();
+  EXPECT_THAT(arriving_after(50001us), nothing());
 }
 
 TEST(FailoverRule, TheTimeRunsOnThroughAHandoff) {

@@ -214,8 +214,8 @@ class Names(FenceTest):
 
 
 class Clients(FenceTest):
-    def open_car(self, listen: str = "0.0.0.0") -> Member:
-        self.city()
+    def open_car(self, listen: str = "0.0.0.0", ipv6: bool = False) -> Member:
+        self.city(ipv6=ipv6)
         car = self.parked_car(1, "")
         self.port = car.http.split(":")[1]
         car.config.write_text(car.config.read_text().replace(car.http, f"{listen}:{self.port}"))
@@ -339,6 +339,22 @@ class Clients(FenceTest):
         self.assertEqual(self.ask(self.connect(office, "10.201.0.1")), 200)
         self.shell(car.prefix, "ip route replace default via 10.201.0.2")
         self.assertEqual(self.ask(self.connect(office, "10.201.0.1")), 0)
+
+    def test_a_vpn_that_only_a_rule_for_tcp_leads_into_is_not_answered_over_the_modem(self) -> None:
+        car = self.open_car("[::]", ipv6=True)
+        self.shell(car.prefix, VPN.format(far="10.54.0.9", own=1) + """; nft flush ruleset
+            ip address add fd77::1/64 dev vpn0 nodad
+            ip -6 route add default dev vpn0 table 7
+            ip -6 rule add ipproto tcp lookup 7""")
+        self.shell(self.hub, VPN.format(far="10.54.0.1", own=9) + """
+            ip address add fd88::5/128 dev vpn0 nodad
+            ip route add fd77::/64 dev vpn0
+            ip neigh add fd77::1 lladdr 2:0:0:0:0:77 dev vpn0""")
+        self.shell(car.prefix, "ip link set vpn0 address 2:0:0:0:0:77")
+        car.start()
+        self.assertEqual(self.ask(self.connect(self.hub, "fd77::1")), 0)
+        self.shell(car.prefix, "ip -6 route flush default; ip -6 route add default dev radio0")
+        self.assertEqual(self.ask(self.connect(self.hub, "fd77::1")), 200)
 
     def test_a_vpn_is_answered_only_while_the_default_route_is_not_the_modems(self) -> None:
         car = self.open_car()

@@ -298,12 +298,21 @@ TEST(KnownBug, AFrameThatIsJustInTimeAfterAStallIsNowAndThenWithheld) {
                       "failover.direct_video_interrupted", 2000);
 }
 
+constexpr const char* kSwampedRoad = R"(
+  duration_s = 10
+  video = {keyframe_every = 30, keyframe_on_request = false}
+  convoys = [{count = 7, channel = 7, road_spacing_m = 469}])";
+
 TEST(KnownBug, AViewerGetsNoFirstFrameOnARoadThatFixedStreamsSwamp) {
-  expect_known_breach(R"(
-    duration_s = 10
-    video = {keyframe_every = 30, keyframe_on_request = false}
-    convoys = [{count = 7, channel = 7, road_spacing_m = 469}])",
-                      "failover.stream_did_not_start", 40);
+  expect_known_breach(kSwampedRoad, "failover.stream_did_not_start", 40);
+}
+
+// The checker's clause sees only a few of these viewers.
+TEST(KnownBug, MostSeedsOfThatRoadHaveViewingsWithoutAFrame) {
+  int without = 0;
+  for (const check::Judgement& each : judged_seeds(scenario_from(kSwampedRoad), 4))
+    without += each.summary["frames"]["viewings_without_a_frame"].get<int>();
+  known_bug([&] { EXPECT_EQ(without, 0); });
 }
 
 // Three streams fill the channel as the radio goes out, and their viewers then leave.

@@ -121,19 +121,18 @@ bool leads_into_tunnel(const Hop& hop, const Links& links, const Routes& routes)
 }
 
 // Where a tunnel's packets go cannot be seen, so it is taken to go the way of the rest of the internet.
-bool may_be_cellular(const Routes::Way& way, const Address& to, const Address& from, Routes& routes,
+bool may_be_cellular(const Routes::Way& way, const Address& to, Routes& routes,
                      const std::vector<unsigned>& modems) {
   const Result<Links> links = Links::read_layout(routes.socket());
   if (!links) return false;
-  if (!leads_into_tunnel(routes.exit_to(to, from, way.interface).hop, *links, routes))
+  if (!leads_into_tunnel(way.hop, *links, routes))
     return !way.neighbour && links->has_modem(way.interface, modems);
   if (!links->has_any_modem(modems)) return false;
   for (const bool family : {is_ipv4(to), !is_ipv4(to)}) {
     // These addresses are set aside for documentation, so only a default route has them.
     const Address far = *parse_address(family ? "203.0.113.1:1" : "[2001:db8::1]:1");
     if (const auto out = routes.way_to(far))
-      return links->has_modem(out->interface, modems) ||
-             leads_into_tunnel(routes.exit_to(far, {}, out->interface).hop, *links, routes);
+      return links->has_modem(out->interface, modems) || leads_into_tunnel(out->hop, *links, routes);
   }
   return false;
 }
@@ -178,7 +177,7 @@ bool keep_client_off_cellular(int socket, const Address& peer, const Address& lo
   if (!way || way->interface != arrival) way = routes->way_to(peer, local, 0, IPPROTO_TCP);
   if (!way || way->local || is_local(peer)) return true;
   if (way->interface == arrival) setsockopt(socket, SOL_SOCKET, SO_BINDTOIFINDEX, &arrival, sizeof arrival);
-  return !may_be_cellular(*way, peer, local, *routes, orders->modems);
+  return !may_be_cellular(*way, peer, *routes, orders->modems);
 }
 
 Result<unsigned> way_to_name_server(const Address& server, unsigned scope) {

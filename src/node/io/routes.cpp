@@ -121,6 +121,7 @@ std::optional<Routes::Way> Routes::way_to(const Address& to, const Address& from
   Way way{route->interface, device.ifr_name, entry->header.rtm_type == RTN_LOCAL, entry->gateway};
   way.neighbour = !entry->gateway && ask_about(netlink_, way.name, SIOCGIFFLAGS, device) &&
                   (device.ifr_flags & (IFF_POINTOPOINT | IFF_NOARP)) == 0;
+  way.hop = Hop::of(route->interface, route->gateway_ip.empty() ? ip_of(to) : route->gateway_ip);
   return way;
 }
 

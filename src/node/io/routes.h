@@ -57,6 +57,7 @@ class Routes {
     bool local = false;      // the address is this machine's
     bool gateway = false;    // a router lies between
     bool neighbour = false;  // the address is on an Ethernet of this machine's, with no gateway between
+    Hop hop;
   };
   // Both are for a socket that is bound to `from` and `interface`. Either may be left open.
   Exit exit_to(const Address& to, const Address& from, unsigned interface);
