@@ -6,8 +6,9 @@
 
 **Cause.** `ClockDrift` measured what the frames gained as the rate of a fast clock. Its range of believable rates then closed against any slow one, and never opens again.
 
-**Fix.** What frames gain in the first 10 s is left out of the upper bound. My first try left out all gains, and let 3 ms more of a creeping lag pass on a clock that really is fast.
+**Fix.** The most that frames have gained in about 10 s is left out of the upper bound. My first try left out all gains, and let 3 ms more of a creeping lag pass on a clock that really is fast.
+My second left out only those of the first 10 s, and another model then ended the video with a later one (tansy-8). The last version has had no further tester.
 
 **What is open.** While a lag grows, the drift is reckoned at the likely rate, which a warm-up makes too fast. Leaving gains out of that too would make a fast clock's lag seem to shrink, and so show late frames.
 
-**Tests.** `CaptureClock.AnEncoderThatWarmsUpIsNoEvidenceAgainstASlowClock` and `CaptureClock.ALagThatCreepsAfterAWarmUpIsStillALag`. The rest is `KnownBugOfCameraClocks.VideoReturnsAfterALongLagThatFollowsAWarmUp`.
+**Tests.** `CaptureClock.AnEncoderThatWarmsUpIsNoEvidenceAgainstASlowClock`, `CaptureClock.NorIsOneThatGetsQuickerLater` and `CaptureClock.ALagThatCreepsAfterAWarmUpIsStillALag`. The rest is `KnownBugOfCameraClocks.VideoReturnsAfterALongLagThatFollowsAWarmUp`.

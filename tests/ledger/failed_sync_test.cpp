@@ -59,6 +59,16 @@ TEST_F(FailedSync, AFileThatWasCopiedAndNeverSyncedIsSyncedBeforeAnythingRestsOn
   EXPECT_TRUE(rows_after_a_power_cut() == some_rows(301, 1));
 }
 
+TEST_F(FailedSync, AStartDoesNotWaitForThatSync) {
+  start();
+  ASSERT_TRUE(save(some_rows(1, 1)));
+  file_.reset();
+  disk_.set_syncs_failing(false, true);
+  start();
+  EXPECT_TRUE(file_->read([](LedgerFile&, bool) {}));
+  EXPECT_FALSE(save(some_rows(1, 2)));
+}
+
 TEST_F(FailedSync, NoQueryIsGivenWhatItLeft) {
   const auto expect_only_saved_rows = [&] {
     (void)file_->read([](LedgerFile& reader, bool) {

@@ -253,6 +253,16 @@ TEST(CaptureClock, AnEncoderThatWarmsUpIsNoEvidenceAgainstASlowClock) {
     }
 }
 
+TEST(CaptureClock, NorIsOneThatGetsQuickerLater) {
+  for (const int at : {150, 330, 540, 900, 1800})
+    for (const double gain : {10, 20, 30})
+      for (const double drift : {3e-4, 1e-3}) {
+        const auto delay = [&](int n) { return warming_up(std::max(n - at, 0), gain); };
+        const auto all = ages(9000, [&](int n) { return nominal(n) * (1 + drift) + delay(n); });
+        EXPECT_LT(most_from(all, 0), 3) << gain << " ms at " << at << ", drift " << drift;
+      }
+}
+
 TEST(CaptureClock, ALagThatCreepsAfterAWarmUpIsStillALag) {
   for (const double growth : {5e-4, 1e-3, 2e-3})
     for (const double drift : {-1e-3, 0.0, 1e-3}) {

@@ -47,26 +47,6 @@ int replace_mmap() {
   return files->xSetSystemCall(files, "mmap", reinterpret_cast<sqlite3_syscall_ptr>(&map_without_holes));
 }
 
-// A log is first written again.
-void sync_file(sqlite3_vfs& files, const char* name, int kind) {
-  constexpr sqlite3_int64 kBytesAtOnce = 1 << 16;  // SQLite writes no more in one call
-  if (eaccess(name, W_OK) != 0) return;            // then there is none that could be added to
-  Bytes room(files.szOsFile);
-  auto* file = reinterpret_cast<sqlite3_file*>(room.data());
-  errno = 0;
-  check(nullptr, files.xOpen(&files, name, file, SQLITE_OPEN_READWRITE | kind, nullptr));
-  const absl::Cleanup closing = [&] { file->pMethods->xClose(file); };
-  sqlite3_int64 size = 0;
-  if (kind == SQLITE_OPEN_WAL) check(nullptr, file->pMethods->xFileSize(file, &size));
-  Bytes bytes(kBytesAtOnce);
-  for (sqlite3_int64 offset = 0; offset < size; offset += kBytesAtOnce) {
-    const int count = static_cast<int>(std::min(kBytesAtOnce, size - offset));
-    check(nullptr, file->pMethods->xRead(file, bytes.data(), count, offset));
-    check(nullptr, file->pMethods->xWrite(file, bytes.data(), count, offset));
-  }
-  check(nullptr, file->pMethods->xSync(file, SQLITE_SYNC_FULL));
-}
-
 }  // namespace
 
 bool DatabaseError::damaged() const { return kind() == SQLITE_CORRUPT || kind() == SQLITE_NOTADB; }
@@ -108,16 +88,30 @@ Database::Database(const std::filesystem::path& path, Access access, const std::
   }
 }
 
-void make_durable(const std::filesystem::path& database, const std::string& vfs) {
+void rewrite_log(const std::filesystem::path& database, const std::string& vfs) {
+  constexpr sqlite3_int64 kBytesAtOnce = 1 << 16;  // SQLite writes no more in one call
   std::error_code error;
   const std::string path = std::filesystem::canonical(database, error);  // as SQLite does
-  if (error) return;
   const std::string log_path = path + "-wal";
+  if (error || eaccess(log_path.c_str(), W_OK) != 0) return;  // then there is none that could be added to
   const std::unique_ptr<const char, decltype(&sqlite3_free_filename)> names(
       sqlite3_create_filename(path.c_str(), "", log_path.c_str(), 0, nullptr), sqlite3_free_filename);
   sqlite3_vfs* files = sqlite3_vfs_find(vfs_name(vfs, Database::Access::kWrite));
-  sync_file(*files, names.get(), SQLITE_OPEN_MAIN_DB);
-  sync_file(*files, sqlite3_filename_wal(names.get()), SQLITE_OPEN_WAL);
+  Bytes room(files->szOsFile);
+  auto* log = reinterpret_cast<sqlite3_file*>(room.data());
+  errno = 0;
+  check(nullptr, files->xOpen(files, sqlite3_filename_wal(names.get()), log,
+                              SQLITE_OPEN_READWRITE | SQLITE_OPEN_WAL, nullptr));
+  const absl::Cleanup closing = [&] { log->pMethods->xClose(log); };
+  sqlite3_int64 size = 0;
+  check(nullptr, log->pMethods->xFileSize(log, &size));
+  Bytes bytes(kBytesAtOnce);
+  for (sqlite3_int64 offset = 0; offset < size; offset += kBytesAtOnce) {
+    const int count = static_cast<int>(std::min(kBytesAtOnce, size - offset));
+    check(nullptr, log->pMethods->xRead(log, bytes.data(), count, offset));
+    check(nullptr, log->pMethods->xWrite(log, bytes.data(), count, offset));
+  }
+  check(nullptr, log->pMethods->xSync(log, SQLITE_SYNC_FULL));
 }
 
 Database Database::temporary_copy() const {
@@ -159,6 +153,16 @@ Bytes Database::log_frame(int number) {
   if (code == SQLITE_IOERR_SHORT_READ) return {};
   check(nullptr, code);
   return bytes;
+}
+
+void Database::sync() {
+  sqlite3_file* file = nullptr;
+  errno = 0;
+  check(handle(),
+        sqlite3_file_control(handle(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)));
+  const int code = file->pMethods->xSync(file, SQLITE_SYNC_FULL);
+  if (code != SQLITE_OK) skip_closing_checkpoint(handle());
+  check(nullptr, code);
 }
 
 bool Database::has_moved() const {

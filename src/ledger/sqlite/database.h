@@ -52,6 +52,7 @@ class Database {
   void forget_pages() const { sqlite3_db_release_memory(handle()); }  // so that they are read again
   Bytes header() const;         // the first 100 bytes of its file, or none if that is shorter
   Bytes log_frame(int number);  // the header of that frame of SQLite's log, or none if the log is shorter
+  void sync();                  // the file itself, which commits do not
   bool has_moved() const;       // its name now leads to another file, or to none
   sqlite3* handle() const { return handle_.get(); }
 
@@ -60,9 +61,9 @@ class Database {
 };
 
 // A sync proves only what it wrote. What a failed one left in SQLite's log can be read until the power goes,
-// and every later frame would go with it. So this writes all of the log again. It also syncs the file itself,
-// which commits do not, and which may just have been copied. Nothing may have the file open.
-void make_durable(const std::filesystem::path& database, const std::string& vfs);
+// and every later frame would go with it. So this writes all of the log again. Nothing may have the file
+// open.
+void rewrite_log(const std::filesystem::path& database, const std::string& vfs);
 
 // It is prepared when it is first run.
 class Statement {

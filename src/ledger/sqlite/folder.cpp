@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/file.h"
+#include "base/parallel.h"
 
 namespace sidelink::ledger {
 
@@ -63,13 +64,18 @@ bool Folder::is_in_use(const fs::path& path) {
 
 // Peers have copies of the other files, and the folder above may not be ours to read.
 Result<> Folder::sync() const {
-  for (const fs::path& each : files_in(path_)) {
+  constexpr size_t kAtOnce = 16;
+  std::vector<fs::path> paths = files_in(path_);
+  std::erase_if(paths, [&](const fs::path& each) {
     std::error_code error;
-    if (each.string().starts_with(file().string()) || !fs::is_regular_file(each, error)) continue;
-    if (const Result<Descriptor> other = open_to_read(each)) fsync(other->get());
-  }
-  std::ignore = sync_folder(path_ / "..");
-  return sync_folder(path_);
+    return each.string().starts_with(file().string()) || !fs::is_regular_file(each, error);
+  });
+  paths.insert(paths.end(), {path_ / "..", path_});
+  return for_each_index(paths.size(), kAtOnce, [&](size_t i) -> Result<> {
+    if (paths[i] == path_) return sync_folder(path_);
+    if (const Descriptor other(::open(paths[i].c_str(), O_RDONLY | O_CLOEXEC)); other) fsync(other.get());
+    return {};
+  });
 }
 
 Result<fs::path> Folder::set_file_aside() const {

@@ -100,9 +100,8 @@ void StoreFile::open_writer() {
     folder_ = std::move(*claimed);
   }
   try {
-    make_durable(file_, vfs_);
-    if (const Result<> synced = folder_->sync(); !synced)
-      throw DatabaseError(SQLITE_IOERR_FSYNC, synced.error().message);
+    rewrite_log(file_, vfs_);
+    synced_ = false;
     writer_.emplace(file_, vfs_, fleet_);
     if (!unseen_ && writer_->commits() < commits_) throw FileChanged("it has had fewer commits");
     if (unseen_) adopt(writer_->membership(), writer_->commits());
@@ -114,11 +113,20 @@ void StoreFile::open_writer() {
   if (std::exchange(unseen_, false)) ++generation_;
 }
 
+// The folder may just have been copied. A start does not wait for this, since repairs need no disk.
+void StoreFile::sync_all() {
+  writer_->sync_file();
+  if (const Result<> synced = folder_->sync(); !synced)
+    throw DatabaseError(SQLITE_IOERR_FSYNC, synced.error().message);
+  synced_ = true;
+}
+
 void StoreFile::write(const std::function<void(Writer&)>& work) {
   if (damaged_) return;
   try {
     try_twice([&](bool again) {
       if (!writer_) open_writer();
+      if (!synced_) sync_all();
       if (again) writer_->forget_pages();
       work(*writer_);
       commits_ = writer_->commits();

@@ -48,6 +48,7 @@ class StoreFile {
 
   static Trouble trouble_of(const DatabaseError& error);
   void open_writer();
+  void sync_all();
   void close();
   void read_without_room();
   void adopt(Membership membership, uint64_t commits);
@@ -67,6 +68,7 @@ class StoreFile {
   std::optional<Writer> writer_;  // none while the file cannot be opened
   std::vector<Row> outbox_;
   std::string failure_;  // the last one logged
+  bool synced_ = false;  // since the writer was opened
   bool unseen_ = false;  // the replica does not know what the file says
   bool changed_ = false;
   std::optional<Clock::time_point> retry_at_;  // of a file that was given up only because reads failed

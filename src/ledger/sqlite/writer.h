@@ -29,6 +29,7 @@ class Writer {
   // SQLite's log starts over only at a moment when nobody reads. Queries that always overlap leave none.
   bool log_too_long() const;
   void restart_log();  // at such a moment
+  void sync_file() { file_.database().sync(); }
   void forget_pages() { file_.database().forget_pages(); }
   bool sweeping() const { return sweeper_.has_work(); }
 

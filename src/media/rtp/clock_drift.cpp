@@ -19,8 +19,9 @@ constexpr Duration kError = 8ms;
 
 constexpr Duration kTrustedAfter = 3s;
 
-// What frames gain in this time may be an encoder's warming up, and so says nothing against a slow clock.
-constexpr Duration kWarmUp = 10s;
+// What frames gain in about this time may be an encoder's getting quicker, and says nothing against a slow
+// clock.
+constexpr Duration kGainTime = 10s;
 
 }  // namespace
 
@@ -64,8 +65,10 @@ void ClockDrift::measure(const Slip& slip) {
   proved_ = {proved_.passed + slip.passed, proved_.slipped + slip.slipped};
   const double rate = to_ms(proved_.slipped) / to_ms(proved_.passed);
   const double doubt = to_ms(kError) / to_ms(proved_.passed) + kWander;
-  if (proved_.passed < kWarmUp) warmed_by_ = std::max(warmed_by_, -proved_.slipped);
-  rate_most_ = std::clamp(rate + to_ms(warmed_by_) / to_ms(proved_.passed) + doubt, kWander, rate_most_);
+  const double kept = std::max(1 - to_ms(slip.passed) / to_ms(kGainTime), 0.0);
+  gain_ = std::max(from_ms(to_ms(gain_) * kept) - slip.slipped, Duration{});
+  gain_most_ = std::max(gain_most_, gain_);
+  rate_most_ = std::clamp(rate + to_ms(gain_most_) / to_ms(proved_.passed) + doubt, kWander, rate_most_);
   rate_least_ = std::clamp(rate - doubt, rate_least_, -kWander);
 }
 

@@ -42,7 +42,8 @@ class ClockDrift {
   Instant level_since_;
   Slip trial_;  // which has yet to prove to be drift
   Slip proved_{.passed = 1us};
-  Duration warmed_by_{};
+  Duration gain_{};  // lately
+  Duration gain_most_{};
   double rate_least_ = -kMax;
   double rate_most_ = kMax;
   double rate_ = kMax;  // at which the due time moves now
