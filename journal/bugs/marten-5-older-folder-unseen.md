@@ -20,5 +20,6 @@ which is seen by giving the folder's city the relay's version and records. The t
 
 To refuse every change of sites while a relay of 0.6.0 runs would have stopped rotations during an upgrade. With the digests, a relay's rotation, the fleet's, and a retirement were all applied to three such relays.
 The only folder needs `--overwrite` once if 0.6.0 signed a change of sites and did not apply it, or if its file of 0.6.0 is edited by hand before any relay is upgraded.
+That refusal was [too wide in three ways, and too narrow in one](ibis-only-folder-refused.md).
 
 **What is left.** A relay of 0.6.0 takes an older folder's city from a stale peer, and only its own code could refuse it. `KnownBugOfLineage.AFolderThatAStaleRelayHasTakenIsSeenToBeOlderThanARelayOfTheLastRelease` shows that the next `apply` cannot tell.

@@ -131,7 +131,7 @@ struct Published {
 Result<Published> publish(const Options& options, fleet::Survey& survey, bool& any_answers) {
   std::optional made(fleet::Publication::read(options.folder, options.overwrite));
   if (!*made) return fail(made->error());
-  const fleet::Fleetwide relays = survey.compare_with((*made)->city());
+  const fleet::Fleetwide relays = survey.compare_with((*made)->city(), (*made)->city_applied());
   any_answers = !relays.stamps.empty();
   const Result<fleet::Told> told =
       options.overwrite ? fleet::read_told(survey, (*made)->city().trust.root()) : fleet::Told();

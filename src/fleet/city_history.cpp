@@ -11,7 +11,8 @@ namespace sidelink::fleet {
 namespace {
 
 constexpr std::string_view kFileWord = "file";
-constexpr size_t kFilesMax = 16;
+constexpr size_t kFilesMax = 18;
+constexpr int kFilesOfTheFirst = 2;  // its signature and its digest
 
 }  // namespace
 
@@ -65,7 +66,7 @@ void CityHistory::note_file(const wire::City& city) {
   const uint64_t digest = wire::digest_of(city);
   std::erase(files_, digest);
   files_.push_back(digest);
-  if (files_.size() > kFilesMax) files_.erase(files_.begin());
+  if (files_.size() > kFilesMax) files_.erase(files_.begin() + kFilesOfTheFirst);
 }
 
 bool CityHistory::surely_follows(uint64_t digest, const std::optional<Layout>& layout) const {

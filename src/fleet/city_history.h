@@ -30,7 +30,8 @@ class CityHistory {
   // Of a version from before the history begins, nothing is known, and this is true.
   bool may_have_had(const Layout& layout) const;
 
-  // It also keeps the digests of its last few files, for relays about which the layouts say nothing.
+  // It also keeps the digests of its first file and its last few, for relays of which the layouts say
+  // nothing.
   void note_file(const wire::City& city);
   // Whether it shows that it comes from a city with that digest, and with that layout if one is known.
   bool surely_follows(uint64_t digest, const std::optional<Layout>& layout) const;

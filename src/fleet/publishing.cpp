@@ -14,6 +14,7 @@ namespace {
 
 // No member has it, since no serial is ahead of the time at which it was issued.
 constexpr uint32_t kCourierSerial = UINT32_MAX;
+constexpr std::string_view kCityAppliedName = "applied-city-file";
 
 // A slip keeps its version until its site changes, so a car fetches only those that its file lacks. A site
 // that has left the city keeps a slip, which says that it serves no cars.
@@ -228,7 +229,15 @@ void Publication::sign(const std::vector<Stamps>& at_relays, Told told) {
       Part::kCredentials, [&](uint32_t) { return credentials_; }, at_relays);
 }
 
-// Only the sites' chunks are read again.
+std::optional<wire::City> Publication::city_applied() const {
+  const auto edition = load_edition(folder_ / kCityAppliedName).value_or(nullptr);
+  if (!edition) return std::nullopt;
+  return city_in(*edition)
+      .map([](const wire::City& city) { return std::optional(city); })
+      .value_or(std::nullopt);
+}
+
+// Only the sites' chunks are read again. The city only spares a later refusal, so it need not be saved.
 Result<> Publication::remember() {
   bool changed = false;
   if (lacks_settings_file_) {
@@ -244,7 +253,12 @@ Result<> Publication::remember() {
     if (!saved) return saved;
     changed = true;
   }
-  return changed ? change_.commit() : Result<>();
+  if (Result<> committed = changed ? change_.commit() : Result<>(); !committed) return committed;
+  const Edition& of_city = *editions_[raw(Part::kCity)];
+  const auto last = load_edition(folder_ / kCityAppliedName).value_or(nullptr);
+  if (!last || last->head.stamp != of_city.head.stamp)
+    std::ignore = save_edition(folder_ / kCityAppliedName, of_city);
+  return {};
 }
 
 std::vector<std::string> describe_news(const wire::Trust& trust, const std::vector<Bytes>& known) {

@@ -40,6 +40,7 @@ class Publication {
 
   const wire::City& city() const { return city_; }
   const Editions& editions() const { return editions_; }
+  std::optional<wire::City> city_applied() const;  // the last, if the folder has kept it
   bool is_behind() const { return behind_; }
   const std::optional<SettingsPlan>& settings() const { return settings_; }
 

@@ -18,6 +18,20 @@ bool has_same_sites(wire::City own, const Stamp& theirs, const std::vector<Bytes
   return wire::digest_of(own) == theirs.digest;
 }
 
+// Relays that are behind a city which the folder has applied are stale, or have been put back. But the city
+// file may have been put back too, from a backup.
+Stamp settled_by(const std::optional<wire::City>& applied, const Stamp& own, const CityHistory& history) {
+  if (!applied) return {};
+  const Stamp stamp{applied->version, wire::digest_of(*applied)};
+  return stamp == own || history.surely_follows(stamp.digest, layout_of(*applied)) ? stamp : Stamp{};
+}
+
+// The delivery that brought the city in use. Nothing, if that came as a file.
+std::optional<Stamp> delivered_as(const Stamp& in_use, const DepotCall& relay) {
+  const Stamp delivered = stamps_at(relay).value_or(Stamps{})[raw(Part::kCity)];
+  return delivered.version == in_use.version ? std::optional(delivered) : std::nullopt;
+}
+
 }  // namespace
 
 bool is_ahead(const Stamp& theirs, const Stamp& ours) {
@@ -56,27 +70,38 @@ std::map<SiteId, Stamps> Survey::answers() {
   return answers_;
 }
 
-Fleetwide Survey::compare_with(const wire::City& city) {
+Fleetwide Survey::compare_with(const wire::City& city, const std::optional<wire::City>& applied) {
   Fleetwide all;
   const Stamp own{city.version, wire::digest_of(city)};
   const CityHistory history(city.history);
-  uint32_t followed_max = 0;  // the latest version of theirs that ours is seen to come from
+  const Stamp settled = settled_by(applied, own, history);
+  const auto comes_from = [&](const Stamp& theirs, const std::optional<Layout>& layout) {
+    return theirs == own || !is_ahead(theirs, settled) || history.surely_follows(theirs.digest, layout);
+  };
+  std::set<uint64_t> followed;
   std::set<uint64_t> judged;
   std::set<uint64_t> read;
   std::set<Bytes> records;
-  for (const auto& [site, held] : answers()) {
+  const std::map<SiteId, Stamps> in_use = answers();
+  for (const auto& [site, held] : in_use) {
+    const DepotCall& relay = relays_.at(site);
     const Stamp theirs = all.stamps.emplace_back(held)[raw(Part::kCity)];
     all.city_version_max = std::max(all.city_version_max, theirs.version);
     all.city_is_ahead |= is_ahead(theirs, own);
     bool follows = theirs == own;
     if (!follows && !judged.contains(theirs.digest)) {
-      const std::optional<Layout> layout = layout_in_use_at(relays_.at(site)).value_or(std::nullopt);
+      const std::optional<Layout> layout = layout_in_use_at(relay).value_or(std::nullopt);
       all.city_is_ahead |= layout && !history.may_have_had(*layout);
-      follows = history.surely_follows(theirs.digest, layout);
+      // No folder has been applied to a relay whose city is unsigned.
+      follows =
+          comes_from(theirs, layout) || (layout && layout->signature == 0 && !delivered_as(theirs, relay));
+      // Revocations that came alone have changed the digest of the city in use.
+      if (const auto given = follows || layout ? std::nullopt : delivered_as(theirs, relay))
+        follows = comes_from(*given, std::nullopt);
       if (layout) judged.insert(theirs.digest);
     }
     if (theirs != own && !read.contains(theirs.digest)) {
-      if (const auto found = records_at(relays_.at(site))) {
+      if (const auto found = records_at(relay)) {
         read.insert(theirs.digest);
         records.insert(found->begin(), found->end());
         follows = follows || has_same_sites(city, theirs, *found);
@@ -84,13 +109,26 @@ Fleetwide Survey::compare_with(const wire::City& city) {
     }
     if (!follows) continue;
     judged.insert(theirs.digest);
-    followed_max = std::max(followed_max, theirs.version);
+    followed.insert(theirs.digest);
   }
   all.records = read.empty() ? city.trust.records() : std::vector(records.begin(), records.end());
   wire::Trust both = city.trust;
   for (const Bytes& record : records) both.apply_revocations(record);
   all.city_is_ahead |= !city.trust.extends(both);
-  all.is_guess = !all.city_is_ahead && followed_max < all.city_version_max;
+  uint32_t unknown_max = 0;  // the latest version of theirs that ours is not seen to come from
+  for (const Stamps& held : all.stamps) {
+    const Stamp& theirs = held[raw(Part::kCity)];
+    if (!followed.contains(theirs.digest)) unknown_max = std::max(unknown_max, theirs.version);
+  }
+  // A later delivery shows those relays to be stale. A file that was copied by hand was compared with
+  // nothing.
+  const auto vouches = [&](const auto& each) {
+    const Stamp& theirs = each.second[raw(Part::kCity)];
+    if (!followed.contains(theirs.digest) || theirs.version < unknown_max) return false;
+    const std::optional<Stamp> given = delivered_as(theirs, relays_.at(each.first));
+    return given && (*given == theirs || comes_from(*given, std::nullopt));
+  };
+  all.is_guess = !all.city_is_ahead && unknown_max > 0 && std::ranges::none_of(in_use, vouches);
   all.city_is_ahead |= all.is_guess;
   return all;
 }

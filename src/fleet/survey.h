@@ -26,7 +26,8 @@ class Survey {
   // Relays whose credentials have lapsed are asked, as a `last_resort`, only if no other answers.
   Survey(Depots relays, Depots last_resort, size_t wanted = 1);
 
-  Fleetwide compare_with(const wire::City& city);
+  // `applied` is the city that its folder last applied.
+  Fleetwide compare_with(const wire::City& city, const std::optional<wire::City>& applied = {});
   Result<wire::Slips> newest_sites();
   std::vector<DepotCall> holders_of(Part part);  // one relay for each edition of it
   bool has_answered(SiteId site) { return answers().contains(site); }

@@ -303,25 +303,49 @@ TEST_F(KeyCommands, AFileWithoutAHistoryMayBeEditedAndSignedBeforeItsVersionIsRa
   EXPECT_FALSE(fleet::check_has_had(city(), of_another_folder));
 }
 
-// Release 0.6.0 tells only a digest of its city.
-fleet::DepotCall relay_with(const City& city, bool tells_layout) {
-  fleet::Depot::Calls calls{.trust = [=] { return city.trust; },
-                            .city_in_use =
-                                [=] {
-                                  return fleet::Stamp{city.version, digest_of(city)};
-                                }};
-  if (tells_layout) calls.layout_in_use = [=] { return fleet::layout_of(city); };
-  return [depot = std::make_shared<fleet::Depot>(fleet::Editions(), calls)](const std::string& request) {
-    return depot->answer(1, request, {});
-  };
+struct RelayState {
+  City in_use;
+  bool tells_layout = false;  // release 0.6.0 tells only a digest of its city
+  fleet::Stamp delivered{};
+};
+
+RelayState relay_with(const City& city, bool tells_layout, const City& delivered) {
+  return {city, tells_layout, {delivered.version, digest_of(delivered)}};
+}
+
+RelayState relay_with(const City& city, bool tells_layout) { return relay_with(city, tells_layout, city); }
+
+RelayState relay_with_file(const City& city, bool tells_layout) { return {city, tells_layout}; }
+
+Result<std::string> answer_of(const RelayState& relay, const std::string& request) {
+  const City& city = relay.in_use;
+  fleet::Edition edition;
+  edition.head.stamp = relay.delivered;
+  fleet::Editions held;
+  held[raw(fleet::Part::kCity)] = std::make_shared<const fleet::Edition>(edition);
+  fleet::Depot::Calls calls;
+  calls.trust = [&] { return city.trust; };
+  calls.city_in_use = [&] { return fleet::Stamp{city.version, digest_of(city)}; };
+  if (relay.tells_layout) calls.layout_in_use = [&] { return fleet::layout_of(city); };
+  return fleet::Depot(held, calls).answer(1, request, {});
 }
 
 class Lineage : public KeyCommands {
  protected:
-  bool is_refused_by(const std::vector<fleet::DepotCall>& relays) {
+  bool is_refused_by(const std::vector<RelayState>& relays) {
     fleet::Depots depots;
-    for (const fleet::DepotCall& call : relays) depots.emplace(static_cast<SiteId>(depots.size()), call);
-    return fleet::Survey(depots, {}, depots.size()).compare_with(city()).city_is_ahead;
+    for (const RelayState& relay : relays)
+      depots.emplace(static_cast<SiteId>(depots.size()),
+                     [&](const std::string& request) { return answer_of(relay, request); });
+    const std::optional<City> applied = fleet::Publication::read(folder.path(), false)->city_applied();
+    return fleet::Survey(depots, {}, depots.size()).compare_with(city(), applied).city_is_ahead;
+  }
+
+  City apply() {
+    Result<fleet::Publication> made = fleet::Publication::read(folder.path(), false);
+    made->sign({}, {});
+    EXPECT_TRUE(made->remember());
+    return made->city();
   }
 
   City signed_copy(City edited) {
@@ -386,6 +410,79 @@ TEST_F(Lineage, AFirstEditByHandIsFollowedOnceARelayTellsItsLayout) {
   }
 }
 
+TEST_F(Lineage, RelaysThatWentBackToBeforeTheLastApplyAreFollowed) {
+  const City installed = city();
+  write_as_the_last_release(of_another_folder());
+  run_all({"revoke car 1"});
+  apply();
+  for (const char* step : {"sign-city", "site retire 2"}) {
+    run_all({step});
+    for (const bool tells : {false, true})
+      EXPECT_FALSE(is_refused_by({relay_with(installed, tells), relay_with_file(installed, tells)})) << step;
+  }
+}
+
+TEST_F(Lineage, ABackupOfTheCityFileGainsNothingByALaterApplyInItsFolder) {
+  const City backup = city();
+  write_as_the_last_release(of_another_folder());
+  const City theirs = apply();
+  write_as_the_last_release(backup);
+  run_all({"revoke car 1", "revoke car 2"});
+  EXPECT_TRUE(is_refused_by({relay_with(theirs, false)}));
+  write_as_the_last_release(city());
+  run_all({"sign-city"});
+  for (const bool tells : {false, true}) EXPECT_TRUE(is_refused_by({relay_with(theirs, tells)}));
+}
+
+TEST_F(Lineage, ARelayThatHasTakenRevocationsAloneIsFollowed) {
+  const City delivered = city();
+  write_as_the_last_release(delivered);
+  run_all({"revoke car 1"});
+  City in_use = delivered;
+  in_use.trust = city().trust;
+  run_all({"site retire 2"});
+  EXPECT_FALSE(is_refused_by({relay_with(in_use, false, delivered)}));
+  ++in_use.version;
+  in_use.sites[0].domain = "north";
+  EXPECT_TRUE(is_refused_by({relay_with(in_use, false, delivered)})) << "it has been given a later file";
+}
+
+TEST_F(Lineage, AnyNumberOfCommandsMayComeBetweenTwoApplies) {
+  City theirs = city();
+  write_as_the_last_release(theirs);
+  for (const char* change : {"rotate relay 1", "site retire 2"}) {
+    for (int i = 0; i < 17; ++i) {
+      Result<fleet::FleetFolder> opened = fleet::FleetFolder::open(folder.path());
+      ASSERT_TRUE(opened->save());
+    }
+    run_all({change});
+    EXPECT_FALSE(is_refused_by({relay_with(theirs, false)})) << change;
+    run_all({"revoke car 1"});
+    theirs = apply();
+  }
+}
+
+TEST_F(Lineage, AFleetThatHasNeverSignedMayEditItsFileFirst) {
+  City theirs = city();
+  theirs.signature.reset();
+  City edited = of_another_folder();
+  edited.signature.reset();
+  write_as_the_last_release(edited);
+  run_all({"sign-city"});
+  EXPECT_FALSE(is_refused_by({relay_with_file(theirs, true)}));
+  EXPECT_TRUE(is_refused_by({relay_with_file(signed_copy(theirs), true)}));
+}
+
+TEST_F(Lineage, ARelayThatWasHandedAnOlderFoldersFileDoesNotVouchForIt) {
+  const City theirs = of_another_folder();
+  run_all({"revoke car 1", "site add 3 --address 127.0.0.1:7499 --position 0.01,0.01"});
+  const City handed = city();
+  for (const char* step : {"sign-city", "revoke car 2"}) {
+    run_all({step});
+    EXPECT_TRUE(is_refused_by({relay_with(theirs, false), relay_with_file(handed, true)})) << step;
+  }
+}
+
 // The folder is byte for byte a backup that was given this edit, and the relays' version by hand.
 TEST_F(KnownBugOfLineage, AnEditThatLeftNoTraceOfTheRelaysFileIsFollowed) {
   const City theirs = city();
@@ -398,6 +495,14 @@ TEST_F(KnownBugOfLineage, AnEditThatLeftNoTraceOfTheRelaysFileIsFollowed) {
     const bool refused = is_refused_by({relay_with(theirs, true)});
     known_bug([&] { EXPECT_FALSE(refused); });
   }
+}
+
+// They look like the relays of a newer folder, which 0.6.0 made this one count past.
+TEST_F(KnownBugOfLineage, RelaysThatWentBackBeforeThisReleaseAppliedAnythingAreFollowed) {
+  const City installed = city();
+  write_as_the_last_release(of_another_folder());
+  const bool refused = is_refused_by({relay_with(installed, true)});
+  known_bug([&] { EXPECT_FALSE(refused); });
 }
 
 // A relay of 0.6.0 that is behind looks like one that has missed a change, and takes what its peers have.
