@@ -30,7 +30,7 @@ struct Relays {
   Layout layout;
   Connect connect;
   Witnesses witnesses;
-  std::chrono::seconds clock_lead{};  // of this machine's clock over that of a majority of the relays
+  std::chrono::seconds clock_lead{};  // of this machine's clock over the median
   Lacking lacking;
   FleetMark fleet;
 };
@@ -163,9 +163,15 @@ std::set<SiteId> find_homes(const QueryClient& client, SilentSites& silent) {
   return homes;
 }
 
-// The time that a majority of the ledger's homes have reached, each by its own clock. It dates the
-// statements.
-Result<WallTime> time_by_relays(const QueryClient& client, const wire::City& city, SilentSites& silent) {
+struct Times {
+  // By this machine and a majority of the ledger's homes, each by its own clock. So no single clock closes a
+  // day that is still running, even if a relay shares it with this machine.
+  WallTime reached;
+  // Of all those clocks, and the later of two. So no single one dates a statement before a loss.
+  WallTime median;
+};
+
+Result<Times> time_by_all(const QueryClient& client, const wire::City& city, SilentSites& silent) {
   const std::set<SiteId> homes = find_homes(client, silent);
   const size_t majority = homes.size() / 2 + 1;
   std::vector<WallTime> times;
@@ -181,7 +187,11 @@ Result<WallTime> time_by_relays(const QueryClient& client, const wire::City& cit
     return fail("the ledger cannot be sure of the date: that takes {} of the {} relays, and {} answered",
                 majority, homes.size(), times.size());
   std::ranges::sort(times, std::greater{});
-  return times[majority - 1];
+  const WallTime own = node::Clock().wall();
+  const WallTime reached = std::min(own, times[majority - 1]);
+  times.push_back(own);
+  std::ranges::sort(times);
+  return Times{reached, times[times.size() / 2]};
 }
 
 // Only wrong clocks give such dates, and nothing else would show that those bytes are in no bill yet.
@@ -206,17 +216,16 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
   if (!member) return fail(member.error());
   const QueryClient client(*member->city, member->identity);
   SilentSites silent;
-  const Result<WallTime> agreed =
-      time_by_relays(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
+  const Result<Times> agreed =
+      time_by_all(QueryClient(*member->city, member->identity, kStatusTimeout), *member->city, silent);
   if (!agreed) return unsure(agreed.error());
   Relays relays{client.layout(),
                 [&] { return silent.asking_last(client.ask()); },
                 witnesses_of(shared.city, member->identity.credential),
-                node::Clock().wall() - *agreed,
+                node::Clock().wall() - agreed->median,
                 Lacking(member->credentials),
                 member->city->trust.root().key};
-  // So no single clock closes a day that is still running, even if a relay shares it with this machine.
-  const Day today = day_of(std::min(node::Clock().wall(), *agreed));
+  const Day today = day_of(agreed->reached);
   const bool may_close = period->last < today || (options.early && period->first <= today);
   const Result<bool> allowed = may_close ? true : has_begun_to_close(relays, *period);
   if (!allowed) return unsure(allowed.error());

@@ -117,7 +117,9 @@ Result<int> run(const Options& options) {
       "with it or with an empty folder, or is retired.\n",
       fmt::join(options.without, " and of site "));
   if (order.loss_accepted)
-    fmt::print("Loss was accepted, and bills that it may touch say so until enough disks have returned.\n");
+    fmt::print(
+        "Loss was accepted, and bills that it may touch say so until enough disks have returned. "
+        "Once `sidelink ledger doubt` has been run, they may say so for good.\n");
   return kExitOk;
 }
 

@@ -501,6 +501,46 @@ TEST_F(Stamps, ANamedLossOfOneShardReachesTheSameDaysInEveryShard) {
   EXPECT_EQ(extend_to_every_shard(layout_, day(3), city_.ask(), 1), 0);
 }
 
+// Day 0 was closed early, so the loss reaches day 1, which the other shards have closed since.
+TEST_F(Stamps, ANamedLossReachesAsFarInEveryShard) {
+  constexpr Shard kOther = kShard + 1;
+  for (size_t shard = 0; shard < kShards; ++shard)
+    ASSERT_TRUE(close_days(layout_, shard, std::array{day(0)}, city_.entropy, city_.ask()).value());
+  ASSERT_TRUE(write_rows(layout_, kOther, std::array{emptied_row(kOther, site(0), 1)}, city_.ask()));
+  for (const int on : {1, 2}) close_now(on);
+  ASSERT_TRUE(name_last_day(layout_, kOther, day(0), {}, city_.ask()).value());
+  ASSERT_TRUE(extend_to_every_shard(layout_, day(0), city_.ask(), 1));
+  for (const int on : {0, 1, 2, 3}) EXPECT_EQ(doubts(on, on), on == 1) << on;
+}
+
+TEST_F(KnownBugOfStamps, ALossThatIsRecordedAfterItsLastDayWasClosedReachesNoLaterDay) {
+  ASSERT_TRUE(close_days(layout_, kShard, std::array{day(0)}, city_.entropy, city_.ask(), day(2)).value());
+  ASSERT_TRUE(write_rows(layout_, kShard, std::array{emptied_row(kShard, site(0), 1)}, city_.ask()));
+  ASSERT_TRUE(name_last_day(layout_, kShard, day(0), {}, city_.ask()).value());
+  const bool doubted = doubts(1, 1);
+  known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
+TEST(KnownBugOfNamedLosses, OneThatOnlySomeShardsAcceptedEndsWhenItsDisksReturn) {
+  ModelCity city(7, 1);
+  const Layout layout(first_sites(7));
+  const std::array away{site(4), site(5), site(6)};
+  ASSERT_TRUE(comes_up(city, 5s));
+  city.run_for(2s);
+  for (const SiteId id : away) city.stop(id);
+  for (int round = 0; round < 16; ++round, city.run_for(500ms)) {
+    for (const SiteId id : first_sites(4)) ASSERT_TRUE(city.nodes[id].replica->write_off(away, day(0)));
+  }
+  for (size_t shard = 0; shard < kShards; ++shard)
+    ASSERT_TRUE(name_last_day(layout, shard, day(0), {}, city.ask()));
+  ASSERT_GT(extend_to_every_shard(layout, day(0), city.ask(), 1).value(), 0);
+  for (const SiteId id : away) ASSERT_TRUE(city.start(id));
+  city.run_for(60s);
+  const std::set<Loss> losses = read_doubts(layout, {}, city.ask()).value().losses;
+  ASSERT_TRUE(std::ranges::none_of(losses, &Loss::accepted));
+  known_bug([&] { EXPECT_TRUE(losses.empty()); });
+}
+
 // As when a witness tells of a rollback after the timer has closed a day in the shards that answered.
 TEST_F(Stamps, ADayThatALossFindsHalfClosedIsInDoubtInEveryShardOnceTheLossIsNamed) {
   close_now(0);

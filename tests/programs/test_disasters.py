@@ -13,6 +13,7 @@ from pathlib import Path
 from changing_fleet import ChangingFleet
 from dates import DAY_S, shifted
 from fleet import SIDELINK, until
+from known_bug import known_bug
 
 TO_NOON = DAY_S * 3 / 2 - time.time() % DAY_S  # of tomorrow, so that no test meets midnight
 
@@ -208,6 +209,27 @@ class DisasterTest(ChangingFleet):
         self.operator_prefix = right
         self.sidelink("ledger", "doubt", f"--until={date(3)}")
         self.lower_bound(f"--day={date(0)}")
+
+    def close_beside_a_wrong_relay(self, sites: int, its_day: int, today: int) -> None:
+        self.found(sites=sites, cars=2)
+        self.stop_relays()
+        self.operator_prefix = shifted(TO_NOON + today * DAY_S)
+        for site, relay in self.running.items():
+            relay.prefix = self.operator_prefix if site else shifted(TO_NOON + its_day * DAY_S)
+            relay.start()
+        self.settle()
+        self.sidelink("ledger", "close", date(0))
+
+    def test_a_relays_slow_clock_lets_no_day_escape_the_operators_word(self) -> None:
+        self.close_beside_a_wrong_relay(sites=2, its_day=2, today=3)
+        self.sidelink("ledger", "doubt", f"--until={date(3)}")
+        self.lower_bound(f"--day={date(0)}")
+
+    def test_known_bug_a_lone_relays_fast_clock_lets_a_later_word_doubt_a_closed_day(self) -> None:
+        self.close_beside_a_wrong_relay(sites=1, its_day=9, today=2)
+        self.sidelink("ledger", "doubt", f"--until={date(3)}")
+        with known_bug():
+            self.billed(f"--day={date(0)}")
 
     def test_a_backup_that_is_held_up_across_a_rollback_hides_no_missing_stamp(self) -> None:
         self.found(sites=1, cars=2)

@@ -99,7 +99,7 @@ Result<size_t> extend_to_every_shard(const Layout& layout, Day last, const AskSi
   if (!read) return fail(read.error());
   std::map<Day, bool> archived;  // of the days that are closed in any shard
   for (const ClosedDays& closed : days) {
-    for (const Proposal& each : closed.standing({}, last))
+    for (const Proposal& each : closed.standing({}, kNoDay))
       archived[each.day] |= closed.state(each.day).stage == CloseStage::kArchived;
   }
   std::set<Day> doubted;
@@ -120,7 +120,7 @@ Result<size_t> extend_to_every_shard(const Layout& layout, Day last, const AskSi
     const Losses loss = reported_loss(shard, mix(name_of_word(last)), days[shard],
                                       [&](const Proposal& each) { return !doubted.contains(each.day); });
     if (!named || (losses[shard].named_as_far_as(layout, last) &&
-                   !first_day_spared(layout, days[shard], loss, losses[shard], last)))
+                   !first_day_spared(layout, days[shard], loss, losses[shard], kNoDay)))
       return {};
     ++extended;
     return write_loss(layout, shard, with_last_day(loss, last, days[shard]), days[shard], ask);
