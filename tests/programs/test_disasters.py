@@ -1,63 +1,17 @@
 """The manual's steps for a disaster, and the operator's slips, with a folder for each machine."""
 
-import contextlib
 import fcntl
-import json
 import os
 import shutil
-import signal
 import subprocess
 import time
 from pathlib import Path
 
-from changing_fleet import ChangingFleet
-from dates import DAY_S, shifted
+from disaster_fleet import DisasterFleet, date
 from fleet import SIDELINK, until
-from known_bug import known_bug
-
-TO_NOON = DAY_S * 3 / 2 - time.time() % DAY_S  # of tomorrow, so that no test meets midnight
 
 
-def date(day: int) -> str:
-    return time.strftime("%Y-%m-%d", time.gmtime(time.time() + TO_NOON + day * DAY_S))
-
-
-class DisasterTest(ChangingFleet):
-    def machine(self, name: str) -> str:
-        """Copies the fleet's files there, and gives the option with which a command runs there."""
-        (self.folder / name).mkdir()
-        for file in "city.toml", "credentials.csv":
-            shutil.copy(self.folder / file, self.folder / name)
-        return f"--city={name}/city.toml"
-
-    def stop_relays(self, lose_disks: bool = False) -> None:
-        for relay in self.running.values():
-            relay.stop(signal.SIGKILL)
-        if lose_disks:
-            shutil.rmtree(self.folder / "data")
-
-    def start_relays_on(self, day: int) -> None:
-        self.operator_prefix = shifted(TO_NOON + day * DAY_S)
-        for relay in self.running.values():
-            relay.program = [*self.operator_prefix, str(SIDELINK)]
-            relay.start()
-        self.settle()
-
-    def drive(self, site: int) -> None:
-        """Two new cars."""
-        self.drive_at(site)
-        for number in len(self.cars) - 1, len(self.cars):
-            elsewhere = self.machine(f"car-{number}")
-            until("it is billed", lambda: self.billed(elsewhere, f"--car={number}"))  # noqa: B023
-            self.cars[number].stop()
-
-    def restore(self, file: str, site: int, *options: str, expect: int = 0) -> str:
-        words = ("ledger", "restore", file, f"--site={site}", f"--data=data/relay-{site}", *options)
-        return self.sidelink(*words, expect=expect)
-
-    def lower_bound(self, *options: str) -> int:
-        return int(json.loads(self.sidelink("ledger", "--format=json", *options, expect=1))["total"]["bytes"])
-
+class DisasterTest(DisasterFleet):
     def test_a_restore_with_a_stale_city_file_leaves_out_no_shard(self) -> None:
         self.found(sites=7, cars=2)
         stale = self.machine("etc")
@@ -167,98 +121,6 @@ class DisasterTest(ChangingFleet):
         self.lower_bound("--backup=all.db", "--car=1")
         self.stop_relays()
         self.restore("all.db", 0, expect=1)
-
-    def test_a_loss_that_only_some_shards_show_is_named_in_all(self) -> None:
-        self.found(sites=7, cars=2)
-        for site in range(3):
-            self.destroy(site)
-        self.start_sites(range(3))
-        self.settle()
-        self.sidelink("ledger", "doubt", f"--until={date(0)}")
-        for car in range(1, 9):
-            self.lower_bound(f"--car={car}", f"--day={date(0)}")
-        self.billed(f"--day={date(1)}")
-
-    def test_a_day_that_one_shard_shows_to_be_closed_after_a_loss_is_in_doubt_for_every_car(self) -> None:
-        self.found(sites=1, cars=2)
-        timer = self.machine("timer")
-        self.billed()
-        self.stop_relays()
-        shutil.copytree(self.folder / "data", self.folder / "snapshot")
-        self.start_relays_on(0)
-        self.billed("--car=1")
-        self.stop_relays(lose_disks=True)
-        (self.folder / "snapshot").rename(self.folder / "data")
-        self.start_relays_on(1)
-        self.sidelink("ledger", "close", date(0), "--archive=timer/archive", timer)
-        self.sidelink("ledger", "backup", "all.db", timer)
-        self.stop_relays(lose_disks=True)
-        self.restore("all.db", 0)
-        self.start_relays_on(1)
-        for _ in range(2):
-            self.lower_bound("--car=2", f"--day={date(0)}")
-        self.sidelink("ledger", "doubt", f"--until={date(1)}")
-        self.lower_bound("--car=2", f"--day={date(0)}", self.machine("new"))
-
-    def test_a_closers_slow_clock_lets_no_day_escape_the_operators_word(self) -> None:
-        self.found(sites=1, cars=2)
-        self.stop_relays()
-        self.start_relays_on(3)
-        right, self.operator_prefix = self.operator_prefix, shifted(TO_NOON + 2 * DAY_S)
-        self.sidelink("ledger", "close", date(0))
-        self.operator_prefix = right
-        self.sidelink("ledger", "doubt", f"--until={date(3)}")
-        self.lower_bound(f"--day={date(0)}")
-
-    def close_beside_a_wrong_relay(self, sites: int, its_day: int, today: int) -> None:
-        self.found(sites=sites, cars=2)
-        self.stop_relays()
-        self.operator_prefix = shifted(TO_NOON + today * DAY_S)
-        for site, relay in self.running.items():
-            relay.prefix = self.operator_prefix if site else shifted(TO_NOON + its_day * DAY_S)
-            relay.start()
-        self.settle()
-        self.sidelink("ledger", "close", date(0))
-
-    def test_a_relays_slow_clock_lets_no_day_escape_the_operators_word(self) -> None:
-        self.close_beside_a_wrong_relay(sites=2, its_day=2, today=3)
-        self.sidelink("ledger", "doubt", f"--until={date(3)}")
-        self.lower_bound(f"--day={date(0)}")
-
-    def test_known_bug_a_lone_relays_fast_clock_lets_a_later_word_doubt_a_closed_day(self) -> None:
-        self.close_beside_a_wrong_relay(sites=1, its_day=9, today=2)
-        self.sidelink("ledger", "doubt", f"--until={date(3)}")
-        with known_bug():
-            self.billed(f"--day={date(0)}")
-
-    def test_a_backup_that_is_held_up_across_a_rollback_hides_no_missing_stamp(self) -> None:
-        self.found(sites=1, cars=2)
-        self.billed()
-        self.stop_relays()
-        shutil.copytree(self.folder / "data", self.folder / "snapshot")
-        self.start_relays_on(0)
-        stamps = self.folder / "stamps-seen"
-        older = stamps.read_bytes()
-        stamps.unlink()
-        os.mkfifo(stamps)  # the backup waits there, and then gets what the file had
-
-        def is_reading() -> int:
-            with contextlib.suppress(OSError):
-                return os.open(stamps, os.O_WRONLY | os.O_NONBLOCK)
-            return 0
-
-        backup = subprocess.Popen([SIDELINK, "ledger", "backup", "all.db"], cwd=self.folder)
-        self.addCleanup(backup.kill)
-        with open(until("the backup reads the stamps", is_reading), "wb") as pipe:
-            stamps.unlink()
-            stamps.write_bytes(older)
-            self.billed()
-            self.stop_relays(lose_disks=True)
-            (self.folder / "snapshot").rename(self.folder / "data")
-            self.start_relays_on(0)
-            pipe.write(older)
-        self.assertEqual(backup.wait(120), 1)
-        self.lower_bound()
 
     def test_a_loss_that_one_cars_bill_shows_is_remembered_in_every_shard(self) -> None:
         self.found(sites=1, cars=2)
