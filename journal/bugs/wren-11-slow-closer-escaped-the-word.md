@@ -6,7 +6,7 @@
 
 **Cause.** A statement was dated by the lesser of that clock and the relays', and the word spares statements from before its day.
 
-**Fix.** A majority of the relays alone dated it at first, and [the median of all clocks](lapwing-2-to-6-second-look-at-doubt.md) does now. The lesser time still decides whether a day is over.
+**Fix.** A majority of the relays alone dated it at first, and [the median of all clocks](lapwing-2-to-8-second-look-at-doubt.md) does now. The lesser time still decides whether a day is over.
 
 **Test.** `test_a_closers_slow_clock_lets_no_day_escape_the_operators_word` failed before.
 

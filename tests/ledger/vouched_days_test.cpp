@@ -521,6 +521,23 @@ TEST_F(KnownBugOfStamps, ALossThatIsRecordedAfterItsLastDayWasClosedReachesNoLat
   known_bug([&] { EXPECT_FALSE(doubted); });
 }
 
+TEST_F(KnownBugOfStamps, ADayThatARollbackLeftHalfClosedIsSureOnceItsArchiveIsRestoredAfterTheNaming) {
+  EXPECT_FALSE(doubts());
+  const std::array begun{ballot_row(kShard, kFirstKeepingBallot, CloseStage::kPrepared, {day(0)})};
+  ASSERT_TRUE(write_rows(layout_, kShard, begun, city_.ask()));
+  const Disks older = snapshot();
+  close_now(0);
+  const Rows archive = backup();
+  EXPECT_FALSE(doubts());
+  put_back(older);
+  name_the_day(2);
+  Disks restored = snapshot();
+  for (auto& [id, disk] : restored) disk.totals.insert(archive.begin(), archive.end());
+  put_back(restored);
+  const bool doubted = doubts(0, 0);
+  known_bug([&] { EXPECT_FALSE(doubted); });
+}
+
 TEST(KnownBugOfNamedLosses, OneThatOnlySomeShardsAcceptedEndsWhenItsDisksReturn) {
   ModelCity city(7, 1);
   const Layout layout(first_sites(7));
