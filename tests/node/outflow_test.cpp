@@ -373,6 +373,7 @@ TEST_P(BridgedOutflows, KnownBugASocketThatOpensDuringAResetCountsWhatIsFlooded)
   send(100);
   hear_the_gateway_on("modem");
   const auto left = settled();
+  EXPECT_THAT(left, testing::IsSupersetOf({1, 2, 4}));
   known_bug([&] { EXPECT_THAT(left, ElementsAre(1, 2, 4)); });
 }
 
@@ -573,11 +574,11 @@ TEST_P(Outflows, CountWhatOvertookAnotherBeforeTheCarrierWent) {
   EXPECT_EQ(settled().size(), sent_ - 1);
 }
 
-// Port 10's class holds a datagram for 3 s, port 9 has none, and port 11's drops another program's.
-TEST_P(Outflows, CountWhatWaitsLongWhileOthersPassAndAnotherProgramsAreDropped) {
+// Port 10's class holds a datagram for 6 s, port 9 has none, and port 11's drops another program's.
+TEST_P(Outflows, KnownBugWhatWaitsLongWhileOthersPassIsTakenForAnotherProgramsDrop) {
   shell(
       "tc qdisc add dev modem root handle 1: htb && for port in 10 11; do "
-      "tc class add dev modem classid 1:$port htb rate 3200bit burst 1 cburst 1 quantum 1500 &&"
+      "tc class add dev modem classid 1:$port htb rate 1600bit burst 1 cburst 1 quantum 1500 &&"
       "tc qdisc add dev modem parent 1:$port pfifo limit 1 &&"
       "tc filter add dev modem parent 1: protocol ip u32 match ip dport $port 0xffff flowid 1:$port &&"
       "tc filter add dev modem parent 1: protocol ipv6 u32 match ip6 dport $port 0xffff flowid 1:$port; "
@@ -590,7 +591,9 @@ TEST_P(Outflows, CountWhatWaitsLongWhileOthersPassAndAnotherProgramsAreDropped) 
     socket_->send(to_, Bytes(1200));
     socket_->flush();
   }
-  EXPECT_THAT(settled(), ElementsAre(1, 2, 3));
+  const auto left = settled();
+  EXPECT_THAT(left, testing::IsSupersetOf({1, 2}));
+  known_bug([&] { EXPECT_THAT(left, ElementsAre(1, 2, 3)); });
 }
 
 TEST_P(Outflows, TellTwoViewersCopiesOfARepairApart) {

@@ -24,11 +24,8 @@ constexpr size_t kStampBytesMax = 1500;
 constexpr size_t kExitsMax = 100'000;
 // A route's MTU changes without news. A relay has too many to ask again, and is sent no such changes.
 constexpr size_t kExitsAskedAgainMax = 64;
-// A busy socket's queue is never empty, so a datagram that later ones have passed for this long is given up.
+// A busy socket's queue is never empty. No datagram waits this long while later ones pass it.
 constexpr Duration kOvertakenMax = 2s;
-// It may still be in a slow class of that queue, and is not called dropped until this.
-constexpr Duration kMissingMax = 60s;
-constexpr size_t kMissingCountMax = 1000;
 constexpr Duration kStoodAfter = 1ms;
 // An answer can be overtaken by news, so a wait is confirmed this often.
 constexpr Duration kAskGap = 20ms;
@@ -130,9 +127,10 @@ QueueShare& Outflow::link(const Hop& hop) {
       ->second;
 }
 
-void Outflow::dequeue(const Datagram& datagram) {
+void Outflow::dequeue(const Datagram& datagram, bool left) {
   link(datagram.hop).note_gone();
   queue_bytes_ -= datagram.bytes;
+  settle(datagram, left);
 }
 
 void Outflow::enqueue(const Datagram& datagram, Instant now) {
@@ -213,11 +211,7 @@ void Outflow::note_taken(const Datagram& datagram, bool by_mark) {
 // That is only done when its interface has gone.
 void Outflow::note_socket_closed() {
   while (!waiting_.empty()) end_wait(waiting_.begin()->first, true);
-  for (const Datagram& datagram : std::exchange(queue_, {})) {
-    dequeue(datagram);
-    settle(datagram, false);
-  }
-  settle_missing(0, system_now());
+  for (const Datagram& datagram : std::exchange(queue_, {})) dequeue(datagram, false);
   for (Descriptor& outlet : outlets_) outlet = Descriptor();
   exits_.clear();
 }
@@ -260,7 +254,7 @@ Outflow::Datagram* Outflow::owner_of(ByteView stamp) {
     if (match == kSure || (match == kBeginning && best == nullptr)) best = &each;
     return match == kSure;
   };
-  if (std::ranges::any_of(queue_, is_sure) || std::ranges::any_of(missing_, is_sure)) return best;
+  if (std::ranges::any_of(queue_, is_sure)) return best;
   for (auto& [hop, waiting] : waiting_)
     if (std::ranges::any_of(waiting, is_sure)) break;
   return best;
@@ -290,8 +284,7 @@ void Outflow::settle_stamped(Instant now) {
     each.overtaken = true;
     if (!each.stamped) continue;
     if (!carriers_.contains(each.hop.interface)) link(each.hop).queue().note_stamp(now);
-    dequeue(each);
-    settle(each, reaches(each.hop));
+    dequeue(each, reaches(each.hop));
   }
   queue_.erase(std::remove_if(queue_.begin(), end, std::mem_fn(&Datagram::stamped)), end);
 }
@@ -328,24 +321,8 @@ void Outflow::settle_unstamped(size_t held_bytes, Instant now) {
       read_news();
       if (queue_.size() > before) break;  // the bytes are out of date
     }
-    const bool reached = reaches(oldest.hop);
-    const bool dropped = reached && lacks_stamp(oldest) && was_dropped(oldest, now);
-    dequeue(oldest);
-    if (dropped)
-      missing_.push_back(oldest);
-    else
-      settle(oldest, reached);
+    dequeue(oldest, reaches(oldest.hop) && !(lacks_stamp(oldest) && was_dropped(oldest, now)));
   }
-}
-
-void Outflow::settle_missing(size_t held_bytes, Instant now) {
-  size_t count = missing_.size();
-  std::erase_if(missing_, [&](const Datagram& each) {
-    const bool given_up =
-        held_bytes == 0 || each.discarded || now - each.entered > kMissingMax || count-- > kMissingCountMax;
-    if (each.stamped || given_up) settle(each, each.stamped && reaches(each.hop));
-    return each.stamped || given_up;
-  });
 }
 
 void Outflow::review(const Descriptor& socket) {
@@ -363,7 +340,6 @@ void Outflow::review(const Descriptor& socket) {
   carriers_.clear();
   settle_stamped(now);
   settle_unstamped(held, now);
-  settle_missing(held, now);
   if (!waiting_.empty() && system_now() - asked_at_ >= kAskGap) ask_about_neighbours(system_now());
 }
 

@@ -63,7 +63,7 @@ class Outflow {
   void review(const Descriptor& socket);
   void take_fates(std::vector<Fate>& out);
 
-  bool holds_any() const { return !queue_.empty() || !waiting_.empty() || !missing_.empty(); }
+  bool holds_any() const { return !queue_.empty() || !waiting_.empty(); }
   bool holds_for(const Address& to) const;
   Instant oldest_held() const;  // when that was sent, or kNever. It is one that nothing has overtaken
 
@@ -75,13 +75,12 @@ class Outflow {
   QueueShare& link(const Hop& hop);
   bool waits_for(const Hop& hop, Instant now);
   void enqueue(const Datagram& datagram, Instant now);
-  void dequeue(const Datagram& datagram);
+  void dequeue(const Datagram& datagram, bool left);
   void read_stamps();
   void match_stamps();
   Datagram* owner_of(ByteView stamp);
   void settle_stamped(Instant now);
   void settle_unstamped(size_t held_bytes, Instant now);
-  void settle_missing(size_t held_bytes, Instant now);
   bool carries(unsigned interface);
   bool reaches(const Hop& hop);
   bool lacks_stamp(const Datagram& datagram);
@@ -108,9 +107,8 @@ class Outflow {
   absl::flat_hash_map<Hop, std::vector<Datagram>> waiting_;
   std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
   size_t queue_bytes_ = 0;
-  std::vector<Datagram> missing_;  // dropped, unless a stamp comes before the socket is next empty
-  std::vector<Bytes> stamps_;      // each is a copy of its packet
-  uint32_t overflows_ = 0;         // of a socket without an outlet, such as a maker's, which lose stamps too
+  std::vector<Bytes> stamps_;  // each is a copy of its packet
+  uint32_t overflows_ = 0;     // of a socket without an outlet, such as a maker's, which lose stamps too
   Instant overflowed_by_ = kLongAgo;
   std::vector<Fate> fates_;
   Instant asked_at_ = kLongAgo;
