@@ -13,4 +13,4 @@ To demand the same delivered city was simpler. But a relay with an emptied disk 
 **Test.** `test_a_relay_that_refuses_its_city_takes_nothing_else_of_it`, and `test_a_relay_whose_city_file_is_later_than_any_delivery_gets_the_rest` for the option that lost.
 
 **Cost.** A visit makes one more request for each part that it has to give. A relay whose sites differ from all its peers' gets nothing but revocations from them, as from `apply`.
-Relays of 0.6.0 neither tell their sites nor ask, so they give and take as before. Two folders with the same sites are still [told apart only by their versions](suspects-10-two-settings-of-one-version.md) between relays.
+Relays of 0.6.0 neither tell their sites nor ask, so they take as before, and [what they give waits for their city](ibis-3-refused-city-from-an-old-peer.md). Two folders with the same sites are still [told apart only by their versions](suspects-10-two-settings-of-one-version.md) between relays.

@@ -191,10 +191,31 @@ Result<> Depot::merge_records(SiteId peer, const DepotCall& call) {
   return {};
 }
 
+// A giver's city may be an older folder's, and all its other parts with it. So those wait for that city.
+bool Depot::must_wait(uint64_t giver, const Head& head) {
+  const std::scoped_lock lock(mutex_);
+  if (head.part == Part::kCity) cities_offered_[giver] = head.stamp;
+  const uint32_t version = stamps_of(held_)[raw(Part::kCity)].version;
+  std::erase_if(cities_offered_, [&](const auto& each) {
+    return each.second.version <= version || each.second == city_excused_;
+  });
+  return head.part != Part::kCity && cities_offered_.contains(giver);
+}
+
+void Depot::note_refusal(const Edition& of_city) {
+  if (const Result<wire::City> city = city_in(of_city); city && calls_.layout_in_use) {
+    const Layout own = calls_.layout_in_use();
+    if (city->version > own.version && !CityHistory(city->history).may_have_had(own)) return;
+  }
+  const std::scoped_lock lock(mutex_);
+  city_excused_ = of_city.head.stamp;
+}
+
 Result<Bytes> Depot::on_offer(uint64_t giver, ByteReader& in, Instant now) {
   Head head = get_head(in);
   if (!in.finished()) return fail("{}", kMalformed);
   if (const Result<> good = check_head(head, calls_.trust()); !good) return fail(good.error());
+  if (must_wait(giver, head)) return Bytes{raw(Progress::kBusy)};
   Arrival& arrival = arrivals_[raw(head.part)];
   const std::unique_lock lock(arrival.mutex, std::try_to_lock);
   if (!lock) return Bytes{raw(Progress::kBusy)};
@@ -250,7 +271,9 @@ Result<Bytes> Depot::go_on(Arrival& arrival) {
   if (reply.size() > 1) return reply;
   arrival.heard = kLongAgo;
   const auto whole = std::make_shared<const Edition>(Edition{head, std::move(chunks)});
-  return calls_.take(whole).map([&] {
+  const Result<> taken = calls_.take(whole);
+  if (!taken && head.part == Part::kCity) note_refusal(*whole);
+  return taken.map([&] {
     {
       const std::scoped_lock lock(mutex_);
       held_[raw(head.part)] = whole;

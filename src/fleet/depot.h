@@ -51,11 +51,15 @@ class Depot {
   Result<Bytes> on_records(ByteReader& in) const;
   Result<Bytes> on_read(ByteReader& in) const;
   Result<Bytes> go_on(Arrival& arrival);
+  bool must_wait(uint64_t giver, const Head& head);
+  void note_refusal(const Edition& of_city);
 
   const Calls calls_;
   std::array<Arrival, kParts.size()> arrivals_;
   mutable std::mutex mutex_;
   Editions held_;
+  std::map<uint64_t, Stamp> cities_offered_;  // by each giver, if newer than the one that is held
+  Stamp city_excused_{};                      // it was refused, but not as an older folder's
   // Both digests when a merge last gave that peer nothing. Sets can differ for good, by a record that one end
   // does not believe or need.
   std::map<SiteId, std::string> in_vain_;

@@ -483,6 +483,35 @@ TEST_F(Lineage, ARelayThatWasHandedAnOlderFoldersFileDoesNotVouchForIt) {
   }
 }
 
+// A peer of 0.6.0 goes on to the other parts, whatever has become of its city.
+TEST_F(Lineage, ARelayTakesNothingElseFromAPeerWhoseCityIsAnOlderFolders) {
+  const City own = city(), of_another = of_another_folder();
+  run_all({"revoke car 1", "revoke car 2"});
+  Result<fleet::Publication> made = fleet::Publication::read(folder.path(), false);
+  made->sign({}, {});
+  const fleet::Editions& editions = made->editions();
+  for (const bool is_older : {true, false}) {
+    fleet::Depot::Calls calls;
+    calls.trust = [&] { return own.trust; };
+    calls.take = [](const auto& edition) -> Result<> {
+      if (edition->head.part == fleet::Part::kCity) return fail("refused");
+      return {};
+    };
+    calls.on_change = [] {};
+    calls.layout_in_use = [&] { return fleet::layout_of(is_older ? of_another : own); };
+    fleet::Depot depot({}, calls);
+    const auto give = [&](uint64_t giver, fleet::Part part, int requests_max = 9) {
+      const auto call = [&](const std::string& request) { return depot.answer(giver, request, Instant(1h)); };
+      return fleet::hand_over(*editions[raw(part)], call, [&] { return requests_max-- > 0; }).value_or(false);
+    };
+    ASSERT_FALSE(give(1, fleet::Part::kCity, 1));
+    EXPECT_FALSE(give(1, fleet::Part::kSites)) << "its city is still on its way";
+    ASSERT_FALSE(give(1, fleet::Part::kCity));
+    EXPECT_EQ(give(1, fleet::Part::kCredentials), !is_older) << "another refusal may be for want of those";
+    EXPECT_TRUE(give(2, fleet::Part::kSites));
+  }
+}
+
 // The folder is byte for byte a backup that was given this edit, and the relays' version by hand.
 TEST_F(KnownBugOfLineage, AnEditThatLeftNoTraceOfTheRelaysFileIsFollowed) {
   const City theirs = city();
