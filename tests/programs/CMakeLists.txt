@@ -47,8 +47,8 @@ sidelink_python_test(programs.rolling_upgrade_from_oldest 4 ${CMAKE_CURRENT_SOUR
 set_property(TEST programs.rolling_upgrade programs.rolling_upgrade_from_oldest APPEND PROPERTY
   ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests)
 set_tests_properties(programs.rolling_upgrade programs.rolling_upgrade_from_oldest PROPERTIES COST 12 TIMEOUT 600)
-set_property(TEST programs.rolling_upgrade programs.test_recover_beside_earlier APPEND PROPERTY
-  ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/earlier/build/release/sidelink)
+set_property(TEST programs.rolling_upgrade programs.test_recover_beside_earlier programs.test_old_senders_floor
+  APPEND PROPERTY ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/earlier/build/release/sidelink)
 set_property(TEST programs.rolling_upgrade_from_oldest programs.test_apply_beside_earlier APPEND PROPERTY
   ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/oldest/build/release/sidelink)
 
