@@ -16,5 +16,5 @@ A depayloader may mark any picture with parameter sets as a key frame, so H.264 
 **Cost.** RTP video begins only at the camera's second key frame, since the sink watches packets only once it has had a picture. Each loss costs the rest of its group and two pictures more: the finder's lossy link
 showed 123 whole pictures in place of 160. A camera with intra refresh gets no video through the sink. Neither does a V4L2 camera behind `videorate`.
 
-**Left.** A depayloader that calls every picture a key frame, as that of MPEG-TS does, is believed at once. A compressed V4L2 picture that is dropped spoils those that refer to it. Neither was tried.
+**Left.** What these fixes missed or broke has [its own entry](tansy-1-to-12-sink-again.md).
 [Two more](kestrel-9-and-11-stamps-and-standing-lags.md) came later.

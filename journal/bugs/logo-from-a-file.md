@@ -1,6 +1,6 @@
 # A logo from a file ended `sidelinksink`'s pipeline
 
-**Found by** a model that tested from outside, as a lead.
+**Found by** a model that tested from outside. It is tansy-10.
 
 **How it showed.** With `filesrc ! pngdec ! imagefreeze is-live=true` into a mixer, the sink stopped with "the source is not live". The manual allows such an overlay, and 0.6.0 sent it.
 

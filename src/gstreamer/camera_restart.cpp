@@ -7,8 +7,10 @@
 #include <string_view>
 #include <utility>
 
+#include "driver_chain.h"
 #include "driver_stamps.h"
 #include "elements.h"
+#include "key_frames.h"
 #include "watcher.h"
 
 namespace sidelink::gstreamer {
@@ -24,6 +26,8 @@ struct Gaps {
   int64_t fed_ns = 0;  // when it last gave a picture
   int64_t excess_ns = 0;
   DriverStamps stamps{};
+  DriverChain chain{};
+  KeyFrames keys{};
   std::atomic<bool> restarting = false;
 };
 
@@ -32,6 +36,7 @@ void restart(GstElement* camera, gpointer data) {
   gst_element_set_state(camera, GST_STATE_READY);
   gaps.fed_ns = gaps.excess_ns = 0;
   gaps.stamps = {};
+  gaps.chain = {};
   gaps.restarting = false;
   gst_element_sync_state_with_parent(camera);
 }
@@ -43,15 +48,18 @@ GstPadProbeReturn watch(GstPad* output, GstPadProbeInfo* info, gpointer data) {
   if (const int64_t fed_ns = std::exchange(gaps.fed_ns, now_ns); fed_ns != 0)
     gaps.excess_ns = std::max<int64_t>(gaps.excess_ns + now_ns - fed_ns - kHarmlessGap, 0);
   g_autoptr(GstElement) camera = gst_pad_get_parent_element(output);
-  const GstBuffer& buffer = *gst_pad_probe_info_get_buffer(info);
+  GstBuffer& buffer = *gst_pad_probe_info_get_buffer(info);
   const std::optional<GstClockTimeDiff> lead = running_lead(camera);
   const bool given_up = lead && GST_CLOCK_TIME_IS_VALID(buffer.pts) &&
                         GST_CLOCK_TIME_IS_VALID(buffer.duration) &&
                         gaps.stamps.are_given_up(now_ns + *lead - static_cast<int64_t>(buffer.pts),
                                                  static_cast<int64_t>(buffer.duration));
   // A mixer or a decoder would not pass the driver's mark on.
-  if (gaps.excess_ns < kDriverDoubtedAfter && !given_up)
-    return is_damaged(buffer) ? GST_PAD_PROBE_DROP : GST_PAD_PROBE_OK;
+  if (gaps.excess_ns < kDriverDoubtedAfter && !given_up) {
+    const bool whole = !is_damaged(buffer) && !gaps.stamps.are_in_doubt() &&
+                       gaps.chain.is_whole(buffer.offset, gaps.keys.is_one(output, &buffer));
+    return whole ? GST_PAD_PROBE_OK : GST_PAD_PROBE_DROP;
+  }
   gaps.restarting = true;
   GST_ELEMENT_WARNING(camera, STREAM, FAILED,
                       ("v4l2src is restarted, since it may give wrong capture times after %s",

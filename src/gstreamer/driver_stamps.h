@@ -18,6 +18,9 @@ class DriverStamps {
     return unlike_ == kRun && alike_ == kRun;
   }
 
+  // The last picture may have been the first of those.
+  bool are_in_doubt() const { return unlike_ == kRun && alike_ > 0; }
+
  private:
   static constexpr int64_t kErrorNs = 300'000;
   static constexpr int kRun = 5;

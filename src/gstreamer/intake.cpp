@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "elements.h"
+#include "key_frames.h"
 #include "pace.h"
 #include "rtp_chain.h"
 #include "rtp_lag.h"
@@ -27,7 +28,9 @@ struct Intake {
 
   bool is_rtp = false;
   std::map<uint32_t, RtpLag> lags;  // by sender, so that a stray packet makes it forget none
+  RtpCopies copies;
   RtpChain chain;
+  KeyFrames keys;
   Pace pace;
   std::mutex mutex;
   int64_t newest_ns = 0;
@@ -67,7 +70,8 @@ void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
   const std::lock_guard lock(intake.mutex);
   if (!intake.is_rtp) {
     note(intake, stamp_ns, stamp_ns, intake.pace.is_kept_by(stamp_ns));
-  } else if (const std::optional<RtpLag::Packet> packet = packet_in(buffer)) {
+  } else if (const std::optional<RtpLag::Packet> packet = packet_in(buffer);
+             packet && !intake.copies.is_copy(*packet)) {
     if (intake.lags.size() == kSendersMax && !intake.lags.contains(packet->source))
       intake.lags.erase(
           std::ranges::min_element(intake.lags, {}, [](const auto& each) { return each.second.due_ns(); }));
@@ -78,28 +82,11 @@ void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
   }
 }
 
-// A depayloader may give that name to anything with parameter sets, which a camera may repeat between key
-// frames.
-bool is_key_frame(GstPad* output, GstBuffer* buffer) {
-  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(output);
-  if (caps == nullptr || GST_BUFFER_FLAG_IS_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT)) return false;
-  const GstStructure* said = gst_caps_get_structure(caps, 0);
-  const bool is_h265 = gst_structure_has_name(said, "video/x-h265");
-  if (!is_h265 && !gst_structure_has_name(said, "video/x-h264")) return true;
-  GstMapInfo memory;
-  if (!gst_buffer_map(buffer, &memory, GST_MAP_READ)) return false;
-  const bool is_key =
-      has_key_slice({memory.data, memory.size}, is_h265,
-                    g_strcmp0(gst_structure_get_string(said, "stream-format"), "byte-stream") == 0);
-  gst_buffer_unmap(buffer, &memory);
-  return is_key;
-}
-
 GstPadProbeReturn watch_key_frames(GstPad* output, GstPadProbeInfo* info, gpointer data) {
   Intake& intake = *static_cast<Intake*>(data);
   GstBuffer* buffer = gst_pad_probe_info_get_buffer(info);
   const std::lock_guard lock(intake.mutex);
-  if (!intake.chain.is_whole() && is_key_frame(output, buffer)) intake.chain.on_key_frame(buffer->pts);
+  if (!intake.chain.is_whole() && intake.keys.is_one(output, buffer)) intake.chain.on_key_frame(buffer->pts);
   return GST_PAD_PROBE_OK;
 }
 
@@ -134,16 +121,35 @@ bool stamps_at_reading(GstElement* source) {
          (GST_IS_BASE_SRC(source) && gst_base_src_get_do_timestamp(GST_BASE_SRC(source)));
 }
 
+bool carries(GstPad* input, const char* kind) {
+  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(input);
+  g_autoptr(GstCaps) wanted = gst_caps_from_string(kind);
+  return caps != nullptr && gst_caps_is_subset(caps, wanted);
+}
+
+bool carries(const Way& way, const char* kind) {
+  return std::ranges::any_of(
+      way.inputs, [kind](const std::shared_ptr<GstPad>& input) { return carries(input.get(), kind); });
+}
+
 bool has_pictures(GstPad* input) {
   g_autoptr(GstCaps) caps = gst_pad_get_current_caps(input);
   return caps != nullptr && gst_structure_has_name(gst_caps_get_structure(caps, 0), "video/x-raw");
+}
+
+constexpr const char* kVideoRtp = "application/x-rtp,clock-rate=90000";
+
+// The demuxer of MPEG-TS stamps pictures anew, and nothing shows which of them a loss has spoilt. RTP's
+// timestamps are read only at video's usual rate.
+bool is_unreadable(const Way& way) {
+  return carries(way, "video/mpegts") || (carries(way, "application/x-rtp") && !carries(way, kVideoRtp));
 }
 
 // RTP has the camera's own times, up to its depayloader. Otherwise there is only the pace of the pictures.
 Intake* intake_on(const Way& way) {
   if (!stamps_at_reading(way.source.get())) return nullptr;
   for (const std::shared_ptr<GstPad>& input : way.inputs)
-    if (takes_only(input.get(), "application/x-rtp,clock-rate=90000")) return &intake_at(input.get(), true);
+    if (carries(input.get(), kVideoRtp)) return &intake_at(input.get(), true);
   for (size_t i = way.inputs.size(); i-- > 0;)
     if (has_pictures(way.inputs[i].get())) return &intake_at(way.inputs[i].get(), false);
   return nullptr;
@@ -178,27 +184,58 @@ int height_at(GstPad* pad) {
   return height;
 }
 
-// A mixer's input may be told to scale its pictures.
-int drawn_height(GstPad* input) {
-  const GParamSpec* property = g_object_class_find_property(G_OBJECT_GET_CLASS(input), "height");
-  int height = 0;
-  if (property != nullptr && property->value_type == G_TYPE_INT)
-    g_object_get(input, "height", &height, nullptr);
-  return height > 0 ? height : height_at(input);
+int number_of(GstPad* input, const char* name) {
+  const GParamSpec* property = g_object_class_find_property(G_OBJECT_GET_CLASS(input), name);
+  int number = 0;
+  if (property != nullptr && property->value_type == G_TYPE_INT) g_object_get(input, name, &number, nullptr);
+  return number;
 }
 
-// Of the picture's rows. A way fills them all unless a mixer is known to give it fewer.
-double share_of_rows(const Way& way) {
+// As shares of a mixer's picture.
+struct Rows {
+  const void* mixer = nullptr;
+  double top = 0;
   double share = 1;
+};
+
+// A way fills them all unless a mixer is known to give it fewer. Its input may be told to scale the pictures.
+Rows rows_of(const Way& way) {
+  Rows rows;
   for (const std::shared_ptr<GstPad>& input : way.inputs) {
     g_autoptr(GstElement) mixer = gst_pad_get_parent_element(input.get());
     if (mixer == nullptr || !is_of_kind(mixer, "Compositor")) continue;
     g_autoptr(GstPad) output = gst_element_get_static_pad(mixer, "src");
-    const int drawn = drawn_height(input.get());
-    const int whole = height_at(output);
-    if (drawn > 0 && whole > 0) share = std::min(share, static_cast<double>(drawn) / whole);
+    const int scaled = number_of(input.get(), "height");
+    const int drawn = scaled > 0 ? scaled : height_at(input.get());
+    const double whole = height_at(output);
+    if (drawn > 0 && drawn < rows.share * whole)
+      rows = {mixer, number_of(input.get(), "ypos") / whole, drawn / whole};
+  }
+  return rows;
+}
+
+// A row that several have in one mixer counts once.
+double share_of(std::vector<Rows> all) {
+  std::ranges::sort(all, {}, &Rows::top);
+  std::map<const void*, double> ends;
+  double share = 0;
+  for (const Rows& rows : all) {
+    double& end = ends.try_emplace(rows.mixer, rows.top).first->second;
+    const double more = std::clamp(rows.top - end + rows.share, 0.0, rows.share);
+    end = std::max(end, rows.top + rows.share);
+    share += more;
   }
   return share;
+}
+
+bool evens_the_rate(const Way& way) {
+  return std::ranges::any_of(way.inputs, [](const std::shared_ptr<GstPad>& input) {
+    g_autoptr(GstElement) element = gst_pad_get_parent_element(input.get());
+    if (!is_a(element, "GstVideoRate")) return false;
+    gboolean keeps_stamps = FALSE;
+    g_object_get(element, "drop-only", &keeps_stamps, nullptr);
+    return keeps_stamps == FALSE;
+  });
 }
 
 }  // namespace
@@ -209,22 +246,22 @@ bool holds_a_still(const Way& way) {
 
 std::vector<Way> without_overlays(const std::vector<Way>& ways) {
   std::vector<Way> cameras;
-  double covered = 0;
+  std::vector<Rows> overlays;
   for (const Way& way : ways) {
-    const double share = is_too_slow_for_a_camera(way) || holds_a_still(way) ? share_of_rows(way) : 1;
-    if (share <= kOverlaysShareMax)
-      covered += share;
+    const Rows rows = is_too_slow_for_a_camera(way) || holds_a_still(way) ? rows_of(way) : Rows{};
+    if (rows.share <= kOverlaysShareMax)
+      overlays.push_back(rows);
     else
       cameras.push_back(way);
   }
-  return covered <= kOverlaysShareMax && !cameras.empty() ? cameras : ways;
+  return share_of(overlays) <= kOverlaysShareMax && !cameras.empty() ? cameras : ways;
 }
 
 std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns) {
-  if (holds_a_still(way)) return std::nullopt;
+  if (holds_a_still(way) || is_unreadable(way)) return std::nullopt;
   Intake* intake = intake_on(way);
   // Then the stamp is all that dates a picture, and videorate replaces it.
-  if (intake == nullptr) return passes_through(way, "GstVideoRate") ? std::nullopt : std::optional(stamp_ns);
+  if (intake == nullptr) return evens_the_rate(way) ? std::nullopt : std::optional(stamp_ns);
   const std::lock_guard lock(intake->mutex);
   const int64_t came_ns = std::min(stamp_ns, intake->newest_ns);
   // A mixer, or an element that evens the rate, may move a stamp on by a picture.

@@ -1,6 +1,7 @@
 // A decoder hides a lost packet with parts of older pictures, and builds on those until a key frame.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -21,6 +22,25 @@ inline bool has_key_slice(std::span<const uint8_t> bytes, bool is_h265, bool has
   }
   return false;
 }
+
+// Whether the first picture in that MPEG-4 stands alone.
+inline bool has_key_plane(std::span<const uint8_t> bytes) {
+  for (size_t at = 0; at + 4 < bytes.size(); ++at)
+    if (bytes[at] == 0 && bytes[at + 1] == 0 && bytes[at + 2] == 1 && bytes[at + 3] == 0xb6)
+      return bytes[at + 4] >> 6 == 0;
+  return false;
+}
+
+// A depayloader drops a packet that it has just had.
+class RtpCopies {
+ public:
+  bool is_copy(const RtpLag::Packet& packet) {
+    return std::exchange(recent_[packet.sequence % recent_.size()], packet) == packet;
+  }
+
+ private:
+  std::array<std::optional<RtpLag::Packet>, 64> recent_;
+};
 
 // It begins broken, since packets may have been lost before it saw any. Stamps are the buffers' own.
 class RtpChain {

@@ -7,6 +7,8 @@
 #include <optional>
 #include <utility>
 
+#include "slow_clock.h"
+
 namespace sidelink::gstreamer {
 
 class RtpLag {
@@ -15,6 +17,8 @@ class RtpLag {
     uint16_t sequence = 0;
     uint32_t ticks = 0;
     uint32_t source = 0;
+
+    bool operator==(const Packet&) const = default;
   };
 
   // False for the packets of a picture that has waited longer than the quickest, or that shows that those
@@ -26,12 +30,9 @@ class RtpLag {
       steady_since_ns_ = read_ns;
     if (same_camera && packet.ticks == last->ticks) return prompt_ && read_ns - begun_ns_ <= kSpreadMaxNs;
     const int64_t waited_ns = read_ns - std::exchange(begun_ns_, read_ns);
-    // A lag that has been seen is never worn away.
-    const int64_t drift_ns = lag_ns_ <= kLagMaxNs ? waited_ns / kDriftDivisor : 0;
-    const int64_t growth_ns =
-        same_camera ? waited_ns - drift_ns -
-                          static_cast<int32_t>(packet.ticks - last->ticks) * kSecondNs / kTicksPerSecond
-                    : 0;
+    const int64_t filmed_ns =
+        same_camera ? static_cast<int32_t>(packet.ticks - last->ticks) * kSecondNs / kTicksPerSecond : 0;
+    const int64_t growth_ns = same_camera ? waited_ns - filmed_ns - drift_in(waited_ns, filmed_ns) : 0;
     const bool were_late = !same_camera || lag_ns_ + growth_ns < -kGainMaxNs;
     lag_ns_ = were_late ? 0 : std::max<int64_t>(lag_ns_ + growth_ns, 0);
     forgive_a_step(growth_ns, read_ns);
@@ -48,10 +49,21 @@ class RtpLag {
   static constexpr int64_t kSpreadMaxNs = 35'000'000;  // from a picture's first packet to its last
   static constexpr int64_t kGainMaxNs = 4'000'000;     // half the gap between pictures at the highest rate
   static constexpr int64_t kForgivenAfterNs = 2 * kSecondNs;
-  static constexpr int64_t kDriftDivisor = 500;  // The camera's clock may lose one part in so many.
+
+  // A lag that has been seen is never worn away. It is spared only what the camera's clock lost before it
+  // began, for as long as that goes on.
+  int64_t drift_in(int64_t waited_ns, int64_t filmed_ns) {
+    clock_.on_picture(waited_ns, waited_ns - filmed_ns);
+    const bool lags = lag_ns_ > kLagMaxNs;
+    if (!lags) loss_before_ = clock_.loss();
+    if (clock_.loss() == 0) loss_before_ = 0;
+    const double loss = lags ? std::min(loss_before_, clock_.loss()) : SlowClock::kLossMax;
+    return static_cast<int64_t>(static_cast<double>(waited_ns) * loss);
+  }
 
   // A queue that is read at the camera's pace would empty, and a full one would lose packets. So a sudden lag
-  // that does neither is a step of the camera's clock.
+  // that does neither is a step of the camera's clock. None is forgiven on top of another lag: if it then
+  // ended, it would come off that one.
   void forgive_a_step(int64_t growth_ns, int64_t read_ns) {
     if (std::abs(lag_ns_ - steady_lag_ns_) > kLagMaxNs) {
       steady_lag_ns_ = lag_ns_;
@@ -61,10 +73,12 @@ class RtpLag {
     if (growth_ns > kLagMaxNs) step_ns_ += growth_ns;
     step_ns_ = std::min(step_ns_, lag_ns_ - crept_ns_);  // What drains, however slowly, was a queue.
     if (step_ns_ <= kLagMaxNs) step_ns_ = 0;
-    if (step_ns_ == 0 || read_ns - steady_since_ns_ <= kForgivenAfterNs) return;
+    if (step_ns_ == 0 || crept_ns_ > kLagMaxNs || read_ns - steady_since_ns_ <= kForgivenAfterNs) return;
     steady_lag_ns_ = lag_ns_ = std::max<int64_t>(lag_ns_ - std::exchange(step_ns_, 0), 0);
   }
 
+  SlowClock clock_;
+  double loss_before_ = 0;
   std::optional<Packet> last_;
   int64_t begun_ns_ = 0;  // when the newest picture's first packet was read
   bool prompt_ = false;   // that packet

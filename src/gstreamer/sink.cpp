@@ -117,7 +117,8 @@ std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
     withhold(&sink.base,
              "pictures are withheld: the source stamps them as it reads them, and they come too late or too "
              "unevenly to be told from a backlog; or a lost packet has spoilt them until the next key frame; "
-             "or videorate or intervideosrc stamps them anew, or imagefreeze repeats them");
+             "or videorate or intervideosrc stamps them anew, or imagefreeze repeats them; or they come as "
+             "MPEG-TS, or as RTP whose clock-rate is not 90000");
   return came_ns && far_ahead ? stamp_ns : came_ns;
 }
 

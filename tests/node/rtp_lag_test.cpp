@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "gstreamer/driver_chain.h"
 #include "gstreamer/driver_stamps.h"
 #include "gstreamer/rtp_chain.h"
 #include "support/known_bug.h"
@@ -99,6 +100,44 @@ TEST_F(RtpLagTest, ALagThatHasGrownAndStandsIsNotWornAway) {
   EXPECT_EQ(prompt_of(30, 33, 33), 30);
 }
 
+TEST_F(RtpLagTest, BumpsWearNoStandingLagAway) {
+  prompt_of(150, 33, 34);
+  for (int bump = 0; bump < 20; ++bump)
+    EXPECT_EQ(prompt_of(1, 33, 58) + prompt_of(75, 33, 33) + prompt_of(1, 33, 8) + prompt_of(45, 33, 33), 0)
+        << bump;
+  prompt_of(15, 33, 23);
+  EXPECT_EQ(prompt_of(30, 33, 33), 30);
+}
+
+TEST_F(RtpLagTest, ASlowClocksVideoIsBackOnceALagHasGone) {
+  const auto prompt_in = [&](int seconds) {
+    int prompt = 0;
+    while (seconds-- > 0) prompt += prompt_of(1, 33, 34) + prompt_of(29, 33, 33);
+    return prompt;
+  };
+  prompt_in(10);
+  prompt_of(30, 33, 34);
+  EXPECT_EQ(prompt_in(120), 0);
+  prompt_of(30, 33, 32);
+  prompt_in(5);
+  EXPECT_EQ(prompt_in(10), 300);
+}
+
+TEST_F(RtpLagTest, AnEarlierRiseWearsNoLagAwayThatStandsOrWanders) {
+  const auto prompt_in = [&](int seconds, int change_ms) {
+    int prompt = 0;
+    while (seconds-- > 0) prompt += prompt_of(1, 33, 33 + change_ms) + prompt_of(29, 33, 33);
+    return prompt;
+  };
+  for (const int wander_ms : {0, 1}) {
+    prompt_in(12, 1);
+    prompt_of(50, 33, 34);
+    for (int round = 0; round < 30; ++round)
+      EXPECT_EQ(prompt_in(10, wander_ms) + prompt_in(10, -wander_ms), 0) << wander_ms << " " << round;
+    prompt_of(50, 33, 32);
+  }
+}
+
 // Of a camera whose pictures are first so old, and then as old as they last.
 bool is_seen_to_give_up(int64_t age_ns) {
   constexpr int64_t kDurationNs = 33'333'333;
@@ -114,9 +153,29 @@ TEST(DriverStamps, ASourceThatBeginsToStampAtReadingIsSeen) {
   EXPECT_TRUE(is_seen_to_give_up(36'000'000));
 }
 
+TEST(DriverStamps, ItsPicturesAreInDoubtFromTheFirst) {
+  DriverStamps stamps;
+  const auto is_in_doubt = [&](int64_t age_ns) {
+    EXPECT_FALSE(stamps.are_given_up(age_ns, 33'333'333));
+    return stamps.are_in_doubt();
+  };
+  EXPECT_FALSE(is_in_doubt(33'400'000));
+  for (int n = 0; n < 30; ++n) EXPECT_FALSE(is_in_doubt(2'000'000));
+  EXPECT_TRUE(is_in_doubt(33'400'000));
+  EXPECT_FALSE(is_in_doubt(2'000'000));
+}
+
 TEST(KnownBugOfDriverStamps, NotIfItsPicturesWereAlwaysOneFrameOld) {
   const bool seen = is_seen_to_give_up(33'000'000);
   known_bug([&] { EXPECT_TRUE(seen); });
+}
+
+TEST(KnownBugOfDriverStamps, ACameraWhoseDelayWandersUpToOneFrameIsNotRestarted) {
+  DriverStamps stamps;
+  bool seen = false;
+  for (int64_t age_ns = 30'000'000; age_ns < 33'400'000; age_ns += 20'000)
+    seen = stamps.are_given_up(age_ns, 33'333'333);
+  known_bug([&] { EXPECT_FALSE(seen); });
 }
 
 TEST(RtpChain, OnlyAKeyFrameThatBeganAfterALossMendsIt) {
@@ -134,6 +193,26 @@ TEST(RtpChain, OnlyAKeyFrameThatBeganAfterALossMendsIt) {
   chain.on_key_frame(3);  // A depayloader may hold a picture until the next begins.
   EXPECT_FALSE(chain.is_whole());
   EXPECT_TRUE(is_whole_after_key(5, 5));
+}
+
+TEST(DriverChain, NothingIsWholeFromAMissingPictureToTheNextKeyFrame) {
+  DriverChain chain;
+  EXPECT_FALSE(chain.is_whole(0, false));
+  EXPECT_TRUE(chain.is_whole(1, true));
+  EXPECT_TRUE(chain.is_whole(2, false));
+  EXPECT_FALSE(chain.is_whole(4, false));
+  EXPECT_FALSE(chain.is_whole(5, false));
+  EXPECT_TRUE(chain.is_whole(7, true));
+  EXPECT_TRUE(chain.is_whole(8, false));
+}
+
+TEST(RtpCopies, OnlyAPacketThatHasComeBeforeIsOne) {
+  RtpCopies copies;
+  for (const uint16_t sequence : {0, 1, 2}) EXPECT_FALSE(copies.is_copy({sequence, 0, 0}));
+  EXPECT_TRUE(copies.is_copy({2, 0, 0}));
+  EXPECT_TRUE(copies.is_copy({0, 0, 0}));
+  EXPECT_FALSE(copies.is_copy({1, 3000, 0}));
+  EXPECT_FALSE(copies.is_copy({2, 0, 7}));
 }
 
 TEST(RtpChain, ParameterSetsMakeNoKeyFrame) {
@@ -157,6 +236,45 @@ TEST_F(KnownBugOfRtpLags, OneThatGrowsByAMillisecondASecondIsNeverSeen) {
   int prompt = 0;
   for (int second = 0; second < 100; ++second) prompt = prompt_of(1, 33, 34) + prompt_of(29, 33, 33);
   known_bug([&] { EXPECT_EQ(prompt, 0); });
+}
+
+TEST_F(KnownBugOfRtpLags, OneThatCreepsBehindBumpsIsSeen) {
+  const auto creep = [&](int seconds) {
+    int prompt = 0;
+    while (seconds-- > 0) prompt += prompt_of(4, 33, 34) + prompt_of(26, 33, 33);
+    return prompt;
+  };
+  int prompt = 0;
+  for (int bump = 0; bump < 20; ++bump)
+    prompt = prompt_of(1, 33, 58) + creep(3) + prompt_of(1, 33, 8) + creep(1);
+  known_bug([&] { EXPECT_EQ(prompt, 0); });
+}
+
+TEST_F(KnownBugOfRtpLags, AClocksStepDuringALagIsForgiven) {
+  prompt_of(50, 33, 34);
+  prompt_of(1, -500, 33);
+  prompt_of(90, 33, 33);
+  prompt_of(5, 33, 23);
+  const int prompt = prompt_of(300, 33, 33);
+  known_bug([&] { EXPECT_GT(prompt, 0); });
+}
+
+TEST_F(KnownBugOfRtpLags, PicturesThatAreInTimeAreShownAfterASmallRise) {
+  prompt_of(20, 33, 34);
+  prompt_of(600, 33, 33);
+  const int prompt = prompt_of(30, 33, 33);
+  known_bug([&] { EXPECT_EQ(prompt, 30); });
+}
+
+TEST_F(KnownBugOfRtpLags, VideoIsBackAfterALagThoughItsSlowClockWasNotMeasured) {
+  prompt_of(30, 33, 34);
+  for (int second = 0; second < 30; ++second) {
+    prompt_of(1, 33, 34);
+    prompt_of(29, 33, 33);
+  }
+  prompt_of(30, 33, 32);
+  const int prompt = prompt_of(300, 33, 33);
+  known_bug([&] { EXPECT_GT(prompt, 0); });
 }
 
 TEST_F(RtpLagTest, APicturesPacketsMayBeSpreadButNotStalled) {

@@ -18,6 +18,7 @@ from test_gstreamer import MANUAL, OWN_PICTURES
 
 CAMERA = ("videotestsrc name=sensor is-live=true pattern=snow foreground-color=0xff909090"
           " background-color=0xff707070 ! video/x-raw,format=I420,width=256,height=144")
+X264 = "x264enc name=encoder tune=zerolatency speed-preset=ultrafast threads=1 key-int-max=9000"
 SINK = "sidelinksink name=car config=car-1.toml"
 SOURCE = "sidelinksrc name=source raw=ahead.y4m"
 PANEL = "testpanel name=one"
@@ -205,6 +206,20 @@ class Sink(CameraTest):
         camera.await_said("imagefreeze repeats them")
         self.assertEqual(screen.roads(), [])
 
+    def shows_with_two_logos(self, place: str) -> bool:
+        logo = ("videotestsrc is-live=true num-buffers=1 ! video/x-raw,width=24,height=24"
+                " ! imagefreeze is-live=true ! video/x-raw,framerate=30/1 ! mixer.")
+        camera, screen = self.start(f"{CAMERA} ! mixer.sink_0 {logo}sink_1 {logo}sink_2"
+                                    f" compositor name=mixer sink_2::{place} ! video/x-raw,format=I420")
+        until("it decides", lambda: "imagefreeze repeats them" in camera.said or screen.roads())
+        return bool(screen.roads())
+
+    def test_logos_side_by_side_share_their_rows(self) -> None:
+        self.assertTrue(self.shows_with_two_logos("xpos=200"))
+
+    def test_logos_below_each_other_do_not(self) -> None:
+        self.assertFalse(self.shows_with_two_logos("ypos=100"))
+
     def test_a_camera_whose_pictures_are_repeated_under_new_stamps_is_withheld(self) -> None:
         camera, screen = self.start(f"{CAMERA},framerate=9/1 ! imagefreeze allow-replace=true is-live=true"
                                     " ! video/x-raw,framerate=30/1")
@@ -230,6 +245,12 @@ class Sink(CameraTest):
         until("it decides", lambda: "stamps them anew" in camera.said or len(screen.roads()) > 30)
         self.assertEqual(screen.roads(), [])
 
+    def test_not_if_that_only_drops_pictures(self) -> None:
+        halved = f"{CAMERA},framerate=60/1 ! videorate drop-only=true ! video/x-raw,framerate=30/1"
+        camera, screen = self.start(halved)
+        until("it decides", lambda: "stamps them anew" in camera.said or screen.roads())
+        self.assertTrue(screen.roads())
+
     def test_a_picture_that_is_marked_as_damaged_is_withheld(self) -> None:
         camera, screen = self.start(CAMERA)
         screen.await_roads()
@@ -247,13 +268,13 @@ class Sink(CameraTest):
         self.assertNotIn("error", camera.said)
         screen.await_roads()
 
-    def test_nothing_is_sent_from_a_lost_packet_to_the_next_key_frame(self) -> None:
-        coded = ("x264enc name=encoder tune=zerolatency speed-preset=ultrafast threads=1 key-int-max=9000"
-                 " ! rtph264pay config-interval=1")
-        sensor = Pipeline(self, f"{CAMERA} ! {coded} ! identity name=link ! {self.sending()}")
-        caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=H264"
-        source = f"udpsrc address=127.0.0.1 port={self.port} caps={caps}"
-        _, screen = self.start(f"{source} ! rtph264depay ! avdec_h264 max-threads=1")
+    def start_coded_camera(self, coding: str, name: str, decoding: str) -> tuple[Pipeline, ...]:
+        sensor = Pipeline(self, f"{CAMERA} ! {coding} ! identity name=link ! {self.sending()}")
+        caps = f"application/x-rtp,media=video,clock-rate=90000,encoding-name={name}"
+        return sensor, *self.start(f"udpsrc address=127.0.0.1 port={self.port} caps={caps} ! {decoding}")
+
+    def expect_nothing_until_a_key_frame(self, coding: str, name: str, decoding: str) -> None:
+        sensor, _, screen = self.start_coded_camera(coding, name, decoding)
 
         def shows_after_a_key_frame() -> bool:
             asked = now_ms()
@@ -269,6 +290,38 @@ class Sink(CameraTest):
         time.sleep(1.5)
         self.assertEqual([each for each in screen.drawn if each.deadline > lost], [])
         until("it is shown again", shows_after_a_key_frame)
+
+    def test_nothing_is_sent_from_a_lost_packet_to_the_next_key_frame(self) -> None:
+        self.expect_nothing_until_a_key_frame(
+            f"{X264} ! rtph264pay config-interval=1", "H264", "rtph264depay ! avdec_h264 max-threads=1")
+
+    def test_nor_is_mpeg_4_whose_depayloader_marks_no_key_frames(self) -> None:
+        stamped = (f"udpsink host=127.0.0.2 port={self.port} sync=false async=false"  # It may give no times.
+                   f" udpsrc address=127.0.0.2 port={self.port}"
+                   " caps=video/mpeg,mpegversion=4,systemstream=false")
+        self.expect_nothing_until_a_key_frame(
+            "identity ! video/x-raw,framerate=60/1 ! "  # Its payloader may hold a picture back.
+            f"avenc_mpeg4 name=encoder gop-size=600 sc-threshold=1000000000 qmax=3 ! {stamped}"
+            " ! rtpmp4vpay config-interval=1", "MP4V-ES", "rtpmp4vdepay ! avdec_mpeg4 max-threads=1")
+
+    def test_nor_is_vp8(self) -> None:
+        self.expect_nothing_until_a_key_frame(
+            "vp8enc name=encoder deadline=1 lag-in-frames=0 keyframe-mode=disabled target-bitrate=4000000"
+            " ! rtpvp8pay", "VP8", "rtpvp8depay ! vp8dec")
+
+    def test_copies_of_packets_are_no_losses(self) -> None:
+        twice = f"multiudpsink clients=127.0.0.1:{self.port},127.0.0.1:{self.port} sync=false"
+        Pipeline(self, f"{CAMERA} ! {X264.replace('9000', '10')} ! rtph264pay config-interval=1 ! {twice}")
+        caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=H264"
+        source = f"udpsrc address=127.0.0.1 port={self.port} caps={caps}"
+        self.start(f"{source} ! rtph264depay ! avdec_h264 max-threads=1")[1].await_roads()
+
+    def test_mpeg_ts_is_withheld(self) -> None:
+        _, camera, screen = self.start_coded_camera(
+            f"{X264.replace('9000', '10')} ! mpegtsmux alignment=7 ! rtpmp2tpay", "MP2T",
+            "rtpmp2tdepay ! tsdemux latency=0 ignore-pcr=true ! h264parse ! avdec_h264 max-threads=1")
+        until("it decides", lambda: "MPEG-TS" in camera.said or screen.roads())
+        self.assertEqual(screen.roads(), [])
 
     def test_reports_on_the_videos_port_are_not_taken_for_another_camera(self) -> None:
         _, screen = self.start_network_camera("")
