@@ -9,5 +9,6 @@
 **Fix.** For a frame that the view has not drawn on, the screen says what it can show. An RTP output has only that mark. A program with its own decoder has no warning until it has read a frame's details.
 
 **Test.** `View.TheRecordHasNoWarningThatAPlayerCouldNotGet`. The program's case has no test of its own.
+The finder's case holds with a finer pattern for its camera. Its own, of 32 by 18 dots, is now taken for frozen, so its stream never yields.
 
 **Cost.** The record of such a screen no longer says that a view was about to end.

@@ -286,6 +286,25 @@ TEST(KnownBug, ASlowUnlitRoadLosesSomePicturesUnderAWiper) {
   known_bug([&] { EXPECT_EQ(verdicts, std::string(120, '.')); });
 }
 
+// Half of the road's width and height, from a camera that pans and pitches by so many of its pixels.
+std::string judge_through_a_narrow_lens(double fps, int top, int pan, double pitch) {
+  const std::vector<Picture> wide = film("road", 60, fps);
+  const auto narrow = [&](int n, int x, int y, double) {
+    return wide[n].row(0, static_cast<int>(top + y / 2.0 + pitch * std::sin(0.3 * n)))[100 + x / 2 + pan * n];
+  };
+  return lives(lit(wide, narrow), kAmplyCompressed).substr(3);
+}
+
+TEST(KnownBug, ASlowRoadThroughANarrowLensIsTakenForABlend) {
+  const std::string verdicts = judge_through_a_narrow_lens(120, 120, 0, 2.5);
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(57, '.')); });
+}
+
+TEST(KnownBug, ARoadAtACrawlIsTakenForAStabilisersSway) {
+  const std::string verdicts = judge_through_a_narrow_lens(240, 60, 1, 3);
+  known_bug([&] { EXPECT_EQ(verdicts, std::string(57, '.')); });
+}
+
 TEST(Liveness, ACameraThatHangsUnderLampsThatFlickerIsStill) {
   const std::vector<Picture> road = banded(film("road", 40), 0.1);
   for (const size_t loop : {1, 3, 4, 16})
