@@ -843,7 +843,7 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A VPN's client was reset though the default route was by Ethernet](fennel-6-a-default-route-by-a-bridge-with-a-tap.md)
 - [A relay that woke after a long outage was found late](hazel-2-waking-relay-after-a-long-outage.md)
 - [A radio that slows after a burst takes a stream past its cap](hazel-3-slow-radio-passes-the-cap.md)
-- [Downlinks that waited over 2 s were taken for another program's drops](hazel-4-slow-class-taken-for-drops.md)
+- [Downlinks that wait over 2 s are taken for another program's drops](hazel-4-slow-class-taken-for-drops.md)
 - [`sidelinksink` sent damaged and late pictures](kestrel-1-to-7-damage-and-lag-at-the-sink.md)
 - [`sidelinksink` missed a source's change of stamps, and wore a lag away](kestrel-9-and-11-stamps-and-standing-lags.md)
 - [The ledger's model found a false doubt amid overlapping moves](search-false-doubt-amid-moves.md)
@@ -853,3 +853,13 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A closer's slow clock let a short day escape the operator's word](wren-11-slow-closer-escaped-the-word.md)
 - [A fleet that was made anew inherited the old one's expiry dates](wren-7-and-8-a-fleet-that-is-made-anew.md)
 - [`doubt` beside a running close left that day sure and short](wren-9-doubt-beside-a-close.md)
+- [A VPN that only a rule for TCP led into was answered over the modem](fennel-10-vpn-by-a-rule-for-tcp.md)
+- [A relay refused the city of a peer of 0.6.0, and took the rest](ibis-3-refused-city-from-an-old-peer.md)
+- [A sender of 0.6.0 with no floor keeps its upgraded viewers from asking](ibis-6-old-senders-floor.md)
+- [`apply` refused the only folder, and a new relay vouched for an older one](ibis-only-folder-refused.md)
+- [The record and its film had a warning that the driver never had](kestrel-12-warning-that-no-player-got.md)
+- [Reports that were late, or were set back, misled the car](kestrel-13-to-15-reports-that-change.md)
+- [A second look at the fixes of `doubt`](lapwing-2-to-8-second-look-at-doubt.md)
+- [A logo from a file ended `sidelinksink`'s pipeline](logo-from-a-file.md)
+- [What the last fixes of `sidelinksink` missed or broke](tansy-1-to-12-sink-again.md)
+- [Two new rules of evidence withhold some healthy roads](tansy-14-and-15-healthy-roads-withheld.md)

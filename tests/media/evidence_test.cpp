@@ -277,6 +277,35 @@ TEST(Evidence, ARoadGoesByBehindAStabiliserUntilItsSensorFreezes) {
   EXPECT_EQ(lives.substr(45), std::string(35, 's'));
 }
 
+// It slides by 7% of the width a second, and then the sensor freezes and the crop sways.
+std::string lives_of_a_sliding_scene() {
+  const Picture scene = road(1)[0];
+  Liveness liveness;
+  std::string lives;
+  for (size_t n = 0; n < 80; ++n) {
+    Picture picture = scene;
+    const auto left = static_cast<int>(3 * std::min<size_t>(n, 50) / 2);
+    for (int y = 0; y < kSize.height; ++y)
+      std::rotate(picture.row(0, y), picture.row(0, y) + left, picture.row(0, y) + kSize.width);
+    lives +=
+        liveness.judge(swayed(picture, n > 50 ? static_cast<double>(n - 50) : 0), at(n), {}) == Life::kLive
+            ? '.'
+            : 's';
+  }
+  return lives;
+}
+
+TEST(KnownBugOfEvidence, TheStartOfASlowTurnIsTakenForAStabilisersSway) {
+  const std::string lives = lives_of_a_sliding_scene();
+  known_bug([&] { EXPECT_EQ(lives.substr(5, 19), std::string(19, '.')); });
+}
+
+TEST(Evidence, AFarSceneThatSlidesFurtherThanACropCanIsLiveUntilItStops) {
+  const std::string lives = lives_of_a_sliding_scene();
+  EXPECT_EQ(lives.substr(24, 26), std::string(26, '.')) << lives;
+  EXPECT_EQ(lives.substr(65), std::string(15, 's')) << lives;
+}
+
 TEST(KnownBugOfEvidence, ALoopBehindAStabiliserIsNoLife) {
   known_bug([] { EXPECT_EQ(lives_behind_a_stabiliser(38).substr(40), std::string(40, 's')); });
 }

@@ -300,9 +300,8 @@ TEST(KnownBug, ASlowRoadThroughANarrowLensIsTakenForABlend) {
   known_bug([&] { EXPECT_EQ(verdicts, std::string(57, '.')); });
 }
 
-TEST(KnownBug, ARoadAtACrawlIsTakenForAStabilisersSway) {
-  const std::string verdicts = judge_through_a_narrow_lens(240, 60, 1, 3);
-  known_bug([&] { EXPECT_EQ(verdicts, std::string(57, '.')); });
+TEST(Liveness, ARoadAtACrawlIsLiveInASteadyTurn) {
+  EXPECT_EQ(judge_through_a_narrow_lens(240, 60, 1, 3), std::string(57, '.'));
 }
 
 TEST(Liveness, ACameraThatHangsUnderLampsThatFlickerIsStill) {

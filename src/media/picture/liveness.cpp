@@ -218,7 +218,7 @@ bool Liveness::differs_from(size_t back, double bits, double margin) const {
   return seen_[0].edges.differ(seen_[back].edges, {seen_[lag].edges, seen_[back + lag].edges}, bits, margin);
 }
 
-bool Liveness::only_sways(double bits) const {
+bool Liveness::only_sways(double bits) {
   const std::optional<Sway::Pair> pair = sway_.undo(kNewWithin);
   if (!pair) return false;
   const Edges newest(pair->newest), earlier(pair->earlier);

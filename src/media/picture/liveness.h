@@ -65,7 +65,7 @@ class Liveness {
   bool has_fresh_noise() const;
   Life judge_edges(double bits);
   bool differs_from(size_t back, double bits, double margin = 1) const;
-  bool only_sways(double bits) const;
+  bool only_sways(double bits);
   void pass_over_stuck_buffer();
   double distance_from_blends(const Nearest& nearest, bool recent) const;
   void note_doubt(bool raised, bool kept);

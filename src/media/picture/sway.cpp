@@ -4,6 +4,7 @@
 #include <array>
 #include <climits>
 #include <cmath>
+#include <utility>
 
 namespace sidelink::media {
 namespace {
@@ -12,9 +13,12 @@ constexpr size_t kKeptMax = 32;
 constexpr PictureSize kFine{320, 180};
 constexpr PictureSize kMedium{160, 90};
 constexpr PictureSize kCoarse{80, 46};
-constexpr int kSearched = 2;         // coarse pixels each way
-constexpr float kShiftMax = 0.032F;  // of the width; a camera that turns faster than this stays live
-constexpr float kTurnMax = 0.06F;    // radians
+constexpr int kSearched = 2;          // coarse pixels each way
+constexpr float kShiftMax = 0.032F;   // of the width; a camera that turns faster than this stays live
+constexpr float kTurnMax = 0.06F;     // radians
+constexpr double kTravelMax = 0.045;  // of the width; no sway keeps one speed for so far
+constexpr double kSpeedError = 0.15;
+constexpr Duration kSpeedKept = 200ms;
 constexpr int kRefinements = 4;
 constexpr double kSteepest = 12;  // grey levels to a pixel; a steeper edge, as of print, has no more say
 constexpr double kMisfit = 0.5;   // pixels, at which a place has half of its say
@@ -95,7 +99,19 @@ void Sway::add(const Picture& picture, Instant capture) {
   scale(kept.medium, kept.coarse);
 }
 
-std::optional<Sway::Pair> Sway::undo(Duration age) const {
+bool Sway::slides_on(double right, Instant from, Instant now) {
+  const double speed = right / to_seconds(now - from);
+  if (now > speed_until_ + kSpeedKept) {
+    speed_ = speed;
+    speed_until_ = std::max(from, now - kSpeedKept);
+    slid_ = 0;
+  }
+  if (std::abs(speed - speed_) <= kSpeedError * std::abs(speed_))
+    slid_ += std::abs(speed) * to_seconds(now - std::exchange(speed_until_, now));
+  return slid_ > kTravelMax;
+}
+
+std::optional<Sway::Pair> Sway::undo(Duration age) {
   const Kept& newest = kept_.front();
   const Kept* best = nullptr;
   Move move;
@@ -116,6 +132,7 @@ std::optional<Sway::Pair> Sway::undo(Duration age) const {
   if (!(std::abs(move.right) <= kShiftMax && std::abs(move.down) <= kShiftMax &&
         std::abs(move.turn) <= kTurnMax))
     return std::nullopt;
+  if (slides_on(move.right, best->capture, newest.capture)) return std::nullopt;
   Pair pair{newest.fine, newest.fine};  // What has come into view shows no change.
   each_moved(best->fine, move, [&](int x, int y, float old) {
     pair.earlier.row(0, y)[x] = static_cast<uint8_t>(std::lrint(old));

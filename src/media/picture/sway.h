@@ -19,8 +19,9 @@ class Sway {
 
   void add(const Picture& picture, Instant capture);
   // The newest picture, shrunk, and the recent one that suits it best among those that are at least that much
-  // older. None if they lie further apart than a sway. Call it after add().
-  std::optional<Pair> undo(Duration age) const;
+  // older. None if they lie further apart than a sway, or the picture has slid steadily for further than a
+  // crop can. Call it once after add().
+  std::optional<Pair> undo(Duration age);
 
  private:
   struct Kept {
@@ -30,7 +31,12 @@ class Sway {
     Picture coarse;
   };
 
+  bool slides_on(double right, Instant from, Instant now);
+
   std::deque<Kept> kept_;  // the newest first
+  double speed_ = 0;       // to the right, in widths a second
+  double slid_ = 0;        // at about that speed, in widths
+  Instant speed_until_ = kLongAgo;
 };
 
 }  // namespace sidelink::media
