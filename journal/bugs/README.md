@@ -863,3 +863,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A logo from a file ended `sidelinksink`'s pipeline](logo-from-a-file.md)
 - [What the last fixes of `sidelinksink` missed or broke](tansy-1-to-12-sink-again.md)
 - [Two new rules of evidence withhold some healthy roads](tansy-14-and-15-healthy-roads-withheld.md)
+- [A slow stream that falls to its floor in a burst fails over late](sedge-1-fall-to-the-floor-starves-a-failover.md)

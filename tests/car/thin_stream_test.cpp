@@ -17,6 +17,32 @@ TEST_F(Recovery, BlindReceiversOfAThinStreamWithALowFloorKeepTheirCredit) {
   }
 }
 
+TEST_F(Recovery, KnownBugAThinStreamThatFallsToItsFloorInABurstFailsOverLate) {
+  const auto longest_wait = [&](double share_left) {
+    Duration longest{};
+    for (Duration calm = 500ms; calm < 4s; calm += 1s) {
+      Plan plan = thin_plan(0.7, 0.25);
+      const auto full = static_cast<double>(plan.camera.bytes(0));
+      plan.camera.bytes = [=](FrameNumber n) {
+        return static_cast<size_t>(n < 364 ? full : full * share_left);
+      };
+      trip.emplace(plan);
+      trip->add_car(CarId{4}, kSender, SiteId{0});
+      trip->run(12s);
+      lose_a_packet_of_every(3);
+      trip->run(4s);
+      trip->loses = [](const wire::PacketHeader&) { return false; };
+      trip->run(calm);
+      trip->stop_relay(trip->car(kSender).relay().value());
+      longest = std::max(longest, time_to_round_trip(kNear));
+    }
+    return longest;
+  };
+  EXPECT_LE(longest_wait(1), 2s);
+  const Duration fallen = longest_wait(0.28);
+  known_bug([&] { EXPECT_LE(to_ms(fallen), 2000); });
+}
+
 TEST_F(Recovery, AThinStreamLendsAReceiverThatItCannotHearEnoughToAsk) {
   trip.emplace(thin_plan(0.8, 0.9));
   trip->add_car(CarId{4}, kSender, SiteId{0});
