@@ -11,7 +11,8 @@
 #include "media/codec/frame_planner.h"
 #include "media/codec/side_thread.h"
 #include "media/codec/tile_encoder.h"
-#include "media/vp8/encoder.h"
+#include "media/blocks/encoder.h"
+#include "media/codec/reference_store.h"
 
 namespace sidelink::media {
 
@@ -19,10 +20,9 @@ namespace sidelink::media {
 struct EncodingTools {
   int speed = 0;
   // For the tiles at even places, and for those at odd places, so that two threads share none.
-  std::array<vp8::Encoder, 2> encoders;
-  // Likewise, the source and the reference of a halved tile.
-  std::array<Picture, 2> small_sources;
-  std::array<Picture, 2> small_references;
+  std::array<blocks::Encoder, 2> encoders;
+  std::array<TileBench, 2> benches;
+  std::array<Picture, 2> small_sources;  // of halved tiles
   FramePlanner planner;
   std::unique_ptr<SideThread> side_thread;  // null if there is to be only one thread
   // The last frame was not finished. So the next is held whole, or the beginnings of frames could use up
@@ -34,8 +34,9 @@ class FrameEncoding {
  public:
   struct Pictures {
     const Picture& source;
-    const Picture* reference;  // null for a key frame
-    Picture& draft;            // receives the frame as it will be decoded, for use as a later reference
+    const Reference* reference;  // null for a key frame
+    FrameNumber age;  // of that
+    Reference& draft;            // receives the frame as it will be decoded, for use as a later reference
     Readout& readout;          // of the source
   };
 
@@ -81,7 +82,8 @@ class FrameEncoding {
   // For each encoder, the tile that it has sent but has not yet filtered and copied into `pictures_.draft`.
   // That work is put off so that it does not delay the tile's packets.
   std::array<std::optional<Tile>, 2> unreconstructed_;
-  std::array<Tile, 2> shrunk_;  // for each encoder, the tile whose small pictures it holds
+  std::array<Tile, 2> prepared_;  // for each encoder, the tile whose basis and small source it holds
+  std::array<const blocks::Basis*, 2> bases_{};
   LaterTry aside_;              // the first encoding of the next tile, if the side thread may do that
 };
 

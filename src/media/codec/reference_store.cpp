@@ -2,17 +2,42 @@
 
 #include <algorithm>
 
+#include "media/codec/layout.h"
 #include "media/codec/reference_planner.h"
 
 namespace sidelink::media {
 
-const Picture* ReferenceStore::find(FrameNumber number) const {
-  const auto found = std::ranges::find(frames_, number, &Frame::number);
-  return found == frames_.end() ? nullptr : &found->picture;
+const blocks::Basis& TileBench::prepare(Tile tile, const Reference* reference, FrameNumber age) {
+  basis_.image = {};
+  if (reference == nullptr) return basis_;
+  if (tile.halvings > 0) shrink(reference->picture, tile, small_);
+  basis_.image = tile.halvings > 0 ? blocks::Image{&small_} : blocks::Image{&reference->picture, tile.window.x, tile.window.y};
+  reference->legacy.hand_on(tile, static_cast<int>(age), basis_);
+  return basis_;
 }
 
-Picture& ReferenceStore::draft(PictureSize size) {
-  if (draft_.size() != size) draft_ = Picture(size);
+const Picture& TileBench::keep(Tile tile, const blocks::Canvas& canvas, FrameNumber age, Reference& draft) {
+  draft.legacy.note(tile, static_cast<int>(age), canvas.grid(), canvas.model());
+  if (tile.halvings == 0) {
+    canvas.copy_to(draft.picture, tile.window);
+  } else {
+    if (small_.size() != tile.coded_size()) small_ = Picture(tile.coded_size());
+    canvas.copy_to(small_, whole_of(small_.size()));
+    spread(small_, tile, draft.picture);
+  }
+  return small_;
+}
+
+const Reference* ReferenceStore::find(FrameNumber number) const {
+  const auto found = std::ranges::find(frames_, number, &Frame::number);
+  return found == frames_.end() ? nullptr : &found->kept;
+}
+
+Reference& ReferenceStore::draft(PictureSize size) {
+  if (draft_.picture.size() != size) {
+    draft_.picture = Picture(size);
+    draft_.legacy.resize(size);
+  }
   return draft_;
 }
 
@@ -21,7 +46,7 @@ void ReferenceStore::keep(FrameNumber number, std::optional<FrameNumber> referen
   const auto outdated = [&](const Frame& frame) { return !stays_kept(frame.number, number, reference); };
   // Fresh memory is slow to touch, so an outdated picture becomes the next draft.
   if (const auto spare = std::ranges::find_if(frames_, outdated); spare != frames_.end())
-    draft_ = std::move(spare->picture);
+    draft_ = std::move(spare->kept);
   std::erase_if(frames_, outdated);
   frames_.push_back(std::move(made));
 }

@@ -10,16 +10,36 @@
 #include <vector>
 
 #include "base/frame.h"
-#include "media/picture/picture.h"
+#include "media/blocks/canvas.h"
 
 namespace sidelink::media {
 
+// A frame as a decoder has it.
+struct Reference {
+  Picture picture;
+  blocks::Legacy legacy;
+};
+
+// Gives a coder what it needs of a frame's reference for one tile, and takes the tile for the frame's own.
+// Each thread has one.
+class TileBench {
+ public:
+  // `reference` is null for a key frame, and is `age` frames older than this one.
+  const blocks::Basis& prepare(Tile tile, const Reference* reference, FrameNumber age);
+  // It gives the tile's pixels, if it is halved.
+  const Picture& keep(Tile tile, const blocks::Canvas& canvas, FrameNumber age, Reference& draft);
+
+ private:
+  blocks::Basis basis_;
+  Picture small_;
+};
+
 class ReferenceStore {
  public:
-  const Picture* find(FrameNumber number) const;
+  const Reference* find(FrameNumber number) const;
 
-  // The picture to which the next frame's tiles are written. Its pixels are arbitrary at first.
-  Picture& draft(PictureSize size);
+  // The one to which the next frame's tiles are written. Its pixels are arbitrary at first.
+  Reference& draft(PictureSize size);
 
   // Keeps the draft as that frame.
   void keep(FrameNumber number, std::optional<FrameNumber> reference);
@@ -27,11 +47,11 @@ class ReferenceStore {
  private:
   struct Frame {
     FrameNumber number = 0;
-    Picture picture;
+    Reference kept;
   };
 
   std::vector<Frame> frames_;  // the oldest first
-  Picture draft_;
+  Reference draft_;
 };
 
 }  // namespace sidelink::media

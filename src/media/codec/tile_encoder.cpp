@@ -54,8 +54,8 @@ struct TileEncoder::State {
     const bool resized = std::exchange(size, picture.size()) != picture.size();
     if (resized) reference_planner = {};
     const std::optional<FrameNumber> reference = reference_planner.choose(request.capture, request.receivers);
-    const Picture* basis = reference ? references.find(*reference) : nullptr;
-    Readout readout(picture, basis, request.await_rows, difficulty);
+    const Reference* basis = reference ? references.find(*reference) : nullptr;
+    Readout readout(picture, basis != nullptr ? &basis->picture : nullptr, request.await_rows, difficulty);
     const bool by_rows = static_cast<bool>(request.await_rows);
     if (Result<> begun = readout.await(by_rows && !resized ? 0 : size.height); !begun) {
       size = {0, 0};
@@ -65,7 +65,7 @@ struct TileEncoder::State {
     const Window band =
         band_of(size, request.horizon ? HorizonRows{request.horizon->y, request.horizon->y} : finder.rows());
     FrameEncoding encoding(
-        tools, {picture, basis, references.draft(size), readout},
+        tools, {picture, basis, number - reference.value_or(number), references.draft(size), readout},
         {difficulty, size, band, !reference, by_rows},
         {budget, request.area_max, request.receivers.cause, request.receivers.whole_wanted});
 
@@ -93,6 +93,7 @@ Result<std::unique_ptr<TileEncoder>> TileEncoder::create(const EncoderSettings& 
     return fail("cannot encode {} frames a second: the rate must be from 1 to 180", settings.format.fps);
   if (!within(settings.speed, 4, 16))
     return fail("the encoder's speed must be from 4 to 16, not {}", settings.speed);
+  if (Result<> able = blocks::check_processor(); !able) return fail(able.error());
   if (Result<> usable = check_size(settings.format.size); !usable) return fail(usable.error());
   auto state = std::make_unique<State>(State{.settings = settings,
                                              .number = first,

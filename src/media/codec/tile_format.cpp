@@ -31,7 +31,7 @@ Result<TilePiece> read_piece(ByteReader& in) {
 Bytes write_piece(const TilePiece& piece) {
   constexpr size_t kHeaderBytesMax = 16;
   Bytes bytes;
-  bytes.reserve(kHeaderBytesMax + piece.vp8.size());
+  bytes.reserve(kHeaderBytesMax + piece.coded.size());
   ByteWriter out(bytes);
   out.put_varint(piece.picture.width + kHalvingUnit * piece.tile.halvings);
   out.put_varint(piece.picture.height);
@@ -39,8 +39,8 @@ Bytes write_piece(const TilePiece& piece) {
   out.put(static_cast<uint8_t>(piece.tile.window.y / kBlockSide));
   out.put_varint(piece.tile.window.width);
   out.put_varint(piece.tile.window.height);
-  out.put_varint(piece.vp8.size());
-  out.put_bytes(piece.vp8);
+  out.put_varint(piece.coded.size());
+  out.put_bytes(piece.coded);
   return bytes;
 }
 

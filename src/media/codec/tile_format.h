@@ -25,7 +25,7 @@ inline constexpr size_t kTilesMax = 32;
 struct TilePiece {
   PictureSize picture;
   Tile tile;
-  ByteView vp8;
+  ByteView coded;
 };
 
 Bytes write_piece(const TilePiece& piece);

@@ -1,0 +1,55 @@
+// The tile that a decoder builds, and that an encoder builds in just the same way: its macroblocks, their
+// pixels, and the chances as they stand.
+#pragma once
+
+#include "media/blocks/syntax.h"
+
+namespace sidelink::media::blocks {
+
+class Canvas {
+ public:
+  explicit Canvas(const Kernels& kernels) : kernels_(&kernels) {}
+
+  // The pixels are then arbitrary. Memory is kept, so that tiles of many sizes share one canvas.
+  void begin(PictureSize size, Header header, const Basis& basis);
+
+  const Kernels& kernels() const { return *kernels_; }
+  Header header() const { return header_; }
+  const Grid& grid() const { return grid_; }
+  Model& model() { return model_; }
+  const Model& model() const { return model_; }
+
+  // These need the macroblocks above and to the left.
+  Surroundings surroundings(const Basis& basis, Place place) const {
+    return {grid_.left_of(place), grid_.above(place), header_.key,
+            header_.key ? Candidates{} : Candidates(basis, grid_, place)};
+  }
+  void predict_brightness(Place place, Mode mode, Pixels& pixels) const;
+  void predict_colour(Place place, Mode mode, Pixels& pixels) const;
+
+  // In the kernels' units.
+  int step_of(const Macroblock& block, bool colour) const;
+  void add_residual(const Macroblock& block, const Ends& ends, const Levels& levels, Pixels& pixels) const;
+  void put(Place place, const Macroblock& block, const Pixels& pixels);
+
+  // The loop filter, for when all macroblocks have been put. It does nothing a second time.
+  void filter();
+
+  // The window has the tile's size.
+  void copy_to(Picture& picture, Window window) const;
+
+ private:
+  template <int kLength>
+  void predict(int plane, Place place, Mode mode, uint8_t* pixels) const;
+  template <bool kAbove>
+  void filter_edges(Place place);
+
+  const Kernels* kernels_;
+  Header header_;
+  bool filtered_ = false;
+  Model model_{};
+  Grid grid_;
+  Picture picture_;  // the tile is in its top left corner
+};
+
+}  // namespace sidelink::media::blocks

@@ -1,0 +1,57 @@
+#include "media/blocks/decoder.h"
+
+namespace sidelink::media::blocks {
+namespace {
+
+// The reader is copied so that it can stay in registers.
+[[gnu::flatten]] void read_macroblock(RangeReader& from, Model& model, const Surroundings& around, Macroblock& block,
+                                      Ends& ends, Levels& levels) {
+  RangeReader reader = from;
+  code_prediction(reader, model, around, block);
+  code_pattern(reader, model, around, block);
+  if (block.coded != 0) {
+    levels = {};
+    code_levels(reader, model, around, block, ends, levels);
+  }
+  from = reader;
+}
+
+}  // namespace
+
+Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
+  if (Result<> able = check_processor(); !able) return able;
+  RangeReader reader(tile);
+  const Header header = code_header(reader, {});
+  if (header.step < kStepMin) return fail("a tile has a step of {}", header.step);
+  if (!header.key && basis.image.picture == nullptr) return fail("a tile needs a reference, and its frame has none");
+  canvas_.begin(size, header, basis);
+  const Grid& grid = canvas_.grid();
+  Pixels pixels;
+  Levels levels;
+  Ends ends{};
+  if (!header.key)
+    for (int column = 0; column < grid.columns(); ++column)
+      for (const int row : {0, 1}) prefetch(basis.image, {column, row});
+  for (Place place; place.row < grid.rows(); ++place.row) {
+    for (place.column = 0; place.column < grid.columns(); ++place.column) {
+      if (!header.key) prefetch(basis.image, {place.column, place.row + 2});
+      Macroblock block;
+      read_macroblock(reader, canvas_.model(), canvas_.surroundings(basis, place), block, ends, levels);
+      if (reader.overran()) return fail("a tile is cut short");
+      if (is_intra(block.mode)) {
+        canvas_.predict_brightness(place, block.mode, pixels);
+        canvas_.predict_colour(place, block.mode, pixels);
+      } else {
+        predict_brightness(canvas_.kernels(), basis.image, place, block.motion, block.blur, pixels);
+        predict_colour(canvas_.kernels(), basis.image, place, block.motion, pixels);
+      }
+      if (block.coded != 0) canvas_.add_residual(block, ends, levels, pixels);
+      canvas_.put(place, block, pixels);
+    }
+  }
+  if (!reader.ended()) return fail("a tile has bytes after its last macroblock");
+  canvas_.filter();
+  return {};
+}
+
+}  // namespace sidelink::media::blocks

@@ -1,0 +1,60 @@
+#include "media/blocks/encoder.h"
+
+#include "media/blocks/chooser.h"
+
+namespace sidelink::media::blocks {
+namespace {
+
+// No decision takes over 10 bits, and no level over 12 bytes.
+constexpr size_t kMacroblockBytesMax = 12 * kSamples + 256;
+
+// The writer is copied so that it can stay in registers.
+[[gnu::flatten]] void write_macroblock(RangeWriter& to, Model& model, const Surroundings& around, Macroblock& block,
+                                       Residual& residual) {
+  RangeWriter writer = to;
+  code_prediction(writer, model, around, block);
+  code_pattern(writer, model, around, block);
+  if (block.coded != 0) code_levels(writer, model, around, block, residual.ends, residual.levels);
+  to = writer;
+}
+
+}  // namespace
+
+ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& basis, const Tuning& tuning) {
+  const bool key = basis.image.picture == nullptr;
+  canvas_.begin(size, {key, std::clamp(tuning.step, kStepMin, kStepMax)}, basis);
+  bytes_.resize(std::max(bytes_.size(), kMacroblockBytesMax));
+  RangeWriter writer(bytes_.data());
+  code_header(writer, canvas_.header());
+  const Grid& grid = canvas_.grid();
+  Chooser chooser(canvas_, basis, tuning);
+  Pixels pixels;
+  for (int column = 0; column < grid.columns(); ++column) {
+    prefetch(source, {column, 0});
+    if (!key)
+      for (const int row : {0, 1}) prefetch(basis.image, {column, row});
+  }
+  for (Place place; place.row < grid.rows(); ++place.row) {
+    for (place.column = 0; place.column < grid.columns(); ++place.column) {
+      prefetch(source, {place.column, place.row + 1});
+      if (!key) prefetch(basis.image, {place.column, place.row + 2});
+      if (bytes_.size() < writer.size() + kMacroblockBytesMax) {
+        bytes_.resize(2 * bytes_.size());
+        writer.move_to(bytes_.data());
+      }
+      fetch(source, place, pixels);
+      const Surroundings around = canvas_.surroundings(basis, place);
+      Trial& chosen = chooser.choose(pixels, place, around);
+      write_macroblock(writer, canvas_.model(), around, chosen.block, chooser.residual());
+      canvas_.put(place, chosen.block, chosen.pixels);
+    }
+  }
+  return {bytes_.data(), writer.finish()};
+}
+
+const Canvas& Encoder::reconstruct() {
+  canvas_.filter();
+  return canvas_;
+}
+
+}  // namespace sidelink::media::blocks

@@ -1,0 +1,30 @@
+// Encodes any window of any picture as one tile. It keeps nothing from one to the next, so a tile can be
+// predicted from any frame, and needs no frame but that.
+#pragma once
+
+#include "media/blocks/canvas.h"
+
+namespace sidelink::media::blocks {
+
+struct Tuning {
+  int step = 16;
+  int speed = 14;  // from 4, which tries the most, to 16
+};
+
+class alignas(kThreadsApart) Encoder {
+ public:
+  Encoder() : Encoder(best_kernels()) {}
+  explicit Encoder(const Kernels& kernels) : canvas_(kernels) {}
+
+  // The bytes are valid until the next call.
+  ByteView encode(const Image& source, PictureSize size, const Basis& basis, const Tuning& tuning);
+
+  // What a decoder gets from the last tile. This takes time, which the bytes need not wait for.
+  const Canvas& reconstruct();
+
+ private:
+  Canvas canvas_;
+  Bytes bytes_;
+};
+
+}  // namespace sidelink::media::blocks

@@ -1,0 +1,225 @@
+// A row of a macroblock as sixteen lanes of 16 bits: one vector of AVX2, or two of SSSE3 or NEON. Every
+// operation gives the same result on all three, and wraps around where it overflows.
+//
+// The kernels are compiled once for each width. Their names are private to each, so that the linker can never
+// give a processor code that it lacks.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+
+#if defined(__SSSE3__)
+#include <immintrin.h>
+#elif defined(__aarch64__)
+#include <arm_neon.h>
+#else
+#error "The built-in codec needs SSSE3 or ARM64"
+#endif
+
+namespace sidelink::media::blocks {
+namespace {
+
+#if defined(__AVX2__)
+inline constexpr int kParts = 1;
+using Native = __m256i;
+#define SIDELINK_X86(name) _mm256_##name
+#elif defined(__SSSE3__)
+inline constexpr int kParts = 2;
+using Native = __m128i;
+#define SIDELINK_X86(name) _mm_##name
+#else
+inline constexpr int kParts = 2;
+#endif
+
+using Part = int16_t __attribute__((vector_size(32 / kParts)));
+using WidePart = int32_t __attribute__((vector_size(32 / kParts)));
+
+struct Row {
+  Part parts[kParts];
+};
+
+template <typename Work, typename... Rows>
+[[gnu::always_inline]] inline Row each_part(Work work, Rows... rows) {
+  Row made;
+  for (int i = 0; i < kParts; ++i) made.parts[i] = Part(work(rows.parts[i]...));
+  return made;
+}
+
+#define SIDELINK_PAIRWISE(name, expression) \
+  inline Row name(Row first, Row second) {  \
+    return each_part([](Part a, Part b) { return expression; }, first, second); \
+  }
+
+SIDELINK_PAIRWISE(operator+, (a + b))
+SIDELINK_PAIRWISE(operator-, (a - b))
+SIDELINK_PAIRWISE(operator*, (a * b))
+SIDELINK_PAIRWISE(operator&, (a & b))
+SIDELINK_PAIRWISE(operator>, (a > b))  // all ones where it holds
+SIDELINK_PAIRWISE(smaller, (a < b ? a : b))
+SIDELINK_PAIRWISE(larger, (a > b ? a : b))
+
+inline Row operator<<(Row row, int bits) {
+  return each_part([=](Part a) { return a << bits; }, row);
+}
+inline Row operator>>(Row row, int bits) {
+  return each_part([=](Part a) { return a >> bits; }, row);
+}
+inline Row all(int value) {
+  return each_part([=] { return Part{} + static_cast<int16_t>(value); });
+}
+inline Row load_row(const void* from) {
+  Row row;
+  for (int i = 0; i < kParts; ++i) std::memcpy(&row.parts[i], static_cast<const char*>(from) + 16 * i, sizeof(Part));
+  return row;
+}
+inline void store_row(void* to, Row row) {
+  for (int i = 0; i < kParts; ++i) std::memcpy(static_cast<char*>(to) + 16 * i, &row.parts[i], sizeof(Part));
+}
+
+// scaled() multiplies by a fraction of 32768, and rounds. The zips take lanes of so many bits from the two
+// rows in turn, within each half. pick() takes the bytes that the second row numbers, within each half.
+// weigh() multiplies unsigned bytes by signed ones, and adds each pair. products() adds each pair too, into
+// lanes of 32 bits.
+#if defined(__SSSE3__)
+
+#define SIDELINK_NATIVE(name, x86, arm) SIDELINK_PAIRWISE(name, SIDELINK_X86(x86)(Native(a), Native(b)))
+inline Row magnitude(Row row) {
+  return each_part([](Part a) { return SIDELINK_X86(abs_epi16)(Native(a)); }, row);
+}
+
+#else
+
+#define SIDELINK_NATIVE(name, x86, arm) SIDELINK_PAIRWISE(name, arm)
+inline Row magnitude(Row row) {
+  return each_part([](Part a) { return vabsq_s16(a); }, row);
+}
+
+#endif
+
+SIDELINK_NATIVE(scaled, mulhrs_epi16, vqrdmulhq_s16(a, b))
+SIDELINK_NATIVE(zip_low_16, unpacklo_epi16, vzip1q_s16(a, b))
+SIDELINK_NATIVE(zip_high_16, unpackhi_epi16, vzip2q_s16(a, b))
+SIDELINK_NATIVE(zip_low_32, unpacklo_epi32, vzip1q_s32(int32x4_t(a), int32x4_t(b)))
+SIDELINK_NATIVE(zip_high_32, unpackhi_epi32, vzip2q_s32(int32x4_t(a), int32x4_t(b)))
+SIDELINK_NATIVE(zip_low_64, unpacklo_epi64, vzip1q_s64(int64x2_t(a), int64x2_t(b)))
+SIDELINK_NATIVE(zip_high_64, unpackhi_epi64, vzip2q_s64(int64x2_t(a), int64x2_t(b)))
+SIDELINK_NATIVE(pick, shuffle_epi8, vqtbl1q_u8(uint8x16_t(a), uint8x16_t(b)))
+SIDELINK_NATIVE(weigh, maddubs_epi16, (a & 255) * (b << 8 >> 8) + Part(uint16x8_t(a) >> 8) * (b >> 8))
+SIDELINK_NATIVE(products, madd_epi16,
+                vpaddq_s32(vmull_s16(vget_low_s16(a), vget_low_s16(b)), vmull_high_s16(a, b)))
+SIDELINK_PAIRWISE(add_32, (WidePart(a) + WidePart(b)))
+
+#undef SIDELINK_NATIVE
+#undef SIDELINK_PAIRWISE
+#undef SIDELINK_X86
+
+using Half = int16_t __attribute__((vector_size(16)));
+using HalfOf32 = int32_t __attribute__((vector_size(16)));
+using HalfOf64 = uint64_t __attribute__((vector_size(16)));
+
+inline Half load_half(const void* from) {
+  Half half;
+  std::memcpy(&half, from, sizeof half);
+  return half;
+}
+
+// widened() makes sixteen bytes into lanes, and narrowed() makes them back, as nearly as it can.
+#if defined(__AVX2__)
+
+inline Row joined(Half low, Half high) { return {Part(_mm256_set_m128i(__m128i(high), __m128i(low)))}; }
+inline Half low_half(Row row) { return Half(_mm256_castsi256_si128(Native(row.parts[0]))); }
+inline Half high_half(Row row) { return Half(_mm256_extracti128_si256(Native(row.parts[0]), 1)); }
+inline Row widened(Half bytes) { return {Part(_mm256_cvtepu8_epi16(__m128i(bytes)))}; }
+
+#else
+
+inline Row joined(Half low, Half high) { return {low, high}; }
+inline Half low_half(Row row) { return row.parts[0]; }
+inline Half high_half(Row row) { return row.parts[1]; }
+inline Row widened(Half bytes) {
+  using Bytes16 = uint8_t __attribute__((vector_size(16)));
+  const auto a = Bytes16(bytes);
+  return {Half(__builtin_shufflevector(a, Bytes16{}, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23)),
+          Half(__builtin_shufflevector(a, Bytes16{}, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31))};
+}
+
+#endif
+
+inline Half narrowed(Row row) {
+#if defined(__SSSE3__)
+  return Half(_mm_packus_epi16(__m128i(low_half(row)), __m128i(high_half(row))));
+#else
+  return Half(vqmovun_high_s16(vqmovun_s16(low_half(row)), high_half(row)));
+#endif
+}
+
+inline Row load_pixels(const uint8_t* from) { return widened(load_half(from)); }
+inline void store_pixels(uint8_t* to, Row row) {
+  const Half bytes = narrowed(row);
+  std::memcpy(to, &bytes, sizeof bytes);
+}
+
+// Eight pixels at each place.
+inline Row load_pixels(const uint8_t* low, const uint8_t* high) {
+  uint64_t words[2];
+  std::memcpy(&words[0], low, 8);
+  std::memcpy(&words[1], high, 8);
+  return widened(Half(HalfOf64{words[0], words[1]}));
+}
+inline void store_pixels(uint8_t* low, uint8_t* high, Row row) {
+  const auto bytes = HalfOf64(narrowed(row));
+  const uint64_t words[2]{bytes[0], bytes[1]};
+  std::memcpy(low, &words[0], 8);
+  std::memcpy(high, &words[1], 8);
+}
+
+// Divides by a power of 2, and rounds.
+inline Row shrunk(Row row, int bits) { return scaled(row, all(32768 >> bits)); }
+inline Row within(Row row, Row limit) { return larger(smaller(row, limit), Row{} - limit); }
+
+// Of lanes of 32 bits.
+inline int total_32(Row row) {
+  HalfOf32 sums = HalfOf32(low_half(row)) + HalfOf32(high_half(row));
+  sums += __builtin_shufflevector(sums, sums, 2, 3, 0, 1);
+  return sums[0] + sums[1];
+}
+
+// Each half's first lane becomes its greatest.
+inline Row greatest(Row row) {
+  row = larger(row, zip_high_64(row, row));
+  row = zip_low_16(row, row);
+  row = larger(row, zip_high_64(row, row));
+  row = zip_low_32(row, row);
+  return larger(row, zip_high_64(row, row));
+}
+
+// Transposes the two squares of 8 by 8 that lie side by side in eight rows.
+inline void transpose_halves(Row* rows) {
+  Row pairs[8];
+  Row fours[8];
+  for (int i = 0; i < 4; ++i) {
+    pairs[i] = zip_low_16(rows[2 * i], rows[2 * i + 1]);
+    pairs[4 + i] = zip_high_16(rows[2 * i], rows[2 * i + 1]);
+  }
+  for (int i = 0; i < 4; ++i) {
+    fours[i / 2 * 4 + i % 2] = zip_low_32(pairs[2 * i], pairs[2 * i + 1]);
+    fours[i / 2 * 4 + i % 2 + 2] = zip_high_32(pairs[2 * i], pairs[2 * i + 1]);
+  }
+  for (int i = 0; i < 4; ++i) {
+    rows[2 * i] = zip_low_64(fours[2 * i], fours[2 * i + 1]);
+    rows[2 * i + 1] = zip_high_64(fours[2 * i], fours[2 * i + 1]);
+  }
+}
+
+inline void transpose_whole(Row* rows) {
+  transpose_halves(rows);
+  transpose_halves(rows + 8);
+  for (int i = 0; i < 8; ++i) {
+    const Row upper = rows[i];
+    rows[i] = joined(low_half(upper), low_half(rows[8 + i]));
+    rows[8 + i] = joined(high_half(upper), high_half(rows[8 + i]));
+  }
+}
+
+}  // namespace
+}  // namespace sidelink::media::blocks

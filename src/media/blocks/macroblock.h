@@ -1,0 +1,115 @@
+// What the parts of the built-in codec share. A tile is coded as rows of macroblocks of 16 by 16 pixels. Each
+// has one prediction, and levels for what that leaves: one DCT of 16 or four of 8 for the brightness, and one
+// of 8 for each colour. syntax.h has the order of the bits.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <vector>
+
+#include "media/blocks/kernels/kernels.h"
+#include "media/picture/picture.h"
+
+namespace sidelink::media::blocks {
+
+// Coders lie side by side, one for each thread, and must not share a pair of cache lines.
+inline constexpr size_t kThreadsApart = 128;
+
+// The quickest that this processor can run.
+const Kernels& best_kernels();
+Result<> check_processor();
+
+struct alignas(32) Pixels : std::array<uint8_t, kSamples> {};
+// Coefficients, or levels, which are quantised ones. Each transform's lie where its pixels do.
+struct alignas(32) Levels : std::array<int16_t, kSamples> {};
+
+// Of a macroblock, counted in macroblocks.
+struct Place {
+  int column = 0;
+  int row = 0;
+};
+
+// Where a macroblock's middle lies in the reference, in quarters of a pixel, and by how many more of them
+// that of the next one would differ. Things grow as a car nears them, so those are mostly below zero.
+struct alignas(8) Motion {
+  int16_t x = 0;
+  int16_t y = 0;
+  int16_t zoom_x = 0;
+  int16_t zoom_y = 0;
+
+  bool operator==(Motion other) const {
+    return std::bit_cast<uint64_t>(*this) == std::bit_cast<uint64_t>(other);
+  }
+};
+
+// The nearest that is allowed.
+constexpr Motion motion_of(int x, int y, int zoom_x, int zoom_y) {
+  constexpr int kFarthest = 2047;
+  const auto part = [](int value, int most) { return static_cast<int16_t>(std::clamp(value, -most, most)); };
+  return {part(x, kFarthest), part(y, kFarthest), part(zoom_x, kZoomMax), part(zoom_y, kZoomMax)};
+}
+
+// The last four predict from the pixels above and to the left.
+enum class Mode : uint8_t { kInherited, kMoved, kFlat, kVertical, kHorizontal, kSloped };
+constexpr bool is_intra(Mode mode) { return mode >= Mode::kFlat; }
+
+// A macroblock's step may be finer than its tile's, by a factor of about 1.5 each time.
+inline constexpr int kFinerMax = 3;
+
+// Bits of Macroblock::coded. The four before them are the quarters of the brightness, in reading order.
+inline constexpr int kBlue = 4;
+inline constexpr int kBlocks = 6;
+inline constexpr unsigned kBrightnessBlocks = 15;
+
+struct Macroblock {
+  Motion motion;  // an intra macroblock has its first candidate's, for its neighbours to inherit
+  Mode mode = Mode::kInherited;
+  uint8_t candidate = 0;  // from which the motion is inherited, or moved
+  Blur blur = kSharp;
+  uint8_t coded = 0;   // a bit for each block with levels. A whole transform sets all four or none
+  bool split = false;  // four transforms of 8
+  uint8_t finer = 0;
+  uint8_t busy = 0;  // from 0 to 2, by how many levels its brightness has
+};
+
+// For each coded block, the count of its levels up to the last that is not zero, in the order of its scan.
+using Ends = std::array<int, kBlocks>;
+
+constexpr int first_sample_of(int block) { return block / 2 * kHalf * kSide + block % 2 * kHalf; }
+
+// A tile's macroblocks, within a border of ones that have no motion and no levels.
+class Grid {
+ public:
+  void resize(PictureSize size) {
+    columns_ = (size.width + kSide - 1) / kSide;
+    rows_ = (size.height + kSide - 1) / kSide;
+    blocks_.assign(static_cast<size_t>(columns_ + 1) * (rows_ + 1) + 1, {});
+  }
+
+  int columns() const { return columns_; }
+  int rows() const { return rows_; }
+
+  Macroblock& at(Place place) { return blocks_[(place.row + 1) * (columns_ + 1) + place.column + 1]; }
+  const Macroblock& at(Place place) const { return blocks_[(place.row + 1) * (columns_ + 1) + place.column + 1]; }
+  const Macroblock& left_of(Place place) const { return at({place.column - 1, place.row}); }
+  const Macroblock& above(Place place) const { return at({place.column, place.row - 1}); }
+
+ private:
+  int columns_ = 0;
+  int rows_ = 0;
+  std::vector<Macroblock> blocks_;
+};
+
+// Steps are in halves of an orthonormal coefficient.
+inline constexpr int kStepBits = 9;
+inline constexpr int kStepMin = 2;
+inline constexpr int kStepMax = (1 << kStepBits) - 1;
+
+// In the kernels' units.
+constexpr int level_step(int step, int finer) {
+  constexpr std::array<int, kFinerMax + 1> kSixteenths{32, 21, 14, 9};
+  return std::max(2 * kStepMin, (step * kSixteenths[finer] + 8) / 16);
+}
+
+}  // namespace sidelink::media::blocks
