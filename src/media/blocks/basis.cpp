@@ -132,6 +132,11 @@ void Legacy::hand_on(Tile tile, int age, Basis& basis) const {
 }
 
 void predict_brightness(const Kernels& kernels, const Image& image, Place place, Motion motion, Blur blur, Pixels& pixels) {
+  if (K(IMPLIED, 0) && image.picture->width() == 1280) {
+    const float x = image.left + kSide * place.column + 8 - 640, y = image.top + kSide * place.row + 8 - 390;
+    const float z = 16 * K(IMPLIED, 0) * (motion.x * x + motion.y * y) / (x * x + y * y + 4000);
+    motion.zoom_x = motion.zoom_y = std::clamp<int>(z + (z < 0 ? -0.5F : 0.5F), -16, 16);
+  }
   const Patch<kSide> patch(*image.picture, 0, image.left + kSide * place.column + (motion.x >> 2),
                            image.top + kSide * place.row + (motion.y >> 2));
   kernels.predict_brightness[blur](patch.first(), patch.stride(),
