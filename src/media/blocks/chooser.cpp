@@ -47,6 +47,14 @@ bool Chooser::attempt(const Macroblock& block) {
   trial.error = kernels_.squared_error(source_->data(), trial.pixels.data(), kSide);
   if (best_->estimate < 1e29F && trial.error * best_->estimate * K(HOPE, 0) > (best_->cost() - trial.mode_cost) * best_->error * (is_intra(block.mode) ? K(HOPEI, 1) : 1)) return false;
   ++g_stats[2];
+  if (K(SSE, 0) && best_->estimate < 1e29F && is_intra(block.mode) == is_intra(best_->block.mode)) {
+    auto own = [&](const Trial& t) { int d = 0; for (int i = 0; i < 256; ++i) d += (*source_)[i] - t.pixels[i];
+      const float e = t.error - std::max(0.F, d * (d / 256.F) - 5 * quantiser_.bit_price()) * K(DC, 0), k = K(SSE, 0) * quantiser_.bit_price(); return t.mode_cost + 2 * k * (std::sqrt(1 + e / k) - 1); };
+    if (own(trial) >= own(*best_)) return false;
+    trial.estimate = quantiser_.estimate(*source_, trial.pixels, trial.coefficients);
+    std::swap(best_, spare_);
+    return true;
+  }
   trial.estimate = quantiser_.estimate(*source_, trial.pixels, trial.coefficients);
   if (trial.cost() >= best_->cost()) return false;
   std::swap(best_, spare_);

@@ -12,6 +12,7 @@ Quantiser::Quantiser(Canvas& canvas, int finer) : canvas_(canvas), finer_(static
     for (int place = 0; place < kSide * (kind == kWhole ? kSide : kHalf); ++place) {
       const int diagonal = place / kSide + place % (kind == kWhole ? kSide : kHalf);
       estimator.knees[place] = static_cast<int16_t>(step * std::min(K(KNEEMAX, 1.1), K(KNEE, 0.7) + K(KNEEUP, 0.4) * diagonal / side));
+      if (kind == kWhole && std::max(place / kSide, place % kSide) >= K(LOW, 16)) estimator.knees[place] = 2000;
     }
     estimator.slope = static_cast<int16_t>(step * K(SLOPE, 0.35) + 0.5F);
     estimator.steep_max = static_cast<int16_t>(step * K(STEEP, 1.5));
@@ -38,7 +39,8 @@ float Quantiser::choose_levels(const int16_t* coefficients, LevelChances& chance
     const int crowd = crowding.at(place);
     const Chance any = chances.any[region][crowd];
     const int value = std::abs(coefficients[place]);
-    if (value <= faint) {
+    if (value <= faint || (kind == kWhole && std::max(place / kSide, place % kSide) >= K(LOW, 16))) {
+      if (!(kind == kWhole && std::max(place / kSide, place % kSide) >= K(LOW, 16)))
       sum += bits_of(any, false);
       continue;
     }
