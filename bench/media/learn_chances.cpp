@@ -26,7 +26,7 @@ class Learner {
       const std::optional reference = number % kKeyFramesApart == 0 ? std::nullopt : std::optional(number - 1);
       for (const Tile tile : cut_into_tiles(size, band, kFull, {.bytes = 8000})) {
         const blocks::Basis& basis = bench_.prepare(tile, reference ? store_.find(*reference) : nullptr, 1);
-        encoder_.encode({&picture, tile.window.x, tile.window.y}, tile.coded_size(), basis,
+        encoder_.encode(blocks::Image(picture, tile.window.x, tile.window.y), tile.coded_size(), basis,
                         {kStepsTried[number / kKeyFramesApart % kStepsTried.size()]});
         const blocks::Canvas& canvas = encoder_.reconstruct();
         count(reference ? basis.model : blocks::learnt_model(), canvas.model());

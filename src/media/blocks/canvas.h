@@ -24,12 +24,11 @@ class Canvas {
     return {grid_.left_of(place), grid_.above(place), header_.key,
             header_.key ? Candidates{} : Candidates(basis, grid_, place)};
   }
-  void predict_brightness(Place place, Mode mode, Pixels& pixels) const;
-  void predict_colour(Place place, Mode mode, Pixels& pixels) const;
+  Borders borders(Place place) const;
 
   // In the kernels' units.
-  int step_of(const Macroblock& block, bool colour) const;
-  void add_residual(const Macroblock& block, const Ends& ends, const Levels& levels, Pixels& pixels) const;
+  int step_of(int finer, bool colour) const { return steps_[finer][colour]; }
+  void add_residual(const Macroblock& block, const Levels& levels, Pixels& pixels) const;
   void put(Place place, const Macroblock& block, const Pixels& pixels);
 
   // The loop filter, for when all macroblocks have been put. It does nothing a second time.
@@ -39,8 +38,7 @@ class Canvas {
   void copy_to(Picture& picture, Window window) const;
 
  private:
-  template <int kLength>
-  void predict(int plane, Place place, Mode mode, uint8_t* pixels) const;
+  Corner<uint8_t> corner_of(Place place) const;
   template <bool kAbove>
   void filter_edges(Place place);
 
@@ -50,6 +48,8 @@ class Canvas {
   Model model_{};
   Grid grid_;
   Picture picture_;  // the tile is in its top left corner
+  Corner<uint8_t> first_{};  // of that
+  std::array<std::array<int, 2>, kFinerMax + 1> steps_{};
 };
 
 }  // namespace sidelink::media::blocks

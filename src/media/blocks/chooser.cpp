@@ -7,217 +7,201 @@
 
 long g_stats[32];
 namespace sidelink::media::blocks {
-
-Chooser::Chooser(Canvas& canvas, const Basis& basis, const Tuning& tuning)
-    : canvas_(canvas), kernels_(canvas.kernels()), basis_(basis), tuning_(tuning), quantiser_(canvas, 0) {}
-
-float Chooser::mode_cost(Macroblock block) const {
-  Meter meter;
-  code_prediction(meter, canvas_.model(), *around_, block);
-  return meter.bits * quantiser_.bit_price() * K(MODEW, 1);
+namespace {
+constexpr float kHopeless = 1e30F;
 }
 
-Macroblock Chooser::cheapest_way_to(Motion motion, Blur blur) const {
+Chooser::Chooser(Canvas& canvas, const Image& source, const Basis& basis, const Tuning& tuning)
+    : canvas_(canvas), kernels_(canvas.kernels()), image_(source), basis_(basis), tuning_(tuning), quantiser_(canvas, 0), price_(quantiser_.bit_price()) {}
+
+Macroblock Chooser::cheapest_way_to(Motion motion, bool smooth) const {
   const Candidates& candidates = around_->candidates;
-  Macroblock block{.motion = motion, .mode = Mode::kMoved, .blur = blur};
+  int nearest = 0;
   int least = INT32_MAX;
   for (int index = 0; index < candidates.count; ++index) {
     const Motion from = candidates.motions[index];
-    const auto bits = [](int difference) { return 2 * static_cast<int>(std::bit_width(static_cast<unsigned>(std::abs(difference)))); };
-    const int zoom = bits(motion.zoom_x - from.zoom_x) + bits(motion.zoom_y - from.zoom_y);
-    const int cost = bits(motion.x - from.x) + bits(motion.y - from.y) + zoom + 2 * (zoom > 0) + (index > 0);
-    if (from == motion) return {.motion = motion, .candidate = static_cast<uint8_t>(index), .blur = blur};
-    if (cost >= least) continue;
-    least = cost;
-    block.candidate = static_cast<uint8_t>(index);
+    const int distance = (2 * std::abs(motion.x - from.x) + 1) * (2 * std::abs(motion.y - from.y) + 1);
+    nearest = distance < least ? index : nearest;
+    least = std::min(least, distance);
   }
-  return block;
+  return {.motion = motion, .mode = least == 1 ? Mode::kInherited : Mode::kMoved, .candidate = static_cast<uint8_t>(nearest), .smooth = smooth};
 }
 
-bool Chooser::attempt(const Macroblock& block) {
+[[gnu::flatten]] bool Chooser::attempt(const Macroblock& block) {
   Trial& trial = *spare_;
   trial.block = block;
-  trial.mode_cost = mode_cost(block);
-  if (trial.mode_cost >= best_->cost()) return false;
-  ++g_stats[1];
+  Meter meter;
+  code_prediction(meter, canvas_.model(), *around_, trial.block);
+  trial.mode_cost = meter.bits * price_;
+  if (trial.mode_cost >= best_->rough_cost) return false;
+  ++g_stats[is_intra(block.mode) ? 2 : 1];
   if (is_intra(block.mode))
-    canvas_.predict_brightness(place_, block.mode, trial.pixels);
+    kernels_.extend_brightness(borders_, block.mode, trial.pixels.data());
   else
-    predict_brightness(kernels_, basis_.image, place_, block.motion, block.blur, trial.pixels);
-  trial.error = kernels_.squared_error(source_->data(), trial.pixels.data(), kSide);
-  if (best_->estimate < 1e29F && trial.error * best_->estimate * K(HOPE, 0) > (best_->cost() - trial.mode_cost) * best_->error * (is_intra(block.mode) ? K(HOPEI, 1) : 1)) return false;
-  ++g_stats[2];
-  if (K(SSE, 0) && best_->estimate < 1e29F && is_intra(block.mode) == is_intra(best_->block.mode)) {
-    auto own = [&](const Trial& t) { int d = 0; for (int i = 0; i < 256; ++i) d += (*source_)[i] - t.pixels[i];
-      const float e = t.error - std::max(0.F, d * (d / 256.F) - 5 * quantiser_.bit_price()) * K(DC, 0), k = K(SSE, 0) * quantiser_.bit_price(); return t.mode_cost + 2 * k * (std::sqrt(1 + e / k) - 1); };
-    if (own(trial) >= own(*best_)) return false;
-    trial.estimate = quantiser_.estimate(*source_, trial.pixels, trial.coefficients);
-    std::swap(best_, spare_);
-    return true;
-  }
-  trial.estimate = quantiser_.estimate(*source_, trial.pixels, trial.coefficients);
-  if (trial.cost() >= best_->cost()) return false;
+    basis_.image.move_brightness(kernels_, place_, block.motion, block.smooth, trial.pixels);
+  const Error error = kernels_.brightness_error(source_.data(), trial.pixels.data());
+  trial.error = error.squares;
+  trial.saving = -1;
+  // One level mends the mean, and the more that is left, the less each part of it costs.
+  const auto sum = static_cast<float>(error.sum);
+  const float left = static_cast<float>(error.squares) - std::max(0.0F, sum * sum / kColourFirst - K(DCB, 5) * price_);
+  const float bend = K(BEND, 80) * price_;
+  trial.rough_cost = trial.mode_cost + 2 * (std::sqrt(bend * (bend + left)) - bend);
+  if (K(EXACT, 0) && best_->rough_cost < kHopeless && trial.rough_cost < K(EXACT, 0) * best_->rough_cost) {
+    if (quantiser_.estimate(source_, trial) >= quantiser_.estimate(source_, *best_)) return false;
+  } else if (trial.rough_cost >= best_->rough_cost) return false;
   std::swap(best_, spare_);
   return true;
 }
 
-// By whole pixels, and absolute errors.
+// By whole pixels, and the absolute errors of every other row.
 Motion Chooser::search_far(Motion from) const {
-  const Picture& picture = *basis_.image.picture;
-  const ptrdiff_t stride = picture.width();
-  const int left = basis_.image.left + kSide * place_.column;
-  const int top = basis_.image.top + kSide * place_.row;
-  if (picture.width() < kSide || picture.height() < kSide) return from;
-  const int price = static_cast<int>(std::sqrt(quantiser_.bit_price()) * K(SADW, 1.5));
-  int best_x = 0;
-  int best_y = 0;
-  int least = INT32_MAX;
-  const uint8_t* const origin = picture.row(0, 0);
-  const auto judge = [&](int x, int y) {
-    x = std::clamp(left + x, 0, picture.width() - kSide) - left;
-    y = std::clamp(top + y, 0, picture.height() - kSide) - top;
-    const uint8_t* const first = origin + (top + y) * stride + left + x;
+  using vp8::U8x16;
+  const Image& reference = basis_.image;
+  const PictureSize size = reference.size();
+  const int left = reference.x_of(place_);
+  const int top = reference.y_of(place_);
+  if (left + kSide > size.width || top + kSide > size.height) return from;
+  ++g_stats[17];
+  std::array<U8x16, kHalf> rows;
+  for (int row = 0; row < kHalf; ++row) rows[row] = vp8::load<U8x16>(image_.brightness_at(image_.x_of(place_), image_.y_of(place_) + 2 * row));
+  // The least error is found with its place, in the lower bits.
+  uint64_t best = UINT64_MAX;
+  const auto judge = [&](int x, int y, int cost) {
+    x = std::min(std::max(x, 0), size.width - kSide);
+    y = std::min(std::max(y, 0), size.height - kSide);
+    const uint8_t* const first = reference.brightness_at(x, y);
     vp8::I32x4 sums{};
     ++g_stats[3];
-#pragma GCC unroll 16
-    for (int row = 0; row < kSide; ++row)
-      sums += vp8::absolute_errors(vp8::load<vp8::U8x16>(first + row * stride), vp8::load<vp8::U8x16>(&(*source_)[kSide * row]));
-    const int cost = vp8::total(sums) + price * static_cast<int>(std::bit_width(unsigned(std::abs(4 * x - from.x)) | 2) + std::bit_width(unsigned(std::abs(4 * y - from.y)) | 2));
-    const bool better = cost < least;
-    best_x = better ? x : best_x;
-    best_y = better ? y : best_y;
-    least = std::min(cost, least);
+    for (int row = 0; row < kHalf; ++row) sums += vp8::absolute_errors(vp8::load<U8x16>(first + ptrdiff_t{2} * row * size.width), rows[row]);
+    best = std::min(best, uint64_t(vp8::total(sums) + cost) << 32 | y << 16 | x);
   };
-  const auto judge_motion = [&](Motion motion) { judge((motion.x + 2) >> 2, (motion.y + 2) >> 2); };
-  judge_motion(from);
-  const int start_x = best_x;
-  const int start_y = best_y;
-  judge(0, 0);
-  judge_motion(canvas_.grid().at({place_.column + 1, place_.row - 1}).motion);
+  const int price = static_cast<int>(std::sqrt(price_) * K(SADW, 2));
+  const auto judge_motion = [&](Motion motion, int cost) { judge(left + ((motion.x + 2) >> 2), top + ((motion.y + 2) >> 2), cost); };
+  judge_motion(from, 0);
+  const auto start = static_cast<uint32_t>(best);
+  judge_motion({}, price);
+  judge_motion(canvas_.grid().at({place_.column + 1, place_.row - 1}).motion, price);
   const size_t index = place_.row * canvas_.grid().columns() + place_.column;
   for (const size_t later : {index + 1, index + canvas_.grid().columns()})
-    if (later < basis_.motions.size()) judge_motion(basis_.motions[later]);
-  for (const int step : {8, 3, 1}) {
-    if (step > K(FARSTEP, 8)) continue;
-    for (int moves = 0; moves < K(MOVES, 6); ++moves) {
-      const int x = best_x;
-      const int y = best_y;
-      judge(x - step, y);
-      judge(x + step, y);
-      const int across = best_x;
-      judge(across, y - step);
-      judge(across, y + step);
-      if (best_x == x && best_y == y) break;
+    judge_motion(basis_.motions[std::min(later, basis_.motions.size() - 1)], price);
+  for (const int step : {int(K(FARSTEP, 4)), 1}) {
+    for (int moves = 0; moves < K(MOVES, 4); ++moves) {
+      const uint64_t before = best;
+      const int x = static_cast<uint16_t>(best);
+      const int y = static_cast<uint16_t>(best >> 16);
+      judge(x - step, y, price);
+      judge(x + step, y, price);
+      judge(x, y - step, price);
+      judge(x, y + step, price);
+      if (best == before) break;
     }
   }
-  if (best_x == start_x && best_y == start_y) return from;
-  return motion_of(4 * best_x, 4 * best_y, from.zoom_x, from.zoom_y);
+  if (static_cast<uint32_t>(best) == start) return from;
+  return motion_of(4 * (static_cast<uint16_t>(best) - left), 4 * (static_cast<uint16_t>(best >> 16) - top));
 }
 
 // One step of Gauss and Newton's method, which takes the error to be the slopes times a change of motion.
 bool Chooser::follow_slopes() {
-  std::array<int32_t, 4> products;
-  kernels_.project(slopes_, source_->data(), best_->pixels.data(), products.data());
+  const Slopes slopes = kernels_.find_slopes(source_.data(), best_->pixels.data());
   ++g_stats[4];
-  // What the error's square is worth, once it has been given levels.
-  const float worth = best_->estimate / static_cast<float>(best_->error + 1);
-  const float price = quantiser_.bit_price() / std::max(worth, 0.01F);
-  // A change of 1 in any of them is an eighth of a slope.
-  std::array<std::array<float, 5>, 4> rows;
-  for (int i = 0; i < 4; ++i) {
-    for (int j = 0; j < 4; ++j) rows[i][j] = static_cast<float>(slopes_.products[i][j]) / 64;
-    rows[i][i] = rows[i][i] * (1 + K(DAMP, 0.02)) + price * (i < 2 ? K(REG, 0.1) : K(REGZ, 0.2));
-    rows[i][4] = static_cast<float>(products[i]) / 8;
-  }
-  // The zooms are half of that, since they are measured across the whole macroblock.
-  std::array<float, 4> gains;
-  std::array<float, 4> inverses;
-  for (int i = 0; i < 4; ++i) {
-    inverses[i] = 1 / rows[i][i];
-    gains[i] = rows[i][4] * rows[i][4] * inverses[i];
-    for (int below = i + 1; below < 4; ++below) {
-      const float share = rows[below][i] * inverses[i];
-      for (int j = i + 1; j < 5; ++j) rows[below][j] -= share * rows[i][j];
-    }
-  }
-  const bool zooms = K(ZOOM, 1) && gains[2] + gains[3] > K(ZGAIN, 3) * price;
-  if (gains[0] + gains[1] + (zooms ? gains[2] + gains[3] : 0) < price * (best_->block.mode == Mode::kMoved ? K(GAIN2, 1) : K(GAIN, 3))) return false;
-  std::array<float, 4> change{};
-  for (int i = zooms ? 3 : 1; i >= 0; --i) {
-    float rest = rows[i][4];
-    for (int j = i + 1; j < 4; ++j) rest -= rows[i][j] * change[j];
-    change[i] = rest * inverses[i];
-  }
-  const auto rounded = [](float value) { return static_cast<int>(std::clamp(value * K(OVER, 1.2), -63.F, 63.F) + 64.5F) - 64; };
+  // A quarter of a pixel changes the picture by an eighth of each slope.
+  const float damping = 64 * K(REG, 0.05) * price_;
+  const float right = static_cast<float>(slopes.right_right) + damping;
+  const float down = static_cast<float>(slopes.down_down) + damping;
+  const float both = K(BOTH, 0.98) * static_cast<float>(slopes.right_down);
+  const auto to_right = static_cast<float>(slopes.right_error);
+  const auto to_down = static_cast<float>(slopes.down_error);
+  const float scale = 8 / (right * down - both * both);
+  const float x = scale * (down * to_right - both * to_down);
+  const float y = scale * (right * to_down - both * to_right);
+  if (x * to_right + y * to_down < 8 * price_ * (best_->block.mode == Mode::kMoved ? K(GAIN2, 2) : K(GAIN, 6))) return false;
+  const auto rounded = [](float value) { return static_cast<int>(std::clamp(value * K(OVER, 1), -63.F, 63.F) + 64.5F) - 64; };
   const Motion from = best_->block.motion;
-  const Motion to = motion_of(from.x + rounded(change[0]), from.y + rounded(change[1]), from.zoom_x + rounded(2 * change[2]),
-                              from.zoom_y + rounded(2 * change[3]));
-  return to != from && attempt(cheapest_way_to(to, best_->block.blur));
+  const Motion to = motion_of(from.x + rounded(x), from.y + rounded(y));
+  return to != from && attempt(cheapest_way_to(to, best_->block.smooth));
 }
 
 void Chooser::polish() {
   for (int round = 0; round < K(POLISH, 0); ++round) {
-    bool any = false;
-    for (int axis = 0; axis < (K(ZOOM, 1) ? 4 : 2); ++axis) {
-      for (const int sign : {-1, 1}) {
-        const Motion m = best_->block.motion;
-        const auto along = [&](int which) { return which == axis ? sign * (which < 2 ? 1 : 2) : 0; };
-        if (attempt(cheapest_way_to(motion_of(m.x + along(0), m.y + along(1), m.zoom_x + along(2), m.zoom_y + along(3)), best_->block.blur))) {
-          any = true;
-          break;
-        }
-      }
-    }
-    if (!any) break;
+    const Motion first = best_->block.motion;
+    const auto move = [&](int x, int y) {
+      return attempt(cheapest_way_to(motion_of(best_->block.motion.x + x, best_->block.motion.y + y), best_->block.smooth));
+    };
+    if (!move(-1, 0)) move(1, 0);
+    if (!move(0, -1)) move(0, 1);
+    if (best_->block.motion == first) break;
+  }
+}
+
+void Chooser::choose_motion() {
+  const Surroundings& around = *around_;
+  const bool usual = place_.column > 0 ? around.left.smooth : around.above.smooth;
+  const auto over = [&](float bits) { return best_->rough_cost > bits * price_; };
+  for (int index = 0; index < around.candidates.count; ++index) {
+    attempt({.motion = around.candidates.motions[index], .candidate = static_cast<uint8_t>(index), .smooth = usual});
+    if (!over(K(ENOUGH, 12))) return;
+  }
+  if (over(K(FARMIN, 50)))
+    if (const Motion far = search_far(best_->block.motion); far != best_->block.motion) attempt(cheapest_way_to(far, usual));
+  if (over(K(LKMIN, 25))) {
+    for (int round = 0; round < K(LK, 2) && follow_slopes(); ++round) continue;
+    polish();
+  }
+  if (over(K(BLURMIN, 20)) && (around.left.smooth != around.above.smooth || (place_.column + place_.row) % int(K(BLURS, 1)) == 0)) {
+    Macroblock block = best_->block;
+    block.smooth = !usual;
+    attempt(block);
   }
 }
 
 void Chooser::try_intra() {
+  borders_ = canvas_.borders(place_);
+  std::swap(best_, aside_);
+  best_->rough_cost = kHopeless;
   attempt({.mode = Mode::kSloped});
-  if (!around_->key && !is_intra(best_->block.mode) && (spare_->block.mode != Mode::kSloped || spare_->error > K(INTRA2, 3) * best_->error)) return;
-  for (const Mode mode : {Mode::kFlat, Mode::kVertical, Mode::kHorizontal}) attempt({.mode = mode});
+  const bool hopeful = around_->key || best_->rough_cost < K(INTRA2, 1.3) * aside_->rough_cost;
+  if (hopeful)
+    for (const Mode mode : {Mode::kFlat, Mode::kVertical, Mode::kHorizontal}) if (int(mode) != K(NOMODE, 0)) attempt({.mode = mode});
+  if (around_->key) return;
+  if (best_->rough_cost > K(INTRA3, 2) * aside_->rough_cost) return std::swap(best_, aside_);
+  if (best_->rough_cost < K(INTRA4, 0.9) * aside_->rough_cost) return;
+  ++g_stats[18];
+  if (quantiser_.estimate(source_, *best_) >= quantiser_.estimate(source_, *aside_)) std::swap(best_, aside_);
 }
 
-Trial& Chooser::choose(const Pixels& source, Place place, const Surroundings& around) {
-  source_ = &source;
+void Chooser::add_levels() {
+  Trial& best = *best_;
+  const bool guarded = canvas_.header().step > K(GUARDSTEP, 24);
+  if (guarded) spare_->pixels = best.pixels;
+  for (int finer = 0;; ++finer) {
+    if (finer > 0 && !finer_quantisers_[finer - 1]) finer_quantisers_[finer - 1].emplace(canvas_, finer);
+    (finer == 0 ? quantiser_ : *finer_quantisers_[finer - 1]).quantise(source_, best, *around_, K(THOROUGH, 0), residual_);
+    if (best.block.coded != 0) canvas_.add_residual(best.block, residual_.levels, best.pixels);
+    if (!guarded || finer == kFinerMax) return;
+    if ((best.error < 16 * K(GUARD, 255) * K(GUARD, 255) || kernels_.worst_patch(source_.data(), best.pixels.data()) <= 16 * K(GUARD, 255)) &&
+        kernels_.worst_patch_of_pair(&source_[kColourFirst], &best.pixels[kColourFirst]) <= 16 * K(CGUARD, 255)) return;
+    ++g_stats[19];
+    best.pixels = spare_->pixels;
+    best.saving = -1;
+  }
+}
+
+Trial& Chooser::choose(Place place, const Surroundings& around) {
+  image_.fetch(kernels_, place, source_);
   place_ = place;
   around_ = &around;
-  best_->mode_cost = 0;
-  best_->estimate = 1e30F;
-  const float price = quantiser_.bit_price();
+  best_->rough_cost = kHopeless;
   ++g_stats[0];
-  if (!around.key) {
-    const Blur usual = K(BLURS, 3) > 1 ? (place.column > 0 ? around.left.blur : around.above.blur) : Blur(K(BLUR, 0));
-    for (int index = 0; index < around.candidates.count; ++index) {
-      attempt({.motion = around.candidates.motions[index], .candidate = static_cast<uint8_t>(index), .blur = usual});
-      if (best_->cost() < K(ENOUGH, 0) * price) break;
-    }
-    if (best_->cost() > K(FARMIN, 12) * price) {
-      if (const Motion far = search_far(best_->block.motion); far != best_->block.motion) attempt(cheapest_way_to(far, usual));
-    }
-    if (best_->cost() > K(LKMIN, 6) * price) {
-      kernels_.find_slopes(source.data(), slopes_);
-      for (int round = 0; round < K(LK, 3) && follow_slopes(); ++round) continue;
-      polish();
-    }
-    if (best_->cost() > K(BLURMIN, 0) * price && K(BLURS, 3) > 1) {
-      Macroblock block = best_->block;
-      for (int blur = 0; blur < kBlurs; ++blur) {
-        block.blur = static_cast<Blur>(blur);
-        if (blur != usual && blur != K(NOBLUR, 9)) attempt(block);
-      }
-    }
-  }
-  if (around.key || best_->cost() > K(INTRAMIN, 6) * price) try_intra();
+  if (!around.key) choose_motion();
+  if (best_->rough_cost > K(INTRAMIN, 8) * price_ && (around.key || is_intra(around.left.mode) || is_intra(around.above.mode) || best_->rough_cost > K(INTRASURE, 0) * price_ || (place.column + place.row) % 4 == 0)) try_intra();
   Trial& best = *best_;
   if (is_intra(best.block.mode))
-    canvas_.predict_colour(place, best.block.mode, best.pixels);
+    kernels_.extend_colour(borders_, best.block.mode, &best.pixels[kColourFirst]);
   else
-    predict_colour(kernels_, basis_.image, place, best.block.motion, best.pixels);
-  quantiser_.quantise(source, best.pixels, best.coefficients, best.estimate, around, K(THOROUGH, 0), best.block, residual_);
-  if (best.block.coded != 0) canvas_.add_residual(best.block, residual_.ends, residual_.levels, best.pixels);
+    basis_.image.move_colour(kernels_, place, best.block.motion, best.pixels);
+  add_levels();
   g_stats[5] += best.block.coded != 0; g_stats[6] += best.block.split; g_stats[7] += is_intra(best.block.mode); g_stats[8] += best.block.mode == Mode::kMoved;
-  g_stats[9 + best.block.blur]++; g_stats[12] += mode_cost(best.block) / price * 100;
   return best;
 }
 

@@ -1,53 +1,48 @@
 // An encoder's choices for each macroblock of one tile: how to predict it, and what to send of the rest.
 #pragma once
 
+#include <optional>
+
 #include "media/blocks/encoder.h"
 #include "media/blocks/quantiser.h"
 
 namespace sidelink::media::blocks {
 
-// One way to predict a macroblock. Costs are in squared error.
-struct Trial {
-  Macroblock block;
-  int error = 0;        // of the brightness
-  float mode_cost = 0;  // of the bits that say so
-  float estimate = 0;   // of the brightness, once it has its levels
-  Pixels pixels;
-  Levels coefficients;
-
-  float cost() const { return mode_cost + estimate; }
-};
-
 class Chooser {
  public:
-  Chooser(Canvas& canvas, const Basis& basis, const Tuning& tuning);
+  Chooser(Canvas& canvas, const Image& source, const Basis& basis, const Tuning& tuning);
 
   // The pixels are those that a decoder will get. It is valid until the next call, as is the residual.
-  Trial& choose(const Pixels& source, Place place, const Surroundings& around);
+  Trial& choose(Place place, const Surroundings& around);
   Residual& residual() { return residual_; }
 
  private:
-  float mode_cost(Macroblock block) const;
-  Macroblock cheapest_way_to(Motion motion, Blur blur) const;
+  Macroblock cheapest_way_to(Motion motion, bool smooth) const;
   bool attempt(const Macroblock& block);
   Motion search_far(Motion from) const;
   bool follow_slopes();
   void polish();
+  void choose_motion();
   void try_intra();
+  void add_levels();
 
   Canvas& canvas_;
   const Kernels& kernels_;
+  const Image& image_;
   const Basis& basis_;
   Tuning tuning_;
   Quantiser quantiser_;
+  std::array<std::optional<Quantiser>, kFinerMax> finer_quantisers_;
+  float price_;
 
-  const Pixels* source_ = nullptr;
+  Pixels source_;
   Place place_;
   const Surroundings* around_ = nullptr;
-  std::array<Trial, 2> trials_;
+  Borders borders_{};
+  std::array<Trial, 3> trials_;
   Trial* best_ = trials_.data();
   Trial* spare_ = best_ + 1;
-  Slopes slopes_;
+  Trial* aside_ = best_ + 2;
   Residual residual_;
 };
 

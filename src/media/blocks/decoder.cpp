@@ -10,7 +10,7 @@ namespace {
   code_prediction(reader, model, around, block);
   code_pattern(reader, model, around, block);
   if (block.coded != 0) {
-    levels = {};
+    clear(&levels, sizeof levels);
     code_levels(reader, model, around, block, ends, levels);
   }
   from = reader;
@@ -23,29 +23,31 @@ Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
   RangeReader reader(tile);
   const Header header = code_header(reader, {});
   if (header.step < kStepMin) return fail("a tile has a step of {}", header.step);
-  if (!header.key && basis.image.picture == nullptr) return fail("a tile needs a reference, and its frame has none");
+  if (!header.key && !basis.image.exists()) return fail("a tile needs a reference, and its frame has none");
   canvas_.begin(size, header, basis);
   const Grid& grid = canvas_.grid();
+  const Kernels& kernels = canvas_.kernels();
   Pixels pixels;
   Levels levels;
   Ends ends{};
   if (!header.key)
     for (int column = 0; column < grid.columns(); ++column)
-      for (const int row : {0, 1}) prefetch(basis.image, {column, row});
+      for (const int row : {0, 1}) basis.image.prefetch({column, row});
   for (Place place; place.row < grid.rows(); ++place.row) {
     for (place.column = 0; place.column < grid.columns(); ++place.column) {
-      if (!header.key) prefetch(basis.image, {place.column, place.row + 2});
+      if (!header.key) basis.image.prefetch({place.column, place.row + 2});
       Macroblock block;
       read_macroblock(reader, canvas_.model(), canvas_.surroundings(basis, place), block, ends, levels);
       if (reader.overran()) return fail("a tile is cut short");
       if (is_intra(block.mode)) {
-        canvas_.predict_brightness(place, block.mode, pixels);
-        canvas_.predict_colour(place, block.mode, pixels);
+        const Borders borders = canvas_.borders(place);
+        kernels.extend_brightness(borders, block.mode, pixels.data());
+        kernels.extend_colour(borders, block.mode, &pixels[kColourFirst]);
       } else {
-        predict_brightness(canvas_.kernels(), basis.image, place, block.motion, block.blur, pixels);
-        predict_colour(canvas_.kernels(), basis.image, place, block.motion, pixels);
+        basis.image.move_brightness(kernels, place, block.motion, block.smooth, pixels);
+        basis.image.move_colour(kernels, place, block.motion, pixels);
       }
-      if (block.coded != 0) canvas_.add_residual(block, ends, levels, pixels);
+      if (block.coded != 0) canvas_.add_residual(block, levels, pixels);
       canvas_.put(place, block, pixels);
     }
   }

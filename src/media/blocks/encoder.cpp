@@ -21,30 +21,28 @@ constexpr size_t kMacroblockBytesMax = 12 * kSamples + 256;
 }  // namespace
 
 ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& basis, const Tuning& tuning) {
-  const bool key = basis.image.picture == nullptr;
+  const bool key = !basis.image.exists();
   canvas_.begin(size, {key, std::clamp(tuning.step, kStepMin, kStepMax)}, basis);
   bytes_.resize(std::max(bytes_.size(), kMacroblockBytesMax));
   RangeWriter writer(bytes_.data());
   code_header(writer, canvas_.header());
   const Grid& grid = canvas_.grid();
-  Chooser chooser(canvas_, basis, tuning);
-  Pixels pixels;
+  Chooser chooser(canvas_, source, basis, tuning);
   for (int column = 0; column < grid.columns(); ++column) {
-    prefetch(source, {column, 0});
+    source.prefetch({column, 0});
     if (!key)
-      for (const int row : {0, 1}) prefetch(basis.image, {column, row});
+      for (const int row : {0, 1}) basis.image.prefetch({column, row});
   }
   for (Place place; place.row < grid.rows(); ++place.row) {
     for (place.column = 0; place.column < grid.columns(); ++place.column) {
-      prefetch(source, {place.column, place.row + 1});
-      if (!key) prefetch(basis.image, {place.column, place.row + 2});
+      source.prefetch({place.column, place.row + 1});
+      if (!key) basis.image.prefetch({place.column, place.row + 2});
       if (bytes_.size() < writer.size() + kMacroblockBytesMax) {
         bytes_.resize(2 * bytes_.size());
         writer.move_to(bytes_.data());
       }
-      fetch(source, place, pixels);
       const Surroundings around = canvas_.surroundings(basis, place);
-      Trial& chosen = chooser.choose(pixels, place, around);
+      Trial& chosen = chooser.choose(place, around);
       write_macroblock(writer, canvas_.model(), around, chosen.block, chooser.residual());
       canvas_.put(place, chosen.block, chosen.pixels);
     }

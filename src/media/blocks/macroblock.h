@@ -20,9 +20,16 @@ inline constexpr size_t kThreadsApart = 128;
 const Kernels& best_kernels();
 Result<> check_processor();
 
-struct alignas(32) Pixels : std::array<uint8_t, kSamples> {};
+struct alignas(32) Pixels : std::array<int16_t, kSamples> {};
 // Coefficients, or levels, which are quantised ones. Each transform's lie where its pixels do.
 struct alignas(32) Levels : std::array<int16_t, kSamples> {};
+
+// For a multiple of 16 bytes. GCC would use a string instruction, which takes longer to start than this to end.
+[[gnu::always_inline]] inline void clear(void* first, size_t bytes) {
+  using Sixteen = uint8_t __attribute__((vector_size(16), aligned(1), may_alias));
+#pragma GCC unroll 48
+  for (size_t i = 0; i < bytes / sizeof(Sixteen); ++i) static_cast<volatile Sixteen*>(first)[i] = Sixteen{};
+}
 
 // Of a macroblock, counted in macroblocks.
 struct Place {
@@ -30,29 +37,25 @@ struct Place {
   int row = 0;
 };
 
-// Where a macroblock's middle lies in the reference, in quarters of a pixel, and by how many more of them
-// that of the next one would differ. Things grow as a car nears them, so those are mostly below zero.
-struct alignas(8) Motion {
+// Where a macroblock lies in the reference, in quarters of a pixel.
+struct alignas(4) Motion {
   int16_t x = 0;
   int16_t y = 0;
-  int16_t zoom_x = 0;
-  int16_t zoom_y = 0;
 
   bool operator==(Motion other) const {
-    return std::bit_cast<uint64_t>(*this) == std::bit_cast<uint64_t>(other);
+    return std::bit_cast<uint32_t>(*this) == std::bit_cast<uint32_t>(other);
   }
 };
 
+inline constexpr int kFarthest = 2047;
+
 // The nearest that is allowed.
-constexpr Motion motion_of(int x, int y, int zoom_x, int zoom_y) {
-  constexpr int kFarthest = 2047;
-  const auto part = [](int value, int most) { return static_cast<int16_t>(std::clamp(value, -most, most)); };
-  return {part(x, kFarthest), part(y, kFarthest), part(zoom_x, kZoomMax), part(zoom_y, kZoomMax)};
+constexpr Motion motion_of(int x, int y) {
+  const auto part = [](int value) { return static_cast<int16_t>(std::clamp(value, -kFarthest, kFarthest)); };
+  return {part(x), part(y)};
 }
 
-// The last four predict from the pixels above and to the left.
-enum class Mode : uint8_t { kInherited, kMoved, kFlat, kVertical, kHorizontal, kSloped };
-constexpr bool is_intra(Mode mode) { return mode >= Mode::kFlat; }
+constexpr bool is_intra(Mode mode) { return mode >= Mode::kSloped; }
 
 // A macroblock's step may be finer than its tile's, by a factor of about 1.5 each time.
 inline constexpr int kFinerMax = 3;
@@ -66,7 +69,7 @@ struct Macroblock {
   Motion motion;  // an intra macroblock has its first candidate's, for its neighbours to inherit
   Mode mode = Mode::kInherited;
   uint8_t candidate = 0;  // from which the motion is inherited, or moved
-  Blur blur = kSharp;
+  bool smooth = false;    // its prediction loses noise and detail
   uint8_t coded = 0;   // a bit for each block with levels. A whole transform sets all four or none
   bool split = false;  // four transforms of 8
   uint8_t finer = 0;

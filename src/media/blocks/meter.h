@@ -26,6 +26,7 @@ struct Meter {
     bits += bits_of(chance, bit);
     return bit;
   }
+  bool branch(Chance chance, bool bit) { return code(chance, bit); }
   uint32_t code_even(int count, uint32_t value) {
     bits += static_cast<float>(count);
     return value;

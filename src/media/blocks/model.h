@@ -15,12 +15,11 @@ inline constexpr int kKinds = 3;
 
 inline constexpr int kRegions = 6;   // of frequency
 inline constexpr int kCrowds = 6;    // by the sizes of the five levels beyond this one
-inline constexpr int kEndBits = 4;   // of an end's group
 inline constexpr int kLargeSteps = 4;
 inline constexpr int kLengthsMax = 12;  // of a difference of motion, in bits
 
 struct LevelChances {
-  Chance end[3][1 << kEndBits];
+  Chance end[3][11];
   Chance any[kRegions][kCrowds];
   Chance over_one[kRegions / 2][kCrowds + 1];  // the last is for a block's last level
   Chance larger[3][kLargeSteps];
@@ -32,9 +31,8 @@ struct Model {
   Chance intra_mode[4];
   Chance moved[3][kCandidatesMax];
   Chance candidate[2][kCandidatesMax - 1][3];
-  Chance blur[2][kBlurs * kBlurs][kBlurs - 1];
-  Chance zoomed[2];
-  Chance length[4][2][kLengthsMax];
+  Chance smooth[2][3];
+  Chance length[2][2][kLengthsMax];
   Chance finer[2][kFinerMax];
   Chance colour[2][3][3];
   Chance brightness[3];

@@ -2,153 +2,147 @@
 
 #include "media/blocks/meter.h"
 
+extern long g_stats[32];
 namespace sidelink::media::blocks {
 
 Quantiser::Quantiser(Canvas& canvas, int finer) : canvas_(canvas), finer_(static_cast<uint8_t>(finer)) {
+  const auto squared = [&](Kind kind) { return static_cast<float>(steps_[kind] * steps_[kind]) / 16; };
+  for (const Kind kind : {kWhole, kQuarter, kColour}) steps_[kind] = canvas.step_of(finer, kind == kColour);
+  bit_price_ = K(LAMBDA, 0.12) * squared(kWhole);
   for (const Kind kind : {kWhole, kQuarter, kColour}) {
-    const int step = steps_[kind] = canvas.step_of({.finer = finer_}, kind == kColour);
+    const auto step = static_cast<float>(steps_[kind]);
+    reciprocals_[kind] = 1 / step;
+    weights_[kind] = squared(kind) / bit_price_ * (kind == kColour ? K(CW, 1) : K(RQW, 1));
     Estimator& estimator = estimators_[kind];
-    const float side = kind == kWhole ? kSide : kHalf;
-    for (int place = 0; place < kSide * (kind == kWhole ? kSide : kHalf); ++place) {
-      const int diagonal = place / kSide + place % (kind == kWhole ? kSide : kHalf);
-      estimator.knees[place] = static_cast<int16_t>(step * std::min(K(KNEEMAX, 1.1), K(KNEE, 0.7) + K(KNEEUP, 0.4) * diagonal / side));
-      if (kind == kWhole && std::max(place / kSide, place % kSide) >= K(LOW, 16)) estimator.knees[place] = 2000;
+    for (int place = 0; place < kPairSamples; ++place) {
+      const auto diagonal = static_cast<float>(place / kSide + place % kHalf);
+      estimator.knees[place] = static_cast<int16_t>(step * (K(KNEE, 0.65) + (kind == kWhole ? K(KNEEUP, 0.025) : K(KNEEUP8, 0.035)) * diagonal));
     }
     estimator.slope = static_cast<int16_t>(step * K(SLOPE, 0.35) + 0.5F);
     estimator.steep_max = static_cast<int16_t>(step * K(STEEP, 1.5));
   }
-  bit_price_ = K(LAMBDA, 0.12) * static_cast<float>(steps_[kWhole] * steps_[kWhole]) / 16;
 }
 
 // Goes back from the last coefficient that is worth a thought, and takes the cheapest level for each. Then it
-// ends the block where that costs least, if anywhere. Costs here are in bits.
-float Quantiser::choose_levels(const int16_t* coefficients, LevelChances& chances, Kind kind, int busy, int& end,
+// ends the block where that costs least, if anywhere. It gives the cost in bits, against that of no levels.
+[[gnu::flatten]] float Quantiser::choose_levels(const int16_t* coefficients, LevelChances& chances, Kind kind, int busy, int& end,
                                int16_t* levels) const {
-  const Scan& scan = scan_of(kind);
-  const int step = steps_[kind];
-  const float per_step = 1 / static_cast<float>(step);
-  const float weight = static_cast<float>(step * step) / (16 * bit_price_) * (kind == kColour ? K(CW, 1) : K(RQW, 1));
-  const int faint = step * K(FAINT, 0.55);
+  const float reciprocal = reciprocals_[kind];
+  const float weight = weights_[kind];
+  const int faint = steps_[kind] * K(FAINT, 0.6);
+  const int first_end = end;
   Crowding crowding;
-  float sum = 0;  // of the positions so far
+  float sum = 0;       // of the positions so far
   float best = 1e30F;  // what ending earlier adds to the whole sum
   int best_end = 0;
-  for (int position = end - 1; position >= 0; --position) {
-    const int place = scan.places[position];
-    const int region = scan.regions[position];
+  g_stats[13] += end; ++g_stats[14];
+  for (int position = first_end - 1; position >= 0; --position) {
+    const int place = kScan.places[position];
+    const int region = kScan.regions[position];
     const int crowd = crowding.at(place);
     const Chance any = chances.any[region][crowd];
     const int value = std::abs(coefficients[place]);
-    if (value <= faint || (kind == kWhole && std::max(place / kSide, place % kSide) >= K(LOW, 16))) {
-      if (!(kind == kWhole && std::max(place / kSide, place % kSide) >= K(LOW, 16)))
-      sum += bits_of(any, false);
-      continue;
-    }
-    const float exact = static_cast<float>(value) * per_step;
-    const auto cost_of = [&](int size) {
-      Meter meter{1 + K(NZ, 0)};
-      if (meter.code(chances.over_one[region / 2][crowd], size > 1))
-        code_large_size(meter, chances.larger[crowding.large_at(place)], size);
-      return meter.bits + weight * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
-    };
-    int size = static_cast<int>(exact + 0.5F);
-    float cost = cost_of(size);
-    if (size > 1 && exact < static_cast<float>(size))
-      if (const float lower = cost_of(size - 1); lower < cost) cost = lower, --size;
-    const float kept = cost + bits_of(any, true);
     const float dropped = bits_of(any, false);
-    if (kept >= dropped + K(KEEP, 0) && position != end - 1) {
+    if (value <= faint) {
       sum += dropped;
       continue;
     }
-    Meter ending;
-    const int group = group_of(position);
-    code_tree(ending, chances.end[busy], kEndBits, group);
-    if (const float here = ending.bits + static_cast<float>(bits_in_group(group)) + cost - kept - sum; here < best) {
-      best = here;
-      best_end = position + 1;
-    }
-    sum += kept;
-    levels[place] = static_cast<int16_t>(coefficients[place] < 0 ? -size : size);
-    crowding.add(place, size);
+    ++g_stats[15];
+    const float exact = static_cast<float>(value) * reciprocal;
+    // A larger level costs about a bit more, which moves the point from which it is the nearer.
+    const int size = std::max(1, static_cast<int>(exact + K(ROUND, 0.42)));
+    Meter meter{1 + K(NZ, 0.2)};
+    meter.code(chances.over_one[region / 2][crowd], size > 1);
+    const float cost = meter.bits + 1.5F * static_cast<float>(std::min(size, 6) - 1) +
+                       weight * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
+    const float kept = cost + bits_of(any, true);
+    const bool keeps = (kept < dropped) | (position == first_end - 1);
+    const float here = K(END0, 2.5) + K(END1, 0.6) * static_cast<float>(group_of(position)) + cost - kept - sum;
+    const bool better = keeps & (here < best);
+    best = better ? here : best;
+    best_end = better ? position + 1 : best_end;
+    sum += keeps ? kept : dropped;
+    const int level = keeps ? size : 0;
+    levels[place] = static_cast<int16_t>(coefficients[place] < 0 ? -level : level);
+    crowding.add(place, level);
   }
-  const float cost = best + sum + (kind == kWhole ? 0 : K(CBF, 1));
-  if (cost >= 0) best_end = 0;
-  for (int position = best_end; position < end; ++position) levels[scan.places[position]] = 0;
-  end = best_end;
-  return std::min(0.0F, best + sum) * (best_end > 0) * static_cast<float>(step * step) / (16 * weight);
+  const float cost = best + sum;
+  end = cost + (kind == kWhole ? 0 : K(CBF, 1)) < 0 ? best_end : 0;
+  for (int position = end; position < first_end; ++position) levels[kScan.places[position]] = 0;
+  (void)busy;
+  return end > 0 ? cost : 0;
 }
 
-float Quantiser::quantise_pair(const Levels& coefficients, int first, const Surroundings& around, Macroblock& block,
+// A whole transform, or a pair.
+float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int first, const Surroundings& around, Macroblock& block,
                                Residual& residual) const {
-  const Kind kind = first == kBlue ? kColour : kQuarter;
-  canvas_.kernels().find_ends(&coefficients[first_sample_of(first)], estimators_[kind].knees, kHalfScan.ranks.data(), kHalf,
-                              &residual.ends[first]);
+  canvas_.kernels().find_ends(coefficients, estimators_[kind].knees, kScan.ranks.data(), &residual.ends[first]);
   float cost = 0;
-  for (const int index : {first, first + 1}) {
+  for (int index = first; index < first + (kind == kWhole ? 1 : 2); ++index, coefficients += kHalf) {
     if (residual.ends[index] == 0) continue;
-    cost += choose_levels(&coefficients[first_sample_of(index)], canvas_.model().levels[is_intra(block.mode)][kind], kind,
+    cost += choose_levels(coefficients, canvas_.model().levels[is_intra(block.mode)][kind], kind,
                           busy_around(around), residual.ends[index], &residual.levels[first_sample_of(index)]);
-    block.coded |= (residual.ends[index] > 0) << index;
+    block.coded |= (residual.ends[index] == 0 ? 0 : kind == kWhole ? kBrightnessBlocks : 1) << index;
   }
   return cost;
 }
 
-float Quantiser::quantise(const Pixels& source, const Pixels& prediction, Levels& coefficients, float whole_cost,
-                          const Surroundings& around, bool thorough, Macroblock& block, Residual& residual) const {
-  const Kernels& kernels = canvas_.kernels();
-  const auto transform_pair = [&](int first, Levels& out) {
+void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings& around, bool thorough, Residual& residual) const {
+  Levels pairs;
+  const auto transform_pair = [&](int first) {
     const int at = first_sample_of(first);
-    return static_cast<float>(kernels.transform_pair(&source[at], &prediction[at], estimators_[first == kBlue ? kColour : kQuarter], &out[at])) / 16;
+    return static_cast<float>(canvas_.kernels().transform_pair(&source[at], &trial.pixels[at], estimators_[first == kBlue ? kColour : kQuarter], &pairs[at])) / 16;
   };
-  const auto pattern_cost = [&](Macroblock tried) {
-    Meter meter;
-    code_pattern(meter, canvas_.model(), around, tried);
-    return bit_price_ * meter.bits;
-  };
+  Macroblock& block = trial.block;
   block.coded = 0;
   block.split = false;
   block.finer = 0;
-  const Macroblock empty = block;
-  block.finer = finer_;
-  residual.levels = {};
-  transform_pair(kBlue, coefficients);
-  const float colour_cost = quantise_pair(coefficients, kBlue, around, block, residual);
+  estimate(source, trial);
+  const bool colourful = transform_pair(kBlue) > K(CMIN, 0.5) * bit_price_;
+  // Detail that a whole transform leaves is what smaller ones could gain by.
+  const bool detailed = static_cast<float>(trial.error) - trial.saving * K(SPLITS, 0) > K(SPLITMIN, 40) * bit_price_;
+  g_stats[16] += detailed;
+  const float split_saving = detailed ? transform_pair(0) + transform_pair(2) - K(SPLITB, 2) * bit_price_ : -1;
+  const float worthwhile = K(YMIN, 0.5) * bit_price_;
+  const bool whole = trial.saving > worthwhile && (thorough || trial.saving >= split_saving);
+  const bool split = split_saving > 0 && (!whole || (thorough && split_saving > K(THR, 0.7) * trial.saving));
+  if (!colourful && !whole && !split) return;
 
-  Levels quarters;
-  const float split_cost = K(SPLIT, 1) ? transform_pair(0, quarters) + transform_pair(2, quarters) + K(SPLITB, 2) * bit_price_ : 1e30F;
-  const bool likelier_split = split_cost < whole_cost;
-  Macroblock best = block;
-  float least = block.coded != 0 ? pattern_cost(block) : 1e30F;
-  if (!likelier_split || thorough) {
-    kernels.find_ends(coefficients.data(), estimators_[kWhole].knees, kWholeScan.ranks.data(), kSide, residual.ends.data());
-    int& end = residual.ends[0];
-    end = std::max(end, residual.ends[1]);
-    if (end > 0) {
-      Macroblock tried = block;
-      tried.coded |= kBrightnessBlocks;
-      const float cost = choose_levels(coefficients.data(), canvas_.model().levels[is_intra(block.mode)][kWhole], kWhole,
-                                       busy_around(around), end, residual.levels.data()) + pattern_cost(tried);
-      if (end > 0 && cost < least) best = tried, least = cost;
-    }
+  Macroblock coloured = block;
+  coloured.finer = finer_;
+  clear(&residual.levels, sizeof residual.levels);
+  const float colour_cost = colourful ? quantise_blocks(&pairs[kColourFirst], kColour, kBlue, around, coloured, residual) : 0;
+  Meter nothing;
+  code_any_levels(nothing, canvas_.model(), around, block);
+  float least = nothing.bits;
+  const auto consider = [&](Macroblock tried, float cost) {
+    if (tried.coded == 0) return false;
+    Meter meter{cost + colour_cost};
+    code_pattern(meter, canvas_.model(), around, tried);
+    if (meter.bits >= least) return false;
+    least = meter.bits;
+    block = tried;
+    return true;
+  };
+  if (whole) {
+    Macroblock tried = coloured;
+    const float cost = quantise_blocks(trial.whole.data(), kWhole, 0, around, tried, residual);
+    consider(tried, cost);
   }
-  if ((likelier_split || thorough) && K(SPLIT, 1)) {
+  if (split) {
     Residual other;
-    std::fill_n(other.levels.begin(), kColourFirst, 0);
-    Macroblock tried = block;
-    tried.split = true;
-    float cost = quantise_pair(quarters, 0, around, tried, other);
-    cost += quantise_pair(quarters, 2, around, tried, other);
-    if (tried.coded != block.coded && (cost += pattern_cost(tried)) < least) {
-      best = tried;
-      least = cost;
+    Residual& used = whole ? other : residual;
+    if (whole) clear(&other.levels, sizeof(int16_t) * kColourFirst);
+    Macroblock tried = coloured;
+    float cost = quantise_blocks(pairs.data(), kQuarter, 0, around, tried, used);
+    cost += quantise_blocks(&pairs[kPairSamples], kQuarter, 2, around, tried, used);
+    tried.split = tried.coded != coloured.coded;
+    if (consider(tried, cost) && whole) {
       std::copy_n(other.levels.begin(), kColourFirst, residual.levels.begin());
       std::copy_n(other.ends.begin(), kBlue, residual.ends.begin());
     }
   }
-  const float none = pattern_cost(empty);
-  block = least + colour_cost < none ? best : empty;
-  return std::min(least + colour_cost, none);
+  if (!whole && !split) consider(coloured, 0);
 }
 
 }  // namespace sidelink::media::blocks

@@ -37,8 +37,17 @@ class RangeWriter {
     const uint64_t ones = 0 - uint64_t{bit};
     const uint64_t split = (range_ >> kChanceBits) * chance;
     adapt(chance, static_cast<uint32_t>(ones));
-    narrow(split & ones, bit ? range_ - split : split);
+    narrow(split & ones, split + ((range_ - 2 * split) & ones));
     return bit;
+  }
+
+  // The same, for a caller that branches on the bit anyway.
+  bool branch(Chance& chance, bool bit) {
+    if (bit) return code(chance, true);
+    range_ = (range_ >> kChanceBits) * chance;
+    adapt(chance, 0);
+    refill();
+    return false;
   }
 
   // Up to 16 bits, whose values are all as likely.
@@ -81,6 +90,10 @@ class RangeWriter {
   void narrow(uint64_t skipped, uint64_t range) {
     add(skipped);
     range_ = range;
+    refill();
+  }
+
+  void refill() {
     if (range_ < kRangeMin) [[unlikely]] {
       emit();
       range_ <<= 32;
@@ -106,10 +119,24 @@ class RangeReader {
   bool code(Chance& chance, bool /*bit*/ = false) {
     const uint64_t split = (range_ >> kChanceBits) * chance;
     const bool bit = value_ >= split;
-    adapt(chance, 0 - uint32_t{bit});
-    value_ -= bit ? split : 0;
-    narrow(bit ? range_ - split : split);
+    const uint64_t ones = 0 - uint64_t{bit};
+    adapt(chance, static_cast<uint32_t>(ones));
+    value_ -= split & ones;
+    narrow(split + ((range_ - 2 * split) & ones));
     return bit;
+  }
+
+  bool branch(Chance& chance, bool /*bit*/ = false) {
+    const uint64_t split = (range_ >> kChanceBits) * chance;
+    if (value_ < split) {
+      adapt(chance, 0);
+      narrow(split);
+      return false;
+    }
+    adapt(chance, UINT32_MAX);
+    value_ -= split;
+    narrow(range_ - split);
+    return true;
   }
 
   uint32_t code_even(int bits, uint32_t /*value*/ = 0) {

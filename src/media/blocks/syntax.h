@@ -25,7 +25,7 @@ Header code_header(Coder& coder, Header header) {
 template <typename Coder>
 int code_count(Coder& coder, Chance* chances, int most, int value) {
   int count = 0;
-  while (count < most && coder.code(chances[count], value > count)) ++count;
+  while (count < most && coder.branch(chances[count], value > count)) ++count;
   return count;
 }
 
@@ -59,13 +59,7 @@ template <typename Coder>
 Motion code_move(Coder& coder, Model& model, const Surroundings& around, Motion from, Motion to) {
   const int x = code_difference(coder, model.length[0][around.candidates.scattered], to.x - from.x);
   const int y = code_difference(coder, model.length[1][std::abs(x) > 2], to.y - from.y);
-  int zoom_x = 0;
-  int zoom_y = 0;
-  if (coder.code(model.zoomed[x == 0 && y == 0], to.zoom_x != from.zoom_x || to.zoom_y != from.zoom_y)) {
-    zoom_x = code_difference(coder, model.length[2][0], to.zoom_x - from.zoom_x);
-    zoom_y = code_difference(coder, model.length[3][zoom_x != 0], to.zoom_y - from.zoom_y);
-  }
-  return motion_of(from.x + x, from.y + y, from.zoom_x + zoom_x, from.zoom_y + zoom_y);
+  return motion_of(from.x + x, from.y + y);
 }
 
 template <typename Coder>
@@ -73,11 +67,11 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   const Macroblock& left = around.left;
   const Macroblock& above = around.above;
   const Candidates& candidates = around.candidates;
-  if (around.key || coder.code(model.intra[is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
-    constexpr int kFirst = static_cast<int>(Mode::kFlat);
+  if (around.key || coder.branch(model.intra[is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
+    constexpr int kFirst = static_cast<int>(Mode::kSloped);
     block.mode = static_cast<Mode>(kFirst + code_tree(coder, model.intra_mode, 2, static_cast<int>(block.mode) - kFirst));
     block.motion = candidates.motions[0];
-    block.blur = left.blur;
+    block.smooth = left.smooth;
     return;
   }
   const bool moved = coder.code(
@@ -86,14 +80,13 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   block.mode = moved ? Mode::kMoved : Mode::kInherited;
   int index = 0;
   while (index + 1 < candidates.count &&
-         coder.code(model.candidate[moved][index][(left.candidate > index) + (above.candidate > index)],
+         coder.branch(model.candidate[moved][index][(left.candidate > index) + (above.candidate > index)],
                     block.candidate > index))
     ++index;
   block.candidate = static_cast<uint8_t>(index);
   block.motion = moved ? code_move(coder, model, around, candidates.motions[index], block.motion)
                        : candidates.motions[index];
-  block.blur = static_cast<Blur>(
-      code_count(coder, model.blur[moved][kBlurs * left.blur + above.blur], kBlurs - 1, block.blur));
+  block.smooth = coder.code(model.smooth[moved][left.smooth + above.smooth], block.smooth);
 }
 
 constexpr int activity_of(const Macroblock& block) { return (block.coded != 0) + (block.busy > 0); }
@@ -101,7 +94,7 @@ constexpr int activity_of(const Macroblock& block) { return (block.coded != 0) +
 template <typename Coder>
 bool code_any_levels(Coder& coder, Model& model, const Surroundings& around, const Macroblock& block) {
   const int kind = block.mode != Mode::kInherited;
-  return coder.code(model.coded[kind][3 * activity_of(around.left) + activity_of(around.above)], block.coded != 0);
+  return coder.branch(model.coded[kind][3 * activity_of(around.left) + activity_of(around.above)], block.coded != 0);
 }
 
 // Which blocks have levels, and at what step.
@@ -144,28 +137,34 @@ int code_large_size(Coder& coder, Chance* chances, int size) {
   return kLargeSteps + static_cast<int>(1U << bits | coder.code_even(bits, rest & ((1U << bits) - 1)));
 }
 
+// The position of a block's last level. The groups are in three fours.
+template <typename Coder>
+int code_last(Coder& coder, Chance* chances, int last) {
+  const int wanted = Coder::kWrites ? group_of(last) : 0;
+  const int four = code_count(coder, chances, 2, wanted / 4);
+  const int group = 4 * four + code_tree(coder, chances + 1 + 3 * four, 2, wanted % 4);
+  const int first = first_in_group(group);
+  return four == 0 ? first : first + static_cast<int>(coder.code_even(bits_in_group(group), last - first));
+}
+
 // From the last level back to the first. A reader's levels must be zeros. It gives the end.
 template <typename Coder>
-int code_block(Coder& coder, LevelChances& chances, Kind kind, int busy, int end, int16_t* levels) {
-  const Scan& scan = scan_of(kind);
-  const int group = code_tree(coder, chances.end[busy], kEndBits, Coder::kWrites ? group_of(end - 1) : 0);
-  int last = first_in_group(group);
-  if (const int bits = bits_in_group(group); bits > 0) last += static_cast<int>(coder.code_even(bits, end - 1 - last));
-  if (kind != kWhole) last = std::min(last, kHalf * kHalf - 1);
+int code_block(Coder& coder, LevelChances& chances, int busy, int end, int16_t* levels) {
+  const int last = code_last(coder, chances.end[busy], end - 1);
   Crowding crowding;
   for (int position = last, crowd = kCrowds;;) {
-    const int place = scan.places[position];
+    const int place = kScan.places[position];
     int size = Coder::kWrites ? std::abs(levels[place]) : 0;
-    size = coder.code(chances.over_one[scan.regions[position] / 2][crowd], size > 1)
+    size = coder.branch(chances.over_one[kScan.regions[position] / 2][crowd], size > 1)
                ? code_large_size(coder, chances.larger[crowding.large_at(place)], size)
                : 1;
-    const bool negative = coder.code_even(1, Coder::kWrites && levels[place] < 0) != 0;
-    if constexpr (!Coder::kWrites) levels[place] = static_cast<int16_t>(negative ? -size : size);
+    const int minus = -static_cast<int>(coder.code_even(1, Coder::kWrites && levels[place] < 0));
+    if constexpr (!Coder::kWrites) levels[place] = static_cast<int16_t>((size ^ minus) - minus);
     crowding.add(place, size);
     do {
       if (--position < 0) return last + 1;
-      crowd = crowding.at(scan.places[position]);
-    } while (!coder.code(chances.any[scan.regions[position]][crowd], Coder::kWrites && levels[scan.places[position]] != 0));
+      crowd = crowding.at(kScan.places[position]);
+    } while (!coder.branch(chances.any[kScan.regions[position]][crowd], Coder::kWrites && levels[kScan.places[position]] != 0));
   }
 }
 
@@ -180,11 +179,11 @@ void code_levels(Coder& coder, Model& model, const Surroundings& around, Macrobl
   for (unsigned left = block.coded & (block.split ? ~0U : ~14U); left != 0; left &= left - 1) {
     const int index = std::countr_zero(left);
     const Kind kind = kind_of(block, index);
-    ends[index] = code_block(coder, model.levels[is_intra(block.mode)][kind], kind, busy_around(around), ends[index],
+    ends[index] = code_block(coder, model.levels[is_intra(block.mode)][kind], busy_around(around), ends[index],
                              &levels[first_sample_of(index)]);
     if (kind != kColour) count += ends[index];
   }
-  block.busy = static_cast<uint8_t>((count > 8) + (count > 36));
+  block.busy = static_cast<uint8_t>((count > 6) + (count > 28));
 }
 
 }  // namespace sidelink::media::blocks

@@ -12,66 +12,86 @@ inline constexpr int kHalf = kSide / 2;
 
 // A macroblock has 16 rows of brightness, and then 8 in which the two colours lie side by side.
 inline constexpr int kColourFirst = kSide * kSide;
-inline constexpr int kSamples = kColourFirst + kSide * kHalf;
+inline constexpr int kPairSamples = kSide * kHalf;
+inline constexpr int kSamples = kColourFirst + kPairSamples;
 
-// How a prediction finds values between the reference's pixels. The later ones also remove noise.
-enum Blur : uint8_t { kSharp, kLinear, kSmooth };
-inline constexpr int kBlurs = 3;
+// A prediction from the reference may read this many pixels before and after its square, each way.
+inline constexpr int kReachBefore = 1;
+inline constexpr int kReachAfter = 7;
 
-inline constexpr int kZoomMax = 16;
-// A prediction may read this many pixels before and after its square, each way.
-inline constexpr int kReachBefore = 4;
-inline constexpr int kReachAfter = 6;
+// The last four predict from the pixels above and to the left.
+enum class Mode : uint8_t { kInherited, kMoved, kSloped, kFlat, kVertical, kHorizontal };
 
-// Where a prediction's middle lies after the pixel that it is given, in eighths, and by how many 64ths its
-// pixels lie further apart than the reference's.
-struct Warp {
-  int x = 0;
-  int y = 0;
-  int zoom_x = 0;
-  int zoom_y = 0;
+// A macroblock's first pixel in each plane.
+template <typename Byte>
+struct Corner {
+  Byte* brightness;
+  Byte* blue;
+  Byte* red;
+  ptrdiff_t stride;  // of the brightness; the colours have half
 };
 
-// How a macroblock's brightness changes as it moves right, moves down, grows wider and grows higher.
+// The pixels above a macroblock and to its left. The second 16 are the two colours'.
+struct Borders {
+  uint8_t above[2 * kSide];
+  uint8_t left[2 * kSide];
+};
+
+struct Error {
+  int squares = 0;
+  int sum = 0;
+};
+
+// Sums of products of the error and of twice the source's slopes to the right and downward.
 struct Slopes {
-  alignas(32) int16_t along[4][kSide * kSide];
-  int32_t products[4][4];  // of each with each
+  int right_right;
+  int right_down;
+  int down_down;
+  int right_error;
+  int down_error;
 };
 
-// A guess at what coefficients will cost, in squared error. One under its knee is dropped, and one above it
-// costs the knee's square and a slope.
+// A guess at what coefficients will cost, in squared error. One under its knee is dropped. One above it costs
+// the knee's square, and a slope that falls to a quarter after a while.
 struct Estimator {
-  alignas(32) int16_t knees[kSide * kSide];
+  alignas(32) int16_t knees[kPairSamples];
   int16_t slope = 0;
-  int16_t steep_max = 0;  // beyond which the slope is a quarter
+  int16_t steep_max = 0;
 };
 
 // The loop filter's limits, for the first and the second eight lines that cross an edge.
 struct EdgeLimits {
-  int16_t steps[2];  // it takes out no larger step than this
+  int16_t steps[2];  // it takes out no larger step than half of this
   int16_t roughness;
 };
 
 // Pixels and coefficients are in rows of 16. Coefficients are four times those of an orthonormal DCT, and are
-// transposed. A pair is two squares of 8 side by side.
+// transposed. A pair is two transforms of 8 side by side. A whole transform has only its lower 8 frequencies
+// each way, which lie where a pair's first would.
 struct Kernels {
-  void (*predict_brightness[kBlurs])(const uint8_t* first, ptrdiff_t stride, Warp warp, uint8_t* pixels);
-  void (*predict_colour)(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, Warp warp, uint8_t* pixels);
-  int (*squared_error)(const uint8_t* source, const uint8_t* pixels, int rows);
+  void (*fetch)(const Corner<const uint8_t>& from, int16_t* pixels);
+  void (*put)(const int16_t* pixels, const Corner<uint8_t>& to);
 
-  void (*find_slopes)(const uint8_t* source, Slopes& slopes);
-  // The products of the error with each slope.
-  void (*project)(const Slopes& slopes, const uint8_t* source, const uint8_t* pixels, int32_t* products);
+  // These move the square right and down, by quarters of a pixel and by eighths. A smooth one loses noise.
+  void (*move_brightness)(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth, int16_t* pixels);
+  void (*move_colour)(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down, int16_t* pixels);
+  void (*extend_brightness)(const Borders& borders, Mode mode, int16_t* pixels);
+  void (*extend_colour)(const Borders& borders, Mode mode, int16_t* pixels);
 
-  // These transform the error, and give 16 times its estimated cost.
-  int (*transform_whole)(const uint8_t* source, const uint8_t* pixels, const Estimator& estimator, int16_t* out);
-  int (*transform_pair)(const uint8_t* source, const uint8_t* pixels, const Estimator& estimator, int16_t* out);
-  // For each half of the rows, the greatest rank of a coefficient that is over its knee.
-  void (*find_ends)(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int rows, int* ends);
+  Error (*brightness_error)(const int16_t* source, const int16_t* pixels);
+  Slopes (*find_slopes)(const int16_t* source, const int16_t* pixels);
+  // The greatest error of the sum of any 4 by 4 pixels, in 16 rows and in a pair's 8.
+  int (*worst_patch)(const int16_t* source, const int16_t* pixels);
+  int (*worst_patch_of_pair)(const int16_t* source, const int16_t* pixels);
 
-  // A small transform has levels only in its first 8 rows and columns.
-  void (*add_whole)(const int16_t* levels, int step, bool small, uint8_t* pixels);
-  void (*add_pair)(const int16_t* levels, int step, uint8_t* pixels);
+  // These transform the error, and give 16 times what its levels are likely to save.
+  int (*transform_whole)(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out);
+  int (*transform_pair)(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out);
+  // For each of a pair, the greatest rank of a coefficient that is over its knee.
+  void (*find_ends)(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int* ends);
+
+  void (*add_whole)(const int16_t* levels, int step, int16_t* pixels);
+  void (*add_pair)(const int16_t* levels, int step, int16_t* pixels);
 
   // `low` and `high` are the first pixels beyond the edge, for each eight of its lines.
   void (*filter_above)(uint8_t* low, uint8_t* high, ptrdiff_t stride, EdgeLimits limits);

@@ -184,17 +184,15 @@ inline int total_32(Row row) {
   return sums[0] + sums[1];
 }
 
-// Each half's first lane becomes its greatest.
-inline Row greatest(Row row) {
-  row = larger(row, zip_high_64(row, row));
-  row = zip_low_16(row, row);
-  row = larger(row, zip_high_64(row, row));
-  row = zip_low_32(row, row);
-  return larger(row, zip_high_64(row, row));
+// Combines all the lanes of each half, and gives the result in all of them.
+template <typename Work>
+[[gnu::always_inline]] inline Row across_halves(Row row, Work work) {
+  for (int round = 0; round < 3; ++round) row = work(zip_low_16(row, row), zip_high_16(row, row));
+  return row;
 }
 
 // Transposes the two squares of 8 by 8 that lie side by side in eight rows.
-inline void transpose_halves(Row* rows) {
+[[gnu::always_inline]] inline void transpose_halves(Row* rows) {
   Row pairs[8];
   Row fours[8];
   for (int i = 0; i < 4; ++i) {
@@ -208,16 +206,6 @@ inline void transpose_halves(Row* rows) {
   for (int i = 0; i < 4; ++i) {
     rows[2 * i] = zip_low_64(fours[2 * i], fours[2 * i + 1]);
     rows[2 * i + 1] = zip_high_64(fours[2 * i], fours[2 * i + 1]);
-  }
-}
-
-inline void transpose_whole(Row* rows) {
-  transpose_halves(rows);
-  transpose_halves(rows + 8);
-  for (int i = 0; i < 8; ++i) {
-    const Row upper = rows[i];
-    rows[i] = joined(low_half(upper), low_half(rows[8 + i]));
-    rows[8 + i] = joined(high_half(upper), high_half(rows[8 + i]));
   }
 }
 

@@ -2,20 +2,26 @@
 #pragma once
 
 #include "media/blocks/kernels/edge.h"
+#include "media/blocks/kernels/measures.h"
+#include "media/blocks/kernels/prediction.h"
 #include "media/blocks/kernels/transform.h"
-#include "media/blocks/kernels/warp.h"
 
 namespace sidelink::media::blocks {
 namespace {
 
 inline constexpr Kernels kTable{
-    .predict_brightness = {predict_brightness<6>, predict_brightness<2>, predict_brightness<4>},
-    .predict_colour = predict_colour,
-    .squared_error = squared_error,
+    .fetch = fetch,
+    .put = put,
+    .move_brightness = move_brightness,
+    .move_colour = move_colour,
+    .extend_brightness = extend<kSide>,
+    .extend_colour = extend<kHalf>,
+    .brightness_error = brightness_error,
     .find_slopes = find_slopes,
-    .project = project,
-    .transform_whole = transform<kSide>,
-    .transform_pair = transform<kHalf>,
+    .worst_patch = worst_patch<kSide>,
+    .worst_patch_of_pair = worst_patch<kHalf>,
+    .transform_whole = transform_whole,
+    .transform_pair = transform_pair,
     .find_ends = find_ends,
     .add_whole = add_whole,
     .add_pair = add_pair,

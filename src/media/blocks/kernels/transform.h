@@ -1,8 +1,7 @@
 // The DCTs of 8 and 16, in lanes of 16 bits. Each is its even half and a product with its odd half's matrix.
 #pragma once
 
-#include "media/blocks/kernels/kernels.h"
-#include "media/blocks/kernels/lanes.h"
+#include "media/blocks/kernels/measures.h"
 
 namespace sidelink::media::blocks {
 namespace {
@@ -15,19 +14,48 @@ constexpr int cosine(int angle) {
   return angle > 16 ? -kQuarter[32 - angle] : kQuarter[angle];
 }
 
+// GCC would build each of these from a scalar wherever it is used, which takes longer than the product.
+struct Weights {
+  constexpr Weights() {
+    for (int angle = 0; angle < 64; ++angle)
+      for (int16_t& lane : cosines[angle]) lane = static_cast<int16_t>(cosine(angle));
+    for (int k = 0; k < kHalf / 2; ++k)
+      for (int n = 0; n < kHalf; ++n)
+        for (int lane = 0; lane < kSide; ++lane) {
+          const int frequency = 2 * k + lane / kHalf;
+          folded[k][n][lane] = static_cast<int16_t>(frequency == 0 ? cosine(8) : cosine((2 * n + 1) * frequency));
+        }
+  }
+  alignas(32) int16_t cosines[64][kSide]{};
+  // A whole transform's even frequency in one half, and the next one in the other.
+  alignas(32) int16_t folded[kHalf / 2][kHalf][kSide]{};
+};
+
+[[gnu::always_inline]] inline const Weights& weights() {
+  static constexpr Weights kWeights;
+  const Weights* hidden = &kWeights;
+  asm("" : "+r"(hidden));
+  return *hidden;
+}
+
+[[gnu::always_inline]] inline Row times_cosine(Row row, int angle) {
+  return scaled(row, load_row(weights().cosines[angle % 64]));
+}
+
 // The weight of that sample in that odd frequency, which is counted among the odd ones.
 template <int kLength>
 [[gnu::always_inline]] inline Row odd_term(Row row, int sample, int frequency) {
-  return scaled(row, all(cosine((2 * sample + 1) * (2 * frequency + 1) * kSide / kLength)));
+  return times_cosine(row, (2 * sample + 1) * (2 * frequency + 1) * kSide / kLength);
 }
 
-// Both directions go down the columns, and multiply an orthonormal result by the root of half the length.
-template <int kLength>
+// Both directions go down the columns, and multiply an orthonormal result by the root of half the length. Only
+// the first `kUsed` frequencies are made.
+template <int kLength, int kUsed = kLength>
 [[gnu::always_inline]] inline void dct(const Row* in, Row* out) {
   constexpr int kApart = kLength / 2;
   if constexpr (kLength == 2) {
-    const Row first = scaled(in[0], all(cosine(8)));
-    const Row second = scaled(in[1], all(cosine(8)));
+    const Row first = times_cosine(in[0], 8);
+    const Row second = times_cosine(in[1], 8);
     out[0] = first + second;
     out[1] = first - second;
   } else {
@@ -39,9 +67,9 @@ template <int kLength>
       sums[n] = in[n] + in[kLength - 1 - n];
       differences[n] = in[n] - in[kLength - 1 - n];
     }
-    dct<kApart>(sums, even);
+    dct<kApart, kUsed / 2>(sums, even);
 #pragma GCC unroll 8
-    for (int k = 0; k < kApart; ++k) {
+    for (int k = 0; k < kUsed / 2; ++k) {
       Row odd{};
 #pragma GCC unroll 8
       for (int n = 0; n < kApart; ++n) odd = odd + odd_term<kLength>(differences[n], n, k);
@@ -56,8 +84,8 @@ template <int kLength, int kUsed = kLength>
 [[gnu::always_inline]] inline void inverse_dct(const Row* in, Row* out) {
   constexpr int kApart = kLength / 2;
   if constexpr (kLength == 2) {
-    const Row first = scaled(in[0], all(cosine(8)));
-    const Row second = kUsed > 1 ? scaled(in[1], all(cosine(8))) : Row{};
+    const Row first = times_cosine(in[0], 8);
+    const Row second = kUsed > 1 ? times_cosine(in[1], 8) : Row{};
     out[0] = first + second;
     out[1] = first - second;
   } else {
@@ -81,70 +109,90 @@ template <int kLength, int kUsed = kLength>
   }
 }
 
-template <int kLength>
-int transform(const uint8_t* source, const uint8_t* pixels, const Estimator& estimator, int16_t* out) {
-  Row rows[kLength];
-#pragma GCC unroll 16
-  for (int y = 0; y < kLength; ++y)
-    rows[y] = (load_pixels(source + kSide * y) - load_pixels(pixels + kSide * y)) << 2;
-  dct<kLength>(rows, rows);
-#pragma GCC unroll 16
-  for (Row& row : rows) row = shrunk(row, kLength == kSide ? 3 : 2);
-  kLength == kSide ? transpose_whole(rows) : transpose_halves(rows);
-  dct<kLength>(rows, rows);
-  const Row slope = all(estimator.slope);
-  const Row steep_max = all(estimator.steep_max);
-  Row costs{};
-#pragma GCC unroll 16
-  for (int y = 0; y < kLength; ++y) {
-    store_row(out + kSide * y, rows[y]);
-    const Row size = magnitude(rows[y]);
-    const Row dropped = smaller(size, load_row(estimator.knees + kSide * y));
-    const Row beyond = size - dropped;
-    costs = add_32(costs, add_32(products(dropped, dropped),
-                                 products(smaller(beyond, steep_max + (beyond >> 2)), slope)));
-  }
-  return total_32(costs);
+// In lanes of 32 bits.
+[[gnu::always_inline]] inline Row saving(Row coefficients, Row knees, const Estimator& estimator) {
+  const Row size = magnitude(coefficients);
+  const Row beyond = size - smaller(size, knees);
+  const Row costly = smaller(beyond, all(estimator.steep_max) + (beyond >> 2));
+  return add_32(products(beyond, size + knees), products(costly, all(-estimator.slope)));
 }
 
-inline void find_ends(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int rows, int* ends) {
+inline int transform_whole(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out) {
+  Row rows[kSide];
+#pragma GCC unroll 16
+  for (int y = 0; y < kSide; ++y) rows[y] = error_in_row(source, pixels, y) << 2;
+  dct<kSide, kHalf>(rows, rows);
+#pragma GCC unroll 8
+  for (int y = 0; y < kHalf; ++y) rows[y] = shrunk(rows[y], 3);
+  transpose_halves(rows);
+  // Only eight lanes are left. So one half takes the sums that give even frequencies, and the other the
+  // differences that give odd ones.
+  Row folded[kHalf];
+#pragma GCC unroll 8
+  for (int n = 0; n < kHalf; ++n) {
+    const Half near = low_half(rows[n]);
+    const Half far = high_half(rows[kHalf - 1 - n]);
+    folded[n] = joined(near + far, near - far);
+  }
+  Row savings{};
+#pragma GCC unroll 4
+  for (int k = 0; k < kHalf / 2; ++k) {
+    Row two{};
+#pragma GCC unroll 8
+    for (int n = 0; n < kHalf; ++n) two = two + scaled(folded[n], load_row(weights().folded[k][n]));
+    const int at = 2 * kSide * k;
+    store_row(out + at, two);
+    store_row(out + at + kSide, joined(high_half(two), high_half(two)));
+    const Row knees = joined(load_half(estimator.knees + at), load_half(estimator.knees + at + kSide));
+    savings = add_32(savings, saving(two, knees, estimator));
+  }
+  return total_32(savings);
+}
+
+inline int transform_pair(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out) {
+  Row rows[kHalf];
+#pragma GCC unroll 8
+  for (int y = 0; y < kHalf; ++y) rows[y] = error_in_row(source, pixels, y);
+  dct<kHalf>(rows, rows);
+  transpose_halves(rows);
+  dct<kHalf>(rows, rows);
+  Row savings{};
+#pragma GCC unroll 8
+  for (int y = 0; y < kHalf; ++y) savings = add_32(savings, saving(rows[y], load_row(estimator.knees + kSide * y), estimator));
+#pragma GCC unroll 8
+  for (int y = 0; y < kHalf; ++y) store_row(out + kSide * y, rows[y]);
+  return total_32(savings);
+}
+
+inline void find_ends(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int* ends) {
   Row last{};
-  for (int at = 0; at < kSide * rows; at += kSide)
+  for (int at = 0; at < kPairSamples; at += kSide)
     last = larger(last, (magnitude(load_row(coefficients + at)) > load_row(knees + at)) & load_row(ranks + at));
-  last = greatest(last);
+  last = across_halves(last, larger);
   ends[0] = low_half(last)[0];
   ends[1] = high_half(last)[0];
 }
 
 // The rows are 32 times the residual.
 template <int kLength>
-[[gnu::always_inline]] inline void add_rows(const Row* rows, uint8_t* pixels) {
+[[gnu::always_inline]] inline void add_rows(const Row* rows, int16_t* pixels) {
 #pragma GCC unroll 16
-  for (int y = 0; y < kLength; ++y)
-    store_pixels(pixels + kSide * y, load_pixels(pixels + kSide * y) + shrunk(rows[y], 5));
+  for (int y = 0; y < kLength; ++y) store_row(pixels + kSide * y, load_row(pixels + kSide * y) + shrunk(rows[y], 5));
 }
 
-inline void add_whole(const int16_t* levels, int step, bool small, uint8_t* pixels) {
+inline void add_whole(const int16_t* levels, int step, int16_t* pixels) {
   Row rows[kSide];
-  if (small) {
 #pragma GCC unroll 8
-    for (int y = 0; y < kHalf; ++y) rows[y] = load_row(levels + kSide * y) * all(step);
-    inverse_dct<kSide, kHalf>(rows, rows);
+  for (int y = 0; y < kHalf; ++y) rows[y] = load_row(levels + kSide * y) * all(step);
+  inverse_dct<kSide, kHalf>(rows, rows);
 #pragma GCC unroll 8
-    for (int y = 0; y < kHalf; ++y) rows[y] = joined(low_half(rows[y]), low_half(rows[kHalf + y]));
-    transpose_halves(rows);
-    inverse_dct<kSide, kHalf>(rows, rows);
-    return add_rows<kSide>(rows, pixels);
-  }
-#pragma GCC unroll 16
-  for (int y = 0; y < kSide; ++y) rows[y] = load_row(levels + kSide * y) * all(step);
-  inverse_dct<kSide>(rows, rows);
-  transpose_whole(rows);
-  inverse_dct<kSide>(rows, rows);
+  for (int y = 0; y < kHalf; ++y) rows[y] = joined(low_half(rows[y]), low_half(rows[kHalf + y]));
+  transpose_halves(rows);
+  inverse_dct<kSide, kHalf>(rows, rows);
   add_rows<kSide>(rows, pixels);
 }
 
-inline void add_pair(const int16_t* levels, int step, uint8_t* pixels) {
+inline void add_pair(const int16_t* levels, int step, int16_t* pixels) {
   Row rows[kHalf];
 #pragma GCC unroll 8
   for (int y = 0; y < kHalf; ++y) rows[y] = load_row(levels + kSide * y) * all(2 * step);

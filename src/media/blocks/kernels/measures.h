@@ -1,0 +1,65 @@
+// How far a macroblock's pixels are from its source. Only an encoder needs these.
+#pragma once
+
+#include "media/blocks/kernels/kernels.h"
+#include "media/blocks/kernels/lanes.h"
+
+namespace sidelink::media::blocks {
+namespace {
+
+[[gnu::always_inline]] inline Row error_in_row(const int16_t* source, const int16_t* pixels, int y) {
+  return load_row(source + kSide * y) - load_row(pixels + kSide * y);
+}
+
+inline Error brightness_error(const int16_t* source, const int16_t* pixels) {
+  Row squares{};
+  Row sums{};
+#pragma GCC unroll 16
+  for (int y = 0; y < kSide; ++y) {
+    const Row error = error_in_row(source, pixels, y);
+    squares = add_32(squares, products(error, error));
+    sums = sums + error;
+  }
+  return {total_32(squares), total_32(products(sums, all(1)))};
+}
+
+// The outermost rows and columns are left out.
+inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
+  const Row inner = joined(Half{0, -1, -1, -1, -1, -1, -1, -1}, Half{-1, -1, -1, -1, -1, -1, -1, 0});
+  Row sums[5]{};
+#pragma GCC unroll 2
+  for (int y = 1; y < kSide - 1; ++y) {
+    const int16_t* const row = source + kSide * y;
+    const Row right = (load_row(row + 1) - load_row(row - 1)) & inner;
+    const Row down = (load_row(row + kSide) - load_row(row - kSide)) & inner;
+    const Row error = error_in_row(source, pixels, y);
+    const Row terms[5]{products(right, right), products(right, down), products(down, down), products(right, error),
+                       products(down, error)};
+    for (int i = 0; i < 5; ++i) sums[i] = add_32(sums[i], terms[i]);
+  }
+  return {total_32(sums[0]), total_32(sums[1]), total_32(sums[2]), total_32(sums[3]), total_32(sums[4])};
+}
+
+template <int kLength>
+int worst_patch(const int16_t* source, const int16_t* pixels) {
+  constexpr int kPatch = 4;
+  constexpr int kPlaces = kLength - kPatch + 1;
+  int16_t columns[kSide * (kPlaces + 1)];
+  Row sums{};
+#pragma GCC unroll 16
+  for (int y = 0; y < kLength; ++y) {
+    sums = sums + error_in_row(source, pixels, y);
+    if (y >= kPatch) sums = sums - error_in_row(source, pixels, y - kPatch);
+    if (y >= kPatch - 1) store_row(columns + kSide * (y - kPatch + 1), sums);
+  }
+  store_row(columns + kSide * kPlaces, Row{});
+  Row worst{};
+  for (const int16_t* row = columns; row < columns + kSide * kPlaces; row += kSide)
+    worst = larger(worst, magnitude(load_row(row) + load_row(row + 1) + load_row(row + 2) + load_row(row + 3)));
+  constexpr Half kInside{-1, -1, -1, -1, -1, 0, 0, 0};
+  worst = across_halves(worst & joined(kLength == kSide ? Half{} - 1 : kInside, kInside), larger);
+  return low_half(larger(worst, joined(high_half(worst), low_half(worst))))[0];
+}
+
+}  // namespace
+}  // namespace sidelink::media::blocks
