@@ -90,7 +90,9 @@ void Canvas::filter() {
   if (std::exchange(filtered_, true) || !K(FILTER, 1)) return;
   for (int row = 0; row < grid_.rows(); ++row) {
     for (int column = 0; column < grid_.columns(); ++column) filter_edges<false>({column, row});
-    for (int column = 0; column < grid_.columns(); ++column) filter_edges<true>({column, row});
+    for (int column = 0; column < grid_.columns(); ++column) {
+      filter_edges<true>({column, row});
+    }
   }
 }
 

@@ -17,8 +17,8 @@ class Chooser {
   Residual& residual() { return residual_; }
 
  private:
-  Macroblock cheapest_way_to(Motion motion, bool smooth) const;
-  bool attempt(const Macroblock& block);
+  bool attempt(Mode mode, int candidate = 0, Motion motion = {}, bool smooth = false);
+  bool move_to(Motion motion);
   Motion search_far(Motion from) const;
   bool follow_slopes();
   void polish();
@@ -34,6 +34,7 @@ class Chooser {
   Quantiser quantiser_;
   std::array<std::optional<Quantiser>, kFinerMax> finer_quantisers_;
   float price_;
+  float worth_ = 1;
 
   Pixels source_;
   Place place_;

@@ -3,17 +3,14 @@
 namespace sidelink::media::blocks {
 namespace {
 
-// The reader is copied so that it can stay in registers.
-[[gnu::flatten]] void read_macroblock(RangeReader& from, Model& model, const Surroundings& around, Macroblock& block,
+void read_macroblock(RangeReader& reader, Model& model, const Surroundings& around, Macroblock& block,
                                       Ends& ends, Levels& levels) {
-  RangeReader reader = from;
   code_prediction(reader, model, around, block);
   code_pattern(reader, model, around, block);
   if (block.coded != 0) {
     clear(&levels, sizeof levels);
     code_levels(reader, model, around, block, ends, levels);
   }
-  from = reader;
 }
 
 }  // namespace

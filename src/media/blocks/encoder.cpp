@@ -8,14 +8,11 @@ namespace {
 // No decision takes over 10 bits, and no level over 12 bytes.
 constexpr size_t kMacroblockBytesMax = 12 * kSamples + 256;
 
-// The writer is copied so that it can stay in registers.
-[[gnu::flatten]] void write_macroblock(RangeWriter& to, Model& model, const Surroundings& around, Macroblock& block,
+void write_macroblock(RangeWriter& writer, Model& model, const Surroundings& around, Macroblock& block,
                                        Residual& residual) {
-  RangeWriter writer = to;
   code_prediction(writer, model, around, block);
   code_pattern(writer, model, around, block);
   if (block.coded != 0) code_levels(writer, model, around, block, residual.ends, residual.levels);
-  to = writer;
 }
 
 }  // namespace

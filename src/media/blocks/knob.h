@@ -5,6 +5,11 @@ inline double knob_value(const char* name, double usual) {
   const char* value = std::getenv(name);
   return value != nullptr ? std::atof(value) : usual;
 }
+#ifdef STATS
+#define STAT(x) x
+#else
+#define STAT(x)
+#endif
 #ifdef NO_KNOBS
 #define K(name, usual) (static_cast<float>(usual))
 #else

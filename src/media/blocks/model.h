@@ -20,8 +20,8 @@ inline constexpr int kLengthsMax = 12;  // of a difference of motion, in bits
 
 struct LevelChances {
   Chance end[3][11];
-  Chance any[kRegions][kCrowds];
-  Chance over_one[kRegions / 2][kCrowds + 1];  // the last is for a block's last level
+  Chance any[kRegions][kCrowds + 2];
+  Chance over_one[kRegions / 2][kCrowds + 2];  // the one after those is for a block's last level
   Chance larger[3][kLargeSteps];
 };
 

@@ -16,7 +16,7 @@ Quantiser::Quantiser(Canvas& canvas, int finer) : canvas_(canvas), finer_(static
     Estimator& estimator = estimators_[kind];
     for (int place = 0; place < kPairSamples; ++place) {
       const auto diagonal = static_cast<float>(place / kSide + place % kHalf);
-      estimator.knees[place] = static_cast<int16_t>(step * (K(KNEE, 0.65) + (kind == kWhole ? K(KNEEUP, 0.025) : K(KNEEUP8, 0.035)) * diagonal));
+      estimator.knees[place] = static_cast<int16_t>(step * (K(KNEE, 0.67) + (kind == kWhole ? K(KNEEUP, 0.025) : K(KNEEUP8, 0.035)) * diagonal));
     }
     estimator.slope = static_cast<int16_t>(step * K(SLOPE, 0.35) + 0.5F);
     estimator.steep_max = static_cast<int16_t>(step * K(STEEP, 1.5));
@@ -35,11 +35,11 @@ Quantiser::Quantiser(Canvas& canvas, int finer) : canvas_(canvas), finer_(static
   float sum = 0;       // of the positions so far
   float best = 1e30F;  // what ending earlier adds to the whole sum
   int best_end = 0;
-  g_stats[13] += end; ++g_stats[14];
+  STAT(g_stats[13] += end;) STAT(++g_stats[14];)
   for (int position = first_end - 1; position >= 0; --position) {
-    const int place = kScan.places[position];
-    const int region = kScan.regions[position];
-    const int crowd = crowding.at(place);
+    const size_t place = kScan.spots[position + 1].place;
+    const size_t region = kScan.spots[position + 1].region;
+    const size_t crowd = crowding.at(place);
     const Chance any = chances.any[region][crowd];
     const int value = std::abs(coefficients[place]);
     const float dropped = bits_of(any, false);
@@ -47,17 +47,17 @@ Quantiser::Quantiser(Canvas& canvas, int finer) : canvas_(canvas), finer_(static
       sum += dropped;
       continue;
     }
-    ++g_stats[15];
+    STAT(++g_stats[15];)
     const float exact = static_cast<float>(value) * reciprocal;
     // A larger level costs about a bit more, which moves the point from which it is the nearer.
-    const int size = std::max(1, static_cast<int>(exact + K(ROUND, 0.42)));
+    const int size = std::max(1, static_cast<int>(exact + K(ROUND, 0.38)));
     Meter meter{1 + K(NZ, 0.2)};
     meter.code(chances.over_one[region / 2][crowd], size > 1);
     const float cost = meter.bits + 1.5F * static_cast<float>(std::min(size, 6) - 1) +
                        weight * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
     const float kept = cost + bits_of(any, true);
     const bool keeps = (kept < dropped) | (position == first_end - 1);
-    const float here = K(END0, 2.5) + K(END1, 0.6) * static_cast<float>(group_of(position)) + cost - kept - sum;
+    const float here = K(END0, 1.5) + K(END1, 0.85) * static_cast<float>(group_of(position)) + cost - kept - sum;
     const bool better = keeps & (here < best);
     best = better ? here : best;
     best_end = better ? position + 1 : best_end;
@@ -68,7 +68,7 @@ Quantiser::Quantiser(Canvas& canvas, int finer) : canvas_(canvas), finer_(static
   }
   const float cost = best + sum;
   end = cost + (kind == kWhole ? 0 : K(CBF, 1)) < 0 ? best_end : 0;
-  for (int position = end; position < first_end; ++position) levels[kScan.places[position]] = 0;
+  for (int position = end; position < first_end; ++position) levels[kScan.spots[position + 1].place] = 0;
   (void)busy;
   return end > 0 ? cost : 0;
 }
@@ -100,9 +100,9 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   estimate(source, trial);
   const bool colourful = transform_pair(kBlue) > K(CMIN, 0.5) * bit_price_;
   // Detail that a whole transform leaves is what smaller ones could gain by.
-  const bool detailed = static_cast<float>(trial.error) - trial.saving * K(SPLITS, 0) > K(SPLITMIN, 40) * bit_price_;
-  g_stats[16] += detailed;
-  const float split_saving = detailed ? transform_pair(0) + transform_pair(2) - K(SPLITB, 2) * bit_price_ : -1;
+  const bool detailed = static_cast<float>(trial.error) - trial.saving * K(SPLITS, 0) > K(SPLITMIN, 80) * bit_price_;
+  STAT(g_stats[16] += detailed;)
+  const float split_saving = detailed ? transform_pair(0) + transform_pair(2) - K(SPLITB, 4) * bit_price_ : -1;
   const float worthwhile = K(YMIN, 0.5) * bit_price_;
   const bool whole = trial.saving > worthwhile && (thorough || trial.saving >= split_saving);
   const bool split = split_saving > 0 && (!whole || (thorough && split_saving > K(THR, 0.7) * trial.saving));

@@ -7,22 +7,26 @@ namespace sidelink::media::blocks {
 
 inline constexpr int kLevels = kHalf * kHalf;  // in a block
 
+struct Spot {
+  uint8_t place = 0;  // in rows of 16
+  uint8_t region = 0;
+};
+
 struct Scan {
-  std::array<uint8_t, kLevels> places{};   // in rows of 16
-  std::array<uint8_t, kLevels> regions{};  // of those
-  // For each place of a pair, its position plus one.
-  alignas(32) std::array<int16_t, kPairSamples> ranks{};
+  std::array<Spot, kLevels + 1> spots{};  // by rank, which is the position plus one
+  alignas(32) std::array<int16_t, kPairSamples> ranks{};  // for each place of a pair
 };
 
 inline constexpr Scan kScan = [] {
   Scan scan;
-  int position = 0;
+  int rank = 0;
   for (int diagonal = 0; diagonal < 2 * kHalf - 1; ++diagonal) {
     for (int y = std::max(0, diagonal - kHalf + 1); y <= std::min(diagonal, kHalf - 1); ++y) {
       const int place = kSide * y + diagonal - y;
-      scan.places[position] = static_cast<uint8_t>(place);
-      for (const int end : {1, 2, 3, 5, 8}) scan.regions[position] += diagonal >= end ? 1 : 0;
-      scan.ranks[place] = scan.ranks[place + kHalf] = static_cast<int16_t>(++position);
+      Spot& spot = scan.spots[++rank];
+      spot.place = static_cast<uint8_t>(place);
+      for (const int end : {1, 2, 3, 5, 8}) spot.region += diagonal >= end ? 1 : 0;
+      scan.ranks[place] = scan.ranks[place + kHalf] = static_cast<int16_t>(rank);
     }
   }
   return scan;
@@ -42,12 +46,12 @@ class Crowding {
  public:
   Crowding() { clear(sums_.data(), sums_.size()); }
 
-  int at(int place) const { return std::min<int>(sums_[kBefore + place], kCrowds - 1); }
-  int large_at(int place) const { return std::min(sums_[kBefore + place] / 5, 2); }
+  size_t at(size_t place) const { return std::min<size_t>(sums_[kBefore + place], kCrowds - 1); }
+  int large_at(size_t place) const { return std::min(sums_[kBefore + place] / 5, 2); }
 
-  void add(int place, int size) {
+  void add(size_t place, int size) {
     const int share = std::min(size, 4);
-    for (const int back : {1, 2, kSide, kSide + 1, 2 * kSide}) sums_[kBefore + place - back] += share;
+    for (const int back : {1, 2, kSide, kSide + 1, 2 * kSide}) (sums_.data() + place)[kBefore - back] += share;
   }
 
  private:

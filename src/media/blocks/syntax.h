@@ -147,24 +147,29 @@ int code_last(Coder& coder, Chance* chances, int last) {
   return four == 0 ? first : first + static_cast<int>(coder.code_even(bits_in_group(group), last - first));
 }
 
-// From the last level back to the first. A reader's levels must be zeros. It gives the end.
+// From the last level back to the first. A reader's levels must be zeros. It gives the end. The coder is
+// copied so that it can stay in registers.
 template <typename Coder>
-int code_block(Coder& coder, LevelChances& chances, int busy, int end, int16_t* levels) {
+[[gnu::noinline, gnu::flatten]] int code_block(Coder& original, LevelChances& chances, int busy, int end, int16_t* levels) {
+  Coder coder = original;
   const int last = code_last(coder, chances.end[busy], end - 1);
   Crowding crowding;
-  for (int position = last, crowd = kCrowds;;) {
-    const int place = kScan.places[position];
-    int size = Coder::kWrites ? std::abs(levels[place]) : 0;
-    size = coder.branch(chances.over_one[kScan.regions[position] / 2][crowd], size > 1)
-               ? code_large_size(coder, chances.larger[crowding.large_at(place)], size)
+  const Spot* spot = &kScan.spots[last + 1];
+  for (size_t crowd = kCrowds;;) {
+    int size = Coder::kWrites ? std::abs(levels[spot->place]) : 0;
+    size = coder.branch(chances.over_one[spot->region / 2][crowd], size > 1)
+               ? code_large_size(coder, chances.larger[crowding.large_at(spot->place)], size)
                : 1;
-    const int minus = -static_cast<int>(coder.code_even(1, Coder::kWrites && levels[place] < 0));
-    if constexpr (!Coder::kWrites) levels[place] = static_cast<int16_t>((size ^ minus) - minus);
-    crowding.add(place, size);
+    const int minus = -static_cast<int>(coder.code_even(1, Coder::kWrites && levels[spot->place] < 0));
+    if constexpr (!Coder::kWrites) levels[spot->place] = static_cast<int16_t>((size ^ minus) - minus);
+    crowding.add(spot->place, size);
     do {
-      if (--position < 0) return last + 1;
-      crowd = crowding.at(kScan.places[position]);
-    } while (!coder.branch(chances.any[kScan.regions[position]][crowd], Coder::kWrites && levels[kScan.places[position]] != 0));
+      if (--spot == kScan.spots.data()) {
+        original = coder;
+        return last + 1;
+      }
+      crowd = crowding.at(spot->place);
+    } while (!coder.branch(chances.any[spot->region][crowd], Coder::kWrites && levels[spot->place] != 0));
   }
 }
 
