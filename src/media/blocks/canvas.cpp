@@ -66,7 +66,7 @@ void Canvas::filter_edges(Place place) {
   const ptrdiff_t across = kAbove ? kHalf * stride : kHalf;
   constexpr int kNextAlong = kAbove ? 1 : 2;  // among the blocks
   constexpr int kNextAcross = 3 - kNextAlong;
-  const int step = header_.step;
+  const int step = std::min<int>(header_.step, K(FMAX, 90));
   const auto roughness = static_cast<int16_t>(K(FR0, 6) + step * K(FR, 0.25));
   const int strong = K(FS0, 2) + step * K(FS, 0.25);
   const int weak = K(FW0, 1) + step * K(FW, 0.2);

@@ -172,18 +172,38 @@ void Chooser::try_intra() {
 
 void Chooser::add_levels() {
   Trial& best = *best_;
-  const bool guarded = canvas_.header().step > K(GUARDSTEP, 24);
-  if (guarded) spare_->pixels = best.pixels;
-  for (int finer = 0;; ++finer) {
-    if (finer > 0 && !finer_quantisers_[finer - 1]) finer_quantisers_[finer - 1].emplace(canvas_, finer);
-    (finer == 0 ? quantiser_ : *finer_quantisers_[finer - 1]).quantise(source_, best, *around_, K(THOROUGH, 0), residual_);
+  const auto code = [&](const Quantiser& quantiser, const Pixels& aim) {
+    quantiser.quantise(aim, best, *around_, K(THOROUGH, 0), residual_);
     if (best.block.coded != 0) canvas_.add_residual(best.block, residual_.levels, best.pixels);
-    if (!guarded || finer == kFinerMax) return;
-    if ((best.error < 16 * K(GUARD, 255) * K(GUARD, 255) || kernels_.worst_patch(source_.data(), best.pixels.data()) <= 16 * K(GUARD, 255)) &&
-        kernels_.worst_patch_of_pair(&source_[kColourFirst], &best.pixels[kColourFirst]) <= 16 * K(CGUARD, 255)) return;
+  };
+  if (canvas_.header().step <= K(GUARDSTEP, 24)) return code(quantiser_, source_);
+  const int stride = kSide * (canvas_.grid().columns() + 1);
+  if (errors_.empty()) errors_.resize(stride * (kSide * canvas_.grid().rows() + kPatchHeight));
+  int16_t* const errors = &errors_[(kSide * place_.row + kPatchHeight) * stride + kSide * (place_.column + 1)];
+  spare_->pixels = best.pixels;
+  code(quantiser_, source_);
+  Pixels& aim = aside_->pixels;
+  Levels sums;
+  for (int round = 0, finer = 0;; ++round) {
+    const int worst = kernels_.sum_patches(source_.data(), best.pixels.data(), errors, stride, sums.data());
+    const bool faint = worst > 28 * (K(GUARD, 11) + K(EASE, 0.3) * round);
+    const bool pale = kernels_.worst_square(&source_[kColourFirst], &best.pixels[kColourFirst]) > 16 * K(CGUARD, 16);
+    if ((!faint && !pale) || finer == kFinerMax) return;
     STAT(++g_stats[19];)
+    if (round == 0) aim = source_;
+    if (faint && round < K(BOOSTS, 6)) {
+      const int at = std::find_if(sums.begin(), sums.end(), [&](int sum) { return std::abs(sum) == worst; }) - sums.begin();
+      for (int y = std::max(0, at / kSide - 6); y <= at / kSide; ++y)
+        for (int x = std::max(0, at % kSide - 3); x <= at % kSide; ++x) aim[kSide * y + x] += (sums[at] > 0 ? 1 : -1) * K(BOOST, 12);
+      best.error = kernels_.brightness_error(aim.data(), spare_->pixels.data()).squares;
+    } else {
+      if (!finer_quantisers_[finer]) finer_quantisers_[finer].emplace(canvas_, finer + 1);
+      ++finer;
+      if (K(RESET, 0)) aim = source_;
+    }
     best.pixels = spare_->pixels;
     best.saving = -1;
+    code(finer == 0 ? quantiser_ : *finer_quantisers_[finer - 1], aim);
   }
 }
 

@@ -45,6 +45,7 @@ class Chooser {
   Trial* spare_ = best_ + 1;
   Trial* aside_ = best_ + 2;
   Residual residual_;
+  std::vector<int16_t> errors_;
 };
 
 }  // namespace sidelink::media::blocks

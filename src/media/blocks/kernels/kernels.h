@@ -19,6 +19,10 @@ inline constexpr int kSamples = kColourFirst + kPairSamples;
 inline constexpr int kReachBefore = 1;
 inline constexpr int kReachAfter = 7;
 
+// The size of the smallest road user that must show, at 1280 by 720: a motorcycle 200 m away.
+inline constexpr int kPatchWidth = 4;
+inline constexpr int kPatchHeight = 7;
+
 // The last four predict from the pixels above and to the left.
 enum class Mode : uint8_t { kInherited, kMoved, kSloped, kFlat, kVertical, kHorizontal };
 
@@ -80,9 +84,11 @@ struct Kernels {
 
   Error (*brightness_error)(const int16_t* source, const int16_t* pixels);
   Slopes (*find_slopes)(const int16_t* source, const int16_t* pixels);
-  // The greatest error of the sum of any 4 by 4 pixels, in 16 rows and in a pair's 8.
-  int (*worst_patch)(const int16_t* source, const int16_t* pixels);
-  int (*worst_patch_of_pair)(const int16_t* source, const int16_t* pixels);
+  // Writes the brightness's errors among those of the macroblocks above and to the left. For the patch that
+  // ends at each pixel, it gives their sum. The result is the largest of those.
+  int (*sum_patches)(const int16_t* source, const int16_t* pixels, int16_t* errors, ptrdiff_t stride, int16_t* sums);
+  // The largest sum of the errors in a square of 4 within either of a pair.
+  int (*worst_square)(const int16_t* source, const int16_t* pixels);
 
   // These transform the error, and give 16 times what its levels are likely to save.
   int (*transform_whole)(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out);

@@ -40,25 +40,49 @@ inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
   return {total_32(sums[0]), total_32(sums[1]), total_32(sums[2]), total_32(sums[3]), total_32(sums[4])};
 }
 
-template <int kLength>
-int worst_patch(const int16_t* source, const int16_t* pixels) {
-  constexpr int kPatch = 4;
-  constexpr int kPlaces = kLength - kPatch + 1;
-  int16_t columns[kSide * (kPlaces + 1)];
-  Row sums{};
-#pragma GCC unroll 16
-  for (int y = 0; y < kLength; ++y) {
-    sums = sums + error_in_row(source, pixels, y);
-    if (y >= kPatch) sums = sums - error_in_row(source, pixels, y - kPatch);
-    if (y >= kPatch - 1) store_row(columns + kSide * (y - kPatch + 1), sums);
-  }
-  store_row(columns + kSide * kPlaces, Row{});
+inline int greatest(Row row) {
+  row = across_halves(row, [](Row a, Row b) { return larger(a, b); });
+  return low_half(larger(row, joined(high_half(row), low_half(row))))[0];
+}
+
+[[gnu::always_inline]] inline Row sum_of_four(const int16_t* first) {
+  return load_row(first) + load_row(first + 1) + load_row(first + 2) + load_row(first + 3);
+}
+
+inline int sum_patches(const int16_t* source, const int16_t* pixels, int16_t* errors, ptrdiff_t stride, int16_t* sums) {
+  static_assert(kPatchWidth == 4);
+  for (int y = 0; y < kSide; ++y) store_row(errors + y * stride, error_in_row(source, pixels, y));
+  Row lines[kSide + kPatchHeight - 1];
+  Row sum{};
   Row worst{};
-  for (const int16_t* row = columns; row < columns + kSide * kPlaces; row += kSide)
-    worst = larger(worst, magnitude(load_row(row) + load_row(row + 1) + load_row(row + 2) + load_row(row + 3)));
-  constexpr Half kInside{-1, -1, -1, -1, -1, 0, 0, 0};
-  worst = across_halves(worst & joined(kLength == kSide ? Half{} - 1 : kInside, kInside), larger);
-  return low_half(larger(worst, joined(high_half(worst), low_half(worst))))[0];
+#pragma GCC unroll 32
+  for (int y = 0; y < kSide + kPatchHeight - 1; ++y) {
+    const int last = y - kPatchHeight + 1;
+    lines[y] = sum_of_four(errors + last * stride - kPatchWidth + 1);
+    sum = sum + lines[y];
+    if (last < 0) continue;
+    store_row(sums + kSide * last, sum);
+    worst = larger(worst, magnitude(sum));
+    sum = sum - lines[last];
+  }
+  return greatest(worst);
+}
+
+// It goes by twos, and counts a square that is cut off by an edge as if that were a mirror.
+inline int worst_square(const int16_t* source, const int16_t* pixels) {
+  Row twos[kHalf / 2];
+  for (int y = 0; y < kHalf / 2; ++y) twos[y] = error_in_row(source, pixels, 2 * y) + error_in_row(source, pixels, 2 * y + 1);
+  constexpr Half kPlaces{0x100, 0x302, 0x504, 0x706, 0x908, 0xb0a, 0xd0c, 0xf0e};
+  const auto from = [&](Row row, Half lanes) { return pick(row, joined(lanes, lanes)); };
+  Row worst{};
+  for (int y = 0; y <= kHalf / 2; ++y) {
+    Row sums = twos[y == 0 ? 0 : y - 1] + twos[y == kHalf / 2 ? y - 1 : y];
+    sums = sums + from(sums, __builtin_shufflevector(kPlaces, kPlaces, 1, 2, 3, 4, 5, 6, 7, 7));
+    sums = from(sums, __builtin_shufflevector(kPlaces, kPlaces, 0, 0, 1, 2, 3, 4, 6, 6)) +
+           from(sums, __builtin_shufflevector(kPlaces, kPlaces, 0, 2, 3, 4, 5, 6, 6, 6));
+    worst = larger(worst, magnitude(sums));
+  }
+  return greatest(worst);
 }
 
 }  // namespace

@@ -168,7 +168,7 @@ inline void find_ends(const int16_t* coefficients, const int16_t* knees, const i
   Row last{};
   for (int at = 0; at < kPairSamples; at += kSide)
     last = larger(last, (magnitude(load_row(coefficients + at)) > load_row(knees + at)) & load_row(ranks + at));
-  last = across_halves(last, larger);
+  last = across_halves(last, [](Row a, Row b) { return larger(a, b); });
   ends[0] = low_half(last)[0];
   ends[1] = high_half(last)[0];
 }
