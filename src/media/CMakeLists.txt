@@ -3,6 +3,19 @@ pkg_check_modules(openh264 REQUIRED IMPORTED_TARGET GLOBAL openh264)
 pkg_check_modules(turbojpeg REQUIRED IMPORTED_TARGET GLOBAL libturbojpeg)
 find_library(YUV_LIBRARY yuv REQUIRED)
 
+# sidelink_add_codecs(TARGET options...): the built-in codec, and the VP8 encoder for players. A damaged frame's
+# coefficients may wrap around, and no fused multiplication may make one processor's frames differ from another's.
+function(sidelink_add_codecs target)
+  set(media ${CMAKE_CURRENT_FUNCTION_LIST_DIR})
+  file(GLOB_RECURSE codecs CONFIGURE_DEPENDS ${media}/blocks/*.cpp ${media}/vp8/*.cpp)
+  target_sources(${target} PRIVATE ${codecs})
+  set_source_files_properties(${codecs} PROPERTIES COMPILE_OPTIONS "-fwrapv;-ffp-contract=off;${ARGN}")
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+    set_property(SOURCE ${media}/blocks/kernels/narrow.cpp APPEND PROPERTY COMPILE_OPTIONS -mssse3)
+    set_property(SOURCE ${media}/blocks/kernels/wide.cpp APPEND PROPERTY COMPILE_OPTIONS -mavx2)
+  endif()
+endfunction()
+
 sidelink_library(media sidelink_base PkgConfig::vpx PkgConfig::openh264 PkgConfig::turbojpeg ${YUV_LIBRARY}
   absl::strings Threads::Threads)
 file(GLOB parts CONFIGURE_DEPENDS syntax/*.cpp picture/*.cpp display/*.cpp sources/*.cpp codec/*.cpp rtp/*.cpp)
@@ -15,10 +28,8 @@ set_property(SOURCE ${liveness} APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=th
 # Nor under the others, if it compares edges. Its own tests link an instrumented copy, as the codec's do.
 set_property(SOURCE picture/edges.cpp picture/sway.cpp APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=all)
 
-# The codec's loops must be unrolled and vectorised, and a damaged frame's coefficients may wrap around.
-# Under sanitizers it could not keep a real-time test's deadlines, so its own tests link an instrumented copy.
-file(GLOB vp8 CONFIGURE_DEPENDS vp8/*.cpp)
-target_sources(sidelink_media PRIVATE ${vp8})
-set_source_files_properties(${vp8} PROPERTIES COMPILE_OPTIONS "-O3;-fwrapv;-fno-sanitize=all;-U_GLIBCXX_ASSERTIONS")
+# Under sanitizers the codecs could not keep a real-time test's deadlines, so their own tests link an
+# instrumented copy.
+sidelink_add_codecs(sidelink_media -O3 -fno-sanitize=all -U_GLIBCXX_ASSERTIONS)
 
 add_subdirectory(decoding)

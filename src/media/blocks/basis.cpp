@@ -115,7 +115,7 @@ void Legacy::hand_on(Tile tile, int age, Basis& basis) const {
                   std::min((tile.window.x + x) / kSide, columns_ - 1)];
   };
   const Model* const model = models_[cell_at(tile.window.width / 2, tile.window.height / 2).corner].get();
-  basis.model = model != nullptr && K(CARRY, 1) ? *model : learnt_model();
+  basis.model = model != nullptr ? *model : learnt_model();
   const PictureSize size = tile.coded_size();
   basis.motions.clear();
   for (int y = 0; y < size.height; y += kSide) {

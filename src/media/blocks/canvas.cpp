@@ -3,6 +3,16 @@
 #include <utility>
 
 namespace sidelink::media::blocks {
+namespace {
+
+constexpr int kColourStepEighths = 7;  // a distant brake light is a few coefficients of colour
+
+// The loop filter grows with the step up to this one. A stronger one would blur a distant motorcycle.
+constexpr int kFilteredStepMax = 90;
+// Predictions that are further apart than this, in quarters of a pixel, leave an edge even with no levels.
+constexpr int kAlikeMotionMax = 2;
+
+}  // namespace
 
 void Canvas::begin(PictureSize size, Header header, const Basis& basis) {
   header_ = header;
@@ -14,7 +24,7 @@ void Canvas::begin(PictureSize size, Header header, const Basis& basis) {
     picture_ = Picture({std::max(needed.width, picture_.width()), std::max(needed.height, picture_.height())});
   first_ = {picture_.row(0, 0), picture_.row(1, 0), picture_.row(2, 0), picture_.width()};
   for (int finer = 0; finer <= kFinerMax; ++finer)
-    steps_[finer] = {level_step(header.step, finer), level_step(header.step * K(CSTEP, 0.875), finer)};
+    steps_[finer] = {level_step(header.step, finer), level_step(header.step * kColourStepEighths / 8, finer)};
 }
 
 inline Corner<uint8_t> Canvas::corner_of(Place place) const {
@@ -66,33 +76,31 @@ void Canvas::filter_edges(Place place) {
   const ptrdiff_t across = kAbove ? kHalf * stride : kHalf;
   constexpr int kNextAlong = kAbove ? 1 : 2;  // among the blocks
   constexpr int kNextAcross = 3 - kNextAlong;
-  const int step = std::min<int>(header_.step, K(FMAX, 90));
-  const auto roughness = static_cast<int16_t>(K(FR0, 6) + step * K(FR, 0.25));
-  const int strong = K(FS0, 2) + step * K(FS, 0.25);
-  const int weak = K(FW0, 1) + step * K(FW, 0.2);
-  const auto limits = [&](unsigned coded, int second, int least, int most) {
-    return EdgeLimits{{static_cast<int16_t>(coded & 1 ? most : least), static_cast<int16_t>(coded >> second & 1 ? most : least)}, roughness};
+  const int step = std::min(header_.step, kFilteredStepMax);
+  const auto strong = static_cast<int16_t>(2 + step / 4);
+  const auto weak = static_cast<int16_t>(1 + step / 5);
+  // Each eight lines are filtered strongly if a block beside them has levels.
+  const auto limits = [&](unsigned coded, int second, int16_t least) {
+    return EdgeLimits{{(coded & 1) != 0 ? strong : least, (coded >> second & 1) != 0 ? strong : least},
+                      static_cast<int16_t>(6 + step / 4)};
   };
   if (own.split)
-    smooth(first + across, first + across + along, stride, limits(own.coded | own.coded >> kNextAcross, kNextAlong, 0, strong * K(FI, 1)));
+    smooth(first + across, first + across + along, stride, limits(own.coded | own.coded >> kNextAcross, kNextAlong, 0));
   if ((kAbove ? place.row : place.column) == 0) return;
   const bool intra = is_intra(own.mode) || is_intra(other.mode);
   const int apart = std::abs(own.motion.x - other.motion.x) + std::abs(own.motion.y - other.motion.y);
-  const int least = intra ? strong : apart > K(FMV, 2) ? weak : 0;
+  const int16_t least = intra ? strong : apart > kAlikeMotionMax ? weak : int16_t{0};
   if (const unsigned coded = own.coded | other.coded >> kNextAcross; least > 0 || (coded & (1 | 1 << kNextAlong)) != 0)
-    smooth(first, first + along, stride, limits(coded, kNextAlong, least, strong));
-  if (const unsigned coded = (own.coded | other.coded) >> kBlue; intra || coded != 0 || (least && K(FCMV, 0)))
-    smooth(blue, red,
-           stride / 2, limits(coded, 1, least * K(FC, 1), strong * K(FC, 1)));
+    smooth(first, first + along, stride, limits(coded, kNextAlong, least));
+  if (const unsigned coded = (own.coded | other.coded) >> kBlue; intra || coded != 0)
+    smooth(blue, red, stride / 2, limits(coded, 1, least));
 }
 
 void Canvas::filter() {
-  if (std::exchange(filtered_, true) || !K(FILTER, 1)) return;
+  if (std::exchange(filtered_, true)) return;
   for (int row = 0; row < grid_.rows(); ++row) {
     for (int column = 0; column < grid_.columns(); ++column) filter_edges<false>({column, row});
-    for (int column = 0; column < grid_.columns(); ++column) {
-      filter_edges<true>({column, row});
-    }
+    for (int column = 0; column < grid_.columns(); ++column) filter_edges<true>({column, row});
   }
 }
 

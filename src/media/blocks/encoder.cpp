@@ -1,11 +1,12 @@
 #include "media/blocks/encoder.h"
 
 #include "media/blocks/chooser.h"
+#include "media/blocks/guard.h"
 
 namespace sidelink::media::blocks {
 namespace {
 
-// No decision takes over 10 bits, and no level over 12 bytes.
+// No decision takes over 10 bits, so no level takes over 12 bytes.
 constexpr size_t kMacroblockBytesMax = 12 * kSamples + 256;
 
 void write_macroblock(RangeWriter& writer, Model& model, const Surroundings& around, Macroblock& block,
@@ -24,7 +25,11 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
   RangeWriter writer(bytes_.data());
   code_header(writer, canvas_.header());
   const Grid& grid = canvas_.grid();
-  Chooser chooser(canvas_, source, basis, tuning);
+  const Effort effort = effort_at(tuning.speed);
+  Guard guard(canvas_, effort);
+  Chooser chooser(canvas_, source, basis, effort, guard.quantiser());
+  Pixels pixels;
+  Residual residual;
   for (int column = 0; column < grid.columns(); ++column) {
     source.prefetch({column, 0});
     if (!key)
@@ -39,8 +44,10 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
         writer.move_to(bytes_.data());
       }
       const Surroundings around = canvas_.surroundings(basis, place);
-      Trial& chosen = chooser.choose(place, around);
-      write_macroblock(writer, canvas_.model(), around, chosen.block, chooser.residual());
+      source.fetch(canvas_.kernels(), place, pixels);
+      Trial& chosen = chooser.choose(pixels, place, around);
+      guard.add_levels(pixels, place, around, chosen, residual);
+      write_macroblock(writer, canvas_.model(), around, chosen.block, residual);
       canvas_.put(place, chosen.block, chosen.pixels);
     }
   }

@@ -1,12 +1,11 @@
 #include "media/blocks/macroblock.h"
 
-#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 
 const Kernels& best_kernels() {
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("avx2") && !K(NARROW, 0)) return kWideKernels;
+  if (__builtin_cpu_supports("avx2")) return kWideKernels;
 #endif
   return kNarrowKernels;
 }

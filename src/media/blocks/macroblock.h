@@ -73,8 +73,8 @@ struct Macroblock {
   uint8_t coded = 0;   // a bit for each block with levels. A whole transform sets all four or none
   bool split = false;  // four transforms of 8
   uint8_t finer = 0;
-  uint8_t cost = 0;
   uint8_t busy = 0;  // from 0 to 2, by how many levels its brightness has
+  uint8_t rough_bits = 0;  // only for an encoder: what its prediction cost
 };
 
 // For each coded block, the count of its levels up to the last that is not zero, in the order of its scan.

@@ -18,6 +18,7 @@ inline constexpr int kCrowds = 6;    // by the sizes of the five levels beyond t
 inline constexpr int kLargeSteps = 4;
 inline constexpr int kLengthsMax = 12;  // of a difference of motion, in bits
 
+// syntax.h says which is used when.
 struct LevelChances {
   Chance end[3][11];
   Chance any[kRegions][kCrowds + 2];

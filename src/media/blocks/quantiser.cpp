@@ -2,147 +2,168 @@
 
 #include "media/blocks/meter.h"
 
-extern long g_stats[32];
 namespace sidelink::media::blocks {
+namespace {
 
-Quantiser::Quantiser(Canvas& canvas, int finer) : canvas_(canvas), finer_(static_cast<uint8_t>(finer)) {
-  const auto squared = [&](Kind kind) { return static_cast<float>(steps_[kind] * steps_[kind]) / 16; };
-  for (const Kind kind : {kWhole, kQuarter, kColour}) steps_[kind] = canvas.step_of(finer, kind == kColour);
-  bit_price_ = K(LAMBDA, 0.12) * squared(kWhole);
+constexpr float kBitPrice = 0.12F;  // in squared steps
+
+// These are in steps. A block's last coefficient must be over its knee, which rises with each diagonal.
+constexpr float kKnee = 0.67F;
+constexpr std::array<float, kKinds> kKneeRises{0.025F, 0.035F, 0.035F};
+constexpr float kSlope = 0.35F;
+constexpr float kSteepMax = 1.5F;
+constexpr float kFaint = 0.6F;
+constexpr float kRounding = 0.38F;  // under a half, since a larger level has more bits
+
+// Guesses at bits. A level has its sign, and makes the zeros near it dearer.
+constexpr float kLevelBits = 1.2F;
+constexpr float kLargerLevelBits = 1.5F;
+constexpr int kDearestSize = 6;
+constexpr float kEndingBits = 1.5F;
+constexpr float kEndingGroupBits = 0.85F;
+constexpr float kSmallBlockBits = 1;
+constexpr float kSplitBits = 4;
+constexpr float kSavingBitsMin = 0.5F;  // for a transform to be quantised at all
+
+constexpr float kDetailBitsMin = 80;
+constexpr float kSecondSizeShareMin = 0.7F;  // of the likelier one's saving
+
+// In the pixels' own scale, which is a quarter of the coefficients'.
+float squared_step(const Canvas& canvas, int finer, Kind kind) {
+  const int step = canvas.step_of(finer, kind == kColour);
+  return static_cast<float>(step * step) / 16;
+}
+
+}  // namespace
+
+Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
+    : canvas_(canvas),
+      finer_(static_cast<uint8_t>(finer)),
+      both_sizes_(effort.both_sizes),
+      bit_price_(kBitPrice * squared_step(canvas, finer, kWhole)),
+      detail_min_(kDetailBitsMin * effort.thrift * bit_price_) {
   for (const Kind kind : {kWhole, kQuarter, kColour}) {
-    const auto step = static_cast<float>(steps_[kind]);
-    reciprocals_[kind] = 1 / step;
-    weights_[kind] = squared(kind) / bit_price_ * (kind == kColour ? K(CW, 1) : K(RQW, 1));
-    Estimator& estimator = estimators_[kind];
+    const auto step = static_cast<float>(canvas.step_of(finer, kind == kColour));
+    Scale& scale = scales_[kind];
+    scale.per_step = 1 / step;
+    scale.step_bits = squared_step(canvas, finer, kind) / bit_price_;
+    scale.faint = static_cast<int>(kFaint * step);
     for (int place = 0; place < kPairSamples; ++place) {
-      const auto diagonal = static_cast<float>(place / kSide + place % kHalf);
-      estimator.knees[place] = static_cast<int16_t>(step * (K(KNEE, 0.67) + (kind == kWhole ? K(KNEEUP, 0.025) : K(KNEEUP8, 0.035)) * diagonal));
+      const int diagonal = place / kSide + place % kHalf;
+      scale.estimator.knees[place] = static_cast<int16_t>(step * (kKnee + kKneeRises[kind] * static_cast<float>(diagonal)));
     }
-    estimator.slope = static_cast<int16_t>(step * K(SLOPE, 0.35) + 0.5F);
-    estimator.steep_max = static_cast<int16_t>(step * K(STEEP, 1.5));
+    scale.estimator.slope = static_cast<int16_t>(kSlope * step);
+    scale.estimator.steep_max = static_cast<int16_t>(kSteepMax * step);
   }
 }
 
-// Goes back from the last coefficient that is worth a thought, and takes the cheapest level for each. Then it
-// ends the block where that costs least, if anywhere. It gives the cost in bits, against that of no levels.
-[[gnu::flatten]] float Quantiser::choose_levels(const int16_t* coefficients, LevelChances& chances, Kind kind, int busy, int& end,
-                               int16_t* levels) const {
-  const float reciprocal = reciprocals_[kind];
-  const float weight = weights_[kind];
-  const int faint = steps_[kind] * K(FAINT, 0.6);
+// Goes back from the last coefficient that is worth a thought, and takes the cheaper of its level and zero for
+// each. Then it ends the block where that costs least, if anywhere. It gives the cost in bits, against that of
+// no levels.
+[[gnu::flatten]] float Quantiser::choose_levels(const int16_t* coefficients, const LevelChances& chances, Kind kind, int& end,
+                                                int16_t* levels) const {
+  const Scale& scale = scales_[kind];
   const int first_end = end;
   Crowding crowding;
-  float sum = 0;       // of the positions so far
-  float best = 1e30F;  // what ending earlier adds to the whole sum
+  float sum = 0;            // of the ranks so far
+  float least = kHopeless;  // what ending earlier adds to the whole sum
   int best_end = 0;
-  STAT(g_stats[13] += end;) STAT(++g_stats[14];)
-  for (int position = first_end - 1; position >= 0; --position) {
-    const size_t place = kScan.spots[position + 1].place;
-    const size_t region = kScan.spots[position + 1].region;
-    const size_t crowd = crowding.at(place);
-    const Chance any = chances.any[region][crowd];
-    const int value = std::abs(coefficients[place]);
+  for (int rank = first_end; rank > 0; --rank) {
+    const Spot spot = kScan.spots[rank];
+    const size_t crowd = crowding.at(spot.place);
+    const Chance any = chances.any[spot.region][crowd];
+    const int value = std::abs(coefficients[spot.place]);
     const float dropped = bits_of(any, false);
-    if (value <= faint) {
+    if (value <= scale.faint) {
       sum += dropped;
       continue;
     }
-    STAT(++g_stats[15];)
-    const float exact = static_cast<float>(value) * reciprocal;
-    // A larger level costs about a bit more, which moves the point from which it is the nearer.
-    const int size = std::max(1, static_cast<int>(exact + K(ROUND, 0.38)));
-    Meter meter{1 + K(NZ, 0.2)};
-    meter.code(chances.over_one[region / 2][crowd], size > 1);
-    const float cost = meter.bits + 1.5F * static_cast<float>(std::min(size, 6) - 1) +
-                       weight * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
-    const float kept = cost + bits_of(any, true);
-    const bool keeps = (kept < dropped) | (position == first_end - 1);
-    const float here = K(END0, 1.5) + K(END1, 0.85) * static_cast<float>(group_of(position)) + cost - kept - sum;
-    const bool better = keeps & (here < best);
-    best = better ? here : best;
-    best_end = better ? position + 1 : best_end;
+    const float exact = static_cast<float>(value) * scale.per_step;
+    const int size = std::max(1, static_cast<int>(exact + kRounding));
+    const float kept = bits_of(any, true) + bits_of(chances.over_one[spot.region / 2][crowd], size > 1) + kLevelBits +
+                       kLargerLevelBits * static_cast<float>(std::min(size, kDearestSize) - 1) +
+                       scale.step_bits * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
+    const bool keeps = (kept < dropped) | (rank == first_end);
+    const float ending = kEndingBits + kEndingGroupBits * static_cast<float>(group_of(rank - 1)) - bits_of(any, true) - sum;
+    const bool ends = keeps & (ending < least);
+    least = ends ? ending : least;
+    best_end = ends ? rank : best_end;
     sum += keeps ? kept : dropped;
     const int level = keeps ? size : 0;
-    levels[place] = static_cast<int16_t>(coefficients[place] < 0 ? -level : level);
-    crowding.add(place, level);
+    levels[spot.place] = static_cast<int16_t>(coefficients[spot.place] < 0 ? -level : level);
+    crowding.add(spot.place, level);
   }
-  const float cost = best + sum;
-  end = cost + (kind == kWhole ? 0 : K(CBF, 1)) < 0 ? best_end : 0;
-  for (int position = end; position < first_end; ++position) levels[kScan.spots[position + 1].place] = 0;
-  (void)busy;
+  const float cost = least + sum;
+  end = cost + (kind == kWhole ? 0 : kSmallBlockBits) < 0 ? best_end : 0;
+  for (int rank = first_end; rank > end; --rank) levels[kScan.spots[rank].place] = 0;
   return end > 0 ? cost : 0;
 }
 
 // A whole transform, or a pair.
-float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int first, const Surroundings& around, Macroblock& block,
-                               Residual& residual) const {
-  canvas_.kernels().find_ends(coefficients, estimators_[kind].knees, kScan.ranks.data(), &residual.ends[first]);
+float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block, Residual& residual) const {
+  canvas_.kernels().find_ends(coefficients, scales_[kind].estimator.knees, kScan.ranks.data(), &residual.ends[first]);
   float cost = 0;
   for (int index = first; index < first + (kind == kWhole ? 1 : 2); ++index, coefficients += kHalf) {
     if (residual.ends[index] == 0) continue;
-    cost += choose_levels(coefficients, canvas_.model().levels[is_intra(block.mode)][kind], kind,
-                          busy_around(around), residual.ends[index], &residual.levels[first_sample_of(index)]);
-    block.coded |= (residual.ends[index] == 0 ? 0 : kind == kWhole ? kBrightnessBlocks : 1) << index;
+    cost += choose_levels(coefficients, canvas_.model().levels[is_intra(block.mode)][kind], kind, residual.ends[index],
+                          &residual.levels[first_sample_of(index)]);
+    if (residual.ends[index] > 0) block.coded |= kind == kWhole ? kBrightnessBlocks : 1U << index;
   }
   return cost;
 }
 
-void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings& around, bool thorough, Residual& residual) const {
+void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings& around, Residual& residual) const {
   Levels pairs;
   const auto transform_pair = [&](int first) {
     const int at = first_sample_of(first);
-    return static_cast<float>(canvas_.kernels().transform_pair(&source[at], &trial.pixels[at], estimators_[first == kBlue ? kColour : kQuarter], &pairs[at])) / 16;
+    const Estimator& estimator = scales_[first == kBlue ? kColour : kQuarter].estimator;
+    return static_cast<float>(canvas_.kernels().transform_pair(&source[at], &trial.pixels[at], estimator, &pairs[at])) / 16;
   };
   Macroblock& block = trial.block;
-  block.coded = 0;
+  block.coded = block.finer = 0;
   block.split = false;
-  block.finer = 0;
   estimate(source, trial);
-  const bool colourful = transform_pair(kBlue) > K(CMIN, 0.5) * bit_price_;
-  // Detail that a whole transform leaves is what smaller ones could gain by.
-  const bool detailed = static_cast<float>(trial.error) - trial.saving * K(SPLITS, 0) > K(SPLITMIN, 80) * bit_price_;
-  STAT(g_stats[16] += detailed;)
-  const float split_saving = detailed ? transform_pair(0) + transform_pair(2) - K(SPLITB, 4) * bit_price_ : -1;
-  const float worthwhile = K(YMIN, 0.5) * bit_price_;
-  const bool whole = trial.saving > worthwhile && (thorough || trial.saving >= split_saving);
-  const bool split = split_saving > 0 && (!whole || (thorough && split_saving > K(THR, 0.7) * trial.saving));
+  const float whole_saving = *trial.saving;
+  const bool colourful = transform_pair(kBlue) > kSavingBitsMin * bit_price_;
+  const float split_saving =
+      static_cast<float>(trial.error) > detail_min_ ? transform_pair(0) + transform_pair(2) - kSplitBits * bit_price_ : 0;
+  const bool whole = whole_saving > kSavingBitsMin * bit_price_ && (both_sizes_ || whole_saving >= split_saving);
+  const bool split = split_saving > 0 && (!whole || (both_sizes_ && split_saving > kSecondSizeShareMin * whole_saving));
   if (!colourful && !whole && !split) return;
 
   Macroblock coloured = block;
   coloured.finer = finer_;
   clear(&residual.levels, sizeof residual.levels);
-  const float colour_cost = colourful ? quantise_blocks(&pairs[kColourFirst], kColour, kBlue, around, coloured, residual) : 0;
-  Meter nothing;
-  code_any_levels(nothing, canvas_.model(), around, block);
-  float least = nothing.bits;
+  const float colour_cost = colourful ? quantise_blocks(&pairs[kColourFirst], kColour, kBlue, coloured, residual) : 0;
+  Meter least;
+  code_any_levels(least, canvas_.model(), around, block);
   const auto consider = [&](Macroblock tried, float cost) {
     if (tried.coded == 0) return false;
     Meter meter{cost + colour_cost};
     code_pattern(meter, canvas_.model(), around, tried);
-    if (meter.bits >= least) return false;
-    least = meter.bits;
+    if (meter.bits >= least.bits) return false;
+    least = meter;
     block = tried;
     return true;
   };
+  if (!whole && !split) consider(coloured, 0);
   if (whole) {
     Macroblock tried = coloured;
-    const float cost = quantise_blocks(trial.whole.data(), kWhole, 0, around, tried, residual);
+    const float cost = quantise_blocks(trial.whole.data(), kWhole, 0, tried, residual);
     consider(tried, cost);
   }
-  if (split) {
-    Residual other;
-    Residual& used = whole ? other : residual;
-    if (whole) clear(&other.levels, sizeof(int16_t) * kColourFirst);
-    Macroblock tried = coloured;
-    float cost = quantise_blocks(pairs.data(), kQuarter, 0, around, tried, used);
-    cost += quantise_blocks(&pairs[kPairSamples], kQuarter, 2, around, tried, used);
-    tried.split = tried.coded != coloured.coded;
-    if (consider(tried, cost) && whole) {
-      std::copy_n(other.levels.begin(), kColourFirst, residual.levels.begin());
-      std::copy_n(other.ends.begin(), kBlue, residual.ends.begin());
-    }
+  if (!split) return;
+  Residual second;
+  Residual& used = whole ? second : residual;
+  if (whole) clear(&second.levels, sizeof(int16_t) * kColourFirst);
+  Macroblock tried = coloured;
+  float cost = 0;
+  for (const int first : {0, 2}) cost += quantise_blocks(&pairs[first_sample_of(first)], kQuarter, first, tried, used);
+  tried.split = tried.coded != coloured.coded;
+  if (consider(tried, cost) && whole) {
+    std::copy_n(second.levels.begin(), kColourFirst, residual.levels.begin());
+    std::copy_n(second.ends.begin(), kBlue, residual.ends.begin());
   }
-  if (!whole && !split) consider(coloured, 0);
 }
 
 }  // namespace sidelink::media::blocks

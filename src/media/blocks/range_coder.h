@@ -3,9 +3,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/bytes.h"
-#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 
@@ -18,18 +18,16 @@ inline constexpr uint64_t kRangeMin = uint64_t{1} << 32;
 // `ones` is all ones for a one, and otherwise zero.
 inline void adapt(Chance& chance, uint32_t ones) {
   constexpr int kMargin = 128;
-#ifndef RATE
-#define RATE 6
-#endif
+  constexpr int kSlowness = 6;  // it moves by a 64th
   const int aim = static_cast<int>((65535 - kMargin) ^ (ones & 65535));
-  chance = static_cast<Chance>(chance + ((aim - chance + (1 << (RATE - 1))) >> RATE));
+  chance = static_cast<Chance>(chance + ((aim - chance + (1 << (kSlowness - 1))) >> kSlowness));
 }
 
 class RangeWriter {
  public:
   static constexpr bool kWrites = true;
 
-  // It writes nothing beyond the end that finish() gives, and four bytes more.
+  // It needs room for three bytes more than finish() will count.
   explicit RangeWriter(uint8_t* first) : first_(first), next_(first) {}
 
   // It has no branch on the bit, since no processor could predict one.
@@ -57,6 +55,7 @@ class RangeWriter {
   }
 
   size_t size() const { return next_ - first_; }
+  // For when the bytes so far have been moved there.
   void move_to(uint8_t* first) {
     next_ = first + size();
     first_ = first;

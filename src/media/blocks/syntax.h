@@ -1,5 +1,5 @@
-// The order of a tile's bits, written once for all who need it. A `Coder` has `code(chance, bit)` and
-// `code_even(bits, value)`. A writer sends the value and returns it, a reader ignores it and returns what it
+// The order of a tile's bits, written once for all who need it. A `Coder` has `code(chance, bit)`, `branch()`,
+// which is the same, and `code_even(bits, value)`. A writer sends the value and returns it, a reader ignores it and returns what it
 // reads, and a meter adds up its cost. Any bits are a valid tile.
 #pragma once
 

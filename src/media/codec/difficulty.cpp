@@ -16,19 +16,19 @@ constexpr int kPixelsApart = 2;  // for the differences within a picture
 constexpr double kGradesPerDoubling = 4;
 
 // A macroblock takes `least + scale * log2(1 + (gain * difference / step) ^ power)` bytes. The constants were
-// fitted to nine clips, by day and by night.
+// fitted to seven clips, by day and by night.
 struct Law {
   double least;
   double scale;
   double gain;
   double power;
 };
-constexpr Law kAlone{1, 19.6, 3.9, 1.9};
-constexpr Law kPredicted{0.3, 12.8, 6.3, 2.6};
+constexpr Law kAlone{0.17, 23.3, 4.1, 1.56};
+constexpr Law kPredicted{0.18, 28.7, 2.3, 1.77};
 // Motion hides part of the difference from the reference, so a block's own detail counts too.
 constexpr int kDetailPercent = 22;
 constexpr int kChangeGradesMax = 1;  // a block that changed more than its detail is coded as if alone
-constexpr double kHeaderBytes = 30;
+constexpr double kHeaderBytes = 14;
 
 using Costs = std::array<std::array<float, TileDifficulty::kGrades>, kQuantiserMax + 1>;
 

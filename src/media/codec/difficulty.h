@@ -20,7 +20,7 @@ class TileDifficulty {
 
   static constexpr size_t kGrades = 53;  // four to each doubling of the differences between pixels
 
-  // TRIAL private:
+ private:
   friend class DifficultyMap;
   std::array<int, kGrades> alone_{};
   std::array<int, kGrades> predicted_{};

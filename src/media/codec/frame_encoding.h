@@ -2,7 +2,8 @@
 // would otherwise end over its limit or under its floor.
 //
 // Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
-// frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave.
+// frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave. A
+// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser.
 #pragma once
 
 #include <array>
@@ -45,7 +46,7 @@ class FrameEncoding {
   ~FrameEncoding();
 
   // The size of the whole picture's sharpest key frame. It stops encoding tiles once they have `enough`.
-  Result<double> sharpest_key_bytes(double enough);
+  double sharpest_key_bytes(double enough);
 
   // `header` has the number, reference and capture of every piece.
   Result<EncodedFrame> send(const SourceFrame& header, const PieceSink& sink);
@@ -53,20 +54,23 @@ class FrameEncoding {
 
  private:
   struct Try {
+    size_t place = 0;
     int quantiser = 0;  // the tile's own
     Bytes piece;
   };
 
-  using LaterTry = std::shared_future<Result<Try>>;  // made by whichever thread first waits for it
+  using LaterTry = std::shared_future<Try>;  // made by whichever thread first waits for it
 
   double bytes_needed(size_t place, double spent) const;
   int first_quantiser(size_t place, double spent) const;
   void reconstruct_sent_tile(size_t side);
-  Result<Try> compress(const TilePlan& tile, int quantiser);
+  Try compress(const TilePlan& tile, int quantiser);
   Result<> await_rows(size_t place);
   LaterTry try_later(size_t place, double spent);
   Result<Try> first_try(size_t place);
-  Result<Bytes> fit(size_t place, Try attempt);
+  Try fit(size_t place, Try attempt);
+  bool may_need_squeezing(std::span<const Try> held) const;
+  void squeeze(std::span<Try> held);
 
   EncodingTools& tools_;
   Pictures pictures_;

@@ -1,4 +1,4 @@
-// VP8 smooths the edges between its blocks, but not those between tiles, which would show as faint lines
+// The loop filter smooths the edges between its blocks, but not those between tiles, which would show as faint lines
 // across a clear sky.
 #pragma once
 

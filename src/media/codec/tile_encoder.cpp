@@ -44,10 +44,9 @@ struct TileEncoder::State {
     vouched_for = 0;
     if (guessed > kDoubtfulFloorsMax * floor) return false;
     if (Result<> whole = readout.await_all(); !whole) return fail(whole.error());
-    return encoding.sharpest_key_bytes(kVouchingFloorsMin * floor).map([&](double bytes) {
-      if (bytes >= kVouchingFloorsMin * floor) vouched_for = expected();
-      return bytes < floor;
-    });
+    const double bytes = encoding.sharpest_key_bytes(kVouchingFloorsMin * floor);
+    if (bytes >= kVouchingFloorsMin * floor) vouched_for = expected();
+    return bytes < floor;
   }
 
   Result<EncodedFrame> encode(const Picture& picture, const EncodeRequest& request, const PieceSink& sink) {

@@ -5,12 +5,11 @@
 //   u8       the tile's left edge, and then its top edge, in macroblocks
 //   varint   the tile's width, and then its height, in pixels
 //   varint   the number of bytes that follow
-//   bytes    a VP8 frame of the tile's coded size (see halving.h)
+//   bytes    the tile at its coded size (see halving.h), as blocks/syntax.h has it
 //
-// That VP8 frame is a key frame, or else it is predicted from the same rectangle of the reference's picture
-// (see reference_store.h), shrunk as the tile is, as VP8's last frame. Beyond that rectangle its edge pixels
-// repeat, even where they end inside a macroblock. A halved tile is spread into its own reference picture,
-// and enlarged for the screen. The tile leaves no state for the next one, and takes none from the one before.
+// A tile stands alone, or else it is predicted from its frame's reference (see reference_store.h): from the
+// whole picture, or from the same rectangle shrunk as the tile is. A halved tile is spread into its own
+// reference picture, and enlarged for the screen. A tile takes nothing from the others of its frame.
 // A frame's tiles do not overlap, and together make the whole picture.
 #pragma once
 

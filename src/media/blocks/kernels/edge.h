@@ -22,6 +22,7 @@ namespace {
   const Row taken = within(step, size) & (roughness > bent);
   const Row flat = (roughness >> 2) > bent + tilted;
   const Row wide = taken & flat;
+  // Of the step, a short slope takes 3/8 and 1/8 on each side, and a long one 7/16, 5/16, 3/16 and 1/16.
   const Row changes[4]{scaled(taken, all(3 * 2048)) + shrunk(wide, 5), scaled(taken, all(2048)) + scaled(wide, all(3072)),
                        scaled(wide, all(3072)), shrunk(wide, 5)};
   for (int depth = 0; depth < 4; ++depth) {

@@ -24,13 +24,8 @@ inline void put(const int16_t* pixels, const Corner<uint8_t>& corner) {
 }
 
 // Four taps for each quarter of a pixel, in 64ths: a cubic that keeps detail, and a cubic B-spline.
-#ifndef TAPS
-#define TAPS {{0, 64, 0, 0}, {-6, 56, 16, -2}, {-6, 38, 38, -6}, {-2, 16, 56, -6}}
-#endif
-#ifndef SOFT
-#define SOFT {{11, 42, 11, 0}, {5, 39, 20, 0}, {1, 31, 31, 1}, {0, 20, 39, 5}}
-#endif
-inline constexpr int8_t kTaps[2][4][4]{TAPS, SOFT};
+inline constexpr int8_t kTaps[2][4][4]{{{0, 64, 0, 0}, {-6, 56, 16, -2}, {-6, 38, 38, -6}, {-2, 16, 56, -6}},
+                                       {{11, 42, 11, 0}, {5, 39, 20, 0}, {1, 31, 31, 1}, {0, 20, 39, 5}}};
 
 // For pick(): each pixel of a half with the next one, from so many pixels on.
 inline Row neighbours(int first) {

@@ -1,0 +1,26 @@
+// How hard an encoder looks for a better way to code each macroblock. The format is the same at any effort.
+#pragma once
+
+namespace sidelink::media::blocks {
+
+struct Effort {
+  float thrift;       // scales the costs under which a search is not worth its time
+  float trust;        // scales the share of its neighbours' cost at which a macroblock is taken to be fine
+  int far_moves;      // of each length
+  int slope_steps;    // see step_along()
+  int polish_rounds;  // of quarter pixels each way
+  int smooth_apart;   // where the neighbours agree on smoothing, it is questioned in one of 1, 2 or 4 macroblocks
+  float doubt;        // predictions whose rough costs are within this factor are compared by a transform
+  float intra_hope;   // the other intra modes are tried if the first is within this factor of the reference's
+  bool both_sizes;    // of transform are quantised, and not only the likelier
+};
+
+// From 4, which tries the most, to 16. See journal/own-format.md for what each gains.
+constexpr Effort effort_at(int speed) {
+  if (speed > 14) return {1.5F, 1.4F, 2, 1, 0, 4, 0, 1, false};
+  if (speed > 8) return {1, 1, 4, 2, 0, 2, 0, 1.3F, false};
+  if (speed > 6) return {0.35F, 0, 8, 3, 0, 1, 1.2F, 1.3F, false};
+  return {0.35F, 0, 8, 3, 2, 1, 1.4F, 2, true};
+}
+
+}  // namespace sidelink::media::blocks
