@@ -1,9 +1,6 @@
 # The front door. Each target installs the Debian packages that it lacks, and leaves the rest to CMake.
 
 JOBS ?= $(shell nproc)
-# The last release, and the oldest whose members still work beside this one's.
-RELEASE_earlier := 6a8c07d9
-RELEASE_oldest := dfdec98e
 
 # The tests check the metrics and the alert rules with promtool, and take positions from gpsd.
 TEST_TOOLS := build/tools/prometheus build/tools/gpsd
@@ -35,7 +32,7 @@ run_arm64_units = tests/bounded $(EMULATE_ARM64) build/arm64/media_tests --gtest
 run_arm64_stream = cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
   SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 
-.PHONY: all demo test test-arm64 arm64-programs earlier test-upgrade sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-metro bench-ns3 clean help
+.PHONY: all demo test test-arm64 arm64-programs sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-metro bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -85,17 +82,6 @@ arm64-programs: build/arm64/build.ninja
 	@packages/install test
 	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS) media_tests
 
-earlier: build/earlier build/oldest  ## Build two earlier releases from the history, after which `make test` also upgrades fleets of them
-	for release in $^; do \
-	  CMAKE_CXX_COMPILER_LAUNCHER=$$(command -v ccache) CCACHE_BASEDIR=$(CURDIR)/$$release CCACHE_NOHASHDIR=1 \
-	    $(MAKE) -C $$release || exit; \
-	done
-
-test-upgrade: all earlier  ## Upgrade a running fleet of the last release, one member at a time, as root
-	@packages/install test
-	ctest --preset release -R rolling_upgrade
-	@test -z "$$(tests/say_skipped build/release)"
-
 benchmarks: all
 	@packages/install bench
 	cmake --preset release -DSIDELINK_BENCHMARKS=ON --log-level=WARNING
@@ -125,10 +111,6 @@ help:  ## List the targets
 build/%/build.ninja: CMakePresets.json
 	@packages/install build
 	cmake --preset $* --log-level=WARNING
-
-build/earlier build/oldest:
-	@git cat-file -e $(RELEASE_$(@F)) || { echo "This clone lacks the release $(RELEASE_$(@F))." >&2; exit 1; }
-	git archive --prefix=$@/ $(RELEASE_$(@F)) | tar -x
 
 build/arm64/build.ninja: build/sysroot-arm64/shlibs
 

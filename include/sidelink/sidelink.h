@@ -287,8 +287,7 @@ typedef struct SidelinkScene {
   uint8_t own[SIDELINK_OWN_BYTES_MAX];
 } SidelinkScene;
 
-// Call it from the callback that was given the frame. While a car of 0.5.0 sends or watches the stream, there
-// is only the capture time.
+// Call it from the callback that was given the frame.
 bool sidelink_frame_scene(const SidelinkFrame* frame, SidelinkScene* scene);
 
 // The callbacks come one at a time, on a thread that serves only this viewer, and must be quick. Any may be

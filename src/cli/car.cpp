@@ -26,7 +26,7 @@ Result<int> run(const std::string& path) try {
     stop_wanted = true;
     if (car) loop.stop();
   };
-  const auto reload = [&] { car ? car->reload_in_background() : void(reload_wanted = true); };
+  const auto reload = [&] { car ? car->membership().reload_in_background() : void(reload_wanted = true); };
   const node::Signals signals(loop, {{SIGTERM, stop}, {SIGINT, stop}, {SIGHUP, reload}});
   node::log_in_background();
   // No car can start without its config and keys, but it can be stopped while their disk hangs.
@@ -44,7 +44,7 @@ Result<int> run(const std::string& path) try {
   spdlog::info("car {} is running, with HTTP {}", raw(car->status().car),
                http ? "on " + to_string(*http) : "off");
   // The watchdog asks for the offers because only the car's own loop can answer that.
-  node::run_under_watchdog(loop, [&] { car->offers(); });
+  node::run_under_watchdog(loop, [&] { car->watching().offers(); });
   const bool whole = node::CarService::close(car.release());
   spdlog::info("stopped");
   if (!whole) node::exit_past_hung_threads();

@@ -137,11 +137,12 @@ Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Inst
 
 Result<Bytes> Depot::on_read(ByteReader& in) const {
   const auto part = in.get<uint8_t>();
-  const auto chunk = in.remaining() > 0 ? std::optional(in.get_varint()) : std::nullopt;
+  const bool wants_chunk = in.remaining() > 0;
+  const uint64_t chunk = wants_chunk ? in.get_varint() : 0;
   if (!in.finished() || part >= kParts.size()) return fail("{}", kMalformed);
   const auto edition = held()[part];
-  if (!edition || (chunk && *chunk >= edition->chunks.size())) return fail("it has no such edition");
-  if (chunk) return *edition->chunks[*chunk];
+  if (!edition || (wants_chunk && chunk >= edition->chunks.size())) return fail("it has no such edition");
+  if (wants_chunk) return *edition->chunks[chunk];
   Bytes reply;
   ByteWriter out(reply);
   put_head(out, edition->head);

@@ -33,7 +33,7 @@
   X(kRenewalsSent, "renewals_sent", "Renewed credentials sent to cars") \
   X(kRenewalsFaulty, "renewals_faulty", "Renewals not sent, because the list of credentials is damaged") \
   X(kSessionsRevoked, "sessions_revoked", "Sessions ended by a revocation or an expiry") \
-  X(kOldVersion, "old_version", "Datagrams refused because their sender runs a release before 0.5.0") \
+  X(kOldVersion, "old_version", "Datagrams refused because their sender runs an earlier release") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \
   X(kUnauthentic, "unauthentic", "Datagrams that were forged, replayed or from outside the fleet")
 // clang-format on

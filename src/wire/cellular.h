@@ -5,11 +5,10 @@
 // release skips the types that it does not know, so fields can be added without a new version.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <optional>
 #include <vector>
 
+#include "base/inlined_vector.h"
 #include "base/ledger_entry.h"
 #include "wire/cell.h"
 #include "wire/credential.h"

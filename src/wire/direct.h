@@ -118,7 +118,7 @@ struct Notice {
   SenderTrouble trouble{};  // only on the direct link
   MissCause refusal{};      // why a repair for this receiver was refused in the last second, if one was
   std::optional<SharedTime> shared_time;  // only on the direct link
-  // The same. A shared time begins with it, and a car of 0.5.0 takes it in no other way.
+  // The same. A shared time begins with it.
   std::optional<Stamp> sent;
   // With `rejoin`, the new key itself, which spares the join. It is the notice's last field, and its only
   // secret one: parse_notice() gives it still encrypted.

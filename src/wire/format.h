@@ -9,7 +9,7 @@
 
 namespace sidelink::wire {
 
-inline constexpr uint8_t kVersion = 3;
+inline constexpr uint8_t kVersion = 4;
 inline constexpr size_t kDatagramBytesMax = 1232;
 
 // The first byte holds the version in its top three bits and the kind in the rest. A kind that a release

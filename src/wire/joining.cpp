@@ -53,9 +53,8 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   out.put(offer.writer);
   out.put(offer.number);
   out.put(offer.codec);
-  // Cars of 0.5.0 know no GNSS time, so a pose that needs one is hidden from them.
   const bool timed = offer.pose && offer.pose->time;
-  put_flags(out, offer.full, offer.pose && !offer.pose->slipped, !offer.outdated, timed);
+  put_flags(out, offer.full, offer.pose && !offer.pose->slipped, timed);
   if (offer.pose && (timed || !offer.pose->slipped)) {
     put_pose(out, *offer.pose);
   } else {
@@ -76,15 +75,13 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   ByteReader in(parsed->body);
   Offer offer{parsed->stream, in.get<WriterId>(), in.get<uint32_t>(), in.get<Codec>()};
   bool has_pose = false;
-  bool since_0_5 = false;
   bool timed = false;
-  get_flags(in, offer.full, has_pose, since_0_5, timed);
+  get_flags(in, offer.full, has_pose, timed);
   Pose pose = get_pose(in);
   offer.revocation_version = in.get<uint32_t>();
   offer.credential = get_credential(in);
   offer.trouble = in.get<SenderTrouble>();
   offer.claim = get_claim(in);
-  offer.outdated = !since_0_5;
   if (timed) pose.time = {in.get<uint32_t>() * 1ms};
   pose.slipped = !has_pose;
   if (has_pose || timed) offer.pose = pose;
@@ -104,16 +101,14 @@ Bytes encode(const Join& join) {
   put_wall_time(out, join.wall);
   out.put(join.overhead_bytes);
   out.put(join.writer);
-  if (!join.outdated) put_flags(out, /*since_0_4=*/true, join.withdrawn, join.since_0_6, join.since_0_7);
+  put_flags(out, join.withdrawn);
   return payload;
 }
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
   Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>()};
-  bool since_0_4 = false;
-  if (in.remaining() > 0) get_flags(in, since_0_4, join.withdrawn, join.since_0_6, join.since_0_7);
-  join.outdated = !since_0_4;
+  get_flags(in, join.withdrawn);
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 

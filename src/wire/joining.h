@@ -19,7 +19,6 @@ struct Offer {
   Credential credential;
   SenderTrouble trouble{};
   Claim claim;
-  bool outdated = false;  // its car runs a release before 0.5.0, and is neither watched nor let in
 };
 Bytes sign_offer(const Offer& offer, const Identity& identity);
 std::optional<Offer> parse_offer(ByteView datagram);
@@ -40,9 +39,6 @@ struct Join {
   uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
   WriterId writer{};           // its run, by which relays derive the key of its probes
   bool withdrawn = false;      // it no longer waits to watch
-  bool outdated = false;       // it has no flags, as those of every release that we serve do
-  bool since_0_6 = true;
-  bool since_0_7 = true;
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);

@@ -21,7 +21,7 @@ struct Piece {
   ByteView video;
   ByteView tagged;  // all of it that comes before the tags
   ByteView tags;
-  ByteView annex;  // only in a last piece. Cars of 0.5.0 cannot read a piece that has one
+  ByteView annex;  // only in a last piece
 
   size_t size() const { return tagged.size() + tags.size(); }
 };

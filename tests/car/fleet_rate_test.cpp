@@ -1,7 +1,7 @@
 // Which of the fleet's rates a car takes.
 #include <gtest/gtest.h>
 
-#include "car/fleet_settings.h"
+#include "car/sides/fleet_settings.h"
 
 namespace sidelink::test {
 namespace {

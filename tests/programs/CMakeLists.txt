@@ -41,17 +41,6 @@ sidelink_python_test(programs.test_witness_2 4 ${CMAKE_CURRENT_SOURCE_DIR}
 
 sidelink_python_test(programs.on_two_cores 2 ${CMAKE_CURRENT_SOURCE_DIR} test_rotation)
 
-sidelink_python_test(programs.rolling_upgrade 4 ${CMAKE_CURRENT_SOURCE_DIR} rolling_upgrade.FromTheLastRelease)
-sidelink_python_test(programs.rolling_upgrade_from_oldest 4 ${CMAKE_CURRENT_SOURCE_DIR}
-  rolling_upgrade.FromTheOldestRelease)
-set_property(TEST programs.rolling_upgrade programs.rolling_upgrade_from_oldest APPEND PROPERTY
-  ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests)
-set_tests_properties(programs.rolling_upgrade programs.rolling_upgrade_from_oldest PROPERTIES COST 12 TIMEOUT 600)
-set_property(TEST programs.rolling_upgrade programs.test_recover_beside_earlier programs.test_old_senders_floor
-  APPEND PROPERTY ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/earlier/build/release/sidelink)
-set_property(TEST programs.rolling_upgrade_from_oldest programs.test_apply_beside_earlier APPEND PROPERTY
-  ENVIRONMENT SIDELINK_EARLIER=${PROJECT_SOURCE_DIR}/build/oldest/build/release/sidelink)
-
 foreach(mock mock_camera mock_hangs mock_time_daemon)
   add_library(${mock} MODULE ${mock}.cpp)
   set_target_properties(${mock} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -14,7 +14,7 @@ from fleet import SIDELINK, free_port, is_sanitized, until
 from homes import CITY, HomesTest
 from known_bug import known_bug
 
-CUT_ATTACH = bytes([0x68]) + bytes(8)  # it goes where a car's would
+CUT_ATTACH = bytes([0x88]) + bytes(8)  # it goes where a car's would
 
 
 def open_udp_sockets() -> str:

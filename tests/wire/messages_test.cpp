@@ -104,7 +104,7 @@ TEST(Layout, TheFirstByteHoldsVersionAndKind) {
                   parse_backhaul(datagram).has_value(),
               1);
   }
-  EXPECT_EQ(bytes, hex("61 62 63 64 65 66 67 6e  68 69 6a 6b 6c 6d  70 71 72 73 74  78 79 7a  6f 76"));
+  EXPECT_EQ(bytes, hex("81 82 83 84 85 86 87 8e  88 89 8a 8b 8c 8d  90 91 92 93 94  98 99 9a  8f 96"));
   EXPECT_FALSE(kind_of({}));
   EXPECT_FALSE(kind_of(hex("24")));
   EXPECT_TRUE(kind_of(Bytes(kDatagramBytesMax, first_byte(Kind::kVideo))));
@@ -116,31 +116,31 @@ TEST(Layout, Headers) {
     return begin_direct(each.kind, each.stream, each.receiver);
   };
   expect_layout(DirectDatagram{Kind::kVideo, kStream}, direct, parse_direct,
-                hex("64 0102030405060708 000000"));
+                hex("84 0102030405060708 000000"));
   Bytes marked = begin_direct(Kind::kVideo, kStream);
   set_turn_mark(marked, {300us, 1500us, 1h});
-  EXPECT_EQ(marked, hex("64 0102030405060708 02 0a ff"));
+  EXPECT_EQ(marked, hex("84 0102030405060708 02 0a ff"));
   EXPECT_EQ(parse_direct(marked).value().mark.elapsed, 1500us);
   expect_layout(DirectDatagram{Kind::kNotice, kStream, kCar}, direct, parse_direct,
-                hex("67 0102030405060708 0a0b0c0d"));
+                hex("87 0102030405060708 0a0b0c0d"));
 
   const Bytes rest = hex("99") + tag();
   const auto cellular = [&](const CellularDatagram& each) { return begin_cellular(each) + rest; };
   const StreamId stream = on_day(kStream, {});
   const Day day{std::chrono::days{0x5152}};
   expect_layout(CellularDatagram{Kind::kAttach, stream, kSite, {}, 0, kNoDay}, cellular, parse_cellular,
-                hex("68 ffff 030405060708 0e0f") + rest);
+                hex("88 ffff 030405060708 0e0f") + rest);
   expect_layout(CellularDatagram{Kind::kUpload, stream, kNoSite, {}, 6, day}, cellular, parse_cellular,
-                hex("6a 5152 030405060708 06") + rest);
+                hex("8a 5152 030405060708 06") + rest);
   expect_layout(CellularDatagram{Kind::kProbeUp, stream, kNoSite, kCar, 300, day}, cellular, parse_cellular,
-                hex("6c 5152 030405060708 0a0b0c0d ac02") + rest);
+                hex("8c 5152 030405060708 0a0b0c0d ac02") + rest);
   expect_layout(CellularDatagram{Kind::kRepair, stream, kSite, {}, 0x80000006, day}, cellular, parse_cellular,
-                hex("72 5152 030405060708 0e0f 8680808008") + rest);
+                hex("92 5152 030405060708 0e0f 8680808008") + rest);
 
   const auto backhaul = [&](const BackhaulDatagram& each) { return begin_backhaul(each) + rest; };
-  expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("78 0e0f") + rest);
+  expect_layout(BackhaulDatagram{Kind::kLink, kSite}, backhaul, parse_backhaul, hex("98 0e0f") + rest);
   expect_layout(BackhaulDatagram{Kind::kBackhaul, kSite, 5, 6}, backhaul, parse_backhaul,
-                hex("7a 0e0f 0005 00000006") + rest);
+                hex("9a 0e0f 0005 00000006") + rest);
 }
 
 TEST(Layout, Packet) {
@@ -228,9 +228,7 @@ TEST(Layout, HandshakePayloads) {
                         .wall = WallTime{7s},
                         .tags = {{0x77}}};
   expect_layout(Join{5, WallTime{7s}, 48, kWriter}, write, parse_join,
-                hex("00000005 00000007 30 1112131415161718 0d"), 17);
-  EXPECT_FALSE(parse_join(hex("00000005 00000007 30 1112131415161718 01"))->outdated);  // as 0.5.0 has it
-  EXPECT_TRUE(parse_join(hex("00000005 00000007 30 1112131415161718"))->outdated);
+                hex("00000005 00000007 30 1112131415161718 00"));
   expect_layout(welcome, write, parse_welcome,
                 hex("03 02 99000000000000000000000000000000 88000000000000000000000000000000 "
                     "21222324 31323334 41424344 00000005 ac02 00 00000007 770000000000000000000000"),
@@ -255,7 +253,7 @@ TEST(Layout, Offer) {
   Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5, 7}, 6};
   offer.trouble = SenderTrouble::kRadio;
   offer.claim = {Standing::kYielding, 31s, {0.03, 0.3, 40ms}, 0x0102, 1ms};
-  Bytes golden = hex("61 0102030405060708 1112131415161718 00000005 01 07 00989680 ff676980 6978 09c4 012c "
+  Bytes golden = hex("81 0102030405060708 1112131415161718 00000005 01 03 00989680 ff676980 6978 09c4 012c "
                      "0f 07 00000006") +
                  written(put_credential, identity.credential) +
                  hex("06 03 0136 012c 0bb8 2710 0000000000000102 14");
@@ -264,11 +262,6 @@ TEST(Layout, Offer) {
   expect_layout(
       offer, [&](const Offer& each) { return sign_offer(each, identity); }, parse_offer, golden);
   EXPECT_EQ(golden.size(), 43 + 142 + 19 + 64);
-
-  constexpr size_t kFlagsAt = 22;
-  EXPECT_FALSE(parse_offer(golden).value().outdated);
-  golden.at(kFlagsAt) = 0x03;  // as release 0.4.0 has them
-  EXPECT_TRUE(parse_offer(golden).value().outdated);
 
   const Offer standing{.pose = Pose{1, -1}};
   EXPECT_EQ(parse_offer(sign_offer(standing, identity)).value().pose.value().heading, std::nullopt);
@@ -283,14 +276,13 @@ auto down(Kind kind) {
   return [=](ByteView body) { return parse_down_message({.kind = kind, .body = body}); };
 }
 
-// A car of 0.5.0 would take it to be behind the car that follows it.
-TEST(Layout, AnOfferWhosePositionMayBeLateLacksTheFlagThatOlderCarsRead) {
+TEST(Layout, AnOfferWhosePositionMayBeLateHasOnlyTheFlagOfItsTime) {
   SeededEntropy entropy(1);
   const Identity identity = Fleet(entropy).issue(Role::kCar, raw(kCar), entropy);
   constexpr size_t kFlagsAt = 22;
   for (const bool slipped : {false, true}) {
     const Bytes offer = sign_offer({.pose = Pose{.time = GnssTime{258ms}, .slipped = slipped}}, identity);
-    EXPECT_EQ(offer.at(kFlagsAt) & 0x0a, slipped ? 0x08 : 0x0a);
+    EXPECT_EQ(offer.at(kFlagsAt) & 0x06, slipped ? 0x04 : 0x06);
     EXPECT_EQ(Bytes(offer.end() - 68, offer.end() - 64), hex("00000102"));
   }
 }
@@ -314,7 +306,7 @@ TEST(Layout, Reply) {
   const auto write = [](const Reply& reply) { return write_message(DownMessage{reply}); };
   expect_layout(Reply{.unfit = true, .more_revocations = true, .strangers = true, .echo = 9, .held = 1ms},
                 write, parse_reply, hex("07 0009 0014"));
-  const Bytes fields = hex("78 0009 ffff 0000000000000005 00000007 21222324 80 0006 ac02");
+  const Bytes fields = hex("98 0009 ffff 0000000000000005 00000007 21222324 80 0006 ac02");
   expect_layout(Reply{false, false, false, 9, 1h, Reply::Greeting{5, WallTime{7s}}, Reply::Status{kSent, 128},
                       6, 300, record},
                 write, parse_reply, fields + hex("01 02 9998"), fields.size());

@@ -61,7 +61,6 @@ enum class WatchState : uint8_t {
   kWatching,
   kChannelFull,  // its stream waits for a place on the radio channel
   kRefusedFull,  // it already has three receivers, and is asked again until one leaves
-  kOutdated,     // it runs a release before 0.5.0
 };
 
 struct RoundTripSample {

@@ -34,7 +34,7 @@
   X(kJoinsRefused, "joins_refused", "Receivers turned away because the stream has three") \
   X(kHandoffs, "handoffs", "Moves of a stream to a better relay") \
   X(kFailovers, "failovers", "Moves away from a relay that failed") \
-  X(kOldVersion, "old_version", "Direct datagrams refused because their car runs a release before 0.5.0") \
+  X(kOldVersion, "old_version", "Direct datagrams refused because their car runs an earlier release") \
   X(kMalformed, "malformed", "Datagrams that did not parse") \
   X(kUnauthentic, "unauthentic", "Datagrams that were forged, replayed or from outside the fleet")
 // clang-format on

@@ -62,11 +62,7 @@ std::optional<SiteId> SenderPath::route(CarId car) const {
   return seats.contains(site) && seats.at(site).has_keys() ? std::optional(site) : std::nullopt;
 }
 
-SiteId SenderPath::named(CarId car) const {
-  if (!peers_.contains(car)) return kNoSite;
-  const Peer& peer = peers_.at(car);
-  return peer.news.alternates || peer.next.site == kNoSite ? peer.route : peer.next.site;
-}
+SiteId SenderPath::named(CarId car) const { return peers_.contains(car) ? peers_.at(car).route : kNoSite; }
 
 bool SenderPath::take_news(CarId car) {
   return peers_.contains(car) && std::exchange(peers_.at(car).has_news, false);
@@ -275,8 +271,7 @@ void SenderPath::choose_route(Peer& peer, Instant now) {
     // A notice names one relay, so a summons would hide this news.
     if (best == Grade::kGood && !peer.missed()) summoned_ = peer.summons.until = now;
   }
-  const bool must_follow = !peer.news.alternates && route != kNoSite && peer.next.site != route;
-  if (must_follow || std::ranges::count(peer.ranking, peer.next.site) == 0) miss(peer, now);
+  if (std::ranges::count(peer.ranking, peer.next.site) == 0) miss(peer, now);
 }
 
 void SenderPath::send(SiteId site, wire::Kind kind, ByteView body, Instant now, Instant send_by) {

@@ -18,7 +18,6 @@ class SenderPath {
     CarId car{};
     WriterId writer{};
     wire::Credential credential;
-    bool alternates = true;  // one of release 0.5.0 stays at the relay that last answered it
     SiteId home = kNoSite;
     bool offline = false;
     bool blind = false;                 // the direct link does not reach it
@@ -169,7 +168,7 @@ class SenderPath {
     bool stranded(Instant now) const {
       return best == Grade::kNone && !news.blind && !news.offline && now >= fell_at + kFailoverMax;
     }
-    size_t kept() const { return std::min<size_t>(news.alternates ? 2 : 1, ranking.size()); }  // relays
+    size_t kept() const { return std::min<size_t>(2, ranking.size()); }  // relays
   };
 
   StreamAt place(SiteId site) const { return {site, stream_, context_.id()}; }

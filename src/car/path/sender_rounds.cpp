@@ -154,7 +154,7 @@ std::optional<SiteId> SenderPath::owes_answers() const {
 
 // The relay of its two that has gone longer without an echo, unless that one is of no use for repairs.
 SiteId SenderPath::next_site(const Peer& peer, SiteId via, Instant now) const {
-  for (size_t rank = 0; peer.news.alternates && rank < peer.kept(); ++rank) {
+  for (size_t rank = 0; rank < peer.kept(); ++rank) {
     const SiteId site = peer.ranking[rank];
     const Way& way = ways_.at(site);
     const Grade least = rank == 0 && peer.echoes.grade(via) == Grade::kSlow ? Grade::kSlow : Grade::kDoubtful;
@@ -188,7 +188,7 @@ wire::Answers SenderPath::answers_owed(SiteId site, Instant now) const {
       answer.elsewhere = peer.next.site;
       continue;
     }
-    const bool joins = peer.news.alternates && peer.echoes.grade(round.site) >= Grade::kShaken;
+    const bool joins = peer.echoes.grade(round.site) >= Grade::kShaken;
     const SiteId there = joins ? round.site : next_site(peer, site, now);
     answer.elsewhere = there == site ? kNoSite : there;
     answer.probe_gap = std::max({next - now, round_trip().wait(), round_trip().lead()});
@@ -255,7 +255,7 @@ void SenderPath::tell(const wire::Answer& news, Instant now) {
 void SenderPath::nudge(Peer& peer, Instant now) {
   const auto last =
       std::ranges::max_element(peer.seats, {}, [](const auto& seat) { return seat.second.answered; });
-  if (!peer.well || !peer.news.alternates || last->second.answered < peer.nudged ||
+  if (!peer.well || last->second.answered < peer.nudged ||
       now - std::max(last->second.answered, peer.news.asked_at) < kModemAsleep + kFrameDeadline ||
       (peer.nudges >= kFirstNudges && now - peer.nudged < kNudgeGap) ||
       !post_answers(last->first, {{.car = peer.news.car}}, kTwoRepairsBytes, now))

@@ -154,8 +154,7 @@ Instant SenderPath::try_due(const Peer& peer, size_t rank, Instant now) const {
                            : kept || is_preferred(site) ? kKeptGapMax
                                                         : kSpareGapMax;
   if (grade == kShaken) return site == peer.route ? repeat(since(site) + kRepeatGap, kRoundGap) : kNever;
-  if (is_preferred(site))
-    return kept && grade == kDoubtful && peer.news.alternates ? kNever : repeat(since(site), gap_max);
+  if (is_preferred(site)) return kept && grade == kDoubtful ? kNever : repeat(since(site), gap_max);
   const SiteId second = peer.ranking[peer.kept() - 1];
   if (peer.echoes.grade(second) >= kDoubtful) return kNever;
   return repeat(since(second) + (kept ? 0us : kRoundGap), gap_max);

@@ -141,11 +141,6 @@ std::optional<CarId> OfferBoard::car_of(StreamId stream) const {
   return {};
 }
 
-bool OfferBoard::is_outdated(CarId car, Instant now) const {
-  const Entry* entry = find(car);
-  return entry != nullptr && entry->offer.outdated && now - entry->last_heard <= kListedFor;
-}
-
 std::vector<HeardOffer> OfferBoard::list(Instant now) const {
   std::vector<HeardOffer> offers;
   for (const auto& [car, entry] : entries_) {

@@ -40,7 +40,6 @@ class OfferBoard {
   const wire::RecordExchange& exchange() const { return exchange_; }
   const Entry* find(CarId car) const;
   std::optional<CarId> car_of(StreamId stream) const;
-  bool is_outdated(CarId car, Instant now) const;  // a join of 0.4.0 does not show that, but its offers do
   std::vector<HeardOffer> list(Instant now) const;
   void drop_invalid();
 

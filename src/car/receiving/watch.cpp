@@ -51,7 +51,6 @@ void Watch::note_offer() {
 bool Watch::is_live(Instant now) const { return receiver_ && now - receiver_->last_in_range() < kLiveFor; }
 
 WatchState Watch::state() const {
-  if (outdated_) return WatchState::kOutdated;
   if (channel_full_) return WatchState::kChannelFull;
   if (refused_at_ != kLongAgo) return WatchState::kRefusedFull;
   if (receiver_) return WatchState::kWatching;
@@ -223,8 +222,7 @@ Instant Watch::keep_joining(Instant now) {
   // Frames may be whole again long before the next offer comes, so the old one serves a viewer that is back.
   const bool back = entry != nullptr && entry->offer.stream == lost_ && now - lost_heard_at_ < kLiveFor;
   const bool heard = entry != nullptr && (back || now - entry->last_heard < kOfferLife);
-  outdated_ = heard && entry->offer.outdated;
-  const bool offered = heard && !outdated_ && entry->offer.stream != ended_;
+  const bool offered = heard && entry->offer.stream != ended_;
   const bool settled = offered && receiver_ && receiver_->stream() == entry->offer.stream &&
                        entry->last_heard - receiver_->last_notice() < kForgottenAfter;
   const bool waits = offered && entry->offer.claim.standing == wire::Standing::kWaiting;
@@ -232,7 +230,7 @@ Instant Watch::keep_joining(Instant now) {
   if (!offered || settled) {
     join_.reset();
     if (!offered) refused_at_ = kLongAgo;
-    return outdated_ ? now + kOfferLife : kNever;
+    return kNever;
   }
   if (const Instant until = grace_until(*entry, now); now < until) return until;
   if (now < refused_at_ + kRefusedGap) return refused_at_ + kRefusedGap;

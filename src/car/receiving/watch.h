@@ -85,7 +85,6 @@ class Watch {
   std::optional<StreamId> lost_;      // we left it only because it was out of range
   Instant lost_heard_at_ = kLongAgo;  // its video, since then
   bool channel_full_ = false;
-  bool outdated_ = false;
   Instant doubted_at_ = kLongAgo;  // when the sender last began to seem to have forgotten us
   Instant refused_at_ = kLongAgo;
   Instant wakeup_ = kLongAgo;

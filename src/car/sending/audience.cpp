@@ -87,12 +87,6 @@ std::vector<Watcher*> Audience::welcomed(Instant now) {
   return all;
 }
 
-bool Audience::has_car_before_0_6(Instant now) {
-  expire(now);
-  return !std::ranges::all_of(welcomed(now), &Watcher::since_0_6) ||
-         !std::ranges::all_of(applicants_, &wire::Join::since_0_6, &Applicant::said);
-}
-
 std::vector<CarId> Audience::recipients(Instant now) {
   std::vector<CarId> cars;
   cars.reserve(kReceiversMax);
@@ -140,11 +134,6 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
   if (!sent || !(recent || back) || handshake->peer().role != wire::Role::kCar ||
       CarId{handshake->peer().id} != join.receiver) {
     context_.counters.add(Counter::kUnauthentic);
-    return false;
-  }
-  if (said->outdated) {
-    context_.counters.add(Counter::kOldVersion);
-    remember({name});
     return false;
   }
   std::erase_if(asked_, [&](const auto& each) { return now - each.second > kWantedFor; });
@@ -242,8 +231,6 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   Watcher watcher{car, wire::Channel(keys), {}, applicant.join_name, arrived, arrived, arrived};
   watcher.credential = peer;
   watcher.writer = applicant.said.writer;
-  watcher.since_0_6 = applicant.said.since_0_6;
-  watcher.since_0_7 = applicant.said.since_0_7;
   watcher.header_bytes = applicant.said.overhead_bytes;
   watcher.clock.observe(welcome.timing.clock);
   watcher.credit = static_cast<int64_t>(welcome.credit);
@@ -350,7 +337,7 @@ int64_t Audience::credit_max(const Watcher& watcher, Instant now) const {
   const bool mute =
       watcher.blind(now) && watcher.last_in_range > std::max(watcher.last_direct, now - kFailoverMax);
   // On a shared channel the stream may be narrowed, and credit that is held would then take its repairs.
-  const bool sweeps = watcher.since_0_7 && !context_.channel.is_crowded(now);
+  const bool sweeps = !context_.channel.is_crowded(now);
   const int64_t for_search =
       std::clamp(budget_.lendable() / (kHeldDivisor * seats_taken()), sweeps_credit(prices, 0),
                  sweeps_credit(prices, sweeps ? path_.relays_in_reach(watcher.car) : 0));

@@ -34,9 +34,7 @@ struct Watcher {
   bool wants_notice = false;  // with its next answer
   wire::Credential credential;
   WriterId writer{};
-  size_t header_bytes = 0;  // as it said on joining
-  bool since_0_6 = true;
-  bool since_0_7 = true;
+  size_t header_bytes = 0;   // as it said on joining
   bool key_changed = false;  // since its welcome
 
   wire::Feedback state;  // the newest, without its requests
@@ -93,7 +91,6 @@ class Audience {
   bool has_invalid() const;  // someone who was given the key has since been revoked, or has expired
 
   bool empty() const { return watchers_.empty() && pending_.empty() && applicants_.empty(); }
-  bool has_car_before_0_6(Instant now);  // whether it watches, or only asks to
   bool has_absentee() const { return !absent_.empty(); }
   std::vector<CarId> recipients(Instant now);  // those that the next frame is for
   Watcher* find(CarId car);

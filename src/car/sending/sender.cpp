@@ -201,8 +201,7 @@ void Sender::begin_packets(const SourceFrame& frame, Instant now) {
 }
 
 void Sender::transmit(const SourceFrame& piece, Instant now) {
-  const bool annexed = !piece.annex.empty() && !audience_.has_car_before_0_6(now);
-  SealedPackets made = packetizer_.add(piece, annexed ? ByteView(piece.annex) : ByteView());
+  SealedPackets made = packetizer_.add(piece, piece.annex);
   for (const ByteView packet : made.packets) {
     Bytes& datagram = context_.output.direct.emplace_back(wire::begin_direct(wire::Kind::kVideo, stream_));
     ByteWriter(datagram).put_bytes(packet);
@@ -355,7 +354,6 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
   // A welcome vouches only for finished frames, so it waits for one that is being encoded.
   if (outlet_ != Outlet::kNone) return;
   if (begun()) return answer_joins(now);
-  if (!held_.empty() && held_.back().coverage.still && mark_would_be_lost(now)) held_.clear();
   // Other streams must hear of this one before its first frame, which will then have a turn.
   if (context_.channel.hears_offers(now)) return advertiser_.advertise(audience_.vacancy(now), now);
   if (!held_.empty() && wanted(held_.back(), now) && now < held_.back().capture + kFrameDeadline / 2)
@@ -477,12 +475,11 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (!notice.ended) audience_.renew_credit(watcher, now);
   notice.counter = watcher.channel.counter();
   if (direct) notice.trouble = context_.own_trouble();
-  if (direct && watcher.since_0_6) notice.sent = wire::stamp(now);
+  if (direct) notice.sent = wire::stamp(now);
   if (direct) notice.shared_time = context_.shared_time_at(now);
   // A notice that already tells a car to join again is for one that has no place.
   // The key must come last, so a padded one has none.
-  if (watcher.key_changed && (direct || (watcher.since_0_7 && padded_to == 0)) &&
-      !std::exchange(notice.rejoin, true) && watcher.since_0_7)
+  if (watcher.key_changed && (direct || padded_to == 0) && !std::exchange(notice.rejoin, true))
     notice.key = packetizer_.key();
   notice.refusal = granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
@@ -537,7 +534,6 @@ void Sender::update_path(Instant now) {
     receivers.push_back({.car = watcher->car,
                          .writer = watcher->writer,
                          .credential = watcher->credential,
-                         .alternates = watcher->since_0_6,
                          .home = blind ? kNoSite : said.site,
                          .offline = said.unreachable && !said.searching,
                          .blind = blind || watcher->deaf(),
@@ -591,7 +587,7 @@ void Sender::drop_invalid(Instant now) {
   }
   audience_.note_new_key(now);
   for (Watcher* watcher : audience_.welcomed(now)) {
-    if (watcher->since_0_7 && (watcher->blind(now) || watcher->deaf()))
+    if (watcher->blind(now) || watcher->deaf())
       path_.tell({.car = watcher->car, .notice = seal(*watcher, {}, false, now)}, now);
   }
   repeat_new_key(now);

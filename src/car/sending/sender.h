@@ -46,9 +46,6 @@ class Sender {
   bool begun() const { return frame_count_ > 0; }
   bool watched() const { return !audience_.empty(); }
   bool awaits_rejoins(Instant now) const { return now < rejoins_until_; }
-  bool mark_would_be_lost(Instant now) {
-    return source_.codec == Codec::kH264 && audience_.has_car_before_0_6(now);
-  }
   size_t receiver_count() const { return audience_.watchers().size(); }
   bool below_floor() const { return budget_.below_floor(); }
   const Audience& audience() const { return audience_; }

@@ -1,7 +1,6 @@
 #include "lab/world/convoy.h"
 
-#include <absl/container/inlined_vector.h>
-
+#include "base/inlined_vector.h"
 #include "lab/world/shared_radio.h"
 #include "wire/format.h"
 

@@ -81,24 +81,25 @@ SidelinkVehicle* sidelink_open_on_radio(const char* config_path, const SidelinkR
 
 bool sidelink_set_radio_suspended(SidelinkVehicle* vehicle, const char* cause) {
   return attempt({vehicle}, [&] {
-    return vehicle->service->set_radio_suspended(cause != nullptr ? std::optional<std::string>(cause)
-                                                                  : std::nullopt);
+    return vehicle->service->links().set_radio_suspended(cause != nullptr ? std::optional<std::string>(cause)
+                                                                          : std::nullopt);
   });
 }
 
 void sidelink_close(SidelinkVehicle* vehicle) { delete vehicle; }
 
 bool sidelink_reload(SidelinkVehicle* vehicle) {
-  return attempt({vehicle}, [&] { return vehicle->service->reload(); });
+  return attempt({vehicle}, [&] { return vehicle->service->membership().reload(); });
 }
 
 bool sidelink_set_location(SidelinkVehicle* vehicle, const SidelinkLocation* location) {
   return attempt({vehicle, location},
-                 [&] { return vehicle->service->set_fix(fix_of(*location, std::nullopt)); });
+                 [&] { return vehicle->service->position().set_fix(fix_of(*location, std::nullopt)); });
 }
 
 bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy) {
-  return attempt({vehicle, location}, [&] { return vehicle->service->set_fix(fix_of(*location, accuracy)); });
+  return attempt({vehicle, location},
+                 [&] { return vehicle->service->position().set_fix(fix_of(*location, accuracy)); });
 }
 
 bool sidelink_set_timed_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
@@ -106,32 +107,32 @@ bool sidelink_set_timed_fix(SidelinkVehicle* vehicle, const SidelinkLocation* lo
   return attempt({vehicle, location}, [&] {
     car::Fix fix = fix_of(*location, std::isnan(accuracy) ? std::nullopt : std::optional(accuracy));
     fix.time = Duration(gnss_ns / 1000);
-    return vehicle->service->set_fix(fix);
+    return vehicle->service->position().set_fix(fix);
   });
 }
 
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site) {
-  return attempt({vehicle}, [&] { return vehicle->service->set_site(SiteId{site}); });
+  return attempt({vehicle}, [&] { return vehicle->service->position().set_site(SiteId{site}); });
 }
 
 bool sidelink_set_cell(SidelinkVehicle* vehicle, const char* name) {
-  return attempt({vehicle, name}, [&] { return vehicle->service->set_cell(name); });
+  return attempt({vehicle, name}, [&] { return vehicle->service->position().set_cell(name); });
 }
 
 bool sidelink_set_service(SidelinkVehicle* vehicle, bool available) {
   return attempt({vehicle}, [&] {
-    vehicle->service->set_service(available);
+    vehicle->service->links().set_service(available);
     return Result<>();
   });
 }
 
 bool sidelink_set_channel_busy(SidelinkVehicle* vehicle, double share) {
-  return attempt({vehicle}, [&] { return vehicle->service->set_channel_busy(share); });
+  return attempt({vehicle}, [&] { return vehicle->service->links().set_channel_busy(share); });
 }
 
 bool sidelink_offers(SidelinkVehicle* vehicle, SidelinkOffer* offers, size_t capacity, size_t* count) {
   return attempt({vehicle, count, capacity == 0 ? static_cast<void*>(count) : offers}, [&] {
-    const std::vector<car::HeardOffer> all = vehicle->service->offers();
+    const std::vector<car::HeardOffer> all = vehicle->service->watching().offers();
     *count = all.size();
     for (size_t i = 0; i < std::min(capacity, all.size()); ++i) {
       const car::HeardOffer& offer = all[i];

@@ -34,7 +34,8 @@ Result<> send_picture(SidelinkVehicle& vehicle, const Result<media::Picture>& pi
                       const std::function<int(int)>& await_rows) {
   if (!picture) return fail(picture.error());
   return capture_of(vehicle, capture_ns).and_then([&](Instant capture) {
-    return vehicle.service->send_picture(*picture, capture, vehicle.counts.of(capture_ns), await_rows);
+    return vehicle.service->streaming().send_picture(*picture, capture, vehicle.counts.of(capture_ns),
+                                                     await_rows);
   });
 }
 
@@ -44,7 +45,8 @@ bool start_encoder(SidelinkVehicle* vehicle, const SidelinkEncoder* encoder, boo
     if (codec < SIDELINK_CODEC_VP8 || codec > SIDELINK_CODEC_OTHER)
       return fail("{} is not an encoder's codec", codec);
     if (narrows && encoder->fixed_size) return fail("an encoder with a fixed size cannot narrow its frames");
-    return vehicle->service->start_encoded({static_cast<Codec>(codec), encoder->chained, narrows});
+    return vehicle->service->streaming().start_encoded(
+        {static_cast<Codec>(codec), encoder->chained, narrows});
   });
 }
 
@@ -52,7 +54,7 @@ bool send_bytes(SidelinkVehicle* vehicle, ByteView bytes, int64_t capture_ns, ui
                 bool more) {
   return attempt({vehicle, bytes.empty() ? static_cast<const void*>(vehicle) : bytes.data()}, [&] {
     return capture_of(*vehicle, capture_ns).and_then([&](Instant capture) {
-      return vehicle->service->use_encoded(
+      return vehicle->service->streaming().use_encoded(
           [&](node::EncodedFeed& feed) { return feed.send(bytes, capture, reference_distance, more); });
     });
   });
@@ -65,7 +67,7 @@ using namespace sidelink;
 using namespace sidelink::api;
 
 bool sidelink_start_streaming(SidelinkVehicle* vehicle) {
-  return attempt({vehicle}, [&] { return vehicle->service->start_streaming(); });
+  return attempt({vehicle}, [&] { return vehicle->service->streaming().start_streaming(); });
 }
 
 bool sidelink_set_sensor_count(SidelinkVehicle* vehicle, int64_t capture_ns, uint32_t count, int bits) {
@@ -83,7 +85,7 @@ bool sidelink_set_frame_bytes(SidelinkVehicle* vehicle, int64_t capture_ns, cons
     if (size > wire::kOwnBytesMax)
       return fail("a frame takes up to {} bytes of your own, not {}", wire::kOwnBytesMax, size);
     return capture_of(*vehicle, capture_ns).map([&](Instant capture) {
-      vehicle->service->set_frame_bytes(capture, Bytes(bytes, bytes + size));
+      vehicle->service->streaming().set_frame_bytes(capture, Bytes(bytes, bytes + size));
     });
   });
 }
@@ -109,7 +111,7 @@ bool sidelink_send_rows(SidelinkVehicle* vehicle, const SidelinkImage* image, in
 
 bool sidelink_stop_streaming(SidelinkVehicle* vehicle) {
   return attempt({vehicle}, [&] {
-    vehicle->service->stop_streaming();
+    vehicle->service->streaming().stop_streaming();
     vehicle->counts.begin_again();
     return Result<>();
   });
@@ -117,7 +119,7 @@ bool sidelink_stop_streaming(SidelinkVehicle* vehicle) {
 
 bool sidelink_set_horizon(SidelinkVehicle* vehicle, const SidelinkHorizon* horizon) {
   return attempt({vehicle}, [&] {
-    return vehicle->service->set_horizon(
+    return vehicle->service->streaming().set_horizon(
         horizon == nullptr ? std::nullopt : std::optional(media::Horizon{horizon->x, horizon->y}));
   });
 }
@@ -133,7 +135,7 @@ bool sidelink_start_narrowing(SidelinkVehicle* vehicle, const SidelinkEncoder* e
 bool sidelink_advise(SidelinkVehicle* vehicle, int64_t capture_ns, SidelinkAdvice* advice) {
   return attempt({vehicle, advice}, [&] {
     return capture_of(*vehicle, capture_ns).and_then([&](Instant capture) {
-      return vehicle->service->use_encoded([&](node::EncodedFeed& feed) {
+      return vehicle->service->streaming().use_encoded([&](node::EncodedFeed& feed) {
         const node::Advice given = feed.advise(capture, vehicle->counts.of(capture_ns));
         *advice = {given.watched, given.key_wanted, given.safe, given.bytes, given.small};
         return Result<>();
@@ -149,7 +151,7 @@ bool sidelink_advise_coverage(SidelinkVehicle* vehicle, const SidelinkImage* ima
     if (Result<> usable = media::check_size(size); !usable) return usable;
     const Result<media::Picture> picture = image->i420 == nullptr ? media::Picture() : picture_of(*image);
     if (!picture) return fail(picture.error());
-    return vehicle->service->use_encoded([&](node::EncodedFeed& feed) {
+    return vehicle->service->streaming().use_encoded([&](node::EncodedFeed& feed) {
       return feed.advise_coverage(size, image->i420 == nullptr ? nullptr : &*picture, share_max)
           .map([&](const Coverage& advised) { *coverage = plain_coverage(advised); });
     });
@@ -175,7 +177,8 @@ bool sidelink_mask(uint8_t* i420, size_t size, const SidelinkCoverage* coverage)
 bool sidelink_declare_coverage(SidelinkVehicle* vehicle, const SidelinkCoverage* coverage) {
   return attempt({vehicle, coverage}, [&] {
     return coverage_of(*coverage).and_then([&](const Coverage& checked) {
-      return vehicle->service->use_encoded([&](node::EncodedFeed& feed) { return feed.declare(checked); });
+      return vehicle->service->streaming().use_encoded(
+          [&](node::EncodedFeed& feed) { return feed.declare(checked); });
     });
   });
 }

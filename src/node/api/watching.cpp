@@ -7,27 +7,28 @@ using namespace sidelink::api;
 
 bool sidelink_watch(SidelinkVehicle* vehicle, uint32_t car, const SidelinkViewer* viewer) {
   return attempt({vehicle, viewer}, [&] {
-    return vehicle->service->watch({CarId{car}}, std::make_shared<ViewerScreen>(*viewer));
+    return vehicle->service->watching().watch({CarId{car}}, std::make_shared<ViewerScreen>(*viewer));
   });
 }
 
 bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car) {
   return attempt({vehicle}, [&] {
-    vehicle->service->unwatch({CarId{car}});
-    vehicle->service->await_viewers(node::Target{CarId{car}});
+    vehicle->service->watching().unwatch({CarId{car}});
+    vehicle->service->watching().await_viewers(node::Target{CarId{car}});
     return Result<>();
   });
 }
 
 bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer) {
-  return attempt({vehicle, viewer},
-                 [&] { return vehicle->service->watch({}, std::make_shared<ViewerScreen>(*viewer)); });
+  return attempt({vehicle, viewer}, [&] {
+    return vehicle->service->watching().watch({}, std::make_shared<ViewerScreen>(*viewer));
+  });
 }
 
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle) {
   return attempt({vehicle}, [&] {
-    vehicle->service->unwatch({});
-    vehicle->service->await_viewers(node::Target{});
+    vehicle->service->watching().unwatch({});
+    vehicle->service->watching().await_viewers(node::Target{});
     return Result<>();
   });
 }
@@ -46,7 +47,7 @@ bool sidelink_watch_pieces(SidelinkVehicle* vehicle, int64_t car, const Sidelink
   return attempt({vehicle, viewer}, [&]() -> Result<> {
     if (car < SIDELINK_AHEAD || car > UINT32_MAX) return fail("{} is not a car's number", car);
     const node::Target target{car == SIDELINK_AHEAD ? std::nullopt : std::optional(static_cast<CarId>(car))};
-    return vehicle->service->watch(target, std::make_shared<ViewerScreen>(*viewer, on_piece));
+    return vehicle->service->watching().watch(target, std::make_shared<ViewerScreen>(*viewer, on_piece));
   });
 }
 

@@ -67,7 +67,7 @@ const char* state_of(const WatchStatus& watch) {
 
 HttpReply offers(CarService& service) {
   Json all = Json::array();
-  const std::vector<car::HeardOffer> heard = service.offers();
+  const std::vector<car::HeardOffer> heard = service.watching().offers();
   const Instant now = system_now();
   for (const car::HeardOffer& offer : heard) {
     Json position;
@@ -93,14 +93,14 @@ HttpReply status(CarService& service) {
   Json watching = Json::array();
   for (const WatchStatus& watch : now.watches)
     watching.push_back({{"car", raw(watch.car)},
-                        {"output", text_or_null(service.name_of_output(watch.screen))},
+                        {"output", text_or_null(service.watching().name_of_output(watch.screen))},
                         {"state", state_of(watch)},
                         {"reason", text_or_null(watch.reason)},
                         {"view_lost", watch.view_lost},
                         {"covers", json_of(watch.coverage)}});
   Json ahead;
   if (now.ahead)
-    ahead = {{"output", text_or_null(service.name_of_output(now.ahead->screen))},
+    ahead = {{"output", text_or_null(service.watching().name_of_output(now.ahead->screen))},
              {"car", now.ahead->car ? Json(raw(*now.ahead->car)) : Json()},
              {"metres", now.ahead->metres ? Json(std::lround(*now.ahead->metres)) : Json()},
              {"reason", text_or_null(now.ahead->reason)}};
@@ -126,7 +126,7 @@ HttpReply status(CarService& service) {
                 {"entries_held", now.entries_held},
                 {"clock_trouble", text_or_null(now.clock_trouble)},
                 {"disk_trouble", text_or_null(now.disk_trouble)},
-                {"output_trouble", text_or_null(service.output_trouble())},
+                {"output_trouble", text_or_null(service.watching().output_trouble())},
                 {"gpsd_trouble", text_or_null(now.gpsd_trouble)},
                 {"settings_version", now.settings_version},
                 {"settings", named(now.settings)},
@@ -160,7 +160,7 @@ HttpReply put_site(CarService& service, const HttpRequest& request) {
     const Json site = body.value("site", Json());
     if (!site.is_number_unsigned() || site.get<uint64_t>() >= raw(kNoSite))
       return fail("site must be a site's number");
-    return service.set_site(SiteId{site.get<uint16_t>()});
+    return service.position().set_site(SiteId{site.get<uint16_t>()});
   };
   return answer(service, object_of(request, {"site"}).and_then(apply), kBadRequest);
 }
@@ -169,7 +169,7 @@ HttpReply put_cell(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("cell", Json()).is_string())
       return fail("cell must be a string, such as \"310-260-1234\"");
-    return service.set_cell(body["cell"].get<std::string>());
+    return service.position().set_cell(body["cell"].get<std::string>());
   };
   return answer(service, object_of(request, {"cell"}).and_then(apply), kBadRequest);
 }
@@ -193,9 +193,9 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
       time = from_ms(*ms);
     }
     const Duration age = from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9));
-    return service.set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
-                            given("accuracy"), age < 0us ? age : age + request.waited, time, false,
-                            given("age_ms").has_value()});
+    return service.position().set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
+                                       given("accuracy"), age < 0us ? age : age + request.waited, time, false,
+                                       given("age_ms").has_value()});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
 }
@@ -203,7 +203,7 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
 HttpReply put_service(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("available", Json()).is_boolean()) return fail("available must be true or false");
-    service.set_service(body["available"]);
+    service.links().set_service(body["available"]);
     return {};
   };
   return answer(service, object_of(request, {"available"}).and_then(apply), kBadRequest);
@@ -212,7 +212,7 @@ HttpReply put_service(CarService& service, const HttpRequest& request) {
 HttpReply put_channel(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("busy", Json()).is_number()) return fail("busy must be a number from 0 to 1");
-    return service.set_channel_busy(body["busy"]);
+    return service.links().set_channel_busy(body["busy"]);
   };
   return answer(service, object_of(request, {"busy"}).and_then(apply), kBadRequest);
 }
@@ -221,19 +221,19 @@ HttpReply put_horizon(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("x", Json()).is_number() || !body.value("y", Json()).is_number())
       return fail("x and y must be numbers");
-    return service.set_horizon(media::Horizon{body["x"], body["y"]});
+    return service.streaming().set_horizon(media::Horizon{body["x"], body["y"]});
   };
   return answer(service, object_of(request, {"x", "y"}).and_then(apply), kBadRequest);
 }
 
 HttpReply delete_horizon(CarService& service, const HttpRequest&) {
-  return answer(service, service.set_horizon(std::nullopt), kConflict);
+  return answer(service, service.streaming().set_horizon(std::nullopt), kConflict);
 }
 
 HttpReply put_streaming(CarService& service, const HttpRequest& request) {
   if (const Result<Json> body = object_of(request, {}); !body)
     return error_reply(kBadRequest, body.error().message);
-  return answer(service, service.start_streaming(kOpeningWait), kConflict);
+  return answer(service, service.streaming().start_streaming(kOpeningWait), kConflict);
 }
 
 HttpReply put_watching(CarService& service, const HttpRequest& request) {
@@ -245,27 +245,27 @@ HttpReply put_watching(CarService& service, const HttpRequest& request) {
     if (!(*body)["output"].is_string()) return error_reply(kBadRequest, "output must be an output's name");
     output = (*body)["output"].get<std::string>();
   }
-  return answer(service, service.watch(*car, output, system_now() - request.waited), kConflict);
+  return answer(service, service.watching().watch(*car, output, system_now() - request.waited), kConflict);
 }
 
 HttpReply delete_watching(CarService& service, const HttpRequest& request) {
   const Result<Target> car = target_of(request);
   if (!car) return error_reply(kBadRequest, car.error().message);
-  if (!service.unwatch(*car))
+  if (!service.watching().unwatch(*car))
     return error_reply(kNotFound, fmt::format("car {} is not being watched", request.captured));
   return status(service);
 }
 
 HttpReply delete_streaming(CarService& service, const HttpRequest&) {
-  if (service.is_given_pictures())
+  if (service.streaming().is_given_pictures())
     return error_reply(kConflict,
                        "this car's own program or pipeline gives it pictures, and only that can stop them");
-  service.stop_streaming();
+  service.streaming().stop_streaming();
   return status(service);
 }
 
 HttpReply delete_site(CarService& service, const HttpRequest&) {
-  return answer(service, service.set_site(std::nullopt), kConflict);
+  return answer(service, service.position().set_site(std::nullopt), kConflict);
 }
 
 }  // namespace

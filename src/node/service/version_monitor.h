@@ -13,8 +13,7 @@ class VersionMonitor {
   // `datagrams` counts such datagrams so far, and `who` names the sender of the last.
   void look(uint64_t datagrams, std::string_view who, Instant now) {
     if (datagrams == logged_ || now - logged_at_ < 1min) return;
-    spdlog::warn("{} speaks an older version of the wire than 0.5.0, and is ignored until it is upgraded",
-                 who);
+    spdlog::warn("{} speaks an older version of the wire, and is ignored until it is upgraded", who);
     logged_ = datagrams;
     logged_at_ = now;
   }

@@ -135,8 +135,6 @@ WatchStatus Watches::status_of(CarId sender, const Watch& watch, const Viewing& 
   std::string refusal;
   if (state == car::WatchState::kRefusedFull)
     refusal = fmt::format("car {} already has {} receivers", raw(sender), kReceiversMax);
-  if (state == car::WatchState::kOutdated)
-    refusal = fmt::format("car {} runs a release before 0.5.0, and must be upgraded", raw(sender));
   if (watch.unfit(viewing))
     refusal = fmt::format("car {} sends {}", raw(sender), what_it_needs(*watch.codec));
   const bool lost = viewing.view->lost();

@@ -234,14 +234,6 @@ class PassThrough {
     verdicts_.pop_front();
     last_piece.coverage.still = life != media::Life::kLive || !dated_ || !liveness_.remembers_all();
     passes_ = stream_.admit(life) && life != media::Life::kStill;
-    if (passes_ && last_piece.coverage.still &&
-        ask_at_once(loop_, [this] { return car_.change().mark_would_be_lost(car_.now()); })) {
-      passes_ = false;
-      stream_.withhold(
-          {SenderTrouble::kRepeatedPictures,
-           "the video is unverified, and is withheld while a car of 0.5.0 asks for it, since that "
-           "could not label it: upgrade that car, or set reencode = true"});
-    }
     held_ = held_ || !passes_;
     if (life == media::Life::kStill || (held_ && passes_))
       stream_.withhold(

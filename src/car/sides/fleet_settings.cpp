@@ -1,4 +1,4 @@
-#include "car/fleet_settings.h"
+#include "car/sides/fleet_settings.h"
 
 #include "car/path/inquiry_purse.h"
 #include "car/path/upkeep.h"

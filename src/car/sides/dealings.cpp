@@ -1,4 +1,4 @@
-#include "car/dealings.h"
+#include "car/sides/dealings.h"
 
 namespace sidelink::car {
 namespace {

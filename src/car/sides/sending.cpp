@@ -1,0 +1,138 @@
+#include "car/sides/sending.h"
+
+#include "car/sides/parts.h"
+
+namespace sidelink::car {
+
+// A frame that waited for its first receiver goes out later than it was given.
+void Outbound::count_stream_bytes(Instant now) {
+  const uint64_t sent = parts.context.counters[Counter::kStreamBytes];
+  if (sender && sent > stream_bytes_counted) {
+    if (sender->receiver_count() > 0) parts.note_serving(sender->stream(), sender->path().status(now));
+    parts.usage.count_video(sender->stream(), {.stream_bytes = sent - stream_bytes_counted});
+  }
+  stream_bytes_counted = sent;
+}
+
+void Outbound::end_stream(Instant now) {
+  if (sender) sender->end(now);
+  sender.reset();
+}
+
+Sender& Outbound::open_stream() {
+  if (!sender) sender.emplace(parts.context, parts.link, *source);
+  return *sender;
+}
+
+// A stream that has had to give up its place on the channel ends, and the next one waits.
+void Outbound::note_picture(Instant capture, Instant now) {
+  parts.context.channel.note_picture(capture, now);
+  if (sender && sender->begun() && parts.context.channel.standing() == wire::Standing::kWaiting)
+    end_stream(now);
+}
+
+void Outbound::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
+  if (index == 0) note_picture(piece.capture, now);
+  if (index == 0 && sender && !(sender->continues(piece.capture) && sender->follows(piece.number)))
+    end_stream(now);
+  parts.usage.advance(now);
+  open_stream().send_piece(piece, index, now);
+  count_stream_bytes(now);
+  // No timer wakes a thin sender.
+  if (sender->path().thin()) parts.tick_depositor(now);
+}
+
+// Sends the pieces that were held back for their turn on the channel, once it has come.
+void Outbound::send_held_pieces(Instant now, bool at_once) {
+  while (const std::optional<SharedChannel::Piece> held = parts.context.channel.take_piece(now, at_once))
+    parts.through_channel(now, [&] { send_piece(held->frame, held->index, now); });
+}
+
+void SendingSide::start_streaming(const SourceInfo& source) {
+  parts_.membership.follow_settings(parts_.ticked_at);
+  parts_.outbound.source = source;
+  parts_.membership.declare_source();
+}
+
+void SendingSide::stop_streaming(Instant now) {
+  parts_.outbound.send_held_pieces(now, true);
+  parts_.outbound.source.reset();
+  if (!parts_.outbound.sender) return;
+  parts_.outbound.sender->stop();
+  if (now >= parts_.outbound.sender->ends_at()) parts_.outbound.end_stream(now);
+}
+
+void SendingSide::set_radio_queue(size_t bytes) { parts_.context.radio_queue_bytes = bytes; }
+
+void SendingSide::set_channel_busy(double share, Instant now) { parts_.context.air.note_reading(share, now); }
+
+void SendingSide::note_unaired(size_t video_bytes, bool dead, Instant now) {
+  parts_.outbound.radio_dead_since = dead ? std::min(parts_.outbound.radio_dead_since, now) : kNever;
+  if (!parts_.outbound.sender || !parts_.outbound.sender->begun()) return;
+  parts_.outbound.sender->note_unaired(video_bytes, dead);
+  if (dead && now - parts_.outbound.radio_dead_since > kCaptureGapMax) parts_.outbound.end_stream(now);
+}
+
+void SendingSide::note_waiting_video(size_t bytes, Instant now) {
+  if (!parts_.outbound.sender) return;
+  parts_.through_channel(now, [&] { parts_.outbound.sender->note_waiting_video(bytes, now); });
+  parts_.outbound.count_stream_bytes(now);
+}
+
+ReferenceState SendingSide::references(Instant capture) {
+  if (parts_.context.channel.in_late_turn(capture)) parts_.context.radio_queue_bytes = 0;
+  std::optional<Sender>& sender = parts_.outbound.sender;
+  if (sender && sender->continues(capture)) return sender->references(capture);
+  // A stream's first picture has its full size, and must not be held against the last stream's share.
+  parts_.context.channel.allow(capture, 0);
+  return {};
+}
+
+bool SendingSide::key_wanted(Instant now) const {
+  const std::optional<Sender>& sender = parts_.outbound.sender;
+  return receiver_count() > 0 && (!sender->continues(now) || sender->key_wanted(now));
+}
+
+Result<> SendingSide::send_frame(const SourceFrame& frame, Instant now) {
+  const Result<uint8_t> index =
+      parts_.outbound.piece_order.admit(frame, parts_.outbound.source.has_value(), now);
+  if (!index) return fail(index.error());
+
+  SharedChannel& channel = parts_.context.channel;
+  channel.note_piece(frame);
+  if ((watched() || channel.holds_pieces()) && channel.hold(frame, *index, now)) return {};
+  parts_.through_channel(now, [&] { parts_.outbound.send_piece(frame, *index, now); });
+  return {};
+}
+
+bool SendingSide::watched() const {
+  return parts_.outbound.sender && (parts_.outbound.sender->begun() || parts_.outbound.sender->watched());
+}
+
+void SendingSide::skip_frame(Instant now) {
+  if (!parts_.outbound.source) return;
+  parts_.outbound.send_held_pieces(now, true);
+  parts_.outbound.note_picture(now, now);
+  parts_.through_channel(now, [&] { parts_.outbound.open_stream().skip_frame(now); });
+}
+
+std::optional<StreamId> SendingSide::own_stream() const {
+  return parts_.outbound.sender ? std::optional(parts_.outbound.sender->stream()) : std::nullopt;
+}
+
+size_t SendingSide::receiver_count() const {
+  return parts_.outbound.sender ? parts_.outbound.sender->receiver_count() : 0;
+}
+
+ChannelStatus SendingSide::channel(Instant now) const {
+  ChannelStatus status = parts_.context.channel.status(now);
+  status.load = parts_.context.air.load();
+  status.load_is_read = parts_.context.air.has_readings(now);
+  return status;
+}
+
+bool SendingSide::below_floor() const {
+  return parts_.outbound.sender && parts_.outbound.sender->below_floor();
+}
+
+}  // namespace sidelink::car

@@ -1,0 +1,116 @@
+#include "car/sides/watching.h"
+
+#include "car/sides/parts.h"
+
+namespace sidelink::car {
+
+Watch* Inbound::find_watch(CarId car) {
+  const auto found = std::ranges::find(watches, car, &Watch::sender);
+  return found == watches.end() ? nullptr : &*found;
+}
+
+Receiver* Inbound::find_receiver(CarId car) {
+  Watch* watch = find_watch(car);
+  return watch == nullptr ? nullptr : watch->receiver();
+}
+
+void Inbound::note_joined(const Watch& watch, Instant at) {
+  if (const Receiver* receiver = watch.receiver()) {
+    parts.note_serving(receiver->stream(), receiver->path().status(at));
+    waits.note_joined(watch.sender(), receiver->stream(), receiver->newest_frame(), receiver->ended(),
+                      receiver->last_heard(), at);
+  }
+}
+
+void Inbound::tick_watch(Watch& watch, Instant now) {
+  const size_t handed_before = parts.context.output.frames.size();
+  watch.tick(now);
+  waits.note_tick(watch.sender(), watch.next_wakeup(), now);
+  const Receiver* receiver = watch.receiver();
+  note_joined(watch, now);
+  if (receiver != nullptr && frames.wants_circumstances(watch.sender(), now))
+    frames.note_circumstances(watch.sender(), receiver->circumstances(now), now);
+  if (receiver != nullptr && !receiver->needed_a_repair()) frames.note_repairs_needless(watch.sender());
+  for (const ReceivedFrame& frame : std::span(parts.context.output.frames).subspan(handed_before))
+    frames.note_handed_over(frame, now);
+  receiver != nullptr ? frames.note_newest(watch.sender(), receiver->stream(), receiver->newest_frame())
+                      : frames.note_silent(watch.sender());
+}
+
+void Inbound::on_offer(ByteView datagram, Instant arrived) {
+  absl::InlinedVector<CarId, kWatchesMax> watched;
+  absl::InlinedVector<StreamId, kWatchesMax> live;
+  for (const Watch& watch : watches) {
+    watched.push_back(watch.sender());
+    if (watch.is_live(arrived)) live.push_back(watch.receiver()->stream());
+  }
+  const std::optional<CarId> car = parts.offers.on_offer(datagram, arrived, watched, live);
+  Watch* watch = car ? find_watch(*car) : nullptr;
+  if (watch == nullptr) return;
+  watch->note_offer();
+  const wire::Offer& offer = parts.offers.find(*car)->offer;
+  // After a pause, a stream's last frames and the next stream's offer may be read with no tick between.
+  if (const Receiver* old = watch->receiver(); old != nullptr && old->stream() != offer.stream) {
+    note_joined(*watch, arrived);
+    frames.note_newest(*car, old->stream(), old->newest_frame());
+  }
+  waits.note_offer(*car, offer, arrived);
+}
+
+Result<> WatchingSide::watch(CarId sender, Instant now) {
+  if (sender == parts_.context.id()) return fail("car {} cannot watch itself", raw(sender));
+  if (parts_.inbound.find_watch(sender) != nullptr) return {};
+  if (parts_.inbound.watches.size() == kWatchesMax)
+    return fail("a car can watch at most {} others", kWatchesMax);
+  parts_.inbound.watches.emplace_back(parts_.context, parts_.link, parts_.offers, sender);
+  const OfferBoard::Entry* heard = parts_.offers.find(sender);
+  parts_.inbound.waits.note_asking(sender, heard != nullptr ? &heard->offer : nullptr, now);
+  return {};
+}
+
+void WatchingSide::note_asked_earlier(CarId sender, Duration by) {
+  if (parts_.inbound.find_watch(sender) != nullptr) parts_.inbound.waits.note_asked_earlier(sender, by);
+}
+
+void WatchingSide::unwatch(CarId sender, Instant now) {
+  parts_.inbound.frames.forget(sender);
+  parts_.inbound.waits.forget(sender, now);
+  if (Watch* watch = parts_.inbound.find_watch(sender)) {
+    watch->stop(now);
+    watch->withdraw(now);
+  }
+  parts_.inbound.watches.remove_if([&](const Watch& watch) { return watch.sender() == sender; });
+}
+
+void WatchingSide::note_decode_time(CarId sender, Duration spent) {
+  if (Receiver* receiver = parts_.inbound.find_receiver(sender)) receiver->note_decode_time(spent);
+}
+
+void WatchingSide::note_outcome(const FrameOutcome& outcome) { parts_.inbound.frames.note_outcome(outcome); }
+
+void WatchingSide::note_decode_failed(CarId sender) {
+  if (Receiver* receiver = parts_.inbound.find_receiver(sender)) receiver->note_decode_failed();
+}
+
+void WatchingSide::ask_for_key_frame(CarId sender) {
+  if (Receiver* receiver = parts_.inbound.find_receiver(sender)) receiver->ask_for_key_frame();
+}
+
+std::vector<HeardOffer> WatchingSide::offers(Instant now) const { return parts_.offers.list(now); }
+
+std::optional<WatchState> WatchingSide::watch_state(CarId sender) const {
+  const Watch* watch = parts_.inbound.find_watch(sender);
+  return watch == nullptr ? std::nullopt : std::optional(watch->state());
+}
+
+SharedClockState WatchingSide::shared_clock_state() const {
+  if (!parts_.context.policy().shared_clock) return SharedClockState::kOff;
+  if (!parts_.context.shared_time) return SharedClockState::kUnsynchronised;
+  SharedClockState worst = SharedClockState::kIdle;
+  for (const Watch& watch : parts_.inbound.watches) {
+    if (watch.receiver()) worst = std::max(worst, watch.receiver()->shared_clock_state());
+  }
+  return worst;
+}
+
+}  // namespace sidelink::car
