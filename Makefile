@@ -10,29 +10,17 @@ NATIVE := $(shell dpkg --print-architecture 2> /dev/null)
 ARCH ?= $(NATIVE)
 PACKAGED := $(if $(filter-out $(NATIVE),$(ARCH)),$(ARCH),release)
 ARM64_TESTS := car_tests ledger_tests relay_tests security_tests base_tests wire_tests
+ARM64_MEDIA := Vp8.*:PlainVp8.*
 TOO_LONG_TO_EMULATE := LedgerModel.*:ClosingModel.*:LongOutage.*:*ForAnHour*
 THREADED := sidelink node_tests library_tests media_tests example_sender example_row_sender example_receiver
 EMULATE_ARM64 := qemu-aarch64 -L $(CURDIR)/build/sysroot-arm64
 
-# TIME=virtual or TIME=real runs only the tests of that kind. The former can share a machine with other work.
-TIME := virtual real
-in_time = $(if $(filter $(1),$(TIME)),$(2),true)
+# The kinds of test to run, as tests/run_tests names them. Only the last needs the machine to itself.
+TIME := virtual untimed timed
+ALL_ERRORS := -- -k 0
+export JOBS
 
-# The tests that take real time come last, so that no other work stalls them. Each takes at least four of the
-# jobs, so with four they run one at a time, as they must where each cannot have a network of its own.
-run_tests = $(call in_time,virtual,ctest --preset $(1) -j $(JOBS) -LE realtime); status=$$?; \
-  $(call in_time,real,ctest --preset $(1) -j $$(tests/isolated.py --probe && echo $(JOBS) || echo 4) -L realtime) && \
-  exit $$status
-
-run_arm64_units = tests/bounded $(EMULATE_ARM64) build/arm64/media_tests --gtest_filter='Vp8.*:PlainVp8.*' && \
-  for tests in $(ARM64_TESTS); do for shard in $$(seq 0 23); do \
-    echo GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=$$shard $(EMULATE_ARM64) build/arm64/$$tests \
-      "--gtest_filter='-$(TOO_LONG_TO_EMULATE)'"; \
-  done; done | xargs -L 1 -P $(JOBS) tests/bounded
-run_arm64_stream = cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
-  SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
-
-.PHONY: all demo test test-arm64 arm64-programs sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-metro bench-ns3 clean help
+.PHONY: all demo test check ci-full tools test-arm64 stream-arm64 arm64-programs sanitize races races-programs sanitize-programs lint format package benchmarks bench-peers bench-relay bench-metro bench-ns3 clean help
 .NOTPARALLEL:
 
 all: build/release/build.ninja  ## Build build/release/sidelink
@@ -44,18 +32,30 @@ demo: all  ## Run three relays and two convoys of four; CLIP=file streams that c
 
 test: all $(TEST_TOOLS)  ## Run the tests
 	@packages/install test
-	cmake --build --preset release -j $(JOBS)
-	$(call run_tests,release)
+	cmake --build --preset release -j $(JOBS) $(ALL_ERRORS)
+	tests/run_tests release '$(TIME)'
+
+check: build/release/build.ninja $(TEST_TOOLS)  ## Build, test and lint what differs from main, or from BASE=commit
+	@packages/install test lint
+	cmake --preset release --log-level=WARNING
+	.ci/check
+
+ci-full:  ## Run what .ci/run leaves out: the sanitizers, the tests on ARM64 and the static analyser
+	.ci/full
+
+tools:
+	@packages/install build test lint bench package arm64
+	@$(MAKE) --no-print-directory $(TEST_TOOLS) build/sysroot-arm64/shlibs
 
 sanitize: sanitize-programs  ## Run the tests under ASan and UBSan
-	$(call run_tests,sanitize)
+	tests/run_tests sanitize '$(TIME)'
 
 sanitize-programs: build/sanitize/build.ninja $(TEST_TOOLS)
 	@packages/install build test
-	cmake --build --preset sanitize -j $(JOBS)
+	cmake --build --preset sanitize -j $(JOBS) $(ALL_ERRORS)
 
 races: races-programs  ## Run what has threads under ThreadSanitizer
-	JOBS=$(JOBS) .ci/races
+	.ci/races
 
 races-programs: build/races/build.ninja
 	@packages/install build test
@@ -63,7 +63,7 @@ races-programs: build/races/build.ninja
 
 lint: benchmarks  ## Check the format and lint of all C++, Python, JavaScript and shell
 	@packages/install lint
-	JOBS=$(JOBS) .ci/lint
+	.ci/lint
 
 format:  ## Format all C++
 	@packages/install lint
@@ -74,18 +74,25 @@ package: build/$(PACKAGED)/build.ninja  ## Build the .deb files in build/package
 	cmake --build build/$(PACKAGED) -j $(JOBS) --target sidelink sidelink_api sidelink_gstreamer
 	cpack --config build/$(PACKAGED)/CPackConfig.cmake
 
-test-arm64: all arm64-programs  ## Run the cores' and the codec's tests for ARM64 under emulation, and a stream to and from it
-	$(call in_time,virtual,$(run_arm64_units))
-	$(call in_time,real,$(run_arm64_stream))
+test-arm64: arm64-programs  ## Run the cores' and the codec's tests for ARM64 under emulation
+	{ echo "build/arm64/media_tests $(ARM64_MEDIA) 0 1"; \
+	  for tests in $(ARM64_TESTS); do seq -f "build/arm64/$$tests -$(TOO_LONG_TO_EMULATE) %g 24" 0 23; done; \
+	} | xargs -L 1 -P $(JOBS) .ci/emulated '$(EMULATE_ARM64)'
+
+stream-arm64: all build/arm64/build.ninja  ## Stream to and from the program for ARM64, under emulation
+	@packages/install test
+	cmake --build build/arm64 -j $(JOBS) --target sidelink
+	cd tests/programs && SIDELINK=$(CURDIR)/build/release/sidelink \
+	  SIDELINK_ARM64="$(EMULATE_ARM64) $(CURDIR)/build/arm64/sidelink" /usr/bin/python3 -B -m unittest -v arm64_stream
 
 arm64-programs: build/arm64/build.ninja
 	@packages/install test
 	cmake --build build/arm64 -j $(JOBS) --target sidelink $(ARM64_TESTS) media_tests
 
-benchmarks: all
-	@packages/install bench
+benchmarks: build/release/build.ninja
+	@packages/install build bench
 	cmake --preset release -DSIDELINK_BENCHMARKS=ON --log-level=WARNING
-	cmake --build --preset release -j $(JOBS)
+	cmake --build --preset release -j $(JOBS) $(ALL_ERRORS)
 
 bench-peers: benchmarks  ## Compare with GStreamer and SRT; ARGS=--help lists the options
 	bench/peers/compare.py $(ARGS)

@@ -3,24 +3,40 @@ include(GoogleTest)
 set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python that has Debian's packages, such as Selenium")
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
+# These only end a test that hangs. A sanitized program takes about half a second just to load.
+set(hang_s 300)
+set(untimed_hang_s 480)
+set(untimed_cores 1)
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  set(hang_s 900)
+  set(untimed_hang_s 900)
+  set(untimed_cores 2)
+endif()
+
 # Tests that take real time have the label "realtime", and each runs through this command.
 set(isolated ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/isolated.py --locks ${CMAKE_CURRENT_BINARY_DIR}/cores)
 
-file(WRITE ${PROJECT_BINARY_DIR}/CTestCustom.cmake
-  "set(CTEST_CUSTOM_POST_TEST \"${CMAKE_CURRENT_SOURCE_DIR}/say_skipped ${PROJECT_BINARY_DIR}\")\n")
-
-# This only ends a test that hangs. A sanitized program takes about half a second just to load.
-set(hang_s 300)
-if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  set(hang_s 600)
-endif()
-
-# sidelink_python_test(NAME CORES FOLDER modules...): those unittest modules, run from that folder.
-# The tests that need the most cores are also the longest, so they start first.
+# sidelink_python_test(NAME CORES FOLDER [SECONDS limit] modules...): those unittest modules, run from that folder.
+# CORES is a number for a test that needs them to itself, or UNTIMED for one that only waits for things to happen.
 function(sidelink_python_test name cores folder)
-  add_test(NAME ${name} WORKING_DIRECTORY ${folder}
-    COMMAND ${isolated} --cores ${cores} ${Python3_EXECUTABLE} -B -m unittest -v ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS realtime PROCESSORS ${cores} COST ${cores} TIMEOUT ${hang_s}
+  cmake_parse_arguments(PARSE_ARGV 3 test "" SECONDS "")
+  set(seat --cores ${cores})
+  set(labels realtime)
+  set(seconds ${hang_s})
+  if(cores STREQUAL UNTIMED)
+    set(seat --untimed)
+    set(labels realtime untimed)
+    set(seconds ${untimed_hang_s})
+    set(cores ${untimed_cores})
+  endif()
+  if(test_SECONDS)
+    set(seconds ${test_SECONDS})
+  endif()
+  add_test(NAME ${name} WORKING_DIRECTORY ${folder} COMMAND ${isolated} ${seat} --seconds ${seconds}
+    ${Python3_EXECUTABLE} -B -m unittest -v ${test_UNPARSED_ARGUMENTS})
+  # CTest's own limit also covers the wait for cores. The tests that need the most of those start first.
+  math(EXPR seconds "2 * ${seconds}")
+  set_tests_properties(${name} PROPERTIES LABELS "${labels}" PROCESSORS ${cores} COST ${cores} TIMEOUT ${seconds}
     ENVIRONMENT SIDELINK=$<TARGET_FILE:sidelink> SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
 endfunction()
 

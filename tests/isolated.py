@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs a real-time test on cores and a loopback of its own, so that several can run side by side.
 
-The cores are shared out through lock files. A machine that has too few for two tests gives each test all of
-them in turn. So does one that allows no network namespace, because the tests' ports could collide there.
+The cores are shared out through lock files, in groups of four. A test that asserts a time has whole groups to
+itself, and four that assert none may share one. On a machine that allows no network namespace each test has all
+the cores in turn, because the tests' ports could collide there.
 """
 
 import argparse
@@ -11,10 +12,13 @@ import os
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
-_CORES_USUAL = 4
+import bounded
+
+_GROUP = 4
 _WITH_LOOPBACK = ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "-"]
 
 
@@ -30,29 +34,45 @@ def namespace_prefix() -> list[str]:
         return []
 
 
-def take_free_cores(folder: Path, count: int, held: ExitStack) -> list[int]:
-    """Locks that many of our cores until `held` closes, or none if too few are free."""
+def lock_all(folder: Path, cores: list[int], held: ExitStack) -> bool:
+    """Locks those cores until `held` closes, or none if one is taken."""
+    with ExitStack() as taken:
+        for core in cores:
+            try:
+                fcntl.flock(taken.enter_context((folder / str(core)).open("w")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+        held.push(taken.pop_all())
+    return True
+
+
+def take_groups(folder: Path, groups: list[list[int]], count: int, held: ExitStack) -> list[int]:
+    """That many cores, or all that there are, from groups that are wholly free."""
     cores: list[int] = []
     with ExitStack() as taken:
-        for core in sorted(os.sched_getaffinity(0)):
-            lock = taken.enter_context((folder / str(core)).open("w"))
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                continue
-            cores.append(core)
-            if len(cores) == count:
+        for group in groups:
+            cores += group if lock_all(folder, group, taken) else []
+            if len(cores) >= min(count, sum(map(len, groups))):
                 held.push(taken.pop_all())
-                return cores
+                return cores[:count]
     return []
 
 
-def await_cores(folder: Path, count: int, held: ExitStack) -> list[int]:
+def take_share(folder: Path, groups: list[list[int]], held: ExitStack) -> list[int]:
+    """The cores of the emptiest group, of which it locks only one."""
+    for seat in range(len(groups[0])):
+        for group in groups:
+            if lock_all(folder, [group[seat]], held):
+                return group
+    return []
+
+
+def await_cores(folder: Path, take: Callable[[], list[int]]) -> list[int]:
     """Tests queue for their cores, so that two never hold a part each."""
     folder.mkdir(exist_ok=True)
     with (folder / "queue").open("w") as queue:
         fcntl.flock(queue, fcntl.LOCK_EX)
-        while not (cores := take_free_cores(folder, count, held)):
+        while not (cores := take()):
             time.sleep(0.1)
     return cores
 
@@ -61,17 +81,25 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--probe", action="store_true", help="only exit 0 if a test can have its own network")
     parser.add_argument("--locks", type=Path, default=Path("cores"), help="the folder of the lock files")
-    parser.add_argument("--cores", type=int, default=_CORES_USUAL)
+    parser.add_argument("--cores", type=int, default=_GROUP)
+    parser.add_argument("--untimed", action="store_true", help="share the cores with other such tests")
+    parser.add_argument("--seconds", type=float, default=600, help="after which the test has hung")
     parser.add_argument("command", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     prefix = namespace_prefix()
     if options.probe:
         return 0 if prefix else 1
-    available = len(os.sched_getaffinity(0))
-    count = options.cores if prefix and available >= options.cores + _CORES_USUAL else available
+    ours = sorted(os.sched_getaffinity(0))
+    size = min(_GROUP, len(ours)) if prefix else len(ours)
+    groups = [ours[first:first + size] for first in range(0, len(ours) - size + 1, size)]
     with ExitStack() as held:
-        os.sched_setaffinity(0, await_cores(options.locks, count, held))
-        status = subprocess.call([*prefix, *options.command])
+        def take() -> list[int]:
+            if options.untimed and prefix:
+                return take_share(options.locks, groups, held)
+            return take_groups(options.locks, groups, options.cores if prefix else size, held)
+
+        os.sched_setaffinity(0, await_cores(options.locks, take))
+        status = bounded.run([*prefix, *options.command], options.seconds)
     return status
 
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "car/car.h"
+#include "car/common/config.h"
 #include "media/sources/frame_generator.h"
 #include "relay/relay.h"
 #include "wire/fleet.h"

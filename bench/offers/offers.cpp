@@ -5,6 +5,8 @@
 #include <ctime>
 
 #include "car/car.h"
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "wire/fleet.h"
 #include "wire/joining.h"
 

@@ -5,8 +5,8 @@
 
 #include <memory>
 
+#include "base/counters.h"
 #include "base/random.h"
-#include "car/common/counter.h"
 #include "car/common/troubles.h"
 #include "car/sides/cellular.h"
 #include "car/sides/fleet.h"
@@ -16,6 +16,8 @@
 #include "wire/shared_time.h"
 
 namespace sidelink::car {
+
+enum class Counter;  // in common/counter.h, which only the files that name one should include
 
 class Car : public SendingSide, public WatchingSide, public CellularSide, public UsageSide, public FleetSide {
  public:

@@ -181,8 +181,7 @@ void Accounts::submit_report(const Payer& payer, const wire::Credential& held, u
   }
   if (tickets_.size() >= kTicketsMax) return context_.counters.add(Counter::kReportsShed);
 
-  Submission& submission =
-      context_.output.submissions.emplace_back(Submission{ticket_first_ + tickets_.size()});
+  Submission& submission = context_.output.submissions.emplace_back(ticket_first_ + tickets_.size());
   for (const wire::ReportEntry& entry : report.entries)
     submission.entries.push_back(entry.of(payer.car, payer.run));
   if (std::optional<CarStanding> standing = report.standing) {

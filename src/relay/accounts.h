@@ -10,10 +10,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 
-#include "base/inlined_vector.h"
 #include "base/prefetch_map.h"
 #include "relay/context.h"
 #include "wire/cellular.h"

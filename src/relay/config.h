@@ -1,13 +1,14 @@
 // A relay's settings, and what it gives back to its driver.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/address.h"
-#include "base/inlined_vector.h"
 #include "base/ledger_entry.h"
 #include "base/tariff.h"
 #include "wire/city.h"

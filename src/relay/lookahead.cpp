@@ -9,7 +9,7 @@ void Lookahead::add(const wire::CellularDatagram& datagram) {
   if (datagram.kind == wire::Kind::kAttach || (!ways_.empty() && ways_.back().stream == datagram.stream))
     return;
   sessions_.prefetch_members(datagram.stream);
-  Way& way = ways_.emplace_back(Way{datagram.stream, datagram.kind});
+  Way& way = ways_.emplace_back(datagram.stream, datagram.kind);
   if (datagram.kind == wire::Kind::kProbeUp) {
     way.receivers = {datagram.car};
   } else if (datagram.kind == wire::Kind::kUpload) {

@@ -5,12 +5,14 @@
 
 #include <memory>
 
+#include "base/counters.h"
 #include "base/random.h"
 #include "relay/config.h"
-#include "relay/counter.h"
 #include "relay/twin_detector.h"
 
 namespace sidelink::relay {
+
+enum class Counter;  // in counter.h, which only the files that name one should include
 
 class Relay {
  public:

@@ -5,10 +5,11 @@
 // release skips the types that it does not know, so fields can be added without a new version.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <vector>
 
-#include "base/inlined_vector.h"
 #include "base/ledger_entry.h"
 #include "wire/cell.h"
 #include "wire/credential.h"
@@ -72,9 +73,8 @@ struct Origin {
   CarId sender{};
   WriterId writer{};        // the receiver's run
   uint64_t counted_up = 0;  // its count of its earlier uplinks on this leg
-  // While no relay answers, also its counts of that stream's and day's uplinks to other sites. A relay of
-  // 0.6.0 reads only the first.
-  absl::InlinedVector<OtherLeg, kOtherLegsMax> others;
+  // While no relay answers, also its counts of that stream's and day's uplinks to other sites.
+  std::vector<OtherLeg> others;
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.

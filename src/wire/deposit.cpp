@@ -1,14 +1,15 @@
 #include "wire/deposit.h"
 
-#include "wire/format.h"
-
 namespace sidelink::wire {
 
-// Whatever else a car signs begins with another kind's byte.
+// Cars store each other's deposits as they were signed, so this does not follow the wire's version. Whatever
+// else a car signs begins with another byte.
+constexpr uint8_t kDepositMark = 0x75;
+
 Bytes sign_deposit(const Deposit& deposit, const Identity& identity) {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(first_byte(Kind::kDeposit));
+  out.put(kDepositMark);
   put_credential(out, identity.credential);
   out.put(deposit.writer);
   out.put(deposit.number);
@@ -18,7 +19,7 @@ Bytes sign_deposit(const Deposit& deposit, const Identity& identity) {
 }
 
 std::optional<Deposit> check_deposit(ByteView bytes, const Trust& trust, WallTime now) {
-  if (kind_of(bytes) != Kind::kDeposit || bytes.size() > kDepositBytesMax) return {};
+  if (bytes.empty() || bytes[0] != kDepositMark || bytes.size() > kDepositBytesMax) return {};
   ByteReader in(bytes.subspan(1));
   const Credential credential = get_credential(in);
   Deposit deposit{CarId{credential.id}, in.get<WriterId>(), in.get<uint32_t>(),

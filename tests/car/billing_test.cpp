@@ -1,6 +1,9 @@
 // Cars and relays together: the cap when answers come late, what headers cost, and counts that one end
 // forgets.
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "car/sending/budget.h"
+#include "relay/counter.h"
 #include "support/known_bug.h"
 #include "support/trip_test.h"
 
@@ -13,7 +16,7 @@ Plan stream_of(double mbps, size_t relays) {
   Plan plan = Trip::plan();
   plan.step = 1ms;
   plan.relays = relays;
-  plan.policy.adaptive = false;
+  plan.policy->adaptive = false;
   const double bytes_per_s = mbps * 1e6 / 8;
   plan.camera.bytes = [=](FrameNumber) { return static_cast<size_t>(bytes_per_s * 0.033); };
   plan.camera.floor_bytes_per_s = 0.9 * bytes_per_s;

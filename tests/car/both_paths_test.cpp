@@ -1,6 +1,8 @@
 // Resends on the direct link, beside repairs over cellular.
 #include <random>
 
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -11,9 +13,9 @@ using car::Counter;
 struct Resend : TripTest {
   void start(double airtime_share = 1, double radio_mbps = car::ChannelSettings{}.rate_mbps) {
     Plan plan = Trip::plan();
-    plan.policy.direct_resend = true;
-    plan.policy.resend_airtime_share = airtime_share;
-    plan.policy.channel.rate_mbps = radio_mbps;
+    plan.policy->direct_resend = true;
+    plan.policy->resend_airtime_share = airtime_share;
+    plan.policy->channel.rate_mbps = radio_mbps;
     begin(plan);
   }
 

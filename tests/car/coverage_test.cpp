@@ -1,4 +1,5 @@
 // A modem that takes datagrams while it has no coverage. Its carrier never sees them, and so bills none.
+#include "car/common/config.h"
 #include "support/known_bug.h"
 #include "support/street.h"
 

@@ -1,4 +1,5 @@
 // Joining and finding a path while another stream shares the radio, and short messages are lost.
+#include "car/common/config.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
 
@@ -8,7 +9,7 @@ namespace {
 struct CrowdedRadio : TripTest {
   void SetUp() override {
     Plan plan = Trip::plan();
-    plan.policy.overhead_bytes = 100;
+    plan.policy->overhead_bytes = 100;
     trip.emplace(plan);
     neighbour = trip->fleet.issue(wire::Role::kCar, 9, trip->entropy);
   }

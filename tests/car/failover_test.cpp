@@ -1,4 +1,6 @@
 // Finding a relay again, above all without the direct link, when credit can only come through one.
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "car/path/timing.h"
 #include "support/known_bug.h"
 #include "support/trip_test.h"
@@ -348,7 +350,7 @@ TEST_F(BlackHole, ASlowRelayIsLeftEvenIfTheFirstCallToTheSecondRelayIsLost) {
 
 TEST_F(Failover, ABlindReceiverWithLongHeadersOutlastsFourSecondsWithNoRelay) {
   Plan plan = Trip::plan();
-  plan.policy.overhead_bytes = 100;
+  plan.policy->overhead_bytes = 100;
   begin(plan);
   black_out();
   for (const SiteId site : {SiteId{0}, SiteId{1}}) trip->stop_relay(site);
@@ -361,7 +363,7 @@ TEST_F(Failover, ABlindReceiverWithLongHeadersOutlastsFourSecondsWithNoRelay) {
 Plan thin_stream() {
   Plan plan = Trip::plan();
   plan.relays = 5;
-  plan.policy.overhead_bytes = 100;
+  plan.policy->overhead_bytes = 100;
   plan.camera.bytes = [](FrameNumber) { return 4'200; };
   plan.camera.floor_bytes_per_s = 0.9 * 4'200 / 0.033;
   return plan;
@@ -418,7 +420,7 @@ TEST_F(Failover, ABlindReceiverSoonFindsTheOnlyRelayLeft) {
 
 Plan stream_of(double mbps, size_t header_bytes) {
   Plan plan = thin_stream();
-  plan.policy.overhead_bytes = header_bytes;
+  plan.policy->overhead_bytes = header_bytes;
   plan.camera.bytes = [=](FrameNumber) { return static_cast<size_t>(mbps * 1e6 / 8 * 0.033); };
   plan.camera.floor_bytes_per_s = 0.9 * mbps * 1e6 / 8;
   plan.camera.fixed_bytes_per_s = mbps * 1e6 / 8;

@@ -1,6 +1,7 @@
 // Which of the fleet's rates a car takes.
 #include <gtest/gtest.h>
 
+#include "car/common/config.h"
 #include "car/sides/fleet_settings.h"
 
 namespace sidelink::test {

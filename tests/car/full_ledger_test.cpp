@@ -1,4 +1,5 @@
 // A relay that has all but run out of room for entries that it cannot save.
+#include "relay/counter.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {

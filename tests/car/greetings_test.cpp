@@ -18,7 +18,11 @@ TEST(Greetings, ACarCountsTheDownlinksThatCameBeforeItsGreeting) {
   const auto city = std::make_shared<const wire::City>(wire::City{
       .sites = {{.id = kPlace.site, .address = loopback_address(9), .key = relay.credential.exchange_key}},
       .trust = fleet.trust()});
-  Context context{.config = {viewer, city}, .entropy = entropy, .wall = kWall, .trust = fleet.trust()};
+  Context context{.config = {viewer, city},
+                  .entropy = entropy,
+                  .wall = kWall,
+                  .trust = fleet.trust(),
+                  .bearers = Bearers()};
   UsageLog usage(context);
   RelaySessions sessions(context, usage);
   const Instant now{1h};

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "car/car.h"
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "wire/fleet.h"
 #include "wire/joining.h"
 

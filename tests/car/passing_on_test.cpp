@@ -1,6 +1,7 @@
 // The limits on what receivers pass on to each other.
 #include <random>
 
+#include "car/common/config.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -11,9 +12,9 @@ struct PassingOn : TripTest {
 
   void start(double airtime_share = 1) {
     Plan plan = Trip::plan();
-    plan.policy.direct_resend = true;
-    plan.policy.resend_airtime_share = airtime_share;
-    plan.policy.channel.rate_mbps = 54;
+    plan.policy->direct_resend = true;
+    plan.policy->resend_airtime_share = airtime_share;
+    plan.policy->channel.rate_mbps = 54;
     plan.camera.bytes = [](FrameNumber) { return 12'000; };
     plan.camera.floor_bytes_per_s /= 2;
     begin(plan);

@@ -1,4 +1,5 @@
 // Frames that are sent while they are still being encoded.
+#include "car/common/counter.h"
 #include "car/sending/packetizer.h"
 #include "car/sending/piece_order.h"
 #include "support/trip_test.h"

@@ -1,4 +1,5 @@
 // What viewers tell a sender that waits for a place on the channel.
+#include "car/common/config.h"
 #include "support/trip_test.h"
 #include "wire/joining.h"
 
@@ -20,7 +21,7 @@ struct Queue : TripTest {
 
   void SetUp() override {
     Plan plan = Trip::plan();
-    plan.policy.channel.share = 0.1;  // one place
+    plan.policy->channel.share = 0.1;  // one place
     trip.emplace(plan);
     neighbour = trip->fleet.issue(wire::Role::kCar, 9, trip->entropy);
   }

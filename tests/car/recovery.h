@@ -1,6 +1,7 @@
 // A trip whose repairs are stopped, and the means to see when they resume.
 #pragma once
 
+#include "car/common/counter.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {

@@ -2,6 +2,7 @@
 // that has passed and must be forgotten.
 #include "car/recovery.h"
 
+#include "car/common/config.h"
 #include "support/known_bug.h"
 
 namespace sidelink::test {
@@ -426,7 +427,7 @@ TEST_F(Recovery, ANewStreamMakesDoWithAStoppingRelayIfThereIsNoOther) {
 
 TEST_F(Recovery, CarsWhoseRepairsAreOffSaySo) {
   Plan plan = Trip::plan();
-  plan.policy.repair = false;
+  plan.policy->repair = false;
   begin(plan);
   for (const CarId car : {kSender, kNear}) EXPECT_EQ(trip->car(car).path_state(), car::PathState::kOff);
 }

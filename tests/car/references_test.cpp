@@ -1,5 +1,6 @@
 // What the sender tells its encoder of the receivers, when one is not heard, loses much, or was misled.
 #include "base/random.h"
+#include "car/common/config.h"
 #include "support/known_bug.h"
 #include "support/trip_test.h"
 
@@ -20,7 +21,7 @@ class References : public TripTest {
 
   void start_source(SourceInfo source, bool repair = false) {
     Plan plan = Trip::plan();
-    plan.policy.repair = repair;
+    plan.policy->repair = repair;
     trip.emplace(plan);
     source.codec = Codec::kVp8Tiles;
     trip->car(kSender).start_streaming(source);

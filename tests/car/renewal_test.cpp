@@ -1,6 +1,7 @@
 // Renewed credentials reach cars in the middle of a stream, and cars tell the ledger how they are doing.
 #include "ledger/billing/stream_costs.h"
 #include "ledger/query/standings.h"
+#include "relay/counter.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {

@@ -1,6 +1,7 @@
 // However long a trouble has lasted, neither its memory nor a back-off keeps repairs from resuming.
 #include <fmt/format.h>
 
+#include "car/common/counter.h"
 #include "car/path/echoes.h"
 #include "car/recovery.h"
 #include "support/known_bug.h"

@@ -1,5 +1,7 @@
 // What makes a try cheap, and what keeps it safe: receivers have seats at a relay, and no sessions of their
 // own.
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {

@@ -1,5 +1,6 @@
 // Deadlines that follow a shared clock: what they win, when they fall back, and how far a lie can take them.
 #include "base/random.h"
+#include "car/common/config.h"
 #include "support/known_bug.h"
 #include "support/trip_test.h"
 
@@ -11,7 +12,7 @@ using enum car::SharedClockState;
 class SharedClock : public testing::Test {
  protected:
   explicit SharedClock(Duration delay_min = kDirectDelay)
-      : trip({.step = 50us, .policy = {.shared_clock = true, .radio_delay_min = delay_min}}) {
+      : trip({.step = 50us, .policy = car::Policy{.shared_clock = true, .radio_delay_min = delay_min}}) {
     trip.machine(kNear).clock_offset = 1234567us;
   }
 

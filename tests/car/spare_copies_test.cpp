@@ -1,7 +1,9 @@
 // What a car keeps in case the ledger or another car forgets it.
 #include "car/usage/spare_copies.h"
 
+#include "car/common/config.h"
 #include "car/usage/usage_log.h"
+#include "relay/counter.h"
 #include "support/known_bug.h"
 #include "support/trip_test.h"
 
@@ -223,10 +225,12 @@ TEST_F(KnownBugOfRevokedDeposits, OneWhoseKeyHasBeenRevokedSinceIsNotBilled) {
   known_bug([&] { EXPECT_EQ(billed, left.entries[0].up); });
 }
 
-// As a relay of release 0.5.0 does.
 TEST_F(Spares, ADepositIsKeptAndSeldomOfferedWhileRelaysAcknowledgeOnlyItsReport) {
   trip.emplace();
-  car::Context context{{.identity = trip->car_identities.at(kNear)}, trip->entropy, kStart};
+  car::Context context{.config = {.identity = trip->car_identities.at(kNear)},
+                       .entropy = trip->entropy,
+                       .wall = kStart,
+                       .bearers = Bearers()};
   car::UsageLog usage(context);
   Instant now = trip->now();
   usage.spares().keep(left, Bytes{1, 2, 3}, now);

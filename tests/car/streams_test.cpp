@@ -1,4 +1,5 @@
 // Streams of every shape, and cars that restart, move or have wrong clocks.
+#include "car/common/counter.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {

@@ -1,4 +1,5 @@
 // Two convoys and one place, where the sender that waits is heard only by its own viewer.
+#include "car/common/config.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -11,7 +12,7 @@ struct UnheardSender : TripTest {
     Plan plan;
     plan.camera.bytes = [](FrameNumber) { return 4'000; };
     plan.camera.floor_bytes_per_s = 0.9 * 4'000 / 0.033;
-    plan.policy.channel.share = 0.12;
+    plan.policy->channel.share = 0.12;
     trip.emplace(plan);
     trip->drops = [this](const Datagram& datagram) {
       if (datagram.path == Datagram::Path::kDirect) sent.push_back(datagram);

@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "media/sources/frame_generator.h"
 #include "node/car/links/direct_link.h"
 #include "wire/fleet.h"

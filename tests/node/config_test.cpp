@@ -1,3 +1,5 @@
+#include "car/common/config.h"
+
 #include <gmock/gmock.h>
 
 #include "base/file.h"
@@ -23,8 +25,8 @@ TEST(CarConfig, DefaultsToMulticastTheUsualCapAndLoopbackHttp) {
   ASSERT_TRUE(config) << config.error().message;
   EXPECT_EQ(to_string(config->direct_to.at(0)), "[ff02::5344]:7401");
   EXPECT_EQ(to_string(*config->member.http), "127.0.0.1:9741");
-  EXPECT_DOUBLE_EQ(config->policy.budget_share, 0.08);
-  EXPECT_FALSE(config->policy.direct_resend);
+  EXPECT_DOUBLE_EQ(config->policy->budget_share, 0.08);
+  EXPECT_FALSE(config->policy->direct_resend);
   EXPECT_TRUE(config->member.city.is_absolute());
 }
 

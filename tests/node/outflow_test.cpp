@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/random.h"
-#include "car/common/config.h"
+#include "car/common/output.h"
 #include "node/car/links/modem.h"
 #include "node/io/socket_options.h"
 #include "node/io/tickets.h"

@@ -7,6 +7,7 @@
 #include "node/relay/cores.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/steering.h"
+#include "relay/counter.h"
 #include "support/scratch_folder.h"
 #include "wire/attach.h"
 #include "wire/fleet.h"

@@ -23,6 +23,14 @@ target_link_libraries(pipeline_rig PRIVATE PkgConfig::gstreamer_video)
 add_executable(seed_backup seed_backup.cpp)
 target_link_libraries(seed_backup PRIVATE sidelink_ledger_sqlite)
 
+# These assert no time and count no late frames, so they share their cores. Any other has four to itself.
+set(untimed
+  accepted_loss apply apply_verdicts bills changes closing disasters doubts drawn_procedures fence
+  fence_names_and_http few_descriptors fleet_settings http key_procedures ledger ledger_procedures lost_disks
+  metros older_folders outsiders readers refounding relay_stops renewal replicas resets rotation shorter_renewal
+  small_disk snapshots stale_relays strangers units upgrade)
+list(TRANSFORM untimed PREPEND test_)
+
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
 list(FILTER scripts EXCLUDE REGEX "/test_witness\\.py$")
 foreach(script ${scripts})
@@ -30,13 +38,15 @@ foreach(script ${scripts})
   set(cores 4)
   if(name MATCHES ^test_demo)
     set(cores 12)  # It has a browser beside two convoys and the relays.
+  elseif(name IN_LIST untimed)
+    set(cores UNTIMED)
   endif()
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
 
 # Under the sanitizers, its cases take too long for one test.
-sidelink_python_test(programs.test_witness_1 4 ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_a_*" test_witness)
-sidelink_python_test(programs.test_witness_2 4 ${CMAKE_CURRENT_SOURCE_DIR}
+sidelink_python_test(programs.test_witness_1 UNTIMED ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_a_*" test_witness)
+sidelink_python_test(programs.test_witness_2 UNTIMED ${CMAKE_CURRENT_SOURCE_DIR}
   -k "*.test_a[!_]*" -k "*.test_[!a]*" test_witness)
 
 sidelink_python_test(programs.on_two_cores 2 ${CMAKE_CURRENT_SOURCE_DIR} test_rotation)

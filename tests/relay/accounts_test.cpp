@@ -1,6 +1,7 @@
 // Real cars and relays together: the ledger's count of downlinks that never reached their car.
 #include "relay/accounts.h"
 
+#include "car/common/config.h"
 #include "relay/sessions.h"
 #include "support/trip_test.h"
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "relay/commons.h"
+#include "relay/counter.h"
 #include "relay/relay.h"
 #include "support/known_bug.h"
 #include "wire/attach.h"

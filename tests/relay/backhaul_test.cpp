@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "relay/counter.h"
 #include "relay/relay.h"
 #include "wire/fleet.h"
 

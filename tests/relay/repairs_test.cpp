@@ -1,4 +1,7 @@
 // Real cars and relays together: each repair is sent once and in time, whatever befalls the relays.
+#include "car/common/config.h"
+#include "car/common/counter.h"
+#include "relay/counter.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -68,7 +71,7 @@ INSTANTIATE_TEST_SUITE_P(, MovingRelays, HandoffTest::all(), HandoffTest::name);
 
 TEST_P(MovingRelays, ARequestDeliveredAHundredTimesThroughTwoRelaysIsRepairedOnce) {
   Plan plan = Trip::plan();
-  plan.policy.request_copy = false;
+  plan.policy->request_copy = false;
   begin(plan);
   trip->after_delivery = [&](const Datagram& datagram) {
     if (datagram.kind() == Kind::kVideo) return;
@@ -87,7 +90,7 @@ TEST_P(MovingRelays, ARequestDeliveredAHundredTimesThroughTwoRelaysIsRepairedOnc
 
 TEST_P(MovingRelays, ARepairThatIsLostIsNotSentAgain) {
   Plan plan = Trip::plan();
-  plan.policy.direct_resend = true;  // which keeps the receivers asking
+  plan.policy->direct_resend = true;  // which keeps the receivers asking
   begin(plan);
   const FrameNumber frame = hand_off();
   lose(frame, 4, 4);

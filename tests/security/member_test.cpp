@@ -2,7 +2,9 @@
 // and are replaced while video is flowing.
 #include <gtest/gtest.h>
 
+#include "car/common/config.h"
 #include "join_by_hand.h"
+#include "relay/counter.h"
 #include "support/street.h"
 #include "wire/attach.h"
 #include "wire/joining.h"

@@ -1,5 +1,6 @@
 // Cars hear of revocations whatever their peers' modems do, and whichever relay hides them. The fixture's
 // meter checks the cap throughout.
+#include "car/common/config.h"
 #include "car/path/site_sweep.h"
 #include "ledger/query/standings.h"
 #include "support/known_bug.h"

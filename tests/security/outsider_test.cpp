@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "car/common/config.h"
 #include "support/street.h"
 
 #ifdef __SANITIZE_ADDRESS__

@@ -1,6 +1,7 @@
 // What a receiver, or a recording of one, cannot do to a stream.
 #include <gmock/gmock.h>
 
+#include "car/common/counter.h"
 #include "join_by_hand.h"
 
 namespace sidelink::test {

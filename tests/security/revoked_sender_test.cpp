@@ -1,6 +1,7 @@
 // A viewer learns that its sender is revoked, and takes its renewal, with no help from that sender.
 #include <numeric>
 
+#include "car/common/config.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -27,7 +28,7 @@ class Viewers : public TripTest {
     plan.camera.floor_bytes_per_s = stream.floor_share * plan.camera.fixed_bytes_per_s;
     trip.emplace(plan);
     trip->add_car(kViewers.back(), kSender, SiteId{0});
-    plan.policy.repair = stream.repairs;
+    plan.policy->repair = stream.repairs;
     trip->start_car(trip->car_identities.at(kSender), plan.policy);
   }
 
@@ -194,8 +195,8 @@ TEST(Inquiries, ViewersKeepToTheLowerCapOfASenderWithoutRepairs) {
   Plan plan = Trip::plan();
   plan.camera.bytes = [](FrameNumber) { return 400; };
   plan.camera.floor_bytes_per_s = 0.9 * 400 / 0.033;
-  plan.policy.budget_share = 0.01;
-  plan.policy.repair = false;
+  plan.policy->budget_share = 0.01;
+  plan.policy->repair = false;
   Trip trip(plan);
   trip.add_car(kViewers.back(), kSender, SiteId{0});
   for (const CarId car : kViewers) trip.start_car(trip.car_identities.at(car), car::Policy{});

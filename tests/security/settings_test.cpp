@@ -1,4 +1,5 @@
 // Cars take the fleet's settings and sites from their relays. The fixture's meter checks the cap throughout.
+#include "car/common/config.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {

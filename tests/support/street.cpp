@@ -1,5 +1,6 @@
 #include "support/street.h"
 
+#include "car/common/config.h"
 #include "wire/direct.h"
 
 namespace sidelink::test {
@@ -71,14 +72,13 @@ void Street::start_relay(SiteId site) {
       ledger::RelayWithLedger::start(config, *host.store, new_entropy(), wall, clock(host.machine)).value();
 }
 
-void Street::start_car(const wire::Identity& identity, const std::optional<car::Policy>& policy) {
+void Street::start_car(const wire::Identity& identity, const Boxed<car::Policy>& policy) {
   const CarId id{identity.credential.id};
   car_identities[id] = identity;
   CarHost& host = cars_[id];
   const Instant now = clock(host.machine);
   host.address = address_of(id);
-  host.car = std::make_unique<car::Car>(car::Config{identity, cars_city_, policy.value_or(plan_.policy)},
-                                        new_entropy(), wall, now);
+  host.car = std::make_unique<car::Car>(car::Config{identity, cars_city_, *policy}, new_entropy(), wall, now);
   host.car->set_site(host.site, now);
   if (id == host.sender) {
     host.car->start_streaming({.floor_bytes_per_s = camera.floor_bytes_per_s,

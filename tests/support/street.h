@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "base/boxed.h"
 #include "car/car.h"
 #include "ledger/memory/memory_store.h"
 #include "ledger/relay/relay_with_ledger.h"
@@ -58,7 +59,7 @@ struct Plan {
   bool ticks_between_datagrams = false;  // as inject() must, so that it alone changes no timing
   Instant start{1h};
   Camera camera;
-  car::Policy policy;
+  Boxed<car::Policy> policy;
   size_t cache_bytes_max = relay::Config{}.cache_bytes_max;
   size_t entries_held_max = relay::kEntriesHeldMax;
 };
@@ -103,7 +104,8 @@ class Street {
 
   // Each starts that party, or starts it again with nothing but its disk.
   void start_relay(SiteId site);
-  void start_car(const wire::Identity& identity, const std::optional<car::Policy>& policy = {});
+  void start_car(const wire::Identity& identity, const Boxed<car::Policy>& policy);
+  void start_car(const wire::Identity& identity) { start_car(identity, plan_.policy); }
   void stop_relay(SiteId site) { relays_.at(raw(site)).core.reset(); }
   // A car that is its own sender streams. Only the cars of one sender hear each other.
   void add_car(CarId id, CarId sender, SiteId site);

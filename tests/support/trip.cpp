@@ -1,5 +1,7 @@
 #include "support/trip.h"
 
+#include "car/common/config.h"
+
 namespace sidelink::test {
 
 using wire::Kind;
@@ -19,7 +21,10 @@ std::optional<wire::PacketHeader> packet_in(const Datagram& datagram) {
 }
 
 Trip::Trip(const Plan& plan)
-    : Street(plan), tariff{plan.policy.overhead_bytes}, step_(plan.step), policy_(plan.policy) {
+    : Street(plan),
+      tariff{plan.policy->overhead_bytes},
+      step_(plan.step),
+      budget_share_(plan.policy->budget_share) {
   route = [this](const Datagram& datagram) {
     meter(datagram);
     return carry(datagram);
@@ -150,11 +155,11 @@ void Trip::check_budget(const Account& account, std::vector<std::string>& found)
   const std::vector<Totals>& totals = account.totals;
   const auto within_cap = [&](const Totals& from, const Totals& to) {
     const double share = (to.cellular - from.cellular) / (to.video - from.video);
-    if (share >= policy_.budget_share) {
+    if (share >= budget_share_) {
       found.push_back(fmt::format("cellular was {:.4f} of video, up to {} s into its stream", share,
                                   to_seconds(to.at - totals.front().at)));
     }
-    return share < policy_.budget_share;
+    return share < budget_share_;
   };
   const auto as_of = [&](Instant at) {
     return *std::prev(std::ranges::upper_bound(totals, at, {}, &Totals::at));

@@ -81,7 +81,7 @@ class Trip : public Street {
   void check_budget(const Account& account, std::vector<std::string>& found) const;
 
   Duration step_;
-  car::Policy policy_;
+  double budget_share_;
   std::map<StreamId, Account> accounts_;
   std::map<CarId, Instant> radio_free_at_;
   std::vector<std::string> late_;

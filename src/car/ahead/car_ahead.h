@@ -7,7 +7,7 @@
 #include "car/ahead/fixes.h"
 #include "car/ahead/lane_judge.h"
 #include "car/ahead/trail.h"
-#include "car/common/config.h"
+#include "car/common/output.h"
 
 namespace sidelink::car {
 

@@ -1,9 +1,10 @@
 #include "car/channel/turns.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "base/frame.h"
-#include "base/inlined_vector.h"
 #include "base/random.h"
 
 namespace sidelink::car {

@@ -1,13 +1,12 @@
-// A car's settings, and what it gives back to its driver.
+// A car's settings.
 #pragma once
 
 #include <memory>
 #include <vector>
 
-#include "base/frame.h"
 #include "base/ledger_entry.h"
-#include "base/pose.h"
 #include "car/channel/settings.h"
+#include "car/common/output.h"
 #include "wire/city.h"
 #include "wire/slips.h"
 
@@ -42,53 +41,6 @@ struct Config {
   std::shared_ptr<const wire::City> city;
   Policy policy;
   std::vector<LedgerEntry> held_entries;  // what Car::entries_to_store() gave before the last restart
-};
-
-using sidelink::Pose;
-
-// A car in range that offers video. Its signature has been checked.
-struct HeardOffer {
-  CarId car{};
-  StreamId stream{};
-  Codec codec = Codec::kGenerated;
-  std::optional<Pose> pose;
-  bool full = false;
-};
-
-enum class WatchState : uint8_t {
-  kWaiting,  // the car offers no video now
-  kJoining,
-  kWatching,
-  kChannelFull,  // its stream waits for a place on the radio channel
-  kRefusedFull,  // it already has three receivers, and is asked again until one leaves
-};
-
-struct RoundTripSample {
-  Instant sent;
-  Duration took{};
-};
-
-// What an uplink costs if it leaves the car.
-struct Charge {
-  StreamId stream{};  // on the day that it names
-  SiteId site{};
-  uint64_t bytes = 0;
-  Instant paid_at;
-};
-
-struct CellularSend {
-  SiteId site{};
-  Bytes bytes;
-  Instant send_by = kNever;  // read the clock just before sending, and drop the datagram if this has passed
-  Charge charge;             // for Car::settle()
-};
-
-// The driver sends and delivers these, and clears them, after every call.
-struct Output {
-  std::vector<Bytes> direct;  // each to all cars in range, in this order
-  std::vector<CellularSend> cellular;
-  std::vector<ReceivedFrame> frames;
-  std::vector<ReceivedPiece> pieces;  // of frames later than all of those
 };
 
 }  // namespace sidelink::car

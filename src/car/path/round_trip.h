@@ -6,7 +6,7 @@
 #include <cmath>
 #include <utility>
 
-#include "car/common/config.h"
+#include "car/common/output.h"
 #include "car/path/timing.h"
 
 namespace sidelink::car {

@@ -1,10 +1,11 @@
 #include "car/sending/journey_history.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <cmath>
 #include <functional>
 #include <ranges>
 
-#include "base/inlined_vector.h"
 #include "car/path/timing.h"
 
 namespace sidelink::car {

@@ -8,7 +8,7 @@ constexpr size_t kAsksMax = 8;
 }  // namespace
 
 void SentFrame::add(SealedPackets made) {
-  for (const ByteView packet : made.packets) packets.push_back({packet});
+  for (const ByteView packet : made.packets) packets.emplace_back(packet);
   sealed_bytes += made.bytes.size();
   sealed.push_back(std::move(made.bytes));
   for (Ask& ask : asks) {

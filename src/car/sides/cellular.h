@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/tariff.h"
-#include "car/common/config.h"
+#include "car/common/output.h"
 #include "car/common/path_state.h"
 #include "wire/cell.h"
 

@@ -1,7 +1,9 @@
 // A car as a member of its fleet: its credential, whom it trusts, and the settings that it is given.
 #pragma once
 
-#include "car/common/config.h"
+#include "car/common/output.h"
+#include "wire/city.h"
+#include "wire/slips.h"
 
 namespace sidelink::car {
 

@@ -1,7 +1,9 @@
 // A car's own stream, from a frame to the direct link.
 #pragma once
 
-#include "car/common/config.h"
+#include "base/result.h"
+#include "car/channel/settings.h"
+#include "car/common/output.h"
 
 namespace sidelink::car {
 

@@ -1,7 +1,7 @@
 // What a car counts for the ledger, and keeps until a relay has acknowledged it.
 #pragma once
 
-#include "car/common/config.h"
+#include "car/common/output.h"
 
 namespace sidelink::car {
 

@@ -1,7 +1,8 @@
 // The streams that a car watches, and the offers that it hears.
 #pragma once
 
-#include "car/common/config.h"
+#include "base/result.h"
+#include "car/common/output.h"
 #include "car/common/shared_clock_state.h"
 
 namespace sidelink::car {

@@ -3,13 +3,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <map>
 #include <set>
 #include <span>
 
-#include "base/inlined_vector.h"
 #include "lab/check/channel_use.h"
 #include "lab/record/records.h"
 #include "lab/record/run_info.h"

@@ -1,5 +1,7 @@
 #include "lab/run/local_cars.h"
 
+#include "car/common/counter.h"
+
 namespace sidelink {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EntryKey, car, stream, site, side, writer)

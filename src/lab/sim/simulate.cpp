@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "car/common/counter.h"
 #include "lab/scenario/draw.h"
 #include "lab/sim/closer.h"
 #include "lab/sim/convoy_partition.h"
@@ -10,6 +11,7 @@
 #include "lab/sim/thread_team.h"
 #include "lab/world/ledger_audit.h"
 #include "lab/world/run_records.h"
+#include "relay/counter.h"
 #include "wire/key_memo.h"
 
 namespace sidelink::lab::sim {

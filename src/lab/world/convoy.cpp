@@ -1,6 +1,7 @@
 #include "lab/world/convoy.h"
 
-#include "base/inlined_vector.h"
+#include <absl/container/inlined_vector.h>
+
 #include "lab/world/shared_radio.h"
 #include "wire/format.h"
 

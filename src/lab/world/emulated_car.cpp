@@ -1,5 +1,6 @@
 #include "lab/world/emulated_car.h"
 
+#include "car/common/config.h"
 #include "lab/scenario/draw.h"
 #include "lab/world/ledger_audit.h"
 

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/number.h"
+#include "car/common/config.h"
 #include "lab/link/nr_pool.h"
 #include "lab/scenario/draw.h"
 #include "lab/scenario/keys.h"
@@ -100,9 +101,9 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
   if (scenario.city.heal_after_s > 0)
     product.relay_config_.heal_after = from_seconds(scenario.city.heal_after_s);
 
-  product.car_policy_.repair = scenario.policy.repair;
-  product.car_policy_.direct_resend = scenario.policy.direct_resend;
-  product.car_policy_.budget_share = scenario.policy.budget_percent / 100;
+  product.car_policy_->repair = scenario.policy.repair;
+  product.car_policy_->direct_resend = scenario.policy.direct_resend;
+  product.car_policy_->budget_share = scenario.policy.budget_percent / 100;
   // The larger of the two ends' counts is billed, so a relay must not count more than any car's carrier does.
   const auto overhead = [](const Group& group) { return group.cellular.overhead_bytes; };
   product.relay_config_.overhead_bytes = overhead(std::ranges::min(scenario.groups, {}, overhead));
@@ -122,7 +123,7 @@ Result<Product> Product::configure(const Scenario& scenario, const AddressOf& ad
     product.relay_config_.credentials = list;
   }
 
-  const auto settings = settings_of(product.car_policy_, product.relay_config_);
+  const auto settings = settings_of(*product.car_policy_, product.relay_config_);
   for (const std::string& text : scenario.policy.settings) {
     if (const Result<> assigned = assign(settings, text); !assigned) return fail(assigned.error());
   }
@@ -155,11 +156,11 @@ wire::Identity Product::identity(wire::Role role, uint32_t id) const {
 }
 
 car::Config Product::car_config(CarId car) const {
-  car::Config config{.identity = identity(wire::Role::kCar, raw(car)), .city = city_, .policy = car_policy_};
+  car::Config config{.identity = identity(wire::Role::kCar, raw(car)), .city = city_, .policy = *car_policy_};
   const Group& group = scenario_->groups[place_of(*scenario_, car).group];
   config.policy.overhead_bytes = group.cellular.overhead_bytes;
   config.policy.adaptive = group.video.adapts();
-  config.policy.direct_resend = car_policy_.direct_resend && !group.cellular_alone;
+  config.policy.direct_resend = car_policy_->direct_resend && !group.cellular_alone;
   config.policy.shared_clock = group.shared_clock_ms > 0;
   config.policy.radio_delay_min = from_ms(group.direct.delay_ms.low);
   config.policy.channel = channel_settings(group);

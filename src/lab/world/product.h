@@ -4,7 +4,8 @@
 #include <functional>
 #include <map>
 
-#include "car/common/config.h"
+#include "base/boxed.h"
+#include "car/common/output.h"
 #include "lab/scenario/scenario.h"
 #include "relay/config.h"
 #include "wire/fleet.h"
@@ -43,7 +44,7 @@ class Product {
   std::shared_ptr<const wire::City> city_;
   std::map<std::pair<decltype(Address::ip), uint16_t>, SiteId> sites_;
   std::map<RunTime, std::shared_ptr<const wire::City>> files_;
-  car::Policy car_policy_;
+  Boxed<car::Policy> car_policy_;
   relay::Config relay_config_;
 };
 

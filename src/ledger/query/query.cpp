@@ -3,10 +3,11 @@
 // is not on all of them is written back before it is given out.
 #include "ledger/query/query.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <future>
 #include <set>
 
-#include "base/inlined_vector.h"
 #include "base/parallel.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/read.h"

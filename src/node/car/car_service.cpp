@@ -4,6 +4,8 @@
 
 #include "base/background.h"
 #include "base/detached.h"
+#include "car/common/config.h"
+#include "car/common/counter.h"
 #include "node/car/local_api.h"
 #include "node/io/ask.h"
 #include "node/io/ask_disk.h"
@@ -60,7 +62,7 @@ Result<> CarService::start_core(MemberFiles files) {
                car_.recorder ? car_.recorder->cellular() : *car_.cellular,
                [this] { return car_.direct->too_slow(); }, [this] { return car_.direct->down(); },
                car_.config.given_sockets.value_or(GivenSockets{}).reserve},
-      car::Config{files.identity, city, car_.config.policy, state.entries},
+      car::Config{files.identity, city, *car_.config.policy, state.entries},
       [this](ReceivedFrame frame) { watching_->watches().deliver(std::move(frame)); });
   car_.process->on_piece([this](const ReceivedPiece& piece) { watching_->watches().deliver(piece); });
   watching_.emplace(car_);

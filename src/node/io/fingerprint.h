@@ -2,9 +2,10 @@
 // headers of any length, and with addresses that a NAT may have changed.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/address.h"
 #include "base/bytes.h"
-#include "base/inlined_vector.h"
 
 namespace sidelink::node {
 

@@ -6,6 +6,7 @@
 #include "node/io/clock.h"
 #include "node/io/histogram.h"
 #include "node/io/tickets.h"
+#include "relay/counter.h"
 #include "relay/relay.h"
 
 namespace sidelink::node {

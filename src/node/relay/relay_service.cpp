@@ -14,6 +14,7 @@
 #include "node/io/usage.h"
 #include "node/relay/answered_file.h"
 #include "node/service/monitoring.h"
+#include "relay/counter.h"
 #include "wire/city_file.h"
 
 namespace sidelink::node {

@@ -5,6 +5,6 @@ target_link_libraries(run_realtime_tests PRIVATE sidelink_run sidelink_report GT
 target_compile_definitions(run_realtime_tests PRIVATE SIDELINK_PROGRAM="$<TARGET_FILE:sidelink>")
 add_dependencies(run_realtime_tests sidelink)
 # CMake 3.25 has no other way to put a command in front of the tests that it discovers.
-set_target_properties(run_realtime_tests PROPERTIES CROSSCOMPILING_EMULATOR "${isolated};--cores;4")
+set_target_properties(run_realtime_tests PROPERTIES CROSSCOMPILING_EMULATOR "${isolated};--seconds;${hang_s}")
 gtest_discover_tests(run_realtime_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
   PROPERTIES LABELS realtime PROCESSORS 4)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "car/car.h"
+#include "car/common/config.h"
 #include "node/io/socket_address.h"
 #include "node/service/unit_folder.h"
 
@@ -31,7 +32,7 @@ car::Slots read_slots(const TomlTable& table) {
 void read_direct(const TomlTable& table, CarConfig& config) {
   config.direct.interface = table.text("interface", "");
   config.radio_mbps = table.number("rate_mbps", config.radio_mbps, 1, 1000);
-  car::ChannelSettings& channel = config.policy.channel;
+  car::ChannelSettings& channel = config.policy->channel;
   channel.rate_mbps = config.radio_mbps;
   channel.share = table.number("channel_percent", channel.share * 100, 5, 100) / 100;
   channel.turns = table.boolean("turns", channel.turns);
@@ -43,13 +44,13 @@ void read_direct(const TomlTable& table, CarConfig& config) {
   } else if (config.given_sockets && config.given_sockets->reserve) {
     table.reject("slots", "a radio that takes reservations must be described in [direct.slots]");
   }
-  config.policy.adaptive = table.boolean("adaptive", config.policy.adaptive);
-  config.policy.shared_clock = table.boolean("shared_clock", config.policy.shared_clock);
-  config.policy.radio_delay_min =
-      from_ms(table.number("least_delay_ms", to_ms(config.policy.radio_delay_min), 0, to_ms(kFrameDeadline)));
-  config.policy.direct_resend = table.boolean("resend", config.policy.direct_resend);
-  config.policy.resend_airtime_share =
-      table.number("resend_airtime_percent", config.policy.resend_airtime_share * 100, 0, 100) / 100;
+  config.policy->adaptive = table.boolean("adaptive", config.policy->adaptive);
+  config.policy->shared_clock = table.boolean("shared_clock", config.policy->shared_clock);
+  config.policy->radio_delay_min = from_ms(
+      table.number("least_delay_ms", to_ms(config.policy->radio_delay_min), 0, to_ms(kFrameDeadline)));
+  config.policy->direct_resend = table.boolean("resend", config.policy->direct_resend);
+  config.policy->resend_airtime_share =
+      table.number("resend_airtime_percent", config.policy->resend_airtime_share * 100, 0, 100) / 100;
   if (config.given_sockets) {
     reject_unused(table, {"group", "peers", "listen"}, "has no use with a radio whose sockets are given");
     config.direct_to = {Address{}};
@@ -82,9 +83,10 @@ void read_cellular(const TomlTable& table, CarConfig& config) {
   if (table.has("translator") && !table.has("interface")) table.reject("translator", "goes with interface");
   config.cellular.interface_may_come = true;  // video must not wait for a modem
   config.cellular.bind = table.address("listen", Address{});
-  config.policy.repair = table.boolean("repair", config.policy.repair);
-  config.policy.budget_share = table.number("budget_percent", config.policy.budget_share * 100, 1, 100) / 100;
-  config.policy.overhead_bytes = read_overhead_bytes(table);
+  config.policy->repair = table.boolean("repair", config.policy->repair);
+  config.policy->budget_share =
+      table.number("budget_percent", config.policy->budget_share * 100, 1, 100) / 100;
+  config.policy->overhead_bytes = read_overhead_bytes(table);
 }
 
 media::PictureSize read_size(const TomlTable& table, media::PictureSize size) {
@@ -255,7 +257,7 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
     if (rule == wire::kSettingRules.end())
       file->reject("pin", fmt::format("{} is not a setting that the fleet can change", toml_quoted(name)));
     else
-      config.policy.pinned.push_back(rule->setting);
+      config.policy->pinned.push_back(rule->setting);
   }
   config.video = read_video(file->table("video"));
   if (file->has("camera")) config.camera = read_camera(file->table("camera"));

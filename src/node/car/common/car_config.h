@@ -1,7 +1,9 @@
 // A car's config file. docs/configuration.md describes each key.
 #pragma once
 
-#include "car/common/config.h"
+#include "base/boxed.h"
+#include "car/channel/settings.h"
+#include "car/common/output.h"
 #include "media/codec/layout.h"
 #include "media/codec/settings.h"
 #include "node/camera/live_camera.h"
@@ -9,6 +11,7 @@
 #include "node/io/udp_socket.h"
 #include "node/service/member_config.h"
 #include "wire/annex.h"
+#include "wire/slips.h"
 
 namespace sidelink::node {
 
@@ -82,7 +85,7 @@ struct CarConfig {
   UdpOptions cellular;
   std::string translator;       // the modem's, if it is named
   std::vector<Device> devices;  // all that the car talks to, but for relays
-  car::Policy policy;
+  Boxed<car::Policy> policy;
   VideoConfig video;
   std::optional<wire::CameraNumbers> camera;
   std::vector<OutputConfig> outputs;

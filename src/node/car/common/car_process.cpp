@@ -1,5 +1,7 @@
 #include "node/car/common/car_process.h"
 
+#include "car/common/config.h"
+
 namespace sidelink::node {
 namespace {
 

@@ -1,7 +1,7 @@
 // Works out why a watching car has shown nothing for a while. It has no clock.
 #pragma once
 
-#include "car/common/config.h"
+#include "car/common/output.h"
 #include "car/common/troubles.h"
 #include "node/car/health/source_health.h"
 

@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "car/common/config.h"
+#include "car/common/output.h"
 #include "node/car/links/traces.h"
 #include "node/io/port.h"
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "car/common/counter.h"
 #include "node/car/parts/car_status.h"
 #include "node/io/busy.h"
 #include "node/service/metrics.h"

@@ -71,7 +71,7 @@ void LinksPart::follow_city() { car_.cellular->set_relays(relay_addresses(*car_.
 
 void LinksPart::follow_settings() {
   if (!survey_ && !car_.config.direct.interface.empty() &&
-      with_settings(car_.config.policy, car_.process->core().settings()).direct_resend)
+      with_settings(*car_.config.policy, car_.process->core().settings()).direct_resend)
     survey_.emplace(car_.config.direct.interface,
                     [this](double share) { std::ignore = set_channel_busy(share); });
 }
