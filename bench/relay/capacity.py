@@ -4,12 +4,16 @@
   cars      ordinary traffic of that many cars. Four share a live stream, and a few streams and cells are hot
   most      searches for the most cars with a p99 hold under 1 ms and 99.9% of their repairs delivered
   flood     the cars with their repairs multiplied. Unlike real cars, they ignore all word to hold back
+  hog       the cars, and beside them one stream that floods
   failover  another relay is killed, and its streams come within 0.8 s while this one serves its own cars.
             They have sessions here already (warm), are only in credentials.csv (listed), or are strangers
   compare   repairs alone, through sidelink, coturn and a bare forwarder on as many cores
 
-Every line is one run on a fresh relay. Every repair is checked, and every car's bill. The exit code is 1 if
-any was wrong. The load and the other sites want twice as many cores as the relay has.
+The cars reach the relay over a veth pair with a queue, which needs root, and its softirq counts as the
+relay's time. A stream is served well if it gets 90% of its repairs within 20 ms.
+
+Every line is one run on a fresh relay. Every repair is checked, and every car's bill.
+The exit code is 1 if any was wrong. The load and the other sites want twice the relay's cores.
 """
 
 import argparse
@@ -20,23 +24,25 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from cable import enter_own_namespace
 from relays import Outcome, Relay, run
 
 # What a convoy of four sends, counted from the records of `sidelink sim scenarios/site.toml`.
-HEARTBEATS = {"heartbeats-per-s": 1.93, "report-share": 0.45}
-ORDINARY = HEARTBEATS | {"feedback-per-s": 2.4, "repairs-per-s": 8.9, "repair-packets": 1.48,
-                         "released-share": 0.18}
+ROUNDS = {"rounds-per-s": 1.39, "report-share": 0.86}
+ORDINARY = ROUNDS | {"feedback-per-s": 0.8, "repairs-per-s": 5.0, "repair-packets": 2.18,
+                     "repair-receivers": 1.38, "released-share": 0.13}
 CARS_PER_STREAM = 4
 CONNECTING_PER_CORE = 2_500  # cars a second
 NEWCOMERS = ["warm", "listed", "strangers"]
 COMPARED_STREAMS = 500
-# The packets in each repair, and whether they cross loopback as one (GSO and GRO).
+HOG = 15_000  # it has the repairs of so many streams
+# The packets in each repair, and whether they cross the link as one (GSO and GRO).
 SHAPES = {"packets": (1, False), "frames": (15, False), "merged": (15, True)}
 CHECKS = ["wrong downlinks", "misbilled cars", "cars that gave up reporting", "ledger behind, s",
           "the load's lag, ms"]
-SERVED = ["relay", "cars", "live streams", "datagrams in a second", "repairs out a second", "delivered",
-          "hold p50, ms", "hold p99, ms", "heartbeats answered", "reports saved", "cores", "busiest threads",
-          "MB", *CHECKS]
+SERVED = ["relay", "cars", "streams served well", "datagrams in a second", "repairs out a second",
+          "delivered", "hold p50, ms", "hold p99, ms", "rounds answered", "reports saved", "cores",
+          "busiest threads", "MB", *CHECKS]
 
 
 def print_row(*cells: object) -> None:
@@ -71,40 +77,44 @@ class Bench:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.all_right = True
-        self.relays = [Relay("this", options.cores, program=options.sidelink, settings=tuple(options.set))]
-        if options.against:
-            self.relays.append(Relay("other", options.cores, program=options.against))
+        this = Relay("this", options.cores, program=options.sidelink, settings=tuple(options.set),
+                     queue=options.queue if options.link == "cable" else None)
+        self.relays = [this, *(replace(this, name=each.parent.name, program=each) for each in options.against)]
 
     def run(self, relay: Relay, load: dict[str, float]) -> Outcome:
-        pace = self.options.cars_per_s or CONNECTING_PER_CORE * (1 if relay.name == "other" else relay.cores)
+        pace = self.options.cars_per_s or CONNECTING_PER_CORE * relay.cores
         seed = self.options.seed or random.getrandbits(32)
         outcome = run(relay, load | {"seconds": self.options.seconds, "cars-per-s": pace, "seed": seed})
         self.all_right &= checks(outcome)[:2] == [0, 0]
         return outcome
 
-    def serve(self, relay: Relay, cars: int, times: float = 1) -> bool:
+    def serve(self, relay: Relay, cars: int, times: float = 1, hog: bool = False) -> bool:
         """Whether the relay was offered the whole load, and served it well."""
         streams, seconds = cars // CARS_PER_STREAM, self.options.seconds
         load = ORDINARY | {"streams": streams, "repairs-per-s": ORDINARY["repairs-per-s"] * times}
-        outcome = self.run(relay, load)
+        outcome = self.run(relay, load | ({"newcomers": 1, "warm": 1, "hot": HOG} if hog else {}))
         own = outcome.groups[0]
         repairs = own["repairs"]
-        print_row(relay.name, cars, own["live_streams"], round(own["datagrams_up"] / seconds),
+        print_row(relay.name, cars, f"{own['well_served_streams']} of {own['wanting_streams']}",
+                  round(sum(group["datagrams_up"] for group in outcome.groups) / seconds),
                   round(repairs["arrived"] / seconds), f"{share(repairs):.2%}", repairs["p50_ms"],
                   repairs["p99_ms"], f"{share(own['heartbeats']):.1%}", f"{share(own['reports']):.1%}",
                   f"{outcome.cores:.2f}", busiest(outcome), round(outcome.memory_mb), *checks(outcome))
         offered = own["live_streams"] == streams and own["lag_ms_max"] / 1000 < 0.02 * seconds
         return bool(offered and repairs["p99_ms"] < 1 and share(repairs) >= 0.999)
 
-    def cars(self, multiples: tuple[float, ...] = (1,)) -> None:
+    def cars(self, multiples: tuple[float, ...] = (1,), hog: bool = False) -> None:
         print_heading(*SERVED)
         for cars in self.options.cars:
             for times in multiples:
                 for relay in self.relays * self.options.repeats:
-                    self.serve(relay, cars, times)
+                    self.serve(relay, cars, times, hog)
 
     def flood(self) -> None:
         self.cars(tuple(self.options.times))
+
+    def hog(self) -> None:
+        self.cars(hog=True)
 
     def search(self, relay: Relay) -> int:
         """To within a tenth."""
@@ -135,25 +145,26 @@ class Bench:
 
     def compare(self) -> None:
         print_heading("repairs", "relay", "offered a second", "delivered", "hold p99, ms", "cores",
-                      "a CPU-second", *CHECKS)
+                      "busiest threads", "a CPU-second", *CHECKS)
         cores, seconds = self.options.cores, self.options.seconds
-        relays = self.relays + [Relay(kind, cores, kind) for kind in self.options.peers]
+        relays = self.relays + [replace(self.relays[0], name=kind, kind=kind) for kind in self.options.peers]
         for shape in self.options.shapes:
             packets, offload = SHAPES[shape]
             for rate in self.options.rates:
-                load = HEARTBEATS | {"streams": COMPARED_STREAMS, "even": 1, "offload": int(offload),
+                load = ROUNDS | {"streams": COMPARED_STREAMS, "even": 1, "offload": int(offload),
                                      "repair-packets": packets,
                                      "repairs-per-s": rate * cores / packets / COMPARED_STREAMS}
                 for relay in relays * self.options.repeats:
                     outcome = self.run(relay, load)
                     repairs = outcome.groups[0]["repairs"]
                     print_row(shape, relay.name, round(repairs["sent"] / seconds), f"{share(repairs):.2%}",
-                              repairs["p99_ms"], f"{outcome.cores:.2f}",
+                              repairs["p99_ms"], f"{outcome.cores:.2f}", busiest(outcome),
                               round(repairs["arrived"] / seconds / outcome.cores), *checks(outcome))
 
 
-PARTS: dict[str, Callable[[Bench], None]] = {"cars": Bench.cars, "most": Bench.most, "flood": Bench.flood,
-                                             "failover": Bench.failover, "compare": Bench.compare}
+PARTS: dict[str, Callable[[Bench], None]] = {
+    part.__name__: part for part in (Bench.cars, Bench.most, Bench.flood, Bench.hog, Bench.failover,
+                                     Bench.compare)}
 
 
 def main() -> None:
@@ -171,7 +182,7 @@ def main() -> None:
     parser.add_argument("--newcomers", nargs="+", choices=NEWCOMERS, default=NEWCOMERS)
     parser.add_argument("--peers", nargs="*", choices=["coturn", "bare"], default=["coturn", "bare"])
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
-    parser.add_argument("--rates", nargs="+", type=int, default=[100_000, 200_000],
+    parser.add_argument("--rates", nargs="+", type=int, default=[50_000, 100_000],
                         help="compared packets a second, for each core")
     parser.add_argument("--cars-per-s", type=int, help="how fast cars connect before a run")
     parser.add_argument("--seconds", type=float, default=5, help="measured in each run")
@@ -179,9 +190,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, help="of the traffic (default: a new one for each run)")
     parser.add_argument("--sidelink", type=program, default=Relay.program, help="the build to measure")
     parser.add_argument("--set", nargs="+", default=[], metavar="LINE", help="for its config file")
-    parser.add_argument("--against", type=program, metavar="SIDELINK",
-                        help="a build that takes turns with it, of 0.5.0 or later")
+    parser.add_argument("--against", type=program, metavar="SIDELINK", nargs="+", default=[],
+                        help="builds that take turns with it, each with its own relay_load beside it")
+    parser.add_argument("--link", choices=["cable", "loopback"], default="cable")
+    parser.add_argument("--queue", default="pfifo limit 1000", help="the cable's, in the words of tc")
     options = parser.parse_args()
+    if options.link == "cable":
+        enter_own_namespace()
     options.cars = options.cars or [5_000 * options.cores]
 
     bench = Bench(options)

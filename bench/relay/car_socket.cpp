@@ -16,7 +16,6 @@ namespace {
 
 using node::set_option;
 
-constexpr uint32_t kFirstAddress = 0x7f01'0000;
 constexpr size_t kSharedPorts = 64;
 constexpr size_t kBatch = 32;
 constexpr size_t kRunMax = 40;
@@ -53,18 +52,20 @@ std::chrono::nanoseconds wall_ahead() {
   }
 }
 
+uint32_t number_of(const Address& ipv4) { return ByteReader(node::ip_of(ipv4)).get<uint32_t>(); }
+
 }  // namespace
 
-Address car_address(uint32_t car, uint16_t port) {
-  return node::from_socket_address({.v4 = {AF_INET, htons(port), {htonl(kFirstAddress + car)}}});
+Address car_address(const Address& block, uint32_t car, uint16_t port) {
+  return node::from_socket_address({.v4 = {AF_INET, htons(port), {htonl(number_of(block) + car)}}});
 }
 
-Result<> CarSocket::open(bool loopback, bool offload) {
-  loopback_ = loopback;
+Result<> CarSocket::open(const std::optional<Address>& block, bool offload) {
+  block_ = block;
   offload_ = offload;
   arrivals_.resize(kBatch * kRunBytesMax);
-  if (!loopback) poll_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
-  while (sockets_.size() < (loopback ? 1 : kSharedPorts))
+  if (!block) poll_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
+  while (sockets_.size() < (block ? 1 : kSharedPorts))
     if (Result<> added = add_socket(); !added) return added;
   return {};
 }
@@ -78,8 +79,8 @@ Result<> CarSocket::add_socket() {
       set_option(socket, SOL_SOCKET, plain, kBufferBytes);
   node::SocketAddress name{.v4 = {AF_INET}};
   socklen_t length = sizeof name.v4;
-  if (!(loopback_ ? node::bind_to_interface(socket, "lo")
-                  : epoll_ctl(poll_.get(), EPOLL_CTL_ADD, socket.get(), &readable) == 0) ||
+  if (!(block_ ? node::bind_to_interface(socket, is_loopback(*block_) ? "lo" : "")
+               : epoll_ctl(poll_.get(), EPOLL_CTL_ADD, socket.get(), &readable) == 0) ||
       !set_option(socket, IPPROTO_IP, IP_PKTINFO, 1) || !set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
       !set_option(socket, SOL_UDP, UDP_GRO, int{offload_}) || bind(socket.get(), &name.any, length) != 0 ||
       getsockname(socket.get(), &name.any, &length) != 0)
@@ -105,12 +106,12 @@ void CarSocket::flush() {
   iovec bytes{run_.data(), run_.size()};
   Control control{};
   msghdr message{&relay, node::to_socket_address(run_to_, AF_INET, relay), &bytes, 1, &control};
-  if (loopback_)
+  if (block_)
     put_control(message, IPPROTO_IP, IP_PKTINFO,
-                in_pktinfo{.ipi_spec_dst = {htonl(kFirstAddress + run_car_)}});
+                in_pktinfo{.ipi_spec_dst = {htonl(number_of(*block_) + run_car_)}});
   if (run_.size() > run_size_) put_control(message, SOL_UDP, UDP_SEGMENT, run_size_);
   const ssize_t sent = sendmsg(sockets_[run_car_ % sockets_.size()].get(), &message, 0);
-  SIDELINK_ASSERT(sent == std::ssize(run_) || !loopback_);
+  SIDELINK_ASSERT(sent == std::ssize(run_) || !block_ || !is_loopback(*block_));
   run_.clear();
 }
 
@@ -120,7 +121,7 @@ uint32_t CarSocket::car_of(size_t index, ByteView datagram) const {
 }
 
 size_t CarSocket::receive(const Reader& reader) {
-  if (loopback_) return receive(0, reader);
+  if (block_) return receive(0, reader);
   std::array<epoll_event, kSharedPorts> ready{};
   const int count = epoll_wait(poll_.get(), ready.data(), ready.size(), 0);
   size_t received = 0;
@@ -147,7 +148,7 @@ size_t CarSocket::receive(size_t index, const Reader& reader) {
     const size_t size = get_control(message, SOL_UDP, UDP_GRO, static_cast<int>(run.size()));
     for (size_t at = 0; at < run.size(); at += size) {
       const ByteView datagram = run.subspan(at, std::min(size, run.size() - at));
-      reader(loopback_ ? ntohl(to.s_addr) - kFirstAddress : car_of(index, datagram), datagram, arrived);
+      reader(block_ ? ntohl(to.s_addr) - number_of(*block_) : car_of(index, datagram), datagram, arrived);
     }
   }
   return std::max(count, 0);

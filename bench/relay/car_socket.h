@@ -1,6 +1,7 @@
-// The network of any number of cars. On loopback they have one socket, and car N has the address 127.1.0.0 +
-// N, so a relay can no more merge datagrams for two cars than it could on a real network. For a relay on
-// another machine they share this one's address and some ports, and a downlink's stream tells whose it is.
+// The network of any number of cars. For a relay on this machine they have one socket, and car N has the Nth
+// address of a local block, so a relay can no more merge datagrams for two cars than it could on a real
+// network. For a relay on another machine they share this one's address and some ports, and a downlink's
+// stream tells whose it is.
 //
 // Nobody waits on it, because on loopback the relay would pay for waking the reader. The kernel's stamps keep
 // the timing exact.
@@ -9,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <optional>
 
 #include "base/address.h"
 #include "base/bytes.h"
@@ -19,15 +21,18 @@
 
 namespace sidelink::bench {
 
-Address car_address(uint32_t car, uint16_t port);
+// `block` is the IPv4 address of car 0.
+Address car_address(const Address& block, uint32_t car, uint16_t port);
 
 class CarSocket {
  public:
   using Reader = std::function<void(uint32_t car, ByteView datagram, Instant arrived)>;
 
   // With `offload`, a car's datagrams of one size cross loopback as one, both ways (GSO and GRO).
-  Result<> open(bool loopback, bool offload);
-  uint16_t port() const { return port_; }
+  // There is no `block` if the relay is on another machine.
+  Result<> open(const std::optional<Address>& block, bool offload);
+  bool shares_the_relays_clock() const { return block_.has_value(); }
+  Address address_of(uint32_t car) const { return car_address(block_.value(), car, port_); }
   void expect(StreamId stream, uint32_t car_first) { car_firsts_[stream] = car_first; }
 
   void send(uint32_t car, const Address& to, ByteView datagram);
@@ -44,7 +49,7 @@ class CarSocket {
   Descriptor poll_;
   absl::flat_hash_map<StreamId, uint32_t> car_firsts_;
   uint16_t port_ = 0;
-  bool loopback_ = true;
+  std::optional<Address> block_;
   bool offload_ = false;
   uint32_t run_car_ = 0;
   Address run_to_;

@@ -19,7 +19,8 @@ inline constexpr size_t kSender = 0;
 struct Repair {
   uint16_t packets = 1;
   size_t receiver = 1;
-  bool released_again = false;  // a second receiver is then served from the relay's cache
+  size_t receivers = 1;         // that one and those after it
+  bool released_again = false;  // the next one is then served from the relay's cache
 };
 
 class Convoy {
@@ -49,6 +50,7 @@ class Convoy {
   virtual Usage acknowledged(size_t /*car*/) const { return {}; }
   virtual uint64_t downlinks_lost(size_t /*car*/) const { return 0; }  // in bytes, as far as relays told it
 
+  // A receiver leaves a probe. The sender calls for those, and answers them.
   virtual void beat(size_t /*car*/, bool /*report*/) {}
   virtual void repair(const Repair& repair) = 0;
   virtual void ask(size_t /*receiver*/) {}  // feedback to the sender, and a notice back
@@ -62,6 +64,9 @@ class Convoy {
 
   uint32_t number_of(size_t car) const { return setup_.car_first + car; }
   const Usage& usage(size_t car) const { return usage_[car]; }
+  // Of the repairs that it was granted in the measured time, nine in ten were timely.
+  bool is_served_well() const { return granted_ > 0 && 10 * timely_ >= 9 * granted_; }
+  bool wanted_repairs() const { return granted_ > 0; }
   // When timely repairs came.
   Instant repaired_last() const { return repaired_.empty() ? kLongAgo : repaired_.back(); }
   Instant first_repaired(Instant after = kLongAgo) const {
@@ -77,11 +82,18 @@ class Convoy {
   }
   void send(size_t car, ByteView datagram, Instant now) { send(car, setup_.relay, datagram, now); }
   void flush() { setup_.socket.flush(); }
-  void on_repair(size_t car, ByteView payload, Instant arrived) {
-    if (meter().deliver(payload, number_of(car), arrived) && arrived > repaired_last())
-      repaired_.push_back(arrived);
+  void grant(uint64_t payload, size_t car, Instant now) {
+    meter().grant(payload, number_of(car), now);
+    granted_ += meter().covers(now) ? 1 : 0;
   }
-  Address address_of(size_t car) const { return car_address(number_of(car), setup_.socket.port()); }
+  void on_repair(size_t car, ByteView payload, Instant arrived) {
+    const std::optional<Instant> granted = meter().deliver(payload, number_of(car), arrived);
+    if (!granted) return;
+    timely_ += meter().covers(*granted) ? 1 : 0;
+    if (arrived > repaired_last()) repaired_.push_back(arrived);
+  }
+  Address address_of(size_t car) const { return setup_.socket.address_of(number_of(car)); }
+  bool shares_the_relays_clock() const { return setup_.socket.shares_the_relays_clock(); }
   uint32_t cell() const { return setup_.cell; }
   Meter& meter() { return setup_.meter; }
 
@@ -91,6 +103,8 @@ class Convoy {
   Setup setup_;
   std::array<Usage, kConvoyCars> usage_;
   std::vector<Instant> repaired_;
+  uint64_t granted_ = 0;
+  uint64_t timely_ = 0;
 };
 
 // The same in every process, so that a car can be listed before it comes.
@@ -104,6 +118,6 @@ std::unique_ptr<Convoy> bare_convoy(const Convoy::Setup& setup);
 
 // The least that a relay can do: each datagram goes to the car that its first four bytes name. Several
 // threads may run it. It never returns but for an error.
-Result<> run_bare_forwarder(const Address& listen);
+Result<> run_bare_forwarder(const Address& listen, const Address& cars);
 
 }  // namespace sidelink::bench

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kReadEvery = 250us;
 constexpr Duration kFirstRepairGap = 100ms;
+constexpr size_t kProbeLeadOneIn = 32;  // of a round
 constexpr Duration kReceiptsCome = 2s;  // a relay answers no older report
 
 }  // namespace
@@ -99,18 +100,22 @@ Convoy* Generator::draw_convoy(Instant now) {
   return begun && is_active(index, now) ? &convoy : nullptr;
 }
 
+// A convoy's receivers leave their probes a little before its sender calls.
 void Generator::beat(Instant now) {
   const size_t cars = convoys_.size() * kConvoyCars;
-  const size_t car = beats_ % cars;
-  const uint64_t round = beats_++ / cars;
+  const size_t position = beats_ % kConvoyCars;
+  const size_t turn = beats_++ / kConvoyCars + position * (1 + convoys_.size() / kProbeLeadOneIn);
+  const size_t index = turn % convoys_.size();
+  const uint64_t round = turn / convoys_.size();
   // The cars are spread through the rounds, so that reports do not come in waves.
-  const double reports = dice_.of("place")[car].unit() + static_cast<double>(round) * traffic_.report_share;
-  Convoy& convoy = *convoys_[car % convoys_.size()];
-  if (convoy.connected() && is_active(car % convoys_.size(), now)) {
-    convoy.beat(car / convoys_.size(), std::fmod(reports, 1) < traffic_.report_share);
-    if (car / convoys_.size() == kSender) plan_watch(convoy, now);
+  const double reports =
+      dice_.of("place")[index][position].unit() + static_cast<double>(round) * traffic_.report_share;
+  Convoy& convoy = *convoys_[index];
+  if (convoy.connected() && is_active(index, now)) {
+    convoy.beat(position, std::fmod(reports, 1) < traffic_.report_share);
+    if (position == kSender) plan_watch(convoy, now);
   }
-  beat_next_s_ += 1 / (traffic_.heartbeats_per_s * static_cast<double>(cars));
+  beat_next_s_ += 1 / (traffic_.rounds_per_s * static_cast<double>(cars));
 }
 
 Instant Generator::send_next(Instant now) {
@@ -129,8 +134,9 @@ Instant Generator::send_next(Instant now) {
     feedback_next_s_ += gap_s(traffic_.feedback_per_s);
   } else {
     const auto packets = static_cast<uint16_t>(traffic_.repair_packets + draw().unit());
+    const auto receivers = static_cast<size_t>(traffic_.repair_receivers + draw().unit());
     if (Convoy* convoy = draw_convoy(now)) {
-      convoy->repair({packets, receiver, draw().chance(traffic_.released_share)});
+      convoy->repair({packets, receiver, receivers, draw().chance(traffic_.released_share)});
       plan_watch(*convoy, now);
     }
     repair_next_s_ += gap_s(traffic_.repairs_per_s);

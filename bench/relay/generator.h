@@ -9,14 +9,15 @@
 
 namespace sidelink::bench {
 
-// Rates are for the mean convoy. Repairs and feedback come at random, and heartbeats evenly.
+// Rates are for the mean convoy. Repairs and feedback come at random, and rounds evenly.
 struct Traffic {
-  double heartbeats_per_s = 1;  // for each car
-  double report_share = 0;      // of heartbeats
+  double rounds_per_s = 1;
+  double report_share = 0;  // of rounds
   double feedback_per_s = 0;
   double repairs_per_s = 0;
-  double repair_packets = 1;  // on average, and exactly if it is a whole number
-  double released_share = 0;  // of repairs
+  double repair_packets = 1;    // on average, and exactly if it is a whole number
+  double repair_receivers = 1;  // likewise
+  double released_share = 0;    // of repairs
 };
 
 // The convoys take each step one after another, spread evenly over its span.

@@ -70,10 +70,12 @@ void Leg::try_to_connect() {
     if (car.bound) continue;
     call.invitations.push_back({id_of(position), party_.writer, 0, party_.identities[position].credential});
     if (!car.probe_key) car.probe_key.emplace(car.secret->probe_key(seat()));
-    post(position,
-         {.probe = wire::Probe{.answer_wanted = true, .trying = {{.home = site_}}},
-          .origin = wire::Origin{id_of(kSender), party_.writer, car.usage.up}},
-         now);
+    wire::UpMessage message{.probe = wire::Probe{.answer_wanted = true, .trying = {{.home = site_}}}};
+    wire::Origin& origin = message.origin.emplace();
+    origin.sender = id_of(kSender);
+    origin.writer = party_.writer;
+    origin.counted_up = car.usage.up;
+    post(position, message, now);
   }
   post(kSender, call, now);
 }
@@ -136,7 +138,8 @@ uint64_t Leg::downlinks_lost(size_t position) const {
 void Leg::beat(size_t position, bool report) {
   Car& car = cars_[position];
   const Instant now = node::system_now();
-  const wire::UpMessage message{{.reply_wanted = true}};
+  wire::UpMessage message{{.reply_wanted = position == kSender}};
+  if (position != kSender) message.probe = {.answer_wanted = true};
   car.heartbeats.note(static_cast<uint16_t>(car.counter), now);
   meter().sent(Message::kHeartbeat, now);
   report ? post_with_report(position, message, now) : post(position, message, now);
@@ -145,24 +148,26 @@ void Leg::beat(size_t position, bool report) {
 void Leg::repair(const Repair& repair) {
   const Instant now = node::system_now();
   const Instant there = now + clock_ahead_;
-  wire::Release release{{wire::stamp(there), wire::stamp(there + kGrantLife), {id_of(repair.receiver)}},
-                        ++party_.frame};
-  const size_t second = repair.receiver % kReceiversMax + 1;
+  wire::Release release{{wire::stamp(there), wire::stamp(there + kGrantLife)}, ++party_.frame};
+  const auto receiver = [&](size_t place) { return (repair.receiver - 1 + place) % kReceiversMax + 1; };
+  const bool released = repair.released_again && repair.receivers < kReceiversMax;
+  for (size_t place = 0; place < repair.receivers; ++place)
+    release.grant.receivers.push_back(id_of(receiver(place)));
   for (uint16_t index = 0; index < repair.packets; ++index) {
     filler.clear();
     ByteWriter header(filler);
     wire::put_packet_header(header, {party_.frame, index, repair.packets, wire::stamp(now)});
     const uint64_t payload = meter().put_payload(filler, kPacketBytes);
-    meter().grant(payload, raw(id_of(repair.receiver)), now);
-    if (repair.released_again) meter().grant(payload, raw(id_of(second)), now);
+    for (size_t place = 0; place < repair.receivers + (released ? 1 : 0); ++place)
+      party_.convoy.grant(payload, receiver(place), now);
     if (!connected()) continue;  // it counts as lost
     ByteWriter out(begin(kSender, Kind::kUpload));
     wire::put_upload(out, release.grant, filler);
     finish(kSender, now);
     release.packets.push_back(index);
   }
-  if (repair.released_again && connected()) {
-    release.grant.receivers = {id_of(second)};
+  if (released && connected()) {
+    release.grant.receivers = {id_of(receiver(repair.receivers))};
     ByteWriter out(begin(kSender, Kind::kRelease));
     wire::put_release(out, release);
     finish(kSender, now);
@@ -249,8 +254,8 @@ void Leg::answer(const wire::Probes& probes) {
     message.answers.push_back({.car = probe.car,
                                .echo = static_cast<uint16_t>(probe.counter),
                                .greeted = probe.trying.has_value(),
-                               .notice = probe.trying ? ByteView{} : stamped(now)});
-    if (!probe.trying) meter().sent(Message::kCarried, now);
+                               .notice = probe.feedback.empty() ? ByteView{} : stamped(now)});
+    if (!probe.feedback.empty()) meter().sent(Message::kCarried, now);
   }
   if (!message.answers.empty()) post(kSender, message, now);
 }
@@ -300,7 +305,7 @@ void Leg::on_datagram(size_t position, const wire::CellularDatagram& datagram, B
   asked_at_ = kNever;
   const auto [reply, probes, answered] =
       datagram.kind == Kind::kRepair ? wire::DownMessage{} : wire::parse_down_message(datagram).value();
-  if (reply.status && !is_loopback(address_)) {
+  if (reply.status && !party_.convoy.shares_the_relays_clock()) {
     const Duration ahead = wire::unwrap(reply.status->sent, arrived) - arrived;
     clock_ahead_ = car.bound ? std::max(clock_ahead_, ahead) : ahead;
   }
@@ -317,8 +322,9 @@ void Leg::on_datagram(size_t position, const wire::CellularDatagram& datagram, B
   if (datagram.kind == Kind::kRepair)
     return party_.convoy.on_repair(position, datagram.body.subspan(wire::kPacketHeaderBytes), arrived);
   if (reply.saved_report) on_saved(position, *reply.saved_report, arrived);
-  if (datagram.kind == Kind::kReply)
-    return meter().arrived(Message::kHeartbeat, car.heartbeats.take(reply.echo), arrived);
+  meter().arrived(Message::kHeartbeat, car.heartbeats.take(answered ? answered->echo.value() : reply.echo),
+                  arrived);
+  if (datagram.kind == Kind::kReply) return;
   const ByteView carried = answered ? answered->notice : probes.front().feedback;
   if (!carried.empty())
     meter().arrived(Message::kCarried, wire::unwrap(ByteReader(carried).get<wire::Stamp>(), arrived),

@@ -46,17 +46,17 @@ void Meter::grant(uint64_t payload, uint32_t car, Instant now) {
   sent(Message::kRepair, now);
 }
 
-bool Meter::deliver(ByteView payload, uint32_t car, Instant at) {
+std::optional<Instant> Meter::deliver(ByteView payload, uint32_t car, Instant at) {
   ByteReader in(payload);
   const auto number = in.get<uint64_t>();
   const auto granted = granted_.extract({number, car});
   if (!granted || !std::ranges::equal(in.get_rest(), noise(number, payload_size_))) {
     ++wrong;
-    return false;
+    return {};
   }
-  if (at - granted.mapped() > kGrantLife) return false;
+  if (at - granted.mapped() > kGrantLife) return {};
   arrived(Message::kRepair, granted.mapped(), at);
-  return true;
+  return granted.mapped();
 }
 
 }  // namespace sidelink::bench

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -40,8 +41,8 @@ class Meter {
   // Appends a payload like no other, and gives its number.
   uint64_t put_payload(Bytes& datagram, size_t size);
   void grant(uint64_t payload, uint32_t car, Instant now);
-  // True if it was granted to that car, is unchanged, has not come before, and is in time.
-  bool deliver(ByteView payload, uint32_t car, Instant at);
+  // Gives when it was granted to that car, if it is unchanged, has not come before, and is in time.
+  std::optional<Instant> deliver(ByteView payload, uint32_t car, Instant at);
 
   Instant from = kNever;
   Instant until = kNever;

@@ -23,7 +23,7 @@ class HeaderConvoy : public Convoy {
     for (uint16_t i = 0; i < repair.packets; ++i) {
       datagram_.clear();
       ByteWriter(datagram_).put(header_for(repair.receiver));
-      meter().grant(meter().put_payload(datagram_, kPayloadBytes), number_of(repair.receiver), now);
+      grant(meter().put_payload(datagram_, kPayloadBytes), repair.receiver, now);
       send(kSender, datagram_, now);
     }
     flush();
@@ -121,7 +121,7 @@ std::unique_ptr<Convoy> bare_convoy(const Convoy::Setup& setup) {
 }
 
 // Blocking recvfrom and sendto, with none of the project's datapath, so that it is a fixed yardstick.
-Result<> run_bare_forwarder(const Address& listen) {
+Result<> run_bare_forwarder(const Address& listen, const Address& cars) {
   const int socket = ::socket(AF_INET, SOCK_DGRAM, 0);
   const int buffer_bytes = node::UdpOptions{}.buffer_bytes;
   if (setsockopt(socket, SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof buffer_bytes) != 0)
@@ -136,7 +136,7 @@ Result<> run_bare_forwarder(const Address& listen) {
     socklen_t length = sizeof name;
     const ssize_t size = recvfrom(socket, datagram.data(), datagram.size(), 0, &name.any, &length);
     if (size < 0) return fail("cannot receive: {}", last_error());
-    const Address to = car_address(ByteReader(datagram).get<uint32_t>(), ntohs(name.v4.sin_port));
+    const Address to = car_address(cars, ByteReader(datagram).get<uint32_t>(), ntohs(name.v4.sin_port));
     sendto(socket, &datagram[sizeof(uint32_t)], size - sizeof(uint32_t), 0, &name.any,
            node::to_socket_address(to, AF_INET, name));
   }

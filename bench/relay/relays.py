@@ -1,9 +1,10 @@
-"""One run: a fresh relay on loopback with cores of its own, a load on it, and what came of that."""
+"""One run: a fresh relay with cores of its own, a load on it, and what came of that."""
 
 import csv
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -18,6 +19,8 @@ from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
+from cable import Link, cable
+
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from run_folder import run_folder as run_folder  # noqa: E402
 
@@ -27,9 +30,9 @@ SITES = 3  # each is a home of every ledger entry
 QUIET_S = 2  # a relay saves its count of the last replies within a second
 PATIENCE_S = 120  # for a ledger that has fallen behind
 
-COTURN_OPTIONS = """-n --listening-ip=127.0.0.1 --relay-ip=127.0.0.1 --no-auth
-    --no-cli --no-tcp --no-tcp-relay --no-tls --no-dtls --no-rfc5780 --no-multicast-peers
-    --allow-loopback-peers --denied-peer-ip=0.0.0.0-126.255.255.255 --denied-peer-ip=128.0.0.0-255.255.255.255
+COTURN_OPTIONS = """-n --no-auth --no-cli --no-tcp --no-tcp-relay --no-tls --no-dtls --no-rfc5780
+    --no-multicast-peers --allow-loopback-peers --denied-peer-ip=0.0.0.0-10.63.255.255
+    --denied-peer-ip=10.128.0.0-126.255.255.255 --denied-peer-ip=128.0.0.0-255.255.255.255
     --log-file=stdout --pidfile=coturn.pid --userdb=coturn.db""".split()
 
 
@@ -41,12 +44,18 @@ class Relay:
     program: Path = BUILD / "release/sidelink"
     settings: tuple[str, ...] = ()  # lines for its config file
     listed: bool = True  # the cars are in its credentials.csv
+    queue: str | None = None  # of its cable, in the words of tc. Without one it is on loopback
+
+    @property
+    def load(self) -> Path:
+        """Its own build's, which speaks its version of the wire."""
+        return self.program.with_name(LOAD.name)
 
 
 @dataclass
 class Outcome:
     groups: list[Any]  # what the generator says of the relay's own streams, and then of any newcomers
-    threads: list[tuple[str, float]]  # the relay's, busiest first, each with its share of a core
+    threads: list[tuple[str, float]]  # the relay's and its softirqs, busiest first, with shares of a core
     memory_mb: float
     misbilled: int | None  # cars whose bill is not their own count to the byte. None if there is no sure bill
     behind_s: float  # after the load, until the ledger had all that it was going to get
@@ -90,11 +99,18 @@ def process(command: list[str], folder: Path, cores: list[int]) -> Iterator[int]
                     raise SystemExit(f"{command[0]} stopped by itself:\n{log.read()[-2000:]}")
 
 
-def make_fleet(relay: Relay, folder: Path, ports: list[int], generator: list[str]) -> list[list[str]]:
-    addresses = ",".join(f"127.0.0.1:{port}" for port in ports[:SITES])
+def make_fleet(relay: Relay, folder: Path, ip: str, ports: list[int],
+               generator: list[str]) -> list[list[str]]:
+    addresses = ",".join(f"{ip}:{port}" for port in ports[:SITES])
     subprocess.run([relay.program, "init", folder, "--cars", "0", "--addresses", addresses], check=True,
                    capture_output=True)
-    return prepare_relays(relay, folder, ports[SITES:], generator)
+    commands = prepare_relays(relay, folder, ports[SITES:], generator)
+    # The other homes share a few cores, and must not spend those on checking the list of cars.
+    (folder / "unlisted").mkdir()
+    shutil.copy(folder / "city.toml", folder / "unlisted")
+    for config in (folder / f"relay-{site}.toml" for site in range(1, SITES)):
+        config.write_text(config.read_text().replace('"city.toml"', '"unlisted/city.toml"'))
+    return commands
 
 
 def prepare_relays(relay: Relay, folder: Path, http_ports: list[int], generator: list[str],
@@ -110,23 +126,35 @@ def prepare_relays(relay: Relay, folder: Path, http_ports: list[int], generator:
     return [[str(relay.program), "relay", str(config)] for config in configs]
 
 
-def commands_for(relay: Relay, folder: Path, ports: list[int], generator: list[str]) -> list[list[str]]:
+def commands_for(relay: Relay, folder: Path, ip: str, ports: list[int],
+                 generator: list[str]) -> list[list[str]]:
     """The relay's own, and those of its ledger's other homes."""
     if relay.kind == "sidelink":
-        return make_fleet(relay, folder, ports, generator)
+        return make_fleet(relay, folder, ip, ports, generator)
     if relay.kind == "bare":
-        return [[str(LOAD), "--forward", f"--port={ports[0]}", f"--threads={relay.cores}"]]
+        return [[*generator, "--forward"]]
     return [[str(BUILD / "tools/coturn/usr/bin/turnserver"), f"--listening-port={ports[0]}",
+             f"--listening-ip={ip}", f"--relay-ip={ip}",
              f"--relay-threads={relay.cores if relay.cores > 1 else 0}", *COTURN_OPTIONS]]
 
 
-def cpu_nanoseconds(pid: int) -> Counter[tuple[str, str]]:
+def cpu_nanoseconds(pid: int, link: Link) -> Counter[tuple[str, str]]:
     spent: Counter[tuple[str, str]] = Counter()
-    for task in Path(f"/proc/{pid}/task").iterdir():
+    for task in [*Path(f"/proc/{pid}/task").iterdir(), *(Path(f"/proc/{each}") for each in link.softirqs)]:
         with suppress(FileNotFoundError):
             name = "main" if task.name == str(pid) else (task / "comm").read_text().strip()
+            name = "softirq" if int(task.name) in link.softirqs else name
             spent[task.name, name] = int((task / "schedstat").read_text().split()[0])
     return spent
+
+
+def await_checked_list(pid: int) -> None:
+    """Until the threads that check the listed cars' keys are idle."""
+    before, spent = -1, 0
+    while spent != before:
+        time.sleep(0.25)
+        threads = cpu_nanoseconds(pid, Link())
+        before, spent = spent, sum(each for (_, name), each in threads.items() if name == "keys")
 
 
 def memory_peak_mb(pid: int) -> float:
@@ -199,22 +227,31 @@ def run(relay: Relay, load: dict[str, float]) -> Outcome:
     split = (len(rest) + 3) // 4
     for_homes, for_load = rest[:split], rest[split:]
     with ExitStack() as stack:
+        link = Link()
+        if relay.queue:
+            rings = (len(for_load) + 3) // 4
+            link = stack.enter_context(cable(relay.queue, own, for_load[-rings:]))
+            for_load = for_load[:-rings] or for_load
         # Not in /tmp, which may be in memory: the ledger's syncs must reach a disk.
         folder = Path(stack.enter_context(run_folder(BUILD)))
         ports = free_ports(2 * SITES)
-        options = load | {"relay": relay.kind, "fleet": folder, "port": ports[0], "threads": len(for_load)}
-        command = pinned(load_command(options), for_load)
+        options: dict[str, Any] = {"relay": relay.kind, "fleet": folder, "cars-at": link.cars_at,
+                                   "address": f"{link.relay_ip}:{ports[0]}", **load}
+        helper = load_command(options | {"threads": relay.cores}, relay.load)
         pid, *homes = (stack.enter_context(process(each, folder, for_homes if site else own))
-                       for site, each in enumerate(commands_for(relay, folder, ports, command)))
-        time.sleep(0.5)
+                       for site, each in enumerate(commands_for(relay, folder, link.relay_ip, ports, helper)))
+        time.sleep(0.25)
+        await_checked_list(pid)
+        options["threads"] = len(for_load)
+        command = link.at_cars + pinned(load_command(options, relay.load), for_load)
         generator = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
         assert generator.stdout
         generator.stdout.readline()
         if load.get("newcomers"):
             os.kill(homes[0], signal.SIGKILL)
-        before = cpu_nanoseconds(pid)
+        before = cpu_nanoseconds(pid, link)
         generator.stdout.readline()
-        spent = cpu_nanoseconds(pid) - before
+        spent = cpu_nanoseconds(pid, link) - before
         output = generator.stdout.read()
         if generator.wait() != 0:
             raise SystemExit("the load generator failed")

@@ -74,7 +74,8 @@ class SidelinkConvoy final : public Convoy {
   }
 
   void beat(size_t position, bool report) override {
-    Leg* leg = &legs_[++rounds_[position] % legs_.size()];
+    Leg* leg = &legs_[rounds_ % legs_.size()];
+    rounds_ += position == kSender ? 1 : 0;
     if (!leg->connected()) {
       leg->connect();
       leg = route_;
@@ -137,7 +138,7 @@ class SidelinkConvoy final : public Convoy {
   Leg* route_ = nullptr;  // of repairs
   bool was_connected_ = false;
   bool closing_ = false;
-  std::array<uint8_t, kConvoyCars> rounds_{};
+  size_t rounds_ = 0;
   Instant missing_since_ = kNever;  // when the first repair was granted, of those since the last that came
   Instant moved_at_ = kLongAgo;
   Instant asked_at_ = kLongAgo;  // since then, by watch()
