@@ -79,7 +79,8 @@ class Bench:
         self.all_right = True
         this = Relay("this", options.cores, program=options.sidelink, settings=tuple(options.set),
                      queue=options.queue if options.link == "cable" else None)
-        self.relays = [this, *(replace(this, name=each.parent.name, program=each) for each in options.against)]
+        self.relays = [this]
+        self.relays += [replace(this, name=each.parent.name, program=each) for each in options.against]
 
     def run(self, relay: Relay, load: dict[str, float]) -> Outcome:
         pace = self.options.cars_per_s or CONNECTING_PER_CORE * relay.cores
@@ -152,8 +153,8 @@ class Bench:
             packets, offload = SHAPES[shape]
             for rate in self.options.rates:
                 load = ROUNDS | {"streams": COMPARED_STREAMS, "even": 1, "offload": int(offload),
-                                     "repair-packets": packets,
-                                     "repairs-per-s": rate * cores / packets / COMPARED_STREAMS}
+                                 "repair-packets": packets,
+                                 "repairs-per-s": rate * cores / packets / COMPARED_STREAMS}
                 for relay in relays * self.options.repeats:
                     outcome = self.run(relay, load)
                     repairs = outcome.groups[0]["repairs"]
@@ -163,8 +164,8 @@ class Bench:
 
 
 PARTS: dict[str, Callable[[Bench], None]] = {
-    part.__name__: part for part in (Bench.cars, Bench.most, Bench.flood, Bench.hog, Bench.failover,
-                                     Bench.compare)}
+    "cars": Bench.cars, "most": Bench.most, "flood": Bench.flood, "hog": Bench.hog,
+    "failover": Bench.failover, "compare": Bench.compare}
 
 
 def main() -> None:
