@@ -74,7 +74,7 @@ Result<int> restore(const LedgerOptions& options, const RestoreOptions& own) {
   if (city->find_relay(site) == nullptr) return fail("{}: there is no site {}", options.city, raw(site));
   RestoreOrder order{.site = site, .fleet = city->trust.root().key, .of_this_fleet = own.of_this_fleet};
   if (own.own_shards) order.only = layout_of(*city).shards_of(site);
-  if (node::is_copied_folder(data)) node::mark_folder_as_copy(data);  // since writing ends the signs of that
+  node::keep_signs_of_copy(data);
   return restore_backup(options.backup, data, order).map([&](const Restored& restored) {
     if (restored.set_aside)
       fmt::print("{}: its ledger.db was damaged, and is now {}; what could be read of it is kept\n", data,

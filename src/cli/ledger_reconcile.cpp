@@ -7,10 +7,13 @@ namespace {
 
 using namespace ledger;
 
+constexpr uint64_t kUsualRoundingBytes = 1024;
+
 struct Options {
-  std::string usage, sims;
+  std::vector<std::string> usage;
+  std::string sims;
   CarrierColumns columns;
-  uint64_t tolerance_bytes = 1024;
+  std::optional<uint64_t> tolerance_bytes;
   double tolerance_percent = 0.5;
 };
 
@@ -22,6 +25,23 @@ void add_choice(CLI::App& app, const char* name, T& value, const char* help,
       ->transform(CLI::IsMember(choices));
 }
 
+Result<CarrierUsage> read_files(const Options& options, const SimMap& sims, const Period& period) {
+  CarrierUsage usage;
+  for (const std::string& path : options.usage) {
+    const auto is_same = [&](const std::string& other) {
+      std::error_code error;
+      return std::filesystem::equivalent(path, other, error);
+    };
+    if (std::ranges::count_if(options.usage, is_same) > 1) return fail("{}: it is given twice", path);
+    const Result<CarrierUsage> part = CsvFile::load(path, options.columns.sim).and_then([&](CsvFile file) {
+      return read_carrier_usage(file, options.columns, sims, period);
+    });
+    if (!part) return fail(part.error());
+    usage += *part;
+  }
+  return usage;
+}
+
 Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& options) {
   const Result<Filter> filter = filter_of(shared);
   if (!filter) return fail(filter.error());
@@ -30,10 +50,7 @@ Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& opt
     return read_sim_map(file, period, options.columns.date_order);
   });
   if (!sims) return fail(sims.error());
-  const Result<CarrierUsage> usage =
-      CsvFile::load(options.usage, options.columns.sim).and_then([&](CsvFile file) {
-        return read_carrier_usage(file, options.columns, *sims, period);
-      });
+  const Result<CarrierUsage> usage = read_files(options, *sims, period);
   if (!usage) return fail(usage.error());
   if (usage->rows_outside_period + usage->rows_of_totals > 0) {
     fmt::print(stderr, "rows left out: {} outside the period; {} of totals or text\n",
@@ -43,8 +60,9 @@ Result<int> compare_with_carrier(const LedgerOptions& shared, const Options& opt
       shared, {.stream = false, .site = false, .day = false}, [&](WholeBill& bill) -> Result<int> {
         const Result<std::vector<BillLine>> read = bill.lines.all();
         if (!read) return fail(read.error());
-        auto [differences, agreeing] = reconcile(
-            *read, *sims, *usage, {options.tolerance_bytes, options.tolerance_percent / 100}, bill.left_out);
+        const Tolerance tolerance{options.tolerance_bytes.value_or(kUsualRoundingBytes),
+                                  options.tolerance_percent / 100, !options.tolerance_bytes};
+        auto [differences, agreeing] = reconcile(*read, *sims, *usage, tolerance, bill.left_out);
         differences.warning = bill.warning;
         const size_t count = differences.rows.size();
         fmt::print(stderr, "cars that agree: {}; differences: {}\n", agreeing, count);
@@ -60,7 +78,7 @@ LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& shared) {
   CLI::App* app = add_action(parent, "reconcile",
                              "List where a carrier's usage differs from the ledger; exits 1 if it does",
                              "usage.csv --sims sims.csv --month 2027-01");
-  app->add_option("usage", options.usage, "The carrier's CSV")->required();
+  app->add_option("usage", options.usage, "The carrier's CSV files, which are summed")->required();
   app->add_option("--sims", options.sims,
                   "A CSV with the columns car and sim, and from and to for SIMs that moved")
       ->required();
@@ -86,9 +104,9 @@ LedgerAction add_reconcile(CLI::App& parent, LedgerOptions& shared) {
       ->check(between(1, 1e12))
       ->capture_default_str();
   app->add_option("--tolerance-bytes", options.tolerance_bytes,
-                  "The rounding allowed for each of the carrier's rows")
-      ->check(between(0, 1e12))
-      ->capture_default_str();
+                  "The rounding allowed for each row that has bytes. By default it is 1024, for one row of "
+                  "each car and for each whose amount looks rounded")
+      ->check(between(0, 1e12));
   app->add_option("--tolerance-percent", options.tolerance_percent, "Allowed on top of that")
       ->check(between(0, 100))
       ->capture_default_str();

@@ -56,7 +56,7 @@ bool Admission::is_answered(uint64_t name) const {
 }
 
 uint64_t Admission::billed(const Uplink& uplink, const std::optional<Tariff>& said) const {
-  return uplink.bytes.size() + context_.tariff(uplink.from, said.value_or(Tariff{0})).header_bytes;
+  return uplink.bytes.size() + context_.tariff(said.value_or(Tariff{0})).header_bytes;
 }
 
 void Admission::count_unanswered(const Uplink& uplink, const wire::Attach& attach) {

@@ -41,9 +41,9 @@ struct Context {
   std::deque<wire::Credential> introduced;                         // by other relays, and not yet checked
   LedgerLags ledger_lags = [](CarId, Instant) { return false; };
 
-  // For the datagrams of a car at that address, which may have said that it pays more.
-  Tariff tariff(const Address& car, const Tariff& said) const {
-    return Tariff::of(!is_ipv4(car), std::max(config.overhead_bytes, said.header_bytes), said.mtu);
+  // Only a car knows what its carrier bills. The address that its datagrams come from may be a balancer's.
+  Tariff tariff(const Tariff& said) const {
+    return {std::max(config.overhead_bytes, said.header_bytes), said.mtu};
   }
 
   wire::CellRoom room(wire::CellRoom in_cell) const {

@@ -1,5 +1,7 @@
 #include "relay/relay.h"
 
+#include <cctype>
+
 #include "relay/admission.h"
 #include "relay/introductions.h"
 #include "relay/lookahead.h"
@@ -15,6 +17,17 @@ constexpr Duration kClosingWaitMax = 1500ms;
 
 // Longer than any gap between a stream's messages, so a relay this quiet has no cars left.
 constexpr Duration kDrainQuiet = 1600ms;
+
+// Every release's cars and relays open with a handshake, which is long, and is never text as a balancer's
+// health check may be.
+bool is_old_members_greeting(ByteView datagram) {
+  constexpr size_t kHandshakeBytesMin = 32;
+  if (!wire::is_old_version(datagram) || datagram.size() < kHandshakeBytesMin) return false;
+  const auto kind = static_cast<wire::Kind>(datagram[0] & 0x1f);
+  const auto is_text = [](uint8_t byte) { return std::isprint(byte) != 0 || std::isspace(byte) != 0; };
+  return (kind == wire::Kind::kAttach || kind == wire::Kind::kLink) &&
+         !std::ranges::all_of(datagram.first(kHandshakeBytesMin), is_text);
+}
 
 std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram) {
   if (datagram.kind == wire::Kind::kUpload) {
@@ -232,7 +245,7 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
                                : backlog.observe(now - arrived, now);
   if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
   if (!parts_->serves_cars) return;
-  if (wire::is_old_version(datagram)) return parts_->refuse_outdated(from);
+  if (is_old_members_greeting(datagram)) return parts_->refuse_outdated(from);
   if (!parts_->on_uplink(from, datagram, {arrived, now})) parts_->context.counters.add(Counter::kMalformed);
 }
 

@@ -101,8 +101,7 @@ void Sessions::note_opened(Session& session, const Uplink& uplink) {
   session.last_heard = std::max(session.last_heard, arrived);
   last_heard_ = std::max(last_heard_, arrived);
   accounts_.count_received(session.payer(), uplink.parsed,
-                           uplink.bytes.size() + context_.tariff(uplink.from, session.tariff).header_bytes,
-                           now);
+                           uplink.bytes.size() + context_.tariff(session.tariff).header_bytes, now);
 }
 
 // Downlinks go to a sender's newest session, in whatever order its sessions were proved. That is the one
@@ -181,7 +180,7 @@ void Sessions::seal_and_send(Session& session, Send send) {
 }
 
 Charge Sessions::charge(Session& session, size_t datagram_bytes) const {
-  const size_t bytes = context_.tariff(session.address, session.tariff).billed(datagram_bytes);
+  const size_t bytes = context_.tariff(session.tariff).billed(datagram_bytes);
   session.uncounted_bytes += bytes;
   return {session.payer(), on_day(session.stream, session.day), bytes};
 }

@@ -56,6 +56,46 @@ TEST(Reconcile, ListsEachKindOfDifferenceAndAllowsForRounding) {
   EXPECT_EQ(reconcile(lines, sims_in(sims).value(), usage, {1000, 0.1}).cars_agreeing, 2);
 }
 
+// Car 1 used 50 kB. The carrier has that row for each hour of four weeks, and perhaps one more.
+bool agrees(const std::string& hourly, const std::string& last, double unit_bytes = 1) {
+  std::string file = "sim,bytes\n" + last + "\n";
+  for (int hour = 0; hour < 28 * 24; ++hour) file += hourly + "\n";
+  const CarrierUsage usage = usage_in(file, {.unit_bytes = unit_bytes}, "car,sim\n1,a").value();
+  return reconcile({{.car = CarId{1}, .billed = {50'000, 0}}}, sims_in("car,sim\n1,a").value(), usage,
+                   {.bytes_per_record = 1024, .only_if_round = true})
+             .cars_agreeing == 1;
+}
+
+TEST(Reconcile, RowsThatWereNotRoundedExcuseNoDifference) {
+  EXPECT_TRUE(agrees("a,0", "a,50700"));
+  EXPECT_FALSE(agrees("a,0", "a,250000"));
+  EXPECT_FALSE(agrees("a,0", "a,10000"));
+  EXPECT_FALSE(agrees("a,0", ""));
+  EXPECT_FALSE(agrees("a,1", "a,250000"));
+  EXPECT_FALSE(agrees("a,372", ""));
+  EXPECT_FALSE(agrees("a,0.372", "", 1000));
+  EXPECT_FALSE(agrees("a,1024\na,-1024", "a,250000"));
+}
+
+TEST(Reconcile, RowsThatWereRoundedDo) {
+  EXPECT_TRUE(agrees("a,1024", ""));
+  EXPECT_TRUE(agrees("a,1", "", 1000));
+  EXPECT_TRUE(agrees("a,0.001", "", 1 << 20));
+  EXPECT_TRUE(agrees("a,0.000977", "", 1 << 20));
+}
+
+TEST(Reconcile, AMonthMayComeInSeveralFiles) {
+  CarrierUsage usage = usage_in("sim,bytes\na,5\nz,1\nTotal,6").value();
+  usage += usage_in("bytes;sim\n7;a\n2;z").value();
+  EXPECT_EQ(usage.by_car[CarId{1}].bytes, 12);
+  EXPECT_EQ(usage.without_car["z"].bytes, 3);
+  EXPECT_EQ(usage.rows_of_totals, 1);
+}
+
+TEST(Reconcile, ADateWithItsHourIsNotTakenForAUnixTime) {
+  EXPECT_THAT(used("sim,day,bytes\na,2027030112,5", {.date = "day"}), HasSubstr("is not a date"));
+}
+
 TEST(Reconcile, SaysNothingOfCarsWhoseShardsWereNotRead) {
   const std::string sims = "car,sim\n1,a\n2,b\n3,c";
   const CarrierUsage usage = usage_in("sim,bytes\na,5\nb,7\nc,0", {}, sims).value();
@@ -140,6 +180,11 @@ TEST(Reconcile, RowsOutsideThePeriodAreLeftOutInEveryFormOfDate) {
       {"1 Mar 2027", "01-Apr-27"},
       {"March 5, 2027", "Apr 2027"},
       {"2027-03", "2027-02"},
+      {"202703", "202711"},
+      {"2027/03", "2027/04"},
+      {"1803859200", "1803859199.5"},
+      {"1806537599999", "1806537600000"},
+      {"20270331235959", "202704010000"},
       {"2027-04-01T01:30:00+02:00", "2027-03-31T23:30:00-05:00"},
       {"2027-03-01 00:00:00", "2027-02-28T23:59:59.9Z"}};
   for (const auto& [inside, outside] : inside_and_outside) {

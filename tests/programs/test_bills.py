@@ -2,7 +2,10 @@
 
 import json
 import signal
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 from fleet import GENERATED, Member, until, watching
 from known_bug import known_bug
@@ -79,6 +82,29 @@ class Families(BillsTest):
         until("the stream is on IPv6", lambda: cars[1].api("GET", "status")["relay"] == 0)
         cars[1].await_more("frames_repaired_total", 3)
         self.check_bills(*cars)
+
+    def check_bills_behind_a_balancer(self, ipv6: bool, backend: str) -> None:
+        self.build_hub(ipv6)
+        host = self.host("relay0")
+        address = self.routed(host, "eth0", "site0", 100)
+        self.sidelink("init", str(self.folder), "--cars", "2", "--sites", "1", "--addresses", address)
+        script = Path(__file__).with_name("balancer.py")
+        balancer = subprocess.Popen([*host, sys.executable, script, address, backend])
+        self.addCleanup(balancer.wait)
+        self.addCleanup(balancer.kill)
+        settings = f'listen = "{backend}"\nquery_listen = "{address}"'
+        self.relays = [self.member("relay", 0, settings, host).start()]
+        cars = self.metered_car(1, GENERATED), self.metered_car(2, watching(1))
+        self.drive(*cars)
+        self.check_bills(*cars)
+        counted = sum(self.billed("--car", str(number)) for number in (1, 2))
+        self.assertAlmostEqual(self.relays[0].metric("cellular_bytes_total") / counted, 1, delta=0.005)
+
+    def test_a_balancer_that_reaches_its_relay_over_ipv6_adds_no_headers(self) -> None:
+        self.check_bills_behind_a_balancer(False, "[::1]:7500")
+
+    def test_one_that_reaches_it_over_ipv4_takes_none_away(self) -> None:
+        self.check_bills_behind_a_balancer(True, "127.0.0.1:7500")
 
     def test_translated_cars_reach_both_families_and_pay_for_ipv6(self) -> None:
         self.build_mixed_city()

@@ -107,6 +107,11 @@ class LedgerTest(FleetTest):
             (self.folder / "usage.csv").write_text(f"sim,bytes\none,{used[1]}\ntwo,{used[2] + extra}\n")
             listed = self.sidelink("ledger", "reconcile", "usage.csv", "--sims", "sims.csv", expect=code)
             self.assertEqual(["two" in listed, "one" in listed], [code == 1, False])
+        (self.folder / "part-1.csv").write_text(f"sim,bytes\none,{used[1]}\ntwo,{used[2] - 3000}\n")
+        (self.folder / "part-2.csv").write_text("sim,bytes\ntwo,3000\n" + "two,0\n" * 700)
+        for given, code in (("12", 0), ("1", 1), ("121", 2)):
+            names = [f"part-{part}.csv" for part in given]
+            self.sidelink("ledger", "reconcile", *names, "--sims", "sims.csv", expect=code)
         # Only an amount under 1,000 can be read in two ways.
         sims = {1: "one", 2: "two"}
         parts = [(sims[car], min(999, left)) for car in sims for left in range(used[car], 0, -999)]

@@ -1,5 +1,6 @@
 """Real relays whose machines go back to snapshots."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -106,18 +107,16 @@ class SnapshotTest(ChangingFleet):
         self.start_sites([1])
         until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())
 
-    def test_a_folder_whose_rights_were_set_under_its_relay_is_no_copy(self) -> None:
+    def test_a_folder_whose_rights_are_set_while_it_runs_and_before_it_starts_is_no_copy(self) -> None:
         self.found(sites=2, cars=2)
         relay = self.running[0]
-        data = self.folder / "data" / relay.name
-        mark = (data / "folder-mark").read_text()
+        set_rights = ["chgrp", "-R", str(os.getgid()), str(self.folder / "data" / relay.name)]
         relay.send(signal.SIGSTOP)
-        for file in data.iterdir():
-            file.chmod(file.stat().st_mode)
+        subprocess.run(set_rights, check=True)
         relay.send(signal.SIGCONT)
-        until("the mark is renewed", lambda: (data / "folder-mark").read_text() != mark)
         self.destroy(1)
         relay.stop(signal.SIGKILL)
+        subprocess.run(set_rights, check=True)
         relay.start()
         self.start_sites([1])
         until("a bill is sure", lambda: self.bills() is not None)

@@ -138,6 +138,21 @@ TEST_F(Crowd, ACarThatReportsAReleaseBeforeTheOldestServedIsNamedAndGetsNoMoreRe
   }
 }
 
+TEST_F(Crowd, ABalancersHealthCheckIsNoCarOfAnOlderVersion) {
+  const Address balancer = parse_address("192.0.2.1:4000").value();
+  for (int first = 1; first < 128; ++first) {
+    for (const std::string_view rest :
+         {std::string_view(), std::string_view("ing\0\1\2\3", 7),
+          std::string_view("EALTH /health HTTP/1.1\r\nHost: relay.example\r\n\r\n")}) {
+      Bytes check{static_cast<uint8_t>(first)};
+      check.insert(check.end(), rest.begin(), rest.end());
+      relay.on_datagram(balancer, check, now, now);
+    }
+  }
+  EXPECT_THAT(relay.take_old_version_senders(), testing::IsEmpty());
+  EXPECT_EQ(relay.counters()[Counter::kOldVersion], 0);
+}
+
 TEST_F(Crowd, StrangersAreLetInOneAtATimeAndAKnownCarPassesThem) {
   const Identity known = car(100);
   attach(known);

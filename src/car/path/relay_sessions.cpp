@@ -5,6 +5,8 @@
 namespace sidelink::car {
 namespace {
 
+constexpr Tariff kPlainTariff;  // what a relay takes ours to be until it is told
+
 using wire::Kind;
 
 constexpr size_t kSessionsMax = 32;
@@ -43,14 +45,8 @@ std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place, Attached
       {context_.id(), context_.writer, attach_count_ + 1, context_.trust.revocation_version(),
        context_.config.identity.credential,
        usage_.counted_up(on_day(place.stream, usage_.today()), place.site),
-       tariff == plain_tariff(place.site) ? std::nullopt : std::optional(tariff), true,
+       tariff == kPlainTariff ? std::nullopt : std::optional(tariff), true,
        std::move(counts).value_or(AttachedCounts::value_type()), deposit, receipt_wanted});
-}
-
-// What a relay takes it to be until it is told.
-Tariff RelaySessions::plain_tariff(SiteId site) const {
-  const wire::Site* known = context_.config.city->find(site);
-  return Tariff::of(known != nullptr && !is_ipv4(known->address), kIpv4HeaderBytes);
 }
 
 // A try may begin a new seat, which knows nothing of what an earlier one was told.
@@ -58,7 +54,7 @@ std::optional<Tariff> RelaySessions::tariff_to_tell(const StreamAt& place, bool 
   const RelaySession* session = find(place);
   const Tariff tariff = context_.tariff_down(place.site);
   const bool news_to_session = session != nullptr && tariff != session->tariff;
-  const bool news_to_seat = (session == nullptr || trying) && tariff != plain_tariff(place.site);
+  const bool news_to_seat = (session == nullptr || trying) && tariff != kPlainTariff;
   return news_to_session || news_to_seat ? std::optional(tariff) : std::nullopt;
 }
 
@@ -166,7 +162,7 @@ RelaySession* RelaySessions::open_greeting(const wire::CellularDatagram& parsed,
   RelaySession& session =
       *sessions_.insert(older, {place, name, std::move(*channel), sent->number, kLongAgo});
   session.owes_report = attached && std::ranges::count(sent_, place, &Sent::place) > 1;
-  session.tariff = plain_tariff(place.site);
+  session.tariff = kPlainTariff;
   return &session;
 }
 

@@ -141,7 +141,6 @@ class RelaySessions {
   const std::optional<wire::PairSecret>& secret_for(SiteId site);
   RelaySession* open_greeting(const wire::CellularDatagram& parsed, const wire::Reply& reply,
                               ByteView datagram);
-  Tariff plain_tariff(SiteId site) const;
   void keep_unopened(const wire::CellularDatagram& parsed, ByteView datagram, Instant arrived);
   void count_unopened(RelaySession& session);
   void take_in(RelaySession& session, Delivery& delivery);

@@ -29,6 +29,16 @@ bool is_amount(const std::string& text) {
          text.find_first_not_of("0123456789.,'Ee+ ", text.starts_with('-') ? 1 : 0) == std::string::npos;
 }
 
+// Carriers round to whole or half kilobytes, of either size, and then write that to some number of decimals.
+bool looks_rounded(double amount, double unit_bytes) {
+  double digit_bytes = unit_bytes;  // what its last digit is worth
+  for (double rest = amount; digit_bytes > 1 && std::abs(rest - std::round(rest)) > 1e-6; rest *= 10)
+    digit_bytes /= 10;
+  return std::ranges::any_of(std::array{500.0, 512.0}, [&](double step) {
+    return std::abs(std::remainder(amount * unit_bytes, step)) <= digit_bytes / 2;
+  });
+}
+
 std::vector<std::string> pieces_of(std::string text, const std::string& separators) {
   std::erase(text, '"');
   return absl::StrSplit(text, absl::ByAnyChar(separators));
@@ -311,9 +321,11 @@ class Reader {
       Usage& sum = car ? reading.usage.by_car[*car] : reading.usage.without_car[sim];
       ++sum.records;
       const int64_t before = sum.bytes;
+      bool rounded = true;
       for (const size_t column : usage_columns_) {
         const Result<double> amount = amount_in(row, column, reading);
         if (!amount) return fail(amount.error());
+        rounded = rounded && looks_rounded(*amount, columns_.unit_bytes);
         const double bytes = *amount * columns_.unit_bytes;
         if (std::abs(static_cast<double>(sum.bytes) + bytes) <= static_cast<double>(kTotalMax)) {
           sum.bytes += std::llround(bytes);
@@ -323,6 +335,9 @@ class Reader {
           return fail(file_.error(row, column, "usage must be under 280 TB a car"));
         }
       }
+      const int64_t charge = std::clamp<int64_t>(sum.bytes - before, -1, 1);
+      sum.charges += charge;
+      sum.round_charges += rounded ? charge : 0;
       reading.subtotals.add(file_, row, totals, sim, static_cast<double>(sum.bytes - before));
     }
     return {};
@@ -357,7 +372,22 @@ class Reader {
   size_t rows_outside_period_ = 0;
 };
 
+void add(Usage& sum, const Usage& part) {
+  sum.bytes += part.bytes;
+  sum.records += part.records;
+  sum.charges += part.charges;
+  sum.round_charges += part.round_charges;
+}
+
 }  // namespace
+
+CarrierUsage& operator+=(CarrierUsage& sum, const CarrierUsage& file) {
+  for (const auto& [car, used] : file.by_car) add(sum.by_car[car], used);
+  for (const auto& [sim, used] : file.without_car) add(sum.without_car[sim], used);
+  sum.rows_outside_period += file.rows_outside_period;
+  sum.rows_of_totals += file.rows_of_totals;
+  return sum;
+}
 
 Result<CarrierUsage> read_carrier_usage(CsvFile& file, const CarrierColumns& columns, const SimMap& sims,
                                         const Period& period) {

@@ -24,8 +24,11 @@ struct CarrierColumns {
 };
 
 struct Usage {
-  int64_t bytes = 0;     // after credits
-  uint64_t records = 0;  // rows, each of which the carrier may have rounded
+  int64_t bytes = 0;  // after credits
+  uint64_t records = 0;
+  // Of those, the ones that charge for bytes, and the ones whose amounts look rounded. A credit cancels one.
+  int64_t charges = 0;
+  int64_t round_charges = 0;
 };
 
 struct CarrierUsage {
@@ -34,6 +37,8 @@ struct CarrierUsage {
   size_t rows_outside_period = 0;
   size_t rows_of_totals = 0;  // or of text, or skipped by name
 };
+
+CarrierUsage& operator+=(CarrierUsage& sum, const CarrierUsage& file);
 
 Result<CarrierUsage> read_carrier_usage(CsvFile& file, const CarrierColumns& columns, const SimMap& sims,
                                         const Period& period);

@@ -36,6 +36,7 @@ constexpr auto kForms = std::to_array<Form>({{"%E4Y-%m-%d"},
                                              {"%b %d, %E4Y"},
                                              {"%E4Y%m%d"},
                                              {.pattern = "%E4Y-%m", .month = true},
+                                             {.pattern = "%E4Y/%m", .month = true},
                                              {.pattern = "%m/%E4Y", .month = true},
                                              {.pattern = "%b %E4Y", .month = true}});
 constexpr std::array kTimesOfDay{"%ET%H:%M:%E*S%Ez", "%ET%H:%M:%E*S",   " %H:%M:%E*S", " %H:%M",
@@ -62,9 +63,28 @@ std::optional<Period> read(std::string_view text, const Form& form) {
   return Period{*day, form.month ? sys_days{date.year() / date.month() / last} : *day};
 }
 
+// Its count of digits tells such a date's form. From 2033 on, a Unix time may look like a date with its hour.
+std::optional<Period> read_digits(std::string_view text) {
+  constexpr std::string_view kDigits = "0123456789";
+  const std::string_view whole = text.substr(0, text.find('.'));
+  const std::string_view fraction = text.substr(std::min(whole.size() + 1, text.size()));
+  if (whole.find_first_not_of(kDigits) != whole.npos || fraction.find_first_not_of(kDigits) != whole.npos)
+    return {};
+  if (whole.size() == 10 || whole.size() == 13) {
+    const std::string_view seconds = whole.substr(0, 10);
+    const bool is_time =
+        seconds >= "1" && seconds < "22" && !(seconds >= "2" && read(seconds, Form{"%E4Y%m%d%H"}));
+    return is_time ? read(seconds, Form{"%s"}) : std::nullopt;
+  }
+  if (text.size() == 6) return read(text, Form{.pattern = "%E4Y%m", .month = true});
+  if (text.size() == 12) return read(text, Form{"%E4Y%m%d%H%M"});
+  return text.size() == 14 ? read(text, Form{"%E4Y%m%d%H%M%S"}) : std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Period> readings_of(std::string_view text, DateOrder order) {
+  if (const std::optional<Period> period = read_digits(text)) return {*period};
   std::vector<Period> readings;
   for (const Form& form : kForms) {
     if (!readings.empty() && form.order != kMonth) break;

@@ -31,8 +31,10 @@ Reconciliation reconcile(const std::vector<BillLine>& lines, const SimMap& sims,
     if (left_out[shard_of(car)]) continue;
     const auto ledger = static_cast<double>(account.ledger);
     const double gap = static_cast<double>(account.carrier.bytes) - ledger;
-    const double rounding =
-        static_cast<double>(tolerance.bytes_per_record) * static_cast<double>(account.carrier.records);
+    const Usage& used = account.carrier;
+    const int64_t rounded = std::max<int64_t>(tolerance.only_if_round ? used.round_charges : used.charges,
+                                              used.records > 0 ? 1 : 0);
+    const double rounding = static_cast<double>(tolerance.bytes_per_record) * static_cast<double>(rounded);
     if (std::abs(gap) <= rounding + tolerance.share * ledger) {
       ++result.cars_agreeing;
       continue;

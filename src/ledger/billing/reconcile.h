@@ -9,8 +9,9 @@ namespace sidelink::ledger {
 
 // A car agrees if it is within the sum of both.
 struct Tolerance {
-  uint64_t bytes_per_record = 0;
-  double share = 0;  // of the ledger's figure
+  uint64_t bytes_per_record = 0;  // for each one that charges for bytes, and for at least one
+  double share = 0;               // of the ledger's figure
+  bool only_if_round = false;     // the operator has not said that the carrier rounds, so its amounts must
 };
 
 struct Reconciliation {

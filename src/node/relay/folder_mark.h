@@ -1,7 +1,7 @@
-// Tells a data folder from a copy of it. A small file names the time at which another last changed, which no
-// copy shares. A tool that skips both gives the ledger's files a time of change that is not that of their
-// last write, or else leaves a third file, which says how far the ledger had come. A snapshot of the whole
-// filesystem leaves no sign, so this can only ever raise a suspicion.
+// Tells a data folder from a copy of it, by what no change of owner or rights can touch. One small file says
+// how far the ledger had come. A tool that puts the folder back either leaves that file, which is then ahead
+// of the ledger, or writes it anew, which another file shows. A snapshot of the whole filesystem leaves no
+// sign, so this can only ever raise a suspicion.
 #pragma once
 
 #include <filesystem>
@@ -16,7 +16,10 @@ bool has_gone_back(const std::filesystem::path& data, uint64_t commits);  // and
 void mark_folder(const std::filesystem::path& data);
 void mark_folder_as_copy(const std::filesystem::path& data);
 
-// A change of owner or rights looks like a copy, so a relay renews the mark while its ledger is caught up.
+// For a command that will write to the ledger, and so hide how far that had come.
+void keep_signs_of_copy(const std::filesystem::path& data);
+
+// A relay renews the mark while its ledger is caught up.
 class MarkKeeper {
  public:
   // `file` changes whenever the ledger has been opened anew. Until it does, a folder that was put back under
