@@ -864,3 +864,6 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [What the last fixes of `sidelinksink` missed or broke](tansy-1-to-12-sink-again.md)
 - [Two new rules of evidence withhold some healthy roads](tansy-14-and-15-healthy-roads-withheld.md)
 - [A slow stream that falls to its floor in a burst fails over late](sedge-1-fall-to-the-floor-starves-a-failover.md)
+- [A `chgrp` at each start made a relay look like a copy](platforms-1-rights-at-each-start.md)
+- [A balancer that changed the family of addresses changed the bill](platforms-4-headers-behind-a-balancer.md)
+- [The allowance for rounding hid a fivefold overcharge](platforms-7-rounding-hid-an-overcharge.md)
