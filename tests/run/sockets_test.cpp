@@ -68,11 +68,10 @@ TEST(BackhaulPort, DelaysAndCutsOnlyWhatGoesToRelays) {
   const Scenario scenario{.city = {.backhaul_delay_ms = 5},
                           .events = {{.fault = Fault::kCut, .sites = {SiteId{2}}}}};
   node::EventLoop loop;
-  BackhaulPort port(loop, *own, scenario,
-                    {.relays = {own->local_address(), peer->local_address(), cut_off->local_address()}},
-                    SiteId{0});
   const Instant sent = node::system_now();
-  port.start({sent});
+  BackhaulEnd end{.site = SiteId{0}, .zero = sent};
+  BackhaulPort port(loop, *own, scenario,
+                    {.relays = {own->local_address(), peer->local_address(), cut_off->local_address()}}, end);
   port.send(cut_off->local_address(), kPayload, kNever);
   port.send(peer->local_address(), kPayload, kNever);
   port.send(car->local_address(), kPayload, sent - 1s);

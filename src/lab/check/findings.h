@@ -45,7 +45,8 @@ struct ReceiverCount {
 struct StageSums {
   uint64_t frames = 0;
   Counts us_by_stage;
-  SIDELINK_FIELDS(frames, us_by_stage)
+  std::map<std::string, ExactHistogram> spans_by_stage;  // and of them all together, as "age"
+  SIDELINK_FIELDS(frames, us_by_stage, spans_by_stage)
 };
 
 struct FrameSums {

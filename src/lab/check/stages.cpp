@@ -3,28 +3,38 @@
 namespace sidelink::lab::check {
 namespace {
 
-// Sums the stages of many frames before they are filed under their names.
+// Files the stages of many frames under their names, which it looks up once.
 template <size_t N>
 class Stopwatch {
  public:
+  Stopwatch(const std::array<const char*, N>& names, StageSums& sums)
+      : frames_(sums.frames), ages_(sums.spans_by_stage["age"]) {
+    for (size_t stage = 0; stage < N; ++stage)
+      stages_[stage] = {&sums.us_by_stage[names[stage]], &sums.spans_by_stage[names[stage]]};
+  }
+
   // A stage whose end is unknown takes no time, and neither does one that ends before it began.
   void add(Instant capture, const std::array<Instant, N>& ends) {
     Instant reached = capture;
     for (size_t stage = 0; stage < N; ++stage) {
-      if (ends[stage] > ends.back() || ends[stage] < reached) continue;
-      spans_[stage] += ends[stage] - std::exchange(reached, ends[stage]);
+      const bool known = ends[stage] <= ends.back() && ends[stage] >= reached;
+      const Duration span = known ? ends[stage] - std::exchange(reached, ends[stage]) : Duration{};
+      *stages_[stage].sum_us += span.count();
+      stages_[stage].spans->add(span);
     }
+    ages_.add(reached - capture);
     ++frames_;
   }
 
-  void file(const std::array<const char*, N>& names, StageSums& sums) const {
-    sums.frames += frames_;
-    for (size_t stage = 0; stage < N; ++stage) sums.us_by_stage[names[stage]] += spans_[stage].count();
-  }
-
  private:
-  std::array<Duration, N> spans_{};
-  uint64_t frames_ = 0;
+  struct Stage {
+    uint64_t* sum_us = nullptr;
+    ExactHistogram* spans = nullptr;
+  };
+
+  uint64_t& frames_;
+  ExactHistogram& ages_;
+  std::array<Stage, N> stages_;
 };
 
 // Null unless a repair over cellular is what made the frame whole.
@@ -38,8 +48,9 @@ const PacketStory* last_repaired(const FrameAtReceiver& delivery) {
 }  // namespace
 
 void measure_stages(const Convoy& convoy, Findings& findings) {
-  Stopwatch<kWholeStages.size()> whole;
-  Stopwatch<kRepairedStages.size()> repaired;
+  FrameSums& figures = findings.groups[convoy.info().group].frames;
+  Stopwatch whole(kWholeStages, figures.stages_whole);
+  Stopwatch repaired(kRepairedStages, figures.stages_repaired);
   for (const Stream& stream : convoy.streams()) {
     for (const Frame& frame : stream.frames) {
       const Instant in_memory = frame.capture() + convoy.group().capture_time;
@@ -55,9 +66,6 @@ void measure_stages(const Convoy& convoy, Findings& findings) {
       }
     }
   }
-  FrameSums& figures = findings.groups[convoy.info().group].frames;
-  whole.file(kWholeStages, figures.stages_whole);
-  repaired.file(kRepairedStages, figures.stages_repaired);
 }
 
 }  // namespace sidelink::lab::check

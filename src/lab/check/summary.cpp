@@ -55,6 +55,14 @@ Json describe(const StageSums& sums, std::span<const char* const> stages) {
   return out;
 }
 
+Json describe_spread(const StageSums& sums) {
+  Json out = Json::object();
+  if (sums.frames == 0) return out;
+  for (const auto& [stage, spans] : sums.spans_by_stage)
+    out[stage] = {{"p50", spans.quantile_ms(0.5)}, {"p99", spans.quantile_ms(0.99)}};
+  return out;
+}
+
 Json describe(const FrameSums& frames) {
   const auto [psnr_mean, psnr_p1] = describe_pictures(frames.picture_scores);
   Counts causes = frames.causes_outside_bursts;
@@ -83,6 +91,9 @@ Json describe(const FrameSums& frames) {
           {"stages_ms",
            {{"whole", describe(frames.stages_whole, kWholeStages)},
             {"repaired", describe(frames.stages_repaired, kRepairedStages)}}},
+          {"stages_spread_ms",
+           {{"whole", describe_spread(frames.stages_whole)},
+            {"repaired", describe_spread(frames.stages_repaired)}}},
           {"viewings", frames.viewings},
           {"viewings_without_a_frame", frames.viewings_without_a_frame},
           {"first_ms_p50", frames.first.quantile_ms(0.5)},

@@ -44,6 +44,9 @@ void add_run_options(CLI::App& options, RunArguments& arguments) {
       ->required();
   options.add_option("--out", arguments.options.folder, "The folder for the records and the results")
       ->required();
+  options.add_option("--workers", arguments.options.workers, "How many threads of each relay serve cars")
+      ->check(CLI::Range(0, 64))
+      ->capture_default_str();
   add_scenario_options(options, arguments.overrides);
 }
 

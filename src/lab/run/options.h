@@ -24,6 +24,7 @@ struct Options {
   std::filesystem::path folder;
   Seating seating = Seating::kAuto;
   uint32_t streets = 0;     // how many processes share the convoys; 0 chooses
+  uint32_t workers = 2;     // of each relay
   Range stall_ms;           // stops the receivers' processes this long, about nine times a second
   bool pictures = false;    // picture_tap.h
   bool open_ended = false;  // the scenario's duration is only a limit: Supervisor::cut_short()

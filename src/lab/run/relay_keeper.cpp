@@ -30,12 +30,17 @@ RelayKeeper::RelayKeeper(node::EventLoop& loop, const Scenario& scenario, const 
 
 Result<> RelayKeeper::launch() {
   discard_waiting(*setup_.ports.traffic);
+  // Two processes can take turns only at one socket, and workers have their own.
+  const bool has_two_processes = std::ranges::any_of(scenario_.events, [&](const Event& event) {
+    return event.names(setup_.site) && event.runs_a_second_process();
+  });
   auto child =
       Child::start(loop_, {.name = fmt::format("relay-{}", raw(setup_.site)),
                            .orders = {{"role", "relay"},
                                       {"run_setup", run_setup_},
                                       {"site", setup_.site},
                                       {"disk", path_to_message(second_turn_ ? second_disk() : setup_.disk)},
+                                      {"workers", has_two_processes ? 0 : setup_.workers},
                                       {"answers_queries", !second_turn_},
                                       {"syncs_ignored", setup_.syncs_ignored}},
                            .descriptors = {setup_.ports.traffic->descriptor()},

@@ -25,6 +25,7 @@ class RelayKeeper {
     SiteId site{};
     RelayPorts ports;
     std::filesystem::path disk;
+    uint32_t workers = 0;
     bool syncs_ignored = false;
     // It has become ready or has finished; or, with an error, it has failed by itself.
     std::function<void(const Result<>&)> on_change;

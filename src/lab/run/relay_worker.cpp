@@ -1,62 +1,95 @@
-// A relay's process: the product's relay, store and query server, on a disk and a backhaul that can fail.
+// A relay's process: the relay of `sidelink relay`, with a disk, a clock and a backhaul that can fail.
+#include <spdlog/sinks/basic_file_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "base/background.h"
+#include "base/file.h"
+#include "base/random.h"
 #include "lab/disk/faulty_disk.h"
 #include "lab/run/backhaul_port.h"
 #include "lab/run/child.h"
 #include "lab/run/trunk_port.h"
 #include "lab/run/worker.h"
 #include "lab/scenario/wall_clocks.h"
-#include "ledger/service/query_server.h"
-#include "ledger/sqlite/sqlite_store.h"
 #include "node/io/usage.h"
-#include "node/relay/relay_process.h"
+#include "node/relay/relay_service.h"
+#include "wire/city_file.h"
 
 namespace sidelink::lab::run {
 namespace {
 
+namespace fs = std::filesystem;
+
+class SteppedClock final : public node::Clock {
+ public:
+  SteppedClock(const Scenario& scenario, const BackhaulEnd& end) : scenario_(scenario), end_(end) {}
+
+  WallTime wall() const override {
+    const Instant zero = end_.zero;
+    const RunTime time = zero == kNever ? RunTime{} : node::system_now() - zero;
+    return Clock::wall() + relay_clock_error(scenario_, end_.site, time);
+  }
+
+ private:
+  const Scenario& scenario_;
+  const BackhaulEnd& end_;
+};
+
+// The files that an operator would put on the relay's machine.
+Result<node::MemberConfig> install(const relay::Config& config, const fs::path& folder) {
+  const node::MemberConfig files{.city = folder / "city.toml", .identity = folder / "relay.key"};
+  const fs::path list = folder / wire::kCredentialListName;
+  std::error_code absent;
+  fs::remove(files.identity, absent);
+  fs::remove(list, absent);
+  return wire::save_city(files.city, *config.city)
+      .and_then([&] { return wire::save_identity(files.identity, config.identity); })
+      .and_then([&] {
+        return config.credentials ? write_file_atomically(list, to_csv(*config.credentials)) : Result<>();
+      })
+      .map([&] { return files; });
+}
+
 class RelayWorker final : public Worker {
  public:
   explicit RelayWorker(WorkerContext& context)
-      : context_(context),
-        site_(context.orders.at("site")),
-        reporter_(context.loop, [this] { return report(); }) {}
+      : context_(context), end_{.site = context.orders.at("site")}, reporter_(context.loop, [this] {
+          return report();
+        }) {}
+
+  ~RelayWorker() override {
+    if (service_) service_->close([](const char*) {});
+  }
 
   Result<> prepare() {
-    auto socket = node::UdpSocket::adopt(Descriptor(kChannelDescriptor + 1),
-                                         {.buffer_bytes = node::RelayProcess::kSocketBufferBytes,
-                                          .on_stall = std::bind_front(&RelayWorker::report_stall, this)});
-    if (!socket) return fail(socket.error());
-    socket_ = std::move(*socket);
-    if (context_.run_setup.apart) trunk_.emplace(context_.loop, *socket_, context_.run_setup);
-    node::Port& wire = trunk_ ? static_cast<node::Port&>(*trunk_) : *socket_;
-    port_.emplace(context_.loop, wire, context_.scenario, context_.run_setup, site_);
+    const fs::path folder = context_.run_setup.folder / "relays" / fmt::format("site-{}", raw(end_.site));
+    std::error_code error;
+    fs::create_directories(folder, error);
+    if (error) return fail("{}: {}", folder.string(), error.message());
+    spdlog::set_default_logger(spdlog::basic_logger_mt("relay", folder / "relay.log"));
+    spdlog::flush_on(spdlog::level::info);
 
-    auto store = ledger::open_sqlite_store(
-        {.folder = path_from_message(context_.orders.at("disk")), .vfs = disk_.vfs(), .on_ready = [this] {
-           context_.loop.post([this] { process_->wake(); });
-         }});
-    if (!store) return fail(store.error());
-    store_ = std::move(*store);
+    const Address address = context_.run_setup.relays.at(raw(end_.site));
+    node::RelayConfig config{.listen = address,
+                             .workers = context_.orders.at("workers"),
+                             .core = context_.product.relay_config(end_.site)};
+    if (!context_.orders.at("answers_queries")) config.query_listen = Address{.ip = address.ip};
+    const Result<node::MemberConfig> files = install(config.core, folder);
+    if (!files) return fail(files.error());
+    config.member = *files;
+    config.member.data = path_from_message(context_.orders.at("disk"));
+
+    auto service = node::RelayService::open(context_.loop, std::move(config), machine());
+    if (!service) return fail(service.error());
+    service_ = std::move(*service);
     // Only now, so that what a power loss takes is entries and not the file itself.
     disk_.set_syncs_ignored(context_.orders.at("syncs_ignored"));
-
-    const relay::Config config = context_.product.relay_config(site_);
-    auto process = node::RelayProcess::start(context_.loop, machine_clock_, *port_, config, *store_);
-    if (!process) return fail(process.error());
-    process_ = std::move(*process);
-
-    if (context_.orders.at("answers_queries")) {
-      if (Result<> serving = serve_queries(config); !serving) return serving;
-    }
     run_promptly();
     context_.parent.send({{"is", "ready"}});
     return {};
   }
 
-  void start(const RunClock& clock) override {
-    clock_ = clock;
-    port_->start(clock);
-  }
+  void start(const RunClock& clock) override { end_.zero = clock.zero; }
 
   void obey(const std::string& /*command*/, const ControlMessage& message) override {
     disk_.set_sync_extra(from_ms(message.at("slow_ms")));
@@ -70,65 +103,69 @@ class RelayWorker final : public Worker {
   }
 
  private:
-  struct SteppedClock : node::Clock {
-    explicit SteppedClock(const RelayWorker& owner) : worker(owner) {}
-    WallTime wall() const override {
-      const RunTime time = worker.clock_ ? worker.clock_->now() : RunTime{};
-      return Clock::wall() + relay_clock_error(worker.context_.scenario, worker.site_, time);
-    }
-    const RelayWorker& worker;
-  };
+  node::RelayMachine machine() {
+    return {.clock = std::make_shared<SteppedClock>(context_.scenario, end_),
+            .socket = kChannelDescriptor + 1,
+            .filters = filters(),
+            .vfs = disk_.vfs(),
+            .on_stall = [this](Instant from, Instant until) {
+              context_.loop.post([this, from, until] { report_stall(from, until); });
+            }};
+  }
 
-  Result<> serve_queries(const relay::Config& config) {
-    const auto answer = [this](const ledger::Question& question) {
-      return process_->core().answer(question);
-    };
-    return ledger::QueryServer::start(
-               {config.city->find(site_)->query, config.identity, config.city->trust, answer})
-        .map([&](std::unique_ptr<ledger::QueryServer> server) { queries_ = std::move(server); });
+  node::PortFilters filters() {
+    node::PortFilters all;
+    if (context_.run_setup.apart) {
+      all.emplace_back([this](node::EventLoop& loop, node::Port& behind) {
+        auto port = std::make_unique<TrunkPort>(loop, behind, context_.run_setup, trunk_);
+        if (&loop == &context_.loop) port->send_copies_too();
+        return port;
+      });
+    }
+    all.emplace_back([this](node::EventLoop& loop, node::Port& behind) {
+      return std::make_unique<BackhaulPort>(loop, behind, context_.scenario, context_.run_setup, end_);
+    });
+    return all;
   }
 
   void report_stall(Instant from, Instant until) {
-    if (!clock_) return;
-    context_.parent.send({{"is", "stall"},
-                          {"from", clock_->from_system(from).count()},
-                          {"until", clock_->from_system(until).count()}});
+    const Instant zero = end_.zero;
+    if (zero == kNever) return;
+    context_.parent.send(
+        {{"is", "stall"}, {"from", (from - zero).count()}, {"until", (until - zero).count()}});
   }
 
   // All the time, because the process may be killed without warning.
   Instant report() {
-    const relay::Relay& relay = process_->core().relay();
-    const ledger::Counters ledger = process_->core().ledger_status().counters;
-    const node::PortCounters port = socket_->counters();
-    NamedCounts counts = counts_of(relay.counters());
-    add_to(counts, {{"backhaul_bytes", port_->bytes()},
-                    {"kernel_drops", port.kernel_drops},
+    const node::RelayProcess& process = service_->process();
+    const relay::Load load = process.load();
+    const node::Traffic traffic = process.traffic();
+    const ledger::Counters ledger = process.core().ledger_status().counters;
+    NamedCounts counts = counts_of(traffic.counters);
+    add_to(counts, {{"backhaul_bytes", end_.bytes},
+                    {"kernel_drops", traffic.port.kernel_drops},
                     {"ledger_entries_saved", ledger.entries_saved},
                     {"ledger_superseded", ledger.superseded},
                     {"ledger_rows_copied", ledger.rows_copied},
                     {"ledger_store_failures", ledger.store_failures}});
+    for (size_t thread = 0; thread < traffic.work.size(); ++thread)
+      counts[thread == 0 ? "ledger_thread_work_us" : "workers_work_us"] += traffic.work[thread].count();
     resident_bytes_max_ = std::max(resident_bytes_max_, node::resident_bytes());
     context_.parent.send({{"is", "figures"},
                           {"counts", counts},
-                          {"cars", relay.load(machine_clock_.now()).cars},
-                          {"datagrams", port.datagrams_in + port.datagrams_out},
+                          {"cars", load.cars},
+                          {"datagrams", traffic.port.datagrams_in + traffic.port.datagrams_out},
                           {"cpu", from_seconds(node::process_cpu_s()).count()},
-                          {"hold_p99", process_->traffic().hold.quantile(0.99).count()},
+                          {"hold_p99", traffic.hold.quantile(0.99).count()},
                           {"rss_bytes_max", resident_bytes_max_}});
     return node::system_now() + kReportEvery;
   }
 
   WorkerContext& context_;
-  SiteId site_;
-  SteppedClock machine_clock_{*this};
-  std::optional<RunClock> clock_;
+  BackhaulEnd end_;
+  SharedTrunk trunk_{TrunkRelayEnd(static_cast<uint32_t>(SystemEntropy().next()))};
   FaultyDisk disk_;
-  std::unique_ptr<node::UdpSocket> socket_;
-  std::optional<TrunkPort> trunk_;
-  std::optional<BackhaulPort> port_;
-  std::unique_ptr<ledger::Store> store_;
-  std::unique_ptr<node::RelayProcess> process_;
-  std::unique_ptr<ledger::QueryServer> queries_;
+  std::unique_ptr<node::RelayService> service_;
   uint64_t resident_bytes_max_ = 0;
   node::Task reporter_;
 };

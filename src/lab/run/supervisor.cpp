@@ -82,7 +82,7 @@ Result<> Supervisor::open_folder() {
   const record::RunInfo info = run_info(scenario_, "run");
   std::error_code error;
   const bool has_had_a_run = std::filesystem::exists(run_setup_.folder / record::kRunFile, error);
-  for (const char* name : {"disks", "views"}) {
+  for (const char* name : {"disks", "relays", "views"}) {
     const std::filesystem::path leftover = run_setup_.folder / name;
     if (options_.part || !std::filesystem::exists(leftover, error)) continue;
     if (!has_had_a_run)
@@ -117,8 +117,12 @@ Result<> Supervisor::launch_relays() {
   const std::filesystem::path disks =
       part && !part->disks.empty() ? part->disks : run_setup_.folder / "disks";
   for (auto& [site, reserved] : ports) {
-    RelayKeeper::Setup setup{site, std::move(reserved), disks / fmt::format("site-{}", raw(site)),
-                             options_.syncs_ignored, std::bind_front(&Supervisor::take_stock, this)};
+    RelayKeeper::Setup setup{site,
+                             std::move(reserved),
+                             disks / fmt::format("site-{}", raw(site)),
+                             options_.workers,
+                             options_.syncs_ignored,
+                             std::bind_front(&Supervisor::take_stock, this)};
     RelayKeeper& relay =
         relays_.try_emplace(site, loop_, scenario_, run_setup_, *recorder_, std::move(setup)).first->second;
     if (Result<> launched = relay.launch(); !launched) return launched;

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kCopiesAtOnce = 32;         // for each car, so that a long partition ends in no flood
 constexpr int64_t kDriftOnePartIn = 10'000;  // between two machines' clocks, at most
+// It comes last, because the kernel picks a relay's worker by a datagram's first bytes.
+constexpr size_t kUplinkLabelBytes = 3 * sizeof(uint32_t);
 
 }  // namespace
 
@@ -34,15 +36,15 @@ void TrunkRelayEnd::withdraw(const Address& to, uint32_t number) {
 }
 
 ByteView TrunkRelayEnd::unwrap(const Address& from, ByteView labelled) {
-  ByteReader reader(labelled);
+  if (labelled.size() < kUplinkLabelBytes) return {};
+  ByteReader reader(labelled.last(kUplinkLabelBytes));
   const auto source = reader.get<uint32_t>();
   const auto life = reader.get<uint32_t>();
   const auto number_next = reader.get<uint32_t>();
-  if (!reader.ok()) return {};
   Flow& flow = flows_[key_of(from)];
   if (flow.source != source) flow = {source};
   while (life == life_ && !flow.kept.empty() && flow.kept.front().number < number_next) flow.kept.pop_front();
-  return reader.get_rest();
+  return labelled.first(labelled.size() - kUplinkLabelBytes);
 }
 
 void TrunkRelayEnd::send_copies(Instant now, const std::function<void(const Address&, ByteView)>& send) {
@@ -85,10 +87,10 @@ TrunkStreetEnd::Unwrapped TrunkStreetEnd::unwrap(ByteView labelled, Instant arri
 Bytes TrunkStreetEnd::wrap(ByteView datagram) const {
   Bytes labelled;
   ByteWriter writer(labelled);
+  writer.put_bytes(datagram);
   writer.put(source_);
   writer.put(life_);
   writer.put(number_next_);
-  writer.put_bytes(datagram);
   return labelled;
 }
 

@@ -1,7 +1,5 @@
 #include "lab/run/trunk_port.h"
 
-#include "base/random.h"
-
 namespace sidelink::lab::run {
 namespace {
 
@@ -9,42 +7,70 @@ constexpr Duration kCopiesEvery = 250ms;
 
 }  // namespace
 
-TrunkPort::TrunkPort(node::EventLoop& loop, node::Port& socket, const RunSetup& run_setup)
-    : socket_(socket),
-      relays_(run_setup.relays),
-      trunk_(static_cast<uint32_t>(SystemEntropy().next())),
-      task_(loop, [this] { return send_copies(); }) {}
+TrunkPort::TrunkPort(node::EventLoop& loop, node::Port& socket, const RunSetup& run_setup, SharedTrunk& trunk)
+    : PortInFront(socket), loop_(loop), relays_(run_setup.relays), trunk_(trunk) {}
 
 node::Batch TrunkPort::receive() {
-  const node::Batch batch = socket_.receive();
+  const node::Batch batch = behind().receive();
   arrivals_.clear();
   for (node::Arrival arrival : batch.arrivals) {
-    if (!relays_.find(arrival.from)) arrival.bytes = trunk_.unwrap(arrival.from, arrival.bytes);
+    if (!relays_.find(arrival.from))
+      trunk_.use([&](TrunkRelayEnd& trunk) { arrival.bytes = trunk.unwrap(arrival.from, arrival.bytes); });
     if (!arrival.bytes.empty()) arrivals_.push_back(arrival);
   }
   return {arrivals_, batch.drained};
 }
 
-void TrunkPort::send(const Address& to, ByteView bytes, Instant send_by) {
+ByteView TrunkPort::label(const Address& to, ByteView bytes) {
   Queued& queued = queued_.emplace_back(Queued{to});
-  if (relays_.find(to)) return socket_.send(to, bytes, send_by);
-  const TrunkRelayEnd::Labelled labelled = trunk_.wrap(to, bytes, node::system_now());
-  queued.number = labelled.number;
-  socket_.send(to, labelled.bytes, send_by);
+  if (relays_.find(to)) return bytes;
+  trunk_.use([&](TrunkRelayEnd& trunk) {
+    const TrunkRelayEnd::Labelled labelled = trunk.wrap(to, bytes, node::system_now());
+    queued.number = labelled.number;
+    labelled_.assign(labelled.bytes.begin(), labelled.bytes.end());
+  });
+  return labelled_;
+}
+
+void TrunkPort::send(const Address& to, ByteView bytes, Instant send_by) {
+  behind().send(to, label(to, bytes), send_by);
+}
+
+bool TrunkPort::send_billed(const Address& to, ByteView bytes, Instant send_by, uint64_t ticket) {
+  if (behind().send_billed(to, label(to, bytes), send_by, ticket)) queued_.back().ticket = ticket;
+  return queued_.back().ticket.has_value();
+}
+
+void TrunkPort::withdraw(const Queued& queued) {
+  if (queued.number) trunk_.use([&](TrunkRelayEnd& trunk) { trunk.withdraw(queued.to, *queued.number); });
 }
 
 void TrunkPort::flush() {
-  socket_.flush();
-  for (const size_t place : socket_.unsent()) {
-    if (const Queued& queued = queued_[place]; queued.number) trunk_.withdraw(queued.to, *queued.number);
-  }
+  behind().flush();
+  for (const size_t place : behind().unsent()) withdraw(std::exchange(queued_[place], {}));
+  for (const Queued& queued : queued_)
+    if (queued.ticket) awaiting_fate_.emplace(*queued.ticket, queued);
   queued_.clear();
+}
+
+void TrunkPort::take_fates(std::vector<node::Fate>& out) {
+  const size_t earlier = out.size();
+  behind().take_fates(out);
+  for (const node::Fate& fate : std::span(out).subspan(earlier)) {
+    if (const auto sent = awaiting_fate_.extract(fate.ticket); sent && !fate.left) withdraw(sent.mapped());
+  }
+}
+
+void TrunkPort::send_copies_too() {
+  copier_.emplace(loop_, [this] { return send_copies(); });
 }
 
 Instant TrunkPort::send_copies() {
   const Instant now = node::system_now();
-  trunk_.send_copies(now, [this](const Address& to, ByteView copy) { socket_.send(to, copy, kNever); });
-  socket_.flush();
+  trunk_.use([&](TrunkRelayEnd& trunk) {
+    trunk.send_copies(now, [this](const Address& to, ByteView copy) { behind().send(to, copy, kNever); });
+  });
+  behind().flush();
   return now + kCopiesEvery;
 }
 

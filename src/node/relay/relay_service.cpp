@@ -114,9 +114,11 @@ Address own_address(const wire::Site& site) {
 
 }  // namespace
 
-RelayService::RelayService(EventLoop& loop, RelayConfig config, MemberFiles member_files)
+RelayService::RelayService(EventLoop& loop, RelayConfig config, RelayMachine machine,
+                           MemberFiles member_files)
     : loop_(loop),
       config_(std::move(config)),
+      machine_(std::move(machine)),
       member_files_(std::move(member_files)),
       site_(static_cast<SiteId>(member_files_.identity.credential.id)),
       sampler_(loop, [this] { return keep_sample(); }),
@@ -125,7 +127,8 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, MemberFiles memb
       census_taker_(loop, [this] { return count_cars(); }),
       answered_keeper_(loop, [this] { return keep_answered(); }) {}
 
-Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config) {
+Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config,
+                                                         RelayMachine machine) {
   fleet::Editions stored = load_editions(config.member.data);
   Delivered delivered;
   for (auto& edition : stored) {
@@ -135,7 +138,8 @@ Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayC
       load_member_files(config.member, wire::Role::kRelay, Clock().wall(), nullptr,
                         std::bind_front(learn_fleet_key, config.member), delivered);
   if (!member_files) return fail(member_files.error());
-  std::unique_ptr<RelayService> service(new RelayService(loop, std::move(config), *member_files));
+  std::unique_ptr<RelayService> service(
+      new RelayService(loop, std::move(config), std::move(machine), *member_files));
   if (delivered.root == member_files->city->trust.root().key) service->delivered_ = delivered;
   const Result<> started =
       service->check_listed(*member_files).and_then([&] { return service->start_core(); }).and_then([&] {
@@ -159,21 +163,27 @@ Result<> RelayService::check_listed(const MemberFiles& member_files) const {
 }
 
 Result<> RelayService::start_core() {
-  const Address listen = config_.listen.value_or(own_address(site()));
-  auto socket = UdpSocket::open({.bind = listen,
-                                 .interface = config_.interface,
-                                 .buffer_bytes = RelayProcess::kSocketBufferBytes,
-                                 .billed = true,
-                                 .counted = true,
-                                 .serves = true});
+  // The kernel's evidence about a given socket may be of an earlier process's datagrams. Workers send by
+  // others.
+  const UdpOptions options{.bind = config_.listen.value_or(own_address(site())),
+                           .interface = config_.interface,
+                           .buffer_bytes = RelayProcess::kSocketBufferBytes,
+                           .billed = true,
+                           .counted = !machine_.socket || config_.workers > 0,
+                           .serves = true,
+                           .on_stall = machine_.on_stall};
+  auto socket =
+      machine_.socket ? UdpSocket::adopt(Descriptor(*machine_.socket), options) : UdpSocket::open(options);
   if (!socket) {
     const bool no_interface = !config_.interface.empty() && if_nametoindex(config_.interface.c_str()) == 0;
     return blame(config_.member.file, no_interface ? "interface" : "listen", socket.error());
   }
   socket_ = std::move(*socket);
+  port_.emplace(machine_.filters, loop_, *socket_);
 
   const bool folder_copied = is_copied_folder(config_.member.data);
   auto store = ledger::open_sqlite_store({.folder = config_.member.data,
+                                          .vfs = machine_.vfs,
                                           .on_ready = [this] { loop_.post([this] { process_->wake(); }); },
                                           .fleet = member_files_.city->trust.root().key});
   if (!store) return blame(config_.member.file, "data", store.error());
@@ -189,8 +199,8 @@ Result<> RelayService::start_core() {
   core.folder_copied = folder_copied || has_gone_back(config_.member.data, store_->commits());
   core.folder_copied ? mark_folder_as_copy(config_.member.data) : mark_folder(config_.member.data);
   core.undated_answered = load_answered(config_.member.data);
-  auto process = RelayProcess::start(loop_, clock_, *socket_, std::move(core), *store_,
-                                     Workers::open(clock_, *socket_, config_.workers));
+  auto process = RelayProcess::start(loop_, clock_, port_->front(), std::move(core), *store_,
+                                     Workers::open(clock_, *socket_, config_.workers, machine_.filters));
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
   process_ = std::move(*process);
   samples_.fill(sample());

@@ -25,7 +25,8 @@ namespace sidelink::node {
 class RelayService {
  public:
   // The loop must outlive the service, and not run again once the service is gone.
-  static Result<std::unique_ptr<RelayService>> open(EventLoop& loop, RelayConfig config);
+  static Result<std::unique_ptr<RelayService>> open(EventLoop& loop, RelayConfig config,
+                                                    RelayMachine machine = {});
 
   // Reads the city file and the identity again, off the loop, and logs the outcome. On an error the old ones
   // stay in use, with any new revocations.
@@ -36,6 +37,7 @@ class RelayService {
   void close(const std::function<void(const char* what)>& awaits);
 
   std::string describe() const;
+  const RelayProcess& process() const { return *process_; }
 
  private:
   struct Sample {
@@ -46,7 +48,7 @@ class RelayService {
     Histogram hold;
   };
 
-  RelayService(EventLoop& loop, RelayConfig config, MemberFiles member_files);
+  RelayService(EventLoop& loop, RelayConfig config, RelayMachine machine, MemberFiles member_files);
   Result<> check_listed(const MemberFiles& member_files) const;
   Result<> start_core();
   void catch_up_on_records();
@@ -73,7 +75,8 @@ class RelayService {
 
   EventLoop& loop_;
   const RelayConfig config_;
-  const Clock clock_;
+  const RelayMachine machine_;
+  const Clock& clock_ = *machine_.clock;
   const Instant started_ = system_now();
   MemberFiles member_files_;
   const SiteId site_;
@@ -83,6 +86,7 @@ class RelayService {
   size_t reloads_asked_ = 0;  // and not finished. One is under way, and the rest need only one more
   std::unique_ptr<fleet::Inquiry> inquiry_;
   std::unique_ptr<UdpSocket> socket_;
+  std::optional<FilteredPort> port_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> process_;
   std::array<Sample, 2> samples_;  // the older first

@@ -48,7 +48,9 @@ void Worker::use(Sockets sockets) {
     earlier_.hold += pump_->traffic().hold;
     earlier_.work = pump_->traffic().work;
   }
-  pump_.emplace(clock_, relay_, *sockets.rest);
+  rest_.emplace(hooks_.filters, thread_.loop(), *sockets.rest);
+  grants_.emplace(hooks_.filters, thread_.loop(), *sockets.grants);
+  pump_.emplace(clock_, relay_, rest_->front());
   pump_->pass_on(hooks_.elsewhere);
   pump_->note_work(std::exchange(earlier_.work, {}).front());
   sockets_ = std::move(sockets);
@@ -154,9 +156,9 @@ void Worker::leave_mail() {
 }
 
 size_t Worker::turn() {
-  const size_t grants = pump_->serve(*sockets_.grants).count;
+  const size_t grants = pump_->serve(grants_->front()).count;
   const Instant began = pump_->now();
-  const size_t count = grants + pump_->serve(*sockets_.rest).count;
+  const size_t count = grants + pump_->serve(rest_->front()).count;
   const Instant now = pump_->now();
   if (count == 0 && now < relay_.next_wakeup()) return 0;
   // After a stall, the timers must not judge cars silent whose datagrams are still waiting.

@@ -8,6 +8,7 @@
 
 #include "node/io/loop_thread.h"
 #include "node/io/udp_socket.h"
+#include "node/relay/machine.h"
 #include "node/relay/pauses.h"
 #include "node/relay/poller.h"
 #include "node/relay/pump.h"
@@ -37,6 +38,7 @@ class Worker {
     std::function<bool(const Arrival&)> elsewhere;  // as for Pump::pass_on()
     relay::LedgerLags lags;
     std::function<void()> on_mail;
+    PortFilters filters;
   };
 
   Worker(const Clock& clock, const relay::Config& config, Sockets sockets, Hooks hooks);
@@ -83,6 +85,7 @@ class Worker {
   relay::Guarded<Mail> mail_;
   LoopThread checker_;  // of strangers' keys
   LoopThread thread_;
+  std::optional<FilteredPort> rest_, grants_;  // the sockets, as it uses them
   Task task_{thread_.loop(), [this] { return cycle(); }};
 };
 

@@ -15,9 +15,11 @@ constexpr Duration kProdEvery = 1s;
 
 }  // namespace
 
-std::unique_ptr<Workers> Workers::open(const Clock& clock, UdpSocket& socket, size_t count) {
+std::unique_ptr<Workers> Workers::open(const Clock& clock, UdpSocket& socket, size_t count,
+                                       const PortFilters& filters) {
   if (count == 0) return nullptr;
   std::unique_ptr<Workers> workers(new Workers(clock, socket, count));
+  workers->filters_ = filters;
   const Result<> opened = workers->open_sockets();
   if (opened) return workers;
   spdlog::warn("one thread will serve all cars, since {}", opened.error().message);
@@ -60,7 +62,8 @@ void Workers::start(relay::Config config, ledger::RelayWithLedger& core, Pump& p
     config.worker = {index, count};
     Worker::Hooks hooks{
         [this, index](const Arrival& arrival) { return pass_on(arrival, index); },
-        [this](CarId car, Instant now) { return now > lags_after_[ledger::shard_of(car)].load(); }, on_mail};
+        [this](CarId car, Instant now) { return now > lags_after_[ledger::shard_of(car)].load(); }, on_mail,
+        filters_};
     workers_.push_back(
         std::make_unique<Worker>(clock_, config, std::move(sockets_[index]), std::move(hooks)));
   }

@@ -11,7 +11,8 @@ class Workers {
  public:
   // They share the port of `socket`, which must outlive them. Null if `count` is 0, or the kernel refuses,
   // which is logged.
-  static std::unique_ptr<Workers> open(const Clock& clock, UdpSocket& socket, size_t count);
+  static std::unique_ptr<Workers> open(const Clock& clock, UdpSocket& socket, size_t count,
+                                       const PortFilters& filters = {});
   ~Workers();
 
   // Gives the workers' config, and leaves that of the ledger's thread.
@@ -46,6 +47,7 @@ class Workers {
 
   const Clock& clock_;
   UdpSocket& socket_;
+  PortFilters filters_;
   size_t bindings_ = 0;                   // of that socket, when theirs were opened; 0 once they are closed
   std::vector<Worker::Sockets> sockets_;  // until the workers have them
   ledger::Outbox* outbox_ = nullptr;

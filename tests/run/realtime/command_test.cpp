@@ -110,6 +110,7 @@ convoys = [{ count = 1, handoff_every_s = [2, 3], clock_offset_ms = [-500, 500] 
   expect_exit("run s.toml --out out", 0);
   EXPECT_GT(figure("out/summary.json", "/frames/rescued"), 0);
   EXPECT_GT(figure("out/summary.json", "/relay/datagrams"), 0);
+  EXPECT_GT(figure("out/counters.json", "/relay.workers_work_us"), 0) << "as in the packaged relay";
   // A new stream begins at its car's own site, and so may have no move to make.
   EXPECT_TRUE(figure("out/counters.json", "/car.handoffs") > 0 || stream_was_broken(folder / "out"));
 
