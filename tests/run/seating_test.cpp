@@ -46,6 +46,13 @@ TEST(Seating, ALargeRunIsPackedOntoAllCoresButOneWithEachConvoyOnce) {
   }
 }
 
+TEST(Seating, AStreetWithALargeSharedChannelGetsFewerOtherCars) {
+  const auto streets = plan({.groups = {{.count = 40}, {.count = 24, .channel = 24}}}, 3);
+  ASSERT_EQ(streets.size(), 2);
+  EXPECT_EQ(streets[0].convoys.size(), 32);
+  EXPECT_EQ(streets[1].convoys.size(), 32);
+}
+
 TEST(Seating, ACarThatIsKilledOrRunsACodecIsNeverPacked) {
   const Scenario scenario{.groups = {{.count = 3}, {.count = 1, .video = {.file = "clip.mp4"}}},
                           .events = {{.fault = Fault::kKillCar, .at = 1s, .convoy = 1, .car = 2},

@@ -34,6 +34,7 @@ Result<> write_counters(const std::filesystem::path& folder, const Progress& pro
   nlohmann::json counters = nlohmann::json::object();
   for (const auto& [name, count] : progress.cars) counters["car." + name] = count;
   for (const auto& [name, count] : progress.relays) counters["relay." + name] = count;
+  counters["harness.lag_p99_us"] = progress.lag_p99.count();
   return write_file_atomically(folder / "counters.json", counters.dump(2) + "\n");
 }
 
