@@ -37,7 +37,7 @@ class SteppedClock final : public node::Clock {
 
 // The files that an operator would put on the relay's machine.
 Result<node::MemberConfig> install(const relay::Config& config, const fs::path& folder) {
-  const node::MemberConfig files{.city = folder / "city.toml", .identity = folder / "relay.key"};
+  node::MemberConfig files{.city = folder / "city.toml", .identity = folder / "relay.key"};
   const fs::path list = folder / wire::kCredentialListName;
   std::error_code absent;
   fs::remove(files.identity, absent);
