@@ -46,7 +46,7 @@ def report_hang(limit_s: float) -> None:
     print(f"HUNG: it was ended after {limit_s:.0f} s. Still running:", flush=True)
     for process in descendants():
         with suppress(OSError):
-            words = Path(f"/proc/{process}/cmdline").read_bytes().replace(b"\0", b" ").decode(errors="replace")
+            words = Path(f"/proc/{process}/cmdline").read_text(errors="replace").replace("\0", " ")
             print(f"  {process} {words[:300]}", flush=True)
             if "python" in Path(f"/proc/{process}/exe").readlink().name:
                 os.kill(process, signal.SIGABRT)

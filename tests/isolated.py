@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs a real-time test on cores and a loopback of its own, so that several can run side by side.
 
-The cores are shared out through lock files, in groups of four. A test that asserts a time has whole groups to
-itself, and four that assert none may share one. On a machine that allows no network namespace each test has all
-the cores in turn, because the tests' ports could collide there.
+The cores are shared out through lock files, in groups of four. A test that asserts a time has whole groups
+to itself, and four that assert none may share one. On a machine that allows no network namespace each test
+has all the cores in turn, because the tests' ports could collide there.
 """
 
 import argparse
@@ -38,8 +38,9 @@ def lock_all(folder: Path, cores: list[int], held: ExitStack) -> bool:
     """Locks those cores until `held` closes, or none if one is taken."""
     with ExitStack() as taken:
         for core in cores:
+            lock = taken.enter_context((folder / str(core)).open("w"))
             try:
-                fcntl.flock(taken.enter_context((folder / str(core)).open("w")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 return False
         held.push(taken.pop_all())

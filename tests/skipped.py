@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Lists what CTest's last run in a build folder skipped, and fails if this machine could have run it.
 
-A machine with root, network namespaces and four processors can run every test, but for those that have asked it
-for something more. Their reasons begin with "this", as in "this kernel has no fq_codel".
+A machine with root, network namespaces and four processors can run every test, but for those that ask it for
+something more. Their reasons begin with "this", as in "this kernel has no fq_codel".
 """
 
 import os

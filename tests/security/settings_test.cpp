@@ -65,7 +65,7 @@ TEST_F(FleetSettings, HoldAtAViewerThatGoesStraightIntoItsSendersNextStream) {
   give_relays(slips({{kResend, 1}}, 1, trip->fleet));
   trip->run(5s);
   EXPECT_THAT(trip->car(kNear).settings(), IsEmpty());
-  trip->start_car(trip->car_identities.at(kSender), {});
+  trip->start_car(trip->car_identities.at(kSender));
   trip->run(2s);
   EXPECT_EQ(trip->car(kNear).settings(), (wire::Settings{{kResend, 1}}));
 }
