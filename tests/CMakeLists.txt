@@ -3,13 +3,15 @@ include(GoogleTest)
 set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python that has Debian's packages, such as Selenium")
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
+file(REMOVE ${PROJECT_BINARY_DIR}/CTestCustom.cmake)  # an older build folder has one
+
 # These only end a test that hangs. A sanitized program takes about half a second just to load.
 set(hang_s 300)
-set(untimed_hang_s 480)
+set(shared_hang_s 480)  # for one that shares its cores
 set(untimed_cores 1)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   set(hang_s 900)
-  set(untimed_hang_s 900)
+  set(shared_hang_s 900)
   set(untimed_cores 2)
 endif()
 
@@ -26,7 +28,7 @@ function(sidelink_python_test name cores folder)
   if(cores STREQUAL UNTIMED)
     set(seat --untimed)
     set(labels realtime untimed)
-    set(seconds ${untimed_hang_s})
+    set(seconds ${shared_hang_s})
     set(cores ${untimed_cores})
   endif()
   if(test_SECONDS)

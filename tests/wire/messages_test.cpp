@@ -306,7 +306,7 @@ TEST(Layout, Reply) {
   const auto write = [](const Reply& reply) { return write_message(DownMessage{reply}); };
   expect_layout(Reply{.unfit = true, .more_revocations = true, .strangers = true, .echo = 9, .held = 1ms},
                 write, parse_reply, hex("07 0009 0014"));
-  const Bytes fields = hex("98 0009 ffff 0000000000000005 00000007 21222324 80 0006 ac02");
+  const Bytes fields = hex("78 0009 ffff 0000000000000005 00000007 21222324 80 0006 ac02");
   expect_layout(Reply{false, false, false, 9, 1h, Reply::Greeting{5, WallTime{7s}}, Reply::Status{kSent, 128},
                       6, 300, record},
                 write, parse_reply, fields + hex("01 02 9998"), fields.size());
