@@ -38,7 +38,7 @@ test: all $(TEST_TOOLS)  ## Run the tests
 check: build/release/build.ninja $(TEST_TOOLS)  ## Build, test and lint what differs from main, or from BASE=commit
 	@packages/install test lint
 	cmake --preset release --log-level=WARNING
-	.ci/check
+	.ci/reached
 
 ci-full:  ## Run what .ci/run leaves out: the sanitizers, the tests on ARM64 and the static analyser
 	.ci/full
