@@ -1,11 +1,12 @@
 // A tile decoder must stay within its memory whatever it is given. Its answer to a whole frame must not
 // depend on the pieces that it was given early, nor on what its buffers held before.
 #include "fuzz/targets.h"
+#include "media/blocks/encoder.h"
 #include "media/codec/layout.h"
 #include "media/codec/quantiser.h"
+#include "media/codec/reference_store.h"
 #include "media/codec/tile_decoder.h"
 #include "media/codec/tile_format.h"
-#include "media/vp8/encoder.h"
 
 namespace sidelink::test {
 namespace {
@@ -22,9 +23,10 @@ class Script {
   bool one_in(int count) { return below(count) == 1; }
 
   // The tiles of some window, each of which may be damaged.
-  std::vector<Bytes> pieces(bool key) {
+  std::vector<Bytes> pieces(FrameNumber number, std::optional<FrameNumber> reference) {
     if (one_in(16)) size_ = {16 + 2 * below(40), 16 + 2 * below(30)};
-    const Picture reference = pattern(0);
+    const Reference* basis = reference ? store_.find(*reference) : nullptr;
+    if (basis != nullptr && basis->picture.size() != size_) basis = nullptr;
     const Picture picture = pattern(below(16));
     const std::vector<int> columns = edges(size_.width);
     const std::vector<int> rows = edges(size_.height);
@@ -35,22 +37,33 @@ class Script {
                           static_cast<uint16_t>(columns[x] - columns[x - 1]),
                           static_cast<uint16_t>(rows[y] - rows[y - 1])};
         const Tile halved{tile, one_in(4) ? 1 : 0};
-        // One that is too small to halve is only said to be, which the decoders must refuse.
-        const Window coded =
-            halved.halvings > 0 && check_size(halved.coded_size()) ? whole_of(halved.coded_size()) : tile;
-        const vp8::Image basis(reference, coded);
-        const ByteView sound =
-            encoder_.encode({picture, coded}, key ? nullptr : &basis, {kSteps.at(below(64))}).value();
-        Bytes vp8(sound.begin(), sound.end());
-        if (one_in(4)) damage(vp8);
-        made.push_back(write_piece({size_, halved, vp8}));
+        Bytes coded = encode(picture, halved, basis, number - reference.value_or(number));
+        if (one_in(4)) damage(coded);
+        made.push_back(write_piece({size_, halved, coded}));
         if (one_in(32)) damage(made.back());
       }
     }
     return made;
   }
 
+  // The last pieces, as they were before any damage, may then be a reference.
+  void keep(FrameNumber number, std::optional<FrameNumber> reference) { store_.keep(number, reference); }
+
  private:
+  // One that is too small to halve is only said to be, which the decoders must refuse.
+  Bytes encode(const Picture& picture, Tile tile, const Reference* basis, FrameNumber age) {
+    const int step = kSteps.at(below(64));
+    if (!check_size(tile.coded_size())) tile.halvings = 0;
+    Picture small;
+    if (tile.halvings > 0) shrink(picture, tile, small);
+    const blocks::Image source =
+        tile.halvings > 0 ? blocks::Image(small) : blocks::Image(picture, tile.window.x, tile.window.y);
+    const ByteView sound =
+        encoder_.encode(source, tile.coded_size(), bench_.prepare(tile, basis, age), {step});
+    bench_.keep(tile, encoder_.reconstruct(), age, store_.draft(size_));
+    return {sound.begin(), sound.end()};
+  }
+
   Picture pattern(int shift) const {
     Picture picture(size_);
     for (int plane = 0; plane < Picture::kPlanes; ++plane)
@@ -70,7 +83,7 @@ class Script {
     return all;
   }
 
-  // Most are made longer, so that they need not be refused for being cut short.
+  // Most are made longer, so that they are read to their last macroblock.
   void damage(Bytes& bytes) {
     size_t at = in_.get<uint16_t>() % bytes.size();
     if (one_in(8)) return bytes.resize(at + 1);
@@ -80,7 +93,9 @@ class Script {
 
   ByteReader in_;
   PictureSize size_{66, 50};
-  vp8::Encoder encoder_;
+  blocks::Encoder encoder_;
+  TileBench bench_;
+  ReferenceStore store_;
 };
 
 }  // namespace
@@ -94,10 +109,11 @@ size_t fuzz_tiles(ByteView input) {
   for (FrameNumber number = 1; !script.ended(); number += script.below(3)) {
     std::optional<FrameNumber> reference;
     if (!script.one_in(4)) reference = script.one_in(8) ? number - script.below(12) : last_decoded;
-    const std::vector<Bytes> pieces = script.pieces(!reference);
-    const std::vector<Bytes> strays = script.one_in(3) ? script.pieces(!reference) : pieces;
+    const std::vector<Bytes> strays =
+        script.one_in(3) ? script.pieces(number, reference) : std::vector<Bytes>{};
+    const std::vector<Bytes> pieces = script.pieces(number, reference);
     for (int early = script.below(6); early > 0; --early) {
-      const std::vector<Bytes>& from = script.one_in(2) ? strays : pieces;
+      const std::vector<Bytes>& from = script.one_in(2) && !strays.empty() ? strays : pieces;
       (void)eager.decode_piece(number, reference, from[script.below(static_cast<int>(from.size()))]);
     }
     if (script.one_in(8)) continue;  // the frame is never whole
@@ -112,6 +128,7 @@ size_t fuzz_tiles(ByteView input) {
     SIDELINK_ASSERT(got->window == expected->window &&
                     pixel_hash(*got->picture) == pixel_hash(*expected->picture));
     std::ranges::fill(got->picture->bytes(), number);  // a caller may draw on it
+    script.keep(number, reference);
     last_decoded = number;
     ++decoded;
   }

@@ -78,7 +78,7 @@ TEST(TileCodec, EveryFrameThatIsShownHasThePixelsOfALossFreeDecode) {
   }
 }
 
-TEST(TileCodec, AWrongReferenceWouldShowInThePixelsAndAMissingOneIsRefused) {
+TEST(TileCodec, AWrongReferenceWouldShowOrBeRefusedAndAMissingOneIsRefused) {
   TiledStream stream(kSmall);
   TileDecoder misled;
   for (size_t n = 0; n < 7; ++n) {
@@ -90,7 +90,7 @@ TEST(TileCodec, AWrongReferenceWouldShowInThePixelsAndAMissingOneIsRefused) {
       EXPECT_FALSE(misled.decode(frame.number, frame.reference, frame.bytes));
     }
     const auto decoded = misled.decode(frame.number, n == 6 ? 4 : frame.reference, frame.bytes);
-    EXPECT_EQ(pixel_hash(*decoded.value().picture) == expected, n < 5);
+    EXPECT_EQ(decoded && pixel_hash(*decoded->picture) == expected, n < 5);
   }
 }
 
@@ -165,7 +165,7 @@ TEST(TileCodec, TilesThatOverlapOrLeaveAHoleAreRefused) {
   EXPECT_FALSE(TileDecoder().decode(0, {}, {}));
   TilePiece misfit = read_pieces(frame.bytes)->front();
   misfit.tile.window.width -= kBlockSide;
-  EXPECT_FALSE(TileDecoder().decode_piece(0, {}, write_piece(misfit))) << "its VP8 frame has another size";
+  EXPECT_FALSE(TileDecoder().decode_piece(0, {}, write_piece(misfit))) << "it was coded at another size";
   misfit.tile.window.x = 18 * kBlockSide;
   EXPECT_FALSE(read_pieces(write_piece(misfit))) << "it lies beyond the picture";
 }

@@ -10,6 +10,7 @@
 #include "media/codec/plain_vp8_encoder.h"
 #include "media/codec/vp8_decoder.h"
 #include "media/display/overlay.h"
+#include "media/hard_pictures.h"
 #include "media/road_users.h"
 #include "media/sources/picture_source.h"
 #include "media/tiled_stream.h"
@@ -288,6 +289,27 @@ TEST(TileEncoder, ShrinksAtOnceAndComesBackWithNoKeyFrameAndNoHugeOne) {
   }
 }
 
+// The road jumps about, so that no tile's size can be foreseen. A twin is asked for next to nothing, and so
+// shows how small each frame could have been.
+TEST(TileEncoder, NoFrameIsOverItsLimitIfATruePictureFitsUnderIt) {
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  TiledStream stream({}), twin({});
+  stream.horizon = twin.horizon = Horizon{0.5, 0.52};
+  int near_the_limit = 0;
+  for (int n = 0; n < 700; ++n) {
+    const Picture picture =
+        spoilt(rolled(*pictures->read().value(), n % 3 * 40, n % 7 * 30), 1, n % 5 * 3, entropy);
+    const size_t least = twin.encode(picture, 100).bytes.size();
+    const size_t limit = least + 20;
+    ASSERT_LE(limit, kSmallestFrameBytes * 5 / 4) << "only the smallest frames have no leeway";
+    const size_t bytes = stream.encode(picture, limit + n % 4 * 100).bytes.size();
+    EXPECT_LE(bytes, limit + n % 4 * 100) << n;
+    near_the_limit += bytes > least ? 1 : 0;
+  }
+  EXPECT_GT(near_the_limit, 30);
+}
+
 TEST(TileEncoder, APictureThatIsTooHardIsReducedOrLargerButNeverCoarser) {
   SeededEntropy entropy(1);
   const auto pictures = road(kSmall);
@@ -311,7 +333,7 @@ TEST(TileEncoder, AStreamTooThinForTruePicturesSkipsSomeAndKeepsItsRate) {
   stream.horizon = Horizon{};
   std::vector<size_t> sizes;
   while (sizes.size() < 120)
-    sizes.push_back(send(stream, spoilt(*pictures->read().value(), 1, 24, entropy)).bytes.size());
+    sizes.push_back(send(stream, spoilt(*pictures->read().value(), 1, 32, entropy)).bytes.size());
   EXPECT_GT(std::ranges::count(sizes, 0), 20);
   EXPECT_TRUE(std::ranges::search_n(sizes, 5, 0).empty()) << "the stream would end";
   for (auto first = sizes.begin() + 5; first + 30 <= sizes.end(); ++first)

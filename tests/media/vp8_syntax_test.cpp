@@ -5,8 +5,8 @@
 #include "base/random.h"
 #include "media/codec/layout.h"
 #include "media/codec/vp8_decoder.h"
-#include "media/vp8/decoder.h"
 #include "media/vp8/frame_writer.h"
+#include "media/vp8_reader.h"
 
 namespace sidelink::media::vp8 {
 namespace {
@@ -92,36 +92,6 @@ TEST(Vp8, LibvpxAgreesOnEveryTokenVectorQuantiserAndFilterLevel) {
       const Result<const Picture*> theirs = libvpx.decode(frame);
       ASSERT_TRUE(theirs && pixel_hash(**theirs) == pixel_hash(last)) << size.width << ", frame " << n;
     }
-  }
-}
-
-TEST(Vp8, AFrameThatIsNotToBeShownIsRefused) {
-  constexpr PictureSize kSize{32, 32};
-  RandomFrames frames;
-  const ByteView shown = frames.write({true, kSize}, true);
-  Bytes hidden(shown.begin(), shown.end());
-  hidden[0] ^= kShownFlag;
-  EXPECT_TRUE(Decoder().decode(shown, kSize, nullptr));
-  EXPECT_FALSE(Decoder().decode(hidden, kSize, nullptr));
-}
-
-TEST(Vp8, AFrameThatIsCutShortAnywhereIsRefusedOrLosesNothing) {
-  constexpr PictureSize kSize{48, 32};
-  RandomFrames frames;
-  Decoder decoder;
-  Picture last(kSize), whole(kSize), cut(kSize);
-  const Image reference(last);
-  for (int n = 0; n < 20; ++n) {
-    const ByteView frame = frames.write({n % 4 == 0, kSize, 6 * n, n}, n % 5 != 4);
-    ASSERT_TRUE(decoder.decode(frame, kSize, &reference));
-    decoder.canvas().copy_to(whole, whole_of(kSize));
-    for (size_t bytes = 0; bytes < frame.size(); ++bytes) {
-      // A copy, so that a sanitizer sees a read past its end.
-      if (!decoder.decode(Bytes(frame.data(), frame.data() + bytes), kSize, &reference)) continue;
-      decoder.canvas().copy_to(cut, whole_of(kSize));
-      ASSERT_EQ(pixel_hash(cut), pixel_hash(whole)) << "frame " << n << ", cut to " << bytes;
-    }
-    std::ranges::copy(whole.bytes(), last.bytes().begin());
   }
 }
 

@@ -5,12 +5,12 @@
 
 #include "base/random.h"
 #include "media/codec/layout.h"
-#include "media/codec/quantiser.h"
 #include "media/codec/vp8_decoder.h"
+#include "media/hard_pictures.h"
 #include "media/sources/picture_source.h"
 #include "media/vp8/bool_coder.h"
-#include "media/vp8/decoder.h"
 #include "media/vp8/encoder.h"
+#include "media/vp8_reader.h"
 
 namespace sidelink::media::vp8 {
 namespace {
@@ -18,30 +18,6 @@ namespace {
 Picture picture_of(const Canvas& canvas, PictureSize size) {
   Picture picture(size);
   canvas.copy_to(picture, whole_of(size));
-  return picture;
-}
-
-// The picture, moved so that what leaves at one edge comes back at the other.
-Picture rolled(const Picture& from, int right, int down) {
-  Picture to(from.size());
-  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
-    const int step = plane == 0 ? 1 : 2;
-    const auto wrapped = [](int at, int length) { return (at % length + length) % length; };
-    for (int y = 0; y < to.height(plane); ++y)
-      for (int x = 0; x < to.width(plane); ++x)
-        to.row(plane, y)[x] = from.row(
-            plane, wrapped(y - down / step, to.height(plane)))[wrapped(x - right / step, to.width(plane))];
-  }
-  return to;
-}
-
-// A road, which is shaken, drowned in noise, or turned into black and white, for the largest levels.
-Picture hard_picture(const Picture& road, int n, SeededEntropy& entropy) {
-  const auto jolt = [&] { return n / 8 % 2 == 0 ? 0 : static_cast<int>(entropy.next() % 61) - 30; };
-  Picture picture = rolled(road, jolt(), jolt());
-  if (n % 16 == 5) entropy.fill(picture.bytes());
-  if (n % 16 == 6 || n % 16 == 7)
-    for (uint8_t& sample : picture.bytes()) sample = (sample > 120) == (n % 2 == 0) ? 255 : 0;
   return picture;
 }
 
@@ -61,7 +37,7 @@ TEST(Vp8, EncoderDecoderAndLibvpxGetTheSamePixels) {
       scale(*road->read().value(), picture);
       picture = hard_picture(picture, n, entropy);
       const Image reference(last);
-      const Tuning tuning{kSteps[n * 27 % 65 % kSteps.size()], 4 + n % 13, n % 2 == 0, n % 5 != 0};
+      const Tuning tuning{kAcSteps[n * 27 % kAcSteps.size()], 4 + n % 13, n % 2 == 0, n % 5 != 0};
       const ByteView frame =
           encoder.encode(Image(picture), n % 19 == 0 ? nullptr : &reference, tuning).value();
       ASSERT_TRUE(decoder.decode(frame, size, &reference));
@@ -70,33 +46,6 @@ TEST(Vp8, EncoderDecoderAndLibvpxGetTheSamePixels) {
       ASSERT_EQ(pixel_hash(*libvpx.decode(frame).value()), pixel_hash(built));
       EXPECT_GT(psnr_db(picture, built), 52 - 20 * std::log10(tuning.step));
       last = picture_of(encoder.reconstruct(), padded);
-    }
-  }
-}
-
-TEST(Vp8, ATileDependsOnNothingOutsideItsWindow) {
-  const auto road = open_pictures("road", {{328, 186}}).value();
-  SeededEntropy entropy(1);
-  for (const Window tile : {Window{64, 48, 192, 64}, Window{16, 96, 312, 90}}) {
-    for (int n = 0; n < 12; ++n) {
-      const Picture reference = *road->read().value();
-      const Picture picture = rolled(reference, 7 - n, 2 * n - 11);
-      Picture hostile(reference.size());
-      entropy.fill(hostile.bytes());
-      for (int plane = 0; plane < Picture::kPlanes; ++plane) {
-        const int step = plane == 0 ? 1 : 2;
-        for (int y = tile.y / step; y < (tile.y + tile.height) / step; ++y)
-          std::copy_n(reference.row(plane, y) + tile.x / step, tile.width / step,
-                      hostile.row(plane, y) + tile.x / step);
-      }
-      Encoder encoder;
-      Decoder decoder;
-      const Image ours(reference, tile);
-      const Image theirs(hostile, tile);
-      const ByteView frame = encoder.encode({picture, tile}, &ours, {kSteps[5 * n], 4 + n}).value();
-      ASSERT_TRUE(decoder.decode(frame, size_of(tile), &theirs));
-      EXPECT_EQ(pixel_hash(picture_of(decoder.canvas(), size_of(tile))),
-                pixel_hash(picture_of(encoder.reconstruct(), size_of(tile))));
     }
   }
 }
@@ -149,31 +98,6 @@ TEST(Vp8, TheArithmeticCoderReadsBackWhatItWroteAndKnowsItsEnd) {
     for (int i = 0; i < 24; ++i) reader.get_signed(1);
     EXPECT_TRUE(reader.overran());
   }
-}
-
-TEST(Vp8, DamagedFramesAreRefusedOrDecodedWithinBounds) {
-  constexpr PictureSize kSize{66, 50};
-  const auto road = open_pictures("road", {kSize}).value();
-  const Picture last = *road->read().value();
-  const Image reference(last);
-  SeededEntropy entropy(1);
-  Encoder encoder;
-  Decoder decoder;
-  int decoded = 0;
-  for (int n = 0; n < 3000; ++n) {
-    const Picture picture = rolled(last, n % 9, n % 5);
-    const ByteView sound =
-        encoder.encode(Image(picture), n % 4 == 0 ? nullptr : &reference, {kSteps[n % 40]}).value();
-    EXPECT_FALSE(decoder.decode(sound.first(sound.size() / 2), kSize, &reference));
-    EXPECT_EQ(decoder.decode(sound, kSize, nullptr).has_value(), n % 4 == 0);
-    Bytes damaged(sound.begin(), sound.end());
-    damaged.resize(damaged.size() + 4000);  // so that it need not be refused for being cut short
-    const size_t first = entropy.next() % sound.size();
-    entropy.fill(std::span(damaged).subspan(first, n % 2 == 0 ? 1 : damaged.size() - first));
-    decoded += decoder.decode(damaged, kSize, &reference) ? 1 : 0;
-  }
-  EXPECT_GT(decoded, 1000);
-  EXPECT_LT(decoded, 2950);
 }
 
 }  // namespace

@@ -26,7 +26,8 @@ class Patch {
     const int length = std::min(kReach, plane.width);
     const int left = std::clamp(x, 0, plane.width - length);
     for (int i = 0; i < kRows; ++i) {
-      const uint8_t* const from = pixels + std::clamp(y + i, 0, plane.height - 1) * ptrdiff_t{plane.width} + left;
+      const uint8_t* const from =
+          pixels + std::clamp(y + i, 0, plane.height - 1) * ptrdiff_t{plane.width} + left;
       uint8_t* const to = &room_[i * kStride + kRun];
       if (x < 0) std::memset(to - kRun, from[0], kRun);
       length == kReach ? std::memcpy(to, from, kReach) : std::memcpy(to, from, length);
@@ -54,16 +55,19 @@ void Image::fetch(const Kernels& kernels, Place place, Pixels& pixels) const {
     return move_colour(kernels, place, {}, pixels);
   }
   const ptrdiff_t colour = (y >> 1) * (first_.stride >> 1) + (x >> 1);
-  kernels.fetch({brightness_at(x, y), first_.blue + colour, first_.red + colour, first_.stride}, pixels.data());
+  kernels.fetch({brightness_at(x, y), first_.blue + colour, first_.red + colour, first_.stride},
+                pixels.data());
 }
 
-void Image::move_brightness(const Kernels& kernels, Place place, Motion motion, bool smooth, Pixels& pixels) const {
+void Image::move_brightness(const Kernels& kernels, Place place, Motion motion, bool smooth,
+                            Pixels& pixels) const {
   const int x = x_of(place) + (motion.x >> 2);
   const int y = y_of(place) + (motion.y >> 2);
   Patch<kSide> patch;
   const bool inside = Patch<kSide>::is_inside(size_, x, y);
   kernels.move_brightness(inside ? brightness_at(x, y) : patch.fill(first_.brightness, size_, x, y),
-                          inside ? first_.stride : Patch<kSide>::kStride, motion.x & 3, motion.y & 3, smooth, pixels.data());
+                          inside ? first_.stride : Patch<kSide>::kStride, motion.x & 3, motion.y & 3, smooth,
+                          pixels.data());
 }
 
 // The colours have half the resolution, so the same motion counts eighths of their pixels.
@@ -124,7 +128,9 @@ void Legacy::hand_on(Tile tile, int age, Basis& basis) const {
       Motion motion = cell.motion;
       if (cell.age != age || tile.halvings > 0) {
         const int sixty_fourths = 64 * std::clamp(age, 1, kAgeMax) / cell.age;
-        const auto scaled = [&](int value) { return (value * sixty_fourths + (32 << tile.halvings)) >> (6 + tile.halvings); };
+        const auto scaled = [&](int value) {
+          return (value * sixty_fourths + (32 << tile.halvings)) >> (6 + tile.halvings);
+        };
         motion = motion_of(scaled(motion.x), scaled(motion.y));
       }
       basis.motions.push_back(motion);

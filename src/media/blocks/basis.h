@@ -91,8 +91,8 @@ class Legacy {
  private:
   // One for each macroblock of the whole picture.
   struct Cell {
-    Motion motion;       // in the picture's own pixels
-    int corner = 0;      // the first cell of its tile
+    Motion motion;   // in the picture's own pixels
+    int corner = 0;  // the first cell of its tile
     int age = 1;
   };
 

@@ -5,7 +5,9 @@
 namespace sidelink::media::blocks {
 namespace {
 
-constexpr int kColourStepEighths = 7;  // a distant brake light is a few coefficients of colour
+// A distant brake light is a few coefficients of colour, and a key frame is coarse.
+constexpr int kColourStepEighths = 7;
+constexpr int kKeyColourStepEighths = 6;
 
 // The loop filter grows with the step up to this one. A stronger one would blur a distant motorcycle.
 constexpr int kFilteredStepMax = 90;
@@ -21,10 +23,13 @@ void Canvas::begin(PictureSize size, Header header, const Basis& basis) {
   grid_.resize(size);
   const PictureSize needed{kSide * grid_.columns(), kSide * grid_.rows()};
   if (needed.width > picture_.width() || needed.height > picture_.height())
-    picture_ = Picture({std::max(needed.width, picture_.width()), std::max(needed.height, picture_.height())});
+    picture_ =
+        Picture({std::max(needed.width, picture_.width()), std::max(needed.height, picture_.height())});
   first_ = {picture_.row(0, 0), picture_.row(1, 0), picture_.row(2, 0), picture_.width()};
   for (int finer = 0; finer <= kFinerMax; ++finer)
-    steps_[finer] = {level_step(header.step, finer), level_step(header.step * kColourStepEighths / 8, finer)};
+    steps_[finer] = {
+        level_step(header.step, finer),
+        level_step(header.step * (header.key ? kKeyColourStepEighths : kColourStepEighths) / 8, finer)};
 }
 
 inline Corner<uint8_t> Canvas::corner_of(Place place) const {
@@ -54,10 +59,12 @@ Borders Canvas::borders(Place place) const {
 }
 
 void Canvas::add_residual(const Macroblock& block, const Levels& levels, Pixels& pixels) const {
-  if (!block.split && (block.coded & 1) != 0) kernels_->add_whole(levels.data(), step_of(block.finer, false), pixels.data());
+  if (!block.split && (block.coded & 1) != 0)
+    kernels_->add_whole(levels.data(), step_of(block.finer, false), pixels.data());
   for (int index = block.split ? 0 : kBlue; index < kBlocks; index += 2)
     if ((block.coded >> index & 3) != 0)
-      kernels_->add_pair(&levels[first_sample_of(index)], step_of(block.finer, index == kBlue), &pixels[first_sample_of(index)]);
+      kernels_->add_pair(&levels[first_sample_of(index)], step_of(block.finer, index == kBlue),
+                         &pixels[first_sample_of(index)]);
 }
 
 void Canvas::put(Place place, const Macroblock& block, const Pixels& pixels) {
@@ -85,12 +92,14 @@ void Canvas::filter_edges(Place place) {
                       static_cast<int16_t>(6 + step / 4)};
   };
   if (own.split)
-    smooth(first + across, first + across + along, stride, limits(own.coded | own.coded >> kNextAcross, kNextAlong, 0));
+    smooth(first + across, first + across + along, stride,
+           limits(own.coded | own.coded >> kNextAcross, kNextAlong, 0));
   if ((kAbove ? place.row : place.column) == 0) return;
   const bool intra = is_intra(own.mode) || is_intra(other.mode);
   const int apart = std::abs(own.motion.x - other.motion.x) + std::abs(own.motion.y - other.motion.y);
   const int16_t least = intra ? strong : apart > kAlikeMotionMax ? weak : int16_t{0};
-  if (const unsigned coded = own.coded | other.coded >> kNextAcross; least > 0 || (coded & (1 | 1 << kNextAlong)) != 0)
+  if (const unsigned coded = own.coded | other.coded >> kNextAcross;
+      least > 0 || (coded & (1 | 1 << kNextAlong)) != 0)
     smooth(first, first + along, stride, limits(coded, kNextAlong, least));
   if (const unsigned coded = (own.coded | other.coded) >> kBlue; intra || coded != 0)
     smooth(blue, red, stride / 2, limits(coded, 1, least));

@@ -47,7 +47,7 @@ class Canvas {
   bool filtered_ = false;
   Model model_{};
   Grid grid_;
-  Picture picture_;  // the tile is in its top left corner
+  Picture picture_;          // the tile is in its top left corner
   Corner<uint8_t> first_{};  // of that
   std::array<std::array<int, 2>, kFinerMax + 1> steps_{};
 };

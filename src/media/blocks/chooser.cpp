@@ -31,7 +31,8 @@ constexpr float kIntraDoubt = 2;
 
 }  // namespace
 
-Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const Effort& effort, const Quantiser& quantiser)
+Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const Effort& effort,
+                 const Quantiser& quantiser)
     : canvas_(canvas),
       kernels_(canvas.kernels()),
       image_(image),
@@ -42,7 +43,8 @@ Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const E
 
 [[gnu::flatten]] bool Chooser::attempt(Mode mode, int candidate, Motion motion, bool smooth) {
   Trial& trial = *spare_;
-  Macroblock block{.motion = motion, .mode = mode, .candidate = static_cast<uint8_t>(candidate), .smooth = smooth};
+  Macroblock block{
+      .motion = motion, .mode = mode, .candidate = static_cast<uint8_t>(candidate), .smooth = smooth};
   Meter meter;
   code_prediction(meter, canvas_.model(), *around_, block);
   trial.block = block;
@@ -84,11 +86,14 @@ bool Chooser::move_to(Motion motion) {
 void Chooser::look_far() {
   const Grid& grid = canvas_.grid();
   const auto earlier = [&](int ahead) {
-    return basis_.motions[std::min<size_t>(place_.row * grid.columns() + place_.column + ahead, basis_.motions.size() - 1)];
+    return basis_.motions[std::min<size_t>(place_.row * grid.columns() + place_.column + ahead,
+                                           basis_.motions.size() - 1)];
   };
-  const std::array hints{Motion{}, grid.at({place_.column + 1, place_.row - 1}).motion, earlier(1), earlier(grid.columns())};
+  const std::array hints{Motion{}, grid.at({place_.column + 1, place_.row - 1}).motion, earlier(1),
+                         earlier(grid.columns())};
   const auto move_cost = static_cast<int>(kFarMoveCost * std::sqrt(bit_price_));
-  move_to(search_far({image_, basis_.image, place_, effort_.far_moves, move_cost}, best_->block.motion, hints));
+  move_to(
+      search_far({image_, basis_.image, place_, effort_.far_moves, move_cost}, best_->block.motion, hints));
 }
 
 void Chooser::refine() {
@@ -97,7 +102,9 @@ void Chooser::refine() {
     const Slopes slopes = kernels_.find_slopes(source_->data(), best_->pixels.data());
     if (!move_to(step_along(slopes, best_->block.motion, bit_price_, bits * bit_price_))) break;
   }
-  const auto move_by = [&](int x, int y) { return move_to(motion_of(best_->block.motion.x + x, best_->block.motion.y + y)); };
+  const auto move_by = [&](int x, int y) {
+    return move_to(motion_of(best_->block.motion.x + x, best_->block.motion.y + y));
+  };
   for (int round = 0; round < effort_.polish_rounds; ++round) {
     const bool across = move_by(-1, 0) || move_by(1, 0);
     const bool down = move_by(0, -1) || move_by(0, 1);
@@ -108,7 +115,8 @@ void Chooser::refine() {
 void Chooser::choose_motion() {
   const Surroundings& around = *around_;
   const bool smooth = place_.column > 0 ? around.left.smooth : around.above.smooth;
-  const float usual = effort_.trust * bit_price_ * static_cast<float>(std::min(around.left.rough_bits, around.above.rough_bits));
+  const float usual = effort_.trust * bit_price_ *
+                      static_cast<float>(std::min(around.left.rough_bits, around.above.rough_bits));
   for (int index = 0; index < around.candidates.count; ++index) {
     attempt(Mode::kInherited, index, around.candidates.motions[index], smooth);
     if (!costs_over(kInheritedBitsMin)) return;
@@ -116,8 +124,8 @@ void Chooser::choose_motion() {
   }
   if (costs_over(kFarBitsMin) && best_->rough_cost > kFarShareMin * usual) look_far();
   if (costs_over(kSlopesBitsMin) && best_->rough_cost > kSlopesShareMin * usual) refine();
-  if (costs_over(kSmoothBitsMin) &&
-      (around.left.smooth != around.above.smooth || ((place_.column + place_.row) & (effort_.smooth_apart - 1)) == 0))
+  if (costs_over(kSmoothBitsMin) && (around.left.smooth != around.above.smooth ||
+                                     ((place_.column + place_.row) & (effort_.smooth_apart - 1)) == 0))
     attempt(best_->block.mode, best_->block.candidate, best_->block.motion, !smooth);
 }
 

@@ -7,7 +7,8 @@ namespace sidelink::media::blocks {
 
 class Chooser {
  public:
-  Chooser(Canvas& canvas, const Image& image, const Basis& basis, const Effort& effort, const Quantiser& quantiser);
+  Chooser(Canvas& canvas, const Image& image, const Basis& basis, const Effort& effort,
+          const Quantiser& quantiser);
 
   // `source` is the image's macroblock at that place. The trial is valid until the next call.
   Trial& choose(const Pixels& source, Place place, const Surroundings& around);

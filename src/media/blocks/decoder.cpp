@@ -4,7 +4,7 @@ namespace sidelink::media::blocks {
 namespace {
 
 void read_macroblock(RangeReader& reader, Model& model, const Surroundings& around, Macroblock& block,
-                                      Ends& ends, Levels& levels) {
+                     Ends& ends, Levels& levels) {
   code_prediction(reader, model, around, block);
   code_pattern(reader, model, around, block);
   if (block.coded != 0) {

@@ -1,4 +1,5 @@
-// Reads the tiles that encoder.h writes. It keeps nothing from one to the next. Any bytes are safe to give it.
+// Reads the tiles that encoder.h writes. It keeps nothing from one to the next. Any bytes are safe to give
+// it.
 #pragma once
 
 #include "media/blocks/canvas.h"

@@ -9,7 +9,8 @@ struct Effort {
   int far_moves;      // of each length
   int slope_steps;    // see step_along()
   int polish_rounds;  // of quarter pixels each way
-  int smooth_apart;   // where the neighbours agree on smoothing, it is questioned in one of 1, 2 or 4 macroblocks
+  int smooth_apart;   // where the neighbours agree on smoothing, it is questioned in one of 1, 2 or 4
+                      // macroblocks
   float doubt;        // predictions whose rough costs are within this factor are compared by a transform
   float intra_hope;   // the other intra modes are tried if the first is within this factor of the reference's
   bool both_sizes;    // of transform are quantised, and not only the likelier

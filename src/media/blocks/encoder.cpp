@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kMacroblockBytesMax = 12 * kSamples + 256;
 
 void write_macroblock(RangeWriter& writer, Model& model, const Surroundings& around, Macroblock& block,
-                                       Residual& residual) {
+                      Residual& residual) {
   code_prediction(writer, model, around, block);
   code_pattern(writer, model, around, block);
   if (block.coded != 0) code_levels(writer, model, around, block, residual.ends, residual.levels);

@@ -16,7 +16,8 @@ class alignas(kThreadsApart) Encoder {
   Encoder() : Encoder(best_kernels()) {}
   explicit Encoder(const Kernels& kernels) : canvas_(kernels) {}
 
-  // The basis's picture has the size of the source's, and its tile the same place. The bytes are valid until the next call.
+  // The basis's picture has the size of the source's, and its tile the same place. The bytes are valid until
+  // the next call.
   ByteView encode(const Image& source, PictureSize size, const Basis& basis, const Tuning& tuning);
 
   // What a decoder gets from the last tile. This takes time, which the bytes need not wait for.

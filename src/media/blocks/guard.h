@@ -1,6 +1,6 @@
 // Gives a macroblock its levels, and keeps small things in sight. Choices by squared error would drop a far
 // motorcycle for its bits. So no patch of that size may end much lighter or darker than the source has it,
-// also where it lies across macroblocks, and no square of 4 colour samples much paler.
+// also where it lies across macroblocks, and likewise for each colour.
 //
 // A patch that fails is made to look more important to the quantiser, which costs a level or two. If that is
 // not enough, the whole macroblock takes a finer step.
@@ -19,18 +19,31 @@ class Guard {
   const Quantiser& quantiser() const { return *quantisers_[0]; }  // of the tile's own step
 
   // Macroblocks come in reading order. The trial's pixels become those that a decoder will get.
-  void add_levels(const Pixels& source, Place place, const Surroundings& around, Trial& trial, Residual& residual);
+  void add_levels(const Pixels& source, Place place, const Surroundings& around, Trial& trial,
+                  Residual& residual);
 
  private:
-  int16_t* errors_at(Place place);
+  // The errors of this row of macroblocks, after the last lines of the one above.
+  class Lines {
+   public:
+    Lines() = default;
+    Lines(int columns, int side)
+        : side_(side), stride_(side * (columns + 1)), errors_(stride_ * (kPatchHeight + side)) {}
+
+    ptrdiff_t stride() const { return stride_; }
+    int16_t* turn_to(Place place);
+
+   private:
+    int side_ = 0;
+    ptrdiff_t stride_ = 0;
+    std::vector<int16_t> errors_;
+  };
 
   Canvas& canvas_;
   const Effort& effort_;
   std::array<std::optional<Quantiser>, kFinerMax + 1> quantisers_;
-  ptrdiff_t stride_;
-  // Of this row of macroblocks, after the last lines of the one above. It is empty if the step is so fine that
-  // nothing can be lost.
-  std::vector<int16_t> errors_;
+  bool guards_;  // at a fine step nothing can be lost
+  std::array<Lines, Picture::kPlanes> planes_;
 };
 
 }  // namespace sidelink::media::blocks

@@ -1,6 +1,5 @@
 #include "media/blocks/macroblock.h"
 
-
 namespace sidelink::media::blocks {
 
 const Kernels& best_kernels() {

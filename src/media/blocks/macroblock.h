@@ -24,7 +24,8 @@ struct alignas(32) Pixels : std::array<int16_t, kSamples> {};
 // Coefficients, or levels, which are quantised ones. Each transform's lie where its pixels do.
 struct alignas(32) Levels : std::array<int16_t, kSamples> {};
 
-// For a multiple of 16 bytes. GCC would use a string instruction, which takes longer to start than this to end.
+// For a multiple of 16 bytes. GCC would use a string instruction, which takes longer to start than this to
+// end.
 [[gnu::always_inline]] inline void clear(void* first, size_t bytes) {
   using Sixteen = uint8_t __attribute__((vector_size(16), aligned(1), may_alias));
 #pragma GCC unroll 48
@@ -70,10 +71,10 @@ struct Macroblock {
   Mode mode = Mode::kInherited;
   uint8_t candidate = 0;  // from which the motion is inherited, or moved
   bool smooth = false;    // its prediction loses noise and detail
-  uint8_t coded = 0;   // a bit for each block with levels. A whole transform sets all four or none
-  bool split = false;  // four transforms of 8
+  uint8_t coded = 0;      // a bit for each block with levels. A whole transform sets all four or none
+  bool split = false;     // four transforms of 8
   uint8_t finer = 0;
-  uint8_t busy = 0;  // from 0 to 2, by how many levels its brightness has
+  uint8_t busy = 0;        // from 0 to 2, by how many levels its brightness has
   uint8_t rough_bits = 0;  // only for an encoder: what its prediction cost
 };
 
@@ -95,7 +96,9 @@ class Grid {
   int rows() const { return rows_; }
 
   Macroblock& at(Place place) { return blocks_[(place.row + 1) * (columns_ + 1) + place.column + 1]; }
-  const Macroblock& at(Place place) const { return blocks_[(place.row + 1) * (columns_ + 1) + place.column + 1]; }
+  const Macroblock& at(Place place) const {
+    return blocks_[(place.row + 1) * (columns_ + 1) + place.column + 1];
+  }
   const Macroblock& left_of(Place place) const { return at({place.column - 1, place.row}); }
   const Macroblock& above(Place place) const { return at({place.column, place.row - 1}); }
 

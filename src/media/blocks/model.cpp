@@ -3,9 +3,9 @@
 namespace sidelink::media::blocks {
 namespace {
 
-// In 256ths, as bench/media/learn_chances.cpp printed them for seven clips from public repositories on GitHub:
-// labeled/0, 2 and 3 and unlabeled/5 and 6 of commaai/calib_challenge, inference/videos/1.mp4 of hustvl/YOLOP,
-// and test_videos/test4.mp4 of trandanhvinh/LDW-Project. They are part of the format.
+// In 256ths, as bench/learn_chances printed them for seven clips from public repositories on GitHub:
+// labeled/0, 2 and 3 and unlabeled/5 and 6 of commaai/calib_challenge, inference/videos/1.mp4 of
+// hustvl/YOLOP, and test_videos/test4.mp4 of trandanhvinh/LDW-Project. They are part of the format.
 // clang-format off
 constexpr std::array<uint8_t, std::tuple_size_v<Chances>> kLearnt{
     218, 169, 135, 137, 89, 81, 102, 75, 30, 165, 141, 77, 116, 85, 41, 31, 25, 7, 233, 154,
@@ -59,7 +59,8 @@ constexpr std::array<uint8_t, std::tuple_size_v<Chances>> kLearnt{
 const Model& learnt_model() {
   static const Model model = [] {
     Chances chances;
-    std::ranges::transform(kLearnt, chances.begin(), [](int each) { return static_cast<Chance>(256 * each + 128); });
+    std::ranges::transform(kLearnt, chances.begin(),
+                           [](int each) { return static_cast<Chance>(256 * each + 128); });
     return std::bit_cast<Model>(chances);
   }();
   return model;

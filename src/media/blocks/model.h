@@ -1,5 +1,5 @@
-// The chances of all of a tile's decisions. They adapt as it is coded. A tile starts with those with which its
-// reference ended at that place, and a key frame with ones that were learnt from real roads.
+// The chances of all of a tile's decisions. They adapt as it is coded. A tile starts with those with which
+// its reference ended at that place, and a key frame with ones that were learnt from real roads.
 #pragma once
 
 #include "media/blocks/macroblock.h"
@@ -13,8 +13,8 @@ inline constexpr int kCandidatesMax = 3;
 enum Kind : uint8_t { kWhole, kQuarter, kColour };
 inline constexpr int kKinds = 3;
 
-inline constexpr int kRegions = 6;   // of frequency
-inline constexpr int kCrowds = 6;    // by the sizes of the five levels beyond this one
+inline constexpr int kRegions = 6;  // of frequency
+inline constexpr int kCrowds = 6;   // by the sizes of the five levels beyond this one
 inline constexpr int kLargeSteps = 4;
 inline constexpr int kLengthsMax = 12;  // of a difference of motion, in bits
 
@@ -44,7 +44,7 @@ struct Model {
 
 using Chances = std::array<Chance, sizeof(Model) / sizeof(Chance)>;
 
-// bench/media/learn_chances.cpp prints its table.
+// bench/learn_chances prints its table.
 const Model& learnt_model();
 
 }  // namespace sidelink::media::blocks

@@ -21,7 +21,8 @@ Motion search_far(const FarSearch& search, Motion start, std::span<const Motion>
   const int top = search.reference.y_of(search.place);
   if (left + kSide > size.width || top + kSide > size.height) return start;
   std::array<U8x16, kHalf> rows;
-  for (int row = 0; row < kHalf; ++row) rows[row] = vp8::load<U8x16>(search.source.brightness_at(left, top + 2 * row));
+  for (int row = 0; row < kHalf; ++row)
+    rows[row] = vp8::load<U8x16>(search.source.brightness_at(left, top + 2 * row));
 
   uint64_t best = UINT64_MAX;  // the cost, the row and the column, so that no branch is needed
   const auto column_of = [](uint64_t found) -> int { return static_cast<uint16_t>(found); };
@@ -67,7 +68,8 @@ Motion step_along(const Slopes& slopes, Motion start, float bit_price, float gai
   const float y = scale * (right * to_down - both * to_right);
   if (x * to_right + y * to_down < 8 * gain_min) return start;
   const auto rounded = [](float value) {
-    return (static_cast<int>(2 * std::clamp(value, -kStepLengthMax, kStepLengthMax)) + (value < 0 ? -1 : 1)) / 2;
+    return (static_cast<int>(2 * std::clamp(value, -kStepLengthMax, kStepLengthMax)) + (value < 0 ? -1 : 1)) /
+           2;
   };
   return motion_of(start.x + rounded(x), start.y + rounded(y));
 }

@@ -50,18 +50,19 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     scale.faint = static_cast<int>(kFaint * step);
     for (int place = 0; place < kPairSamples; ++place) {
       const int diagonal = place / kSide + place % kHalf;
-      scale.estimator.knees[place] = static_cast<int16_t>(step * (kKnee + kKneeRises[kind] * static_cast<float>(diagonal)));
+      scale.estimator.knees[place] =
+          static_cast<int16_t>(step * (kKnee + kKneeRises[kind] * static_cast<float>(diagonal)));
     }
     scale.estimator.slope = static_cast<int16_t>(kSlope * step);
     scale.estimator.steep_max = static_cast<int16_t>(kSteepMax * step);
   }
 }
 
-// Goes back from the last coefficient that is worth a thought, and takes the cheaper of its level and zero for
-// each. Then it ends the block where that costs least, if anywhere. It gives the cost in bits, against that of
-// no levels.
-[[gnu::flatten]] float Quantiser::choose_levels(const int16_t* coefficients, const LevelChances& chances, Kind kind, int& end,
-                                                int16_t* levels) const {
+// Goes back from the last coefficient that is worth a thought, and takes the cheaper of its level and zero
+// for each. Then it ends the block where that costs least, if anywhere. It gives the cost in bits, against
+// that of no levels.
+[[gnu::flatten]] float Quantiser::choose_levels(const int16_t* coefficients, const LevelChances& chances,
+                                                Kind kind, int& end, int16_t* levels) const {
   const Scale& scale = scales_[kind];
   const int first_end = end;
   Crowding crowding;
@@ -80,11 +81,12 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     }
     const float exact = static_cast<float>(value) * scale.per_step;
     const int size = std::max(1, static_cast<int>(exact + kRounding));
-    const float kept = bits_of(any, true) + bits_of(chances.over_one[spot.region / 2][crowd], size > 1) + kLevelBits +
-                       kLargerLevelBits * static_cast<float>(std::min(size, kDearestSize) - 1) +
+    const float kept = bits_of(any, true) + bits_of(chances.over_one[spot.region / 2][crowd], size > 1) +
+                       kLevelBits + kLargerLevelBits * static_cast<float>(std::min(size, kDearestSize) - 1) +
                        scale.step_bits * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
     const bool keeps = (kept < dropped) | (rank == first_end);
-    const float ending = kEndingBits + kEndingGroupBits * static_cast<float>(group_of(rank - 1)) - bits_of(any, true) - sum;
+    const float ending =
+        kEndingBits + kEndingGroupBits * static_cast<float>(group_of(rank - 1)) - bits_of(any, true) - sum;
     const bool ends = keeps & (ending < least);
     least = ends ? ending : least;
     best_end = ends ? rank : best_end;
@@ -100,24 +102,29 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
 }
 
 // A whole transform, or a pair.
-float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block, Residual& residual) const {
-  canvas_.kernels().find_ends(coefficients, scales_[kind].estimator.knees, kScan.ranks.data(), &residual.ends[first]);
+float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block,
+                                 Residual& residual) const {
+  canvas_.kernels().find_ends(coefficients, scales_[kind].estimator.knees, kScan.ranks.data(),
+                              &residual.ends[first]);
   float cost = 0;
   for (int index = first; index < first + (kind == kWhole ? 1 : 2); ++index, coefficients += kHalf) {
     if (residual.ends[index] == 0) continue;
-    cost += choose_levels(coefficients, canvas_.model().levels[is_intra(block.mode)][kind], kind, residual.ends[index],
-                          &residual.levels[first_sample_of(index)]);
+    cost += choose_levels(coefficients, canvas_.model().levels[is_intra(block.mode)][kind], kind,
+                          residual.ends[index], &residual.levels[first_sample_of(index)]);
     if (residual.ends[index] > 0) block.coded |= kind == kWhole ? kBrightnessBlocks : 1U << index;
   }
   return cost;
 }
 
-void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings& around, Residual& residual) const {
+void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings& around,
+                         Residual& residual) const {
   Levels pairs;
   const auto transform_pair = [&](int first) {
     const int at = first_sample_of(first);
     const Estimator& estimator = scales_[first == kBlue ? kColour : kQuarter].estimator;
-    return static_cast<float>(canvas_.kernels().transform_pair(&source[at], &trial.pixels[at], estimator, &pairs[at])) / 16;
+    return static_cast<float>(
+               canvas_.kernels().transform_pair(&source[at], &trial.pixels[at], estimator, &pairs[at])) /
+           16;
   };
   Macroblock& block = trial.block;
   block.coded = block.finer = 0;
@@ -125,16 +132,20 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   estimate(source, trial);
   const float whole_saving = *trial.saving;
   const bool colourful = transform_pair(kBlue) > kSavingBitsMin * bit_price_;
-  const float split_saving =
-      static_cast<float>(trial.error) > detail_min_ ? transform_pair(0) + transform_pair(2) - kSplitBits * bit_price_ : 0;
-  const bool whole = whole_saving > kSavingBitsMin * bit_price_ && (both_sizes_ || whole_saving >= split_saving);
-  const bool split = split_saving > 0 && (!whole || (both_sizes_ && split_saving > kSecondSizeShareMin * whole_saving));
+  const float split_saving = static_cast<float>(trial.error) > detail_min_
+                                 ? transform_pair(0) + transform_pair(2) - kSplitBits * bit_price_
+                                 : 0;
+  const bool whole =
+      whole_saving > kSavingBitsMin * bit_price_ && (both_sizes_ || whole_saving >= split_saving);
+  const bool split =
+      split_saving > 0 && (!whole || (both_sizes_ && split_saving > kSecondSizeShareMin * whole_saving));
   if (!colourful && !whole && !split) return;
 
   Macroblock coloured = block;
   coloured.finer = finer_;
   clear(&residual.levels, sizeof residual.levels);
-  const float colour_cost = colourful ? quantise_blocks(&pairs[kColourFirst], kColour, kBlue, coloured, residual) : 0;
+  const float colour_cost =
+      colourful ? quantise_blocks(&pairs[kColourFirst], kColour, kBlue, coloured, residual) : 0;
   Meter least;
   code_any_levels(least, canvas_.model(), around, block);
   const auto consider = [&](Macroblock tried, float cost) {
@@ -158,7 +169,8 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   if (whole) clear(&second.levels, sizeof(int16_t) * kColourFirst);
   Macroblock tried = coloured;
   float cost = 0;
-  for (const int first : {0, 2}) cost += quantise_blocks(&pairs[first_sample_of(first)], kQuarter, first, tried, used);
+  for (const int first : {0, 2})
+    cost += quantise_blocks(&pairs[first_sample_of(first)], kQuarter, first, tried, used);
   tried.split = tried.coded != coloured.coded;
   if (consider(tried, cost) && whole) {
     std::copy_n(second.levels.begin(), kColourFirst, residual.levels.begin());

@@ -37,8 +37,9 @@ class Quantiser {
   // The trial's likely cost with levels for its brightness.
   float estimate(const Pixels& source, Trial& trial) const {
     if (!trial.saving)
-      trial.saving = static_cast<float>(canvas_.kernels().transform_whole(source.data(), trial.pixels.data(),
-                                                                          scales_[kWhole].estimator, trial.whole.data())) / 16;
+      trial.saving = static_cast<float>(canvas_.kernels().transform_whole(
+                         source.data(), trial.pixels.data(), scales_[kWhole].estimator, trial.whole.data())) /
+                     16;
     return trial.mode_cost + static_cast<float>(trial.error) - *trial.saving;
   }
 
@@ -54,8 +55,10 @@ class Quantiser {
     int faint = 0;        // no coefficient this small gets a level
   };
 
-  float choose_levels(const int16_t* coefficients, const LevelChances& chances, Kind kind, int& end, int16_t* levels) const;
-  float quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block, Residual& residual) const;
+  float choose_levels(const int16_t* coefficients, const LevelChances& chances, Kind kind, int& end,
+                      int16_t* levels) const;
+  float quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block,
+                        Residual& residual) const;
 
   Canvas& canvas_;
   uint8_t finer_;

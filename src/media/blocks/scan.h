@@ -13,7 +13,7 @@ struct Spot {
 };
 
 struct Scan {
-  std::array<Spot, kLevels + 1> spots{};  // by rank, which is the position plus one
+  std::array<Spot, kLevels + 1> spots{};                  // by rank, which is the position plus one
   alignas(32) std::array<int16_t, kPairSamples> ranks{};  // for each place of a pair
 };
 
@@ -35,7 +35,9 @@ inline constexpr Scan kScan = [] {
 // The position of a block's last level is sent as its group, and then its place in that. There are two groups
 // for each doubling.
 constexpr int bits_in_group(int group) { return std::max(0, group / 2 - 1); }
-constexpr int first_in_group(int group) { return group < 4 ? group : (2 + group % 2) << bits_in_group(group); }
+constexpr int first_in_group(int group) {
+  return group < 4 ? group : (2 + group % 2) << bits_in_group(group);
+}
 constexpr int group_of(int position) {
   const int width = static_cast<int>(std::bit_width(static_cast<unsigned>(position)));
   return position < 4 ? position : 2 * width - 2 + (position >> (width - 2) & 1);
@@ -51,7 +53,8 @@ class Crowding {
 
   void add(size_t place, int size) {
     const int share = std::min(size, 4);
-    for (const int back : {1, 2, kSide, kSide + 1, 2 * kSide}) (sums_.data() + place)[kBefore - back] += share;
+    for (const int back : {1, 2, kSide, kSide + 1, 2 * kSide})
+      (sums_.data() + place)[kBefore - back] += share;
   }
 
  private:

@@ -1,6 +1,6 @@
-// The order of a tile's bits, written once for all who need it. A `Coder` has `code(chance, bit)`, `branch()`,
-// which is the same, and `code_even(bits, value)`. A writer sends the value and returns it, a reader ignores it and returns what it
-// reads, and a meter adds up its cost. Any bits are a valid tile.
+// The order of a tile's bits, written once for all who need it. A `Coder` has `code(chance, bit)`,
+// `branch()`, which is the same, and `code_even(bits, value)`. A writer sends the value and returns it, a
+// reader ignores it and returns what it reads, and a meter adds up its cost. Any bits are a valid tile.
 #pragma once
 
 #include <cstdlib>
@@ -32,7 +32,8 @@ int code_count(Coder& coder, Chance* chances, int most, int value) {
 template <typename Coder>
 int code_tree(Coder& coder, Chance* chances, int bits, int value) {
   int node = 1;
-  for (int bit = bits - 1; bit >= 0; --bit) node = 2 * node + coder.code(chances[node], (value >> bit & 1) != 0);
+  for (int bit = bits - 1; bit >= 0; --bit)
+    node = 2 * node + coder.code(chances[node], (value >> bit & 1) != 0);
   return node - (1 << bits);
 }
 
@@ -67,9 +68,11 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   const Macroblock& left = around.left;
   const Macroblock& above = around.above;
   const Candidates& candidates = around.candidates;
-  if (around.key || coder.branch(model.intra[is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
+  if (around.key ||
+      coder.branch(model.intra[is_intra(left.mode) + is_intra(above.mode)], is_intra(block.mode))) {
     constexpr int kFirst = static_cast<int>(Mode::kSloped);
-    block.mode = static_cast<Mode>(kFirst + code_tree(coder, model.intra_mode, 2, static_cast<int>(block.mode) - kFirst));
+    block.mode = static_cast<Mode>(
+        kFirst + code_tree(coder, model.intra_mode, 2, static_cast<int>(block.mode) - kFirst));
     block.motion = candidates.motions[0];
     block.smooth = left.smooth;
     return;
@@ -81,7 +84,7 @@ void code_prediction(Coder& coder, Model& model, const Surroundings& around, Mac
   int index = 0;
   while (index + 1 < candidates.count &&
          coder.branch(model.candidate[moved][index][(left.candidate > index) + (above.candidate > index)],
-                    block.candidate > index))
+                      block.candidate > index))
     ++index;
   block.candidate = static_cast<uint8_t>(index);
   block.motion = moved ? code_move(coder, model, around, candidates.motions[index], block.motion)
@@ -94,7 +97,8 @@ constexpr int activity_of(const Macroblock& block) { return (block.coded != 0) +
 template <typename Coder>
 bool code_any_levels(Coder& coder, Model& model, const Surroundings& around, const Macroblock& block) {
   const int kind = block.mode != Mode::kInherited;
-  return coder.branch(model.coded[kind][3 * activity_of(around.left) + activity_of(around.above)], block.coded != 0);
+  return coder.branch(model.coded[kind][3 * activity_of(around.left) + activity_of(around.above)],
+                      block.coded != 0);
 }
 
 // Which blocks have levels, and at what step.
@@ -104,21 +108,28 @@ void code_pattern(Coder& coder, Model& model, const Surroundings& around, Macrob
   const Macroblock& left = around.left;
   const Macroblock& above = around.above;
   const auto has = [](unsigned coded, int index) { return static_cast<int>(coded >> index & 1); };
-  const auto neighbours = [&](unsigned blocks) { return ((left.coded & blocks) != 0) + ((above.coded & blocks) != 0); };
-  block.finer = static_cast<uint8_t>(code_count(coder, model.finer[left.finer + above.finer > 0], kFinerMax, block.finer));
+  const auto neighbours = [&](unsigned blocks) {
+    return ((left.coded & blocks) != 0) + ((above.coded & blocks) != 0);
+  };
+  block.finer = static_cast<uint8_t>(
+      code_count(coder, model.finer[left.finer + above.finer > 0], kFinerMax, block.finer));
   unsigned coded = 0;
   for (const int index : {kBlue, kBlue + 1}) {
-    Chance& chance = model.colour[is_intra(block.mode)][index - kBlue + has(coded, kBlue)][neighbours(1U << index)];
+    Chance& chance =
+        model.colour[is_intra(block.mode)][index - kBlue + has(coded, kBlue)][neighbours(1U << index)];
     coded |= unsigned{coder.code(chance, has(block.coded, index))} << index;
   }
-  if (coded == 0 || coder.code(model.brightness[neighbours(kBrightnessBlocks)], (block.coded & kBrightnessBlocks) != 0)) {
+  if (coded == 0 ||
+      coder.code(model.brightness[neighbours(kBrightnessBlocks)], (block.coded & kBrightnessBlocks) != 0)) {
     block.split = coder.code(model.split[is_intra(block.mode)][left.split + above.split], block.split);
     if (!block.split) coded |= kBrightnessBlocks;
     for (int index = 0; block.split && index < 4; ++index) {
       const int beside = index % 2 == 0 ? has(left.coded, index + 1) : has(coded, index - 1);
       const int over = index < 2 ? has(above.coded, index + 2) : has(coded, index - 2);
       const bool implied = index == 3 && (coded & kBrightnessBlocks) == 0;
-      coded |= unsigned{implied || coder.code(model.quarter[index][2 * beside + over], has(block.coded, index))} << index;
+      coded |=
+          unsigned{implied || coder.code(model.quarter[index][2 * beside + over], has(block.coded, index))}
+          << index;
     }
   }
   block.coded = static_cast<uint8_t>(coded);
@@ -150,7 +161,8 @@ int code_last(Coder& coder, Chance* chances, int last) {
 // From the last level back to the first. A reader's levels must be zeros. It gives the end. The coder is
 // copied so that it can stay in registers.
 template <typename Coder>
-[[gnu::noinline, gnu::flatten]] int code_block(Coder& original, LevelChances& chances, int busy, int end, int16_t* levels) {
+[[gnu::noinline, gnu::flatten]] int code_block(Coder& original, LevelChances& chances, int busy, int end,
+                                               int16_t* levels) {
   Coder coder = original;
   const int last = code_last(coder, chances.end[busy], end - 1);
   Crowding crowding;
@@ -176,16 +188,19 @@ template <typename Coder>
 constexpr Kind kind_of(const Macroblock& block, int index) {
   return index >= kBlue ? kColour : block.split ? kQuarter : kWhole;
 }
-constexpr int busy_around(const Surroundings& around) { return (around.left.busy + around.above.busy + 1) / 2; }
+constexpr int busy_around(const Surroundings& around) {
+  return (around.left.busy + around.above.busy + 1) / 2;
+}
 
 template <typename Coder>
-void code_levels(Coder& coder, Model& model, const Surroundings& around, Macroblock& block, Ends& ends, Levels& levels) {
+void code_levels(Coder& coder, Model& model, const Surroundings& around, Macroblock& block, Ends& ends,
+                 Levels& levels) {
   int count = 0;
   for (unsigned left = block.coded & (block.split ? ~0U : ~14U); left != 0; left &= left - 1) {
     const int index = std::countr_zero(left);
     const Kind kind = kind_of(block, index);
-    ends[index] = code_block(coder, model.levels[is_intra(block.mode)][kind], busy_around(around), ends[index],
-                             &levels[first_sample_of(index)]);
+    ends[index] = code_block(coder, model.levels[is_intra(block.mode)][kind], busy_around(around),
+                             ends[index], &levels[first_sample_of(index)]);
     if (kind != kColour) count += ends[index];
   }
   block.busy = static_cast<uint8_t>((count > 6) + (count > 28));

@@ -9,11 +9,11 @@
 #include <array>
 #include <future>
 
+#include "media/blocks/encoder.h"
 #include "media/codec/frame_planner.h"
+#include "media/codec/reference_store.h"
 #include "media/codec/side_thread.h"
 #include "media/codec/tile_encoder.h"
-#include "media/blocks/encoder.h"
-#include "media/codec/reference_store.h"
 
 namespace sidelink::media {
 
@@ -36,9 +36,9 @@ class FrameEncoding {
   struct Pictures {
     const Picture& source;
     const Reference* reference;  // null for a key frame
-    FrameNumber age;  // of that
+    FrameNumber age;             // of that
     Reference& draft;            // receives the frame as it will be decoded, for use as a later reference
-    Readout& readout;          // of the source
+    Readout& readout;            // of the source
   };
 
   FrameEncoding(EncodingTools& tools, const Pictures& pictures, const FramePlanner::Scene& scene,
@@ -88,7 +88,7 @@ class FrameEncoding {
   std::array<std::optional<Tile>, 2> unreconstructed_;
   std::array<Tile, 2> prepared_;  // for each encoder, the tile whose basis and small source it holds
   std::array<const blocks::Basis*, 2> bases_{};
-  LaterTry aside_;              // the first encoding of the next tile, if the side thread may do that
+  LaterTry aside_;  // the first encoding of the next tile, if the side thread may do that
 };
 
 }  // namespace sidelink::media

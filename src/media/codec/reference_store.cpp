@@ -11,7 +11,8 @@ const blocks::Basis& TileBench::prepare(Tile tile, const Reference* reference, F
   basis_.image = {};
   if (reference == nullptr) return basis_;
   if (tile.halvings > 0) shrink(reference->picture, tile, small_);
-  basis_.image = tile.halvings > 0 ? blocks::Image(small_) : blocks::Image(reference->picture, tile.window.x, tile.window.y);
+  basis_.image = tile.halvings > 0 ? blocks::Image(small_)
+                                   : blocks::Image(reference->picture, tile.window.x, tile.window.y);
   reference->legacy.hand_on(tile, static_cast<int>(age), basis_);
   return basis_;
 }

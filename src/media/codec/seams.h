@@ -1,5 +1,5 @@
-// The loop filter smooths the edges between its blocks, but not those between tiles, which would show as faint lines
-// across a clear sky.
+// The loop filter smooths the edges between its blocks, but not those between tiles, which would show as
+// faint lines across a clear sky.
 #pragma once
 
 #include "base/coverage.h"

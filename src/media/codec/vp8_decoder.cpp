@@ -4,12 +4,12 @@
 #include <vpx/vp8dx.h>
 #include <vpx/vpx_decoder.h>
 
-#include "media/vp8/decoder.h"
-
 namespace sidelink::media {
 namespace {
 
 constexpr size_t kTagBytes = 3;
+
+bool is_key_frame(ByteView frame) { return !frame.empty() && (frame[0] & 1) == 0; }
 
 }  // namespace
 
@@ -42,7 +42,7 @@ Vp8Decoder& Vp8Decoder::operator=(Vp8Decoder&&) noexcept = default;
 Result<const Picture*> Vp8Decoder::decode(ByteView frame) {
   // libvpx takes a frame shorter than its tag for a dropped one, and would give the previous picture again.
   if (frame.size() < kTagBytes) return fail("a VP8 frame of {} bytes is too short", frame.size());
-  if (vp8::is_key_frame(frame)) {
+  if (is_key_frame(frame)) {
     const std::optional<PictureSize> size = key_frame_size(frame);
     if (!size) return fail("a VP8 key frame has a wrong header");
     if (Result<> usable = check_size(*size); !usable) return fail(usable.error());

@@ -23,8 +23,9 @@ namespace {
   const Row flat = (roughness >> 2) > bent + tilted;
   const Row wide = taken & flat;
   // Of the step, a short slope takes 3/8 and 1/8 on each side, and a long one 7/16, 5/16, 3/16 and 1/16.
-  const Row changes[4]{scaled(taken, all(3 * 2048)) + shrunk(wide, 5), scaled(taken, all(2048)) + scaled(wide, all(3072)),
-                       scaled(wide, all(3072)), shrunk(wide, 5)};
+  const Row changes[4]{scaled(taken, all(3 * 2048)) + shrunk(wide, 5),
+                       scaled(taken, all(2048)) + scaled(wide, all(3072)), scaled(wide, all(3072)),
+                       shrunk(wide, 5)};
   for (int depth = 0; depth < 4; ++depth) {
     v[3 - depth] = v[3 - depth] + changes[depth];
     v[4 + depth] = v[4 + depth] - changes[depth];

@@ -1,5 +1,5 @@
-// The loops over pixels that take most of the codec's time. They are written once, on the rows of lanes.h, and
-// compiled for each width of vector. All widths give the same results from any input.
+// The loops over pixels that take most of the codec's time. They are written once, on the rows of lanes.h,
+// and compiled for each width of vector. All widths give the same results from any input.
 #pragma once
 
 #include <cstddef>
@@ -22,6 +22,7 @@ inline constexpr int kReachAfter = 7;
 // The size of the smallest road user that must show, at 1280 by 720: a motorcycle 200 m away.
 inline constexpr int kPatchWidth = 4;
 inline constexpr int kPatchHeight = 7;
+inline constexpr int kColourPatchHeight = 4;  // a light as large as a far car, in samples of colour
 
 // The last four predict from the pixels above and to the left.
 enum class Mode : uint8_t { kInherited, kMoved, kSloped, kFlat, kVertical, kHorizontal };
@@ -44,6 +45,13 @@ struct Borders {
 struct Error {
   int squares = 0;
   int sum = 0;
+};
+
+// Where the errors of a row's two halves are kept.
+struct ErrorPlanes {
+  int16_t* low;
+  int16_t* high;
+  ptrdiff_t stride;
 };
 
 // Sums of products of the error and of twice the source's slopes to the right and downward.
@@ -77,22 +85,27 @@ struct Kernels {
   void (*put)(const int16_t* pixels, const Corner<uint8_t>& to);
 
   // These move the square right and down, by quarters of a pixel and by eighths. A smooth one loses noise.
-  void (*move_brightness)(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth, int16_t* pixels);
-  void (*move_colour)(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down, int16_t* pixels);
+  void (*move_brightness)(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
+                          int16_t* pixels);
+  void (*move_colour)(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down,
+                      int16_t* pixels);
   void (*extend_brightness)(const Borders& borders, Mode mode, int16_t* pixels);
   void (*extend_colour)(const Borders& borders, Mode mode, int16_t* pixels);
 
   Error (*brightness_error)(const int16_t* source, const int16_t* pixels);
   Slopes (*find_slopes)(const int16_t* source, const int16_t* pixels);
-  // Writes the brightness's errors among those of the macroblocks above and to the left. For the patch that
-  // ends at each pixel, it gives their sum. The result is the largest of those.
-  int (*sum_patches)(const int16_t* source, const int16_t* pixels, int16_t* errors, ptrdiff_t stride, int16_t* sums);
-  // The largest sum of the errors in a square of 4 within either of a pair.
-  int (*worst_square)(const int16_t* source, const int16_t* pixels);
+  // These write the errors among those of the macroblocks above and to the left, in one plane or in the two
+  // colours'. For the patch that ends at each sample, they give their sum. The result is the largest of
+  // those.
+  int (*sum_patches)(const int16_t* source, const int16_t* pixels, const ErrorPlanes& errors, int16_t* sums);
+  int (*sum_colour_patches)(const int16_t* source, const int16_t* pixels, const ErrorPlanes& errors,
+                            int16_t* sums);
 
   // These transform the error, and give 16 times what its levels are likely to save.
-  int (*transform_whole)(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out);
-  int (*transform_pair)(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out);
+  int (*transform_whole)(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
+                         int16_t* out);
+  int (*transform_pair)(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
+                        int16_t* out);
   // For each of a pair, the greatest rank of a coefficient that is over its knee.
   void (*find_ends)(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int* ends);
 

@@ -45,8 +45,8 @@ template <typename Work, typename... Rows>
   return made;
 }
 
-#define SIDELINK_PAIRWISE(name, expression) \
-  inline Row name(Row first, Row second) {  \
+#define SIDELINK_PAIRWISE(name, expression)                                     \
+  inline Row name(Row first, Row second) {                                      \
     return each_part([](Part a, Part b) { return expression; }, first, second); \
   }
 
@@ -69,7 +69,8 @@ inline Row all(int value) {
 }
 inline Row load_row(const void* from) {
   Row row;
-  for (int i = 0; i < kParts; ++i) std::memcpy(&row.parts[i], static_cast<const char*>(from) + 16 * i, sizeof(Part));
+  for (int i = 0; i < kParts; ++i)
+    std::memcpy(&row.parts[i], static_cast<const char*>(from) + 16 * i, sizeof(Part));
   return row;
 }
 inline void store_row(void* to, Row row) {
@@ -122,6 +123,7 @@ inline Half load_half(const void* from) {
   std::memcpy(&half, from, sizeof half);
   return half;
 }
+inline void store_half(void* to, Half half) { std::memcpy(to, &half, sizeof half); }
 
 // widened() makes sixteen bytes into lanes, and narrowed() makes them back, as nearly as it can.
 #if defined(__AVX2__)
@@ -140,7 +142,8 @@ inline Row widened(Half bytes) {
   using Bytes16 = uint8_t __attribute__((vector_size(16)));
   const auto a = Bytes16(bytes);
   return {Half(__builtin_shufflevector(a, Bytes16{}, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23)),
-          Half(__builtin_shufflevector(a, Bytes16{}, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31))};
+          Half(__builtin_shufflevector(a, Bytes16{}, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15,
+                                       31))};
 }
 
 #endif
@@ -154,10 +157,7 @@ inline Half narrowed(Row row) {
 }
 
 inline Row load_pixels(const uint8_t* from) { return widened(load_half(from)); }
-inline void store_pixels(uint8_t* to, Row row) {
-  const Half bytes = narrowed(row);
-  std::memcpy(to, &bytes, sizeof bytes);
-}
+inline void store_pixels(uint8_t* to, Row row) { store_half(to, narrowed(row)); }
 
 // Eight pixels at each place.
 inline Row load_pixels(const uint8_t* low, const uint8_t* high) {

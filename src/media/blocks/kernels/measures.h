@@ -33,56 +33,42 @@ inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
     const Row right = (load_row(row + 1) - load_row(row - 1)) & inner;
     const Row down = (load_row(row + kSide) - load_row(row - kSide)) & inner;
     const Row error = error_in_row(source, pixels, y);
-    const Row terms[5]{products(right, right), products(right, down), products(down, down), products(right, error),
-                       products(down, error)};
+    const Row terms[5]{products(right, right), products(right, down), products(down, down),
+                       products(right, error), products(down, error)};
     for (int i = 0; i < 5; ++i) sums[i] = add_32(sums[i], terms[i]);
   }
   return {total_32(sums[0]), total_32(sums[1]), total_32(sums[2]), total_32(sums[3]), total_32(sums[4])};
 }
 
-inline int greatest(Row row) {
-  row = across_halves(row, [](Row a, Row b) { return larger(a, b); });
-  return low_half(larger(row, joined(high_half(row), low_half(row))))[0];
-}
-
-[[gnu::always_inline]] inline Row sum_of_four(const int16_t* first) {
-  return load_row(first) + load_row(first + 1) + load_row(first + 2) + load_row(first + 3);
-}
-
-inline int sum_patches(const int16_t* source, const int16_t* pixels, int16_t* errors, ptrdiff_t stride, int16_t* sums) {
-  static_assert(kPatchWidth == 4);
-  for (int y = 0; y < kSide; ++y) store_row(errors + y * stride, error_in_row(source, pixels, y));
-  Row lines[kSide + kPatchHeight - 1];
+template <int kRows, int kHeight>
+int sum_patches(const int16_t* source, const int16_t* pixels, const ErrorPlanes& errors, int16_t* sums) {
+  const auto [low, high, stride] = errors;
+  for (int y = 0; y < kRows; ++y) {
+    const Row error = error_in_row(source, pixels, y);
+    if constexpr (kRows == kSide) {
+      store_row(low + y * stride, error);
+    } else {
+      store_half(low + y * stride, low_half(error));
+      store_half(high + y * stride, high_half(error));
+    }
+  }
+  Row lines[kRows + kHeight - 1]{};
   Row sum{};
   Row worst{};
 #pragma GCC unroll 32
-  for (int y = 0; y < kSide + kPatchHeight - 1; ++y) {
-    const int last = y - kPatchHeight + 1;
-    lines[y] = sum_of_four(errors + last * stride - kPatchWidth + 1);
+  for (int y = 0; y < kRows + kHeight - 1; ++y) {
+    const int last = y - kHeight + 1;
+    for (ptrdiff_t back = 0, at = last * stride; back < kPatchWidth; ++back, --at)
+      lines[y] = lines[y] +
+                 (kRows == kSide ? load_row(low + at) : joined(load_half(low + at), load_half(high + at)));
     sum = sum + lines[y];
     if (last < 0) continue;
     store_row(sums + kSide * last, sum);
     worst = larger(worst, magnitude(sum));
     sum = sum - lines[last];
   }
-  return greatest(worst);
-}
-
-// It goes by twos, and counts a square that is cut off by an edge as if that were a mirror.
-inline int worst_square(const int16_t* source, const int16_t* pixels) {
-  Row twos[kHalf / 2];
-  for (int y = 0; y < kHalf / 2; ++y) twos[y] = error_in_row(source, pixels, 2 * y) + error_in_row(source, pixels, 2 * y + 1);
-  constexpr Half kPlaces{0x100, 0x302, 0x504, 0x706, 0x908, 0xb0a, 0xd0c, 0xf0e};
-  const auto from = [&](Row row, Half lanes) { return pick(row, joined(lanes, lanes)); };
-  Row worst{};
-  for (int y = 0; y <= kHalf / 2; ++y) {
-    Row sums = twos[y == 0 ? 0 : y - 1] + twos[y == kHalf / 2 ? y - 1 : y];
-    sums = sums + from(sums, __builtin_shufflevector(kPlaces, kPlaces, 1, 2, 3, 4, 5, 6, 7, 7));
-    sums = from(sums, __builtin_shufflevector(kPlaces, kPlaces, 0, 0, 1, 2, 3, 4, 6, 6)) +
-           from(sums, __builtin_shufflevector(kPlaces, kPlaces, 0, 2, 3, 4, 5, 6, 6, 6));
-    worst = larger(worst, magnitude(sums));
-  }
-  return greatest(worst);
+  worst = across_halves(worst, [](Row a, Row b) { return larger(a, b); });
+  return low_half(larger(worst, joined(high_half(worst), low_half(worst))))[0];
 }
 
 }  // namespace

@@ -9,7 +9,8 @@ namespace {
 
 inline void fetch(const Corner<const uint8_t>& corner, int16_t* pixels) {
   const Corner<const uint8_t> from = corner;
-  for (int y = 0; y < kSide; ++y) store_row(pixels + kSide * y, load_pixels(from.brightness + y * from.stride));
+  for (int y = 0; y < kSide; ++y)
+    store_row(pixels + kSide * y, load_pixels(from.brightness + y * from.stride));
   for (int y = 0; y < kHalf; ++y)
     store_row(pixels + kColourFirst + kSide * y,
               load_pixels(from.blue + y * (from.stride >> 1), from.red + y * (from.stride >> 1)));
@@ -35,7 +36,8 @@ inline Row neighbours(int first) {
 }
 
 // A sharp one may overshoot the range of a pixel a little. That is cut off when it is put.
-inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth, int16_t* pixels) {
+inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
+                            int16_t* pixels) {
   const int8_t* const across = kTaps[smooth][right];
   const Row weights[2]{all((across[0] & 255) + 256 * across[1]), all((across[2] & 255) + 256 * across[3])};
   auto next = [&, row = first - stride - 1]() mutable {
@@ -56,10 +58,12 @@ inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, i
   }
 }
 
-inline void move_colour(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down, int16_t* pixels) {
+inline void move_colour(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down,
+                        int16_t* pixels) {
   const Row weights = all(64 - 8 * right + 256 * 8 * right);
   const auto across = [&](int y) {
-    return weigh(pick(joined(load_half(blue + y * stride), load_half(red + y * stride)), neighbours(0)), weights);
+    return weigh(pick(joined(load_half(blue + y * stride), load_half(red + y * stride)), neighbours(0)),
+                 weights);
   };
   Row upper = across(0);
 #pragma GCC unroll 8

@@ -9,24 +9,23 @@
 namespace sidelink::media::blocks {
 namespace {
 
-inline constexpr Kernels kTable{
-    .fetch = fetch,
-    .put = put,
-    .move_brightness = move_brightness,
-    .move_colour = move_colour,
-    .extend_brightness = extend<kSide>,
-    .extend_colour = extend<kHalf>,
-    .brightness_error = brightness_error,
-    .find_slopes = find_slopes,
-    .sum_patches = sum_patches,
-    .worst_square = worst_square,
-    .transform_whole = transform_whole,
-    .transform_pair = transform_pair,
-    .find_ends = find_ends,
-    .add_whole = add_whole,
-    .add_pair = add_pair,
-    .filter_above = filter_above,
-    .filter_left_of = filter_left_of};
+inline constexpr Kernels kTable{.fetch = fetch,
+                                .put = put,
+                                .move_brightness = move_brightness,
+                                .move_colour = move_colour,
+                                .extend_brightness = extend<kSide>,
+                                .extend_colour = extend<kHalf>,
+                                .brightness_error = brightness_error,
+                                .find_slopes = find_slopes,
+                                .sum_patches = sum_patches<kSide, kPatchHeight>,
+                                .sum_colour_patches = sum_patches<kHalf, kColourPatchHeight>,
+                                .transform_whole = transform_whole,
+                                .transform_pair = transform_pair,
+                                .find_ends = find_ends,
+                                .add_whole = add_whole,
+                                .add_pair = add_pair,
+                                .filter_above = filter_above,
+                                .filter_left_of = filter_left_of};
 
 }  // namespace
 }  // namespace sidelink::media::blocks

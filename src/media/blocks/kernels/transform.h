@@ -23,7 +23,8 @@ struct Weights {
       for (int n = 0; n < kHalf; ++n)
         for (int lane = 0; lane < kSide; ++lane) {
           const int frequency = 2 * k + lane / kHalf;
-          folded[k][n][lane] = static_cast<int16_t>(frequency == 0 ? cosine(8) : cosine((2 * n + 1) * frequency));
+          folded[k][n][lane] =
+              static_cast<int16_t>(frequency == 0 ? cosine(8) : cosine((2 * n + 1) * frequency));
         }
   }
   alignas(32) int16_t cosines[64][kSide]{};
@@ -48,8 +49,8 @@ template <int kLength>
   return times_cosine(row, (2 * sample + 1) * (2 * frequency + 1) * kSide / kLength);
 }
 
-// Both directions go down the columns, and multiply an orthonormal result by the root of half the length. Only
-// the first `kUsed` frequencies are made.
+// Both directions go down the columns, and multiply an orthonormal result by the root of half the length.
+// Only the first `kUsed` frequencies are made.
 template <int kLength, int kUsed = kLength>
 [[gnu::always_inline]] inline void dct(const Row* in, Row* out) {
   constexpr int kApart = kLength / 2;
@@ -117,7 +118,8 @@ template <int kLength, int kUsed = kLength>
   return add_32(products(beyond, size + knees), products(costly, all(-estimator.slope)));
 }
 
-inline int transform_whole(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out) {
+inline int transform_whole(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
+                           int16_t* out) {
   Row rows[kSide];
 #pragma GCC unroll 16
   for (int y = 0; y < kSide; ++y) rows[y] = error_in_row(source, pixels, y) << 2;
@@ -149,7 +151,8 @@ inline int transform_whole(const int16_t* source, const int16_t* pixels, const E
   return total_32(savings);
 }
 
-inline int transform_pair(const int16_t* source, const int16_t* pixels, const Estimator& estimator, int16_t* out) {
+inline int transform_pair(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
+                          int16_t* out) {
   Row rows[kHalf];
 #pragma GCC unroll 8
   for (int y = 0; y < kHalf; ++y) rows[y] = error_in_row(source, pixels, y);
@@ -158,7 +161,8 @@ inline int transform_pair(const int16_t* source, const int16_t* pixels, const Es
   dct<kHalf>(rows, rows);
   Row savings{};
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y) savings = add_32(savings, saving(rows[y], load_row(estimator.knees + kSide * y), estimator));
+  for (int y = 0; y < kHalf; ++y)
+    savings = add_32(savings, saving(rows[y], load_row(estimator.knees + kSide * y), estimator));
 #pragma GCC unroll 8
   for (int y = 0; y < kHalf; ++y) store_row(out + kSide * y, rows[y]);
   return total_32(savings);
@@ -167,7 +171,8 @@ inline int transform_pair(const int16_t* source, const int16_t* pixels, const Es
 inline void find_ends(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int* ends) {
   Row last{};
   for (int at = 0; at < kPairSamples; at += kSide)
-    last = larger(last, (magnitude(load_row(coefficients + at)) > load_row(knees + at)) & load_row(ranks + at));
+    last =
+        larger(last, (magnitude(load_row(coefficients + at)) > load_row(knees + at)) & load_row(ranks + at));
   last = across_halves(last, [](Row a, Row b) { return larger(a, b); });
   ends[0] = low_half(last)[0];
   ends[1] = high_half(last)[0];
@@ -177,7 +182,8 @@ inline void find_ends(const int16_t* coefficients, const int16_t* knees, const i
 template <int kLength>
 [[gnu::always_inline]] inline void add_rows(const Row* rows, int16_t* pixels) {
 #pragma GCC unroll 16
-  for (int y = 0; y < kLength; ++y) store_row(pixels + kSide * y, load_row(pixels + kSide * y) + shrunk(rows[y], 5));
+  for (int y = 0; y < kLength; ++y)
+    store_row(pixels + kSide * y, load_row(pixels + kSide * y) + shrunk(rows[y], 5));
 }
 
 inline void add_whole(const int16_t* levels, int step, int16_t* pixels) {

@@ -23,7 +23,8 @@ class Learner {
     const Window band = band_of(size, {});
     for (FrameNumber number = 0; number < kFrames; ++number) {
       const Picture& picture = *clip.read().value();
-      const std::optional reference = number % kKeyFramesApart == 0 ? std::nullopt : std::optional(number - 1);
+      const std::optional reference =
+          number % kKeyFramesApart == 0 ? std::nullopt : std::optional(number - 1);
       for (const Tile tile : cut_into_tiles(size, band, kFull, {.bytes = 8000})) {
         const blocks::Basis& basis = bench_.prepare(tile, reference ? store_.find(*reference) : nullptr, 1);
         encoder_.encode(blocks::Image(picture, tile.window.x, tile.window.y), tile.coded_size(), basis,

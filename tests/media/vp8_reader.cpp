@@ -1,6 +1,5 @@
-#include "media/vp8/decoder.h"
+#include "media/vp8_reader.h"
 
-#include "media/vp8/bool_coder.h"
 #include "media/vp8/residual.h"
 #include "media/vp8/syntax.h"
 

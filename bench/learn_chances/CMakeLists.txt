@@ -1,0 +1,1 @@
+sidelink_benchmark(learn_chances sidelink_media)
