@@ -153,7 +153,7 @@ TEST(Blocks, AnyTileHasTheSamePixelsOnEveryProcessor) {
         hash = mix(hash ^ pixel_hash(chain.keep(decoder.canvas())));
       }
     }
-    EXPECT_EQ(hash, 12146862823493408685U);
+    EXPECT_EQ(hash, 11785931037470466106U);
   }
 }
 

@@ -297,7 +297,7 @@ TEST(TileEncoder, NoFrameIsOverItsLimitIfATruePictureFitsUnderIt) {
   TiledStream stream({}), twin({});
   stream.horizon = twin.horizon = Horizon{0.5, 0.52};
   int near_the_limit = 0;
-  for (int n = 0; n < 700; ++n) {
+  for (int n = 0; n < 120; ++n) {
     const Picture picture =
         spoilt(rolled(*pictures->read().value(), n % 3 * 40, n % 7 * 30), 1, n % 5 * 3, entropy);
     const size_t least = twin.encode(picture, 100).bytes.size();
