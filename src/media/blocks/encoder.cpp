@@ -36,6 +36,8 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
       for (const int row : {0, 1}) basis.image.prefetch({column, row});
   }
   for (Place place; place.row < grid.rows(); ++place.row) {
+    const bool guarded =
+        kSide * (place.row + 1) > tuning.guarded_first && kSide * place.row < tuning.guarded_end;
     for (place.column = 0; place.column < grid.columns(); ++place.column) {
       source.prefetch({place.column, place.row + 1});
       if (!key) basis.image.prefetch({place.column, place.row + 2});
@@ -46,7 +48,7 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
       const Surroundings around = canvas_.surroundings(basis, place);
       source.fetch(canvas_.kernels(), place, pixels);
       Trial& chosen = chooser.choose(pixels, place, around);
-      guard.add_levels(pixels, place, around, chosen, residual);
+      guard.add_levels(pixels, place, around, guarded, chosen, residual);
       write_macroblock(writer, canvas_.model(), around, chosen.block, residual);
       canvas_.put(place, chosen.block, chosen.pixels);
     }

@@ -9,6 +9,9 @@ namespace sidelink::media::blocks {
 struct Tuning {
   int step = 16;
   int speed = 14;  // from 4, which tries the most, to 16
+  // The rows of pixels in which something small may stand. See guard.h.
+  int guarded_first = 0;
+  int guarded_end = INT32_MAX;
 };
 
 class alignas(kThreadsApart) Encoder {

@@ -48,14 +48,14 @@ Guard::Guard(Canvas& canvas, const Effort& effort)
     planes_[plane] = Lines(canvas.grid().columns(), plane == 0 ? kSide : kHalf);
 }
 
-void Guard::add_levels(const Pixels& source, Place place, const Surroundings& around, Trial& trial,
-                       Residual& residual) {
+void Guard::add_levels(const Pixels& source, Place place, const Surroundings& around, bool guarded,
+                       Trial& trial, Residual& residual) {
   int finer = 0;
   const auto quantise = [&](const Pixels& aim) {
     quantisers_[finer]->quantise(aim, trial, around, residual);
     if (trial.block.coded != 0) canvas_.add_residual(trial.block, residual.levels, trial.pixels);
   };
-  if (!guards_) return quantise(source);
+  if (!guards_ || !guarded) return quantise(source);
 
   const Kernels& kernels = canvas_.kernels();
   const ErrorPlanes brightness{planes_[0].turn_to(place), nullptr, planes_[0].stride()};

@@ -19,7 +19,7 @@ class Guard {
   const Quantiser& quantiser() const { return *quantisers_[0]; }  // of the tile's own step
 
   // Macroblocks come in reading order. The trial's pixels become those that a decoder will get.
-  void add_levels(const Pixels& source, Place place, const Surroundings& around, Trial& trial,
+  void add_levels(const Pixels& source, Place place, const Surroundings& around, bool guarded, Trial& trial,
                   Residual& residual);
 
  private:
