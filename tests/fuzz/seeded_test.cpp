@@ -48,7 +48,7 @@ TEST(Fuzz, CoresSurviveEditedTraffic) {
 
 TEST(Fuzz, TileDecodersSurviveDamagedFramesAndAgree) {
   size_t decoded = 0;
-  for (uint64_t seed = 0; seed < 150; ++seed) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
     Bytes input(1000);
     SeededEntropy(seed).fill(input);
     decoded += fuzz_tiles(input);
