@@ -26,7 +26,7 @@ class SlowComputer(FleetTest):
     def test_a_stream_too_thin_for_true_pictures_skips_some_and_a_car_remembers_its_horizon(self) -> None:
         self.found_city(cars=2)
         receiver = self.loopback_car(2, watching(1)).start()
-        video = '[video]\nsource = "road"\nbitrate_mbps = 0.5\nautostart = true'
+        video = '[video]\nsource = "road"\nbitrate_mbps = 0.25\nautostart = true'
         sender = self.loopback_car(1, video).start()
 
         def trouble() -> str:

@@ -67,7 +67,7 @@ struct Candidates {
     motions[count] = left;
     count += left != earlier;
     motions[count] = above;
-    count += (above != earlier) & (above != left);
+    count += int{above != earlier} & int{above != left};
     scattered = std::abs(left.x - above.x) + std::abs(left.y - above.y) > 4;
   }
 

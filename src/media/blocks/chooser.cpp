@@ -92,8 +92,8 @@ void Chooser::look_far() {
   const std::array hints{Motion{}, grid.at({place_.column + 1, place_.row - 1}).motion, earlier(1),
                          earlier(grid.columns())};
   const auto move_cost = static_cast<int>(kFarMoveCost * std::sqrt(bit_price_));
-  move_to(
-      search_far({image_, basis_.image, place_, effort_.far_moves, move_cost}, best_->block.motion, hints));
+  move_to(search_far({image_, basis_.image, place_, effort_.far_moves, effort_.scanned, move_cost},
+                     best_->block.motion, hints));
 }
 
 void Chooser::refine() {

@@ -7,6 +7,7 @@ struct Effort {
   float thrift;       // scales the costs under which a search is not worth its time
   float trust;        // scales the share of its neighbours' cost at which a macroblock is taken to be fine
   int far_moves;      // of each length
+  int scanned;        // every whole pixel within this reach is tried too
   int slope_steps;    // see step_along()
   int polish_rounds;  // of quarter pixels each way
   int smooth_apart;   // where the neighbours agree on smoothing, it is questioned in one of 1, 2 or 4
@@ -18,10 +19,10 @@ struct Effort {
 
 // From 4, which tries the most, to 16. See journal/own-format.md for what each gains.
 constexpr Effort effort_at(int speed) {
-  if (speed > 14) return {1.5F, 1.4F, 2, 1, 0, 4, 0, 1, false};
-  if (speed > 8) return {1, 1, 4, 2, 0, 2, 0, 1.3F, false};
-  if (speed > 6) return {0.35F, 0, 8, 3, 0, 1, 1.2F, 1.3F, false};
-  return {0.35F, 0, 8, 3, 2, 1, 1.4F, 2, true};
+  if (speed > 14) return {1.5F, 1.4F, 2, 0, 1, 0, 4, 0, 1, false};
+  if (speed > 8) return {1, 1, 4, 0, 2, 0, 2, 0, 1.3F, false};
+  if (speed > 6) return {0.35F, 0, 8, 0, 3, 0, 1, 1.2F, 1.3F, false};
+  return {0.35F, 0, 8, 7 * (6 - speed), 3, 2, 1, 1.4F, 2, true};
 }
 
 }  // namespace sidelink::media::blocks

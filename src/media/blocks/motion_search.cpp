@@ -42,6 +42,10 @@ Motion search_far(const FarSearch& search, Motion start, std::span<const Motion>
   judge_motion(start, 0);
   const uint64_t first = best;
   for (const Motion hint : hints) judge_motion(hint, search.move_cost);
+  if (const uint64_t middle = best; search.scanned > 0)
+    for (int y = -search.scanned; y <= search.scanned; ++y)
+      for (int x = -search.scanned; x <= search.scanned; ++x)
+        judge(column_of(middle) + x, row_of(middle) + y, 4 * search.move_cost);
   for (const int length : {kLongMove, 1}) {
     for (int move = 0; move < search.moves; ++move) {
       const uint64_t from = best;

@@ -12,6 +12,7 @@ struct FarSearch {
   const Image& reference;
   Place place;
   int moves = 0;      // at most, of each length
+  int scanned = 0;    // pixels each way, of which all are tried first
   int move_cost = 0;  // of not staying at the start
 };
 
