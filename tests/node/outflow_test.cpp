@@ -13,6 +13,7 @@
 #include "node/car/links/modem.h"
 #include "node/io/socket_options.h"
 #include "node/io/tickets.h"
+#include "node/io/transmit_stamps.h"
 #include "support/known_bug.h"
 
 namespace sidelink::node {
@@ -28,14 +29,24 @@ bool await(const std::function<bool()>& done) {
   return done();
 }
 
+struct Variant {
+  bool ipv6 = false;
+  bool stamps_are_copies = false;  // as before Linux 6.13
+};
+void PrintTo(const Variant& variant, std::ostream* out) {
+  *out << (variant.ipv6 ? "IPv6" : "IPv4") << (variant.stamps_are_copies ? "Copies" : "");
+}
+constexpr std::array<Variant, 4> kVariants{{{false, false}, {false, true}, {true, false}, {true, true}}};
+
 // The test's thread moves to a network namespace of its own. A cable joins `modem` to `cell`, which is in
-// another, and is the gateway to the relays' addresses. The parameter says whether they are IPv6.
-class Outflows : public testing::TestWithParam<bool> {
+// another, and is the gateway to the relays' addresses.
+class Outflows : public testing::TestWithParam<Variant> {
  protected:
   static Descriptor this_namespace() { return Descriptor(::open("/proc/thread-self/ns/net", O_RDONLY)); }
 
   void SetUp() override {
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "cannot make a network namespace";
+    may_number_stamps = !GetParam().stamps_are_copies;
     far_ = this_namespace();
     relay_ = UdpSocket::open({.bind = {.port = 9}, .billed = true}).value();
     flooder_ = UdpSocket::open({.billed = true, .offload = false}).value();
@@ -59,7 +70,10 @@ class Outflows : public testing::TestWithParam<bool> {
     send(100);
     ASSERT_THAT(settled(), ElementsAre(1));
   }
-  void TearDown() override { setns(home_.get(), CLONE_NEWNET); }
+  void TearDown() override {
+    setns(home_.get(), CLONE_NEWNET);
+    may_number_stamps = true;
+  }
 
   void far(const std::string& script) const {
     shell(fmt::format("nsenter --net=/proc/self/fd/{} sh -c '{}'", far_.get(), script));
@@ -103,7 +117,7 @@ class Outflows : public testing::TestWithParam<bool> {
 
   // In bursts, at up to 2 Mbps.
   void overload() {
-    SeededEntropy entropy(GetParam() ? 3 : 4);
+    SeededEntropy entropy(GetParam().ipv6 ? 3 : 4);
     while (sent_ < 250) {
       send(1 + entropy.next() % 1200);
       if (entropy.next() % 4 == 0) std::this_thread::sleep_for(10ms);
@@ -146,7 +160,7 @@ class Outflows : public testing::TestWithParam<bool> {
     socket_ = UdpSocket::open(options).value();
     const auto fill = [&] {
       for (int i = 0; i < 80; ++i)
-        flooder_->send(*parse_address(GetParam() ? "[fd00::2]:7" : "10.0.0.2:7"), Bytes(1));
+        flooder_->send(*parse_address(GetParam().ipv6 ? "[fd00::2]:7" : "10.0.0.2:7"), Bytes(1));
       flooder_->flush();
     };
     fill();
@@ -159,7 +173,7 @@ class Outflows : public testing::TestWithParam<bool> {
 
   Descriptor home_ = this_namespace();
   Descriptor far_;
-  Address to_ = *parse_address(GetParam() ? "[fd09::1]:9" : "10.9.0.1:9");
+  Address to_ = *parse_address(GetParam().ipv6 ? "[fd09::1]:9" : "10.9.0.1:9");
   std::unique_ptr<UdpSocket> relay_;
   std::unique_ptr<UdpSocket> flooder_;
   std::unique_ptr<UdpSocket> socket_;
@@ -171,7 +185,7 @@ class Outflows : public testing::TestWithParam<bool> {
 
 TEST_P(Outflows, LeaveOutWhatAQueueRefuses) {
   shell("tc qdisc add dev modem root tbf rate 1mbit burst 1000 limit 4000");
-  SeededEntropy entropy(GetParam() ? 1 : 2);
+  SeededEntropy entropy(GetParam().ipv6 ? 1 : 2);
   for (int i = 0; i < 200; ++i) send(entropy.next() % 20 == 0 ? 70'000 : 1 + entropy.next() % 1200);
   expect_those_that_left_to_arrive();
 }
@@ -330,7 +344,7 @@ class BridgedOutflows : public Outflows {
   void restart() { socket_ = UdpSocket::open({.billed = true, .counted = true}).value(); }
   void answer() {
     relay_->send(
-        {parse_address(GetParam() ? "[fd00::2]:1" : "10.0.0.2:1")->ip, socket_->local_address().port},
+        {parse_address(GetParam().ipv6 ? "[fd00::2]:1" : "10.0.0.2:1")->ip, socket_->local_address().port},
         Bytes(9));
     relay_->flush();
     ASSERT_TRUE(await(
@@ -437,7 +451,7 @@ TEST_P(BridgedOutflows, FollowAGatewayToAnotherPort) {
   EXPECT_TRUE(next_leaves());
 }
 
-INSTANTIATE_TEST_SUITE_P(Family, BridgedOutflows, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Family, BridgedOutflows, testing::Values(Variant{false}, Variant{true}));
 
 TEST_P(Outflows, LeaveOutWhatAQueueHeldWhenItWasReplaced) {
   shell("tc qdisc add dev modem root tbf rate 8bit burst 1000 limit 100k");
@@ -474,7 +488,7 @@ TEST_P(Outflows, AreAnsweredAtTheirSocketsOwnAddressAndPort) {
   shell(
       "tc qdisc add dev modem root pfifo && for a in 10.0.0.3/24 fd00::3/64; do ip address add $a dev modem "
       "nodad; done");
-  for (const char* bind : {GetParam() ? "[fd00::2]:7" : "10.0.0.3:7", "[::]:8"}) {
+  for (const char* bind : {GetParam().ipv6 ? "[fd00::2]:7" : "10.0.0.3:7", "[::]:8"}) {
     relay_->receive();
     socket_ = UdpSocket::open({.bind = *parse_address(bind), .billed = true, .counted = true}).value();
     send(100);
@@ -489,7 +503,7 @@ TEST_P(Outflows, AreAnsweredAtTheirSocketsOwnAddressAndPort) {
 
 TEST_P(Outflows, OfARadioReachItsGroupThroughAQueueAndDoNotComeBack) {
   shell("tc qdisc add dev modem root pfifo");
-  const Address group = *parse_address(GetParam() ? "[ff02::77]:7" : "239.0.0.77:7");
+  const Address group = *parse_address(GetParam().ipv6 ? "[ff02::77]:7" : "239.0.0.77:7");
   const Descriptor near = this_namespace();
   ASSERT_EQ(setns(far_.get(), CLONE_NEWNET), 0);
   relay_ = UdpSocket::open({.bind = {.port = 7}, .interface = "cell", .group = group}).value();
@@ -666,7 +680,7 @@ TEST_P(Outflows, OfWorkersNeverTakeThePortBeforeTheFirstSocketHasFollowedItsInte
 }
 
 TEST_P(Outflows, AreNotHeldUpByADeadNeighbour) {
-  send(100, *parse_address(GetParam() ? "[fd00::7]:9" : "10.0.0.7:9"));
+  send(100, *parse_address(GetParam().ipv6 ? "[fd00::7]:9" : "10.0.0.7:9"));
   send(100);
   ASSERT_EQ(fates_.size(), 2);
   EXPECT_TRUE(fates_[1].ticket == 3 && fates_[1].left);
@@ -684,7 +698,7 @@ TEST_P(Outflows, LoseNothingToAnotherPeersIcmpErrors) {
   EXPECT_EQ(poll(&readable, 1, 0), 0) << "its reader would never sleep";
 }
 
-INSTANTIATE_TEST_SUITE_P(Families, Outflows, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Families, Outflows, testing::ValuesIn(kVariants));
 
 using Ipv4Outflows = Outflows;
 
@@ -769,7 +783,7 @@ TEST_P(Ipv4Outflows, KnownBugWhatIsPushedOutOfAQueueIsBilledIfTheDriverOmitsStam
   known_bug([&] { EXPECT_EQ(billed, sent_ - 1); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Family, Ipv4Outflows, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(Family, Ipv4Outflows, testing::Values(kVariants[0], kVariants[1]));
 
 }  // namespace
 }  // namespace sidelink::node

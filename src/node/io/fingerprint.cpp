@@ -18,22 +18,22 @@ const uint8_t* find(ByteView part, ByteView whole) {
 }  // namespace
 
 Fingerprint::Fingerprint(ByteView datagram) : size_(datagram.size()) {
-  const ByteView head = datagram.first(std::min(size_, kHeadBytes));
-  const ByteView tail = datagram.last(std::min(size_, kTailBytes));
-  head_.assign(head.begin(), head.end());
-  tail_.assign(tail.begin(), tail.end());
+  std::ranges::copy(datagram.first(std::min<size_t>(size_, kHeadBytes)), head_.begin());
+  std::ranges::copy(datagram.last(std::min<size_t>(size_, kTailBytes)), tail_.begin());
 }
 
 // An ICMP error quotes a datagram without its headers, so it matches none.
-Fingerprint::Match Fingerprint::match(ByteView stamp, const Address& to) const {
+Fingerprint::Match Fingerprint::match(ByteView copy, const Address& to) const {
   constexpr size_t kHeadEndsBy = 192;
-  if (empty() || stamp.size() <= kIpv4HeaderBytes) return Match::kNone;
+  if (size_ == 0 || copy.size() <= kIpv4HeaderBytes) return Match::kNone;
+  const ByteView head = ByteView(head_).first(std::min<size_t>(size_, kHeadBytes));
+  const ByteView tail = ByteView(tail_).first(std::min<size_t>(size_, kTailBytes));
   const uint8_t* const begins =
-      find(head_, stamp.first(std::min(stamp.size(), kHeadEndsBy)).subspan(kIpv4HeaderBytes));
+      find(head, copy.first(std::min(copy.size(), kHeadEndsBy)).subspan(kIpv4HeaderBytes));
   if (begins == nullptr) return Match::kNone;
-  const ByteView headers = stamp.first(begins - stamp.data());
-  if (const ByteView body = stamp.subspan(headers.size()); body.size() >= size_)
-    return std::ranges::equal(body.first(size_).last(tail_.size()), tail_) ? Match::kSure : Match::kNone;
+  const ByteView headers = copy.first(begins - copy.data());
+  if (const ByteView body = copy.subspan(headers.size()); body.size() >= size_)
+    return std::ranges::equal(body.first(size_).last(tail.size()), tail) ? Match::kSure : Match::kNone;
   const bool goes_there = ByteReader(headers.last(kPortBeforeEnd)).get<uint16_t>() == to.port &&
                           find(ip_of(to), headers) != nullptr;
   return goes_there ? Match::kSure : Match::kBeginning;

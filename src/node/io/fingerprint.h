@@ -1,8 +1,10 @@
-// By which a datagram is known in its transmit stamp. That is a copy of the packet as the driver had it, with
-// headers of any length, and with addresses that a NAT may have changed.
+// By which a datagram is known in its transmit stamp. From Linux 6.13 that can be a number of our choice.
+// Otherwise the stamp is a copy of the packet as the driver had it, with headers of any length, and with
+// addresses that a NAT may have changed. The kernel's own numbers are no use, since they slip when a send
+// fails.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <array>
 
 #include "base/address.h"
 #include "base/bytes.h"
@@ -16,17 +18,20 @@ class Fingerprint {
 
   Fingerprint() = default;
   explicit Fingerprint(ByteView datagram);
+  explicit Fingerprint(uint32_t number) : number_(number) {}  // not 0
 
-  bool empty() const { return head_.empty(); }
-  Match match(ByteView stamp, const Address& to) const;
+  bool empty() const { return size_ == 0 && number_ == 0; }
+  uint32_t number() const { return number_; }
+  Match match(ByteView copy, const Address& to) const;
 
  private:
   static constexpr size_t kHeadBytes = 40;  // which the smallest first fragment still has
   static constexpr size_t kTailBytes = 8;
 
-  absl::InlinedVector<uint8_t, kHeadBytes> head_;
-  absl::InlinedVector<uint8_t, kTailBytes> tail_;
-  size_t size_ = 0;
+  std::array<uint8_t, kHeadBytes> head_{};
+  std::array<uint8_t, kTailBytes> tail_{};
+  uint32_t size_ = 0;
+  uint32_t number_ = 0;
 };
 
 }  // namespace sidelink::node

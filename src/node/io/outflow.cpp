@@ -9,6 +9,7 @@
 #include "node/io/netlink.h"
 #include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
+#include "node/io/transmit_stamps.h"
 
 namespace sidelink::node {
 namespace {
@@ -19,8 +20,6 @@ constexpr size_t kOverheadBytesMin = 576;
 // 90 full datagrams, and the whole process takes about half.
 constexpr size_t kWaitingMax = 48;
 constexpr size_t kStampsUnreadMax = 48;  // which the smallest usual buffer holds
-constexpr size_t kStampsMax = 40'000;
-constexpr size_t kStampBytesMax = 1500;
 constexpr size_t kExitsMax = 100'000;
 // A route's MTU changes without news. A relay has too many to ask again, and is sent no such changes.
 constexpr size_t kExitsAskedAgainMax = 64;
@@ -147,7 +146,7 @@ Exit Outflow::exit_to(const Address& to, const Address& from, unsigned interface
     exits_.clear();
     exits_since_ = now;
   }
-  const auto [known, is_new] = exits_.try_emplace(to.ip);
+  const auto [known, is_new] = exits_.try_emplace(words_of(to.ip));
   Exit& exit = known->second;
   if (!is_new) return exit;
   exit = routes_.exit_to(to, from, interface);
@@ -216,27 +215,26 @@ void Outflow::note_socket_closed() {
   exits_.clear();
 }
 
-void Outflow::read_errors(const Descriptor& socket) {
-  constexpr int kBatch = 32;
-  std::array<std::array<uint8_t, kStampBytesMax>, kBatch> packets;
-  std::array<iovec, kBatch> vectors;
-  std::array<mmsghdr, kBatch> errors;
-  for (int count = kBatch; count == kBatch;) {
-    for (size_t i = 0; i < kBatch; ++i) {
-      vectors[i] = {packets[i].data(), packets[i].size()};
-      errors[i] = {.msg_hdr = {.msg_iov = &vectors[i], .msg_iovlen = 1}};
-    }
-    count = recvmmsg(socket.get(), errors.data(), kBatch, MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
-    for (int i = 0; i < count && stamps_.size() < kStampsMax; ++i)
-      stamps_.emplace_back(packets[i].begin(),
-                           packets[i].begin() + std::min<size_t>(errors[i].msg_len, kStampBytesMax));
-  }
+void Outflow::set_outlet(bool ipv4, Descriptor outlet) {
+  numbered_[ipv4 ? 0 : 1] = outlet && number_stamps(outlet);
+  outlets_[ipv4 ? 0 : 1] = std::move(outlet);
 }
+
+Fingerprint Outflow::print_of(ByteView datagram, const Descriptor& sent_by) {
+  const size_t family = &sent_by == &outlet(true) ? 0 : 1;
+  if (&sent_by != &outlets_[family] || !numbered_[family]) return Fingerprint(datagram);
+  number_last_ = number_last_ % UINT32_MAX + 1;
+  return Fingerprint(number_last_);
+}
+
+void Outflow::read_errors(const Descriptor& socket) { read_stamp_copies(socket, stamp_copies_); }
 
 void Outflow::read_stamps() {
   stamps_unread_ = 0;
-  for (size_t i = 0; i < outlets_.size(); ++i)
-    if (stamped_[i] && outlets_[i]) read_errors(outlets_[i]);
+  for (size_t i = 0; i < outlets_.size(); ++i) {
+    if (!stamped_[i] || !outlets_[i]) continue;
+    numbered_[i] ? read_stamp_numbers(outlets_[i], stamp_numbers_) : read_errors(outlets_[i]);
+  }
 }
 
 size_t Outflow::held_bytes(const Descriptor& socket) const {
@@ -246,11 +244,11 @@ size_t Outflow::held_bytes(const Descriptor& socket) const {
   return bytes;
 }
 
-Outflow::Datagram* Outflow::owner_of(ByteView stamp) {
+Outflow::Datagram* Outflow::owner_of(ByteView copy) {
   Datagram* best = nullptr;
   const auto is_sure = [&](Datagram& each) {
     using enum Fingerprint::Match;
-    const Fingerprint::Match match = each.stamped ? kNone : each.print.match(stamp, each.to);
+    const Fingerprint::Match match = each.stamped ? kNone : each.print.match(copy, each.to);
     if (match == kSure || (match == kBeginning && best == nullptr)) best = &each;
     return match == kSure;
   };
@@ -260,10 +258,28 @@ Outflow::Datagram* Outflow::owner_of(ByteView stamp) {
   return best;
 }
 
+// Stamps mostly come in order, so the search goes on from the `place` of the last.
+Outflow::Datagram* Outflow::owner_of(uint32_t number, size_t& place) {
+  for (size_t left = queue_.size(); left > 0; --left) {
+    Datagram& each = queue_[place];
+    place = place + 1 < queue_.size() ? place + 1 : 0;
+    if (each.print.number() == number) return &each;
+  }
+  for (auto& [hop, waiting] : waiting_) {
+    for (Datagram& each : waiting)
+      if (each.print.number() == number) return &each;
+  }
+  return nullptr;
+}
+
 void Outflow::match_stamps() {
-  for (const Bytes& stamp : stamps_)
-    if (Datagram* owner = owner_of(stamp)) owner->stamped = true;
-  stamps_.clear();
+  for (const Bytes& copy : stamp_copies_)
+    if (Datagram* owner = owner_of(copy)) owner->stamped = true;
+  size_t place = 0;
+  for (const uint32_t number : stamp_numbers_)
+    if (Datagram* owner = owner_of(number, place)) owner->stamped = true;
+  stamp_copies_.clear();
+  stamp_numbers_.clear();
 }
 
 bool Outflow::carries(unsigned interface) {

@@ -44,10 +44,13 @@ class Outflow {
 
   static Result<Outflow> open();
 
-  Descriptor& outlet(bool ipv4) { return outlets_[ipv4 ? 0 : 1]; }  // for what is stamped: see open_outlet()
+  // For what is stamped: see open_outlet().
+  void set_outlet(bool ipv4, Descriptor outlet);
+  const Descriptor& outlet(bool ipv4) const { return outlets_[ipv4 ? 0 : 1]; }
+  Fingerprint print_of(ByteView datagram, const Descriptor& sent_by);
   void read_news();  // before each send, so that nothing older is laid to its datagrams
   void read_errors(const Descriptor& socket);  // which are ICMP errors and transmit stamps
-  void expect(const Address& to) const { exits_.prefetch_entry(to.ip); }
+  void expect(const Address& to) const { exits_.prefetch_entry(words_of(to.ip)); }
   Exit exit_to(const Address& to, const Address& from, unsigned interface, Instant now);
   bool wants_stamp(const Hop& hop);
   bool takes_runs(const Hop& hop) { return clear_.contains(hop) && link(hop).keeps_runs_whole(); }
@@ -78,7 +81,8 @@ class Outflow {
   void dequeue(const Datagram& datagram, bool left);
   void read_stamps();
   void match_stamps();
-  Datagram* owner_of(ByteView stamp);
+  Datagram* owner_of(ByteView copy);
+  Datagram* owner_of(uint32_t number, size_t& place);
   void settle_stamped(Instant now);
   void settle_unstamped(size_t held_bytes, Instant now);
   bool carries(unsigned interface);
@@ -95,20 +99,23 @@ class Outflow {
   Descriptor news_;  // of neighbours, links, routes and rules
   Bridges bridges_;
   std::array<Descriptor, 2> outlets_;
-  std::array<bool, 2> stamped_{};  // whether a stamp was ever asked for in that outlet's family
+  std::array<bool, 2> stamped_{};   // whether a stamp was ever asked for in that outlet's family
+  std::array<bool, 2> numbered_{};  // whether that outlet's stamps are
+  uint32_t number_last_ = 0;
   size_t stamps_unread_ = 0;
   std::shared_ptr<Egress> egress_ = Egress::of_this_thread();
   std::map<unsigned, QueueShare> links_;
-  absl::flat_hash_map<unsigned, bool> carriers_;      // as of this review
-  PrefetchMap<std::array<uint8_t, 16>, Exit> exits_;  // by destination
+  absl::flat_hash_map<unsigned, bool> carriers_;  // as of this review
+  PrefetchMap<IpWords, Exit> exits_;              // by destination
   Instant exits_since_ = kLongAgo;
   absl::flat_hash_map<unsigned, size_t> mtus_;
   absl::flat_hash_set<Hop> clear_;  // the kernel makes nothing wait for these
   absl::flat_hash_map<Hop, std::vector<Datagram>> waiting_;
   std::deque<Datagram> queue_;  // those that a link's queue may still hold, oldest first
   size_t queue_bytes_ = 0;
-  std::vector<Bytes> stamps_;  // each is a copy of its packet
-  uint32_t overflows_ = 0;     // of a socket without an outlet, such as a maker's, which lose stamps too
+  std::vector<Bytes> stamp_copies_;
+  std::vector<uint32_t> stamp_numbers_;
+  uint32_t overflows_ = 0;  // of a socket without an outlet, such as a maker's, which lose stamps too
   Instant overflowed_by_ = kLongAgo;
   std::vector<Fate> fates_;
   Instant asked_at_ = kLongAgo;

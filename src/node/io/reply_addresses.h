@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "base/address.h"
+#include "node/io/routes.h"
 
 namespace sidelink::node {
 
@@ -14,24 +14,24 @@ class ReplyAddresses {
  public:
   void note(const Address& peer, const Address& ours) {
     if (recent_.size() == kGenerationMax) older_ = std::exchange(recent_, {});
-    recent_.insert_or_assign(Peer{peer.ip, peer.port}, ours);
+    recent_.insert_or_assign(Peer{words_of(peer.ip), peer.port}, ours);
   }
 
   std::optional<Address> find(const Address& peer) const {
     for (const Generation* generation : {&recent_, &older_}) {
-      const auto found = generation->find(Peer{peer.ip, peer.port});
+      const auto found = generation->find(Peer{words_of(peer.ip), peer.port});
       if (found != generation->end()) return found->second;
     }
     return {};
   }
 
   void forget(const Address& peer) {
-    for (Generation* generation : {&recent_, &older_}) generation->erase(Peer{peer.ip, peer.port});
+    for (Generation* generation : {&recent_, &older_}) generation->erase(Peer{words_of(peer.ip), peer.port});
   }
 
  private:
   static constexpr size_t kGenerationMax = 100'000;
-  using Peer = std::pair<std::array<uint8_t, 16>, uint16_t>;
+  using Peer = std::pair<IpWords, uint16_t>;
   using Generation = absl::flat_hash_map<Peer, Address>;
 
   Generation recent_;

@@ -4,6 +4,7 @@
 #include <linux/rtnetlink.h>
 #include <netinet/in.h>
 
+#include <bit>
 #include <optional>
 #include <string>
 
@@ -17,6 +18,13 @@ namespace sidelink::node {
 
 inline constexpr unsigned kLoopback = 1;  // its interface
 
+// An IP address as a table's key. An array would be hashed byte by byte.
+using IpWords = std::pair<uint64_t, uint64_t>;
+inline IpWords words_of(const std::array<uint8_t, 16>& ip) {
+  const auto [first, second] = std::bit_cast<std::array<uint64_t, 2>>(ip);
+  return {first, second};
+}
+
 // The neighbour to which the kernel hands a datagram: a gateway, or the destination itself.
 struct Hop {
   unsigned interface = 0;        // 0 if it is not known
@@ -26,7 +34,7 @@ struct Hop {
   friend bool operator==(const Hop&, const Hop&) = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const Hop& hop) {
-    return Hash::combine(std::move(hash), hop.interface, hop.ip);
+    return Hash::combine(std::move(hash), hop.interface, words_of(hop.ip));
   }
 };
 

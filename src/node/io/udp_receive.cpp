@@ -2,8 +2,6 @@
 #include <netinet/udp.h>
 #include <sys/mman.h>
 
-#include <cstring>
-
 #include "base/system_call.h"
 #include "node/io/socket_address.h"
 #include "node/io/stamp_reader.h"
@@ -15,6 +13,7 @@ namespace {
 
 using udp::Control;
 using udp::kTriesMax;
+using udp::read_item;
 
 constexpr size_t kReceiveBatch = 32;
 // What GRO may hand over at once; untouched pages cost nothing. The rest keeps the slots' beginnings from all
@@ -56,13 +55,6 @@ struct Ancillary {
   uint32_t drops = 0;
   std::optional<Address> to;
 };
-
-template <typename T>
-T read_item(const cmsghdr* item) {
-  T value{};
-  std::memcpy(&value, CMSG_DATA(item), sizeof value);
-  return value;
-}
 
 Ancillary read_ancillary(msghdr& header) {
   Ancillary out;

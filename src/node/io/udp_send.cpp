@@ -3,7 +3,6 @@
 #include <net/if.h>
 #include <netinet/udp.h>
 
-#include <cstring>
 #include <mutex>
 
 #include "node/io/cellular_fence.h"
@@ -11,12 +10,14 @@
 #include "node/io/routes.h"
 #include "node/io/socket_address.h"
 #include "node/io/socket_options.h"
+#include "node/io/transmit_stamps.h"
 #include "node/io/udp_calls.h"
 #include "node/io/udp_socket.h"
 
 namespace sidelink::node {
 namespace {
 
+using udp::add_item;
 using udp::Control;
 using udp::kTriesMax;
 
@@ -31,18 +32,6 @@ constexpr size_t kKeptMax = 1000;
 constexpr Duration kKeptFor = 250ms;
 // Class selector 6, which old and new kernels alike give to a Wi-Fi radio as voice traffic.
 constexpr int kVoiceClass = 0xc0;
-
-template <typename T>
-void add_item(msghdr& header, Control& control, int level, int type, const T& value) {
-  if (header.msg_control == nullptr) control = {};
-  header.msg_control = &control;
-  auto* item = reinterpret_cast<cmsghdr*>(&control.bytes.at(header.msg_controllen));
-  header.msg_controllen += CMSG_SPACE(sizeof value);
-  item->cmsg_level = level;
-  item->cmsg_type = type;
-  item->cmsg_len = CMSG_LEN(sizeof value);
-  std::memcpy(CMSG_DATA(item), &value, sizeof value);
-}
 
 // Either of `source` and `interface` may be zero, for any.
 void add_origin(msghdr& header, Control& control, const Address& source, unsigned interface, int family) {
@@ -72,8 +61,8 @@ struct UdpSocket::Messages {
   std::array<iovec, kSendBatch> vectors;
   std::array<SocketAddress, kSendBatch> names;
   std::array<Control, kSendBatch> controls;
-  std::array<bool, kSendBatch> stamped;
-  std::array<size_t, kSendBatch + 1> starts;  // in the queue
+  std::array<Fingerprint, kSendBatch> prints;  // of those that are to be stamped
+  std::array<size_t, kSendBatch + 1> starts;   // in the queue
 };
 
 void UdpSocket::send(const Address& to, ByteView bytes, Instant send_by) {
@@ -250,9 +239,12 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
             &batch.vectors[place], 1};
   Control& control = batch.controls[place];
   if (length > 1) add_item(header, control, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(head.size));
-  batch.stamped[place] = head.ticket && socket != &other_family_ && outflow_->wants_stamp(head.exit.hop);
-  if (batch.stamped[place])
+  if (head.ticket && socket != &other_family_ && outflow_->wants_stamp(head.exit.hop)) {
+    const Fingerprint& print = batch.prints[place] =
+        outflow_->print_of(ByteView(queued_bytes_).subspan(head.offset, head.size), *socket);
     add_item(header, control, SOL_SOCKET, SO_TIMESTAMPING, int{SOF_TIMESTAMPING_TX_SOFTWARE});
+    if (print.number() != 0) add_item(header, control, SOL_SOCKET, kStampNumberItem, print.number());
+  }
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
   std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
@@ -299,10 +291,9 @@ size_t UdpSocket::send_some(size_t first, Instant now) {
   for (int i = 0; i < sent; ++i) {
     counters_.bytes_out += batch.vectors[i].iov_len;
     const Queued& each = queued_[batch.starts[i]];
-    const Fingerprint print(ByteView(queued_bytes_).subspan(each.offset, batch.stamped[i] ? each.size : 0));
     const size_t bytes = part ? part->bytes : batch.vectors[i].iov_len;
     if (outflow_)
-      outflow_->note_taken({each.ticket, each.to, bytes, now, each.exit.hop, part, print,
+      outflow_->note_taken({each.ticket, each.to, bytes, now, each.exit.hop, part, batch.prints[i],
                             batch.starts[i + 1] - batch.starts[i]},
                            each.exit.by_mark);
   }

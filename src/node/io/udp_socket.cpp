@@ -115,7 +115,7 @@ void UdpSocket::open_outlets() {
   const bool both = local_.ip == Address{}.ip && !options_.ipv6_only;
   for (const bool ipv4 : {true, false}) {
     if (both || ipv4 == is_ipv4(local_))
-      outflow_->outlet(ipv4) = open_outlet(socket_, local_.port, ipv4 ? AF_INET : AF_INET6, options_);
+      outflow_->set_outlet(ipv4, open_outlet(socket_, local_.port, ipv4 ? AF_INET : AF_INET6, options_));
   }
 }
 

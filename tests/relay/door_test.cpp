@@ -1,0 +1,179 @@
+// The door against a model of a worker: a queue of bounded length, and a fixed cost for each datagram.
+#include "relay/door.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/random.h"
+#include "wire/cellular.h"
+
+namespace sidelink::relay {
+namespace {
+
+using wire::Kind;
+
+constexpr Duration kCost = 10us;
+constexpr Duration kStep = 500us;
+constexpr size_t kQueueMax = 1500;
+constexpr uint32_t kStreamsFull = 1000;  // take all of the worker's time
+const Address kCar = loopback_address(1);
+
+StreamId stream_of(uint32_t number) { return make_stream_id({}, mix(number)); }
+
+Bytes uplink(uint32_t stream, Kind kind = Kind::kUpload) {
+  return wire::begin_cellular({.kind = kind, .stream = stream_of(stream)});
+}
+
+class ModelWorker {
+ public:
+  struct Tally {
+    double share_of_peak = 0;
+    size_t well_served = 0;
+    size_t shed = 0;  // of datagrams
+  };
+
+  explicit ModelWorker(uint64_t seed) : door(seed), entropy_(seed) {}
+
+  // `crowd` further streams only attach. `stalled` says whether the worker is kept from running.
+  Tally run(uint32_t streams, Duration span, uint32_t crowd = 0, const std::function<bool(Duration)>& stalled = {}) {
+    while (uploads_.size() < streams + crowd) uploads_.push_back(uplink(uploads_.size()));
+    sent_.assign(streams, 0);
+    timely_.assign(streams, 0);
+    Tally tally;
+    for (const Instant began = now_; now_ < began + span; now_ += kStep) {
+      for (auto count = (streams + crowd) * kStep / kCost / kStreamsFull; count > 0; --count) {
+        const uint32_t stream = entropy_.next() % (streams + crowd);
+        const bool is_own = stream < streams;
+        uploads_[stream][0] = first_byte(is_own ? Kind::kUpload : Kind::kAttach);
+        if (is_own) ++sent_[stream];
+        if (!door.rule().admits(uploads_[stream], kCar))
+          tally.shed += is_own ? 1 : 0;
+        else if (queue_.size() < kQueueMax)
+          queue_.emplace_back(stream, now_);
+      }
+      if (!stalled || !stalled(now_ - began)) serve();
+    }
+    for (uint32_t stream = 0; stream < streams; ++stream) {
+      tally.share_of_peak += timely_[stream] * to_seconds(kCost) / to_seconds(span);
+      tally.well_served += 10 * timely_[stream] >= 9 * sent_[stream] ? 1 : 0;
+    }
+    return tally;
+  }
+
+  Door door;
+
+ private:
+  void serve() {
+    Duration work{};
+    for (; work < kStep && !queue_.empty(); work += kCost, queue_.pop_front()) {
+      const auto [stream, arrived] = queue_.front();
+      door.note_admitted(stream >= timely_.size());
+      if (stream < timely_.size() && now_ - arrived <= 20ms) ++timely_[stream];
+    }
+    door.note_turn(work, queue_.empty() ? 0us : now_ - queue_.front().second, now_);
+  }
+
+  SeededEntropy entropy_;
+  Instant now_{1h};
+  std::vector<Bytes> uploads_;
+  std::deque<std::pair<uint32_t, Instant>> queue_;
+  std::vector<int> sent_, timely_;
+};
+
+// Leaves about that share open.
+void overload(Door& door, double share, Instant& now) {
+  for (; door.open_share() > share; now += 10ms) door.note_turn(10ms, 10ms, now);
+}
+
+TEST(Door, AWorkerWithUpToTenTimesItsStreamsServesNearlyAllThatItCanInFull) {
+  for (const uint32_t streams : {1100, 2000, 10'000}) {
+    ModelWorker worker(streams);
+    worker.run(streams, 2s);
+    const ModelWorker::Tally tally = worker.run(streams, 2s);
+    EXPECT_GE(tally.share_of_peak, 0.9) << streams;
+    EXPECT_GE(tally.well_served, 0.85 * kStreamsFull) << streams;
+  }
+}
+
+TEST(Door, OpensAgainOnceTheLoadHasGone) {
+  ModelWorker worker(1);
+  worker.run(4 * kStreamsFull, 1s);
+  ASSERT_LT(worker.door.open_share(), 0.3);
+  worker.run(kStreamsFull / 4, 2s);
+  EXPECT_TRUE(worker.door.rule().admits_all());
+  EXPECT_EQ(worker.door.next_wakeup(), kNever);
+}
+
+TEST(Door, ShedsNothingForStallsFromWhichTheWorkerRecovers) {
+  for (const Duration stall : {5ms, 30ms, 100ms, 400ms}) {
+    ModelWorker worker(1);
+    const auto stalled = [&](Duration since) { return since % (4 * stall) < stall; };
+    EXPECT_EQ(worker.run(0.7 * kStreamsFull, 4s, 0, stalled).shed, 0) << stall.count();
+  }
+}
+
+TEST(Door, AWorkerThatHasHalfACoreServesHalfAsMany) {
+  ModelWorker worker(1);
+  const auto stalled = [](Duration since) { return since % 4ms < 2ms; };
+  worker.run(0.9 * kStreamsFull, 2s, 0, stalled);
+  EXPECT_GE(worker.run(0.9 * kStreamsFull, 2s, 0, stalled).well_served, 0.4 * kStreamsFull);
+}
+
+TEST(Door, ACrowdThatArrivesGivesWayToTheStreamsThatAreServed) {
+  ModelWorker worker(1);
+  EXPECT_EQ(worker.run(0.6 * kStreamsFull, 2s, 2 * kStreamsFull).shed, 0);
+}
+
+TEST(Door, TwoRelaysShedStreamsIndependently) {
+  for (uint64_t salt = 0; salt < 20; salt += 2) {
+    Door first(salt), second(salt + 1);
+    Instant now{1h};
+    overload(first, 0.5, now);
+    overload(second, 0.5, now);
+    int shed_by_both = 0;
+    for (uint32_t stream = 0; stream < 4000; ++stream)
+      shed_by_both += !first.rule().admits(uplink(stream), kCar) && !second.rule().admits(uplink(stream), kCar);
+    EXPECT_NEAR(shed_by_both, 4000 * (1 - first.open_share()) * (1 - second.open_share()), 120);
+  }
+}
+
+TEST(Door, NoStreamWaitsForLongerThanATurnOverTheShareThatIsServed) {
+  for (const double share : {0.95, 0.5, 0.1}) {
+    Door door(1);
+    Instant now{1h};
+    overload(door, share, now);
+    std::vector<Bytes> waiting;
+    for (uint32_t stream = 0; stream < 200; ++stream) waiting.push_back(uplink(stream, Kind::kAttach));
+    for (const Instant until = now + from_seconds(to_seconds(Door::kTurn) / door.open_share()); now < until; now += 100ms) {
+      door.note_turn(100ms, 0us, now);
+      std::erase_if(waiting, [&](const Bytes& attach) { return door.rule().admits(attach, kCar); });
+    }
+    EXPECT_LE(door.open_share(), share);
+    EXPECT_EQ(waiting.size(), 0) << share;
+  }
+}
+
+TEST(Door, BarsOneHostsDatagramsOfOneStreamForAWhile) {
+  Door door(1);
+  const Instant now{1h};
+  EXPECT_TRUE(door.bar(stream_of(1), kCar, now));
+  EXPECT_FALSE(door.rule().admits(uplink(1), loopback_address(2)));
+  EXPECT_TRUE(door.rule().admits(uplink(1), *parse_address("127.0.0.2:1")));
+  EXPECT_TRUE(door.rule().admits(uplink(2), kCar));
+  door.tick(door.next_wakeup());
+  EXPECT_TRUE(door.rule().admits_all());
+}
+
+TEST(FloodMeter, LetsTheFastestSoundStreamPass) {
+  FloodMeter meter;
+  Instant now{1h};
+  for (int frame = 0; frame < 300; ++frame, now += 33ms)
+    for (int upload = 0; upload < 260; ++upload) ASSERT_FALSE(meter.overflows(now));
+  int passed = 0;
+  while (!meter.overflows(now)) ++passed;
+  EXPECT_EQ(passed, FloodMeter::kBurstMax);
+}
+
+}  // namespace
+}  // namespace sidelink::relay
