@@ -8,6 +8,7 @@ constexpr size_t kTicketsMax = 400'000;
 // While the driver has yet to take this many, totals wait in their accounts, where they take no more memory.
 constexpr size_t kUntakenMax = 200'000;
 constexpr Duration kIdleMax = 30s;
+constexpr Duration kSilence = 1600ms;  // longer than any gap between a live stream's messages
 
 // A session keeps this many idle accounts, which is far more streams than a car is in at once.
 constexpr size_t kIdleAccountsKept = 32;
@@ -44,6 +45,7 @@ Accounts::Account& Accounts::count(const Payer& payer, StreamId stream_on_day, u
     ++context_.commons.accounts;
     account.session = payer.id;
     account.run = payer.run;
+    account.car_has_restarted = &context_.commons.unsaved.open(payer.car, payer.run);
     rounds_.emplace_back(now, found->first);
   }
   if (is_new && payer.id != 0) {
@@ -74,6 +76,12 @@ void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& 
 uint64_t Accounts::down_count(const Payer& payer, StreamId stream_on_day) const {
   const auto found = accounts_.find(key_of(payer, stream_on_day));
   return found == accounts_.end() ? 0 : found->second.down;
+}
+
+bool Accounts::has_earlier_counts(const Payer& payer, StreamId stream_on_day) const {
+  const auto found = accounts_.find(key_of(payer, stream_on_day));
+  return found != accounts_.end() && *found->second.car_has_restarted &&
+         context_.commons.unsaved.has_earlier(payer.car, payer.run);
 }
 
 // A replay has the same name, and so the same account, whose totals merge with any that were saved before.
@@ -248,22 +256,23 @@ void Accounts::hurry(Instant now) {
   for (const auto& [reviewed, key] : rounds_) hand_over(key, accounts_.at(key), now);
 }
 
+// A run that lives is told its count in every reply.
 void Accounts::share_if_unsaved(const Key& key, Account& account, Instant now) {
   if (account.down == account.down_shared || !context_.ledger_lags(key.car, now)) return;
+  if (now - account.last_counted < kSilence && !*account.car_has_restarted) return;
   account.down_shared = account.down;
   const uint64_t down = std::min(account.down, wire::kDownCountMax);
   context_.commons.unsaved.keep(
       key.car, account.run,
-      {key.stream, context_.config.site, WriterId{key.handshake}, 0, down, {}, Side::kRelay},
-      context_.config.cars_max);
+      {key.stream, context_.config.site, WriterId{key.handshake}, 0, down, {}, Side::kRelay});
 }
 
 void Accounts::review(Key key, Instant now) {
   Account& account = accounts_.at(key);
   share_if_unsaved(key, account, now);
   if (!hand_over(key, account, now) && !may_grow(key, account, now)) {
-    if (account.down_shared > 0 && !context_.ledger_lags(key.car, now))
-      context_.commons.unsaved.forget(key.car);
+    context_.commons.unsaved.close(key.car, account.down_shared > 0 && !context_.ledger_lags(key.car, now),
+                                   context_.config.cars_max);
     const auto reported = reported_.find({key.car, key.stream});
     if (reported != reported_.end() && reported->second.handshake == key.handshake) reported_.erase(reported);
     accounts_.erase(key);

@@ -45,6 +45,7 @@ class Accounts {
   void count_sent(const Charge& charge, Instant now);
   void count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t bytes, Instant now);
   uint64_t down_count(const Payer& payer, StreamId stream_on_day) const;
+  bool has_earlier_counts(const Payer& payer, StreamId stream_on_day) const;  // see UnsavedCounts
   void prefetch(const Payer& payer, StreamId stream_on_day) const {
     accounts_.prefetch_entry(key_of(payer, stream_on_day));
   }
@@ -98,6 +99,7 @@ class Accounts {
     uint64_t down_handed_over = 0;
     uint64_t down_shared = 0;  // with the other workers, while the ledger lagged
     WriterId run{};
+    const std::atomic<bool>* car_has_restarted = nullptr;
     uint32_t reported_until = 0;  // the counter of the first uplink that no report has covered
     uint64_t cars_up = 0;         // the least that the car has counted on this leg
     uint64_t cars_up_safe = 0;    // and the most that was saved or handed over

@@ -137,7 +137,7 @@ wire::Reply Sessions::take_reply(Session& session, Instant now) const {
   if (std::exchange(session.earlier_wanted, false))
     reply.earlier_counts = context_.commons.unsaved.take_earlier(session.car, session.writer);
   reply.has_earlier = reply.unsaved && !reply.deposit_saved &&
-                      context_.commons.unsaved.has_earlier(session.car, session.writer);
+                      accounts_.has_earlier_counts(session.payer(), on_day(session.stream, session.day));
   // Beside an acknowledgement, those take the count's room in kReplyBytesMax.
   if (!reply.saved_report || !(reply.unsaved || reply.deposit_saved))
     reply.down_count = accounts_.down_count(session.payer(), on_day(session.stream, session.day));
