@@ -1,17 +1,14 @@
 #include "relay/backlog.h"
 
+#include <algorithm>
 #include <cmath>
-
-#include "base/random.h"
 
 namespace sidelink::relay {
 namespace {
 
 constexpr Duration kPatienceMin = 1ms;
-constexpr Duration kPatienceSpread = 4ms;
-constexpr Duration kPatienceApart = 10ms;  // longer than their queue, unless the worker stalls
 constexpr Duration kStandingAfter = 50ms;
-// A quiet relay on a busy machine also reads each datagram late, and has nothing to gain from dropping any.
+// A quiet relay on a busy machine also reads each datagram late, and has nothing to gain from fewer.
 constexpr uint64_t kStandingDatagrams = 1000;
 constexpr uint64_t kGrantsOneIn = 4;  // of ordinary traffic, nearly half are
 
@@ -39,7 +36,6 @@ void Backlog::observe(Duration wait, Instant now) {
     stalled_share_ = stalled_share(now) - std::expm1(-to_seconds(fresh) / to_seconds(kStallMemory));
     stalled_until_ = now;
   }
-  wait_ = wait;
   behind_ = wait > kPatienceMin / 2;
   ++long_count_;
   if (wait <= kPatienceMin && !grants_apart_) long_since_ = kNever;
@@ -54,11 +50,6 @@ void Backlog::observe_grant(Duration wait, Instant now) {
       long_grants_ * kGrantsOneIn > long_count_)
     standing_until_ = now + kStandingLife;
   observe(wait, now);
-}
-
-bool Backlog::sheds(StreamId stream, FrameNumber frame) const {
-  return standing_ && wait_ > (grants_apart_ ? kPatienceApart : kPatienceMin) +
-                                  Duration(mix(raw(stream) + frame) % kPatienceSpread.count());
 }
 
 }  // namespace sidelink::relay

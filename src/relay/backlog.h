@@ -1,30 +1,25 @@
-// Keeps the relay's own input queue short when its core cannot keep up, by naming uploads to drop before any
-// work is spent on them. Otherwise every repair waits until it is too late, and heartbeats are lost with
-// them.
+// What the time that datagrams wait to be read says of a relay: whether to put off work with public keys, to
+// ask senders to hold back, or to send cars away. Door decides what is shed.
 //
 // A burst or a stall drains by itself, so only a queue that stands counts. Nor does one that is made of other
-// datagrams, as when a crowd arrives: dropping the few grants in it would not shorten it.
+// datagrams, as when a crowd arrives: fewer grants would not shorten it.
 #pragma once
 
 #include <utility>
 
-#include "base/frame.h"
+#include "base/time.h"
 
 namespace sidelink::relay {
 
 class Backlog {
  public:
-  // A worker's grants have a short queue of their own. The kernel sheds those that do not fit, which is
-  // cheaper.
+  // A worker's grants have a queue of their own.
   explicit Backlog(bool grants_apart = false) : grants_apart_(grants_apart) {}
 
   // One of these for every datagram: how long it waited to be read.
   void observe(Duration wait, Instant now);
   void observe_grant(Duration wait, Instant now);
 
-  // About the grant last observed. Each frame has a patience of its own, drawn from its name, so that the
-  // packets of one frame share a fate and no stream is favoured.
-  bool sheds(StreamId stream, FrameNumber frame) const;
   bool standing() const { return standing_; }
 
   // Whether the last datagram had waited so long that more are likely to be waiting. It says so only once.
@@ -41,7 +36,6 @@ class Backlog {
   Instant prompt_at_ = kLongAgo;  // when a datagram last had no long wait
   double stalled_share_ = 0;      // of the last second or so, as of stalled_until_
   Instant stalled_until_ = kLongAgo;
-  Duration wait_{};
   bool behind_ = false;
   Instant long_since_ = kNever;
   uint64_t long_count_ = 0;  // of all datagrams since then

@@ -106,7 +106,8 @@ struct Load {
   size_t cars = 0;
   size_t streams = 0;
   size_t cache_bytes = 0;
-  double room = 1;  // in the cell: 1 is plenty, under a half limits everyday repairs
+  double room = 1;        // in the cell: 1 is plenty, under a half limits everyday repairs
+  double open_share = 1;  // of streams, which are not shed
 };
 
 }  // namespace sidelink::relay

@@ -9,6 +9,7 @@
 #include "relay/commons.h"
 #include "relay/config.h"
 #include "relay/counter.h"
+#include "relay/door.h"
 
 namespace sidelink::relay {
 
@@ -36,6 +37,7 @@ struct Context {
                                       : config.commons = std::make_shared<Commons>(
                                             std::exchange(config.undated_answered, {}), raw(incarnation)));
   Backlog backlog{config.worker.has_value()};
+  Door door{raw(incarnation)};
   BufferPool buffers;
   std::vector<std::pair<SiteId, wire::Credential>> introductions;  // to be sent around each car's home
   std::deque<wire::Credential> introduced;                         // by other relays, and not yet checked
@@ -48,7 +50,7 @@ struct Context {
 
   wire::CellRoom room(wire::CellRoom in_cell) const {
     if (!config.overload_control) return wire::kRoomFull;
-    // A relay that is dropping grants has no use for the large repairs of bursts.
+    // A relay whose queue stands has no use for the large repairs of bursts.
     return std::min<wire::CellRoom>(in_cell, wire::kRoomFull / (backlog.standing() ? 2 : 1));
   }
 

@@ -21,7 +21,8 @@
   X(kStale, "stale", "Datagrams that waited too long to be answered") \
   X(kAttachesShed, "attaches_shed", "Attaches and invitations dropped under load") \
   X(kHandshakesShed, "handshakes_shed", "Handshakes between relays dropped unchecked, as in a flood") \
-  X(kGrantsShed, "grants_shed", "Uploads and releases dropped because the relay's core could not keep up") \
+  X(kGrantsShed, "grants_shed", "Uploads and releases of shed streams that the kernel had not dropped") \
+  X(kFloodsBarred, "floods_barred", "Times that a car was barred for sending over 10,000 datagrams a second") \
   X(kReportsShed, "reports_shed", "Ledger reports dropped because too many were waiting") \
   X(kCellularBytes, "cellular_bytes", "Cellular bytes sent and received, headers included") \
   X(kStreamBytes, "stream_bytes", "Video bytes that this site's senders have reported") \

@@ -16,15 +16,6 @@ constexpr Duration kClosingWaitMax = 1500ms;
 // Longer than any gap between a stream's messages, so a relay this quiet has no cars left.
 constexpr Duration kDrainQuiet = 1600ms;
 
-std::optional<FrameNumber> granted_frame(const wire::CellularDatagram& datagram) {
-  if (datagram.kind == wire::Kind::kUpload) {
-    if (const auto upload = wire::parse_upload(datagram.body)) return upload->header.frame;
-  } else if (datagram.kind == wire::Kind::kRelease) {
-    if (const auto release = wire::parse_release(datagram.body)) return release->frame;
-  }
-  return {};
-}
-
 bool has_later_sites(const wire::Holdings& car, const wire::City& city) {
   const auto is_later = [&](const auto& site) { return site.second > city.version; };
   return (car.city_version > city.version && car.placement != wire::placement_digest(city)) ||
@@ -52,8 +43,6 @@ struct Relay::Parts {
   bool on_uplink(const Address& from, ByteView datagram, Moment moment);
   bool is_outdated(const Session& session) const;
   void refuse_outdated(const Address& from);
-  bool would_shed(const wire::CellularDatagram& datagram) const;
-  bool shed(const wire::CellularDatagram& datagram);
   bool is_stale(Moment moment);
   bool on_message(Session& session, const Uplink& uplink);
 };
@@ -76,7 +65,6 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
     admission.on_attach(uplink);
     return true;
   }
-  if (shed(*parsed)) return true;
   Session* session = sessions.open(uplink);
   const bool is_probe = parsed->kind == wire::Kind::kProbeUp;
   if (session == nullptr && is_probe) session = admission.on_unopened_probe(uplink);
@@ -84,6 +72,8 @@ bool Relay::Parts::on_uplink(const Address& from, ByteView datagram, Moment mome
     context.counters.add(is_probe ? Counter::kUnseated : Counter::kUnauthentic);
     return true;
   }
+  if (session->flood_meter.overflows(moment.arrived) && context.door.bar(parsed->stream, from, moment.now))
+    context.counters.add(Counter::kFloodsBarred);
   if (is_outdated(*session)) {
     refuse_outdated(from);
     return true;
@@ -110,20 +100,6 @@ void Relay::Parts::refuse_outdated(const Address& from) {
 bool Relay::Parts::is_stale(Moment moment) {
   if (moment.now - moment.arrived <= kWaitMax) return false;
   context.counters.add(Counter::kStale);
-  return true;
-}
-
-bool Relay::Parts::would_shed(const wire::CellularDatagram& datagram) const {
-  if (!context.backlog.standing() || !context.config.overload_control) return false;
-  const std::optional<FrameNumber> frame = granted_frame(datagram);
-  return frame && context.backlog.sheds(datagram.stream, *frame);
-}
-
-// A grant is shed before its tag is checked, so the relay cannot bill it. As with a datagram that the cell
-// lost, only its car counts the bytes.
-bool Relay::Parts::shed(const wire::CellularDatagram& datagram) {
-  if (!would_shed(datagram)) return false;
-  context.counters.add(Counter::kGrantsShed);
   return true;
 }
 
@@ -219,7 +195,7 @@ void Relay::set_identity(const wire::Identity& identity) {
 void Relay::expect(std::span<const ByteView> datagrams) {
   for (const ByteView bytes : datagrams) {
     const std::optional<wire::CellularDatagram> parsed = wire::parse_cellular(bytes);
-    if (parsed && !parts_->would_shed(*parsed)) parts_->lookahead.add(*parsed);
+    if (parsed) parts_->lookahead.add(*parsed);
   }
   parts_->lookahead.fetch();
 }
@@ -227,6 +203,12 @@ void Relay::expect(std::span<const ByteView> datagrams) {
 void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now) {
   parts_->context.counters.add(Counter::kDatagramsIn);
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
+  // It is shed before its tag is checked. As with a datagram that the cell lost, only its car counts it.
+  if (!parts_->context.door.rule().admits(datagram, from)) {
+    if (kind && wire::is_grant(*kind)) parts_->context.counters.add(Counter::kGrantsShed);
+    return;
+  }
+  parts_->context.door.note_admitted(kind == wire::Kind::kAttach);
   Backlog& backlog = parts_->context.backlog;
   kind&& wire::is_grant(*kind) ? backlog.observe_grant(now - arrived, now)
                                : backlog.observe(now - arrived, now);
@@ -238,6 +220,7 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
 
 void Relay::tick(Instant now) {
   if (!parts_->serves_cars) return parts_->backhaul.tick(false, now);
+  parts_->context.door.tick(now);
   parts_->forwarder.tick(now);
   const bool behind = parts_->context.backlog.take_behind();
   parts_->admission.tick(behind, now);
@@ -252,8 +235,14 @@ Instant Relay::next_wakeup() const {
   if (!parts_->serves_cars) return parts_->backhaul.next_wakeup();
   return std::min({parts_->admission.next_wakeup(), parts_->backhaul.next_wakeup(),
                    parts_->sessions.next_wakeup(), parts_->accounts.next_wakeup(),
-                   parts_->strays.next_wakeup()});
+                   parts_->strays.next_wakeup(), parts_->context.door.next_wakeup()});
 }
+
+void Relay::note_turn(Duration work, Duration lag, Instant now) {
+  if (parts_->context.config.overload_control) parts_->context.door.note_turn(work, lag, now);
+}
+
+const DoorRule& Relay::door_rule() const { return parts_->context.door.rule(); }
 
 Output& Relay::output() { return parts_->context.output; }
 
@@ -344,7 +333,8 @@ Load Relay::load(Instant now, std::vector<CarId>& cars) const {
   return {.streams = parts_->sessions.sender_count(),
           .cache_bytes = parts_->forwarder.cache_bytes(),
           .room = static_cast<double>(parts_->context.room(parts_->context.commons.cells.least_room(now))) /
-                  wire::kRoomFull};
+                  wire::kRoomFull,
+          .open_share = parts_->context.door.open_share()};
 }
 
 std::vector<uint64_t> Relay::take_undated_answered() { return parts_->admission.take_undated_answered(); }

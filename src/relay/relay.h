@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "relay/config.h"
 #include "relay/counter.h"
+#include "relay/door.h"
 #include "relay/twin_detector.h"
 
 namespace sidelink::relay {
@@ -34,6 +35,12 @@ class Relay {
   // Does a bounded amount of work. Due after each batch of calls, and once next_wakeup() has passed.
   void tick(Instant now);
   Instant next_wakeup() const;
+
+  // A driver that can fall behind calls this after each turn, as Door::note_turn(). The relay then sheds what
+  // it has no time for. The driver may save it the reading of those, by dropping what the rule does not
+  // admit.
+  void note_turn(Duration work, Duration lag, Instant now);
+  const DoorRule& door_rule() const;
 
   Output& output();
   void clear_sends();  // as output().sends.clear(), but their buffers are used again

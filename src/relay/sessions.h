@@ -50,6 +50,7 @@ struct Session {
   Tariff tariff{0};              // as its car has said
   uint64_t uncounted_bytes = 0;  // of its downlinks that are not known to have left
   Instant last_heard;
+  FloodMeter flood_meter;
   Day day{};                     // which its downlinks name
   bool routed = false;           // it is proved, and has neither been closed nor given way to a newer session
   bool awaits_greeting = false;  // a seat's car can neither open nor count anything before that

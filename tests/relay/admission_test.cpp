@@ -128,6 +128,28 @@ struct Crowd : testing::Test {
               now};
 };
 
+TEST_F(Crowd, ASenderThatFloodsIsBarredForAWhileAndOthersAreNot) {
+  Sender flooder = attach(car(1));
+  Sender other = attach(car(2));
+  for (int count = 0; count <= FloodMeter::kBurstMax; ++count) feed(seal(flooder, {}));
+  EXPECT_FALSE(post(flooder, {{.reply_wanted = true}}));
+  EXPECT_TRUE(post(other, {{.reply_wanted = true}}));
+  run(Door::kBarLife + 1ms);
+  EXPECT_TRUE(post(flooder, {{.reply_wanted = true}}));
+}
+
+TEST_F(Crowd, ForgeriesAndCopiesHaveNoStreamBarred) {
+  Sender victim = attach(car(1));
+  const Bytes copy = seal(victim, {});
+  for (int count = 0; count < 3 * FloodMeter::kBurstMax; ++count) {
+    Bytes forged = seal(victim, {});
+    forged.back() ^= 1;
+    feed(forged);
+    feed(copy);
+  }
+  EXPECT_TRUE(post(victim, {{.reply_wanted = true}}));
+}
+
 TEST_F(Crowd, ACarThatReportsAReleaseBeforeTheOldestServedIsNamedAndGetsNoMoreReplies) {
   for (const Version version : {kOldestServed, Version{0x000400}}) {
     Sender sender = attach(car(raw(version)));

@@ -36,7 +36,8 @@ class ModelWorker {
   explicit ModelWorker(uint64_t seed) : door(seed), entropy_(seed) {}
 
   // `crowd` further streams only attach. `stalled` says whether the worker is kept from running.
-  Tally run(uint32_t streams, Duration span, uint32_t crowd = 0, const std::function<bool(Duration)>& stalled = {}) {
+  Tally run(uint32_t streams, Duration span, uint32_t crowd = 0,
+            const std::function<bool(Duration)>& stalled = {}) {
     while (uploads_.size() < streams + crowd) uploads_.push_back(uplink(uploads_.size()));
     sent_.assign(streams, 0);
     timely_.assign(streams, 0);
@@ -133,7 +134,8 @@ TEST(Door, TwoRelaysShedStreamsIndependently) {
     overload(second, 0.5, now);
     int shed_by_both = 0;
     for (uint32_t stream = 0; stream < 4000; ++stream)
-      shed_by_both += !first.rule().admits(uplink(stream), kCar) && !second.rule().admits(uplink(stream), kCar);
+      shed_by_both +=
+          !first.rule().admits(uplink(stream), kCar) && !second.rule().admits(uplink(stream), kCar);
     EXPECT_NEAR(shed_by_both, 4000 * (1 - first.open_share()) * (1 - second.open_share()), 120);
   }
 }
@@ -145,7 +147,8 @@ TEST(Door, NoStreamWaitsForLongerThanATurnOverTheShareThatIsServed) {
     overload(door, share, now);
     std::vector<Bytes> waiting;
     for (uint32_t stream = 0; stream < 200; ++stream) waiting.push_back(uplink(stream, Kind::kAttach));
-    for (const Instant until = now + from_seconds(to_seconds(Door::kTurn) / door.open_share()); now < until; now += 100ms) {
+    for (const Instant until = now + from_seconds(to_seconds(Door::kTurn) / door.open_share()); now < until;
+         now += 100ms) {
       door.note_turn(100ms, 0us, now);
       std::erase_if(waiting, [&](const Bytes& attach) { return door.rule().admits(attach, kCar); });
     }

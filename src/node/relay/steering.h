@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/result.h"
+#include "relay/door.h"
 
 namespace sidelink::node {
 
@@ -16,5 +17,9 @@ std::optional<size_t> worker_of(ByteView datagram, size_t workers);
 // Has the kernel do the same among the sockets of this one's port. They must have been bound in this order:
 // the ledger's, and then for each worker one for all but grants, and one for grants.
 Result<> steer(const Descriptor& socket, size_t workers);
+
+// Has the kernel drop what the rule does not admit, for a socket that gets only uplinks. If it refuses, the
+// relay still drops those itself.
+void filter(const Descriptor& socket, const relay::DoorRule& rule);
 
 }  // namespace sidelink::node
