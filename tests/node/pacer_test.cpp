@@ -16,7 +16,8 @@ struct Pacing : testing::Test {
     return period;
   }
 
-  Pacer pacer;
+  static constexpr Pacer::Settings kSettings{.pause_min = 40us};
+  Pacer pacer{kSettings};
   Instant now{1h};
 };
 
@@ -30,9 +31,9 @@ TEST_F(Pacing, OneBurstAfterASilenceDoesNotMakeItBusy) {
 }
 
 TEST_F(Pacing, TheLongerTheWorkTheShorterTheWait) {
-  EXPECT_EQ(serve(100ms, 500us, 20, 50us), Pacer::kHoldAim - 50us);
-  EXPECT_EQ(serve(100ms, 500us, 60, 200us), Pacer::kHoldAim - 200us);
-  EXPECT_LE(serve(100ms, 1ms, 300, 900us).value(), 0us);
+  EXPECT_EQ(serve(100ms, 500us, 20, 50us), kSettings.hold_aim - 50us);
+  EXPECT_EQ(serve(100ms, 500us, 60, 200us), kSettings.hold_aim - 200us);
+  EXPECT_EQ(serve(100ms, 1ms, 300, 900us), 900us + kSettings.pause_min);
 }
 
 TEST_F(Pacing, ItStopsOnceTheLoadHasGone) {

@@ -42,6 +42,45 @@ TEST(Steering, TheKernelGivesEachDatagramToTheSocketOfItsWorkerAndKind) {
   }
 }
 
+TEST(Steering, TheKernelDropsWhatTheDoorDoesNotAdmit) {
+  SeededEntropy entropy(1);
+  const auto relay = UdpSocket::open({}).value();
+  for (const char* host : {"127.0.0.7:1", "[::1]:1"}) {
+    const Address from{parse_address(host)->ip};
+    const auto car = UdpSocket::open({.bind = from, .offload = false});
+    if (!car) continue;  // the machine has no IPv6
+    const relay::DoorRule rule{.factor = static_cast<uint32_t>(entropy.next()) | 1,
+                               .start = static_cast<uint32_t>(entropy.next()),
+                               .last_place = UINT32_MAX / 4 * 3,
+                               .last_place_to_attach = UINT32_MAX / 3,
+                               .bars = {{0, 5}, {1, 5}, {2, 5}}};
+    for (uint32_t key = 0; key < 50; ++key) {
+      relay::DoorRule barring = rule;
+      barring.bars.push_back(relay::DoorRule::Bar::of(key, from));
+      filter(relay->socket(), barring);
+      std::vector<Bytes> admitted, arrived;
+      const auto send = [&](const Bytes& datagram) {
+        (*car)->send({from.ip, relay->local_address().port}, datagram);
+        (*car)->flush();
+      };
+      for (uint64_t stream = 0; stream < 50; ++stream) {
+        for (const wire::Kind kind : {wire::Kind::kAttach, wire::Kind::kUpload}) {
+          const Bytes datagram = wire::begin_cellular({.kind = kind, .stream = StreamId{stream}});
+          if (barring.admits(datagram, from)) admitted.push_back(datagram);
+          send(datagram);
+        }
+      }
+      filter(relay->socket(), {});
+      send(admitted.emplace_back(1));
+      for (const Instant until = system_now() + 5s;
+           (arrived.empty() || arrived.back().size() > 1) && system_now() < until;)
+        for (const Arrival& each : relay->receive().arrivals)
+          arrived.emplace_back(each.bytes.begin(), each.bytes.end());
+      ASSERT_EQ(arrived, admitted) << host << " " << key;
+    }
+  }
+}
+
 TEST(Workers, TheirOldSocketsDoNotKeepTheRelayOffALinkThatTakesItsNameBack) {
   std::jthread([] {
     const auto shell = [](const std::string& script) { return std::system(script.c_str()) == 0; };
@@ -84,20 +123,6 @@ TEST(Cores, FollowTheTightestQuotaOfEitherVersionOfCgroups) {
   EXPECT_EQ(usable_cores(root.path()), 1);
   EXPECT_THAT((std::array{workers_for(1), workers_for(2), workers_for(8), workers_for(16), workers_for(96)}),
               testing::ElementsAre(0, 1, 7, 14, 16));
-}
-
-TEST(Poller, PollsOnlyWhileItIsBusyAndHasItsCoreToItself) {
-  Poller poller;
-  Instant now{1h};
-  const auto polls_after = [&](size_t datagrams, Duration gap, Duration span) {
-    for (const Instant until = now + span; now < until; now += gap) poller.note(datagrams, now, now + gap);
-    return poller.polls(now);
-  };
-  EXPECT_FALSE(polls_after(1, 1ms, 1s));
-  EXPECT_TRUE(polls_after(1, 100us, 50ms));
-  EXPECT_FALSE(polls_after(0, 2ms, 4ms));
-  EXPECT_TRUE(polls_after(1, 100us, 300ms));
-  EXPECT_FALSE(polls_after(0, 2us, 50ms));
 }
 
 // Its cars share a socket, so the kernel merges the datagrams of different workers' streams.

@@ -40,11 +40,10 @@ Instant Pump::follow_port() {
 void Pump::feed(const Arrival& arrival) {
   const Instant arrived = clock_.from_system(arrival.at);
   now_ = std::max(now_, arrived);
-  waited_ = now_ - arrived;
   relay_.on_datagram(arrival.from, arrival.bytes, arrived, now_);
 }
 
-Pump::Read Pump::serve(Port& from) {
+Pump::Read Pump::read(Port& from) {
   read_clock();
   const Batch batch = from.receive();
   if (!batch.arrivals.empty()) {
@@ -54,18 +53,27 @@ Pump::Read Pump::serve(Port& from) {
   }
   for (const Arrival& arrival : batch.arrivals)
     if (!elsewhere_ || !elsewhere_(arrival)) feed(arrival);
-  if (batch.drained) waited_ = {};
-  transmit();
-  return {batch.arrivals.size(), batch.drained};
+  const bool is_behind = !batch.drained && !batch.arrivals.empty();
+  return {batch.arrivals.size(), batch.drained,
+          is_behind ? now_ - clock_.from_system(batch.arrivals.back().at) : 0us};
 }
 
 Pump::Read Pump::catch_up(Port& from) {
-  Read all = serve(from);
-  for (int batches = 1; waited_ >= kBacklogAge && batches < kBatchesMax; ++batches) {
-    const Read next = serve(from);
-    all = {all.count + next.count, next.drained};
+  Read all{.lag = kBacklogAge};
+  for (int batches = 0; all.lag >= kBacklogAge && batches < kBatchesMax; ++batches) {
+    const Read next = read(from);
+    transmit();
+    all = {all.count + next.count, next.drained, next.lag};
+    if (all.lag >= kBacklogAge) relay_.note_turn(0us, all.lag, now_);
   }
   return all;
+}
+
+Duration Pump::finish_turn(Instant began, Duration lag) {
+  const Duration work = read_clock() - began;
+  work_ += work;
+  relay_.note_turn(work, lag, now_);
+  return work;
 }
 
 void Pump::transmit() {

@@ -15,7 +15,7 @@ struct Traffic {
   Counters<relay::Counter> counters;
   PortCounters port;
   Histogram hold;  // from a datagram's arrival at the machine to the end of the send that it caused
-  std::vector<Duration> work;  // of each thread, without its polling
+  std::vector<Duration> work;  // of each thread, without its waiting
 
   Traffic& operator+=(const Traffic& other);
 };
@@ -25,6 +25,7 @@ class Pump {
   struct Read {
     size_t count = 0;
     bool drained = true;
+    Duration lag{};  // how long the last had waited, if more were behind it
   };
 
   // It sends by `port`. All three must outlive it.
@@ -36,15 +37,16 @@ class Pump {
   Instant now() const { return now_; }  // as the relay was last told
   Instant read_clock() { return now_ = std::max(now_, clock_.now()); }
 
-  Read serve(Port& from);                      // one batch, with its answers
-  Read catch_up(Port& from);                   // as many as leave now() at a time when little was unread
-  Duration waited() const { return waited_; }  // the last datagram, if more were behind it
+  Read read(Port& from);      // one batch, whose answers wait for transmit()
+  Read catch_up(Port& from);  // as many as leave now() at a time when little was unread, with their answers
   void feed(const Arrival& arrival);
   void transmit();
   void settle();  // counts the downlinks that have left
   bool is_settled() const { return relay_.output().sends.empty() && !tickets_.any_open(); }
+  bool keeps_back() const { return port_.keeps_back(); }
   Instant follow_port();  // when to call settle() and this again
 
+  Duration finish_turn(Instant began, Duration lag);  // tells the relay, and gives how long it took
   void note_work(Duration span) { work_ += span; }
   Traffic traffic() const { return {relay_.counters(), port_.counters(), hold_, {work_}}; }
 
@@ -57,7 +59,6 @@ class Pump {
   std::function<bool(const Arrival&)> elsewhere_;
   Tickets<relay::Charge> tickets_{port_};
   Instant now_ = clock_.now();
-  Duration waited_{};
   std::vector<ByteView> expected_;
   Histogram hold_;
   Duration work_{};

@@ -100,7 +100,7 @@ Instant RelayProcess::cycle() {
   const Instant began = pump_->read_clock();
   core_->relay().set_wall_time(clock_.wall());
   pump_->settle();
-  const auto [count, drained] = pump_->catch_up(port_);
+  const auto [count, drained, lag] = pump_->catch_up(port_);
   reads_ += count;
   core_->tick_relay(pump_->now());
   pump_->transmit();
@@ -111,7 +111,7 @@ Instant RelayProcess::cycle() {
   const Instant port_due = pump_->follow_port();
   if (workers_) workers_->inform();
   const Instant next = std::min({core_->next_wakeup(), pump_->now() + kSleepMax, port_due, follow_stop()});
-  pump_->note_work(clock_.now() - began);
+  pump_->finish_turn(began, lag);
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }
 

@@ -71,7 +71,7 @@ class RelayProcess {
   std::unique_ptr<ledger::RelayWithLedger> core_;
   std::optional<Pump> pump_;
   PauseGate gate_;  // unless workers serve the cars
-  Pacer pacer_;
+  Pacer pacer_{{}};
   Instant began_ = kNever;  // the first cycle since the port was last empty, on the system clock
   size_t reads_ = 0;        // datagrams, since then
   Step step_ = Step::kServing;

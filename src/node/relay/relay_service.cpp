@@ -569,11 +569,13 @@ Metrics RelayService::metrics() const {
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", traffic.hold);
   out.gauge("workers", "Threads that serve cars, beside the ledger's", traffic.work.size() - 1);
   for (size_t thread = 0; thread < traffic.work.size(); ++thread)
-    out.counter("work_seconds", "Time spent working, and not polling. Thread 0 has the ledger",
+    out.counter("work_seconds", "Time spent working, and not waiting. Thread 0 has the ledger",
                 to_seconds(traffic.work[thread]), {{"thread", std::to_string(thread)}});
   out.gauge("ready", "Whether /ready says so", readiness().has_value());
   out.gauge("cars", "Cars attached", load.cars);
   out.gauge("streams", "Streams with a car attached", load.streams);
+  out.gauge("streams_admitted_ratio", "The share of streams that its fullest thread does not shed",
+            load.open_share);
   out.gauge("cache_bytes", "Packets held for other receivers", load.cache_bytes);
   out.gauge("cell_room_ratio", "The share of large repairs that the fullest cell has room for", load.room);
   out.gauge("sites_with_twins", "Other sites of which it hears two processes", twins().size());

@@ -6,32 +6,24 @@
 namespace sidelink::node {
 namespace {
 
-// The kernel doubles it, and then holds about 650 uploads: some 5 ms of a full worker's time. It drops the
-// rest before the worker has spent anything on them.
-constexpr int kGrantsBufferBytes = 750'000;
-// About 10,000 short datagrams. A full worker would read a longer queue too late to answer any of it.
-constexpr int kRestBufferBytes = 4 << 20;
-constexpr Duration kCycle = 1ms;  // between two looks at the loop, and at what has left the machine
+constexpr Pacer::Settings kPace{.busy_per_second = 3000, .hold_aim = 320us, .pause_min = 40us};
+constexpr int kBatchesAheadMax = 4;  // from one lane, before the next has its turn
+constexpr Duration kChoresGap = 2ms;
 constexpr Duration kMailGap = 5ms;
-constexpr Duration kChecksTake = 20ms;
 constexpr Duration kStall = 1s;
 constexpr size_t kTurnsBehindMax = 256;
 constexpr size_t kTakenMax = 1024;
 
 }  // namespace
 
-Result<Worker::Sockets> Worker::Sockets::open_beside(UdpSocket& first) {
-  auto rest = first.open_beside(kRestBufferBytes, false);
-  if (!rest) return fail(rest.error());
-  auto grants = (*rest)->open_beside(kGrantsBufferBytes, true);
-  if (!grants) return fail(grants.error());
-  return Sockets{std::move(*rest), std::move(*grants)};
-}
-
-Worker::Worker(const Clock& clock, const relay::Config& config, Sockets sockets, Hooks hooks)
-    : clock_(clock), hooks_(std::move(hooks)), relay_(config, entropy_, clock.wall(), clock.now()) {
+Worker::Worker(const Clock& clock, const relay::Config& config, std::shared_ptr<Datapath> datapath,
+               Hooks hooks)
+    : clock_(clock),
+      hooks_(std::move(hooks)),
+      relay_(config, entropy_, clock.wall(), clock.now()),
+      pacer_(kPace) {
   relay_.follow_ledger(hooks_.lags);
-  use(std::move(sockets));
+  use(std::move(datapath));
   thread_.loop().post([] {
     pthread_setname_np(pthread_self(), "worker");
     run_promptly();
@@ -39,28 +31,30 @@ Worker::Worker(const Clock& clock, const relay::Config& config, Sockets sockets,
   checker_.loop().post([] { run_in_background("keys", 0); });
 }
 
-void Worker::use(Sockets sockets) {
+void Worker::use(std::shared_ptr<Datapath> datapath) {
   if (pump_) {
     listen(false);
     pump_->settle();
-    earlier_.port += sockets_.rest->counters();
-    earlier_.port += sockets_.grants->counters();
+    for (const Port* lane : datapath_->lanes()) earlier_.port += lane->counters();
     earlier_.hold += pump_->traffic().hold;
     earlier_.work = pump_->traffic().work;
   }
-  rest_.emplace(hooks_.filters, thread_.loop(), *sockets.rest);
-  grants_.emplace(hooks_.filters, thread_.loop(), *sockets.grants);
-  pump_.emplace(clock_, relay_, rest_->front());
+  lanes_.clear();
+  for (Port* lane : datapath->lanes()) lanes_.emplace_back(hooks_.filters, thread_.loop(), *lane);
+  pump_.emplace(clock_, relay_, lanes_.back().front());
   pump_->pass_on(hooks_.elsewhere);
   pump_->note_work(std::exchange(earlier_.work, {}).front());
-  sockets_ = std::move(sockets);
+  datapath_ = std::move(datapath);
+  datapath_->admit(rule_);
 }
 
 void Worker::listen(bool wanted) {
-  if (!sockets_.rest->socket()) return;
-  sockets_.rest->set_polled(!wanted);
-  for (const int socket : {sockets_.rest->descriptor(), sockets_.grants->descriptor()})
-    wanted ? task_.watch(socket) : task_.unwatch(socket);
+  if (!datapath_->is_open()) return;
+  datapath_->set_polled(!wanted);
+  for (const FilteredPort& lane : lanes_) {
+    const int descriptor = lane.front().descriptor();
+    wanted ? task_.watch(descriptor) : task_.unwatch(descriptor);
+  }
 }
 
 void Worker::post(std::function<void()> work) {
@@ -92,17 +86,16 @@ void Worker::take(const Arrival& arrival) {
   });
 }
 
-void Worker::close_sockets() {
+void Worker::close_datapath() {
   post([this] {
     listen(false);
     pump_->settle();
-    sockets_.rest->close();
-    sockets_.grants->close();
+    datapath_->close();
   });
 }
 
-void Worker::replace(Sockets sockets) {
-  post([this, sockets = std::move(sockets)]() mutable { use(std::move(sockets)); });
+void Worker::replace(std::shared_ptr<Datapath> datapath) {
+  post([this, datapath = std::move(datapath)]() mutable { use(std::move(datapath)); });
 }
 
 void Worker::set_gate(const PauseGate& gate) {
@@ -139,7 +132,7 @@ std::future<void> Worker::survey() {
 void Worker::leave_mail() {
   Traffic traffic = pump_->traffic();
   traffic += earlier_;
-  traffic.port += sockets_.grants->counters();
+  for (size_t lane = 0; lane + 1 < lanes_.size(); ++lane) traffic.port += lanes_[lane].front().counters();
   std::vector<relay::Submission>& submissions = relay_.output().submissions;
   const bool drained = relay_.drained(pump_->now());
   const bool submits = !submissions.empty();
@@ -155,55 +148,68 @@ void Worker::leave_mail() {
   if (submits && submissions.empty()) hooks_.on_mail();
 }
 
-size_t Worker::turn() {
-  const size_t grants = pump_->serve(grants_->front()).count;
-  const Instant began = pump_->now();
-  const size_t count = grants + pump_->serve(rest_->front()).count;
-  const Instant now = pump_->now();
-  if (count == 0 && now < relay_.next_wakeup()) return 0;
-  // After a stall, the timers must not judge cars silent whose datagrams are still waiting.
-  turns_behind_ = pump_->waited() > kStall ? turns_behind_ + 1 : 0;
-  if (turns_behind_ == 0 || turns_behind_ > kTurnsBehindMax) relay_.tick(now);
-  pump_->transmit();
-  if (!relay_.output().key_checks.empty()) {
-    if (!checker_started_) checker_.start();  // which may throw, and is then tried again
-    checker_started_ = true;
-    checks_begun_ = now;
-    checker_.loop().post([checks = std::exchange(relay_.output().key_checks, {})] {
-      for (const auto& check : checks) check();
-    });
+// Answers leave with each full batch, and the rest together.
+Pump::Read Worker::read_lanes() {
+  Pump::Read all;
+  for (const FilteredPort& lane : lanes_) {
+    Pump::Read last{.drained = false};
+    for (int left = &lane == &lanes_.back() ? 1 : kBatchesAheadMax; left > 0 && !last.drained; --left) {
+      last = pump_->read(lane.front());
+      all.count += last.count;
+      if (!last.drained) pump_->transmit();
+    }
+    all.drained = all.drained && last.drained;
+    all.lag = std::max(all.lag, last.lag);
   }
+  pump_->transmit();
+  return all;
+}
+
+void Worker::follow_up() {
+  relay_.tick(pump_->read_clock());
+  pump_->transmit();
   has_news_ = true;
-  pump_->note_work(pump_->read_clock() - began);
-  return count;
+  if (relay_.output().key_checks.empty()) return;
+  if (!checker_started_) checker_.start();  // which may throw, and is then tried again
+  checker_started_ = true;
+  checker_.loop().post([checks = std::exchange(relay_.output().key_checks, {})] {
+    for (const auto& check : checks) check();
+  });
 }
 
-// While keys are being checked, its spare time is better spent on those.
-bool Worker::polls() const {
-  return poller_.polls(pump_->now()) && pump_->now() > checks_begun_ + kChecksTake;
+// Gives when more are due.
+Instant Worker::do_chores() {
+  chores_done_ = pump_->now();
+  pump_->settle();
+  if (has_news_ && pump_->now() >= mailed_at_ + kMailGap) leave_mail();
+  return std::min(pump_->follow_port(), has_news_ ? mailed_at_ + kMailGap : kNever);
 }
 
-// While the gate is shut, datagrams wait in the sockets as they did during the pause.
+// While the gate is shut, datagrams wait in the datapath as they did during the pause.
 Instant Worker::cycle() {
-  if (gate_.is_shut(system_now())) {
+  const Instant began_by_system = system_now();
+  if (gate_.is_shut(began_by_system)) {
     listen(false);
     return kNever;
   }
   relay_.set_wall_time(clock_.wall());
-  const Instant until = pump_->read_clock() + kCycle;
-  for (bool more = true; more && pump_->now() < until;) {
-    const Instant began = pump_->now();
-    const size_t count = turn();
-    poller_.note(count, began, pump_->now());
-    more = count > 0 || polls();
-  }
-  pump_->settle();
-  if (has_news_ && pump_->now() >= mailed_at_ + kMailGap) leave_mail();
-  const Instant port_due = pump_->follow_port();
-  listen(!polls());
-  if (polls()) return kLongAgo;
-  return clock_.deadline_to_system(
-      std::min({relay_.next_wakeup(), port_due, has_news_ ? mailed_at_ + kMailGap : kNever}));
+  const Instant began = pump_->read_clock();
+  const auto [count, drained, lag] = read_lanes();
+  // After a stall, the timers must not judge cars silent whose datagrams are still waiting.
+  turns_behind_ = lag > kStall ? turns_behind_ + 1 : 0;
+  if ((count > 0 || pump_->now() >= relay_.next_wakeup()) &&
+      (turns_behind_ == 0 || turns_behind_ > kTurnsBehindMax))
+    follow_up();
+  const bool can_wait = pacer_.is_busy() && !pump_->keeps_back() && pump_->now() < chores_done_ + kChoresGap;
+  const Instant chores_due = can_wait ? chores_done_ + kChoresGap : do_chores();
+  const Duration work = pump_->finish_turn(began, lag);
+  if (rule_ != relay_.door_rule()) datapath_->admit(rule_ = relay_.door_rule());
+
+  const Instant next_read = pacer_.next_read(count, began_by_system, began_by_system + work);
+  listen(next_read == kNever);
+  if (!drained) return kLongAgo;
+  return next_read != kNever ? next_read
+                             : clock_.deadline_to_system(std::min(relay_.next_wakeup(), chores_due));
 }
 
 }  // namespace sidelink::node

@@ -1,5 +1,5 @@
-// One of the threads that serve a relay's cars. It owns its streams' sessions, accounts and cache, and two
-// sockets: one for grants, so that no crowd's datagrams are ever in front of a repair, and one for the rest.
+// One of the threads that serve a relay's cars. It owns its streams' sessions, accounts and cache, and the
+// datapath by which their datagrams come and go.
 //
 // Its public calls are for other threads.
 #pragma once
@@ -7,10 +7,10 @@
 #include <future>
 
 #include "node/io/loop_thread.h"
-#include "node/io/udp_socket.h"
+#include "node/relay/datapath.h"
 #include "node/relay/machine.h"
+#include "node/relay/pacer.h"
 #include "node/relay/pauses.h"
-#include "node/relay/poller.h"
 #include "node/relay/pump.h"
 #include "relay/shared_map.h"
 
@@ -18,12 +18,6 @@ namespace sidelink::node {
 
 class Worker {
  public:
-  struct Sockets {
-    static Result<Sockets> open_beside(UdpSocket& first);
-
-    std::shared_ptr<UdpSocket> rest;  // which also sends
-    std::shared_ptr<UdpSocket> grants;
-  };
   // What it leaves for the ledger's thread, every few milliseconds.
   struct Mail {
     std::vector<relay::Submission> submissions;
@@ -41,15 +35,15 @@ class Worker {
     PortFilters filters;
   };
 
-  Worker(const Clock& clock, const relay::Config& config, Sockets sockets, Hooks hooks);
+  Worker(const Clock& clock, const relay::Config& config, std::shared_ptr<Datapath> datapath, Hooks hooks);
   void start() { thread_.start(); }
   void finish() { thread_.finish(); }  // before it is destroyed
 
   void change(std::function<void(relay::Relay&)> work);
   void note_saved(std::vector<uint64_t> tickets);
   void take(const Arrival& arrival);  // that came to another thread
-  void close_sockets();               // until replace()
-  void replace(Sockets sockets);
+  void close_datapath();              // until replace()
+  void replace(std::shared_ptr<Datapath> datapath);
   void set_gate(const PauseGate& gate);
   void drain();
   void end_intake();
@@ -58,23 +52,25 @@ class Worker {
 
  private:
   void post(std::function<void()> work);
-  void use(Sockets sockets);
+  void use(std::shared_ptr<Datapath> datapath);
   void listen(bool wanted);
   Instant cycle();
-  size_t turn();
-  bool polls() const;
+  Pump::Read read_lanes();
+  void follow_up();
+  Instant do_chores();
   void leave_mail();
 
   const Clock& clock_;
   Hooks hooks_;
   SystemEntropy entropy_;
   relay::Relay relay_;
-  Sockets sockets_;
+  std::shared_ptr<Datapath> datapath_;
+  relay::DoorRule rule_;  // that the datapath has
   std::optional<Pump> pump_;
-  Traffic earlier_{.work = {0us}};  // through sockets that were replaced
-  Poller poller_;
+  Traffic earlier_{.work = {0us}};  // through datapaths that were replaced
+  Pacer pacer_;
   PauseGate gate_;
-  Instant checks_begun_ = kLongAgo;
+  Instant chores_done_ = kLongAgo;
   Instant mailed_at_ = kLongAgo;
   size_t turns_behind_ = 0;
   bool has_news_ = false;
@@ -85,7 +81,7 @@ class Worker {
   relay::Guarded<Mail> mail_;
   LoopThread checker_;  // of strangers' keys
   LoopThread thread_;
-  std::optional<FilteredPort> rest_, grants_;  // the sockets, as it uses them
+  std::vector<FilteredPort> lanes_;  // the datapath's, as it uses them
   Task task_{thread_.loop(), [this] { return cycle(); }};
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/io/busy.h"
+#include "node/relay/socket_datapath.h"
 #include "node/relay/steering.h"
 #include "relay/commons.h"
 
@@ -32,13 +33,11 @@ Workers::~Workers() {
 }
 
 Result<> Workers::open_sockets() {
-  sockets_.clear();
-  while (sockets_.size() < saved_.size()) {
-    Result<Worker::Sockets> sockets = Worker::Sockets::open_beside(socket_);
-    if (!sockets) return fail(sockets.error());
-    sockets_.push_back(std::move(*sockets));
-  }
-  return steer(socket_.socket(), saved_.size()).map([&] { bindings_ = socket_.bindings(); });
+  datapaths_.clear();
+  return open_socket_datapaths(socket_, saved_.size()).map([&](auto opened) {
+    datapaths_ = std::move(opened);
+    bindings_ = socket_.bindings();
+  });
 }
 
 relay::Config Workers::share(relay::Config& config) {
@@ -65,7 +64,7 @@ void Workers::start(relay::Config config, ledger::RelayWithLedger& core, Pump& p
         [this](CarId car, Instant now) { return now > lags_after_[ledger::shard_of(car)].load(); }, on_mail,
         filters_};
     workers_.push_back(
-        std::make_unique<Worker>(clock_, config, std::move(sockets_[index]), std::move(hooks)));
+        std::make_unique<Worker>(clock_, config, std::move(datapaths_[index]), std::move(hooks)));
   }
   for (const auto& worker : workers_) worker->start();
 }
@@ -110,18 +109,18 @@ void Workers::inform() {
 void Workers::follow_interface() {
   if (bindings_ == socket_.bindings() && socket_.socket()) return;
   if (std::exchange(bindings_, 0) != 0) {
-    sockets_.clear();
-    for (const auto& worker : workers_) worker->close_sockets();
+    datapaths_.clear();
+    for (const auto& worker : workers_) worker->close_datapath();
   }
   if (!socket_.socket() || system_now() < reopen_at_) return;
   const Result<> before = std::exchange(have_sockets_, open_sockets());
   if (!have_sockets_) {
     if (before) spdlog::error("its workers cannot serve cars: {}", have_sockets_.error().message);
     reopen_at_ = system_now() + kReopenEvery;
-    return sockets_.clear();
+    return datapaths_.clear();
   }
   for (size_t index = 0; index < workers_.size(); ++index)
-    workers_[index]->replace(std::move(sockets_[index]));
+    workers_[index]->replace(std::move(datapaths_[index]));
 }
 
 void Workers::change(const std::function<void(relay::Relay&)>& work) {
@@ -165,6 +164,7 @@ relay::Load Workers::load() const {
       cars.insert(cars.end(), mail.cars.begin(), mail.cars.end());
       all.streams += mail.load.streams;
       all.cache_bytes += mail.load.cache_bytes;
+      all.open_share = std::min(all.open_share, mail.load.open_share);
       all.room = std::min(all.room, mail.load.room);
     });
   }

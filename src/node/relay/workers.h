@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ledger/relay/relay_with_ledger.h"
+#include "node/io/udp_socket.h"
 #include "node/relay/worker.h"
 
 namespace sidelink::node {
@@ -48,8 +49,8 @@ class Workers {
   const Clock& clock_;
   UdpSocket& socket_;
   PortFilters filters_;
-  size_t bindings_ = 0;                   // of that socket, when theirs were opened; 0 once they are closed
-  std::vector<Worker::Sockets> sockets_;  // until the workers have them
+  size_t bindings_ = 0;  // of that socket, when theirs were opened; 0 once they are closed
+  std::vector<std::shared_ptr<Datapath>> datapaths_;  // until the workers have them
   ledger::Outbox* outbox_ = nullptr;
   std::array<std::atomic<Instant>, ledger::kShards> lags_after_;
   std::vector<std::vector<uint64_t>> saved_;  // by worker
