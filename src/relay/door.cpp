@@ -13,6 +13,9 @@ constexpr Duration kIdlePeriodMax = 100ms;  // how long a thread sleeps while it
 constexpr Duration kCaughtUp = 1ms;
 constexpr int kGainOneIn = 20;  // a queue that shortens by less of the time that passes is standing
 constexpr int kStrikesFree = 3;
+// The kernel mostly finds such a thread another core within this time.
+constexpr int kStrikesFreeStalled = 25;
+constexpr int kStalledOneIn = 6;
 
 // Of the width, at each further strike. The step doubles.
 constexpr double kStepFirst = 0.01;
@@ -60,24 +63,27 @@ bool DoorRule::admits(ByteView datagram, const Address& from) const {
 
 Door::Door(uint64_t salt) : rule_{.factor = static_cast<uint32_t>(mix(salt)) | 1} {}
 
-void Door::note_turn(Duration work, Duration lag, Instant now) {
-  work_ += work;
-  lag_least_ = std::min(lag_least_.value_or(lag), lag);
+void Door::note_turn(const Turn& turn, Instant now) {
+  work_ += turn.work;
+  stalled_ += turn.stalled;
+  lag_least_ = std::min(lag_least_.value_or(turn.lag), turn.lag);
   if (now - began_ < kPeriod) return;
   review(std::min(now - std::exchange(began_, now), kIdlePeriodMax));
-  work_ = {};
+  work_ = stalled_ = {};
   lag_least_.reset();
   admitted_ = attaches_ = 0;
 }
 
 void Door::review(Duration span) {
   const Duration lag = lag_least_.value_or(0us);
+  const int strikes_free = stalled_ * kStalledOneIn > span ? kStrikesFreeStalled : kStrikesFree;
   if (lag <= kCaughtUp) {
-    strikes_ = 0;
+    strikes_ = steps_ = 0;
     widen(span);
   } else if (lag < lag_before_ - span / kGainOneIn) {
-    strikes_ = std::clamp(strikes_ - 1, 0, kStrikesFree - 1);
-  } else if (++strikes_ > kStrikesFree) {
+    strikes_ = std::clamp(strikes_ - 1, 0, strikes_free - 1);
+    steps_ = 0;
+  } else if (++strikes_ > strikes_free) {
     narrow();
   }
   lag_before_ = lag;
@@ -90,15 +96,14 @@ void Door::review(Duration span) {
 void Door::narrow() {
   if (attaches_ * kCrowdAttachesOneIn > admitted_ && attach_share_ > 2 * kWidthMin) {
     attach_share_ *= 1 - kCrowdStep;
-    strikes_ = kStrikesFree;
     return;
   }
-  const double step = std::ldexp(kStepFirst, std::min(strikes_ - kStrikesFree - 1, kDoublingsMax));
+  const double step = std::ldexp(kStepFirst, std::min(steps_++, kDoublingsMax));
   width_ = std::max(width_ * (1 - step), kWidthMin);
 }
 
 void Door::widen(Duration span) {
-  const double spare_s = std::max(to_seconds(span) * (1 - kSpareKept) - to_seconds(work_), 0.0);
+  const double spare_s = std::max(to_seconds(span) * (1 - kSpareKept) - to_seconds(work_ + stalled_), 0.0);
   width_ = std::min(width_ * (1 + kWideningPerSecond * spare_s), 1.0);
   attach_share_ = std::min(attach_share_ * (1 + kCrowdWideningPerSecond * spare_s), 1.0);
 }

@@ -3,7 +3,8 @@
 //
 // Streams' names lie on a circle, in an order that is this relay's own, and one arc of it is open. The arc
 // narrows while a queue stands and does not shorten, and widens with the time to spare. A stall leaves a
-// queue that shortens, so it sheds nothing. The arc also turns, so that no stream is shed for good.
+// queue that shortens, so it sheds nothing, and a thread that shares its core is given longer. The arc also
+// turns, so that no stream is shed for good.
 //
 // journal/whole-streams.md has the measurements.
 #pragma once
@@ -69,6 +70,12 @@ class Door {
   static constexpr Duration kTurn = 2min;
   static constexpr Duration kBarLife = 5s;
 
+  struct Turn {
+    Duration work{};
+    Duration lag{};      // how long the oldest unread datagram has waited
+    Duration stalled{};  // the thread had something to do, and no processor, for so long
+  };
+
   explicit Door(uint64_t salt);
 
   // For each datagram that was let in.
@@ -76,8 +83,7 @@ class Door {
     ++admitted_;
     attaches_ += is_attach ? 1 : 0;
   }
-  // After each turn of the thread. `lag` is how long the oldest unread datagram has waited.
-  void note_turn(Duration work, Duration lag, Instant now);
+  void note_turn(const Turn& turn, Instant now);  // after each of the thread's
   // False if it is barred already, or too many are.
   bool bar(StreamId stream, const Address& from, Instant now);
 
@@ -98,11 +104,13 @@ class Door {
   double attach_share_ = 1;  // of that width
   double start_ = 0;
   int strikes_ = 0;  // periods in which the queue has not shortened
+  int steps_ = 0;    // by which it has narrowed since that last did
   Duration lag_before_{};
 
   // Of the present period.
   Instant began_ = kLongAgo;
   Duration work_{};
+  Duration stalled_{};
   std::optional<Duration> lag_least_;
   size_t admitted_ = 0;
   size_t attaches_ = 0;

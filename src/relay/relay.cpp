@@ -238,8 +238,8 @@ Instant Relay::next_wakeup() const {
                    parts_->strays.next_wakeup(), parts_->context.door.next_wakeup()});
 }
 
-void Relay::note_turn(Duration work, Duration lag, Instant now) {
-  if (parts_->context.config.overload_control) parts_->context.door.note_turn(work, lag, now);
+void Relay::note_turn(const Door::Turn& turn, Instant now) {
+  if (parts_->context.config.overload_control) parts_->context.door.note_turn(turn, now);
 }
 
 const DoorRule& Relay::door_rule() const { return parts_->context.door.rule(); }

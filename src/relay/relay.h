@@ -36,10 +36,10 @@ class Relay {
   void tick(Instant now);
   Instant next_wakeup() const;
 
-  // A driver that can fall behind calls this after each turn, as Door::note_turn(). The relay then sheds what
+  // A driver that can fall behind calls this after each turn. The relay then sheds what
   // it has no time for. The driver may save it the reading of those, by dropping what the rule does not
   // admit.
-  void note_turn(Duration work, Duration lag, Instant now);
+  void note_turn(const Door::Turn& turn, Instant now);
   const DoorRule& door_rule() const;
 
   Output& output();

@@ -1,10 +1,13 @@
 // Which datagrams a counted socket says have left, against what the far end of its cable received.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/capability.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
+#include <fstream>
 #include <set>
 #include <thread>
 
@@ -289,6 +292,21 @@ TEST_P(Outflows, LeaveOutWhatADriverTakesBeforeTheKernelActsOnALostCarrier) {
 }
 
 TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfAQueue) {
+  push_one_out();
+  expect_those_that_left_to_arrive();
+}
+
+// The setting is each namespace's own since the kernel that first took numbers.
+TEST_P(Outflows, LeaveOutWhatIsPushedOutThoughStampsMayHaveNoData) {
+  if (!number_stamps(open_socket(AF_INET))) GTEST_SKIP() << "stamps are copies";
+  if (!(std::ofstream("/proc/sys/net/core/tstamp_allow_data") << "0" << std::flush))
+    GTEST_SKIP() << "cannot forbid data in stamps";
+  std::jthread([&] {
+    __user_cap_header_struct own{_LINUX_CAPABILITY_VERSION_3};
+    std::array<__user_cap_data_struct, 2> none{};
+    ASSERT_EQ(syscall(SYS_capset, &own, none.data()), 0);
+    socket_ = UdpSocket::open({.billed = true, .counted = true}).value();
+  }).join();
   push_one_out();
   expect_those_that_left_to_arrive();
 }

@@ -53,7 +53,7 @@ class ModelWorker {
         else if (queue_.size() < kQueueMax)
           queue_.emplace_back(stream, now_);
       }
-      if (!stalled || !stalled(now_ - began)) serve();
+      stalled&& stalled(now_ - began) ? void(stalled_ += kStep) : serve();
     }
     for (uint32_t stream = 0; stream < streams; ++stream) {
       tally.share_of_peak += timely_[stream] * to_seconds(kCost) / to_seconds(span);
@@ -72,11 +72,13 @@ class ModelWorker {
       door.note_admitted(stream >= timely_.size());
       if (stream < timely_.size() && now_ - arrived <= 20ms) ++timely_[stream];
     }
-    door.note_turn(work, queue_.empty() ? 0us : now_ - queue_.front().second, now_);
+    door.note_turn({work, queue_.empty() ? 0us : now_ - queue_.front().second, std::exchange(stalled_, {})},
+                   now_);
   }
 
   SeededEntropy entropy_;
   Instant now_{1h};
+  Duration stalled_{};
   std::vector<Bytes> uploads_;
   std::deque<std::pair<uint32_t, Instant>> queue_;
   std::vector<int> sent_, timely_;
@@ -84,7 +86,7 @@ class ModelWorker {
 
 // Leaves about that share open.
 void overload(Door& door, double share, Instant& now) {
-  for (; door.open_share() > share; now += 10ms) door.note_turn(10ms, 10ms, now);
+  for (; door.open_share() > share; now += 10ms) door.note_turn({10ms, 10ms}, now);
 }
 
 TEST(Door, AWorkerWithUpToTenTimesItsStreamsServesNearlyAllThatItCanInFull) {
@@ -112,6 +114,12 @@ TEST(Door, ShedsNothingForStallsFromWhichTheWorkerRecovers) {
     const auto stalled = [&](Duration since) { return since % (4 * stall) < stall; };
     EXPECT_EQ(worker.run(0.7 * kStreamsFull, 4s, 0, stalled).shed, 0) << stall.count();
   }
+}
+
+TEST(Door, ShedsNothingWhileTheWorkerSharesItsCoreForAMoment) {
+  ModelWorker worker(1);
+  const auto stalled = [](Duration since) { return since % 1s < 150ms && since % 4ms < 2ms; };
+  EXPECT_EQ(worker.run(0.8 * kStreamsFull, 3s, 0, stalled).shed, 0);
 }
 
 TEST(Door, AWorkerThatHasHalfACoreServesHalfAsMany) {
@@ -149,7 +157,7 @@ TEST(Door, NoStreamWaitsForLongerThanATurnOverTheShareThatIsServed) {
     for (uint32_t stream = 0; stream < 200; ++stream) waiting.push_back(uplink(stream, Kind::kAttach));
     for (const Instant until = now + from_seconds(to_seconds(Door::kTurn) / door.open_share()); now < until;
          now += 100ms) {
-      door.note_turn(100ms, 0us, now);
+      door.note_turn({.work = 100ms}, now);
       std::erase_if(waiting, [&](const Bytes& attach) { return door.rule().admits(attach, kCar); });
     }
     EXPECT_LE(door.open_share(), share);

@@ -220,21 +220,24 @@ void Outflow::set_outlet(bool ipv4, Descriptor outlet) {
   outlets_[ipv4 ? 0 : 1] = std::move(outlet);
 }
 
+bool Outflow::is_numbered(const Descriptor& socket) const {
+  return (&socket == &outlet(true) && numbered_[0]) || (&socket == &outlet(false) && numbered_[1]);
+}
+
 Fingerprint Outflow::print_of(ByteView datagram, const Descriptor& sent_by) {
-  const size_t family = &sent_by == &outlet(true) ? 0 : 1;
-  if (&sent_by != &outlets_[family] || !numbered_[family]) return Fingerprint(datagram);
+  if (!is_numbered(sent_by)) return Fingerprint(datagram);
   number_last_ = number_last_ % UINT32_MAX + 1;
   return Fingerprint(number_last_);
 }
 
-void Outflow::read_errors(const Descriptor& socket) { read_stamp_copies(socket, stamp_copies_); }
+void Outflow::read_errors(const Descriptor& socket) {
+  is_numbered(socket) ? read_stamp_numbers(socket, stamp_numbers_) : read_stamp_copies(socket, stamp_copies_);
+}
 
 void Outflow::read_stamps() {
   stamps_unread_ = 0;
-  for (size_t i = 0; i < outlets_.size(); ++i) {
-    if (!stamped_[i] || !outlets_[i]) continue;
-    numbered_[i] ? read_stamp_numbers(outlets_[i], stamp_numbers_) : read_errors(outlets_[i]);
-  }
+  for (size_t i = 0; i < outlets_.size(); ++i)
+    if (stamped_[i] && outlets_[i]) read_errors(outlets_[i]);
 }
 
 size_t Outflow::held_bytes(const Descriptor& socket) const {

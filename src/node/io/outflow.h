@@ -79,6 +79,7 @@ class Outflow {
   bool waits_for(const Hop& hop, Instant now);
   void enqueue(const Datagram& datagram, Instant now);
   void dequeue(const Datagram& datagram, bool left);
+  bool is_numbered(const Descriptor& socket) const;
   void read_stamps();
   void match_stamps();
   Datagram* owner_of(ByteView copy);

@@ -12,6 +12,12 @@ constexpr Duration kBacklogAge = 20ms;
 constexpr int kBatchesMax = 256;
 constexpr Duration kPortPoll = 20ms;
 
+Duration thread_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::floor<Duration>(used.tv_sec * 1s + used.tv_nsec * 1ns);
+}
+
 }  // namespace
 
 Traffic& Traffic::operator+=(const Traffic& other) {
@@ -64,15 +70,22 @@ Pump::Read Pump::catch_up(Port& from) {
     const Read next = read(from);
     transmit();
     all = {all.count + next.count, next.drained, next.lag};
-    if (all.lag >= kBacklogAge) relay_.note_turn(0us, all.lag, now_);
+    if (all.lag >= kBacklogAge) note_turn(0us, all.lag, 0us);
   }
   return all;
 }
 
-Duration Pump::finish_turn(Instant began, Duration lag) {
+void Pump::note_turn(Duration work, Duration lag, Duration late) {
+  const std::optional<Duration> off_core =
+      lag > 0us ? std::optional(now_.time_since_epoch() - thread_time()) : std::nullopt;
+  const std::optional<Duration> before = std::exchange(off_core_, off_core);
+  relay_.note_turn({work, lag, off_core && before ? *off_core - *before : late}, now_);
+}
+
+Duration Pump::finish_turn(Instant began, Duration lag, Duration late) {
   const Duration work = read_clock() - began;
   work_ += work;
-  relay_.note_turn(work, lag, now_);
+  note_turn(work, lag, late);
   return work;
 }
 

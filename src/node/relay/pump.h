@@ -46,12 +46,14 @@ class Pump {
   bool keeps_back() const { return port_.keeps_back(); }
   Instant follow_port();  // when to call settle() and this again
 
-  Duration finish_turn(Instant began, Duration lag);  // tells the relay, and gives how long it took
+  // Tells the relay of a turn, and gives how long it took. Its thread was woken `late`.
+  Duration finish_turn(Instant began, Duration lag, Duration late = {});
   void note_work(Duration span) { work_ += span; }
   Traffic traffic() const { return {relay_.counters(), port_.counters(), hold_, {work_}}; }
 
  private:
   auto settler();
+  void note_turn(Duration work, Duration lag, Duration late);
 
   const Clock& clock_;
   relay::Relay& relay_;
@@ -62,6 +64,8 @@ class Pump {
   std::vector<ByteView> expected_;
   Histogram hold_;
   Duration work_{};
+  std::optional<Duration>
+      off_core_;  // the time, less what its thread has used, as of a last turn that lagged
 };
 
 }  // namespace sidelink::node

@@ -5,9 +5,9 @@
 namespace sidelink::node {
 namespace {
 
-// The kernel doubles it, and then holds about 1,700 uploads, which a full worker reads while they are in
-// time.
-constexpr int kGrantsBufferBytes = 2'000'000;
+// The kernel doubles it, and then holds about 650 uploads: some 6 ms of a full worker's time. In a longer
+// queue they would all be late.
+constexpr int kGrantsBufferBytes = 750'000;
 // About 10,000 short datagrams. A full worker would read a longer queue too late to answer any of it.
 constexpr int kRestBufferBytes = 4 << 20;
 

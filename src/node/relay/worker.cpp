@@ -8,6 +8,7 @@ namespace {
 
 constexpr Pacer::Settings kPace{.busy_per_second = 3000, .hold_aim = 320us, .pause_min = 40us};
 constexpr int kBatchesAheadMax = 4;  // from one lane, before the next has its turn
+constexpr Duration kWakingTakes = 200us;
 constexpr Duration kChoresGap = 2ms;
 constexpr Duration kMailGap = 5ms;
 constexpr Duration kStall = 1s;
@@ -202,14 +203,15 @@ Instant Worker::cycle() {
     follow_up();
   const bool can_wait = pacer_.is_busy() && !pump_->keeps_back() && pump_->now() < chores_done_ + kChoresGap;
   const Instant chores_due = can_wait ? chores_done_ + kChoresGap : do_chores();
-  const Duration work = pump_->finish_turn(began, lag);
+  const Duration work =
+      pump_->finish_turn(began, lag, std::max(began_by_system - next_read_ - kWakingTakes, 0us));
   if (rule_ != relay_.door_rule()) datapath_->admit(rule_ = relay_.door_rule());
 
-  const Instant next_read = pacer_.next_read(count, began_by_system, began_by_system + work);
-  listen(next_read == kNever);
+  next_read_ = pacer_.next_read(count, began_by_system, began_by_system + work);
+  listen(next_read_ == kNever);
   if (!drained) return kLongAgo;
-  return next_read != kNever ? next_read
-                             : clock_.deadline_to_system(std::min(relay_.next_wakeup(), chores_due));
+  return next_read_ != kNever ? next_read_
+                              : clock_.deadline_to_system(std::min(relay_.next_wakeup(), chores_due));
 }
 
 }  // namespace sidelink::node

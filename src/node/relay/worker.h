@@ -70,6 +70,7 @@ class Worker {
   Traffic earlier_{.work = {0us}};  // through datapaths that were replaced
   Pacer pacer_;
   PauseGate gate_;
+  Instant next_read_ = kNever;  // on the system clock
   Instant chores_done_ = kLongAgo;
   Instant mailed_at_ = kLongAgo;
   size_t turns_behind_ = 0;
