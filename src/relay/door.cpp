@@ -117,6 +117,7 @@ bool Door::bar(StreamId stream, const Address& from, Instant now) {
 }
 
 void Door::tick(Instant now) {
+  ticked_at_ = now;
   while (!bars_end_.empty() && now >= bars_end_.front()) {
     bars_end_.erase(bars_end_.begin());
     rule_.bars.erase(rule_.bars.begin());
@@ -125,7 +126,7 @@ void Door::tick(Instant now) {
 
 Instant Door::next_wakeup() const {
   return std::min(bars_end_.empty() ? kNever : bars_end_.front(),
-                  width_ * attach_share_ < 1 ? began_ + kIdlePeriodMax : kNever);
+                  width_ * attach_share_ < 1 ? ticked_at_ + kIdlePeriodMax : kNever);
 }
 
 }  // namespace sidelink::relay

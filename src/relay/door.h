@@ -88,7 +88,7 @@ class Door {
   bool bar(StreamId stream, const Address& from, Instant now);
 
   void tick(Instant now);
-  Instant next_wakeup() const;
+  Instant next_wakeup() const;  // while it sheds, an idle thread still has turns
 
   const DoorRule& rule() const { return rule_; }
   double open_share() const { return width_; }
@@ -106,6 +106,7 @@ class Door {
   int strikes_ = 0;  // periods in which the queue has not shortened
   int steps_ = 0;    // by which it has narrowed since that last did
   Duration lag_before_{};
+  Instant ticked_at_ = kLongAgo;
 
   // Of the present period.
   Instant began_ = kLongAgo;

@@ -276,6 +276,31 @@ TEST_F(Relays, ADeadRelaysConvoysSpreadOverItsNeighboursAndReturn) {
   EXPECT_EQ(trip->run_counting_missed(1s, receivers), 0);
 }
 
+TEST_F(Relays, StreamsThatOneShedsHaveRepairsThroughAnotherWithinTwoSecondsAndTheRestStay) {
+  const std::vector<CarId> senders = begin_with_convoys(2, 24, kFirst);
+  std::vector<CarId> receivers(senders.size());
+  std::ranges::transform(senders, receivers.begin(), receiver_of);
+  lose_a_packet_of_every(10);
+  relay::Relay& full = trip->core(kFirst).relay();
+  while (full.load(trip->now()).open_share > 0.5) {
+    full.note_turn({.work = 10ms, .lag = 10ms}, trip->now());
+    trip->run(10ms);
+  }
+  const auto stay_full = [&](Duration span) {
+    size_t missed = 0;
+    for (const Instant until = trip->now() + span; trip->now() < until;) {
+      full.note_turn({.work = 1s}, trip->now());
+      missed += trip->run_counting_missed(500ms, receivers);
+    }
+    return missed;
+  };
+  stay_full(1500ms);
+  EXPECT_EQ(stay_full(2s), 0);
+  const auto stayed =
+      std::ranges::count(senders, kFirst, [&](CarId each) { return trip->car(each).relay(); });
+  EXPECT_THAT(stayed, testing::AllOf(testing::Ge(4), testing::Le(20)));
+}
+
 TEST_F(Relays, ThreeHundredCarsAreAllServedInOneMoment) {
   std::vector<CarId> receivers = begin_with_convoys(2, 150, kFirst);
   std::ranges::transform(receivers, receivers.begin(), receiver_of);
