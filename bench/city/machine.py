@@ -3,8 +3,8 @@
 
     machine.py RESULTS sidelink role streets scenarios/real-city.toml --out out --start 1900000000 ...
 
-RESULTS gets machine.json and the role's counters. A machine of streets also leaves its tally there, so its
-records can stay where they are. SIGTERM is passed on, and is the ordinary end of a machine of relays.
+RESULTS gets machine.json, run.json, the role's counters and its tally, so the machine's records can stay
+where they are. SIGTERM is passed on, and is the ordinary end of a machine of relays.
 """
 import argparse
 import json
@@ -14,7 +14,6 @@ import signal
 import subprocess
 import sys
 import time
-from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -60,12 +59,11 @@ class Meter:
         ticks = Path("/proc/stat").read_text().split()[1:]
         totals |= {f"{state}_s": int(count) / TICKS_PER_S for state, count in zip(CPU_STATES, ticks)}
         udp = [line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if "Udp:" in line]
-        counts = Counter(dict(zip(udp[0], map(int, udp[1]))))
-        return totals | {"udp_out": counts["OutDatagrams"], "udp_dropped": counts["RcvbufErrors"]}
+        return totals | {"udp_dropped": int(udp[1][udp[0].index("RcvbufErrors")])}
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("results", type=Path)
     parser.add_argument("command", nargs=argparse.REMAINDER)
     options = parser.parse_args()
@@ -74,7 +72,7 @@ def main() -> int:
         parser.error("the command must be a `sidelink role` with --out and --start")
     out = Path(command[command.index("--out") + 1])
     options.results.mkdir(parents=True, exist_ok=True)
-    result: dict[str, Any] = {"role": command[2], "cores": len(os.sched_getaffinity(0)), "launched": time.time(),
+    result: dict[str, Any] = {"role": command[2], "launched": time.time(),
                               "start": float(command[command.index("--start") + 1]), "samples": []}
 
     role = subprocess.Popen(command)
@@ -87,7 +85,6 @@ def main() -> int:
     if role.returncode != 0:
         return role.returncode
     result |= {"ready": (out / "run.json").stat().st_mtime, "ended": time.time()}
-    # A machine of relays has records too, of their stalls and their figures.
     subprocess.run([command[0], "check", out, "--part", options.results / "part.tally"], check=True)
     result["checked"] = time.time()
     for name in ("run.json", "counters.json"):

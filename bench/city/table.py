@@ -10,6 +10,7 @@ import statistics
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from fnmatch import fnmatchcase
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,6 @@ STEADY_FROM_S = 10  # every camera has started by then
 
 @dataclass
 class Machine:
-    name: str
     facts: dict[str, Any]
     counters: dict[str, int]
     duration_s: float
@@ -47,7 +47,8 @@ class Machine:
 
 
 def table(heading: Iterable[str], rows: Iterable[Iterable[object]]) -> None:
-    lines = [[f"{cell:,.2f}" if isinstance(cell, float) else str(cell) for cell in row] for row in (heading, *rows)]
+    lines = [[f"{cell:,.2f}" if isinstance(cell, float) else str(cell) for cell in row]
+             for row in (heading, *rows)]
     lines.insert(1, ["---"] * len(lines[0]))
     print("\n".join("| " + " | ".join(line) + " |" for line in lines), end="\n\n")
 
@@ -90,24 +91,29 @@ def print_work(relays: list[Machine], streets: list[Machine]) -> None:
 def print_lateness(streets: list[Machine]) -> None:
     """Each machine has the same mix of traffic, so what differs between them is the emulator's doing."""
     ranked = sorted(streets, key=Machine.lag_ms)
-    bands = [band for fifth in range(5) if (band := ranked[fifth * len(ranked) // 5:(fifth + 1) * len(ranked) // 5])]
+    borders = sorted({fifth * len(ranked) // 5 for fifth in range(6)})
+    bands = [ranked[low:high] for low, high in pairwise(borders)]
     measures: dict[str, Callable[[Machine], float]] = {
-        "missed, % of the frames that its cars count": lambda m: 100 - m.percent("car.frames_shown", "car.frames_due"),
+        "missed by its cars' count, %": lambda m: 100 - m.percent("car.frames_shown", "car.frames_due"),
         "rescued, %": lambda m: m.percent("car.frames_rescued", "car.frames_due"),
         "cores that compute cars": lambda m: m.rate("street-*/running_s"),
         "cores taken by the host": lambda m: m.rate("steal_s")}
-    table(["the emulator's lag at p99, ms", *(f"{band[0].lag_ms():.1f} to {band[-1].lag_ms():.1f}" for band in bands)],
-          ([label, *(statistics.mean(map(measure, band)) for band in bands)] for label, measure in measures.items()))
+    lags = (f"{band[0].lag_ms():.1f} to {band[-1].lag_ms():.1f}" for band in bands)
+    table(["the emulator's lag at p99, ms", *lags],
+          ([label, *(statistics.mean(map(measure, band)) for band in bands)]
+           for label, measure in measures.items()))
 
 
 def print_frames(summary: dict[str, Any]) -> None:
-    parts = {"all": summary["frames"], **{f"group {i}": each["frames"] for i, each in enumerate(summary["groups"])}}
+    parts = {"all": summary["frames"]}
+    parts |= {f"group {i}": each["frames"] for i, each in enumerate(summary["groups"])}
+    ceilings = [part["ceiling"] for part in parts.values()]
     causes = list(summary["frames"]["causes"])[:8]
     table(["% of the frames due", *parts], [
         ["due, millions", *(part["due"] / 1e6 for part in parts.values())],
         ["missed", *(100 * part["missed_share"] for part in parts.values())],
-        ["missed with perfect foresight", *(100 * part["ceiling"]["missed_share"] for part in parts.values())],
-        ["missed with no repair", *(100 * part["ceiling"]["direct_only_missed_share"] for part in parts.values())],
+        ["missed with perfect foresight", *(100 * each["missed_share"] for each in ceilings)],
+        ["missed with no repair", *(100 * each["direct_only_missed_share"] for each in ceilings)],
         *([f"`{cause}`", *(100 * part["causes"].get(cause, 0) / part["due"] for part in parts.values())]
           for cause in causes)])
     for kind, means in summary["frames"]["stages_ms"].items():
@@ -118,14 +124,15 @@ def print_frames(summary: dict[str, Any]) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     folder = parser.parse_args().folder
     summary = json.loads((folder / "summary.json").read_text())
-    machines = [Machine(path.parent.name, json.loads(path.read_text()),
-                        json.loads(path.with_name("counters.json").read_text()), summary["run"]["duration_s"])
+    machines = [Machine(json.loads(path.read_text()), json.loads(path.with_name("counters.json").read_text()),
+                        summary["run"]["duration_s"])
                 for path in sorted(folder.glob("*/machine.json"))]
-    relays, streets = ([each for each in machines if each.facts["role"] == role] for role in ("relays", "streets"))
+    relays = [each for each in machines if each.facts["role"] == "relays"]
+    streets = [each for each in machines if each.facts["role"] == "streets"]
     print_frames(summary)
     print_phases(relays, streets)
     print_work(relays, streets)
