@@ -12,9 +12,11 @@ constexpr float kMeanBits = 8;  // for the one level that mends a prediction's m
 
 // Each kind of search is made only if the best prediction costs more than so many bits.
 constexpr float kIntraBitsMin = 6;
-constexpr float kInheritedBitsMin = 14;
-constexpr float kSmoothBitsMin = 20;
+constexpr float kInheritedBitsMin = 20;
+constexpr float kSmoothBitsMin = 40;
 constexpr float kSlopesBitsMin = 35;
+constexpr float kLoneIntraBitsMin =
+    60;  // among neighbours that are not intra, but for every other macroblock
 constexpr float kFarBitsMin = 70;
 // And more than this share of the cheaper neighbour's, which is mostly the sensor's noise.
 constexpr float kInheritedShareMin = 0.8F;
@@ -50,11 +52,9 @@ Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const E
   trial.block = block;
   trial.mode_cost = meter.bits * bit_price_;
   if (trial.mode_cost >= best_->rough_cost) return false;
-  if (is_intra(mode))
-    kernels_.extend_brightness(borders_, mode, trial.pixels.data());
-  else
-    basis_.image.move_brightness(kernels_, place_, motion, smooth, trial.pixels);
-  const Error error = kernels_.brightness_error(source_->data(), trial.pixels.data());
+  const Error error = is_intra(mode)
+                          ? kernels_.try_extending(borders_, mode, trial.pixels.data(), source_->data())
+                          : basis_.image.try_move(kernels_, place_, motion, smooth, trial.pixels, *source_);
   trial.error = error.squares;
   trial.saving.reset();
   const auto sum = static_cast<float>(error.sum);
@@ -148,7 +148,9 @@ Trial& Chooser::choose(const Pixels& source, Place place, const Surroundings& ar
   around_ = &around;
   best_->rough_cost = kHopeless;
   if (!around.key) choose_motion();
-  if (costs_over(kIntraBitsMin)) try_intra();
+  const bool likely =
+      is_intra(around.left.mode) || is_intra(around.above.mode) || (place.column + place.row) % 2 == 0;
+  if (costs_over(likely ? kIntraBitsMin : kLoneIntraBitsMin)) try_intra();
   Trial& best = *best_;
   if (is_intra(best.block.mode))
     kernels_.extend_colour(borders_, best.block.mode, &best.pixels[kColourFirst]);

@@ -25,7 +25,9 @@ constexpr float kSmallBlockBits = 1;
 constexpr float kSplitBits = 4;
 constexpr float kSavingBitsMin = 0.5F;  // for a transform to be quantised at all
 
-constexpr float kDetailBitsMin = 80;
+// The errors under which a whole transform is not tried, and four small ones.
+constexpr float kErrorBitsMin = 6;
+constexpr float kDetailBitsMin = 90;
 constexpr float kSecondSizeShareMin = 0.7F;  // of the likelier one's saving
 
 // In the pixels' own scale, which is a quarter of the coefficients'.
@@ -129,8 +131,8 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   Macroblock& block = trial.block;
   block.coded = block.finer = 0;
   block.split = false;
-  estimate(source, trial);
-  const float whole_saving = *trial.saving;
+  if (static_cast<float>(trial.error) > kErrorBitsMin * bit_price_) estimate(source, trial);
+  const float whole_saving = trial.saving.value_or(0);
   const bool colourful = transform_pair(kBlue) > kSavingBitsMin * bit_price_;
   const float split_saving = static_cast<float>(trial.error) > detail_min_
                                  ? transform_pair(0) + transform_pair(2) - kSplitBits * bit_price_
