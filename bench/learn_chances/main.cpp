@@ -26,12 +26,13 @@ class Learner {
       const std::optional reference =
           number % kKeyFramesApart == 0 ? std::nullopt : std::optional(number - 1);
       for (const Tile tile : cut_into_tiles(size, band, kFull, {.bytes = 8000})) {
-        const blocks::Basis& basis = bench_.prepare(tile, reference ? store_.find(*reference) : nullptr, 1);
+        const blocks::Basis& basis =
+            basis_maker_.make(tile, reference ? store_.find(*reference) : nullptr, 1);
         encoder_.encode(blocks::Image(picture, tile.window.x, tile.window.y), tile.coded_size(), basis,
                         {kStepsTried[number / kKeyFramesApart % kStepsTried.size()]});
         const blocks::Canvas& canvas = encoder_.reconstruct();
         count(reference ? basis.model : blocks::learnt_model(), canvas.model());
-        bench_.keep(tile, canvas, 1, store_.draft(size));
+        store_.draft(size).add(tile, canvas, 1);
       }
       store_.keep(number, reference);
     }
@@ -54,7 +55,7 @@ class Learner {
   }
 
   blocks::Encoder encoder_;
-  TileBench bench_;
+  BasisMaker basis_maker_;
   ReferenceStore store_;
   std::array<uint64_t, std::tuple_size_v<blocks::Chances>> sums_{};
   std::array<uint64_t, std::tuple_size_v<blocks::Chances>> counts_{};

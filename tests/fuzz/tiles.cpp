@@ -59,8 +59,8 @@ class Script {
     const blocks::Image source =
         tile.halvings > 0 ? blocks::Image(small) : blocks::Image(picture, tile.window.x, tile.window.y);
     const ByteView sound =
-        encoder_.encode(source, tile.coded_size(), bench_.prepare(tile, basis, age), {step});
-    bench_.keep(tile, encoder_.reconstruct(), age, store_.draft(size_));
+        encoder_.encode(source, tile.coded_size(), basis_maker_.make(tile, basis, age), {step});
+    store_.draft(size_).add(tile, encoder_.reconstruct(), age);
     return {sound.begin(), sound.end()};
   }
 
@@ -94,7 +94,7 @@ class Script {
   ByteReader in_;
   PictureSize size_{66, 50};
   blocks::Encoder encoder_;
-  TileBench bench_;
+  BasisMaker basis_maker_;
   ReferenceStore store_;
 };
 

@@ -13,26 +13,32 @@ void Legacy::resize(PictureSize size) {
   columns_ = cells_in(size.width);
   rows_ = cells_in(size.height);
   cells_.assign(static_cast<size_t>(columns_) * rows_, {});
-  models_.clear();
-  models_.resize(cells_.size());
+  tiles_.clear();
+  tiles_.resize(cells_.size());
 }
 
-void Legacy::note(Tile tile, int age, const Grid& grid, const Model& model) {
+Picture& Legacy::note(Tile tile, int age, const Grid& grid, const Model& model) {
   const Window window = tile.window;
-  const int corner = window.y / kSide * columns_ + window.x / kSide;
+  const int corner = corner_of(tile);
   const int times = 1 << tile.halvings;
-  std::unique_ptr<Model> kept = std::move(models_[corner]);
+  std::unique_ptr<Kept> kept = std::move(tiles_[corner]);
   for (int row = 0; row < cells_in(window.height); ++row) {
     for (int column = 0; column < cells_in(window.width); ++column) {
       const Motion own = grid.at({column >> tile.halvings, row >> tile.halvings}).motion;
       const int index = corner + row * columns_ + column;
       cells_[index] = {motion_of(own.x * times, own.y * times), corner, std::clamp(age, 1, kAgeMax)};
-      models_[index].reset();
+      tiles_[index].reset();
     }
   }
-  if (!kept) kept = std::make_unique<Model>();
-  *kept = model;
-  models_[corner] = std::move(kept);
+  if (!kept) kept = std::make_unique<Kept>();
+  kept->tile = tile;
+  kept->model = model;
+  return (tiles_[corner] = std::move(kept))->small;
+}
+
+const Picture* Legacy::small_of(Tile tile) const {
+  const Kept* const kept = tiles_[corner_of(tile)].get();
+  return kept != nullptr && kept->tile == tile ? &kept->small : nullptr;
 }
 
 void Legacy::hand_on(Tile tile, int age, Basis& basis) const {
@@ -40,8 +46,8 @@ void Legacy::hand_on(Tile tile, int age, Basis& basis) const {
     return cells_[std::min((tile.window.y + y) / kSide, rows_ - 1) * columns_ +
                   std::min((tile.window.x + x) / kSide, columns_ - 1)];
   };
-  const Model* const model = models_[cell_at(tile.window.width / 2, tile.window.height / 2).corner].get();
-  basis.model = model != nullptr ? *model : learnt_model();
+  const Kept* const kept = tiles_[cell_at(tile.window.width / 2, tile.window.height / 2).corner].get();
+  basis.model = kept != nullptr ? kept->model : learnt_model();
   const PictureSize size = tile.coded_size();
   basis.motions.clear();
   for (int y = 0; y < size.height; y += kSide) {

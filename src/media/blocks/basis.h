@@ -36,14 +36,17 @@ struct Candidates {
   bool scattered = false;  // the neighbours disagree by over a pixel
 };
 
-// A frame's motions and its tiles' last chances. Both ends keep it with the frame's picture. A frame's tiles
-// may be noted in any order, and on several threads.
+// A frame's motions, its tiles' last chances, and the pixels of those that were halved. Both ends keep it
+// with the frame's picture. A frame's tiles may be noted in any order, and on several threads.
 class Legacy {
  public:
   void resize(PictureSize size);
 
-  // `age` is that of the frame's reference, in frames.
-  void note(Tile tile, int age, const Grid& grid, const Model& model);
+  // `age` is that of the frame's reference, in frames. It gives the place for a halved tile's pixels.
+  Picture& note(Tile tile, int age, const Grid& grid, const Model& model);
+
+  // Those pixels, if the frame had just that tile.
+  const Picture* small_of(Tile tile) const;
 
   // Sets all but the image, for a tile of a frame that comes `age` frames after this one.
   void hand_on(Tile tile, int age, Basis& basis) const;
@@ -56,10 +59,18 @@ class Legacy {
     int age = 1;
   };
 
+  struct Kept {
+    Tile tile;
+    Model model{};
+    Picture small;
+  };
+
+  int corner_of(Tile tile) const { return tile.window.y / kSide * columns_ + tile.window.x / kSide; }
+
   int columns_ = 0;
   int rows_ = 0;
   std::vector<Cell> cells_;
-  std::vector<std::unique_ptr<Model>> models_;  // at the corners
+  std::vector<std::unique_ptr<Kept>> tiles_;  // at their corners
 };
 
 }  // namespace sidelink::media::blocks

@@ -52,9 +52,11 @@ Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const E
   trial.block = block;
   trial.mode_cost = meter.bits * bit_price_;
   if (trial.mode_cost >= best_->rough_cost) return false;
-  const Error error = is_intra(mode)
-                          ? kernels_.try_extending(borders_, mode, trial.pixels.data(), source_->data())
-                          : basis_.image.try_move(kernels_, place_, motion, smooth, trial.pixels, *source_);
+  if (is_intra(mode))
+    kernels_.extend_brightness(borders_, mode, trial.pixels.data());
+  else
+    basis_.image.move_brightness(kernels_, place_, motion, smooth, trial.pixels);
+  const Error error = kernels_.brightness_error(source_->data(), trial.pixels.data());
   trial.error = error.squares;
   trial.saving.reset();
   const auto sum = static_cast<float>(error.sum);

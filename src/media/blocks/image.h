@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstring>
-#include <type_traits>
 
 #include "media/blocks/macroblock.h"
 
@@ -64,14 +63,7 @@ class Image {
 
   void fetch(const Kernels& kernels, Place place, Pixels& pixels) const;
   // Any motion is safe, however far outside the picture it points.
-  void move_brightness(const Kernels& kernels, Place place, Motion motion, bool smooth,
-                       Pixels& pixels) const {
-    move_by(kernels.move_brightness, place, motion, smooth, pixels.data());
-  }
-  Error try_move(const Kernels& kernels, Place place, Motion motion, bool smooth, Pixels& pixels,
-                 const Pixels& source) const {
-    return move_by(kernels.try_move, place, motion, smooth, pixels.data(), source.data());
-  }
+  void move_brightness(const Kernels& kernels, Place place, Motion motion, bool smooth, Pixels& pixels) const;
   void move_colour(const Kernels& kernels, Place place, Motion motion, Pixels& pixels) const;
 
   // A macroblock's 32 rows lie too far apart for the processor to foresee them. A call for each macroblock of
@@ -88,20 +80,6 @@ class Image {
   }
 
  private:
-  template <typename Kernel, typename... Rest>
-  std::invoke_result_t<Kernel, const uint8_t*, ptrdiff_t, int, int, Rest...> move_by(Kernel kernel,
-                                                                                     Place place,
-                                                                                     Motion motion,
-                                                                                     Rest... rest) const {
-    const int x = x_of(place) + (motion.x >> 2);
-    const int y = y_of(place) + (motion.y >> 2);
-    if (Patch<kSide>::is_inside(size_, x, y)) [[likely]]
-      return kernel(brightness_at(x, y), first_.stride, motion.x & 3, motion.y & 3, rest...);
-    Patch<kSide> patch;
-    return kernel(patch.fill(first_.brightness, size_, x, y), Patch<kSide>::kStride, motion.x & 3,
-                  motion.y & 3, rest...);
-  }
-
   Corner<const uint8_t> first_{};
   PictureSize size_{0, 0};
   int left_ = 0;
@@ -118,6 +96,19 @@ inline void Image::fetch(const Kernels& kernels, Place place, Pixels& pixels) co
   const ptrdiff_t colour = (y >> 1) * (first_.stride >> 1) + (x >> 1);
   kernels.fetch({brightness_at(x, y), first_.blue + colour, first_.red + colour, first_.stride},
                 pixels.data());
+}
+
+inline void Image::move_brightness(const Kernels& kernels, Place place, Motion motion, bool smooth,
+                                   Pixels& pixels) const {
+  const int x = x_of(place) + (motion.x >> 2);
+  const int y = y_of(place) + (motion.y >> 2);
+  const auto move = [&](const uint8_t* first, ptrdiff_t stride) {
+    kernels.move_brightness(first, stride, motion.x & 3, motion.y & 3, smooth, pixels.data());
+  };
+  if (Patch<kSide>::is_inside(size_, x, y)) [[likely]]
+    return move(brightness_at(x, y), first_.stride);
+  Patch<kSide> patch;
+  move(patch.fill(first_.brightness, size_, x, y), Patch<kSide>::kStride);
 }
 
 // The colours have half the resolution, so the same motion counts eighths of their pixels.

@@ -22,7 +22,7 @@ struct EncodingTools {
   int speed = 0;
   // For the tiles at even places, and for those at odd places, so that two threads share none.
   std::array<blocks::Encoder, 2> encoders;
-  std::array<TileBench, 2> benches;
+  std::array<BasisMaker, 2> basis_makers;
   std::array<Picture, 2> small_sources;  // of halved tiles
   FramePlanner planner;
   std::unique_ptr<SideThread> side_thread;  // null if there is to be only one thread

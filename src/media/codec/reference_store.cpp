@@ -7,26 +7,31 @@
 
 namespace sidelink::media {
 
-const blocks::Basis& TileBench::prepare(Tile tile, const Reference* reference, FrameNumber age) {
-  basis_.image = {};
-  if (reference == nullptr) return basis_;
-  if (tile.halvings > 0) shrink(reference->picture, tile, small_);
-  basis_.image = tile.halvings > 0 ? blocks::Image(small_)
-                                   : blocks::Image(reference->picture, tile.window.x, tile.window.y);
-  reference->legacy.hand_on(tile, static_cast<int>(age), basis_);
-  return basis_;
+const Picture& Reference::add(Tile tile, const blocks::Canvas& canvas, FrameNumber age) {
+  Picture& small = legacy.note(tile, static_cast<int>(age), canvas.grid(), canvas.model());
+  if (tile.halvings == 0) {
+    canvas.copy_to(picture, tile.window);
+  } else {
+    if (small.size() != tile.coded_size()) small = Picture(tile.coded_size());
+    canvas.copy_to(small, whole_of(small.size()));
+    spread(small, tile, picture);
+  }
+  return small;
 }
 
-const Picture& TileBench::keep(Tile tile, const blocks::Canvas& canvas, FrameNumber age, Reference& draft) {
-  draft.legacy.note(tile, static_cast<int>(age), canvas.grid(), canvas.model());
+const blocks::Basis& BasisMaker::make(Tile tile, const Reference* reference, FrameNumber age) {
+  basis_.image = {};
+  if (reference == nullptr) return basis_;
   if (tile.halvings == 0) {
-    canvas.copy_to(draft.picture, tile.window);
+    basis_.image = blocks::Image(reference->picture, tile.window.x, tile.window.y);
+  } else if (const Picture* const kept = reference->legacy.small_of(tile)) {
+    basis_.image = blocks::Image(*kept);
   } else {
-    if (small_.size() != tile.coded_size()) small_ = Picture(tile.coded_size());
-    canvas.copy_to(small_, whole_of(small_.size()));
-    spread(small_, tile, draft.picture);
+    shrink(reference->picture, tile, small_);
+    basis_.image = blocks::Image(small_);
   }
-  return small_;
+  reference->legacy.hand_on(tile, static_cast<int>(age), basis_);
+  return basis_;
 }
 
 const Reference* ReferenceStore::find(FrameNumber number) const {

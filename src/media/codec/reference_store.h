@@ -16,18 +16,18 @@ namespace sidelink::media {
 
 // A frame as a decoder has it.
 struct Reference {
+  // Takes a tile of this frame, whose own reference is `age` frames older. It gives a halved tile's pixels.
+  const Picture& add(Tile tile, const blocks::Canvas& canvas, FrameNumber age);
+
   Picture picture;
   blocks::Legacy legacy;
 };
 
-// Gives a coder what it needs of a frame's reference for one tile, and takes the tile for the frame's own.
-// Each thread has one.
-class TileBench {
+// Gives a coder what it needs of a frame's reference for one tile. Each thread has one.
+class BasisMaker {
  public:
   // `reference` is null for a key frame, and is `age` frames older than this one.
-  const blocks::Basis& prepare(Tile tile, const Reference* reference, FrameNumber age);
-  // It gives the tile's pixels, if it is halved.
-  const Picture& keep(Tile tile, const blocks::Canvas& canvas, FrameNumber age, Reference& draft);
+  const blocks::Basis& make(Tile tile, const Reference* reference, FrameNumber age);
 
  private:
   blocks::Basis basis_;

@@ -8,9 +8,9 @@
 //   bytes    the tile at its coded size (see halving.h), as blocks/syntax.h has it
 //
 // A tile stands alone, or else it is predicted from its frame's reference (see reference_store.h): from the
-// whole picture, or from the same rectangle shrunk as the tile is. A halved tile is spread into its own
-// reference picture, and enlarged for the screen. A tile takes nothing from the others of its frame.
-// A frame's tiles do not overlap, and together make the whole picture.
+// whole picture, or, if it is halved, from the same tile, or else the same rectangle shrunk. A halved tile is
+// spread into its own reference picture, and enlarged for the screen. A tile takes nothing from the others of
+// its frame. A frame's tiles do not overlap, and together make the whole picture.
 #pragma once
 
 #include <vector>

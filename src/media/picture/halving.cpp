@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <type_traits>
 
 namespace sidelink::media {
@@ -53,25 +52,18 @@ void shrink(const Picture& picture, Tile tile, Picture& small) {
     const int width = small.width(plane);
     Line<uint16_t> sums;
     for (int y = 0; y < small.height(plane); ++y) {
-      std::array<const uint8_t*, factor> rows;
-      for (int line = 0; line < factor; ++line)
-        rows[line] = picture.row(plane, window.y + std::min(y * factor + line, window.height - 1)) + window.x;
-      for (int x = 0; x < window.width; ++x) {
-        uint16_t sum = 0;
-        for (const uint8_t* row : rows) sum += row[x];
-        sums[x] = sum;
+      std::fill_n(sums.begin(), window.width, 0);
+      for (int line = y * factor; line < (y + 1) * factor; ++line) {
+        const uint8_t* row = picture.row(plane, window.y + std::min(line, window.height - 1)) + window.x;
+        for (int x = 0; x < window.width; ++x) sums[x] += row[x];
       }
       std::fill(sums.begin() + window.width, sums.begin() + width * factor, sums[window.width - 1]);
-      // Each round adds neighbours, as the two halves of one wider number.
-      for (int length = width * factor / 2; length >= width; length /= 2) {
-        Line<uint32_t> pairs;
-        std::memcpy(pairs.data(), sums.data(), sizeof(uint32_t) * length);
-        for (int x = 0; x < length; ++x) sums[x] = static_cast<uint16_t>(pairs[x] + (pairs[x] >> 16));
-      }
       uint8_t* means = small.row(plane, y);
-      for (int x = 0; x < width; ++x)
-        means[x] =
-            static_cast<uint8_t>(static_cast<uint16_t>(sums[x] + factor * factor / 2) / (factor * factor));
+      for (int x = 0; x < width; ++x) {
+        uint16_t sum = factor * factor / 2;
+        for (int phase = 0; phase < factor; ++phase) sum += sums[x * factor + phase];
+        means[x] = static_cast<uint8_t>(sum / (factor * factor));
+      }
     }
   });
 }

@@ -92,10 +92,6 @@ struct Kernels {
   void (*extend_brightness)(const Borders& borders, Mode mode, int16_t* pixels);
   void (*extend_colour)(const Borders& borders, Mode mode, int16_t* pixels);
 
-  // The same two for the brightness, which also measure how far it is from the source.
-  Error (*try_move)(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth, int16_t* pixels,
-                    const int16_t* source);
-  Error (*try_extending)(const Borders& borders, Mode mode, int16_t* pixels, const int16_t* source);
   Error (*brightness_error)(const int16_t* source, const int16_t* pixels);
   Slopes (*find_slopes)(const int16_t* source, const int16_t* pixels);
   // These write the errors among those of the macroblocks above and to the left, in one plane or in the two

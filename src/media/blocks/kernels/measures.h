@@ -11,21 +11,16 @@ namespace {
   return load_row(source + kSide * y) - load_row(pixels + kSide * y);
 }
 
-struct ErrorSums {
-  void add(Row error) {
+inline Error brightness_error(const int16_t* source, const int16_t* pixels) {
+  Row squares{};
+  Row sums{};
+#pragma GCC unroll 16
+  for (int y = 0; y < kSide; ++y) {
+    const Row error = error_in_row(source, pixels, y);
     squares = add_32(squares, products(error, error));
     sums = sums + error;
   }
-  Error total() const { return {total_32(squares), total_32(products(sums, all(1)))}; }
-
-  Row squares{};
-  Row sums{};
-};
-
-inline Error brightness_error(const int16_t* source, const int16_t* pixels) {
-  ErrorSums sums;
-  for (int y = 0; y < kSide; ++y) sums.add(error_in_row(source, pixels, y));
-  return sums.total();
+  return {total_32(squares), total_32(products(sums, all(1)))};
 }
 
 // The outermost rows and columns are left out.

@@ -1,39 +1,11 @@
 // A macroblock's pixels from a picture as they are, from between its pixels, and from their neighbours.
 #pragma once
 
-#include "media/blocks/kernels/measures.h"
+#include "media/blocks/kernels/kernels.h"
+#include "media/blocks/kernels/lanes.h"
 
 namespace sidelink::media::blocks {
 namespace {
-
-// Keeps a sum in a register as it stands. GCC would otherwise put off all the additions, and spill their
-// terms.
-[[gnu::always_inline]] inline void settle(Row& row) {
-#if defined(__SSSE3__)
-  for (Part& part : row.parts) asm("" : "+x"(part));
-#else
-  for (Part& part : row.parts) asm("" : "+w"(part));
-#endif
-}
-
-// Takes a prediction's rows.
-struct Storing {
-  void operator()(int y, Row row) const { store_row(pixels + kSide * y, row); }
-
-  int16_t* pixels;
-};
-struct Measuring {
-  [[gnu::always_inline]] void operator()(int y, Row row) {
-    store_row(pixels + kSide * y, row);
-    sums.add(load_row(source + kSide * y) - row);
-    settle(sums.squares);
-    settle(sums.sums);
-  }
-
-  int16_t* pixels;
-  const int16_t* source;
-  ErrorSums sums;
-};
 
 inline void fetch(const Corner<const uint8_t>& corner, int16_t* pixels) {
   const Corner<const uint8_t> from = corner;
@@ -64,14 +36,8 @@ inline Row neighbours(int first) {
 }
 
 // A sharp one may overshoot the range of a pixel a little. That is cut off when it is put.
-template <typename Sink>
-[[gnu::always_inline]] inline void move(const uint8_t* first, ptrdiff_t stride, int right, int down,
-                                        bool smooth, Sink& sink) {
-  if (right == 0 && down == 0 && !smooth) {
-#pragma GCC unroll 16
-    for (int y = 0; y < kSide; ++y) sink(y, load_pixels(first + y * stride));
-    return;
-  }
+inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
+                            int16_t* pixels) {
   const int8_t* const across = kTaps[smooth][right];
   const Row weights[2]{all((across[0] & 255) + 256 * across[1]), all((across[2] & 255) + 256 * across[3])};
   auto next = [&, row = first - stride - 1]() mutable {
@@ -88,21 +54,8 @@ template <typename Sink>
     rows[(y + 3) % 4] = next();
     Row sum{};
     for (int tap = 0; tap < 4; ++tap) sum = sum + scaled(rows[(y + tap) % 4], taps[tap]);
-    sink(y, shrunk(sum, 5));
+    store_row(pixels + kSide * y, shrunk(sum, 5));
   }
-}
-
-inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
-                            int16_t* pixels) {
-  Storing sink{pixels};
-  move(first, stride, right, down, smooth, sink);
-}
-
-inline Error try_move(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
-                      int16_t* pixels, const int16_t* source) {
-  Measuring sink{pixels, source};
-  move(first, stride, right, down, smooth, sink);
-  return sink.sums.total();
 }
 
 inline void move_colour(const uint8_t* blue, const uint8_t* red, ptrdiff_t stride, int right, int down,
@@ -122,8 +75,8 @@ inline void move_colour(const uint8_t* blue, const uint8_t* red, ptrdiff_t strid
 }
 
 // With a length of 8, each half is a square of its own.
-template <int kLength, typename Sink>
-[[gnu::always_inline]] inline void extend(const Borders& borders, Mode mode, Sink& sink) {
+template <int kLength>
+void extend(const Borders& borders, Mode mode, int16_t* pixels) {
   constexpr int kFirst = kLength == kSide ? 0 : kSide;
   constexpr int kBits = kLength == kSide ? 4 : 3;
   const Row above = load_pixels(borders.above + kFirst);
@@ -135,7 +88,7 @@ template <int kLength, typename Sink>
   };
   const auto fill = [&](auto row_at) {
 #pragma GCC unroll 16
-    for (int y = 0; y < kLength; ++y) sink(y, row_at(y));
+    for (int y = 0; y < kLength; ++y) store_row(pixels + kSide * y, row_at(y));
   };
   if (mode == Mode::kVertical) return fill([&](int /*y*/) { return above; });
   if (mode == Mode::kHorizontal) return fill([&](int y) { return spread(borders.left, y); });
@@ -153,19 +106,6 @@ template <int kLength, typename Sink>
     sums = sums + fall;
     return shrunk(sums + (all(kLength) - along) * spread(borders.left, y), kBits + 1);
   });
-}
-
-template <int kLength>
-[[gnu::flatten]] void extend_only(const Borders& borders, Mode mode, int16_t* pixels) {
-  Storing sink{pixels};
-  extend<kLength>(borders, mode, sink);
-}
-
-[[gnu::flatten]] inline Error try_extending(const Borders& borders, Mode mode, int16_t* pixels,
-                                            const int16_t* source) {
-  Measuring sink{pixels, source};
-  extend<kSide>(borders, mode, sink);
-  return sink.sums.total();
 }
 
 }  // namespace
