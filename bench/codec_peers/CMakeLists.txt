@@ -1,0 +1,2 @@
+sidelink_benchmark(codec_round_trip sidelink_media)
+target_include_directories(codec_round_trip PRIVATE ${PROJECT_SOURCE_DIR}/tests)
