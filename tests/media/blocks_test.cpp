@@ -348,8 +348,8 @@ TEST(Blocks, ARoadIsSharperThanInVp8WithAQuarterMoreBytes) {
     const Picture& picture = *road->read().value();
     const vp8::Image reference(old_last);
     bytes += encoder.encode(Image(picture), kSize, chain.basis(n == 0), {26}).size();
-    old_bytes += old_encoder.encode(vp8::Image(picture), n == 0 ? nullptr : &reference, {30}).value().size();
-    old_last = picture_of(old_encoder.reconstruct(), kSize);
+    old_bytes += old_encoder.encode(vp8::Image(picture), n == 0 ? nullptr : &reference, 30).value().size();
+    old_last = picture_of(old_encoder.canvas(), kSize);
     sharpness += psnr_db(picture, chain.keep(encoder.reconstruct())) - psnr_db(picture, old_last);
   }
   EXPECT_GT(sharpness, 0);

@@ -106,7 +106,6 @@ Result<> Decoder::decode(ByteView frame, PictureSize size, const Image* referenc
     }
     if (modes.bits.overran() || tokens.bits.overran()) return fail("a VP8 frame is cut short");
   }
-  canvas_.filter(header.filter_level);
   return {};
 }
 

@@ -76,7 +76,7 @@ class RandomFrames {
 };
 
 // The frames are small, since a large one replaces the default probabilities with its own.
-TEST(Vp8, LibvpxAgreesOnEveryTokenVectorQuantiserAndFilterLevel) {
+TEST(Vp8, LibvpxAgreesOnEveryTokenVectorAndQuantiser) {
   RandomFrames frames;
   Decoder decoder;
   Vp8Decoder libvpx;
@@ -85,7 +85,7 @@ TEST(Vp8, LibvpxAgreesOnEveryTokenVectorQuantiserAndFilterLevel) {
     for (int n = 0; n < 4000; ++n) {
       // Only fine steps leave room for the largest levels.
       const int quantiser_index = n % 3 == 0 ? n / 3 % kQuantiserIndices : n % 4;
-      const ByteView frame = frames.write({n % 7 == 0, size, quantiser_index, n / 5 % 64}, n % 11 != 10);
+      const ByteView frame = frames.write({n % 7 == 0, size, quantiser_index}, n % 11 != 10);
       const Image reference(last);
       ASSERT_TRUE(decoder.decode(frame, size, &reference)) << size.width << ", frame " << n;
       decoder.canvas().copy_to(last, whole_of(size));

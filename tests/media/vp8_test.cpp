@@ -37,15 +37,14 @@ TEST(Vp8, EncoderDecoderAndLibvpxGetTheSamePixels) {
       scale(*road->read().value(), picture);
       picture = hard_picture(picture, n, entropy);
       const Image reference(last);
-      const Tuning tuning{kAcSteps[n * 27 % kAcSteps.size()], 4 + n % 13, n % 2 == 0, n % 5 != 0};
-      const ByteView frame =
-          encoder.encode(Image(picture), n % 19 == 0 ? nullptr : &reference, tuning).value();
+      const int step = kAcSteps[n * 27 % kAcSteps.size()];
+      const ByteView frame = encoder.encode(Image(picture), n % 19 == 0 ? nullptr : &reference, step).value();
       ASSERT_TRUE(decoder.decode(frame, size, &reference));
-      const Picture built = picture_of(encoder.reconstruct(), size);
+      const Picture built = picture_of(encoder.canvas(), size);
       ASSERT_EQ(pixel_hash(picture_of(decoder.canvas(), size)), pixel_hash(built));
       ASSERT_EQ(pixel_hash(*libvpx.decode(frame).value()), pixel_hash(built));
-      EXPECT_GT(psnr_db(picture, built), 52 - 20 * std::log10(tuning.step));
-      last = picture_of(encoder.reconstruct(), padded);
+      EXPECT_GT(psnr_db(picture, built), 52 - 20 * std::log10(step));
+      last = picture_of(encoder.canvas(), padded);
     }
   }
 }

@@ -16,7 +16,7 @@ namespace {
 // So fine that a distant car loses next to nothing more. The sender has removed the noise, so a faint change
 // is a real one, such as a distant brake light. It has smoothed the blocks' edges too, and a loop filter
 // would cost the player time.
-constexpr vp8::Tuning kTuning{.step = 30, .speed = 16, .skips_noise = false, .filters = false};
+constexpr int kStep = 30;
 
 // An inter frame in the making. It takes its own copy of the pixels, so that another thread can encode them
 // while the caller decodes the next tile.
@@ -28,7 +28,7 @@ class Draft {
   void begin(vp8::Canvas& reference, PictureSize size) {
     reference_ = &reference;
     image_ = reference.image();
-    coder_.emplace(kTuning, &*image_);
+    coder_.emplace(kStep, &*image_);
     size_ = size;
     canvas_.begin(size);
     sources_.begin(size);
@@ -190,10 +190,10 @@ Result<PlainVp8Frame> PlainVp8Encoder::encode(const Picture& picture, bool key_w
   if (Result<> usable = check_size(picture.size()); !usable) return fail(usable.error());
   State& state = *state_;
   const bool key = key_wanted || state.size != picture.size();
-  const Result<ByteView> vp8 = key ? state.key_encoder.encode(vp8::Image(picture), nullptr, kTuning)
+  const Result<ByteView> vp8 = key ? state.key_encoder.encode(vp8::Image(picture), nullptr, kStep)
                                    : state.current_draft().finish(picture);
   state.draft.settle();
-  if (key) state.reference = state.key_encoder.reconstruct();
+  if (key) state.reference = state.key_encoder.canvas();
   state.drafting = false;
   state.size = vp8 ? std::optional(picture.size()) : std::nullopt;
   return vp8.map([&](ByteView bytes) { return PlainVp8Frame{{bytes.begin(), bytes.end()}, key}; });

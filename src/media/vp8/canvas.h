@@ -23,9 +23,6 @@ class Canvas {
   void predict_brightness(Place place, Mode mode, Pixels& pixels) const;
   void predict_colour(Place place, Mode mode, Pixels& pixels) const;
 
-  // VP8's simple loop filter, for when all macroblocks have been put.
-  void filter(int level);
-
   // Whole macroblocks, so it may be larger than the frame.
   Image image() const;
   // The window has the frame's size.

@@ -1,11 +1,9 @@
 #include "media/vp8/encoder.h"
 
-#include <utility>
-
 namespace sidelink::media::vp8 {
 
-Result<ByteView> Encoder::encode(const Image& source, const Image* reference, const Tuning& tuning) {
-  const MacroblockCoder coder(tuning, reference);
+Result<ByteView> Encoder::encode(const Image& source, const Image* reference, int step) {
+  const MacroblockCoder coder(step, reference);
   const Header header = coder.header(source.size);
   canvas_.begin(source.size);
   writer_.begin(header);
@@ -27,13 +25,7 @@ Result<ByteView> Encoder::encode(const Image& source, const Image* reference, co
       writer_.add(grid, place, levels);
     }
   }
-  filter_owed_ = header.filter_level;
   return writer_.finish();
-}
-
-const Canvas& Encoder::reconstruct() {
-  canvas_.filter(std::exchange(filter_owed_, 0));
-  return canvas_;
 }
 
 }  // namespace sidelink::media::vp8

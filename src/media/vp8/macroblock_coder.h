@@ -6,17 +6,10 @@
 
 namespace sidelink::media::vp8 {
 
-struct Tuning {
-  int step = 4;             // for the brightness coefficients; one of kAcSteps
-  int speed = 16;           // from 4, which looks hardest for motion, to 16
-  bool skips_noise = true;  // faint changes are not sent
-  bool filters = true;      // the loop filter is on
-};
-
 class MacroblockCoder {
  public:
-  // `reference` is null for a key frame.
-  MacroblockCoder(const Tuning& tuning, const Image* reference);
+  // `step` is one of kAcSteps, and `reference` is null for a key frame.
+  MacroblockCoder(int step, const Image* reference);
 
   Header header(PictureSize size) const;
 
@@ -32,7 +25,6 @@ class MacroblockCoder {
   void choose_intra(const Pixels& source, Place place, const Canvas& canvas, Choice& choice) const;
   void put(const Pixels& source, Place place, Choice& choice, Canvas& canvas, Levels& levels) const;
 
-  Tuning tuning_;
   const Image* reference_;
   int quantiser_index_;
   Quantiser quantiser_;

@@ -16,7 +16,6 @@
 namespace sidelink::media::vp8 {
 
 using U8x16 = uint8_t __attribute__((vector_size(16)));
-using I8x16 = int8_t __attribute__((vector_size(16)));
 using I16x8 = int16_t __attribute__((vector_size(16)));
 using I32x4 = int32_t __attribute__((vector_size(16)));
 using U64x2 = uint64_t __attribute__((vector_size(16)));
@@ -61,9 +60,6 @@ inline int total(I32x4 a) { return a[0] + a[1] + a[2] + a[3]; }
 inline U8x16 narrow_saturating(I16x8 low, I16x8 high) {
   return U8x16(_mm_packus_epi16(__m128i(low), __m128i(high)));
 }
-inline I8x16 add_saturating(I8x16 a, I8x16 b) { return I8x16(_mm_adds_epi8(__m128i(a), __m128i(b))); }
-inline U8x16 add_saturating(U8x16 a, U8x16 b) { return U8x16(_mm_adds_epu8(__m128i(a), __m128i(b))); }
-inline I8x16 subtract_saturating(I8x16 a, I8x16 b) { return I8x16(_mm_subs_epi8(__m128i(a), __m128i(b))); }
 inline U8x16 distance(U8x16 a, U8x16 b) {
   return U8x16(_mm_subs_epu8(__m128i(a), __m128i(b)) | _mm_subs_epu8(__m128i(b), __m128i(a)));
 }
@@ -86,9 +82,6 @@ inline unsigned positive_lanes(I16x8 low, I16x8 high) {
 #else
 
 inline U8x16 narrow_saturating(I16x8 low, I16x8 high) { return vqmovun_high_s16(vqmovun_s16(low), high); }
-inline I8x16 add_saturating(I8x16 a, I8x16 b) { return vqaddq_s8(a, b); }
-inline U8x16 add_saturating(U8x16 a, U8x16 b) { return vqaddq_u8(a, b); }
-inline I8x16 subtract_saturating(I8x16 a, I8x16 b) { return vqsubq_s8(a, b); }
 inline U8x16 distance(U8x16 a, U8x16 b) { return vabdq_u8(a, b); }
 inline U8x16 average_up(U8x16 a, U8x16 b) { return vrhaddq_u8(a, b); }
 inline U8x16 average_down(U8x16 a, U8x16 b) { return vhaddq_u8(a, b); }
