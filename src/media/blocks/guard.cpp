@@ -50,9 +50,7 @@ Guard::Guard(Canvas& canvas, const Effort& effort)
 
 void Guard::add_levels(const Pixels& source, Place place, const Surroundings& around, bool guarded,
                        Trial& trial, Residual& residual) {
-  int finer = !is_intra(trial.block.mode) && std::abs(trial.block.motion.x) + std::abs(trial.block.motion.y) < K(STILL, 0) ? 1 : 0;
-  if (finer && !quantisers_[1]) quantisers_[1].emplace(canvas_, effort_, 1), trial.saving.reset();
-  if (finer) trial.saving.reset();
+  int finer = 0;
   const auto quantise = [&](const Pixels& aim) {
     quantisers_[finer]->quantise(aim, trial, around, residual);
     if (trial.block.coded != 0) canvas_.add_residual(trial.block, residual.levels, trial.pixels);

@@ -38,7 +38,6 @@ float squared_step(const Canvas& canvas, int finer, Kind kind) {
 
 }  // namespace
 
-float g_w = 1;
 Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     : canvas_(canvas),
       finer_(static_cast<uint8_t>(finer)),
@@ -68,7 +67,6 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
                                                 Kind kind, int& end, int16_t* levels) const {
   const Scale& scale = scales_[kind];
   const int first_end = end;
-  const float weight = scale.step_bits * g_w;
   Crowding crowding;
   float sum = 0;            // of the ranks so far
   float least = kHopeless;  // what ending earlier adds to the whole sum
@@ -87,7 +85,7 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     const int size = std::max(1, static_cast<int>(exact + kRounding));
     const float kept = bits_of(any, true) + bits_of(chances.over_one[spot.region / 2][crowd], size > 1) +
                        kLevelBits + kLargerLevelBits * static_cast<float>(std::min(size, kDearestSize) - 1) +
-                       weight * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
+                       scale.step_bits * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
     const bool keeps = (kept < dropped) | (rank == first_end);
     const float ending =
         kEndingBits + kEndingGroupBits * static_cast<float>(group_of(rank - 1)) - bits_of(any, true) - sum;
@@ -123,7 +121,6 @@ float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int fir
 void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings& around,
                          Residual& residual) const {
   Levels pairs;
-  g_w = is_intra(trial.block.mode) ? K(WI, 1) : std::abs(trial.block.motion.x) + std::abs(trial.block.motion.y) < K(SLOW, 16) ? K(WS, 1) : K(WF, 1);
   const auto transform_pair = [&](int first) {
     const int at = first_sample_of(first);
     const Estimator& estimator = scales_[first == kBlue ? kColour : kQuarter].estimator;
