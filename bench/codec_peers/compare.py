@@ -28,9 +28,10 @@ ENCODE = "ffmpeg -nostdin -v error -y -i {clip} -threads 1 -g 9999 -b:v {kbps}k 
 X264 = ENCODE + "-c:v libx264 -tune zerolatency,psnr -refs 1 -maxrate {kbps}k -bufsize {frame_kbits}k "
 PEERS = {
     **{f"x264 {name}": X264 + f"-preset {name} {{out}}" for name in ("ultrafast", "superfast", "faster")},
-    "OpenH264": "gst-launch-1.0 -q filesrc location={clip} ! y4mdec ! openh264enc bitrate={kbps}000 "
-                "gop-size=9999 rate-control=bitrate multi-thread=1 adaptive-quantization=false "
-                "scene-change-detection=false ! h264parse ! matroskamux ! filesink location={out}",
+    "OpenH264": "gst-launch-1.0 -q filesrc location={clip}.yuv ! rawvideoparse width=1280 height=720 "
+                "framerate=30/1 ! openh264enc bitrate={kbps}000 gop-size=9999 rate-control=bitrate "
+                "multi-thread=1 adaptive-quantization=false scene-change-detection=false "
+                "! h264parse ! matroskamux ! filesink location={out}",
     "VP9 at 8": ENCODE + "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -lag-in-frames 0 -minrate {kbps}k "
                          "-maxrate {kbps}k -bufsize {half_kbits}k {out}",
     "SVT-AV1 at 12": ENCODE + "-c:v libsvtav1 -preset 12 -svtav1-params pred-struct=1:rc=2:lp=1:tune=1 {out}",
@@ -74,6 +75,7 @@ def compare(source: str, options: argparse.Namespace) -> dict[str, list[Point]]:
         clip, raw = Path(name, "clip.y4m"), Path(name, "shown.yuv")
         taken = f"framestep={options.age},scale=1280:720:flags=lanczos,setpts=N/30/TB,format=yuv420p"
         output(*FFMPEG, "-i", path, "-vf", taken, "-r", 30, "-frames:v", FRAMES, clip)
+        output(*FFMPEG, "-i", clip, f"{clip}.yuv")
         points: dict[str, list[Point]] = {"sidelink": []}
         for mbps in RATES:
             own = json.loads(output(options.program, clip, raw, "--mbps", mbps, "--frames", FRAMES,
