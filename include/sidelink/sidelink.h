@@ -264,6 +264,10 @@ bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* de
 // Call it from on_show if you do not show the frame, as when its deadline passed while you copied it. It then
 // does not count as shown: in the driver's record, the status, or the timer for a lost view.
 bool sidelink_drop_frame(const SidelinkFrame* frame);
+// For a decoder of your own. While the view comes and goes, show the frame at half its brightness, and blank
+// with sidelink_draw_lost_view(), so that the screen does not flash. Pictures that sidelink decodes need
+// nothing.
+bool sidelink_frame_must_dim(const SidelinkFrame* frame, bool* dim);
 
 // The sender's [camera]. Metres are from the road under its GNSS antenna.
 typedef struct SidelinkCamera {

@@ -25,6 +25,12 @@ struct GnssTime {
   }
 };
 
+// Where a car was a little while ago, which shows the road that it has come by.
+struct Origin {
+  Offset offset;       // from where it is
+  double heading = 0;  // that it had there
+};
+
 struct Pose {
   double latitude = 0;  // degrees
   double longitude = 0;
@@ -38,6 +44,11 @@ struct Pose {
   // `at` cannot be vouched for, as when that idea has fallen back. Only another car's idea can tell whether
   // fixes are held up, or their clock was corrected.
   bool slipped = false;
+  bool roadside = false;           // It is a camera that was surveyed, and never moves.
+  std::optional<double> altitude;  // of the road under it, in metres, smoothed
+  double altitude_error = 0;       // the standard error, without what nearby cars share
+  double grade = 0;                // metres that it climbs in each metre
+  std::optional<Origin> origin;    // before its last turn, or else as far back as it remembers
 
   bool expired(Instant now) const { return now - at > kPoseLife; }
 
@@ -53,6 +64,7 @@ inline Duration lead_of(const Pose& other, const Pose& own) {
 }
 
 inline bool agree_on_the_present(const Pose& other, const Pose& own) {
+  if (other.roadside) return !own.slipped;
   if (!other.time || !own.time) return !other.slipped && !own.slipped;
   return std::chrono::abs(lead_of(other, own)) <= kPresentsApartMax;
 }

@@ -8,7 +8,7 @@ sidelink_library(media sidelink_base PkgConfig::vpx PkgConfig::openh264 PkgConfi
 file(GLOB parts CONFIGURE_DEPENDS syntax/*.cpp picture/*.cpp display/*.cpp sources/*.cpp codec/*.cpp rtp/*.cpp)
 target_sources(sidelink_media PRIVATE ${parts})
 set(liveness picture/edges.cpp picture/liveness.cpp picture/long_memory.cpp picture/sway.cpp)
-set_source_files_properties(picture/colour_matrix.cpp picture/halving.cpp ${liveness} PROPERTIES
+set_source_files_properties(picture/colour_matrix.cpp picture/halving.cpp display/overlay.cpp ${liveness} PROPERTIES
   COMPILE_OPTIONS "-O3;-U_GLIBCXX_ASSERTIONS")  # to vectorise them
 # It reads every picture on the way out, and under ThreadSanitizer no frame would then leave in time.
 set_property(SOURCE ${liveness} APPEND PROPERTY COMPILE_OPTIONS -fno-sanitize=thread)

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "wire/fields.h"
+#include "wire/pose_context.h"
 #include "wire/usage.h"
 
 namespace sidelink::wire {
@@ -65,6 +66,7 @@ Bytes sign_offer(const Offer& offer, const Identity& identity) {
   put_credential(out, identity.credential);
   out.put(offer.trouble);
   put_claim(out, offer.claim);
+  if (offer.pose && (timed || !offer.pose->slipped)) put_pose_context(out, *offer.pose);
   if (timed) out.put(static_cast<uint32_t>(offer.pose->time->since_midnight / 1ms));
   out.put_bytes(identity.sign(datagram));
   return datagram;
@@ -85,6 +87,7 @@ std::optional<Offer> parse_offer(ByteView datagram) {
   offer.trouble = in.get<SenderTrouble>();
   offer.claim = get_claim(in);
   offer.outdated = !since_0_5;
+  if (has_pose || timed) pose = get_pose_context(in, pose);
   if (timed) pose.time = {in.get<uint32_t>() * 1ms};
   pose.slipped = !has_pose;
   if (has_pose || timed) offer.pose = pose;

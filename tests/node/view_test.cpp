@@ -152,9 +152,10 @@ TEST(View, OneCarsMarkingIsNotDrawnOnTheNextCarsPicture) {
 
   KeepingScreen screen(Screen::Takes::kPictures);
   ViewCounters counters;
+  View(screen, counters, [] {}).offer(whole);
   {
     View view(screen, counters, [] {});
-    for (; whole.number < 3; ++whole.number) {
+    while (++whole.number < 3) {
       whole.sender = CarId{whole.number};
       whole.coverage =
           whole.number == 1 ? Coverage{640, 368, {0, 160, 640, 96}, Narrowing::kLoss} : Coverage{};
@@ -165,6 +166,34 @@ TEST(View, OneCarsMarkingIsNotDrawnOnTheNextCarsPicture) {
   }
   EXPECT_FALSE(std::ranges::equal(screen.shown.at(1).bytes(), screen.shown.at(0).bytes()));
   EXPECT_TRUE(std::ranges::equal(screen.shown.at(2).bytes(), screen.shown.at(0).bytes()));
+}
+
+TEST(View, DimsTheRoadThatWouldFlashAndWithholdsNoFrame) {
+  struct OwnDecoder : Screen {
+    OwnDecoder() : Screen({Takes::kBitstream}) {}
+    std::optional<ViewTrouble> show(const ReceivedFrame&, const media::Picture*, const Receipt&) override {
+      told.push_back(must_dim);
+      return kShown;
+    }
+    std::vector<bool> told;
+  } decoder;
+  KeepingScreen screen(Screen::Takes::kPictures);
+  ViewCounters counters;
+  for (Screen* each : std::array<Screen*, 2>{&screen, &decoder}) {
+    View view(*each, counters, [] {});
+    for (FrameNumber number = 3; number < 7; ++number) {
+      ReceivedFrame key = frame(number, {}, 1h, Codec::kVp8);
+      key.bytes = media::lost_view_frame(Codec::kVp8, false);
+      view.offer(key);
+      view.end_watch();
+    }
+  }
+  media::Picture dimmed = screen.shown.at(4);
+  media::dim(dimmed);
+  EXPECT_EQ(media::pixel_hash(screen.shown.at(3)), media::pixel_hash(screen.shown.at(4)));
+  for (const FrameNumber number : {5, 6})
+    EXPECT_EQ(media::pixel_hash(screen.shown.at(number)), media::pixel_hash(dimmed));
+  EXPECT_THAT(decoder.told, ElementsAre(false, false, true, true));
 }
 
 // Six frames of the road, of which the fourth is late and the last two are reduced. Says how often the sender

@@ -19,7 +19,7 @@ ROOT = Path(__file__).resolve().parents[2]
 
 
 def is_lost(picture: bytes) -> bool:
-    """That view is dark red down to its last corner."""
+    """That view is red down to its last corner."""
     return 146 <= picture[-1] < 160 and 114 <= picture[WIDTH * HEIGHT * 5 // 4 - 1] < 126
 
 

@@ -253,17 +253,21 @@ TEST(Layout, Offer) {
   SeededEntropy entropy(1);
   const Identity identity = Fleet(entropy).issue(Role::kCar, raw(kCar), entropy);
   Offer offer{kStream, kWriter, 5, Codec::kVp8, true, Pose{1, -1, -90, 25, Instant{-300ms}, 1.5, 7}, 6};
+  offer.pose->altitude = 12;
+  offer.pose->altitude_error = 0.5;
+  offer.pose->grade = -0.02;
+  offer.pose->origin = {{-3, 100}, -45};
   offer.trouble = SenderTrouble::kRadio;
   offer.claim = {Standing::kYielding, 31s, {0.03, 0.3, 40ms}, 0x0102, 1ms};
   Bytes golden = hex("61 0102030405060708 1112131415161718 00000005 01 07 00989680 ff676980 6978 09c4 012c "
                      "0f 07 00000006") +
                  written(put_credential, identity.credential) +
-                 hex("06 03 0136 012c 0bb8 2710 0000000000000102 14");
+                 hex("06 03 0136 012c 0bb8 2710 0000000000000102 14  06 1400 05 f6 fd 64 e0");
   const Signature signature = identity.sign(golden);
   golden.insert(golden.end(), signature.begin(), signature.end());
   expect_layout(
       offer, [&](const Offer& each) { return sign_offer(each, identity); }, parse_offer, golden);
-  EXPECT_EQ(golden.size(), 43 + 142 + 19 + 64);
+  EXPECT_EQ(golden.size(), 43 + 142 + 19 + 8 + 64);
 
   constexpr size_t kFlagsAt = 22;
   EXPECT_FALSE(parse_offer(golden).value().outdated);

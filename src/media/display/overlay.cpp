@@ -9,7 +9,11 @@ namespace {
 
 constexpr Colour kAmber{178, 44, 168};
 constexpr Colour kCyan{170, 166, 56};  // unlike any marking on a road
-constexpr Colour kDarkRed{32, 120, 152};
+// WCAG's flash is a change of 0.1 in relative luminance, or one to or from a saturated red. Both notices have
+// 0.094, and a dimmed road has from 0 to 0.19.
+constexpr Colour kBrickRed{91, 120, 152};
+constexpr Colour kNoticeGrey{90, 134, 123};
+constexpr uint8_t kDimmedMax = 119;
 constexpr uint8_t kBlack = 16;
 constexpr Duration kMarkingHeld = 2s;
 
@@ -70,7 +74,15 @@ void SteadyMarking::note_shown(Instant of_frame, Instant at) {
   reduced_at_ = std::max(reduced_at_, at);
 }
 
+void dim(Picture& picture) {
+  const std::span<uint8_t> all = picture.bytes();
+  const size_t area = static_cast<size_t>(picture.width()) * picture.height();
+  for (uint8_t& luma : all.first(area)) luma = std::min<uint8_t>(kDimmedMax, luma / 2 + kBlack / 2);
+  for (uint8_t& chroma : all.subspan(area)) chroma = chroma / 4 + chroma / 8 + 80;  // 128 is no colour
+}
+
 void draw_overlay(Picture& picture, const Overlay& overlay) {
+  if (overlay.dimmed) dim(picture);
   const int letter_scale = overlay.enlargement * std::max(1, picture.height() / 240);
   const int height = strip_height(letter_scale);
   if (!overlay.coverage.whole())
@@ -92,11 +104,11 @@ Picture lost_view(PictureSize size, std::string_view reason) {
   Picture picture(size);
   const int scale = size.width / 100;
   if (reason == kNoCameraAheadText || reason == kLookingText) {
-    fill(picture, all_of(picture), kSlate);
+    fill(picture, all_of(picture), kNoticeGrey);
     Text(reason, scale / 2).draw_centred(picture, all_of(picture), kWhite);
     return picture;
   }
-  fill(picture, all_of(picture), kDarkRed);
+  fill(picture, all_of(picture), kBrickRed);
   Text(kViewLostText, scale).draw_centred(picture, all_of(picture), kWhite);
   Text(reason, scale / 2).draw_centred(picture, {0, size.height / 2, size.width, size.height / 2}, kWhite);
   return picture;

@@ -14,8 +14,9 @@ struct Overlay {
   std::string caption;  // whose camera it is, for the bottom left corner
   std::string warning;  // for a strip along the top
   int enlargement = 1;  // of the words, for a picture that will be shown much smaller
+  bool dimmed = false;  // the road under them, as FlashGuard asks
 
-  bool empty() const { return coverage.whole() && caption.empty() && warning.empty(); }
+  bool empty() const { return coverage.whole() && caption.empty() && warning.empty() && !dimmed; }
 };
 
 // Frames may be reduced and full by turns. This keeps the marking up, and its cause the same, so that it does
@@ -34,6 +35,9 @@ class SteadyMarking {
   Instant cause_seen_at_ = kLongAgo;
   Instant unseen_since_ = kNever;  // the marking began, and no picture with it has been shown
 };
+
+// Halves the picture's brightness and contrast. Colour loses a little more, or a bright yellow would flash.
+void dim(Picture& picture);
 
 // Says in a corner that the picture is reduced and why, marks where its sharp rows end, and adds the other
 // words.

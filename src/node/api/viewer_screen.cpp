@@ -13,6 +13,7 @@ struct Calling {
   bool* reads_details = nullptr;
   bool dropped = false;
   ByteView annex;
+  bool must_dim = false;
 };
 thread_local Calling calling;
 
@@ -48,6 +49,12 @@ Result<ByteView> ViewerScreen::annex_of(const SidelinkFrame* frame) {
   return calling.annex;
 }
 
+Result<bool> ViewerScreen::dimming_of(const SidelinkFrame* frame) {
+  if (frame != calling.frame)
+    return fail("a frame can be asked about only in the callback that was given it");
+  return calling.must_dim;
+}
+
 Result<> ViewerScreen::drop(const SidelinkFrame* frame) {
   if (frame != calling.frame) return fail("a frame can be dropped only in the callback that was given it");
   calling.dropped = true;
@@ -68,6 +75,7 @@ auto ViewerScreen::call(Callback callback, const ReceivedFrame& frame, const med
   calling = {
       &out, {raw(frame.sender), plain_coverage(frame.coverage), notes_.warning.c_str()}, &reads_details_};
   calling.annex = frame.annex;
+  calling.must_dim = must_dim;
   const absl::Cleanup forget = [] { calling.frame = nullptr; };
   return callback(viewer_.user, &out);
 }

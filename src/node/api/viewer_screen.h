@@ -16,6 +16,7 @@ class ViewerScreen final : public node::Screen {
   // Of the frame that a callback on this thread has been given.
   static Result<SidelinkFrameDetails> details_of(const SidelinkFrame* frame);
   static Result<ByteView> annex_of(const SidelinkFrame* frame);
+  static Result<bool> dimming_of(const SidelinkFrame* frame);
   static Result<> drop(const SidelinkFrame* frame);
 
   void decode_piece(const ReceivedPiece& piece) override;

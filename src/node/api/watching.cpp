@@ -73,6 +73,11 @@ bool sidelink_drop_frame(const SidelinkFrame* frame) {
   return attempt({frame}, [&] { return ViewerScreen::drop(frame); });
 }
 
+bool sidelink_frame_must_dim(const SidelinkFrame* frame, bool* dim) {
+  return attempt({frame, dim},
+                 [&] { return ViewerScreen::dimming_of(frame).map([&](bool found) { *dim = found; }); });
+}
+
 bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* details) {
   return attempt({frame, details}, [&] {
     return ViewerScreen::details_of(frame).map([&](const SidelinkFrameDetails& found) { *details = found; });

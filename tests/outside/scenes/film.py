@@ -214,8 +214,8 @@ def _chroma(picture: bytes, x: int, y: int) -> tuple[int, int]:
 
 
 def is_blank(picture: bytes) -> bool:
-    """It is all of one dark red, but for some words."""
-    red = sum(picture[y * WIDTH + x] < 60 and _chroma(picture, x, y)[1] > 140 for x, y in _BLOCKS)
+    """It is all of one red, but for some words."""
+    red = sum(abs(picture[y * WIDTH + x] - 91) < 28 and _chroma(picture, x, y)[1] > 140 for x, y in _BLOCKS)
     return red > 0.85 * len(_BLOCKS)
 
 

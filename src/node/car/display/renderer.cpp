@@ -21,10 +21,8 @@ void Renderer::decode_pieces(std::span<const ReceivedPiece> pieces, bool encodes
       encoder_.prepare(*tile->picture, tile->window);
 }
 
-Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, std::string caption,
-                                               std::string warning) {
-  const media::Overlay overlay{marking_.of(frame.coverage, frame.deadline), std::move(caption),
-                               std::move(warning)};
+Result<const media::Picture*> Renderer::render(const ReceivedFrame& frame, media::Overlay overlay) {
+  overlay.coverage = marking_.of(frame.coverage, frame.deadline);
   if (frame.codec == Codec::kVp8) return render_plain(frame.bytes, overlay);
   const auto draw = [&](const media::DecodedFrame& decoded) -> const media::Picture* {
     media::draw_overlay(*decoded.picture, overlay);

@@ -21,8 +21,8 @@ class Renderer {
   // follow.
   void decode_pieces(std::span<const ReceivedPiece> pieces, bool encodes_again);
 
-  // The picture is valid until the next call.
-  Result<const media::Picture*> render(const ReceivedFrame& frame, std::string caption, std::string warning);
+  // It adds the overlay's coverage. The picture is valid until the next call.
+  Result<const media::Picture*> render(const ReceivedFrame& frame, media::Overlay overlay);
 
   void note_shown(Instant deadline, Instant at) { marking_.note_shown(deadline, at); }
 

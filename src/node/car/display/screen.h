@@ -73,6 +73,7 @@ class Screen {
   }
 
   const Traits traits;
+  bool must_dim = false;                // the frame that it is being given, which the view could not draw on.
   std::atomic<bool> needs_key = false;  // A decoder beyond the screen has nothing to build on.
   std::shared_ptr<Witness> witness;     // of what it shows, for the driver's record; may be null
 };

@@ -65,6 +65,7 @@ void View::end_watch(Notes then) {
     plain_key_at_ = slow_until_ = kLongAgo;
     keys_needed_ = 0;
     const bool was_shown = !lost_.exchange(true);
+    flashes_.note_lost(system_now());
     --endings_;
     ++blanks_;
     if (std::exchange(given_, false)) screen_.blank();
@@ -166,6 +167,8 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
   if (display_.tick_before(decode_time_, system_now())) blank();
   // The screen's decoder then holds something other than the last frame that was encoded again here.
   if (std::exchange(stream_, frame.stream) != frame.stream || !renders(frame.codec)) plain_key_at_ = kLongAgo;
+  way->dimmed = flashes_.dims(system_now());
+  screen_.must_dim = way->dimmed && !renders(frame.codec);
   if (!renders(frame.codec)) {
     if (!screen_.decode(frame)) return give_up();
     if (screen_.witness) screen_.witness->decoding(frame);
@@ -174,7 +177,9 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
     return;
   }
   const Result<const media::Picture*> picture =
-      renderer_.render(frame, screen_.traits.caption ? notes_.caption : "", notes_.warning);
+      renderer_.render(frame, {.caption = screen_.traits.caption ? notes_.caption : "",
+                               .warning = notes_.warning,
+                               .dimmed = way->dimmed});
   if (!picture) return give_up();
   if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, true, way);
   present_as_plain_vp8(frame, **picture, way);
@@ -248,6 +253,7 @@ void View::settle(const Passage& passage, ViewTrouble answer, Instant at) {
   lost_ = false;
   shown_at_ = at;
   display_.note_shown(at);
+  flashes_.note_shown(passage.dimmed, at);
   renderer_.note_shown(passage.deadline, at);
 }
 
@@ -272,6 +278,7 @@ void View::want_key() {
 
 void View::blank() {
   if (lost_.exchange(true)) return;
+  flashes_.note_lost(system_now());
   ++counters_.lost;
   ++blanks_;
   given_ = false;

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "media/display/display.h"
+#include "media/display/flash_guard.h"
 #include "node/car/display/renderer.h"
 #include "node/car/display/screen.h"
 #include "node/car/health/view_health.h"
@@ -99,6 +100,7 @@ class View {
     Witness::Showing showing;
     uint64_t blanks_before = 0;
     Instant deadline = kNever;
+    bool dimmed = false;
   };
   using Way = std::shared_ptr<Passage>;
   // For receipts, which may outlast the view.
@@ -137,6 +139,7 @@ class View {
   bool given_ = false;               // The screen has had a frame since it was last blanked.
   Instant plain_key_at_ = kLongAgo;  // of the frames encoded again; long ago if the screen needs one
   media::Display display_;
+  media::FlashGuard flashes_;
   bool broken_ = false;        // a frame was not decoded, so only one that stands alone can follow
   bool dropping_ = false;      // the offering thread's own
   uint64_t keys_offered_ = 0;  // likewise

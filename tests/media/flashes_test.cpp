@@ -1,0 +1,187 @@
+// WCAG 2.2's limit on flashes (2.3.1), measured on the pixels of a screen whose view comes and goes.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <deque>
+#include <random>
+
+#include "media/display/display.h"
+#include "media/display/flash_guard.h"
+#include "media/display/overlay.h"
+#include "media/rtp/rtp_output.h"
+#include "media/sources/road.h"
+#include "support/known_bug.h"
+
+namespace sidelink::media {
+namespace {
+
+constexpr PictureSize kSize{640, 360};
+constexpr Duration kFrameGap = 33'333us;
+constexpr double kAreaMax = 0.25;  // of any 10 degrees of the view, which is a third of the screen each way
+
+// A point flashes if it has changed back and forth more than three times in the last second.
+class FlashMeter {
+ public:
+  void see(const Picture& picture, Instant at) {
+    for (size_t i = 0; i < points_.size(); ++i)
+      points_[i].see(
+          light_at(picture, i % kColumns * kStep + i / kColumns % kStep, i / kColumns * kStep + i % kStep),
+          at);
+    for (int top = 0; top <= kRows * 2 / 3; top += 5)
+      for (int left = 0; left <= kColumns * 2 / 3; left += 5) worst_ = std::max(worst_, share_at(left, top));
+  }
+  double worst_area() const { return worst_; }
+
+ private:
+  static constexpr int kStep = 8;
+  static constexpr int kColumns = kSize.width / kStep;
+  static constexpr int kRows = kSize.height / kStep;
+
+  struct Light {
+    double luminance = 0;
+    bool saturated_red = false;
+  };
+  struct Point {
+    void see(Light light, Instant at) {
+      const double change = light.luminance - extreme;
+      if (change * way > 0) extreme = light.luminance;
+      const bool turns = change * way <= 0 && std::abs(change) >= 0.1;
+      if (turns) {
+        way = change;
+        extreme = light.luminance;
+      }
+      if (std::exchange(red, light.saturated_red) != light.saturated_red || turns) changes.push_back(at);
+      while (!changes.empty() && at - changes.front() > 1s) changes.pop_front();
+    }
+
+    double extreme = 0;
+    double way = 0;
+    bool red = false;
+    std::deque<Instant> changes;
+  };
+
+  static Light light_at(const Picture& picture, size_t x, size_t y) {
+    const auto linear = [](double value) {
+      const double share = std::clamp(value / 255, 0.0, 1.0);
+      return share <= 0.04045 ? share / 12.92 : std::pow((share + 0.055) / 1.055, 2.4);
+    };
+    const double luma = 1.164 * (picture.row(0, static_cast<int>(y))[x] - 16);
+    const double u = picture.row(1, static_cast<int>(y / 2))[x / 2] - 128;
+    const double v = picture.row(2, static_cast<int>(y / 2))[x / 2] - 128;
+    const double red = linear(luma + 1.596 * v);
+    const double green = linear(luma - 0.392 * u - 0.813 * v);
+    const double blue = linear(luma + 2.017 * u);
+    return {0.2126 * red + 0.7152 * green + 0.0722 * blue, red > 0.8 * (red + green + blue)};
+  }
+
+  double share_at(int left, int top) const {
+    int flashing = 0;
+    int all = 0;
+    for (int y = top; y < top + kRows / 3; ++y)
+      for (int x = left; x < left + kColumns / 3; ++x, ++all)
+        flashing += points_[y * kColumns + x].changes.size() > 6;
+    return static_cast<double>(flashing) / all;
+  }
+
+  std::vector<Point> points_{size_t{kColumns} * kRows};
+  double worst_ = 0;
+};
+
+// The screen gets each frame for which `arrives` says so.
+double flashing_area(const Picture& road, bool guarded, const std::function<bool(int)>& arrives) {
+  FlashMeter meter;
+  FlashGuard guard;
+  Display display;
+  const Picture lost = lost_view(kSize, "TROUBLE IN THE OTHER CAR");
+  for (int frame = 0; frame < 150; ++frame) {
+    const Instant now = Instant{1h} + frame * kFrameGap;
+    if (const Instant due = display.next_wakeup(); display.tick(now)) {
+      guard.note_lost(due);
+      meter.see(lost, due);
+    }
+    if (!arrives(frame)) continue;
+    Picture picture = road;
+    const Overlay overlay{.coverage = {640, 360, {0, 160, 640, 96}, Narrowing::kLoss},
+                          .caption = "CAR 17, 40 m AHEAD",
+                          .warning = "THIS CAR HAS TURNED LEFT",
+                          .dimmed = guarded && guard.dims(now)};
+    draw_overlay(picture, overlay);
+    display.note_shown(now);
+    guard.note_shown(overlay.dimmed, now);
+    meter.see(picture, now);
+  }
+  return meter.worst_area();
+}
+
+Picture day() { return *Road({kSize}).read().value(); }
+
+Picture flat(Colour colour) {
+  Picture picture(kSize);
+  fill(picture, {0, 0, kSize.width, kSize.height}, colour);
+  return picture;
+}
+
+bool every_sixth(int frame) { return frame % 6 == 0; }
+
+TEST(Flashes, TheMeterSeesThoseOfAScreenWithNoGuard) {
+  EXPECT_GT(flashing_area(day(), false, every_sixth), 0.9);
+}
+
+TEST(Flashes, NoPatternOfLossMakesAnyRoadFlash) {
+  std::mt19937_64 random(87);
+  for (const Picture& road : {day(), flat({16}), flat({235}), flat({210, 16, 146}), flat({145, 54, 34})}) {
+    EXPECT_LT(flashing_area(road, true, every_sixth), kAreaMax);
+    for (int trial = 0; trial < 6; ++trial) {
+      int next = 0;
+      const auto in_bursts = [&](int frame) {
+        if (frame < next) return false;
+        next = frame + static_cast<int>(random() % (1 + trial) == 0 ? 6 + random() % 3 : 1);
+        return true;
+      };
+      EXPECT_LT(flashing_area(road, true, in_bursts), kAreaMax) << trial;
+    }
+  }
+}
+
+TEST(Flashes, OneLossDimsNothingAndASteadyViewIsBrightAgainAfterASecond) {
+  FlashGuard guard;
+  Instant now{1h};
+  const auto lose_and_return = [&] {
+    guard.note_lost(now += 184ms);
+    const bool dimmed = guard.dims(now += 16ms);
+    guard.note_shown(dimmed, now);
+    return dimmed;
+  };
+  EXPECT_FALSE(lose_and_return());
+  EXPECT_FALSE(lose_and_return());
+  for (int loss = 0; loss < 20; ++loss) EXPECT_TRUE(lose_and_return());
+  EXPECT_TRUE(guard.dims(now + 900ms));
+  EXPECT_FALSE(guard.dims(now + 1s));
+}
+
+TEST(Flashes, ADimmedRoadKeepsHalfItsContrast) {
+  for (int level = 16; level + 40 <= 222; ++level) {
+    Picture picture = flat({static_cast<uint8_t>(level)});
+    picture.row(0, 0)[0] = level + 40;
+    dim(picture);
+    EXPECT_EQ(picture.row(0, 0)[0] - picture.row(0, 0)[1], 20) << level;
+  }
+}
+
+// The car cannot dim video that it does not decode.
+TEST(KnownBugOfFlashes, VideoThatIsPassedThroughCanFlashIfEachFrameThatArrivesIsAKeyFrame) {
+  RtpOutput output(Codec::kVp8, 1);
+  const auto shown = [&](int frame) {
+    const Instant now = Instant{1h} + frame * kFrameGap;
+    output.tick(now);
+    const ReceivedFrame key{.codec = Codec::kVp8,
+                            .number = static_cast<FrameNumber>(frame),
+                            .deadline = now + 20ms,
+                            .bytes = {0}};
+    return every_sixth(frame) && output.on_frame(key, now).value();
+  };
+  known_bug([&] { EXPECT_LT(flashing_area(day(), false, shown), kAreaMax); });
+}
+
+}  // namespace
+}  // namespace sidelink::media
