@@ -11,6 +11,7 @@ endfunction()
 
 add_subdirectory(cameras)
 add_subdirectory(car)
+add_subdirectory(corners)
 add_subdirectory(elements)
 add_subdirectory(far_cars)
 add_subdirectory(frames)

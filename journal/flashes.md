@@ -1,6 +1,6 @@
 # A screen that does not flash
 
-**Decision (stands).** The lost view has a relative luminance of 0.094, in a red that is not saturated. When the road would come back for the third time within a second,
+**Decision (stands).** The lost view has a relative luminance of 0.094, in a red that is not saturated. When the road would come back for the third time within 0.9 s,
 it comes back at half its brightness, until the view has been steady for a second. Every pixel of such a road is within 0.1 of the lost view, so no change between the two is a flash by WCAG 2.3.1.
 
 ## The problem

@@ -23,6 +23,7 @@ struct Offset {
   double along(const Offset& direction) const { return east * direction.east + north * direction.north; }
   double right_of(const Offset& direction) const { return east * direction.north - north * direction.east; }
 
+  friend bool operator==(const Offset&, const Offset&) = default;
   Offset operator+(const Offset& other) const { return {east + other.east, north + other.north}; }
   Offset operator-(const Offset& other) const { return {east - other.east, north - other.north}; }
   Offset operator*(double factor) const { return {east * factor, north * factor}; }

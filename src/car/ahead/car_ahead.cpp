@@ -17,6 +17,10 @@ constexpr double kCrawlingSpeed = 2;
 constexpr double kCrawlStep = 4;
 constexpr double kCrawlStepErrors = 4;
 
+// A position that has been smoothed over so many seconds is worth so many of fixes, when it is first heard.
+constexpr double kSmoothedOver = 3;
+constexpr double kSmoothingWorth = 1.5;
+
 // A pose that is older says little of the car's lane: it may have veered by this share of its way since.
 constexpr Duration kPoseAgeUsual = 1700ms;
 constexpr double kVeer = 0.5;
@@ -35,6 +39,10 @@ constexpr double kTurned = 45;
 constexpr double kTurnedRound = 120;
 constexpr double kAbeam = 90;
 constexpr Duration kTurnedMax = 8s;
+// Our leader is kept beyond that if its turn is so wide as to be the road's own bend, or if we are about to
+// reach it.
+constexpr double kBendRadius = 18;
+constexpr double kFollowingSeconds = 5;
 
 constexpr Duration kSettling = 300ms;
 constexpr Duration kStepMax = 500ms;
@@ -54,7 +62,7 @@ constexpr Duration kVouchingLeadMax = 50ms;
 
 void CarAhead::listen(const Pose& own, const std::vector<HeardOffer>& offers, Instant now) {
   for (const HeardOffer& offer : offers) {
-    if (!offer.pose && !tracks_.contains(offer.car)) continue;
+    if (offer.pose ? offer.pose->roadside : !tracks_.contains(offer.car)) continue;
     Track& track = tracks_[offer.car];
     track.heard = now;
     if (offer.pose) track.trail.extend(*offer.pose);
@@ -72,7 +80,7 @@ void CarAhead::listen(const Pose& own, const std::vector<HeardOffer>& offers, In
   });
 }
 
-void CarAhead::note_ahead(Track& track, const Lookout& us, const Placing& placing, const Position& at,
+void CarAhead::note_ahead(Track& track, const Pose& own, const Lookout& us, const Placing& placing, const Position& at,
                           Instant now) {
   const Pose& pose = track.trail.newest();
   track.turn = turn_between(us.heading, pose.heading.value_or(us.heading));
@@ -81,8 +89,9 @@ void CarAhead::note_ahead(Track& track, const Lookout& us, const Placing& placin
   if (std::abs(track.turn) <= kTurned) track.faced_our_way = now;
   const double bearing = heading_of(offset_between(us.position, at));
   const bool in_front = std::abs(turn_between(us.heading, bearing)) < kAbeam + 2 * us.heading_error;
+  const bool may_follow = track.chosen && (placing.turn_radius >= kBendRadius || placing.to_turn <= kFollowingSeconds * own.speed);
   const bool gone = std::abs(track.turn) > kTurnedRound + us.heading_error + pose.heading_error ||
-                    now - track.faced_our_way > kTurnedMax;
+                    (now - track.faced_our_way > kTurnedMax && !may_follow);
   track.ahead = in_front && !gone ? std::optional(placing.ahead) : std::nullopt;
 }
 
@@ -100,7 +109,7 @@ void CarAhead::place(Track& track, const Pose& own, double seconds, Instant now)
   for (const Instant when : {std::min(by_time, by_age), std::max(by_time, by_age)}) {
     const std::optional<Placing> placing = track.trail.place(us, when);
     if (!placing || placing->ahead <= 0 || placing->ahead > kRange + kCarLength) continue;
-    note_ahead(track, us, *placing, pose.position_at(when), now);
+    note_ahead(track, own, us, *placing, pose.position_at(when), now);
     if (now - pose.at <= kPoseAgeUsual) judge_lane(track, own, us, *placing, seconds, when);
     return;
   }
@@ -116,7 +125,9 @@ void CarAhead::judge_lane(Track& track, const Pose& own, const Lookout& us, cons
     track.judge.see(seen.right, std::hypot(track.error, seen.guess), weight);
     track.judged_from = us.position;
   };
-  if (own.speed >= kCrawlingSpeed) return see(placing, seconds);
+  const auto has_driven = [](const Pose& pose) { return pose.origin && pose.origin->offset.length() > kSmoothedOver * pose.speed; };
+  const bool smoothed = track.judge.fresh() && has_driven(own) && has_driven(track.trail.newest());
+  if (own.speed >= kCrawlingSpeed) return see(placing, smoothed ? kSmoothingWorth : seconds);
   if (track.judge.lane() == Lane::kUnknown) {
     if (const std::optional<Placing> newest = track.trail.place_newest(us, now)) see(*newest, seconds);
   } else if (offset_between(track.judged_from, us.position).length() >=
@@ -229,7 +240,10 @@ void CarAhead::update(const Fixes& fixes, const std::vector<HeardOffer>& offers,
     doubt_ = placed ? Doubt::kOwnHeading : Doubt::kOwnPosition;
     return;
   }
-  for (auto& [car, track] : tracks_) place(track, *own, seconds, now);
+  for (auto& [car, track] : tracks_) {
+    track.chosen = car == choice_;
+    place(track, *own, seconds, now);
+  }
   watch_overtake(now);
   nearest_ = find_nearest(now);
   const auto [best, doubt] = judge(*own, now);

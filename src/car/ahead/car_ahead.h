@@ -55,6 +55,7 @@ class CarAhead {
     double aside = 0;             // metres from us to its way
     Position judged_from;         // where we were when its lane was last judged
     Instant faced_our_way = kLongAgo;
+ bool chosen = false;
   };
 
   // The chosen car is in another lane. This is the gap at the last look.
@@ -67,7 +68,7 @@ class CarAhead {
 
   void compare_presents(const Pose& own, const std::vector<HeardOffer>& offers);
   void listen(const Pose& own, const std::vector<HeardOffer>& offers, Instant now);
-  static void note_ahead(Track& track, const Lookout& us, const Placing& placing, const Position& at,
+  static void note_ahead(Track& track, const Pose& own, const Lookout& us, const Placing& placing, const Position& at,
                          Instant now);
   static void place(Track& track, const Pose& own, double seconds, Instant now);
   static void judge_lane(Track& track, const Pose& own, const Lookout& us, const Placing& placing,

@@ -26,13 +26,20 @@ constexpr double kGapSecondsMin = 0.2;
 // The root mean square of a lag that may be anything up to kPresentsApartMax.
 constexpr double kUnknownLagSeconds = 0.29;
 
+// A receiver's altitude errs this many times as far as its position does on each axis.
+constexpr double kUpwardErrors = 1.5;
+constexpr double kAltitudeMin = -500;
+constexpr double kAltitudeMax = 6000;
+constexpr double kSurveyError = 0.5;
+
 // The checks are written so that NaN fails too.
 Result<> check(const Fix& fix) {
   const auto within = [](std::optional<double> value, double most) {
     return !value || (*value >= 0 && *value <= most);
   };
-  if (!(std::abs(fix.latitude) <= 90)) return fail("latitude must be from -90 to 90");
-  if (!(std::abs(fix.longitude) <= 180)) return fail("longitude must be from -180 to 180");
+  if (Result<> sound = check_position({fix.latitude, fix.longitude}); !sound) return sound;
+  if (fix.altitude && !is_altitude(*fix.altitude))
+    return fail("altitude must be from {} to {} metres", kAltitudeMin, kAltitudeMax);
   if (!within(fix.heading, 360)) return fail("heading must be from 0 to 360");
   if (!within(fix.speed, kSpeedMax)) return fail("speed must be from 0 to {} metres a second", kSpeedMax);
   if (!within(fix.accuracy, kAccuracyMax)) return fail("accuracy must be from 0 to {} metres", kAccuracyMax);
@@ -71,6 +78,33 @@ std::optional<Course> course_of(const Fix& fix, const MotionFilter& filter) {
 }
 
 }  // namespace
+
+bool is_altitude(double metres) { return metres >= kAltitudeMin && metres <= kAltitudeMax; }
+
+Result<> check_position(const Position& position) {
+  if (!(std::abs(position.latitude) <= 90)) return fail("latitude must be from -90 to 90");
+  if (!(std::abs(position.longitude) <= 180)) return fail("longitude must be from -180 to 180");
+  return {};
+}
+
+Result<> check(const Mount& mount) {
+  if (mount.position == Position{}) return fail("latitude and longitude are both 0, which is in the ocean");
+  return check(Fix{.latitude = mount.position.latitude,
+                   .longitude = mount.position.longitude,
+                   .heading = mount.heading,
+                   .altitude = mount.altitude});
+}
+
+void Fixes::stand_at(const Mount& mount, Instant now) {
+  newest_ = {.latitude = mount.position.latitude,
+             .longitude = mount.position.longitude,
+             .heading = mount.heading,
+             .at = now,
+             .accuracy = kSurveyError,
+             .roadside = true,
+             .altitude = mount.altitude,
+             .altitude_error = kSurveyError};
+}
 
 // The newest fix is compared with the line through the two before it.
 void Fixes::Scatter::see(const Seen& fix) {
@@ -130,12 +164,14 @@ std::optional<Pose> Fixes::newest_with_whole_error() const {
   std::optional<Pose> pose = newest_;
   if (!pose) return pose;
   pose->accuracy = std::max(pose->accuracy, whole_error_);
+  pose->altitude_error = std::max(pose->altitude_error, kUpwardErrors * stated_error_);
   pose->at -= proved_lag_.value_or(0us);
   return pose;
 }
 
 Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> present_min) {
   if (const Result<> checked = check(fix); !checked) return fail(checked.error());
+  if (newest_ && newest_->roadside) return fail("this is a roadside camera, whose config fixes its position");
   const Instant at = now - fix.age;
   if (newest_ && at < newest_->at) return *newest_;
   // A repeat makes the pose no younger. One without a time may still be a new fix, so the heading is kept.
@@ -172,7 +208,8 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
   const double speed = fix.speed.value_or(seen_speed);
   whole_error_ = std::hypot(std::max(error, fix.accuracy.value_or(0)),
                             proved_lag_ || fix.age_stated ? 0 : speed * kUnknownLagSeconds);
-  return newest_.emplace(
+  stated_error_ = fix.accuracy.value_or(0);
+  Pose& pose = newest_.emplace(
       Pose{.latitude = filter.position().latitude,
            .longitude = filter.position().longitude,
            .heading = facing ? std::optional(facing->heading) : std::nullopt,
@@ -182,6 +219,8 @@ Result<Pose> Fixes::take(const Fix& fix, Instant now, std::optional<GnssTime> pr
            .heading_error = facing.value_or(Course{}).error,
            .time = time_of(fix),
            .slipped = fix.age_unknown || slip_ > kPresentsApartMax || lag > kPresentsApartMax});
+  road_.describe(pose, fix.altitude, kUpwardErrors * kOwnErrorShare * stated_error_);
+  return pose;
 }
 
 }  // namespace sidelink::car

@@ -9,6 +9,7 @@
 #include "car/ahead/facing.h"
 #include "car/ahead/fix_judge.h"
 #include "car/ahead/motion_filter.h"
+#include "car/ahead/road_behind.h"
 
 namespace sidelink::car {
 
@@ -19,16 +20,31 @@ struct Fix {
   std::optional<double> speed;     // metres a second
   std::optional<double> accuracy;  // the standard error on each axis, in metres
   Duration age{};
-  std::optional<Duration> time;  // the receiver's own, since any midnight UTC
-  bool age_unknown = false;      // and it has no time, so it is compared with no other car's
-  bool age_stated = false;       // Otherwise `age` is only how long it has waited here.
+  std::optional<Duration> time;    // the receiver's own, since any midnight UTC
+  bool age_unknown = false;        // and it has no time, so it is compared with no other car's
+  bool age_stated = false;         // Otherwise `age` is only how long it has waited here.
+  std::optional<double> altitude;  // metres above the sea
 };
+
+// Where a roadside camera was surveyed to be.
+struct Mount {
+  Position position;
+  double heading = 0;
+  std::optional<double> altitude;  // of the road that it looks along
+};
+
+bool is_altitude(double metres);  // of any road
+// The error says what makes no sense.
+Result<> check_position(const Position& position);
+Result<> check(const Mount& mount);
 
 class Fixes {
  public:
   // A fix that is older than the newest, or that cannot be believed, changes nothing. By a synchronised
   // clock, if the computer has one, it is now `present_min` or later.
   Result<Pose> take(const Fix& fix, Instant now, std::optional<GnssTime> present_min = {});
+  // For a roadside camera, in place of fixes. It lasts as one does, and no fix is taken afterwards.
+  void stand_at(const Mount& mount, Instant now);
   const std::optional<Pose>& newest() const { return newest_; }
   Pose current(Instant now) const { return newest_ && !newest_->expired(now) ? *newest_ : Pose{}; }
   // For use without another car's pose. It is dated by a synchronised clock if it can be. Its accuracy is
@@ -72,9 +88,11 @@ class Fixes {
   Instant disbelieved_at_ = kLongAgo;
   Scatter scatter_;
   Facing facing_;
+  RoadBehind road_;
   double gap_seconds_ = 1;  // between fixes, smoothed
   std::optional<Pose> newest_;
   double whole_error_ = 0;
+  double stated_error_ = 0;
   std::optional<Duration> proved_lag_;
 };
 

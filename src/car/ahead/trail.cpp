@@ -13,6 +13,11 @@ constexpr double kStrayMax =
     20;  // A car that is this many metres behind or beside its last mark has left its trail.
 constexpr double kBendMax = 60;  // degrees
 
+// A turn's radius is measured between these angles.
+constexpr double kSwingBegun = 12;
+constexpr double kSwingMade = 42;
+constexpr double kSwingErrorMax = 3;
+
 }  // namespace
 
 Trail::Mark Trail::mark_at(Instant now, double heading_otherwise) const {
@@ -67,6 +72,27 @@ double Trail::widest_turn(size_t first, double heading) const {
   return widest;
 }
 
+void Trail::describe_turn(Placing& placing, size_t first, const Lookout& us, const Mark& present) const {
+  placing.turn = widest_turn(first, us.heading);
+  placing.to_turn = placing.ahead;
+  const auto swing = [&](size_t mark) { return std::abs(turn_between(us.heading, marks_[mark].heading)); };
+  // Where the swing comes to that angle, on the way to that mark.
+  const auto odometer_at = [&](size_t mark, double degrees) {
+    const double share = swing(mark - 1) < degrees ? (degrees - swing(mark - 1)) / (swing(mark) - swing(mark - 1)) : 0;
+    return std::lerp(marks_[mark - 1].odometer, marks_[mark].odometer, share);
+  };
+  const size_t least = std::max<size_t>(first, 1);
+  size_t made = least;
+  while (made < marks_.size() && swing(made) < kSwingMade) ++made;
+  if (made >= marks_.size()) return;
+  size_t begun = made;
+  while (begun > least && swing(begun - 1) >= kSwingBegun) --begun;
+  // Headings that are worked out from positions lag, and make a corner look like a bend.
+  if (marks_[made].heading_error > kSwingErrorMax) return;
+  placing.to_turn -= present.odometer - odometer_at(begun, kSwingBegun);
+  placing.turn_radius = (odometer_at(made, kSwingMade) - odometer_at(begun, kSwingBegun)) / to_radians(kSwingMade - kSwingBegun);
+}
+
 // The nearest point of the line through the marks, unless that is one of its ends.
 std::optional<Placing> Trail::place_on_marks(const Lookout& us, const Mark& present) const {
   std::optional<Placing> best;
@@ -90,7 +116,7 @@ std::optional<Placing> Trail::place_on_marks(const Lookout& us, const Mark& pres
                    .right = (ours - leg * share).right_of(direction_of(its_heading))};
     if ((i == 0 && share == 0) || (last && share == 1)) best.reset();
   }
-  if (best) best->turn = widest_turn(next_mark, us.heading);
+  if (best) describe_turn(*best, next_mark, us, present);
   return best;
 }
 
@@ -107,7 +133,7 @@ std::optional<Placing> Trail::place(const Lookout& us, Instant now) const {
   if (!start || start->ahead < 0) return placing;
   start->ahead += present.odometer - marks_.front().odometer;
   if (!placing) placing = start;
-  placing->turn = widest_turn(0, us.heading);
+  describe_turn(*placing, 0, us, present);
   return placing;
 }
 

@@ -22,6 +22,8 @@ struct Placing {
   double right = 0;  // of its way, we are this far to the right
   double guess = 0;  // how far `right` may be out because the road between us is not known
   double turn = 0;   // degrees from our heading to the furthest that its way has swung between us and it
+  double to_turn = 0;  // from us to where that swing begins
+  double turn_radius = 0;  // 0 unless its trail shows it
 };
 
 class Trail {
@@ -47,6 +49,7 @@ class Trail {
   Mark mark_at(Instant now, double heading_otherwise) const;
   std::optional<Placing> place_on_marks(const Lookout& us, const Mark& present) const;
   double widest_turn(size_t first, double heading) const;
+  void describe_turn(Placing& placing, size_t first, const Lookout& us, const Mark& present) const;
   static std::optional<Placing> place_behind(const Mark& mark, const Lookout& us);
 
   Pose newest_;

@@ -11,11 +11,11 @@ namespace sidelink::media {
 
 class FlashGuard {
  public:
-  // Whether a road that is drawn now must be dimmed. It may brighten twice in a second, and once it has been
+  // Whether a road that is drawn now must be dimmed. It may brighten twice in quick succession, and once it has been
   // dimmed it stays so until the view has not been lost for a second.
   bool dims(Instant now) const {
     if (screen_ == Screen::kBright) return false;
-    return now - brightened_.front() < kWindow || (dimmed_ && now - lost_at_ < kWindow);
+    return now - brightened_.front() < kTwoFlashes || (dimmed_ && now - lost_at_ < kSteady);
   }
 
   void note_shown(bool dimmed, Instant at) {
@@ -30,7 +30,9 @@ class FlashGuard {
   }
 
  private:
-  static constexpr Duration kWindow = 1s;
+  // A road stays for over 100 ms, so the third flash then ends more than a second after the first began.
+  static constexpr Duration kTwoFlashes = 900ms;
+  static constexpr Duration kSteady = 1s;
   enum class Screen : uint8_t { kLost, kDim, kBright };
 
   Screen screen_ = Screen::kLost;

@@ -85,16 +85,18 @@ void draw_overlay(Picture& picture, const Overlay& overlay) {
   if (overlay.dimmed) dim(picture);
   const int letter_scale = overlay.enlargement * std::max(1, picture.height() / 240);
   const int height = strip_height(letter_scale);
-  if (!overlay.coverage.whole())
-    mark_reduced(picture, overlay.coverage, letter_scale, overlay.warning.empty() ? 0 : height);
+  if (overlay.corner) draw_corner_label(picture, *overlay.corner, {0, 0, picture.width(), height}, letter_scale);
+  const int banner = overlay.corner ? height : 0;
+  if (!overlay.coverage.whole()) mark_reduced(picture, overlay.coverage, letter_scale, banner + (overlay.warning.empty() ? 0 : height));
   if (!overlay.caption.empty()) {
-    const Text words = Text(overlay.caption, letter_scale).fitted(picture.width() - height);
+    const int room = picture.width() - height - (overlay.corner ? picture.height() / 4 : 0);
+    const Text words = Text(overlay.caption, letter_scale).fitted(room);
     const Box corner{0, picture.height() - height, even(words.width() + height), height};
     fill(picture, corner, kSlate);
     words.draw_centred(picture, corner, kWhite);
   }
   if (!overlay.warning.empty()) {
-    const Box top{0, 0, picture.width(), height};
+    const Box top{0, banner, picture.width(), height};
     fill(picture, top, kAmber);
     Text(overlay.warning, letter_scale).draw_centred(picture, top, kBlack);
   }
@@ -103,7 +105,7 @@ void draw_overlay(Picture& picture, const Overlay& overlay) {
 Picture lost_view(PictureSize size, std::string_view reason) {
   Picture picture(size);
   const int scale = size.width / 100;
-  if (reason == kNoCameraAheadText || reason == kLookingText) {
+  if (reason == kNoCameraAheadText || reason == kLookingText || reason == kNoCornerText) {
     fill(picture, all_of(picture), kNoticeGrey);
     Text(reason, scale / 2).draw_centred(picture, all_of(picture), kWhite);
     return picture;

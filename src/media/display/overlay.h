@@ -1,10 +1,12 @@
 // What is drawn over a decoded picture before a driver sees it, and the picture that stands for a lost view.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/coverage.h"
 #include "base/time.h"
+#include "media/display/corner_label.h"
 #include "media/display/drawing.h"
 
 namespace sidelink::media {
@@ -15,8 +17,9 @@ struct Overlay {
   std::string warning;  // for a strip along the top
   int enlargement = 1;  // of the words, for a picture that will be shown much smaller
   bool dimmed = false;  // the road under them, as FlashGuard asks
+  std::optional<CornerPlan> corner;
 
-  bool empty() const { return coverage.whole() && caption.empty() && warning.empty() && !dimmed; }
+  bool empty() const { return coverage.whole() && caption.empty() && warning.empty() && !dimmed && !corner; }
 };
 
 // Frames may be reduced and full by turns. This keeps the marking up, and its cause the same, so that it does
@@ -43,8 +46,9 @@ void dim(Picture& picture);
 // words.
 void draw_overlay(Picture& picture, const Overlay& overlay);
 
-// These two reasons are no failure, and must not look like one. They stand alone, on grey.
+// These reasons are no failure, and must not look like one. They stand alone, on grey.
 inline constexpr std::string_view kNoCameraAheadText = "NO CAMERA AHEAD";
+inline constexpr std::string_view kNoCornerText = "NO CAMERA AT A CORNER";
 inline constexpr std::string_view kLookingText = "LOOKING FOR THE CAR AHEAD";
 
 // Says that the view is lost, and under that why, if a reason is given.

@@ -46,6 +46,10 @@ constexpr size_t kSparkleLasts = 2;  // pictures, if the camera blends or double
 constexpr size_t kInOrder = 4;
 constexpr double kInOrderShare = 0.9;  // raises a doubt, which any disorder keeps
 
+bool mostly_differ(std::span<const uint32_t> bands, std::span<const uint32_t> others) {
+  return 2 * std::inner_product(bands.begin(), bands.end(), others.begin(), 0, std::plus{}, std::equal_to{}) < Edges::kBands;
+}
+
 // With no outline.
 Sketch sketch_of(const Original& original) {
   Sketch sketch;
@@ -123,15 +127,17 @@ void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
 }
 
 bool Liveness::has_fresh_noise() const {
-  const auto& own = seen_[0].band_hashes;
+  
   if (seen_.size() == 1 || memory_.has_noise_of(seen_[0].sketch) ||
       (as_fitted_ && memory_.has_noise_of(*as_fitted_)))
     return false;
   return std::all_of(seen_.begin() + 1, seen_.end(), [&](const Seen& old) {
-    return 2 * std::inner_product(own.begin(), own.end(), old.band_hashes.begin(), 0, std::plus{},
-                                  std::equal_to{}) <
-           Edges::kBands;
+    return mostly_differ(seen_[0].band_hashes, old.band_hashes);
   });
+}
+
+bool Liveness::shimmers() const {
+  return seen_.size() > 1 && !replayed_ && mostly_differ(seen_[0].band_hashes, seen_[1].band_hashes);
 }
 
 // From the nearest of the recent pictures, or of the older ones, blended with whichever of them suits best.

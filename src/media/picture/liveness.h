@@ -37,6 +37,9 @@ class Liveness {
 
   // Give it every picture.
   Life judge(const Picture& picture, Instant capture, Provenance from);
+  // Whether the picture just judged differs from the last in most of its rows, as noise makes it. That is no
+  // proof, since a link or an encoder can add noise too.
+  bool shimmers() const;
   // That of the picture just judged, unless it only repeated the one before.
   const Sketch* new_sketch() const {
     return memory_.added() > seen_[0].sketches_before ? &seen_[0].sketch : nullptr;

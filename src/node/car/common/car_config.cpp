@@ -182,8 +182,7 @@ OutputConfig read_output(const TomlTable& table, const std::vector<OutputConfig>
   if (!output.rtp && table.has("codec")) table.reject("codec", "goes with rtp");
   if (output.rtp) reject_unused(table, {"width", "height"}, "goes with raw: RTP has the sender's size");
   if (table.is_text("watch")) {
-    table.choice("watch", 0, {"ahead"});
-    output.watch.emplace();
+    output.watch = table.choice("watch", 0, {"ahead", "corner"}) == 0 ? Target::ahead() : Target::corner();
   } else if (table.has("watch")) {
     output.watch = {static_cast<CarId>(table.integer("watch", 0, 0, UINT32_MAX))};
   }
@@ -223,6 +222,16 @@ wire::CameraNumbers read_camera(const TomlTable& table) {
   return all;
 }
 
+car::Mount read_mount(const TomlTable& file) {
+  const TomlTable table = file.table("roadside");
+  car::Mount mount{{table.number("latitude", TomlTable::kRequired), table.number("longitude", TomlTable::kRequired)},
+                   table.number("heading", TomlTable::kRequired)};
+  if (table.has("altitude")) mount.altitude = table.number("altitude", 0);
+  if (const Result<> sound = check(mount); !sound) file.reject("roadside", sound.error().message);
+  if (file.has("gpsd")) file.reject("gpsd", "a roadside camera's position is that of [roadside]");
+  return mount;
+}
+
 void read_device(const TomlTable& table, const std::string& address_key, const std::string& link_key,
                  const std::string& heading, CarConfig& config) {
   const Device device{optional_address(table, address_key), table.text(link_key, ""), heading + link_key};
@@ -259,6 +268,7 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   }
   config.video = read_video(file->table("video"));
   if (file->has("camera")) config.camera = read_camera(file->table("camera"));
+  if (file->has("roadside")) config.roadside = read_mount(*file);
   config.video.encoder.horizon_file = config.member.data / "horizon";
   config.video.encoder.sketches_file = config.member.data / "pictures-seen";
   for (const TomlTable& table : file->tables("outputs")) {

@@ -1,6 +1,7 @@
 // A car's config file. docs/configuration.md describes each key.
 #pragma once
 
+#include "car/ahead/fixes.h"
 #include "car/common/config.h"
 #include "media/codec/layout.h"
 #include "media/codec/settings.h"
@@ -44,9 +45,16 @@ struct VideoConfig {
 
 inline constexpr std::string_view kGeneratedSource = "generated";
 
+// How a view finds its camera.
+enum class Aim : uint8_t { kNumber, kAhead, kCorner };
+
 // What to watch.
 struct Target {
-  std::optional<CarId> car;  // none: whichever is ahead
+  static Target ahead() { return {std::nullopt, Aim::kAhead}; }
+  static Target corner() { return {std::nullopt, Aim::kCorner}; }
+
+  std::optional<CarId> car;  // if it is watched by its number
+  Aim aim = car ? Aim::kNumber : Aim::kAhead;
 
   friend bool operator==(const Target&, const Target&) = default;
 };
@@ -86,6 +94,7 @@ struct CarConfig {
   VideoConfig video;
   std::optional<wire::CameraNumbers> camera;
   std::vector<OutputConfig> outputs;
+  std::optional<car::Mount> roadside;
   // Where to write traces of the links, which the lab can replay. None is set by default, because the traces
   // grow for as long as the car drives. Set it on a test drive. See journal/processes.md.
   std::filesystem::path record;

@@ -7,76 +7,108 @@
 namespace sidelink::node {
 namespace {
 
-constexpr Duration kLookGap = 100ms;
-
-// Video that is passed through to a player or a program has no room for the words that its car has turned.
-bool can_warn(const Screen& screen, Codec codec) {
-  return codec == Codec::kVp8Tiles || codec == Codec::kGenerated ||
-         (codec == Codec::kVp8 && (screen.takes() != Screen::Takes::kBitstream || screen.traits.caption));
-}
+// A camera that gives no picture for this long makes way for another at the same corner.
+constexpr Duration kPatience = 800ms;
 
 }  // namespace
 
-Follower::Follower(EventLoop& loop, CarProcess& car, const car::Fixes& fixes, Watches& watches,
-                   std::shared_ptr<Outlet> outlet)
-    : car_(car),
-      fixes_(fixes),
-      watches_(watches),
-      outlet_(std::move(outlet)),
-      status_{screen_, {}, "looking for the car ahead"},
-      task_(loop, [this] { return look(); }) {
-  outlet_->view.explain_absence(status_.reason);
+Follower::Follower(CarProcess& car, Scout& scout, Watches& watches, Aim aim, std::shared_ptr<Outlet> outlet)
+    : car_(car), scout_(scout), watches_(watches), aim_(aim), outlet_(std::move(outlet)), status_{screen_} {
+  look();
 }
 
 Follower::~Follower() {
-  if (status_.car) watches_.remove(*status_.car, Watches::As::kAhead);
+  prepare(std::nullopt);
+  if (status_.car) watches_.remove(*status_.car, aim_);
   outlet_->view.annotate({});
   outlet_->view.explain_absence(std::string(kWatchEnded));
 }
 
-FollowerStatus Follower::choose() {
-  using Doubt = car::CarAhead::Doubt;
-  const Instant now = car_.now();
-  const std::vector<car::HeardOffer> offers = car_.core().offers(now);
-  ahead_.update(fixes_, offers, now);
-  const auto nobody = [&](Doubt doubt, std::string_view reason) {
-    return FollowerStatus{screen_,
-                          {},
-                          std::string(reason),
-                          {},
-                          notes_for(doubt, car_.radio_too_slow() || !car_.radio_down().empty())};
-  };
-  const std::optional<car::Whereabouts> where = ahead_.whereabouts();
-  if (ahead_.doubt() == Doubt::kOwnPosition && fixes_.disbelieved(now))
-    return nobody(Doubt::kOwnPosition,
-                  "this car's positions repeat with no new GNSS time, or do not agree with its speed: their "
-                  "source may have hung");
-  if (!where) return nobody(ahead_.doubt(), explain(ahead_.doubt()));
-  const auto offer = std::ranges::find(offers, ahead_.choice(), &car::HeardOffer::car);
-  if (where->turn != car::Whereabouts::Turn::kNone && offer != offers.end() &&
-      !can_warn(*screen_, offer->codec))
-    return nobody(Doubt::kNobodyAhead,
-                  "the car ahead has turned, and this output cannot say so in its video");
-  return {screen_, ahead_.choice(), "", where->metres};
+// Video that is passed through to a player or a program has no room for words.
+bool Follower::can_label(CarId car) const {
+  const auto offer = std::ranges::find(scout_.offers, car, &car::HeardOffer::car);
+  if (offer == scout_.offers.end()) return car == status_.car;
+  if (offer->codec == Codec::kVp8) return screen_->takes() != Screen::Takes::kBitstream || screen_->traits.caption;
+  return is_vp8(offer->codec) || offer->codec == Codec::kGenerated;
 }
 
-Instant Follower::look() {
-  FollowerStatus next = choose();
+FollowerStatus Follower::nobody(std::string_view reason, Notes notes) const {
+  if (car_.radio_too_slow() || !car_.radio_down().empty()) notes = notes_for_radio_trouble();
+  const Instant now = car_.now();
+  if (scout_.fixes.disbelieved(now) && scout_.fixes.newest().value_or(Pose{}).expired(now))
+    reason = "this car's positions repeat with no new GNSS time, or do not agree with its speed: their "
+             "source may have hung";
+  return {screen_, {}, std::string(reason), {}, std::move(notes)};
+}
+
+FollowerStatus Follower::choose_ahead() const {
+  const car::CarAhead& ahead = scout_.ahead;
+  const std::optional<car::Whereabouts> where = ahead.whereabouts();
+  if (!where) return nobody(explain(ahead.doubt()), notes_for(ahead.doubt()));
+  if (where->turn != car::Whereabouts::Turn::kNone && !can_label(ahead.choice().value()))
+    return nobody("the car ahead has turned, and this output cannot say so in its video",
+                  notes_for(car::CarAhead::Doubt::kNobodyAhead));
+  return {screen_, ahead.choice(), "", where->metres, {}, {.ahead = where}};
+}
+
+FollowerStatus Follower::at_corner(CarId car) const {
+  const car::Sighting seen = scout_.corner.sighting(car).value();
+  return {screen_, car, "", std::max(0.0, seen.corner - seen.us.north), {}, {.corner = seen}};
+}
+
+// The camera that is shown stays until a better one has given a picture.
+FollowerStatus Follower::choose_corner() {
+  car::CornerView& corner = scout_.corner;
+  const Instant now = car_.now();
+  const std::optional<CarId> best = corner.choice();
+  const bool usable = best && can_label(*best);
+  const bool shows = status_.car && !outlet_->view.lost() && corner.sighting(*status_.car);
+  // A camera that is being joined stays so if the one that is shown goes first.
+  prepare(usable && best != status_.car && (shows || best == prepared_) ? best : std::nullopt);
+  if (!prepared_ && (shows || best != status_.car)) awaited_since_ = now;
+  if (best && (!usable || now - awaited_since_ > kPatience)) corner.pass_over(*best, now);
+  if (shows && best) return at_corner(*status_.car);
+  if (usable) return at_corner(*best);
+  if (!best) return nobody(explain(corner.doubt()), notes_for(corner.doubt()));
+  return nobody(fmt::format("car {} sees round the corner, but its video is passed through and cannot be labelled: it needs reencode = true", raw(*best)),
+                notes_for(car::CornerView::Doubt::kNoCamera));
+}
+
+void Follower::prepare(std::optional<CarId> car) {
+  if (car == prepared_) return;
+  awaited_since_ = car_.now();
+  watches_.prepare(prepared_ = car, [this] { take_over(); });
+}
+
+void Follower::take_over() {
+  if (!prepared_ || !status_.car || prepared_ == status_.car || !scout_.corner.sighting(*prepared_)) return;
+  const FollowerStatus next = at_corner(*prepared_);
+  watches_.hand_over(*status_.car, *prepared_, aim_);
+  note(next);
+  prepare(std::nullopt);
+}
+
+void Follower::look() {
+  
+  FollowerStatus next = aim_ == Aim::kCorner ? choose_corner() : choose_ahead();
   if (next.car != status_.car) {
-    if (status_.car) watches_.remove(*status_.car, Watches::As::kAhead, next.notes);
-    if (const Result<> added = next.car ? watches_.add(*next.car, Watches::As::kAhead, outlet_) : Result<>();
-        !added)
+    if (status_.car) watches_.remove(*status_.car, aim_, next.notes);
+    if (const Result<> added = next.car ? watches_.add(*next.car, aim_, outlet_) : Result<>(); !added)
       next = {screen_, {}, added.error().message};
   }
-  if (next.car) watches_.set_whereabouts(*next.car, ahead_.whereabouts());
+  note(next);
+}
+
+void Follower::note(const FollowerStatus& next) {
+  if (next.car) watches_.set_vantage(*next.car, aim_, next.vantage);
   if (!next.car && next.notes != status_.notes) outlet_->view.annotate(next.notes);
   if (next.car != status_.car || next.reason != status_.reason) {
+    const bool ahead = aim_ == Aim::kAhead;
     if (!next.car) outlet_->view.explain_absence(next.reason);
-    next.car ? spdlog::info("the car ahead is {}", raw(*next.car))
-             : spdlog::info("no view ahead: {}", next.reason);
+    next.car ? spdlog::info("the {} is {}", ahead ? "car ahead" : "camera at the corner", raw(*next.car))
+             : spdlog::info("no view {}: {}", ahead ? "ahead" : "round the corner", next.reason);
   }
   status_ = next;
-  return system_now() + kLookGap;
 }
 
 }  // namespace sidelink::node

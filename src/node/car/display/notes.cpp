@@ -8,8 +8,15 @@
 namespace sidelink::node {
 namespace {
 
-std::string caption_for(CarId sender, const std::optional<car::Whereabouts>& ahead) {
-  return ahead ? fmt::format("CAR {}, {:.0f} m AHEAD", raw(sender), ahead->metres) : "";
+constexpr double kAtCorner = 6;  // metres
+
+std::string caption_for(CarId sender, const Vantage& vantage) {
+  if (vantage.ahead) return fmt::format("CAR {}, {:.0f} m AHEAD", raw(sender), vantage.ahead->metres);
+  if (!vantage.corner) return "";
+  const car::Sighting& seen = *vantage.corner;
+  const std::string who = fmt::format("{} {}", seen.roadside ? "ROADSIDE CAMERA" : "CAR", raw(sender));
+  if (std::abs(seen.to_corner) < kAtCorner) return who + ": AT THE CORNER";
+  return fmt::format("{}: {:.0f} m {} OF THE CORNER", who, std::abs(seen.to_corner), seen.camera.east < 0 ? "LEFT" : "RIGHT");
 }
 
 // No warning hides another.
@@ -44,20 +51,28 @@ std::string lost_reason_for(SenderTrouble trouble) {
 
 }  // namespace
 
-Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble, bool unverified) {
-  return {caption_for(sender, ahead),
-          warning_for(trouble, unverified, ahead.value_or(car::Whereabouts{}).turn),
+Notes notes_for(CarId sender, const Vantage& vantage, SenderTrouble trouble, bool unverified) {
+  Notes notes{caption_for(sender, vantage),
+          warning_for(trouble, unverified, vantage.ahead.value_or(car::Whereabouts{}).turn),
           lost_reason_for(trouble)};
+  if (const auto& seen = vantage.corner) notes.corner = {seen->us, seen->turned, seen->camera, seen->looks, seen->corner};
+  return notes;
 }
 
-Notes notes_for(car::CarAhead::Doubt doubt, bool radio_in_trouble) {
+Notes notes_for(car::CarAhead::Doubt doubt) {
   using Doubt = car::CarAhead::Doubt;
-  if (radio_in_trouble) return {.lost_reason = "TROUBLE WITH THE RADIO"};
   if (doubt == Doubt::kOwnPosition) return {.lost_reason = "NO POSITION"};
   if (doubt == Doubt::kPositionLost) return {.lost_reason = "NO POSITION FROM THE OTHER CAR"};
   if (doubt == Doubt::kNone) return {};
   return {.lost_reason =
               std::string(doubt == Doubt::kNobodyAhead ? media::kNoCameraAheadText : media::kLookingText)};
 }
+
+Notes notes_for(car::CornerView::Doubt doubt) {
+  if (doubt == car::CornerView::Doubt::kOwnPosition) return notes_for(car::CarAhead::Doubt::kOwnPosition);
+  return {.lost_reason = std::string(media::kNoCornerText)};
+}
+
+Notes notes_for_radio_trouble() { return {.lost_reason = "TROUBLE WITH THE RADIO"}; }
 
 }  // namespace sidelink::node

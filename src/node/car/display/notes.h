@@ -5,6 +5,7 @@
 
 #include "base/trouble.h"
 #include "car/ahead/car_ahead.h"
+#include "car/corner/corner_view.h"
 #include "node/car/display/screen.h"
 
 namespace sidelink::node {
@@ -23,11 +24,18 @@ struct UnverifiedLabel {
   bool stands = false;
 };
 
-// `ahead` is given if the screen shows whichever car is ahead, and so must say which that is.
-Notes notes_for(CarId sender, std::optional<car::Whereabouts> ahead, SenderTrouble trouble,
+// Where a camera is that the car has chosen, and that its screen must therefore name.
+struct Vantage {
+  std::optional<car::Whereabouts> ahead;
+  std::optional<car::Sighting> corner;
+};
+
+Notes notes_for(CarId sender, const Vantage& vantage, SenderTrouble trouble,
                 bool unverified = false);
 
 // For such a screen while it has no car.
-Notes notes_for(car::CarAhead::Doubt doubt, bool radio_in_trouble);
+Notes notes_for(car::CarAhead::Doubt doubt);
+Notes notes_for(car::CornerView::Doubt doubt);
+Notes notes_for_radio_trouble();
 
 }  // namespace sidelink::node

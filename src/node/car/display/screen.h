@@ -7,6 +7,7 @@
 
 #include "base/frame.h"
 #include "base/trouble.h"
+#include "media/display/corner_label.h"
 #include "node/record/driver_record.h"
 
 namespace sidelink::node {
@@ -19,6 +20,7 @@ struct Notes {
   std::string warning;      // for as long as frames are shown
   std::string lost_reason;  // for when they are not
   std::string refusal;      // why there will be no video
+  std::optional<media::CornerPlan> corner;  // It and its caption are drawn on every screen.
 
   bool operator==(const Notes&) const = default;
 };

@@ -53,6 +53,15 @@ void View::begin_watch() {
   });
 }
 
+void View::change_source() {
+  dropping_ = false;
+  thread_.loop().post([this] {
+    renderer_ = Renderer(canvases_);
+    pieces_.clear();
+    broken_ = true;
+  });
+}
+
 void View::end_watch(Notes then) {
   dropping_ = false;
   ++endings_;
@@ -177,9 +186,9 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
     return;
   }
   const Result<const media::Picture*> picture =
-      renderer_.render(frame, {.caption = screen_.traits.caption ? notes_.caption : "",
+      renderer_.render(frame, {.caption = screen_.traits.caption || notes_.corner ? notes_.caption : "",
                                .warning = notes_.warning,
-                               .dimmed = way->dimmed});
+                               .dimmed = way->dimmed, .corner = notes_.corner});
   if (!picture) return give_up();
   if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, true, way);
   present_as_plain_vp8(frame, **picture, way);

@@ -32,8 +32,9 @@ std::optional<double> known(double value) {
 car::Fix fix_of(const gps_fix_t& fix) {
   const std::optional<double> by_axes =
       known(std::hypot(fix.epx, fix.epy) / std::numbers::sqrt2 / kAxisBound);
-  return {fix.latitude, fix.longitude, known(fix.track), known(fix.speed),
-          by_axes ? by_axes : known(fix.eph / kRadiusBound)};
+  return {.latitude = fix.latitude, .longitude = fix.longitude, .heading = known(fix.track), .speed = known(fix.speed),
+          .accuracy = by_axes ? by_axes : known(fix.eph / kRadiusBound),
+          .altitude = fix.mode == MODE_3D && car::is_altitude(fix.altMSL) ? std::optional(fix.altMSL) : std::nullopt};
 }
 
 }  // namespace

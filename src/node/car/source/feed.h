@@ -63,6 +63,7 @@ class StreamHandle {
   Result<> send(Result<SourceFrame> frame);
   // For a picture that must not be shown. Offers go on, and tell the cars behind why.
   void withhold(Diagnosis cause);
+  void note_shimmer(bool shimmers, Instant capture) { freeze_judge_.note_shimmer(shimmers, capture); }
   // Whether a picture with that verdict may be shown. Without evidence of life, it may only while the car is
   // not known to move, and must then be marked. If not, this withholds it. `unproved` says what
   // a picture with nothing to go by lacks.

@@ -1,4 +1,5 @@
-// Whether a camera that gives no evidence of life has frozen. It has if its car moves. It has no clock.
+// Whether a camera that gives no evidence of life has frozen. It has if its car moves. One at the
+// roadside has unless its noise goes on, for longer than an encoder goes on refining a frozen picture. It has no clock.
 #pragma once
 
 #include "base/pose.h"
@@ -8,10 +9,21 @@ namespace sidelink::node {
 
 class FreezeJudge {
  public:
-  void note_movement() { *this = {}; }  // in the picture
+  // In the picture.
+  void note_movement() {
+    moving_since_ = kNever;
+    moving_ = proved_ = false;
+  }
+
+  void note_shimmer(bool shimmers, Instant capture) {
+    if (capture - shimmered_at_ > kShimmerGapMax) shimmering_since_ = capture;
+    if (shimmers) shimmered_at_ = capture;
+    shimmers_ = capture - shimmering_since_ >= kShimmerMin;
+  }
 
   // For each picture without evidence.
   bool frozen(const std::optional<Pose>& pose, Instant now) {
+    if (pose && pose->roadside) return !shimmers_;
     if (!pose || pose->expired(now)) return proved_;
     if (pose->speed < car::kMovingSpeed) {
       moving_since_ = kNever;
@@ -30,10 +42,15 @@ class FreezeJudge {
 
  private:
   static constexpr double kBraking = 4;  // metres a second lost in each second
+  static constexpr Duration kShimmerGapMax = 150ms;
+  static constexpr Duration kShimmerMin = 3s;
 
   Instant moving_since_ = kNever;
   bool moving_ = false;
   bool proved_ = false;
+  Instant shimmered_at_ = kLongAgo;
+  Instant shimmering_since_ = kLongAgo;
+  bool shimmers_ = false;
 };
 
 }  // namespace sidelink::node

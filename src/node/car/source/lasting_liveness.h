@@ -23,6 +23,7 @@ class LastingLiveness {
   // No picture is live while the disk's first answer is awaited, since any could be a replay. If the files
   // cannot be read, or not for long, pictures are judged by the rest, and must be marked as unverified.
   media::Life judge(const media::Picture& picture, Instant capture, const media::Provenance& from);
+  bool shimmers() const { return liveness_.shimmers(); }
   bool remembers_all() const { return recalled_; }
 
  private:

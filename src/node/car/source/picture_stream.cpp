@@ -133,7 +133,11 @@ Result<> PictureStream::send_live(const media::Picture& picture, Instant capture
   };
   bool decided = false;
   const auto admitted = [&] {
-    if (life.valid() && !std::exchange(decided, true)) suspect_ = !stream_.admit(life.get());
+    if (life.valid() && !std::exchange(decided, true)) {
+      life.wait();
+      stream_.note_shimmer(liveness_.shimmers(), capture);
+      suspect_ = !stream_.admit(life.get());
+    }
     return decided && !suspect_;
   };
   const auto finishes = [&](Coverage& coverage) {

@@ -1,0 +1,1 @@
+sidelink_benchmark(bench_corners sidelink_streets)

@@ -1,0 +1,105 @@
+// Draws fresh drives, lets the product choose a camera in each, and judges that from the true positions.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "base/parallel.h"
+#include "lab/streets/judge.h"
+#include "quantile.h"
+
+namespace {
+
+using namespace sidelink;
+using namespace sidelink::lab;
+
+struct Options {
+  uint64_t seed = 1;
+  size_t drives = 10'000;
+  size_t threads = 8;
+  std::string gnss;
+  bool dead_ends = false;
+  bool following = false;
+  bool causes = false;
+};
+
+template <typename Judge>
+auto judge_all(const Options& options, const Judge& judge) {
+  std::vector<decltype(judge(0))> verdicts(options.drives);
+  SIDELINK_ASSERT(for_each_index(options.drives, options.threads, [&](size_t index) {
+    verdicts[index] = judge(options.seed + index);
+    return Result<>();
+  }));
+  return verdicts;
+}
+
+void report_corners(const Options& options, const Gnss& gnss) {
+  const auto verdicts = judge_all(options, [&](uint64_t seed) {
+    const Drive drive = draw_corner(seed, gnss, options.dead_ends);
+    return std::tuple(seed, drive.layout, judge_corner(drive));
+  });
+  std::map<std::string, std::vector<uint64_t>> causes;
+  std::array<int, 6> counts{};
+  auto& [due, in_time, wrong, astray, broken, mislabelled] = counts;
+  for (const auto& [seed, layout, verdict] : verdicts) {
+    const auto count = [&, at = seed, where = layout](int& counter, bool holds, const std::string& cause) {
+      counter += holds;
+      if (holds) causes[fmt::format("{} ({})", cause, where)].push_back(at);
+    };
+    int late = 0;
+    due += verdict.due;
+    in_time += verdict.due && verdict.in_time;
+    count(late, verdict.due && !verdict.in_time,
+          fmt::format("late, {}: {}", verdict.due_role, verdict.doubt));
+    count(wrong, !verdict.wrong.empty(), fmt::format("wrong, {}", verdict.wrong));
+    count(astray, verdict.astray_s > 1, "astray");
+    count(broken, verdict.broken, "broken");
+    count(mislabelled, verdict.mislabelled, "mislabelled");
+  }
+  fmt::print("{:10} {} due, {:.1f}% in time; {} wrong, {} astray for over 1 s, {} broken, {} mislabelled\n",
+             gnss.name, due, 100.0 * in_time / std::max(due, 1), wrong, astray, broken, mislabelled);
+  if (!options.causes) return;
+  for (const auto& [cause, seeds] : causes)
+    fmt::print("{:6} {}, as in seed {}\n", seeds.size(), cause, seeds.front());
+}
+
+void report_following(const Options& options, const Gnss& gnss, bool bend) {
+  const auto verdicts =
+      judge_all(options, [&](uint64_t seed) { return judge_following(draw_following(seed, gnss, bend), 0); });
+  std::vector<double> waits;
+  for (const FollowingVerdict& each : verdicts) waits.push_back(each.picked_s.value_or(INFINITY));
+  const auto quick = std::ranges::count_if(waits, [](double wait) { return wait <= 3.05; });
+  fmt::print("{:10} {:8} picked within 3 s: {:.1f}%, median {:.1f} s, p95 {:.1f} s; {} wrong, {} dropped\n",
+             gnss.name, bend ? "bend" : "straight",
+             100.0 * static_cast<double>(quick) / static_cast<double>(waits.size()), quantile(waits, 0.5),
+             quantile(waits, 0.95), std::ranges::count(verdicts, true, &FollowingVerdict::wrong),
+             std::ranges::count(verdicts, true, &FollowingVerdict::dropped));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) try {
+  Options options;
+  CLI::App app("Judges the choice of a camera on made-up drives");
+  app.add_option("--seed", options.seed, "That of the first drive");
+  app.add_option("--drives", options.drives, "For each kind of GNSS receiver")
+      ->check(CLI::Range(1, 10'000'000));
+  app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));
+  app.add_option("--gnss", options.gnss, "Only this kind")
+      ->check(CLI::IsMember({"corrected", "ordinary", "scattered", "rough"}));
+  app.add_flag("--dead-ends", options.dead_ends,
+               "Give each drive a street that points at ours and ends short of it");
+  app.add_flag("--following", options.following, "Judge the car ahead, and not the corner");
+  app.add_flag("--causes", options.causes, "List each kind of failure, with a seed");
+  CLI11_PARSE(app, argc, argv);
+  for (const Gnss& gnss : kGnssKinds) {
+    if (!options.gnss.empty() && options.gnss != gnss.name) continue;
+    if (!options.following) report_corners(options, gnss);
+    for (const bool bend : {false, true})
+      if (options.following) report_following(options, gnss, bend);
+  }
+  return 0;
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 2;
+}

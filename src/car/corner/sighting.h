@@ -1,0 +1,34 @@
+// Whether one camera looks along a road that meets ours at the corner ahead. There is no map. A camera is
+// taken to look along its own street, and that street must be shown to reach ours, and at our level.
+// See journal/blind-corners.md.
+#pragma once
+
+#include "car/corner/approach.h"
+
+namespace sidelink::car {
+
+// In the places and degrees of an Approach.
+struct Sighting {
+  Offset camera;
+  double looks = 0;
+  double corner = 0;     // where its street crosses our line
+  double to_corner = 0;  // from the camera. It is negative if the camera looks away from the corner
+  bool roadside = false;
+  Offset us;
+  double turned = 0;
+};
+
+// From the furthest from being shown to the nearest.
+enum class Misfit : uint8_t {
+  kElsewhere,
+  kOtherLevel,
+  kUnconnected,  // Nothing shows that its street reaches ours.
+  kNoAltitude,
+  kRoughAltitude,
+};
+
+// The camera's pose is moved on to `when`. One that is `shown` has proved its street, and gets more room.
+tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pose& own,
+                                     const Approach& approach, bool shown);
+
+}  // namespace sidelink::car

@@ -1,0 +1,1 @@
+sidelink_library(streets sidelink_car)
