@@ -73,9 +73,8 @@ struct Origin {
   CarId sender{};
   WriterId writer{};        // the receiver's run
   uint64_t counted_up = 0;  // its count of its earlier uplinks on this leg
-  // While no relay answers, also its counts of that stream's and day's uplinks to other sites. A relay of
-  // 0.6.0 reads only the first.
-  absl::InlinedVector<OtherLeg, kOtherLegsMax> others;
+  // While no relay answers, also its counts of that stream's and day's uplinks to other sites.
+  std::vector<OtherLeg> others;
 };
 
 // A sender's word that a car is its receiver. It gives that car a seat.

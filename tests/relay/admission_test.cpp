@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "relay/commons.h"
+#include "relay/counter.h"
 #include "relay/relay.h"
 #include "support/known_bug.h"
 #include "wire/attach.h"
@@ -136,6 +137,21 @@ TEST_F(Crowd, ACarThatReportsAReleaseBeforeTheOldestServedIsNamedAndGetsNoMoreRe
     EXPECT_EQ(post(sender, {{.reply_wanted = true}}).has_value(), version == kOldestServed);
     EXPECT_EQ(relay.take_old_version_senders().empty(), version == kOldestServed);
   }
+}
+
+TEST_F(Crowd, ABalancersHealthCheckIsNoCarOfAnOlderVersion) {
+  const Address balancer = parse_address("192.0.2.1:4000").value();
+  for (int first = 1; first < 128; ++first) {
+    for (const std::string_view rest :
+         {std::string_view(), std::string_view("ing\0\1\2\3", 7),
+          std::string_view("EALTH /health HTTP/1.1\r\nHost: relay.example\r\n\r\n")}) {
+      Bytes check{static_cast<uint8_t>(first)};
+      check.insert(check.end(), rest.begin(), rest.end());
+      relay.on_datagram(balancer, check, now, now);
+    }
+  }
+  EXPECT_THAT(relay.take_old_version_senders(), testing::IsEmpty());
+  EXPECT_EQ(relay.counters()[Counter::kOldVersion], 0);
 }
 
 TEST_F(Crowd, StrangersAreLetInOneAtATimeAndAKnownCarPassesThem) {

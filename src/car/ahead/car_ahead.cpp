@@ -80,8 +80,8 @@ void CarAhead::listen(const Pose& own, const std::vector<HeardOffer>& offers, In
   });
 }
 
-void CarAhead::note_ahead(Track& track, const Pose& own, const Lookout& us, const Placing& placing, const Position& at,
-                          Instant now) {
+void CarAhead::note_ahead(Track& track, const Pose& own, const Lookout& us, const Placing& placing,
+                          const Position& at, Instant now) {
   const Pose& pose = track.trail.newest();
   track.turn = turn_between(us.heading, pose.heading.value_or(us.heading));
   if (std::abs(placing.turn) > std::abs(track.turn)) track.turn = placing.turn;
@@ -89,7 +89,8 @@ void CarAhead::note_ahead(Track& track, const Pose& own, const Lookout& us, cons
   if (std::abs(track.turn) <= kTurned) track.faced_our_way = now;
   const double bearing = heading_of(offset_between(us.position, at));
   const bool in_front = std::abs(turn_between(us.heading, bearing)) < kAbeam + 2 * us.heading_error;
-  const bool may_follow = track.chosen && (placing.turn_radius >= kBendRadius || placing.to_turn <= kFollowingSeconds * own.speed);
+  const bool may_follow = track.chosen && (placing.turn_radius >= kBendRadius ||
+                                           placing.to_turn <= kFollowingSeconds * own.speed);
   const bool gone = std::abs(track.turn) > kTurnedRound + us.heading_error + pose.heading_error ||
                     (now - track.faced_our_way > kTurnedMax && !may_follow);
   track.ahead = in_front && !gone ? std::optional(placing.ahead) : std::nullopt;
@@ -125,7 +126,9 @@ void CarAhead::judge_lane(Track& track, const Pose& own, const Lookout& us, cons
     track.judge.see(seen.right, std::hypot(track.error, seen.guess), weight);
     track.judged_from = us.position;
   };
-  const auto has_driven = [](const Pose& pose) { return pose.origin && pose.origin->offset.length() > kSmoothedOver * pose.speed; };
+  const auto has_driven = [](const Pose& pose) {
+    return pose.origin && pose.origin->offset.length() > kSmoothedOver * pose.speed;
+  };
   const bool smoothed = track.judge.fresh() && has_driven(own) && has_driven(track.trail.newest());
   if (own.speed >= kCrawlingSpeed) return see(placing, smoothed ? kSmoothingWorth : seconds);
   if (track.judge.lane() == Lane::kUnknown) {

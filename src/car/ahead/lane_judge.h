@@ -29,7 +29,8 @@ class LaneJudge {
       against_left_ = against_right_ = kEvidenceMax;
     }
     judged_ = true;
-    for (double* evidence : {&against_left_, &against_right_}) *evidence = std::clamp(*evidence, -kEvidenceMax, kEvidenceMax);
+    for (double* evidence : {&against_left_, &against_right_})
+      *evidence = std::clamp(*evidence, -kEvidenceMax, kEvidenceMax);
   }
 
   bool fresh() const { return expected_ == 0; }

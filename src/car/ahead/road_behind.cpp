@@ -66,7 +66,8 @@ void RoadBehind::mark(const Pose& pose) {
   };
   const bool moved_on = marks_.empty() || (pose.speed > 0.5 && metres_to(marks_.back()) >= kMarkGap);
   if (moved_on) marks_.push_back({pose.position(), *pose.heading});
-  while (marks_.size() > kMarksMax || (!marks_.empty() && metres_to(marks_.front()) > kOriginMax)) marks_.pop_front();
+  while (marks_.size() > kMarksMax || (!marks_.empty() && metres_to(marks_.front()) > kOriginMax))
+    marks_.pop_front();
 }
 
 std::optional<Origin> RoadBehind::origin_of(const Pose& pose) const {

@@ -78,7 +78,8 @@ void Trail::describe_turn(Placing& placing, size_t first, const Lookout& us, con
   const auto swing = [&](size_t mark) { return std::abs(turn_between(us.heading, marks_[mark].heading)); };
   // Where the swing comes to that angle, on the way to that mark.
   const auto odometer_at = [&](size_t mark, double degrees) {
-    const double share = swing(mark - 1) < degrees ? (degrees - swing(mark - 1)) / (swing(mark) - swing(mark - 1)) : 0;
+    const double share =
+        swing(mark - 1) < degrees ? (degrees - swing(mark - 1)) / (swing(mark) - swing(mark - 1)) : 0;
     return std::lerp(marks_[mark - 1].odometer, marks_[mark].odometer, share);
   };
   const size_t least = std::max<size_t>(first, 1);
@@ -90,7 +91,8 @@ void Trail::describe_turn(Placing& placing, size_t first, const Lookout& us, con
   // Headings that are worked out from positions lag, and make a corner look like a bend.
   if (marks_[made].heading_error > kSwingErrorMax) return;
   placing.to_turn -= present.odometer - odometer_at(begun, kSwingBegun);
-  placing.turn_radius = (odometer_at(made, kSwingMade) - odometer_at(begun, kSwingBegun)) / to_radians(kSwingMade - kSwingBegun);
+  placing.turn_radius = (odometer_at(made, kSwingMade) - odometer_at(begun, kSwingBegun)) /
+                        to_radians(kSwingMade - kSwingBegun);
 }
 
 // The nearest point of the line through the marks, unless that is one of its ends.

@@ -70,6 +70,11 @@ std::vector<Offset> route_ahead(const std::vector<Position>& route, const Approa
 
 Result<> Approaches::intend(Intent intent, const std::optional<Pose>& own, Instant now) {
   if (Result<> sound = check(intent); !sound) return sound;
+  if (own && !intent.route.empty() && std::ranges::none_of(intent.route, [&](const Position& point) {
+        return offset_between(own->position(), point).length() <= kRouteLegMax;
+      }))
+    return fail("no point of the route is within {} km of this car: each is latitude, then longitude",
+                kRouteLegMax / 1000);
   if (intent.metres && (!own || own->expired(now) || !own->heading))
     return fail("metres cannot be placed until this car has a position and a heading");
   corner_.reset();

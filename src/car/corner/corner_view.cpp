@@ -22,7 +22,8 @@ double cost_of(const Sighting& seen, const Approach& approach) {
   return std::abs(seen.to_corner) + (seen.roadside ? 0 : kCostOfMoving) +
          (looks_away ? kCostOfLookingAway : 0) +
          kCostOfEachDegreeTowardUs * std::max(0.0, std::abs(seen.looks) - 90) +
- kCostOfEachMetreToTheCorner * std::max(0.0, std::max(seen.corner, seen.camera.north) - seen.us.north - kClearlyBetter);
+         kCostOfEachMetreToTheCorner *
+             std::max(0.0, std::max(seen.corner, seen.camera.north) - seen.us.north - kClearlyBetter);
 }
 
 CornerView::Doubt doubt_of(Misfit misfit) {
@@ -52,7 +53,10 @@ void CornerView::choose(const Approach& approach, Instant now) {
     const bool has_video = now >= camera.passed_over_until && (kept || !camera.full);
     doubt_ = Doubt::kSettling;
     if (now - camera.sighted_since < kSettling) continue;
-    const double bonus = !has_video ? -kCostOfNoVideo : !kept ? 0 : now - chosen_at_ < kChoiceLasts ? INFINITY : kClearlyBetter;
+    const double bonus = !has_video                        ? -kCostOfNoVideo
+                         : !kept                           ? 0
+                         : now - chosen_at_ < kChoiceLasts ? INFINITY
+                                                           : kClearlyBetter;
     const std::pair rank{cost_of(*camera.sighting, approach) - bonus, car};
     best = std::min(rank, best.value_or(rank));
   }
@@ -106,7 +110,7 @@ std::string_view explain(CornerView::Doubt doubt) {
       "a camera looks across our way, but nothing shows that its street meets ours",
       "a camera looks across our way, but could be on a bridge: give both cars' altitudes, or the route",
       "a camera looks across our way, but the altitudes are too rough to rule out a bridge",
-      
+
       "a camera has just been found"}
       .at(static_cast<size_t>(doubt));
 }

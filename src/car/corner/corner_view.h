@@ -5,7 +5,7 @@
 #include <map>
 
 #include "car/ahead/fixes.h"
-#include "car/common/config.h"
+#include "car/common/output.h"
 #include "car/corner/sighting.h"
 
 namespace sidelink::car {
@@ -21,7 +21,7 @@ class CornerView {
     kUnconnected,
     kNoAltitude,
     kRoughAltitude,
-    
+
     kSettling
   };
 

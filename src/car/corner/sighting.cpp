@@ -92,7 +92,8 @@ Way trace_back(const Pose& camera, const Sighting& seen, const Approach& approac
 bool is_before_us(const Sighting& seen, const Approach& approach) {
   const double left = seen.corner - seen.us.north;
   if (seen.corner > approach.length) return false;
-  if (std::abs(seen.turned) < kAngleKept) return std::max(left, seen.camera.north - seen.us.north) > -kPassedBy;
+  if (std::abs(seen.turned) < kAngleKept)
+    return std::max(left, seen.camera.north - seen.us.north) > -kPassedBy;
   const double angle = to_radians(std::min(std::abs(seen.turned), 90.0));
   const double radius = std::abs(seen.us.east) / (1 - std::cos(angle));
   const double beyond = std::abs(seen.us.east) * std::abs(std::tan(to_radians(90 - std::abs(seen.looks))));
@@ -121,7 +122,8 @@ tl::expected<Sighting, Misfit> prove(const Sighting& seen, const Pose& camera, c
       stated && static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0;
   const bool known = stated || way.bend;
   const bool behind = (seen.camera - seen.us).along(direction_of(seen.turned)) < 0;
-  if (behind && (seen.corner < seen.us.north || std::abs(seen.turned) >= kAngleKept)) return tl::unexpected(Misfit::kElsewhere);
+  if (behind && (seen.corner < seen.us.north || std::abs(seen.turned) >= kAngleKept))
+    return tl::unexpected(Misfit::kElsewhere);
   const double bend = std::max(way.bend.value_or(0), stated ? approach.bend : 0);
   const double seconds = known || seen.roadside ? kLookAheadSecondsKnown : kLookAheadSeconds;
   if (seen.corner - bend - seen.us.north > look_ahead(own, seconds) ||
@@ -153,7 +155,9 @@ tl::expected<Sighting, Misfit> sight(const Pose& camera, Instant when, const Pos
                 .roadside = camera.roadside,
                 .us = approach.us,
                 .turned = approach.turned};
-  if (std::abs(seen.looks) < (shown ? kAngleKept : kAngleMin) || std::abs(seen.looks) > (shown ? kFacingKept : kFacingMax)) return elsewhere;
+  if (std::abs(seen.looks) < (shown ? kAngleKept : kAngleMin) ||
+      std::abs(seen.looks) > (shown ? kFacingKept : kFacingMax))
+    return elsewhere;
   const Offset way = direction_of(seen.looks);
   seen.to_corner = -seen.camera.east / way.east;
   seen.corner = seen.camera.north + seen.to_corner * way.north;

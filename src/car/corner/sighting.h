@@ -9,6 +9,9 @@ namespace sidelink::car {
 
 // In the places and degrees of an Approach.
 struct Sighting {
+  // Of the corner, along its own street.
+  double metres_right() const { return std::copysign(to_corner, camera.east); }
+
   Offset camera;
   double looks = 0;
   double corner = 0;     // where its street crosses our line

@@ -33,7 +33,8 @@ struct Gnss {
   double shared = 0;   // by all cars, for the whole drive
 };
 inline constexpr std::array kGnssKinds{Gnss{"corrected", 200ms, 0.1, 0.2, 0.3},
-                                       Gnss{"ordinary", 1s, 0.5, 0.5, 2}, Gnss{"scattered", 1s, 1, 0, 0}, Gnss{"rough", 1s, 2, 1, 3}};
+                                       Gnss{"ordinary", 1s, 0.5, 0.5, 2}, Gnss{"scattered", 1s, 1, 0, 0},
+                                       Gnss{"rough", 1s, 2, 1, 3}};
 
 struct Actor {
   std::string_view role;
@@ -57,9 +58,9 @@ struct Drive {
   std::string_view layout;
   std::vector<Actor> actors;  // The first is our own car.
   Path our_road;
-  std::vector<Path> next_roads;  // that we are about to enter or cross
+  std::vector<Path> next_roads;   // that we are about to enter or cross
   std::vector<Path> later_roads;  // that run beside ours, and so cross the road that we turn into
-  double enters_s = 0;           // when we come to the corner
+  double enters_s = 0;            // when we come to the corner
   double leaves_s = 0;
   double ends_s = 0;
 

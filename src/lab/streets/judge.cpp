@@ -117,7 +117,7 @@ FollowingVerdict judge_following(const Drive& drive, double heard_from_s) {
   FollowingVerdict verdict;
   car::CarAhead ahead;
   std::optional<double> heard_s;
- bool stayed_in_range = true;
+  bool stayed_in_range = true;
   for (Replay replay(drive, heard_from_s); replay.step();) {
     ahead.update(replay.own_fixes(), replay.offers(), replay.now());
     if (!heard_s && std::ranges::count(replay.offers(), kLeader, &car::HeardOffer::car) > 0)

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "car/ahead/fixes.h"
-#include "car/common/config.h"
+#include "car/common/output.h"
 #include "lab/streets/drive.h"
 
 namespace sidelink::lab {

@@ -12,7 +12,7 @@ constexpr Colour kAsphalt{90};
 constexpr Colour kSeen{112, 164, 146};
 constexpr Colour kCamera{190, 160, 146};
 
-constexpr double kSpanMin = 50;   // metres across the plan
+constexpr double kSpanMin = 50;  // metres across the plan
 constexpr double kRoadWidth = 7;
 constexpr double kHalfView = 30;  // degrees
 
@@ -30,7 +30,9 @@ void fill_convex(Picture& picture, Box clip, std::initializer_list<Offset> corne
       left = std::min(left, x);
       right = std::max(right, x);
     }
-    const auto column = [&](double x) { return static_cast<int>(std::clamp<double>(x + 0.5, clip.x, clip.x + clip.width)); };
+    const auto column = [&](double x) {
+      return static_cast<int>(std::clamp<double>(x + 0.5, clip.x, clip.x + clip.width));
+    };
     for (int x = column(left); x < column(right); ++x) {
       picture.row(0, y)[x] = colour.y;
       picture.row(1, y / 2)[x / 2] = colour.u;
@@ -55,12 +57,16 @@ void draw_banner(Picture& picture, const CornerPlan& plan, Box strip, int letter
   const int arrow = strip.height * 2 / 3;
   const int ends = even(std::min((kArrows + 1) * arrow, strip.width / 4));
   fill(picture, strip, kViolet);
-  Text(banner_of(plan), letter_scale).draw_centred(picture, {ends, strip.y, strip.width - 2 * ends, strip.height}, kWhite);
+  Text(banner_of(plan), letter_scale)
+      .draw_centred(picture, {ends, strip.y, strip.width - 2 * ends, strip.height}, kWhite);
   const double way = plan.camera_heading < 0 ? -1 : 1;
   for (int i = 0; i < kArrows; ++i) {
-    const Offset tip{strip.width / 2.0 + way * (strip.width / 2.0 - (i + 0.5) * arrow), strip.y + strip.height / 2.0};
+    const Offset tip{strip.width / 2.0 + way * (strip.width / 2.0 - (i + 0.5) * arrow),
+                     strip.y + strip.height / 2.0};
     const double size = 0.35 * strip.height;
-    fill_convex(picture, strip, {tip, tip + Offset{-way * 1.5 * size, -size}, tip + Offset{-way * 1.5 * size, size}}, {kWhite});
+    fill_convex(picture, strip,
+                {tip, tip + Offset{-way * 1.5 * size, -size}, tip + Offset{-way * 1.5 * size, size}},
+                {kWhite});
   }
 }
 
@@ -79,7 +85,10 @@ void draw_plan(Picture& picture, const CornerPlan& plan, Box box) {
     fill_convex(picture, box, {at(from + side), at(to + side), at(to - side), at(from - side)}, kAsphalt);
   };
   const auto wedge = [&](const Offset& tip, double heading, double degrees, double length, Colour colour) {
-    fill_convex(picture, box, {at(tip), at(tip + direction_of(heading - degrees) * length), at(tip + direction_of(heading + degrees) * length)}, colour);
+    fill_convex(picture, box,
+                {at(tip), at(tip + direction_of(heading - degrees) * length),
+                 at(tip + direction_of(heading + degrees) * length)},
+                colour);
   };
   const auto marker = [&](const Offset& place, double heading, Colour colour) {
     wedge(place + direction_of(heading) * (span / 14), heading + 180, 22, span / 7, colour);
@@ -88,7 +97,8 @@ void draw_plan(Picture& picture, const CornerPlan& plan, Box box) {
   // Only as much of each road as is known.
   const Offset looks = direction_of(plan.camera_heading);
   road(corner - Offset{0, 2 * span}, corner + Offset{0, kRoadWidth / 2});
-  road((plan.camera - corner).along(looks) < 0 ? plan.camera - looks * span : corner, plan.camera + looks * (2 * span));
+  road((plan.camera - corner).along(looks) < 0 ? plan.camera - looks * span : corner,
+       plan.camera + looks * (2 * span));
   wedge(plan.camera, plan.camera_heading, kHalfView, span / 3, kSeen);
   marker(plan.camera, plan.camera_heading, kCamera);
   marker(plan.us, plan.our_heading, {kWhite});
@@ -97,7 +107,8 @@ void draw_plan(Picture& picture, const CornerPlan& plan, Box box) {
 }  // namespace
 
 std::string_view banner_of(const CornerPlan& plan) {
-  return plan.camera_heading < 0 ? "NOT THE ROAD AHEAD: CORNER VIEW, LOOKING LEFT" : "NOT THE ROAD AHEAD: CORNER VIEW, LOOKING RIGHT";
+  return plan.camera_heading < 0 ? "NOT THE ROAD AHEAD: CORNER VIEW, LOOKING LEFT"
+                                 : "NOT THE ROAD AHEAD: CORNER VIEW, LOOKING RIGHT";
 }
 
 void draw_corner_label(Picture& picture, const CornerPlan& plan, Box strip, int letter_scale) {

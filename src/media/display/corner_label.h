@@ -1,4 +1,5 @@
-// What makes a view round a corner unlike the road ahead: a banner, a tinted border, and a plan of both cameras.
+// What makes a view round a corner unlike the road ahead: a banner, a tinted border, and a plan of both
+// cameras.
 #pragma once
 
 #include <string_view>

@@ -11,8 +11,8 @@ namespace sidelink::media {
 
 class FlashGuard {
  public:
-  // Whether a road that is drawn now must be dimmed. It may brighten twice in quick succession, and once it has been
-  // dimmed it stays so until the view has not been lost for a second.
+  // Whether a road that is drawn now must be dimmed. It may brighten twice in quick succession, and once it
+  // has been dimmed it stays so until the view has not been lost for a second.
   bool dims(Instant now) const {
     if (screen_ == Screen::kBright) return false;
     return now - brightened_.front() < kTwoFlashes || (dimmed_ && now - lost_at_ < kSteady);

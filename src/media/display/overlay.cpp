@@ -85,9 +85,11 @@ void draw_overlay(Picture& picture, const Overlay& overlay) {
   if (overlay.dimmed) dim(picture);
   const int letter_scale = overlay.enlargement * std::max(1, picture.height() / 240);
   const int height = strip_height(letter_scale);
-  if (overlay.corner) draw_corner_label(picture, *overlay.corner, {0, 0, picture.width(), height}, letter_scale);
+  if (overlay.corner)
+    draw_corner_label(picture, *overlay.corner, {0, 0, picture.width(), height}, letter_scale);
   const int banner = overlay.corner ? height : 0;
-  if (!overlay.coverage.whole()) mark_reduced(picture, overlay.coverage, letter_scale, banner + (overlay.warning.empty() ? 0 : height));
+  if (!overlay.coverage.whole())
+    mark_reduced(picture, overlay.coverage, letter_scale, banner + (overlay.warning.empty() ? 0 : height));
   if (!overlay.caption.empty()) {
     const int room = picture.width() - height - (overlay.corner ? picture.height() / 4 : 0);
     const Text words = Text(overlay.caption, letter_scale).fitted(room);

@@ -47,7 +47,8 @@ constexpr size_t kInOrder = 4;
 constexpr double kInOrderShare = 0.9;  // raises a doubt, which any disorder keeps
 
 bool mostly_differ(std::span<const uint32_t> bands, std::span<const uint32_t> others) {
-  return 2 * std::inner_product(bands.begin(), bands.end(), others.begin(), 0, std::plus{}, std::equal_to{}) < Edges::kBands;
+  return 2 * std::inner_product(bands.begin(), bands.end(), others.begin(), 0, std::plus{}, std::equal_to{}) <
+         Edges::kBands;
 }
 
 // With no outline.
@@ -127,13 +128,11 @@ void Liveness::remember(const Picture& picture, Instant capture, size_t bytes) {
 }
 
 bool Liveness::has_fresh_noise() const {
-  
   if (seen_.size() == 1 || memory_.has_noise_of(seen_[0].sketch) ||
       (as_fitted_ && memory_.has_noise_of(*as_fitted_)))
     return false;
-  return std::all_of(seen_.begin() + 1, seen_.end(), [&](const Seen& old) {
-    return mostly_differ(seen_[0].band_hashes, old.band_hashes);
-  });
+  return std::all_of(seen_.begin() + 1, seen_.end(),
+                     [&](const Seen& old) { return mostly_differ(seen_[0].band_hashes, old.band_hashes); });
 }
 
 bool Liveness::shimmers() const {

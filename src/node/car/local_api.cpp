@@ -67,7 +67,7 @@ const char* state_of(const WatchStatus& watch) {
 
 HttpReply offers(CarService& service) {
   Json all = Json::array();
-  const std::vector<car::HeardOffer> heard = service.offers();
+  const std::vector<car::HeardOffer> heard = service.watching().offers();
   const Instant now = system_now();
   for (const car::HeardOffer& offer : heard) {
     Json position;
@@ -77,15 +77,36 @@ HttpReply offers(CarService& service) {
                   {"longitude", at.longitude},
                   {"heading", pose->heading ? Json(*pose->heading) : Json()},
                   {"speed", pose->speed},
+                  {"altitude", pose->altitude ? Json(*pose->altitude) : Json()},
                   {"age_ms", (now - pose->at) / 1ms}};
     }
     all.push_back({{"car", raw(offer.car)},
                    {"stream", text_of(offer.stream)},
                    {"codec", text_of(offer.codec)},
                    {"full", offer.full},
+                   {"roadside", offer.pose && offer.pose->roadside},
                    {"position", position}});
   }
   return reply(all);
+}
+
+Json json_of(CarService& service, const std::optional<FollowerStatus>& follower) {
+  if (!follower) return {};
+  return {{"output", text_or_null(service.watching().name_of_output(follower->screen))},
+          {"car", follower->car ? Json(raw(*follower->car)) : Json()},
+          {"metres", follower->metres ? Json(std::lround(*follower->metres)) : Json()},
+          {"reason", text_or_null(follower->reason)}};
+}
+
+Json json_of_corner(CarService& service, const std::optional<FollowerStatus>& follower) {
+  if (!follower) return {};
+  Json corner = json_of(service, follower);
+  corner["camera"] = {};
+  if (const auto& seen = follower->vantage.corner)
+    corner["camera"] = {{"roadside", seen->roadside},
+                        {"metres_right", std::lround(seen->metres_right())},
+                        {"degrees_right", std::lround(seen->looks)}};
+  return corner;
 }
 
 HttpReply status(CarService& service) {
@@ -93,17 +114,12 @@ HttpReply status(CarService& service) {
   Json watching = Json::array();
   for (const WatchStatus& watch : now.watches)
     watching.push_back({{"car", raw(watch.car)},
-                        {"output", text_or_null(service.name_of_output(watch.screen))},
+                        {"output", text_or_null(service.watching().name_of_output(watch.screen))},
                         {"state", state_of(watch)},
                         {"reason", text_or_null(watch.reason)},
                         {"view_lost", watch.view_lost},
                         {"covers", json_of(watch.coverage)}});
-  Json ahead;
-  if (now.ahead)
-    ahead = {{"output", text_or_null(service.name_of_output(now.ahead->screen))},
-             {"car", now.ahead->car ? Json(raw(*now.ahead->car)) : Json()},
-             {"metres", now.ahead->metres ? Json(std::lround(*now.ahead->metres)) : Json()},
-             {"reason", text_or_null(now.ahead->reason)}};
+
   Json streaming;
   if (now.streaming)
     streaming = {
@@ -126,13 +142,14 @@ HttpReply status(CarService& service) {
                 {"entries_held", now.entries_held},
                 {"clock_trouble", text_or_null(now.clock_trouble)},
                 {"disk_trouble", text_or_null(now.disk_trouble)},
-                {"output_trouble", text_or_null(service.output_trouble())},
+                {"output_trouble", text_or_null(service.watching().output_trouble())},
                 {"gpsd_trouble", text_or_null(now.gpsd_trouble)},
                 {"settings_version", now.settings_version},
                 {"settings", named(now.settings)},
                 {"channel", json_of(now.channel)},
                 {"streaming", streaming},
-                {"ahead", ahead},
+                {"ahead", json_of(service, now.ahead)},
+                {"corner", json_of_corner(service, now.corner)},
                 {"watching", watching}});
 }
 
@@ -149,7 +166,8 @@ Result<Json> object_of(const HttpRequest& request, std::initializer_list<std::st
 }
 
 Result<Target> target_of(const HttpRequest& request) {
-  if (request.captured == "ahead") return Target{};
+  if (request.captured == "ahead") return Target::ahead();
+  if (request.captured == "corner") return Target::corner();
   const std::optional<uint32_t> number = parse_number<uint32_t>(request.captured);
   if (!number) return fail("\"{}\" is not a car's number", request.captured);
   return Target{CarId{*number}};
@@ -160,7 +178,7 @@ HttpReply put_site(CarService& service, const HttpRequest& request) {
     const Json site = body.value("site", Json());
     if (!site.is_number_unsigned() || site.get<uint64_t>() >= raw(kNoSite))
       return fail("site must be a site's number");
-    return service.set_site(SiteId{site.get<uint16_t>()});
+    return service.position().set_site(SiteId{site.get<uint16_t>()});
   };
   return answer(service, object_of(request, {"site"}).and_then(apply), kBadRequest);
 }
@@ -169,7 +187,7 @@ HttpReply put_cell(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("cell", Json()).is_string())
       return fail("cell must be a string, such as \"310-260-1234\"");
-    return service.set_cell(body["cell"].get<std::string>());
+    return service.position().set_cell(body["cell"].get<std::string>());
   };
   return answer(service, object_of(request, {"cell"}).and_then(apply), kBadRequest);
 }
@@ -177,7 +195,7 @@ HttpReply put_cell(CarService& service, const HttpRequest& request) {
 HttpReply put_position(CarService& service, const HttpRequest& request) {
   static constexpr double kTimeMsMax = 1e13;
   const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading", "speed",
-                                                     "accuracy", "age_ms",    "time_ms"};
+                                                     "accuracy", "age_ms",    "time_ms", "altitude"};
   const auto apply = [&](const Json& body) -> Result<> {
     for (const std::string_view key : keys) {
       const Json value = body.value(std::string(key), Json());
@@ -193,17 +211,50 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
       time = from_ms(*ms);
     }
     const Duration age = from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9));
-    return service.set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
-                            given("accuracy"), age < 0us ? age : age + request.waited, time, false,
-                            given("age_ms").has_value()});
+    return service.position().set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
+                                       given("accuracy"), age < 0us ? age : age + request.waited, time, false,
+                                       given("age_ms").has_value(), given("altitude")});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
+}
+
+Result<car::Intent> intent_of(const Json& body) {
+  car::Intent intent;
+  if (const Json turn = body.value("turn", Json()); !turn.is_null()) {
+    if (turn != "left" && turn != "right" && turn != "straight")
+      return fail(R"(turn must be "left", "right" or "straight")");
+    intent.turn = turn == "left"    ? car::Turn::kLeft
+                  : turn == "right" ? car::Turn::kRight
+                                    : car::Turn::kStraight;
+  }
+  if (const Json metres = body.value("metres", Json()); !metres.is_null()) {
+    if (!metres.is_number()) return fail("metres must be a number");
+    intent.metres = metres.get<double>();
+  }
+  const Json route = body.value("route", Json());
+  if (!route.is_null() && !route.is_array()) return fail("route must be a list of points");
+  for (const Json& point : route) {
+    if (!point.is_array() || point.size() != 2 || !point[0].is_number() || !point[1].is_number())
+      return fail("point {} of the route must be [latitude, longitude]", intent.route.size() + 1);
+    intent.route.push_back({point[0], point[1]});
+  }
+  return intent;
+}
+
+HttpReply put_intent(CarService& service, const HttpRequest& request) {
+  const auto apply = [&](car::Intent intent) { return service.watching().intend(std::move(intent)); };
+  return answer(service, object_of(request, {"turn", "metres", "route"}).and_then(intent_of).and_then(apply),
+                kBadRequest);
+}
+
+HttpReply delete_intent(CarService& service, const HttpRequest&) {
+  return answer(service, service.watching().intend({}), kConflict);
 }
 
 HttpReply put_service(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("available", Json()).is_boolean()) return fail("available must be true or false");
-    service.set_service(body["available"]);
+    service.links().set_service(body["available"]);
     return {};
   };
   return answer(service, object_of(request, {"available"}).and_then(apply), kBadRequest);
@@ -212,7 +263,7 @@ HttpReply put_service(CarService& service, const HttpRequest& request) {
 HttpReply put_channel(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("busy", Json()).is_number()) return fail("busy must be a number from 0 to 1");
-    return service.set_channel_busy(body["busy"]);
+    return service.links().set_channel_busy(body["busy"]);
   };
   return answer(service, object_of(request, {"busy"}).and_then(apply), kBadRequest);
 }
@@ -221,19 +272,19 @@ HttpReply put_horizon(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("x", Json()).is_number() || !body.value("y", Json()).is_number())
       return fail("x and y must be numbers");
-    return service.set_horizon(media::Horizon{body["x"], body["y"]});
+    return service.streaming().set_horizon(media::Horizon{body["x"], body["y"]});
   };
   return answer(service, object_of(request, {"x", "y"}).and_then(apply), kBadRequest);
 }
 
 HttpReply delete_horizon(CarService& service, const HttpRequest&) {
-  return answer(service, service.set_horizon(std::nullopt), kConflict);
+  return answer(service, service.streaming().set_horizon(std::nullopt), kConflict);
 }
 
 HttpReply put_streaming(CarService& service, const HttpRequest& request) {
   if (const Result<Json> body = object_of(request, {}); !body)
     return error_reply(kBadRequest, body.error().message);
-  return answer(service, service.start_streaming(kOpeningWait), kConflict);
+  return answer(service, service.streaming().start_streaming(kOpeningWait), kConflict);
 }
 
 HttpReply put_watching(CarService& service, const HttpRequest& request) {
@@ -245,27 +296,28 @@ HttpReply put_watching(CarService& service, const HttpRequest& request) {
     if (!(*body)["output"].is_string()) return error_reply(kBadRequest, "output must be an output's name");
     output = (*body)["output"].get<std::string>();
   }
-  return answer(service, service.watch(*car, output, system_now() - request.waited), kConflict);
+  return answer(service, service.watching().watch(*car, output, system_now() - request.waited), kConflict);
 }
 
 HttpReply delete_watching(CarService& service, const HttpRequest& request) {
   const Result<Target> car = target_of(request);
   if (!car) return error_reply(kBadRequest, car.error().message);
-  if (!service.unwatch(*car))
-    return error_reply(kNotFound, fmt::format("car {} is not being watched", request.captured));
+  if (!service.watching().unwatch(*car))
+    return error_reply(kNotFound, fmt::format("{} {} is not being watched",
+                                              car->aim == Aim::kCorner ? "the" : "car", request.captured));
   return status(service);
 }
 
 HttpReply delete_streaming(CarService& service, const HttpRequest&) {
-  if (service.is_given_pictures())
+  if (service.streaming().is_given_pictures())
     return error_reply(kConflict,
                        "this car's own program or pipeline gives it pictures, and only that can stop them");
-  service.stop_streaming();
+  service.streaming().stop_streaming();
   return status(service);
 }
 
 HttpReply delete_site(CarService& service, const HttpRequest&) {
-  return answer(service, service.set_site(std::nullopt), kConflict);
+  return answer(service, service.position().set_site(std::nullopt), kConflict);
 }
 
 }  // namespace
@@ -293,6 +345,8 @@ std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) 
           route(Method::kDelete, "/v1/site", delete_site),
           route(Method::kPut, "/v1/cell", put_cell),
           route(Method::kPut, "/v1/position", put_position),
+          route(Method::kPut, "/v1/intent", put_intent),
+          route(Method::kDelete, "/v1/intent", delete_intent),
           route(Method::kPut, "/v1/service", put_service),
           route(Method::kPut, "/v1/channel", put_channel),
           route(Method::kPut, "/v1/horizon", put_horizon),

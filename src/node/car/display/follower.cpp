@@ -28,7 +28,8 @@ Follower::~Follower() {
 bool Follower::can_label(CarId car) const {
   const auto offer = std::ranges::find(scout_.offers, car, &car::HeardOffer::car);
   if (offer == scout_.offers.end()) return car == status_.car;
-  if (offer->codec == Codec::kVp8) return screen_->takes() != Screen::Takes::kBitstream || screen_->traits.caption;
+  if (offer->codec == Codec::kVp8)
+    return screen_->takes() != Screen::Takes::kBitstream || screen_->traits.caption;
   return is_vp8(offer->codec) || offer->codec == Codec::kGenerated;
 }
 
@@ -36,8 +37,9 @@ FollowerStatus Follower::nobody(std::string_view reason, Notes notes) const {
   if (car_.radio_too_slow() || !car_.radio_down().empty()) notes = notes_for_radio_trouble();
   const Instant now = car_.now();
   if (scout_.fixes.disbelieved(now) && scout_.fixes.newest().value_or(Pose{}).expired(now))
-    reason = "this car's positions repeat with no new GNSS time, or do not agree with its speed: their "
-             "source may have hung";
+    reason =
+        "this car's positions repeat with no new GNSS time, or do not agree with its speed: their "
+        "source may have hung";
   return {screen_, {}, std::string(reason), {}, std::move(notes)};
 }
 
@@ -70,7 +72,9 @@ FollowerStatus Follower::choose_corner() {
   if (shows && best) return at_corner(*status_.car);
   if (usable) return at_corner(*best);
   if (!best) return nobody(explain(corner.doubt()), notes_for(corner.doubt()));
-  return nobody(fmt::format("car {} sees round the corner, but its video is passed through and cannot be labelled: it needs reencode = true", raw(*best)),
+  return nobody(fmt::format("car {} sees round the corner, but its video is passed through and cannot be "
+                            "labelled: it needs reencode = true",
+                            raw(*best)),
                 notes_for(car::CornerView::Doubt::kNoCamera));
 }
 
@@ -89,7 +93,6 @@ void Follower::take_over() {
 }
 
 void Follower::look() {
-  
   FollowerStatus next = aim_ == Aim::kCorner ? choose_corner() : choose_ahead();
   if (next.car != status_.car) {
     if (status_.car) watches_.remove(*status_.car, aim_, next.notes);

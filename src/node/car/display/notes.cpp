@@ -16,7 +16,8 @@ std::string caption_for(CarId sender, const Vantage& vantage) {
   const car::Sighting& seen = *vantage.corner;
   const std::string who = fmt::format("{} {}", seen.roadside ? "ROADSIDE CAMERA" : "CAR", raw(sender));
   if (std::abs(seen.to_corner) < kAtCorner) return who + ": AT THE CORNER";
-  return fmt::format("{}: {:.0f} m {} OF THE CORNER", who, std::abs(seen.to_corner), seen.camera.east < 0 ? "LEFT" : "RIGHT");
+  return fmt::format("{}: {:.0f} m {} OF THE CORNER", who, std::abs(seen.to_corner),
+                     seen.camera.east < 0 ? "LEFT" : "RIGHT");
 }
 
 // No warning hides another.
@@ -53,9 +54,10 @@ std::string lost_reason_for(SenderTrouble trouble) {
 
 Notes notes_for(CarId sender, const Vantage& vantage, SenderTrouble trouble, bool unverified) {
   Notes notes{caption_for(sender, vantage),
-          warning_for(trouble, unverified, vantage.ahead.value_or(car::Whereabouts{}).turn),
-          lost_reason_for(trouble)};
-  if (const auto& seen = vantage.corner) notes.corner = {seen->us, seen->turned, seen->camera, seen->looks, seen->corner};
+              warning_for(trouble, unverified, vantage.ahead.value_or(car::Whereabouts{}).turn),
+              lost_reason_for(trouble)};
+  if (const auto& seen = vantage.corner)
+    notes.corner = {seen->us, seen->turned, seen->camera, seen->looks, seen->corner};
   return notes;
 }
 

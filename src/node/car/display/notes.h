@@ -30,8 +30,7 @@ struct Vantage {
   std::optional<car::Sighting> corner;
 };
 
-Notes notes_for(CarId sender, const Vantage& vantage, SenderTrouble trouble,
-                bool unverified = false);
+Notes notes_for(CarId sender, const Vantage& vantage, SenderTrouble trouble, bool unverified = false);
 
 // For such a screen while it has no car.
 Notes notes_for(car::CarAhead::Doubt doubt);

@@ -1,5 +1,5 @@
-// Works out which car is ahead, and which camera sees round the next corner, whether or not anyone has asked. So
-// a driver who signals waits only for the stream. It belongs to the loop.
+// Works out which car is ahead, and which camera sees round the next corner, whether or not anyone has asked.
+// So a driver who signals waits only for the stream. It belongs to the loop.
 #pragma once
 
 #include "car/ahead/car_ahead.h"

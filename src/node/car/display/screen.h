@@ -16,10 +16,10 @@ inline constexpr Duration kRegularKeyGap = 2s;
 
 // What a driver should be told beside the video. Any of them may be empty.
 struct Notes {
-  std::string caption;      // whose camera it is, and how far ahead
-  std::string warning;      // for as long as frames are shown
-  std::string lost_reason;  // for when they are not
-  std::string refusal;      // why there will be no video
+  std::string caption;                      // whose camera it is, and how far ahead
+  std::string warning;                      // for as long as frames are shown
+  std::string lost_reason;                  // for when they are not
+  std::string refusal;                      // why there will be no video
   std::optional<media::CornerPlan> corner;  // It and its caption are drawn on every screen.
 
   bool operator==(const Notes&) const = default;

@@ -188,7 +188,8 @@ void View::present(const ReceivedFrame& frame, const Way& way) {
   const Result<const media::Picture*> picture =
       renderer_.render(frame, {.caption = screen_.traits.caption || notes_.corner ? notes_.caption : "",
                                .warning = notes_.warning,
-                               .dimmed = way->dimmed, .corner = notes_.corner});
+                               .dimmed = way->dimmed,
+                               .corner = notes_.corner});
   if (!picture) return give_up();
   if (screen_.takes() == Screen::Takes::kPictures) return show_if_in_time(frame, *picture, true, way);
   present_as_plain_vp8(frame, **picture, way);

@@ -1,5 +1,6 @@
 // Whether a camera that gives no evidence of life has frozen. It has if its car moves. One at the
-// roadside has unless its noise goes on, for longer than an encoder goes on refining a frozen picture. It has no clock.
+// roadside has unless its noise goes on, for longer than an encoder goes on refining a frozen picture. It has
+// no clock.
 #pragma once
 
 #include "base/pose.h"
