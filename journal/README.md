@@ -33,7 +33,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
 - **Displays:** [the display checks last](display-checks-last.md); [a screen that does not flash](flashes.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
 - **In the car:** [GStreamer's elements](gstreamer-elements.md); [what an overlay needs](frame-annex.md).
-- **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md).
+- **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md).
 
 ## Processes
 

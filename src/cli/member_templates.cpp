@@ -58,6 +58,21 @@ Result<> write_car_config(const FleetFolder& folder, const std::string& radio) {
                                   toml_quoted(radio)));
 }
 
+std::filesystem::path camera_config_path(const FleetFolder& folder, uint32_t id) {
+  return folder.city_path().replace_filename(fmt::format("camera-{}.toml", id));
+}
+
+Result<> write_camera_config(const FleetFolder& folder, uint32_t id, const std::string& radio,
+                             const std::string& roadside_table) {
+  return write_file_atomically(
+      folder.draft_of(camera_config_path(folder, id)),
+      fmt::format("# Run it with: sidelink car camera-{0}.toml\n# Paths are relative to this file.\n"
+                  "city = \"city.toml\"\nidentity = \"car-{0}.key\"\ndata = \"data/car-{0}\"\n\n{1}\n"
+                  "[direct]\ninterface = {2}\n\n[video]\n# source = \"/dev/video0\"\n"
+                  "# capture_delay_ms = 20  # measure it\n# autostart = true\n",
+                  id, roadside_table, toml_quoted(radio)));
+}
+
 Result<> write_trial_car_config(FleetFolder& folder, uint32_t id, uint32_t cars) {
   const uint32_t sender = id - (id - 1) % kConvoyCars;
   std::vector<std::string> peers;

@@ -1,1 +1,1 @@
-sidelink_tests(car sidelink_test_street sidelink_ledger_billing)
+sidelink_tests(car sidelink_test_street sidelink_ledger_billing sidelink_streets)

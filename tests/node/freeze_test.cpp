@@ -27,6 +27,23 @@ TEST(FreezeJudge, ACameraThatWasStillWhileItsCarDroveStaysFrozenUntilItsPictureM
   EXPECT_EQ(verdicts(judge, {0, 0}), "..");
 }
 
+TEST(FreezeJudge, ARoadsideCameraIsWithheldUnlessItsNoiseGoesOn) {
+  FreezeJudge judge;
+  Instant now{1h};
+  const auto shown_of = [&](int pictures, bool shimmers) {
+    int shown = 0;
+    while (pictures-- > 0) {
+      judge.note_shimmer(shimmers, now += 33ms);
+      shown += !judge.frozen(Pose{.at = now, .roadside = true}, now);
+    }
+    return shown;
+  };
+  EXPECT_EQ(shown_of(90, true), 0);
+  EXPECT_GE(shown_of(90, true), 88);
+  EXPECT_LE(shown_of(30, false), 5);
+  for (int key_frame = 0; key_frame < 10; ++key_frame) EXPECT_EQ(shown_of(50, true) + shown_of(10, false), 0);
+}
+
 TEST(FreezeJudge, ASpeedThatIsLateToFallCostsACarAtALightOnlyThatMoment) {
   FreezeJudge judge;
   EXPECT_EQ(verdicts(judge, {3, 0, 1, 0}), "F...");

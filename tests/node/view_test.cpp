@@ -357,11 +357,16 @@ TEST(UnverifiedLabel, EndsAtAFixedTimeAfterTheLastMarkedFrame) {
 
 TEST(Notes, NameTheCarAheadAndWhatADriverMustKnow) {
   EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kNone), Notes{});
-  EXPECT_EQ(notes_for(CarId{17}, car::Whereabouts{41.6}, SenderTrouble::kNone).caption, "CAR 17, 42 m AHEAD");
-  EXPECT_EQ(notes_for(CarId{17}, {{9, car::Whereabouts::Turn::kLeft}}, SenderTrouble::kYielding).warning,
-            "THIS CAR HAS TURNED LEFT. CHANNEL FULL: THIS VIEW IS ABOUT TO END");
-  EXPECT_EQ(notes_for(CarId{17}, {{9, car::Whereabouts::Turn::kRight}}, SenderTrouble::kRadio, true).warning,
-            "UNVERIFIED: CAMERA MAY BE FROZEN. THIS CAR HAS TURNED RIGHT");
+  EXPECT_EQ(notes_for(CarId{17}, {car::Whereabouts{41.6}}, SenderTrouble::kNone).caption,
+            "CAR 17, 42 m AHEAD");
+  EXPECT_EQ(
+      notes_for(CarId{17}, {car::Whereabouts{9, car::Whereabouts::Turn::kLeft}}, SenderTrouble::kYielding)
+          .warning,
+      "THIS CAR HAS TURNED LEFT. CHANNEL FULL: THIS VIEW IS ABOUT TO END");
+  EXPECT_EQ(
+      notes_for(CarId{17}, {car::Whereabouts{9, car::Whereabouts::Turn::kRight}}, SenderTrouble::kRadio, true)
+          .warning,
+      "UNVERIFIED: CAMERA MAY BE FROZEN. THIS CAR HAS TURNED RIGHT");
   EXPECT_EQ(notes_for(CarId{17}, {}, SenderTrouble::kChannelFull), (Notes{.lost_reason = "CHANNEL FULL"}));
   EXPECT_THAT(notes_for(CarId{17}, {}, SenderTrouble::kYielding).warning, testing::HasSubstr("ABOUT TO END"));
 }

@@ -72,10 +72,12 @@ void draw_banner(Picture& picture, const CornerPlan& plan, Box strip, int letter
 
 void draw_plan(Picture& picture, const CornerPlan& plan, Box box) {
   const Offset corner{0, plan.corner};
-  const auto [west, east] = std::minmax({plan.us.east, plan.camera.east, corner.east});
-  const auto [south, north] = std::minmax({plan.us.north, plan.camera.north, corner.north});
+  const Offset looks = direction_of(plan.camera_heading);
+  const Offset seen = plan.camera + looks * (kSpanMin / 2);
+  const auto [west, east] = std::minmax({plan.us.east, plan.camera.east, corner.east, seen.east});
+  const auto [south, north] = std::minmax({plan.us.north, plan.camera.north, corner.north, seen.north});
   const Offset middle{(west + east) / 2, (south + north) / 2};
-  const double span = std::max(kSpanMin, 1.7 * std::max(east - west, north - south));
+  const double span = std::max(kSpanMin, 1.35 * std::max(east - west, north - south));
   const auto at = [&](const Offset& place) {
     const Offset apart = (place - middle) * (box.width / span);
     return Offset{box.x + box.width / 2.0 + apart.east, box.y + box.height / 2.0 - apart.north};
@@ -95,11 +97,10 @@ void draw_plan(Picture& picture, const CornerPlan& plan, Box box) {
   };
   fill(picture, box, kSlate);
   // Only as much of each road as is known.
-  const Offset looks = direction_of(plan.camera_heading);
   road(corner - Offset{0, 2 * span}, corner + Offset{0, kRoadWidth / 2});
   road((plan.camera - corner).along(looks) < 0 ? plan.camera - looks * span : corner,
        plan.camera + looks * (2 * span));
-  wedge(plan.camera, plan.camera_heading, kHalfView, span / 3, kSeen);
+  wedge(plan.camera, plan.camera_heading, kHalfView, span / 4, kSeen);
   marker(plan.camera, plan.camera_heading, kCamera);
   marker(plan.us, plan.our_heading, {kWhite});
 }

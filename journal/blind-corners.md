@@ -1,0 +1,45 @@
+# Blind corners without a map
+
+**Decision (stands).** A camera is taken to look along its own street. It is shown if that street crosses our line just ahead, is shown to reach it, and is at our level.
+Offers carry up to 8 more bytes for that: an altitude with its grade, and where the car was before its last turn. A roadside camera is a car whose signed offer says that it is fixed.
+
+## The problem
+
+`watch = "ahead"` never showed a crossing car or a roadside camera, and showed a car that had stopped past a bend only at 37 m. The aim was a view 3 s before the corner in 95% of drives, with a camera on another road in at most 1 of 1,000.
+
+## What a position cannot say, and what was added
+
+| question | options | choice |
+| --- | --- | --- |
+| A cross street, or a bridge? | Show it with a warning; go by whether we slow down; compare altitudes | Altitudes. On the map the two are the same. With no altitude there is no picture, unless a route, a distance or the car's own turn out of our road proves the junction. |
+| Did a car that stands past the bend come down our road? | Keep its trail, as for the car ahead; put its trail in the offer; put one earlier pose there | One pose, in 3 bytes. It may have stopped before we heard it, so we have no trail. A steady bend is followed back from that pose. |
+| Which corner, once we turn? | Keep the chosen camera's corner; freeze our own line while we turn | Freeze the line. Every camera is then judged in one frame, and the view ends by itself when we drive straight again. |
+| Who says that a camera is at the roadside? | A role in the credential; a flag in the offer | The flag. Any member can already state any position, so a signature of the fleet's would prove nothing, and credentials keep their format. |
+| Where does the plan go? | Shrink the picture into a frame; a top corner; a bottom corner | The bottom right. Shrinking costs far cars their contrast. Nothing that is over 8 m away stands in the last quarter of the rows. The border changes only colour. |
+
+## Wrong guesses
+
+- The first run had 3% wrong picks, nearly all on parallel streets. The judge was wrong: once we have turned, a street that ran beside ours is the next crossing.
+- A roadside camera that is skewed by 10° and stands 20 m away puts its corner 4 m short. With 5 m of room the view broke just as we turned in, in 32 of 2,000 drives. With 10 m, and the camera's own place as a second witness, it broke in 9 of 4,000.
+- A car that comes round toward us was often the nearest, took the view, and was gone a second later. Facing us now costs a camera its rank.
+- Altitudes were first carried to the corner with a grade that erred by 1.5%. That showed 5 bridges in 2,000 drives with ordinary fixes, and 2% shows 5 in 4,000, at a cost of about 2 points of views in time.
+
+## The car ahead
+
+Choosing began with the wish, and so took 3 s. It now runs all the time. Two changes make the lane quicker to tell. These are 3,000 drives on a straight road, with a car in the next lane in half of them.
+
+| | picked within 3 s of being heard, 1 m of scatter | wrong lane, ordinary fixes | wrong lane, rough fixes |
+| --- | ---: | ---: | ---: |
+| before | 14% | 5 | 54 |
+| a first position counts for the 1.5 s that its filter remembers | 49% | 5 | 58 |
+| a mean that rules out the next lane by 3.2 standard errors decides | 34% | 9 | 94 |
+| both | 68% | 7 | 99 |
+
+The second buys speed with wrong picks where errors last, so as landed it also needs the mean to be within 1.24 m of our lane's middle. Two cars' fixes that scatter by 1 m once a second cannot tell a lane in 3 s at 95%, at these odds of a wrong one.
+
+A leader was dropped 8 s after it turned, which was 2 s before we followed. It is now kept if its turn is as wide as a road's bend, or we are about to reach it. Headings that are worked out from positions lag, and made a corner of 10 m look like a bend, so they do not count.
+
+## A frozen camera at the roadside
+
+A car's movement is what convicts its camera, and a roadside camera never moves. Treating it as a car that stands showed a frozen street for good, as unverified. Treating it as one that moves would withhold every empty street from a network camera.
+So without a counter or direct noise, its pictures are shown as unverified only while most of their rows go on changing, and have for 3 s. That is longer than an encoder refines a frozen picture after a key frame.

@@ -1,0 +1,117 @@
+// Blind corners: drives that are laid out one by one, and drawn ones. We come from the south, to (0, 0).
+#include <gtest/gtest.h>
+
+#include "lab/streets/judge.h"
+#include "support/known_bug.h"
+
+namespace sidelink::lab {
+namespace {
+
+constexpr Gnss kExact{"exact", 200ms};
+
+Path north_to_corner(double short_by) { return Path({{0, -400}, 0}).straight(400 - short_by); }
+Path bend(double radius) { return north_to_corner(radius).turn(90, radius).straight(400); }
+Path westward(double north) { return Path({{400, north}, 270}).straight(800); }
+
+// At 10 m/s, we come to the corner at 20 s.
+Drive on(const Path& ours, double enters, const Path& next_road) {
+  Drive drive{.actors = {{"ours", lab::Run(ours, 10).passing(enters, 20)}},
+              .our_road = north_to_corner(400 - enters),
+              .next_roads = {next_road},
+              .enters_s = 20,
+              .gnss = kExact};
+  drive.leaves_s = drive.actors[0].run.seconds_at(enters + 45);
+  drive.ends_s = drive.leaves_s;
+  return drive;
+}
+
+Drive at_crossing() {
+  Drive drive = on(north_to_corner(-400), 392, westward(0));
+  drive.leaves_s = 21.5;
+  return drive;
+}
+Drive at_bend() { return on(bend(30), 370, Path({{0, -30}, 0}).turn(90, 30).straight(400)); }
+
+CornerVerdict with(Drive drive, const Actor& camera) {
+  drive.actors.push_back(camera);
+  return judge_corner(drive);
+}
+
+void expect_shown(const CornerVerdict& verdict) {
+  EXPECT_TRUE(verdict.in_time) << verdict.doubt;
+  EXPECT_FALSE(verdict.broken);
+  EXPECT_FALSE(verdict.mislabelled);
+}
+
+TEST(Corners, ACarOnTheCrossStreetIsShown) {
+  expect_shown(with(at_crossing(), {"crossing", lab::Run(westward(0), 10).passing(392, 20)}));
+}
+
+TEST(Corners, ACarThatStoppedPastTheBendBeforeWeHeardItIsShownAllTheWayRound) {
+  Drive drive = at_bend();
+  drive.range_hidden = 140;
+  expect_shown(with(drive, {"stopped", lab::Run(bend(30), 10, 437).passing(437, 0)}));
+}
+
+TEST(Corners, ACarOnABridgeOrInAnUnderpassIsNot) {
+  for (const double raised : {6, -6})
+    EXPECT_EQ(with(at_crossing(), {"bridge", lab::Run(westward(0), 10).passing(392, 20), raised}).wrong, "");
+}
+
+TEST(Corners, NorIsOneThatHasTurnedOffAParallelStreet) {
+  const Path away = Path({{18, -400}, 0}).straight(350).turn(90, 8).straight(400);
+  EXPECT_EQ(with(at_crossing(), {"elsewhere", lab::Run(away, 10, 375).passing(375, 5)}).wrong, "");
+}
+
+TEST(Corners, AStreetBehindTheHousesIsNotShownIfWeHaveSaidWhereWeTurn) {
+  Drive drive = on(bend(8), 392, westward(0));
+  drive.turn = car::Turn::kRight;
+  for (const Drive::Told told : {Drive::Told::kRoute, Drive::Told::kTurnAndMetres}) {
+    drive.told = told;
+    EXPECT_EQ(with(drive, {"behind", lab::Run(westward(30), 10).passing(392, 21)}).wrong, "");
+  }
+}
+
+// Its fixes are those of a car at the second of two crossings.
+TEST(KnownBugOfCorners, AStreetBehindTheHousesAtWhichOursEndsIsNotShown) {
+  const CornerVerdict verdict =
+      with(on(bend(8), 392, westward(0)), {"behind", lab::Run(westward(25), 10).passing(392, 19)});
+  known_bug([&] { EXPECT_EQ(verdict.wrong, ""); });
+}
+
+// The benchmark has the rates. These bounds only catch a rule that has broken.
+TEST(Corners, MostDrawnDrivesAreShownInTimeAndHardlyAnyWrongly) {
+  int due = 0;
+  int in_time = 0;
+  int wrong = 0;
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    const CornerVerdict verdict = judge_corner(draw_corner(seed, kGnssKinds[seed % 2]));
+    due += verdict.due;
+    in_time += verdict.due && verdict.in_time;
+    wrong += !verdict.wrong.empty();
+    EXPECT_FALSE(verdict.mislabelled) << seed;
+  }
+  EXPECT_GT(due, 200);
+  EXPECT_GT(in_time, 0.88 * due);
+  EXPECT_LE(wrong, 2);
+}
+
+TEST(Following, TheLeaderIsKeptThroughABendHoweverFarAheadItIs) {
+  for (const double gap : {30, 100, 180}) {
+    Drive drive = at_bend();
+    drive.range_hidden = 300;
+    drive.actors.push_back({"leader", lab::Run(bend(30), 10).passing(370 + gap, 20)});
+    const FollowingVerdict verdict = judge_following(drive, -25);
+    EXPECT_TRUE(verdict.picked_s) << gap;
+    EXPECT_FALSE(verdict.dropped) << gap;
+  }
+}
+
+TEST(Following, ARoadsideCameraIsNeverTheCarAhead) {
+  Drive drive = at_crossing();
+  drive.actors.push_back({"roadside", lab::Run(north_to_corner(0), 10, 390).passing(390, -100), 0, true});
+  EXPECT_FALSE(judge_following(drive, 0).picked_s);
+}
+
+}  // namespace
+}  // namespace sidelink::lab
