@@ -112,7 +112,8 @@ class Corners(FleetTest):
         camera = self.loopback_car(2, ALONE + roadside(0, 0, 400))
         self.assertIn("heading must be from 0 to 360", self.sidelink("car", str(camera.config), expect=2))
         camera = self.loopback_car(2, ALONE + roadside(0, 0, 40)).start()
-        self.assertIn("roadside camera", camera.call("PUT", "/v1/position", '{"latitude":1,"longitude":1}')[1])
+        _, text = camera.call("PUT", "/v1/position", '{"latitude":1,"longitude":1}')
+        self.assertIn("roadside camera", text)
 
     def test_a_camera_is_enrolled_with_its_place(self) -> None:
         self.found_city(1)
