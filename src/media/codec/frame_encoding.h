@@ -2,16 +2,18 @@
 // would otherwise end over its limit or under its floor.
 //
 // Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
-// frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave.
+// frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave. A
+// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser.
 #pragma once
 
 #include <array>
 #include <future>
 
+#include "media/blocks/encoder.h"
 #include "media/codec/frame_planner.h"
+#include "media/codec/reference_store.h"
 #include "media/codec/side_thread.h"
 #include "media/codec/tile_encoder.h"
-#include "media/vp8/encoder.h"
 
 namespace sidelink::media {
 
@@ -19,10 +21,9 @@ namespace sidelink::media {
 struct EncodingTools {
   int speed = 0;
   // For the tiles at even places, and for those at odd places, so that two threads share none.
-  std::array<vp8::Encoder, 2> encoders;
-  // Likewise, the source and the reference of a halved tile.
-  std::array<Picture, 2> small_sources;
-  std::array<Picture, 2> small_references;
+  std::array<blocks::Encoder, 2> encoders;
+  std::array<TileBench, 2> benches;
+  std::array<Picture, 2> small_sources;  // of halved tiles
   FramePlanner planner;
   std::unique_ptr<SideThread> side_thread;  // null if there is to be only one thread
   // The last frame was not finished. So the next is held whole, or the beginnings of frames could use up
@@ -34,9 +35,10 @@ class FrameEncoding {
  public:
   struct Pictures {
     const Picture& source;
-    const Picture* reference;  // null for a key frame
-    Picture& draft;            // receives the frame as it will be decoded, for use as a later reference
-    Readout& readout;          // of the source
+    const Reference* reference;  // null for a key frame
+    FrameNumber age;             // of that
+    Reference& draft;            // receives the frame as it will be decoded, for use as a later reference
+    Readout& readout;            // of the source
   };
 
   FrameEncoding(EncodingTools& tools, const Pictures& pictures, const FramePlanner::Scene& scene,
@@ -44,7 +46,7 @@ class FrameEncoding {
   ~FrameEncoding();
 
   // The size of the whole picture's sharpest key frame. It stops encoding tiles once they have `enough`.
-  Result<double> sharpest_key_bytes(double enough);
+  double sharpest_key_bytes(double enough);
 
   // `header` has the number, reference and capture of every piece.
   Result<EncodedFrame> send(const SourceFrame& header, const PieceSink& sink);
@@ -52,20 +54,23 @@ class FrameEncoding {
 
  private:
   struct Try {
+    size_t place = 0;
     int quantiser = 0;  // the tile's own
     Bytes piece;
   };
 
-  using LaterTry = std::shared_future<Result<Try>>;  // made by whichever thread first waits for it
+  using LaterTry = std::shared_future<Try>;  // made by whichever thread first waits for it
 
   double bytes_needed(size_t place, double spent) const;
   int first_quantiser(size_t place, double spent) const;
   void reconstruct_sent_tile(size_t side);
-  Result<Try> compress(const TilePlan& tile, int quantiser);
+  Try compress(const TilePlan& tile, int quantiser);
   Result<> await_rows(size_t place);
   LaterTry try_later(size_t place, double spent);
   Result<Try> first_try(size_t place);
-  Result<Bytes> fit(size_t place, Try attempt);
+  Try fit(size_t place, Try attempt);
+  bool may_need_squeezing(std::span<const Try> held) const;
+  void squeeze(std::span<Try> held);
 
   EncodingTools& tools_;
   Pictures pictures_;
@@ -81,8 +86,9 @@ class FrameEncoding {
   // For each encoder, the tile that it has sent but has not yet filtered and copied into `pictures_.draft`.
   // That work is put off so that it does not delay the tile's packets.
   std::array<std::optional<Tile>, 2> unreconstructed_;
-  std::array<Tile, 2> shrunk_;  // for each encoder, the tile whose small pictures it holds
-  LaterTry aside_;              // the first encoding of the next tile, if the side thread may do that
+  std::array<Tile, 2> prepared_;  // for each encoder, the tile whose basis and small source it holds
+  std::array<const blocks::Basis*, 2> bases_{};
+  LaterTry aside_;  // the first encoding of the next tile, if the side thread may do that
 };
 
 }  // namespace sidelink::media

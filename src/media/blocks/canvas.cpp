@@ -1,0 +1,125 @@
+#include "media/blocks/canvas.h"
+
+#include <utility>
+
+namespace sidelink::media::blocks {
+namespace {
+
+// A distant brake light is a few coefficients of colour, and a key frame is coarse.
+constexpr int kColourStepEighths = 7;
+constexpr int kKeyColourStepEighths = 6;
+
+// The loop filter grows with the step up to this one. A stronger one would blur a distant motorcycle.
+constexpr int kFilteredStepMax = 90;
+// Predictions that are further apart than this, in quarters of a pixel, leave an edge even with no levels.
+constexpr int kAlikeMotionMax = 2;
+
+}  // namespace
+
+void Canvas::begin(PictureSize size, Header header, const Basis& basis) {
+  header_ = header;
+  filtered_ = false;
+  model_ = header.key ? learnt_model() : basis.model;
+  grid_.resize(size);
+  const PictureSize needed{kSide * grid_.columns(), kSide * grid_.rows()};
+  if (needed.width > picture_.width() || needed.height > picture_.height())
+    picture_ =
+        Picture({std::max(needed.width, picture_.width()), std::max(needed.height, picture_.height())});
+  first_ = {picture_.row(0, 0), picture_.row(1, 0), picture_.row(2, 0), picture_.width()};
+  for (int finer = 0; finer <= kFinerMax; ++finer)
+    steps_[finer] = {
+        level_step(header.step, finer),
+        level_step(header.step * (header.key ? kKeyColourStepEighths : kColourStepEighths) / 8, finer)};
+}
+
+inline Corner<uint8_t> Canvas::corner_of(Place place) const {
+  const ptrdiff_t colour = kHalf * (place.row * (first_.stride >> 1) + place.column);
+  return {first_.brightness + kSide * (place.row * first_.stride + place.column), first_.blue + colour,
+          first_.red + colour, first_.stride};
+}
+
+// At an edge of the tile, the other border's first pixel stands in.
+Borders Canvas::borders(Place place) const {
+  Borders borders;
+  const auto gather = [&](const uint8_t* first, ptrdiff_t stride, int at, auto length) {
+    if (place.column > 0)
+      for (int y = 0; y < length; ++y) borders.left[at + y] = first[y * stride - 1];
+    else
+      std::memset(borders.left + at, place.row > 0 ? first[-stride] : 128, length);
+    if (place.row > 0)
+      std::memcpy(borders.above + at, first - stride, length);
+    else
+      std::memset(borders.above + at, borders.left[at], length);
+  };
+  const Corner<uint8_t> corner = corner_of(place);
+  gather(corner.brightness, corner.stride, 0, std::integral_constant<int, kSide>{});
+  gather(corner.blue, corner.stride >> 1, kSide, std::integral_constant<int, kHalf>{});
+  gather(corner.red, corner.stride >> 1, kSide + kHalf, std::integral_constant<int, kHalf>{});
+  return borders;
+}
+
+void Canvas::add_residual(const Macroblock& block, const Levels& levels, Pixels& pixels) const {
+  if (!block.split && (block.coded & 1) != 0)
+    kernels_->add_whole(levels.data(), step_of(block.finer, false), pixels.data());
+  for (int index = block.split ? 0 : kBlue; index < kBlocks; index += 2)
+    if ((block.coded >> index & 3) != 0)
+      kernels_->add_pair(&levels[first_sample_of(index)], step_of(block.finer, index == kBlue),
+                         &pixels[first_sample_of(index)]);
+}
+
+void Canvas::put(Place place, const Macroblock& block, const Pixels& pixels) {
+  grid_.at(place) = block;
+  kernels_->put(pixels.data(), corner_of(place));
+}
+
+// The macroblock's upper edges, or its left ones.
+template <bool kAbove>
+void Canvas::filter_edges(Place place) {
+  const Macroblock& own = grid_.at(place);
+  const Macroblock& other = kAbove ? grid_.above(place) : grid_.left_of(place);
+  const auto smooth = kAbove ? kernels_->filter_above : kernels_->filter_left_of;
+  const auto [first, blue, red, stride] = corner_of(place);
+  const ptrdiff_t along = kAbove ? kHalf : kHalf * stride;
+  const ptrdiff_t across = kAbove ? kHalf * stride : kHalf;
+  constexpr int kNextAlong = kAbove ? 1 : 2;  // among the blocks
+  constexpr int kNextAcross = 3 - kNextAlong;
+  const int step = std::min(header_.step, kFilteredStepMax);
+  const auto strong = static_cast<int16_t>(2 + step / 4);
+  const auto weak = static_cast<int16_t>(1 + step / 5);
+  // Each eight lines are filtered strongly if a block beside them has levels.
+  const auto limits = [&](unsigned coded, int second, int16_t least) {
+    return EdgeLimits{{(coded & 1) != 0 ? strong : least, (coded >> second & 1) != 0 ? strong : least},
+                      static_cast<int16_t>(6 + step / 4)};
+  };
+  if (own.split)
+    smooth(first + across, first + across + along, stride,
+           limits(own.coded | own.coded >> kNextAcross, kNextAlong, 0));
+  if ((kAbove ? place.row : place.column) == 0) return;
+  const bool intra = is_intra(own.mode) || is_intra(other.mode);
+  const int apart = std::abs(own.motion.x - other.motion.x) + std::abs(own.motion.y - other.motion.y);
+  const int16_t least = intra ? strong : apart > kAlikeMotionMax ? weak : int16_t{0};
+  if (const unsigned coded = own.coded | other.coded >> kNextAcross;
+      least > 0 || (coded & (1 | 1 << kNextAlong)) != 0)
+    smooth(first, first + along, stride, limits(coded, kNextAlong, least));
+  if (const unsigned coded = (own.coded | other.coded) >> kBlue; intra || coded != 0)
+    smooth(blue, red, stride / 2, limits(coded, 1, least));
+}
+
+void Canvas::filter() {
+  if (std::exchange(filtered_, true)) return;
+  for (int row = 0; row < grid_.rows(); ++row) {
+    for (int column = 0; column < grid_.columns(); ++column) filter_edges<false>({column, row});
+    for (int column = 0; column < grid_.columns(); ++column) filter_edges<true>({column, row});
+  }
+}
+
+void Canvas::copy_to(Picture& picture, Window window) const {
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    const int shift = plane == 0 ? 0 : 1;
+    for (int y = 0; y < window.height >> shift; ++y)
+      std::copy_n(picture_.row(plane, y), window.width >> shift,
+                  picture.row(plane, (window.y >> shift) + y) + (window.x >> shift));
+  }
+}
+
+}  // namespace sidelink::media::blocks
