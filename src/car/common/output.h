@@ -10,7 +10,7 @@
 namespace sidelink::car {
 
 // In config.h, which only the files that read or write a setting should include.
-struct Config;
+struct Config;  // NOLINT(bugprone-forward-declaration-namespace): a relay has one too
 struct Policy;
 
 using sidelink::Pose;
