@@ -108,7 +108,7 @@ The eight that the checker lists were all on two-way roads. The simulated tenth 
 
 ## Wrong guesses, and the next run
 
-- We guessed that 114 cars would take a third of a core, as they do on our own machine. They took two thirds, and a street that is so busy runs late. The next run needs about 90 machines of cars.
+- We guessed that 114 cars would take a third of a core. They took two thirds, and a street that is so busy runs late. The next run needs about 90 machines of cars.
 - We had planned on a minute for the last bills. They took five, which was half of the run's cost.
 
 ## How the lab runs the packaged relay
