@@ -86,6 +86,95 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Some relays have not reloaded the newest city file"}
+  - name: sidelink-repairs
+    rules:
+      # Cars that are cut off can report nothing, but they leave with no last report, unlike those that park.
+      # Both of these go on firing until cars are back.
+      - alert: RepairsCutOff
+        expr: >
+          (sum(increase(sidelink_relay_last_streams_lost_total[2m]))
+             > 2 * sum(increase(sidelink_relay_last_cars_left_total[2m]))
+           or sum(ALERTS{alertname="RepairsCutOff", alertstate="firing"}))
+          and sum(sidelink_relay_cars) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The last streams fell silent together, and no car has reached a relay since"}
+      - alert: CarsVanished
+        expr: >
+          sum(sidelink_relay_cars) < (sum(sidelink_relay_cars offset 3m) >= 100) / 2
+          or sum(sidelink_relay_cars) < sum(max_over_time(sidelink_relay_cars[1h])) / 2
+             and sum(ALERTS{alertname="CarsVanished", alertstate="firing"})
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Over half of the cars have left the relays within minutes; {{ $value }} remain"}
+      - record: sidelink:frames_lost:rate1m
+        expr: >
+          rate(sidelink_relay_frames_due_total[1m]) - rate(sidelink_relay_frames_shown_total[1m])
+          - rate(sidelink_relay_frames_missed_elsewhere_total[1m])
+      - alert: RepairsRescueNothing
+        expr: >
+          sum(sidelink:frames_lost:rate1m) > 0.02 * (sum(rate(sidelink_relay_frames_due_total[1m])) > 10)
+          and sum(sidelink:frames_lost:rate1m) > 50 * sum(rate(sidelink_relay_frames_rescued_total[1m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Cars lose {{ $value | humanize }} frames a second, and repairs rescue next to none"}
+      - alert: SiteRescuesNothing
+        expr: >
+          sidelink:frames_lost:rate1m > 0.02 * (rate(sidelink_relay_frames_due_total[1m]) > 300)
+          and sidelink:frames_lost:rate1m > 50 * rate(sidelink_relay_frames_rescued_total[1m])
+        for: 3m
+        labels: {severity: warning}
+        annotations: {summary: "Repairs rescue next to no frames at {{ $labels.instance }}"}
+      - alert: CarTwins
+        expr: max by (car) (sidelink_relay_car_twins) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Two cars are using the key of car {{ $labels.car }}"}
+  - name: sidelink-limits
+    rules:
+      # Every relay has the whole fleet's figures. One that is cut off has old ones, perhaps of the last month.
+      - record: sidelink:month_is_fresh
+        expr: sidelink_relay_month_age_seconds < 600 and sidelink_relay_month_end_timestamp_seconds > time()
+      - record: sidelink:limit_spent_bytes
+        expr: max by (of) (sidelink_relay_limit_spent_bytes and on (instance) sidelink:month_is_fresh)
+      - record: sidelink:limit_bytes
+        expr: max by (of) (sidelink_relay_limit_bytes and on (instance) sidelink:month_is_fresh)
+      # At the pace of the last day. On a month's first day there is none.
+      - record: sidelink:limit_forecast_bytes
+        expr: >
+          sidelink:limit_spent_bytes
+          + (sidelink:limit_spent_bytes - sidelink:limit_spent_bytes offset 1d)
+            * scalar(max(sidelink_relay_month_end_timestamp_seconds) - time()) / 86400
+          and on () time() - max(sidelink_relay_month_start_timestamp_seconds) > 86400 + 600
+      - alert: LimitNear
+        expr: (sidelink:limit_spent_bytes / sidelink:limit_bytes >= 0.8) < 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the monthly limit of {{ $labels.of }} is spent"}
+      - alert: LimitReached
+        expr: sidelink:limit_spent_bytes >= sidelink:limit_bytes
+        labels: {severity: critical}
+        annotations: {summary: "The monthly limit of {{ $labels.of }} is spent, so its repairs have stopped"}
+      - alert: LimitWillBePassed
+        expr: >
+          sidelink:limit_forecast_bytes / sidelink:limit_bytes > 1
+          and sidelink:limit_spent_bytes < sidelink:limit_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "At the last day's pace, {{ $labels.of }} needs {{ $value | humanizePercentage }} of its monthly limit"}
+      - alert: CarsNearLimit
+        expr: max(sidelink_relay_cars_near_limit and on (instance) sidelink:month_is_fresh) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} cars have used 80% of their own monthly limits"}
+      - alert: CarsWillPassLimit
+        expr: >
+          max(sidelink_relay_cars_heading_past_limit and on (instance) sidelink:month_is_fresh) > 0
+          and time() - max(sidelink_relay_month_start_timestamp_seconds) > 7 * 86400
+        for: 1d
+        labels: {severity: info}
+        annotations: {summary: "At their pace in this month, {{ $value }} cars will reach their own limits"}
+      - alert: LimitsUnread
+        expr: sidelink_relay_month_age_seconds > 600
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot read the month's spending, so its cars under a shared limit will lose their repairs"}
   - name: sidelink-member
     rules:
       - alert: ReloadFailed

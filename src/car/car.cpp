@@ -37,6 +37,7 @@ struct Car::Parts {
   wire::Settings settings_given;
   wire::Settings settings;  // in force
   uint32_t slip_changes_followed = 0;
+  uint32_t slip_changes_limiting = 0;
   std::vector<wire::FleetKey> slips_checked_under = context.trust.keys();
   std::optional<Position> asked_for_sites_at;
 
@@ -225,8 +226,23 @@ struct Car::Parts {
     }
   }
 
-  // A stream's cars have agreed on how it is paid for, so settings change only between streams.
+  wire::Settings settings_in_slips() const {
+    return without_pinned(context.slips.settings_of(context.id()).value_or(wire::Settings()), own_policy);
+  }
+
+  // A stop and the limits hold at once.
+  void follow_limits() {
+    if (std::exchange(slip_changes_limiting, context.slip_changes) == context.slip_changes) return;
+    const wire::Settings next = settings_in_slips();
+    context.month.follow(next, context.slips.settings_rank());
+    if (context.month.wish()) ++context.dealings_version;
+    take_limits(next, settings_given);
+    take_limits(next, settings);
+  }
+
+  // A stream's cars have agreed on how it is paid for, so the other settings change only between streams.
   void follow_settings(Instant now) {
+    follow_limits();
     if (slip_changes_followed == context.slip_changes) return;
     const auto is_live = [&](const Watch& each) {
       const OfferBoard::Entry* offered = offers.find(each.sender());  // a restart may end one unannounced
@@ -237,8 +253,7 @@ struct Car::Parts {
         std::ranges::any_of(watches, is_live))
       return;
     slip_changes_followed = context.slip_changes;
-    const wire::Settings next =
-        without_pinned(context.slips.settings_of(context.id()).value_or(wire::Settings()), own_policy);
+    const wire::Settings next = settings_in_slips();
     if (std::exchange(settings_given, next) == next) return;
     end_stream(now);
     settings = next;
@@ -263,7 +278,10 @@ struct Car::Parts {
       asked_for_sites_at = context.pose->position();
       ++context.dealings_version;
     }
-    if (std::exchange(slips_checked_under, context.trust.keys()) == context.trust.keys()) return;
+    const std::optional<wire::Credential>& signer = context.slips.signer();
+    if (std::exchange(slips_checked_under, context.trust.keys()) == context.trust.keys() &&
+        (!signer || context.trust.still_valid(*signer, signer->expiry)))
+      return;
     ++context.slip_changes;
     for (const Bytes& slip : std::exchange(context.slips, {}).all()) context.learn(slip);
   }
@@ -623,6 +641,9 @@ const std::optional<wire::Credential>& Car::renewal() const { return parts_->con
 WriterId Car::writer() const { return parts_->context.writer; }
 const wire::Trust& Car::trust() const { return parts_->context.trust; }
 Troubles& Car::troubles() { return parts_->context.troubles; }
+
+MonthMeter& Car::month() { return parts_->context.month; }
+const MonthMeter& Car::month() const { return parts_->context.month; }
 
 const Counters<Counter>& Car::counters() const { return parts_->context.counters; }
 

@@ -8,6 +8,7 @@
 #include "base/tariff.h"
 #include "car/common/config.h"
 #include "car/common/counter.h"
+#include "car/common/month_meter.h"
 #include "car/common/path_state.h"
 #include "car/common/shared_clock_state.h"
 #include "car/common/troubles.h"
@@ -118,6 +119,8 @@ class Car {
   const wire::Slips& slips() const;  // to be stored with those, and laid over the city file
   uint32_t slip_changes() const;
   const wire::Settings& settings() const;  // those of the fleet's that are in force
+  MonthMeter& month();                     // for its status, and to be stored about once a second
+  const MonthMeter& month() const;
   const Counters<Counter>& counters() const;
 
  private:

@@ -29,6 +29,7 @@ void review_dealings(Context& context, const std::optional<Sender>& sender, cons
                      const OfferBoard& offers, const RelayLink& link, Instant now) {
   Members members;
   add(members, context.config.identity.credential);
+  if (context.slips.signer()) add(members, *context.slips.signer());
   if (sender) {
     for (const Watcher& watcher : sender->audience().watchers()) add(members, watcher.credential);
   }

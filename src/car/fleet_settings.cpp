@@ -34,12 +34,15 @@ wire::Settings fitted_to(const SourceInfo& source, wire::Settings settings, cons
   return settings;
 }
 
-// The rate is for the car's driver, which has the encoder.
-Policy with_settings(Policy own, const wire::Settings& settings) {
-  if (settings.contains(kRepair)) {
-    own.repair = settings.at(kRepair) != 0;
-    own.asks_without_repair = true;
+void take_limits(const wire::Settings& from, wire::Settings& into) {
+  for (const wire::Setting each : {kRepair, kCarLimit, kPooled}) {
+    into.erase(each);
+    if (from.contains(each)) into[each] = from.at(each);
   }
+}
+
+// The rate is for the car's driver, which has the encoder. `repair` and the limits are for its MonthMeter.
+Policy with_settings(Policy own, const wire::Settings& settings) {
   if (settings.contains(kResend)) own.direct_resend = settings.at(kResend) != 0;
   if (settings.contains(kAdaptive)) own.adaptive = settings.at(kAdaptive) != 0;
   if (settings.contains(kBudgetPercent)) own.budget_share = settings.at(kBudgetPercent) / 100;

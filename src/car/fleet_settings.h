@@ -11,6 +11,7 @@ wire::Settings without_pinned(wire::Settings settings, const Policy& own);
 // for news, this raises it as far as that takes, but never above the car's own.
 wire::Settings fitted_to(const SourceInfo& source, wire::Settings settings, const Policy& own,
                          const Prices& prices);
+void take_limits(const wire::Settings& from, wire::Settings& into);  // and `repair`
 Policy with_settings(Policy own, const wire::Settings& settings);
 
 }  // namespace sidelink::car

@@ -1,7 +1,10 @@
 // `sidelink apply`: delivers the city file, the settings and the credentials of the fleet's folder.
 #include <future>
 
+#include "cli/apply_settings.h"
 #include "cli/fleet_options.h"
+#include "cli/operator_files.h"
+#include "fleet/fleet_folder.h"
 #include "fleet/following.h"
 #include "fleet/overwriting.h"
 #include "fleet/sites_file.h"
@@ -16,12 +19,7 @@ using Lapsed = ledger::QueryClient::Lapsed;
 
 constexpr Duration kAnswerWait = 3s;
 
-struct Options {
-  std::filesystem::path folder;
-  bool dry_run = false;
-  bool overwrite = false;
-  double timeout_s = 600;
-};
+using Options = ApplyOptions;
 
 fleet::Depots depots_of(const wire::City& city, const ledger::QueryClient& client, Lapsed lapsed) {
   fleet::Depots depots;
@@ -80,12 +78,8 @@ void print_plan(const fleet::Publication& made, const fleet::Fleetwide& relays) 
                    ? "no change"
                    : fmt::format("new to {} of the {} relays that answer", lacking, at_relays.size()));
     if (lacking == 0 || head.part > Part::kSettings) continue;
-    const std::vector<std::string> lines = head.part == Part::kCity
-                                               ? fleet::describe_news(made.city().trust, relays.records)
-                                               : fleet::describe(*made.settings());
-    for (const std::string& line : std::span(lines).first(std::min(lines.size(), fleet::kListedMax)))
-      fmt::print("  {}\n", line);
-    if (lines.size() > fleet::kListedMax) fmt::print("  and {} more\n", lines.size() - fleet::kListedMax);
+    print_some(head.part == Part::kCity ? fleet::describe_news(made.city().trust, relays.records)
+                                        : fleet::describe(*made.settings()));
   }
   std::fflush(stdout);
 }
@@ -128,14 +122,18 @@ struct Published {
 };
 
 // The files are read while the relays answer.
-Result<Published> publish(const Options& options, fleet::Survey& survey, bool& any_answers) {
+Result<Published> publish(const Options& options, fleet::Survey& survey,
+                          const fleet::SettingsAtRelays& settings, bool& any_answers) {
   std::optional made(fleet::Publication::read(options.folder, options.overwrite));
   if (!*made) return fail(made->error());
-  const fleet::Fleetwide relays = survey.compare_with((*made)->city(), (*made)->city_applied());
+  fleet::Fleetwide relays = survey.compare_with((*made)->city(), (*made)->city_applied());
+  for (fleet::Stamps& each : relays.stamps) {
+    if (settings.revoked.contains(each[raw(Part::kSettings)].digest)) each[raw(Part::kSettings)] = {};
+  }
   any_answers = !relays.stamps.empty();
-  const Result<fleet::Told> told =
-      options.overwrite ? fleet::read_told(survey, (*made)->city().trust.root()) : fleet::Told();
+  Result<fleet::Told> told = options.overwrite ? fleet::read_told(survey, settings.date_max) : fleet::Told();
   if (!told) return fail(told.error());
+  told->has_revoked_settings = !settings.revoked.empty();
   if (const Result<> whole = fleet::check_has_all((*made)->city(), told->sites, relays.records); !whole)
     return fail(whole.error());
   if (options.overwrite && any_answers && !options.dry_run) {
@@ -162,13 +160,37 @@ Result<Published> publish(const Options& options, fleet::Survey& survey, bool& a
         "folder that was last applied. If that is lost, `sidelink apply --overwrite` keeps the relays' "
         "revocations and members, and replaces the rest with this folder's");
   fleet::warn_of_weak_spots(files.city());
+  for (const auto& [digest, signer] : settings.revoked)
+    fmt::print("The relays' settings are by operator {}, whose key is revoked. This folder's replace them.\n",
+               signer);
   if (any_answers) print_plan(files, relays);
   return (options.dry_run || !any_answers ? Result<>() : files.remember()).map([&] {
     return Published{files.city(), files.editions()};
   });
 }
 
+Result<int> run_as_operator(const Options& options) {
+  const Result<node::MemberFiles> member = load_writer(options.folder / fleet::kCityName, options.identity);
+  if (!member) return fail(member.error());
+  const wire::City& city = *member->city;
+  const ledger::QueryClient client(city, member->identity, kAnswerWait);
+  fleet::Survey survey(depots_of(city, client, Lapsed::kRefused), {}, half_of_the_relays(city));
+  if (std::ranges::none_of(city.sites,
+                           [&](const wire::Site& site) { return survey.has_answered(site.id); })) {
+    fmt::print("No relay answers, or this key is revoked, so nothing was applied.\n");
+    return kExitFailed;
+  }
+  const auto edition = publish_as_operator(options, survey, member->identity, city.trust);
+  if (!edition) return fail(edition.error());
+  if (!*edition) return kExitOk;
+  fleet::Editions editions;
+  editions[raw(Part::kSettings)] = std::make_shared<const fleet::Edition>(**edition);
+  const fleet::Depots depots = depots_that_count(city, client, survey);
+  return report(fleet::deliver(editions, depots, from_seconds(options.timeout_s)), depots.size(), city);
+}
+
 Result<int> run(const Options& options) {
+  if (!options.identity.empty()) return run_as_operator(options);
   const Result<fleet::Courier> courier = fleet::courier_of(options.folder);
   if (!courier) return fail(courier.error());
   const ledger::QueryClient client(courier->city, courier->identity, kAnswerWait);
@@ -177,7 +199,12 @@ Result<int> run(const Options& options) {
   std::future<void> telling;
   if (!options.dry_run) telling = std::async(std::launch::async, tell_revoked_relays, std::cref(*courier));
   bool any_answers = false;
-  const Result<Published> made = publish(options, survey, any_answers);
+  const auto settings = fleet::read_settings_at(survey, courier->city.trust);
+  const Result<bool> taken =
+      settings.and_then([&](const auto& theirs) { return take_later_settings(options, theirs); });
+  if (taken && *taken && options.dry_run) return kExitOk;
+  const Result<Published> made =
+      taken.and_then([&](bool) { return publish(options, survey, *settings, any_answers); });
   if ((!made || !any_answers) && !options.dry_run) give_only_revocations(*courier, client, survey);
   if (!made) return fail(made.error());
   if (!options.dry_run && any_answers) {
@@ -192,6 +219,8 @@ Result<int> run(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   add_fleet_option(app, options->folder);
+  app.add_option("--identity", options->identity,
+                 "An operator's key file: apply only settings.toml, without fleet.key");
   app.add_flag("--dry-run", options->dry_run, "Only show what would change");
   app.add_flag("--overwrite", options->overwrite,
                "Go on from this folder although the relays have something newer");

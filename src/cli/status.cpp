@@ -7,6 +7,7 @@
 #include "cli/operator_files.h"
 #include "cli/relay_reports.h"
 #include "cli/sureness.h"
+#include "fleet/amounts.h"
 #include "fleet/publishing.h"
 #include "ledger/billing/sheet.h"
 #include "ledger/query/read.h"
@@ -195,6 +196,39 @@ void print_cars(const std::vector<RelayReport>& reports) {
     fmt::print("Cars that expire soon: {}{}; `sidelink expiring` lists them\n", bound, expiring);
 }
 
+// By the relay that has read it last.
+void print_month(const std::vector<RelayReport>& reports) {
+  const node::MonthReport* month = nullptr;
+  const auto rank = [](const node::MonthReport& each) { return std::pair(each.began_s == 0, each.age_s); };
+  for (const RelayReport& report : reports) {
+    if (report.status && report.status->has_limits &&
+        (month == nullptr || rank(report.status->month) < rank(*month)))
+      month = &report.status->month;
+  }
+  if (month == nullptr) return;
+  if (month->began_s == 0) return fmt::print("No relay has yet read this month's spending.\n");
+  const auto bytes = [](int64_t count) { return fleet::text_of_bytes(static_cast<double>(count)); };
+  fmt::print("Spent this month, as of {:.0f} s ago: {}\n", month->age_s, bytes(month->spent));
+  for (const auto& [name, limit, spent, excess_max] : month->limits)
+    fmt::print(
+        "  {}: {} of {} ({:.0f}%){}\n", name, bytes(spent), bytes(limit),
+        100 * static_cast<double>(spent) / static_cast<double>(limit),
+        spent >= limit ? ", so its repairs have stopped" : ", which it can pass by " + bytes(excess_max));
+  if (month->cars_near_limit > 0)
+    fmt::print("  cars past 80% of their own limits: {}, of which {} have stopped\n", month->cars_near_limit,
+               month->cars_at_limit);
+}
+
+void print_car_twins(const std::vector<RelayReport>& reports) {
+  std::set<uint32_t> cars;
+  for (const RelayReport& report : reports) {
+    if (report.status) cars.insert(report.status->car_twins.begin(), report.status->car_twins.end());
+  }
+  for (const uint32_t car : cars)
+    fmt::print("Two cars are using the key of car {0}. Run `sidelink revoke car {0}`, and enrol each anew.\n",
+               car);
+}
+
 void print_table(const std::vector<RelayReport>& reports) {
   ledger::Sheet sheet{.columns = {"site", "state", "cars", "streams", "datagrams/s", "cpu", "hold p99",
                                   "peers", "caught up", "unsaved", "city", "version"}};
@@ -212,6 +246,8 @@ void print_table(const std::vector<RelayReport>& reports) {
   }
   fmt::print("{}", ledger::render(sheet, ledger::Format::kTable));
   print_cars(reports);
+  print_month(reports);
+  print_car_twins(reports);
   for (const RelayReport& report : reports)
     if (!report.ready()) fmt::print("site {}: {}\n", raw(report.site), report.reason());
 }

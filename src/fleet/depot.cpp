@@ -30,13 +30,6 @@ Result<std::string> send(const DepotCall& call, const Bytes& request) {
   return call({request.begin(), request.end()});
 }
 
-// Nothing, if that relay's release does not know the request.
-Result<std::optional<std::string>> send_if_known(const DepotCall& call, const Bytes& request) {
-  const Result<std::string> reply = send(call, request);
-  if (!reply && reply.error().message.find(kMalformed) != std::string::npos) return std::nullopt;
-  return reply;
-}
-
 Result<Stamps> stamps_in(const std::string& reply) {
   ByteReader in(bytes_of(reply));
   Stamps stamps;
@@ -88,8 +81,14 @@ void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs) {
 }
 
 Editions Depot::held() const {
-  const std::scoped_lock lock(mutex_);
-  return held_;
+  std::unique_lock lock(mutex_);
+  Editions held = held_;
+  lock.unlock();
+  auto& settings = held[raw(Part::kSettings)];
+  if (const auto signer = settings ? signer_of(settings->head) : std::nullopt;
+      signer && calls_.trust().revoked(signer->role, signer->id, signer->serial))
+    settings.reset();
+  return held;
 }
 
 Result<std::string> Depot::answer(uint64_t giver, std::string_view request, Instant now) {
@@ -300,29 +299,20 @@ Result<Stamps> stamps_in_use_at(const DepotCall& call) {
   return send(call, {raw(Verb::kStampsInUse)}).and_then(stamps_in);
 }
 
-Result<std::optional<Layout>> layout_in_use_at(const DepotCall& call) {
-  return send_if_known(call, {raw(Verb::kLayoutInUse)}).map([](const auto& reply) -> std::optional<Layout> {
-    if (!reply) return std::nullopt;
-    ByteReader in(bytes_of(*reply));
+Result<Layout> layout_in_use_at(const DepotCall& call) {
+  return send(call, {raw(Verb::kLayoutInUse)}).map([](const std::string& reply) {
+    ByteReader in(bytes_of(reply));
     return Layout{in.get<uint32_t>(), in.get<uint64_t>(), in.get<uint64_t>()};
   });
 }
 
-Result<std::optional<Head>> head_at(const DepotCall& call, Part part, const wire::FleetKey& root) {
-  const auto reply = send_if_known(call, {raw(Verb::kRead), raw(part)});
+Result<Edition> edition_at(const DepotCall& call, Part part, const wire::FleetKey& root) {
+  const Result<std::string> reply = send(call, {raw(Verb::kRead), raw(part)});
   if (!reply) return fail(reply.error());
-  if (!*reply) return std::nullopt;
-  ByteReader in(bytes_of(**reply));
-  const Head head = get_head(in);
-  if (!in.finished() || head.part != part) return fail("{}", kMalformed);
-  return check_head(head, wire::Trust(root)).map([&] { return std::optional(head); });
-}
-
-Result<std::optional<Edition>> edition_at(const DepotCall& call, Part part, const wire::FleetKey& root) {
-  const Result<std::optional<Head>> head = head_at(call, part, root);
-  if (!head) return fail(head.error());
-  if (!*head) return std::nullopt;
-  Edition edition{**head};
+  ByteReader in(bytes_of(*reply));
+  Edition edition{get_head(in)};
+  if (!in.finished() || edition.head.part != part) return fail("{}", kMalformed);
+  if (const Result<> good = check_head(edition.head, wire::Trust(root)); !good) return fail(good.error());
   for (const wire::Digest& hash : edition.head.hashes) {
     Bytes request{raw(Verb::kRead), raw(part)};
     ByteWriter(request).put_varint(edition.chunks.size());

@@ -33,7 +33,7 @@ class Depot {
   Depot(Editions held, Calls calls) : calls_(std::move(calls)), held_(std::move(held)) {}
 
   Result<std::string> answer(uint64_t giver, std::string_view request, Instant now);
-  Editions held() const;
+  Editions held() const;  // but for settings whose signer has been revoked, which any others may replace
   // Takes the records that only the peer has, and gives it those that it lacks.
   Result<> merge_records(SiteId peer, const DepotCall& call);
 
@@ -75,14 +75,13 @@ void take_from_peer(wire::Trust& trust, const std::vector<Bytes>& theirs);
 
 // The giver's end.
 Result<Stamps> stamps_at(const DepotCall& call);
-Result<Stamps> stamps_in_use_at(const DepotCall& call);                 // its city may have come as a file
-Result<std::optional<Layout>> layout_in_use_at(const DepotCall& call);  // a relay of 0.6.0 does not tell
+Result<Stamps> stamps_in_use_at(const DepotCall& call);  // its city may have come as a file
+Result<Layout> layout_in_use_at(const DepotCall& call);
 Result<bool> is_saved_at(const DepotCall& call);
 Result<wire::Slips> site_slips_at(const DepotCall& call);
 Result<std::vector<Bytes>> records_at(const DepotCall& call);
-// Each checks the signature. They give nothing if that relay's release cannot be asked.
-Result<std::optional<Head>> head_at(const DepotCall& call, Part part, const wire::FleetKey& root);
-Result<std::optional<Edition>> edition_at(const DepotCall& call, Part part, const wire::FleetKey& root);
+// It checks the signature.
+Result<Edition> edition_at(const DepotCall& call, Part part, const wire::FleetKey& root);
 // False if another giver is at work there, or if `wanted` has turned false.
 Result<bool> hand_over(const Edition& edition, const DepotCall& call, const std::function<bool()>& wanted);
 // From a city file that is not to be used. Its changes of keys stay behind.

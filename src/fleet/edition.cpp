@@ -93,10 +93,21 @@ Head get_head(ByteReader& in) {
   return head;
 }
 
+std::optional<wire::Credential> signer_of(const Head& head) {
+  return head.key_records.empty() ? std::nullopt : wire::signer_in(head.key_records.back());
+}
+
 Result<> check_head(const Head& head, wire::Trust trust) {
   if (head.root != trust.root().key) return fail("it is another fleet's");
   for (const Bytes& record : head.key_records) trust.apply_revocations(record, wire::Trust::Bearer::kAnyone);
   const Bytes message = signed_part(head);
+  if (const std::optional<wire::Credential> signer = signer_of(head)) {
+    if (head.part != Part::kSettings) return fail("an operator's key may sign only settings");
+    if (!may_sign_settings(*signer, head.expiry_max, trust) ||
+        !wire::verify(*signer, message, head.signature))
+      return fail("it is not signed by an operator's key that is in force");
+    return {};
+  }
   for (const wire::FleetKey& each : trust.keys()) {
     if (trust.is_newest(each.key) && wire::verify(each.key, message, head.signature)) return {};
   }
@@ -114,6 +125,14 @@ void Edition::sign(uint32_t version, const wire::Fleet& fleet) {
   head.root = fleet.trust().root().key;
   head.key_records = fleet.trust().key_records();
   head.signature = fleet.keys().sign(signed_part(head));
+}
+
+void Edition::sign(uint32_t version, const wire::Identity& signer, const wire::Trust& trust) {
+  head.stamp.version = version;
+  head.root = trust.root().key;
+  head.key_records = trust.key_records();
+  head.key_records.push_back(wire::signer_slip(signer.credential));
+  head.signature = signer.sign(signed_part(head));
 }
 
 Stamps stamps_of(const Editions& editions) {

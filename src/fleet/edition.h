@@ -30,7 +30,7 @@ struct Head {
   Part part{};
   Stamp stamp;
   wire::PublicKey root{};
-  std::vector<Bytes> key_records;  // for a relay that has missed a rotation
+  std::vector<Bytes> key_records;  // for a relay that has missed a rotation, and last any signer_slip()
   WallTime expiry_max{};           // of its credentials; for settings, their date
   std::vector<wire::Digest> hashes;
   wire::Signature signature{};
@@ -38,6 +38,7 @@ struct Head {
 void put_head(ByteWriter& out, const Head& head);
 Head get_head(ByteReader& in);  // check the reader's ok() afterwards
 Result<> check_head(const Head& head, wire::Trust trust);
+std::optional<wire::Credential> signer_of(const Head& head);  // the operator, if it is not the fleet's key
 
 using Chunk = std::shared_ptr<const Bytes>;
 
@@ -47,6 +48,7 @@ struct Edition {
 
   size_t bytes() const;
   void sign(uint32_t version, const wire::Fleet& fleet);
+  void sign(uint32_t version, const wire::Identity& signer, const wire::Trust& trust);  // only settings
 };
 using Editions = std::array<std::shared_ptr<const Edition>, kParts.size()>;  // null where there is none
 Stamps stamps_of(const Editions& editions);

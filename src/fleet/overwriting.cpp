@@ -38,13 +38,7 @@ Result<std::vector<std::string>> take_credentials(FleetFolder& folder, Survey& s
   for (const DepotCall& call : survey.holders_of(Part::kCredentials)) {
     const auto edition = edition_at(call, Part::kCredentials, folder.fleet().trust().root());
     if (!edition) return unread(Part::kCredentials, edition.error());
-    if (!*edition) {
-      lines.emplace_back(
-          "A relay of 0.6.0 does not tell its credentials. This folder renews no member that was enrolled "
-          "after its backup, until you sign that member's request or renew its key file here.");
-      continue;
-    }
-    for (const wire::Credential& each : folder.take_in(credentials_in(**edition)))
+    for (const wire::Credential& each : folder.take_in(credentials_in(*edition)))
       added[each.role].push_back(each);
   }
   for (const auto& [role, members] : added)
@@ -55,16 +49,10 @@ Result<std::vector<std::string>> take_credentials(FleetFolder& folder, Survey& s
 
 }  // namespace
 
-Result<Told> read_told(Survey& survey, const wire::FleetKey& root) {
+Result<Told> read_told(Survey& survey, WallTime settings_date) {
   Result<wire::Slips> sites = survey.newest_sites();
   if (!sites) return unread(Part::kSites, sites.error());
-  Told told{std::move(*sites)};
-  for (const DepotCall& call : survey.holders_of(Part::kSettings)) {
-    const Result<std::optional<Head>> head = head_at(call, Part::kSettings, root);
-    if (!head) return unread(Part::kSettings, head.error());
-    if (*head) told.settings_date = std::max(told.settings_date, (*head)->expiry_max);
-  }
-  return told;
+  return Told{std::move(*sites), settings_date};
 }
 
 // A slip does not say whether its site keeps the ledger, or has handed it over. Only a revocation does.

@@ -6,7 +6,7 @@
 
 namespace sidelink::fleet {
 
-Result<Told> read_told(Survey& survey, const wire::FleetKey& root);
+Result<Told> read_told(Survey& survey, WallTime settings_date);
 
 // A site that left the city without being retired would hand nothing over, and its cars would stay with it.
 Result<> check_has_all(const wire::City& city, const wire::Slips& at_relays,

@@ -6,7 +6,7 @@
 
 #include "base/file.h"
 #include "fleet/fleet_folder.h"
-#include "fleet/survey.h"
+#include "fleet/settings_edition.h"
 #include "wire/renewal.h"
 
 namespace sidelink::fleet {
@@ -67,10 +67,6 @@ Result<bool> is_older(const wire::CredentialList& list, const std::filesystem::p
   return expiry_max < expiry_applied;
 }
 
-std::filesystem::path applied_path(const std::filesystem::path& folder, Part part) {
-  return folder / fmt::format("applied-{}", name_of(part));
-}
-
 struct Original {
   FolderChange change;
   std::string text;
@@ -123,6 +119,10 @@ wire::Trust Courier::revocations_beside(const std::vector<Bytes>& at_relays) con
 wire::Trust with_records(wire::Trust trust, const std::vector<Bytes>& records) {
   for (const Bytes& record : records) trust.apply_revocations(record);
   return trust;
+}
+
+std::filesystem::path applied_path(const std::filesystem::path& folder, Part part) {
+  return folder / fmt::format("applied-{}", name_of(part));
 }
 
 Result<std::shared_ptr<const Edition>> last_applied(const std::filesystem::path& folder, Part part) {
@@ -204,22 +204,21 @@ Result<Publication> Publication::read(const std::filesystem::path& folder, bool 
 
 // Cars order settings by their date, since a folder and its relays that are all put back count a version
 // twice. Those that have no date are signed anew, since cars may hold dated ones from before them.
-Edition Publication::settings_edition(uint32_t version, WallTime told) const {
+Edition Publication::dated_settings(uint32_t version, WallTime told) const {
   const auto& last = last_[raw(Part::kSettings)];
   WallTime date = last ? last->head.expiry_max : WallTime{};
   if (date == WallTime{} || version != last->head.stamp.version)
     date = std::max({expiry_after(0), date + 1s, told + 1s});
-  Edition edition = edition_of(Part::kSettings, slips_of(*settings_, version, date, fleet_.keys()));
-  edition.head.expiry_max = date;
-  return edition;
+  return settings_edition(*settings_, version, date, fleet_.keys());
 }
 
 void Publication::sign(const std::vector<Stamps>& at_relays, Told told) {
-  const auto of_settings = [&](uint32_t version) { return settings_edition(version, told.settings_date); };
+  const auto of_settings = [&](uint32_t version) { return dated_settings(version, told.settings_date); };
   // A folder from before the first settings would otherwise leave the relays' in force.
   const auto has_settings = [](const Stamps& each) { return each[raw(Part::kSettings)].version > 0; };
-  lacks_settings_file_ = !settings_ && std::ranges::any_of(at_relays, has_settings);
-  if (lacks_settings_file_) settings_ = SettingsPlan{{{}, {{0, UINT32_MAX}}}};
+  lacks_settings_file_ =
+      !settings_ && (told.has_revoked_settings || std::ranges::any_of(at_relays, has_settings));
+  if (lacks_settings_file_) settings_ = *parse_settings(kNoSettings, kSettingsName);
   if (settings_) issue(Part::kSettings, of_settings, at_relays);
   if (const auto& last = last_[raw(Part::kSites)]) add_slips(*last, told.sites);
   const Edition sites = edition_of(Part::kSites, site_slips(city_, told.sites, fleet_.keys()));
@@ -237,19 +236,18 @@ std::optional<wire::City> Publication::city_applied() const {
       .value_or(std::nullopt);
 }
 
-// Only the sites' chunks are read again. The city only spares a later refusal, so it need not be saved.
+// The credentials' chunks are not read again. The city only spares a later refusal, so it need not be saved.
 Result<> Publication::remember() {
   bool changed = false;
   if (lacks_settings_file_) {
-    Result<> made = write_file_atomically(change_.draft_of(folder_ / kSettingsName),
-                                          "# Every car goes by its own config.\n");
+    Result<> made = write_file_atomically(change_.draft_of(folder_ / kSettingsName), kNoSettings);
     if (!made) return made;
   }
   for (const Part part : {Part::kSettings, Part::kSites, Part::kCredentials}) {
     const auto& edition = editions_[raw(part)];
     if (!edition || edition->head.stamp == stamps_of(last_)[raw(part)]) continue;
     Result<> saved = save_edition(change_.draft_of(applied_path(folder_, part)),
-                                  part == Part::kSites ? *edition : Edition{edition->head});
+                                  part == Part::kCredentials ? Edition{edition->head} : *edition);
     if (!saved) return saved;
     changed = true;
   }

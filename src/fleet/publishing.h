@@ -28,6 +28,7 @@ bool is_courier(const wire::Credential& credential);
 struct Told {
   wire::Slips sites;
   WallTime settings_date{};
+  bool has_revoked_settings = false;  // which the folder must replace, even if it has none
 };
 
 class Publication {
@@ -58,7 +59,7 @@ class Publication {
   Result<> load_last();
   Result<> read_settings();
   Result<> read_list();
-  Edition settings_edition(uint32_t version, WallTime told) const;
+  Edition dated_settings(uint32_t version, WallTime told) const;
   // `make` gives the part as it would be under some version, which is the last one or a new one.
   void issue(Part part, const std::function<Edition(uint32_t)>& make, const std::vector<Stamps>& at_relays);
 
@@ -75,6 +76,7 @@ class Publication {
   bool lacks_settings_file_ = false;
 };
 
+std::filesystem::path applied_path(const std::filesystem::path& folder, Part part);
 // The folder's memory of what it last made of that part. It is null if there is none.
 Result<std::shared_ptr<const Edition>> last_applied(const std::filesystem::path& folder, Part part);
 

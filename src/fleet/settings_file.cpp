@@ -5,16 +5,45 @@
 
 #include <set>
 
+#include "base/file.h"
 #include "base/number.h"
 #include "base/toml_table.h"
+#include "fleet/amounts.h"
 
 namespace sidelink::fleet {
 namespace {
 
 constexpr size_t kRangesShownMax = 5;
 
-wire::Settings read_values(const TomlTable& table) {
+constexpr std::string_view kCarLimit = "car_limit";
+constexpr std::string_view kTotalLimit = "total_limit";
+constexpr std::string_view kPrice = "price_per_gb";
+
+// Nothing if the key is absent, or is refused.
+template <typename Parse>
+auto read_amount(const TomlTable& table, std::string_view key, Parse parse) {
+  std::optional<typename std::invoke_result_t<Parse, std::string>::value_type> value;
+  if (table.has(key) && !table.is_text(key))
+    table.reject(key,
+                 fmt::format("needs a unit and quotes, as in \"{}\"", key == kPrice ? "2.50 EUR" : "1.5 GB"));
+  const auto parsed = parse(table.text(key, ""));
+  if (parsed) value = *parsed;
+  if (!parsed && table.has(key)) table.reject(key, parsed.error().message);
+  return value;
+}
+
+// 0 is "none".
+std::optional<int64_t> read_limit(const TomlTable& table, std::string_view key,
+                                  const std::optional<Amount>& price) {
+  return read_amount(table, key, [&](const std::string& text) {
+    return parse_limit(text, price).map([](std::optional<int64_t> bytes) { return bytes.value_or(0); });
+  });
+}
+
+wire::Settings read_values(const TomlTable& table, const std::optional<Amount>& price) {
   wire::Settings values;
+  if (const auto limit = read_limit(table, kCarLimit, price))
+    values[wire::Setting::kCarLimit] = static_cast<double>(*limit);
   for (const auto& [setting, name, is_switch, min, max] : wire::kSettingRules) {
     const double value =
         is_switch ? static_cast<double>(table.boolean(name, false)) : table.number(name, min, min, max);
@@ -35,31 +64,47 @@ std::vector<wire::CarRange> read_cars(const TomlTable& group) {
   return cars;
 }
 
+std::vector<wire::CarRange> joined(std::vector<wire::CarRange> cars) {
+  std::ranges::sort(cars, {}, &wire::CarRange::first);
+  std::vector<wire::CarRange> apart;
+  for (const wire::CarRange& each : cars) {
+    if (apart.empty() || each.first > uint64_t{apart.back().last} + 1) apart.push_back(each);
+    apart.back().last = std::max(apart.back().last, each.last);
+  }
+  return apart;
+}
+
+std::string_view key_of(wire::Setting setting) {
+  if (setting == wire::Setting::kCarLimit) return kCarLimit;
+  return std::ranges::find(wire::kSettingRules, setting, &wire::SettingRule::setting)->name;
+}
+
 // All ids, in runs of cars that have the same values.
 class Runs {
  public:
   // Tables of one kind must agree, and a later kind overrides an earlier one.
-  void lay(const TomlTable& table, int kind, const std::string& name,
-           const std::vector<wire::CarRange>& cars) {
-    const wire::Settings values = read_values(table);
+  void lay(const TomlTable& table, int kind, const std::string& name, const std::vector<wire::CarRange>& cars,
+           const wire::Settings& values) {
     for (const auto& [first, last] : cars) {
       const auto end = split(uint64_t{last} + 1);
       for (auto run = split(first); run != end; ++run) {
         for (const auto& [setting, value] : values) {
           const Given old = std::exchange(run->second[setting], {value, kind, name});
           if (old.kind == kind && old.value != value)
-            table.reject(std::ranges::find(wire::kSettingRules, setting, &wire::SettingRule::setting)->name,
+            table.reject(key_of(setting),
                          fmt::format("car {} has another value from {}", run->first, old.by));
         }
       }
     }
   }
 
-  SettingsPlan plan() const {
-    SettingsPlan plan;
+  SettingsPlan::Sets sets() const {
+    SettingsPlan::Sets plan;
     for (auto run = runs_.begin(); run->first <= UINT32_MAX; ++run) {
       wire::Settings values;
-      for (const auto& [setting, given] : run->second) values[setting] = given.value;
+      for (const auto& [setting, given] : run->second) {
+        if (!is_limit(setting) || given.value > 0) values[setting] = given.value;
+      }
       std::vector<wire::CarRange>& cars = plan[values];
       if (cars.empty() || cars.back().last + 1 != run->first)
         cars.push_back({static_cast<uint32_t>(run->first)});
@@ -97,7 +142,7 @@ std::string text_of(const std::vector<wire::CarRange>& cars) {
 // is taken to be the usual one.
 Result<> check_can_ask(const SettingsPlan& plan, const std::filesystem::path& path) {
   constexpr double kUsualPercent = 8;
-  for (const auto& [values, cars] : plan) {
+  for (const auto& [values, cars] : plan.sets) {
     const auto rate = values.find(wire::Setting::kBitrateMbps),
                cap = values.find(wire::Setting::kBudgetPercent);
     const double mbps_min = std::max(
@@ -125,22 +170,42 @@ Result<wire::CarRange> parse_range(std::string_view word) {
 }
 
 Result<SettingsPlan> load_settings(const std::filesystem::path& path) {
-  const Result<TomlTable> file = TomlTable::load(path);
+  return read_text_file(path).and_then([&](const std::string& text) { return parse_settings(text, path); });
+}
+
+Result<SettingsPlan> parse_settings(std::string_view text, const std::filesystem::path& name_of_file) {
+  const Result<TomlTable> file = TomlTable::parse(text, name_of_file);
   if (!file) return fail(file.error());
+  const std::optional<Amount> price = read_amount(*file, kPrice, parse_price);
+  SettingsPlan plan{.text = std::string(text)};
   Runs runs;
-  runs.lay(*file, 0, "the fleet", {{0, UINT32_MAX}});
+  // The fleet is the group without a name.
+  const auto lay_group = [&](const TomlTable& group, const std::string& name,
+                             const std::vector<wire::CarRange>& cars) {
+    wire::Settings values = read_values(group, price);
+    if (const int64_t limit = read_limit(group, kTotalLimit, price).value_or(0); limit > 0) {
+      if (name.size() > wire::Pool::kNameBytesMax)
+        group.reject("name", fmt::format("a group with a {} needs a name of at most {} bytes", kTotalLimit,
+                                         wire::Pool::kNameBytesMax));
+      plan.pools[name] = {limit, joined(cars)};
+      values[wire::Setting::kPooled] = 1;
+    }
+    runs.lay(group, name.empty() ? 0 : 1, "the group " + toml_quoted(name), cars, values);
+  };
+  lay_group(*file, "", {{0, UINT32_MAX}});
   std::set<std::string> names;
   for (const TomlTable& group : file->tables("groups")) {
     const std::string name = group.text("name", TomlTable::kRequired);
     if (!names.insert(name).second) group.reject("name", "another group has this name");
-    runs.lay(group, 1, "the group " + toml_quoted(name), read_cars(group));
+    if (name.empty()) group.reject("name", "a group needs a name");
+    lay_group(group, name, read_cars(group));
   }
   for (const TomlTable& car : file->tables("cars")) {
     const auto id = static_cast<uint32_t>(car.integer("id", TomlTable::kRequired, 0, UINT32_MAX));
-    runs.lay(car, 2, "an earlier [[cars]]", {{id, id}});
+    runs.lay(car, 2, "an earlier [[cars]]", {{id, id}}, read_values(car, price));
   }
-  const SettingsPlan plan = runs.plan();
-  return file->finish().and_then([&] { return check_can_ask(plan, path); }).map([&] {
+  plan.sets = runs.sets();
+  return file->finish().and_then([&] { return check_can_ask(plan, name_of_file); }).map([&] {
     return SettingsPlan(plan);
   });
 }
@@ -148,15 +213,22 @@ Result<SettingsPlan> load_settings(const std::filesystem::path& path) {
 std::vector<Bytes> slips_of(const SettingsPlan& plan, uint32_t version, WallTime date,
                             const wire::SigningKeys& fleet) {
   std::vector<Bytes> slips;
-  for (const auto& [values, cars] : plan)
+  for (const auto& [values, cars] : plan.sets)
     std::ranges::move(wire::settings_slips(values, cars, version, fleet, date), std::back_inserter(slips));
+  std::ranges::move(wire::pool_slips(plan.pools, date, fleet), std::back_inserter(slips));
   return slips;
 }
 
 std::vector<std::string> describe(const SettingsPlan& plan) {
   std::vector<std::string> lines;
-  for (const auto& [values, cars] : plan) {
+  for (const auto& [name, pool] : plan.pools)
+    lines.push_back(fmt::format("{}: {} a month together",
+                                name.empty() ? "the fleet" : "group " + toml_quoted(name),
+                                text_of_bytes(static_cast<double>(pool.limit))));
+  for (const auto& [values, cars] : plan.sets) {
     std::vector<std::string> words;
+    if (values.contains(wire::Setting::kCarLimit))
+      words.push_back(text_of_bytes(values.at(wire::Setting::kCarLimit)) + " a month each");
     for (const wire::SettingRule& rule : wire::kSettingRules) {
       if (!values.contains(rule.setting)) continue;
       const double value = values.at(rule.setting);

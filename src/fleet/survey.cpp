@@ -90,7 +90,8 @@ Fleetwide Survey::compare_with(const wire::City& city, const std::optional<wire:
     all.city_is_ahead |= is_ahead(theirs, own);
     bool follows = theirs == own;
     if (!follows && !judged.contains(theirs.digest)) {
-      const std::optional<Layout> layout = layout_in_use_at(relay).value_or(std::nullopt);
+      std::optional<Layout> layout;
+      if (const Result<Layout> told = layout_in_use_at(relay)) layout = *told;
       all.city_is_ahead |= layout && !history.may_have_had(*layout);
       // No folder has been applied to a relay whose city is unsigned.
       follows =

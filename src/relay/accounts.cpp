@@ -156,6 +156,8 @@ void Accounts::count_video(Video& known, const Video& reported) {
   follow(&Video::due, Counter::kFramesDue);
   follow(&Video::shown, Counter::kFramesShown);
   follow(&Video::rescued, Counter::kFramesRescued);
+  for (const auto cause : {&Video::missed_repairs_off, &Video::missed_camera, &Video::missed_full_channel})
+    follow(cause, Counter::kFramesMissedElsewhere);
   follow(&Video::stream_bytes, Counter::kStreamBytes);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "relay/answered_attaches.h"
+#include "relay/car_runs.h"
 #include "relay/cell_gauges.h"
 #include "relay/shared_map.h"
 #include "relay/unsaved_counts.h"
@@ -57,6 +58,7 @@ struct Commons {
   std::atomic<size_t> accounts = 0;
   std::atomic<bool> ledger_may_be_outdated = false;
   std::atomic<bool> ledger_full = false;  // it could not keep the counts of a further session
+  CarRuns runs;
   UnsavedCounts unsaved;
   CellGauges cells;
   Guarded<AnsweredAttaches> answered;

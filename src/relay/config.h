@@ -26,6 +26,7 @@ inline constexpr size_t kAnsweredMax = 200'000;
 inline constexpr size_t kEntriesHeldMax = 8'000'000;
 
 struct Commons;
+class Spending;
 
 struct Config {
   SiteId site{};
@@ -52,6 +53,7 @@ struct Config {
   std::shared_ptr<Commons> commons;          // the same for all of them. A lone Relay makes its own
   uint32_t identity_number = 0;              // how often `identity` has been set since the start
   std::shared_ptr<const wire::Slips> slips;  // may be null
+  std::shared_ptr<const Spending> spending;  // likewise
 };
 
 // A session, as its accounts know it.

@@ -28,6 +28,9 @@
   X(kFramesDue, "frames_due", "Frames that this site's receivers should have shown, by their reports") \
   X(kFramesShown, "frames_shown", "Frames that they showed") \
   X(kFramesRescued, "frames_rescued", "Frames that they showed only thanks to a repair") \
+  X(kFramesMissedElsewhere, "frames_missed_elsewhere", "Frames that they missed with repairs off, or for the camera or a full channel") \
+  X(kLastStreamsLost, "last_streams_lost", "Streams that fell silent with no last report, as all other cars did") \
+  X(kLastCarsLeft, "last_cars_left", "Cars that made their last report as all other cars fell silent") \
   X(kCarClocksWrong, "car_clocks_wrong", "Reports from a car whose wall clock is wrong") \
   X(kLimitReached, "limit_reached", "Sessions or seats refused at a size limit") \
   X(kRenewalsSent, "renewals_sent", "Renewed credentials sent to cars") \

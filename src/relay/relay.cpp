@@ -208,6 +208,10 @@ void Relay::set_slips(std::shared_ptr<const wire::Slips> slips) {
   parts_->sessions.end_invalid();
 }
 
+void Relay::set_spending(std::shared_ptr<const Spending> spending) {
+  parts_->context.config.spending = std::move(spending);
+}
+
 void Relay::set_identity(const wire::Identity& identity) {
   if (std::exchange(parts_->context.config.identity, identity).credential != identity.credential)
     parts_->backhaul.note_new_identity();
@@ -302,6 +306,12 @@ void Relay::send_ledger(SiteId to, ByteView message, Instant now) {
 bool Relay::reaches(SiteId peer, Instant now) const { return parts_->backhaul.reaches(peer, now); }
 
 std::vector<Twins> Relay::twins(Instant now) const { return parts_->backhaul.twins(now); }
+
+std::vector<uint32_t> Relay::car_twins(Instant now) const {
+  std::vector<uint32_t> cars;
+  for (const CarId car : parts_->context.commons.runs.twins(now)) cars.push_back(raw(car));
+  return cars;
+}
 
 void Relay::drain(Instant /*now*/) { parts_->context.draining = true; }
 

@@ -23,6 +23,7 @@ class Relay {
   void set_trust(const wire::Trust& trust);  // the same, for its records alone
   void set_credentials(std::shared_ptr<const wire::CredentialList> credentials);
   void set_slips(std::shared_ptr<const wire::Slips> slips);
+  void set_spending(std::shared_ptr<const Spending> spending);
   void set_identity(const wire::Identity& identity);  // ends the sessions of a key that it no longer has
 
   // Only for speed: these are about to be fed to it.
@@ -64,7 +65,8 @@ class Relay {
   std::chrono::seconds clock_error(Instant now) const;  // how far its own is known to be ahead
   CarId car_with_wrong_clock() const;                   // the last one counted
   WriterId incarnation() const;
-  std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
+  std::vector<Twins> twins(Instant now) const;         // other sites of which it hears two processes
+  std::vector<uint32_t> car_twins(Instant now) const;  // keys that two cars are using
   Load load(Instant now) const;
   // A worker's part of that. It appends its cars in place of counting them, since other workers serve them
   // too.

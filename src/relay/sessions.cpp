@@ -1,6 +1,7 @@
 #include "relay/sessions.h"
 
 #include "relay/renewals.h"
+#include "relay/spending.h"
 
 namespace sidelink::relay {
 namespace {
@@ -57,6 +58,7 @@ void Sessions::set_served(Session& session, bool served) {
 
 void Sessions::close(Session& session) {
   session.routed = session.turned_away = false;
+  session.closed = true;
   set_served(session, false);
 }
 
@@ -114,6 +116,9 @@ void Sessions::prove(Session& session) {
   Session* other = route(session.stream, session.sender, session.car);
   session.routed = other == nullptr || other->attach_number <= session.attach_number;
   if (other != nullptr) other->routed = !session.routed;
+  if (other != nullptr) session.has_viewers = other->has_viewers;
+  if (Session* sender = session.is_seat() ? route(session.stream, session.sender, session.sender) : nullptr)
+    sender->has_viewers = true;
 }
 
 wire::Reply Sessions::status(const Session& session, Instant now) const {
@@ -299,7 +304,13 @@ std::optional<Bytes> Sessions::news_for(const Session& session) const {
   if (std::optional<Bytes> record = trust.news_for(*session.concerns)) return record;
   const auto& held = session.concerns->holdings;
   if (!held || !context_.config.slips || session.records_asked == kRecordsAskedMax) return {};
-  return context_.config.slips->news_for(session.car, *held);
+  if (std::optional<Bytes> slip = context_.config.slips->news_for(session.car, *held)) return slip;
+  return month_news_for(session);
+}
+
+std::optional<Bytes> Sessions::month_news_for(const Session& session) const {
+  if (!context_.config.spending || !session.concerns || !session.concerns->holdings) return {};
+  return context_.config.spending->news_for(session.car, *session.concerns->holdings);
 }
 
 // A car that has told no concerns may not know that the fleet has slips. If it asks without any, it is of
@@ -325,14 +336,28 @@ void Sessions::end_under_withdrawn_keys() {
   }
 }
 
+// A quiet night and a cut network both end in silence. Only at night have the last cars said goodbye.
+void Sessions::note_silent(const Session& session) {
+  if (!session.proved || last_heard_ - session.last_heard > kRoundPeriod) return;
+  if (session.closed) context_.counters.add(Counter::kLastCarsLeft);
+  if (session.routed && session.has_viewers) context_.counters.add(Counter::kLastStreamsLost);
+}
+
 void Sessions::tick(Instant now) {
   for (int i = 0; i < kSessionsPerTick && !rounds_.empty() && now >= rounds_.front().first; ++i) {
     const uint32_t id = rounds_.front().second;
     rounds_.pop_front();
     Session* session = find(id);
     if (session == nullptr || end_if_invalid(*session)) continue;
+    if (session->proved && now - session->last_heard < 2 * kRoundPeriod)
+      context_.commons.runs.note_heard(session->car, session->writer, session->last_heard);
+    if (!session->record_waits && month_news_for(*session)) {
+      session->records_asked = 0;
+      session->record_waits = true;
+    }
     if (now - session->last_heard >= kRoundPeriod * 3 / 4) set_served(*session, false);
     if (now - session->last_heard >= (session->proved ? kIdleMax : kRoundPeriod)) {
+      note_silent(*session);
       erase(id);
     } else {
       rounds_.emplace_back(now + kRoundPeriod, id);

@@ -78,6 +78,8 @@ struct Session {
   Instant introduced_at = kLongAgo;
 
   bool proved = false;
+  bool closed = false;
+  bool has_viewers = false;  // a sender's, once one has taken its seat
   bool served = false;       // it counts toward `cars_max`: it has neither been closed nor fallen silent
   bool turned_away = false;  // it came back from a silence to a full relay
   WriterId writer{};
@@ -145,11 +147,13 @@ class Sessions {
   void prove(Session& session);
   void set_served(Session& session, bool served);
   void make_room_for(const Session& session);
+  void note_silent(const Session& session);
   bool end_if_invalid(const Session& session);
   Bytes begin(const Session& session, wire::Kind kind) const;
   void seal_and_send(Session& session, Send send);
 
   std::optional<Bytes> news_for(const Session& session) const;
+  std::optional<Bytes> month_news_for(const Session& session) const;
   bool has_news(const Session& session) const;
 
   Context& context_;

@@ -30,7 +30,9 @@ void put_holdings(ByteWriter& out, const Holdings& held) {
   out.put_varint(held.settings_version);
   out.put_varint(held.city_version);
   out.put(held.home);
-  put_flags(out, held.position.has_value());
+  put_flags(out, held.position.has_value(), held.signer != 0, held.month.has_value());
+  if (held.signer != 0) out.put(held.signer);
+  if (held.month) put_wish(out, *held.month);
   if (held.position) {
     out.put(steps_of(held.position->latitude));
     out.put(steps_of(held.position->longitude));
@@ -46,7 +48,11 @@ void put_holdings(ByteWriter& out, const Holdings& held) {
 Holdings get_holdings(ByteReader& in) {
   Holdings held{narrowed(in, in.get_varint()), narrowed(in, in.get_varint()), in.get<SiteId>()};
   bool placed = false;
-  get_flags(in, placed);
+  bool has_signer = false;
+  bool has_month = false;
+  get_flags(in, placed, has_signer, has_month);
+  if (has_signer) held.signer = in.get<uint32_t>();
+  if (has_month) held.month = get_wish(in);
   if (placed) held.position = Position{degrees_of(in.get<uint16_t>()), degrees_of(in.get<uint16_t>())};
   held.sites.resize(get_count(in, Holdings::kSitesMax));
   for (auto& each : held.sites) each = {in.get<SiteId>(), narrowed(in, in.get_varint())};

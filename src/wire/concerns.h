@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/position.h"
+#include "wire/month.h"
 
 namespace sidelink::wire {
 
@@ -25,6 +26,8 @@ struct Holdings {
   std::optional<Position> position{};
   std::vector<std::pair<SiteId, uint32_t>> sites{};  // the nearest, and their versions
   std::optional<uint32_t> placement{};  // placement_digest() of its file. Release 0.6.0 tells none
+  uint32_t signer = 0;                  // the fingerprint of the last operator's credential that it was given
+  std::optional<MonthWish> month{};
 };
 
 // Of all in a city that decides where the ledger's shards are, or have been.

@@ -13,6 +13,10 @@ enum class RecordKind : uint8_t {
   kRetireOldKeys,   // no body: only the newest key stays in force
   kSettings = 128,  // this and the later kinds are slips: see slips.h
   kSite,
+  kPool,       // a limit that some cars share. Only relays need it
+  kSigner,     // the credential of the operator who signed the settings, with nothing after it
+  kMonthWord,  // these two are no slips, and have no signature: see month.h
+  kText,       // a piece of settings.toml, in its edition
 };
 
 inline constexpr size_t kRecordBytesMin = 5 + sizeof(Signature);

@@ -10,7 +10,15 @@
 namespace sidelink::wire {
 
 // The numbers are on the wire. A car passes over one that it does not know.
-enum class Setting : uint8_t { kRepair, kResend, kAdaptive, kBitrateMbps, kBudgetPercent };
+enum class Setting : uint8_t {
+  kRepair,
+  kResend,
+  kAdaptive,
+  kBitrateMbps,
+  kBudgetPercent,
+  kCarLimit,
+  kPooled
+};
 
 struct SettingRule {
   Setting setting{};
@@ -27,6 +35,11 @@ inline constexpr std::array kSettingRules{
     SettingRule{Setting::kBitrateMbps, "bitrate_mbps", false, 0.1, 50},
     SettingRule{Setting::kBudgetPercent, "budget_percent", false, 1, 100},
 };
+
+// The monthly limits, which no car's config can pin: its own in bytes, and whether it is in any pool.
+constexpr bool is_limit(Setting setting) {
+  return setting == Setting::kCarLimit || setting == Setting::kPooled;
+}
 
 // Under this rate the built-in encoder's streams keep ending before they can pay for a question to a relay,
 // so the car would never hear of the next settings.

@@ -1,1 +1,1 @@
-sidelink_tests(security sidelink_test_street)
+sidelink_tests(security sidelink_test_street sidelink_fleet)

@@ -34,7 +34,6 @@ struct Policy {
   size_t overhead_bytes = kIpv4HeaderBytes;  // billed with each cellular datagram; see Tariff::of()
   ChannelSettings channel;
   std::vector<wire::Setting> pinned;  // the fleet's settings leave these alone
-  bool asks_without_repair = false;   // it was the fleet that turned `repair` off, and may turn it on again
 };
 
 struct Config {

@@ -10,6 +10,7 @@
 #include "car/common/config.h"
 #include "car/common/counter.h"
 #include "car/common/modem_sleep.h"
+#include "car/common/month_meter.h"
 #include "car/common/prices.h"
 #include "car/common/troubles.h"
 #include "wire/cellular.h"
@@ -40,6 +41,7 @@ struct Context {
   // Where the last few streams that the car left had got to, so that rejoining one shows no frame twice.
   std::vector<std::pair<StreamId, FrameNumber>> streams_left;
   Calendar calendar;
+  MonthMeter month;
   ModemSleep modem_sleep;
   Troubles troubles;
   Output output;
@@ -50,12 +52,12 @@ struct Context {
   CarId id() const { return CarId{config.identity.credential.id}; }
   bool fleet_has_records() const { return relays_have_records || trust.record_count() > 0; }
   void learn(ByteView record) {
-    if (!wire::is_signed_slip(record, trust))
+    if (!wire::is_slip(record))
       trust.apply_revocations(record);
-    else if (slips.add(record))
+    else if (slips.add_if_signed(record, trust))
       ++slip_changes;
   }
-  size_t records_learnt() const { return trust.record_count() + slip_changes; }
+  size_t records_learnt() const { return trust.record_count() + slip_changes + month.words_taken(); }
   const Policy& policy() const { return config.policy; }
   SenderTrouble own_trouble() const {
     // While frames are shown, nothing hides the warning that they may be frozen.

@@ -21,10 +21,11 @@ enum class PathState : uint8_t {
   kOffline,    // the modem is down, or the car has no site
   kOff,        // this car or the stream's sender has repairs switched off
   kThin,       // the stream's rate is too low to pay for a path
+  kLimited,    // this car has reached a monthly limit
 };
 
-inline constexpr std::array<std::string_view, 9> kPathStateNames{
-    "idle", "working", "checking", "slow", "waiting", "searching", "offline", "off", "thin"};
+inline constexpr std::array<std::string_view, 10> kPathStateNames{
+    "idle", "working", "checking", "slow", "waiting", "searching", "offline", "off", "thin", "limit"};
 
 constexpr std::string_view name_of(PathState state) { return kPathStateNames.at(static_cast<size_t>(state)); }
 

@@ -34,9 +34,25 @@ void ReceiverPath::begin(const wire::Welcome& welcome, Instant now) {
   link_.enter(stream_);
   address_changes_ = link_.address_changes();
   overdue_at_ = last_notice_ = wakeup_ = now;
+  follow_pause(now);
+}
+
+void ReceiverPath::follow_pause(Instant now) {
+  if (rest_state_ != kWorking && !paused_) return;
+  const std::optional<PathState> pause = link_.pause();
+  if (pause || sender_paused_) {
+    end(now);
+    paused_ = true;
+    rest_state_ = pause.value_or(kOff);
+  } else if (std::exchange(paused_, false)) {
+    relay_ = via_ = next_ = untold_ = kNoSite;
+    probe_at_ = kNever;
+    begin({.repairs = true}, now);
+  }
 }
 
 void ReceiverPath::end(Instant now) {
+  paused_ = false;
   if (std::exchange(rest_state_, kIdle) != kWorking) return;
   // With no seat, there is no last report.
   if (untold_ != kNoSite && via_ == kNoSite && now - kRepeatGap > overdue_at_) {
@@ -64,6 +80,7 @@ PathStatus ReceiverPath::status(Instant now) const {
 }
 
 void ReceiverPath::on_notice(const wire::Notice& notice, bool direct, Instant now) {
+  sender_paused_ = notice.refusal == MissCause::kRepairsOff;
   if (!notice.summons && via_ != kNoSite && link_.sessions().find(place(notice.site)) != nullptr)
     move_to(notice.site, now);
   if (!direct) return;

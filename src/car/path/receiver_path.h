@@ -21,6 +21,8 @@ class ReceiverPath {
 
   void begin(const wire::Welcome& welcome, Instant now);
   void end(Instant now);
+  void follow_pause(Instant now);  // ours or the sender's: see RelayLink::pause()
+  bool paused() const { return paused_; }
 
   void on_notice(const wire::Notice& notice, bool direct, Instant now);
   void note_reply() { relay_silent_from_ = kNever; }  // the relay's own
@@ -70,13 +72,15 @@ class ReceiverPath {
   const CarId sender_;
   Credit& credit_;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end()
-  SiteId relay_ = kNoSite;                   // which brings its repairs, and takes its requests
-  SiteId via_ = kNoSite;                     // where the last answer came from
-  SiteId next_ = kNoSite;                    // and where that said to probe
-  uint16_t echo_ = 0;                        // of that answer
-  SiteId named_ = kNoSite;                   // in the last notice or summons
-  bool summoned_ = false;                    // a try is owed there
-  std::optional<uint8_t> summons_;           // the last that was heard
+  bool paused_ = false;
+  bool sender_paused_ = false;
+  SiteId relay_ = kNoSite;                // which brings its repairs, and takes its requests
+  SiteId via_ = kNoSite;                  // where the last answer came from
+  SiteId next_ = kNoSite;                 // and where that said to probe
+  uint16_t echo_ = 0;                     // of that answer
+  SiteId named_ = kNoSite;                // in the last notice or summons
+  bool summoned_ = false;                 // a try is owed there
+  std::optional<uint8_t> summons_;        // the last that was heard
   Instant relay_silent_from_ = kLongAgo;  // until then, its own replies show that the relay in use is there
   Instant last_notice_ = kLongAgo;
   int64_t held_at_notice_ = 0;   // of credit

@@ -21,8 +21,6 @@ int64_t question_bytes(const Prices& prices) {
   return static_cast<int64_t>(2 * message_bytes(prices) + wire::kRevocationOptionBytesMax) + 80;
 }
 
-bool may_ask(const Policy& policy) { return policy.repair || policy.asks_without_repair; }
-
 }  // namespace
 
 // A sender of 0.5.0 names no share, and is taken to have our cap.
@@ -32,7 +30,7 @@ void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now
     return begin_without_path(
         welcome.inquiry_terms.value_or(wire::InquiryTerms{welcome.inquiry_share.value_or(usual)}), now);
   }
-  if (!may_ask(context_.policy())) return;
+  if (!context_.policy().repair) return;
   purse_.reset();
   lent_ = &lent;
   news_.begin(now);
@@ -40,7 +38,7 @@ void RelayInquiry::begin(const wire::Welcome& welcome, Credit& lent, Instant now
 }
 
 void RelayInquiry::begin_without_path(const wire::InquiryTerms& terms, Instant now) {
-  if (!may_ask(context_.policy()) || purse_) return;
+  if (!context_.policy().repair || purse_) return;
   purse_.emplace(terms);
   due_ = now + kSilenceMax;
 }
@@ -49,6 +47,11 @@ void RelayInquiry::begin_without_path(const wire::InquiryTerms& terms, Instant n
 void RelayInquiry::end() {
   purse_.reset();
   lent_ = nullptr;
+  paused_ = nullptr;
+}
+
+void RelayInquiry::set_paused(Allowance* funds, Instant now) {
+  if (std::exchange(paused_, funds) == nullptr && funds != nullptr) due_ = now + kSilenceMax;
 }
 
 void RelayInquiry::on_video(size_t bytes, Instant arrived) {
@@ -87,7 +90,7 @@ bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
   // The next chance is seconds away, so one missed repeat is enough.
   const ByteView deposit = purse_ ? usage.spares().orphan(now, 3 * kDepositGap / 2) : ByteView();
   const bool deposits_turn = !deposit.empty() && (!context_.fleet_has_records() || left_deposit_);
-  if (purse_ || usage.stranded()) {
+  if (lacks_path() || usage.stranded()) {
     std::vector<wire::ReportEntry> counts = usage.newest_unsaved_bytes();
     counts.resize(usage.stranded() ? std::min(counts.size(), kCountsInAttachMax) : 0);
     if (link_.attach({route.place, route.allowance, deposits_turn ? 0 : route.kept}, now, std::move(counts),
@@ -115,13 +118,13 @@ bool RelayInquiry::is_due(Instant now) const {
 
 void RelayInquiry::use_session(Allowance& funds, Instant now) {
   const RelayLink::Route route{{answered_by_, stream_, context_.id()}, funds};
-  link_.fetch_revocations(route, now, purse_.has_value());
+  link_.fetch_revocations(route, now, lacks_path());
   const RelaySession* session = link_.sessions().find(route.place);
-  if (!purse_ || session == nullptr || session->more_revocations ||
+  if (!lacks_path() || session == nullptr || session->more_revocations ||
       (context_.fleet_has_records() && !session->question.answered))
     return;
-  const bool thin = purse_->video_bytes(now) / to_seconds(InquiryPurse::kWindow) <
-                    path_paying_bytes_per_s(context_.prices(funds), context_.policy());
+  const bool thin = purse_ && purse_->video_bytes(now) / to_seconds(InquiryPurse::kWindow) <
+                                  path_paying_bytes_per_s(context_.prices(funds), context_.policy());
   if (link_.usage().held_count() <= (thin ? kThinBacklogMax : kBacklogMax)) return;
   answered_at_ = kLongAgo;
   reported_at_ = now;
@@ -132,7 +135,8 @@ void RelayInquiry::use_session(Allowance& funds, Instant now) {
 // show ours, we do so at each relay in turn, for as long as they answer and a search can still go on.
 void RelayInquiry::introduce(Instant now) {
   const bool going_round = asked_at_ > video_at_ && unanswered_ == 0;
-  if (lent_ == nullptr || purse_ || seated_ || !(going_round || (now >= due_ && link_.usage().stranded())))
+  if (lent_ == nullptr || lacks_path() || seated_ ||
+      !(going_round || (now >= due_ && link_.usage().stranded())))
     return;
   std::vector<SiteId> sites = link_.candidates(stream_);
   std::erase_if(sites, [&](SiteId site) { return link_.sessions().has_met(site); });
@@ -146,7 +150,7 @@ void RelayInquiry::introduce(Instant now) {
 
 // The sender chooses the path's relays, and a revoked one keeps to those that do not know.
 void RelayInquiry::ask_beside_path(Instant now) {
-  if (purse_ || now - looked_beside_at_ < kRepeatGap) return;
+  if (lacks_path() || now - looked_beside_at_ < kRepeatGap) return;
   looked_beside_at_ = now;
   if (news_.heard_lately(now) == 0 || !news_.is_due(now)) return;
   const SiteId site = news_.next(link_.candidates(stream_), now);
@@ -161,9 +165,9 @@ void RelayInquiry::ask_beside_path(Instant now) {
 }
 
 void RelayInquiry::tick(Instant now) {
-  if ((!purse_ && lent_ == nullptr) || !link_.online()) return;
+  if ((!lacks_path() && lent_ == nullptr) || !link_.online()) return;
   if (now - video_at_ > kBlindAfter) return introduce(now);
-  Allowance& funds = purse_ ? static_cast<Allowance&>(*purse_) : *lent_;
+  Allowance& funds = purse_ ? *purse_ : paused_ != nullptr ? *paused_ : *lent_;
   if (now - answered_at_ < kSessionLasts) use_session(funds, now);
   if (!is_due(now)) return ask_beside_path(now);
   const SiteId site = news_.next(link_.candidates(stream_), now);

@@ -22,6 +22,8 @@ class RelayInquiry {
   void begin(const wire::Welcome& welcome, Credit& lent, Instant now);  // as a receiver
   void begin_without_path(const wire::InquiryTerms& terms, Instant now);
   void end();
+  // While a path is paused, its `funds` pay for the questions. Null ends that.
+  void set_paused(Allowance* funds, Instant now);
 
   void on_video(size_t bytes, Instant arrived);
   void on_cellular(const RelayLink::Delivery& delivery);
@@ -30,6 +32,7 @@ class RelayInquiry {
   int64_t spent_lately_max(Instant now) const;  // by any one car of a stream without a path
 
  private:
+  bool lacks_path() const { return purse_ || paused_ != nullptr; }
   bool is_due(Instant now) const;
   bool attach(const RelayLink::Route& route, Instant now);
   void ask_beside_path(Instant now);
@@ -39,7 +42,8 @@ class RelayInquiry {
   Context& context_;
   RelayLink& link_;
   const StreamId stream_;
-  Credit* lent_ = nullptr;             // in a stream that has a path
+  Credit* lent_ = nullptr;  // in a stream that has a path
+  Allowance* paused_ = nullptr;
   std::optional<InquiryPurse> purse_;  // in one that has none
   NewsSchedule news_;
   Instant looked_beside_at_ = kLongAgo;

@@ -57,6 +57,21 @@ size_t RelayLink::header_bytes_max() const {
   return std::min<size_t>(most, UINT8_MAX);  // as a join can say it
 }
 
+std::optional<PathState> RelayLink::pause() const {
+  const Bar bar = context_.month.bar();
+  if (bar == Bar::kNone) return {};
+  return bar == Bar::kStopped ? PathState::kOff : PathState::kLimited;
+}
+
+void RelayLink::advance_month() {
+  MonthMeter& month = context_.month;
+  const wire::Month before = month.status().month;
+  month.advance(context_.counters[Counter::kCellularBytes], context_.calendar.agreed());
+  const bool doubted = month.teller() != kNoSite && !sessions_.trusts(month.teller());
+  if (doubted) month.doubt_teller();
+  if ((doubted || month.status().month != before) && month.wish()) ++context_.dealings_version;
+}
+
 // Hashing spreads a dead relay's streams over all its neighbours.
 std::vector<SiteId> RelayLink::candidates(StreamId stream) const {
   const wire::Site* home = context_.config.city->find(home_);
@@ -73,7 +88,8 @@ bool RelayLink::attach(const Route& route, Instant now, AttachedCounts counts, B
   std::optional<Bytes> datagram = sessions_.write_attach(route.place, std::move(counts), deposit);
   if (!datagram || !online()) return true;
   const SiteId site = route.place.site;
-  if (datagram->size() > wire::kDatagramBytesMax ||
+  if (datagram->size() > wire::kDatagramBytesMax || !context_.month.may_ask() ||
+      !context_.month.may_spend(datagram->size() + answer_bytes) ||
       !route.allowance.try_spend(context_.tariff_up(site).billed(datagram->size()),
                                  context_.tariff_down(site).billed(answer_bytes), now, route.kept))
     return false;
@@ -211,9 +227,9 @@ bool RelayLink::send(const Route& route, wire::UpMessage& message, size_t entrie
     wire::put_message(out, stream_on_day, message);
   }
   const size_t size = datagram->size() + wire::kTagBytes;
-  if (size > wire::kDatagramBytesMax ||
-      !route.allowance.try_spend(context_.tariff_up(place.site).billed(size),
-                                 caused_bytes(message, context_.prices(route.allowance)), now, route.kept))
+  const size_t caused = caused_bytes(message, context_.prices(route.allowance));
+  if (size > wire::kDatagramBytesMax || !context_.month.may_spend(size + caused) ||
+      !route.allowance.try_spend(context_.tariff_up(place.site).billed(size), caused, now, route.kept))
     return false;
   if (reports) {
     usage_.note_reported(*heartbeat.report, session->name, heartbeat.deposit);
@@ -252,6 +268,7 @@ wire::Concerns RelayLink::concerns(SiteId about) const {
   wire::Concerns all = context_.trust.concerns(context_.dealings);
   all.holdings = context_.slips.holdings(city.version, centre, position);
   all.holdings->placement = wire::placement_digest(city);
+  all.holdings->month = context_.month.wish();
   return all;
 }
 
@@ -348,7 +365,11 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   std::optional<Delivery> delivery = sessions_.open(datagram, arrived);
   if (!delivery) return {};
   const wire::Reply& reply = delivery->message.reply;
-  if (!reply.revocations.empty()) context_.learn(reply.revocations);
+  advance_month();
+  if (const std::optional<wire::MonthWord> word = wire::parse_month_word(reply.revocations))
+    context_.month.take(*word, delivery->place.site);
+  else if (!reply.revocations.empty())
+    context_.learn(reply.revocations);
   if (!reply.renewal.empty()) {
     const wire::Credential held = context_.renewal.value_or(context_.config.identity.credential);
     if (const auto renewed = wire::unpack_renewal(reply.renewal, held, context_.trust))
@@ -364,6 +385,7 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
 }
 
 void RelayLink::tick(Instant now) {
+  advance_month();
   end_last_reports([&](const LastReport& report) { return now - report.began >= kLastReportsTake; });
   for (LastReport& report : last_reports_) {
     if (now < report.due) continue;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "car/common/allowance.h"
+#include "car/common/path_state.h"
 #include "car/path/relay_sessions.h"
 #include "car/path/site_sweep.h"
 
@@ -28,6 +29,9 @@ class RelayLink {
   void set_modem_up(bool up) { address_changes_ += std::exchange(modem_up_, up) != up ? 1 : 0; }
   SiteId home() const { return home_; }
   bool online() const { return modem_up_ && home_ != kNoSite; }
+  // The state of a path that the fleet has stopped, or that a monthly limit has. Such a path is paused: its
+  // stream still lends credit, from which each car asks relays for news, and it goes on once it may.
+  std::optional<PathState> pause() const;
   uint32_t address_changes() const { return address_changes_; }  // relays must hear from the car after each
 
   // A call pays for as many probes as its reply can hold. This is what one with so many has left over.
@@ -89,6 +93,7 @@ class RelayLink {
   SiteId next_in_sweep(const Route& route, const RelaySession::Question& last, Instant now);
   bool hand_in_deposit(Route route, const wire::UpMessage& message, Instant now);
   bool city_has_changed() const;
+  void advance_month();
   bool send(const Route& route, wire::UpMessage& message, size_t entries_max, Instant now,
             bool in_rhythm = true);
 

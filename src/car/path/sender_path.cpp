@@ -14,7 +14,7 @@ bool SenderPath::affordable() const {
 }
 
 void SenderPath::begin(Instant now) {
-  if (repairs()) return;
+  if (lends()) return;
   rest_state_ = !context_.policy().repair ? PathState::kOff
                 : affordable()            ? PathState::kWorking
                                           : PathState::kThin;
@@ -22,12 +22,26 @@ void SenderPath::begin(Instant now) {
   counted_home_ = link_.home();
   news_.begin(now);
   wakeup_ = now;
+  follow_pause(now);
+}
+
+bool SenderPath::follow_pause(Instant now) {
+  const std::optional<PathState> pause = link_.pause();
+  const bool changes = lends() && paused_ != pause.has_value();
+  if (changes) {
+    end(now);
+    paused_ = pause.has_value();
+    if (!paused_) begin(now);
+  }
+  if (paused_) rest_state_ = *pause;
+  return changes;
 }
 
 // The last report closes a session, so a path that begins again must attach.
 void SenderPath::end(Instant now) {
   if (repairs()) link_.leave({link_.sessions().answered_last(place(kNoSite)), budget_}, now);
   rest_state_ = PathState::kIdle;
+  paused_ = false;
   ways_.clear();
   peers_.clear();
 }

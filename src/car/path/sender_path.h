@@ -94,6 +94,9 @@ class SenderPath {
   size_t relays_in_reach(CarId car) const { return peers_.contains(car) ? peers_.at(car).ranking.size() : 0; }
 
   bool repairs() const { return rest_state_ == PathState::kWorking; }
+  bool paused() const { return paused_; }  // see RelayLink::pause()
+  bool lends() const { return repairs() || paused_; }
+  bool follow_pause(Instant now);  // true if the path has stopped, or gone on
   bool thin() const { return rest_state_ == PathState::kThin; }
   bool affordable() const;  // the nominal rate and the floor pay for a path
   double upkeep_bytes_per_s(Instant now) const;
@@ -228,6 +231,7 @@ class SenderPath {
   const double nominal_;
   const double floor_;
   double income_ = 1;
+  bool paused_ = false;
   PathState rest_state_ = PathState::kIdle;  // kWorking between begin() and end(), if there are repairs
   std::map<SiteId, Way> ways_;
   std::map<CarId, Peer> peers_;

@@ -256,6 +256,8 @@ void Receiver::note_decode_failed() {
 }
 
 void Receiver::tick(Instant now) {
+  path_.follow_pause(now);
+  inquiry_.set_paused(path_.paused() ? &credit_ : nullptr, now);
   if (now < next_wakeup()) return;
   if (!context_.shared_time) clock_.on_unsynchronised();
   const size_t before = context_.output.frames.size();
@@ -372,7 +374,7 @@ void Receiver::send_request(const wire::Feedback& request, int copies, Instant n
 void Receiver::ask(bool fresh, Instant now) {
   router_.cancel_repeat();
   const Policy& policy = context_.policy();
-  if (!policy.repair && !policy.direct_resend) return;
+  if ((!policy.repair || path_.paused()) && !policy.direct_resend) return;
   const wire::Feedback feedback = compose_request(now);
   if (feedback.requests.empty()) return;
   const auto only_doubts = [](const wire::Request& request) {

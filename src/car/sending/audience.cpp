@@ -222,7 +222,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
     welcome.wall = context_.wall;
     welcome.overhead_bytes = static_cast<uint8_t>(context_.own_header_bytes);
     packetizer.add_keys(car, welcome);
-    welcome.repairs = path_.repairs();
+    welcome.repairs = path_.lends();
     welcome.thin = path_.thin();
     welcome.thin_and_off = !context_.policy().repair && !path_.affordable();
     // Others may be about to join.
@@ -381,7 +381,7 @@ int64_t Audience::left_for_unproved() const {
 }
 
 void Audience::renew_credit(Watcher& watcher, Instant now) {
-  if (!path_.repairs()) return;
+  if (!path_.lends()) return;
   const auto lend = [&](int64_t bytes) {
     bytes = std::max<int64_t>(watcher.proved ? bytes : std::min(bytes, left_for_unproved()), 0);
     budget_.lend(bytes);

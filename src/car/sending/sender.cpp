@@ -67,14 +67,14 @@ Instant Sender::ends_at() const {
 // For a viewer that comes back into range, the stream has only had a gap, and the cap holds across it. So the
 // stream stops spending first, and stops its video once that has paid for every window.
 void Sender::wind_down(Instant now) {
-  if (!audience_.has_absentee() || !path_.repairs()) return;
+  if (!audience_.has_absentee() || !path_.lends()) return;
   path_.end(now);
   quiet_from_ = now + kLastReportsTake;
 }
 
 bool Sender::owes_video() const {
   if (!audience_.has_absentee()) return false;
-  return path_.repairs() || (quiet_from_ != kNever && !budget_.is_paid_up(quiet_from_));
+  return path_.lends() || (quiet_from_ != kNever && !budget_.is_paid_up(quiet_from_));
 }
 
 Instant Sender::next_wakeup() const {
@@ -373,7 +373,7 @@ void Sender::answer_joins(Instant now) {
       inquiry_terms(context_.policy().budget_share, source_, context_.prices(budget_));
   if (path_.thin() || (watched() && !context_.policy().repair)) inquiry_.begin_without_path(terms, now);
   wire::Welcome welcome{.codec = source_.codec, .timing = timing};
-  if (!path_.repairs()) {
+  if (!path_.lends()) {
     const double full_window = std::max(source_.full_bytes_per_s(), 1.0) * to_seconds(InquiryPurse::kWindow);
     welcome.inquiry_share = std::min(terms.share, static_cast<double>(terms.bytes_max) / full_window);
     if (*welcome.inquiry_share < terms.share) welcome.inquiry_terms = terms;
@@ -484,7 +484,7 @@ Bytes Sender::seal(Watcher& watcher, wire::Notice notice, bool direct, Instant n
   if (watcher.key_changed && (direct || (watcher.since_0_7 && padded_to == 0)) &&
       !std::exchange(notice.rejoin, true) && watcher.since_0_7)
     notice.key = packetizer_.key();
-  notice.refusal = granter_.refusal(watcher.car, now);
+  notice.refusal = path_.paused() ? MissCause::kRepairsOff : granter_.refusal(watcher.car, now);
   notice.credit = watcher.credit;
   notice.receivers = static_cast<uint8_t>(receiver_count());
   const std::optional<SenderPath::Summons> summons = path_.summons(watcher.car, now);
@@ -608,6 +608,11 @@ void Sender::repeat_new_key(Instant now) {
 
 void Sender::tick(Instant now) {
   if (begun() && now >= last_capture_ + kCaptureGapMax) gap_seen_at_ = std::min(gap_seen_at_, now);
+  if (path_.follow_pause(now)) {
+    if (path_.repairs()) update_path(now);
+    for (Watcher* watcher : audience_.welcomed(now)) notify(*watcher, now);
+  }
+  inquiry_.set_paused(path_.paused() ? &budget_ : nullptr, now);
   granter_.decide(now);
   if (context_.channel.gap_has_come(notice_wait_, now)) {
     for (Watcher* watcher : audience_.welcomed(now)) {

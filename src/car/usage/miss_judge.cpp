@@ -22,6 +22,7 @@ MissCause cause_of(PathState path) {
   switch (path) {
     case PathState::kOff:
     case PathState::kThin:
+    case PathState::kLimited:
       return MissCause::kRepairsOff;
     case PathState::kWaiting:
     case PathState::kSearching:

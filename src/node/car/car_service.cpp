@@ -595,6 +595,7 @@ CarStatus CarService::snapshot() {
                    .gpsd_trouble = gpsd_trouble_,
                    .settings_version = core.slips().settings_version(),
                    .settings = core.settings(),
+                   .month = core.month().status(),
                    .watches = watches_->status()};
   // A record that has no room stops no video and loses no bill, so it leaves the car ready.
   if (const Result<> disk = disk_health().and_then([this] { return driver_record_.written(); }); !disk)

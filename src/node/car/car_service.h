@@ -54,6 +54,7 @@ struct CarStatus {
   std::string gpsd_trouble;
   uint32_t settings_version = 0;
   wire::Settings settings;
+  car::MonthStatus month;
   std::vector<WatchStatus> watches;
   std::optional<FollowerStatus> ahead;
 };

@@ -37,6 +37,12 @@ Json named(const wire::Settings& settings) {
   return all;
 }
 
+Json json_of(const car::MonthStatus& month) {
+  return {{"bytes", month.bytes},
+          {"limit_bytes", month.limit ? Json(*month.limit) : Json()},
+          {"no_repairs", text_or_null(describe(month.bar))}};
+}
+
 const char* text_of(Codec codec) { return kCodecNames.at(static_cast<size_t>(codec)); }
 
 Json json_of(const std::optional<Coverage>& coverage) {
@@ -130,6 +136,7 @@ HttpReply status(CarService& service) {
                 {"gpsd_trouble", text_or_null(now.gpsd_trouble)},
                 {"settings_version", now.settings_version},
                 {"settings", named(now.settings)},
+                {"month", json_of(now.month)},
                 {"channel", json_of(now.channel)},
                 {"streaming", streaming},
                 {"ahead", ahead},

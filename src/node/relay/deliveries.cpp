@@ -36,8 +36,8 @@ fleet::Editions of_fleet(fleet::Editions editions, const wire::Trust& trust) {
 // Editions do not say which folder made them. But a peer with other sites than ours may have refused our city
 // as an older folder's, and must then have nothing else of that folder.
 bool has_same_sites(const wire::City& own, const fleet::DepotCall& peer) {
-  const Result<std::optional<fleet::Layout>> theirs = fleet::layout_in_use_at(peer);
-  return theirs && (!*theirs || (*theirs)->digest == fleet::layout_of(own).digest);
+  const Result<fleet::Layout> theirs = fleet::layout_in_use_at(peer);
+  return theirs && theirs->digest == fleet::layout_of(own).digest;
 }
 
 }  // namespace

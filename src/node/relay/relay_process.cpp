@@ -47,6 +47,10 @@ void RelayProcess::change(const std::function<void(relay::Relay&)>& work) {
   if (workers_) workers_->change(work);
 }
 
+void RelayProcess::set_spending(const std::shared_ptr<const relay::Spending>& spending) {
+  change([spending](relay::Relay& each) { each.set_spending(spending); });
+}
+
 void RelayProcess::set_slips(const std::shared_ptr<const wire::Slips>& slips) {
   change([slips](relay::Relay& each) { each.set_slips(slips); });
 }

@@ -39,6 +39,7 @@ class RelayProcess {
   std::vector<uint64_t> take_undated_answered() { return core_->relay().take_undated_answered(); }
   void set_credentials(const std::shared_ptr<const wire::CredentialList>& list);
   void set_slips(const std::shared_ptr<const wire::Slips>& slips);
+  void set_spending(const std::shared_ptr<const relay::Spending>& spending);
   void set_trust(const wire::Trust& trust);
   void set_identity(const wire::Identity& identity);
   void set_gate(const PauseGate& gate);  // it takes effect after the calls above that came before it

@@ -229,7 +229,11 @@ Result<> RelayService::start_servers() {
        .answer = [this](const ledger::Question& question) { return process_->core().answer(question); },
        .status = tell_status,
        .write_off = write_off,
-       .deliver = std::bind_front(&Deliveries::answer, &*deliveries_),
+       .deliver =
+           [this](const wire::Credential& giver, std::string_view request) {
+             return fleet::asks_for_totals(request) ? month_->answer(request)
+                                                    : deliveries_->answer(giver, request);
+           },
        .is_public = fleet::asks_only_for_records,
        .catch_up = std::bind_front(&Deliveries::catch_up, &*deliveries_)});
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
@@ -250,6 +254,7 @@ void RelayService::close(const std::function<void(const char*)>& awaits) {
   awaits("a query");
   queries_.reset();
   awaits("the disk");
+  month_.reset();
   data_disk_.finish();
   awaits("a worker");
   process_.reset();
@@ -313,8 +318,15 @@ void RelayService::start_deliveries(const fleet::Editions& stored) {
         .value_or(fail("the event loop is not answering"));
   };
   const auto use_slips = [this](const auto& slips) {
-    loop_.post([this, slips] { process_->set_slips(slips); });
+    loop_.post([this, slips] {
+      process_->set_slips(slips);
+      month_->set_slips(slips);
+      follow_month();
+    });
   };
+  month_.emplace(*store_, [this](const auto& spending) {
+    loop_.post([this, spending] { process_->set_spending(spending); });
+  });
   // It goes by way of the loop, which has stopped before the disk's thread does.
   const auto on_data_disk = [this](const auto& job) {
     loop_.post([this, job] { data_disk_.loop().post(job); });
@@ -418,7 +430,16 @@ Instant RelayService::keep_sample() {
   return samples_[1].at + kSampleEvery;
 }
 
+void RelayService::follow_month() {
+  if (!month_->is_needed()) return;
+  const ledger::LedgerStatus ledger = process_->core().ledger_status();
+  month_->follow({member_files_, process_->core().layout(),
+                  process_->core().relay().agreed_time(clock_.now()),
+                  ledger.ready() && ledger.shards_without_majority == 0});
+}
+
 Instant RelayService::review_alarms() {
+  follow_month();
   (void)store_->timely();  // which logs a disk that hangs
   const ledger::LedgerStatus ledger = process_->core().ledger_status();
   alarms_.review(site_, ledger, twins());
@@ -540,6 +561,9 @@ RelayStatus RelayService::status() const {
           .past_cover = ledger.past_cover,
           .shards_stranded = ledger.shards_stranded,
           .twins = std::move(twinned),
+          .has_limits = month_->is_needed(),
+          .month = month_->report().value_or(MonthReport()),
+          .car_twins = process_->core().relay().car_twins(clock_.now()),
           .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
           .cpu_share = to_seconds(busiest) / seconds,
           .hold_ms_p99 = to_ms(now.hold.since(before.hold).quantile(0.99)),
@@ -556,6 +580,10 @@ Metrics RelayService::metrics() const {
   clock_monitor_.add_metrics(out);
   census_.add_metrics(out);
   deliveries_->add_metrics(out);
+  month_->add_metrics(out);
+  for (const uint32_t car : process_->core().relay().car_twins(clock_.now()))
+    out.gauge("car_twins", "Two cars have used this car's key within an hour", 1,
+              {{"car", std::to_string(car)}});
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", traffic.hold);
   out.gauge("workers", "Threads that serve cars, beside the ledger's", traffic.work.size() - 1);
   for (size_t thread = 0; thread < traffic.work.size(); ++thread)

@@ -12,6 +12,7 @@
 #include "node/relay/deliveries.h"
 #include "node/relay/folder_mark.h"
 #include "node/relay/ledger_alarms.h"
+#include "node/relay/month_reader.h"
 #include "node/relay/relay_config.h"
 #include "node/relay/relay_process.h"
 #include "node/relay/relay_status.h"
@@ -64,6 +65,7 @@ class RelayService {
   Sample sample() const;
   Instant keep_sample();
   Instant review_alarms();
+  void follow_month();
   Instant look_for_open_days();
   Instant count_cars();
   Instant keep_answered();
@@ -101,6 +103,7 @@ class RelayService {
   Task census_taker_;
   std::atomic<bool> keeping_answered_ = false;  // a write is under way
   Task answered_keeper_;
+  std::optional<MonthReader> month_;
   std::optional<Deliveries> deliveries_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;

@@ -9,6 +9,29 @@
 
 namespace sidelink::node {
 
+// The month's spending against its limits, as one relay last read it.
+struct MonthReport {
+  struct Limit {
+    std::string name;
+    int64_t limit = 0;
+    int64_t spent = 0;
+    int64_t excess_max = 0;  // the most by which it can be passed
+  };
+
+  double age_s = 0;
+  int64_t began_s = 0;  // 0 until the first reading
+  int64_t ends_s = 0;
+  int64_t spent = 0;
+  std::vector<Limit> limits;
+  uint64_t cars_near_limit = 0;
+  uint64_t cars_at_limit = 0;
+  uint64_t cars_heading_past = 0;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MonthReport::Limit, name, limit, spent, excess_max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MonthReport, age_s, began_s, ends_s, spent, limits,
+                                                cars_near_limit, cars_at_limit, cars_heading_past)
+
 // Missing keys take their defaults, so that releases can differ.
 struct RelayStatus {
   std::string trouble;  // why it is not ready; empty if it is
@@ -40,6 +63,9 @@ struct RelayStatus {
   bool past_cover = false;                // with theirs, more disks would be lost than the ledger covers
   uint64_t shards_stranded = 0;           // too few of their homes are not written off
   std::map<uint16_t, std::string> twins;  // the sites of which it hears two processes, and where those are
+  bool has_limits = false;
+  MonthReport month;
+  std::vector<uint32_t> car_twins;  // keys that two cars are using
   // Over the last few seconds.
   double datagrams_per_s = 0;
   double cpu_share = 0;
@@ -47,13 +73,11 @@ struct RelayStatus {
   uint64_t resident_bytes = 0;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RelayStatus, trouble, version, cars_by_version, cars_expiring,
-                                                city_version, city_digest, city_records, reload_error,
-                                                uptime_s, time_s, cars, streams, peers, peers_reachable,
-                                                shards, shards_caught_up, entries_waiting, moving,
-                                                disk_failing, file_damaged, shards_without_majority,
-                                                cars_counted, missing, past_cover, shards_stranded, twins,
-                                                datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
-                                                cars_by_settings, settings_rank, editions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    RelayStatus, trouble, version, cars_by_version, cars_expiring, city_version, city_digest, city_records,
+    reload_error, uptime_s, time_s, cars, streams, peers, peers_reachable, shards, shards_caught_up,
+    entries_waiting, moving, disk_failing, file_damaged, shards_without_majority, cars_counted, missing,
+    past_cover, shards_stranded, twins, datagrams_per_s, cpu_share, hold_ms_p99, resident_bytes,
+    cars_by_settings, settings_rank, editions, has_limits, month, car_twins)
 
 }  // namespace sidelink::node

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/car/disk/spares_file.h"
 #include "node/service/stored_renewal.h"
 
 namespace sidelink::node {
@@ -77,16 +76,22 @@ Result<> DiskWriter::write_traces(const FileAdditions& traces) {
 }
 
 Result<> DiskWriter::keep_spares(std::optional<Bytes> spares) {
-  if (const std::optional<Bytes> stored = spares_read_ ? std::nullopt : read_spares(file_->folder())) {
-    spares_read_ = true;
+  if (const std::optional<Bytes> stored = spares_file_.read_once(file_->folder())) {
     loop_.post([this, stored] {
       car_.change().restore_spares(*stored);
       spares_taken_in_ = true;
     });
   }
-  if (spares) spares_unwritten_ = std::move(spares);
-  if (!spares_unwritten_) return {};
-  return write_spares(file_->folder(), *spares_unwritten_).map([&] { spares_unwritten_.reset(); });
+  return spares_file_.write(file_->folder(), std::move(spares));
+}
+
+void DiskWriter::read_month() {
+  if (const std::optional<Bytes> stored = month_file_.read_once(file_->folder())) {
+    loop_.post([this, stored] {
+      car_.change().month().restore(*stored);
+      month_stored_ = car_.core().month().status().bytes == 0 ? car_.core().month().to_store() : *stored;
+    });
+  }
 }
 
 void DiskWriter::write(bool last) {
@@ -111,12 +116,18 @@ void DiskWriter::write(bool last) {
 
   std::optional<Bytes> spares;
   if (spares_taken_in_) spares = car_.spares_to_store(last);
+  std::optional<Bytes> month = month_stored_ ? std::optional(car_.core().month().to_store()) : std::nullopt;
+  if (std::exchange(month_stored_, month) == month) month.reset();
 
   disk_.loop().post([this, state = std::move(state), traces = std::move(traces), spares = std::move(spares),
-                     job = overdue_.begin("writing to the disk")] {
-    const Result<> outcome = file_->save(state).and_then([&] { return keep_spares(spares); }).and_then([&] {
-      return write_traces(traces);
-    });
+                     month = std::move(month), job = overdue_.begin("writing to the disk")] {
+    read_month();
+    const Result<> saved = file_->save(state);
+    const Result<> month_saved = month_file_.write(file_->folder(), month);
+    const Result<> outcome =
+        (saved ? month_saved : saved).and_then([&] { return keep_spares(spares); }).and_then([&] {
+          return write_traces(traces);
+        });
     if (!outcome && !failing_) spdlog::error("cannot write: {}", outcome.error().message);
     failing_ = !outcome;
     failures_ += outcome ? 0 : 1;

@@ -7,6 +7,7 @@
 
 #include "base/overdue.h"
 #include "node/car/common/car_process.h"
+#include "node/car/disk/side_file.h"
 #include "node/car/disk/state_file.h"
 #include "node/car/display/watches.h"
 #include "node/car/links/drive_recorder.h"
@@ -40,16 +41,18 @@ class DiskWriter {
   Instant cycle();
   void write(bool last = false);
   Result<> keep_spares(std::optional<Bytes> spares);
+  void read_month();
   Result<> write_traces(const FileAdditions& traces);
   void take_in(const CarState& recovered);
 
   EventLoop& loop_;
   CarProcess& car_;
   const Watches& watches_;
-  std::optional<StateFile> file_;          // the disk thread's
-  bool traces_stopped_ = false;            // likewise
-  bool spares_read_ = false;               // likewise
-  std::optional<Bytes> spares_unwritten_;  // likewise
+  std::optional<StateFile> file_;      // the disk thread's
+  bool traces_stopped_ = false;        // likewise
+  SideFile spares_file_{"spares"};     // likewise
+  SideFile month_file_{"month"};       // likewise
+  std::optional<Bytes> month_stored_;  // none until the file has been read
   bool spares_taken_in_ = false;
   DriveRecorder* recorder_;
   wire::Trust given_;

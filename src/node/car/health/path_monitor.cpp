@@ -10,6 +10,22 @@ using enum car::PathState;
 
 constexpr int kSilentLooks = 3;
 
+std::string describe(car::Bar bar) {
+  switch (bar) {
+    case car::Bar::kNone:
+      return "";
+    case car::Bar::kStopped:
+      return "the fleet's settings have repairs switched off";
+    case car::Bar::kOwnLimit:
+      return "this car has reached its monthly limit, so it has no repairs";
+    case car::Bar::kPoolSpent:
+      return "this car's group, or the fleet, has reached its monthly limit, so it has no repairs";
+    default:
+      return "this car's group, or the fleet, has a monthly limit, and no relay can tell how much of it is "
+             "left";
+  }
+}
+
 std::string PathMonitor::trouble(const car::Car& core) const {
   const std::optional<SiteId> relay = core.relay();
   if ((repairs_.vanish() || repairs_stopped_) && silent_looks_ < kSilentLooks &&
@@ -18,7 +34,11 @@ std::string PathMonitor::trouble(const car::Car& core) const {
            "large datagrams, or be too slow for them, so check the modems' MTU and signal";
   switch (core.path_state()) {
     case kOff:
-      return "this car, or the one that it watches, has repairs switched off";
+      if (core.month().bar() == car::Bar::kStopped) return describe(car::Bar::kStopped);
+      return "this car, or the one that it watches, has repairs switched off, or that one is at a monthly "
+             "limit";
+    case kLimited:
+      return describe(core.month().bar());
     case kThin:
       return "the stream's rate or its floor is too low to pay for a repair path, so it has no repairs";
     case kOffline:
@@ -67,6 +87,9 @@ void PathMonitor::add_metrics(Metrics& out, const car::Car& core) {
     out.gauge("path_state", "The state of the repair path that is doing worst",
               name == name_of(core.path_state()) ? 1 : 0, {{"state", std::string(name)}});
   }
+  const car::MonthStatus month = core.month().status();
+  out.gauge("month_bytes", "Cellular bytes in this month", month.bytes);
+  if (month.limit) out.gauge("month_limit_bytes", "Its own monthly limit", *month.limit);
   if (const auto trip = core.last_round_trip())
     out.gauge("round_trip_seconds", "The last round trip to a relay", to_seconds(trip->took));
 }

@@ -11,6 +11,8 @@
 
 namespace sidelink::node {
 
+std::string describe(car::Bar bar);  // empty if there is none
+
 class PathMonitor {
  public:
   // About once a second. `datagrams_in` counts all that have come over cellular.
