@@ -36,7 +36,8 @@ class Month : public testing::Test {
 };
 
 TEST_F(Month, NoSingleWrongClockStartsOrProlongsIt) {
-  for (const auto& [truth, lie] : {std::pair(kApril - days{3}, kApril + 1h), std::pair(kApril + 1h, kMarch)}) {
+  for (const auto& [truth, lie] :
+       {std::pair(kApril - days{3}, kApril + 1h), std::pair(kApril + 1h, kMarch)}) {
     for (size_t liar = 0; liar < 3; ++liar) {
       meter = {};
       meter.follow(settings, 1);

@@ -1,4 +1,5 @@
 // How limits are written and signed, and how relays come to know the month's totals.
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <thread>
@@ -23,8 +24,9 @@ struct LimitsFile : testing::Test {
   }
 
   Edition by(const wire::Identity& signer, uint32_t version, WallTime date = kDate) const {
-    Edition edition = settings_edition(parse_settings("repair = false", "s.toml").value(), version, date,
-                                       wire::SigningKeys::from_secret(signer.signing_secret), &signer.credential);
+    Edition edition =
+        settings_edition(parse_settings("repair = false", "s.toml").value(), version, date,
+                         wire::SigningKeys::from_secret(signer.signing_secret), &signer.credential);
     edition.sign(version, signer, fleet.trust());
     return edition;
   }
@@ -95,7 +97,8 @@ TEST_F(LimitsFile, DrawnGroupsAreSummedAndTheStepsOfTheirCarsFitInATwentieth) {
     int64_t steps = 0;
     for (const uint32_t car : members[pool.name]) {
       const wire::Holdings held{.settings_version = slips.settings_rank(), .month = {{wire::Month{1}, true}}};
-      const wire::MonthWord word = wire::parse_month_word(spending.news_for(CarId{car}, held).value()).value();
+      const wire::MonthWord word =
+          wire::parse_month_word(spending.news_for(CarId{car}, held).value()).value();
       ASSERT_EQ(word.closed, std::ranges::count(members["b"], car) > 0);
       steps += word.closed ? 0 : word.ceiling - totals[car].second;
     }
@@ -110,7 +113,8 @@ TEST_F(LimitsFile, AnOperatorSignsOnlySettingsAndOnlyWhileItsKeyHolds) {
   EXPECT_FALSE(check_head(by(signer, 1, kDate + 48h).head, fleet.trust()));
   for (const wire::Role role : {wire::Role::kCar, wire::Role::kRelay, wire::Role::kReader})
     EXPECT_FALSE(check_head(by(fleet.issue(role, 1, entropy), 1).head, fleet.trust()));
-  EXPECT_FALSE(check_head(by(wire::Fleet(entropy).issue(wire::Role::kOperator, 1, entropy), 1).head, fleet.trust()));
+  EXPECT_FALSE(
+      check_head(by(wire::Fleet(entropy).issue(wire::Role::kOperator, 1, entropy), 1).head, fleet.trust()));
   Edition list = edition_of(wire::CredentialList());
   list.sign(1, signer, fleet.trust());
   EXPECT_FALSE(check_head(list.head, fleet.trust()));

@@ -8,6 +8,8 @@ from typing import Any
 from fleet import GENERATED, FleetTest, Member, until, watching
 from lossy_radio import lossy_radio
 
+WIDE_CAP = "[cellular]\nbudget_percent = 50\n"  # which spends a megabyte in seconds
+
 
 def status(car: Member) -> Any:
     return car.api("GET", "status")
@@ -19,9 +21,8 @@ class Limits(FleetTest):
         self.found_city(cars=2)
         self.start_relays()
         self.viewer = self.loopback_car(2, watching(1), "site = 0").start()
-        self.direct[2] = lossy_radio(self, self.direct[2], lambda packet: packet % 25 == 0)
-        # A wide cap spends a megabyte in seconds.
-        self.sender = self.loopback_car(1, GENERATED, "site = 0\nbudget_percent = 50").start()
+        self.direct[2] = lossy_radio(self, self.direct[2], lambda packet: packet % 8 == 0)
+        self.sender = self.loopback_car(1, WIDE_CAP + GENERATED, "site = 0").start()
         self.viewer.await_more("frames_rescued_total", 5)
         # An operator's machine, without fleet.key.
         self.desk = self.folder / "desk"
@@ -60,7 +61,7 @@ class Limits(FleetTest):
 
     def test_a_car_keeps_to_its_limit_through_a_crash_and_a_lost_disk(self) -> None:
         self.assertIn("negative", self.apply_at_desk('car_limit = "-1 GB"', expect=2))
-        self.apply_at_desk('price_per_gb = "2.50 EUR"\n[[cars]]\nid = 2\ncar_limit = "0.005 EUR"\n')
+        self.apply_at_desk('price_per_gb = "2.50 EUR"\n[[cars]]\nid = 2\ncar_limit = "0.0025 EUR"\n')
         until("it is at its limit", lambda: status(self.viewer)["path"] == "limit")
         self.assertIn("reached its monthly limit", status(self.viewer)["path_trouble"])
         self.assert_only_video_goes_on()
@@ -69,18 +70,18 @@ class Limits(FleetTest):
         self.viewer.stop(signal.SIGKILL)
         self.sender.send(signal.SIGSTOP)  # so only its disk can tell it
         self.viewer.start()
-        until("it has read its month", lambda: status(self.viewer)["month"]["bytes"] > 1_700_000)
+        until("it has read its month", lambda: status(self.viewer)["month"]["bytes"] > 750_000)
         self.sender.send(signal.SIGCONT)
         self.viewer.stop(signal.SIGKILL)
         shutil.rmtree(self.folder / "data/car-2")
         self.viewer.start()
         until("it has learnt its month", lambda: status(self.viewer)["path"] == "limit")
-        self.assertLess(self.billed("--car", "2"), 2_000_000)
+        self.assertLess(self.billed("--car", "2"), 1_000_000)
 
         # The fleet's folder takes the operator's settings in, and may go on from them.
         self.assertIn("which operator 1 applied", self.sidelink("apply"))
         settings = self.folder / "settings.toml"
-        settings.write_text(settings.read_text().replace("0.005", "5"))
+        settings.write_text(settings.read_text().replace("0.0025", "5"))
         self.sidelink("apply")
         self.viewer.await_more("frames_rescued_total", 5)
         self.assertIn("so have the relays' settings", self.apply_at_desk("repair = false\n", expect=2))
@@ -90,9 +91,9 @@ class Limits(FleetTest):
 
     def test_a_group_stops_at_its_total_though_a_relay_is_dead(self) -> None:
         self.relays.pop().stop(signal.SIGKILL)
-        self.apply_at_desk('[[groups]]\nname = "<a> \\"b\\""\ncars = ["1-2"]\ntotal_limit = "3 MB"\n', expect=1)
+        self.apply_at_desk('[[groups]]\nname = "<a> \\"b\\""\ncars = ["1-2"]\ntotal_limit = "2 MB"\n', expect=1)
         until("it is spent", lambda: "group, or the fleet, has reached" in str(status(self.sender)["month"]))
         self.assert_only_video_goes_on()
-        self.assertTrue(3_000_000 <= self.billed() <= 7_000_000)
-        self.assertRegex(self.sidelink("status", expect=1), r'group <a> "b": [.\d]+ MB of 3 MB .*have stopped')
-        self.assertGreater(self.relays[0].metric(r'limit_spent_bytes{of="group <a> \"b\""}'), 3e6)
+        self.assertTrue(2_000_000 <= self.billed() <= 6_000_000)
+        self.assertRegex(self.sidelink("status", expect=1), r'group <a> "b": [.\d]+ MB of 2 MB .*have stopped')
+        self.assertGreater(self.relays[0].metric(r'limit_spent_bytes{of="group <a> \"b\""}'), 2e6)

@@ -22,11 +22,16 @@ class Operator(FleetTest):
 
     def test_promtool_accepts_the_metrics_and_the_rules_name_real_ones(self) -> None:
         served = ""
-        for member in (self.member("relay", 0), self.loopback_car(1, GENERATED)):
-            text = member.start().call("GET", "/metrics")[1]
+        self.start_relays()
+        (self.folder / "settings.toml").write_text('total_limit = "1 GB"\n')
+        self.sidelink("apply")
+        until("it has read the month", lambda: "month_bytes" in self.relays[0].call("GET", "/metrics")[1])
+        for member in (self.relays[0], self.loopback_car(1, GENERATED).start()):
+            text = member.call("GET", "/metrics")[1]
             subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
             served += text
         subprocess.run(["promtool", "check", "rules", str(RULES)], check=True)
+        subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml")], check=True)
         for name in set(re.findall(r"sidelink_\w+", RULES.read_text())):
             self.assertRegex(served, rf"(?m)^{name}[ {{]")
 

@@ -1,7 +1,8 @@
-// Monthly limits, from the ledger through relays to cars. Bytes are judged by a tap on the cellular links, and the
-// fixture's meter checks the cap throughout.
+// Monthly limits, from the ledger through relays to cars. Bytes are judged by a tap on the cellular links,
+// and the fixture's meter checks the cap throughout.
 #include "fleet/month_totals.h"
 #include "fleet/settings_file.h"
+#include "relay/car_runs.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -39,8 +40,8 @@ class Limits : public TripTest {
     const auto fresh = std::make_shared<wire::Slips>();
     const auto keys = signer ? wire::SigningKeys::from_secret(signer->signing_secret) : trip->fleet.keys();
     ++version;
-    for (const Bytes& slip : slips_of(fleet::parse_settings(text, "settings.toml").value(), version,
-                                      kStart + version * 1s, keys))
+    for (const Bytes& slip :
+         slips_of(fleet::parse_settings(text, "settings.toml").value(), version, kStart + version * 1s, keys))
       fresh->add(slip);
     if (signer != nullptr) fresh->add(wire::signer_slip(signer->credential));
     slips = fresh;
@@ -59,8 +60,9 @@ class Limits : public TripTest {
     relay::CarTotals totals;
     const auto ask = [&](SiteId site, const ledger::Question& each) { return trip->core(site).answer(each); };
     for (const CarId car : kCars) {
-      const auto lines = read_bill(trip->core(kSites[0]).layout(), {.day_first = first_day(month), .car = car},
-                                   {.stream = false, .site = false, .day = false}, ask);
+      const auto lines =
+          read_bill(trip->core(kSites[0]).layout(), {.day_first = first_day(month), .car = car},
+                    {.stream = false, .site = false, .day = false}, ask);
       if (!lines) return;
       if (!lines->empty()) totals.emplace_back(car, lines->front().billed.total());
     }
@@ -73,7 +75,8 @@ class Limits : public TripTest {
     for (; span > 0s; --span) {
       trip->run(1s);
       trip->wall += 1s;
-      for (const CarId car : kCars) disks[car] = {trip->car(car).slips().all(), trip->car(car).month().to_store()};
+      for (const CarId car : kCars)
+        disks[car] = {trip->car(car).slips().all(), trip->car(car).month().to_store()};
       if (!backhaul_cut && trip->wall.time_since_epoch() % 2s == 0s) read_ledger();
     }
   }
@@ -201,11 +204,11 @@ TEST_F(Limits, WhileRelaysAreCutOffACarGoesOnForOneStep) {
   apply("total_limit = '100 MB'");
   run(10s);
   backhaul_cut = true;
-  const int64_t before = billed[kSender];
+  const int64_t before = billed[kNear];
   EXPECT_GT(repairs_in(20s), 100);
-  run_until(kSender, Bar::kPoolUnheard);
+  run_until(kNear, Bar::kPoolUnheard);
   run(10s);
-  EXPECT_LT(billed[kSender] - before, wire::kStepMin);
+  EXPECT_LT(billed[kNear] - before, wire::kStepMin);
   backhaul_cut = false;
   run(20s);
   EXPECT_GT(repairs_in(2s), 10);

@@ -35,10 +35,13 @@ class FleetSettings : public TripTest {
 
 TEST_F(FleetSettings, ComeWithoutAGapAndHoldFromTheNextStream) {
   begin();
-  give_relays(slips({{kRepair, 0}, {kBitrateMbps, 2.5}}, 1, trip->fleet));
+  give_relays(slips({{kBitrateMbps, 2.5}}, 1, trip->fleet));
   lose_a_packet_of_every(20);
   EXPECT_EQ(trip->run_counting_missed(5s), 0);
   for (const CarId car : kCars) EXPECT_EQ(version_at(car), 1);
+  give_relays(slips({{kRepair, 0}, {kBitrateMbps, 2.5}}, 2, trip->fleet));
+  trip->run(3s);
+  EXPECT_EQ(trip->car(kSender).settings(), (wire::Settings{{kRepair, 0}})) << "only a stop holds at once";
   restart_cars();
   EXPECT_EQ(trip->car(kSender).settings(), (wire::Settings{{kRepair, 0}, {kBitrateMbps, 2.5}}));
   trip->run(2s);

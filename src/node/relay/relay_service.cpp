@@ -581,9 +581,10 @@ Metrics RelayService::metrics() const {
   census_.add_metrics(out);
   deliveries_->add_metrics(out);
   month_->add_metrics(out);
-  for (const uint32_t car : process_->core().relay().car_twins(clock_.now()))
-    out.gauge("car_twins", "Two cars have used this car's key within an hour", 1,
-              {{"car", std::to_string(car)}});
+  const char* twinned = "Whether two cars have used this car's key within an hour";
+  const std::vector<uint32_t> car_twins = process_->core().relay().car_twins(clock_.now());
+  if (car_twins.empty()) out.gauge("car_twins", twinned, 0);
+  for (const uint32_t car : car_twins) out.gauge("car_twins", twinned, 1, {{"car", std::to_string(car)}});
   out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", traffic.hold);
   out.gauge("workers", "Threads that serve cars, beside the ledger's", traffic.work.size() - 1);
   for (size_t thread = 0; thread < traffic.work.size(); ++thread)
