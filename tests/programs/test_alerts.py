@@ -49,7 +49,7 @@ class Alerts(NamespaceTest):
         (self.folder / "prometheus.yml").write_text(json.dumps(settings))
         prometheus = subprocess.Popen(
             [*self.hub, "prometheus", "--web.listen-address=127.0.0.1:9090", "--log.level=error",
-             "--storage.tsdb.path=tsdb"],
+             "--storage.tsdb.path=tsdb", "--config.file=prometheus.yml"],
             cwd=self.folder,
         )
         self.addCleanup(prometheus.wait)

@@ -8,7 +8,7 @@ from typing import Any
 from fleet import GENERATED, FleetTest, Member, until, watching
 from lossy_radio import lossy_radio
 
-WIDE_CAP = "[cellular]\nbudget_percent = 50\n"  # which spends a megabyte in seconds
+SPENDING = "adaptive = false\n[cellular]\nbudget_percent = 50\n"  # a megabyte in seconds
 
 
 def status(car: Member) -> Any:
@@ -21,8 +21,8 @@ class Limits(FleetTest):
         self.found_city(cars=2)
         self.start_relays()
         self.viewer = self.loopback_car(2, watching(1), "site = 0").start()
-        self.direct[2] = lossy_radio(self, self.direct[2], lambda packet: packet % 8 == 0)
-        self.sender = self.loopback_car(1, WIDE_CAP + GENERATED, "site = 0").start()
+        self.direct[2] = lossy_radio(self, self.direct[2], lambda packet: packet % 45 < 6)
+        self.sender = self.loopback_car(1, SPENDING + GENERATED, "site = 0").start()
         self.viewer.await_more("frames_rescued_total", 5)
         # An operator's machine, without fleet.key.
         self.desk = self.folder / "desk"
