@@ -82,8 +82,8 @@ class Alerts(NamespaceTest):
     def drop_cellular(self, match: str = "") -> None:
         self.shell(
             self.hub,
-            "nft add table inet cut; nft 'add chain inet cut all { type filter hook forward priority 0; }'\n"
-            + "".join(f"nft 'add rule inet cut all {way} \"cell*\" {match} drop'\n" for way in ("iifname", "oifname")),
+            "nft add table inet cut; nft 'add chain inet cut cells { type filter hook forward priority 0; }'\n"
+            + "".join(f"nft 'add rule inet cut cells {way} \"cell*\" {match} drop'\n" for way in ("iifname", "oifname")),
         )
 
     def test_large_datagrams_that_are_dropped_page_and_so_does_a_cut(self) -> None:
