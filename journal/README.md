@@ -27,6 +27,10 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
 - **Keys:** [revocations stand alone](revocations-stand-alone.md); [retired keys](retired-keys.md); [delivery](delivery.md); [asking at the start](asking-at-the-start.md); [merging at every visit](merging-at-every-visit.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md); [asking for news](asking-for-news.md); [what an edition follows](what-an-edition-follows.md).
 
+## Operating
+
+- **The bill and the pager:** [monthly limits](monthly-limits.md); [alerts that fire](alerts-that-fire.md).
+
 ## Video
 
 - **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [footage that nothing was tuned on](held-out-cameras.md); [reports that understate](understated-reports.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md); [sensors' counts](sensor-counts.md); [gates at the screens](gates-at-the-screens.md); [noise and print](noise-and-print.md).

@@ -160,11 +160,16 @@ class FleetTest(unittest.TestCase):
         self.relays: list[Member] = []
         self.direct: dict[int, str] = {}
         self.operator_prefix: list[str] = []
+        self.addCleanup(self.kill_members)  # a setUp that fails is followed by no tearDown
 
-    def tearDown(self) -> None:
+    def kill_members(self) -> None:
         for member in self.members:
             if member.process and member.process.poll() is None:
                 member.stop(signal.SIGKILL)
+
+    def tearDown(self) -> None:
+        self.kill_members()
+        for member in self.members:
             if member.log.exists():
                 print(f"--- {member.name}\n{member.log.read_text()[-2000:]}")
 

@@ -39,7 +39,7 @@ class Alerts(NamespaceTest):
             r"\b(\d+)m\b", lambda span: f"{minutes(int(span[1])):.0f}s", (CONFIG / "alerts.yml").read_text()
         )
         (self.folder / "alerts.yml").write_text(rules)
-        targets = [relay.http.replace("127.0.0.1", f"10.53.{100 + at}.2") for at, relay in enumerate(self.relays)]
+        targets = [f"10.53.{100 + at}.2:{relay.http.split(':')[1]}" for at, relay in enumerate(self.relays)]
         every = f"{minutes(0.25) * 1000:.0f}ms"
         settings = {
             "global": {"scrape_interval": every, "evaluation_interval": every},
@@ -56,7 +56,8 @@ class Alerts(NamespaceTest):
         self.addCleanup(prometheus.kill)
         self.sender = self.car(1, GENERATED)
         self.viewer = self.car(2, watching(1))
-        until("Prometheus sees rescues", lambda: self.query("rate(sidelink_relay_frames_rescued_total[1m]) > 0"))
+        time.sleep(minutes(0.5))  # a rate takes two scrapes
+        until("it sees rescues", lambda: self.query("rate(sidelink_relay_frames_rescued_total[1m]) > 0"))
 
     def query(self, expression: str) -> Any:
         curl = ["curl", "-s", "--noproxy", "*", "--data-urlencode", f"query={expression}"]
@@ -82,8 +83,10 @@ class Alerts(NamespaceTest):
     def drop_cellular(self, match: str = "") -> None:
         self.shell(
             self.hub,
-            "nft add table inet cut; nft 'add chain inet cut cells { type filter hook forward priority 0; }'\n"
-            + "".join(f"nft 'add rule inet cut cells {way} \"cell*\" {match} drop'\n" for way in ("iifname", "oifname")),
+            f"""
+            nft add table inet cut; nft 'add chain inet cut cells {{ type filter hook forward priority 0; }}'
+            nft 'add rule inet cut cells iifname "cell*" {match} drop'
+            nft 'add rule inet cut cells oifname "cell*" {match} drop'""",
         )
 
     def test_large_datagrams_that_are_dropped_page_and_so_does_a_cut(self) -> None:
@@ -105,7 +108,8 @@ class Alerts(NamespaceTest):
         self.assert_no_page_for(minutes(3.5))
         for panel in json.loads((CONFIG / "grafana.json").read_text())["panels"]:
             for expression in (target["expr"] for target in panel.get("targets", [])):
-                found = self.query(expression.replace("$job", "sidelink-relay").replace("$__rate_interval", "1m"))
+                filled = expression.replace("$job", "sidelink-relay").replace("$__rate_interval", "1m")
+                found = self.query(filled)
                 self.assertTrue(found or (found == [] and "forecast" in expression), expression)
 
         (self.folder / "settings.toml").write_text("")

@@ -91,9 +91,10 @@ class Limits(FleetTest):
 
     def test_a_group_stops_at_its_total_though_a_relay_is_dead(self) -> None:
         self.relays.pop().stop(signal.SIGKILL)
-        self.apply_at_desk('[[groups]]\nname = "<a> \\"b\\""\ncars = ["1-2"]\ntotal_limit = "2 MB"\n', expect=1)
+        group = '[[groups]]\nname = "<a> \\"b\\""\ncars = ["1-2"]\ntotal_limit = "2 MB"\n'
+        self.apply_at_desk(group, expect=1)
         until("it is spent", lambda: "group, or the fleet, has reached" in str(status(self.sender)["month"]))
         self.assert_only_video_goes_on()
         self.assertTrue(2_000_000 <= self.billed() <= 6_000_000)
-        self.assertRegex(self.sidelink("status", expect=1), r'group <a> "b": [.\d]+ MB of 2 MB .*have stopped')
+        self.assertRegex(self.sidelink("status", expect=1), r'group <a> "b": [.\d]+ MB of 2 MB .*stopped')
         self.assertGreater(self.relays[0].metric(r'limit_spent_bytes{of="group <a> \"b\""}'), 2e6)

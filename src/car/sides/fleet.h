@@ -24,7 +24,7 @@ class FleetSide {
   const wire::Slips& slips() const;  // to be stored with those, and laid over the city file
   uint32_t slip_changes() const;
   const wire::Settings& settings() const;  // those of the fleet's that are in force
-  MonthMeter& month();  // for its status, and to be stored about once a second
+  MonthMeter& month();                     // for its status, and to be stored about once a second
   const MonthMeter& month() const;
 
  protected:
