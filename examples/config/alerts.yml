@@ -37,6 +37,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} overflows its receive buffer"}
+      - alert: RelayShedding
+        expr: max_over_time(sidelink_relay_streams_admitted_ratio[1m]) < 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is overloaded, and serves {{ $value | humanizePercentage }} of its streams"}
       - alert: LedgerNotSaving
         expr: rate(sidelink_relay_ledger_entries_expired_total[2m]) > 0
         for: 5m

@@ -28,6 +28,7 @@ class CarRuns {
     return twins_.use([&](auto& twins) {
       std::erase_if(twins, [&](const auto& each) { return now - each.second > kNamedFor; });
       std::vector<CarId> cars;
+      cars.reserve(twins.size());
       for (const auto& [car, at] : twins) cars.push_back(car);
       return cars;
     });

@@ -66,8 +66,8 @@ TEST_F(LimitsFile, AFaultIsNamed) {
            {"price_per_gb = '2 GB'", "not a currency"},
            {"[[cars]]\nid = 1\ntotal_limit = '1 GB'", "total_limit"},
            {group + "''", "needs a name"},
-           {group + "'" + std::string(65, 'x') + "'\ntotal_limit = '1 GB'", "at most 64 bytes"},
-           {group + "'a'\ncar_limit = '1 GB'\n" + group + "'b'\ncar_limit = '2 GB'", "another value"}}) {
+           {fmt::format("{}'{:x<65}'\ntotal_limit = '1 GB'", group, ""), "at most 64 bytes"},
+           {fmt::format("{0}'a'\ncar_limit = '1 GB'\n{0}'b'\ncar_limit = '2 GB'", group), "another value"}}) {
     const Result<SettingsPlan> plan = parse_settings(text, "s.toml");
     EXPECT_THAT(plan ? "" : plan.error().message, HasSubstr(cause)) << text;
   }
