@@ -2,6 +2,7 @@
 #pragma once
 
 #include "car/common/counter.h"
+#include "car/path/timing.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -31,6 +32,15 @@ inline Plan thin_plan(double mbps, double floor_share) {
   plan.camera.fixed_bytes_per_s = mbps * 1e6 / 8;
   plan.camera.floor_bytes_per_s = floor_share * plan.camera.fixed_bytes_per_s;
   return plan;
+}
+
+// So many delays, spread evenly over a round of probes. A test that tries them all does not rest on where in
+// the round its fault happens to fall.
+inline std::vector<Duration> phases_of_a_round(int count) {
+  std::vector<Duration> phases;
+  phases.reserve(count);
+  for (int i = 0; i < count; ++i) phases.push_back(car::kRoundGap * i / count);
+  return phases;
 }
 
 struct Recovery : TripTest {

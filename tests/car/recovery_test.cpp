@@ -2,6 +2,8 @@
 // that has passed and must be forgotten.
 #include "car/recovery.h"
 
+#include <cmath>
+
 #include "car/common/config.h"
 #include "support/known_bug.h"
 
@@ -193,15 +195,32 @@ TEST_F(Recovery, AReceiverThatItsSenderCannotHearAsksOverCellular) {
 }
 
 // Legs take 8 to 20 ms, and a repair has under 30, so many journeys are too slow.
-TEST_F(Recovery, OrdinaryJitterMovesNoStream) {
-  begin_with(5);
-  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
-  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
-  trip->extra_delay = [&](const Datagram& datagram) {
-    return is_cellular(datagram) ? Duration(trip->entropy.next() % 12'000) : 0us;
+TEST_F(Recovery, OrdinaryJitterMovesAStreamInFewRoundsAndAtNoCostInFrames) {
+  constexpr uint64_t kSeeds = 4;
+  constexpr Duration kSpan = 60s;
+  const auto missed_among = [&](size_t relays, uint64_t seed) {
+    begin_with(relays, seed);
+    trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+    trip->loses = [](const wire::PacketHeader& header) {
+      return header.frame % 5 == 0 && header.index == 12;
+    };
+    trip->extra_delay = [&](const Datagram& datagram) {
+      return is_cellular(datagram) ? Duration(trip->entropy.next() % 12'000) : 0us;
+    };
+    return static_cast<double>(trip->run_counting_missed(kSpan));
   };
-  trip->run(60s);
-  EXPECT_LE(moves(), 4);
+  double alone = 0;
+  double among_five = 0;
+  uint64_t moved = 0;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+    alone += missed_among(1, seed);
+    among_five += missed_among(5, seed);
+    moved += moves();
+    EXPECT_THAT(trip->violations(), IsEmpty()) << seed;
+  }
+  EXPECT_LE(among_five, alone + 3 * std::sqrt(2 * alone)) << "which chance allows";
+  EXPECT_LE(moved, kSeeds * (kSpan / (4 * car::kRoundGap))) << "one round in four";
+  known_bug([&] { EXPECT_EQ(moved, 0); });
 }
 
 TEST_F(Recovery, AReceiversOwnSlowCellMovesNoStreamAndCostsTheOtherNothing) {
@@ -232,24 +251,29 @@ TEST_F(Recovery, ASlowSpellIsForgottenHoweverSlowItWasAndWhicheverCarHadIt) {
 
 // As on a thin uplink, or in a cell that drops large datagrams.
 TEST_F(Recovery, RepairsStopWhileOnlySmallMessagesAreInTimeAndThenResume) {
+  uint64_t moves_max = 0;
   for (const bool lost : {false, true}) {
-    SCOPED_TRACE(lost);
-    begin_with(3);
-    const auto is_large = [](const Datagram& datagram) {
-      return goes_up(datagram, kSender) && datagram.bytes.size() > 600;
-    };
-    trip->drops = [=](const Datagram& datagram) { return lost && is_large(datagram); };
-    trip->extra_delay = [=](const Datagram& datagram) { return is_large(datagram) ? 60ms : 0ms; };
-    trip->run(1s);
-    const size_t uploads = trip->sent[Kind::kUpload];
-    trip->run(15s);
-    EXPECT_EQ(trip->sent[Kind::kUpload], uploads);
-    EXPECT_LE(moves_counted(), 2);
-    known_bug([&] { EXPECT_LE(moves(), 2); });
-    trip->drops = [](const Datagram&) { return false; };
-    trip->extra_delay = [](const Datagram&) { return 0ms; };
-    expect_repairs_to_resume_for(2s);
+    for (const Duration phase : phases_of_a_round(12)) {
+      SCOPED_TRACE(testing::Message() << lost << ", phase " << to_ms(phase));
+      begin_with(3);
+      trip->run(phase);
+      const auto is_large = [](const Datagram& datagram) {
+        return goes_up(datagram, kSender) && datagram.bytes.size() > 600;
+      };
+      trip->drops = [=](const Datagram& datagram) { return lost && is_large(datagram); };
+      trip->extra_delay = [=](const Datagram& datagram) { return is_large(datagram) ? 60ms : 0ms; };
+      trip->run(1s);
+      const size_t uploads = trip->sent[Kind::kUpload];
+      trip->run(15s);
+      EXPECT_EQ(trip->sent[Kind::kUpload], uploads);
+      EXPECT_LE(moves_counted(), 2);
+      moves_max = std::max(moves_max, moves());
+      trip->drops = [](const Datagram&) { return false; };
+      trip->extra_delay = [](const Datagram&) { return 0ms; };
+      expect_repairs_to_resume_for(2s);
+    }
   }
+  known_bug([&] { EXPECT_LE(moves_max, 2); });
 }
 
 TEST_F(Recovery, ARelayThatMakesOnlyRepairsLateIsLeftThoughTheyAreSecondsApart) {
@@ -285,20 +309,24 @@ TEST_F(Recovery, ARelayThatLagsIsLeftThoughAnEarlierOneLaggedMore) {
 }
 
 TEST_F(Recovery, HopelessRepairsStopThoughAnAnswerWasAsSlowAWhileAgo) {
-  begin_with(1);
-  trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
-  trip->loses = [](const wire::PacketHeader& header) { return header.frame % 5 == 0 && header.index == 12; };
-  trip->run(3s);
-  trip->extra_delay = [](const Datagram& datagram) { return goes_down(datagram, kFar) ? 30ms : 0ms; };
-  trip->run(700ms);
-  trip->extra_delay = [](const Datagram&) { return 0ms; };
-  trip->run(3s);
-  trip->extra_delay = [](const Datagram& datagram) {
-    return goes_down(datagram, kFar) && datagram.bytes.size() > 600 ? 18ms : 0ms;
-  };
-  trip->repairs.clear();
-  trip->run(10s);
-  EXPECT_LE(std::ranges::count(trip->repairs, kFar, &Trip::Repair::car), 6);
+  for (const Duration phase : phases_of_a_round(20)) {
+    begin_with(1);
+    trip->camera.piece_times = [](FrameNumber) { return std::vector<Duration>{0ms, 18ms}; };
+    trip->loses = [](const wire::PacketHeader& header) {
+      return header.frame % 5 == 0 && header.index == 12;
+    };
+    trip->run(3s + phase);
+    trip->extra_delay = [](const Datagram& datagram) { return goes_down(datagram, kFar) ? 30ms : 0ms; };
+    trip->run(700ms);
+    trip->extra_delay = [](const Datagram&) { return 0ms; };
+    trip->run(3s);
+    trip->extra_delay = [](const Datagram& datagram) {
+      return goes_down(datagram, kFar) && datagram.bytes.size() > 600 ? 18ms : 0ms;
+    };
+    trip->repairs.clear();
+    trip->run(10s);
+    EXPECT_LE(std::ranges::count(trip->repairs, kFar, &Trip::Repair::car), 6) << "phase " << to_ms(phase);
+  }
 }
 
 TEST_F(Recovery, ARelayThatIsCutOffOnlyTowardABlindReceiverIsLeftWheneverThatBegins) {

@@ -45,12 +45,14 @@ struct ManySlowNeighbours : Recovery {
     return trip->now() - began;
   }
 
-  // The relay in use dies, and so long afterwards the first one that has answered a try. From that answer on,
-  // the legs to all others are `further` longer.
-  Duration failover_if_the_standby_dies(Duration after, std::chrono::milliseconds further = {}) {
+  // The relay in use dies, and so long afterwards the first one that has answered a try, or as soon as one
+  // has. From that answer on, the legs to all others are `further` longer.
+  Duration failover_if_the_standby_dies(Duration after, std::chrono::milliseconds further = {},
+                                        Duration phase = {}) {
     const SiteId used = begin_among(20);
-    trip->run(2500ms);
+    trip->run(2500ms + phase);
     trip->stop_relay(used);
+    const Instant fault = trip->now();
     std::optional<SiteId> first;
     trip->after_delivery = [&](const Datagram& datagram) {
       if (datagram.kind() != Kind::kAttached || !goes_down(datagram, kSender)) return;
@@ -62,8 +64,10 @@ struct ManySlowNeighbours : Recovery {
       return usual(datagram) + (first && is_cellular(datagram) && !touches(datagram, *first) ? further : 0ms);
     };
     trip->run(after);
-    trip->stop_relay(first.value());
-    const Duration took = after + time_to_round_trip(kFar);
+    while (!first && trip->now() < fault + 2s) trip->run(1ms);
+    if (first) trip->stop_relay(*first);
+    const Duration until_second_fault = trip->now() - fault;
+    const Duration took = until_second_fault + time_to_round_trip(kFar);
     trip->extra_delay = usual;
     return took;
   }
@@ -107,7 +111,9 @@ TEST_F(ManySlowNeighbours, AReceiverThatIsBlindAtTheFaultOrSoonAfterMeetsItsSend
 
 TEST_F(ManySlowNeighbours, AStandbyThatDiesWhileTheOthersAreTriedIsNotMovedTo) {
   for (const Duration dies_after : {750ms, 1100ms})
-    EXPECT_LE(failover_if_the_standby_dies(dies_after), 2s) << to_ms(dies_after);
+    for (const Duration phase : phases_of_a_round(6))
+      EXPECT_LE(failover_if_the_standby_dies(dies_after, 0ms, phase), 2s)
+          << to_ms(dies_after) << ", phase " << to_ms(phase);
 }
 
 TEST_F(ManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySearching) {
@@ -125,8 +131,8 @@ TEST_F(ManySlowNeighbours, ABlindReceiverMeetsASenderThatWasAlreadySearching) {
 }
 
 TEST_F(ManySlowNeighbours, TheNextRelayMayDieTooThoughItWasQuickerThanTheOthers) {
-  const Duration took = failover_if_the_standby_dies(750ms, 15ms);
-  EXPECT_LE(took, 2s);
+  for (const Duration phase : phases_of_a_round(6))
+    EXPECT_LE(failover_if_the_standby_dies(750ms, 15ms, phase), 2s) << "phase " << to_ms(phase);
 }
 
 TEST_F(ManySlowNeighbours, TheNextRelayMayDieAtTheEndOfTheFailoversTime) {

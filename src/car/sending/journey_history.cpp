@@ -126,9 +126,13 @@ void JourneyHistory::observe(const wire::Feedback::Delivered& newest, wire::Stam
                                                             lone->number == newest.number &&
                                                             newest.arrived - lone->sent < 2 * kFrameDeadline)
     unproved_.first_late = lone->at;
-  // A relay drops what would be late, so what has not come by now counts as late.
-  for (; !under_way_.empty() && told - under_way_.front().sent > kFrameDeadline; under_way_.pop_front())
-    conclude(under_way_.front(), 2 * kFrameDeadline);
+  // A relay drops what would be late, so what has not come by now counts as late. But an answer may have
+  // come just before the newest arrival, which then hides it.
+  for (; !under_way_.empty() && told - under_way_.front().sent > kFrameDeadline; under_way_.pop_front()) {
+    const Sent& unheard = under_way_.front();
+    if (unheard.cargo != Cargo::kAnswer || newest.arrived - unheard.sent <= 0us)
+      conclude(unheard, 2 * kFrameDeadline);
+  }
 }
 
 // A full packet adds no more than it takes beyond the quickest answer. A repair may be a frame's short last

@@ -1,0 +1,50 @@
+# A gate that runs every test once, and cannot hang
+
+**Decision.** `.ci/run` runs every test in the release build, and lints what has not passed yet. The sanitizers, the unit tests on ARM64 and the
+static analyser are in `make ci-full`. Every step and test has a time limit. Real-time tests that assert no time share their cores.
+
+**Status.** It stands, and amends [CI](ci.md).
+
+**The problem.** CI took 42 minutes on 32 cores, and failed two of four runs. It made six builds, two of them of earlier releases, and ran its real-time
+tests twice, eight at a time. clang-tidy took 6.1 times as long as compiling. Its cache was keyed on every header that a source includes, so after a
+day's work it was nearly cold. Several steps had no time limit, and the first failure hid the rest.
+
+| change | its own gain |
+| --- | --- |
+| The repeats under ASan, TSan and QEMU move to `make ci-full`. | Two builds and part of a third, and a second real-time pass. |
+| No earlier release is built. See [one wire](one-wire.md). | Two builds of the program. |
+| The gate leaves out the static analyser, and `make ci-full` runs it on the product only. | It was 62% of clang-tidy's time. |
+| The gate remembers each file that has passed, and reads a changed header through one includer. | A change to `base/time.h` costs one source, where it cost 731. |
+| Four tests that assert no time share four cores. | 38 real-time tests run 32 at a time, where they ran 8. |
+| The linters and the ARM64 build run at the lowest priority beside the tests in virtual time and the untimed ones. | They use what those leave idle. |
+
+## What lost
+
+| option | why |
+| --- | --- |
+| Precompiled headers | They save 16 to 29% of a build, which is under a minute on 32 cores. clang-tidy cannot read GCC's, and ccache needs sloppy settings for them. |
+| Linting what differs from the last release | The commit that raises the version would lint nothing, and a clone without history has no base. The cache of passes needs neither. |
+| One core for each untimed test | Relays and `run` choose their threads by the cores that they see, so the tests would have tested another shape. |
+| A PID namespace for each test | Every test would have the same small process ids, which names in `/run/netns` and `/tmp` are made from. A subreaper finds the same orphans, and needs no privilege. |
+| `-Wno-maybe-uninitialized` | All the warnings were GCC 12 misreading a move of an `InlinedVector` or a map. But the warning is sometimes right, so the nine places were rewritten. |
+| A header that wraps Abseil's in a pragma (87f1beb9) | It worked only where no other header of Abseil's came first. |
+
+The gate's lint can miss a finding that a header's change causes in a source that has not changed. `make ci-full` reads those.
+
+## A planted hang
+
+A script that slept for ever, and had started a daemon, was ended at its limit. The log had its stack and the list of its processes, the daemon was gone, the other
+steps still ran, and the last lines named it. We tried that with a limit of 3 s; the real ones are 5 to 10 minutes.
+
+## Settings and counters
+
+`car.h` and `relay.h` included the lists of counters, and `car::Policy` was a member of three widely included structs. The headers now only declare
+them, and those structs hold a `Boxed<Policy>`. These are the objects that an edit rebuilds, weighted by their seconds in one build on a busy machine.
+
+| a new | before | after |
+| --- | --- | --- |
+| setting of a car | 166 objects, 2,376 s | 75 objects, 1,014 s |
+| counter of a car | 128 objects, 1,842 s | 69 objects, 1,029 s |
+| counter of a relay | 76 objects, 1,034 s | 33 objects, 538 s |
+
+Half of what is left is the core itself, whose `Context` holds both by value because every packet reads them.
