@@ -3,8 +3,6 @@ include(GoogleTest)
 set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python that has Debian's packages, such as Selenium")
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
-file(REMOVE ${PROJECT_BINARY_DIR}/CTestCustom.cmake)  # an older build folder has one
-
 # These only end a test that hangs. A sanitized program takes about half a second just to load.
 set(hang_s 300)
 set(shared_hang_s 480)  # for one that shares its cores

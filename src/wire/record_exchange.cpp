@@ -11,9 +11,6 @@ constexpr Duration kAnyCloseGap = 500ms;
 constexpr Duration kEachCloseGap = 2s;
 constexpr Duration kOtherGap = 5s;
 
-// In place of a version, with a record that answers concerns.
-constexpr uint32_t kUnordered = UINT32_MAX;
-
 }  // namespace
 
 std::optional<Bytes> RecordExchange::begin(StreamId stream, CarId peer, bool close, Instant now) {
@@ -34,7 +31,6 @@ std::optional<Bytes> RecordExchange::on_datagram(ByteView datagram) {
   if (!parsed || datagram.size() != kRecordsDatagramBytes || parsed->receiver != self_) return {};
   ByteReader in(parsed->body);
   const auto peer = in.get<CarId>();
-  const auto peer_version = in.get<uint32_t>();
   const ByteView record = in.get_bytes(in.get<uint8_t>());
   bool asks = false;
   bool ask_back = false;
@@ -42,11 +38,8 @@ std::optional<Bytes> RecordExchange::on_datagram(ByteView datagram) {
   const Concerns concerns = asks ? get_concerns(in) : Concerns{};
   if (!in.ok()) return {};
   if (asks) return on_question(parsed->stream, peer, concerns, ask_back);
-  if (!record.empty() && !trust_.apply_revocations(record, Trust::Bearer::kAnyone)) return {};
-  if (!record.empty() && peer_version == kUnordered) return question(parsed->stream, peer, true);
-  const uint32_t version = trust_.revocation_version();
-  if (peer_version == version) return {};
-  return message(parsed->stream, peer, version, trust_.revocations_after(peer_version).value_or(Bytes()));
+  if (record.empty() || !trust_.apply_revocations(record, Trust::Bearer::kAnyone)) return {};
+  return question(parsed->stream, peer, true);
 }
 
 std::optional<Bytes> RecordExchange::on_question(StreamId stream, CarId peer, const Concerns& concerns,
@@ -57,7 +50,7 @@ std::optional<Bytes> RecordExchange::on_question(StreamId stream, CarId peer, co
     cars.resize(std::min(cars.size(), kReceiversMax));
   }
   if (const std::optional<Bytes> news = trust_.news_for(concerns, Trust::Bearer::kAnyone))
-    return message(stream, peer, kUnordered, *news);
+    return message(stream, peer, *news);
   return ask_back ? std::optional(question(stream, peer, false)) : std::nullopt;
 }
 
@@ -71,17 +64,14 @@ Bytes RecordExchange::question(StreamId stream, CarId peer, bool ask_back) const
     ByteWriter out(rest);
     put_flags(out, true, ask_back);
     put_concerns(out, concerns);
-    if (rest.size() <= kRevocationBytesMax)
-      return message(stream, peer, trust_.revocation_version(), {}, rest);
+    if (rest.size() <= kRevocationBytesMax) return message(stream, peer, {}, rest);
   }
 }
 
-Bytes RecordExchange::message(StreamId stream, CarId peer, uint32_t version, ByteView record,
-                              ByteView rest) const {
+Bytes RecordExchange::message(StreamId stream, CarId peer, ByteView record, ByteView rest) const {
   Bytes datagram = begin_direct(Kind::kRecords, stream, peer);
   ByteWriter out(datagram);
   out.put(self_);
-  out.put(version);
   out.put(static_cast<uint8_t>(record.size()));
   out.put_bytes(record);
   out.put_bytes(rest);

@@ -3,8 +3,6 @@
 // Relays also pass records on, but a car attaches only for a stream, and a car that has missed a new fleet
 // key could never join one. Records prove themselves, so the exchange needs no keys. Every datagram has one
 // size and gets at most one answer, so a forged one multiplies nothing.
-//
-// A car of 0.5.0 has no concerns, and gives and takes every record in the order of their numbers.
 #pragma once
 
 #include <map>
@@ -14,7 +12,7 @@
 
 namespace sidelink::wire {
 
-inline constexpr size_t kRecordsDatagramBytes = 22 + kRevocationBytesMax;
+inline constexpr size_t kRecordsDatagramBytes = 18 + kRevocationBytesMax;
 
 class RecordExchange {
  public:
@@ -38,7 +36,7 @@ class RecordExchange {
   };
 
   std::optional<Bytes> on_question(StreamId stream, CarId peer, const Concerns& concerns, bool ask_back);
-  Bytes message(StreamId stream, CarId peer, uint32_t version, ByteView record, ByteView rest = {}) const;
+  Bytes message(StreamId stream, CarId peer, ByteView record, ByteView rest = {}) const;
   Bytes question(StreamId stream, CarId peer, bool ask_back) const;
 
   CarId self_;

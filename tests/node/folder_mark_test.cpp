@@ -59,6 +59,14 @@ TEST_F(FolderMark, EveryWayOfPuttingItBackIsSeenThoughItsRightsAreSetAfterwards)
   }
 }
 
+TEST_F(FolderMark, ALogThatIsPutBackIsSeenThoughTheMarkWasNeverRenewed) {
+  run("rm data/folder-* && cp -p data/ledger.db-wal old");
+  mark_folder(data);
+  ASSERT_FALSE(is_copied_folder(data));
+  run("cp -p old data/ledger.db-wal");
+  EXPECT_TRUE(is_copied_folder(data));
+}
+
 TEST_F(FolderMark, AFolderOfAnEarlierReleaseIsACopyOnlyIfItWasMarkedAsOne) {
   run("echo 1800000000.000000000 > data/folder-mark");
   EXPECT_FALSE(is_copied_folder(data));

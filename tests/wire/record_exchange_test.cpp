@@ -27,18 +27,6 @@ struct Exchange : testing::Test {
     return count;
   }
 
-  // As a car of 0.5.0 writes it.
-  static Bytes by_numbers(CarId to, CarId from, uint32_t version, const Bytes& record = {}) {
-    Bytes datagram = begin_direct(Kind::kRecords, {}, to);
-    ByteWriter out(datagram);
-    out.put(from);
-    out.put(version);
-    out.put(static_cast<uint8_t>(record.size()));
-    out.put_bytes(record);
-    datagram.resize(kRecordsDatagramBytes);
-    return datagram;
-  }
-
   SeededEntropy entropy{1};
   Fleet fleet{entropy};
   std::array<Trust, 2> trusts{fleet.trust(), Trust()};
@@ -86,14 +74,6 @@ TEST_F(Exchange, WhoeverHasAnOldFleetKeyCanNeitherRevokeNorAddAKey) {
     EXPECT_TRUE(fleet.trust().extends(trusts[0]));
     thief.rotate_key(entropy);
   }
-}
-
-TEST_F(Exchange, ACarOfTheLastReleaseGivesAndTakesRecordsByTheirNumbers) {
-  const CarId old{9};
-  const Bytes first = fleet.trust().revocations_after(0).value();
-  EXPECT_EQ(cars[1].on_datagram(by_numbers(CarId{1}, old, 0)), by_numbers(old, CarId{1}, 50, first));
-  EXPECT_FALSE(cars[1].on_datagram(by_numbers(CarId{1}, old, 50)));
-  EXPECT_EQ(cars[0].on_datagram(by_numbers(CarId{0}, old, 50, first)), by_numbers(old, CarId{0}, 1));
 }
 
 }  // namespace

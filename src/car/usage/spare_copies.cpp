@@ -11,7 +11,7 @@ constexpr uint8_t kFormat = 1;
 // The ledger has the totals too, so they are not worth more of a flash disk's life.
 constexpr Duration kTotalsStoreGap = 10s;
 
-// A relay may only have been busy, or all may be of release 0.5.0 for weeks.
+// A relay may only have been busy.
 constexpr Duration kPauseMin = 1s;
 constexpr Duration kPauseMax = 10min;
 

@@ -64,8 +64,11 @@ bool was_only_the_log_replaced(const std::filesystem::path& data) {
     return time_of(status.stx_ctime) >
            std::max(time_of(status.stx_mtime), time_of(status_of(data / kReach).stx_mtime));
   };
-  return was_touched(log_of(data)) && !was_touched(ledger::Folder::file_in(data)) &&
-         read_file(data / kReach).value_or("").ends_with(rights_of(log_of(data)));
+  // No rights are on record until the ledger has first been ready.
+  const std::string reach = read_file(data / kReach).value_or("");
+  const bool has_new_rights =
+      reach.find(' ') != std::string::npos && !reach.ends_with(rights_of(log_of(data)));
+  return was_touched(log_of(data)) && !was_touched(ledger::Folder::file_in(data)) && !has_new_rights;
 }
 
 }  // namespace
