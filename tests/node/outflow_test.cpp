@@ -298,9 +298,9 @@ TEST_P(Outflows, LeaveOutWhatAnotherProgramPushesOutOfAQueue) {
 
 // The setting is each namespace's own since the kernel that first took numbers.
 TEST_P(Outflows, LeaveOutWhatIsPushedOutThoughStampsMayHaveNoData) {
-  if (!number_stamps(open_socket(AF_INET))) GTEST_SKIP() << "stamps are copies";
+  if (!number_stamps(open_socket(AF_INET))) GTEST_SKIP() << "this socket's stamps are copies";
   if (!(std::ofstream("/proc/sys/net/core/tstamp_allow_data") << "0" << std::flush))
-    GTEST_SKIP() << "cannot forbid data in stamps";
+    GTEST_SKIP() << "this kernel cannot forbid data in a namespace's stamps";
   std::jthread([&] {
     __user_cap_header_struct own{_LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, 2> none{};
