@@ -7,8 +7,23 @@
 
 namespace sidelink::car {
 
-// A stream's cars have agreed on how it is paid for, so settings change only between streams.
+wire::Settings Membership::settings_in_slips() const {
+  return without_pinned(context.slips.settings_of(context.id()).value_or(wire::Settings()), own_policy);
+}
+
+// A stop and the limits hold at once.
+void Membership::follow_limits() {
+  if (std::exchange(slip_changes_limiting, context.slip_changes) == context.slip_changes) return;
+  const wire::Settings next = settings_in_slips();
+  context.month.follow(next, context.slips.settings_rank());
+  if (context.month.wish()) ++context.dealings_version;
+  take_limits(next, settings_given);
+  take_limits(next, settings);
+}
+
+// A stream's cars have agreed on how it is paid for, so the other settings change only between streams.
 void Membership::follow_settings(Instant now) {
+  follow_limits();
   if (slip_changes_followed == context.slip_changes) return;
   const auto is_live = [&](const Watch& each) {
     const OfferBoard::Entry* offered = parts.offers.find(each.sender());  // a restart may end one unannounced
@@ -20,8 +35,7 @@ void Membership::follow_settings(Instant now) {
       std::ranges::any_of(parts.inbound.watches, is_live))
     return;
   slip_changes_followed = context.slip_changes;
-  const wire::Settings next =
-      without_pinned(context.slips.settings_of(context.id()).value_or(wire::Settings()), own_policy);
+  const wire::Settings next = settings_in_slips();
   if (std::exchange(settings_given, next) == next) return;
   parts.outbound.end_stream(now);
   settings = next;
@@ -46,7 +60,10 @@ void Membership::review_slips() {
     asked_for_sites_at = context.pose->position();
     ++context.dealings_version;
   }
-  if (std::exchange(slips_checked_under, context.trust.keys()) == context.trust.keys()) return;
+  const std::optional<wire::Credential>& signer = context.slips.signer();
+  if (std::exchange(slips_checked_under, context.trust.keys()) == context.trust.keys() &&
+      (!signer || context.trust.still_valid(*signer, signer->expiry)))
+    return;
   ++context.slip_changes;
   for (const Bytes& slip : std::exchange(context.slips, {}).all()) context.learn(slip);
 }
@@ -99,5 +116,9 @@ const wire::Slips& FleetSide::slips() const { return parts_.context.slips; }
 uint32_t FleetSide::slip_changes() const { return parts_.context.slip_changes; }
 
 const wire::Settings& FleetSide::settings() const { return parts_.membership.settings; }
+
+MonthMeter& FleetSide::month() { return parts_.context.month; }
+
+const MonthMeter& FleetSide::month() const { return parts_.context.month; }
 
 }  // namespace sidelink::car

@@ -46,6 +46,15 @@ void stretch(const uint8_t* row, int width, Line<uint16_t>& stretched) {
 
 }  // namespace
 
+void paste(const Picture& part, Window window, Picture& picture) {
+  for (int plane = 0; plane < Picture::kPlanes; ++plane) {
+    const int shift = plane == 0 ? 0 : 1;
+    for (int y = 0; y < window.height >> shift; ++y)
+      std::copy_n(part.row(plane, y), window.width >> shift,
+                  picture.row(plane, (window.y >> shift) + y) + (window.x >> shift));
+  }
+}
+
 void shrink(const Picture& picture, Tile tile, Picture& small) {
   if (small.size() != tile.coded_size()) small = Picture(tile.coded_size());
   for_each_plane(tile, [&](auto factor, int plane, Window window) {

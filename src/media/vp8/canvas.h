@@ -2,6 +2,7 @@
 // their pixels.
 #pragma once
 
+#include "media/picture/halving.h"
 #include "media/vp8/macroblock.h"
 
 namespace sidelink::media::vp8 {
@@ -26,7 +27,7 @@ class Canvas {
   // Whole macroblocks, so it may be larger than the frame.
   Image image() const;
   // The window has the frame's size.
-  void copy_to(Picture& picture, Window window) const;
+  void copy_to(Picture& picture, Window window) const { paste(picture_, window, picture); }
 
  private:
   template <int kLength>
