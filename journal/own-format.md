@@ -40,7 +40,24 @@ VMAF at the same bytes, of every tenth picture, rose from 97.6 to 98.7 at 4 Mbps
 At 2 and 1 Mbps more of the new frames are whole, and so have more pixels to code. With 128-bit vectors only, as on ARM64, encoding took 1.4 times as long as with AVX2, which is 1.5 times 0.7.0's.
 ARM64 itself was only emulated, where it gives the same pixels. With 30 grey levels of noise, sizes jump from one step to the next, tiles are tried several times, and a frame took 13 ms against 4.7.
 
-REALCARS
+### On a quiet machine
+
+The commits before and after (97b6328f and 4c8e3b29) took turns on 32 idle cores, three times each. These are `codec_speed`'s medians of the three, with receivers that lose 8% of frames. The highway is another clip, enlarged from 540p.
+
+| ms, before and after | town: last piece | its p99 | decoding | highway: last piece | its p99 | decoding |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 Mbps | 4.8, 5.2 | 8.5, 6.8 | 2.4, 2.0 | 4.6, 5.7 | 6.0, 8.8 | 2.3, 2.2 |
+| 7,700 bytes | 3.0, 2.9 | 5.7, 8.8 | 1.4, 1.1 | 2.8, 2.9 | 6.6, 9.3 | 1.4, 1.2 |
+| 4,400 bytes | 2.5, 3.6 | 5.0, 7.9 | 1.1, 0.9 | 2.0, 2.2 | 5.4, 8.4 | 1.0, 0.9 |
+
+So the highway at 4 Mbps takes 1.24 times as long, which is over what we allowed. Small frames have a longer tail, since their band is often encoded again to meet the limit. The town's never was before, because it never fitted.
+
+| `sidelink run` with the town, on three seeds | before | after |
+| --- | --- | --- |
+| six lone streams for 30 s: missed, % | 6.6, 10.2, 5.9 | 6.8, 9.6, 6.0 |
+| their PSNR, dB | 35.2, 34.2, 35.5 | 37.6, 36.7, 37.8 |
+| six streams on one channel for 12 s: missed, %, without pictures that the encoder skipped | 16.3, 21.7, 21.4 | 5.0, 11.9, 9.9 |
+| their frames shown | 4,083, 3,633, 3,674 | 5,984, 5,487, 5,539 |
 
 ## What each tool is worth
 
