@@ -15,8 +15,8 @@ day's work it was nearly cold. Several steps had no time limit, and the first fa
 | No earlier release is built. See [one wire](one-wire.md). | Two builds of the program. |
 | The gate leaves out the static analyser, and `make ci-full` runs it on the product only. | It was 62% of clang-tidy's time. |
 | The gate remembers each file that has passed, and reads a changed header through one includer. | A change to `base/time.h` costs one source, where it cost 731. |
-| Four tests that assert no time share four cores. | 38 real-time tests run 32 at a time, where they ran 8. |
-| The linters and the ARM64 build run at the lowest priority beside the tests in virtual time and the untimed ones. | They use what those leave idle. |
+| Four tests that assert no time share four cores. | They run 32 at a time, where they ran 8. All 38 took 2,250 s together at that density, and the longest 196 s. |
+| The linters and the ARM64 build run at the lowest priority beside the tests in virtual time. | They use the cores that the longest tests leave idle. |
 
 ## What lost
 
@@ -24,6 +24,7 @@ day's work it was nearly cold. Several steps had no time limit, and the first fa
 | --- | --- |
 | Precompiled headers | They save 16 to 29% of a build, which is under a minute on 32 cores. clang-tidy cannot read GCC's, and ccache needs sloppy settings for them. |
 | Linting what differs from the last release | The commit that raises the version would lint nothing, and a clone without history has no base. The cache of passes needs neither. |
+| Linting at the lowest priority beside the untimed tests too | It would have saved three minutes. But a relay's store and queries run at a low priority and preempt nobody. In a run on a crowded machine the tests took up to four times as long, and two failed because `apply` got no answer. |
 | One core for each untimed test | Relays and `run` choose their threads by the cores that they see, so the tests would have tested another shape. |
 | A PID namespace for each test | Every test would have the same small process ids, which names in `/run/netns` and `/tmp` are made from. A subreaper finds the same orphans, and needs no privilege. |
 | `-Wno-maybe-uninitialized` | All the warnings were GCC 12 misreading a move of an `InlinedVector` or a map. But the warning is sometimes right, so the nine places were rewritten. |
