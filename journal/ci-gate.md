@@ -15,8 +15,10 @@ day's work it was nearly cold. Several steps had no time limit, and the first fa
 | No earlier release is built. See [one wire](one-wire.md). | Two builds of the program. |
 | The gate leaves out the static analyser, and `make ci-full` runs it on the product only. | It was 62% of clang-tidy's time. |
 | The gate remembers each file that has passed, and reads a changed header through one includer. | A change to `base/time.h` costs one source, where it cost 731. |
-| Four tests that assert no time share four cores. | They run 32 at a time, where they ran 8. All 38 took 2,250 s together at that density, and the longest 196 s. |
+| Four tests that assert no time share four cores. | They run 32 at a time, where they ran 8. All 38 took 2,150 s together at that density, and the longest 196 s. |
 | The linters and the ARM64 build run at the lowest priority beside the tests in virtual time. | They use the cores that the longest tests leave idle. |
+
+The gate has not yet been timed on a quiet machine. From its parts we reckon on about 25 minutes with cold caches, of which clang-tidy is 7, and 13 with warm ones.
 
 ## What lost
 
@@ -27,7 +29,7 @@ day's work it was nearly cold. Several steps had no time limit, and the first fa
 | Linting at the lowest priority beside the untimed tests too | It would have saved three minutes. But a relay's store and queries run at a low priority and preempt nobody. In a run on a crowded machine the tests took up to four times as long, and two failed because `apply` got no answer. |
 | One core for each untimed test | Relays and `run` choose their threads by the cores that they see, so the tests would have tested another shape. |
 | A PID namespace for each test | Every test would have the same small process ids, which names in `/run/netns` and `/tmp` are made from. A subreaper finds the same orphans, and needs no privilege. |
-| `-Wno-maybe-uninitialized` | All the warnings were GCC 12 misreading a move of an `InlinedVector` or a map. But the warning is sometimes right, so the nine places were rewritten. |
+| `-Wno-maybe-uninitialized` | All the warnings were GCC 12 misreading a move of an `InlinedVector` or a map. But the warning is sometimes right, so the places were rewritten. |
 | A header that wraps Abseil's in a pragma (87f1beb9) | It worked only where no other header of Abseil's came first. |
 
 The gate's lint can miss a finding that a header's change causes in a source that has not changed. `make ci-full` reads those.
