@@ -22,6 +22,7 @@ Error become_lab(char** argv) {
 
 const Registration kCheck({.name = "check", .summary = kCheckSummary, .hand_over = become_lab});
 const Registration kDemo({.name = "demo", .summary = kDemoSummary, .hand_over = become_lab});
+const Registration kPlan({.name = "plan", .summary = kPlanSummary, .hand_over = become_lab});
 const Registration kRole({.name = "role", .summary = kRoleSummary, .hand_over = become_lab});
 const Registration kRun({.name = "run", .summary = kRunSummary, .hand_over = become_lab});
 const Registration kSim({.name = "sim", .summary = kSimSummary, .hand_over = become_lab});

@@ -7,6 +7,8 @@ inline constexpr const char* kCheckSummary =
     "Judge a run's records again, and rewrite summary.json and report.html";
 inline constexpr const char* kDemoSummary =
     "Run three relays and two convoys of four, with a live page and a side-by-side video";
+inline constexpr const char* kPlanSummary =
+    "Simulate what each way of repairing would cost a fleet, and gain";
 inline constexpr const char* kRoleSummary =
     "Run one part of a scenario, for a run on several machines (docs/development/lab.md)";
 inline constexpr const char* kRunSummary =

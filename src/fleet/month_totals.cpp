@@ -15,6 +15,7 @@ constexpr uint8_t kVerb = 128;  // which no request to a depot has
 enum class Told : uint8_t { kTotals, kSumming, kRefused };
 
 constexpr Duration kVouchingLasts = 3s;
+constexpr size_t kMonthsMax = 4;
 constexpr size_t kAnswerBytesEnough = 512 << 10;
 constexpr const char* kMalformed = "the message is damaged, or from another release";
 
@@ -101,7 +102,7 @@ void TotalsDesk::vouch_for(const ShardSet& shards, Instant now) {
   const std::scoped_lock lock(mutex_);
   vouched_ = shards;
   vouched_at_ = now;
-  std::erase_if(sums_, [&](const auto& each) { return !shards[each.first.first]; });
+  std::erase_if(sums_, [&](const auto& each) { return !shards[each.first]; });
 }
 
 Result<std::string> TotalsDesk::answer(std::string_view request, Instant now) {
@@ -116,8 +117,9 @@ Result<std::string> TotalsDesk::answer(std::string_view request, Instant now) {
     const uint64_t number = in.get_varint();
     if (!in.ok() || number >= kShards) return fail("{}", kMalformed);
     const auto shard = static_cast<Shard>(number);
-    const Sum& sum = sums_[{shard, raw(month) % 2 == 0}];
-    const bool fresh = sum.month == month && now - sum.began <= age_max;
+    static const Sum kNone;
+    const Sum& sum = sums_[shard].contains(month) ? sums_[shard].at(month) : kNone;
+    const bool fresh = sum.began != kLongAgo && now - sum.began <= age_max;
     if (!vouched_[shard] || now - vouched_at_ > kVouchingLasts || (fresh && !sum.encoded)) {
       out.put(Told::kRefused);
     } else if (fresh && reply.size() < kAnswerBytesEnough) {
@@ -125,7 +127,9 @@ Result<std::string> TotalsDesk::answer(std::string_view request, Instant now) {
       out.put_bytes(*sum.encoded);
     } else {
       out.put(Told::kSumming);
-      if (!fresh && std::ranges::count(jobs_, shard, &Job::shard) == 0) jobs_.push_back({shard, month});
+      const Job job{shard, month};
+      if (!fresh && jobs_.size() < kMonthsMax * kShards && std::ranges::count(jobs_, job) == 0)
+        jobs_.push_back(job);
     }
   }
   changed_.notify_all();
@@ -139,9 +143,12 @@ std::optional<TotalsDesk::Job> TotalsDesk::await_job(const std::stop_token& stop
 }
 
 void TotalsDesk::note_summed(const Job& job, Instant began, const Result<relay::CarTotals>& totals) {
-  Sum sum{job.month, began, totals ? std::optional(encode(*totals)) : std::nullopt};
+  Sum sum{began, totals ? std::optional(encode(*totals)) : std::nullopt};
   const std::scoped_lock lock(mutex_);
-  sums_[{job.shard, raw(job.month) % 2 == 0}] = std::move(sum);
+  auto& months = sums_[job.shard];
+  months[job.month] = std::move(sum);
+  if (months.size() > kMonthsMax)
+    months.erase(std::ranges::min_element(months, {}, [](const auto& each) { return each.second.began; }));
   jobs_.pop_front();
 }
 

@@ -23,6 +23,8 @@ class TotalsDesk {
   struct Job {
     ledger::Shard shard = 0;
     wire::Month month{};
+
+    friend bool operator==(const Job&, const Job&) = default;
   };
 
   // The shards of which this home has caught up and reaches a majority. It tells of no others, so of two
@@ -35,7 +37,6 @@ class TotalsDesk {
 
  private:
   struct Sum {
-    wire::Month month{};
     Instant began = kLongAgo;
     std::optional<Bytes> encoded;  // none if the disk failed
   };
@@ -44,8 +45,9 @@ class TotalsDesk {
   std::condition_variable_any changed_;
   ledger::ShardSet vouched_;
   Instant vouched_at_ = kLongAgo;
-  std::map<std::pair<ledger::Shard, bool>, Sum> sums_;  // a relay whose month is the next does not evict ours
-  std::deque<Job> jobs_;                                // the first is under way
+  std::map<ledger::Shard, std::map<wire::Month, Sum>>
+      sums_;              // a relay with a wrong clock asks for another month
+  std::deque<Job> jobs_;  // the first is under way
 };
 
 // The asker's end.

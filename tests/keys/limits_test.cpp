@@ -149,7 +149,7 @@ struct MonthTotals : testing::Test {
     }
   }
 
-  Result<relay::CarTotals> gather(const std::set<int>& dead = {}) {
+  Result<relay::CarTotals> gather(const std::set<int>& dead = {}, wire::Month month = wire::Month{1}) {
     const auto call = [&](SiteId site) -> DepotCall {
       return [&, site](const std::string& request) -> Result<std::string> {
         if (dead.contains(raw(site))) return fail("down");
@@ -160,7 +160,7 @@ struct MonthTotals : testing::Test {
       std::this_thread::yield();
       return true;
     };
-    return gather_totals(layout, {wire::Month{1}, [] { return Duration(0); }, wait, call});
+    return gather_totals(layout, {month, [] { return Duration(0); }, wait, call});
   }
 
   const ledger::Layout layout{{SiteId{0}, SiteId{1}, SiteId{2}, SiteId{3}, SiteId{4}, SiteId{5}, SiteId{6}}};
@@ -177,6 +177,12 @@ TEST_F(MonthTotals, AreSummedOnceForAllWhoAskAndAgainWhenTheyAreOld) {
   EXPECT_EQ(sums, ledger::kShards);
   now = now.load() + 1s;
   EXPECT_EQ(gather(), all);
+  EXPECT_EQ(sums, 2 * ledger::kShards);
+}
+
+TEST_F(MonthTotals, AreKeptThoughARelayWithAWrongClockAsksForAnotherMonth) {
+  for (const wire::Month month : {wire::Month{1}, wire::Month{25}, wire::Month{1}})
+    EXPECT_EQ(gather({}, month), all);
   EXPECT_EQ(sums, 2 * ledger::kShards);
 }
 

@@ -245,9 +245,14 @@ TEST_P(DrawnLimits, HoldThroughRestartsLostDisksAndCuts) {
         fmt::format("total_limit = '{} kB'", total / 1000));
   for (int round = 0; round < 16; ++round) {
     run(6s + draw(10) * 1s);
-    const int64_t fault = draw(6);
+    const int64_t fault = draw(7);
     cellular_cut = fault == 0;
     if (fault == 1) backhaul_cut = !backhaul_cut;
+    if (fault == 4) {
+      const SiteId site = kSites.at(draw(kSites.size()));
+      trip->start_relay(site);
+      trip->core(site).relay().set_slips(slips);
+    }
     // A lost disk's total can be learnt only from a ledger that has it.
     if (fault == 2 || fault == 3) restart(kCars.at(draw(kCars.size())), fault == 2 || backhaul_cut);
   }

@@ -41,6 +41,11 @@ MonthReader::~MonthReader() {
   reader_.request_stop();
 }
 
+void MonthReader::leave_store() {
+  reader_.request_stop();
+  summer_ = {};
+}
+
 void MonthReader::set_slips(std::shared_ptr<const wire::Slips> slips) {
   const bool needed = slips->has_limits();
   const std::scoped_lock lock(mutex_);

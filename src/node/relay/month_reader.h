@@ -21,9 +21,11 @@ class MonthReader {
   };
   using Use = std::function<void(std::shared_ptr<const relay::Spending>)>;  // from another thread
 
-  // The store must outlive it.
+  // The store must outlive it, or its leave_store().
   MonthReader(const ledger::RowSource& store, Use use) : store_(store), use_(std::move(use)) {}
   ~MonthReader();
+
+  void leave_store();  // for good, once it has finished the shard in hand
 
   // Any thread may call these.
   void set_slips(std::shared_ptr<const wire::Slips> slips);

@@ -265,7 +265,7 @@ void RelayService::close(const std::function<void(const char*)>& awaits) {
   awaits("a query");
   queries_.reset();
   awaits("the disk");
-  month_.reset();
+  month_->leave_store();
   data_disk_.finish();
   awaits("a worker");
   process_.reset();
