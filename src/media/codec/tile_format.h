@@ -5,13 +5,12 @@
 //   u8       the tile's left edge, and then its top edge, in macroblocks
 //   varint   the tile's width, and then its height, in pixels
 //   varint   the number of bytes that follow
-//   bytes    a VP8 frame of the tile's coded size (see halving.h)
+//   bytes    the tile at its coded size (see halving.h), as blocks/syntax.h has it
 //
-// That VP8 frame is a key frame, or else it is predicted from the same rectangle of the reference's picture
-// (see reference_store.h), shrunk as the tile is, as VP8's last frame. Beyond that rectangle its edge pixels
-// repeat, even where they end inside a macroblock. A halved tile is spread into its own reference picture,
-// and enlarged for the screen. The tile leaves no state for the next one, and takes none from the one before.
-// A frame's tiles do not overlap, and together make the whole picture.
+// A tile stands alone, or else it is predicted from its frame's reference (see reference_store.h): from the
+// whole picture, or, if it is halved, from the same tile, or else the same rectangle shrunk. A halved tile is
+// spread into its own reference picture, and enlarged for the screen. A tile takes nothing from the others of
+// its frame. A frame's tiles do not overlap, and together make the whole picture.
 #pragma once
 
 #include <vector>
@@ -25,7 +24,7 @@ inline constexpr size_t kTilesMax = 32;
 struct TilePiece {
   PictureSize picture;
   Tile tile;
-  ByteView vp8;
+  ByteView coded;
 };
 
 Bytes write_piece(const TilePiece& piece);

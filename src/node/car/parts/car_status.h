@@ -35,6 +35,7 @@ struct CarStatus {
   car::MonthStatus month;
   std::vector<WatchStatus> watches;
   std::optional<FollowerStatus> ahead;
+  std::optional<FollowerStatus> corner;
 };
 
 }  // namespace sidelink::node

@@ -20,6 +20,7 @@ class WatchingPart {
   Result<> watch(const Target& target, const std::optional<std::string>& output,
                  Instant asked = system_now());
   bool unwatch(const Target& target);
+  Result<> intend(car::Intent intent);
   void await_viewers(const std::optional<Target>& target);  // that other threads are ending. None: all
   std::string name_of_output(const Screen* screen) const;
   std::string output_trouble() const;  // why an RTP output has no link. It asks the kernel, and not the loop
@@ -39,7 +40,10 @@ class WatchingPart {
   CarBase& car_;
   // The loop's.
   Watches watches_{car_.network.loop(), *car_.process, car_.fixes};
-  std::unique_ptr<Follower> follower_;
+  Scout scout_{car_.network.loop(), *car_.process, car_.fixes, [this] {
+                 for (auto& [aim, follower] : followers_) follower.look();
+               }};
+  std::map<Aim, Follower> followers_;
   std::list<std::pair<Target, std::shared_future<void>>> viewers_ending_;
 
   std::vector<std::pair<std::string, std::shared_ptr<Outlet>>> outputs_;  // fixed once it has started
