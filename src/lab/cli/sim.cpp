@@ -19,6 +19,7 @@ struct SimArguments {
   unsigned threads = 0;
   uint64_t search = 0;
   bool stop_at_first = false;
+  bool limits = false;
 };
 
 Result<int> simulate_one(const SimArguments& arguments) {
@@ -54,6 +55,7 @@ Result<int> search_many(const SimArguments& arguments) {
   lab::sim::SearchOptions options{arguments.out,           arguments.overrides.seed.value_or(1),
                                   arguments.search,        arguments.threads,
                                   arguments.stop_at_first, arguments.overrides};
+  options.limits = arguments.limits;
   options.overrides.seed.reset();
   options.overrides.duration_s.reset();
   options.progress = [&](uint64_t finished) {
@@ -98,6 +100,10 @@ Action define(CLI::App& options) {
           ->excludes(scenario)
           ->excludes("--duration");
   options.add_flag("--stop-at-first", arguments->stop_at_first, "End the search at its first failure")
+      ->needs(search);
+  options
+      .add_flag("--limits", arguments->limits,
+                "Draw monthly limits and stops too, and judge all but promise 5")
       ->needs(search);
   return [arguments]() -> Result<int> {
     if (arguments->search > 0) return search_many(*arguments);

@@ -27,6 +27,7 @@ class RelayMachine {
 
   Result<ledger::Answer> answer(const ledger::Question& question) const;
   const ledger::RelayWithLedger* core() const { return host_->core.get(); }  // none while it is dead
+  relay::Relay* awake() { return host_->core && !paused_ ? &host_->core->relay() : nullptr; }
   const std::optional<Error>& error() const { return error_; }
 
  private:

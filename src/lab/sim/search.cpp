@@ -13,6 +13,7 @@
 #include "lab/check/check.h"
 #include "lab/record/block_file.h"
 #include "lab/scenario/file.h"
+#include "lab/sim/drawn_limits.h"
 #include "lab/sim/healed.h"
 #include "lab/sim/huge_pages.h"
 #include "lab/sim/random_scenario.h"
@@ -38,11 +39,26 @@ struct Trial {
   bool unavoidable = false;
 };
 
+Result<Trial> try_with_limits(const Scenario& scenario, const fs::path& folder) {
+  const DrawnLimits limits(scenario);
+  const Result<Outcome> outcome = simulate(scenario, {.folder = folder, .threads = 1, .limits = &limits});
+  if (!outcome) return fail(outcome.error());
+  std::string cause = outcome->unsettled ? "healed: " + outcome->unsettled->message + "\n" : "";
+  const Result<check::Judgement> judgement =
+      check::judge(folder, 1, [&](const check::Convoy& convoy) { cause += limits.breaches(convoy); });
+  if (!judgement) return fail(judgement.error());
+  for (const auto& each : judgement->summary["violation_details"]) {
+    if (each["promise"] != "failover") cause += each.dump() + "\n";
+  }
+  return Trial{cause.empty() ? "" : limits.describe() + cause};
+}
+
 // The scenario goes through its file, so that the file repeats the run.
 Result<Trial> try_seed(uint64_t seed, const fs::path& folder, const SearchOptions& options) {
   std::ofstream(folder / kScenarioFile) << to_toml(random_scenario(seed));
   const Result<Scenario> scenario = load_scenario(folder / kScenarioFile, options.overrides);
   if (!scenario) return fail(scenario.error());
+  if (options.limits) return try_with_limits(*scenario, folder);
   const Result<Outcome> outcome = simulate(*scenario, {.folder = folder, .threads = 1});
   if (!outcome) return fail(outcome.error());
   std::string stalls;

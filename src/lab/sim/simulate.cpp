@@ -6,6 +6,7 @@
 #include "lab/scenario/draw.h"
 #include "lab/sim/closer.h"
 #include "lab/sim/convoy_partition.h"
+#include "lab/sim/drawn_limits.h"
 #include "lab/sim/huge_pages.h"
 #include "lab/sim/site_partition.h"
 #include "lab/sim/thread_team.h"
@@ -125,6 +126,7 @@ class Simulation {
       if (now_ % 1s != 0us) continue;
       if (const std::optional<Error> error = first_error()) return fail(*error);
       if (options_.progress) options_.progress(now_);
+      keep_limits();
       if (now_ % 5s == 1s && scenario_.car_count() >= kCarsForHugePages) put_heap_on_huge_pages();
       // Over time a site's records touch every convoy, each with a buffer of its own.
       for (size_t site = 0; site < sites_.size(); ++site) {
@@ -146,6 +148,14 @@ class Simulation {
     };
     const bool writes_back = Dice(scenario_.seed).of("audit writes")[now_ / kAuditSpell].chance(0.4);
     writes_back ? audit_->sample(kAuditCars, ask) : audit_->rehearse(kAuditCars, ask);
+  }
+
+  void keep_limits() {
+    if (options_.limits == nullptr) return;
+    if (!limit_keeper_) limit_keeper_.emplace(*options_.limits, scenario_, world_.product);
+    std::vector<RelayMachine*> relays(sites_.size());
+    std::ranges::transform(sites_, relays.begin(), [](const auto& site) { return &site->machine(); });
+    limit_keeper_->take_turn(now_, relays, audit_->layout(), ask_any_site());
   }
 
   ledger::AskSite ask_any_site() {
@@ -204,6 +214,7 @@ class Simulation {
   std::vector<std::unique_ptr<ConvoyPartition>> convoys_;
   std::optional<LedgerAudit> audit_;
   std::deque<Closer> closers_;
+  std::optional<LimitKeeper> limit_keeper_;
   size_t threads_;
   ThreadTeam team_;
   RunTime now_{};

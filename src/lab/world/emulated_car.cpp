@@ -55,6 +55,8 @@ void EmulatedCar::start(RunTime due) {
   process_.emplace(clock_, std::move(links), std::move(config),
                    context_.options.entropy != nullptr ? *context_.options.entropy : seeded_,
                    [this](const ReceivedFrame& frame) { show(frame); });
+  if (!slips_.empty()) process_->change().restore({}, slips_);
+  if (!month_.empty()) process_->change().month().restore(month_);
   if (!spares_.empty()) process_->change().restore_spares(spares_);
   process_->on_piece([this](const ReceivedPiece& piece) { screen_of(piece.sender).take(piece); });
 
@@ -143,6 +145,8 @@ void EmulatedCar::store_entries(RunTime now) {
   context_.options.held_entries = process_->entries_to_store();
   if (context_.options.store_entries) context_.options.store_entries(context_.options.held_entries);
   if (std::optional<Bytes> spares = process_->spares_to_store(false)) spares_ = std::move(*spares);
+  slips_ = car()->slips().all();
+  if (!slips_.empty()) month_ = car()->month().to_store();
   for (auto& [event, state] : old_states_) {
     if (now <= event->at - from_ms(event->ms))
       state = {context_.options.held_entries, now, counts_lost_, spares_};

@@ -72,7 +72,9 @@ class EmulatedCar final : public CarPort {
   std::optional<Error> error_;
   std::map<const Event*, DiskCopy> old_states_;  // for each rollback that is still to come
   std::vector<record::CountsLost> counts_lost_;
-  Bytes spares_;  // as stored
+  Bytes spares_;              // as stored
+  std::vector<Bytes> slips_;  // likewise, if there are any
+  Bytes month_;
 };
 
 }  // namespace sidelink::lab

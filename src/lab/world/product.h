@@ -31,6 +31,7 @@ class Product {
   }
   SiteId site_at(const Address& relay) const { return sites_.at({relay.ip, relay.port}); }
   wire::Identity identity(wire::Role role, uint32_t id) const;
+  const wire::SigningKeys& fleet_keys() const { return fleet_.keys(); }
   car::Config car_config(CarId car) const;
   relay::Config relay_config(SiteId site) const;
 
