@@ -78,6 +78,9 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
   if (!own) return;
   if (deposit_ && delivery.kind == wire::Kind::kAttached && delivery.asked == asked_at_)
     link_.usage().note_taken(delivery.message.reply, *std::exchange(deposit_, {}));
+  // An attach has room for one other car's deposit, and a paused stream's credit can pay for the next.
+  if (paused_ != nullptr && !link_.usage().spares().orphan(delivery.arrived).empty())
+    due_ = delivery.arrived + kRepeatAfter;
   unanswered_ = 0;
   answered_by_ = delivery.place.site;
   if (delivery.kind == wire::Kind::kAttached || answered_at_ != kLongAgo) answered_at_ = delivery.arrived;
@@ -88,7 +91,7 @@ void RelayInquiry::on_cellular(const RelayLink::Delivery& delivery) {
 bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
   UsageLog& usage = link_.usage();
   // The next chance is seconds away, so one missed repeat is enough.
-  const ByteView deposit = purse_ ? usage.spares().orphan(now, 3 * kDepositGap / 2) : ByteView();
+  const ByteView deposit = lacks_path() ? usage.spares().orphan(now, 3 * kDepositGap / 2) : ByteView();
   const bool deposits_turn = !deposit.empty() && (!context_.fleet_has_records() || left_deposit_);
   if (lacks_path() || usage.stranded()) {
     std::vector<wire::ReportEntry> counts = usage.newest_unsaved_bytes();
@@ -102,7 +105,7 @@ bool RelayInquiry::attach(const RelayLink::Route& route, Instant now) {
     }
   }
   // It still needs the receipt: no report will follow to find out that the relay has saved nothing.
-  const AttachedCounts none = purse_ ? AttachedCounts(std::in_place) : std::nullopt;
+  const AttachedCounts none = lacks_path() ? AttachedCounts(std::in_place) : std::nullopt;
   if ((purse_ && now < due_) || !link_.attach(route, now, none)) return false;
   deposit_.reset();
   left_deposit_ = !deposit.empty();
