@@ -59,3 +59,14 @@ A new role would not fit the two bits that name one in a car's concerns, and ope
 a record of its own. A thief can sign version 2^32 - 1, so revoked settings count as none, at relays and at cars.
 
 With two folders, the fleet's would have been "behind" after every operator's change, and refused to deliver renewals. So the edition carries the file's text, and an unchanged folder takes the later one.
+
+## What the fault search found
+
+The first tests drove cars that are ticked every millisecond, and 120 drawn seeds passed. `sim --search --limits` wakes a car only by its own timers. It failed 2 of its first 1,100 seeds, and one of those fails with no limits too.
+The other, seed 791, was 310 bytes short, and showed two bugs:
+
+- A paused car handed in no other car's deposit, and then only one each 5 s. It now asks again within a second while it holds one.
+- A stream that began paused had no timer, so on a clean radio its sender never looked at new settings or the new month. No promise that the search judges covers that; it was seen in the records.
+
+After both, 1 of 1,500 seeds fails, the same 309. The search's limits are small, and its runs short. A planted bug that never paused at a limit passed 40 seeds, since few cars spend a whole reserve,
+so `tests/sim/limits_test.cpp` pins where repairs stop.

@@ -14,3 +14,6 @@ foreach(first 1 51 101 151)
   search_seeds(${first} ${seeds_per_test})
 endforeach()
 search_seeds(10000000000 8)  # from here on, half of the seeds draw NR-V2X
+add_test(NAME fault_search_with_limits
+         COMMAND sidelink sim --search ${seeds_per_test} --limits --threads 1
+                 --out ${CMAKE_CURRENT_BINARY_DIR}/search-with-limits)

@@ -84,6 +84,7 @@ std::vector<SiteId> RelayLink::candidates(StreamId stream) const {
 }
 
 bool RelayLink::attach(const Route& route, Instant now, AttachedCounts counts, ByteView deposit) {
+  advance_month();
   const size_t answer_bytes = wire::kAttachedBytes + (counts ? wire::kReceiptBytesMax : 0);
   std::optional<Bytes> datagram = sessions_.write_attach(route.place, std::move(counts), deposit);
   if (!datagram || !online()) return true;

@@ -175,12 +175,17 @@ bool SenderPath::is_open(SiteId site, Instant now) const {
 }
 
 Instant SenderPath::next_wakeup() const {
-  if (!repairs()) return kNever;
+  if (!repairs()) return paused_ ? wakeup_ : kNever;
   return address_changes_ == link_.address_changes() ? wakeup_ : kLongAgo;
 }
 
 void SenderPath::tick(Instant now) {
   if (now < next_wakeup()) return;
+  // Only a tick shows the car its new settings, or a new month.
+  if (paused_) {
+    wakeup_ = now + kRepeatGap;
+    return;
+  }
   const bool moved = std::exchange(address_changes_, link_.address_changes()) != link_.address_changes();
   wakeup_ = now + kRoundGap;
   if (!link_.online()) return;
