@@ -63,7 +63,7 @@ class Plan(FleetTest):
     def test_bad_input_is_named(self) -> None:
         (self.folder / "bad.csv").write_text("time_ms,delay_ms\n0,-4\n9,1\n")
         for cell, cause in (
-            ([], "give the cell's delays"),
+            (["--seed", "1"], "give the cell's delays"),
             (["--leg-ms", "9,2"], "least delay first"),
             (["--cell", "none.csv"], "none.csv"),
             (["--cell", "bad.csv"], "bad.csv:2"),
