@@ -1,0 +1,1 @@
+sidelink_benchmark(delay_line sidelink_base)

@@ -1,0 +1,172 @@
+#!/usr/bin/env python3
+"""Times the ledger of a large fleet under load, with far links and whole commands, and checks every bill.
+
+Five relays of 13,336 cars are each a home of as many cars as one of 30 relays is in a fleet of 400,000.
+Run it under `unshare --net`, after `make benchmarks`. It exits 1 if a bill is wrong, or a step does not end.
+"""
+
+import argparse
+import csv
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+from far_fleet import FarFleet
+
+BUILD = Path(__file__).resolve().parents[2] / "build/release"
+HOMES = 5 * 256
+HEAL_AFTER_S = 30
+AWAY_S = 10
+
+
+class Run:
+    def __init__(self, fleet: FarFleet, patience_s: float) -> None:
+        self.fleet, self.patience_s = fleet, patience_s
+        self.billed: dict[int, int] = {}
+        self.failed = False
+
+    def report(self, what: str, value: float | None) -> None:
+        self.failed |= value is None
+        print(f"{what:<58}", f"over {self.patience_s:.0f}" if value is None else f"{value:9.2f}", flush=True)
+
+    def expect(self, holds: bool, otherwise: str) -> None:
+        if not holds:
+            self.failed = True
+            print("WRONG:", otherwise, flush=True)
+
+    def time_until(self, what: str, done: Callable[[], bool]) -> None:
+        began = time.monotonic()
+        while not done():
+            if time.monotonic() > began + self.patience_s:
+                return self.report(what, None)
+            time.sleep(0.1)
+        self.report(what, time.monotonic() - began)
+
+    def command(self, what: str, *words: str) -> str:
+        began = time.monotonic()
+        try:
+            done = subprocess.run([self.fleet.program, *words], cwd=self.fleet.folder, text=True,
+                                  capture_output=True, timeout=self.patience_s)
+        except subprocess.TimeoutExpired:
+            self.report(f"{what}, s", None)
+            return ""
+        self.report(f"{what}, s", time.monotonic() - began)
+        self.expect(done.returncode == 0, done.stderr[:500])
+        return done.stdout
+
+    def bill(self, what: str, *words: str) -> dict[int, int]:
+        lines = csv.DictReader(self.command(what, "ledger", "--format=csv", *words).splitlines())
+        billed = {int(line["car"]): int(line["bytes"]) for line in lines if line["car"].isdigit()}
+        self.expect(all(total >= self.billed.get(car, 0) for car, total in billed.items()), "a bill fell")
+        self.billed |= billed
+        return billed
+
+    def steady(self) -> None:
+        time.sleep(10)
+        before, (line_began, sent), began = self.fleet.usage(), self.fleet.udp_bytes, time.monotonic()
+        time.sleep(25)
+        after, (line_ended, sent_after) = self.fleet.usage(), self.fleet.udp_bytes
+        relays = len(self.fleet.relays)
+        rates = {name: (after[name] - before[name]) / (time.monotonic() - began) / relays for name in after}
+        self.report("for each relay: entries saved a second", rates["ledger_entries_saved_total"])
+        self.report("  sent to other relays, MB/s",
+                    (sent_after - sent) / (line_ended - line_began) / relays / 1e6)
+        self.report("  written to disk, MB/s", rates["written"] / 1e6)
+        self.report("  cores of the ledger's thread", rates["main"] / 1e9)
+        self.report("  cores of its store", rates["ledger-store"] / 1e9)
+        self.report("  writes shed or repeated a second",
+                    rates["ledger_writes_shed_total"] + rates["ledger_writes_repeated_total"])
+        self.report("  memory, MB", after["memory"] / relays / 1e6)
+
+    def bills(self) -> None:
+        for _ in range(2):
+            self.bill("one car's bill", "--car=7")
+        self.command("status", "status")
+        for _ in range(2):
+            self.bill("the fleet's bill")
+
+    def come_back(self, what: str, site: int) -> None:
+        self.fleet.start(site)
+        self.time_until(what, lambda: self.fleet.metrics(site)["ready"] == 1)
+
+    def away(self) -> None:
+        self.fleet.kill(self.fleet.sites - 1)
+        time.sleep(AWAY_S)
+        self.come_back(f"a home that was away for {AWAY_S} s is ready, s", self.fleet.sites - 1)
+
+    def emptied(self) -> None:
+        self.fleet.kill(self.fleet.sites - 1, with_disk=True)
+        self.come_back("a home that lost its disk is ready, s", self.fleet.sites - 1)
+
+    def heal(self) -> None:
+        self.fleet.kill(self.fleet.sites - 1, with_disk=True)
+        time.sleep(HEAL_AFTER_S)
+        self.time_until("a lost site's shards vote again, once healing begins, s",
+                        lambda: self.fleet.total("ledger_shards_caught_up") >= HOMES)
+
+    def compare_with_cars(self, before: dict[int, int]) -> None:
+        seen = self.fleet.await_cars()
+        self.report("a car's receipt at p99, at the worst site, s",
+                    max(each["reports"]["p99_ms"] for each in seen) / 1e3)
+        self.report("repairs lost, %", 100 - 100 * sum(each["repairs"]["arrived"] for each in seen)
+                    / sum(each["repairs"]["sent"] for each in seen))
+        time.sleep(3)
+        billed = self.bill("the fleet's bill afterwards")
+        cars = [(billed.get(car, 0) - before.get(car, 0), up + down, saved_up + saved_down)
+                for each in seen for car, up, down, saved_up, saved_down, _ in each["usage"]]
+        self.expect(all(bill >= saved for bill, _, saved in cars), "a bill lacks acknowledged bytes")
+        self.report(f"of {len(cars)} cars, billed other than they counted",
+                    sum(bill != own for bill, own, _ in cars))
+
+
+STEPS = {step.__name__: step for step in (Run.steady, Run.bills, Run.away, Run.emptied, Run.heal)}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("steps", nargs="+", choices=STEPS, help="heal needs six sites or more, and comes last")
+    add("--sites", type=int, default=5)
+    add("--sites-per-metro", type=int, default=1)
+    add("--cars", type=int, default=13_336, help="in streams at each site")
+    add("--idle-sites", type=int, default=0, help="the last ones, which the faults strike, have no cars")
+    add("--seconds", type=float, default=0, help="for which cars drive. They are then compared with the bill")
+    add("--days", default="", help='options for ledger_days, such as "--cars=400000 --shards=1"')
+    add("--link", default="", help='options for delay_line, such as "--loss=0.001"')
+    add("--patience", type=float, default=60, help="seconds for each step")
+    add("--program", type=Path, default=BUILD / "sidelink")
+    add("--tools", type=Path, default=BUILD, help="the folder of relay_load, delay_line and ledger_days")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    if os.readlink("/proc/self/ns/net") == os.readlink(f"/proc/{os.getppid()}/ns/net"):
+        sys.exit("run it under `unshare --net`, since it changes the network")
+    with tempfile.TemporaryDirectory() as folder, closing(FarFleet(
+            Path(folder) / "fleet", options.program.resolve(), options.tools.resolve(), options.sites,
+            options.sites_per_metro, f"workers = 1\nheal_after_s = {HEAL_AFTER_S}",
+            options.link.split())) as fleet:
+        run = Run(fleet, options.patience)
+        seeded = fleet.seed(*options.days.split()) if options.days else 0
+        for site in range(options.sites):
+            fleet.start(site)
+        run.time_until("all are ready, s", lambda: fleet.total("ready") == fleet.sites)
+        before = run.bill("the fleet's bill at rest")
+        run.expect(not before or sum(before.values()) == seeded, "the bill is not what was seeded")
+        if options.cars > 0:
+            fleet.drive(range(options.sites - options.idle_sites), options.cars, options.seconds or 600)
+        for step in options.steps:
+            STEPS[step](run)
+        if options.cars > 0 and options.seconds > 0:
+            run.compare_with_cars(before)
+        return 1 if run.failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+sidelink_benchmark(ledger_days sidelink_ledger_sqlite)
