@@ -88,6 +88,7 @@ Result<int> run(const Options& options) {
   }
   std::this_thread::sleep_for(kUntilMissed);
   ledger::WriteOff order{sites};
+  if (options.none_put_back) order.sites.push_back(ledger::kNonePutBack);
   if (const Result<> told = tell_all(client, reports, order); !told) return fail(told.error());
   reports = ask_all_relays(client, *member->city);
   const auto give_up = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
@@ -98,10 +99,7 @@ Result<int> run(const Options& options) {
                  "they wait for.\n");
       return kExitFailed;
     }
-    // Relays of 0.6.0 refuse that word, so it is given only once it is needed.
-    if (options.none_put_back && order.sites == sites && !order.loss_accepted && past_cover(reports)) {
-      order.sites.push_back(ledger::kNonePutBack);
-    } else if (!order.loss_accepted && (past_cover(reports) || strands_a_shard(reports))) {
+    if (!order.loss_accepted && (past_cover(reports) || strands_a_shard(reports))) {
       if (!options.accept_loss) {
         std::ignore = tell_all(client, reports, {});
         return refuse_loss(options);

@@ -26,14 +26,6 @@ void cut_power(ModelCity& city) {
   city.run_for(2s);
 }
 
-void lose_a_relay_of_the_oldest_release(ModelCity& city, SiteId id) {
-  city.rewrite_hello = [id](SiteId from, SiteId, Hello& hello) {
-    if (from == id) hello.release = Release::kLast;
-  };
-  city.run_for(2s);
-  city.stop(id);
-}
-
 TEST(BadMoves, ANewcomerWhoseDiskHangsKeepsNoShardSealed) {
   ModelCity city(5, 1);
   begin(city);
@@ -156,16 +148,6 @@ TEST(BadMoves, HomesThatOnlyMissedAMoveAreNoLostDisks) {
   EXPECT_FALSE(status.past_cover);
 }
 
-TEST(BadMoves, NoShardMovesWhileTheLastRelayOfTheOldestReleaseIsDown) {
-  ModelCity city(6, 1);
-  begin(city, 5s);
-  lose_a_relay_of_the_oldest_release(city, site(5));
-  const size_t had = shards_at(city, site(5));
-  city.run_for(20s);
-  EXPECT_EQ(shards_at(city, site(5)), had);
-  EXPECT_TRUE(city.settled());
-}
-
 void accept_a_loss_at_an_empty_relay(ModelCity& city) {
   restart_empty(city, site(0));
   for (int round = 0; round < 16; ++round, city.run_for(500ms))
@@ -205,53 +187,6 @@ TEST(BadMoves, ANewcomerWhoseDiskIsMendedGetsItsShards) {
   EXPECT_EQ(count_entries(city, first_sites(5)), 1000);
   city.nodes[site(5)].store->set_full(false);
   EXPECT_TRUE(settles(city, 30s)) << city.describe();
-}
-
-TEST(BadMoves, ShardsLeaveADeadRelayOfTheOldestReleaseOnceItIsRetired) {
-  ModelCity city(6, 1);
-  begin(city);
-  lose_a_relay_of_the_oldest_release(city, site(5));
-  city.run_for(3s);
-  give_file(city, first_sites(5));
-  EXPECT_TRUE(settles(city));
-  EXPECT_EQ(shards_at(city, site(5)), 0);
-}
-
-TEST(BadMoves, NoShardMovesThoughTheOthersRestartWhileTheLastRelayOfTheOldestReleaseIsDown) {
-  ModelCity city(6, 1);
-  begin(city, 5s);
-  lose_a_relay_of_the_oldest_release(city, site(5));
-  const size_t had = shards_at(city, site(5));
-  ASSERT_TRUE(city.start(site(0)));
-  city.run_for(20s);
-  EXPECT_EQ(shards_at(city, site(5)), had);
-}
-
-TEST(BadMoves, ARelayThatMissedTheLastUpgradeSettlesThoughThatRelayHasDied) {
-  ModelCity city(7, 1);
-  begin(city, 5s);
-  lose_a_relay_of_the_oldest_release(city, site(5));
-  city.stop(site(0));
-  city.rewrite_hello = nullptr;
-  ASSERT_TRUE(city.start(site(5)));
-  city.run_for(3s);
-  city.stop(site(5));
-  ASSERT_TRUE(city.start(site(0)));
-  city.run_for(60s);
-  EXPECT_EQ(count_entries(city, first_sites(7)), 1000);
-  EXPECT_FALSE(city.nodes[site(0)].replica->status().moving);
-}
-
-TEST(BadMoves, ShardsHealOnceThatRelayIsUpgradedThoughTheOthersRestart) {
-  ModelCity city(6, 1);
-  begin(city, 5s);
-  lose_a_relay_of_the_oldest_release(city, site(5));
-  city.rewrite_hello = nullptr;
-  ASSERT_TRUE(city.start(site(5)) && settles(city));
-  city.run_for(2s);
-  city.stop(site(5));
-  for (const SiteId id : first_sites(5)) ASSERT_TRUE(city.start(id) && comes_up(city, 5s));
-  EXPECT_TRUE(city.run_until([&] { return shards_at(city, site(5)) == 0; }, 60s));
 }
 
 }  // namespace

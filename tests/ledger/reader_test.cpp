@@ -121,7 +121,6 @@ TEST_F(Reader, CannotWriteWhatNoRelayHas) {
     const std::string write = encode(write_of(row));
     std::string batch;
     put_part(batch, write);
-    EXPECT_EQ(post(reader, kQuestionPath, write), kOnlyReads);
     EXPECT_THAT(post(reader, kBatchPath, batch), HasSubstr(kOnlyReads));
     EXPECT_THAT(post(reader, kVouchedPath, write), HasSubstr("no relay of this fleet vouches"));
   }
@@ -144,8 +143,9 @@ TEST_F(Reader, RaisesNoStampButItsOwn) {
             .value();
     const StampsSeen::Look look = seen.look(client.layout(), 0, client.ask()).value();
     ASSERT_TRUE(seen.note(client.layout(), look, client.ask()));
-    const std::string answer = post(reader, kQuestionPath, encode(write_of({look.next_stamp.key, 1000})));
-    EXPECT_EQ(answer == kOnlyReads, owner.credential != reader.credential);
+    std::string batch;
+    put_part(batch, encode(write_of({look.next_stamp.key, 1000})));
+    EXPECT_EQ(post(reader, kBatchPath, batch).ends_with(kOnlyReads), owner.credential != reader.credential);
   }
 }
 
@@ -160,7 +160,7 @@ TEST_F(Reader, NoneMayRaiseAnOperatorsStamp) {
   }
 }
 
-TEST_F(Reader, ACommandOf050IsToldWhyItCannotFollowAShard) {
+TEST_F(Reader, ACommandIsToldWhereAShardHasGone) {
   const Epoch moved = layout_of(city).epoch(0);
   servers[0] = QueryServer::start({.listen = loopback_address(0),
                                    .identity = fleet.issue(Role::kRelay, 0, entropy),
@@ -169,10 +169,6 @@ TEST_F(Reader, ACommandOf050IsToldWhyItCannotFollowAShard) {
                    .value();
   city.sites[0].query = loopback_address(servers[0]->port());
   const Question question{.want = Question::Want::kDigests};
-  std::string batch;
-  put_part(batch, encode(question));
-  EXPECT_THAT(post(writer, kQuestionPath, encode(question)), HasSubstr("a command of 0.5.0 cannot follow"));
-  EXPECT_THAT(post(writer, kBatchPath, batch), HasSubstr("a command of 0.5.0 cannot follow"));
   const QueryClient ours(city, writer);
   EXPECT_EQ(ours.ask()(site(0), question).value().referral, moved);
 }

@@ -1,4 +1,4 @@
-// Cities with relays, files and recorded losses of earlier releases.
+// Cities with files and recorded losses of earlier releases.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
 #include "ledger/open_store.h"
@@ -12,73 +12,6 @@ bool ends_in_doubt(ModelCity& city, size_t sites) {
   EXPECT_TRUE(settles(city, 10s));
   city.run_for(2s);
   return !read_doubts(Layout(first_sites(sites)), {}, city.ask()).value().losses.empty();
-}
-
-TEST(OldRelays, OneFromBefore050IsNamedAndCountsForNothingUntilItIsUpgraded) {
-  ModelCity city(3, 1);
-  ASSERT_TRUE(comes_up(city));
-  city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
-    if (from == site(1)) hello.release = Release::kTooOld;
-  };
-  city.run_for(3s);
-  const LedgerStatus status = city.nodes[site(0)].replica->status();
-  EXPECT_THAT(status.too_old, testing::ElementsAre(site(1)));
-  EXPECT_EQ(status.peers_reachable, 1);
-
-  cut_off(city, site(2), true);
-  EXPECT_FALSE(saves(city, site(0), {entry_of(1, 10)}));
-  city.links.clear();
-  for (const SiteId id : first_sites(2)) restart_empty(city, id);
-  city.run_for(10s);
-  EXPECT_FALSE(count_entries(city, first_sites(3)));
-
-  city.rewrite_hello = nullptr;
-  EXPECT_TRUE(ends_in_doubt(city, 3));
-  EXPECT_THAT(city.nodes[site(0)].replica->status().too_old, testing::IsEmpty());
-}
-
-TEST(OldRelays, OneOf050IsSentNothingThatItCannotReadAndNoShardMovesBesideIt) {
-  ModelCity city(6, 1);
-  std::set<SiteId> told_of_epochs;
-  city.rewrite_hello = [&](SiteId from, SiteId to, Hello& hello) {
-    if (from == site(1)) hello.release = Release::kLast;
-    if (hello.ledger) told_of_epochs.insert(to);
-  };
-  ASSERT_TRUE(comes_up(city));
-  EXPECT_THAT(city.nodes[site(0)].replica->set_plan(Plan(first_sites(7))).error().message,
-              testing::HasSubstr("site 1 runs release 0.5.0"));
-  city.stop(site(5));
-  for (const size_t i : {0, 2, 3, 4}) city.nodes[site(i)].replica->set_heal_after(1s);
-  const auto shards_of_the_dead = [&] { return city.nodes[site(0)].replica->layout().shards_of(site(5)); };
-  city.run_for(20s);
-  EXPECT_EQ(shards_of_the_dead(), Layout(first_sites(6)).shards_of(site(5)));
-  EXPECT_THAT(told_of_epochs, testing::ElementsAre(site(0), site(2), site(3), site(4), site(5)));
-  city.rewrite_hello = nullptr;
-  EXPECT_TRUE(city.run_until([&] { return shards_of_the_dead().none(); }, 20s));
-}
-
-// Under 0.5.0, a change of sites gave the ledger another fingerprint.
-TEST(OldRelays, AnUpgradedOneThatGoesBackToBeforeTheirChangeOfSitesCatchesUpFromThem) {
-  for (const size_t sites : {5, 7}) {
-    ModelCity before(4, 1);
-    ASSERT_TRUE(comes_up(before));
-    before.run_for(2s);
-    ModelCity city(sites, 2);
-    ASSERT_TRUE(comes_up(city) && saves(city, site(0), many_entries(300)));
-    city.rewrite_hello = [](SiteId from, SiteId, Hello& hello) {
-      if (from == site(3)) return;
-      hello.release = Release::kLast;
-      hello.ledger.reset();
-    };
-    city.stop(site(3));
-    city.nodes[site(3)].disk = before.nodes[site(3)].disk;
-    ASSERT_TRUE(city.start(site(3)));
-    const Replica& upgraded = *city.nodes[site(3)].replica;
-    EXPECT_TRUE(city.run_until([&] { return upgraded.status().ready(); }, 10s)) << city.describe();
-    EXPECT_EQ(upgraded.layout().fingerprint(), Layout(first_sites(sites)).fingerprint());
-    city.check_everything();
-    EXPECT_THAT(city.violations, testing::IsEmpty());
-  }
 }
 
 // Those releases put the earlier sites after the present ones.

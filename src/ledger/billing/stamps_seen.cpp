@@ -87,7 +87,7 @@ void add_beginnings(std::set<uint64_t>& ids, const std::vector<Row>& rows) {
   }
 }
 
-// A home may not have passed its own on yet, as when the others are of release 0.5.0 and wrote none.
+// A home may not have passed its own on yet.
 void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout, Shard shard,
                                   const AskSite& ask) {
   add_beginnings(ids, read_from_every_home(layout, stamp_key(shard, kBeginnings), ask));

@@ -8,8 +8,7 @@ namespace {
 using Unused = uint64_t;
 // No clock gave this reading. It says that the rest of that room holds `unproven`, and each site's flags.
 constexpr uint64_t kRoomReused = 0x8888'8888'8888'8888;
-constexpr uint64_t kMissed = 1;
-constexpr uint64_t kAwaitsUpgrade = 2;
+constexpr uint64_t kMissed = 1;  // format 8 may also have the flag 2, which means nothing now
 
 Sighting joined(const Sighting& known, const Sighting& other) {
   return {std::max(known.stamp, other.stamp), known.shards | other.shards};
@@ -64,8 +63,7 @@ Bytes encode(const DiskRecord& record) {
     }
   }
   out.put(kNoSite);
-  for (const auto& [site, sightings] : record.seen)
-    out.put((sightings.missed ? kMissed : 0) | (sightings.awaits_upgrade ? kAwaitsUpgrade : 0));
+  for (const auto& [site, sightings] : record.seen) out.put(sightings.missed ? kMissed : 0);
   out.put(Unused{});
   for (const auto& [site, sightings] : record.seen) put_stamp(out, sightings.heard);
   for (const Start& start : record.unwitnessed) {
@@ -94,7 +92,6 @@ DiskRecord decode_disk_record(ByteReader in) {
   for (auto& [site, sightings] : record.seen) {
     const auto flags = in.get<uint64_t>();
     sightings.missed = reused && (flags & kMissed) != 0;
-    sightings.awaits_upgrade = reused && (flags & kAwaitsUpgrade) != 0;
   }
   if (in.remaining() > 0) in.get<Unused>();
   for (auto& [site, sightings] : record.seen) sightings.heard = in.remaining() > 0 ? get_stamp(in) : Stamp{};

@@ -41,10 +41,9 @@ struct Sighting {
 // with.
 struct Sightings {
   Sighting newest;
-  Sighting earlier;             // all others together
-  Stamp heard{};                // from that site itself, and not through others
-  bool missed = false;          // this relay was doing without it when it last served
-  bool awaits_upgrade = false;  // it ran release 0.5.0 when it was last heard
+  Sighting earlier;     // all others together
+  Stamp heard{};        // from that site itself, and not through others
+  bool missed = false;  // this relay was doing without it when it last served
 
   bool add(const Sighting& sighting);  // says whether it is more news than a higher count of commits
   ShardSet shards() const { return newest.shards | earlier.shards; }

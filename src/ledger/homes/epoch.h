@@ -12,7 +12,7 @@ namespace sidelink::ledger {
 using EpochNumber = uint32_t;
 
 inline constexpr EpochNumber kUnknownEpoch = 0;
-inline constexpr EpochNumber kFirstEpoch = 1;  // the only one that release 0.5.0 has
+inline constexpr EpochNumber kFirstEpoch = 1;
 // An epoch that an operator forced skips this far, to outrank any that the lost homes may have decided.
 inline constexpr EpochNumber kForcedStep = 100;
 

@@ -152,8 +152,7 @@ void Carrier::review() {
   ShardSet forsaken;
   for (const auto& [shard, work] : work_) forsaken[shard] = context_.now - work.asked >= kCopyLasts;
   if (forsaken.any()) restart(forsaken);
-  // A relay of 0.5.0 could not read the order.
-  const ShardSet due = context_.revived | (roster_.of_last_release() ? ShardSet() : context_.record.owed);
+  const ShardSet due = context_.revived | context_.record.owed;
   for (size_t shard = 0; shard < kShards && due.any(); ++shard) {
     if (due[shard]) hand_in(shard);
   }

@@ -81,11 +81,6 @@ void Context::join(uint64_t ledger) {
   index_layout();
 }
 
-void Context::adopt_the_plan() {
-  for (size_t shard = 0; shard < kShards; ++shard) adopt(shard, plan.epoch(shard));
-  guess_layout();
-}
-
 ShardSet Context::adopt(std::span<const std::pair<Shard, Epoch>> epochs) {
   ShardSet adopted;
   for (const auto& [shard, epoch] : epochs) {

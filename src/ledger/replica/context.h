@@ -67,7 +67,6 @@ class Context {
   bool may_agree() const { return founded() || has_written_; }
   void guess_layout();
   void join(uint64_t ledger);
-  void adopt_the_plan();  // after it has joined the ledger whose first epochs those are
   // Takes on those that are later than the layout's, and gives their shards.
   ShardSet adopt(std::span<const std::pair<Shard, Epoch>> epochs);
   Membership membership() const;  // without the incarnations

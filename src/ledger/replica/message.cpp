@@ -5,7 +5,7 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr uint8_t kVersion = 4;
+constexpr uint8_t kVersion = 5;
 constexpr uint8_t kHasEpochs = 128;   // in a message's kind
 constexpr uint8_t kHasPromise = 128;  // in a reply's level
 
@@ -32,38 +32,30 @@ void put(ByteWriter& out, std::span<const SiteIncarnation> lives) {
 
 SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
 
-// The lowest three of a hello's flags were for releases before 0.5.0.
-constexpr uint8_t kSinceLastRelease = 8;
-constexpr uint8_t kDeaf = 16;
-constexpr uint8_t kTold = 32;
-constexpr uint8_t kSinceOurRelease = 64;
-constexpr uint8_t kHasLedger = 128;
+// Of a hello.
+constexpr uint8_t kDeaf = 1;
+constexpr uint8_t kTold = 2;
+constexpr uint8_t kHasLedger = 4;
 
 // Of Hello::Ledger.
 constexpr uint8_t kFounded = 1;
 constexpr uint8_t kAllMet = 2;
 constexpr uint8_t kHasSeals = 4;
-constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these five
+constexpr uint8_t kRevived = 8;
 constexpr uint8_t kSplit = 16;
 constexpr uint8_t kCopied = 32;
 constexpr uint8_t kDiskFailing = 64;
 constexpr uint8_t kHasHandedIn = 128;
 
-// Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
-using Unused = uint32_t;
-
 constexpr uint8_t kHasTestimony = 128;
-constexpr size_t kTestimonyBytesMax =
-    2 + sizeof(Unused) + 2 * kHomesMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(Unused));
+constexpr size_t kTestimonyBytesMax = 1 + 2 * kHomesMax * (sizeof(SiteId) + sizeof(Stamp));
 constexpr size_t kPromiseBytesMax = 33 + kHomesMax * kLifeBytes;
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
   out.put(static_cast<uint8_t>(hello.watching));
   put_shards(out, hello.caught_up);
-  out.put(static_cast<uint8_t>((hello.release >= Release::kLast ? kSinceLastRelease : 0) |
-                               (hello.release == Release::kOurs ? kSinceOurRelease : 0) |
-                               (hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
+  out.put(static_cast<uint8_t>((hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
                                (hello.ledger ? kHasLedger : 0)));
   if (hello.ledger) {
     out.put(static_cast<uint8_t>(
@@ -75,11 +67,11 @@ void put(ByteWriter& out, const Hello& hello) {
     out.put(hello.ledger->digest);
     if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
   }
-  if (!hello.more) return;
+  if (!hello.ledger || !hello.more) return;
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
   put_shards(out, hello.more->claim.regained);
-  put_shards(out, hello.ledger ? hello.more->claim.outdated : ShardSet());
+  put_shards(out, hello.more->claim.outdated);
   out.put(hello.more->commits);
   out.put_varint(std::clamp<int64_t>(hello.more->time.time_since_epoch().count(), 0, UINT32_MAX));
   put_stamp(out, hello.more->last_heard);
@@ -93,8 +85,6 @@ void put(ByteWriter& out, const Hello& hello) {
 void get(ByteReader& in, Hello& hello) {
   hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0, get_shards(in)};
   const auto flags = in.get<uint8_t>();
-  if ((flags & kSinceOurRelease) == 0)
-    hello.release = (flags & kSinceLastRelease) != 0 ? Release::kLast : Release::kTooOld;
   uint8_t state = 0;
   if ((flags & kHasLedger) != 0) {
     state = in.get<uint8_t>();
@@ -107,9 +97,9 @@ void get(ByteReader& in, Hello& hello) {
   }
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
-  if (in.remaining() == 0) return;
+  if (!hello.ledger || in.remaining() == 0) return;
   hello.more = Hello::More{{get_shards(in), get_stamp(in), get_shards(in), (state & kCopied) != 0}};
-  if (const ShardSet outdated = get_shards(in); hello.ledger) hello.more->claim.outdated = outdated;
+  hello.more->claim.outdated = get_shards(in);
   hello.more->commits = in.get<uint64_t>();
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};
   hello.more->last_heard = get_stamp(in);
@@ -118,24 +108,18 @@ void get(ByteReader& in, Hello& hello) {
 }
 
 void put(ByteWriter& out, const Testimony& testimony) {
-  out.put(uint8_t{0});
   out.put(static_cast<uint8_t>(testimony.size()));
   for (const auto& [site, stamp] : testimony) {
     out.put(site);
     put_stamp(out, stamp);
-    out.put(Unused{});
   }
-  out.put(Unused{});
 }
 
 void get(ByteReader& in, Testimony& testimony) {
-  in.get_bytes(in.get<uint8_t>() * sizeof(SiteId));
   for (auto count = in.get<uint8_t>(); count > 0; --count) {
     const auto site = in.get<SiteId>();
     testimony.emplace_back(site, get_stamp(in));
-    in.get<Unused>();
   }
-  in.get<Unused>();
 }
 
 void put(ByteWriter& out, const Write& write) {
@@ -180,9 +164,8 @@ void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.id);
   out.put(static_cast<uint8_t>(raw(reply.level) | (reply.promise ? kHasPromise : 0)));
   out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
-                               (reply.moving ? 4 : 0) | (reply.forgetful ? 8 : 0) | reply.lives.size() << 4 |
+                               (reply.forgetful ? 8 : 0) | reply.lives.size() << 4 |
                                (reply.testimony ? kHasTestimony : 0)));
-  out.put(kNoSite);
   if (reply.promise) put_promise(out, *reply.promise);
   if (reply.level == Level::kDay) out.put(reply.page.days_swept);
   put(out, reply.lives);
@@ -204,9 +187,7 @@ void get(ByteReader& in, ListReply& reply) {
   const auto flags = in.get<uint8_t>();
   reply.caught_up = (flags & 1) != 0;
   reply.page.more = (flags & 2) != 0;
-  reply.moving = (flags & 4) != 0;
   reply.forgetful = (flags & 8) != 0;
-  in.get<SiteId>();
   if ((level & kHasPromise) != 0) reply.promise = get_promise(in);
   if (reply.level == Level::kDay) reply.page.days_swept = in.get<uint16_t>();
   for (int lives = flags >> 4 & 7; lives > 0; --lives) reply.lives.push_back(get_life(in));

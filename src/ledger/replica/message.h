@@ -13,16 +13,12 @@ namespace sidelink::ledger {
 inline constexpr size_t kMessageBytesMax = 1180;
 inline constexpr size_t kPayloadBytesMax = kMessageBytesMax - 32;  // for rows, summaries or lives
 
-// The last release is 0.5.0. Any before it is refused.
-enum class Release : uint8_t { kTooOld, kLast, kOurs };
-
 struct Hello {
   Incarnation known{};    // the receiver's newest incarnation, as far as the sender knows
   bool watching = false;  // a receiver that does not greet the sender by itself is to reply
   ShardSet caught_up;
   bool deaf = false;  // the sender has not heard the receiver lately
   bool told = false;  // the sender has had the receiver's `last_heard`, and a restart would not undo that
-  Release release = Release::kOurs;
 
   struct More {
     Claim claim;
@@ -32,8 +28,8 @@ struct Hello {
     std::optional<Sighting> put_back_from{};  // of the receiver's earlier lives, if this one began with less
     Stamp last_heard{};                       // from an earlier life of the receiver itself
   };
-  std::optional<More> more{};  // once the sender has heard the receiver
-  // Only to a receiver that is known to be of this release, and with the numbers of all the sender's epochs.
+  std::optional<More> more{};  // only with `ledger`, and if Context::may_agree()
+  // Once the sender has heard the receiver, and with the numbers of all the sender's epochs.
   struct Ledger {
     bool founded = false;  // its fingerprint is no mere guess from the city file
     bool all_met = false;  // some relay has found every site to agree with it
@@ -83,12 +79,11 @@ struct ListReply {
   Level level = Level::kDay;
   bool caught_up = false;  // when the request came
   Page page;
-  bool moving = false;     // the sender is of 0.5.0, and in the middle of that release's change of sites
   bool forgetful = false;  // the asker's incarnation is not on its disk, which may be full
   std::vector<SiteIncarnation>
       lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
   std::optional<Testimony> testimony{};  // at Level::kDay
-  std::optional<Promise> promise{};      // likewise, if its disk is sealed. Release 0.5.0 cannot read that
+  std::optional<Promise> promise{};      // likewise, if its disk is sealed
 };
 
 // Epochs that the receiver seems to lack.
@@ -129,7 +124,7 @@ struct Message {
   uint64_t layout = 0;  // the sender's fingerprint
   Incarnation incarnation{};
   Body body;
-  EpochNumbers epochs{};  // the sender's, of the shards concerned. Release 0.5.0 can read none
+  EpochNumbers epochs{};  // the sender's, of the shards concerned
 };
 
 Bytes encode(const Message& message);

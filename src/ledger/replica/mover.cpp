@@ -75,8 +75,7 @@ std::vector<SiteId> Mover::wanted(Shard shard, bool forced) {
     const size_t dead_before = dead.size();
     for (const SiteId site : sites) {
       const Duration awaited_for = epoch.has(site) ? heal_after_ : std::min(heal_after_, kNewcomerAwaitedFor);
-      const bool stays = !forced && awaits_upgrade_ && epoch.has(site);
-      if ((absent_for(site) >= awaited_for && !stays) || (forced && recovery_.is_given_up(site)) ||
+      if (absent_for(site) >= awaited_for || (forced && recovery_.is_given_up(site)) ||
           (!epoch.has(site) && roster_.has_failing_disk(site)))
         dead.insert(site);
     }
@@ -112,7 +111,6 @@ Duration Mover::patience(Shard shard) const {
 
 void Mover::review() {
   has_room_ = false;
-  awaits_upgrade_ = roster_.awaits_an_upgrade();
   absences_.clear();
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (context_.at_home[shard]) review(shard);
@@ -133,14 +131,10 @@ void Mover::review(Shard shard) {
   };
   unsettled_[shard] = sealed || homes != epoch.homes || std::ranges::any_of(homes, is_retired);
   if (sealed && !can_be_filled(shard, homes)) homes = deciders(order);
-  // A relay of 0.5.0 could not follow the shard.
-  const auto all_can_follow = [&] {
-    return !roster_.of_last_release() && (order.survivors != 0 || !awaits_upgrade_);
-  };
-  const bool possible =
-      (sealed || (homes != epoch.homes && all_can_follow() && epoch.number < kEpochMax / 2)) &&
-      context_.caught_up[shard] && !context_.held_back[shard] && can_be_filled(shard, homes) &&
-      count_caught_up(shard, deciders(order)) >= quorum_of(epoch, order);
+  const bool possible = (sealed || (homes != epoch.homes && epoch.number < kEpochMax / 2)) &&
+                        context_.caught_up[shard] && !context_.held_back[shard] &&
+                        can_be_filled(shard, homes) &&
+                        count_caught_up(shard, deciders(order)) >= quorum_of(epoch, order);
   if (const auto move = moves_.find(shard); move != moves_.end()) {
     const Move& begun = move->second;
     const bool on_course =

@@ -70,7 +70,6 @@ class Mover {
   std::map<SiteId, Instant> absent_since_;
   std::map<SiteId, Duration> absences_;               // of the sites that this review has looked at
   std::map<std::set<SiteId>, Placement> placements_;  // by the dead
-  bool awaits_upgrade_ = false;                       // of a relay of 0.5.0, until which nothing heals
   bool has_room_ = false;                             // a move has ended since the last review
 };
 

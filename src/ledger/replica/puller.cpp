@@ -125,7 +125,6 @@ bool Puller::on_reply(SiteId from, Incarnation incarnation, ListReply& reply) {
   }
   pull.result.source_caught_up &= reply.caught_up;
   pull.result.forgetful |= reply.forgetful;
-  pull.result.moving |= reply.moving;
   pull.result.sealed &= step.level != Level::kDay || reply.promise.has_value();
   if (reply.promise && context_.at_home[pull.result.shard])
     context_.promise(pull.result.shard, *reply.promise);

@@ -18,7 +18,6 @@ struct PullResult {
   Incarnation life{};            // the source's
   bool merged = false;           // all that the source had when the pull began is synced here
   bool source_caught_up = true;  // throughout
-  bool moving = false;           // see ListReply
   bool sealed = true;            // throughout
   bool partial = false;          // it was `only` for a range
   bool forgetful = false;        // the source could not store this incarnation

@@ -201,7 +201,7 @@ void Recovery::on_result(const PullResult& result) {
                   whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
   }
   // A retry is left to the next plan, so that a full disk does not make the relay spin.
-  if (!result.merged || (result.moving && !result.source_caught_up)) return void(++progress.turn);
+  if (!result.merged) return void(++progress.turn);
   const bool again = progress.has_merged(result.source) && progress.forgetful.contains(result.source);
   progress.merged.insert(result.source);
   if (result.source_caught_up) progress.vouched.insert(result.source);

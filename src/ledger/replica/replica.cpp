@@ -58,10 +58,6 @@ Replica::Replica(SiteId self, const Plan& plan, Store& store, Entropy& entropy)
 Result<> Replica::set_plan(const Plan& plan) {
   if (Result<> admitted = admit(context_.self, {}, plan); !admitted) return admitted;
   const bool moves_homes = plan.fingerprint() != context_.plan.fingerprint();
-  if (const std::optional<SiteId> old = roster_.of_last_release();
-      old && moves_homes && context_.founded() && plan.has(*old) &&
-      plan.fingerprint() != context_.layout.fingerprint() && context_.numbers.empty())
-    return fail("sites cannot change while site {} runs release 0.5.0; upgrade it first", raw(*old));
   const Plan before = std::exchange(context_.plan, plan);
   if (moves_homes && !context_.founded()) {
     context_.guess_layout();
@@ -134,8 +130,6 @@ void Replica::handle(SiteId from, Message message) {
   Body& body = message.body;
   if (const auto* hello = std::get_if<Hello>(&body)) {
     on_hello(from, message, *hello);
-  } else if (roster_.too_old().contains(from)) {
-    ++context_.counters.messages_malformed;
   } else if (message.layout != context_.layout.fingerprint()) {
     ++context_.counters.messages_foreign;
   } else if (auto* write = std::get_if<Write>(&body)) {
@@ -170,16 +164,11 @@ void Replica::handle(SiteId from, Message message) {
 // has begun again without it joins too.
 void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) {
   const bool guessed_right = message.layout == context_.layout.fingerprint();
-  // Release 0.5.0 tells of no epochs. Its ledger has only the first ones, which its city file gives.
-  const bool by_our_file = hello.release == Release::kLast && message.layout == context_.plan.fingerprint();
-  const bool founded = hello.ledger
-                           ? hello.ledger->founded
-                           : (guessed_right || by_our_file) && hello.more && hello.more->claim.held.any();
+  const bool founded = hello.ledger && hello.ledger->founded;
   if (!context_.plan.has(from) && !guessed_right && !founded) return;
   const auto join = [&] {
     context_.join(message.layout);
     if (guessed_right) return;
-    if (by_our_file) context_.adopt_the_plan();
     acceptor_.abandon_rounds();
     roster_.forget_stamps();
     roster_.greet_afresh();
@@ -465,7 +454,6 @@ LedgerStatus Replica::status() const {
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),
           .shards_stranded = recovery_.stranded().count(),
-          .too_old = {roster_.too_old().begin(), roster_.too_old().end()},
           .counters = context_.counters};
 }
 

@@ -27,7 +27,6 @@ struct LedgerStatus {
   bool past_cover = false;      // with theirs, some shard would have lost more disks than it is covered for
   size_t shards_without_majority = 0;  // too few of their homes are in reach
   size_t shards_stranded = 0;          // of the whole ledger: too few of their homes are not written off
-  std::vector<SiteId> too_old;         // sites that it refuses, for a release before 0.5.0
   Counters counters;
 
   bool ready() const { return founded && shards_caught_up == shards; }

@@ -28,7 +28,6 @@ void Roster::greet_afresh(Instant from) {
   reached_.clear();
   never_seen_open_.set();
   seen_sealed_.reset();
-  too_old_.clear();
   news_ = true;
   silent_until_ = from;
   watches_.clear();
@@ -142,11 +141,6 @@ void Roster::learn(const SiteIncarnation& life) {
 
 bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
   if (from == context_.self) return false;
-  if (hello.release == Release::kTooOld) {
-    too_old_.insert(from);
-    return false;
-  }
-  too_old_.erase(from);
   learn({context_.self, hello.known});
   learn({from, message.incarnation});
   if (successor() || context_.now < silent_until_) return false;
@@ -159,7 +153,7 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
   const bool knows_us = hello.known == context_.incarnation && !hello.deaf && hello.more;
   const bool reply = outdated || !knows_us || peer.layout != message.layout ||
                      context_.now - peer.heard >= kSilenceMax || (hello.watching && !watches_.contains(from));
-  peer.release = hello.release;
+  peer.has_spoken = true;
   if (!outdated) {
     peer.knows_us = knows_us;
     peer.layout = message.layout;
@@ -171,7 +165,6 @@ bool Roster::on_hello(SiteId from, const Message& message, const Hello& hello) {
       note_ledger(from, peer, message, hello);
       note_disk(from, peer, *hello.more, hello.told);
     }
-    note_release(from, hello.release);
   }
   const bool newly_told = reachable(from) && reached_.insert(from).second;
   if (!context_.all_met && reachable(from) && peer.ahead.none()) check_all_met(hello);
@@ -193,26 +186,19 @@ void Roster::check_all_met(const Hello& hello) {
   next_wake_ = std::min(next_wake_, context_.now + kNewsDelay);
 }
 
-// Only of a site that has been seen with a shard, since a record of any would pass for a founded ledger.
-void Roster::note_release(SiteId site, Release release) {
-  const auto seen = context_.record.seen.find(site);
-  const bool old = release == Release::kLast;
-  if (seen != context_.record.seen.end())
-    context_.record_news |= std::exchange(seen->second.awaits_upgrade, old) != old;
-}
-
 void Roster::note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello) {
   peer.epochs = message.epochs;
-  peer.sealed = hello.ledger ? hello.ledger->sealed : ShardSet();
-  peer.revived = hello.ledger && hello.ledger->revived;
-  peer.split = hello.ledger && hello.ledger->split;
-  peer.disk_failing = hello.ledger && hello.ledger->disk_failing;
-  peer.has_handed_in = hello.ledger && hello.ledger->has_handed_in;
+  const Hello::Ledger& ledger = hello.ledger.value();
+  peer.sealed = ledger.sealed;
+  peer.revived = ledger.revived;
+  peer.split = ledger.split;
+  peer.disk_failing = ledger.disk_failing;
+  peer.has_handed_in = ledger.has_handed_in;
   greeted_ = true;
   compare_epochs(peer);
-  if (!hello.ledger || peer.layout != context_.layout.fingerprint()) return;
+  if (peer.layout != context_.layout.fingerprint()) return;
   seen_sealed_ |= peer.sealed;
-  const bool forked = agreed(peer).all() && hello.ledger->digest != context_.digest;
+  const bool forked = agreed(peer).all() && ledger.digest != context_.digest;
   tell(site, forked ? ~context_.unknown : peer.behind);
 }
 
@@ -260,14 +246,14 @@ void Roster::greet(SiteId site) {
               .caught_up = context_.caught_up,
               .deaf = context_.now - peer.heard >= kSilenceMax,
               .told = reached_.contains(site) && context_.verdicts_on_disk()};
-  if (peer.release && context_.may_agree())
+  if (peer.has_spoken && context_.may_agree())
     hello.more = {context_.claim(),
                   context_.commits(),
                   seen_begun(site, peer.incarnation),
                   context_.wall(context_.now),
                   put_back_from(site, peer),
                   peer.last_heard};
-  if (peer.release == Release::kOurs)
+  if (peer.has_spoken)
     hello.ledger = {context_.founded(),      context_.all_met,
                     context_.digest,         (context_.caught_up & ~context_.serving()) | context_.revived,
                     context_.revived.any(),  split_,
@@ -494,25 +480,6 @@ Claim Roster::claim_of(SiteId site) const {
 
 bool Roster::has_failing_disk(SiteId site) const {
   return site == context_.self ? context_.disk_failing() : reachable(site) && peers_.at(site).disk_failing;
-}
-
-bool Roster::awaits_an_upgrade() {
-  bool awaits = false;
-  for (const auto& [site, peer] : peers_) {
-    const bool old =
-        peer.release ? peer.release == Release::kLast : context_.sightings_of(site).awaits_upgrade;
-    if (!old || !std::ranges::binary_search(context_.plan.sites(), site)) continue;
-    watch(site);  // only a fellow home would say by itself that it has been upgraded
-    awaits = true;
-  }
-  return awaits;
-}
-
-std::optional<SiteId> Roster::of_last_release() const {
-  for (const auto& [site, peer] : peers_) {
-    if (peer.release == Release::kLast && context_.now - peer.heard < kSilenceMax) return site;
-  }
-  return std::nullopt;
 }
 
 std::vector<SiteId> Roster::yet_to_agree(std::span<const SiteId> sites, const ShardSet& on) const {

@@ -65,9 +65,6 @@ class Roster {
   std::vector<SiteId> ahead_in(Shard shard) const;  // those that have named a later epoch of it
   Claim claim_of(SiteId site) const;
   bool has_failing_disk(SiteId site) const;
-  const std::set<SiteId>& too_old() const { return too_old_; }  // by their last hellos
-  std::optional<SiteId> of_last_release() const;                // one that was heard lately
-  bool awaits_an_upgrade();  // the city file lists one, however long ago it was heard
   // Of those sites, the ones that have yet to agree with the layout in this replica's life.
   std::vector<SiteId> yet_to_agree(std::span<const SiteId> sites, const ShardSet& on = ~ShardSet()) const;
   // Whether that other ledger has taken the place of ours among the homes of some shard: a majority hold it
@@ -106,7 +103,7 @@ class Roster {
     bool disk_failing = false;
     bool has_handed_in = false;
     Claim claim;
-    std::optional<Release> release{};  // once it has been heard
+    bool has_spoken = false;  // in this life or an earlier one
     Instant heard = kLongAgo;
     Instant ended = kLongAgo;  // when the last earlier life that had caught up was last heard
     Stamp last_heard{};        // before this life
@@ -120,7 +117,6 @@ class Roster {
   void compare_epochs(Peer& peer) const;
   ShardSet agreed(const Peer& peer) const;
   void check_all_met(const Hello& hello);
-  void note_release(SiteId site, Release release);
   void note_ledger(SiteId site, Peer& peer, const Message& message, const Hello& hello);
   void note_disk(SiteId site, Peer& peer, const Hello::More& more, bool told);
   ShardSet seen_begun(SiteId site, Incarnation life) const;
@@ -137,7 +133,6 @@ class Roster {
   std::vector<SiteId> fellow_homes_;  // ascending
   std::set<SiteId> reached_;
   std::map<SiteId, WallTime> times_;
-  std::set<SiteId> too_old_;
   ShardSet begun_;               // as peers have said
   Incarnation named_as_ours_{};  // the latest that any peer knows of this site
   ShardSet planned_;             // for this site

@@ -7,8 +7,6 @@ namespace {
 
 using std::chrono::sys_days;
 
-// Release 0.5.0 finds a question or an answer with one of these malformed.
-constexpr uint8_t kHasEpoch = 128;  // beside what is wanted
 constexpr uint8_t kReferral = 255;  // in place of the count of lives
 
 void put_day(ByteWriter& out, sys_days day) {
@@ -37,8 +35,8 @@ std::string encode(const Question& question) {
   ByteWriter out(bytes);
   out.put(question.layout);
   out.put(question.shard);
-  out.put(static_cast<uint8_t>(raw(question.want) | (question.epoch == kFirstEpoch ? 0 : kHasEpoch)));
-  if (question.epoch != kFirstEpoch) out.put(question.epoch);
+  out.put(question.want);
+  out.put_varint(question.epoch);
   put_day(out, question.filter.day_first);
   put_day(out, question.filter.day_last);
   put_optional(out, question.filter.car);
@@ -60,9 +58,8 @@ std::string encode(const Question& question) {
 Result<Question> decode_question(std::string_view body) {
   ByteReader in(bytes_of(body));
   Question question{.layout = in.get<uint64_t>(), .shard = in.get<Shard>()};
-  const auto want = in.get<uint8_t>();
-  question.want = static_cast<Question::Want>(want & ~kHasEpoch);
-  if ((want & kHasEpoch) != 0) question.epoch = in.get<EpochNumber>();
+  question.want = in.get<Question::Want>();
+  question.epoch = static_cast<EpochNumber>(in.get_varint());
   question.filter = {get_day(in),
                      get_day(in),
                      get_optional<CarId>(in),

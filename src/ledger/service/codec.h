@@ -6,9 +6,7 @@
 namespace sidelink::ledger {
 
 // The paths carry the format's version.
-inline constexpr const char* kQuestionPath = "/v4/ledger";  // only commands of 0.5.0 use it
-inline constexpr const char* kBatchPath = "/v4/ledger-batch";
-inline constexpr const char* kFollowsShards = "?follows";  // after it, from a client that reads referrals
+inline constexpr const char* kBatchPath = "/v5/ledger";
 inline constexpr const char* kStatusPath = "/v1/status";
 inline constexpr const char* kWriteOffPath = "/v3/write-off";
 inline constexpr const char* kVouchPath = "/v1/vouch";  // see voucher.h

@@ -43,7 +43,7 @@ class QueryClient::Session {
   Session(const QueryClient& client, SiteId site, Lapsed lapsed)
       : client_(client), certificate_(client.identity_, client.city_.trust.key_records()), lapsed_(lapsed) {
     std::signal(SIGPIPE, SIG_IGN);
-    sites_[site].delivers = true;
+    sites_[site];
   }
 
   Result<std::string> call(SiteId id, const std::function<httplib::Result(httplib::SSLClient&)>& request) {
@@ -66,10 +66,8 @@ class QueryClient::Session {
       return fail(lane.failure);
     }
     lane.answered = std::chrono::steady_clock::now();
-    if (response->status == kNotFound && lane.delivers)
-      return fail("it runs release 0.5.0, so copy the files to it, or upgrade it");
     if (response->status == kNotFound)
-      return fail("it runs a release before 0.5.0, which is refused; upgrade it");
+      return fail("it runs another release than this command; upgrade the older");
     if (response->status != kOk)
       return fail("{}", response->body.empty() ? response->reason : response->body);
     return std::move(response->body);
@@ -122,7 +120,6 @@ class QueryClient::Session {
     std::mutex mutex;
     std::array<std::atomic<bool>, kShards> has_answered{};
     std::array<std::atomic<int>, kShards> pauses{};
-    bool delivers = false;
     std::once_flag status_read;
     WallTime ignorant_since = WallTime::max();
     Admit admit;
@@ -173,7 +170,7 @@ class QueryClient::Session {
       if (batch.size() >= Uplink::kLargeBytes &&
           std::chrono::steady_clock::now() - sites_.at(id).answered > 1s)
         http.stop();
-      return http.Post(std::string(kBatchPath) + kFollowsShards, batch, kBodyType);
+      return http.Post(kBatchPath, batch, kBodyType);
     };
     Result<std::string> reply;
     uplink_.send(batch.size(), [&] { reply = call(id, post); });

@@ -100,22 +100,21 @@ struct QueryServer::State {
       return done ? http::Response{} : refuse(kBadRequest, done.error().message);
     }
     if (request.method == "POST" && request.path == kBatchPath)
-      return answer_batch(*credential, request.body, request.query == kFollowsShards);
+      return answer_batch(*credential, request.body);
     const bool vouching = request.path == kVouchPath;
     const bool vouched = request.path == kVouchedPath;
-    if (request.method != "POST" || (request.path != kQuestionPath && !vouching && !vouched))
+    if (request.method != "POST" || (!vouching && !vouched))
       return refuse(kNotFound, "there is no such path");
-    const Result<Question> question = vouched    ? open_voucher(request.body, trust())
-                                      : vouching ? decode_question(request.body)
-                                                 : question_from(*credential, request.body);
+    const Result<Question> question =
+        vouched ? open_voucher(request.body, trust()) : decode_question(request.body);
     if (!question) return refuse(kBadRequest, question.error().message);
     Result<std::string> body =
-        vouching ? make_voucher(*question, identity(), options.answer) : body_for(*question, vouched);
+        vouching ? make_voucher(*question, identity(), options.answer) : body_for(*question);
     if (!body) return refuse(kUnavailable, body.error().message);
     return {.body = std::move(*body), .type = kBodyType};
   }
 
-  http::Response answer_batch(const wire::Credential& asker, std::string_view batch, bool follows) const {
+  http::Response answer_batch(const wire::Credential& asker, std::string_view batch) const {
     const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
     if (!parts) return refuse(kBadRequest, parts.error().message);
     // The writes go first and side by side, so that one sync carries them all.
@@ -124,11 +123,10 @@ struct QueryServer::State {
       Result<Question> question =
           part.and_then([&](std::string_view body) { return question_from(asker, body); });
       const bool writes = question && question->want == Question::Want::kWrite;
-      bodies.push_back(std::async(writes ? std::launch::async : std::launch::deferred,
-                                  [this, follows, question = std::move(question)] {
-                                    return question.and_then(
-                                        [&](const Question& each) { return body_for(each, follows); });
-                                  }));
+      bodies.push_back(std::async(
+          writes ? std::launch::async : std::launch::deferred, [this, question = std::move(question)] {
+            return question.and_then([&](const Question& each) { return body_for(each); });
+          }));
     }
     for (const auto& body : bodies) {
       if (body.wait_for(0s) != std::future_status::deferred) body.wait();
@@ -143,13 +141,8 @@ struct QueryServer::State {
     return {.body = std::move(reply), .type = kBodyType};
   }
 
-  Result<std::string> body_for(const Question& question, bool client_follows) const {
-    Result<std::string> body =
-        options.answer(question).and_then([&](const Answer& made) -> Result<std::string> {
-          if (made.referral && !client_follows)
-            return fail("the shard's homes have changed, which a command of 0.5.0 cannot follow; upgrade it");
-          return encode(made);
-        });
+  Result<std::string> body_for(const Question& question) const {
+    Result<std::string> body = options.answer(question).map([](const Answer& made) { return encode(made); });
     if (body && body->size() >= kLargeBytes) malloc_trim(0);
     return body;
   }

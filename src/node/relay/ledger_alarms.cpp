@@ -23,12 +23,6 @@ void LedgerAlarms::review(SiteId self, const ledger::LedgerStatus& ledger,
   }
   missing_ = ledger.missing;
 
-  for (const SiteId site : ledger.too_old) {
-    if (std::ranges::count(too_old_, site) == 0)
-      spdlog::error("site {} runs a release before 0.5.0, so the ledger refuses it; upgrade it", raw(site));
-  }
-  too_old_ = ledger.too_old;
-
   const std::vector<SiteId> before = std::exchange(twinned_, {});
   for (const relay::Twins& pair : twins) {
     if (std::ranges::count(before, pair.site) == 0) spdlog::error("{}", describe(pair));

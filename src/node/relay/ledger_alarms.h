@@ -19,7 +19,6 @@ class LedgerAlarms {
   ledger::ArchivesWanted archives_;
   uint64_t superseded_ = 0;
   std::vector<SiteId> missing_;
-  std::vector<SiteId> too_old_;
   std::vector<SiteId> twinned_;
 };
 

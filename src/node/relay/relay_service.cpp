@@ -486,9 +486,6 @@ Result<> RelayService::readiness() const {
   if (Result<> timely = store_->timely(); !timely) return timely;
   if (store_->damaged()) return fail("its ledger.db is damaged");
   if (ledger.counters.store_failures > samples_[0].store_failures) return fail("its disk is failing");
-  if (!ledger.too_old.empty())
-    return fail("it refuses site {}, for a release before 0.5.0",
-                fmt::join(numbers_of(ledger.too_old), " and site "));
   if (!ledger.missing.empty())
     return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
   if (ledger.peers > 0 && ledger.peers_reachable == 0) return fail("it reaches no other relay");
