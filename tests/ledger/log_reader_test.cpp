@@ -17,11 +17,18 @@ struct LogReaderTest : testing::Test {
 
   static Row row_of(uint32_t car, uint64_t total) { return to_row(entry_of(car, total, total)); }
 
+  void append(uint64_t id, std::span<const Row> rows) {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    put_rows(out, rows);
+    file.append_log(id, bytes);
+  }
+
   void SetUp() override {
     for (uint64_t id = 1; id <= kBatches; ++id) {
       std::vector<Row> rows(kCars);
       for (uint32_t car = 0; car < kCars; ++car) rows[car] = row_of(car + 1, id);
-      file.append_log(id, rows);
+      append(id, rows);
     }
   }
 
@@ -47,7 +54,7 @@ TEST_F(LogReaderTest, AWatchOnEveryShardsDaysReadsEachBatchOnce) {
 TEST_F(LogReaderTest, GivesAnyShardsNewestRowsAsBatchesComeAndGo) {
   const auto rows_of = [&](uint32_t car) { return log.rows(branch(row_of(car, 1).key, Level::kCar)); };
   for (uint32_t car = 1; car <= 20; ++car) ASSERT_THAT(rows_of(car), ElementsAre(row_of(car, kBatches)));
-  file.append_log(kBatches + 1, std::vector{row_of(1, 50)});
+  append(kBatches + 1, std::vector{row_of(1, 50)});
   EXPECT_THAT(rows_of(2), ElementsAre(row_of(2, kBatches)));
   EXPECT_THAT(rows_of(1), ElementsAre(row_of(1, 50)));
   file.drop_log_before(kBatches + 1);

@@ -114,7 +114,7 @@ TEST(Formats, KeysRoundTripAndMangledMessagesAreRefusedOrReadSafely) {
     ASSERT_EQ(to_entry_key(to_key(key)), key);
     const Row row = to_row({key, entropy.next(), 1});
     const std::array<Body, 5> bodies = {
-        Hello{Incarnation{1}, true}, Write{{}, {row, row}}, Vote{{}, ShardSet(i), {{}}},
+        Hello{Incarnation{1}, true}, Write{{}, {row, row}}, Vote{{{}, {7, 3, true}}, ShardSet(i), {{}}},
         ListRequest{1, shard_range(3)},
         ListReply{.level = Level::kCar, .page = {.summaries = {{row.key, 5}}}}};
     Bytes bytes = encode(Message{1, {}, bodies[i % 5]});

@@ -8,10 +8,6 @@ namespace {
 constexpr Duration kRoundInterval = 100ms;
 constexpr Duration kUrgentInterval = 20ms;
 
-// Once this many entries wait, a round goes out without waiting for its time. Each round costs every home a
-// sync, and a larger one would hold up repairs.
-constexpr size_t kRoundEntriesFull = 256;
-
 constexpr Duration kLagAfter = 100ms;
 constexpr Duration kKeepAfter = 200ms;
 constexpr Duration kRetryAfter = 500ms;
@@ -154,13 +150,14 @@ void Outbox::give_up_on_late(Instant now) {
 size_t Outbox::retry(Shard shard, size_t count_max, Instant now) {
   ShardState& state = shards_[shard];
   if (state.waiting == 0) return 0;
+  const Duration patience = std::max(kRetryAfter, 2 * replica_.write_patience());
   size_t count = 0;
   auto next = waiting_.upper_bound(state.retried_last);
   for (size_t seen = 0; seen < std::min(state.waiting, count + kPassedMax) && count < count_max;
        ++seen, ++next) {
     if (next == waiting_.end() || next->first.shard() != shard) next = waiting_.lower_bound(RowKey{{shard}});
     state.retried_last = next->first;
-    if (next->second.due || now - next->second.sent < kRetryAfter) continue;
+    if (next->second.due || now - next->second.sent < patience) continue;
     next->second.retried = true;
     stalled(shard, now) ? send(next->second, now) : make_due(next->second);
     ++count;

@@ -11,9 +11,11 @@
 // have stopped changing, are shelved: only the disk has them, until the shard has room to recall them.
 //
 // Timers:
-//   round  every 100 ms, so that one datagram to a home carries many entries, or 20 ms if one is urgent
+//   round  every 100 ms, so that one datagram to a home carries many entries, or 20 ms if one is urgent,
+//          or as soon as it is full
 //   keep   a total that has waited for 200 ms is written to the disk
-//   retry  and one that has for 500 ms is submitted again, or taken on if it is a report's
+//   retry  and one that has for 500 ms is submitted again, or taken on if it is a report's. The first
+//          waits longer while all votes are slow
 //   stall  a shard that has saved nothing for 2 s gets only a few retries, until one of them is saved;
 //          after 10 s, only every 500 ms
 #pragma once

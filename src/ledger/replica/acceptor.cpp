@@ -8,8 +8,7 @@ namespace {
 
 // Entries gather this long, so that one datagram and one sync carry many. A full round goes at once.
 constexpr Duration kRoundInterval = 15ms;
-constexpr size_t kRoundEntriesMax = kWriteRowsMax;  // bounds the work of one tick
-constexpr Duration kRepeatAfter = 200ms;
+constexpr size_t kRoundEntriesMax = 2 * kRoundEntriesFull;
 constexpr Duration kRoundLife = 10s;
 
 // At most this many entries may be queued, and as many again may be in flight.
@@ -40,11 +39,11 @@ Instant Acceptor::next_wakeup() const {
 
 Instant Acceptor::round_due() const {
   if (queue_.empty()) return kNever;
-  return queue_.size() >= kRoundEntriesMax ? kLongAgo : last_sent_ + kRoundInterval;
+  return queue_.size() >= kRoundEntriesFull ? kLongAgo : last_sent_ + kRoundInterval;
 }
 
 Instant Acceptor::repeat_due() const {
-  return rounds_repeated_ < rounds_.size() ? rounds_[rounds_repeated_].sent + kRepeatAfter : kNever;
+  return rounds_repeated_ < rounds_.size() ? rounds_[rounds_repeated_].sent + patience() : kNever;
 }
 
 void Acceptor::tick() {
@@ -80,55 +79,58 @@ void Acceptor::drop_oldest_round() {
 }
 
 void Acceptor::send_round() {
-  const auto end = queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kRoundEntriesMax));
-  std::vector<Queued> batch(std::make_move_iterator(queue_.begin()), std::make_move_iterator(end));
-  queue_.erase(queue_.begin(), end);
+  std::vector<Queued*> batch(std::min(queue_.size(), kRoundEntriesMax));
+  for (size_t i = 0; i < batch.size(); ++i) batch[i] = &queue_[i];
+  std::ranges::stable_sort(batch, std::less{}, [](const Queued* queued) { return queued->row.key; });
   last_sent_ = context_.now;
   slots_open_ += batch.size();
 
   Round& round = rounds_.emplace_back(Round{.sent = context_.now, .slots_open = batch.size()});
-  std::vector<uint32_t> copies;  // home and slot, so that sorting gathers each home's slots
-  copies.reserve(batch.size() * kHomesMax);
+  std::map<SiteId, std::vector<uint16_t>> slots_by_home;
   round.slots.reserve(batch.size());
-  for (Queued& queued : batch) {
-    const Epoch& epoch = context_.layout.epoch(queued.row.key.shard());
-    for (const SiteId home : epoch.homes) copies.push_back(uint32_t{raw(home)} << 16 | round.slots.size());
-    round.slots.push_back({.row = queued.row,
+  for (Queued* queued : batch) {
+    const Epoch& epoch = context_.layout.epoch(queued->row.key.shard());
+    for (const SiteId home : epoch.homes) slots_by_home[home].push_back(round.slots.size());
+    round.slots.push_back({.row = std::move(queued->row),
                            .homes = static_cast<uint8_t>(epoch.homes.size()),
                            .epoch = epoch.number,
-                           .submission = std::move(queued.submission)});
+                           .submission = std::move(queued->submission)});
   }
-  std::ranges::sort(copies);
-  std::vector<uint16_t> slots;
-  for (size_t i = 0; i < copies.size(); ++i) {
-    slots.push_back(static_cast<uint16_t>(copies[i]));
-    if (i + 1 < copies.size() && copies[i + 1] >> 16 == copies[i] >> 16) continue;
-    send_parts(round, static_cast<SiteId>(copies[i] >> 16), slots);
-    slots.clear();
+  queue_.erase(queue_.begin(), queue_.begin() + std::ssize(batch));
+  for (const auto& [home, slots] : slots_by_home) send_parts(round, home, slots);
+}
+
+// In one write. In a very large city, each of its shards may also add four sites to the vote's lives.
+size_t Acceptor::slots_fitting(const Round& round, std::span<const uint16_t> slots) const {
+  const bool very_large = context_.plan.sites().size() + context_.plan.retired().size() > kLivesMax;
+  Bytes bytes;
+  bytes.reserve(2 * kMessageBytesMax);
+  ByteWriter out(bytes);
+  RowKey before;
+  size_t count = 0;
+  for (size_t shards = 0; count < slots.size(); ++count) {
+    const Row& row = round.slots[slots[count]].row;
+    shards += count == 0 || row.key.shard() != before.shard() ? 1 : 0;
+    put_fresh_row(out, row, std::exchange(before, row.key));
+    if (bytes.size() + (context_.numbers.empty() ? 0 : epoch_numbers_bytes(shards)) > kPayloadBytesMax ||
+        (very_large && shards > kLivesMax / (kHomesMax - 1)))
+      break;
   }
+  return count;
 }
 
 void Acceptor::send_parts(Round& round, SiteId home, std::span<const uint16_t> slots) {
-  std::vector<Row> all(slots.size());
-  std::ranges::transform(slots, all.begin(), [&](uint16_t slot) { return round.slots[slot].row; });
-  // In a very large city each row may add four sites to the vote's lives.
-  const size_t rows_max = context_.plan.sites().size() + context_.plan.retired().size() > kLivesMax
-                              ? kLivesMax / (kHomesMax - 1)
-                              : all.size();
-  for (std::span<const Row> rows = all; !rows.empty();) {
-    const size_t room = kPayloadBytesMax -
-                        (context_.numbers.empty() ? 0 : epoch_numbers_bytes(std::min(rows.size(), rows_max)));
-    const auto count = static_cast<ptrdiff_t>(std::min(rows_fitting(rows, room), rows_max));
+  while (!slots.empty()) {
+    const std::span<const uint16_t> fitting = slots.first(slots_fitting(round, slots));
     const WriteId id{round_first_ + rounds_.size() - 1, static_cast<uint16_t>(round.parts.size())};
-    round.parts.push_back({.home = home, .slots = {slots.begin(), slots.begin() + count}});
-    for (const uint16_t index : slots.first(count)) {
+    round.parts.push_back({.home = home, .slots = {fitting.begin(), fitting.end()}});
+    for (const uint16_t index : fitting) {
       Slot& slot = round.slots[index];
       const std::span<const SiteId> homes = context_.layout.homes(slot.row.key.shard());
       slot.parts[std::ranges::find(homes, home) - homes.begin()] = id.part;
     }
     send_part(round, id);
-    rows = rows.subspan(count);
-    slots = slots.subspan(count);
+    slots = slots.subspan(fitting.size());
   }
 }
 
@@ -143,7 +145,6 @@ void Acceptor::send_part(const Round& round, const WriteId& id) {
     write.rows.push_back(slot.row);
     if (slot.epoch != kFirstEpoch) epochs.emplace_back(slot.row.key.shard(), slot.epoch);
   }
-  std::ranges::sort(epochs);
   epochs.erase(std::unique(epochs.begin(), epochs.end()), epochs.end());
   context_.send(part.home, std::move(write), std::move(epochs));
 }
@@ -153,19 +154,27 @@ void Acceptor::repeat_round(size_t index) {
   for (size_t number = 0; number < round.parts.size(); ++number) {
     const Part& part = round.parts[number];
     const auto is_open = [&](uint16_t slot) { return round.slots[slot].submission != nullptr; };
-    if (part.vote.shards.any() || std::ranges::none_of(part.slots, is_open)) continue;
+    if (part.vote || std::ranges::none_of(part.slots, is_open)) continue;
     ++context_.counters.writes_repeated;
-    send_part(round, {round_first_ + index, static_cast<uint16_t>(number)});
+    send_part(round, {round_first_ + index, static_cast<uint16_t>(number), true});
   }
 }
 
 void Acceptor::on_vote(SiteId from, Incarnation incarnation, Vote vote) {
-  if (vote.id.round - round_first_ >= rounds_.size()) return;
-  Round& round = rounds_[vote.id.round - round_first_];
-  if (vote.id.part >= round.parts.size() || round.parts[vote.id.part].home != from) return;
-  Part& part = round.parts[vote.id.part];
-  part.voter = incarnation;
-  part.vote = std::move(vote);
+  const auto shared = std::make_shared<const Vote>(std::move(vote));
+  for (const WriteId& id : shared->ids) {
+    if (id.round - round_first_ >= rounds_.size()) continue;
+    Round& round = rounds_[id.round - round_first_];
+    if (id.part >= round.parts.size() || round.parts[id.part].home != from) continue;
+    if (!id.repeat && &id == shared->ids.data()) vote_time_.note(context_.now - round.sent);
+    Part& part = round.parts[id.part];
+    part.voter = incarnation;
+    part.vote = shared;
+    count_vote(round, part);
+  }
+}
+
+void Acceptor::count_vote(Round& round, const Part& part) {
   for (const uint16_t index : part.slots) {
     Slot& slot = round.slots[index];
     if (!slot.submission || !has_majority(round, slot)) continue;
@@ -184,7 +193,7 @@ bool Acceptor::has_majority(const Round& round, const Slot& slot) {
   size_t count = 0;
   for (size_t i = 0; i < slot.homes; ++i) {
     const Part& part = round.parts[slot.parts[i]];
-    if (part.vote.shards[slot.row.key.shard()]) voters[count++] = &part;
+    if (part.vote && part.vote->shards[slot.row.key.shard()]) voters[count++] = &part;
   }
   const size_t majority = slot.homes / 2 + 1;
   if (count < majority) return false;
@@ -192,7 +201,7 @@ bool Acceptor::has_majority(const Round& round, const Slot& slot) {
   std::array<unsigned, kHomesMax> named{};  // for each voter, the set of voters whose incarnation it names
   for (size_t a = 0; a < count; ++a) {
     for (size_t b = 0; b < count; ++b) {
-      if (a == b || names(voters[a]->vote, voters[b]->home, voters[b]->voter)) named[a] |= 1U << b;
+      if (a == b || names(*voters[a]->vote, voters[b]->home, voters[b]->voter)) named[a] |= 1U << b;
     }
   }
   for (unsigned set = 1; set < 1U << count; ++set) {

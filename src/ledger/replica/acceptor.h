@@ -10,11 +10,15 @@
 #include <memory>
 #include <memory_resource>
 
+#include "ledger/replica/answer_time.h"
 #include "ledger/replica/context.h"
 
 namespace sidelink::ledger {
 
 using Ticket = uint64_t;
+
+// So many entries fill a few datagrams for each of 30 sites. More in one tick would hold up repairs.
+inline constexpr size_t kRoundEntriesFull = 1024;
 
 class Acceptor {
  public:
@@ -29,6 +33,7 @@ class Acceptor {
   void send_again(const ShardSet& shards);  // to their new homes
 
   std::vector<Ticket> take_saved() { return std::exchange(saved_, {}); }
+  Duration patience() const { return vote_time_.patience(); }  // before a write is repeated
   size_t entries_waiting() const { return queue_.size() + slots_open_; }
 
  private:
@@ -53,7 +58,7 @@ class Acceptor {
     SiteId home{};
     std::vector<uint16_t> slots;
     Incarnation voter{};
-    Vote vote;  // for no shard, until it comes
+    std::shared_ptr<const Vote> vote{};
   };
   // The entries that were sent together.
   struct Round {
@@ -65,10 +70,12 @@ class Acceptor {
 
   Instant round_due() const;
   void send_round();
+  size_t slots_fitting(const Round& round, std::span<const uint16_t> slots) const;
   void send_parts(Round& round, SiteId home, std::span<const uint16_t> slots);
   void send_part(const Round& round, const WriteId& id);
   Instant repeat_due() const;
   void repeat_round(size_t index);
+  void count_vote(Round& round, const Part& part);
   bool has_majority(const Round& round, const Slot& slot);
   void drop_oldest_round();
 
@@ -81,6 +88,7 @@ class Acceptor {
   size_t rounds_repeated_ = 0;  // from the oldest on
   size_t slots_open_ = 0;
   Instant last_sent_ = kLongAgo;
+  AnswerTime vote_time_{200ms, 2s};
   std::vector<Ticket> saved_;
 };
 

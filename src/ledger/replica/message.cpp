@@ -11,10 +11,15 @@ constexpr uint8_t kHasPromise = 128;  // in a reply's level
 
 void put(ByteWriter& out, const WriteId& id) {
   out.put(id.round);
-  out.put(id.part);
+  out.put(static_cast<uint16_t>(id.part << 1 | (id.repeat ? 1 : 0)));
 }
 
-void get(ByteReader& in, WriteId& id) { id = {in.get<uint64_t>(), in.get<uint16_t>()}; }
+void get(ByteReader& in, WriteId& id) {
+  id.round = in.get<uint64_t>();
+  const auto rest = in.get<uint16_t>();
+  id.part = rest >> 1;
+  id.repeat = (rest & 1) != 0;
+}
 
 void check(ByteReader& in, Level& level) {
   if (level == Level::kDay || level == Level::kCar || level == Level::kStream || level == Level::kEntry)
@@ -124,23 +129,25 @@ void get(ByteReader& in, Testimony& testimony) {
 
 void put(ByteWriter& out, const Write& write) {
   put(out, write.id);
-  put_rows(out, write.rows);
+  RowKey before;
+  for (const Row& row : write.rows) put_fresh_row(out, row, std::exchange(before, row.key));
 }
 
 void get(ByteReader& in, Write& write) {
   get(in, write.id);
-  write.rows = get_rows(in);
-  if (write.rows.size() > kWriteRowsMax) in.reject();
+  write.rows = get_fresh_rows(in);
 }
 
 void put(ByteWriter& out, const Vote& vote) {
-  put(out, vote.id);
+  out.put(static_cast<uint8_t>(vote.ids.size()));
+  for (const WriteId& id : vote.ids) put(out, id);
   put_shards(out, vote.shards);
   put(out, vote.lives);
 }
 
 void get(ByteReader& in, Vote& vote) {
-  get(in, vote.id);
+  vote.ids.resize(in.get<uint8_t>());
+  for (WriteId& id : vote.ids) get(in, id);
   vote.shards = get_shards(in);
   while (in.remaining() > 0) vote.lives.push_back(get_life(in));
 }
@@ -284,7 +291,7 @@ EpochNumber number_in(const EpochNumbers& numbers, Shard shard) {
 
 Bytes encode(const Message& message) {
   Bytes bytes;
-  bytes.reserve(256);
+  bytes.reserve(std::holds_alternative<Write>(message.body) ? kMessageBytesMax : 256);
   ByteWriter out(bytes);
   out.put(kVersion);
   out.put(static_cast<uint8_t>(message.body.index() | (message.epochs.empty() ? 0 : kHasEpochs)));

@@ -46,9 +46,8 @@ struct Hello {
 struct WriteId {
   uint64_t round = 0;
   uint16_t part = 0;
+  bool repeat = false;
 };
-
-inline constexpr size_t kWriteRowsMax = 128;
 
 struct Write {
   WriteId id;
@@ -56,12 +55,13 @@ struct Write {
 };
 
 inline constexpr size_t kLifeBytes = sizeof(SiteId) + sizeof(Incarnation);
+// Of a vote with one write. Each further write takes the room of a life.
 inline constexpr size_t kLivesMax = (kPayloadBytesMax - kShards / 8) / kLifeBytes;
 
-// The write is synced here.
+// The writes are synced here.
 struct Vote {
-  WriteId id;
-  ShardSet shards;                     // those of the write for which the voter has caught up
+  std::vector<WriteId> ids;
+  ShardSet shards;                     // those of the writes for which the voter has caught up
   std::vector<SiteIncarnation> lives;  // the newest incarnations that it knows of those shards' other homes
 };
 

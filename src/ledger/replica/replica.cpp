@@ -5,7 +5,8 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr int kOutcomesPerTickMax = 16;
+constexpr int kOutcomesPerTickMax = 256;
+constexpr size_t kRepliesPerTickMax = 32;
 constexpr Duration kReviewInterval = 500ms;
 constexpr Duration kNewsGathering = 20ms;
 // Twins supersede each other for as long as both run. This spaces their turns.
@@ -235,7 +236,8 @@ void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
       ahead[shard] = number_in(epochs, shard) > context_.layout.epoch(shard).number;
       behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
     }
-    vote(from, id, shards & ~ahead & ~behind & context_.serving());
+    const ShardSet taken = shards & ~ahead & ~behind & context_.serving();
+    taken == shards ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
     if (from == context_.self) return;
     roster_.tell(from, behind);
     for (const auto& [shard, promise] : context_.record.promises) {
@@ -245,20 +247,38 @@ void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
   context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write.rows)}, std::move(when_saved));
 }
 
-void Replica::vote(SiteId to, WriteId id, ShardSet shards) {
-  if (shards.none()) return;
-  Vote ballot{id, shards};
-  const size_t others = context_.numbers.empty() ? context_.layout.sites().size() - 1 : kLivesMax;
-  for (size_t shard = 0; shard < kShards && ballot.lives.size() < others; ++shard) {
-    if (!shards[shard]) continue;
+// A vote's lives take as much room as a dozen entries, so the writes of one sync share them.
+void Replica::gather_vote(SiteId to, WriteId id, const ShardSet& shards) {
+  Vote& vote = votes_[to];
+  vote.ids.push_back(id);
+  vote.shards |= shards;
+  const size_t sites =
+      std::max(context_.layout.sites().size(), context_.plan.sites().size() + context_.plan.retired().size());
+  if (vote.ids.size() + sites > kLivesMax / 2) send_vote(to, std::exchange(vote, {}));
+}
+
+void Replica::send_vote(SiteId to, Vote vote) {
+  if (vote.shards.none()) return;
+  const size_t lives_max = kLivesMax + 1 - vote.ids.size();
+  const size_t others = context_.numbers.empty() ? context_.layout.sites().size() - 1 : lives_max;
+  for (size_t shard = 0; shard < kShards && vote.lives.size() < others; ++shard) {
+    if (!vote.shards[shard]) continue;
     for (const SiteId home : context_.layout.homes(shard)) {
-      if (std::ranges::count(ballot.lives, home, &SiteIncarnation::site) > 0 ||
-          ballot.lives.size() == kLivesMax)
+      if (std::ranges::count(vote.lives, home, &SiteIncarnation::site) > 0 || vote.lives.size() == lives_max)
         continue;
-      if (const auto incarnation = roster_.incarnation_of(home)) ballot.lives.push_back({home, *incarnation});
+      if (const auto incarnation = roster_.incarnation_of(home)) vote.lives.push_back({home, *incarnation});
     }
   }
-  context_.send(to, std::move(ballot));
+  context_.send(to, std::move(vote));
+}
+
+void Replica::collect_outcomes() {
+  const size_t replies_end = context_.outbox.size() + kRepliesPerTickMax;
+  outcomes_left_ = true;
+  for (int outcomes = 0;
+       outcomes_left_ && outcomes < kOutcomesPerTickMax && context_.outbox.size() < replies_end; ++outcomes)
+    outcomes_left_ = context_.collect();
+  for (auto& [to, vote] : std::exchange(votes_, {})) send_vote(to, std::move(vote));
 }
 
 void Replica::on_list_request(SiteId from, const ListRequest& request) {
@@ -305,9 +325,7 @@ void Replica::tick(Instant now) {
   if (!context_.record.unwitnessed.empty()) context_.settle_starts(roster_.reached_all_fellow_homes());
   note_lives();
   publish();  // queries must obey a seal before the disk has it
-  int outcomes = 0;
-  while (outcomes < kOutcomesPerTickMax && context_.collect()) ++outcomes;
-  outcomes_left_ = outcomes == kOutcomesPerTickMax;
+  collect_outcomes();
   acceptor_.tick();
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));

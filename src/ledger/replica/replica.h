@@ -67,6 +67,7 @@ class Replica {
 
   std::vector<Outgoing> take_messages() { return std::exchange(context_.outbox, {}); }
   std::vector<Ticket> take_saved() { return acceptor_.take_saved(); }
+  Duration write_patience() const { return acceptor_.patience(); }
   LedgerStatus status() const;
   const Layout& layout() const { return context_.layout; }
   uint64_t layout_changes() const { return context_.layout_changes; }
@@ -94,7 +95,9 @@ class Replica {
   void on_news(const News& news);
   bool in_our_epoch(SiteId from, const Message& message, Shard shard);
   void on_write(SiteId from, Write write, EpochNumbers epochs);
-  void vote(SiteId to, WriteId id, ShardSet shards);
+  void gather_vote(SiteId to, WriteId id, const ShardSet& shards);
+  void send_vote(SiteId to, Vote vote);
+  void collect_outcomes();
   void on_list_request(SiteId from, const ListRequest& request);
   void restart_recovery();
   void step_down(Incarnation successor);
@@ -115,6 +118,7 @@ class Replica {
   Recovery recovery_;
   Mover mover_;
   Carrier carrier_;
+  std::map<SiteId, Vote> votes_;                    // only while outcomes are being collected
   std::set<std::pair<Shard, SiteId>> turned_away_;  // by a seal, and to be told where the shard goes
   ShardSet revived_elsewhere_;                      // no query is answered for these
   Instant next_review_ = kLongAgo;

@@ -18,8 +18,6 @@ Words words_of(const RowKey& key) {
   return {key.word_at(1) << 8 >> 8 | uint64_t{key.shard()} << 56, key.word_at(9), key.word_at(17)};
 }
 
-bool has_extra(const Row& row) { return row.video != Video{} || !row.payload.empty(); }
-
 size_t shared_bytes(const RowKey& a, const RowKey& b) {
   return std::ranges::mismatch(a.bytes, b.bytes).in1 - a.bytes.begin();
 }
@@ -61,6 +59,28 @@ bool is_possible(const Row& row) {
          (key.side != Side::kStanding || section == Section::kStandings) &&
          std::ranges::all_of(kVideoCounts, in_bounds) && std::max(row.up, row.down) <= kTotalMax;
 }
+
+void put_totals(ByteWriter& out, const Row& row) {
+  out.put_varint(2 * row.up + (has_extra(row) ? 1 : 0));
+  out.put_varint(row.down);
+  put_extra(out, row);
+}
+
+void get_totals(ByteReader& in, Row& row) {
+  const uint64_t up_and_extra = in.get_varint();
+  row.up = up_and_extra / 2;
+  row.down = in.get_varint();
+  if (up_and_extra % 2 == 1) get_extra(in, row);
+}
+
+// The first byte of a fresh row has its side, and these.
+constexpr uint8_t kSideBits = 7;
+constexpr uint8_t kWholeKey = 8;  // it is no entry, so put_key() follows
+constexpr uint8_t kNewDay = 16;
+constexpr uint8_t kNewStream = 32;
+constexpr uint8_t kNewSite = 64;
+
+constexpr size_t kStreamBytes = raw(Level::kStream) - raw(Level::kCar);
 
 }  // namespace
 
@@ -191,25 +211,71 @@ void get_extra(ByteReader& in, Row& row) {
   }
 }
 
+void put_row(ByteWriter& out, const Row& row, const RowKey& before) {
+  put_key(out, row.key, before, Level::kEntry);
+  put_totals(out, row);
+}
+
 void put_rows(ByteWriter& out, std::span<const Row> rows) {
   RowKey before;
-  for (const Row& row : rows) {
-    put_key(out, row.key, before, Level::kEntry);
-    out.put_varint(2 * row.up + (has_extra(row) ? 1 : 0));
-    out.put_varint(row.down);
-    put_extra(out, row);
-    before = row.key;
+  for (const Row& row : rows) put_row(out, row, std::exchange(before, row.key));
+}
+
+void put_fresh_row(ByteWriter& out, const Row& row, const RowKey& before) {
+  const EntryKey key = to_entry_key(row.key);
+  if (to_key(key) != row.key || raw(key.side) > kSideBits) {
+    out.put(kWholeKey);
+    return put_row(out, row, before);
   }
+  const EntryKey last = to_entry_key(before);
+  const bool new_day = row.key.day() != before.day();
+  const bool new_stream = key.car != last.car || key.stream != last.stream;
+  out.put(static_cast<uint8_t>(raw(key.side) | (new_day ? kNewDay : 0) | (new_stream ? kNewStream : 0) |
+                               (key.site != last.site ? kNewSite : 0)));
+  if (new_day) out.put(static_cast<uint16_t>(raw(key.stream) >> 48));
+  if (new_stream) {
+    out.put_varint(raw(key.car));
+    out.put_bytes(ByteView(row.key.bytes).subspan(raw(Level::kCar), kStreamBytes));
+  }
+  if (key.site != last.site) out.put(key.site);
+  out.put(key.writer);
+  put_totals(out, row);
+}
+
+std::vector<Row> get_fresh_rows(ByteReader& in) {
+  constexpr size_t kRowBytesUsual = 20;
+  std::vector<Row> rows;
+  rows.reserve(in.remaining() / kRowBytesUsual);
+  for (RowKey before; in.remaining() > 0;) {
+    const auto flags = in.get<uint8_t>();
+    if ((flags & kWholeKey) != 0) {
+      before = get_key(in, before, Level::kEntry);
+    } else {
+      EntryKey key = to_entry_key(before);
+      const uint64_t day = (flags & kNewDay) != 0 ? in.get<uint16_t>() : raw(key.stream) >> 48;
+      uint64_t rest = raw(key.stream) << 16 >> 16;
+      if ((flags & kNewStream) != 0) {
+        key.car = static_cast<CarId>(in.get_varint());
+        rest = uint64_t{in.get<uint16_t>()} << 32;
+        rest |= in.get<uint32_t>();
+      }
+      key.stream = StreamId{day << 48 | rest};
+      if ((flags & kNewSite) != 0) key.site = in.get<SiteId>();
+      key.side = static_cast<Side>(flags & kSideBits);
+      key.writer = in.get<WriterId>();
+      before = to_key(key);
+    }
+    get_totals(in, rows.emplace_back(Row{before}));
+    if (!is_possible(rows.back())) in.reject();
+  }
+  return rows;
 }
 
 std::vector<Row> get_rows(ByteReader& in, const KeyRange& range, ShardsByDay* all) {
   std::vector<Row> rows;
   for (RowKey before; in.remaining() > 0;) {
     Row row{before = get_key(in, before, Level::kEntry)};
-    const uint64_t up_and_extra = in.get_varint();
-    row.up = up_and_extra / 2;
-    row.down = in.get_varint();
-    if (up_and_extra % 2 == 1) get_extra(in, row);
+    get_totals(in, row);
     if (all != nullptr) (*all)[row.key.day()].set(row.key.shard());
     if (!range.holds(row.key)) continue;
     if (!is_possible(row)) in.reject();

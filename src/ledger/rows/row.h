@@ -103,6 +103,8 @@ struct Row {
   friend bool operator==(const Row&, const Row&) = default;
 };
 
+inline bool has_extra(const Row& row) { return row.video != Video{} || !row.payload.empty(); }
+
 // A branch and the exclusive-or of its rows' digests.
 struct Summary {
   RowKey key;
@@ -175,11 +177,15 @@ void for_each_branch(std::span<const Row> rows, Level level, const Visit& visit)
 // Rows as bytes: each key leaves out what it shares with the one before it.
 void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level level);
 RowKey get_key(ByteReader& in, const RowKey& before, Level level);
+void put_row(ByteWriter& out, const Row& row, const RowKey& before);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
 // Reads to the end of the input, and gives the rows in the range. An impossible one rejects the input.
 // `all` is told where every row belongs, in the range or not.
 using ShardsByDay = std::map<std::chrono::sys_days, ShardSet>;
 std::vector<Row> get_rows(ByteReader& in, const KeyRange& range = all_keys(), ShardsByDay* all = nullptr);
+// A shorter form for entries of many cars, as a relay accepts them. It is never stored.
+void put_fresh_row(ByteWriter& out, const Row& row, const RowKey& before);
+std::vector<Row> get_fresh_rows(ByteReader& in);
 // A row's video and payload. It takes no bytes if the row has neither.
 void put_extra(ByteWriter& out, const Row& row);
 void get_extra(ByteReader& in, Row& row);

@@ -73,17 +73,25 @@ Page LedgerFile::list(const Listing& listing) {
   return page.take();
 }
 
-std::vector<RowKey> LedgerFile::days(const KeyRange& range) {
+// Here and in scan(), the live rows are read first. Any that is folded by then is in the snapshot.
+std::vector<RowKey> LedgerFile::days(const KeyRange& range, const LiveRows* live) {
+  std::set<RowKey> keys;
+  if (live != nullptr) {
+    const KeyRange days{branch(range.first, Level::kDay).first, branch(range.last, Level::kDay).last};
+    for (const Row& row : live->unfolded(days)) keys.insert(branch(row.key, Level::kDay).first);
+  }
   const Transaction snapshot(database_);
-  std::set<RowKey> keys = log_.days(range);
+  if (live == nullptr) keys = log_.days(range);
   for (const Summary& day : list({range, Level::kDay, SIZE_MAX}).summaries) keys.insert(day.key);
   return {keys.begin(), keys.end()};
 }
 
-void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit) {
+void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live) {
   if (ranges.empty()) return;
+  const KeyRange all{ranges.front().first, ranges.back().last};
+  std::vector<Row> logged = live != nullptr ? live->unfolded(all) : std::vector<Row>();
   const Transaction snapshot(database_);
-  const std::vector<Row> logged = log_.rows({ranges.front().first, ranges.back().last});
+  if (live == nullptr) logged = log_.rows(all);
 
   auto next = logged.begin();
   for (const KeyRange& range : ranges) {
@@ -127,11 +135,13 @@ std::optional<RowKey> LedgerFile::scrub(const RowKey& first, size_t rows) {
   return cars.more ? key_after(cars.summaries.back().key, Level::kCar) : std::nullopt;
 }
 
-void LedgerFile::append_log(uint64_t id, std::span<const Row> rows) {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  put_rows(out, rows);
-  append_log_.run(id, bytes, checksum(bytes));
+void LedgerFile::append_log(uint64_t id, const Bytes& rows) { append_log_.run(id, rows, checksum(rows)); }
+
+// Debian's SQLite would write each page once more, as zeros. The log soon fills them again.
+void LedgerFile::drop_log_before(uint64_t id) {
+  database_.execute("PRAGMA secure_delete = FAST");
+  drop_log_.run(id);
+  database_.execute("PRAGMA secure_delete = ON");
 }
 
 void LedgerFile::read_log(const std::function<void(uint64_t, std::span<const Row>)>& visit) {

@@ -1,6 +1,7 @@
 // A relay's ledger file, or a backup: its rows, its log and its membership. schema.h has the format.
 #pragma once
 
+#include "ledger/rows/live_rows.h"
 #include "ledger/sqlite/fleet_mark.h"
 #include "ledger/sqlite/log_reader.h"
 #include "ledger/sqlite/row_table.h"
@@ -35,16 +36,17 @@ class LedgerFile {
   // Takes out, of these rows in key order, those that have not grown since they were read.
   void erase(std::span<const Row> rows);
   Page list(const Listing& listing);  // leaves the log out
-  // One snapshot of these ascending ranges, with the log merged in.
-  void scan(std::span<const KeyRange> ranges, const RowVisitor& visit);
-  std::vector<RowKey> days(const KeyRange& range);  // as RowSource::days()
+  // One snapshot of these ascending ranges, with the log merged in. If the file's writer is at hand, its
+  // `live` rows stand for the log.
+  void scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live = nullptr);
+  std::vector<RowKey> days(const KeyRange& range, const LiveRows* live = nullptr);  // as RowSource::days()
   // Checks whole car-days against their digests, from `first` on, until about that many rows have been read.
   // Their days' digests are checked too. Gives where to go on, or nothing at the end.
   std::optional<RowKey> scrub(const RowKey& first, size_t rows);
 
-  void append_log(uint64_t id, std::span<const Row> rows);
+  void append_log(uint64_t id, const Bytes& rows);  // from put_rows()
   void read_log(const std::function<void(uint64_t id, std::span<const Row>)>& visit);
-  void drop_log_before(uint64_t id) { drop_log_.run(id); }
+  void drop_log_before(uint64_t id);
 
   std::vector<Row> outbox(const KeyRange& range = all_keys(), size_t limit = SIZE_MAX);
   std::vector<Row> outbox_at_start();       // as Store::take_outbox()

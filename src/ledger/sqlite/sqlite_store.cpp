@@ -16,6 +16,9 @@ constexpr Duration kIdleInterval = 100ms;
 
 // Saves are this far apart, because a fast disk would otherwise sync for every datagram.
 constexpr Duration kSaveSpacing = 5ms;
+// Each sync also rewrites a few pages and brings each peer a vote, so a busy store waits for more.
+constexpr Duration kSaveSpacingBusy = 20ms;
+constexpr size_t kBusyRows = 100;
 
 constexpr int kNiceness = 10;
 
@@ -46,12 +49,15 @@ class SqliteStore final : public Store {
   Result<> timely() const override { return overdue_.check(); }
   void replace_damaged_file() override { may_replace_ = true; }
   Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override {
-    return file_.read(
-        [&](LedgerFile& file, bool again) { file.scan(ranges, again ? [](const Row&) {} : visit); });
+    return file_.read([&](LedgerFile& file, bool again) {
+      file.scan(ranges, again ? [](const Row&) {} : visit, file_.live());
+    });
   }
   Result<std::vector<RowKey>> days(const KeyRange& range) const override {
     std::vector<RowKey> keys;
-    return file_.read([&](LedgerFile& file, bool) { keys = file.days(range); }).map([&] { return keys; });
+    return file_.read([&](LedgerFile& file, bool) { keys = file.days(range, file_.live()); }).map([&] {
+      return keys;
+    });
   }
 
  private:
@@ -95,8 +101,10 @@ void SqliteStore::submit(StoreJob job, Instant /*now*/) {
 // The query has other homes to ask, so it does not wait for a disk that hangs.
 Result<> SqliteStore::save(std::vector<Row> rows) {
   if (Result<> answering = timely(); !answering) return answering;
+  const bool live = !rows.empty() && rows.back().key.section() == Section::kEntries;
   std::unique_lock lock(mutex_);
-  save_jobs_.push_back({.kind = StoreJob::Kind::kCopy, .rows = std::move(rows)});
+  save_jobs_.push_back(
+      {.kind = live ? StoreJob::Kind::kSave : StoreJob::Kind::kCopy, .rows = std::move(rows)});
   std::future<bool> done = saves_.emplace_back().get_future();
   lock.unlock();
   work_.notify_one();
@@ -132,11 +140,14 @@ void SqliteStore::run() {
     const bool only_saves = !jobs.empty() && std::ranges::all_of(jobs, [](const StoreJob& job) {
       return job.kind == StoreJob::Kind::kSave;
     });
+    size_t rows = 0;
+    for (const StoreJob& job : jobs) rows += job.rows.size();
     perform(std::move(jobs), std::move(saves));
     if (last) break;
     const Overdue::Job job = overdue_.begin("tidying the ledger's file");
     file_.write([](Writer& writer) { writer.maintain(); });
-    if (only_saves) std::this_thread::sleep_until(began + kSaveSpacing);
+    if (only_saves)
+      std::this_thread::sleep_until(began + (rows < kBusyRows ? kSaveSpacing : kSaveSpacingBusy));
   }
   file_.let_readers_in();
 }

@@ -37,6 +37,8 @@ class StoreFile {
 
   // These are for any. If `work` fails it is called again, to see whether the file is damaged.
   Result<> read(const std::function<void(LedgerFile&, bool again)>& work);
+  // Only within that work. There are none while the file cannot be written.
+  const LiveRows* live() const { return writer_ ? &writer_->live() : nullptr; }
   Membership membership() const;
   uint64_t generation() const { return generation_; }
   uint64_t commits() const { return commits_; }

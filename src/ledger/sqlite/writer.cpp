@@ -7,12 +7,13 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr Duration kFoldAge = 5s;
+constexpr Duration kFoldAge = 20s;
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
 
 constexpr size_t kBulkRowsMin = 32;  // a smaller copy is what two homes find when they compare live entries
 
-// A busy store goes round its shards in about two minutes, and one with few entries much sooner.
+// A busy store goes round its shards in about two minutes, however few it has, and one with few entries much
+// sooner.
 constexpr size_t kSettleRows = 500;
 constexpr Duration kSettleRestPerShard = 500ms;
 constexpr Duration kSettleRestPerRow = 10ms;
@@ -29,12 +30,53 @@ constexpr size_t kScrubRows = 1000;
 constexpr Duration kScrubInterval = 100ms;
 constexpr Duration kScrubRest = 10min;
 
+Instant time_now() {
+  return Instant{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+}
+
+// What a batch of jobs writes.
+struct Batch {
+  explicit Batch(std::span<const StoreJob> jobs);
+
+  ShardSet folds;  // that its listings need
+  Bytes log;
+  RowKey logged_last;
+  size_t rows_logged = 0;
+  std::vector<Row> recent;
+  std::vector<Row> merged;
+  const Membership* membership = nullptr;
+  bool copies = false;
+  bool changes_outbox = false;
+};
+
+Batch::Batch(std::span<const StoreJob> jobs) {
+  ByteWriter out(log);
+  for (const StoreJob& job : jobs) {
+    for (const Row& row : job.rows) {
+      if (row.key.section() != Section::kEntries) {
+        merged.push_back(row);
+      } else if (job.kind == StoreJob::Kind::kSave) {
+        put_row(out, row, std::exchange(logged_last, row.key));
+        ++rows_logged;
+      } else {
+        (job.rows.size() < kBulkRowsMin ? recent : merged).push_back(row);
+      }
+    }
+    copies |= job.kind == StoreJob::Kind::kCopy;
+    changes_outbox |= !job.outbox.empty();
+    if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
+    if (job.kind == StoreJob::Kind::kList && job.listing.level <= Level::kCar)
+      folds.set(job.listing.range.first.shard());
+  }
+}
+
 }  // namespace
 
 Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet)
     : file_(path, Database::Access::kWrite, vfs, fleet), commits_(file_.commits()) {
+  live_.set_time(time_now());
   file_.read_log([&](uint64_t id, std::span<const Row> rows) {
-    note_logged(id, rows, {});
+    note_logged(id, rows);
     log_next_ = id + 1;
   });
   file_.database().execute("PRAGMA journal_mode = WAL; PRAGMA journal_size_limit = 67108864");
@@ -62,28 +104,39 @@ void Writer::on_own_log(const std::function<void()>& work) {
   last_frame_ = committed_ ? last_frame({}) : std::move(before);
 }
 
-void Writer::note_logged(uint64_t id, std::span<const Row> rows, const ShardSet& folded) {
+void Writer::note_logged(uint64_t id, std::span<const Row> rows) {
+  live_.add(rows);
   for (const Row& row : rows) {
-    if (folded[row.key.shard()]) continue;
-    Unfolded& shard = unfolded_[row.key.shard()];
-    if (shard.rows.empty()) shard = {{}, id, Clock::now()};
-    shard.rows.push_back(row);
+    std::optional<Unfolded>& shard = unfolded_[row.key.shard()];
+    if (!shard && row.key.section() == Section::kEntries) shard = {id, Clock::now()};
   }
+}
+
+uint64_t Writer::first_logged_outside(const ShardSet& shards) const {
+  uint64_t first = log_next_;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    const std::optional<Unfolded>& unfolded = unfolded_[shard];
+    if (unfolded && !shards[shard]) first = std::min(first, unfolded->log_first);
+  }
+  return first;
 }
 
 ShardSet Writer::with_due_folds(ShardSet folds, size_t rows_max) const {
   const Clock::time_point old = Clock::now() - kFoldAge;
-  std::vector<Shard> due;
+  std::vector<std::pair<uint64_t, Shard>> due;
   for (size_t shard = 0; shard < kShards; ++shard) {
-    if (!unfolded_[shard].rows.empty() && unfolded_[shard].since < old) due.push_back(shard);
+    const std::optional<Unfolded>& unfolded = unfolded_[shard];
+    if (unfolded && unfolded->since < old) due.emplace_back(unfolded->log_first, shard);
   }
-  std::ranges::sort(due, {}, [&](Shard shard) { return unfolded_[shard].log_first; });
-  for (size_t i = 0, rows = 0; i < due.size() && rows < rows_max; rows += unfolded_[due[i++]].rows.size())
-    folds.set(due[i]);
+  std::ranges::sort(due);
+  for (size_t i = 0, rows = 0; i < due.size() && rows < rows_max;
+       rows += live_.count_unfolded(due[i++].second))
+    folds.set(due[i].second);
   return folds;
 }
 
 std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
+  live_.set_time(time_now());
   on_own_log([&] { write(jobs); });
   std::vector<StoreOutcome> outcomes;
   const Transaction snapshot(file_.database());
@@ -100,62 +153,49 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
 }
 
 void Writer::write(std::span<const StoreJob> jobs) {
-  std::vector<Row> saved;
-  std::vector<Row> recent;
-  std::vector<Row> merged;
-  ShardSet folds;
-  const Membership* membership = nullptr;
-  for (const StoreJob& job : jobs) {
-    std::vector<Row>& copied = job.rows.size() < kBulkRowsMin ? recent : merged;
-    std::vector<Row>& entries = job.kind == StoreJob::Kind::kSave ? saved : copied;
-    for (const Row& row : job.rows) {
-      (row.key.section() == Section::kEntries ? entries : merged).push_back(row);
-    }
-    if (job.kind == StoreJob::Kind::kCopy) sweep_due_ = Clock::now() + kSweepAfterCopy;
-    if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
-    if (job.kind == StoreJob::Kind::kList && job.listing.level == Level::kDay)
-      folds.set(job.listing.range.first.shard());
-  }
-  folds = with_due_folds(folds, std::max(kFoldRowsUsual, 2 * saved.size()));
-  uint64_t log_needed = log_next_;
+  Batch batch(jobs);
+  if (batch.copies) sweep_due_ = Clock::now() + kSweepAfterCopy;
+  const ShardSet folds = with_due_folds(batch.folds, std::max(kFoldRowsUsual, batch.rows_logged));
   for (size_t shard = 0; shard < kShards; ++shard) {
-    const Unfolded& unfolded = unfolded_[shard];
-    if (folds[shard]) {
-      recent.insert(recent.end(), unfolded.rows.begin(), unfolded.rows.end());
-    } else if (!unfolded.rows.empty()) {
-      log_needed = std::min(log_needed, unfolded.log_first);
-    }
+    if (folds[shard] && unfolded_[shard])
+      std::ranges::move(live_.unfolded(shard_range(shard)), std::back_inserter(batch.recent));
   }
-  const bool outbox_changes =
-      std::ranges::any_of(jobs, [](const StoreJob& job) { return !job.outbox.empty(); });
   // The first batch always commits, so that no job succeeds on a disk that cannot be written.
-  if (synced_ && !outbox_changes && saved.empty() && recent.empty() && merged.empty() &&
-      membership == nullptr)
+  if (synced_ && !batch.changes_outbox && batch.log.empty() && batch.recent.empty() && batch.merged.empty() &&
+      batch.membership == nullptr)
     return;
-  std::ranges::copy_if(saved, std::back_inserter(recent),
-                       [&](const Row& row) { return folds[row.key.shard()]; });
-  normalize(recent);
-  normalize(merged);
+  const auto is_folded = [&](const Row& row) {
+    return folds[row.key.shard()] && row.key.section() == Section::kEntries;
+  };
+  for (const StoreJob& job : jobs) {
+    if (job.kind == StoreJob::Kind::kSave && folds.any())
+      std::ranges::copy_if(job.rows, std::back_inserter(batch.recent), is_folded);
+  }
+  normalize(batch.recent);
+  normalize(batch.merged);
 
   Transaction transaction(file_.database());
   file_.expect_commits(commits_);
   file_.set_commits(commits_ + 1);
-  if (!saved.empty()) file_.append_log(log_next_, saved);
-  if (membership != nullptr) file_.set_membership(*membership);
+  if (!batch.log.empty()) file_.append_log(log_next_, batch.log);
+  if (batch.membership != nullptr) file_.set_membership(*batch.membership);
   for (const StoreJob& job : jobs) file_.change_outbox(job);
-  file_.merge_recent(recent);
-  file_.merge(merged);
-  if (folds.any()) file_.drop_log_before(log_needed);
+  file_.merge_recent(batch.recent);
+  file_.merge(batch.merged);
+  if (folds.any()) file_.drop_log_before(first_logged_outside(folds));
   transaction.commit();
 
   synced_ = true;
   ++commits_;
-  for (const Row& row : recent) sweeper_.note_written(row.key);
-  for (const Row& row : merged) sweeper_.note_written(row.key);
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (folds[shard]) unfolded_[shard].rows.clear();
+  for (const Row& row : batch.recent) sweeper_.note_written(row.key);
+  for (const Row& row : batch.merged) sweeper_.note_written(row.key);
+  for (const StoreJob& job : jobs) {
+    if (job.kind == StoreJob::Kind::kSave) note_logged(log_next_, job.rows);
   }
-  note_logged(log_next_++, saved, folds);
+  ++log_next_;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (folds[shard] && std::exchange(unfolded_[shard], std::nullopt)) live_.note_folded(shard);
+  }
 }
 
 // It rests for as long as it has worked.
@@ -181,7 +221,10 @@ void Writer::settle() {
       rest = kSettleRestMin;
     } else {
       next = shard_range(static_cast<Shard>(next.shard() + 1)).first;
-      rest = std::min<Duration>(kSettleRestPerShard, std::exchange(settled_, 0) * kSettleRestPerRow);
+      shards_passed_ = std::min<int>(shards_passed_ + 1, kShards);
+      rest = std::min<Duration>(kSettleRestPerShard * shards_passed_,
+                                std::exchange(settled_, 0) * kSettleRestPerRow);
+      if (rest != Duration{}) shards_passed_ = 0;
     }
   }
   transaction.commit();

@@ -1,8 +1,8 @@
 // Performs batches of jobs on a ledger file, with one sync for each batch.
 //
-// Every live entry changes about once a second. So a save only appends to
-// the log. Some seconds later a shard's logged rows are folded into the table together: each entry once, in
-// key order. They stay among the recent entries until their shard's turn to settle.
+// Every live entry changes about once a second. So a save only appends to the log, and merges into the live
+// rows in memory. Now and then a shard's are folded into the table together: each entry once, in key order.
+// They stay among the recent entries until their shard's turn to settle.
 #pragma once
 
 #include <chrono>
@@ -20,6 +20,7 @@ class Writer {
   Membership membership() { return file_.membership(); }
   std::vector<Row> outbox() { return file_.outbox_at_start(); }
   uint64_t commits() const { return commits_; }
+  const LiveRows& live() const { return live_; }  // any thread may read them
 
   // Also folds what is due, so an empty batch is useful too.
   std::vector<StoreOutcome> perform(std::span<const StoreJob> jobs);
@@ -36,14 +37,14 @@ class Writer {
  private:
   using Clock = std::chrono::steady_clock;
 
-  // A shard's rows that are in the log, and not yet in the table.
+  // Of a shard's rows that are in the log, and not yet in the table.
   struct Unfolded {
-    std::vector<Row> rows;
     uint64_t log_first = 0;
     Clock::time_point since;
   };
 
-  void note_logged(uint64_t id, std::span<const Row> rows, const ShardSet& folded);
+  void note_logged(uint64_t id, std::span<const Row> rows);
+  uint64_t first_logged_outside(const ShardSet& shards) const;
   ShardSet with_due_folds(ShardSet folds, size_t rows_max) const;
   void write(std::span<const StoreJob> jobs);
   void on_own_log(const std::function<void()>& work);
@@ -54,7 +55,8 @@ class Writer {
   LedgerFile file_;
   Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
   Clock::time_point sweep_due_;
-  std::array<Unfolded, kShards> unfolded_;
+  LiveRows live_;
+  std::array<std::optional<Unfolded>, kShards> unfolded_;
   uint64_t log_next_ = 1;
   uint64_t commits_;
   bool synced_ = false;     // since opening
@@ -63,7 +65,8 @@ class Writer {
   Bytes last_frame_;  // the header of the log's last one, if nothing has failed since it was written
   int wal_pages_checkpointed_ = 0;
   RowKey settle_next_;
-  size_t settled_ = 0;  // of that key's shard, in this turn
+  size_t settled_ = 0;     // of that key's shard, in this turn
+  int shards_passed_ = 0;  // since the last that had any
   Clock::time_point settle_due_;
   RowKey scrub_next_;
   Clock::time_point scrub_due_;

@@ -1,0 +1,84 @@
+#include "ledger/rows/live_rows.h"
+
+#include <algorithm>
+
+namespace sidelink::ledger {
+
+Row LiveRows::row_of(const RowKey& key, const Totals& totals) {
+  if (!totals.extra) return {key, totals.up, totals.down};
+  return {key, totals.up, totals.down, totals.extra->video, totals.extra->payload};
+}
+
+bool LiveRows::raise(Totals& totals, const Row& row) {
+  Row merged = row_of(row.key, totals);
+  if (!merge(merged, row)) return false;
+  totals.up = merged.up;
+  totals.down = merged.down;
+  if (!totals.extra && has_extra(merged)) totals.extra = std::make_unique<Extra>();
+  if (totals.extra) *totals.extra = {merged.video, std::move(merged.payload)};
+  return true;
+}
+
+void LiveRows::set_time(Instant now) {
+  constexpr Duration kTidyInterval = 20ms;
+  now_ = now;
+  if (now < tidied_at_ + kTidyInterval) return;
+  tidied_at_ = now;
+  OfShard& shard = shards_[tidy_next_++];
+  const std::scoped_lock lock(shard.mutex);
+  absl::erase_if(shard.rows,
+                 [&](const auto& row) { return row.second.folded && row.second.changed + kLiveFor < now; });
+  if (shard.rows.size() < shard.rows.capacity() / 8) shard.rows.rehash(0);
+}
+
+// A row that adds nothing is folded again all the same, since the tables may have dropped it.
+void LiveRows::add(std::span<const Row> rows) {
+  for (const Row& row : rows) {
+    if (row.key.section() != Section::kEntries) continue;
+    OfShard& shard = shards_[row.key.shard()];
+    const std::scoped_lock lock(shard.mutex);
+    const auto [found, is_new] = shard.rows.try_emplace(row.key);
+    Totals& totals = found->second;
+    if (raise(totals, row) || is_new) totals.changed = now_;
+    shard.unfolded += std::exchange(totals.folded, false) ? 1 : 0;
+  }
+}
+
+void LiveRows::note_folded(Shard shard) {
+  const std::scoped_lock lock(shards_[shard].mutex);
+  for (auto& [key, totals] : shards_[shard].rows) totals.folded = true;
+  shards_[shard].unfolded = 0;
+}
+
+size_t LiveRows::count_unfolded(Shard shard) const {
+  const std::scoped_lock lock(shards_[shard].mutex);
+  return shards_[shard].unfolded;
+}
+
+std::vector<Row> LiveRows::select(const KeyRange& range, const auto& wanted) const {
+  std::vector<Row> rows;
+  for (size_t number = range.first.shard(); number <= range.last.shard(); ++number) {
+    if (branch(shard_range(number).first, Level::kSection).last < range.first) continue;
+    const OfShard& shard = shards_[number];
+    const std::scoped_lock lock(shard.mutex);
+    std::vector<std::pair<RowKey, const Totals*>> found;
+    for (const auto& [key, totals] : shard.rows) {
+      if (wanted(totals) && range.holds(key)) found.emplace_back(key, &totals);
+    }
+    std::ranges::sort(found, std::less{}, &decltype(found)::value_type::first);
+    if (rows.empty()) rows.reserve(found.size());
+    for (const auto& [key, totals] : found) rows.push_back(row_of(key, *totals));
+  }
+  return rows;
+}
+
+std::vector<Row> LiveRows::unfolded(const KeyRange& range) const {
+  return select(range, [](const Totals& totals) { return !totals.folded; });
+}
+
+std::vector<Row> LiveRows::changed_within(Duration span, const KeyRange& range) const {
+  return select(range,
+                [since = now_.load() - span](const Totals& totals) { return totals.changed >= since; });
+}
+
+}  // namespace sidelink::ledger

@@ -1,0 +1,69 @@
+// The entries that a store has saved lately, each with its newest totals.
+//
+// A live entry changes about once a second. Here all those changes make one row, which goes into the store's
+// tables only now and then. Homes differ mostly in these rows, so knowing them also lets a query or a pull
+// show that all the rest is equal, without reading it out.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/time.h"
+#include "ledger/rows/row.h"
+
+namespace sidelink::ledger {
+
+// A home that was away for less than this lacks only rows that are live at the others.
+inline constexpr Duration kLiveFor = 20s;
+// An entry that has rested for this long is unlikely to change while a query reads it.
+inline constexpr Duration kChangingFor = 4s;
+
+// One thread changes it, and any may read. Rows are given in key order.
+class LiveRows {
+ public:
+  void set_time(Instant now);           // it also forgets some rows that are folded and no longer live
+  void add(std::span<const Row> rows);  // those that are entries
+  void note_folded(Shard shard);
+
+  std::vector<Row> unfolded(const KeyRange& range) const;
+  size_t count_unfolded(Shard shard) const;
+  std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
+
+ private:
+  struct Extra {
+    Video video;
+    Bytes payload;
+  };
+  // It takes a fraction of a row's room.
+  struct Totals {
+    uint64_t up = 0;
+    uint64_t down = 0;
+    Instant changed;
+    std::unique_ptr<Extra> extra;
+    bool folded = true;
+  };
+  struct Hash {
+    size_t operator()(const RowKey& key) const {
+      return mix(mix(key.word_at(0) ^ key.word_at(17)) ^ key.word_at(9));
+    }
+  };
+  struct OfShard {
+    mutable std::mutex mutex;
+    absl::flat_hash_map<RowKey, Totals, Hash> rows;
+    size_t unfolded = 0;
+  };
+
+  static Row row_of(const RowKey& key, const Totals& totals);
+  static bool raise(Totals& totals, const Row& row);
+  std::vector<Row> select(const KeyRange& range, const auto& wanted) const;
+
+  std::array<OfShard, kShards> shards_;
+  std::atomic<Instant> now_ = Instant{};
+  Instant tidied_at_ = kLongAgo;
+  Shard tidy_next_ = 0;
+};
+
+}  // namespace sidelink::ledger
