@@ -40,6 +40,7 @@ void MemoryStore::submit(StoreJob job, Instant now) {
 
 std::optional<StoreOutcome> MemoryStore::poll(Instant now) {
   if (next_wakeup() > now) return std::nullopt;
+  live_->set_time(now);
   StoreOutcome outcome = perform(queue_.front().job);
   queue_.pop_front();
   return outcome;
@@ -69,6 +70,7 @@ size_t MemoryStore::outbox_rows_unwritten() const {
 
 void MemoryStore::reopen() {
   ++generation_;
+  live_ = std::make_unique<LiveRows>();
   sweeper_ = Sweeper([this](const Listing& listing) { return page_of(listing); });
 }
 
@@ -80,6 +82,7 @@ Page MemoryStore::page_of(const Listing& listing) const {
 
 Page MemoryStore::list(const Listing& listing) const {
   Page page = page_of(listing);
+  live_->add_to(page, listing, std::bind_front(&MemoryStore::page_of, this));
   sweeper_.describe(listing.range.first.shard(), page);
   return page;
 }
@@ -99,6 +102,7 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
     merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
     sweeper_.note_written(row.key);
   }
+  if (job.kind == StoreJob::Kind::kSave) live_->add(job.rows, true);
   for (Row row : job.outbox) {
     const auto kept = disk_.outbox.find(row.key);
     const bool larger_there = kept != disk_.outbox.end() && merge(row, kept->second);

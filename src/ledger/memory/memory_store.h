@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "ledger/closing/sweeper.h"
+#include "ledger/rows/live_rows.h"
 
 namespace sidelink::ledger {
 
@@ -60,6 +61,7 @@ class MemoryStore final : public Store {
   bool full_ = false;
   uint64_t generation_ = 0;
   Sweeper sweeper_{[this](const Listing& listing) { return page_of(listing); }};
+  std::unique_ptr<LiveRows> live_ = std::make_unique<LiveRows>();
   std::deque<Queued> queue_;
   Instant sync_start_ = kLongAgo;  // of the last group commit planned; writes that come before it join it
   Instant sync_end_ = kLongAgo;

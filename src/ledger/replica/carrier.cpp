@@ -15,12 +15,12 @@ constexpr size_t kHandInsMax = 32;
 Carrier::Carrier(Context& context, Roster& roster)
     : context_(context),
       roster_(roster),
-      paced_(context, roster, mix(raw(context.incarnation)), kCopyGap),
-      urgent_(context, roster, mix(~raw(context.incarnation))) {}
+      copier_(context, roster, mix(raw(context.incarnation))),
+      filler_(context, roster, mix(~raw(context.incarnation))) {}
 
 void Carrier::restart(const ShardSet& shards) {
-  paced_.cancel(shards);
-  urgent_.cancel(shards);
+  copier_.cancel(shards);
+  filler_.cancel(shards);
   const auto concerned = [&](const auto& each) { return shards[each.first]; };
   std::erase_if(work_, concerned);
   std::erase_if(hand_ins_, concerned);
@@ -28,7 +28,7 @@ void Carrier::restart(const ShardSet& shards) {
 }
 
 void Carrier::on_reply(SiteId from, Incarnation incarnation, ListReply& reply) {
-  if (!paced_.on_reply(from, incarnation, reply)) urgent_.on_reply(from, incarnation, reply);
+  if (!copier_.on_reply(from, incarnation, reply)) filler_.on_reply(from, incarnation, reply);
 }
 
 void Carrier::on_order(SiteId from, const Order& order) {
@@ -36,7 +36,7 @@ void Carrier::on_order(SiteId from, const Order& order) {
   if (order.step != Step::kCopy && order.step != Step::kFill && !context_.caught_up[shard]) return;
   if (order.step == Step::kTakeIn) {
     if (roster_.reachable(from) && taking_in_.emplace(shard, from).second)
-      paced_.start(shard, from, {.whole = true});
+      copier_.start(shard, from, {.whole = true});
     return;
   }
   if (order.step == Step::kSeal || order.step == Step::kAccept) {
@@ -75,7 +75,7 @@ bool Carrier::copy(const Order& order, Work& work) {
     work.copying = true;
     work.copy_began = context_.now;
     homes = context_.in_turn(std::move(homes), context_.entropy.next());
-    paced_.start(order.shard, *work.tried.insert(homes.front()).first, {});
+    copier_.start(order.shard, *work.tried.insert(homes.front()).first, {});
   }
   return work.copied && homes.size() >= quorum_of(context_.layout.epoch(order.shard), order) &&
          !context_.record_failed;
@@ -92,7 +92,7 @@ bool Carrier::fill(const Order& order, Work& work) {
   if (merged < quorum_of(epoch, order)) {
     for (const SiteId home : sources(order)) {
       if (!work.merged.contains(home) && work.tried.insert(home).second && work.filling.insert(home).second)
-        urgent_.start(shard, home, {.whole = true});
+        filler_.start(shard, home, {.whole = true});
     }
     return false;
   }
@@ -108,7 +108,7 @@ bool Carrier::fill(const Order& order, Work& work) {
   return context_.hold(shard) && context_.record_on_disk.filled[shard] && context_.commits() > 0;
 }
 
-void Carrier::on_paced_result(const PullResult& result) {
+void Carrier::on_copied(const PullResult& result) {
   const Shard shard = result.shard;
   if (taking_in_.erase({shard, result.source}) > 0) {
     if (!result.merged) return;
@@ -127,8 +127,8 @@ void Carrier::on_paced_result(const PullResult& result) {
 }
 
 void Carrier::tick() {
-  for (const PullResult& result : paced_.take_results()) on_paced_result(result);
-  for (const PullResult& result : urgent_.take_results()) {
+  for (const PullResult& result : copier_.take_results()) on_copied(result);
+  for (const PullResult& result : filler_.take_results()) {
     Work& work = work_[result.shard];
     work.filling.erase(result.source);
     if (result.merged && result.source_caught_up && result.sealed) work.merged[result.source] = result.life;
@@ -144,8 +144,8 @@ void Carrier::tick() {
       work.unreported.erase(asked);
     }
   }
-  paced_.tick();
-  urgent_.tick();
+  copier_.tick();
+  filler_.tick();
 }
 
 void Carrier::review() {
@@ -197,8 +197,8 @@ void Carrier::hand_in(Shard shard) {
         hand_ins_, [](const auto& each) { return each.second.reading || each.second.has_read_losses; });
     state.reading = under_way < kHandInsMax;
     if (state.reading)
-      paced_.start(shard, homes[context_.entropy.next() % homes.size()],
-                   {.only = branch(car_day_key(shard, Section::kLosses, {}), Level::kCar)});
+      copier_.start(shard, homes[context_.entropy.next() % homes.size()],
+                    {.only = branch(car_day_key(shard, Section::kLosses, {}), Level::kCar)});
     return;
   }
   std::erase_if(homes, [&](SiteId home) { return state.taken_by.contains(home); });

@@ -1,16 +1,11 @@
 // Carries out the orders of movers, and hands in the shards of which this relay is no longer a home: it may
 // alone have entries that were never acknowledged, or that were given up for lost. What it may have
 // acknowledged in an epoch that had ended is handed in at once, also if it is still a home.
-//
-// All copying is paced, except what is left of it once a shard is sealed.
 #pragma once
 
 #include "ledger/replica/recovery.h"
 
 namespace sidelink::ledger {
-
-// A reply is one datagram, so a relay takes in at most 19 Mbit/s for moves.
-inline constexpr Duration kCopyGap = 500us;
 
 class Carrier {
  public:
@@ -22,7 +17,7 @@ class Carrier {
   void on_taken_in(SiteId home, Shard shard);
   void on_reply(SiteId from, Incarnation incarnation, ListReply& reply);
   void tick();
-  Instant next_wakeup() const { return std::min(paced_.next_wakeup(), urgent_.next_wakeup()); }
+  Instant next_wakeup() const { return std::min(copier_.next_wakeup(), filler_.next_wakeup()); }
 
  private:
   using Step = Order::Step;
@@ -50,7 +45,7 @@ class Carrier {
   bool is_done(const Order& order, Work& work);
   bool copy(const Order& order, Work& work);
   bool fill(const Order& order, Work& work);
-  void on_paced_result(const PullResult& result);
+  void on_copied(const PullResult& result);
   void hand_in(Shard shard);
   bool has_passed_on(const SiteIncarnation& seen, Shard shard);
   bool only_missed_the_move(Shard shard);
@@ -59,8 +54,8 @@ class Carrier {
 
   Context& context_;
   Roster& roster_;
-  Puller paced_;
-  Puller urgent_;
+  Puller copier_;
+  Puller filler_;  // of sealed shards, which must not wait behind those copies
   std::map<Shard, Work> work_;
   std::map<Shard, HandIn> hand_ins_;
   std::set<std::pair<Shard, SiteId>> taking_in_;

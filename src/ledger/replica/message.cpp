@@ -53,8 +53,6 @@ constexpr uint8_t kDiskFailing = 64;
 constexpr uint8_t kHasHandedIn = 128;
 
 constexpr uint8_t kHasTestimony = 128;
-constexpr size_t kTestimonyBytesMax = 1 + 2 * kHomesMax * (sizeof(SiteId) + sizeof(Stamp));
-constexpr size_t kPromiseBytesMax = 33 + kHomesMax * kLifeBytes;
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
@@ -155,6 +153,7 @@ void get(ByteReader& in, Vote& vote) {
 void put(ByteWriter& out, const ListRequest& request) {
   out.put(request.id);
   out.put(request.level);
+  out.put(request.pieces);
   out.put_bytes(request.range.first.bytes);
   out.put_bytes(request.range.last.bytes);
 }
@@ -163,6 +162,8 @@ void get(ByteReader& in, ListRequest& request) {
   request.id = in.get<uint64_t>();
   request.level = in.get<Level>();
   check(in, request.level);
+  request.pieces = in.get<uint8_t>();
+  if (request.pieces == 0 || request.pieces > kPiecesMax) in.reject();
   request.range = {{in.get_array<kKeyBytes>()}, {in.get_array<kKeyBytes>()}};
   if (request.range.first.shard() != request.range.last.shard()) in.reject();
 }
@@ -170,20 +171,23 @@ void get(ByteReader& in, ListRequest& request) {
 void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.id);
   out.put(static_cast<uint8_t>(raw(reply.level) | (reply.promise ? kHasPromise : 0)));
-  out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
+  out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) | (reply.last ? 4 : 0) |
                                (reply.forgetful ? 8 : 0) | reply.lives.size() << 4 |
                                (reply.testimony ? kHasTestimony : 0)));
+  out.put_bytes(reply.from.bytes);
+  out.put(static_cast<uint16_t>(std::clamp<int64_t>(reply.held / 1ms, 0, UINT16_MAX)));
   if (reply.promise) put_promise(out, *reply.promise);
   if (reply.level == Level::kDay) out.put(reply.page.days_swept);
   put(out, reply.lives);
   if (reply.testimony) put(out, *reply.testimony);
-  put_rows(out, reply.page.rows);
+  out.put(static_cast<uint8_t>(reply.page.summaries.size()));
   RowKey before;
   for (const Summary& summary : reply.page.summaries) {
     put_key(out, summary.key, before, reply.level);
     out.put(summary.digest);
     before = summary.key;
   }
+  put_rows(out, reply.page.rows);
 }
 
 void get(ByteReader& in, ListReply& reply) {
@@ -194,17 +198,22 @@ void get(ByteReader& in, ListReply& reply) {
   const auto flags = in.get<uint8_t>();
   reply.caught_up = (flags & 1) != 0;
   reply.page.more = (flags & 2) != 0;
+  reply.last = (flags & 4) != 0;
   reply.forgetful = (flags & 8) != 0;
+  reply.from = {in.get_array<kKeyBytes>()};
+  reply.held = std::chrono::milliseconds(in.get<uint16_t>());
   if ((level & kHasPromise) != 0) reply.promise = get_promise(in);
   if (reply.level == Level::kDay) reply.page.days_swept = in.get<uint16_t>();
   for (int lives = flags >> 4 & 7; lives > 0; --lives) reply.lives.push_back(get_life(in));
   if ((flags & kHasTestimony) != 0) get(in, reply.testimony.emplace());
-  if (reply.level == Level::kEntry) reply.page.rows = get_rows(in);
-  for (RowKey key; in.remaining() > 0;) {
+  RowKey key;
+  for (auto count = in.get<uint8_t>(); count > 0 && in.ok(); --count) {
     key = get_key(in, key, reply.level);
     reply.page.summaries.push_back({key, in.get<uint64_t>()});
   }
-  if (reply.page.more && reply.page.rows.empty() && reply.page.summaries.empty()) in.reject();
+  reply.page.rows = get_rows(in);
+  const bool empty = reply.level == Level::kEntry ? reply.page.rows.empty() : reply.page.summaries.empty();
+  if ((reply.page.more && empty) || (!reply.last && !reply.page.more)) in.reject();
 }
 
 void put(ByteWriter& out, const News& news) {
@@ -291,7 +300,9 @@ EpochNumber number_in(const EpochNumbers& numbers, Shard shard) {
 
 Bytes encode(const Message& message) {
   Bytes bytes;
-  bytes.reserve(std::holds_alternative<Write>(message.body) ? kMessageBytesMax : 256);
+  bytes.reserve(std::holds_alternative<Write>(message.body) || std::holds_alternative<ListReply>(message.body)
+                    ? kMessageBytesMax
+                    : 256);
   ByteWriter out(bytes);
   out.put(kVersion);
   out.put(static_cast<uint8_t>(message.body.index() | (message.epochs.empty() ? 0 : kHasEpochs)));
@@ -312,21 +323,6 @@ std::optional<Message> decode(ByteView bytes) {
   get_body(in, kind & ~kHasEpochs, message.body);
   if (!in.finished()) return std::nullopt;
   return message;
-}
-
-size_t page_limit(Level level) {
-  constexpr size_t kRowBytesUsual = 20;
-  const size_t bytes =
-      kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kLifeBytes + sizeof(Page::days_swept) +
-                                                     kTestimonyBytesMax + kPromiseBytesMax
-                                               : 0);
-  return bytes / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
-}
-
-void trim_to_fit(Page& page) {
-  const size_t count = rows_fitting(page.rows, kPayloadBytesMax);
-  page.more |= count < page.rows.size();
-  page.rows.resize(count);
 }
 
 }  // namespace sidelink::ledger

@@ -65,15 +65,19 @@ struct Vote {
   std::vector<SiteIncarnation> lives;  // the newest incarnations that it knows of those shards' other homes
 };
 
+inline constexpr uint8_t kPiecesMax = 64;
+
 struct ListRequest {
   uint64_t id = 0;
   KeyRange range;  // within one shard
   Level level = Level::kDay;
+  uint8_t pieces = 1;  // the most datagrams that the reply may have
 };
 
 // What the sender has seen of one shard.
 using Testimony = std::vector<std::pair<SiteId, Stamp>>;
 
+// One piece of a reply. See pieces.h.
 struct ListReply {
   uint64_t id = 0;
   Level level = Level::kDay;
@@ -84,6 +88,9 @@ struct ListReply {
       lives;  // at Level::kDay: the newest incarnations that it knows of the shard's homes
   std::optional<Testimony> testimony{};  // at Level::kDay
   std::optional<Promise> promise{};      // likewise, if its disk is sealed
+  RowKey from{};                         // where its part of the range begins
+  bool last = true;
+  Duration held{};  // since the request came
 };
 
 // Epochs that the receiver seems to lack.
@@ -129,9 +136,5 @@ struct Message {
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(ByteView bytes);
-
-// How many items of a level are worth reading for one reply, and a page cut down to what one reply holds.
-size_t page_limit(Level level);
-void trim_to_fit(Page& page);
 
 }  // namespace sidelink::ledger

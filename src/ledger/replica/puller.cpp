@@ -7,23 +7,52 @@
 namespace sidelink::ledger {
 namespace {
 
-// The windows bound the burst of replies that repairs could queue behind, and the work that waits for the
-// disk.
-constexpr size_t kRequestsMax = 256;
-constexpr size_t kRequestsPerSourceMax = 96;
+// These bound the work that waits for the disk.
+constexpr size_t kPiecesAwaitedMax = 2048;
 constexpr size_t kRowsUnstoredMax = 16'384;
 constexpr size_t kJobWeight = 16;  // in rows
 constexpr size_t kSendsPerTickMax = 32;
 
-// Many ranges are fetched side by side. If they were stored reply by reply, each would rewrite pages of its
-// own at every sync.
-constexpr size_t kRowsGathered = 256;
+// A request takes room in the window for all the pieces that it allows. So the first for a range allows few.
+constexpr uint8_t kPiecesOfDays = 2;
+constexpr uint8_t kPiecesOfCars = 8;
+constexpr int kPiecesGrowth = 8;
+constexpr size_t kRunMax = 16;  // neighbours that are fetched as one range
 
-constexpr Duration kRetryFirst = 100ms;  // doubles with each try
-constexpr int kTriesMax = 5;
+constexpr int kTriesMax = 5;  // each waits twice as long as the last
 constexpr Duration kMuteAfter = 500ms;
-constexpr Duration kBurst = 10ms;  // of paced requests
-constexpr size_t kOwnSummariesMax = 1024;
+constexpr size_t kOwnSummariesMax = 8192;
+
+std::span<const Row> rows_of_car(const Page& page, const RowKey& car) {
+  const auto first = std::ranges::lower_bound(page.rows, car, std::less{}, &Row::key);
+  return {first, std::ranges::upper_bound(first, page.rows.end(), branch(car, Level::kCar).last, std::less{},
+                                          &Row::key)};
+}
+
+// Whether that difference of a car's digests comes from these rows alone. If so, any other row of theirs is
+// one of ours, and `lacking` gets those of their live rows that add something. A row that only we list may
+// be new to them, or one that they have and no longer list.
+bool differ_only_in(uint64_t difference, std::span<const Row> theirs, std::span<const Row> ours,
+                    std::vector<Row>& lacking) {
+  const size_t lacking_before = lacking.size();
+  std::vector<uint64_t> only_ours;
+  for (const Row& row : theirs) {
+    for (; !ours.empty() && ours.front().key < row.key; ours = ours.subspan(1))
+      only_ours.push_back(digest(ours.front()));
+    difference ^= digest(row);
+    if (ours.empty() || ours.front().key != row.key) {
+      lacking.push_back(row);
+      continue;
+    }
+    difference ^= digest(ours.front());
+    if (Row own = ours.front(); merge(own, row)) lacking.push_back(row);
+    ours = ours.subspan(1);
+  }
+  for (const Row& row : ours) only_ours.push_back(digest(row));
+  if (digests_making(difference, only_ours)) return true;
+  lacking.resize(lacking_before);
+  return false;
+}
 
 // Background repair must not bring back what closing has dropped. But once the other home has swept the same
 // days, the entries that it still has in them may be late ones that no other home holds.
@@ -35,11 +64,11 @@ bool dropped_here(const RowKey& day, const Page& ours, const Page& theirs) {
 }  // namespace
 
 void Puller::start(Shard shard, SiteId source, const Options& options) {
-  const uint64_t id = id_next_++;
+  const uint64_t id = id_next_ += 2;
   pulls_[id] = {{shard, source, roster_.incarnation_of(source).value_or(Incarnation{})}, 1, options};
   pulls_[id].result.partial = options.only.has_value();
-  sources_[source].steps.push_front(
-      {id, options.only.value_or(shard_range(shard)), options.only ? Level::kEntry : Level::kDay});
+  sources_[source].steps.push_front({id, options.only.value_or(shard_range(shard)),
+                                     options.only ? Level::kEntry : Level::kDay, kPiecesOfDays});
 }
 
 void Puller::cancel(const ShardSet& shards) {
@@ -70,88 +99,117 @@ void Puller::send_requests() {
   size_t sent = 0;
   for (auto it = sources_.begin(); it != sources_.end();) {
     auto& [site, source] = *it;
-    while (!source.steps.empty() && source.requests < kRequestsPerSourceMax &&
-           requests_.size() < kRequestsMax && rows_unstored_ < kRowsUnstoredMax) {
-      if (sent++ == kSendsPerTickMax || next_send_ > context_.now + kBurst) {
-        next_check_ = std::min(next_check_, std::max(context_.now, next_send_));
+    while (!source.steps.empty() && source.pieces + source.steps.back().pieces <= windows_[site].size() &&
+           pieces_ < kPiecesAwaitedMax && rows_unstored_ < kRowsUnstoredMax) {
+      if (sent++ == kSendsPerTickMax) {
+        next_check_ = context_.now;
         return;
       }
-      next_send_ = std::max(next_send_, context_.now) + gap_;
-      const uint64_t id = id_next_++;
-      send(id, requests_[id] = {std::move(source.steps.back()), site});
+      const Step step = source.steps.back();
       source.steps.pop_back();
-      ++source.requests;
+      source.pieces += step.pieces;
+      pieces_ += step.pieces;
+      const uint64_t id = id_next_ += 2;
+      send(id, requests_.emplace(id, Request{step, site, context_.now, JoinedPieces(step.range.first)})
+                   .first->second);
     }
-    it = source.steps.empty() && source.requests == 0 ? sources_.erase(it) : std::next(it);
+    it = source.steps.empty() && source.pieces == 0 ? sources_.erase(it) : std::next(it);
   }
 }
 
 void Puller::send(uint64_t id, Request& request) {
+  const Step& step = request.step;
   unanswered_since_.try_emplace(request.source, context_.now);
-  context_.send(request.source, request.step.range.first.shard(),
-                ListRequest{id, request.step.range, request.step.level});
-  request.due = context_.now + kRetryFirst * (1 << request.tries++);
+  context_.send(request.source, step.range.first.shard(),
+                ListRequest{id + (request.tries > 0 ? 1 : 0), step.range, step.level, step.pieces});
+  request.due = context_.now + windows_[request.source].patience() * (1 << request.tries++);
   next_check_ = std::min(next_check_, request.due);
 }
 
 void Puller::check_requests() {
   next_check_ = kNever;
+  std::vector<uint64_t> cut_short;
   std::vector<uint64_t> hopeless;
   for (auto& [id, request] : requests_) {
     if (context_.now < request.due) {
       next_check_ = std::min(next_check_, request.due);
+      continue;
+    }
+    windows_[request.source].note_loss();
+    if (request.reply.begun()) {
+      cut_short.push_back(id);
     } else if (request.tries < kTriesMax && roster_.reachable(request.source)) {
       send(id, request);
     } else {
       hopeless.push_back(request.step.pull);
     }
   }
+  for (const uint64_t id : cut_short) end_request(id);
   for (const uint64_t pull : hopeless) abandon(pull);
 }
 
 bool Puller::on_reply(SiteId from, Incarnation incarnation, ListReply& reply) {
   unanswered_since_.erase(from);
-  const auto found = requests_.find(reply.id);
+  const auto found = requests_.find(reply.id & ~uint64_t{1});
   if (found == requests_.end() || found->second.source != from || found->second.step.level != reply.level)
     return false;
-  Step step = std::move(found->second.step);
-  requests_.erase(found);
-  --sources_.at(from).requests;
-  Pull& pull = pulls_.at(step.pull);
+  Request& request = found->second;
+  Pull& pull = pulls_.at(request.step.pull);
   // What it said before its restart may be gone, and its digests then stood for rows that would never come.
   if (incarnation != pull.result.life) {
-    abandon(step.pull);
+    abandon(request.step.pull);
     return true;
   }
   pull.result.source_caught_up &= reply.caught_up;
   pull.result.forgetful |= reply.forgetful;
-  pull.result.sealed &= step.level != Level::kDay || reply.promise.has_value();
+  pull.result.sealed &= reply.level != Level::kDay || reply.promise.has_value();
   if (reply.promise && context_.at_home[pull.result.shard])
     context_.promise(pull.result.shard, *reply.promise);
-  for (const auto& [site, stamp] : std::move(reply.testimony).value_or(Testimony{}))
+  for (const auto& [site, stamp] : std::exchange(reply.testimony, {}).value_or(Testimony{}))
     context_.sight(site, {stamp, ShardSet().set(pull.result.shard)});
 
-  Page& page = reply.page;
-  context_.counters.rows_copied += page.rows.size();
-  std::vector<Row> rows = std::exchange(step.rows, {});
-  std::ranges::move(page.rows, std::back_inserter(rows));
-  if (!page.rows.empty() || !page.summaries.empty()) {
-    const RowKey last = page.rows.empty() ? page.summaries.back().key : rows.back().key;
-    const std::optional<RowKey> rest = key_after(last, step.level);
-    if (page.more && rest && rest->shard() == pull.result.shard) {
-      Step next{step.pull, {*rest, step.range.last}, step.level};
-      if (rows.size() < kRowsGathered) next.rows.swap(rows);
-      add_step(std::move(next));
-    }
-    if (step.level != Level::kEntry) {
-      const Listing own{{step.range.first, branch(last, step.level).last}, step.level, kOwnSummariesMax};
-      run_job(step.pull, {.kind = StoreJob::Kind::kList, .listing = own},
-              [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });
-    }
-  }
-  store(step.pull, std::move(rows));
-  finish_one(step.pull);
+  Window& window = windows_[from];
+  if (reply.id == found->first && !std::exchange(request.answered, true))
+    window.note_answer(context_.now - request.first_sent, reply.held, reply.last ? 1 : request.step.pieces,
+                       sources_.at(from).pieces);
+  request.due = context_.now + window.patience();
+  next_check_ = std::min(next_check_, request.due);
+  request.reply.add(std::move(reply));
+  if (request.reply.ended()) end_request(found->first);
   return true;
+}
+
+void Puller::end_request(uint64_t id) {
+  Request request = std::move(requests_.extract(id).mapped());
+  const Step& step = request.step;
+  sources_.at(request.source).pieces -= step.pieces;
+  pieces_ -= step.pieces;
+  Page page = request.reply.take();
+  if (page.more) go_on_after(step, page);
+  if (step.level == Level::kEntry) {
+    context_.counters.rows_copied += page.rows.size();
+    store(step.pull, std::move(page.rows));
+  } else if (!page.summaries.empty()) {
+    pulls_.at(step.pull).result.live_rows += page.rows.size();
+    Listing own{
+        {step.range.first, branch(page.summaries.back().key, step.level).last}, step.level, kOwnSummariesMax};
+    std::ranges::transform(page.rows, std::back_inserter(own.also), &Row::key);
+    run_job(step.pull, {.kind = StoreJob::Kind::kList, .listing = std::move(own)},
+            [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });
+  }
+  finish_one(step.pull);
+}
+
+// One range comes a reply at a time. So the rest of a long day is listed by cars, which come side by side.
+void Puller::go_on_after(const Step& step, const Page& page) {
+  const std::optional<RowKey> rest = key_after(page, step.level);
+  if (!rest || step.range.last < *rest) return;
+  const auto pieces = static_cast<uint8_t>(std::min<int>(kPiecesGrowth * step.pieces, kPiecesMax));
+  const RowKey last = step.whole_day ? branch(*rest, Level::kCar).last : step.range.last;
+  add_step({step.pull, {*rest, last}, step.level, step.whole_day ? step.pieces : pieces});
+  if (last != step.range.last)
+    add_step(
+        {step.pull, {key_after(last, Level::kCar).value(), step.range.last}, Level::kCar, kPiecesOfCars});
 }
 
 void Puller::store(uint64_t pull, std::vector<Row> rows) {
@@ -171,7 +229,7 @@ void Puller::store(uint64_t pull, std::vector<Row> rows) {
 
 void Puller::run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next) {
   ++pulls_.at(pull).unfinished;
-  const size_t weight = kJobWeight + job.rows.size();
+  const size_t weight = kJobWeight + job.rows.size() + job.listing.also.size();
   rows_unstored_ += weight;
   context_.submit(std::move(job), [this, pull, weight, next = std::move(next)](const StoreOutcome& outcome) {
     rows_unstored_ -= std::min(weight, rows_unstored_);
@@ -182,39 +240,54 @@ void Puller::run_job(uint64_t pull, StoreJob job, std::function<void(const Page&
   });
 }
 
+// Of a branch that differs here.
+bool Puller::is_wanted(const Step& step, const Summary& summary, const Page& theirs, const Page& ours) {
+  Pull& pull = pulls_.at(step.pull);
+  if (is_stamp(summary.key) && pull.second_walk) return false;
+  if (const std::optional<RowKey>& known = pull.options.beginning;
+      known && summary.digest == digest({*known, 1}) && !context_.record.held[known->shard()] &&
+      !context_.record_on_disk.held[known->shard()]) {
+    context_.start_rows[*known] = {*known, 1};
+    return false;
+  }
+  const bool skips = step.level == Level::kDay && context_.caught_up[summary.key.shard()] &&
+                     !pull.options.whole && dropped_here(summary.key, ours, theirs);
+  pull.result.skipped |= skips;
+  return !skips;
+}
+
 void Puller::descend(const Step& step, const Page& theirs, const Page& ours) {
   std::vector<Step> steps;
-  bool fetching = false;  // the last step fetches rows, up to the branch before this one
+  std::vector<Row> lacking;
+  size_t run = 0;  // the last step fetches the rows of so many branches, up to the one before this
   auto own = ours.summaries.begin();
   for (const Summary& summary : theirs.summaries) {
     while (own != ours.summaries.end() && own->key < summary.key) ++own;
     const bool present = own != ours.summaries.end() && own->key == summary.key;
-    const bool follows = std::exchange(fetching, false);
-    if (present && own->digest == summary.digest) continue;
-    if (is_stamp(summary.key) && pulls_.at(step.pull).second_walk) continue;
-    if (const std::optional<RowKey>& known = pulls_.at(step.pull).options.beginning;
-        known && summary.digest == digest({*known, 1}) && !context_.record.held[known->shard()] &&
-        !context_.record_on_disk.held[known->shard()]) {
-      context_.start_rows[*known] = {*known, 1};
+    const size_t run_before = std::exchange(run, 0);
+    if ((present && own->digest == summary.digest) || !is_wanted(step, summary, theirs, ours)) continue;
+    if (present && step.level == Level::kCar &&
+        differ_only_in(own->digest ^ summary.digest, rows_of_car(theirs, summary.key),
+                       rows_of_car(ours, summary.key), lacking))
       continue;
-    }
-    if (step.level == Level::kDay && context_.caught_up[summary.key.shard()] &&
-        !pulls_.at(step.pull).options.whole && dropped_here(summary.key, ours, theirs)) {
-      pulls_.at(step.pull).result.skipped = true;
-      continue;
-    }
     const KeyRange range = branch(summary.key, step.level);
     const bool few_rows = is_stamp(summary.key) && !context_.caught_up[summary.key.shard()];
     const Level level = present && !few_rows ? below(step.level) : Level::kEntry;
     // Neighbours share a fetch, to fill its replies. Days do not, so that they come side by side.
-    fetching = level == Level::kEntry && step.level != Level::kDay;
-    if (fetching && follows) {
+    if (level == Level::kEntry && step.level != Level::kDay) run = run_before % kRunMax + 1;
+    if (run > 1) {
       steps.back().range.last = range.last;
+      if (step.level == Level::kCar) steps.back().pieces = 2 * run;
+    } else if (step.level == Level::kDay && !is_stamp(summary.key)) {
+      steps.push_back({step.pull, range, level, kPiecesOfCars, level == Level::kEntry});
     } else {
       steps.push_back({step.pull, range, level});
     }
   }
   for (const Step& next : steps) add_step(next);
+  context_.counters.rows_copied += lacking.size();
+  if (!lacking.empty())
+    run_job(step.pull, {.kind = StoreJob::Kind::kSave, .rows = std::move(lacking)}, nullptr);
 }
 
 void Puller::finish_one(uint64_t pull) {
@@ -243,8 +316,13 @@ void Puller::forget(uint64_t pull) {
   const auto found = pulls_.find(pull);
   Source& source = sources_[found->second.result.source];
   std::erase_if(source.steps, [&](const Step& step) { return step.pull == pull; });
-  source.requests -=
-      std::erase_if(requests_, [&](const auto& request) { return request.second.step.pull == pull; });
+  const size_t pieces_before = source.pieces;
+  std::erase_if(requests_, [&](const auto& request) {
+    const Step& step = request.second.step;
+    source.pieces -= step.pull == pull ? step.pieces : 0;
+    return step.pull == pull;
+  });
+  pieces_ -= pieces_before - source.pieces;
   pulls_.erase(found);
 }
 

@@ -2,13 +2,18 @@
 // leaves out each branch whose digests agree, and fetches whole each branch that is missing here. The other
 // home keeps no state: one request gets one reply, and an unanswered request is repeated.
 //
+// Two homes never agree on a car that is in a stream. So a list of cars comes with their live rows, and a car
+// whose digests differ by only those needs nothing more.
+//
 // A stamp stands for all that its home had when it was written. So stamps are stored only after a second
 // walk, which began once they had been read.
 #pragma once
 
 #include <map>
 
+#include "ledger/replica/pieces.h"
 #include "ledger/replica/roster.h"
+#include "ledger/replica/window.h"
 
 namespace sidelink::ledger {
 
@@ -22,6 +27,7 @@ struct PullResult {
   bool partial = false;          // it was `only` for a range
   bool forgetful = false;        // the source could not store this incarnation
   bool skipped = false;          // background repair left out entries of a closed day
+  size_t live_rows = 0;          // that the source has listed
 };
 
 class Puller {
@@ -32,9 +38,9 @@ class Puller {
     std::optional<KeyRange> only{};
   };
 
-  // Requests are at least `gap` apart. `random` keeps replies to other pullers and runs from matching them.
-  Puller(Context& context, const Roster& roster, uint64_t random, Duration gap = {})
-      : context_(context), roster_(roster), gap_(gap), id_next_(random) {}
+  // `random` keeps replies to other pullers and runs from matching them.
+  Puller(Context& context, const Roster& roster, uint64_t random)
+      : context_(context), roster_(roster), id_next_(random << 1) {}
 
   void start(Shard shard, SiteId source, const Options& options);         // the source is reachable
   void cancel(const ShardSet& shards);                                    // their pulls give no results
@@ -57,27 +63,34 @@ class Puller {
     uint64_t pull = 0;
     KeyRange range;
     Level level = Level::kDay;
-    std::vector<Row> rows{};  // fetched from just before the range, and not yet given to the store
+    uint8_t pieces = 2;
+    bool whole_day = false;
   };
   struct Request {
     Step step;
     SiteId source{};
-    Instant due;
+    Instant first_sent;
+    JoinedPieces reply;
+    Instant due{};
     int tries = 0;
+    bool answered = false;
   };
   struct Source {
     // Taken from the back. A pull's newest step goes first, which keeps this short and the store's writes
     // close. A new pull goes last, or pulls that fail and start again would keep others waiting for ever.
     std::deque<Step> steps;
-    size_t requests = 0;
+    size_t pieces = 0;  // awaited
   };
 
   void add_step(Step step);
   void send_requests();
   void send(uint64_t id, Request& request);
   void check_requests();
+  void end_request(uint64_t id);
+  void go_on_after(const Step& step, const Page& page);
   void run_job(uint64_t pull, StoreJob job, std::function<void(const Page&)> next);
   void store(uint64_t pull, std::vector<Row> rows);
+  bool is_wanted(const Step& step, const Summary& summary, const Page& theirs, const Page& ours);
   void descend(const Step& step, const Page& theirs, const Page& ours);
   void finish_one(uint64_t pull);
   void abandon(uint64_t pull);
@@ -85,13 +98,13 @@ class Puller {
 
   Context& context_;
   const Roster& roster_;
-  const Duration gap_;
-  uint64_t id_next_;
+  uint64_t id_next_;  // even. A repeated request has the odd number after its own
   std::map<SiteId, Instant> unanswered_since_;
-  Instant next_send_ = kLongAgo;
+  std::map<SiteId, Window> windows_;
   std::map<uint64_t, Pull> pulls_;
   std::map<uint64_t, Request> requests_;
   std::map<SiteId, Source> sources_;  // those with steps or requests
+  size_t pieces_ = 0;                 // awaited from all
   size_t rows_unstored_ = 0;
   Instant next_check_ = kNever;
   std::vector<PullResult> results_;

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kPlanInterval = 200ms;
 constexpr Duration kRepairPeriod = 10s;  // each shard is compared with one other home this often
+// That folds and lists the shard's live rows at both homes, so one that has many is compared less often.
+constexpr Duration kRestPerLiveRow = 200ms;
+constexpr Duration kRestMax = 60s;
 // A home that is only a moment late is waited for, even if it could be done without.
 constexpr Duration kPatience = 2s;
 constexpr Duration kSerialError = 2s;  // a key's serial and the wall clock are both in whole seconds
@@ -196,6 +199,8 @@ void Recovery::on_result(const PullResult& result) {
   Progress& progress = progress_[result.shard];
   progress.pulling = kNoSite;
   if (context_.caught_up[result.shard]) {
+    progress.rests_until =
+        context_.now + std::min(kRestPerLiveRow * static_cast<int>(result.live_rows), kRestMax);
     const bool whole = result.merged && !result.skipped;
     return review(result.shard,
                   whole ? std::optional(SiteIncarnation{result.source, result.life}) : std::nullopt);
@@ -623,8 +628,9 @@ void Recovery::repair_next() {
   const Shard shard = shards_[repair_turn_++ % shards_.size()];
   Progress& progress = progress_[shard];
   if (!context_.caught_up[shard] || progress.pulling != kNoSite) return;
-  ++progress.turn;
   progress.may_pull_again = true;
+  if (context_.now < progress.rests_until) return review(shard);
+  ++progress.turn;
   const std::vector<SiteId> sources = sources_of(shard);
   const auto source =
       std::ranges::find_if(sources, [&](SiteId site) { return roster_.reachable(site, shard); });

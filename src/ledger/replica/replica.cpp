@@ -293,15 +293,15 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
     if (const auto& promises = context_.record_on_disk.promises; promises.contains(shard))
       reply.promise = promises.at(shard);
   }
-  context_.submit(
-      {.kind = StoreJob::Kind::kList, .listing = {request.range, request.level, page_limit(request.level)}},
-      [this, from, reply, layout = context_.layout.fingerprint()](StoreOutcome& outcome) mutable {
-        if (!outcome.ok || layout != context_.layout.fingerprint()) return;
-        reply.forgetful = !roster_.on_disk(from);
-        reply.page = std::move(outcome.page);
-        trim_to_fit(reply.page);
-        context_.send(from, std::move(reply));
-      });
+  context_.submit({.kind = StoreJob::Kind::kList, .listing = listing_for(request)},
+                  [this, from, request, reply, came = context_.now,
+                   layout = context_.layout.fingerprint()](StoreOutcome& outcome) mutable {
+                    if (!outcome.ok || layout != context_.layout.fingerprint()) return;
+                    reply.forgetful = !roster_.on_disk(from);
+                    reply.held = context_.now - came;
+                    for (ListReply& piece : cut_into_pieces(request, reply, std::move(outcome.page)))
+                      context_.send(from, std::move(piece));
+                  });
 }
 
 // The file may be one that could not be read when this replica started.

@@ -32,7 +32,7 @@ void LiveRows::set_time(Instant now) {
 }
 
 // A row that adds nothing is folded again all the same, since the tables may have dropped it.
-void LiveRows::add(std::span<const Row> rows) {
+void LiveRows::add(std::span<const Row> rows, bool folded) {
   for (const Row& row : rows) {
     if (row.key.section() != Section::kEntries) continue;
     OfShard& shard = shards_[row.key.shard()];
@@ -40,7 +40,7 @@ void LiveRows::add(std::span<const Row> rows) {
     const auto [found, is_new] = shard.rows.try_emplace(row.key);
     Totals& totals = found->second;
     if (raise(totals, row) || is_new) totals.changed = now_;
-    shard.unfolded += std::exchange(totals.folded, false) ? 1 : 0;
+    if (!folded && std::exchange(totals.folded, false)) ++shard.unfolded;
   }
 }
 
@@ -79,6 +79,22 @@ std::vector<Row> LiveRows::unfolded(const KeyRange& range) const {
 std::vector<Row> LiveRows::changed_within(Duration span, const KeyRange& range) const {
   return select(range,
                 [since = now_.load() - span](const Totals& totals) { return totals.changed >= since; });
+}
+
+void LiveRows::add_to(Page& page, const Listing& listing,
+                      const std::function<Page(const Listing&)>& list) const {
+  if (listing.level != Level::kCar || page.summaries.empty()) return;
+  page.rows = changed_within(
+      kLiveFor, {page.summaries.front().key, branch(page.summaries.back().key, Level::kCar).last});
+  std::vector<Row> others;
+  for (const RowKey& key : listing.also) {
+    if (!std::ranges::binary_search(page.rows, key, std::less{}, &Row::key) &&
+        std::ranges::binary_search(page.summaries, branch(key, Level::kCar).first, std::less{},
+                                   &Summary::key))
+      std::ranges::move(list({{key, key}, Level::kEntry, 1}).rows, std::back_inserter(others));
+  }
+  std::ranges::move(others, std::back_inserter(page.rows));
+  normalize(page.rows);
 }
 
 }  // namespace sidelink::ledger

@@ -12,7 +12,7 @@
 #include <mutex>
 
 #include "base/time.h"
-#include "ledger/rows/row.h"
+#include "ledger/rows/store.h"
 
 namespace sidelink::ledger {
 
@@ -24,13 +24,15 @@ inline constexpr Duration kChangingFor = 4s;
 // One thread changes it, and any may read. Rows are given in key order.
 class LiveRows {
  public:
-  void set_time(Instant now);           // it also forgets some rows that are folded and no longer live
-  void add(std::span<const Row> rows);  // those that are entries
+  void set_time(Instant now);  // it also forgets some rows that are folded and no longer live
+  void add(std::span<const Row> rows, bool folded = false);  // those that are entries
   void note_folded(Shard shard);
 
   std::vector<Row> unfolded(const KeyRange& range) const;
   size_t count_unfolded(Shard shard) const;
   std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
+  // Gives a page of cars their live rows. `list` reads the store's tables.
+  void add_to(Page& page, const Listing& listing, const std::function<Page(const Listing&)>& list) const;
 
  private:
   struct Extra {

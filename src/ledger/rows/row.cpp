@@ -149,6 +149,16 @@ uint64_t digest(const Row& row) {
   return value;
 }
 
+std::optional<unsigned> digests_making(uint64_t sum, std::span<const uint64_t> digests) {
+  const unsigned end = 1U << std::min<size_t>(digests.size(), 8);
+  unsigned chosen = 0;
+  for (unsigned step = 1; sum != 0 && step < end; ++step) {  // a Gray code changes one bit at a time
+    sum ^= digests[std::countr_zero(step)];
+    chosen ^= 1U << std::countr_zero(step);
+  }
+  return sum == 0 ? std::optional(chosen) : std::nullopt;
+}
+
 bool merge(Row& into, const Row& copy) {
   bool grows = false;
   const auto raise = [&](auto& total, auto other) {

@@ -158,6 +158,9 @@ Row to_row(const LedgerEntry& entry);
 LedgerEntry to_entry(const Row& row);
 uint64_t digest(const Row& row);
 
+// A bit for each of some digests whose exclusive-or is `sum`, if there are such among the first eight.
+std::optional<unsigned> digests_making(uint64_t sum, std::span<const uint64_t> digests);
+
 // Takes the larger of each total, and says whether `into` grew.
 bool merge(Row& into, const Row& copy);
 // Sorts by key, and merges copies of one entry.

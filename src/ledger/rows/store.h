@@ -19,11 +19,12 @@ struct Listing {
   KeyRange range;
   Level level = Level::kDay;
   size_t limit = 0;
+  std::vector<RowKey> also{};  // at Level::kCar: entries to give beside the live ones, ascending
 };
 
 struct Page {
   std::vector<Summary> summaries;              // above Level::kEntry
-  std::vector<Row> rows;                       // at Level::kEntry
+  std::vector<Row> rows;                       // at Level::kEntry. At Level::kCar, the live ones
   bool more = false;                           // the limit cut it short
   std::shared_ptr<const ClosedDays> closed{};  // of the shard, if any are; it does not travel
   // How many closed days the store has swept, if it has finished: any entries left in those are late ones.
@@ -35,9 +36,9 @@ inline constexpr size_t kOutboxShardRows = 4096;
 
 struct StoreJob {
   enum class Kind : uint8_t {
-    kSave,  // merge `rows`, which are fresh and will change again, and sync
-    kCopy,  // the same for rows copied in bulk from another home
-    kList,  // read `listing`. One at Level::kDay sees every earlier job; deeper ones see at least what it saw
+    kSave,      // merge `rows`, which are fresh and will change again, and sync
+    kCopy,      // the same for rows copied in bulk from another home
+    kList,      // read `listing`. One down to Level::kCar sees every earlier job, and deeper ones what it saw
     kRemember,  // keep `membership`
     kKeep,      // merge the rows of `outbox` into the relay's outbox
     kForget,    // take them out of it, but for any that has larger totals there

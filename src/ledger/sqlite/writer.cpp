@@ -147,6 +147,7 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
       outcome.page.rows = file_.outbox(job.listing.range, job.listing.limit);
     if (job.kind != StoreJob::Kind::kList) continue;
     outcome.page = file_.list(job.listing);
+    live_.add_to(outcome.page, job.listing, std::bind_front(&LedgerFile::list, &file_));
     sweeper_.describe(job.listing.range.first.shard(), outcome.page);
   }
   return outcomes;

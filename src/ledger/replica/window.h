@@ -1,0 +1,39 @@
+// How many pieces a puller may await from one source. It grows while the link has room, and shrinks when
+// pieces are lost or begin to queue, since repairs between relays would wait in the same queue.
+#pragma once
+
+#include "ledger/replica/answer_time.h"
+#include "ledger/replica/message.h"
+
+namespace sidelink::ledger {
+
+class Window {
+ public:
+  size_t size() const { return size_; }
+  Duration patience() const { return answer_time_.patience(); }
+
+  // The first piece of a reply to a first try has come. The source had held the request for a part of that.
+  void note_answer(Duration took, Duration held, size_t pieces, size_t awaited) {
+    answer_time_.note(took);
+    const Duration round_trip = took - held;
+    round_trip_least_ = std::min(round_trip_least_, round_trip);
+    if (round_trip > round_trip_least_ + kQueueAllowed) {
+      size_ = std::max(size_ - (pieces + 1) / 2, kSizeMin);
+    } else if (2 * awaited >= size_) {
+      size_ = std::min(size_ + (pieces + 1) / 2, kSizeMax);
+    }
+  }
+  void note_loss() { size_ = std::max(size_ - size_ / 16, kSizeMin); }
+
+ private:
+  static constexpr size_t kSizeMin = 96;
+  static constexpr size_t kSizeMax = 2048;
+  static constexpr Duration kQueueAllowed = 10ms;
+  static_assert(kSizeMin >= kPiecesMax);
+
+  size_t size_ = 2 * kSizeMin;
+  Duration round_trip_least_ = 1h;
+  AnswerTime answer_time_{100ms, 1s};
+};
+
+}  // namespace sidelink::ledger
