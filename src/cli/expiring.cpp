@@ -47,7 +47,7 @@ Result<int> run(const Options& options) {
   Lacking lacking(member->credentials);
   Standings standings;
   const Result<> read = lacking.go_on_without(layout, ask, {}, [&](const Filter& rest) {
-    return read_standings(layout, ask, kShardThreads, rest).map([&](Standings all) {
+    return read_standings(layout, ask, kBulkThreads, rest).map([&](Standings all) {
       standings = std::move(all);
     });
   });

@@ -35,7 +35,7 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
     const auto copy = [&](const RowSink& take) {
       const auto copy_rows = [&](const Verdict& before) {
         return (has_period(rest) ? before.vouched() : Result<>()).and_then([&] {
-          return read_sections(layout, rest, connect(), take, kShardThreads);
+          return read_sections(layout, rest, connect(), take, kBulkThreads);
         });
       };
       return read = judge(witnesses, layout, connect(), rest, Purpose::kRows, copy_rows)

@@ -197,7 +197,7 @@ Result<Times> time_by_all(const QueryClient& client, const wire::City& city, Sil
 // Only wrong clocks give such dates, and nothing else would show that those bytes are in no bill yet.
 void warn_of_future_days(const Relays& relays, Day today) {
   const auto lines = read_bill(relays.layout, {today + 2 * kOneDay, kLastPlausibleDay},
-                               {false, false, false, true}, relays.connect(), kShardThreads);
+                               {false, false, false, true}, relays.connect(), kBulkThreads);
   if (!lines || lines->empty()) return;
   uint64_t bytes = 0;
   for (const BillLine& line : *lines) bytes += line.billed.total();

@@ -2,6 +2,8 @@
 
 #include <absl/strings/strip.h>
 
+#include "ledger/query/read.h"
+
 namespace sidelink::cli {
 
 using namespace ledger;
@@ -33,7 +35,7 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
                       Purpose purpose, const Reading& read, size_t threads) {
   filter.due_is_stated |= purpose != Purpose::kBill;
   Witness witness(witnesses, layout, filter);
-  Verdict verdict{.archived = witnesses.check_archives(layout, filter, ask)};
+  Verdict verdict;
   const auto look = [&](bool stamps) {
     return (stamps ? witness.look_and_stamp(ask) : witness.look(ask)).map([&] {
       verdict.stamped = witness.stamped();
@@ -42,8 +44,13 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
       verdict.unrecorded_losses = witness.unrecorded_losses();
     });
   };
+  // These only have to come before the reading, as the first part of read_with_doubts() does.
+  auto archived =
+      std::async(launch_for(layout), [&] { return witnesses.check_archives(layout, filter, ask); });
+  auto first_look = std::async(launch_for(layout), [&] { return read ? look(false) : Result<>(); });
   const auto read_between_looks = [&] {
-    Result<> done = read ? look(false).and_then([&] { return read(verdict); }) : Result<>();
+    verdict.archived = archived.get();
+    Result<> done = first_look.get().and_then([&] { return read ? read(verdict) : Result<>(); });
     // A loss that was seen is remembered even if it has stopped the reading.
     if (!done && verdict.witnessed.empty()) return done;
     const Result<> looked = look(purpose != Purpose::kGlance);

@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "fleet/folder_change.h"
 #include "ledger/query/doubts.h"
+#include "ledger/query/read.h"
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/folder.h"
 
@@ -78,8 +79,9 @@ Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
     files_.push_back({path, StampsSeen::load(path, witnesses.reader)});
 }
 
-// No shard is stamped until all have been looked at, since one can put the others in doubt.
-Result<Witness::Looks> Witness::look(File& file, const AskSite& ask) const {
+// No shard is stamped until all have been looked at, since one can put the others in doubt. A stamp vouches
+// for the statements of its look, so the other shards must be read after those.
+Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool to_stamp) const {
   Looks looks;
   if (!file.seen) return looks;
   const auto look_at_all = [&] {
@@ -88,10 +90,12 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask) const {
         filter_, kShardThreads, [&](Shard shard) { return file.seen->look(layout_, shard, ask); },
         [&](StampsSeen::Look& look) { looks.push_back(std::move(look)); });
   };
+  std::future<bool> lost_elsewhere = std::async(to_stamp ? std::launch::deferred : launch_for(layout_), [&] {
+    return filter_.car &&
+           file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads);
+  });
   Result<> looked = look_at_all();
-  if (looked && (std::ranges::any_of(looks, &StampsSeen::Look::unnoticed) ||
-                 (filter_.car &&
-                  file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads)))) {
+  if (looked && (lost_elsewhere.get() || std::ranges::any_of(looks, &StampsSeen::Look::unnoticed))) {
     file.seen->doubt_every_shard();
     looked = look_at_all();
   }
@@ -106,7 +110,7 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask) const {
 
 Result<> Witness::look(const AskSite& ask) {
   for (File& file : files_) {
-    if (const Result<Looks> looks = look(file, ask); !looks) return fail(looks.error());
+    if (const Result<Looks> looks = look(file, ask, false); !looks) return fail(looks.error());
   }
   return {};
 }

@@ -52,7 +52,7 @@ class Witness {
   using Stamping = std::function<Result<>(ledger::StampsSeen&, const ledger::StampsSeen::Look&)>;
 
   std::string warning(bool only_unrecorded) const;
-  Result<Looks> look(File& file, const ledger::AskSite& ask) const;
+  Result<Looks> look(File& file, const ledger::AskSite& ask, bool to_stamp = true) const;
   Result<> stamp(File& file, const Looks& looks, const Stamping& stamping, const ledger::AskSite& ask) const;
   Result<> stamp_every_shard(const ledger::AskSite& ask, const Stamping& stamping);
 

@@ -38,9 +38,10 @@ TEST(FewThreads, AllWorkIsDoneThoughNoThreadCanBeStarted) {
   pthread_attr_setstacksize(&huge, size_t{1} << 60);
   pthread_setattr_default_np(&huge);
   std::atomic<size_t> done = 0;
+  Layout layout(first_sites(3));
+  layout.asks_at_once = true;
   const auto work = [&](size_t) {
-    std::async(launch_for({.car = CarId{1}}, 2), [&] { ++done; }).get();
-    return Result<>();
+    return side_by_side(layout, {[] { return Result<>(); }, [&] { return Result<>().map([&] { ++done; }); }});
   };
   EXPECT_NO_THROW(std::ignore = for_each_index(100, 8, work));
   pthread_setattr_default_np(&usual);

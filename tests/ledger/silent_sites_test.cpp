@@ -70,9 +70,10 @@ TEST_F(ClosingWithSilentSites, TheyAreAskedAgainWhenAMajorityNeedsThem) {
 TEST_F(ClosingWithSilentSites, TheBillIsWholeWhicheverSitesAreRemembered) {
   for (unsigned remembered = 0; remembered < 1U << 5; ++remembered) {
     for (size_t place = 0; place < 5; ++place) silent_.note(home(place), (remembered >> place & 1U) == 0);
-    Question question{layout_.fingerprint(), kShard, {}, kBySite};
-    question.launch = remembered % 2 == 0 ? std::launch::async : std::launch::deferred;
-    EXPECT_EQ(sum_of(read_shard(layout_, question, connect()).value()).billed.total(), 10) << remembered;
+    const Question question{layout_.fingerprint(), kShard, {}, kBySite};
+    Layout layout = layout_;
+    layout.asks_at_once = remembered % 2 == 0;
+    EXPECT_EQ(sum_of(read_shard(layout, question, connect()).value()).billed.total(), 10) << remembered;
   }
 }
 

@@ -58,7 +58,9 @@ std::vector<Slice> plan_slices(const Layout& layout, const Question& question, c
   const bool one_line_a_day = !question.grouping.stream && !question.grouping.site && !filter.stream;
   if (one_line_a_day && filter.car) return slices;
   if (one_line_a_day && filter.day_last - filter.day_first < kShortPeriod)
-    return {{.lines = kCarsGuessed * ((filter.day_last - filter.day_first).count() + 1), .weighed = false}};
+    return {{.lines = std::max(kCarsGuessed * ((filter.day_last - filter.day_first).count() + 1),
+                               kSlicesAtOnce * slice_lines / kBulkThreads),
+             .weighed = false}};
   for (const auto& [car, lines] : weigh(
            layout, question, ask, +[](const RowKey& key) { return to_entry_key(key).car; })) {
     if (slices.back().lines > 0 && slices.back().lines + lines > slice_lines) {
@@ -74,7 +76,7 @@ std::vector<Slice> plan_slices(const Layout& layout, const Question& question, c
 using Placing = std::pair<std::vector<StreamId>, std::set<std::pair<CarId, Day>>>;
 
 Result<Placing> read_placing(const Layout& layout, const Question& question, const AskSite& ask) {
-  return read_closed_days(layout, question.shard, ask, question.launch).and_then([&](const ClosedDays& days) {
+  return read_closed_days(layout, question.shard, ask).and_then([&](const ClosedDays& days) {
     LateEntriesByCar undated;
     return read_undated_entries(layout, question, days, ask, undated).map([&] {
       Placing placing{days.statements({}, question.filter.day_last), {}};
@@ -135,7 +137,6 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
   };
   return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
     Question question{layout.fingerprint(), shard, filter, grouping};
-    question.launch = launch_for(filter, threads);
     for (const Slice& slice : plan_slices(layout, question, ask, slice_lines)) {
       question.filter.car_first = slice.first;
       question.filter.car_last = slice.last;

@@ -284,9 +284,11 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
 
 // The days are read first, so that stamps which are still there vouch for their statements.
 Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask) const {
+  std::mutex mutex;  // the homes may be asked at once
   std::set<SiteId> homes;
   Result<ClosedDays> days = read_closed_days(layout, shard, [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
+    const std::scoped_lock lock(mutex);
     if (answer && !answer->referral && question.want != Question::Want::kWrite) homes.insert(home);
     return answer;
   });
@@ -302,6 +304,7 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   const Seen& seen = shards_[shard];
   const AskSite ask_and_note = [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
+    const std::scoped_lock lock(mutex);
     if (answer && !answer->referral && homes.contains(home) &&
         std::ranges::any_of(question.car_days, is_beginning))
       look.homes[home] = life_of(home, *answer);
@@ -400,6 +403,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
                            const AskSite& ask, int looks) {
   std::vector<Row> rows = with;
   rows.push_back(look.next_stamp);
+  std::mutex mutex;
   std::set<SiteId> failed;
   std::set<SiteId> took_it;
   Result<> written =
@@ -409,6 +413,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
         if (answer ? answer->referral.has_value() : answer.error().message == kPassedOver) return answer;
         // The look has not seen the start of a home that has restarted since.
         if (answer && life_of(home, *answer) != look.homes.at(home)) answer = fail("it has restarted");
+        const std::scoped_lock lock(mutex);
         (answer ? took_it : failed).insert(home);
         return answer;
       });

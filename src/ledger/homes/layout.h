@@ -44,6 +44,10 @@ class Layout {
   // A client's way to learn of a move. Any thread may call it, and what epoch() has given stays valid.
   void follow(Shard shard, Epoch epoch) const;
 
+  // For a client whose questions cross a network. It asks a shard's homes at the same time, and so too the
+  // questions that do not depend on each other. Whatever it asks through must be safe for many threads.
+  bool asks_at_once = false;
+
  private:
   // It only saves questions, so a copy begins without it.
   struct Followed {

@@ -44,6 +44,9 @@ class MemoryStore final : public Store {
   uint64_t commits() const override { return disk_.commits; }
   Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override;
   Result<std::vector<RowKey>> days(const KeyRange& range) const override;
+  std::vector<Row> changing(const KeyRange& range) const override {
+    return live_->changed_within(kChangingFor, range);
+  }
 
  private:
   struct Queued {

@@ -1,6 +1,6 @@
 // One home's side of a query.
 #include "ledger/query/bill.h"
-#include "ledger/query/query.h"
+#include "ledger/query/live_legs.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -54,6 +54,16 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
   Answer answer;
   Bill bill(question.grouping, question.filter.site);
   RowKey car_day_last;
+  const std::vector<Row> changing = question.live_apart && !ranges->empty()
+                                        ? store.changing({ranges->front().first, ranges->back().last})
+                                        : std::vector<Row>();
+  auto next_changing = changing.begin();
+  const auto is_live = [&](const RowKey& key) {
+    while (next_changing != changing.end() && next_changing->key < key &&
+           !of_one_leg(next_changing->key, key))
+      ++next_changing;
+    return next_changing != changing.end() && of_one_leg(next_changing->key, key);
+  };
   const Result<> scanned = store.scan(*ranges, [&](const Row& row) {
     if (!passes(question.filter, row)) return;
     if (question.want == Question::Want::kRows) {
@@ -67,6 +77,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
       answer.car_days.push_back({{car_day.first, 0}, {}});
       car_day_last = car_day.last;
     }
+    if (is_live(row.key)) return answer.rows.push_back(row);
     answer.car_days.back().summary.digest ^= digest(row);
     answer.car_days.back().weight += weight_of(row);
     if (question.want == Question::Want::kLines) bill.add(row);

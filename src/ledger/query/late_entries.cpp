@@ -18,13 +18,17 @@ class LateReader {
       : layout_(layout), asked_(question), days_(days), rivals_(days.rivals()), ask_(ask), late_(late) {}
 
   Result<> read_days(Day first, Day last) {
-    return find(std::max(first, kFirstPlausibleDay), last).and_then([&] { return judge_all(); });
+    Span span{std::max(first, kFirstPlausibleDay), last};
+    return list(span).and_then([&] { return find(span); }).and_then([&] { return judge_all(); });
   }
 
   Result<> read_undated() {
     if (const auto last = days_.last_closed(); last && asked_.filter.day_last <= *last) return {};
-    return find(Day{}, kFirstPlausibleDay - kOneDay)
-        .and_then([&] { return find(kLastPlausibleDay + kOneDay, kNoDay); })
+    Span early{Day{}, kFirstPlausibleDay - kOneDay};
+    Span late{kLastPlausibleDay + kOneDay, kNoDay};
+    return side_by_side(layout_, {[&] { return list(early); }, [&] { return list(late); }})
+        .and_then([&] { return find(early); })
+        .and_then([&] { return find(late); })
         .and_then([&] { return judge_all(); });
   }
 
@@ -47,6 +51,12 @@ class LateReader {
   Unsettled unsettled;
 
  private:
+  struct Span {
+    Day first;
+    Day last;
+    std::vector<RowKey> car_days{};  // that have entries
+  };
+
   bool rivalled() const { return auditing_ || !rivals_.empty(); }
   bool wanted(Day day) const { return asked_.filter.day_first <= day && day <= asked_.filter.day_last; }
 
@@ -93,17 +103,23 @@ class LateReader {
                        .day_last = last,
                        .car = car ? car : cars.car,
                        .car_first = cars.car_first,
-                       .car_last = cars.car_last},
-            .launch = asked_.launch};
+                       .car_last = cars.car_last}};
   }
 
-  Result<> find(Day first, Day last) {
+  Result<> list(Span& span) const {
+    return list_car_days(layout_, about(span.first, span.last), ask_).map([&](std::vector<RowKey> found) {
+      span.car_days = std::move(found);
+    });
+  }
+
+  Result<> find(const Span& span) {
+    const auto& [first, last, car_days] = span;
     const auto take = [&](const std::vector<Row>& rows) {
       for (const Row& row : rows) found_[branch(row.key, Level::kCar).first].push_back(row);
       // A rival's entries must be judged with those of the same car and day.
       return rivals_.empty() ? judge_all() : Result<>{};
     };
-    Result<> read = read_rows(layout_, about(first, last), ask_, take, &unheld_);
+    Result<> read = merge_rows(layout_, about(first, last), car_days, ask_, take, &unheld_);
     for (const Proposal& rival : rivals_) {
       if (read && (!is_plausible(first) || rival.day >= first)) read = find_in(rival, first, last);
     }
@@ -130,7 +146,7 @@ class LateReader {
       });
       return Result<>{};
     };
-    Result<> read = check_statements(layout_, asked_.shard, {rival}, ask_, asked_.launch);
+    Result<> read = check_statements(layout_, asked_.shard, {rival}, ask_);
     const bool own_day = first <= rival.day && rival.day <= last;
     for (const Section section : kPackedSections) {
       question.filter.section = section;
@@ -167,7 +183,7 @@ class LateReader {
     const Day last = days_.next_short_of(CloseStage::kDecided, found_.rbegin()->first.day());
     std::vector<Proposal> needed = dated ? days_.standing(first, last) : days_.standing({}, kNoDay);
     std::erase_if(needed, [&](const Proposal& each) { return !checked_.insert(each.day).second; });
-    return check_statements(layout_, asked_.shard, std::move(needed), ask_, asked_.launch);
+    return check_statements(layout_, asked_.shard, std::move(needed), ask_);
   }
 
   Result<> judge_all() {
@@ -293,9 +309,13 @@ Result<> read_undated_entries(const Layout& layout, const Question& question, co
 Result<LateEntriesByCar> read_adjustments_due(const Layout& layout, const Question& question,
                                               const ClosedDays& days, const AskSite& ask) {
   LateEntriesByCar late;
-  return read_late_entries(layout, question, days, ask, late)
-      .and_then([&] { return read_undated_entries(layout, question, days, ask, late); })
-      .map([&] { return std::move(late); });
+  LateEntriesByCar undated;
+  return side_by_side(layout, {[&] { return read_late_entries(layout, question, days, ask, late); },
+                               [&] { return read_undated_entries(layout, question, days, ask, undated); }})
+      .map([&] {
+        for (auto& [car, due] : undated) late[car].add(std::move(due));
+        return std::move(late);
+      });
 }
 
 void Unsettled::add(Unsettled&& more) {

@@ -323,10 +323,15 @@ std::vector<Row> read_from_every_home(const Layout& layout, const RowKey& car_da
                           .shard = car_day.shard(),
                           .want = Question::Want::kRows,
                           .car_days = {car_day}};
+  const Epoch& epoch = layout.epoch(question.shard);
+  const Question for_epoch = addressed(epoch, question);
+  std::vector<std::future<Result<Answer>>> asked;
+  asked.reserve(epoch.homes.size());
+  for (const SiteId home : epoch.homes)
+    asked.push_back(std::async(launch_for(layout), std::cref(ask), home, std::cref(for_epoch)));
   std::vector<Row> rows;
-  for (const SiteId home : layout.homes(question.shard))
-    std::ranges::copy(ask(home, addressed(layout.epoch(question.shard), question)).value_or(Answer{}).rows,
-                      std::back_inserter(rows));
+  for (auto& answer : asked)
+    std::ranges::copy(answer.get().value_or(Answer{}).rows, std::back_inserter(rows));
   return rows;
 }
 

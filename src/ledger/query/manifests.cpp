@@ -3,33 +3,39 @@
 namespace sidelink::ledger {
 
 Result<std::vector<uint64_t>> weigh_statements(const Layout& layout, Shard shard,
-                                               std::span<const Proposal> statements, const AskSite& ask,
-                                               std::launch launch) {
+                                               std::span<const Proposal> statements, const AskSite& ask) {
   std::vector<uint64_t> weights(statements.size());
   // An answer adds up a car's day, so one question names statements of ascending days.
   for (size_t first = 0, end = 0; first < statements.size(); first = end) {
-    Question question{.layout = layout.fingerprint(), .shard = shard, .launch = launch};
+    Question question{.layout = layout.fingerprint(), .shard = shard};
     Filter& filter = question.filter;
     filter.day_first = statements[first].day;
     for (; end < statements.size() && (end == first || statements[end].day > filter.day_last); ++end) {
       filter.day_last = statements[end].day;
       filter.closed.push_back(statements[end].id());
     }
-    for (const Section section : {Section::kStatements, Section::kDetails}) {
-      filter.section = section;
-      Result<std::map<Day, uint64_t>> found = weigh_days(layout, question, ask);
-      if (!found) return fail(found.error());
-      for (size_t i = first; i < end; ++i) weights[i] += (*found)[statements[i].day];
-    }
+    std::map<Day, uint64_t> stated;
+    std::map<Day, uint64_t> detailed;
+    const auto weigh = [&](Section section, std::map<Day, uint64_t>& days) {
+      Question of_section = question;
+      of_section.filter.section = section;
+      return weigh_days(layout, of_section, ask).map([&](std::map<Day, uint64_t> found) {
+        days = std::move(found);
+      });
+    };
+    const Result<> weighed = side_by_side(layout, {[&] { return weigh(Section::kStatements, stated); },
+                                                   [&] { return weigh(Section::kDetails, detailed); }});
+    if (!weighed) return fail(weighed.error());
+    for (size_t i = first; i < end; ++i) weights[i] = stated[statements[i].day] + detailed[statements[i].day];
   }
   return weights;
 }
 
 Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposal> statements,
-                          const AskSite& ask, std::launch launch) {
+                          const AskSite& ask) {
   const auto weight_due = [](const Proposal& each) { return each.manifest.value_or(Manifest{}).weight; };
   std::erase_if(statements, [&](const Proposal& each) { return weight_due(each) == 0; });
-  const Result<std::vector<uint64_t>> weights = weigh_statements(layout, shard, statements, ask, launch);
+  const Result<std::vector<uint64_t>> weights = weigh_statements(layout, shard, statements, ask);
   if (!weights) return fail(weights.error());
   for (size_t i = 0; i < statements.size(); ++i) {
     if ((*weights)[i] < weight_due(statements[i])) return fail(statement_missing(statements[i].day));

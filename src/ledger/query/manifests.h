@@ -12,12 +12,11 @@ namespace sidelink::ledger {
 
 // In the order given. A majority holds what was weighed by the time that it returns.
 Result<std::vector<uint64_t>> weigh_statements(const Layout& layout, Shard shard,
-                                               std::span<const Proposal> statements, const AskSite& ask,
-                                               std::launch launch = std::launch::deferred);
+                                               std::span<const Proposal> statements, const AskSite& ask);
 
 // Succeeds once a majority holds all of each of them that has a manifest.
 Result<> check_statements(const Layout& layout, Shard shard, std::vector<Proposal> statements,
-                          const AskSite& ask, std::launch launch = std::launch::deferred);
+                          const AskSite& ask);
 
 Error statement_missing(Day day);
 

@@ -1,5 +1,5 @@
 // The client's side of a query. One home sends billed lines and the others only digests, car-day by car-day.
-// Entries travel only for the car-days on which they differ, which are those still being written. What
+// Entries travel only for legs that are live, and for the car-days on which the homes differ otherwise. What
 // is not on all of them is written back before it is given out.
 #include "ledger/query/query.h"
 
@@ -10,6 +10,7 @@
 
 #include "base/parallel.h"
 #include "ledger/query/bill.h"
+#include "ledger/query/live_legs.h"
 #include "ledger/query/read.h"
 
 namespace sidelink::ledger {
@@ -47,7 +48,8 @@ void discard_superseded(std::vector<Reply>& replies) {
 }
 
 // The first answer is to the question as given. If that wants lines, the others may be only digests.
-Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& question, const AskSite& ask) {
+Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& question, const AskSite& ask,
+                                      bool at_once) {
   const std::span<const SiteId> homes = epoch.homes;
   const auto home = [&](size_t i) { return homes[(question.shard + i) % homes.size()]; };
   const bool wants_lines = question.want == Question::Want::kLines;
@@ -55,8 +57,8 @@ Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& questi
   if (wants_lines) for_digests.emplace(question).want = Question::Want::kDigests;
   const Question& lesser = for_digests ? *for_digests : question;
   std::vector<std::future<Result<Answer>>> begun;
-  for (size_t i = 1; i < epoch.majority() && question.launch != std::launch::deferred; ++i)
-    begun.push_back(std::async(question.launch, std::cref(ask), home(i), std::cref(lesser)));
+  for (size_t i = 1; i < epoch.majority() && at_once; ++i)
+    begun.push_back(std::async(kAsideIfPossible, std::cref(ask), home(i), std::cref(lesser)));
 
   std::vector<Reply> replies;
   replies.reserve(homes.size());
@@ -147,7 +149,7 @@ Result<std::vector<Answer>> ask_majority(const Layout& layout, const Question& q
       readdressed->outgrown = std::min(readdressed->outgrown.value_or(made), made);
     }
     Result<std::vector<Answer>> answers =
-        ask_homes(epoch, readdressed ? *readdressed : question, ask_and_note);
+        ask_homes(epoch, readdressed ? *readdressed : question, ask_and_note, layout.asks_at_once);
     if (answers && later && later->ledger == epoch.ledger)
       answers = fail("the ledger cannot be sure: {}", kMoving);
     if (answers) return answers;
@@ -183,37 +185,17 @@ std::vector<Row> not_held_by_all(const std::vector<Row>& merged, const std::vect
   return rows;
 }
 
-struct Agreement {
-  uint64_t digest = 0;
-  // How many homes gave that digest.
-  size_t homes = 0;
-};
-
-absl::btree_map<RowKey, Agreement> compare(const std::vector<Answer>& answers) {
-  absl::btree_map<RowKey, Agreement> agreements;
-  for (const Answer& answer : answers) {
-    for (const auto& [summary, lines, weight] : answer.car_days) {
-      Agreement& agreement = agreements.try_emplace(summary.key, Agreement{summary.digest, 0}).first->second;
-      if (agreement.digest == summary.digest) ++agreement.homes;
-    }
-  }
-  return agreements;
-}
-
 // Visits each car's day on which a majority agrees, and the rows of the others once they are written back.
 Result<> read_car_days(const Layout& layout, const Question& question, const AskSite& ask,
                        const std::function<void(const Answer::CarDay&)>& agreed, const RowVisitor& merged) {
-  const Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
+  Result<std::vector<Answer>> answers = ask_majority(layout, question, ask);
   if (!answers) return fail(answers.error());
-  const absl::btree_map<RowKey, Agreement> agreements = compare(*answers);
-  for (const Answer::CarDay& car_day : answers->front().car_days) {
-    if (agreements.at(car_day.summary.key).homes == answers->size()) agreed(car_day);
-  }
-  std::vector<RowKey> differing;
-  for (const auto& [key, agreement] : agreements) {
-    if (agreement.homes < answers->size()) differing.push_back(key);
-  }
-  return merge_rows(layout, question, differing, ask, [&](const std::vector<Row>& rows) {
+  JoinedAnswers joined = join_answers(*answers);
+  for (const Answer::CarDay* car_day : joined.agreed) agreed(*car_day);
+  for (const Row& row : std::exchange(joined.live, {})) merged(row);
+  answers->clear();
+  if (Result<> held = write_rows(layout, question.shard, joined.unheld, ask); !held) return held;
+  return merge_rows(layout, question, joined.differing, ask, [&](const std::vector<Row>& rows) {
     for (const Row& row : rows) merged(row);
     return Result<>{};
   });
@@ -244,6 +226,7 @@ Result<> merge_batch(const Layout& layout, const Question& question, const AskSi
 Result<> merge_rows(const Layout& layout, Question question, std::span<const RowKey> car_days,
                     const AskSite& ask, const RowSink& take, std::vector<Row>* unheld) {
   question.want = Question::Want::kRows;
+  question.live_apart = false;
   for (size_t count = kCarDaysAtFirst; !car_days.empty();) {
     const std::span<const RowKey> batch = car_days.first(std::min(car_days.size(), count));
     car_days = car_days.subspan(batch.size());
@@ -260,7 +243,8 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Row
   return {};
 }
 
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask) {
+Result<std::vector<BillLine>> read_shard(const Layout& layout, Question question, const AskSite& ask) {
+  question.live_apart = question.filter.section == Section::kEntries && layout.majority(question.shard) > 1;
   Bill bill(question.grouping, question.filter.site);
   const auto agreed = [&](const Answer::CarDay& car_day) {
     for (const BillLine& line : car_day.lines) bill.add(line);
@@ -296,6 +280,16 @@ Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows
   return {};
 }
 
+Result<> side_by_side(const Layout& layout, std::initializer_list<std::function<Result<>()>> steps) {
+  std::vector<std::future<Result<>>> begun;
+  for (const auto& step : steps)
+    begun.push_back(std::async(begun.empty() ? std::launch::deferred : launch_for(layout), std::cref(step)));
+  for (std::future<Result<>>& step : begun) {
+    if (Result<> done = step.get(); !done) return done;
+  }
+  return {};
+}
+
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
   if (filter.car) return work(shard_of(*filter.car));
   return for_each_index(kShards, threads, [&](size_t shard) {
@@ -307,7 +301,11 @@ Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question questio
   question.want = Question::Want::kDigests;
   return ask_majority(layout, question, ask).map([](const std::vector<Answer>& answers) {
     std::vector<RowKey> car_days;
-    for (const auto& [key, agreement] : compare(answers)) car_days.push_back(key);
+    for (const Answer& answer : answers) {
+      for (const Answer::CarDay& each : answer.car_days) car_days.push_back(each.summary.key);
+    }
+    std::ranges::sort(car_days, std::less{});
+    car_days.erase(std::unique(car_days.begin(), car_days.end()), car_days.end());
     return car_days;
   });
 }
@@ -320,9 +318,9 @@ Result<> read_rows(const Layout& layout, const Question& question, const AskSite
 }
 
 Result<std::vector<Row>> read_marked_rows(const Layout& layout, Shard shard, Section section,
-                                          const AskSite& ask, std::launch launch) {
+                                          const AskSite& ask) {
   std::vector<Row> all;
-  return merge_rows(layout, {.layout = layout.fingerprint(), .shard = shard, .launch = launch},
+  return merge_rows(layout, {.layout = layout.fingerprint(), .shard = shard},
                     std::array{car_day_key(shard, section, {})}, ask, append_to(all))
       .map([&] { return std::move(all); });
 }

@@ -81,7 +81,8 @@ inline constexpr size_t kCarDaysAtOnce = 64;  // in one for rows
 inline constexpr size_t kWriteBytesMax = 256 << 10;
 
 // For work on all shards over the network. The more questions wait for a relay, the more travel together.
-inline constexpr size_t kShardThreads = 64;
+inline constexpr size_t kShardThreads = kShards;
+inline constexpr size_t kBulkThreads = 64;  // if each holds much of its shard in memory
 
 // What one home is asked about one shard.
 struct Question {
@@ -92,9 +93,8 @@ struct Question {
   enum class Want : uint8_t { kDigests, kLines, kRows, kWrite } want = Want::kLines;
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
-  std::launch launch =
-      std::launch::deferred;  // the asker's own choice: whether homes are asked at the same time
-  bool last_resort = false;   // the asker's own too: see kPassedOver
+  bool live_apart = false;       // for kDigests and kLines: see live_legs.h
+  bool last_resort = false;      // the asker's own: see kPassedOver
   EpochNumber epoch = kFirstEpoch;
   // The asker's own: its city file may have ended that epoch at any time since then. A home is believed only
   // if it has that file too, or has been running for all of that time.
@@ -118,7 +118,7 @@ struct Answer {
     uint64_t weight = 0;  // of its rows
   };
   std::vector<CarDay> car_days;  // for kDigests and kLines
-  std::vector<Row> rows;         // for kRows
+  std::vector<Row> rows;         // for kRows, or those of live legs
   std::vector<SiteIncarnation>
       lives;  // of the shard's homes, this one too, as it knew them once it had the answer
   // If the site is in another epoch of the shard, or is no home of it, it gives only this.
@@ -152,7 +152,7 @@ Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filt
 
 // The rest are about the one shard and section that the question names, and know nothing of closing.
 
-Result<std::vector<BillLine>> read_shard(const Layout& layout, const Question& question, const AskSite& ask);
+Result<std::vector<BillLine>> read_shard(const Layout& layout, Question question, const AskSite& ask);
 
 // The weight of each day's rows, all of which a majority holds by the time that it returns.
 Result<std::map<Day, uint64_t>> weigh_days(const Layout& layout, Question question, const AskSite& ask);
@@ -171,7 +171,11 @@ Result<> merge_rows(const Layout& layout, Question question, std::span<const Row
 
 // All of a section that has only marked keys.
 Result<std::vector<Row>> read_marked_rows(const Layout& layout, Shard shard, Section section,
-                                          const AskSite& ask, std::launch launch = std::launch::deferred);
+                                          const AskSite& ask);
+
+// Does the steps in turn, or side by side if the layout asks at once. It gives the error of the first that
+// failed.
+Result<> side_by_side(const Layout& layout, std::initializer_list<std::function<Result<>()>> steps);
 
 // Does the work for the filter's only shard, or for each that it does not leave out, and stops at the first
 // error.

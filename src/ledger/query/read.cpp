@@ -21,9 +21,8 @@ class ShardReader {
   }
 
   Result<std::vector<BillLine>> read() {
-    return add_lines(Section::kEntries)
-        .and_then([&] { return add_closed_days(); })
-        .and_then([&] { return add_adjustments_due(); })
+    return side_by_side(layout_, {[&] { return add_lines(Section::kEntries); },
+                                  [&] { return add_closed_days(); }, [&] { return add_adjustments_due(); }})
         .map([&] { return bill_.take(); });
   }
 
@@ -31,6 +30,7 @@ class ShardReader {
   const Filter& filter() const { return question_.filter; }
 
   void add(const BillLine& line) {
+    const std::scoped_lock lock(mutex_);
     if (filter().admits(line.stream, line.site)) bill_.add(line);
   }
 
@@ -42,6 +42,7 @@ class ShardReader {
       question.filter.day_last = std::min(filter().day_last, kLastPlausibleDay);
     }
     return read_shard(layout_, question, ask_).map([&](const std::vector<BillLine>& lines) {
+      const std::scoped_lock lock(mutex_);
       for (const BillLine& line : lines) bill_.add(line);
     });
   }
@@ -49,7 +50,7 @@ class ShardReader {
   Result<> add_closed_days() {
     if (filter().closed.empty()) return {};
     return check_statements(layout_, question_.shard, days_.standing(filter().day_first, filter().day_last),
-                            ask_, question_.launch)
+                            ask_)
         .and_then([&] {
           return question_.grouping.stream || filter().stream ? add_closed_streams()
                                                               : add_lines(Section::kStatements);
@@ -76,9 +77,10 @@ class ShardReader {
       });
       return Result<>{};
     };
+    Question question = question_;
     for (const Section section : kPackedSections) {
-      question_.filter.section = section;
-      if (Result<> read = read_rows(layout_, question_, ask_, take); !read) return read;
+      question.filter.section = section;
+      if (Result<> read = read_rows(layout_, question, ask_, take); !read) return read;
     }
     for (BillLine& line : streams.take()) {
       line.open = 0;
@@ -125,6 +127,7 @@ class ShardReader {
   Question question_;
   const ClosedDays& days_;
   const AskSite& ask_;
+  std::mutex mutex_;  // guards the bill
   Bill bill_;
 };
 
@@ -169,7 +172,7 @@ AskSite ignoring_undecided(AskSite ask) {
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
                                               const AskSite& ask) {
   const Filter& filter = question.filter;
-  Result<ClosedDays> days = read_closed_days(layout, question.shard, ask, question.launch);
+  Result<ClosedDays> days = read_closed_days(layout, question.shard, ask);
   std::optional<std::vector<StreamId>> closed_when_read;
   Result<std::vector<BillLine>> lines;
   for (int tries = 0; days; ++tries) {
@@ -184,28 +187,24 @@ Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Questi
     closed_when_read = std::move(closed);
     lines = ShardReader(layout, question, *days, ask).read();
     if (!lines) return lines;
-    days = read_closed_days(layout, question.shard, ask, question.launch);
+    days = read_closed_days(layout, question.shard, ask);
   }
   return fail(days.error());
 }
 
-Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask,
-                                    std::launch launch) {
-  return read_marked_rows(layout, shard, Section::kBallots, ask, launch)
-      .map([](const std::vector<Row>& ballots) { return ClosedDays(ballots); });
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask) {
+  return read_marked_rows(layout, shard, Section::kBallots, ask).map([](const std::vector<Row>& ballots) {
+    return ClosedDays(ballots);
+  });
 }
 
 Result<std::vector<BillLine>> read_bill(const Layout& layout, const Filter& filter, const Grouping& grouping,
                                         const AskSite& ask, size_t threads) {
   Bill bill(grouping);
   const auto read = [&](Shard shard) {
-    return read_shard_bill(layout,
-                           {.layout = layout.fingerprint(),
-                            .shard = shard,
-                            .filter = filter,
-                            .grouping = grouping,
-                            .launch = launch_for(filter, threads)},
-                           ask);
+    return read_shard_bill(
+        layout, {.layout = layout.fingerprint(), .shard = shard, .filter = filter, .grouping = grouping},
+        ask);
   };
   const auto keep = [&](const std::vector<BillLine>& lines) {
     for (const BillLine& line : lines) bill.add(line);

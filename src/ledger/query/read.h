@@ -7,8 +7,7 @@
 
 namespace sidelink::ledger {
 
-Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask,
-                                    std::launch launch = std::launch::deferred);
+Result<ClosedDays> read_closed_days(const Layout& layout, Shard shard, const AskSite& ask);
 
 Error being_closed(Day day);
 Error closed_in_part(Day day, const std::string& loss);  // in its place, after that loss
@@ -25,9 +24,8 @@ inline bool is_behind(const Answer& answer, const Question& question) {
 // On a thread of its own if the system allows one more, and otherwise when its result is wanted.
 inline constexpr std::launch kAsideIfPossible = std::launch::async | std::launch::deferred;
 
-// With threads to spare, as for one car, a shard's homes are asked at the same time.
-inline std::launch launch_for(const Filter& filter, size_t threads) {
-  return filter.car && threads > 1 ? kAsideIfPossible : std::launch::deferred;
+inline std::launch launch_for(const Layout& layout) {
+  return layout.asks_at_once ? kAsideIfPossible : std::launch::deferred;
 }
 
 // The bill of the one shard that the question names, as read_bill() would give it.

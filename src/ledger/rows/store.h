@@ -69,6 +69,8 @@ class RowSource {
   virtual Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const = 0;
   // Likewise, a key in each day of one shard's range that has any entry.
   virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
+  // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.
+  virtual std::vector<Row> changing(const KeyRange& /*range*/) const { return {}; }
 };
 
 class Store : public RowSource {

@@ -1,6 +1,7 @@
 #include "ledger/service/batcher.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "ledger/service/codec.h"
 
@@ -20,7 +21,24 @@ Result<std::string> Batcher::ask(std::string question, const Send& send, bool wr
   return std::move(*call.outcome);
 }
 
+void Batcher::linger(std::unique_lock<std::mutex>& lock) const {
+  constexpr Duration kRoundTripGuessed = 30ms;
+  constexpr Duration kRoundTripMax = 300ms;
+  constexpr Duration kWorthwhile = 10ms;
+  constexpr int kPausesInARoundTrip = 32;
+  constexpr int kPausesMax = 12;
+  const Duration round_trip = std::min(quickest_.value_or(kRoundTripGuessed), kRoundTripMax);
+  size_t seen = 0;
+  for (int pauses = 0; round_trip >= kWorthwhile && pauses < kPausesMax && calls_.size() > seen; ++pauses) {
+    seen = calls_.size();
+    lock.unlock();
+    std::this_thread::sleep_for(round_trip / kPausesInARoundTrip);
+    lock.lock();
+  }
+}
+
 void Batcher::send_some(const Send& send, size_t bytes_max, std::unique_lock<std::mutex>& lock) {
+  linger(lock);
   std::ranges::stable_partition(calls_, &Call::writes);
   std::vector<std::string_view> questions;
   size_t bytes = 0;
@@ -30,8 +48,11 @@ void Batcher::send_some(const Send& send, size_t bytes_max, std::unique_lock<std
     questions.emplace_back(each->question);
   }
   lock.unlock();
+  const auto began = std::chrono::steady_clock::now();
   std::vector<Result<std::string>> outcomes = send(questions);
+  const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
   lock.lock();
+  quickest_ = std::min(took, quickest_.value_or(took));
   for (size_t i = 0; i < std::min(outcomes.size(), questions.size()); ++i, calls_.pop_front()) {
     calls_.front()->outcome = std::move(outcomes[i]);
     calls_.front()->changed.notify_one();

@@ -1,5 +1,6 @@
 // Gathers the questions that threads have for one relay. Those that come while a request is under way travel
-// together in the next, since a request costs far more than most answers.
+// together in the next, since a request costs far more than most answers. Over a long link a request also
+// waits a moment while more keep coming, or they would wait for a whole round trip.
 #pragma once
 
 #include <condition_variable>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace sidelink::ledger {
 
@@ -36,11 +38,13 @@ class Batcher {
     std::condition_variable changed{};
   };
 
+  void linger(std::unique_lock<std::mutex>& lock) const;
   void send_some(const Send& send, size_t bytes_max, std::unique_lock<std::mutex>& lock);
 
   mutable std::mutex mutex_;
   std::deque<Call*> calls_;
   bool sending_ = false;
+  std::optional<Duration> quickest_;  // of its requests
 };
 
 }  // namespace sidelink::ledger

@@ -48,7 +48,7 @@ std::string encode(const Question& question) {
   out.put(question.filter.car_first);
   out.put(question.filter.car_last);
   const Grouping& by = question.grouping;
-  for (const bool field : {by.car, by.stream, by.site, by.day, by.month})
+  for (const bool field : {by.car, by.stream, by.site, by.day, by.month, question.live_apart})
     out.put(static_cast<uint8_t>(field));
   if (question.want == Question::Want::kWrite) put_rows(out, question.rows);
   for (const RowKey& key : question.car_days) put_key(out, key, {}, Level::kCar);
@@ -71,7 +71,8 @@ Result<Question> decode_question(std::string_view body) {
   question.filter.car_first = in.get<CarId>();
   question.filter.car_last = in.get<CarId>();
   Grouping& by = question.grouping;
-  for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month}) *field = in.get<uint8_t>() != 0;
+  for (bool* field : {&by.car, &by.stream, &by.site, &by.day, &by.month, &question.live_apart})
+    *field = in.get<uint8_t>() != 0;
   if (question.want == Question::Want::kWrite) question.rows = get_rows(in);
   if (std::ranges::any_of(question.rows, [&](const Row& row) { return row.key.shard() != question.shard; }))
     in.reject();

@@ -253,6 +253,12 @@ class QueryClient::Session {
 QueryClient::QueryClient(wire::City city, wire::Identity operator_identity, Duration timeout)
     : city_(std::move(city)), identity_(operator_identity), timeout_(timeout) {}
 
+Layout QueryClient::layout() const {
+  Layout layout = layout_of(city_);
+  layout.asks_at_once = true;
+  return layout;
+}
+
 AskSite QueryClient::ask() const {
   return [session = std::make_shared<Session>(*this), asker = identity_.credential](
              SiteId site, const Question& question) {
@@ -262,7 +268,7 @@ AskSite QueryClient::ask() const {
 }
 
 Result<std::vector<BillLine>> QueryClient::bill(const Filter& filter, const Grouping& grouping) const {
-  return read_bill(layout_of(city_), filter, grouping, ask(), kShardThreads);
+  return read_bill(layout(), filter, grouping, ask(), kBulkThreads);
 }
 
 Result<> QueryClient::write_off(SiteId site, const WriteOff& order) const {

@@ -20,7 +20,7 @@ class QueryClient {
   // This client must outlive it.
   AskSite ask() const;
 
-  Layout layout() const { return layout_of(city_); }
+  Layout layout() const;
   Result<std::string> status(SiteId site) const;
   // Tells one relay to catch up without the missing sites.
   Result<> write_off(SiteId site, const WriteOff& order) const;

@@ -20,8 +20,9 @@ constexpr int kNiceness = 10;
 constexpr int kLargeBytes = 1 << 20;
 
 // The rest of a batch is left for its client to ask again, so that it takes no more than one question would.
-constexpr size_t kBatchBytesEnough = 256 << 10;
-constexpr Duration kBatchTimeEnough = 50ms;
+constexpr size_t kBatchBytesEnough = 512 << 10;
+constexpr Duration kBatchTimeEnough = 250ms;
+constexpr size_t kBatchQuestionsMax = 4 * kShards;
 
 constexpr int kBadRequest = 400;
 constexpr int kForbidden = 403;
@@ -119,10 +120,13 @@ struct QueryServer::State {
     if (!parts) return refuse(kBadRequest, parts.error().message);
     // The writes go first and side by side, so that one sync carries them all.
     std::vector<std::future<Result<std::string>>> bodies;
-    for (const Result<std::string>& part : std::span(*parts).first(std::min(parts->size(), kShardThreads))) {
+    size_t write_count = 0;
+    for (const Result<std::string>& part :
+         std::span(*parts).first(std::min(parts->size(), kBatchQuestionsMax))) {
       Result<Question> question =
           part.and_then([&](std::string_view body) { return question_from(asker, body); });
       const bool writes = question && question->want == Question::Want::kWrite;
+      if (writes && ++write_count > kShards) break;
       bodies.push_back(std::async(
           writes ? std::launch::async : std::launch::deferred, [this, question = std::move(question)] {
             return question.and_then([&](const Question& each) { return body_for(each); });

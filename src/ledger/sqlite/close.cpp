@@ -88,14 +88,14 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
                                const Connect& connect, WallTime now, const ShardSet& left_out,
                                const FleetMark& fleet, const std::function<Result<>()>& vouch) {
   const fs::path folder = folder_of(archive);
-  if (const Result<> whole = check_archives_restored(layout, folder, connect(), kShardThreads, left_out);
+  if (const Result<> whole = check_archives_restored(layout, folder, connect(), kBulkThreads, left_out);
       !whole)
     return fail(whole.error());
   std::vector<Day> days;
   for (Day day = first; day <= last; day += kOneDay) days.push_back(day);
   const auto in_every_shard = [&](const std::function<Result<>(Shard, const AskSite&)>& work) {
     const AskSite ask = connect();
-    return for_each_shard({.left_out = left_out}, kShardThreads,
+    return for_each_shard({.left_out = left_out}, kBulkThreads,
                           [&](Shard shard) { return work(shard, ask); });
   };
   std::vector<ClosedDays> known(kShards);
@@ -114,7 +114,7 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
   set_rivals_archive_aside(archive, known, first, last);
   const Filter period{.day_first = first, .day_last = last, .section = Section::kBallots};
   const auto read = [&](const RowSink& take) {
-    const Result<> all = read_sections(layout, period, connect(), take, kShardThreads);
+    const Result<> all = read_sections(layout, period, connect(), take, kBulkThreads);
     return all && vouch ? vouch() : all;
   };
   const Result<size_t> written = write_backup(archive, read, period, {fleet});
@@ -135,7 +135,7 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
   std::mutex mutex;
   std::set<Day> used;
   std::map<Day, size_t> shards_archived;
-  const Result<> read = for_each_shard({.left_out = left_out}, kShardThreads, [&](Shard shard) {
+  const Result<> read = for_each_shard({.left_out = left_out}, kBulkThreads, [&](Shard shard) {
     return read_closed_days(layout, shard, ask).and_then([&](const ClosedDays& known) {
       const Filter period{kFirstPlausibleDay, last};
       return list_car_days(layout, {layout.fingerprint(), shard, period}, ask)

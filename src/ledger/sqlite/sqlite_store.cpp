@@ -59,6 +59,13 @@ class SqliteStore final : public Store {
       return keys;
     });
   }
+  std::vector<Row> changing(const KeyRange& range) const override {
+    std::vector<Row> rows;
+    std::ignore = file_.read([&](LedgerFile&, bool) {
+      if (const LiveRows* live = file_.live()) rows = live->changed_within(kChangingFor, range);
+    });
+    return rows;
+  }
 
  private:
   void run();
