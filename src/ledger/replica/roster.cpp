@@ -369,7 +369,9 @@ void Roster::note_open_shards(bool peers_have_spoken) {
     }
     never_seen_open_[shard] = open < context_.layout.majority(shard);
   }
-  if (context_.founded() && may_count_on_an_earlier_life().none()) never_seen_open_.reset();
+  // The hello that tells of the ledger may only end this life, and then none has told of a seal yet.
+  const bool has_heard = !reached_.empty() || fellow_homes_.empty();
+  if (context_.founded() && has_heard && may_count_on_an_earlier_life().none()) never_seen_open_.reset();
 }
 
 void Roster::tick() {
