@@ -91,17 +91,19 @@ void ModelCity::tick(SiteId id) {
       message.bytes = encode(*read);
     }
     bytes_sent += message.bytes.size();
-    const Link& link = links[{id, message.to}];
+    Link& link = links[{id, message.to}];
     if (link.cut || entropy.next() % 100 < loss_percent) continue;
+    link.free_at = std::max(link.free_at, now);
+    if (link.bytes_per_s > 0) link.free_at += Duration(1s) * message.bytes.size() / link.bytes_per_s;
     for (int copies = entropy.next() % 100 < duplicate_percent ? 2 : 1; copies > 0; --copies)
-      flying_.push(
-          {now + 1ms + link.delay + Duration{entropy.next() % jitter.count()}, ++order_, id, message});
+      flying_.push({link.free_at + 1ms + link.delay + Duration{entropy.next() % jitter.count()}, ++order_, id,
+                    message});
   }
   std::set<Shard> shards;
   for (const Ticket ticket : replica.take_saved()) {
     for (const LedgerEntry& entry : unsaved_.at(ticket)) {
       note(acknowledged, entry);
-      shards.insert(shard_of(entry.key.car));
+      if (!unchecked_.contains(ticket)) shards.insert(shard_of(entry.key.car));
     }
     unsaved_.erase(ticket);
   }

@@ -30,7 +30,9 @@ class ModelCity {
   };
   struct Link {
     bool cut = false;
-    Duration delay{};  // on top of the usual
+    Duration delay{};          // on top of the usual
+    uint64_t bytes_per_s = 0;  // if any, messages queue for it
+    Instant free_at = kLongAgo;
   };
 
   ModelCity(size_t sites, uint64_t seed);
@@ -43,6 +45,10 @@ class ModelCity {
   // What a sure answer gives must stay, as if it had been acknowledged.
   void query(CarId car, const Layout& layout, const std::function<bool(SiteId)>& in_reach);
   Ticket submit(SiteId id, std::vector<LedgerEntry> entries);
+  // What is acknowledged of these is left for check_everything().
+  void submit_unchecked(SiteId id, std::vector<LedgerEntry> entries) {
+    unchecked_.insert(submit(id, std::move(entries)));
+  }
   void tick(SiteId id);
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration span_max);
@@ -98,6 +104,7 @@ class ModelCity {
   uint32_t file_version_ = 1;
   std::array<std::set<Epoch>, kShards> epochs_;  // all that any relay has been in, or has guessed at
   std::map<Ticket, std::vector<LedgerEntry>> unsaved_;
+  std::set<Ticket> unchecked_;
 };
 
 }  // namespace sidelink::ledger

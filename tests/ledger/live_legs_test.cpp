@@ -1,0 +1,122 @@
+// Bills that are read while entries keep coming.
+#include "ledger/query/live_legs.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/city_steps.h"
+#include "ledger/query/bill.h"
+#include "ledger/seeds.h"
+
+namespace sidelink::ledger {
+namespace {
+
+// A home that calls whatever it likes live.
+struct AnyHome : RowSource {
+  Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override {
+    for (const Row& row : rows) {
+      if (std::ranges::any_of(ranges, [&](const KeyRange& range) { return range.holds(row.key); }))
+        visit(row);
+    }
+    return {};
+  }
+  Result<std::vector<RowKey>> days(const KeyRange&) const override { return {}; }
+  std::vector<Row> changing(const KeyRange&) const override { return live; }
+
+  std::vector<Row> rows;
+  std::vector<Row> live;
+};
+
+std::vector<CarId> cars_of_shard_0(size_t count) {
+  std::vector<CarId> cars;
+  for (uint32_t car = 1; cars.size() < count; ++car) {
+    if (shard_of(CarId{car}) == 0) cars.push_back(CarId{car});
+  }
+  return cars;
+}
+
+// Most rows are equal everywhere. Of the others a home has any version or none, listed as live or not.
+std::array<AnyHome, 3> draw_homes(Entropy& dice) {
+  std::array<AnyHome, 3> homes;
+  for (const CarId car : cars_of_shard_0(12)) {
+    for (uint64_t count = dice.next() % 9; count > 0; --count) {
+      LedgerEntry entry = entry_of(raw(car), 1000, dice.next() % 2000, dice.next() % 3);
+      entry.key.site = site(dice.next() % 2);
+      entry.key.side = dice.next() % 2 == 0 ? Side::kCar : Side::kRelay;
+      const bool differs = dice.next() % 3 == 0;
+      for (AnyHome& home : homes) {
+        if (differs && dice.next() % 3 == 0) continue;
+        entry.up = 1000 + (differs ? dice.next() % 3 : 0);
+        home.rows.push_back(to_row(entry));
+        if (dice.next() % 8 < (differs ? 7U : 2U)) home.live.push_back(home.rows.back());
+      }
+    }
+  }
+  for (AnyHome& home : homes) {
+    normalize(home.rows);
+    normalize(home.live);
+  }
+  return homes;
+}
+
+TEST(LiveLegs, WhateverHomesCallLiveTheBillIsThatOfAllTheirRowsAndEachThenHoldsThem) {
+  size_t read_whole = 0;
+  constexpr size_t kSeeds = 2000;
+  for_each_seed(kSeeds, [&](uint64_t seed) {
+    SeededEntropy dice(seed);
+    std::array<AnyHome, 3> homes = draw_homes(dice);
+    std::vector<Row> all;
+    for (const AnyHome& home : homes) all.insert(all.end(), home.rows.begin(), home.rows.end());
+    normalize(all);
+    const Layout layout(first_sites(5));
+    const AskSite ask = [&](SiteId id, const Question& question) -> Result<Answer> {
+      if (raw(id) >= homes.size()) return fail("down");
+      AnyHome& home = homes[raw(id)];
+      if (id == site(0)) read_whole += question.car_days.size();
+      if (question.want != Question::Want::kWrite) return answer_from(home, question);
+      home.rows.insert(home.rows.end(), question.rows.begin(), question.rows.end());
+      normalize(home.rows);
+      return Answer{};
+    };
+    ASSERT_EQ(read_shard(layout, {layout.fingerprint(), 0}, ask).value(), lines_of(all, {}));
+    for (const AnyHome& home : homes) ASSERT_EQ(home.rows, all);
+  });
+  EXPECT_GT(read_whole, kSeeds);  // of 12 cars for each, so both ways were taken often
+  EXPECT_LT(read_whole, 6 * kSeeds);
+}
+
+TEST(LiveLegs, ABillOfCarsThatAllStreamReadsNoCarsDayWhole) {
+  ModelCity city(5, 1);
+  ASSERT_TRUE(comes_up(city));
+  const std::vector<CarId> cars = cars_of_shard_0(60);
+  uint64_t step = 0;
+  uint64_t acknowledged = 0;
+  // Each car begins a stream every 8 steps, at a time of its own.
+  const auto drive = [&] {
+    ++step;
+    std::vector<LedgerEntry> entries;
+    for (const CarId car : cars) {
+      const uint64_t age = step + raw(car) % 8;
+      entries.push_back(entry_of(raw(car), std::min(step, age % 8 + 1), 0, age / 8));
+    }
+    ASSERT_TRUE(saves(city, site(0), entries));
+    acknowledged += cars.size();
+    city.run_for(1s);
+  };
+  while (step < 30) drive();
+
+  const uint64_t before = acknowledged;
+  size_t questions = 0;
+  const Layout layout(first_sites(5));
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    EXPECT_NE(question.want, Question::Want::kRows);
+    if (++questions <= 12) drive();
+    return city.ask()(home, question);
+  };
+  const auto lines = read_shard(layout, {layout.fingerprint(), 0, {}, {false, false, false, false}}, ask);
+  EXPECT_GE(lines.value().at(0).billed.up, before);
+  EXPECT_LE(lines.value().at(0).billed.up, acknowledged);
+  EXPECT_EQ(questions, 6);  // a read and a write, at three homes
+}
+
+}  // namespace
+}  // namespace sidelink::ledger
