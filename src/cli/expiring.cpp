@@ -37,14 +37,16 @@ Sheet sheet_of(const std::vector<ExpiringCar>& cars, WallTime now, WallTime unti
 Result<int> run(const Options& options) {
   const Result<node::MemberFiles> member = load_operator(options.city, options.identity);
   if (!member) return fail(member.error());
-  if (member->credentials->members().empty())
+  const Result<wire::CredentialList> list = load_members_beside(options.city);
+  if (!list) return fail(list.error());
+  if (list->members().empty())
     fmt::print(stderr, "sidelink: there is no {} beside {}, so cars that no relay has seen are left out\n",
                wire::kCredentialListName, options.city);
   const QueryClient client(*member->city, member->identity);
   const Layout layout = client.layout();
   SilentSites silent;
   const AskSite ask = silent.asking_last(client.ask());
-  Lacking lacking(member->credentials);
+  Lacking lacking(options.city);
   Standings standings;
   const Result<> read = lacking.go_on_without(layout, ask, {}, [&](const Filter& rest) {
     return read_standings(layout, ask, kBulkThreads, rest).map([&](Standings all) {
@@ -54,7 +56,7 @@ Result<int> run(const Options& options) {
   if (!read) return unsure(read.error());
   const WallTime now = node::Clock().wall();
   const WallTime until = now + std::chrono::days(options.days);
-  std::vector<ExpiringCar> cars = expiring_cars(*member->credentials, standings, member->city->trust, until);
+  std::vector<ExpiringCar> cars = expiring_cars(*list, standings, member->city->trust, until);
   std::erase_if(cars, [&](const ExpiringCar& car) { return lacking.shards()[shard_of(car.car)]; });
   Sheet sheet = sheet_of(cars, now, until);
   sheet.warning = lacking.warning();

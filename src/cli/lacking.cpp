@@ -3,6 +3,7 @@
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 
+#include "cli/operator_files.h"
 #include "cli/relay_reports.h"
 #include "ledger/query/read.h"
 
@@ -37,13 +38,15 @@ std::string Lacking::warning() const {
   constexpr size_t kCarsNamedMax = 10'000;
   if (shards_.none()) return {};
   std::vector<uint32_t> cars;
-  if (list_) {
-    for (const auto& [member, listed] : list_->members()) {
+  const Result<wire::CredentialList> list =
+      city_.empty() ? fail("there is none") : load_members_beside(city_);
+  if (list) {
+    for (const auto& [member, listed] : list->members()) {
       if (member.first == wire::Role::kCar && shards_[shard_of(CarId{member.second})])
         cars.push_back(member.second);
     }
   }
-  std::string named = list_ ? ", in which no listed car is" : "";
+  std::string named = list ? ", in which no listed car is" : "";
   if (!cars.empty()) {
     named = fmt::format(", and so {} {}", cars.size() == 1 ? "car" : "cars",
                         fmt::join(std::span(cars).first(std::min(cars.size(), kCarsNamedMax)), ", "));

@@ -9,8 +9,8 @@ namespace sidelink::cli {
 // The shards that too few homes answer for. Their cars are left out, and the rest is done as ever.
 class Lacking {
  public:
-  // The list names the fleet's cars.
-  explicit Lacking(std::shared_ptr<const wire::CredentialList> list = nullptr) : list_(std::move(list)) {}
+  // The list beside that city file names the fleet's cars.
+  explicit Lacking(std::filesystem::path city = {}) : city_(std::move(city)) {}
 
   // If the attempt fails, and more shards than before give no answer, it is made again without those.
   Result<> go_on_without(const ledger::Layout& layout, const ledger::AskSite& ask, ledger::Filter filter,
@@ -21,7 +21,7 @@ class Lacking {
   std::string warning() const;  // empty if nothing is lacking
 
  private:
-  std::shared_ptr<const wire::CredentialList> list_;
+  std::filesystem::path city_;
   ledger::ShardSet shards_;
   std::string cause_;
 };

@@ -26,7 +26,7 @@ Result<int> back_up(const LedgerOptions& options, const std::string& out) {
   SilentSites silent;
   const auto connect = [&] { return silent.asking_last(client.ask()); };
   const Witnesses witnesses = witnesses_of(options.city, member->identity.credential);
-  Lacking lacking(member->credentials);
+  Lacking lacking(options.city);
   Result<> sure;
   Result<size_t> count;
   const Result<> done = lacking.go_on_without(layout, connect(), *filter, [&](const Filter& rest) {

@@ -223,7 +223,7 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
                 [&] { return silent.asking_last(client.ask()); },
                 witnesses_of(shared.city, member->identity.credential),
                 node::Clock().wall() - agreed->median,
-                Lacking(member->credentials),
+                Lacking(shared.city),
                 member->city->trust.root().key};
   const Day today = day_of(agreed->reached);
   const bool may_close = period->last < today || (options.early && period->first <= today);

@@ -127,7 +127,7 @@ Result<int> with_bill(const LedgerOptions& options, const Grouping& grouping, co
       SilentSites silent;
       Result<int> code = with_bill(client.layout(), silent.asking_last(client.ask()),
                                    witnesses_of(options.city, member.identity.credential),
-                                   Lacking(member.credentials), *filter, grouping, use);
+                                   Lacking(options.city), *filter, grouping, use);
       if (const std::string note = cut_off.valid() ? cut_off.get() : ""; !note.empty())
         fmt::print(stderr, "sidelink: {}\n", note);
       return code;

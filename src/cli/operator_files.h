@@ -17,6 +17,13 @@ inline Result<node::MemberFiles> load_operator(const std::filesystem::path& city
                                  node::Clock().wall());
 }
 
+// The whole list beside the city file, which load_operator() does not read. A missing one is empty.
+inline Result<wire::CredentialList> load_members_beside(const std::filesystem::path& city) {
+  const std::filesystem::path list = city.parent_path() / wire::kCredentialListName;
+  if (std::error_code error; !std::filesystem::exists(list, error) && !error) return {};
+  return wire::load_credential_list(list);
+}
+
 // For a command that changes the ledger.
 inline Result<node::MemberFiles> load_writer(const std::filesystem::path& city,
                                              const std::filesystem::path& identity) {

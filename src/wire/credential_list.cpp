@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/csv.h"
+#include "base/file.h"
 #include "base/number.h"
 #include "wire/city_file.h"
 #include "wire/renewal.h"
@@ -53,8 +54,7 @@ void take_records(const std::string& cell, Lines& lines) {
   }
 }
 
-Result<Lines> read_lines(const std::filesystem::path& path) {
-  Result<CsvFile> file = CsvFile::load(path, kColumn);
+Result<Lines> read_lines(Result<CsvFile> file) {
   if (!file) return fail(file.error());
   const Result<size_t> found = file->column(kColumn);
   if (!found) return fail(found.error());
@@ -74,6 +74,37 @@ Result<Lines> read_lines(const std::filesystem::path& path) {
     return {};
   };
   return file->for_each_row(read).map([&] { return std::move(lines); });
+}
+
+CredentialList list_of(const Lines& lines) {
+  CredentialList list;
+  for (const Listed& listed : lines.listed) list.add(listed);
+  list.set_records({lines.records.begin(), lines.records.end()});
+  return list;
+}
+
+// A car's line, as to_csv() writes it, is of no use if it has no records, which are in the last column.
+Result<std::string> read_without_cars(const std::filesystem::path& path) {
+  constexpr size_t kBytesAtOnce = 256 << 10;
+  const Result<Descriptor> file = open_to_read(path);
+  if (!file) return fail(file.error());
+  std::string kept;
+  std::string unread;
+  bool has_records = false;
+  for (Result<bool> more = true; *more;) {
+    more = read_more(*file, path, unread.size() + kBytesAtOnce, unread);
+    if (!more) return fail(more.error());
+    std::string_view rest = unread;
+    for (size_t end = 0; (end = rest.find('\n')) != std::string_view::npos; rest.remove_prefix(end + 1)) {
+      const std::string_view line = rest.substr(0, end + 1);
+      if (line.starts_with("car,") && kept.starts_with("role,") && (!has_records || line.ends_with(",\n")))
+        continue;
+      has_records |= line.find(kRecordsColumn) != std::string_view::npos;
+      kept += line;
+    }
+    unread.erase(0, unread.size() - rest.size());
+  }
+  return kept + unread;
 }
 
 }  // namespace
@@ -105,16 +136,18 @@ const Listed* CredentialList::find(Role role, uint32_t id) const {
 }
 
 Result<std::vector<Listed>> read_credentials(const std::filesystem::path& path) {
-  return read_lines(path).map([](Lines lines) { return std::move(lines.listed); });
+  return read_lines(CsvFile::load(path, kColumn)).map([](Lines lines) { return std::move(lines.listed); });
 }
 
 Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
-  return read_lines(path).map([](const Lines& lines) {
-    CredentialList list;
-    for (const Listed& listed : lines.listed) list.add(listed);
-    list.set_records({lines.records.begin(), lines.records.end()});
-    return list;
-  });
+  return read_lines(CsvFile::load(path, kColumn)).map(list_of);
+}
+
+// An error is left to the whole file's reading, which knows its line.
+Result<CredentialList> load_list_without_cars(const std::filesystem::path& path) {
+  const Result<Lines> lines = read_without_cars(path).and_then(
+      [&](const std::string& text) { return read_lines(CsvFile::parse(text, path.string(), kColumn)); });
+  return lines ? list_of(*lines) : load_credential_list(path);
 }
 
 // If the records need more lines than there are, the last is repeated.

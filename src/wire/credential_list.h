@@ -49,6 +49,8 @@ class CredentialList {
 // Files that were joined end to end, each with its header, read like one.
 Result<std::vector<Listed>> read_credentials(const std::filesystem::path& path);
 Result<CredentialList> load_credential_list(const std::filesystem::path& path);
+// For a command that needs no car's line. It passes over those unread, where it can tell them by their look.
+Result<CredentialList> load_list_without_cars(const std::filesystem::path& path);
 std::string to_csv(const CredentialList& list);
 std::string to_csv(std::span<const Listed> lines, std::span<const Bytes> records = {});
 

@@ -4,8 +4,10 @@
 #include <gmock/gmock.h>
 
 #include "ledger/city_steps.h"
+#include "ledger/open_store.h"
 #include "ledger/query/bill.h"
 #include "ledger/seeds.h"
+#include "support/scratch_folder.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -116,6 +118,37 @@ TEST(LiveLegs, ABillOfCarsThatAllStreamReadsNoCarsDayWhole) {
   EXPECT_GE(lines.value().at(0).billed.up, before);
   EXPECT_LE(lines.value().at(0).billed.up, acknowledged);
   EXPECT_EQ(questions, 6);  // a read and a write, at three homes
+}
+
+TEST(LiveLegs, AFileGivesTheSameDigestsWithoutReadingItsRowsWhereverThoseLie) {
+  const ScratchFolder folder;
+  std::optional<OpenStore> store(folder.path());
+  SeededEntropy dice(1);
+  const std::vector<CarId> cars = cars_of_shard_0(20);
+  std::vector<Row> all;
+  for (uint64_t step = 1; step < 80; ++step) {
+    StoreJob job{.kind = step % 3 == 0 ? StoreJob::Kind::kCopy : StoreJob::Kind::kSave};
+    for (uint64_t count = dice.next() % 50; count > 0; --count)
+      job.rows.push_back(to_row(entry_of(raw(cars[dice.next() % cars.size()]), dice.next() % (100 * step), 1,
+                                         dice.next() % step, 21'000 + static_cast<int>(dice.next() % 3))));
+    all.insert(all.end(), job.rows.begin(), job.rows.end());
+    normalize(all);
+    ASSERT_TRUE(store->run(job).ok);
+    if (step % 7 == 0)
+      store->run({.kind = StoreJob::Kind::kList, .listing = {shard_range(0), Level::kDay, 9}});
+    if (step % 25 == 0) store.emplace(folder.path());
+    ASSERT_EQ(rows_in(**store), all);
+
+    Question question{.filter = {.closed = {statement_id(Day{std::chrono::days(21'001)}, 1)}},
+                      .live_apart = true};
+    if (step % 2 == 0) question.filter.car = cars.front();
+    const Answer read = answer_from(**store, question).value();
+    question.want = Question::Want::kDigests;
+    const Answer skimmed = answer_from(**store, question).value();
+    ASSERT_EQ(skimmed.rows, read.rows);
+    ASSERT_TRUE(std::ranges::equal(skimmed.car_days, read.car_days, {}, &Answer::CarDay::summary,
+                                   &Answer::CarDay::summary));
+  }
 }
 
 }  // namespace

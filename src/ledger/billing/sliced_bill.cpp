@@ -31,6 +31,7 @@ std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const Ask
   const bool detailed = by.stream || question.filter.stream;
   const uint64_t car_day_lines_max = detailed ? UINT64_MAX : (by.site ? layout.sites().size() : 1);
   question.want = Question::Want::kDigests;
+  question.live_apart = car_day_lines_max == 1;  // which is quicker, and needs no weights
   std::map<Key, uint64_t> lines;
   for (const Section section :
        {Section::kEntries, Section::kStatements, Section::kOldDetails, Section::kDetails, Section::kLegs}) {
@@ -43,7 +44,7 @@ std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const Ask
           ask(homes[(question.shard + i) % homes.size()], addressed(epoch, question));
       if (!answer || answer->referral) continue;
       for (const Answer::CarDay& each : answer->car_days)
-        lines[key_of(each.summary.key)] += std::min(each.weight, car_day_lines_max);
+        lines[key_of(each.summary.key)] += std::clamp<uint64_t>(each.weight, 1, car_day_lines_max);
       break;
     }
   }

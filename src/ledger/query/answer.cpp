@@ -46,6 +46,29 @@ bool passes(const Filter& filter, const Row& row) {
                                      [](StreamId each) { return day_of(each); });
 }
 
+// Whether digests of whole cars' days will do, so that most rows need not be read.
+bool may_skim(const Question& question) {
+  const Filter& filter = question.filter;
+  return question.live_apart && question.want == Question::Want::kDigests &&
+         filter.section == Section::kEntries && !filter.stream && !filter.site;
+}
+
+void add_rests(std::vector<Answer::CarDay>& car_days, std::span<const Summary> rests, const Filter& filter) {
+  const auto key_of = [](const Answer::CarDay& each) { return each.summary.key; };
+  const auto visited = std::ssize(car_days);
+  for (const Summary& rest : rests) {
+    if (!passes(filter, {rest.key})) continue;
+    const auto end = car_days.begin() + visited;
+    const auto found = std::ranges::lower_bound(car_days.begin(), end, rest.key, std::less{}, key_of);
+    if (found != end && found->summary.key == rest.key) {
+      found->summary.digest ^= rest.digest;
+    } else {
+      car_days.push_back({rest});
+    }
+  }
+  std::ranges::inplace_merge(car_days, car_days.begin() + visited, std::less{}, key_of);
+}
+
 }  // namespace
 
 Result<Answer> answer_from(const RowSource& store, const Question& question) {
@@ -64,7 +87,7 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
       ++next_changing;
     return next_changing != changing.end() && of_one_leg(next_changing->key, key);
   };
-  const Result<> scanned = store.scan(*ranges, [&](const Row& row) {
+  const RowVisitor visit = [&](const Row& row) {
     if (!passes(question.filter, row)) return;
     if (question.want == Question::Want::kRows) {
       // Rows are large, so it pays to move them less often than the vector would.
@@ -81,7 +104,12 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
     answer.car_days.back().summary.digest ^= digest(row);
     answer.car_days.back().weight += weight_of(row);
     if (question.want == Question::Want::kLines) bill.add(row);
-  });
+  };
+  const auto add = [&](const std::vector<Summary>& rests) {
+    add_rests(answer.car_days, rests, question.filter);
+  };
+  const Result<> scanned =
+      may_skim(question) ? store.skim(*ranges, changing, visit).map(add) : store.scan(*ranges, visit);
   if (!scanned) return fail(scanned.error());
   if (!answer.car_days.empty()) answer.car_days.back().lines = bill.take();
   return answer;

@@ -7,10 +7,10 @@ namespace {
 
 constexpr Grouping kByLeg{.day = false};
 
-std::pair<StreamId, SiteId> leg_of(const BillLine& line) { return {line.stream, line.site}; }
+std::pair<StreamId, SiteId> stream_and_site(const BillLine& line) { return {line.stream, line.site}; }
 
 bool has_leg(std::span<const BillLine> legs, const std::pair<StreamId, SiteId>& leg) {
-  return std::ranges::binary_search(legs, leg, {}, leg_of);
+  return std::ranges::binary_search(legs, leg, {}, stream_and_site);
 }
 
 // What the statements have of one car's day.
@@ -40,9 +40,9 @@ struct Stated {
           add_figures(lacking, line);
         } else if (same_stream(line.stream, {})) {
           by_tally = true;
-        } else if (!has_leg(legs, leg_of(line))) {
+        } else if (!has_leg(legs, stream_and_site(line))) {
           archives.insert(closed);
-          adjusted_without_entries.insert(leg_of(line));
+          adjusted_without_entries.insert(stream_and_site(line));
         }
       }
     }
@@ -79,7 +79,7 @@ Judgement judge_against_lines(std::span<const Row> entries, const Stated& stated
   const std::vector<BillLine> billed = lines_of(stated.billed, kByLeg);
   Judgement judged;
   for (const BillLine& leg : lines_of(merged, kByLeg)) {
-    const auto old = std::ranges::equal_range(billed, leg_of(leg), {}, leg_of);
+    const auto old = std::ranges::equal_range(billed, stream_and_site(leg), {}, stream_and_site);
     const BillLine before = old.empty() ? BillLine{} : old.front();
     if (growth(leg, before).billed.total() > 0) judged.overbilled = stated.adjusted_in;
     BillLine due = growth(before, leg);
@@ -140,7 +140,7 @@ Judgement judge_late_entries(std::span<const Row> entries, std::span<const Row> 
   BillLine ahead = stated.by_tally ? stated.total : BillLine{};  // stated, and in no entry that was kept
   for (const BillLine& leg : before) ahead = growth(leg, ahead);
   for (const BillLine& leg : lines_of(merged, kByLeg)) {
-    const auto old = std::ranges::equal_range(before, leg_of(leg), {}, leg_of);
+    const auto old = std::ranges::equal_range(before, stream_and_site(leg), {}, stream_and_site);
     const BillLine gain = growth(old.empty() ? BillLine{} : old.front(), leg);
     BillLine due = growth(std::exchange(ahead, growth(gain, ahead)), gain);
     due.open = due.billed.total();

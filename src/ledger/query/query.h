@@ -115,7 +115,7 @@ struct Answer {
   struct CarDay {
     Summary summary;
     std::vector<BillLine> lines;
-    uint64_t weight = 0;  // of its rows
+    uint64_t weight = 0;  // of its rows. It may be too low if the question has `live_apart`
   };
   std::vector<CarDay> car_days;  // for kDigests and kLines
   std::vector<Row> rows;         // for kRows, or those of live legs

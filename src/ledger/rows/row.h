@@ -86,6 +86,8 @@ inline KeyRange branch(const RowKey& key, Level level) {
   std::memset(range.last.bytes.data() + raw(level), 0xff, kKeyBytes - raw(level));
   return range;
 }
+// The entries of one car, stream and site, from which one line is billed.
+inline KeyRange leg_of(const RowKey& key) { return branch(key, Level{raw(Level::kStream) + sizeof(SiteId)}); }
 KeyRange shard_range(Shard shard);
 inline KeyRange all_keys() { return {RowKey{}, shard_range(kShards - 1).last}; }
 // The first key past the branch, or none at the end of all keys.

@@ -67,6 +67,12 @@ class RowSource {
   // Visits, in key order, at least all that was synced in these ascending ranges. It blocks, and it is for
   // queries: any thread may call it.
   virtual Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const = 0;
+  // The same for entries, but it need visit only the legs of those rows. For the rows that it leaves out, it
+  // gives the digest of each car's day.
+  virtual Result<std::vector<Summary>> skim(std::span<const KeyRange> ranges, std::span<const Row> /*legs*/,
+                                            const RowVisitor& visit) const {
+    return scan(ranges, visit).map([] { return std::vector<Summary>(); });
+  }
   // Likewise, a key in each day of one shard's range that has any entry.
   virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
   // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.

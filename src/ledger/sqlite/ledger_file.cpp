@@ -106,6 +106,35 @@ void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit,
   }
 }
 
+std::vector<Summary> LedgerFile::skim(std::span<const KeyRange> ranges, std::span<const Row> legs,
+                                      const RowVisitor& visit, const LiveRows& live) {
+  std::vector<Summary> rests;
+  for (const KeyRange& range : ranges) {
+    std::vector<Row> rows = live.unfolded(range);
+    std::map<RowKey, RowKey> wanted;
+    for (const Row& row : rows) wanted[leg_of(row.key).first] = leg_of(row.key).last;
+    for (const Row& row : legs) {
+      if (range.holds(row.key)) wanted[leg_of(row.key).first] = leg_of(row.key).last;
+    }
+    const Transaction snapshot(database_);
+    std::vector<Summary> cars = list({range, Level::kCar, SIZE_MAX}).summaries;
+    for (const auto& [first, last] : wanted) {
+      const auto car =
+          std::ranges::lower_bound(cars, branch(first, Level::kCar).first, std::less{}, &Summary::key);
+      each_row({first, last}, [&](Row& row) {
+        if (car == cars.end() || row.key < car->key) throw_damaged("a car's entries have no digest");
+        car->digest ^= digest(row);
+        rows.push_back(std::move(row));
+        return true;
+      });
+    }
+    normalize(rows);
+    for (const Row& row : rows) visit(row);
+    rests.insert(rests.end(), cars.begin(), cars.end());
+  }
+  return rests;
+}
+
 // Queries find a car's days by these digests, so one that is missing or misplaced would hide entries.
 void LedgerFile::check_day(const RowKey& key) {
   uint64_t difference = 0;

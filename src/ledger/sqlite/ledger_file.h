@@ -39,6 +39,8 @@ class LedgerFile {
   // One snapshot of these ascending ranges, with the log merged in. If the file's writer is at hand, its
   // `live` rows stand for the log.
   void scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live = nullptr);
+  std::vector<Summary> skim(std::span<const KeyRange> ranges, std::span<const Row> legs,
+                            const RowVisitor& visit, const LiveRows& live);         // as RowSource's
   std::vector<RowKey> days(const KeyRange& range, const LiveRows* live = nullptr);  // as RowSource::days()
   // Checks whole car-days against their digests, from `first` on, until about that many rows have been read.
   // Their days' digests are checked too. Gives where to go on, or nothing at the end.

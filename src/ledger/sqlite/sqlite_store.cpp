@@ -53,6 +53,17 @@ class SqliteStore final : public Store {
       file.scan(ranges, again ? [](const Row&) {} : visit, file_.live());
     });
   }
+  Result<std::vector<Summary>> skim(std::span<const KeyRange> ranges, std::span<const Row> legs,
+                                    const RowVisitor& visit) const override {
+    std::vector<Summary> rests;
+    const auto read = [&](LedgerFile& file, bool again) {
+      const RowVisitor take = again ? [](const Row&) {} : visit;
+      const LiveRows* live = file_.live();
+      if (live == nullptr) return file.scan(ranges, take);
+      rests = file.skim(ranges, legs, take, *live);
+    };
+    return file_.read(read).map([&] { return std::move(rests); });
+  }
   Result<std::vector<RowKey>> days(const KeyRange& range) const override {
     std::vector<RowKey> keys;
     return file_.read([&](LedgerFile& file, bool) { keys = file.days(range, file_.live()); }).map([&] {

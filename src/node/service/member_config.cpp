@@ -21,11 +21,12 @@ std::filesystem::path list_path(const MemberConfig& config) {
                                     : config.credentials;
 }
 
-Result<wire::CredentialList> load_list(const MemberConfig& config) {
+Result<wire::CredentialList> load_list(const MemberConfig& config, wire::Role role) {
   const std::filesystem::path path = list_path(config);
   if (std::error_code error; config.credentials.empty() && !std::filesystem::exists(path, error) && !error)
     return {};
-  return wire::load_credential_list(path);
+  const bool of_a_command = role == wire::Role::kOperator || role == wire::Role::kReader;
+  return of_a_command ? wire::load_list_without_cars(path) : wire::load_credential_list(path);
 }
 
 void take_if_better(wire::Credential& held, const wire::Credential& other, const wire::Trust& trust) {
@@ -414,7 +415,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     if (const Result<> restored = restore_kept_records(config, *city, had_in_files); !restored)
       return fail(restored.error());
   }
-  Result<wire::CredentialList> own_list = load_list(config);
+  Result<wire::CredentialList> own_list = load_list(config, role);
   if (!own_list) return fail(own_list.error());
   const SharedList only_in_file =
       beyond(delivered.credentials, std::make_shared<const wire::CredentialList>(std::move(*own_list)));

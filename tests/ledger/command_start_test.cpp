@@ -1,0 +1,69 @@
+// What a command reads of the fleet's list of credentials.
+#include <gmock/gmock.h>
+
+#include "base/file.h"
+#include "support/scratch_folder.h"
+#include "wire/credential_list.h"
+#include "wire/fleet.h"
+
+namespace sidelink::wire {
+namespace {
+
+class ListWithoutCars : public testing::Test {
+ protected:
+  static constexpr uint32_t kCars = 3000;  // more than one read takes
+
+  ListWithoutCars() {
+    Credential car = fleet_.issue(Role::kCar, 1, entropy_).credential;
+    for (; car.id <= kCars; ++car.id) list_.add(car);
+    for (const Role role : {Role::kRelay, Role::kOperator, Role::kReader})
+      list_.add(fleet_.issue(role, 1, entropy_).credential);
+  }
+
+  Result<CredentialList> read(const std::string& text) const {
+    return write_file_atomically(folder_ / "list", text).and_then([&] {
+      return load_list_without_cars(folder_ / "list");
+    });
+  }
+
+  void expect_all_but_cars(const CredentialList& found) const {
+    for (const Role role : {Role::kRelay, Role::kOperator, Role::kReader}) {
+      ASSERT_NE(found.find(role, 1), nullptr);
+      EXPECT_EQ(found.find(role, 1)->credential, list_.find(role, 1)->credential);
+    }
+    EXPECT_EQ(found.records(), list_.records());
+  }
+
+  ScratchFolder folder_;
+  SeededEntropy entropy_{1};
+  Fleet fleet_{entropy_};
+  CredentialList list_;
+};
+
+TEST_F(ListWithoutCars, HasEveryOtherLineAndEveryRecord) {
+  EXPECT_EQ(read(to_csv(list_)).value().members().size(), 3);
+  std::vector<Bytes> records;
+  for (uint8_t number = 0; number < 250; ++number) records.push_back({number, 1, 2});
+  list_.set_records(records);
+  const CredentialList found = read(to_csv(list_)).value();
+  expect_all_but_cars(found);
+  EXPECT_LT(found.members().size(), 10);
+}
+
+TEST_F(ListWithoutCars, ReadsFilesThatWereJoinedOrSavedOtherwise) {
+  const std::string text = to_csv(list_);
+  std::string semicolons = text;
+  std::ranges::replace(semicolons, ',', ';');
+  for (const std::string& each :
+       {text + text, text.substr(0, text.size() - 1), std::string(kByteOrderMark) + text, semicolons})
+    expect_all_but_cars(read(each).value());
+}
+
+TEST_F(ListWithoutCars, NamesTheLineThatIsDamaged) {
+  const std::string text = to_csv(list_);
+  EXPECT_THAT(read(text.substr(0, text.size() - 20)).error().message,
+              testing::HasSubstr(fmt::format("list:{}:", kCars + 4)));
+}
+
+}  // namespace
+}  // namespace sidelink::wire
