@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Any
 
 # What real cars send to the ledger, with few repairs, so that the ledger's part shows.
-TRAFFIC = "--heartbeats-per-s=1.93 --report-share=0.45 --feedback-per-s=0.1 --repairs-per-s=0.3".split()
+TRAFFIC = "--rounds-per-s=1.39 --report-share=0.86 --feedback-per-s=0.1 --repairs-per-s=0.3".split()
 CARS_PER_STREAM = 4
 
 
@@ -81,7 +81,7 @@ class FarFleet:
         """Returns once that many cars are in streams at each of those sites."""
         streams = cars // CARS_PER_STREAM
         self.loads = [subprocess.Popen(
-            [self.tools / "relay_load", "--relay=sidelink", f"--fleet={self.folder}", f"--sites={site}",
+            [self.tools / "relay_load", "--relay=sidelink", f"--fleet={self.folder}", f"--site={site}",
              f"--streams={streams}", f"--first={site * streams}", f"--seconds={seconds}", f"--seed={site}",
              "--threads=1", "--cars-per-s=1000", *TRAFFIC], stdout=subprocess.PIPE) for site in sites]
         for load in self.loads:

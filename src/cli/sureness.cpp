@@ -37,8 +37,7 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
   Witness witness(witnesses, layout, filter);
   Verdict verdict;
   const auto look = [&](bool stamps) {
-    return (stamps ? witness.look_and_stamp(ask) : witness.look(ask)).map([&] {
-      verdict.stamped = witness.stamped();
+    return (stamps ? witness.look_to_stamp(ask) : witness.look(ask)).map([&] {
       verdict.witnessed = witness.warning();
       verdict.unrecorded = witness.unrecorded_warning();
       verdict.unrecorded_losses = witness.unrecorded_losses();
@@ -48,18 +47,22 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
   auto archived =
       std::async(launch_for(layout), [&] { return witnesses.check_archives(layout, filter, ask); });
   auto first_look = std::async(launch_for(layout), [&] { return read ? look(false) : Result<>(); });
+  std::future<Result<>> stamping;  // it goes on while the doubts are read
   const auto read_between_looks = [&] {
     verdict.archived = archived.get();
     Result<> done = first_look.get().and_then([&] { return read ? read(verdict) : Result<>(); });
     // A loss that was seen is remembered even if it has stopped the reading.
     if (!done && verdict.witnessed.empty()) return done;
     const Result<> looked = look(purpose != Purpose::kGlance);
+    stamping = std::async(launch_for(layout), [&] { return witness.stamp(ask); });
     return done ? looked : fail(Error{joined(done.error().message, verdict.witnessed)});
   };
-  return read_with_doubts(layout, filter, ask, threads, read_between_looks).map([&](Doubts doubts) {
-    verdict.recorded = std::move(doubts);
-    return std::move(verdict);
-  });
+  Result<Doubts> doubts = read_with_doubts(layout, filter, ask, threads, read_between_looks);
+  const Result<> stamped = stamping.valid() ? stamping.get() : Result<>();
+  if (!doubts || !stamped) return fail(doubts ? stamped.error() : doubts.error());
+  verdict.recorded = std::move(*doubts);
+  verdict.stamped = witness.stamped();
+  return verdict;
 }
 
 }  // namespace sidelink::cli

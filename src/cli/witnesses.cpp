@@ -81,23 +81,28 @@ Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
 
 // No shard is stamped until all have been looked at, since one can put the others in doubt. A stamp vouches
 // for the statements of its look, so the other shards must be read after those.
-Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool to_stamp) const {
+Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool for_a_stamp) const {
   Looks looks;
   if (!file.seen) return looks;
-  const auto look_at_all = [&] {
+  std::future<bool> lost_elsewhere;
+  const auto look_elsewhere = [&] {
+    if (!filter_.car || lost_elsewhere.valid()) return;
+    lost_elsewhere = std::async(launch_for(layout_), [&] {
+      return file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads);
+    });
+  };
+  const auto look_at_all = [&](const std::function<void()>& have_days) {
     looks.clear();
     return gather_shards(
-        filter_, kShardThreads, [&](Shard shard) { return file.seen->look(layout_, shard, ask); },
+        filter_, kShardThreads, [&](Shard shard) { return file.seen->look(layout_, shard, ask, have_days); },
         [&](StampsSeen::Look& look) { looks.push_back(std::move(look)); });
   };
-  std::future<bool> lost_elsewhere = std::async(to_stamp ? std::launch::deferred : launch_for(layout_), [&] {
-    return filter_.car &&
-           file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads);
-  });
-  Result<> looked = look_at_all();
-  if (looked && (lost_elsewhere.get() || std::ranges::any_of(looks, &StampsSeen::Look::unnoticed))) {
+  if (!for_a_stamp) look_elsewhere();
+  Result<> looked = look_at_all(look_elsewhere);
+  if (looked &&
+      ((filter_.car && lost_elsewhere.get()) || std::ranges::any_of(looks, &StampsSeen::Look::unnoticed))) {
     file.seen->doubt_every_shard();
-    looked = look_at_all();
+    looked = look_at_all({});
   }
   for (const StampsSeen::Look& look : looks) {
     file.shows_a_loss |= !look.lost.rows().empty();
@@ -133,9 +138,7 @@ Result<> Witness::stamp(File& file, const Looks& looks, const Stamping& stamping
   return all;
 }
 
-// A bill that leaves no stamp is right all the same.
-Result<> Witness::look_and_stamp(const AskSite& ask) {
-  std::vector<Error> errors;
+Result<> Witness::look_to_stamp(const AskSite& ask) {
   for (File& file : files_) {
     // Other commands may have left stamps during the reading.
     if (file.seen && !file.shows_a_loss) file.seen = StampsSeen::load(file.path, reader_);
@@ -149,10 +152,21 @@ Result<> Witness::look_and_stamp(const AskSite& ask) {
       file.lost[other.shard] = other.lost;
       file.on_record[other.shard] = other.on_record;
     }
-    const auto note = [&](StampsSeen& seen, const StampsSeen::Look& look) {
-      return seen.note(layout_, look, ask);
-    };
-    if (const Result<> stamped = stamp(file, *looks, note, ask); !stamped) errors.push_back(stamped.error());
+    file.to_stamp = std::move(*looks);
+  }
+  return {};
+}
+
+// A bill that leaves no stamp is right all the same.
+Result<> Witness::stamp(const AskSite& ask) {
+  const auto note = [&](StampsSeen& seen, const StampsSeen::Look& look) {
+    return seen.note(layout_, look, ask);
+  };
+  std::vector<Error> errors;
+  for (File& file : files_) {
+    if (!file.to_stamp) continue;
+    if (const Result<> stamped = stamp(file, *file.to_stamp, note, ask); !stamped)
+      errors.push_back(stamped.error());
     if (file.overtaken)
       return fail(
           "the ledger cannot be sure: disks were lost or put back while this command ran; run it again");

@@ -26,8 +26,9 @@ class Witness {
   Witness(const Witnesses& witnesses, ledger::Layout layout, ledger::Filter filter);
 
   Result<> look(const ledger::AskSite& ask);
-  Result<> look_and_stamp(const ledger::AskSite& ask);
-  const Result<>& stamped() const { return stamped_; }  // whether that could keep its stamps
+  Result<> look_to_stamp(const ledger::AskSite& ask);
+  Result<> stamp(const ledger::AskSite& ask);           // what that has seen, also if it then failed
+  const Result<>& stamped() const { return stamped_; }  // whether it could keep its stamps
   // Empty if no look has put those days in doubt. The second passes over shards whose every open day the
   // ledger doubts by itself.
   std::string warning() const { return warning(false); }
@@ -40,6 +41,7 @@ class Witness {
   Result<> follow_the_operator(Day last, const ledger::AskSite& ask);
 
  private:
+  using Looks = std::vector<ledger::StampsSeen::Look>;
   struct File {
     std::filesystem::path path;
     Result<ledger::StampsSeen> seen;
@@ -47,12 +49,12 @@ class Witness {
     ledger::ShardSet on_record{};
     bool shows_a_loss = false;  // of any day
     bool overtaken = false;     // saving it has shown one, beside another command's stamps
+    std::optional<Looks> to_stamp{};
   };
-  using Looks = std::vector<ledger::StampsSeen::Look>;
   using Stamping = std::function<Result<>(ledger::StampsSeen&, const ledger::StampsSeen::Look&)>;
 
   std::string warning(bool only_unrecorded) const;
-  Result<Looks> look(File& file, const ledger::AskSite& ask, bool to_stamp = true) const;
+  Result<Looks> look(File& file, const ledger::AskSite& ask, bool for_a_stamp = true) const;
   Result<> stamp(File& file, const Looks& looks, const Stamping& stamping, const ledger::AskSite& ask) const;
   Result<> stamp_every_shard(const ledger::AskSite& ask, const Stamping& stamping);
 

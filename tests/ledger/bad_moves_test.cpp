@@ -148,23 +148,41 @@ TEST(BadMoves, HomesThatOnlyMissedAMoveAreNoLostDisks) {
   EXPECT_FALSE(status.past_cover);
 }
 
-void accept_a_loss_at_an_empty_relay(ModelCity& city) {
-  restart_empty(city, site(0));
+Incarnation life_on_disk(const ModelCity& city) {
+  return city.nodes.at(site(0)).disk.membership.incarnations.at(0).incarnation;
+}
+
+// A life on an empty disk is numbered at random, and so sorts before or after the site's first.
+void accept_a_loss_at_an_empty_relay(ModelCity& city, std::optional<bool> sorts_later = {}) {
+  const Incarnation first = life_on_disk(city);
+  for (bool drawn = false; !drawn;) {
+    restart_empty(city, site(0));
+    if (sorts_later) city.run_for(50ms);
+    drawn = !sorts_later || (life_on_disk(city) > first) == *sorts_later;
+  }
   for (int round = 0; round < 16; ++round, city.run_for(500ms))
     ASSERT_TRUE(
         city.nodes[site(0)].replica->write_off(std::array{site(1), site(2), site(3), site(4)}, city.wall));
 }
 
-TEST(AcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {
+std::string doubt_after_a_lone_relay_has_accepted_a_loss(bool sorts_later) {
   ModelCity city(5, 1);
   begin(city);
   cut_off(city, site(0), true);
   city.run_for(1s);
-  accept_a_loss_at_an_empty_relay(city);
+  accept_a_loss_at_an_empty_relay(city, sorts_later);
   city.links.clear();
   city.run_for(60s);
-  const std::string warning = read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning();
-  EXPECT_EQ(warning, "");
+  return read_doubts(Layout(first_sites(5)), {}, city.ask()).value().warning();
+}
+
+TEST(AcceptedLosses, OneThatALoneEmptyRelayAcceptedEndsOnceTheOthersAreBack) {
+  EXPECT_EQ(doubt_after_a_lone_relay_has_accepted_a_loss(true), "");
+}
+
+TEST(KnownBugOfAcceptedLosses, ThatOfALoneRelayEndsThoughItsNewLifeSortsBeforeItsFirst) {
+  const std::string doubt = doubt_after_a_lone_relay_has_accepted_a_loss(false);
+  known_bug([&] { EXPECT_EQ(doubt, ""); });
 }
 
 TEST(AcceptedLosses, DisksThatNobodyKnowsAndThatStartAfterwardsEndNoDoubt) {

@@ -187,7 +187,7 @@ TEST(Healing, EveryHomeOfAShardIsDestroyedInTurnAndNothingIsLost) {
   city.expect_whole(first_sites(10));
 }
 
-TEST(Healing, IsPacedAndTheShardServesMeanwhile) {
+TEST(Healing, KeepsToTheLinksPaceAndTheShardServesMeanwhile) {
   Fleet city(6, 1s);
   std::vector<Row> rows;
   for (uint64_t stream = 0; stream < 200'000; ++stream)
@@ -196,6 +196,7 @@ TEST(Healing, IsPacedAndTheShardServesMeanwhile) {
   for (const SiteId id : homes) ASSERT_TRUE(city.nodes[id].store->save(rows));
   SiteId spare{};
   while (city.is_home(spare)) spare = site(raw(spare) + 1);
+  for (const SiteId id : homes) city.links[{id, spare}].bytes_per_s = 2'400'000;
   city.stop(homes[0]);
   const auto copied = [&] { return city.nodes[spare].replica->status().counters.rows_copied; };
   ASSERT_TRUE(city.run_until([&] { return copied() > 10'000; }, 10s));
@@ -203,6 +204,7 @@ TEST(Healing, IsPacedAndTheShardServesMeanwhile) {
   city.run_for(1s);
   EXPECT_LT(copied(), rows.size());
   EXPECT_LT(city.bytes_sent - before, 4'000'000);
+  for (const auto& [ends, link] : city.links) EXPECT_LT(link.free_at, city.now + 50ms);
   EXPECT_TRUE(read_losses(Layout(first_sites(6)), kShard, city.ask()));
   EXPECT_TRUE(city.run_until([&] { return city.is_home(spare); }, 5s));
 }

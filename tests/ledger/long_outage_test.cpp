@@ -5,7 +5,6 @@
 #include "ledger/model_city.h"
 #include "ledger/relay/outbox.h"
 #include "ledger/whole_reads.h"
-#include "support/known_bug.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -157,7 +156,7 @@ TEST(LongOutage, CostsLittleTrafficSparesOtherShardsAndLosesNothing) {
 
 TEST(LongOutage, TheSameAtAQuietSite) { check_outage(8); }
 
-TEST(KnownBugOfHealing, NoReportWaitsLongerWhileItsShardMoves) {
+TEST(Healing, NoReportWaitsLongerWhileItsShardMoves) {
   BusyRelay relay(100);
   relay.run(1s, false);
   relay.run(30s);
@@ -165,7 +164,8 @@ TEST(KnownBugOfHealing, NoReportWaitsLongerWhileItsShardMoves) {
   const Duration usual_wait = relay.report_wait_max;
   relay.cut = true;
   relay.run(kHealAfter + 2min);
-  known_bug([&] { EXPECT_LE(to_ms(relay.moving_report_wait_max), to_ms(usual_wait + 20ms)); });
+  EXPECT_GT(relay.moving_report_wait_max, 0ms);
+  EXPECT_LE(to_ms(relay.moving_report_wait_max), to_ms(usual_wait + 20ms));
 }
 
 }  // namespace

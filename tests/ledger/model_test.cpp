@@ -426,16 +426,9 @@ TEST(KnownBugOfRetiring, AHealedCityMakesProgressThoughARetiredRelayDiedAtOnce) 
 
 TEST(LedgerModel, TheSameWhileChangesOverlapAndShardsHeal) { search(20, &Storm::upheave); }
 
-TEST(KnownBugOfUpheavals, DisksThatAreLostWithinTheCoverRaiseNoDoubt) {
-  Storm storm(71'001'582);
-  storm.upheave(12s);
-  ASSERT_TRUE(storm.calm_down());
-  known_bug([&] { EXPECT_EQ(storm.doubts(), ""); });
-}
-
 // In these, the founders of an epoch lost their disks in turn while it was being decided.
 TEST(LedgerModel, DisksThatAreLostWithinTheCoverWhileShardsMoveRaiseNoDoubt) {
-  for (const uint64_t seed : {2003, 2050, 2107, 77'003'127}) {
+  for (const uint64_t seed : {2003, 2050, 2107, 71'001'582, 77'003'127}) {
     Storm storm(seed);
     storm.upheave(12s);
     storm.heal_and_demand_progress();

@@ -283,7 +283,8 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
 }
 
 // The days are read first, so that stamps which are still there vouch for their statements.
-Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask) const {
+Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask,
+                                          const std::function<void()>& have_days) const {
   std::mutex mutex;  // the homes may be asked at once
   std::set<SiteId> homes;
   Result<ClosedDays> days = read_closed_days(layout, shard, [&](SiteId home, const Question& question) {
@@ -293,6 +294,7 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
     return answer;
   });
   if (!days) return fail(days.error());
+  if (have_days) have_days();
   uint64_t sum = machine_;
   for (const SiteId home : homes) sum += mix(raw(home));
   const auto name = static_cast<uint32_t>(mix(sum));
@@ -430,6 +432,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   }
   if (!with.empty()) written = mark_closes_meanwhile(layout, look.shard, look.lost, look.days, ask);
   if (!written) return written;
+  auto days_now = std::async(launch_for(layout), [&] { return read_closed_days(layout, look.shard, ask); });
   const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());
   auto& [added, given_up] = changes_[look.shard];
@@ -451,21 +454,21 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   // The record of a loss can be lost in its turn, and must not take its doubt with it.
   for (const Proposal& each : look.days.standing({}, kNoDay))
     (losses->touch(layout, look.days, each.day, each.day) ? given_up : added).statements.insert(each.id());
-  if (look.lost.rows().empty()) note_closes_under_way(layout, look, *losses, ask);
+  if (!look.lost.rows().empty()) return {};
+  if (const Result<ClosedDays> days = days_now.get())
+    note_closes_under_way(layout, look, *losses, *days, ask);
   return {};
 }
 
 // A closer that began before the stamp was raised may not have found it. Its statement is known by its
 // ballot, which is there by now. If that cannot be read, the statement is only doubted after a loss.
 void StampsSeen::note_closes_under_way(const Layout& layout, const Look& look, const Losses& losses,
-                                       const AskSite& ask) {
-  const Result<ClosedDays> days = read_closed_days(layout, look.shard, ask);
-  if (!days) return;
+                                       const ClosedDays& days, const AskSite& ask) {
   std::set<StreamId> begun;
-  for (const auto& [day, state] : days->begun()) {
-    if (look.days.closed(day) || losses.touch(layout, *days, day, day)) continue;
-    if (state.statement != 0) begun.insert(days->statement(day));
-    if (!days->closed(day) && layout.homes(look.shard).size() > 1)
+  for (const auto& [day, state] : days.begun()) {
+    if (look.days.closed(day) || losses.touch(layout, days, day, day)) continue;
+    if (state.statement != 0) begun.insert(days.statement(day));
+    if (!days.closed(day) && layout.homes(look.shard).size() > 1)
       begun.insert(as_begun(statement_id(day, state.highest), shards_[look.shard].events));
   }
   const auto is_sound = [&](const std::vector<Row>& stamps) {

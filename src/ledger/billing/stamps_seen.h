@@ -51,7 +51,9 @@ class StampsSeen {
 
     bool doubts(Day first, Day last) const { return lost.touch(lone_layout(), days, first, last); }
   };
-  Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask) const;
+  // `have_days` is called once the shard's statements have been read.
+  Result<Look> look(const Layout& layout, Shard shard, const AskSite& ask,
+                    const std::function<void()>& have_days = {}) const;
   // Whether a look at any other shard that answers would be `unnoticed`. One car's bill must ask this.
   bool shows_a_loss_elsewhere(const Layout& layout, Shard shard, const AskSite& ask, size_t threads) const;
   void doubt_every_shard();  // in all later looks, until each is stamped again
@@ -101,7 +103,7 @@ class StampsSeen {
   Result<> raise(const Layout& layout, const Look& look, const std::vector<Row>& with, const AskSite& ask,
                  int looks = 1);
   void note_closes_under_way(const Layout& layout, const Look& look, const Losses& losses,
-                             const AskSite& ask);
+                             const ClosedDays& days, const AskSite& ask);
 
   std::filesystem::path path_;
   std::optional<uint32_t> reader_;  // whose key the command has
