@@ -13,6 +13,7 @@ class Window {
   Duration patience() const { return answer_time_.patience(); }
 
   // The first piece of a reply to a first try has come. The source had held the request for a part of that.
+  // A reply of one piece may be tiny, and shows no room.
   void note_answer(Duration took, Duration held, size_t pieces, size_t awaited) {
     answer_time_.note(took);
     const Duration round_trip = took - held;
@@ -20,7 +21,7 @@ class Window {
     if (round_trip > round_trip_least_ + kQueueAllowed) {
       size_ = std::max(size_ - (pieces + 1) / 2, kSizeMin);
     } else if (2 * awaited >= size_) {
-      size_ = std::min(size_ + (pieces + 1) / 2, kSizeMax);
+      size_ = std::min(size_ + pieces / 2, kSizeMax);
     }
   }
   void note_loss() { size_ = std::max(size_ - size_ / 16, kSizeMin); }
