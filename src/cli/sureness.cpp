@@ -2,7 +2,7 @@
 
 #include <absl/strings/strip.h>
 
-#include "ledger/query/read.h"
+#include "ledger/query/aside.h"
 
 namespace sidelink::cli {
 
@@ -44,21 +44,21 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
     });
   };
   // These only have to come before the reading, as the first part of read_with_doubts() does.
-  auto archived =
-      std::async(launch_for(layout), [&] { return witnesses.check_archives(layout, filter, ask); });
-  auto first_look = std::async(launch_for(layout), [&] { return read ? look(false) : Result<>(); });
-  std::future<Result<>> stamping;  // it goes on while the doubts are read
+  Aside<Result<>> archived(layout.asks_at_once,
+                           [&] { return witnesses.check_archives(layout, filter, ask); });
+  Aside<Result<>> first_look(layout.asks_at_once, [&] { return read ? look(false) : Result<>(); });
+  std::optional<Aside<Result<>>> stamping;  // it goes on while the doubts are read
   const auto read_between_looks = [&] {
     verdict.archived = archived.get();
     Result<> done = first_look.get().and_then([&] { return read ? read(verdict) : Result<>(); });
     // A loss that was seen is remembered even if it has stopped the reading.
     if (!done && verdict.witnessed.empty()) return done;
     const Result<> looked = look(purpose != Purpose::kGlance);
-    stamping = std::async(launch_for(layout), [&] { return witness.stamp(ask); });
+    stamping.emplace(layout.asks_at_once, [&] { return witness.stamp(ask); });
     return done ? looked : fail(Error{joined(done.error().message, verdict.witnessed)});
   };
   Result<Doubts> doubts = read_with_doubts(layout, filter, ask, threads, read_between_looks);
-  const Result<> stamped = stamping.valid() ? stamping.get() : Result<>();
+  const Result<> stamped = stamping ? stamping->get() : Result<>();
   if (!doubts || !stamped) return fail(doubts ? stamped.error() : doubts.error());
   verdict.recorded = std::move(*doubts);
   verdict.stamped = witness.stamped();

@@ -5,8 +5,8 @@
 
 #include "base/parallel.h"
 #include "fleet/folder_change.h"
+#include "ledger/query/aside.h"
 #include "ledger/query/doubts.h"
-#include "ledger/query/read.h"
 #include "ledger/sqlite/archives.h"
 #include "ledger/sqlite/folder.h"
 
@@ -84,10 +84,10 @@ Witness::Witness(const Witnesses& witnesses, Layout layout, Filter filter)
 Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool for_a_stamp) const {
   Looks looks;
   if (!file.seen) return looks;
-  std::future<bool> lost_elsewhere;
+  std::optional<Aside<bool>> lost_elsewhere;
   const auto look_elsewhere = [&] {
-    if (!filter_.car || lost_elsewhere.valid()) return;
-    lost_elsewhere = std::async(launch_for(layout_), [&] {
+    if (!filter_.car || lost_elsewhere) return;
+    lost_elsewhere.emplace(layout_.asks_at_once, [&] {
       return file.seen->shows_a_loss_elsewhere(layout_, shard_of(*filter_.car), ask, kShardThreads);
     });
   };
@@ -99,8 +99,8 @@ Result<Witness::Looks> Witness::look(File& file, const AskSite& ask, bool for_a_
   };
   if (!for_a_stamp) look_elsewhere();
   Result<> looked = look_at_all(look_elsewhere);
-  if (looked &&
-      ((filter_.car && lost_elsewhere.get()) || std::ranges::any_of(looks, &StampsSeen::Look::unnoticed))) {
+  if (looked && ((lost_elsewhere && lost_elsewhere->get()) ||
+                 std::ranges::any_of(looks, &StampsSeen::Look::unnoticed))) {
     file.seen->doubt_every_shard();
     looked = look_at_all({});
   }

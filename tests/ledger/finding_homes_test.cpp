@@ -44,9 +44,10 @@ TEST(FewThreads, AllWorkIsDoneThoughNoThreadCanBeStarted) {
     return side_by_side(layout, {[] { return Result<>(); }, [&] { return Result<>().map([&] { ++done; }); }});
   };
   EXPECT_NO_THROW(std::ignore = for_each_index(100, 8, work));
+  EXPECT_TRUE(for_each_shard({}, 8, work));
   pthread_setattr_default_np(&usual);
   for (pthread_attr_t* each : {&usual, &huge}) pthread_attr_destroy(each);
-  EXPECT_EQ(done, 100);
+  EXPECT_EQ(done, 100 + kShards);
 }
 
 TEST(Uplinks, LargeRequestsGoOneAtATimeUntilOneHasBeenQuick) {

@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "ledger/billing/reported_loss.h"
+#include "ledger/query/aside.h"
 #include "ledger/query/found_stamps.h"
 #include "ledger/query/read.h"
 #include "wire/keys.h"
@@ -432,7 +433,8 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   }
   if (!with.empty()) written = mark_closes_meanwhile(layout, look.shard, look.lost, look.days, ask);
   if (!written) return written;
-  auto days_now = std::async(launch_for(layout), [&] { return read_closed_days(layout, look.shard, ask); });
+  Aside<Result<ClosedDays>> days_now(layout.asks_at_once,
+                                     [&] { return read_closed_days(layout, look.shard, ask); });
   const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());
   auto& [added, given_up] = changes_[look.shard];

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "ledger/query/aside.h"
 #include "ledger/query/read.h"
 
 namespace sidelink::ledger {
@@ -325,10 +326,10 @@ std::vector<Row> read_from_every_home(const Layout& layout, const RowKey& car_da
                           .car_days = {car_day}};
   const Epoch& epoch = layout.epoch(question.shard);
   const Question for_epoch = addressed(epoch, question);
-  std::vector<std::future<Result<Answer>>> asked;
+  std::vector<Aside<Result<Answer>>> asked;
   asked.reserve(epoch.homes.size());
   for (const SiteId home : epoch.homes)
-    asked.push_back(std::async(launch_for(layout), std::cref(ask), home, std::cref(for_epoch)));
+    asked.emplace_back(layout.asks_at_once, [&, home] { return ask(home, for_epoch); });
   std::vector<Row> rows;
   for (auto& answer : asked)
     std::ranges::copy(answer.get().value_or(Answer{}).rows, std::back_inserter(rows));

@@ -5,10 +5,10 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <future>
+#include <atomic>
 #include <set>
 
-#include "base/parallel.h"
+#include "ledger/query/aside.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/live_legs.h"
 #include "ledger/query/read.h"
@@ -56,9 +56,9 @@ Result<std::vector<Answer>> ask_homes(const Epoch& epoch, const Question& questi
   std::optional<Question> for_digests;
   if (wants_lines) for_digests.emplace(question).want = Question::Want::kDigests;
   const Question& lesser = for_digests ? *for_digests : question;
-  std::vector<std::future<Result<Answer>>> begun;
+  std::vector<Aside<Result<Answer>>> begun;
   for (size_t i = 1; i < epoch.majority() && at_once; ++i)
-    begun.push_back(std::async(kAsideIfPossible, std::cref(ask), home(i), std::cref(lesser)));
+    begun.emplace_back(true, [&, i] { return ask(home(i), lesser); });
 
   std::vector<Reply> replies;
   replies.reserve(homes.size());
@@ -281,10 +281,10 @@ Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows
 }
 
 Result<> side_by_side(const Layout& layout, std::initializer_list<std::function<Result<>()>> steps) {
-  std::vector<std::future<Result<>>> begun;
-  for (const auto& step : steps)
-    begun.push_back(std::async(begun.empty() ? std::launch::deferred : launch_for(layout), std::cref(step)));
-  for (std::future<Result<>>& step : begun) {
+  std::vector<Aside<Result<>>> begun;
+  begun.reserve(steps.size());
+  for (const auto& step : steps) begun.emplace_back(layout.asks_at_once && !begun.empty(), std::cref(step));
+  for (Aside<Result<>>& step : begun) {
     if (Result<> done = step.get(); !done) return done;
   }
   return {};
@@ -292,9 +292,21 @@ Result<> side_by_side(const Layout& layout, std::initializer_list<std::function<
 
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work) {
   if (filter.car) return work(shard_of(*filter.car));
-  return for_each_index(kShards, threads, [&](size_t shard) {
-    return filter.left_out[shard] ? Result<>() : work(static_cast<Shard>(shard));
-  });
+  std::atomic<size_t> next = 0;
+  const auto work_on = [&]() -> Result<> {
+    for (size_t shard = next++; shard < kShards; shard = next++) {
+      Result<> done = filter.left_out[shard] ? Result<>() : work(static_cast<Shard>(shard));
+      if (done) continue;
+      next = kShards;
+      return done;
+    }
+    return {};
+  };
+  std::vector<Aside<Result<>>> others;
+  while (others.size() + 1 < threads && next < kShards) others.emplace_back(true, work_on);
+  Result<> all = work_on();
+  for (Aside<Result<>>& other : others) all = all.and_then([&] { return other.get(); });
+  return all;
 }
 
 Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask) {

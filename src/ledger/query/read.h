@@ -24,10 +24,6 @@ inline bool is_behind(const Answer& answer, const Question& question) {
 // On a thread of its own if the system allows one more, and otherwise when its result is wanted.
 inline constexpr std::launch kAsideIfPossible = std::launch::async | std::launch::deferred;
 
-inline std::launch launch_for(const Layout& layout) {
-  return layout.asks_at_once ? kAsideIfPossible : std::launch::deferred;
-}
-
 // The bill of the one shard that the question names, as read_bill() would give it.
 Result<std::vector<BillLine>> read_shard_bill(const Layout& layout, const Question& question,
                                               const AskSite& ask);
