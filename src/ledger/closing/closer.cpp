@@ -50,6 +50,7 @@ class Attempt {
       Result<Answer> answer = ask(home, question);
       if (!answer || answer->referral) return answer;
       const auto own = std::ranges::find(answer->lives, home, &SiteIncarnation::site);
+      const std::scoped_lock lock(answered_mutex_);
       answered_.insert(own == answer->lives.end() ? SiteIncarnation{home} : *own);  // a bare store has none
       return answer;
     };
@@ -186,6 +187,7 @@ class Attempt {
   const Shard shard_;
   const AskSite ask_;
   const WallTime now_;
+  std::mutex answered_mutex_;           // the homes of one question may be asked at once
   std::set<SiteIncarnation> answered_;  // once the entries have been read, only since then
   ClosedDays known_;
   Ballot ballot_ = 0;

@@ -1,18 +1,14 @@
 #include "ledger/query/aside.h"
 
 #include <condition_variable>
-#include <list>
 #include <mutex>
 #include <system_error>
 #include <thread>
 #include <utility>
-
-#include "base/time.h"
+#include <vector>
 
 namespace sidelink::ledger {
 namespace {
-
-constexpr Duration kKeptFor = 2s;
 
 struct Idle {
   std::condition_variable given;
@@ -21,19 +17,18 @@ struct Idle {
 
 struct Spares {
   std::mutex mutex;
-  std::list<Idle*> idle;
+  std::vector<Idle*> idle;
 };
 
-// Each thread shares it, since one may outlive the program's statics.
-void serve(const std::shared_ptr<Spares>& spares, std::function<void()> first) {
+// It never ends, since a thread that ends while the program exits races with OpenSSL's cleaning up. So it
+// also outlives the program's statics.
+[[noreturn]] void serve(const std::shared_ptr<Spares>& spares, std::function<void()> first) {
   Idle self{.work = std::move(first)};
   for (;;) {
     std::exchange(self.work, nullptr)();
     std::unique_lock lock(spares->mutex);
-    const auto place = spares->idle.insert(spares->idle.end(), &self);
-    if (self.given.wait_for(lock, kKeptFor, [&] { return self.work != nullptr; })) continue;
-    spares->idle.erase(place);
-    return;
+    spares->idle.push_back(&self);
+    self.given.wait(lock, [&] { return self.work != nullptr; });
   }
 }
 

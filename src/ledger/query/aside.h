@@ -1,5 +1,5 @@
 // Work that waits for a relay, done on another thread meanwhile. A bill asks ten thousand questions like
-// that, and starting a thread for each took longer than their round trips. So threads are kept for a moment.
+// that, and starting a thread for each took longer than their round trips. So threads are kept.
 #pragma once
 
 #include <functional>

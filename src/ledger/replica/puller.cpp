@@ -99,13 +99,18 @@ void Puller::send_requests() {
   size_t sent = 0;
   for (auto it = sources_.begin(); it != sources_.end();) {
     auto& [site, source] = *it;
-    while (!source.steps.empty() && source.pieces + source.steps.back().pieces <= windows_[site].size() &&
-           pieces_ < kPiecesAwaitedMax && rows_unstored_ < kRowsUnstoredMax) {
+    const size_t window = windows_[site].size();
+    const auto next_pieces = [&steps = source.steps, window] {
+      return std::min<size_t>(steps.back().pieces, window / 2);
+    };
+    while (!source.steps.empty() && source.pieces + next_pieces() <= window && pieces_ < kPiecesAwaitedMax &&
+           rows_unstored_ < kRowsUnstoredMax) {
       if (sent++ == kSendsPerTickMax) {
         next_check_ = context_.now;
         return;
       }
-      const Step step = source.steps.back();
+      Step step = source.steps.back();
+      step.pieces = next_pieces();
       source.steps.pop_back();
       source.pieces += step.pieces;
       pieces_ += step.pieces;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "ledger/replica/answer_time.h"
-#include "ledger/replica/message.h"
 
 namespace sidelink::ledger {
 
@@ -13,26 +12,26 @@ class Window {
   Duration patience() const { return answer_time_.patience(); }
 
   // The first piece of a reply to a first try has come. The source had held the request for a part of that.
-  // A reply of one piece may be tiny, and shows no room.
+  // A reply of one piece may be tiny, and shows nothing of the link.
   void note_answer(Duration took, Duration held, size_t pieces, size_t awaited) {
     answer_time_.note(took);
     const Duration round_trip = took - held;
     round_trip_least_ = std::min(round_trip_least_, round_trip);
     if (round_trip > round_trip_least_ + kQueueAllowed) {
-      size_ = std::max(size_ - (pieces + 1) / 2, kSizeMin);
+      size_ = std::max(size_ - std::min(size_, pieces / 2), kSizeMin);
     } else if (2 * awaited >= size_) {
       size_ = std::min(size_ + pieces / 2, kSizeMax);
     }
   }
-  void note_loss() { size_ = std::max(size_ - size_ / 16, kSizeMin); }
+  void note_loss() { size_ -= size_ > kSizeUsual / 2 ? size_ / 16 : 0; }
 
  private:
-  static constexpr size_t kSizeMin = 96;
+  static constexpr size_t kSizeMin = 24;
+  static constexpr size_t kSizeUsual = 192;
   static constexpr size_t kSizeMax = 2048;
   static constexpr Duration kQueueAllowed = 10ms;
-  static_assert(kSizeMin >= kPiecesMax);
 
-  size_t size_ = 2 * kSizeMin;
+  size_t size_ = kSizeUsual;
   Duration round_trip_least_ = 1h;
   AnswerTime answer_time_{100ms, 1s};
 };
