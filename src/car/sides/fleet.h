@@ -1,6 +1,7 @@
 // A car as a member of its fleet: its credential, whom it trusts, and the settings that it is given.
 #pragma once
 
+#include "car/common/month_meter.h"
 #include "car/common/output.h"
 #include "wire/city.h"
 #include "wire/slips.h"
@@ -23,6 +24,8 @@ class FleetSide {
   const wire::Slips& slips() const;  // to be stored with those, and laid over the city file
   uint32_t slip_changes() const;
   const wire::Settings& settings() const;  // those of the fleet's that are in force
+  MonthMeter& month();                     // for its status, and to be stored about once a second
+  const MonthMeter& month() const;
 
  protected:
   explicit FleetSide(Parts& parts) : parts_(parts) {}

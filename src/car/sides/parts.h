@@ -55,9 +55,12 @@ struct Membership {
   wire::Settings settings_given;
   wire::Settings settings;  // in force
   uint32_t slip_changes_followed = 0;
+  uint32_t slip_changes_limiting = 0;
   std::vector<wire::FleetKey> slips_checked_under = context.trust.keys();
   std::optional<Position> asked_for_sites_at;
 
+  wire::Settings settings_in_slips() const;
+  void follow_limits();
   void follow_settings(Instant now);
   void declare_source();
   void review_slips();

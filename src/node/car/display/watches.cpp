@@ -30,7 +30,7 @@ std::shared_ptr<Outlet> Watches::open(std::shared_ptr<Screen> screen) {
     for (const auto& [sender, watch] : watches_) {
       bool wanted = false;
       bool flowing = false;
-      for (const auto& [as, viewing] : watch.viewings)
+      for (const auto& [aim, viewing] : watch.viewings)
         if (!watch.unfit(viewing)) (viewing.view->key_wanted() ? wanted : flowing) = true;
       if (wanted)
         flowing ? car_.change().ask_for_key_frame(sender) : car_.change().note_decode_failed(sender);
@@ -40,40 +40,61 @@ std::shared_ptr<Outlet> Watches::open(std::shared_ptr<Screen> screen) {
                                   [this, ask_for_keys] { loop_.post(ask_for_keys); });
 }
 
-bool Watches::has(CarId sender, As as) const {
-  return watches_.contains(sender) && watches_.at(sender).viewings.contains(as);
+bool Watches::has(CarId sender, Aim aim) const {
+  return watches_.contains(sender) && watches_.at(sender).viewings.contains(aim);
 }
 
-Result<> Watches::add(CarId sender, As as, const std::shared_ptr<Outlet>& outlet) {
-  if (has(sender, as)) return fail("car {} is already being watched", raw(sender));
-  if (!watches_.contains(sender)) {
-    if (watches_.size() == car::kWatchesMax)
-      return fail("a car can watch at most {} others", car::kWatchesMax);
-    if (Result<> begun = car_.change().watch(sender, car_.now()); !begun) return begun;
-  }
-  watches_[sender].viewings.emplace(as, Viewing{outlet});
+Result<> Watches::join(CarId sender) {
+  if (watches_.contains(sender)) return {};
+  if (watches_.size() == car::kWatchesMax) return fail("a car can watch at most {} others", car::kWatchesMax);
+  return car_.change().watch(sender, car_.now()).map([&] { watches_.try_emplace(sender); });
+}
+
+void Watches::leave_if_unwanted(CarId sender) {
+  if (!watches_.at(sender).viewings.empty() || sender == prepared_) return;
+  watches_.erase(sender);
+  tell_outcomes();
+  car_.change().unwatch(sender, car_.now());
+  car_.troubles().watched.erase(sender);
+}
+
+void Watches::prepare(std::optional<CarId> sender, std::function<void()> on_key_frame) {
+  if (const std::optional<CarId> earlier = std::exchange(prepared_, std::nullopt))
+    leave_if_unwanted(*earlier);
+  if (!sender || !join(*sender)) return;
+  prepared_ = sender;
+  on_key_frame_ = std::move(on_key_frame);
+}
+
+void Watches::hand_over(CarId from, CarId to, Aim aim) {
+  const std::shared_ptr<Outlet> outlet = watches_.at(from).viewings.extract(aim).mapped().outlet;
+  outlet->view.change_source();
+  watches_.at(to).viewings.emplace(aim, Viewing{outlet});
+  leave_if_unwanted(from);
+}
+
+Result<> Watches::add(CarId sender, Aim aim, const std::shared_ptr<Outlet>& outlet) {
+  if (has(sender, aim)) return fail("car {} is already being watched", raw(sender));
+  if (Result<> joined = join(sender); !joined) return joined;
+  watches_[sender].viewings.emplace(aim, Viewing{outlet});
   outlet->view.begin_watch();
   follow_offers();
   task_.wake();
   return {};
 }
 
-std::shared_ptr<Outlet> Watches::remove(CarId sender, As as, Notes then) {
-  if (!has(sender, as)) return nullptr;
-  std::map<As, Viewing>& viewings = watches_.at(sender).viewings;
-  std::shared_ptr<Outlet> outlet = viewings.extract(as).mapped().outlet;
+std::shared_ptr<Outlet> Watches::remove(CarId sender, Aim aim, Notes then) {
+  if (!has(sender, aim)) return nullptr;
+  std::map<Aim, Viewing>& viewings = watches_.at(sender).viewings;
+  std::shared_ptr<Outlet> outlet = viewings.extract(aim).mapped().outlet;
   outlet->view.end_watch(std::move(then));
-  if (!viewings.empty()) return outlet;
-  watches_.erase(sender);
-  tell_outcomes();
-  car_.change().unwatch(sender, car_.now());
-  car_.troubles().watched.erase(sender);
+  leave_if_unwanted(sender);
   return outlet;
 }
 
 std::optional<CarId> Watches::shown_on(const Outlet& outlet) const {
   for (const auto& [sender, watch] : watches_)
-    for (const auto& [as, viewing] : watch.viewings)
+    for (const auto& [aim, viewing] : watch.viewings)
       if (viewing.outlet.get() == &outlet) return sender;
   return std::nullopt;
 }
@@ -81,7 +102,7 @@ std::optional<CarId> Watches::shown_on(const Outlet& outlet) const {
 void Watches::deliver(const ReceivedPiece& piece) {
   const auto found = watches_.find(piece.sender);
   if (found == watches_.end()) return;
-  for (const auto& [as, viewing] : found->second.viewings)
+  for (const auto& [aim, viewing] : found->second.viewings)
     if (viewing.screen->shows(piece.codec)) viewing.view->offer(piece);
 }
 
@@ -97,6 +118,11 @@ void Watches::check_place(Watch& watch, ReceivedFrame& frame) const {
 
 void Watches::deliver(ReceivedFrame frame) {
   const CarId sender = frame.sender;
+  if (sender == prepared_ && frame.reference) car_.change().ask_for_key_frame(sender);
+  if (sender == prepared_ && !frame.reference) {
+    const std::function<void()> call = on_key_frame_;  // It may replace itself.
+    call();
+  }
   const auto found = watches_.find(sender);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
@@ -108,7 +134,7 @@ void Watches::deliver(ReceivedFrame frame) {
       frame.codec != Codec::kVp8Tiles && frame.deadline - watch.key_at > kRegularKeyGap - kKeyFrameJourney;
   auto account = std::make_shared<FrameAccount>(frame, outcomes_);
   Duration spent{};  // Told a frame late, which saves this thread a wake-up for each.
-  for (auto& [as, viewing] : watch.viewings) {
+  for (auto& [aim, viewing] : watch.viewings) {
     if (watch.unfit(viewing)) continue;
     viewing.coverage = frame.coverage;
     viewing.unverified.note_frame(frame.coverage.still, frame.deadline);
@@ -126,8 +152,8 @@ void Watches::tell_outcomes() {
   for (const FrameOutcome& outcome : outcomes_->take()) car_.note_outcome(outcome);
 }
 
-void Watches::set_whereabouts(CarId sender, std::optional<car::Whereabouts> ahead) {
-  if (has(sender, As::kAhead)) watches_.at(sender).viewings.at(As::kAhead).ahead = ahead;
+void Watches::set_vantage(CarId sender, Aim aim, const Vantage& vantage) {
+  if (has(sender, aim)) watches_.at(sender).viewings.at(aim).vantage = vantage;
 }
 
 WatchStatus Watches::status_of(CarId sender, const Watch& watch, const Viewing& viewing) const {
@@ -138,16 +164,19 @@ WatchStatus Watches::status_of(CarId sender, const Watch& watch, const Viewing& 
   if (watch.unfit(viewing))
     refusal = fmt::format("car {} sends {}", raw(sender), what_it_needs(*watch.codec));
   const bool lost = viewing.view->lost();
-  return {sender,         state,
-          refusal,        lost,
-          viewing.screen, refusal.empty() ? viewing.reason : refusal,
-          viewing.ahead,  lost ? std::nullopt : std::optional(viewing.coverage)};
+  return {sender,
+          state,
+          refusal,
+          lost,
+          viewing.screen,
+          refusal.empty() ? viewing.reason : refusal,
+          lost ? std::nullopt : std::optional(viewing.coverage)};
 }
 
 std::vector<WatchStatus> Watches::status() const {
   std::vector<WatchStatus> all;
   for (const auto& [sender, watch] : watches_)
-    for (const auto& [as, viewing] : watch.viewings) all.push_back(status_of(sender, watch, viewing));
+    for (const auto& [aim, viewing] : watch.viewings) all.push_back(status_of(sender, watch, viewing));
   return all;
 }
 
@@ -156,7 +185,7 @@ Instant Watches::review() {
   follow_offers();
   for (auto& [sender, watch] : watches_) {
     ViewTrouble worst = ViewTrouble::kNone;
-    for (auto& [as, viewing] : watch.viewings) worst = std::max(worst, review(sender, watch, viewing));
+    for (auto& [aim, viewing] : watch.viewings) worst = std::max(worst, review(sender, watch, viewing));
     car_.troubles().watched[sender].view = worst;
   }
   return watches_.empty() ? kNever : system_now() + kReviewEvery;
@@ -169,8 +198,10 @@ void Watches::follow_offers() {
     const auto offer = std::ranges::find(offers, sender, &car::HeardOffer::car);
     if (offer != offers.end()) watch.codec = offer->codec;
     if (offer == offers.end() && !watch.joined) watch.codec.reset();
-    const bool wanted = std::ranges::any_of(
-        watch.viewings, [&found = watch](const auto& each) { return !found.unfit(each.second); });
+    const bool wanted =
+        sender == prepared_ || std::ranges::any_of(watch.viewings, [&found = watch](const auto& each) {
+          return !found.unfit(each.second);
+        });
     if (wanted == watch.joined) continue;
     watch.joined = wanted && car_.change().watch(sender, car_.now());
     if (!wanted) car_.change().unwatch(sender, car_.now());
@@ -179,7 +210,7 @@ void Watches::follow_offers() {
 
 void Watches::annotate(CarId sender, Viewing& viewing) {
   const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
-  Notes notes = notes_for(sender, viewing.ahead, trouble, viewing.unverified.stands);
+  Notes notes = notes_for(sender, viewing.vantage, trouble, viewing.unverified.stands);
   notes.refusal = viewing.refusal;
   if (notes != viewing.notes) viewing.view->annotate(viewing.notes = std::move(notes));
 }

@@ -17,7 +17,22 @@ std::optional<GnssTime> present_min(const Clock& clock) {
 
 }  // namespace
 
+void PositionPart::move_to(const Pose& pose) {
+  car_.process->change().set_pose(pose);
+  choice_.move_to(pose.position(), *car_.city);
+  follow_site();
+}
+
+Instant PositionPart::stand() {
+  car_.fixes.stand_at(car_.config.roadside.value(), car_.process->now());
+  move_to(car_.fixes.newest().value());
+  return system_now() + kPoseLife / 5;
+}
+
 void PositionPart::start() {
+  if (car_.config.roadside)
+    ask(car_.network.loop(),
+        [this] { standing_.emplace(car_.network.loop(), [this] { return stand(); }).wake(stand()); });
   if (!car_.config.gpsd) return;
   gpsd_.emplace(*car_.config.gpsd, car_.config.gpsd_device, std::bind_front(&PositionPart::set_fix, this),
                 [this](std::string text) {
@@ -52,9 +67,7 @@ Result<> PositionPart::set_fix(const car::Fix& fix) {
     return car_.fixes.take(fix, car_.process->now(), present_min(car_.clock)).map([&](const Pose& pose) {
       if (!was_disbelieved && car_.fixes.disbelieved(car_.process->now()))
         spdlog::warn("ignoring fixes that repeat with no new GNSS time, or do not agree with their speed");
-      car_.process->change().set_pose(pose);
-      choice_.move_to(pose.position(), *car_.city);
-      follow_site();
+      move_to(pose);
     });
   });
 }
