@@ -20,19 +20,19 @@ from far_fleet import FarFleet
 
 BUILD = Path(__file__).resolve().parents[2] / "build/release"
 HOMES = 5 * 256
-HEAL_AFTER_S = 30
+HEAL_AFTER_S = 20
 AWAY_S = 10
 
 
 class Run:
-    def __init__(self, fleet: FarFleet, patience_s: float) -> None:
-        self.fleet, self.patience_s = fleet, patience_s
+    def __init__(self, fleet: FarFleet, patience_s: float, seeded: int) -> None:
+        self.fleet, self.patience_s, self.seeded = fleet, patience_s, seeded
         self.billed: dict[int, int] = {}
         self.failed = False
 
     def report(self, what: str, value: float | None) -> None:
         self.failed |= value is None
-        print(f"{what:<58}", f"over {self.patience_s:.0f}" if value is None else f"{value:9.2f}", flush=True)
+        print(f"{what:<56}", f"over {self.patience_s:.0f}" if value is None else f"{value:9.2f}", flush=True)
 
     def expect(self, holds: bool, otherwise: str) -> None:
         if not holds:
@@ -117,6 +117,8 @@ class Run:
                     / sum(each["repairs"]["sent"] for each in seen))
         time.sleep(3)
         billed = self.bill("the fleet's bill afterwards")
+        if not billed or (self.seeded and not before):
+            return
         cars = [(billed.get(car, 0) - before.get(car, 0), up + down, saved_up + saved_down)
                 for each in seen for car, up, down, saved_up, saved_down, _ in each["usage"]]
         self.expect(all(bill >= saved for bill, _, saved in cars), "a bill lacks acknowledged bytes")
@@ -136,11 +138,12 @@ def parse_options() -> argparse.Namespace:
     add("--cars", type=int, default=13_336, help="in streams at each site")
     add("--idle-sites", type=int, default=0, help="the last ones, which the faults strike, have no cars")
     add("--seconds", type=float, default=0, help="for which cars drive. They are then compared with the bill")
-    add("--days", default="", help='options for ledger_days, such as "--cars=400000 --shards=1"')
+    add("--days", type=Path, help="a backup from ledger_days, with which the relays begin")
+    add("--billed", type=int, default=0, help="the bytes in it, as ledger_days has printed them")
     add("--link", default="", help='options for delay_line, such as "--loss=0.001"')
     add("--patience", type=float, default=60, help="seconds for each step")
     add("--program", type=Path, default=BUILD / "sidelink")
-    add("--tools", type=Path, default=BUILD, help="the folder of relay_load, delay_line and ledger_days")
+    add("--tools", type=Path, default=BUILD, help="the folder of relay_load and delay_line")
     return parser.parse_args()
 
 
@@ -152,13 +155,15 @@ def main() -> int:
             Path(folder) / "fleet", options.program.resolve(), options.tools.resolve(), options.sites,
             options.sites_per_metro, f"workers = 1\nheal_after_s = {HEAL_AFTER_S}",
             options.link.split())) as fleet:
-        run = Run(fleet, options.patience)
-        seeded = fleet.seed(*options.days.split()) if options.days else 0
+        run = Run(fleet, options.patience, options.billed)
+        if options.days:
+            fleet.restore(options.days.resolve())
         for site in range(options.sites):
             fleet.start(site)
         run.time_until("all are ready, s", lambda: fleet.total("ready") == fleet.sites)
         before = run.bill("the fleet's bill at rest")
-        run.expect(not before or sum(before.values()) == seeded, "the bill is not what was seeded")
+        run.expect(not before or sum(before.values()) == options.billed,
+                   "the bill is not what was seeded")
         if options.cars > 0:
             fleet.drive(range(options.sites - options.idle_sites), options.cars, options.seconds or 600)
         for step in options.steps:

@@ -54,16 +54,11 @@ class FarFleet:
     def data(self, site: int) -> Path:
         return self.folder / f"data/relay-{site}"
 
-    def seed(self, *options: str) -> int:
-        """Gives every relay its shards of a generated ledger, and returns the bytes that it bills."""
-        backup = self.folder / "seed.db"
-        billed = int(subprocess.check_output([self.tools / "ledger_days", backup, *options]))
+    def restore(self, backup: Path) -> None:
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
             list(pool.map(lambda site: subprocess.run(
                 [self.program, "ledger", "restore", backup, f"--site={site}", "--data", self.data(site),
                  "--own-shards"], cwd=self.folder, check=True, capture_output=True), range(self.sites)))
-        backup.unlink()
-        return billed
 
     def start(self, site: int) -> None:
         with (self.folder / f"relay-{site}.log").open("a") as log:
