@@ -2,7 +2,7 @@
 
 **Decision.** A save appends to a log inside SQLite, and the ledger gives way to repairs on their shared core.
 
-**Status.** It stands.
+**Status.** It stands. [Live entries](live-entries.md) are now also kept in memory, and folded less often.
 
 All figures are from `ledger_bench`, single runs on a 32-core AMD EPYC virtual machine that other work kept busy.
 
