@@ -17,7 +17,8 @@ constexpr size_t kSendsPerTickMax = 32;
 constexpr uint8_t kPiecesOfDays = 2;
 constexpr uint8_t kPiecesOfCars = 8;
 constexpr int kPiecesGrowth = 8;
-constexpr size_t kRunMax = 16;  // neighbours that are fetched as one range
+constexpr size_t kRequestsInAWindow = 4;  // at least, since a reply comes as one burst
+constexpr size_t kRunMax = 16;            // neighbours that are fetched as one range
 
 constexpr int kTriesMax = 5;  // each waits twice as long as the last
 constexpr Duration kMuteAfter = 500ms;
@@ -87,7 +88,7 @@ bool Puller::is_mute(SiteId source) const {
 void Puller::add_step(Step step) {
   Pull& pull = pulls_.at(step.pull);
   ++pull.unfinished;
-  sources_[pull.result.source].steps.push_back(std::move(step));
+  sources_[pull.result.source].steps.push_back(step);
 }
 
 void Puller::tick() {
@@ -101,7 +102,7 @@ void Puller::send_requests() {
     auto& [site, source] = *it;
     const size_t window = windows_[site].size();
     const auto next_pieces = [&steps = source.steps, window] {
-      return std::min<size_t>(steps.back().pieces, window / 2);
+      return std::min<size_t>(steps.back().pieces, window / kRequestsInAWindow);
     };
     while (!source.steps.empty() && source.pieces + next_pieces() <= window && pieces_ < kPiecesAwaitedMax &&
            rows_unstored_ < kRowsUnstoredMax) {
@@ -180,7 +181,12 @@ bool Puller::on_reply(SiteId from, Incarnation incarnation, ListReply& reply) {
   request.due = context_.now + window.patience();
   next_check_ = std::min(next_check_, request.due);
   request.reply.add(std::move(reply));
-  if (request.reply.ended()) end_request(found->first);
+  if (!request.reply.ended()) return true;
+  // The replies to later requests may have been queuing behind this one.
+  for (auto later = found; later != requests_.end(); ++later) {
+    if (later->second.source == from) later->second.due = std::max(later->second.due, request.due);
+  }
+  end_request(found->first);
   return true;
 }
 
@@ -209,7 +215,10 @@ void Puller::end_request(uint64_t id) {
 void Puller::go_on_after(const Step& step, const Page& page) {
   const std::optional<RowKey> rest = key_after(page, step.level);
   if (!rest || step.range.last < *rest) return;
-  const auto pieces = static_cast<uint8_t>(std::min<int>(kPiecesGrowth * step.pieces, kPiecesMax));
+  const bool is_run = step.level == Level::kEntry && step.pieces > kPiecesOfCars &&
+                      step.range.first.word_at(0) != step.range.last.word_at(0);
+  const auto pieces =
+      static_cast<uint8_t>(std::min<int>((is_run ? 1 : kPiecesGrowth) * step.pieces, kPiecesMax));
   const RowKey last = step.whole_day ? branch(*rest, Level::kCar).last : step.range.last;
   add_step({step.pull, {*rest, last}, step.level, step.whole_day ? step.pieces : pieces});
   if (last != step.range.last)
