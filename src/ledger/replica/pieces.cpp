@@ -84,7 +84,7 @@ std::vector<ListReply> cut_into_pieces(const ListRequest& request, const ListRep
 
 void JoinedPieces::add(ListReply piece) {
   const RowKey from = piece.from;
-  early_.try_emplace(from, std::move(piece));
+  early_.insert({from, std::move(piece)});
   while (!ended_) {
     auto next = early_.extract(next_);
     if (!next) return;
