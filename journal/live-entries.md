@@ -37,8 +37,6 @@ fleet's load, and the ledger begins empty. The cores were full, so the times are
 The third column has two commits. Copies and the disk changed only by 4c8614ab, and commands only by d20ae239. Skimming gains nothing on an empty ledger.
 Keeping threads (c35e4a36) then took the idle fleet's bill from 3.4 and 3.6 s to 2.6 and 2.8, one car's from 1.3 and 1.4 s to 1.2 and 1.3, and `status` from 1.7 s to 1.4.
 
-FULLSIZE
-
 ## Saving
 
 - **The store** merges each saved row into a hash table, and folds a shard every 20 s in place of every 5. Queries read that table, and no longer decode the log.
@@ -81,6 +79,7 @@ A list of cars brings their live rows. A TCP connection would have needed no win
 
 The window's first version grew with every reply. Hundreds of tiny ones about empty shards opened it wide, and the first large day then queued for 384 ms on a link of
 20 Mbit/s. Its least size of 96 pieces also kept 46 ms queued on such a link. It now changes only with replies of several pieces, and goes down to 24.
+Even then, a queue made requests time out and be answered twice, which kept it long. A request now waits while replies to earlier ones still come.
 
 ## What the change of timing uncovered
 
