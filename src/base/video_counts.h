@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -24,6 +25,15 @@ struct Video {
   uint64_t missed_full_channel = 0;
   uint64_t missed_camera = 0;
   uint64_t missed_repairs_off = 0;
+  // The time for which a view was wanted, in kViewTimeUnit: with a picture, and without one, by cause.
+  uint64_t view_shown = 0;
+  uint64_t dark_loss = 0;     // the sender is heard and has video, but no whole frame comes in time
+  uint64_t dark_unheard = 0;  // it is out of range or not streaming, or a radio is deaf
+  uint64_t dark_refused = 0;  // it has all the viewers that it can take
+  uint64_t dark_full_channel = 0;
+  uint64_t dark_camera = 0;
+  uint64_t dark_display = 0;  // the viewer's own computer or screen
+  uint64_t nobody_ahead = 0;  // the car ahead was asked for, and there was none to choose
 
   friend bool operator==(const Video&, const Video&) = default;
 };
@@ -40,9 +50,22 @@ inline constexpr std::array kVideoCounts{&Video::due,
                                          &Video::missed_no_relay,
                                          &Video::missed_full_channel,
                                          &Video::missed_camera,
-                                         &Video::missed_repairs_off};
+                                         &Video::missed_repairs_off,
+                                         &Video::view_shown,
+                                         &Video::dark_loss,
+                                         &Video::dark_unheard,
+                                         &Video::dark_refused,
+                                         &Video::dark_full_channel,
+                                         &Video::dark_camera,
+                                         &Video::dark_display,
+                                         &Video::nobody_ahead};
 // Release 0.2.0 had only the first ones.
 inline constexpr size_t kVideoCountsOfFormat2 = 4;
+
+inline constexpr std::chrono::milliseconds kViewTimeUnit{100};
+inline constexpr std::array kViewTimes{&Video::view_shown,   &Video::dark_loss,         &Video::dark_unheard,
+                                       &Video::dark_refused, &Video::dark_full_channel, &Video::dark_camera,
+                                       &Video::dark_display, &Video::nobody_ahead};
 
 inline Video& operator+=(Video& sum, const Video& part) {
   for (const auto count : kVideoCounts) sum.*count += part.*count;

@@ -115,14 +115,14 @@ void Car::tick(Instant now) {
   parts_->through_channel(now, [&] {
     if (parts_->outbound.sender) parts_->outbound.sender->tick(now);
     parts_->outbound.count_stream_bytes(now);
-    for (Watch& watch : parts_->inbound.watches) parts_->inbound.tick_watch(watch, now);
+    parts_->inbound.tick(now);
     parts_->tick_depositor(now);
   });
 }
 
 Instant Car::next_wakeup() const {
   Instant next = std::min(parts_->link.next_wakeup(), parts_->context.channel.next_wakeup());
-  next = std::min(next, parts_->depositor.next_wakeup());
+  next = std::min({next, parts_->depositor.next_wakeup(), parts_->inbound.views.next_wakeup()});
   if (parts_->outbound.sender) next = std::min(next, parts_->outbound.sender->next_wakeup());
   for (const Watch& watch : parts_->inbound.watches) next = std::min(next, watch.next_wakeup());
   return next;

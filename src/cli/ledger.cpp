@@ -15,10 +15,12 @@ struct Options : LedgerOptions {
 
 // Nothing unless they are sure. The rest of the bill can do without them.
 std::optional<StreamCosts> read_stream_costs(LedgerOptions options, const Grouping& shown) {
+  StreamCosts costs(shown, options.car ? std::optional(CarId{*options.car}) : std::nullopt,
+                    options.site ? std::optional(SiteId{*options.site}) : std::nullopt);
   options.car.reset();
+  options.site.reset();
   options.names_sites = false;
   options.lines_max = kStreamCostLinesMax;
-  StreamCosts costs(shown);
   const auto add = [&](const BillLine& line) {
     costs.add(line);
     return Result<>();
@@ -30,23 +32,25 @@ std::optional<StreamCosts> read_stream_costs(LedgerOptions options, const Groupi
     costs.finish();
     return costs;
   }
-  fmt::print(stderr,
-             "sidelink: cars' cap_used_share is left empty, for want of a sure bill of all streams{}\n",
-             code ? "" : ": " + code.error().message);
+  fmt::print(
+      stderr,
+      "sidelink: cap_used_share and cars' costs are left empty, for want of a sure bill of all streams{}\n",
+      code ? "" : ": " + code.error().message);
   return {};
 }
 
 Result<int> show_bill(const Options& options) {
   const auto by = [&](const char* field) { return std::ranges::count(options.by, field) > 0; };
   const Grouping grouping{by("car"), by("stream"), by("site"), by("day"), by("month")};
-  std::optional<StreamCosts> costs;
-  if (options.video && (grouping.car || options.car)) costs = read_stream_costs(options, grouping);
-  const StatementForm form{
+  StatementForm form{
       .grouping = grouping,
       .price_per_gb = options.price,
       .budget_share = options.video ? std::optional(options.budget_percent / 100) : std::nullopt,
       .one_car = options.car ? std::optional(CarId{*options.car}) : std::nullopt,
-      .costs = costs ? &*costs : nullptr};
+      .one_site = options.site.has_value()};
+  const std::optional<StreamCosts> costs =
+      form.needs_costs() ? read_stream_costs(options, grouping) : std::nullopt;
+  if (costs) form.costs = &*costs;
   return with_bill(options, grouping, [&](WholeBill& bill) {
     return print(bill, form, options.format).map([&] {
       if (const uint64_t legs = bill.lines.total().disputed; legs > 0 && !options.video)

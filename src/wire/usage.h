@@ -37,7 +37,7 @@ struct ReportEntry {
 };
 inline constexpr size_t kReportEntriesMax = 16;
 
-// Names the video of the streams that a car has had to count together.
+// Names the video of the streams that a car has had to count together, and its time outside any.
 inline constexpr StreamId kManyStreams = make_stream_id(Day{}, UINT64_MAX);
 
 using ReportNumber = uint16_t;

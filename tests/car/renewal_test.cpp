@@ -1,26 +1,12 @@
 // Renewed credentials reach cars in the middle of a stream, and cars tell the ledger how they are doing.
 #include "ledger/billing/stream_costs.h"
 #include "ledger/query/standings.h"
-#include "support/trip_test.h"
+#include "support/reports_test.h"
 
 namespace sidelink::test {
 namespace {
 
 constexpr std::array kCars{kSender, kNear, kFar};
-
-class Reports : public TripTest {
- protected:
-  ledger::AskSite ask() {
-    return
-        [this](SiteId site, const ledger::Question& question) { return trip->core(site).answer(question); };
-  }
-
-  Video video_of(CarId car) {
-    const ledger::Grouping whole{.stream = false, .site = false, .day = false};
-    const auto lines = ledger::read_bill(ledger::layout_of(trip->city), {.car = car}, whole, ask()).value();
-    return lines.empty() ? Video{} : lines.front().video;
-  }
-};
 
 class Renewal : public Reports {
  protected:
@@ -166,7 +152,7 @@ struct CapUsed : Reports {
     };
     lose_a_packet_of_every(damaged);
     trip->run(span);
-    ledger::StreamCosts costs({.stream = false, .site = false, .day = false});
+    ledger::StreamCosts costs({.stream = false, .site = false, .day = false}, kSender);
     uint64_t billed = 0;
     const auto lines = ledger::read_bill(ledger::layout_of(trip->city), {}, costs.grouping(), ask()).value();
     for (const ledger::BillLine& line : lines) {
@@ -174,7 +160,7 @@ struct CapUsed : Reports {
       billed += line.billed.total();
     }
     costs.finish();
-    return static_cast<double>(costs.total_of(kSender).value()) / static_cast<double>(billed);
+    return costs.total().of_video.value() / static_cast<double>(billed);
   }
 };
 

@@ -163,9 +163,9 @@ TEST(SqliteStore, RefusesAFolderInUseAndAFileFromANewerRelease) {
     const OpenStore store(folder.path());
     EXPECT_THAT(open_sqlite_store({folder.path()}).error().message, HasSubstr("a running relay is using"));
   }
-  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 11");
+  Database(folder / "ledger.db", Database::Access::kWrite, {}).execute("PRAGMA user_version = 13");
   EXPECT_THAT(open_sqlite_store({folder.path()}).error().message,
-              HasSubstr("ledger.db: its format is version 11"));
+              HasSubstr("ledger.db: its format is version 13"));
   EXPECT_FALSE(fs::exists(folder / "damaged-1.db"));
 }
 

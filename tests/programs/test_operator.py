@@ -68,6 +68,7 @@ class Operator(FleetTest):
         self.assertGreater(lines[0]["stream_bytes"], 10_000 * shown)
         self.assertTrue(0 < lines[0]["cap_used_share"] < 1)
         self.assertGreaterEqual(lines[1]["frames_due"] - lines[1]["frames_missed"], shown)
+        self.assertTrue(2 <= lines[1]["view_shown_s"] <= lines[1]["view_wanted_s"])
 
     def test_frames_missed_while_the_sender_had_repairs_off_are_reported_in_a_later_drive(self) -> None:
         self.start_relays()

@@ -155,8 +155,8 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   if (now - join.began > 2 * wire::kJoinLife) return;
   lost_.reset();
   refused_at_ = welcome->full ? arrived : kLongAgo;
-  if (welcome->full) return stop(now);
   context_.calendar.note_witness(welcome->wall, arrived, arrived - join.began);
+  if (welcome->full) return stop(now);
 
   credential_ = join.credential;
   if (receiver_ && receiver_->stream() == join.stream)

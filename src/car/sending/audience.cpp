@@ -206,6 +206,7 @@ void Audience::answer(const Applicant& applicant, wire::Welcome welcome, Packeti
   if (applicant.refused_before || !has_room_for(car, now)) {
     context_.counters.add(Counter::kJoinsRefused);
     welcome = {.full = true};
+    welcome.wall = context_.wall;  // which dates the time that it waits
   } else {
     welcome.timing.clock = applicant.clock;
     welcome.wall = context_.wall;

@@ -9,6 +9,7 @@
 #include "car/sides/watching.h"
 #include "car/usage/depositor.h"
 #include "car/usage/frame_counter.h"
+#include "car/usage/view_timer.h"
 #include "car/usage/wait_counter.h"
 
 namespace sidelink::car {
@@ -35,12 +36,15 @@ struct Inbound {
   Parts& parts;
   FrameCounter frames;
   WaitCounter waits;
+  ViewTimer views;
   std::list<Watch> watches;
 
   Watch* find_watch(CarId car);
   Receiver* find_receiver(CarId car);
   void note_joined(const Watch& watch, Instant at);
+  ViewTimer::Sight sight_of(const Watch& watch, Instant now) const;
   void tick_watch(Watch& watch, Instant now);
+  void tick(Instant now);
   void on_offer(ByteView datagram, Instant arrived);
 };
 
@@ -72,7 +76,7 @@ struct Parts {
   OfferBoard offers{context};
   OfferBoard repeated_offers{context, true};
   Outbound outbound{*this};
-  Inbound inbound{*this, FrameCounter(context, usage), WaitCounter(usage)};
+  Inbound inbound{*this, FrameCounter(context, usage), WaitCounter(usage), ViewTimer(usage)};
   Membership membership{*this, context};
   Instant ticked_at;
 

@@ -3,6 +3,18 @@
 #include "car/sides/parts.h"
 
 namespace sidelink::car {
+namespace {
+
+constexpr Duration kUnheardAfter = 1500ms;  // three offers
+
+constexpr ViewTimer::Sight kNobodyAhead{&Video::nobody_ahead};
+
+ViewTimer::Count darkness_of(MissCause cause) {
+  if (cause == MissCause::kCamera) return &Video::dark_camera;
+  return cause == MissCause::kFullChannel ? &Video::dark_full_channel : &Video::dark_loss;
+}
+
+}  // namespace
 
 Watch* Inbound::find_watch(CarId car) {
   const auto found = std::ranges::find(watches, car, &Watch::sender);
@@ -22,9 +34,33 @@ void Inbound::note_joined(const Watch& watch, Instant at) {
   }
 }
 
+ViewTimer::Sight Inbound::sight_of(const Watch& watch, Instant now) const {
+  if (const Receiver* receiver = watch.receiver(); receiver != nullptr && !receiver->ended())
+    return {darkness_of(plain_cause(receiver->circumstances(now), {})),
+            receiver->last_in_range() + kUnheardAfter, receiver->stream()};
+  const OfferBoard::Entry* heard = parts.offers.find(watch.sender());
+  if (heard == nullptr || watch.state() == WatchState::kWaiting) return {};
+  const Instant until = heard->last_heard + kUnheardAfter;
+  if (watch.state() == WatchState::kRefusedFull) return {&Video::dark_refused, until, heard->offer.stream};
+  if (watch.state() == WatchState::kChannelFull) return {&Video::dark_full_channel, until};
+  return {darkness_of(plain_cause({.trouble = heard->offer.trouble}, {})), until};
+}
+
+void Inbound::tick(Instant now) {
+  for (Watch& watch : watches) tick_watch(watch, now);
+  if (views.wants_look(parts.context.id(), now)) views.look(parts.context.id(), kNobodyAhead, now);
+}
+
 void Inbound::tick_watch(Watch& watch, Instant now) {
   const size_t handed_before = parts.context.output.frames.size();
+  // It comes first, since the tick may send a stream's last report.
+  if (views.wants_look(watch.sender(), now)) {
+    const ViewTimer::Sight sight = sight_of(watch, now);
+    views.look(watch.sender(), sight, now);
+    if (sight.cause == &Video::dark_refused) parts.depositor.leave_wait(*sight.stream, false, now);
+  }
   watch.tick(now);
+  if (parts.context.output.frames.size() > handed_before) views.note_handed_over(watch.sender(), now);
   waits.note_tick(watch.sender(), watch.next_wakeup(), now);
   const Receiver* receiver = watch.receiver();
   note_joined(watch, now);
@@ -65,17 +101,29 @@ Result<> WatchingSide::watch(CarId sender, Instant now) {
   parts_.inbound.watches.emplace_back(parts_.context, parts_.link, parts_.offers, sender);
   const OfferBoard::Entry* heard = parts_.offers.find(sender);
   parts_.inbound.waits.note_asking(sender, heard != nullptr ? &heard->offer : nullptr, now);
+  parts_.inbound.views.begin(sender, now, {});
   return {};
 }
 
 void WatchingSide::note_asked_earlier(CarId sender, Duration by) {
-  if (parts_.inbound.find_watch(sender) != nullptr) parts_.inbound.waits.note_asked_earlier(sender, by);
+  if (parts_.inbound.find_watch(sender) == nullptr) return;
+  parts_.inbound.waits.note_asked_earlier(sender, by);
+  parts_.inbound.views.note_asked_earlier(sender, by);
+}
+
+// That time is kept as a view of the car itself, which it cannot watch.
+void WatchingSide::note_nobody_ahead(bool nobody, Instant now) {
+  ViewTimer& views = parts_.inbound.views;
+  nobody ? views.begin(parts_.context.id(), now, kNobodyAhead) : views.end(parts_.context.id(), {}, now);
 }
 
 void WatchingSide::unwatch(CarId sender, Instant now) {
   parts_.inbound.frames.forget(sender);
   parts_.inbound.waits.forget(sender, now);
   if (Watch* watch = parts_.inbound.find_watch(sender)) {
+    const ViewTimer::Sight sight = parts_.inbound.sight_of(*watch, now);
+    parts_.inbound.views.end(sender, sight.stream, now);
+    if (sight.cause == &Video::dark_refused) parts_.depositor.leave_wait(*sight.stream, true, now);
     watch->stop(now);
     watch->withdraw(now);
   }
@@ -86,7 +134,10 @@ void WatchingSide::note_decode_time(CarId sender, Duration spent) {
   if (Receiver* receiver = parts_.inbound.find_receiver(sender)) receiver->note_decode_time(spent);
 }
 
-void WatchingSide::note_outcome(const FrameOutcome& outcome) { parts_.inbound.frames.note_outcome(outcome); }
+void WatchingSide::note_outcome(const FrameOutcome& outcome) {
+  parts_.inbound.frames.note_outcome(outcome);
+  parts_.inbound.views.note_outcome(outcome);
+}
 
 void WatchingSide::note_decode_failed(CarId sender) {
   if (Receiver* receiver = parts_.inbound.find_receiver(sender)) receiver->note_decode_failed();

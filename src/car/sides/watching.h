@@ -16,6 +16,7 @@ class WatchingSide {
   Result<> watch(CarId sender, Instant now);
   void note_asked_earlier(CarId sender, Duration by);  // than the watch() just made, so more frames were due
   void unwatch(CarId sender, Instant now);
+  void note_nobody_ahead(bool nobody, Instant now);     // the car ahead is wanted, and there is none to watch
   void note_decode_time(CarId sender, Duration spent);  // repairs must leave this much time
   void note_outcome(const FrameOutcome& outcome);       // of each frame that was handed over
   void note_decode_failed(CarId sender);  // frames are withheld until a key frame, which is asked for

@@ -23,6 +23,10 @@ Duration gap_at(double loss, bool crowded) {
 
 constexpr Duration kPleaLasts = 2s;
 
+// Each of a stream's cars pays about 300 bytes to hand in a refused viewer's deposit.
+constexpr Duration kFirstWaitGap = 2s;
+constexpr Duration kWaitGap = 5s;
+
 // Bounds the public-key work that forgeries can cause.
 constexpr Duration kPauseAfterForgery = 20ms;
 
@@ -72,12 +76,27 @@ void Depositor::plead_if_unheard(const Viewer& viewer, Instant now) {
   context_.send_in_gap(datagram, kRoutineWaitMax, now);
 }
 
+void Depositor::leave_wait(StreamId stream, bool last, Instant now) {
+  if (now - kWaitGap > wait_due_) wait_due_ = now + kFirstWaitGap;
+  if (now < wait_due_ && !last) return;
+  wait_due_ = now + kWaitGap;
+  // It replaces any earlier deposit, so it has that one's bytes too.
+  wire::Deposit deposit{context_.id(), context_.writer, ++number_, usage_.newest_unsaved_bytes()};
+  const std::optional<wire::ReportEntry> wait = usage_.unsaved_video(stream);
+  if (!wait || deposit.entries.size() == wire::kReportEntriesMax) return;
+  deposit.entries.push_back(*wait);
+  send(wire::sign_deposit(deposit, context_.config.identity), stream, now);
+}
+
+void Depositor::send(ByteView deposit, StreamId stream, Instant now) {
+  Bytes datagram = wire::begin_direct(wire::Kind::kDeposit, stream, {});
+  ByteWriter(datagram).put_bytes(deposit);
+  context_.send_in_gap(datagram, kRoutineWaitMax, now);
+}
+
 void Depositor::send(ByteView deposit, Instant now) {
   for (const auto& [stream, left] : streams_) {
-    if (now - left > kSentAfterStream) continue;
-    Bytes datagram = wire::begin_direct(wire::Kind::kDeposit, stream, {});
-    ByteWriter(datagram).put_bytes(deposit);
-    context_.send_in_gap(datagram, kRoutineWaitMax, now);
+    if (now - left <= kSentAfterStream) send(deposit, stream, now);
   }
 }
 

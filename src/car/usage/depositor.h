@@ -26,10 +26,13 @@ class Depositor {
   };
   // Only a sender knows that it hears a viewer badly. It then pleads for more of that viewer's deposits.
   void plead_if_unheard(const Viewer& viewer, Instant now);
+  // A viewer that is refused has no stream to pay for a report, so that stream's cars take in what it missed.
+  void leave_wait(StreamId stream, bool last, Instant now);
   void on_deposit(StreamId stream, ByteView bytes, Instant now);
 
  private:
   void send(ByteView deposit, Instant now);
+  void send(ByteView deposit, StreamId stream, Instant now);
   void take_back(const wire::Deposit& deposit);
 
   Context& context_;
@@ -45,6 +48,7 @@ class Depositor {
   Instant given_back_at_ = kLongAgo;
   RecentSet<std::set<std::pair<WriterId, uint32_t>>> taken_back_{
       kDepositsKeptMax};  // a repeat costs no report
+  Instant wait_due_ = kLongAgo;
   Instant forged_at_ = kLongAgo;
 };
 

@@ -182,13 +182,21 @@ void UsageLog::count_video(StreamId stream, const Video& video) {
   waiting_video_[stream] += video;
 }
 
-void UsageLog::file_video(StreamId stream, const Video& video) {
+EntryKey UsageLog::video_key_of(StreamId stream) const {
   const auto last =
       std::ranges::find_if(served_at_, [&](const auto& each) { return same_stream(each.first, stream); });
-  const SiteId site = last == served_at_.end() ? home_ : last->second;
-  const EntryKey key = key_of(on_day(stream, today()), site);
+  return key_of(on_day(stream, today()), last == served_at_.end() ? home_ : last->second);
+}
+
+std::optional<wire::ReportEntry> UsageLog::unsaved_video(StreamId stream) const {
+  const auto found = totals_.find(video_key_of(stream));
+  return found == totals_.end() ? std::nullopt : std::optional(entry_of(found->first, found->second));
+}
+
+void UsageLog::file_video(StreamId stream, const Video& video) {
+  const EntryKey key = video_key_of(stream);
   const bool own_leg = totals_.size() < kTotalsWithVideoMax || find(key) != nullptr;
-  add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), site), .video = video});
+  add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), key.site), .video = video});
 }
 
 wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {

@@ -68,7 +68,8 @@ class UsageLog {
   bool stranded() const { return stranded_; }
   bool unanswered() const;  // for longer than a working path takes
   bool awaits_relay() const { return stranded_ || unacknowledged_since_ != kNever; }
-  std::vector<wire::ReportEntry> newest_unsaved_bytes() const;  // as many as a report holds
+  std::vector<wire::ReportEntry> newest_unsaved_bytes() const;            // as many as a report holds
+  std::optional<wire::ReportEntry> unsaved_video(StreamId stream) const;  // of today
   // A relay has our counts. Its reply says whether it has the deposit too, if one went with them.
   void note_taken(const wire::Reply& reply, ByteView deposit);
   SpareCopies& spares() { return spares_; }
@@ -106,6 +107,7 @@ class UsageLog {
   void file_video(StreamId stream, const Video& video);
   void file_waiting_video();
   EntryKey key_of(StreamId stream_on_day, SiteId site) const;
+  EntryKey video_key_of(StreamId stream) const;
   EntryKey key_of(const wire::ReportEntry& entry) const;
   const Totals* find(const EntryKey& key) const;
   void put_away(std::map<EntryKey, Totals>::iterator totals);

@@ -15,7 +15,7 @@ std::chrono::sys_days from_civil(absl::CivilDay day) {
   return std::chrono::sys_days{std::chrono::days{day - kEpoch}};
 }
 
-constexpr size_t kFieldsMax = 20;
+constexpr size_t kFieldsMax = 24;
 using Field = std::pair<const char*, Cell>;
 
 std::vector<Field> names_of(const BillLine& line, const Grouping& by) {
@@ -50,48 +50,74 @@ Cell ratio(double part, uint64_t whole) {
   return whole == 0 ? Cell{} : Money{part / static_cast<double>(whole)};
 }
 
-void add_main_cause(std::vector<Field>& fields, const Video& video, uint64_t missed) {
-  const std::array causes{
-      std::pair{video.missed_cap, "cap"},           std::pair{video.missed_slow_cell, "slow_cell"},
-      std::pair{video.missed_no_relay, "no_relay"}, std::pair{video.missed_full_channel, "full_channel"},
-      std::pair{video.missed_camera, "camera"},     std::pair{video.missed_repairs_off, "repairs_off"}};
-  const auto [frames, name] = std::ranges::max(causes, {}, [](const auto& cause) { return cause.first; });
-  fields.emplace_back("main_cause", frames == 0 ? Cell{} : Cell{name});
-  fields.emplace_back("main_cause_share", frames == 0 ? Cell{} : ratio(static_cast<double>(frames), missed));
+using Cause = std::pair<uint64_t, const char*>;
+
+void add_main_cause(std::vector<Field>& fields, std::pair<const char*, const char*> columns,
+                    std::initializer_list<Cause> causes, uint64_t missed) {
+  const auto [count, name] = std::ranges::max(causes, {}, &Cause::first);
+  fields.emplace_back(columns.first, count == 0 ? Cell{} : Cell{name});
+  fields.emplace_back(columns.second, count == 0 ? Cell{} : ratio(static_cast<double>(count), missed));
 }
 
-Cell cap_used(const BillLine& line, const StatementForm& form) {
+void add_view_fields(std::vector<Field>& fields, const Video& video) {
+  const std::initializer_list<Cause> causes{
+      {video.dark_loss, "loss"},       {video.dark_unheard, "unheard"},
+      {video.dark_refused, "refused"}, {video.dark_full_channel, "full_channel"},
+      {video.dark_camera, "camera"},   {video.dark_display, "display"}};
+  uint64_t dark = 0;
+  for (const Cause& cause : causes) dark += cause.first;
+  const auto seconds = [](uint64_t time) {
+    constexpr uint64_t kPerSecond = std::chrono::seconds(1) / kViewTimeUnit;
+    return (time + kPerSecond / 2) / kPerSecond;
+  };
+  fields.emplace_back("view_wanted_s", seconds(video.view_shown + dark));
+  fields.emplace_back("view_shown_s", seconds(video.view_shown));
+  fields.emplace_back("view_lost_share", ratio(static_cast<double>(dark), video.view_shown + dark));
+  add_main_cause(fields, {"view_lost_cause", "view_lost_cause_share"}, causes, dark);
+  fields.emplace_back("nobody_ahead_s", seconds(video.nobody_ahead));
+}
+
+// A line has all bytes of its streams only if it is of every car and site. A site's own bytes do include both
+// legs of the repairs that it made.
+StreamCosts::Cost cost_of(const BillLine& line, const StatementForm& form) {
   const Grouping& by = form.grouping;
-  std::optional<uint64_t> bytes;
-  if (!by.car && !form.one_car) {
-    bytes = line.billed.total();
-  } else if (form.costs != nullptr) {
-    const CarId car = form.one_car.value_or(line.car);
-    bytes =
-        by.stream || by.site || by.day || by.month ? form.costs->of(car, line) : form.costs->total_of(car);
-  }
-  if (!bytes) return {};
-  return ratio(static_cast<double>(*bytes) / form.budget_share.value_or(1), line.video.stream_bytes);
+  const auto own = static_cast<double>(line.billed.total());
+  if (!form.needs_costs()) return {own, own};
+  const bool is_total = !(by.car || by.stream || by.site || by.day || by.month);
+  StreamCosts::Cost cost{{}, {}};
+  if (form.costs != nullptr) cost = is_total ? form.costs->total() : form.costs->of(line);
+  if (!by.car && !form.one_car) cost.of_rescues = own;
+  return cost;
 }
 
 void add_video_fields(std::vector<Field>& fields, const BillLine& line, const StatementForm& form) {
   const Video& video = line.video;
   const uint64_t missed = video.due - std::min(video.shown, video.due);
+  const auto [of_video, of_rescues] = cost_of(line, form);
   fields.emplace_back("frames_due", video.due);
   fields.emplace_back("frames_missed", missed);
   fields.emplace_back("missed_share", ratio(static_cast<double>(missed), video.due));
   fields.emplace_back("frames_rescued", video.rescued);
   fields.emplace_back("stream_bytes", video.stream_bytes);
   fields.emplace_back("bytes", line.billed.total());
-  fields.emplace_back("cap_used_share", cap_used(line, form));
+  fields.emplace_back(
+      "cap_used_share",
+      of_video ? ratio(*of_video / form.budget_share.value_or(1), video.stream_bytes) : Cell{});
   Cell& per_rescued = fields.emplace_back("bytes_per_rescued_frame", std::monostate{}).second;
-  if (video.rescued > 0) per_rescued = line.billed.total() / video.rescued;
-  if (form.price_per_gb) {
-    const double cost_of_1000 = static_cast<double>(line.billed.total()) * *form.price_per_gb / 1e6;
-    fields.emplace_back("cost_per_1000_rescued", ratio(cost_of_1000, video.rescued));
-  }
+  if (of_rescues && video.rescued > 0) per_rescued = static_cast<uint64_t>(*of_rescues) / video.rescued;
+  if (form.price_per_gb)
+    fields.emplace_back("cost_per_1000_rescued",
+                        of_rescues ? ratio(*of_rescues * *form.price_per_gb / 1e6, video.rescued) : Cell{});
   fields.emplace_back("narrow_share", ratio(static_cast<double>(video.narrow), video.shown));
-  add_main_cause(fields, video, missed);
+  add_main_cause(fields, {"main_cause", "main_cause_share"},
+                 {{video.missed_cap, "cap"},
+                  {video.missed_slow_cell, "slow_cell"},
+                  {video.missed_no_relay, "no_relay"},
+                  {video.missed_full_channel, "full_channel"},
+                  {video.missed_camera, "camera"},
+                  {video.missed_repairs_off, "repairs_off"}},
+                 missed);
+  add_view_fields(fields, video);
 }
 
 std::vector<Field> fields_of(const BillLine& line, const StatementForm& form) {

@@ -23,8 +23,10 @@ struct StatementForm {
   // If given, it shows what viewers got for those bytes. This is the cap, as a share of stream bytes.
   std::optional<double> budget_share;
   std::optional<CarId> one_car;        // the bill leaves out the other cars of its streams
-  const StreamCosts* costs = nullptr;  // without them, a line of one car has no share of the cap
+  const StreamCosts* costs = nullptr;  // without them, the cells that need them are empty
+  bool one_site = false;
 
+  bool needs_costs() const { return budget_share && (grouping.car || one_car || grouping.site || one_site); }
   Sheet frame(const BillLine& total) const;  // the columns and the total, with no rows
   std::vector<Cell> row(const BillLine& line) const;
 };

@@ -4,36 +4,46 @@
 
 namespace sidelink::ledger {
 
-void StreamCosts::add(const BillLine& line) {
-  Cost& cost = streams_[{line.stream, line.site, line.day}];
-  cost.billed += line.billed.total();
-  if (line.video.stream_bytes > cost.stream_bytes) cost = {cost.billed, line.video.stream_bytes, line.car};
+StreamCosts::Key StreamCosts::key_of(const BillLine& line) const {
+  return {shown_.car ? line.car : CarId{}, shown_.stream ? line.stream : StreamId{},
+          shown_.site ? line.site : SiteId{}, shown_.day || shown_.month ? line.day : Day{}};
 }
 
-StreamCosts::Part StreamCosts::shown_part(StreamId stream, SiteId site, Day day) const {
-  return {shown_.stream ? stream : StreamId{}, site, day};
+void StreamCosts::add(const BillLine& line) {
+  const StreamId name = on_day(line.stream, Day{});
+  const Video& video = line.video;
+  Stream& stream = streams_[name];
+  stream.billed += line.billed.total();
+  stream.stream_bytes += video.stream_bytes;
+  stream.rescued += video.rescued;
+  stream.due += video.due;
+  if (video.stream_bytes + video.due + video.rescued > 0 && car_.value_or(line.car) == line.car &&
+      site_.value_or(line.site) == line.site)
+    parts_.push_back({{video.stream_bytes, video.rescued, video.due}, name, key_of(line)});
 }
 
 void StreamCosts::finish() {
-  for (const auto& [part, cost] : std::exchange(streams_, {})) {
-    if (cost.stream_bytes == 0) continue;
-    const auto& [stream, site, day] = part;
-    for (auto* sum : {&lines_.try_emplace({cost.sender, shown_part(stream, site, day)}, 0).first->second,
-                      &totals_.try_emplace(cost.sender, 0).first->second}) {
-      if (same_stream(stream, wire::kManyStreams)) sum->reset();
-      if (*sum) **sum += cost.billed;
+  for (const Part& part : std::exchange(parts_, {})) {
+    const Stream& stream = streams_.at(part.stream);
+    const auto share_out = [&](std::optional<double>& sum, uint64_t amount, uint64_t whole) {
+      if (amount == 0) return;
+      if (same_stream(part.stream, wire::kManyStreams)) sum.reset();
+      if (sum)
+        *sum += static_cast<double>(stream.billed) * static_cast<double>(amount) / static_cast<double>(whole);
+    };
+    for (Cost* cost : {&lines_[part.shown], &total_}) {
+      share_out(cost->of_video, part.stream_bytes, stream.stream_bytes);
+      // A stream that rescued nothing still paid for the chance.
+      stream.rescued > 0 ? share_out(cost->of_rescues, part.rescued, stream.rescued)
+                         : share_out(cost->of_rescues, part.due, stream.due);
     }
   }
+  streams_.clear();
 }
 
-std::optional<uint64_t> StreamCosts::of(CarId sender, const BillLine& line) const {
-  const auto found = lines_.find({sender, shown_part(line.stream, line.site, line.day)});
-  return found == lines_.end() ? std::nullopt : found->second;
-}
-
-std::optional<uint64_t> StreamCosts::total_of(CarId sender) const {
-  const auto found = totals_.find(sender);
-  return found == totals_.end() ? std::nullopt : found->second;
+StreamCosts::Cost StreamCosts::of(const BillLine& line) const {
+  const auto found = lines_.find(key_of(line));
+  return found == lines_.end() ? Cost{{}, {}} : found->second;
 }
 
 }  // namespace sidelink::ledger

@@ -1,5 +1,6 @@
-// The cap is on all of a stream's cars together. So a bill by car needs, for each line, what all cars were
-// billed for the streams that this line's car sent.
+// A stream's bytes are spread over its cars and sites, and none of them has those that its own video caused:
+// a viewer's repairs are uploaded by its sender, and a second relay has bytes and no video. So each stream's
+// whole bill is shared out, once by the video that was sent and once by the frames that were rescued.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -13,31 +14,48 @@ inline constexpr uint64_t kStreamCostLinesMax = 2'000'000;
 
 class StreamCosts {
  public:
-  explicit StreamCosts(const Grouping& shown) : shown_(shown) {}
+  // In bytes. Each is nothing if a car has counted the video of many streams together.
+  struct Cost {
+    std::optional<double> of_video = 0;
+    std::optional<double> of_rescues = 0;
+  };
 
-  // It takes every car's lines in this grouping, and then finish().
-  Grouping grouping() const { return {true, true, shown_.site, shown_.day, shown_.month}; }
+  // The bill that is shown may be of only one car or site.
+  explicit StreamCosts(const Grouping& shown, std::optional<CarId> car = {}, std::optional<SiteId> site = {})
+      : shown_(shown), car_(car), site_(site) {}
+
+  // It takes the lines of every car and site in this grouping, and then finish().
+  Grouping grouping() const { return {true, true, shown_.site || site_, shown_.day, shown_.month}; }
   void add(const BillLine& line);
   void finish();
 
-  // Each gives nothing if that car has counted the video of many streams together.
-  std::optional<uint64_t> of(CarId sender, const BillLine& line) const;
-  std::optional<uint64_t> total_of(CarId sender) const;
+  Cost of(const BillLine& line) const;
+  const Cost& total() const { return total_; }
 
  private:
-  using Part = std::tuple<StreamId, SiteId, Day>;
-  struct Cost {
-    uint64_t billed = 0;
+  using Key = std::tuple<CarId, StreamId, SiteId, Day>;
+  struct Amounts {
     uint64_t stream_bytes = 0;
-    CarId sender{};
+    uint64_t rescued = 0;
+    uint64_t due = 0;
+  };
+  struct Stream : Amounts {
+    uint64_t billed = 0;
+  };
+  struct Part : Amounts {
+    StreamId stream{};
+    Key shown;
   };
 
-  Part shown_part(StreamId stream, SiteId site, Day day) const;
+  Key key_of(const BillLine& line) const;
 
   Grouping shown_;
-  absl::btree_map<Part, Cost> streams_;
-  absl::btree_map<std::pair<CarId, Part>, std::optional<uint64_t>> lines_;
-  absl::btree_map<CarId, std::optional<uint64_t>> totals_;
+  std::optional<CarId> car_;
+  std::optional<SiteId> site_;
+  absl::btree_map<StreamId, Stream> streams_;  // whatever their days
+  std::vector<Part> parts_;
+  absl::btree_map<Key, Cost> lines_;
+  Cost total_;
 };
 
 }  // namespace sidelink::ledger

@@ -9,7 +9,8 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr int kApplicationId = 0x534c4c47;  // "SLLG"
+constexpr int kFirstVersionAfterChanges = 8;  // none from it on can hold a change of sites that 0.5.0 began
+constexpr int kApplicationId = 0x534c4c47;    // "SLLG"
 
 constexpr const char* kVersion1 = R"(
   CREATE TABLE entries (key BLOB PRIMARY KEY, up INTEGER, down INTEGER, checksum INTEGER) WITHOUT ROWID;
@@ -105,8 +106,8 @@ void check_tables(const Database& database, int64_t version) {
 // No later release will take a number that is far from this one's, or a single bit away.
 void check_version(int64_t version) {
   constexpr int64_t kVersionMax = 63;
-  constexpr int64_t kSkipped = 7;
-  if (version >= 1 && version <= kFileVersion && version != kSkipped) return;
+  constexpr std::array kSkipped{7, 9, 10};
+  if (version >= 1 && version <= kFileVersion && std::ranges::count(kSkipped, version) == 0) return;
   if (version < kFileVersion || version > kVersionMax ||
       std::has_single_bit(static_cast<uint64_t>(version ^ kFileVersion)))
     throw_damaged(fmt::format("no release writes format {}", version));
@@ -148,7 +149,8 @@ int open_schema(Database& database, Database::Access access) {
   const int64_t version = database.value_of("PRAGMA user_version");
   check_version(version);
   if (writing) check_tables(database, version);
-  if (access != Database::Access::kRead && version < kFileVersion) refuse_unfinished_change(database);
+  if (access != Database::Access::kRead && version < kFirstVersionAfterChanges)
+    refuse_unfinished_change(database);
   if (!writing && version < kFirstVersionWithRecent &&
       database.value_of("SELECT count(*) FROM sqlite_schema WHERE name = 'recent'") == 0) {
     database.execute("PRAGMA temp_store = MEMORY");

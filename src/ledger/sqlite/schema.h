@@ -19,8 +19,8 @@
 
 namespace sidelink::ledger {
 
-// There is no version 7, which earlier releases would take for damage. They refuse this one.
-inline constexpr int kFileVersion = 8;
+// There are no versions 7, 9 and 10, which earlier releases would take for damage. They refuse this one.
+inline constexpr int kFileVersion = 11;
 
 // Brings the database to the present format, and gives the version that it had. A file that is only read
 // stays as it is, and `database` becomes a converted copy if need be.

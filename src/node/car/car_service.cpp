@@ -69,7 +69,7 @@ Result<> CarService::start_core(MemberFiles files) {
   if (opening.valid()) disk_writer_->await_file(std::move(opening));
   streaming_.emplace(car_);
   membership_.emplace(car_, std::move(files), *disk_writer_, [this] { follow_city(); });
-  health_.emplace(car_, *disk_writer_, streaming_->overdue(), membership_->credential());
+  health_.emplace(car_, *disk_writer_, *streaming_, membership_->credential());
   each_second_.emplace(loop, [this] {
     membership_->follow_renewals();
     follow_settings();

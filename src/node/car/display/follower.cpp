@@ -26,9 +26,11 @@ Follower::Follower(EventLoop& loop, CarProcess& car, const car::Fixes& fixes, Wa
       status_{screen_, {}, "looking for the car ahead"},
       task_(loop, [this] { return look(); }) {
   outlet_->view.explain_absence(status_.reason);
+  car_.change().note_nobody_ahead(true, car_.now());
 }
 
 Follower::~Follower() {
+  car_.change().note_nobody_ahead(false, car_.now());
   if (status_.car) watches_.remove(*status_.car, Watches::As::kAhead);
   outlet_->view.annotate({});
   outlet_->view.explain_absence(std::string(kWatchEnded));
@@ -67,6 +69,7 @@ Instant Follower::look() {
     if (const Result<> added = next.car ? watches_.add(*next.car, Watches::As::kAhead, outlet_) : Result<>();
         !added)
       next = {screen_, {}, added.error().message};
+    car_.change().note_nobody_ahead(!next.car, car_.now());
   }
   if (next.car) watches_.set_whereabouts(*next.car, ahead_.whereabouts());
   if (!next.car && next.notes != status_.notes) outlet_->view.annotate(next.notes);

@@ -49,6 +49,7 @@ void SourceHealth::add(const Sample& sample) {
   // A source is given time to start, and its rate is judged from its first picture.
   if (samples_.empty()) began_ = sample.at;
   samples_.push_back(sample);
+  has_worked_ = true;
 }
 
 void SourceHealth::note_key_wanted(bool wanted, Instant now) {
@@ -60,6 +61,8 @@ void SourceHealth::note_key_wanted(bool wanted, Instant now) {
 
 Diagnosis SourceHealth::diagnose(Instant now) {
   Diagnosis diagnosis = diagnose_source(now);
+  dead_ = samples_.empty() && now - began_ >= kExplainAfter &&
+          (diagnosis.trouble == SenderTrouble::kCamera || diagnosis.trouble == SenderTrouble::kFrozenCamera);
   // Each frame bears the mark itself, so any other trouble goes first.
   if (!diagnosis.text.empty() || now - repeats_at_ > kCaptureGapMax) return diagnosis;
   return {

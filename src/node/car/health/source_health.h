@@ -45,6 +45,9 @@ class SourceHealth {
   void note_key_wanted(bool wanted, Instant now);
 
   Diagnosis diagnose(Instant now);
+  // As of the last diagnosis: the camera has given no true picture for kExplainAfter.
+  bool is_dead() const { return dead_; }
+  bool has_worked() const { return has_worked_; }
 
  private:
   struct Sample {
@@ -60,6 +63,8 @@ class SourceHealth {
 
   Settings settings_;
   Instant began_;
+  bool has_worked_ = false;
+  bool dead_ = false;
   std::deque<Sample> samples_;  // of the last kExplainAfter
   Diagnosis problem_;
   Instant problem_at_ = kLongAgo;

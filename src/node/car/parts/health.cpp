@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/car/parts/car_status.h"
+#include "node/car/parts/streaming.h"
 #include "node/io/busy.h"
 #include "node/service/metrics.h"
 
@@ -28,7 +29,8 @@ void HealthPart::look() {
   path_monitor_.look(core, car_.process->troubles().repairs, car_.cellular->counters().datagrams_in);
   log_change(shared_clock_logged_, core.shared_clock_state());
   version_monitor_.look(core.counters()[car::Counter::kOldVersion], "a car in range", car_.clock.now());
-  for (const Overdue* work : {&source_work_, &std::as_const(Busy::all())}) std::ignore = work->check();
+  for (const Overdue* work : {&streaming_.overdue(), &std::as_const(Busy::all())})
+    std::ignore = work->check();
   std::ignore = disk_health();
 }
 
@@ -40,7 +42,7 @@ Result<> HealthPart::readiness() const {
         "give it the list from `sidelink renew`, and reload it",
         text_of(car_.clock.wall()));
   if (!car_.direct->down().empty()) return fail("{}", car_.direct->down());
-  return disk_health().and_then([this] { return source_work_.check(); }).and_then([] {
+  return disk_health().and_then([this] { return streaming_.readiness(); }).and_then([] {
     return Busy::all().check();
   });
 }

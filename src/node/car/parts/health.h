@@ -9,12 +9,14 @@
 
 namespace sidelink::node {
 
+class StreamingPart;
+
 // All of it belongs to the loop's thread.
 class HealthPart {
  public:
-  HealthPart(CarBase& car, DiskWriter& disk_writer, const Overdue& source_work,
+  HealthPart(CarBase& car, DiskWriter& disk_writer, const StreamingPart& streaming,
              const wire::Credential& credential)
-      : car_(car), disk_writer_(disk_writer), source_work_(source_work), credential_(credential) {}
+      : car_(car), disk_writer_(disk_writer), streaming_(streaming), credential_(credential) {}
 
   void look();  // once a second
   Result<> readiness() const;
@@ -26,7 +28,7 @@ class HealthPart {
 
   CarBase& car_;
   DiskWriter& disk_writer_;
-  const Overdue& source_work_;
+  const StreamingPart& streaming_;
   const wire::Credential& credential_;
   ClockMonitor clock_monitor_;
   PathMonitor path_monitor_;

@@ -122,6 +122,14 @@ void StreamingPart::follow_settings() {
   }
 }
 
+Result<> StreamingPart::readiness() const {
+  const FeedKeeper::Status feed = feeds_.status();
+  if (Result<> timely = feeds_.overdue().check(); !timely) return timely;
+  if (feed.source ? feed.source->health.is_dead() : feed.failed)
+    return fail("the camera gives no video: {}", feed.source ? feed.source->trouble : feed.trouble);
+  return {};
+}
+
 void StreamingPart::report(CarStatus& status) const {
   const car::Car& core = car_.process->core();
   status.stream = core.own_stream();

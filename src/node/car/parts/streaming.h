@@ -30,6 +30,7 @@ class StreamingPart {
   // On the loop's thread.
   void follow_settings();
   const Overdue& overdue() const { return feeds_.overdue(); }
+  Result<> readiness() const;
   void report(CarStatus& status) const;
   void add_metrics(Metrics& out) const;
 

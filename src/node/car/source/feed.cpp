@@ -49,7 +49,12 @@ StreamHandle::StreamHandle(EventLoop& loop, CarProcess& car, Feed& feed, const S
     : loop_(loop), car_(car), feed_(feed), chained_(source.chained) {
   ask(loop_, [&] {
     car_.change().start_streaming(source);
-    review_.emplace(loop_, [this] { return review(); });
+    review_.emplace(loop_, [this] {
+      const Instant next = review();
+      // Its offers go on, so that viewers know a dead camera from a car that is out of range.
+      if (state_.health.is_dead() && state_.health.has_worked()) car_.change().skip_frame(car_.now());
+      return next;
+    });
   });
 }
 

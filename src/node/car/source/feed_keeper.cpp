@@ -162,7 +162,8 @@ FeedKeeper::Status FeedKeeper::status() const {
   if (!wanted_) return {};
   if (wanted_->source) return {true, wanted_->source, "", wanted_->encodes};
   if (wanted_ != served_) return {true, nullptr, "the last source has not stopped yet"};
-  return {true, nullptr, wanted_->failure.value_or(Error{"the source has not answered yet"}).message};
+  return {true, nullptr, wanted_->failure.value_or(Error{"the source has not answered yet"}).message, false,
+          wanted_->failure.has_value()};
 }
 
 }  // namespace sidelink::node

@@ -26,6 +26,7 @@ class FeedKeeper {
     std::shared_ptr<SourceState> source;  // null until it is open
     std::string trouble;                  // why it is not
     bool given_pictures = false;          // by a caller, whose next would undo a stop
+    bool failed = false;                  // to open, at the last try
   };
 
   explicit FeedKeeper(Calls calls);
