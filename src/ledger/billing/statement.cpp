@@ -79,12 +79,12 @@ void add_view_fields(std::vector<Field>& fields, const Video& video) {
 
 // A line has all bytes of its streams only if it is of every car and site. A site's own bytes do include both
 // legs of the repairs that it made.
-StreamCosts::Cost cost_of(const BillLine& line, const StatementForm& form) {
+StreamCost cost_of(const BillLine& line, const StatementForm& form) {
   const Grouping& by = form.grouping;
   const auto own = static_cast<double>(line.billed.total());
   if (!form.needs_costs()) return {own, own};
   const bool is_total = !(by.car || by.stream || by.site || by.day || by.month);
-  StreamCosts::Cost cost{{}, {}};
+  StreamCost cost{{}, {}};
   if (form.costs != nullptr) cost = is_total ? form.costs->total() : form.costs->of(line);
   if (!by.car && !form.one_car) cost.of_rescues = own;
   return cost;

@@ -19,7 +19,7 @@ void StreamCosts::add(const BillLine& line) {
   stream.due += video.due;
   if (video.stream_bytes + video.due + video.rescued > 0 && car_.value_or(line.car) == line.car &&
       site_.value_or(line.site) == line.site)
-    parts_.push_back({{video.stream_bytes, video.rescued, video.due}, name, key_of(line)});
+    parts_.push_back({video.stream_bytes, video.rescued, video.due, name, key_of(line)});
 }
 
 void StreamCosts::finish() {
@@ -31,7 +31,7 @@ void StreamCosts::finish() {
       if (sum)
         *sum += static_cast<double>(stream.billed) * static_cast<double>(amount) / static_cast<double>(whole);
     };
-    for (Cost* cost : {&lines_[part.shown], &total_}) {
+    for (StreamCost* cost : {&lines_[part.shown], &total_}) {
       share_out(cost->of_video, part.stream_bytes, stream.stream_bytes);
       // A stream that rescued nothing still paid for the chance.
       stream.rescued > 0 ? share_out(cost->of_rescues, part.rescued, stream.rescued)
@@ -41,9 +41,9 @@ void StreamCosts::finish() {
   streams_.clear();
 }
 
-StreamCosts::Cost StreamCosts::of(const BillLine& line) const {
+StreamCost StreamCosts::of(const BillLine& line) const {
   const auto found = lines_.find(key_of(line));
-  return found == lines_.end() ? Cost{{}, {}} : found->second;
+  return found == lines_.end() ? StreamCost{{}, {}} : found->second;
 }
 
 }  // namespace sidelink::ledger

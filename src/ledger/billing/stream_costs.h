@@ -12,14 +12,14 @@ namespace sidelink::ledger {
 // A longer bill of streams is not read for this, since a bill by car would then take minutes.
 inline constexpr uint64_t kStreamCostLinesMax = 2'000'000;
 
+// In bytes. Each is nothing if a car has counted the video of many streams together.
+struct StreamCost {
+  std::optional<double> of_video = 0;
+  std::optional<double> of_rescues = 0;
+};
+
 class StreamCosts {
  public:
-  // In bytes. Each is nothing if a car has counted the video of many streams together.
-  struct Cost {
-    std::optional<double> of_video = 0;
-    std::optional<double> of_rescues = 0;
-  };
-
   // The bill that is shown may be of only one car or site.
   explicit StreamCosts(const Grouping& shown, std::optional<CarId> car = {}, std::optional<SiteId> site = {})
       : shown_(shown), car_(car), site_(site) {}
@@ -29,21 +29,17 @@ class StreamCosts {
   void add(const BillLine& line);
   void finish();
 
-  Cost of(const BillLine& line) const;
-  const Cost& total() const { return total_; }
+  StreamCost of(const BillLine& line) const;
+  const StreamCost& total() const { return total_; }
 
  private:
   using Key = std::tuple<CarId, StreamId, SiteId, Day>;
-  struct Amounts {
-    uint64_t stream_bytes = 0;
-    uint64_t rescued = 0;
-    uint64_t due = 0;
+  struct Stream {
+    uint64_t stream_bytes, rescued, due, billed;
   };
-  struct Stream : Amounts {
-    uint64_t billed = 0;
-  };
-  struct Part : Amounts {
-    StreamId stream{};
+  struct Part {
+    uint64_t stream_bytes, rescued, due;
+    StreamId stream;
     Key shown;
   };
 
@@ -54,8 +50,8 @@ class StreamCosts {
   std::optional<SiteId> site_;
   absl::btree_map<StreamId, Stream> streams_;  // whatever their days
   std::vector<Part> parts_;
-  absl::btree_map<Key, Cost> lines_;
-  Cost total_;
+  absl::btree_map<Key, StreamCost> lines_;
+  StreamCost total_;
 };
 
 }  // namespace sidelink::ledger
