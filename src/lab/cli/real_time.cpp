@@ -34,6 +34,7 @@ Result<> write_counters(const std::filesystem::path& folder, const Progress& pro
   nlohmann::json counters = nlohmann::json::object();
   for (const auto& [name, count] : progress.cars) counters["car." + name] = count;
   for (const auto& [name, count] : progress.relays) counters["relay." + name] = count;
+  counters["harness.lag_p99_us"] = progress.lag_p99.count();
   return write_file_atomically(folder / "counters.json", counters.dump(2) + "\n");
 }
 
@@ -44,6 +45,9 @@ void add_run_options(CLI::App& options, RunArguments& arguments) {
       ->required();
   options.add_option("--out", arguments.options.folder, "The folder for the records and the results")
       ->required();
+  options.add_option("--workers", arguments.options.workers, "How many threads of each relay serve cars")
+      ->check(CLI::Range(0, 64))
+      ->capture_default_str();
   add_scenario_options(options, arguments.overrides);
 }
 
