@@ -160,6 +160,8 @@ bool sidelink_send_image(SidelinkVehicle* vehicle, const SidelinkImage* image, i
 // The same for a picture in a camera's own layout. One that is laid out as a SidelinkImage, in BT.601 with
 // limited range, is not copied.
 bool sidelink_send_picture(SidelinkVehicle* vehicle, const SidelinkPicture* picture, int64_t capture_ns);
+// The config's `capture_delay_ms`, which is taken off every `capture_ns`. It is 0 for NULL.
+int64_t sidelink_capture_delay_ns(const SidelinkVehicle* vehicle);
 // Waits until at least `rows` rows of the image are in memory, counted from the top and with their colour,
 // and returns how many are. To give the picture up, return fewer. It must not call the vehicle.
 typedef int (*SidelinkRowWaiter)(void* user, int rows);

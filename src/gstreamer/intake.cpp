@@ -11,8 +11,7 @@
 #include "elements.h"
 #include "key_frames.h"
 #include "pace.h"
-#include "rtp_chain.h"
-#include "rtp_lag.h"
+#include "rtp_ages.h"
 #include "watcher.h"
 
 namespace sidelink::gstreamer {
@@ -21,65 +20,73 @@ namespace {
 // That of a camera's print, which is too little to pass for a live road.
 constexpr double kOverlaysShareMax = 0.25;
 
-constexpr size_t kSendersMax = 16;
-
 struct Intake {
   static constexpr const char* kKey = "sidelink-intake";
 
-  bool is_rtp = false;
-  std::map<uint32_t, RtpLag> lags;  // by sender, so that a stray packet makes it forget none
+  std::optional<RtpAges> ages;  // if it is RTP
   RtpCopies copies;
   RtpChain chain;
   KeyFrames keys;
   Pace pace;
   std::mutex mutex;
-  int64_t newest_ns = 0;
   int64_t doubted_ns = 0;  // the newest that may have waited, or be damaged
 };
 
-// A jitter buffer smooths its stamps, so they can be a little ahead.
-int64_t stamp_of(GstPad* input, GstBuffer* buffer) {
-  const int64_t now_ns = sidelink_now_ns();
-  g_autoptr(GstEvent) event = gst_pad_get_sticky_event(input, GST_EVENT_SEGMENT, 0);
-  g_autoptr(GstElement) element = gst_pad_get_parent_element(input);
-  if (event == nullptr || element == nullptr) return now_ns;
-  const GstSegment* segment = nullptr;
-  gst_event_parse_segment(event, &segment);
-  const std::optional<GstClockTimeDiff> lead = running_lead(element);
-  const std::optional<GstClockTime> running = running_time_of(*buffer, *segment);
-  return lead && running ? std::min(now_ns, static_cast<int64_t>(*running) - *lead) : now_ns;
-}
+struct Reports {
+  static constexpr const char* kKey = "sidelink-reports";
 
-void note(Intake& intake, int64_t due_ns, int64_t stamp_ns, bool sound) {
-  intake.newest_ns = std::max(intake.newest_ns, due_ns);
-  if (!sound) intake.doubted_ns = std::max(intake.doubted_ns, stamp_ns);
+  std::optional<media::SenderReport> last;
+  std::mutex mutex;
+};
+
+std::optional<media::SenderReport> report_in(GstBuffer* buffer) {
+  std::array<uint8_t, 1500> room{};
+  const ByteView bytes = ByteView(room).first(gst_buffer_extract(buffer, 0, room.data(), room.size()));
+  return media::parse_sender_report(bytes, RtpAges::instant_of(sidelink_now_ns()));
 }
 
 // None for a report, which may come to the same port, or for what is not RTP at all.
-std::optional<RtpLag::Packet> packet_in(GstBuffer* buffer) {
+std::optional<RtpHeader> packet_in(GstBuffer* buffer) {
   std::array<uint8_t, 12> header{};
   if (gst_buffer_extract(buffer, 0, header.data(), header.size()) < header.size() || header[0] >> 6 != 2 ||
-      (header[1] >= 192 && header[1] < 224))
+      media::is_rtcp(header))
     return std::nullopt;
-  return RtpLag::Packet{GST_READ_UINT16_BE(&header[2]), GST_READ_UINT32_BE(&header[4]),
-                        GST_READ_UINT32_BE(&header[8])};
+  return RtpHeader{GST_READ_UINT16_BE(&header[2]), GST_READ_UINT32_BE(&header[4]),
+                   GST_READ_UINT32_BE(&header[8])};
 }
 
 void take(Intake& intake, GstPad* input, GstBuffer* buffer) {
-  const int64_t stamp_ns = stamp_of(input, buffer);
+  const int64_t now_ns = sidelink_now_ns();
+  g_autoptr(GstElement) element = gst_pad_get_parent_element(input);
+  const int64_t lead_ns = element != nullptr ? running_lead(element).value_or(0) : 0;
+  const int64_t stamp_ns = running_time_at(input, *buffer).value_or(now_ns + lead_ns);
+  // A jitter buffer smooths its stamps, so they can be a little ahead.
+  const int64_t read_ns = std::min(now_ns, stamp_ns - lead_ns);
   const std::lock_guard lock(intake.mutex);
-  if (!intake.is_rtp) {
-    note(intake, stamp_ns, stamp_ns, intake.pace.is_kept_by(stamp_ns));
-  } else if (const std::optional<RtpLag::Packet> packet = packet_in(buffer);
-             packet && !intake.copies.is_copy(*packet)) {
-    if (intake.lags.size() == kSendersMax && !intake.lags.contains(packet->source))
-      intake.lags.erase(
-          std::ranges::min_element(intake.lags, {}, [](const auto& each) { return each.second.due_ns(); }));
-    RtpLag& lag = intake.lags[packet->source];
-    const bool prompt = lag.is_prompt(*packet, stamp_ns);
+  bool sound = true;
+  if (!intake.ages) {
+    sound = intake.pace.is_kept_by(read_ns);
+  } else if (const std::optional<RtpHeader> packet = packet_in(buffer); !packet) {
+    if (const std::optional<media::SenderReport> report = report_in(buffer)) intake.ages->on_report(*report);
+  } else if (!intake.copies.is_copy(*packet)) {
     intake.chain.on_packet(*packet, buffer->pts);
-    note(intake, lag.due_ns(), stamp_ns, prompt && intake.chain.is_whole());
+    sound = intake.ages->on_packet(*packet, read_ns, stamp_ns, lead_ns) && intake.chain.is_whole();
   }
+  if (!sound) intake.doubted_ns = std::max(intake.doubted_ns, read_ns);
+}
+
+GstPadProbeReturn watch_reports(GstPad* /*input*/, GstPadProbeInfo* info, gpointer data) {
+  Reports& reports = *static_cast<Reports*>(data);
+  const std::optional<media::SenderReport> report = report_in(gst_pad_probe_info_get_buffer(info));
+  const std::lock_guard lock(reports.mutex);
+  if (report) reports.last = report;
+  return GST_PAD_PROBE_OK;
+}
+
+std::optional<media::SenderReport> last_report_at(GstPad* input) {
+  Reports& reports = watcher_at<Reports>(input, GST_PAD_PROBE_TYPE_BUFFER, watch_reports, std::nullopt).state;
+  const std::lock_guard lock(reports.mutex);
+  return reports.last;
 }
 
 GstPadProbeReturn watch_key_frames(GstPad* output, GstPadProbeInfo* info, gpointer data) {
@@ -102,10 +109,10 @@ GstPadProbeReturn watch(GstPad* input, GstPadProbeInfo* info, gpointer data) {
   return GST_PAD_PROBE_OK;
 }
 
-Intake& intake_at(GstPad* input, bool is_rtp) {
+Intake& intake_at(GstPad* input, const std::optional<RtpAges>& ages) {
   const Watcher<Intake> watcher =
-      watcher_at<Intake>(input, GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST, watch, is_rtp);
-  if (is_rtp && watcher.is_new)
+      watcher_at<Intake>(input, GST_PAD_PROBE_TYPE_BUFFER | GST_PAD_PROBE_TYPE_BUFFER_LIST, watch, ages);
+  if (ages && watcher.is_new)
     gst_pad_forward(
         input,
         [](GstPad* output, gpointer intake) -> gboolean {
@@ -132,11 +139,6 @@ bool carries(const Way& way, const char* kind) {
       way.inputs, [kind](const std::shared_ptr<GstPad>& input) { return carries(input.get(), kind); });
 }
 
-bool has_pictures(GstPad* input) {
-  g_autoptr(GstCaps) caps = gst_pad_get_current_caps(input);
-  return caps != nullptr && gst_structure_has_name(gst_caps_get_structure(caps, 0), "video/x-raw");
-}
-
 constexpr const char* kVideoRtp = "application/x-rtp,clock-rate=90000";
 
 // The demuxer of MPEG-TS stamps pictures anew, and nothing shows which of them a loss has spoilt. RTP's
@@ -146,12 +148,12 @@ bool is_unreadable(const Way& way) {
 }
 
 // RTP has the camera's own times, up to its depayloader. Otherwise there is only the pace of the pictures.
-Intake* intake_on(const Way& way) {
+Intake* intake_on(const Way& way, int64_t delay_ns) {
   if (!stamps_at_reading(way.source.get())) return nullptr;
   for (const std::shared_ptr<GstPad>& input : way.inputs)
-    if (carries(input.get(), kVideoRtp)) return &intake_at(input.get(), true);
+    if (carries(input.get(), kVideoRtp)) return &intake_at(input.get(), RtpAges(delay_ns));
   for (size_t i = way.inputs.size(); i-- > 0;)
-    if (has_pictures(way.inputs[i].get())) return &intake_at(way.inputs[i].get(), false);
+    if (has_pictures(way.inputs[i].get())) return &intake_at(way.inputs[i].get(), std::nullopt);
   return nullptr;
 }
 
@@ -257,15 +259,22 @@ std::vector<Way> without_overlays(const std::vector<Way>& ways) {
   return share_of(overlays) <= kOverlaysShareMax && !cameras.empty() ? cameras : ways;
 }
 
-std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns) {
+std::optional<int64_t> came_in_by(const Way& way, const std::optional<Origin>& origin, int64_t lead_ns,
+                                  int64_t delay_ns) {
   if (holds_a_still(way) || is_unreadable(way)) return std::nullopt;
-  Intake* intake = intake_on(way);
-  // Then the stamp is all that dates a picture, and videorate replaces it.
-  if (intake == nullptr) return evens_the_rate(way) ? std::nullopt : std::optional(stamp_ns);
+  Intake* intake = intake_on(way, delay_ns);
+  if (!origin) return std::nullopt;
+  // videorate holds each picture until the next has come, and nothing shows which of the two it gives.
+  if (intake == nullptr) return evens_the_rate(way) ? std::nullopt : std::optional(origin->earliest_ns);
   const std::lock_guard lock(intake->mutex);
-  const int64_t came_ns = std::min(stamp_ns, intake->newest_ns);
-  // A mixer, or an element that evens the rate, may move a stamp on by a picture.
-  return came_ns > intake->doubted_ns + kFrameLife ? std::optional(came_ns) : std::nullopt;
+  // A parser or a decoder may move a stamp on by a picture.
+  if (origin->first_ns - lead_ns <= intake->doubted_ns + kFrameLife) return std::nullopt;
+  if (!intake->ages) return origin->earliest_ns;
+  for (const std::shared_ptr<GstPad>& input : way.report_inputs)
+    if (const std::optional<media::SenderReport> report = last_report_at(input.get()))
+      intake->ages->on_report(*report);
+  const std::optional<int64_t> due_ns = intake->ages->due_by(origin->first_ns);
+  return due_ns ? std::optional(std::min(*due_ns, origin->earliest_ns)) : std::nullopt;
 }
 
 }  // namespace sidelink::gstreamer

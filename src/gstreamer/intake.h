@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "upstream.h"
+#include "trail.h"
 
 namespace sidelink::gstreamer {
 
@@ -15,9 +15,10 @@ bool holds_a_still(const Way& way);
 // quarter of the rows.
 std::vector<Way> without_overlays(const std::vector<Way>& ways);
 
-// The latest that a picture with that stamp can have come in by that way, which is watched from the first
-// call on. None if it may have been part of a backlog, a repeat, or damaged by a lost packet. Times are the
-// library's.
-std::optional<int64_t> came_in_by(const Way& way, int64_t stamp_ns);
+// When that picture came in, less any time for which it had waited before that. The way is watched from the
+// first call on. None if it may have been part of a backlog, a repeat, or damaged by a lost packet.
+// `delay_ns` is the config's. The answer is in running time, which is `lead_ns` ahead of the library's.
+std::optional<int64_t> came_in_by(const Way& way, const std::optional<Origin>& origin, int64_t lead_ns,
+                                  int64_t delay_ns);
 
 }  // namespace sidelink::gstreamer

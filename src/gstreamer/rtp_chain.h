@@ -7,9 +7,15 @@
 #include <span>
 #include <utility>
 
-#include "rtp_lag.h"
-
 namespace sidelink::gstreamer {
+
+struct RtpHeader {
+  uint16_t sequence = 0;
+  uint32_t ticks = 0;
+  uint32_t source = 0;
+
+  bool operator==(const RtpHeader&) const = default;
+};
 
 // Whether that H.264 or H.265 has a key frame's slice. Its units follow start codes, or lengths of four
 // bytes.
@@ -34,19 +40,19 @@ inline bool has_key_plane(std::span<const uint8_t> bytes) {
 // A depayloader drops a packet that it has just had.
 class RtpCopies {
  public:
-  bool is_copy(const RtpLag::Packet& packet) {
+  bool is_copy(const RtpHeader& packet) {
     return std::exchange(recent_[packet.sequence % recent_.size()], packet) == packet;
   }
 
  private:
-  std::array<std::optional<RtpLag::Packet>, 64> recent_;
+  std::array<std::optional<RtpHeader>, 64> recent_;
 };
 
 // It begins broken, since packets may have been lost before it saw any. Stamps are the buffers' own.
 class RtpChain {
  public:
-  void on_packet(const RtpLag::Packet& packet, uint64_t stamp) {
-    const std::optional<RtpLag::Packet> last = std::exchange(last_, packet);
+  void on_packet(const RtpHeader& packet, uint64_t stamp) {
+    const std::optional<RtpHeader> last = std::exchange(last_, packet);
     if (!last || last->source != packet.source ||
         packet.sequence != static_cast<uint16_t>(last->sequence + 1)) {
       whole_ = false;
@@ -62,7 +68,7 @@ class RtpChain {
   bool is_whole() const { return whole_; }
 
  private:
-  std::optional<RtpLag::Packet> last_;
+  std::optional<RtpHeader> last_;
   std::optional<uint64_t> whole_from_;  // the stamp of the first picture that began after the last loss
   bool whole_ = false;
 };

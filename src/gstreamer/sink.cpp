@@ -1,5 +1,5 @@
-// sidelinksink: a whole car, which streams the pipeline's pictures. A buffer's timestamp, less the config's
-// delay, is its capture time.
+// sidelinksink: a whole car, which streams the pipeline's pictures. A picture's first timestamp, less the
+// config's delay and any wait that its RTP shows, is its capture time.
 #include <gst/base/gstbasesink.h>
 #include <gst/video/video.h>
 #include <sidelink/sidelink.h>
@@ -34,6 +34,7 @@ struct Sink {
   int backlog;    // pictures in a row that may have been part of one
   int probation;  // pictures still to be withheld
   int64_t started_ns;
+  int64_t came_ns;  // of the last picture
 };
 
 Sink& sink_of(GstBaseSink* base) { return *reinterpret_cast<Sink*>(base); }
@@ -104,14 +105,20 @@ std::optional<bool> is_live(GstBaseSink* base) {
   return live ? is_told_live(base->sinkpad) : live;
 }
 
-// None if the picture may have been part of a backlog.
-std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
-  // Only the little that a mixer adds to a stamp is taken off. One that is further ahead is not believed.
-  const bool far_ahead = stamp_ns > sidelink_now_ns() + kFrameLife;
-  std::optional<int64_t> came_ns = stamp_ns;
-  for (const Way& way : without_overlays(ways_to(sink.base.sinkpad)))
-    came_ns =
-        std::min(came_ns, is_kept_sound(way, sink.started_ns) ? came_in_by(way, stamp_ns) : std::nullopt);
+// In running time. None if the picture may have been part of a backlog, or has nothing of any camera's.
+std::optional<int64_t> time_of_coming(Sink& sink, GstClockTime pts, int64_t running_ns, int64_t lead_ns) {
+  std::optional<int64_t> came_ns = running_ns;
+  bool drawn = false;
+  for (const Way& way : without_overlays(ways_to(sink.base.sinkpad))) {
+    const std::optional<Origin> origin = origin_of(way, pts, running_ns);
+    const bool sound = is_kept_sound(way, sink.started_ns);
+    const std::optional<int64_t> by_way =
+        came_in_by(way, origin, lead_ns, sidelink_capture_delay_ns(sink.vehicle));
+    if (origin && !origin->drawn) continue;
+    came_ns = std::min(came_ns, sound ? by_way : std::nullopt);
+    drawn = true;
+  }
+  if (!drawn) came_ns.reset();
   sink.backlog = came_ns ? 0 : std::min(sink.backlog + 1, kBacklogSaidAfter + 1);
   if (sink.backlog == kBacklogSaidAfter)
     withhold(&sink.base,
@@ -119,7 +126,7 @@ std::optional<int64_t> time_of_coming(Sink& sink, int64_t stamp_ns) {
              "unevenly to be told from a backlog; or a lost packet has spoilt them until the next key frame; "
              "or videorate or intervideosrc stamps them anew, or imagefreeze repeats them; or they come as "
              "MPEG-TS, or as RTP whose clock-rate is not 90000");
-  return came_ns && far_ahead ? stamp_ns : came_ns;
+  return came_ns;
 }
 
 bool is_believed(Sink& sink, int64_t age_ns) {
@@ -155,9 +162,11 @@ GstFlowReturn render(GstBaseSink* base, GstBuffer* buffer) {
   const GstClockTime paused_at = gst_element_get_start_time(GST_ELEMENT(base));
   if (GST_CLOCK_TIME_IS_VALID(paused_at) && paused_at > 0 && *running < paused_at + kPausingTime)
     return GST_FLOW_OK;
-  const std::optional<int64_t> came_ns = time_of_coming(sink, static_cast<int64_t>(*running) - *lead);
-  if (!came_ns) return GST_FLOW_OK;
-  const int64_t stamp_ns = *came_ns + gst_base_sink_get_ts_offset(base);
+  const auto running_ns = static_cast<int64_t>(*running);
+  const std::optional<int64_t> came_ns = time_of_coming(sink, buffer->pts, running_ns, *lead);
+  // A mixer may draw one picture again.
+  if (!came_ns || std::exchange(sink.came_ns, *came_ns) == *came_ns) return GST_FLOW_OK;
+  const int64_t stamp_ns = *came_ns - *lead + gst_base_sink_get_ts_offset(base);
   const int64_t now_ns = sidelink_now_ns();
   if (!is_believed(sink, now_ns - stamp_ns)) return GST_FLOW_OK;
 

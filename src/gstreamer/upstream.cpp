@@ -9,15 +9,19 @@ struct Walk {
   std::set<GstPad*> met;
   std::vector<std::shared_ptr<GstPad>> inputs;  // so far
   std::vector<Way> ways;
+  std::vector<std::shared_ptr<GstPad>> report_inputs;
 };
 
 gboolean walk_back(GstPad* input, gpointer data) {
   Walk& walk = *static_cast<Walk*>(data);
   g_autoptr(GstPad) output = gst_pad_get_peer(input);
+  if (output == nullptr || !walk.met.insert(input).second) return FALSE;
   // An input for reports is linked to its element's video inside, but brings none.
-  if (output == nullptr || takes_only(input, "application/x-rtcp; application/x-srtcp") ||
-      !walk.met.insert(input).second)
-    return FALSE;
+  if (takes_only(input, "application/x-rtcp; application/x-srtcp")) return FALSE;
+  if (g_autoptr(GstElement) element = gst_pad_get_parent_element(input); element != nullptr) {
+    if (GstPad* reports = gst_element_get_static_pad(element, "sink_rtcp"))  // a jitter buffer's
+      walk.report_inputs.emplace_back(reports, gst_object_unref);
+  }
   walk.inputs.emplace_back(GST_PAD(gst_object_ref(input)), gst_object_unref);
   const GstPadForwardFunction any = [](GstPad*, gpointer) -> gboolean { return TRUE; };
   if (gst_pad_forward(output, any, nullptr)) {
@@ -36,6 +40,7 @@ gboolean walk_back(GstPad* input, gpointer data) {
 std::vector<Way> ways_to(GstPad* input) {
   Walk walk;
   walk_back(input, &walk);
+  for (Way& way : walk.ways) way.report_inputs = walk.report_inputs;
   return walk.ways;
 }
 

@@ -11,6 +11,7 @@ namespace sidelink::gstreamer {
 struct Way {
   std::vector<std::shared_ptr<GstPad>> inputs;  // from that pad back to the one that a source feeds
   std::shared_ptr<GstElement> source;           // null if that pad is fed by no element, as inside rtspsrc
+  std::vector<std::shared_ptr<GstPad>> report_inputs;  // for RTCP, on this way or any beside it
 };
 
 std::vector<Way> ways_to(GstPad* input);

@@ -489,6 +489,44 @@ TEST(CaptureClock, ReportsThatRepeatAFramesTimestampGiveVideoOnlyIfNoneAreRequir
   }
 }
 
+// Any frames may be lost, and a report may be read long before or after the frame that it repeats.
+TEST(CaptureClock, NoLossOrStallMakesSuchAReportVouchForAFrame) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    SeededEntropy entropy(seed);
+    CaptureClock clock;
+    std::vector<uint32_t> stamps;
+    stamps.reserve(400);
+    for (int n = 0; n < 400; ++n) stamps.push_back(ticks(nominal(n)) + entropy.next() % (seed % 2 * 300 + 1));
+    const auto arrival = [](int n) { return Instant{from_ms(nominal(n) + 200)}; };
+    const int first = static_cast<int>(entropy.next() % 3);
+    for (int n = 0, repeated = 0, read_after = 0; n < 350; ++n) {
+      if (n < first || entropy.next() % 5 == 0) {
+        clock.note_break();
+      } else {
+        clock.time_of(stamps[n], arrival(n));
+        ASSERT_FALSE(clock.doubt().empty()) << seed << " at " << n;
+      }
+      if (n != read_after) continue;
+      clock.on_report({0, 0, stamps[repeated], arrival(repeated) + 4ms});
+      repeated += 40;
+      read_after = repeated + static_cast<int>(entropy.next() % 37) - 18;
+    }
+  }
+}
+
+TEST(CaptureClock, TrueReportsGiveVideoThoughFramesAreLost) {
+  CaptureClock clock;
+  for (int n = 0; n < 9000; ++n) {
+    if (n % 7 == 6) {
+      clock.note_break();
+    } else {
+      clock.time_of(ticks(nominal(n)), Instant{from_ms(nominal(n) + 10)});
+      ASSERT_EQ(clock.doubt().empty(), n > 10) << n;
+    }
+    if (n % 150 == 10) clock.on_report({0, 0, ticks(nominal(n) + 14), Instant{from_ms(nominal(n) + 14)}});
+  }
+}
+
 TEST(CaptureClock, TheFirstReportTellsASlipBeforeItFromALag) {
   const auto arrival = [](int n) { return nominal(n) + (n < 6 ? 0 : 67); };
   EXPECT_LT(most_from(ages(600, arrival, nominal, {}, {{arrival, nominal}}), 11), 1);

@@ -19,6 +19,8 @@ from test_gstreamer import MANUAL, OWN_PICTURES
 CAMERA = ("videotestsrc name=sensor is-live=true pattern=snow foreground-color=0xff909090"
           " background-color=0xff707070 ! video/x-raw,format=I420,width=256,height=144")
 X264 = "x264enc name=encoder tune=zerolatency speed-preset=ultrafast threads=1 key-int-max=9000"
+LATE = "queue max-size-time=0 max-size-buffers=0 max-size-bytes=0 ! clocksync name=late"
+MIXER = "compositor ! video/x-raw,format=I420"
 SINK = "sidelinksink name=car config=car-1.toml"
 SOURCE = "sidelinksrc name=source raw=ahead.y4m"
 PANEL = "testpanel name=one"
@@ -336,6 +338,43 @@ class Sink(CameraTest):
     def test_a_mixers_video_returns_after_a_stall(self) -> None:
         mixer = "! compositor ! video/x-raw,format=I420,width=256,height=144"
         self.expect_no_backlog(*self.start_network_camera("", mixer))
+
+    def expect_no_late_picture(self, camera: Pipeline, screen: Pipeline) -> None:
+        """Its element `late` holds pictures back, after their source has stamped them."""
+        screen.await_roads()
+        camera.order("set late ts-offset 200000000")
+        time.sleep(1.5)
+        camera.order("set late ts-offset 0")
+        screen.await_roads()
+        self.assertLessEqual(max(each.at - each.capture for each in screen.roads()), AGE_MAX_MS)
+
+    def test_a_mixer_does_not_make_a_late_camera_fresh(self) -> None:
+        self.expect_no_late_picture(*self.start(f"{CAMERA},framerate=60/1 ! {LATE} ! {MIXER}"))
+
+    def test_nor_do_two_in_a_row_with_the_delay_between_them(self) -> None:
+        self.expect_no_late_picture(*self.start(f"{CAMERA},framerate=100/1 ! {MIXER} ! {LATE} ! {MIXER}"))
+
+    def test_nor_does_one_after_a_network_cameras_decoder(self) -> None:
+        self.expect_no_late_picture(*self.start_network_camera("", f"! {LATE} ! {MIXER},framerate=60/1"))
+
+    def test_nor_does_an_offset_that_lines_it_up_with_other_inputs(self) -> None:
+        camera, screen = self.start(f"{CAMERA},framerate=60/1 ! {LATE} ts-offset=200000000"
+                                    " ! compositor sink_0::offset=200000000 ! video/x-raw,format=I420")
+        until("it decides", lambda: len(screen.roads()) > 30 or "ms old" in self.sender_trouble())
+        self.assertEqual(screen.roads(), [])
+
+    def sender_trouble(self) -> str:
+        return self.sender.call("GET", "/v1/status")[1]
+
+    def test_a_network_cameras_reports_show_that_it_is_late_from_its_start(self) -> None:
+        session = (f"rtpbin name=session {CAMERA} ! {LATE} ts-offset=200000000 ! jpegenc quality=30 ! rtpjpegpay"
+                   f" ! session.send_rtp_sink_0 session.send_rtp_src_0 ! {self.sending()}"
+                   f" session.send_rtcp_src_0 ! {self.sending()} async=false")
+        caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=JPEG"
+        _, screen = self.start(f"udpsrc address=127.0.0.1 port={self.port} caps={caps} ! rtpjpegdepay ! jpegdec")
+        Pipeline(self, session)
+        until("its report has shown that", lambda: "ms old" in self.sender_trouble())
+        screen.await_blank()
 
     def test_no_backlog_is_sent_from_another_source_that_stamps_what_it_reads(self) -> None:
         Pipeline(self, f"{CAMERA} ! shmsink socket-path=shm wait-for-connection=false sync=false")

@@ -14,6 +14,8 @@ namespace {
 // step is believed, so that the errors of jittered, coarse or repeated timestamps cancel out.
 constexpr Duration kJumpMin = 100ms;
 
+using Place = FrameHistory::Place;
+
 constexpr Duration kSilenceMax = 30s;  // after a longer one, as over a suspend, the stream is a new one
 constexpr Duration kSettlingMax = 5s;  // some cameras never send two frames in a row at their pace
 constexpr Duration kReportWait = 10s;  // twice the usual time between reports
@@ -26,14 +28,13 @@ constexpr Duration kRounding = 1500us;  // some cameras count in whole milliseco
 }  // namespace
 
 FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
-  const Duration step = rtp_.between(timestamps_[0], timestamp);
+  const Duration step = rtp_.between(frames_.newest(), timestamp);
   const Duration gap = arrived - arrived_;
   const bool afresh = gap > kSilenceMax || (broken_ && gap > kCaptureGapMax && is_jump(step, gap));
   if (afresh) start_afresh(step, arrived);
-  std::shift_right(timestamps_.begin(), timestamps_.end(), 1);
-  timestamps_[0] = timestamp;
+  frames_.add(timestamp, !afresh && !broken_ && steps_.skipped_in(step) == 0);
   const Duration lag_last = lag();
-  const bool reported = read_report();
+  const bool reported = read_report(afresh ? arrived : std::min(due_ + step, arrived));
   const uint32_t skipped = afresh ? UINT32_MAX : follow(step, arrived);
   broken_ = false;
   // Whatever holds up the frames around a report may have held it up too.
@@ -45,14 +46,27 @@ FrameTime CaptureClock::time_of(uint32_t timestamp, Instant arrived) {
   return {answered_, skipped};
 }
 
-// A report that only repeats a frame's timestamp tells when that frame was sent, and not what time it is, so
-// it would excuse any lag.
-bool CaptureClock::read_report() {
+void CaptureClock::judge_trial() {
+  const Place place = trial_ ? frames_.place_of(trial_->timestamp, rtp_) : Place::kAhead;
+  if (place == Place::kAhead) return;
+  if (place != Place::kBetween) reports_ = trial_->before;
+  trial_.reset();
+}
+
+// `due` is when the newest frame would have come, had it been as quick as the quickest.
+bool CaptureClock::read_report(Instant due) {
+  judge_trial();
   const std::optional<SenderReport> report = std::exchange(report_new_, std::nullopt);
   if (!report) return false;
   ++reports_in_vain_;
   understatement_.on_report(*report);
-  if (std::ranges::count(timestamps_, report->timestamp) > 0) return false;
+  const Place place = frames_.place_of(report->timestamp, rtp_);
+  // A repeat would have the frames come as they are captured.
+  const Duration age = due - report->arrived - rtp_.between(report->timestamp, frames_.newest());
+  if (place == Place::kOnAFrame || (place == Place::kInAGap && std::chrono::abs(age) <= kFrameDeadline))
+    return false;
+  if (place != Place::kAhead) trial_.reset();
+  if (place == Place::kAhead) trial_ = {report->timestamp, trial_ ? trial_->before : reports_};
   lag_unjudged_ = reports_.empty() ? lag() : 0us;
   vouched_before_ = vouched_;
   reports_.add(*report);
@@ -62,9 +76,12 @@ bool CaptureClock::read_report() {
 
 // A report that was held up can make frames older, but never younger. So it may well give an impossible age.
 void CaptureClock::read_age() {
-  const std::optional<Duration> age = reports_.age_of(timestamps_[0], due_);
-  vouched_ = age && (reports_.is_possible(*age + understatement_.explained(), due_) ||
-                     (reports_.held_up() && vouched_before_));
+  const std::optional<Duration> age = reports_.age_of(frames_.newest(), due_);
+  // One by which frames are too old lets none through anyway.
+  const bool counts = age && (!trial_ || vouched_before_ || *age > kFrameDeadline);
+  if (age && !counts) delay_reported_ = std::max(delay_reported_, *age);
+  vouched_ = counts && (reports_.is_possible(*age + understatement_.explained(), due_) ||
+                        (reports_.held_up() && vouched_before_));
   if (age && vouched_) {
     if (!reports_.held_up()) understatement_.on_age(*age + lag());
     delay_reported_ = reports_.held_up() ? std::max(corrected(*age), delay_reported_) : corrected(*age);
@@ -89,7 +106,7 @@ void CaptureClock::forget() {
 }
 
 bool CaptureClock::is_behind_last(uint32_t timestamp) const {
-  return due_ != kLongAgo && rtp_.between(timestamps_[0], timestamp) < 0us;
+  return due_ != kLongAgo && rtp_.between(frames_.newest(), timestamp) < 0us;
 }
 
 bool CaptureClock::in_backlog() const {
@@ -100,7 +117,7 @@ bool CaptureClock::in_backlog() const {
 std::string_view CaptureClock::doubt() const {
   if (in_backlog()) return kBacklog;
   if (!timing_.require_reports || vouched_) return "";
-  if (reports_.age_of(timestamps_[0], due_))
+  if (!trial_ && reports_.age_of(frames_.newest(), due_))
     return "frames are withheld because the camera's RTCP sender reports say that they arrive before their "
            "capture, and so cannot show that they are fresh; if it is ffmpeg, give it timestamps of the wall "
            "clock, with -copyts -start_time_realtime 1, or start it after the car, with -c:v libx264 -tune "
@@ -146,6 +163,7 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
     // Only if frames are missing can they account for a longer wait.
     step = std::max(broken_ ? gap : 0us, std::clamp(steps_.median(), 0us, kCaptureGapMax));
     reports_.note_jump();
+    trial_.reset();
   }
   set_back_.on_frame(step, gap, arrived, steps_);
   if (understatement_.heard_x264()) queue_.suspect();
@@ -166,9 +184,9 @@ uint32_t CaptureClock::follow(Duration step, Instant arrived) {
 // A slip shows between two reports. One that came before the first shows when that calls a late frame fresh.
 Duration CaptureClock::find_slip() {
   reports_.note_excused({}, from_ms(to_ms(steps_[0]) * drift_.likely()));
-  const std::optional<Duration> age = reports_.age_of(timestamps_[0], arrived_);
-  const bool fresh = age && *age >= -kReportError && *age <= timing_.delay_min + kReportError;
-  return (fresh ? std::exchange(lag_unjudged_, {}) : 0us) + reports_.take_slip(timestamps_[0], steps_[0]);
+  const std::optional<Duration> age = reports_.age_of(frames_.newest(), arrived_);
+  const bool fresh = age && !trial_ && *age >= -kReportError && *age <= timing_.delay_min + kReportError;
+  return (fresh ? std::exchange(lag_unjudged_, {}) : 0us) + reports_.take_slip(frames_.newest(), steps_[0]);
 }
 
 // A frame that comes before it was due shows that those before it were older than they seemed. While that
@@ -208,7 +226,7 @@ std::string CaptureClock::explain(Duration age) const {
   if (delay_reported_ > age / 2)
     return fmt::format("{}: the camera's own RTCP reports say that it holds each one for {:.0f} ms{}", fact,
                        to_ms(delay_reported_), kRemedy);
-  if (reports_.age_of(timestamps_[0], arrived_))
+  if (reports_.age_of(frames_.newest(), arrived_))
     return fmt::format("{}: the camera or its network is behind, unless its next RTCP report shows a slip{}",
                        fact, kRemedy);
   return fmt::format(

@@ -3,17 +3,18 @@
 // in the encoder. A frame that lags behind its timestamp is older by as much, for as long as the lag lasts.
 //
 // Only the camera's sender reports show that the quickest frame was quick at all, so no frame is called fresh
-// before one has come. And only three things are taken out of a lag:
+// before one has come that is known to tell the present (see FrameHistory). And only three things are taken
+// out of a lag:
 // - the drift of the camera's clock (see ClockDrift);
 // - a slip that the reports prove (see SenderReports);
 // - a step back of the camera's clock, which the timestamps and the reports prove together (see SetBack).
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <string>
 
 #include "media/rtp/clock_drift.h"
+#include "media/rtp/frame_history.h"
 #include "media/rtp/odd_steps.h"
 #include "media/rtp/sender_reports.h"
 #include "media/rtp/understatement.h"
@@ -58,7 +59,8 @@ class CaptureClock {
 
  private:
   bool is_jump(Duration step, Duration gap) const;
-  bool read_report();
+  void judge_trial();
+  bool read_report(Instant due);
   void read_age();
   Duration corrected(Duration age) const;
   void start_afresh(Duration step, Instant arrived);
@@ -70,7 +72,7 @@ class CaptureClock {
 
   CaptureTiming timing_;
   RtpClock rtp_;
-  std::array<uint32_t, 8> timestamps_{};  // of the last frames, the newest first
+  FrameHistory frames_;
   Instant due_ = kLongAgo;  // when the last frame would have come, had it been as quick as the quickest
   Instant arrived_ = kLongAgo;
   Instant answered_ = kLongAgo;
@@ -91,12 +93,18 @@ class CaptureClock {
   SenderReports reports_{rtp_};
   Understatement understatement_{rtp_, timing_.recalled};
   std::optional<SenderReport> report_new_;  // since the last frame
-  size_t reports_in_vain_ = 0;              // since one last gave an age
-  bool vouched_ = false;                    // the last frame's age is known from one, and is possible
-  bool vouched_before_ = false;             // the same, when the last report came
-  Duration delay_reported_{};               // of even the quickest frame, by the last report that could tell
-  Duration lag_unjudged_{};                 // that stood when the first report came
-  Instant delay_lapses_ = kNever;           // if that report was of an earlier session
+  // The last report counts from when it comes, but lets no frame through until it is proved.
+  struct Trial {
+    uint32_t timestamp = 0;
+    SenderReports before;
+  };
+  std::optional<Trial> trial_;
+  size_t reports_in_vain_ = 0;     // since one last gave an age
+  bool vouched_ = false;           // the last frame's age is known from one, and is possible
+  bool vouched_before_ = false;    // the same, when the last report came
+  Duration delay_reported_{};      // of even the quickest frame, by the last report that could tell
+  Duration lag_unjudged_{};        // that stood when the first report came
+  Instant delay_lapses_ = kNever;  // if that report was of an earlier session
 };
 
 inline constexpr std::string_view kBacklog =

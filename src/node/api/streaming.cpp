@@ -117,6 +117,10 @@ bool sidelink_stop_streaming(SidelinkVehicle* vehicle) {
   });
 }
 
+int64_t sidelink_capture_delay_ns(const SidelinkVehicle* vehicle) {
+  return vehicle == nullptr ? 0 : std::chrono::nanoseconds(vehicle->capture_delay).count();
+}
+
 bool sidelink_set_horizon(SidelinkVehicle* vehicle, const SidelinkHorizon* horizon) {
   return attempt({vehicle}, [&] {
     return vehicle->service->streaming().set_horizon(

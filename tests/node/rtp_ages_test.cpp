@@ -1,4 +1,4 @@
-#include "gstreamer/rtp_lag.h"
+#include "gstreamer/rtp_ages.h"
 
 #include <gtest/gtest.h>
 
@@ -13,53 +13,59 @@
 namespace sidelink::gstreamer {
 namespace {
 
-class RtpLagTest : public testing::Test {
+class RtpAgesTest : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_EQ(prompt_of(30, 33, 33), 29); }
+  void SetUp() override { ASSERT_EQ(prompt_of(30, 33, 33), 28); }
 
-  // Pictures of one packet, which are filmed and read with those gaps.
+  // Pictures of one packet, which are filmed and read with those gaps, or further packets of the last. Those
+  // count that are of a known age, and have hardly waited.
   int prompt_of(int pictures, int filmed_ms, int read_ms) {
     int prompt = 0;
     while (pictures-- > 0) {
       ++packet.sequence;
       packet.ticks += 90 * filmed_ms;
-      prompt += lag_.is_prompt(packet, now_ns_ += int64_t{read_ms} * 1'000'000);
+      now_ns_ += int64_t{read_ms} * 1'000'000;
+      prompt += ages_.on_packet(packet, now_ns_, now_ns_, 0) && waited_ms() <= (filmed_ms == 0 ? 50 : 15);
     }
     return prompt;
   }
 
-  int64_t waited_ms() const { return (now_ns_ - lag_.due_ns()) / 1'000'000; }
+  // The last picture was that old when it came.
+  void report(int age_ms) {
+    ages_.on_report({packet.source, 0, packet.ticks + 90 * age_ms, RtpAges::instant_of(now_ns_)});
+  }
 
-  RtpLag::Packet packet{65'500, UINT32_MAX - 200'000, 7};
+  int64_t waited_ms() const { return (now_ns_ - ages_.due_by(now_ns_).value()) / 1'000'000; }
+
+  RtpHeader packet{65'500, UINT32_MAX - 200'000, 7};
 
  private:
-  RtpLag lag_;
+  RtpAges ages_;
   int64_t now_ns_ = 1;
 };
 
-TEST_F(RtpLagTest, ASlowReaderGetsNothingUntilItHasCaughtUp) {
+TEST_F(RtpAgesTest, ASlowReaderGetsNothingUntilItHasCaughtUp) {
   EXPECT_EQ(prompt_of(32, 33, 60), 0);
   EXPECT_EQ(prompt_of(26, 33, 1), 0);
   EXPECT_EQ(prompt_of(1, 33, 1) + prompt_of(30, 33, 33), 31);
 }
 
-TEST_F(RtpLagTest, AnUnevenCameraAndLostPacketsCostNothing) {
+TEST_F(RtpAgesTest, AnUnevenCameraAndLostPacketsCostNothing) {
   for (int pair = 0; pair < 100; ++pair) {
     ++packet.sequence;
     EXPECT_EQ(prompt_of(1, 33, 33) + prompt_of(1, 67, 67), 2);
   }
 }
 
-TEST_F(RtpLagTest, ABacklogAtACamerasStartIsNotPrompt) {
+TEST_F(RtpAgesTest, ABacklogAtACamerasStartIsNotPrompt) {
   ++packet.source;
   packet.ticks = 0;
   EXPECT_EQ(prompt_of(40, 8, 1), 0);
-  EXPECT_EQ(prompt_of(30, 8, 8), 30);
+  EXPECT_EQ(prompt_of(30, 8, 8), 29);
 }
 
-TEST_F(RtpLagTest, AClockThatStepsBackIsForgivenButAFullQueueIsNot) {
-  EXPECT_EQ(prompt_of(1, -500, 33) + prompt_of(60, 33, 33), 0);
-  EXPECT_GE(prompt_of(30, 33, 33), 28);
+TEST_F(RtpAgesTest, AClockThatStepsBackIsForgivenButAFullQueueIsNot) {
+  EXPECT_EQ(prompt_of(1, -500, 33) + prompt_of(90, 33, 33), 91);
   EXPECT_EQ(prompt_of(1, 33, 500), 0);
   for (int second = 0; second < 20; ++second) {
     ++packet.sequence;
@@ -67,25 +73,45 @@ TEST_F(RtpLagTest, AClockThatStepsBackIsForgivenButAFullQueueIsNot) {
   }
 }
 
-TEST_F(RtpLagTest, AStepIsForgivenThoughAPictureIsSlowMeanwhile) {
-  EXPECT_EQ(prompt_of(1, -1000, 33) + prompt_of(10, 33, 33) + prompt_of(1, 33, 53) + prompt_of(1, 33, 13), 0);
-  prompt_of(70, 33, 33);
-  EXPECT_EQ(prompt_of(30, 33, 33), 30);
+TEST_F(RtpAgesTest, AStepIsForgivenThoughAPictureIsSlowMeanwhile) {
+  prompt_of(1, -1000, 33);
+  prompt_of(10, 33, 33);
+  EXPECT_EQ(prompt_of(1, 33, 53), 0);
+  EXPECT_EQ(prompt_of(1, 33, 13) + prompt_of(100, 33, 33), 101);
 }
 
-TEST_F(RtpLagTest, WhatAPictureHasWaitedCountsInItsAge) {
+TEST_F(RtpAgesTest, ASuddenLagThatHoldsSteadyIsNeverForgiven) {
+  EXPECT_EQ(prompt_of(1, 33, 233) + prompt_of(3000, 33, 33), 0);
+}
+
+TEST_F(RtpAgesTest, AReportShowsALagThatWasThereFromTheStart) {
+  report(200);
+  EXPECT_EQ(prompt_of(100, 33, 33), 0);
+  EXPECT_NEAR(waited_ms(), 200, 2);
+}
+
+TEST_F(RtpAgesTest, ReportsShowALagThatGrowsAsSlowlyAsAClockMayDrift) {
+  for (int second = 0; second < 100; ++second) {
+    if (second % 5 == 0) report(second + 1);
+    prompt_of(1, 33, 34);
+    prompt_of(29, 33, 33);
+    EXPECT_NEAR(waited_ms(), second + 2, 2);
+  }
+}
+
+TEST_F(RtpAgesTest, WhatAPictureHasWaitedCountsInItsAge) {
   EXPECT_EQ(prompt_of(1, 33, 43) + prompt_of(1, 0, 31), 2);
   EXPECT_EQ(waited_ms(), 40);
 }
 
-TEST_F(RtpLagTest, ALagThatCreepsIsNeverForgiven) {
+TEST_F(RtpAgesTest, ALagThatCreepsIsNeverForgiven) {
   for (int second = 0; second < 60; ++second) {
     const int prompt = prompt_of(7, 33, 34) + prompt_of(23, 33, 33);
     EXPECT_TRUE(second < 4 || prompt == 0) << second;
   }
 }
 
-TEST_F(RtpLagTest, HiccupsGetNoCreepingLagForgiven) {
+TEST_F(RtpAgesTest, HiccupsGetNoCreepingLagForgiven) {
   for (int round = 0; round < 20; ++round) {
     int prompt = prompt_of(1, 33, 63) + prompt_of(3, 33, 23);
     for (int second = 0; second < 3; ++second) prompt += prompt_of(7, 33, 34) + prompt_of(23, 33, 33);
@@ -93,14 +119,14 @@ TEST_F(RtpLagTest, HiccupsGetNoCreepingLagForgiven) {
   }
 }
 
-TEST_F(RtpLagTest, ALagThatHasGrownAndStandsIsNotWornAway) {
+TEST_F(RtpAgesTest, ALagThatHasGrownAndStandsIsNotWornAway) {
   prompt_of(100, 33, 34);
   EXPECT_EQ(prompt_of(30'000, 33, 33), 0);
   prompt_of(10, 33, 23);
   EXPECT_EQ(prompt_of(30, 33, 33), 30);
 }
 
-TEST_F(RtpLagTest, BumpsWearNoStandingLagAway) {
+TEST_F(RtpAgesTest, BumpsWearNoStandingLagAway) {
   prompt_of(150, 33, 34);
   for (int bump = 0; bump < 20; ++bump)
     EXPECT_EQ(prompt_of(1, 33, 58) + prompt_of(75, 33, 33) + prompt_of(1, 33, 8) + prompt_of(45, 33, 33), 0)
@@ -109,7 +135,7 @@ TEST_F(RtpLagTest, BumpsWearNoStandingLagAway) {
   EXPECT_EQ(prompt_of(30, 33, 33), 30);
 }
 
-TEST_F(RtpLagTest, ASlowClocksVideoIsBackOnceALagHasGone) {
+TEST_F(RtpAgesTest, ASlowClocksVideoIsBackOnceALagHasGone) {
   const auto prompt_in = [&](int seconds) {
     int prompt = 0;
     while (seconds-- > 0) prompt += prompt_of(1, 33, 34) + prompt_of(29, 33, 33);
@@ -123,7 +149,7 @@ TEST_F(RtpLagTest, ASlowClocksVideoIsBackOnceALagHasGone) {
   EXPECT_EQ(prompt_in(10), 300);
 }
 
-TEST_F(RtpLagTest, AnEarlierRiseWearsNoLagAwayThatStandsOrWanders) {
+TEST_F(RtpAgesTest, AnEarlierRiseWearsNoLagAwayThatStandsOrWanders) {
   const auto prompt_in = [&](int seconds, int change_ms) {
     int prompt = 0;
     while (seconds-- > 0) prompt += prompt_of(1, 33, 33 + change_ms) + prompt_of(29, 33, 33);
@@ -229,16 +255,16 @@ TEST(RtpChain, ParameterSetsMakeNoKeyFrame) {
   }
 }
 
-using KnownBugOfRtpLags = RtpLagTest;
+using KnownBugOfRtpLags = RtpAgesTest;
 
-// A camera whose clock is that much slow gives the same packets.
+// Without reports, a camera whose clock is that much slow gives the same packets.
 TEST_F(KnownBugOfRtpLags, OneThatGrowsByAMillisecondASecondIsNeverSeen) {
   int prompt = 0;
   for (int second = 0; second < 100; ++second) prompt = prompt_of(1, 33, 34) + prompt_of(29, 33, 33);
   known_bug([&] { EXPECT_EQ(prompt, 0); });
 }
 
-TEST_F(KnownBugOfRtpLags, OneThatCreepsBehindBumpsIsSeen) {
+TEST_F(RtpAgesTest, ALagThatCreepsBehindBumpsIsSeen) {
   const auto creep = [&](int seconds) {
     int prompt = 0;
     while (seconds-- > 0) prompt += prompt_of(4, 33, 34) + prompt_of(26, 33, 33);
@@ -247,26 +273,26 @@ TEST_F(KnownBugOfRtpLags, OneThatCreepsBehindBumpsIsSeen) {
   int prompt = 0;
   for (int bump = 0; bump < 20; ++bump)
     prompt = prompt_of(1, 33, 58) + creep(3) + prompt_of(1, 33, 8) + creep(1);
-  known_bug([&] { EXPECT_EQ(prompt, 0); });
+  EXPECT_EQ(prompt, 0);
 }
 
-TEST_F(KnownBugOfRtpLags, AClocksStepDuringALagIsForgiven) {
+TEST_F(RtpAgesTest, AClocksStepDuringALagIsForgiven) {
   prompt_of(50, 33, 34);
   prompt_of(1, -500, 33);
   prompt_of(90, 33, 33);
   prompt_of(5, 33, 23);
   const int prompt = prompt_of(300, 33, 33);
-  known_bug([&] { EXPECT_GT(prompt, 0); });
+  EXPECT_GT(prompt, 0);
 }
 
-TEST_F(KnownBugOfRtpLags, PicturesThatAreInTimeAreShownAfterASmallRise) {
+TEST_F(RtpAgesTest, ASmallRiseOnlyMakesPicturesThatMuchOlder) {
   prompt_of(20, 33, 34);
   prompt_of(600, 33, 33);
-  const int prompt = prompt_of(30, 33, 33);
-  known_bug([&] { EXPECT_EQ(prompt, 30); });
+  EXPECT_EQ(prompt_of(1, 0, 0), 1);
+  EXPECT_NEAR(waited_ms(), 20, 3);
 }
 
-TEST_F(KnownBugOfRtpLags, VideoIsBackAfterALagThoughItsSlowClockWasNotMeasured) {
+TEST_F(RtpAgesTest, VideoIsBackAfterALagThoughItsSlowClockWasNotMeasured) {
   prompt_of(30, 33, 34);
   for (int second = 0; second < 30; ++second) {
     prompt_of(1, 33, 34);
@@ -274,16 +300,16 @@ TEST_F(KnownBugOfRtpLags, VideoIsBackAfterALagThoughItsSlowClockWasNotMeasured) 
   }
   prompt_of(30, 33, 32);
   const int prompt = prompt_of(300, 33, 33);
-  known_bug([&] { EXPECT_GT(prompt, 0); });
+  EXPECT_GT(prompt, 0);
 }
 
-TEST_F(RtpLagTest, APicturesPacketsMayBeSpreadButNotStalled) {
+TEST_F(RtpAgesTest, APicturesPacketsMayBeSpreadButNotStalled) {
   EXPECT_EQ(prompt_of(10, 0, 2), 10);
   for (int picture = 0; picture < 30; ++picture) EXPECT_EQ(prompt_of(1, 33, 13) + prompt_of(10, 0, 2), 11);
   EXPECT_EQ(prompt_of(1, 0, 100), 0);
 }
 
-TEST_F(RtpLagTest, NoPictureThatWaitedInARandomStallIsPrompt) {
+TEST_F(RtpAgesTest, NoPictureThatWaitedInARandomStallIsPrompt) {
   std::mt19937 random(1);
   int waited_ms = 0;
   int lost = 0;  // though they had not waited
