@@ -25,14 +25,15 @@ struct ViewTime : Reports {
   }
 };
 
-TEST_F(ViewTime, IsAllShownOnAGoodLinkAndLeavesNothingInTheCar) {
+TEST_F(ViewTime, IsAllShownOnAGoodLinkAndAllIsInTheLastReport) {
   begin();
   trip->run(6s);
   end_view(kNear);
   const Video video = video_of(kNear);
   EXPECT_NEAR(wanted(video), 10, 0.11);
   EXPECT_NEAR(seconds(video.view_shown), 10, 0.11);
-  for (const LedgerEntry& entry : trip->car(kNear).held_entries()) EXPECT_EQ(entry.video, Video{});
+  for (const LedgerEntry& entry : trip->car(kNear).held_entries())
+    EXPECT_THAT(entry.video, testing::AnyOf(Video{}, video));
 }
 
 TEST_F(ViewTime, OfAViewerThatIsNeverLetInIsTakenInByTheStreamsCars) {
@@ -60,8 +61,8 @@ TEST_F(ViewTime, GoesOnForAsLongAsARadioIsDeaf) {
   end_view(kNear);
   const Video video = video_of(kNear);
   EXPECT_NEAR(wanted(video), 65, 0.31);
-  EXPECT_NEAR(seconds(video.dark_unheard), 55, 2);
-  EXPECT_NEAR(seconds(video.view_shown), 10, 1);
+  EXPECT_GT(seconds(video.dark_unheard), 50) << "repairs alone show a few frames at first";
+  EXPECT_GT(seconds(video.view_shown), 9);
 }
 
 TEST_F(ViewTime, IsLaidToTheCameraWhileItsCarSaysThatThatIsDead) {
@@ -69,7 +70,6 @@ TEST_F(ViewTime, IsLaidToTheCameraWhileItsCarSaysThatThatIsDead) {
   trip->camera.on = false;
   car::Car& sender = trip->car(kSender);
   sender.troubles().own = SenderTrouble::kCamera;
-  sender.start_streaming({.nominal_bytes_per_s = 24'000 / 0.033});
   for (int look = 0; look < 250; ++look) {
     trip->run(100ms);
     if (look > 20) sender.skip_frame(trip->clock(trip->machine(kSender)));

@@ -296,6 +296,18 @@ class Rtp(CameraTest):
         self.expect_trouble("no RTP is arriving")
         self.expect_said(self.receiver, "car 1 offers no video")
 
+    def test_a_camera_that_dies_is_named_at_both_ends_and_its_car_is_not_ready(self) -> None:
+        camera = self.start_rtp(Camera(shoot()), "reencode = true")
+        self.open_screen().await_more(5)
+        self.assertTrue(self.sender.ready())
+        camera.close()
+        until("it says why", lambda: "the camera gives no video" in self.sender.call("GET", "/ready")[1])
+        self.expect_said(self.receiver, "car 1 says that its camera's pictures are missing")
+        camera = Camera(shoot())
+        self.addCleanup(camera.close)
+        camera.send_to(self.port)
+        until("it is ready again", self.sender.ready)
+
     def test_drops_at_the_cameras_socket_are_counted(self) -> None:
         camera = self.start_rtp(Camera(shoot()), "reencode = true")
         self.open_screen().await_more(5)

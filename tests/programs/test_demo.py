@@ -149,7 +149,7 @@ class DemoTest(DemoRig):
         for _ in range(3):
             until("the verdict shows", lambda: self.text("verdict") == "A promise was broken")
             self.assert_verdict_is_red()
-            self.assertRegex(self.text("result"), r"(?s)FAIL.*BROKEN  Cellular bytes")
+            self.assertRegex(self.text("result"), r"(?s)FAIL.*BROKEN Cellular bytes")
             self.assertTrue(browser.find_element(By.ID, "report").is_displayed())
             browser.refresh()
 

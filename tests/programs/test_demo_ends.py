@@ -46,10 +46,23 @@ class DemoEnds(DemoRig):
 
     def test_the_page_gives_the_spend_of_the_stream_that_is_nearest_its_cap(self) -> None:
         until("the spend is shown", lambda: "over cellular in the last 10 s" in self.text("spend-note"))
-        until("it has spent", lambda: not self.text("spend-note").startswith("0.0 "))
-        self.assertRegex(self.text("spend-note"), r": \d+\.\d% of the worst stream")
+        until("it has spent", lambda: " sent 0 kB" not in self.text("spend-note"))
+        self.assertRegex(self.text("spend-note"), r"^The stream nearest its cap .*: \d+\.\d% of its video")
         self.press("finish")
         self.end()
+
+    def test_a_double_click_kills_one_relay_and_the_verdict_fits_a_phone(self) -> None:
+        self.browser.execute_script("for (const _ of [1, 2]) byId('kill').click()")
+        until("the relay is down", lambda: "● down" in self.text("relays"))
+        kills = [fault["at_s"] for fault in self.figures()["faults"] if "killed" in fault["what"]]
+        self.assertEqual([at_s for at_s in kills if at_s < kills[0] + 0.2], kills[:1])
+        until("the tour's burst has begun", lambda: self.figures()["now_s"] > 3)
+        self.press("finish")
+        self.end()
+        self.assertRegex(self.text("words"), r"resends saved \d")
+        for width in self.widths():
+            sizes = "return [...byId('words').children].map((line) => getComputedStyle(line).fontSize)"
+            self.assertGreaterEqual(min(float(size[:-2]) for size in self.browser.execute_script(sizes)), 13, width)
 
     def test_every_tab_knows_whether_this_demo_is_finishing(self) -> None:
         first = self.browser.current_window_handle

@@ -153,7 +153,7 @@ class Report(BrowserTest):
                       { at_s = 13, do = "blackout", site = 0, group = 1, for_s = 4 }]
             """)
         self.assertEqual(self.text("fault-list").splitlines()[:7], [
-            "At 1.0 s: the relay's clock jumps, at site 0. It moves by 60000 ms.",
+            "At 1.0 s: the relay's clock jumps, at site 0. It moves forward by 60 s.",
             "At 2.0 s: the car's clock jumps, in car 2.",
             "3.0 to 4.0 s: the car strays to another site, in car 3.",
             "4.0 to 6.0 s: a machine with an empty disk replaces the relay, at site 1.",
@@ -174,6 +174,30 @@ class Report(BrowserTest):
             "direct link loses 20%, at site 0. It hits only group 1.",
             "direct link loses 50%, at site 0. It hits only group 0.",
             "relay is frozen, at site 0."])
+
+    def test_a_blackout_of_one_car_is_given_to_no_other(self) -> None:
+        self.simulate("""
+            duration_s = 4
+            convoys = [{ count = 1, sites = [0] }]
+            events = [{ at_s = 1, do = "blackout", site = 0, car = 1, for_s = 1, level = 0.5 },
+                      { at_s = 1, do = "blackout", site = 0, car = 2, for_s = 1, level = 0.5 },
+                      { at_s = 1, do = "blackout", site = 0, for_s = 1, level = 0.2 }]
+            """)
+        self.assertEqual(sorted(line.partition(" loses ")[2] for line in self.text("fault-list").splitlines()),
+                         ["20%, at site 0.", "50%, for car 2 at site 0.", "50%, for car 3 at site 0."])
+
+    def test_a_slew_a_radio_of_slots_and_the_last_of_many_faults_are_named(self) -> None:
+        pauses = ", ".join(f'{{ at_s = {2 + n / 10}, do = "pause", site = 0, for_s = 0.01 }}' for n in range(40))
+        self.simulate(f"""
+            duration_s = 7
+            convoys = [{{ count = 1, sites = [0], direct = {{ nr_v2x = {{}} }} }}]
+            events = [{{ at_s = 1, do = "clock_step", convoy = 0, car = 1, ms = 5, for_s = 2 }}, {pauses}]
+            """)
+        self.assertIn("on C-V2X", self.text("setting"))
+        self.browser.find_element(By.CSS_SELECTOR, "#fault-list summary").click()
+        lines = self.text("fault-list").splitlines()
+        self.assertEqual([lines[0], lines[-1]], ["1.0 to 3.0 s: the car's clock is slewed, in car 2.",
+                                                 "5.900 to 5.910 s: the relay is frozen, at site 0."])
 
     def test_a_promise_names_the_waits_for_a_channel_that_it_counts(self) -> None:
         self.simulate(BRIEF)

@@ -65,6 +65,8 @@ class SnapshotTest(ChangingFleet):
         self.put_back(0)
         self.start_sites([1])
         until("the loss is named", lambda: "more disks were lost than the ledger covers" in self.why_unsure())
+        advice = self.sidelink("status", expect=1)
+        self.assertRegex(advice, r"ledger restore`.* for good: `sidelink ledger doubt")
 
     def test_so_does_a_folder_that_a_copy_was_written_over(self) -> None:
         self.found(sites=2, cars=2)

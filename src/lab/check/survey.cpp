@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/number.h"
 #include "lab/check/figures.h"
 #include "lab/check/stages.h"
 #include "lab/record/archive.h"
@@ -22,8 +23,13 @@ void count_handoffs(const Convoy& convoy, Findings& findings) {
     if (moved.at > Instant{}) ++findings.timeline.handoffs[second_of(moved.at)];
 }
 
+// A blackout's remark names the position that it hits. Older runs say only that one of that time hit one.
 uint32_t receiver_hit_by(const SiteFault& fault, const RunRecords& records) {
-  if (fault.trouble != SiteTrouble::kBlackout) return 0;
+  const auto names_a_position = [](const Remark& each) {
+    return each.amends && parse_number<uint32_t>(each.what);
+  };
+  if (fault.trouble != SiteTrouble::kBlackout || std::ranges::any_of(records.all<Remark>(), names_a_position))
+    return 0;
   for (const BlackoutOfOne& one : records.all<BlackoutOfOne>())
     if (one.at == fault.at && one.site == fault.site && one.until == fault.until) return one.position;
   return 0;
@@ -101,7 +107,9 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
   }
   for (const HarnessLag& lag : records.all<HarnessLag>()) findings.harness_lag_ms_p99.raise(to_ms(lag.p99));
   std::vector<Remark> remarks = records.all<Remark>();
-  for (const SiteFault& fault : faults.injected()) {
+  // Two blackouts that differ only in whom they hit are one to the rules, and two to the reader.
+  for (const SiteFault& fault : records.all<SiteFault>()) {
+    if (fault.trouble == SiteTrouble::kStalled) continue;
     FaultSpan& span = findings.faults.emplace_back(describe(fault, records, faults.site_count()));
     const auto its = std::ranges::find_if(remarks, [&](const Remark& each) {
       return std::tie(each.at, each.until, each.where, each.amends, each.loss_percent) ==
@@ -109,6 +117,7 @@ Findings survey_machines(const RunRecords& records, const SiteFaults& faults) {
     });
     if (its == remarks.end()) continue;
     span.how = its->how;
+    span.receiver = parse_number<uint32_t>(its->what).value_or(span.receiver);
     remarks.erase(its);
   }
   for (const Remark& remark : remarks)

@@ -19,10 +19,14 @@ std::string counted(const Json& value, const char* noun) {
 }
 
 std::string describe_outcome(const Json& frames) {
-  return fmt::format(
-      "Missed {} of {} frames ({}). Repairs saved {} others. The view was blank {} of the time.",
-      with_commas(frames["due"].get<uint64_t>() - frames["shown"].get<uint64_t>()), count(frames["due"]),
-      percent(frames["missed_share"]), count(frames["rescued"]), percent(frames["blank_share"]));
+  const std::string repairs =
+      frames["rescued"] == 0 ? "Repairs saved none" : "Repairs saved " + counted(frames["rescued"], "other");
+  const std::string resends =
+      frames["resent"] == 0 ? "" : fmt::format(", and resends saved {}", count(frames["resent"]));
+  return fmt::format("Missed {} of {} frames ({}). {}{}. The view was blank {} of the time.",
+                     with_commas(frames["due"].get<uint64_t>() - frames["shown"].get<uint64_t>()),
+                     count(frames["due"]), percent(frames["missed_share"]), repairs, resends,
+                     percent(frames["blank_share"]));
 }
 
 std::string list_reasons(const Json& frames) {

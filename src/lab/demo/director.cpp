@@ -25,6 +25,7 @@ constexpr Duration kHandoffLasts = 1500ms;
 
 constexpr Duration kEndNotice = 900ms;  // cut_short() rounds up to a whole second
 constexpr Duration kPressPatience = 1s;
+constexpr Duration kDoubleClick = 700ms;
 constexpr size_t kSpendKept = 1min / run::kReportEvery;
 constexpr size_t kFaultsKept = 50;
 
@@ -49,7 +50,7 @@ Director::Director(node::EventLoop& loop, run::Supervisor& run, const Scenario& 
       ledger_view_(start_ledger_view(run.product(), page)),
       task_(loop, [this] { return cycle(); }) {
   page_.set_buttons([this, &loop](const std::string& button) {
-    return node::ask(loop, kPressPatience, [this, button] { return press(button); })
+    return node::ask(loop, kPressPatience, [this, button] { return press_once(button); })
         .value_or(fail("the run did not answer"));
   });
 }
@@ -69,6 +70,16 @@ Instant Director::cycle() {
   if (progress.now >= progress.end) ledger_view_.request_stop();
   show(std::move(progress));
   return node::system_now() + run::kReportEvery;
+}
+
+// The second half of a double click would kill the next relay too.
+Result<> Director::press_once(const std::string& button) {
+  const Instant now = node::system_now();
+  if (button == pressed_ && now - pressed_at_ < kDoubleClick) return {};
+  return press(button).map([&] {
+    pressed_ = button;
+    pressed_at_ = now;
+  });
 }
 
 Result<> Director::press(const std::string& button) {

@@ -22,6 +22,7 @@ class Director {
   };
 
   Instant cycle();
+  Result<> press_once(const std::string& button);
   Result<> press(const std::string& button);
   Result<> finish();
   Result<> black_out(Duration span, double level);
@@ -36,6 +37,8 @@ class Director {
   LivePage& page_;
   RunTime unwatched_end_;
   size_t tour_next_ = 0;
+  std::string pressed_;  // by a visitor, last
+  Instant pressed_at_ = kLongAgo;
   SiteId site_{0};  // where the convoy is, or is going
   std::deque<Spend> window_{Spend{}};
   nlohmann::json spend_ = nlohmann::json::array();

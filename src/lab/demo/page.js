@@ -116,7 +116,7 @@ function showSpend(run) {
   chart.data.datasets[1].data = run.spend.filter((each) => each.at_s >= 1).map((each) => ({ x: each.at_s, y: ratio(each.cellular_bytes, each.stream_bytes) }));
   chart.update();
   byId("spend-note").textContent =
-    `${kilobytes(last.cellular_bytes)} kB over cellular in the last 10 s: ${percent(ratio(last.cellular_bytes, last.stream_bytes), 1)} of the worst stream.`;
+    `The stream nearest its cap sent ${kilobytes(last.cellular_bytes)} kB over cellular in the last 10 s: ${percent(ratio(last.cellular_bytes, last.stream_bytes), 1)} of its video.`;
 }
 
 function showViews(views, live) {
@@ -190,6 +190,13 @@ async function forgetEarlierDemo() {
   await caches.delete(cacheName);
 }
 
+// The text is laid out for a terminal, whose indents would wrap badly on a phone.
+function verdictLine(text) {
+  const [, outcome, promise] = text.match(/^ {2}(held|BROKEN) +(.*)/) ?? [];
+  if (outcome) return element("div", [element("b", outcome === "held" ? "✓ held" : "✗ BROKEN", outcome.toLowerCase()), ` ${promise}`], "whole");
+  return text.startsWith(" ") ? element("small", text.trim()) : element("div", text, "whole");
+}
+
 // The demo exits once this page has its results, so the link is to a copy of the report. The keeper's copy outlasts a reload.
 async function showVerdict({ passed, text, files, report: reportPath }, views) {
   over = true;
@@ -199,7 +206,7 @@ async function showVerdict({ passed, text, files, report: reportPath }, views) {
   byId("verdict").className = passed ? "held" : "broken";
   if (report) Object.assign(byId("report"), { href: URL.createObjectURL(report), hidden: false });
   byId("result").hidden = false;
-  byId("result").querySelector("pre").textContent = text;
+  byId("words").replaceChildren(...text.trimEnd().split("\n").map(verdictLine));
   byId("rates").textContent = views
     ? `The verdict counts all six cars that watched. The views below count only the one in each convoy on which the bursts fell, which missed ${percent(ratio(views.repaired.missed, views.frames), 1)} with cellular repairs and ${percent(ratio(views.both.missed, views.frames), 1)} with both paths.`
     : "";

@@ -30,7 +30,7 @@ const faultWords = {
   replace: "a machine with an empty disk replaces the relay",
   twin: "a second machine takes turns with the relay",
 };
-const faultsListedMax = 30;
+const faultsUnfoldedMax = 30;
 const sameMomentS = 0.05;
 const stageLooks = {
   camera: ["camera", colours.grey],
@@ -56,6 +56,7 @@ const useWords = {
 
 function showHeader() {
   const someLackResends = summary.groups.some((group) => group.description.includes("without resends"));
+  const onSlots = summary.groups.filter((group) => group.description.includes("on C-V2X"));
   document.title = `${run.scenario}: sidelink report`;
   byId("name").textContent = run.scenario;
   byId("setting").textContent = [
@@ -65,6 +66,7 @@ function showHeader() {
     counted(run.cars, "car"),
     counted(run.sites, "relay"),
     counted(cellular.streams, "stream"),
+    ...(onSlots.length > 0 ? [`on C-V2X${onSlots.length < summary.groups.length ? " in some groups" : ""}`] : []),
     run.repair ? "with cellular repair" : "no cellular repair",
     run.adaptive ? "frames may shrink" : "frames of fixed size",
     ...(run.direct_resend ? [`with resends on the direct link${someLackResends ? " in some groups" : ""}`] : []),
@@ -162,7 +164,8 @@ function showGroups() {
   for (const cell of byId("groups").querySelectorAll("td")) cell.dataset.label = Object.keys(columns)[cell.cellIndex];
 }
 
-const isInstant = (fault) => fault.what.endsWith("clock_step");
+const isSlew = (fault) => fault.what === "clock_step" && fault.until_s > fault.at_s;
+const isInstant = (fault) => fault.what.endsWith("clock_step") && !isSlew(fault);
 const outlastsTheRun = (fault) => fault.until_s === null || fault.until_s > run.duration_s;
 const faultEnd = (fault) => Math.max(isInstant(fault) ? 0 : fault.until_s ?? run.duration_s, fault.at_s + run.duration_s / 400);
 
@@ -231,7 +234,7 @@ function gatherFaults() {
   return gathered;
 }
 
-const faultName = ({ what }) => faultWords[what] ?? `the ${words(what)}`;
+const faultName = (fault) => (isSlew(fault) ? "the car's clock is slewed" : faultWords[fault.what] ?? `the ${words(fault.what)}`);
 
 // Cars are numbered from 1, as in the ledger, and positions in a convoy from 0.
 const carsAt = (position) => (run.convoys === 1 ? `car ${position + 1}` : `position ${position}`);
@@ -244,15 +247,17 @@ function faultPlace({ sites, where }) {
 }
 
 function listFaults(faults, handoffs) {
-  const sentences = faults.slice(0, faultsListedMax).map((fault) => {
-    const at = fault.at_s.toFixed(1);
-    const span = isInstant(fault) ? `At ${at} s` : outlastsTheRun(fault) ? `From ${at} s on` : `${at} to ${fault.until_s.toFixed(1)} s`;
+  const items = faults.map((fault) => {
+    const digits = !isInstant(fault) && !outlastsTheRun(fault) && fault.until_s - fault.at_s < 0.2 ? 3 : 1;
+    const at = fault.at_s.toFixed(digits);
+    const span = isInstant(fault) ? `At ${at} s` : outlastsTheRun(fault) ? `From ${at} s on` : `${at} to ${fault.until_s.toFixed(digits)} s`;
     const whom = fault.receiver ? `for ${carsAt(fault.receiver)} ${run.convoys === 1 ? "" : "of each convoy "}` : "";
-    return `${span}: ${faultName(fault)}, ${whom}${fault.sites.length > 0 ? "at" : "in"} ${faultPlace(fault)}. ${fault.how}`;
+    return element("li", `${span}: ${faultName(fault)}, ${whom}${fault.sites.length > 0 ? "at" : "in"} ${faultPlace(fault)}. ${fault.how}`);
   });
-  if (faults.length > faultsListedMax) sentences.push(`The chart shows ${counted(faults.length - faultsListedMax, "later fault")} too.`);
-  if (handoffs > 0) sentences.push(`Cars were handed off to another site ${counted(handoffs, "time")}.`);
-  byId("fault-list").append(...sentences.map((sentence) => element("li", sentence)));
+  const later = items.splice(faultsUnfoldedMax);
+  if (later.length > 0) items.push(element("li", [element("details", [element("summary", counted(later.length, "later fault")), element("ul", later)])]));
+  if (handoffs > 0) items.push(element("li", `Cars were handed off to another site ${counted(handoffs, "time")}.`));
+  byId("fault-list").append(...items);
 }
 
 // Faults of different kinds that overlap at one place go into rows of their own, so that none hides another.
@@ -274,7 +279,7 @@ function drawFaults() {
   listFaults(faults, handoffs);
   byId("fault-note").textContent = faults.length === 0
     ? "None was injected."
-    : `Cars took up a neighbour's relay ${counted(summary.failovers.with_fault, "time")} because of them.`;
+    : summary.failovers.with_fault === 0 ? "No car took up a neighbour's relay because of them." : `Cars took up a neighbour's relay ${counted(summary.failovers.with_fault, "time")} because of them.`;
   const rows = faultRows(faults);
   const palette = [colours.red, colours.blue, colours.orange, colours.green, "#7a4fb0", "#8a6a3c", "#e07a9a", "#d9b926", "#1c2430", "#7fb2e5"];
   const datasets = [...new Set(faults.map(faultName))].map((label, number) => ({

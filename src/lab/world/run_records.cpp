@@ -34,6 +34,14 @@ void record_second_process(const Event& event, SiteId site, record::Recorder& re
                                  .process = kSecond});
 }
 
+std::string span_in_words(double ms) {
+  constexpr std::array kUnits{std::pair{365.25 * 86'400e3, "years"}, std::pair{86'400e3, "days"},
+                              std::pair{3'600e3, "hours"}, std::pair{1e3, "s"}};
+  for (const auto& [unit_ms, name] : kUnits)
+    if (std::abs(ms) >= 2 * unit_ms) return fmt::format("{:.4g} {}", std::abs(ms) / unit_ms, name);
+  return fmt::format("{:.4g} ms", std::abs(ms));
+}
+
 void record_remarks(const Scenario& scenario, const Event& event, record::Recorder& recorder) {
   record::Remark remark{recorded(event.at), recorded(event.until), {}, name_of(event.fault)};
   if (event.fault == Fault::kDetour) {
@@ -42,11 +50,13 @@ void record_remarks(const Scenario& scenario, const Event& event, record::Record
   }
   if (event.fault == Fault::kRelayClockStep) {
     remark.until = remark.at;
-    remark.how = fmt::format("It moves by {:g} ms.", event.ms);
-  } else if (event.group) {
+    remark.how =
+        fmt::format("It moves {} by {}.", event.ms < 0 ? "back" : "forward", span_in_words(event.ms));
+  } else if (event.group || (event.fault == Fault::kBlackout && event.car != 0)) {
     remark.amends = record::SiteTrouble::kBlackout;
     remark.loss_percent = static_cast<uint8_t>(std::lround(100 * event.level));
-    remark.how = fmt::format("It hits only group {}.", *event.group);
+    remark.what = std::to_string(event.car);
+    if (event.group) remark.how = fmt::format("It hits only group {}.", *event.group);
   } else if (event.fault != Fault::kRetire && !event.runs_a_second_process()) {
     return;
   }
@@ -65,7 +75,9 @@ double clock_error_ms_max(const Scenario& scenario, const Group& group) {
 std::string describe(const Scenario& scenario, const Group& group) {
   std::string words = fmt::format("{} × {} {} at {:g} Mbps", group.count, group.cars,
                                   group.chain ? "cars in a chain" : "cars", group.video.bitrate_mbps);
-  if (group.channel > 0) words += fmt::format(", {} to a channel", group.channel);
+  if (group.direct.nr_v2x) words += ", on C-V2X";
+  if (group.channel == 1) words += ", each on its own channel";
+  if (group.channel > 1) words += fmt::format(", {} to a channel", group.channel);
   if (group.road_spacing_m > 0)
     words += fmt::format(", {} every {:g} m of a road",
                          group.road_speed_kmh.high > 0 ? "driving" : "standing", group.road_spacing_m);

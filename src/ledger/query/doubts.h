@@ -7,8 +7,10 @@
 namespace sidelink::ledger {
 
 inline constexpr std::string_view kNameTheLastDay =
-    "Every open day is in doubt until you name the last one on which the lost disks can have been in use: "
-    "`sidelink ledger doubt --until DAY`";
+    "First bring back any disk that you can, and restore the last backup and every later archive: `sidelink "
+    "ledger restore`. Every open day is in doubt until you then name the last one on which the lost disks "
+    "can "
+    "have been in use, which leaves the days up to it in doubt for good: `sidelink ledger doubt --until DAY`";
 
 struct Doubts {
   std::set<Loss> losses;  // that may have touched the bill
