@@ -190,7 +190,7 @@ class Report(BrowserTest):
         pauses = ", ".join(f'{{ at_s = {2 + n / 10}, do = "pause", site = 0, for_s = 0.01 }}' for n in range(40))
         self.simulate(f"""
             duration_s = 7
-            convoys = [{{ count = 1, sites = [0], direct = {{ nr_v2x = {{}} }} }}]
+            convoys = [{{ count = 1, sites = [0], channel = 1, direct = {{ nr_v2x = {{}} }} }}]
             events = [{{ at_s = 1, do = "clock_step", convoy = 0, car = 1, ms = 5, for_s = 2 }}, {pauses}]
             """)
         self.assertIn("on C-V2X", self.text("setting"))
