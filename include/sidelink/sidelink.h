@@ -49,6 +49,10 @@ bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location
 // may have hung. `accuracy` is NAN if it is not known.
 bool sidelink_set_timed_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
                             int64_t gnss_ns);
+// The same with its altitude in metres above the sea, by which sidelink_watch_corner() tells a cross street
+// from a bridge.
+bool sidelink_set_full_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
+                           int64_t gnss_ns, double altitude);
 bool sidelink_set_site(SidelinkVehicle* vehicle, uint16_t site);
 // Names the modem's serving cell, such as "310-260-1234", in up to 64 bytes. Cars in one cell must spell it
 // alike. With "", as at first, the car goes by its position.
@@ -266,6 +270,10 @@ bool sidelink_frame_details(const SidelinkFrame* frame, SidelinkFrameDetails* de
 // Call it from on_show if you do not show the frame, as when its deadline passed while you copied it. It then
 // does not count as shown: in the driver's record, the status, or the timer for a lost view.
 bool sidelink_drop_frame(const SidelinkFrame* frame);
+// For a decoder of your own. While the view comes and goes, show the frame at half its brightness, and blank
+// with sidelink_draw_lost_view(), so that the screen does not flash. Pictures that sidelink decodes need
+// nothing.
+bool sidelink_frame_must_dim(const SidelinkFrame* frame, bool* dim);
 
 // The sender's [camera]. Metres are from the road under its GNSS antenna.
 typedef struct SidelinkCamera {
@@ -322,6 +330,40 @@ bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle);
 // Whose camera that view shows, and how far ahead along the road it is. With no such car, both are -1.
 bool sidelink_car_ahead(SidelinkVehicle* vehicle, int64_t* car, double* metres);
 
+// The same for the camera that sees the road which we are about to enter: a car that has turned into it or is
+// on it, or a roadside camera. Its pictures come with their banner, caption and plan drawn, so video that is
+// passed through is never shown. The view lasts through the bend, and changes camera with no call of
+// on_view_lost.
+bool sidelink_watch_corner(SidelinkVehicle* vehicle, const SidelinkViewer* viewer);
+bool sidelink_stop_watching_corner(SidelinkVehicle* vehicle);
+
+// Left and right are those of the road on which we come. What is negative is to the left.
+typedef struct SidelinkCorner {
+  int64_t car;  // or -1, and then only `reason` is set
+  bool roadside;
+  double metres;         // from us to the corner
+  double metres_right;   // from the corner to the camera
+  double degrees_right;  // the way that it looks
+  char reason[512];
+} SidelinkCorner;
+bool sidelink_corner(SidelinkVehicle* vehicle, SidelinkCorner* corner);
+
+// These two are optional, and make that view surer and earlier. Each replaces what either said before.
+typedef enum SidelinkTurn {
+  SIDELINK_TURN_LEFT = -1,
+  SIDELINK_TURN_STRAIGHT,
+  SIDELINK_TURN_RIGHT
+} SidelinkTurn;
+// `metres` is to the middle of the junction, or NAN if it is not known. It lasts until the turn is made or
+// passed.
+bool sidelink_set_turn(SidelinkVehicle* vehicle, SidelinkTurn turn, double metres);
+typedef struct SidelinkPoint {
+  double latitude;
+  double longitude;
+} SidelinkPoint;
+// From 2 to 100 points in the order of driving, or 0 to say nothing.
+bool sidelink_set_route(SidelinkVehicle* vehicle, const SidelinkPoint* points, size_t count);
+
 // One of the pieces in which the sender's own encoder handed over a frame. It is valid only during the
 // callback.
 typedef struct SidelinkPiece {
@@ -334,9 +376,9 @@ typedef struct SidelinkPiece {
 } SidelinkPiece;
 typedef void (*SidelinkPieceHandler)(void* user, const SidelinkPiece* piece);
 
-enum { SIDELINK_AHEAD = -1 };
+enum { SIDELINK_AHEAD = -1, SIDELINK_CORNER = -2 };
 
-// As sidelink_watch(), or with SIDELINK_AHEAD as sidelink_watch_ahead(), for a decoder that can begin before
+// As sidelink_watch(), with a number, SIDELINK_AHEAD or SIDELINK_CORNER, for a decoder that can begin before
 // a frame is whole. Each piece comes once, in any order, and on_decode follows the last. A frame may stay
 // unfinished, and must then leave your decoder's references as they were. A frame of SIDELINK_CODEC_H264, or
 // of sidelink's own encoder, comes as one piece.

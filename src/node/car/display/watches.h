@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "car/ahead/car_ahead.h"
+#include "node/car/common/car_config.h"
 #include "node/car/common/car_process.h"
 #include "node/car/display/notes.h"
 #include "node/car/display/view.h"
@@ -17,8 +17,8 @@ struct WatchStatus {
   bool view_lost = true;
   const Screen* screen = nullptr;
   std::string reason;  // the refusal, or why nothing has been shown for a while, or the sender's own trouble
-  std::optional<car::Whereabouts> ahead;  // for the car that is watched as the one ahead
-  std::optional<Coverage> coverage;       // of its last frame, unless the view is lost
+
+  std::optional<Coverage> coverage;  // of its last frame, unless the view is lost
 };
 
 // A screen with its view. Destroying one waits for the view's thread, which the loop must never do.
@@ -37,16 +37,19 @@ class Watches {
   std::shared_ptr<Outlet> open(std::shared_ptr<Screen> screen);  // on any thread
 
   // On the loop's thread.
-  // A car may be watched twice: by its number, and as the one ahead.
-  enum class As : uint8_t { kNumber, kAhead };
-  bool has(CarId sender, As as) const;
-  Result<> add(CarId sender, As as, const std::shared_ptr<Outlet>& outlet);
+  // A car may be watched once with each aim.
+  bool has(CarId sender, Aim aim) const;
+  Result<> add(CarId sender, Aim aim, const std::shared_ptr<Outlet>& outlet);
   // Null if it was not being watched so. `then` is what its screen says from now on.
-  std::shared_ptr<Outlet> remove(CarId sender, As as, Notes then = {});
+  std::shared_ptr<Outlet> remove(CarId sender, Aim aim, Notes then = {});
   std::optional<CarId> shown_on(const Outlet& outlet) const;
   void deliver(const ReceivedPiece& piece);
   void deliver(ReceivedFrame frame);
-  void set_whereabouts(CarId sender, std::optional<car::Whereabouts> ahead);
+  void set_vantage(CarId sender, Aim aim, const Vantage& vantage);
+  // Joins that car's stream with no view, in place of the last that was so joined. `on_key_frame` is called
+  // just before each frame with which a view could begin, and may hand one over to it, with no blank between.
+  void prepare(std::optional<CarId> sender, std::function<void()> on_key_frame);
+  void hand_over(CarId from, CarId to, Aim aim);
   std::vector<WatchStatus> status() const;  // of each outlet, by car
   const ViewCounters& counters() const { return counters_; }
 
@@ -58,7 +61,7 @@ class Watches {
     std::string refusal;
     std::string reason;
     RepeatFilter logged;
-    std::optional<car::Whereabouts> ahead;
+    Vantage vantage;
     Coverage coverage;
     UnverifiedLabel unverified;
     Notes notes;
@@ -66,13 +69,15 @@ class Watches {
   struct Watch {
     bool unfit(const Viewing& viewing) const { return codec && !viewing.screen->shows(*codec); }
 
-    std::map<As, Viewing> viewings;
+    std::map<Aim, Viewing> viewings;
     std::optional<Codec> codec;
     bool joined = true;  // The core watches. It does not while no screen could show the video.
     Instant key_at = kLongAgo;
     bool placed = false;  // Its last offer had a position that this car believes.
   };
 
+  Result<> join(CarId sender);
+  void leave_if_unwanted(CarId sender);
   WatchStatus status_of(CarId sender, const Watch& watch, const Viewing& viewing) const;
   Instant review();
   void follow_offers();
@@ -87,6 +92,8 @@ class Watches {
   ViewCounters counters_;
   std::shared_ptr<Outcomes> outcomes_ = std::make_shared<Outcomes>();
   std::map<CarId, Watch> watches_;
+  std::optional<CarId> prepared_;
+  std::function<void()> on_key_frame_;
   Task task_;
 };
 

@@ -44,7 +44,9 @@ std::vector<car::HeardOffer> WatchingPart::offers() {
 }
 
 Result<> WatchingPart::watch(const Target& target, std::shared_ptr<Screen> screen) {
-  std::string name = target.car ? fmt::format("car-{}", raw(*target.car)) : "ahead";
+  std::string name = target.car                  ? fmt::format("car-{}", raw(*target.car))
+                     : target.aim == Aim::kAhead ? "ahead"
+                                                 : "corner";
   while (std::ranges::count(car_.config.outputs, name, &OutputConfig::name) > 0) name += "-viewer";
   screen->witness = std::make_shared<Witness>(car_.driver_record, name, screen->traits.proof);
   const std::shared_ptr<Outlet> outlet = watches_.open(std::move(screen));
@@ -87,6 +89,11 @@ bool WatchingPart::unwatch(const Target& target) {
   return outlet != nullptr;
 }
 
+Result<> WatchingPart::intend(car::Intent intent) {
+  return ask(car_.network.loop(),
+             [&] { return scout_.corner.intend(std::move(intent), car_.fixes, car_.process->now()); });
+}
+
 void WatchingPart::await_viewers(const std::optional<Target>& target) {
   for (const auto& [whose, ended] : ask(car_.network.loop(), [this] { return viewers_ending_; }))
     if (target.value_or(whose) == whose) ended.wait();
@@ -108,39 +115,45 @@ std::string WatchingPart::output_trouble() const {
 Result<> WatchingPart::check_unwatched(const Target& target) const {
   if (target.car == car_.own) return fail("a car cannot watch itself");
   if (car_.closing) return fail("the car is stopping");
-  if (!target.car && follower_) return fail("the car ahead is already being watched");
-  if (target.car && watches_.has(*target.car, Watches::As::kNumber))
+  if (!target.car && car_.config.roadside)
+    return fail("a roadside camera has no car ahead, and comes to no corner");
+  if (followers_.contains(target.aim))
+    return fail("the {} is already being watched", target.aim == Aim::kAhead ? "car ahead" : "corner");
+  if (target.car && watches_.has(*target.car, Aim::kNumber))
     return fail("car {} is already being watched", raw(*target.car));
   return {};
 }
 
 Result<> WatchingPart::show(const Target& target, const std::shared_ptr<Outlet>& outlet) {
   if (Result<> free = check_unwatched(target); !free) return free;
-  if (target.car) return watches_.add(*target.car, Watches::As::kNumber, outlet);
-  follower_ = std::make_unique<Follower>(car_.network.loop(), *car_.process, car_.fixes, watches_, outlet);
+  if (target.car) return watches_.add(*target.car, Aim::kNumber, outlet);
+  followers_.try_emplace(target.aim, *car_.process, scout_, watches_, target.aim, outlet);
   return {};
 }
 
 std::shared_ptr<Outlet> WatchingPart::stop_showing(const Target& target) {
-  if (!target.car) return follower_ ? std::exchange(follower_, nullptr)->outlet() : nullptr;
-  return watches_.remove(*target.car, Watches::As::kNumber);
+  if (target.car) return watches_.remove(*target.car, Aim::kNumber);
+  const auto follower = followers_.extract(target.aim);
+  return follower ? follower.mapped().outlet() : nullptr;
 }
 
 std::optional<Target> WatchingPart::shown_on(const Outlet& outlet) const {
-  if (follower_ && follower_->outlet().get() == &outlet) return Target{};
+  for (const auto& [aim, follower] : followers_)
+    if (follower.outlet().get() == &outlet) return Target{std::nullopt, aim};
   const std::optional<CarId> car = watches_.shown_on(outlet);
   return car ? std::optional(Target{car}) : std::nullopt;
 }
 
 std::vector<std::shared_ptr<Outlet>> WatchingPart::stop_showing_all() {
-  std::vector stopped{stop_showing({})};
+  std::vector stopped{stop_showing(Target::ahead()), stop_showing(Target::corner())};
   for (const WatchStatus& watch : watches_.status()) stopped.push_back(stop_showing({watch.car}));
   return stopped;
 }
 
 void WatchingPart::report(CarStatus& status) const {
   status.watches = watches_.status();
-  if (follower_) status.ahead = follower_->status();
+  for (const auto& [aim, follower] : followers_)
+    (aim == Aim::kAhead ? status.ahead : status.corner) = follower.status();
 }
 
 void WatchingPart::add_metrics(Metrics& out) const {
