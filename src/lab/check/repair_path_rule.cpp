@@ -155,7 +155,7 @@ void check_after_faults(const Convoy& convoy, const RepairPath& path, const Stri
     demand_rescues({&spans.back(), 1}, fmt::format("the {} of relay {} at {:.1f} s", name_of(fault->trouble),
                                                    raw(fault->site), seconds_at(fault->at)));
   }
-  demand_rescues(spans, "the faults");
+  demand_rescues(spans, "any of the faults");
 }
 
 // Whether much of the cap is unspent, or it could pay for the frame's repair, on both legs, and still for a
