@@ -36,6 +36,15 @@ TEST_F(ViewTime, IsAllShownOnAGoodLinkAndAllIsInTheLastReport) {
     EXPECT_THAT(entry.video, testing::AnyOf(Video{}, video));
 }
 
+TEST_F(ViewTime, IsAllInTheLastReportOfAStreamThatItsSenderEnds) {
+  begin();
+  trip->run(12s);
+  trip->camera.on = false;
+  trip->car(kSender).stop_streaming(trip->clock(trip->machine(kSender)));
+  trip->run(4s);
+  EXPECT_NEAR(seconds(video_of(kNear).view_shown), 16, 0.21);
+}
+
 TEST_F(ViewTime, OfAViewerThatIsNeverLetInIsTakenInByTheStreamsCars) {
   const CarId fourth{5};
   begin();

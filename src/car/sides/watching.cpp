@@ -48,13 +48,13 @@ ViewTimer::Sight Inbound::sight_of(const Watch& watch, Instant now) const {
 
 void Inbound::tick(Instant now) {
   for (Watch& watch : watches) tick_watch(watch, now);
-  if (views.wants_look(parts.context.id(), now)) views.look(parts.context.id(), kNobodyAhead, now);
+  if (views.wants_look(parts.context.id(), false, now)) views.look(parts.context.id(), kNobodyAhead, now);
 }
 
 void Inbound::tick_watch(Watch& watch, Instant now) {
   const size_t handed_before = parts.context.output.frames.size();
   // It comes first, since the tick may send a stream's last report.
-  if (views.wants_look(watch.sender(), now)) {
+  if (views.wants_look(watch.sender(), watch.receiver() != nullptr && watch.receiver()->ended(), now)) {
     const ViewTimer::Sight sight = sight_of(watch, now);
     views.look(watch.sender(), sight, now);
     if (sight.cause == &Video::dark_refused) parts.depositor.leave_wait(*sight.stream, false, now);

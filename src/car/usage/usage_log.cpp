@@ -42,6 +42,12 @@ uint64_t sum_of(const auto& totals) {
   return sum;
 }
 
+uint64_t times_of(const Video& video) {
+  uint64_t sum = 0;
+  for (const auto count : kViewTimes) sum += video.*count;
+  return sum;
+}
+
 void add_to(auto& totals, const LedgerEntry& entry) {
   totals.up += entry.up;
   totals.down += entry.down;
@@ -201,7 +207,10 @@ void UsageLog::file_video(StreamId stream, const Video& video) {
 
 wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {
   const auto writer = key.writer == context_.writer ? std::nullopt : std::optional(key.writer);
-  return {key.stream, key.site, writer, totals.up, totals.down, totals.video};
+  Video video = totals.video;
+  if (times_of(video) == totals.times_saved)
+    for (const auto count : kViewTimes) video.*count = 0;
+  return {key.stream, key.site, writer, totals.up, totals.down, video};
 }
 
 // Those that are unacknowledged, and that the relay of `first` has not been told in that session.
@@ -392,7 +401,9 @@ void UsageLog::note_saved(const wire::Reply& reply) {
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
     if (found == totals_.end()) continue;
-    found->second.saved = std::max(found->second.saved, sum_of(entry));
+    const uint64_t times = times_of(entry.video);
+    found->second.times_saved = std::max(found->second.times_saved, times);
+    found->second.saved = std::max(found->second.saved, sum_of(entry) - times + found->second.times_saved);
     found->second.bytes_saved = std::max(found->second.bytes_saved, entry.up + entry.down);
     put_away(found);
   }

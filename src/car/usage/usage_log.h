@@ -93,6 +93,7 @@ class UsageLog {
     Video video;
     uint64_t saved = 0;  // sum_of() the totals that were last acknowledged
     uint64_t bytes_saved = 0;
+    uint64_t times_saved = 0;  // of views. They grow seldom, and reports leave them out meanwhile
     Instant last_use;
     std::map<SiteId, Told> told;
   };

@@ -8,12 +8,13 @@ namespace {
 constexpr Duration kPictureLasts = 200ms;  // a display has blanked by then
 constexpr Duration kLookGap = 50ms;
 
-// Time outside any stream waits for the next one, but no longer than this, since each filing is a write to
-// the car's disk. A car that loses power loses that much of it.
+// Each filing lengthens a report or causes a write to the car's disk, so time waits for this long. A car that
+// loses power loses that much of it.
 constexpr Duration kUnfiledMax = 10s;
 
-// Less is not worth an entry of its own. A driver takes that long to end a view whose stream has ended.
-constexpr Duration kAloneMin = 1s;
+// So much time without a picture goes at once under the site where that was. Less is not worth an entry of
+// its own, and a driver takes that long to end a view whose stream has ended.
+constexpr Duration kDarkMin = 1s;
 
 }  // namespace
 
@@ -40,9 +41,10 @@ void ViewTimer::note_outcome(const FrameOutcome& outcome) {
   if (outcome.shown) view.lit_until = view.handed_at + kPictureLasts;
 }
 
-bool ViewTimer::wants_look(CarId sender, Instant now) const {
+bool ViewTimer::wants_look(CarId sender, bool ended, Instant now) const {
   const auto found = views_.find(sender);
-  return found != views_.end() && now - found->second.looked_at >= kLookGap;
+  if (found == views_.end()) return false;
+  return now - found->second.looked_at >= kLookGap || (ended && found->second.sight.stream);
 }
 
 void ViewTimer::count_until(View& view, Instant now) {
@@ -74,9 +76,12 @@ void ViewTimer::file(View& view, StreamId stream, Duration rounding, Instant now
 void ViewTimer::look(CarId sender, const Sight& sight, Instant now) {
   View& view = views_.at(sender);
   count_until(view, now);
-  view.sight = sight;
   view.looked_at = now;
-  if (sight.stream || now - view.filed_at >= kUnfiledMax)
+  const std::optional<StreamId> last = std::exchange(view.sight, sight).stream;
+  if (last && last != sight.stream) return file(view, *last, 0us, now);
+  static_assert(kViewTimes.front() == &Video::view_shown);
+  const Duration dark = std::reduce(view.unfiled.begin() + 1, view.unfiled.end());
+  if (now - view.filed_at >= kUnfiledMax || (sight.stream && dark >= kDarkMin))
     file(view, sight.stream.value_or(wire::kManyStreams), 0us, now);
 }
 
@@ -85,7 +90,7 @@ void ViewTimer::end(CarId sender, std::optional<StreamId> stream, Instant now) {
   if (!ended) return;
   View& view = ended.mapped();
   count_until(view, now);
-  if (stream || std::reduce(view.unfiled.begin(), view.unfiled.end()) >= kAloneMin)
+  if (stream || std::reduce(view.unfiled.begin(), view.unfiled.end()) >= kDarkMin)
     file(view, stream.value_or(wire::kManyStreams), kViewTimeUnit / 2, now);
 }
 

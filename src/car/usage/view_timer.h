@@ -23,7 +23,7 @@ class ViewTimer {
   void note_asked_earlier(CarId sender, Duration by);
   void note_handed_over(CarId sender, Instant now);
   void note_outcome(const FrameOutcome& outcome);
-  bool wants_look(CarId sender, Instant now) const;
+  bool wants_look(CarId sender, bool ended, Instant now) const;  // `ended` is of its stream
   void look(CarId sender, const Sight& sight, Instant now);
   void end(CarId sender, std::optional<StreamId> stream, Instant now);
   Instant next_wakeup() const;
