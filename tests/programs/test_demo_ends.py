@@ -62,7 +62,8 @@ class DemoEnds(DemoRig):
         self.assertRegex(self.text("words"), r"resends saved \d")
         for width in self.widths():
             sizes = "return [...byId('words').children].map((line) => getComputedStyle(line).fontSize)"
-            self.assertGreaterEqual(min(float(size[:-2]) for size in self.browser.execute_script(sizes)), 13, width)
+            least = min(float(size[:-2]) for size in self.browser.execute_script(sizes))
+            self.assertGreaterEqual(least, 13, width)
 
     def test_every_tab_knows_whether_this_demo_is_finishing(self) -> None:
         first = self.browser.current_window_handle

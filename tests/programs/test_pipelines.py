@@ -367,11 +367,12 @@ class Sink(CameraTest):
         return self.sender.call("GET", "/v1/status")[1]
 
     def test_a_network_cameras_reports_show_that_it_is_late_from_its_start(self) -> None:
-        session = (f"rtpbin name=session {CAMERA} ! {LATE} ts-offset=200000000 ! jpegenc quality=30 ! rtpjpegpay"
-                   f" ! session.send_rtp_sink_0 session.send_rtp_src_0 ! {self.sending()}"
+        session = (f"rtpbin name=session {CAMERA} ! {LATE} ts-offset=200000000 ! jpegenc quality=30"
+                   f" ! rtpjpegpay ! session.send_rtp_sink_0 session.send_rtp_src_0 ! {self.sending()}"
                    f" session.send_rtcp_src_0 ! {self.sending()} async=false")
         caps = "application/x-rtp,media=video,clock-rate=90000,encoding-name=JPEG"
-        _, screen = self.start(f"udpsrc address=127.0.0.1 port={self.port} caps={caps} ! rtpjpegdepay ! jpegdec")
+        source = f"udpsrc address=127.0.0.1 port={self.port} caps={caps}"
+        _, screen = self.start(f"{source} ! rtpjpegdepay ! jpegdec")
         Pipeline(self, session)
         until("its report has shown that", lambda: "ms old" in self.sender_trouble())
         screen.await_blank()

@@ -183,11 +183,13 @@ class Report(BrowserTest):
                       { at_s = 1, do = "blackout", site = 0, car = 2, for_s = 1, level = 0.5 },
                       { at_s = 1, do = "blackout", site = 0, for_s = 1, level = 0.2 }]
             """)
-        self.assertEqual(sorted(line.partition(" loses ")[2] for line in self.text("fault-list").splitlines()),
+        lines = self.text("fault-list").splitlines()
+        self.assertEqual(sorted(line.partition(" loses ")[2] for line in lines),
                          ["20%, at site 0.", "50%, for car 2 at site 0.", "50%, for car 3 at site 0."])
 
     def test_a_slew_a_radio_of_slots_and_the_last_of_many_faults_are_named(self) -> None:
-        pauses = ", ".join(f'{{ at_s = {2 + n / 10}, do = "pause", site = 0, for_s = 0.01 }}' for n in range(40))
+        pauses = ", ".join(f'{{ at_s = {2 + n / 10}, do = "pause", site = 0, for_s = 0.01 }}'
+                           for n in range(40))
         self.simulate(f"""
             duration_s = 7
             convoys = [{{ count = 1, sites = [0], channel = 1, direct = {{ nr_v2x = {{}} }} }}]

@@ -57,6 +57,7 @@ void Inbound::tick_watch(Watch& watch, Instant now) {
   if (views.wants_look(watch.sender(), watch.receiver() != nullptr && watch.receiver()->ended(), now)) {
     const ViewTimer::Sight sight = sight_of(watch, now);
     views.look(watch.sender(), sight, now);
+    parts.usage.note_seeking(parts.worst_path().state > PathState::kWorking);
     if (sight.cause == &Video::dark_refused) parts.depositor.leave_wait(*sight.stream, false, now);
   }
   watch.tick(now);
@@ -127,6 +128,7 @@ void WatchingSide::unwatch(CarId sender, Instant now) {
     watch->stop(now);
     watch->withdraw(now);
   }
+  parts_.usage.note_seeking(false);
   parts_.inbound.watches.remove_if([&](const Watch& watch) { return watch.sender() == sender; });
 }
 

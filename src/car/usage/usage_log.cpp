@@ -48,6 +48,11 @@ uint64_t times_of(const Video& video) {
   return sum;
 }
 
+Video without_times(Video video) {
+  for (const auto count : kViewTimes) video.*count = 0;
+  return video;
+}
+
 void add_to(auto& totals, const LedgerEntry& entry) {
   totals.up += entry.up;
   totals.down += entry.down;
@@ -207,9 +212,8 @@ void UsageLog::file_video(StreamId stream, const Video& video) {
 
 wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {
   const auto writer = key.writer == context_.writer ? std::nullopt : std::optional(key.writer);
-  Video video = totals.video;
-  if (times_of(video) == totals.times_saved)
-    for (const auto count : kViewTimes) video.*count = 0;
+  const Video video =
+      times_of(totals.video) == totals.times_saved ? without_times(totals.video) : totals.video;
   return {key.stream, key.site, writer, totals.up, totals.down, video};
 }
 
@@ -283,6 +287,8 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   if (agreed && staying_in) spares_.add_due(report.entries, std::min(with_retold, entries_max), *agreed);
   for (wire::ReportEntry& entry : report.entries) {
     if (entry.writer == context_.writer) entry.writer.reset();
+    if (staying_in && (seeking_ || entries_max < wire::kReportEntriesMax))
+      entry.video = without_times(entry.video);
   }
   if (agreed && (new_site || report_number_ % kClockCheckEvery == 0))
     report.clock = {*agreed, std::chrono::abs(context_.wall - *agreed) > kClockWrongBeyond};

@@ -36,6 +36,8 @@ class UsageLog {
   // Video is filed under the site that last carried its stream's repair path, or else under the car's own.
   void note_serving(StreamId stream, SiteId site);
   void count_video(StreamId stream, const Video& video);
+  // The times of views can wait, so they are in no report while a search for a path may need the bytes.
+  void note_seeking(bool seeking) { seeking_ = seeking; }
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
   // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is
@@ -144,6 +146,7 @@ class UsageLog {
   // Another relay's answer says nothing for these, since an attach tells of no other leg.
   std::map<SiteId, Instant> attaching_since_;
   bool stranded_ = false;
+  bool seeking_ = false;
 };
 
 }  // namespace sidelink::car
