@@ -25,8 +25,8 @@ A dead camera's car used to fall silent, which a viewer cannot tell from being o
 
 ## Costs
 
-- Two to five bytes in a viewer's report, about once in 10 s. At first they were in every report. A test of failover at 0.5 Mbps then failed, and over 16 seeds its slowest recovery was longer in 10 and shorter in 2.
-  So times are filed seldom, and reports leave them out once they are acknowledged, and during a search for a path. 14 of those seeds then gave what they gave before.
+- Two to five bytes in a viewer's report, about once in 10 s. At first they were in every report. A test of failover at 0.5 Mbps then failed, and over 16 seeds its slowest recovery was longer in 7 and shorter in 3.
+  So times are filed seldom, and reports leave them out once they are acknowledged, and during a search for a path. 15 of those seeds then gave what they gave before.
 - About 300 bytes from each of a stream's cars, every 5 s, for each viewer that it refuses.
 - `Video` grew from 96 to 160 bytes in memory, and the ledger's file has version 11.
 - A waiting car writes its state every 10 s, and a power cut loses up to that much of a view's time.
