@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "base/random.h"
 #include "ledger/billing/reported_loss.h"
+#include "ledger/query/aside.h"
 #include "ledger/query/found_stamps.h"
 #include "ledger/query/read.h"
 #include "wire/keys.h"
@@ -87,7 +88,7 @@ void add_beginnings(std::set<uint64_t>& ids, const std::vector<Row>& rows) {
   }
 }
 
-// A home may not have passed its own on yet, as when the others are of release 0.5.0 and wrote none.
+// A home may not have passed its own on yet.
 void add_beginnings_of_every_home(std::set<uint64_t>& ids, const Layout& layout, Shard shard,
                                   const AskSite& ask) {
   add_beginnings(ids, read_from_every_home(layout, stamp_key(shard, kBeginnings), ask));
@@ -283,14 +284,18 @@ Result<StampsSeen::Look> StampsSeen::with_loss(const Layout& layout, Look look, 
 }
 
 // The days are read first, so that stamps which are still there vouch for their statements.
-Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask) const {
+Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, const AskSite& ask,
+                                          const std::function<void()>& have_days) const {
+  std::mutex mutex;  // the homes may be asked at once
   std::set<SiteId> homes;
   Result<ClosedDays> days = read_closed_days(layout, shard, [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
+    const std::scoped_lock lock(mutex);
     if (answer && !answer->referral && question.want != Question::Want::kWrite) homes.insert(home);
     return answer;
   });
   if (!days) return fail(days.error());
+  if (have_days) have_days();
   uint64_t sum = machine_;
   for (const SiteId home : homes) sum += mix(raw(home));
   const auto name = static_cast<uint32_t>(mix(sum));
@@ -302,6 +307,7 @@ Result<StampsSeen::Look> StampsSeen::look(const Layout& layout, Shard shard, con
   const Seen& seen = shards_[shard];
   const AskSite ask_and_note = [&](SiteId home, const Question& question) {
     Result<Answer> answer = ask(home, question);
+    const std::scoped_lock lock(mutex);
     if (answer && !answer->referral && homes.contains(home) &&
         std::ranges::any_of(question.car_days, is_beginning))
       look.homes[home] = life_of(home, *answer);
@@ -400,6 +406,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
                            const AskSite& ask, int looks) {
   std::vector<Row> rows = with;
   rows.push_back(look.next_stamp);
+  std::mutex mutex;
   std::set<SiteId> failed;
   std::set<SiteId> took_it;
   Result<> written =
@@ -409,6 +416,7 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
         if (answer ? answer->referral.has_value() : answer.error().message == kPassedOver) return answer;
         // The look has not seen the start of a home that has restarted since.
         if (answer && life_of(home, *answer) != look.homes.at(home)) answer = fail("it has restarted");
+        const std::scoped_lock lock(mutex);
         (answer ? took_it : failed).insert(home);
         return answer;
       });
@@ -425,6 +433,8 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   }
   if (!with.empty()) written = mark_closes_meanwhile(layout, look.shard, look.lost, look.days, ask);
   if (!written) return written;
+  Aside<Result<ClosedDays>> days_now(layout.asks_at_once,
+                                     [&] { return read_closed_days(layout, look.shard, ask); });
   const Result<Losses> losses = read_losses(layout, look.shard, ask);
   if (!losses) return fail(losses.error());
   auto& [added, given_up] = changes_[look.shard];
@@ -446,21 +456,21 @@ Result<> StampsSeen::raise(const Layout& layout, const Look& look, const std::ve
   // The record of a loss can be lost in its turn, and must not take its doubt with it.
   for (const Proposal& each : look.days.standing({}, kNoDay))
     (losses->touch(layout, look.days, each.day, each.day) ? given_up : added).statements.insert(each.id());
-  if (look.lost.rows().empty()) note_closes_under_way(layout, look, *losses, ask);
+  if (!look.lost.rows().empty()) return {};
+  if (const Result<ClosedDays> days = days_now.get())
+    note_closes_under_way(layout, look, *losses, *days, ask);
   return {};
 }
 
 // A closer that began before the stamp was raised may not have found it. Its statement is known by its
 // ballot, which is there by now. If that cannot be read, the statement is only doubted after a loss.
 void StampsSeen::note_closes_under_way(const Layout& layout, const Look& look, const Losses& losses,
-                                       const AskSite& ask) {
-  const Result<ClosedDays> days = read_closed_days(layout, look.shard, ask);
-  if (!days) return;
+                                       const ClosedDays& days, const AskSite& ask) {
   std::set<StreamId> begun;
-  for (const auto& [day, state] : days->begun()) {
-    if (look.days.closed(day) || losses.touch(layout, *days, day, day)) continue;
-    if (state.statement != 0) begun.insert(days->statement(day));
-    if (!days->closed(day) && layout.homes(look.shard).size() > 1)
+  for (const auto& [day, state] : days.begun()) {
+    if (look.days.closed(day) || losses.touch(layout, days, day, day)) continue;
+    if (state.statement != 0) begun.insert(days.statement(day));
+    if (!days.closed(day) && layout.homes(look.shard).size() > 1)
       begun.insert(as_begun(statement_id(day, state.highest), shards_[look.shard].events));
   }
   const auto is_sound = [&](const std::vector<Row>& stamps) {

@@ -19,11 +19,12 @@ struct Listing {
   KeyRange range;
   Level level = Level::kDay;
   size_t limit = 0;
+  std::vector<RowKey> also{};  // at Level::kCar: entries to give beside the live ones, ascending
 };
 
 struct Page {
   std::vector<Summary> summaries;              // above Level::kEntry
-  std::vector<Row> rows;                       // at Level::kEntry
+  std::vector<Row> rows;                       // at Level::kEntry. At Level::kCar, the live ones
   bool more = false;                           // the limit cut it short
   std::shared_ptr<const ClosedDays> closed{};  // of the shard, if any are; it does not travel
   // How many closed days the store has swept, if it has finished: any entries left in those are late ones.
@@ -35,9 +36,9 @@ inline constexpr size_t kOutboxShardRows = 4096;
 
 struct StoreJob {
   enum class Kind : uint8_t {
-    kSave,  // merge `rows`, which are fresh and will change again, and sync
-    kCopy,  // the same for rows copied in bulk from another home
-    kList,  // read `listing`. One at Level::kDay sees every earlier job; deeper ones see at least what it saw
+    kSave,      // merge `rows`, which are fresh and will change again, and sync
+    kCopy,      // the same for rows copied in bulk from another home
+    kList,      // read `listing`. One down to Level::kCar sees every earlier job, and deeper ones what it saw
     kRemember,  // keep `membership`
     kKeep,      // merge the rows of `outbox` into the relay's outbox
     kForget,    // take them out of it, but for any that has larger totals there
@@ -66,8 +67,16 @@ class RowSource {
   // Visits, in key order, at least all that was synced in these ascending ranges. It blocks, and it is for
   // queries: any thread may call it.
   virtual Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const = 0;
+  // The same for entries, but it need visit only the legs of those rows. For the rows that it leaves out, it
+  // gives the digest of each car's day.
+  virtual Result<std::vector<Summary>> skim(std::span<const KeyRange> ranges, std::span<const Row> /*legs*/,
+                                            const RowVisitor& visit) const {
+    return scan(ranges, visit).map([] { return std::vector<Summary>(); });
+  }
   // Likewise, a key in each day of one shard's range that has any entry.
   virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
+  // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.
+  virtual std::vector<Row> changing(const KeyRange& /*range*/) const { return {}; }
 };
 
 class Store : public RowSource {

@@ -18,6 +18,7 @@ Follower::Follower(CarProcess& car, Scout& scout, Watches& watches, Aim aim, std
 }
 
 Follower::~Follower() {
+  if (aim_ == Aim::kAhead) car_.change().note_nobody_ahead(false, car_.now());
   prepare(std::nullopt);
   if (status_.car) watches_.remove(*status_.car, aim_);
   outlet_->view.annotate({});
@@ -107,6 +108,7 @@ void Follower::note(const FollowerStatus& next) {
   if (!next.car && next.notes != status_.notes) outlet_->view.annotate(next.notes);
   if (next.car != status_.car || next.reason != status_.reason) {
     const bool ahead = aim_ == Aim::kAhead;
+    if (ahead) car_.change().note_nobody_ahead(!next.car, car_.now());
     if (!next.car) outlet_->view.explain_absence(next.reason);
     next.car ? spdlog::info("the {} is {}", ahead ? "car ahead" : "camera at the corner", raw(*next.car))
              : spdlog::info("no view {}: {}", ahead ? "ahead" : "round the corner", next.reason);
