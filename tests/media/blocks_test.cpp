@@ -8,6 +8,8 @@
 #include "media/blocks/encoder.h"
 #include "media/codec/layout.h"
 #include "media/codec/quantiser.h"
+#include "media/codec/tile_decoder.h"
+#include "media/codec/tile_format.h"
 #include "media/hard_pictures.h"
 #include "media/sources/picture_source.h"
 #include "media/vp8/encoder.h"
@@ -181,6 +183,23 @@ TEST(Blocks, DamagedTilesAreRefusedOrDecodedWithinBounds) {
     chain.keep(encoder.reconstruct());
   }
   EXPECT_GT(refused, 2500);
+}
+
+// A tile's code that lacks only its last bytes may be another valid code. The piece's own length catches
+// that.
+TEST(Blocks, APieceThatIsCutShortAnywhereIsRefused) {
+  constexpr PictureSize kSize{48, 32};
+  const Picture first = *open_pictures("road", {kSize}).value()->read().value();
+  Encoder encoder;
+  for (int n = 0; n < 20; ++n) {
+    const Picture picture = rolled(first, n, 0);
+    const ByteView tile = encoder.encode(Image(picture), kSize, {}, {kSteps[3 * n]});
+    const Bytes piece = write_piece({kSize, {whole_of(kSize)}, tile});
+    ASSERT_TRUE(TileDecoder(1).decode(0, {}, piece));
+    // Copies, so that a sanitizer sees a read past their ends.
+    for (size_t bytes = 0; bytes < piece.size(); ++bytes)
+      ASSERT_FALSE(TileDecoder(1).decode(0, {}, Bytes(piece.data(), piece.data() + bytes))) << bytes;
+  }
 }
 
 TEST(Blocks, AFewBytesForAHugeTileAreRefusedWithinItsFirstRows) {

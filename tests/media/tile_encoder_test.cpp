@@ -255,6 +255,16 @@ TEST(TileEncoder, SkipsPicturesForAFullChannelButKeepsTheStreamGoing) {
     EXPECT_EQ(send(stream, *pictures->read().value()).pieces.empty(), n % 5 != 0) << n;
 }
 
+// Frames that borrow bytes bring the second near its ceiling, where pictures are skipped.
+TEST(TileEncoder, APictureThatFreezesBorrowsNoBytesToSharpenItself) {
+  const auto pictures = road({});
+  TiledStream stream({});
+  stream.horizon = Horizon{0.5, 0.52};
+  for (int n = 0; n < 20; ++n) send(stream, *pictures->read().value());
+  const Picture frozen = *pictures->read().value();
+  for (int n = 0; n < 60; ++n) EXPECT_LT(send(stream, frozen).bytes.size(), 22'000U) << n;
+}
+
 TEST(TileEncoder, RepeatedPicturesDoNotChangeTheRate) {
   const auto pictures = road(kSmall);
   TiledStream stream(kSmall);
