@@ -126,7 +126,11 @@ pass the limit. A reduced frame's first tile also waits while it is under a pack
 road that jumps about were over a limit that lay within 320 bytes of their least size. With three, none was. It is not a proof: holding every tile would be, but would delay a small frame's first packet by 0.4 ms.
 The frame's grade is not changed for its limit.
 
+**A picture that freezes.** Our outside check once saw a picture skipped just after its camera froze. The encoder then sharpens the picture to use up its bytes, and at steps of 2 to 4 a tile's size jumps from one to the next.
+One frame in twenty had over 24 kB, against 0.7.0's 21, and frames took 8 to 13 ms. Now a frame with a step of 6 or less may borrow only a tenth, and steps under 4 are only for keeping the floor. That gave 18 kB and mostly 6 ms,
+though the still town at night takes 13. We did not reproduce the skip itself, so that this was its cause is inferred.
+
 ## The decoder
 
-Any bits are a valid tile, and a tile is refused unless its bytes end just where its last macroblock does. So most damage is noticed, which it was not in VP8. Arithmetic wraps around in the same way on every processor, and a test
+Any bits are a valid tile, and a tile is refused unless its bytes end just where its last macroblock does. So most damage is noticed. A code that is cut short can be another valid one, which the piece's length catches. Arithmetic wraps around in the same way on every processor, and a test
 pins the pixels of tiles with overflowing levels for SSSE3, AVX2 and NEON. libFuzzer ran 147,000 scripts of damaged frames under ASan and UBSan, and found nothing.

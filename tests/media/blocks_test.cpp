@@ -185,8 +185,7 @@ TEST(Blocks, DamagedTilesAreRefusedOrDecodedWithinBounds) {
   EXPECT_GT(refused, 2500);
 }
 
-// A tile's code that lacks only its last bytes may be another valid code. The piece's own length catches
-// that.
+// The start of a tile's code may be another valid code, so the piece's own length has to catch this.
 TEST(Blocks, APieceThatIsCutShortAnywhereIsRefused) {
   constexpr PictureSize kSize{48, 32};
   const Picture first = *open_pictures("road", {kSize}).value()->read().value();
