@@ -7,6 +7,7 @@
   hog       the cars, and beside them one stream that floods
   failover  another relay is killed, and its streams come within 0.8 s while this one serves its own cars.
             They have sessions here already (warm), are only in credentials.csv (listed), or are strangers
+  restart   the relay was killed, and its cars all come back within 0.8 s of its next start
   compare   repairs alone, through sidelink, coturn and a bare forwarder on as many cores
 
 The cars reach the relay over a veth pair with a queue, which needs root, and its softirq counts as the
@@ -35,6 +36,8 @@ CARS_PER_STREAM = 4
 CONNECTING_PER_CORE = 2_500  # cars a second
 NEWCOMERS = ["warm", "listed", "strangers"]
 COMPARED_STREAMS = 500
+# Half of the rounds go to each stream's other relay, and so do nearly all repairs.
+RETURNING = ROUNDS | {"rounds-per-s": ROUNDS["rounds-per-s"] / 2, "repairs-per-s": 0.2, "streams": 0}
 HOG = 15_000  # it has the repairs of so many streams
 # The packets in each repair, and whether they cross the link as one (GSO and GRO).
 SHAPES = {"packets": (1, False), "frames": (15, False), "merged": (15, True)}
@@ -82,10 +85,11 @@ class Bench:
         self.relays = [this]
         self.relays += [replace(this, name=each.parent.name, program=each) for each in options.against]
 
-    def run(self, relay: Relay, load: dict[str, float]) -> Outcome:
+    def run(self, relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
         pace = self.options.cars_per_s or CONNECTING_PER_CORE * relay.cores
         seed = self.options.seed or random.getrandbits(32)
-        outcome = run(relay, load | {"seconds": self.options.seconds, "cars-per-s": pace, "seed": seed})
+        usual = {"seconds": self.options.seconds, "cars-per-s": pace, "seed": seed}
+        outcome = run(relay, usual | load, crash)
         self.all_right &= checks(outcome)[:2] == [0, 0]
         return outcome
 
@@ -138,11 +142,23 @@ class Bench:
         for kind in self.options.newcomers:
             for relay in self.relays * self.options.repeats:
                 relay = replace(relay, listed=kind != "strangers")
-                outcome = self.run(relay, load | {"warm": int(kind == "warm")})
+                outcome = self.run(relay, load | {"warm": int(kind == "warm")}, "peer")
                 own, theirs = outcome.groups
                 print_row(relay.name, kind, theirs["live_streams"], f"{theirs['last_first_repair_s']:.2f}",
                           f"{share(theirs['repairs']):.2%}", f"{share(own['repairs']):.2%}",
                           own["repairs"]["p99_ms"], busiest(outcome), *checks(outcome))
+
+    def restart(self) -> None:
+        print_heading("relay", "cars", "streams repaired", "the slowest after, s", "delivered",
+                      "busiest threads", "MB", *CHECKS)
+        for cars in self.options.cars:
+            load = RETURNING | {"newcomers": cars // CARS_PER_STREAM, "cars-per-s": cars / 2}
+            for relay in self.relays * self.options.repeats:
+                outcome = self.run(relay, load, "relay")
+                [theirs] = outcome.groups
+                print_row(relay.name, cars, theirs["live_streams"], f"{theirs['last_first_repair_s']:.2f}",
+                          f"{share(theirs['repairs']):.2%}", busiest(outcome), round(outcome.memory_mb),
+                          *checks(outcome))
 
     def compare(self) -> None:
         print_heading("repairs", "relay", "offered a second", "delivered", "hold p99, ms", "cores",
@@ -165,7 +181,7 @@ class Bench:
 
 PARTS: dict[str, Callable[[Bench], None]] = {
     "cars": Bench.cars, "most": Bench.most, "flood": Bench.flood, "hog": Bench.hog,
-    "failover": Bench.failover, "compare": Bench.compare}
+    "failover": Bench.failover, "restart": Bench.restart, "compare": Bench.compare}
 
 
 def main() -> None:

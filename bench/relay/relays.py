@@ -28,6 +28,7 @@ BUILD = Path(__file__).resolve().parents[2] / "build"
 LOAD = BUILD / "release/relay_load"
 SITES = 3  # each is a home of every ledger entry
 QUIET_S = 2  # a relay saves its count of the last replies within a second
+KEEPING_S = 3  # until it has the cars that it has checked on its disk
 PATIENCE_S = 120  # for a ledger that has fallen behind
 
 COTURN_OPTIONS = """-n --no-auth --no-cli --no-tcp --no-tcp-relay --no-tls --no-dtls --no-rfc5780
@@ -218,8 +219,8 @@ def settle(relay: Relay, folder: Path, groups: list[Any], port: int) -> tuple[in
     return misbilled, behind - began
 
 
-def run(relay: Relay, load: dict[str, float]) -> Outcome:
-    """If the load has newcomers, another home of the ledger is killed as they begin to come."""
+def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
+    """With `crash`, the "peer" is killed as the measured time begins, or the "relay" is dead until then."""
     cores = sorted(os.sched_getaffinity(0))
     own, rest = cores[-relay.cores:], cores[:-relay.cores]
     if len(rest) < 2:
@@ -238,17 +239,23 @@ def run(relay: Relay, load: dict[str, float]) -> Outcome:
         options: dict[str, Any] = {"relay": relay.kind, "fleet": folder, "cars-at": link.cars_at,
                                    "address": f"{link.relay_ip}:{ports[0]}", **load}
         helper = load_command(options | {"threads": relay.cores}, relay.load)
+        commands = commands_for(relay, folder, link.relay_ip, ports, helper)
         pid, *homes = (stack.enter_context(process(each, folder, for_homes if site else own))
-                       for site, each in enumerate(commands_for(relay, folder, link.relay_ip, ports, helper)))
+                       for site, each in enumerate(commands))
         time.sleep(0.25)
         await_checked_list(pid)
+        if crash == "relay":
+            time.sleep(KEEPING_S)
+            os.kill(pid, signal.SIGKILL)
         options["threads"] = len(for_load)
         command = link.at_cars + pinned(load_command(options, relay.load), for_load)
         generator = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
         assert generator.stdout
         generator.stdout.readline()
-        if load.get("newcomers"):
+        if crash == "peer":
             os.kill(homes[0], signal.SIGKILL)
+        elif crash == "relay":
+            pid = stack.enter_context(process(commands[0], folder, own))
         before = cpu_nanoseconds(pid, link)
         generator.stdout.readline()
         spent = cpu_nanoseconds(pid, link) - before

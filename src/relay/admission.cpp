@@ -418,6 +418,7 @@ bool Admission::needs_preparing(const wire::Credential& credential) const {
 const wire::Credential* Admission::next_listed() {
   const Config& config = context_.config;
   if (!listed_next_ || !config.credentials) return nullptr;
+  context_.commons.listed = config.credentials->members().size();
   const auto [index, count] = config.worker.value_or(Config::Worker{});
   const wire::CredentialList::Members& members = config.credentials->members();
   auto next = members.lower_bound({wire::Role::kCar, *listed_next_});

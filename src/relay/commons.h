@@ -21,6 +21,7 @@ struct KnownCar {
   absl::InlinedVector<Secret, 1> secrets;  // one for each of the relay's keys, once worked out
   uint32_t identity_number = 0;            // the relay's, for which they were
   bool met = false;
+  bool from_disk = false;  // and not checked in this run
 };
 
 // A reading of a wall clock that is carried forward for a while.
@@ -53,6 +54,8 @@ struct Commons {
   std::atomic<CarId> car_with_wrong_clock{};
   SharedMap<WriterId> outdated_runs;  // that have reported a release before kOldestServed
   SharedMap<KnownCar> known_cars;
+  std::atomic<size_t> listed = 0;  // that table has room for so many, beside `cars_max`
+  Guarded<std::optional<std::vector<CarId>>> newly_checked;  // if the driver keeps that table on a disk
   SharedMap<int> served;  // how many sessions of each car count toward `cars_max`
   std::atomic<size_t> accounts = 0;
   std::atomic<bool> ledger_may_be_outdated = false;

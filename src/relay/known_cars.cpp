@@ -104,7 +104,7 @@ bool KnownCars::work_ahead(CarId id, const std::optional<wire::Credential>& cred
   return true;
 }
 
-bool KnownCars::has_room_for(CarId id) const { return cars_.size() < config_.cars_max || cars_.find(id); }
+bool KnownCars::has_room_for(CarId id) const { return cars_.size() < size_max() || cars_.find(id); }
 
 bool KnownCars::accepts(const wire::Credential& credential) const {
   return credential.role == wire::Role::kCar && config_.city->trust.accepts(credential, wall_);
@@ -113,11 +113,19 @@ bool KnownCars::accepts(const wire::Credential& credential) const {
 void KnownCars::keep(Car car) {
   const CarId id{car.credential.id};
   car.identity_number = config_.identity_number;
+  bool is_news = false;
   cars_.change(id, [&](auto& part) {
     const auto known = part.find(id);
     if (known != part.end() && known->second.met && !car.met && still_valid(known->second.credential)) return;
-    if (known == part.end() && !part.empty() && cars_.size() >= config_.cars_max) part.erase(part.begin());
+    if (known == part.end() && !part.empty() && cars_.size() >= size_max()) part.erase(part.begin());
+    is_news = !car.secrets.empty() &&
+              (known == part.end() || known->second.credential != car.credential ||
+               known->second.secrets.empty() || known->second.identity_number != car.identity_number);
     part[id] = std::move(car);
+  });
+  if (!is_news) return;
+  config_.commons->newly_checked.use([&](auto& cars) {
+    if (cars && cars->size() < size_max()) cars->push_back(id);
   });
 }
 

@@ -1,6 +1,6 @@
 // The cars whose credentials this relay has checked, and the secret that it shares with each. They can
-// attach, or be invited, with a short datagram, which costs a few hashes. Nothing here needs to survive a
-// restart.
+// attach, or be invited, with a short datagram, which costs a few hashes. A driver may keep the table for its
+// next run.
 //
 // The same work can be done ahead for the cars in the fleet's list. That only saves time: such a car is still
 // a stranger until it has shown its credential, which may be older than the listed one.
@@ -47,6 +47,7 @@ class KnownCars {
 
  private:
   std::optional<Car> look_up(CarId id) const;
+  size_t size_max() const { return config_.cars_max + config_.commons->listed; }
   bool still_valid(const wire::Credential& credential) const;
   decltype(Car::secrets) ready_secrets(CarId id) const;
   std::optional<Car> checked(const wire::Credential& credential) const;

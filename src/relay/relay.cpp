@@ -329,6 +329,8 @@ CarId Relay::car_with_wrong_clock() const { return parts_->context.commons.car_w
 
 WriterId Relay::incarnation() const { return parts_->context.incarnation; }
 
+const std::shared_ptr<Commons>& Relay::commons() const { return parts_->context.config.commons; }
+
 size_t count_different(std::vector<CarId> cars) {
   std::ranges::sort(cars);
   return std::unique(cars.begin(), cars.end()) - cars.begin();

@@ -73,6 +73,7 @@ class Relay {
   std::chrono::seconds clock_error(Instant now) const;  // how far its own is known to be ahead
   CarId car_with_wrong_clock() const;                   // the last one counted
   WriterId incarnation() const;
+  const std::shared_ptr<Commons>& commons() const;
   std::vector<Twins> twins(Instant now) const;  // other sites of which it hears two processes
   Load load(Instant now) const;
   // A worker's part of that. It appends its cars in place of counting them, since other workers serve them

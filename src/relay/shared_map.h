@@ -8,6 +8,7 @@
 #include <atomic>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/random.h"
@@ -49,6 +50,16 @@ class SharedMap {
       work(part);
       size_ += part.size() - before;
     });
+  }
+
+  std::vector<CarId> cars() {
+    std::vector<CarId> all;
+    for (Guarded<Part>& each : parts_) {
+      each.use([&](const Part& part) {
+        for (const auto& [car, value] : part) all.push_back(car);
+      });
+    }
+    return all;
   }
 
   size_t size() const { return size_; }

@@ -122,6 +122,7 @@ TEST(Cores, FollowTheTightestQuotaOfEitherVersionOfCgroups) {
   EXPECT_EQ(usable_cores(root.path()), std::min<size_t>(all, 2));
   write("sys/fs/cgroup/cpu,cpuacct/old/cpu.cfs_quota_us", "50000\n");
   EXPECT_EQ(usable_cores(root.path()), 1);
+  EXPECT_EQ(cpu_quota(root.path()), 0.5);
   EXPECT_THAT((std::array{workers_for(1), workers_for(2), workers_for(8), workers_for(16), workers_for(96)}),
               testing::ElementsAre(0, 1, 7, 14, 16));
 }

@@ -437,6 +437,15 @@ struct SmallRelay : Crowd {
   }
 };
 
+TEST_F(SmallRelay, PreparesEveryListedCarThoughItCouldNotServeThemAllAtOnce) {
+  std::vector<Identity> cars;
+  std::vector<wire::Credential> credentials;
+  for (uint32_t id = 1; id <= 10 * cars_max; ++id)
+    credentials.push_back(cars.emplace_back(car(id)).credential);
+  list(credentials);
+  EXPECT_TRUE(is_answered_at_once(attach_of(cars.back())));
+}
+
 TEST_F(SmallRelay, CountsCarsAndNotTheirStreams) {
   const Identity first = car(1), second = car(2);
   for (uint64_t stream = 1; stream <= 20; ++stream)

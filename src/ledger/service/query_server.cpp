@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/background.h"
+#include "base/quota.h"
 #include "http/server.h"
 #include "ledger/service/codec.h"
 #include "ledger/service/tls.h"
@@ -180,7 +181,11 @@ Result<std::unique_ptr<QueryServer>> QueryServer::start(Options options) {
        .answer = [&shared](const http::Request& request) { return shared.answer(request); },
        .refuse = refuse,
        .set_up_tls = set_up_tls,
-       .on_thread_start = [] { run_in_background("ledger-query", kNiceness); }});
+       .on_thread_start =
+           [] {
+             run_in_background("ledger-query", kNiceness);
+             let_this_thread_wait_for_quota();
+           }});
   if (!server) return fail("cannot listen for ledger queries on {}", server.error().message);
   shared.server = std::move(*server);
   return std::unique_ptr<QueryServer>(new QueryServer(std::move(state)));

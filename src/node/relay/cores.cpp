@@ -2,26 +2,27 @@
 
 #include <sched.h>
 
+#include <algorithm>
+#include <cmath>
 #include <fstream>
 
 namespace sidelink::node {
 namespace {
 
 // Version 2 has both numbers in one file, and says "max" for none. Version 1 says -1.
-size_t quota_of(const std::filesystem::path& group) {
+double quota_of(const std::filesystem::path& group) {
   int64_t quota = 0, period = 0;
   if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
     std::ifstream(group / "cpu.cfs_quota_us") >> quota;
     std::ifstream(group / "cpu.cfs_period_us") >> period;
   }
-  return quota > 0 && period > 0 ? quota / period : SIZE_MAX;
+  return quota > 0 && period > 0 ? static_cast<double>(quota) / static_cast<double>(period) : INFINITY;
 }
 
 }  // namespace
 
-size_t usable_cores(const std::filesystem::path& root) {
-  cpu_set_t allowed;
-  size_t cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+std::optional<double> cpu_quota(const std::filesystem::path& root) {
+  double cores = INFINITY;
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string number, controllers, name; std::getline(groups, number, ':') &&
                                               std::getline(groups, controllers, ':') &&
@@ -31,7 +32,14 @@ size_t usable_cores(const std::filesystem::path& root) {
     for (const auto& part : std::filesystem::path(name).relative_path())
       cores = std::min(cores, quota_of(group /= part));
   }
-  return std::max<size_t>(cores, 1);
+  return std::isinf(cores) ? std::nullopt : std::optional(cores);
+}
+
+size_t usable_cores(const std::filesystem::path& root) {
+  cpu_set_t allowed;
+  const double cores =
+      sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+  return static_cast<size_t>(std::clamp(cpu_quota(root).value_or(cores), 1.0, cores));
 }
 
 }  // namespace sidelink::node

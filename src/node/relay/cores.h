@@ -2,10 +2,13 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 namespace sidelink::node {
 
-// By its affinity, and by the quotas of its cgroup and those above it, rounded down. `root` is for tests.
+// In cores: the tightest of its cgroup and those above it. `root` is for tests.
+std::optional<double> cpu_quota(const std::filesystem::path& root = "/");
+// By that and its affinity, rounded down.
 size_t usable_cores(const std::filesystem::path& root = "/");
 
 // One core in eight is left for the ledger and its disk.

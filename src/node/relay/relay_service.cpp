@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
+#include "base/quota.h"
 #include "base/version.h"
 #include "fleet/city_history.h"
 #include "fleet/sites.h"
@@ -13,6 +14,8 @@
 #include "node/io/ask.h"
 #include "node/io/usage.h"
 #include "node/relay/answered_file.h"
+#include "node/relay/checked_cars.h"
+#include "node/relay/cores.h"
 #include "node/service/monitoring.h"
 #include "relay/counter.h"
 #include "wire/city_file.h"
@@ -25,6 +28,7 @@ constexpr Duration kSampleEvery = 5s;
 constexpr Duration kAlarmsEvery = 1s;
 constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kKeepAnsweredEvery = 500ms;
+constexpr Duration kKeepCheckedEvery = 2s;
 constexpr Duration kListenFor = 1500ms;  // other relays greet this one every second
 constexpr Duration kCensusEvery = 10s;
 constexpr Duration kCensusRetry = 200ms;  // while the ledger is catching up
@@ -126,10 +130,14 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, RelayMachine mac
       alarm_reviewer_(loop, [this] { return review_alarms(); }),
       open_day_seeker_(loop, [this] { return look_for_open_days(); }),
       census_taker_(loop, [this] { return count_cars(); }),
-      answered_keeper_(loop, [this] { return keep_answered(); }) {}
+      answered_keeper_(loop, [this] { return keep_answered(); }),
+      checked_keeper_(loop, [this] { return keep_checked_cars(); }) {}
+
+RelayService::~RelayService() = default;
 
 Result<std::unique_ptr<RelayService>> RelayService::open(EventLoop& loop, RelayConfig config,
                                                          RelayMachine machine) {
+  if (const std::optional<double> cores = cpu_quota()) set_cpu_quota(*cores);
   fleet::Editions stored = load_editions(config.member.data);
   Delivered delivered;
   for (auto& edition : stored) {
@@ -204,6 +212,7 @@ Result<> RelayService::start_core() {
                                      Workers::open(clock_, *socket_, config_.workers, machine_.filters));
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
   process_ = std::move(*process);
+  load_checked_cars();
   samples_.fill(sample());
   return {};
 }
@@ -246,6 +255,7 @@ Result<> RelayService::start_servers() {
   if (!queries) return blame(config_.member.file, "query_listen", queries.error());
   queries_ = std::move(*queries);
   files_.start();
+  data_disk_.loop().post(let_this_thread_wait_for_quota);
   data_disk_.start();
   keep_city_in_use();
   if (!config_.member.http) return {};
@@ -386,6 +396,25 @@ Instant RelayService::keep_answered() {
     });
   }
   return system_now() + kKeepAnsweredEvery;
+}
+
+void RelayService::load_checked_cars() {
+  checked_cars_ = std::make_unique<CheckedCars>(config_.member.data, process_->core().relay().commons());
+  data_disk_.loop().post([this, files = member_files_, now = clock_.wall()] {
+    if (const size_t cars = checked_cars_->load(files.identity, files.city->trust, now); cars > 0)
+      spdlog::info("{} cars' keys were checked in earlier runs", cars);
+  });
+}
+
+// As above, a failure costs only time.
+Instant RelayService::keep_checked_cars() {
+  if (!keeping_checked_.exchange(true)) {
+    data_disk_.loop().post([this, files = member_files_] {
+      std::ignore = checked_cars_->save(files.identity, files.city->trust);
+      keeping_checked_ = false;
+    });
+  }
+  return system_now() + kKeepCheckedEvery;
 }
 
 void RelayService::keep_city_in_use() {

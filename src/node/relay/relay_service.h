@@ -22,11 +22,15 @@
 
 namespace sidelink::node {
 
+class CheckedCars;
+
 class RelayService {
  public:
   // The loop must outlive the service, and not run again once the service is gone.
   static Result<std::unique_ptr<RelayService>> open(EventLoop& loop, RelayConfig config,
                                                     RelayMachine machine = {});
+
+  ~RelayService();
 
   // Reads the city file and the identity again, off the loop, and logs the outcome. On an error the old ones
   // stay in use, with any new revocations.
@@ -69,6 +73,8 @@ class RelayService {
   Instant look_for_open_days();
   Instant count_cars();
   Instant keep_answered();
+  void load_checked_cars();
+  Instant keep_checked_cars();
   Result<> readiness() const;
   RelayStatus status() const;
   Metrics metrics() const;
@@ -105,6 +111,9 @@ class RelayService {
   Task census_taker_;
   std::atomic<bool> keeping_answered_ = false;  // a write is under way
   Task answered_keeper_;
+  std::unique_ptr<CheckedCars> checked_cars_;  // on the thread of `data_disk_`
+  std::atomic<bool> keeping_checked_ = false;
+  Task checked_keeper_;
   std::optional<Deliveries> deliveries_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;

@@ -1,6 +1,7 @@
 #include "node/relay/worker.h"
 
 #include "base/background.h"
+#include "base/quota.h"
 #include "node/io/ask.h"
 
 namespace sidelink::node {
@@ -13,6 +14,7 @@ constexpr Duration kChoresGap = 2ms;
 constexpr Duration kMailGap = 5ms;
 constexpr Duration kStall = 1s;
 constexpr size_t kTurnsBehindMax = 256;
+constexpr int kKeysNiceness = 5;
 constexpr size_t kTakenMax = 1024;
 
 }  // namespace
@@ -29,7 +31,10 @@ Worker::Worker(const Clock& clock, const relay::Config& config, std::shared_ptr<
     pthread_setname_np(pthread_self(), "worker");
     run_promptly();
   });
-  checker_.loop().post([] { run_in_background("keys", 0); });
+  checker_.loop().post([] {
+    run_in_background("keys", kKeysNiceness);
+    let_this_thread_wait_for_quota();
+  });
 }
 
 void Worker::use(std::shared_ptr<Datapath> datapath) {
@@ -174,7 +179,10 @@ void Worker::follow_up() {
   if (!checker_started_) checker_.start();  // which may throw, and is then tried again
   checker_started_ = true;
   checker_.loop().post([checks = std::exchange(relay_.output().key_checks, {})] {
-    for (const auto& check : checks) check();
+    for (const auto& check : checks) {
+      check();
+      give_way_under_quota();
+    }
   });
 }
 
