@@ -30,8 +30,9 @@ def enter_own_namespace() -> None:
     if _INSIDE not in os.environ:
         if os.geteuid() != 0:
             raise SystemExit("A cable needs root. Without it, add --link loopback.")
-        os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], os.environ | {_INSIDE: "1"})
-    _shell("ip link set lo up")
+        again = ["unshare", "--net", "--mount", sys.executable, *sys.argv]
+        os.execvpe(again[0], again, os.environ | {_INSIDE: "1"})
+    _shell("ip link set lo up; mount -t sysfs none /sys")
 
 
 def _shell(script: str, prefix: tuple[str, ...] = ()) -> None:
@@ -51,8 +52,7 @@ def _place_softirqs(device: str, cores: list[int]) -> list[int]:
 
 
 def _set_up_end(device: str, own: int, other: int, prefix: tuple[str, ...]) -> None:
-    _shell(f"""mount -t sysfs none /sys
-        echo 1 > /proc/sys/net/ipv6/conf/{device}/disable_ipv6
+    _shell(f"""echo 1 > /proc/sys/net/ipv6/conf/{device}/disable_ipv6
         ip address add 10.9.0.{own}/24 dev {device}
         ethtool -K {device} gro on tso off
         ip link set lo up
@@ -61,7 +61,7 @@ def _set_up_end(device: str, own: int, other: int, prefix: tuple[str, ...]) -> N
         cd /sys/class/net/{device}
         echo 1 > threaded
         echo 100000 > gro_flush_timeout
-        echo 1 > napi_defer_hard_irqs""", (*prefix, "unshare", "--mount"))
+        echo 1 > napi_defer_hard_irqs""", prefix)
 
 
 @contextmanager
@@ -69,8 +69,8 @@ def cable(queue: str, relay_cores: list[int], cars_cores: list[int]) -> Iterator
     """`queue` is the relay's, in the words of tc. Each end has a ring for each of the cars' cores."""
     near, far = f"r{os.getpid() % 10_000}", f"c{os.getpid() % 10_000}"
     rings = f"numtxqueues {len(cars_cores)} numrxqueues {len(cars_cores)}"
-    with subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE) as holder:
+    hold = ["unshare", "--net", "--mount", "sh", "-c", "mount -t sysfs none /sys; echo; exec cat"]
+    with subprocess.Popen(hold, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         assert holder.stdout
         holder.stdout.readline()
         at_cars = ("nsenter", "--target", str(holder.pid), "--net")
@@ -78,7 +78,7 @@ def cable(queue: str, relay_cores: list[int], cars_cores: list[int]) -> Iterator
                f"peer name {far} address 02:00:00:00:00:01 {rings} netns {holder.pid}")
         try:
             _set_up_end(near, 2, 1, ())
-            _set_up_end(far, 1, 2, at_cars)
+            _set_up_end(far, 1, 2, (*at_cars, "--mount"))
             _shell(f"ip route add 10.64.0.0/10 via 10.9.0.1; tc qdisc add dev {near} root {queue}")
             _shell(f"ip route add local 10.64.0.0/10 dev lo; tc qdisc add dev {far} root pfifo limit 4096",
                    at_cars)

@@ -81,7 +81,7 @@ class Bench:
         self.options = options
         self.all_right = True
         this = Relay("this", options.cores, program=options.sidelink, settings=tuple(options.set),
-                     queue=options.queue if options.link == "cable" else None)
+                     queue=options.queue if options.link == "cable" else None, crowded=options.crowded)
         self.relays = [this]
         self.relays += [replace(this, name=each.parent.name, program=each) for each in options.against]
 
@@ -211,6 +211,7 @@ def main() -> None:
                         help="builds that take turns with it, each with its own relay_load beside it")
     parser.add_argument("--link", choices=["cable", "loopback"], default="cable")
     parser.add_argument("--queue", default="pfifo limit 1000", help="the cable's, in the words of tc")
+    parser.add_argument("--crowded", action="store_true", help="the load and the other sites share its cores")
     options = parser.parse_args()
     if options.link == "cable":
         enter_own_namespace()

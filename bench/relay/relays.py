@@ -46,6 +46,7 @@ class Relay:
     settings: tuple[str, ...] = ()  # lines for its config file
     listed: bool = True  # the cars are in its credentials.csv
     queue: str | None = None  # of its cable, in the words of tc. Without one it is on loopback
+    crowded: bool = False  # the load and the other sites run on its cores
 
     @property
     def load(self) -> Path:
@@ -223,16 +224,16 @@ def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
     """With `crash`, the "peer" is killed as the measured time begins, or the "relay" is dead until then."""
     cores = sorted(os.sched_getaffinity(0))
     own, rest = cores[-relay.cores:], cores[:-relay.cores]
-    if len(rest) < 2:
+    if len(rest) < 2 and not relay.crowded:
         raise SystemExit(f"a relay on {relay.cores} cores leaves too few of the {len(cores)} for its load")
     split = (len(rest) + 3) // 4
-    for_homes, for_load = rest[:split], rest[split:]
+    for_homes, for_load = (own, own) if relay.crowded else (rest[:split], rest[split:])
     with ExitStack() as stack:
         link = Link()
         if relay.queue:
             rings = (len(for_load) + 3) // 4
             link = stack.enter_context(cable(relay.queue, own, for_load[-rings:]))
-            for_load = for_load[:-rings] or for_load
+            for_load = own if relay.crowded else for_load[:-rings] or for_load
         # Not in /tmp, which may be in memory: the ledger's syncs must reach a disk.
         folder = Path(stack.enter_context(run_folder(BUILD)))
         ports = free_ports(2 * SITES)

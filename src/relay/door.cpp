@@ -30,7 +30,8 @@ constexpr double kSpareKept = 0.03;
 // this share of attaches.
 constexpr size_t kCrowdAttachesOneIn = 32;
 constexpr double kCrowdStep = 0.25;
-constexpr double kCrowdWideningPerSecond = 6;
+constexpr double kCrowdWideningPerSecond = 30;
+constexpr Duration kCrowdLag = 20ms;  // up to which it only delays handshakes and rounds, and none fails
 
 constexpr size_t kBarsMax = 32;
 
@@ -84,7 +85,7 @@ void Door::review(Duration span) {
     strikes_ = std::clamp(strikes_ - 1, 0, strikes_free - 1);
     steps_ = 0;
   } else if (++strikes_ > strikes_free) {
-    narrow();
+    narrow(lag);
   }
   lag_before_ = lag;
   start_ = std::fmod(start_ + width_ * (1 - width_) * to_seconds(span) / to_seconds(kTurn), 1);
@@ -93,9 +94,9 @@ void Door::review(Duration span) {
   rule_.last_place_to_attach = place_of(width_ * attach_share_) - 1;
 }
 
-void Door::narrow() {
+void Door::narrow(Duration lag) {
   if (attaches_ * kCrowdAttachesOneIn > admitted_ && attach_share_ > 2 * kWidthMin) {
-    attach_share_ *= 1 - kCrowdStep;
+    if (lag > kCrowdLag) attach_share_ *= 1 - kCrowdStep;
     return;
   }
   const double step = std::ldexp(kStepFirst, std::min(steps_++, kDoublingsMax));

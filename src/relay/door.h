@@ -95,7 +95,7 @@ class Door {
 
  private:
   void review(Duration span);
-  void narrow();
+  void narrow(Duration lag);
   void widen(Duration span);
 
   DoorRule rule_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/io/routes.h"
+
 namespace sidelink::node {
 namespace {
 
@@ -13,7 +15,9 @@ void gather_by_address(std::span<relay::Send> sends) {
   for (auto place = sends.begin(); place != sends.end();) {
     const Address to = place++->to;
     const auto end = place + std::min(kReach, sends.end() - place);
-    const auto next = std::ranges::find(place, end, to, &relay::Send::to);
+    const auto next = std::find_if(place, end, [&](const relay::Send& each) {
+      return each.to.port == to.port && words_of(each.to.ip) == words_of(to.ip);
+    });
     if (next != end) std::rotate(place, next, next + 1);
   }
 }
