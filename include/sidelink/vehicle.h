@@ -101,6 +101,10 @@ class Vehicle {
   void set_location(const Location& location, double metres_per_second,
                     std::chrono::steady_clock::time_point fix, double accuracy_metres,
                     std::chrono::nanoseconds gnss_time);
+  // The same with its altitude: see sidelink_set_full_fix().
+  void set_location(const Location& location, double metres_per_second,
+                    std::chrono::steady_clock::time_point fix, double accuracy_metres,
+                    std::chrono::nanoseconds gnss_time, double altitude_metres);
   void set_cell(const std::string& name);  // see sidelink_set_cell()
   void set_service(bool available);
   void set_channel_busy(double share);          // see sidelink_set_channel_busy()
@@ -144,6 +148,12 @@ class Vehicle {
   void watch_ahead(Viewer viewer);
   void stop_watching_ahead();
   std::optional<CarAhead> car_ahead();
+  // The same for the camera that sees round the next corner: see sidelink_watch_corner().
+  void watch_corner(Viewer viewer);
+  void stop_watching_corner();
+  SidelinkCorner corner();
+  void set_turn(SidelinkTurn turn, std::optional<double> metres = {});
+  void set_route(std::span<const SidelinkPoint> points);
 
   SidelinkStatus status();
 

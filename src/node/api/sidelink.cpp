@@ -104,10 +104,28 @@ bool sidelink_set_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location
 
 bool sidelink_set_timed_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
                             int64_t gnss_ns) {
+  return sidelink_set_full_fix(vehicle, location, accuracy, gnss_ns, NAN);
+}
+
+bool sidelink_set_full_fix(SidelinkVehicle* vehicle, const SidelinkLocation* location, double accuracy,
+                           int64_t gnss_ns, double altitude) {
   return attempt({vehicle, location}, [&] {
     car::Fix fix = fix_of(*location, std::isnan(accuracy) ? std::nullopt : std::optional(accuracy));
     fix.time = Duration(gnss_ns / 1000);
+    if (!std::isnan(altitude)) fix.altitude = altitude;
     return vehicle->service->position().set_fix(fix);
+  });
+}
+
+bool sidelink_corner(SidelinkVehicle* vehicle, SidelinkCorner* corner) {
+  return attempt({vehicle, corner}, [&] {
+    const node::FollowerStatus now = vehicle->service->status().corner.value_or(
+        node::FollowerStatus{.reason = "the corner is not being watched"});
+    const car::Sighting seen = now.vantage.corner.value_or(car::Sighting{});
+    *corner = {now.car ? int64_t{raw(*now.car)} : -1, seen.roadside, now.metres.value_or(0),
+               seen.metres_right(), seen.looks};
+    copy_text(now.reason, corner->reason);
+    return Result<>();
   });
 }
 

@@ -1,6 +1,7 @@
 // The library's C++ interface, which is built on the C one alone.
 #include "sidelink/vehicle.h"
 
+#include <cmath>
 #include <map>
 #include <mutex>
 
@@ -81,9 +82,19 @@ SidelinkScene frame_scene() {
 }
 
 struct Vehicle::State {
+  void follow(decltype(&sidelink_watch_ahead) begin, Viewer viewer, std::unique_ptr<Viewer>& keeper) {
+    auto kept = std::make_unique<Viewer>(std::move(viewer));
+    const SidelinkViewer plain = plain_viewer(*kept);
+    const std::scoped_lock lock(watching);
+    check(begin(vehicle.get(), &plain));
+    keeper = std::move(kept);
+  }
+
   std::mutex watching;
   std::map<uint32_t, std::unique_ptr<Viewer>> viewers;  // by car; they outlive the vehicle, which calls them
   std::unique_ptr<Viewer> viewer_ahead;
+  std::unique_ptr<Viewer> viewer_of_corner;
+
   std::unique_ptr<SidelinkVehicle, decltype(&sidelink_close)> vehicle{nullptr, sidelink_close};
 };
 
@@ -109,6 +120,13 @@ void Vehicle::set_location(const Location& location, double metres_per_second, C
                            double accuracy_metres, std::chrono::nanoseconds gnss_time) {
   const SidelinkLocation plain = plain_location(location, metres_per_second, fix);
   check(sidelink_set_timed_fix(handle(), &plain, accuracy_metres, gnss_time.count()));
+}
+
+void Vehicle::set_location(const Location& location, double metres_per_second, Clock::time_point fix,
+                           double accuracy_metres, std::chrono::nanoseconds gnss_time,
+                           double altitude_metres) {
+  const SidelinkLocation plain = plain_location(location, metres_per_second, fix);
+  check(sidelink_set_full_fix(handle(), &plain, accuracy_metres, gnss_time.count(), altitude_metres));
 }
 
 void Vehicle::set_cell(const std::string& name) { check(sidelink_set_cell(handle(), name.c_str())); }
@@ -246,11 +264,31 @@ void Vehicle::stop_watching(uint32_t car) {
 }
 
 void Vehicle::watch_ahead(Viewer viewer) {
-  auto kept = std::make_unique<Viewer>(std::move(viewer));
-  const SidelinkViewer plain = plain_viewer(*kept);
+  state_->follow(sidelink_watch_ahead, std::move(viewer), state_->viewer_ahead);
+}
+
+void Vehicle::watch_corner(Viewer viewer) {
+  state_->follow(sidelink_watch_corner, std::move(viewer), state_->viewer_of_corner);
+}
+
+void Vehicle::stop_watching_corner() {
   const std::scoped_lock lock(state_->watching);
-  check(sidelink_watch_ahead(handle(), &plain));
-  state_->viewer_ahead = std::move(kept);
+  check(sidelink_stop_watching_corner(handle()));
+  state_->viewer_of_corner.reset();
+}
+
+SidelinkCorner Vehicle::corner() {
+  SidelinkCorner corner{};
+  check(sidelink_corner(handle(), &corner));
+  return corner;
+}
+
+void Vehicle::set_turn(SidelinkTurn turn, std::optional<double> metres) {
+  check(sidelink_set_turn(handle(), turn, metres.value_or(NAN)));
+}
+
+void Vehicle::set_route(std::span<const SidelinkPoint> points) {
+  check(sidelink_set_route(handle(), points.data(), points.size()));
 }
 
 void Vehicle::stop_watching_ahead() {

@@ -77,15 +77,36 @@ HttpReply offers(CarService& service) {
                   {"longitude", at.longitude},
                   {"heading", pose->heading ? Json(*pose->heading) : Json()},
                   {"speed", pose->speed},
+                  {"altitude", pose->altitude ? Json(*pose->altitude) : Json()},
                   {"age_ms", (now - pose->at) / 1ms}};
     }
     all.push_back({{"car", raw(offer.car)},
                    {"stream", text_of(offer.stream)},
                    {"codec", text_of(offer.codec)},
                    {"full", offer.full},
+                   {"roadside", offer.pose && offer.pose->roadside},
                    {"position", position}});
   }
   return reply(all);
+}
+
+Json json_of(CarService& service, const std::optional<FollowerStatus>& follower) {
+  if (!follower) return {};
+  return {{"output", text_or_null(service.watching().name_of_output(follower->screen))},
+          {"car", follower->car ? Json(raw(*follower->car)) : Json()},
+          {"metres", follower->metres ? Json(std::lround(*follower->metres)) : Json()},
+          {"reason", text_or_null(follower->reason)}};
+}
+
+Json json_of_corner(CarService& service, const std::optional<FollowerStatus>& follower) {
+  if (!follower) return {};
+  Json corner = json_of(service, follower);
+  corner["camera"] = {};
+  if (const auto& seen = follower->vantage.corner)
+    corner["camera"] = {{"roadside", seen->roadside},
+                        {"metres_right", std::lround(seen->metres_right())},
+                        {"degrees_right", std::lround(seen->looks)}};
+  return corner;
 }
 
 HttpReply status(CarService& service) {
@@ -98,12 +119,7 @@ HttpReply status(CarService& service) {
                         {"reason", text_or_null(watch.reason)},
                         {"view_lost", watch.view_lost},
                         {"covers", json_of(watch.coverage)}});
-  Json ahead;
-  if (now.ahead)
-    ahead = {{"output", text_or_null(service.watching().name_of_output(now.ahead->screen))},
-             {"car", now.ahead->car ? Json(raw(*now.ahead->car)) : Json()},
-             {"metres", now.ahead->metres ? Json(std::lround(*now.ahead->metres)) : Json()},
-             {"reason", text_or_null(now.ahead->reason)}};
+
   Json streaming;
   if (now.streaming)
     streaming = {
@@ -132,7 +148,8 @@ HttpReply status(CarService& service) {
                 {"settings", named(now.settings)},
                 {"channel", json_of(now.channel)},
                 {"streaming", streaming},
-                {"ahead", ahead},
+                {"ahead", json_of(service, now.ahead)},
+                {"corner", json_of_corner(service, now.corner)},
                 {"watching", watching}});
 }
 
@@ -149,7 +166,8 @@ Result<Json> object_of(const HttpRequest& request, std::initializer_list<std::st
 }
 
 Result<Target> target_of(const HttpRequest& request) {
-  if (request.captured == "ahead") return Target{};
+  if (request.captured == "ahead") return Target::ahead();
+  if (request.captured == "corner") return Target::corner();
   const std::optional<uint32_t> number = parse_number<uint32_t>(request.captured);
   if (!number) return fail("\"{}\" is not a car's number", request.captured);
   return Target{CarId{*number}};
@@ -177,7 +195,7 @@ HttpReply put_cell(CarService& service, const HttpRequest& request) {
 HttpReply put_position(CarService& service, const HttpRequest& request) {
   static constexpr double kTimeMsMax = 1e13;
   const std::initializer_list<std::string_view> keys{"latitude", "longitude", "heading", "speed",
-                                                     "accuracy", "age_ms",    "time_ms"};
+                                                     "accuracy", "age_ms",    "time_ms", "altitude"};
   const auto apply = [&](const Json& body) -> Result<> {
     for (const std::string_view key : keys) {
       const Json value = body.value(std::string(key), Json());
@@ -195,9 +213,42 @@ HttpReply put_position(CarService& service, const HttpRequest& request) {
     const Duration age = from_ms(std::clamp(given("age_ms").value_or(0), -1.0, 1e9));
     return service.position().set_fix({body["latitude"], body["longitude"], given("heading"), given("speed"),
                                        given("accuracy"), age < 0us ? age : age + request.waited, time, false,
-                                       given("age_ms").has_value()});
+                                       given("age_ms").has_value(), given("altitude")});
   };
   return answer(service, object_of(request, keys).and_then(apply), kBadRequest);
+}
+
+Result<car::Intent> intent_of(const Json& body) {
+  car::Intent intent;
+  if (const Json turn = body.value("turn", Json()); !turn.is_null()) {
+    if (turn != "left" && turn != "right" && turn != "straight")
+      return fail(R"(turn must be "left", "right" or "straight")");
+    intent.turn = turn == "left"    ? car::Turn::kLeft
+                  : turn == "right" ? car::Turn::kRight
+                                    : car::Turn::kStraight;
+  }
+  if (const Json metres = body.value("metres", Json()); !metres.is_null()) {
+    if (!metres.is_number()) return fail("metres must be a number");
+    intent.metres = metres.get<double>();
+  }
+  const Json route = body.value("route", Json());
+  if (!route.is_null() && !route.is_array()) return fail("route must be a list of points");
+  for (const Json& point : route) {
+    if (!point.is_array() || point.size() != 2 || !point[0].is_number() || !point[1].is_number())
+      return fail("point {} of the route must be [latitude, longitude]", intent.route.size() + 1);
+    intent.route.push_back({point[0], point[1]});
+  }
+  return intent;
+}
+
+HttpReply put_intent(CarService& service, const HttpRequest& request) {
+  const auto apply = [&](car::Intent intent) { return service.watching().intend(std::move(intent)); };
+  return answer(service, object_of(request, {"turn", "metres", "route"}).and_then(intent_of).and_then(apply),
+                kBadRequest);
+}
+
+HttpReply delete_intent(CarService& service, const HttpRequest&) {
+  return answer(service, service.watching().intend({}), kConflict);
 }
 
 HttpReply put_service(CarService& service, const HttpRequest& request) {
@@ -252,7 +303,8 @@ HttpReply delete_watching(CarService& service, const HttpRequest& request) {
   const Result<Target> car = target_of(request);
   if (!car) return error_reply(kBadRequest, car.error().message);
   if (!service.watching().unwatch(*car))
-    return error_reply(kNotFound, fmt::format("car {} is not being watched", request.captured));
+    return error_reply(kNotFound, fmt::format("{} {} is not being watched",
+                                              car->aim == Aim::kCorner ? "the" : "car", request.captured));
   return status(service);
 }
 
@@ -293,6 +345,8 @@ std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) 
           route(Method::kDelete, "/v1/site", delete_site),
           route(Method::kPut, "/v1/cell", put_cell),
           route(Method::kPut, "/v1/position", put_position),
+          route(Method::kPut, "/v1/intent", put_intent),
+          route(Method::kDelete, "/v1/intent", delete_intent),
           route(Method::kPut, "/v1/service", put_service),
           route(Method::kPut, "/v1/channel", put_channel),
           route(Method::kPut, "/v1/horizon", put_horizon),

@@ -7,6 +7,7 @@
 
 #include "base/frame.h"
 #include "base/trouble.h"
+#include "media/display/corner_label.h"
 #include "node/record/driver_record.h"
 
 namespace sidelink::node {
@@ -15,10 +16,11 @@ inline constexpr Duration kRegularKeyGap = 2s;
 
 // What a driver should be told beside the video. Any of them may be empty.
 struct Notes {
-  std::string caption;      // whose camera it is, and how far ahead
-  std::string warning;      // for as long as frames are shown
-  std::string lost_reason;  // for when they are not
-  std::string refusal;      // why there will be no video
+  std::string caption;                      // whose camera it is, and how far ahead
+  std::string warning;                      // for as long as frames are shown
+  std::string lost_reason;                  // for when they are not
+  std::string refusal;                      // why there will be no video
+  std::optional<media::CornerPlan> corner;  // It and its caption are drawn on every screen.
 
   bool operator==(const Notes&) const = default;
 };
@@ -73,6 +75,7 @@ class Screen {
   }
 
   const Traits traits;
+  bool must_dim = false;                // the frame that it is being given, which the view could not draw on.
   std::atomic<bool> needs_key = false;  // A decoder beyond the screen has nothing to build on.
   std::shared_ptr<Witness> witness;     // of what it shows, for the driver's record; may be null
 };
