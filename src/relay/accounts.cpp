@@ -65,7 +65,7 @@ void Accounts::count_sent(const Charge& charge, Instant now) {
   if (hurried_) hand_over(key_of(charge.payer, charge.stream), account, now);
 }
 
-// A car of release 0.5.0 may yet give an undated probe a day. A later one's is counted by carry_on().
+// An undated probe is counted by carry_on().
 void Accounts::count_received(const Payer& payer, const wire::CellularDatagram& parsed, size_t bytes,
                               Instant now) {
   if (parsed.day == kNoDay && parsed.kind == wire::Kind::kProbeUp) return;

@@ -60,8 +60,7 @@ uint64_t Admission::billed(const Uplink& uplink, const std::optional<Tariff>& sa
 }
 
 void Admission::count_unanswered(const Uplink& uplink, const wire::Attach& attach) {
-  if (!attach.keeps_day || uplink.parsed.site != context_.config.site ||
-      !known_cars_.sealed_by_known_keys(attach, uplink.bytes))
+  if (uplink.parsed.site != context_.config.site || !known_cars_.sealed_by_known_keys(attach, uplink.bytes))
     return;
   strays_.count(attach.car, attach.writer, uplink.parsed.stream_on_day(),
                 attach.counted_up + billed(uplink, attach.tariff), uplink.moment.now);
@@ -127,7 +126,7 @@ void Admission::drop_first_attach() {
 }
 
 // The answer is billed without waiting for the session's proof, since only the relay knows of one that is
-// lost.
+// lost. It names the attach's day, even if that is none, so that the answers to its replays merge.
 void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
   const wire::CellularDatagram& parsed = uplink.parsed;
   const Instant now = uplink.moment.now;
@@ -140,13 +139,9 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
     strays_.count(entry.of(attach.car, attach.writer), now);
   count_unproved(attach.car, now);
   const Tariff said = attach.tariff.value_or(Tariff{0});
-  // The answer names the attach's day, even if that is none, so that the answers to its replays merge.
-  const bool day_stands = attach.keeps_day || parsed.day != kNoDay;
-  const Day day = day_stands ? parsed.day : accounts_.day_for(parsed.day);
   const auto count = [&](const Payer& payer) {
     context_.commons.answered.use([&](AnsweredAttaches& all) { all.add(name, parsed.day != kNoDay); });
-    accounts_.count_attach(payer, parsed.stream_on_day(), day_stands ? billed(uplink, said) : 0,
-                           attach.counted_up, now);
+    accounts_.count_attach(payer, parsed.stream_on_day(), billed(uplink, said), attach.counted_up, now);
   };
   if (!paces_.allows_answer(parsed.stream, attach, uplink.moment.arrived)) {
     context_.counters.add(Counter::kAttachesShed);
@@ -157,7 +152,7 @@ void Admission::attach(const Uplink& uplink, const wire::Attach& attach) {
                                     .stream = parsed.stream,
                                     .address = uplink.from,
                                     .tariff = said,
-                                    .day = accounts_.day_after_midnight(day, now),
+                                    .day = accounts_.day_after_midnight(parsed.day, now),
                                     .name = name,
                                     .echo = static_cast<uint16_t>(attach.number),
                                     .echo_arrived = uplink.moment.arrived,

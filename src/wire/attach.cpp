@@ -19,7 +19,7 @@ std::optional<Attach> parse_attach(ByteView body) {
   bool has_count = false;
   bool has_tariff = false;
   bool has_counts = false;
-  get_flags(in, has_credential, has_count, has_tariff, attach.keeps_day, has_counts, attach.receipt_wanted);
+  get_flags(in, has_credential, has_count, has_tariff, has_counts, attach.receipt_wanted);
   if (has_credential) attach.credential = get_credential(in);
   if (has_count) attach.counted_up = get_total(in);
   if (has_tariff) attach.tariff = get_tariff(in);
@@ -37,8 +37,8 @@ void put_attach(ByteWriter& out, const Attach& attach) {
   out.put_varint(attach.number);
   out.put_varint(attach.revocation_version);
   const bool has_counts = !attach.counts.empty() || !attach.deposit.empty();
-  put_flags(out, attach.credential.has_value(), attach.counted_up > 0, attach.tariff.has_value(),
-            attach.keeps_day, has_counts, attach.receipt_wanted);
+  put_flags(out, attach.credential.has_value(), attach.counted_up > 0, attach.tariff.has_value(), has_counts,
+            attach.receipt_wanted);
   if (attach.credential) put_credential(out, *attach.credential);
   if (attach.counted_up > 0) out.put_varint(attach.counted_up);
   if (attach.tariff) put_tariff(out, *attach.tariff);

@@ -24,8 +24,6 @@ struct Attach {
   // them.
   uint64_t counted_up = 0;
   std::optional<Tariff> tariff;  // as in a heartbeat
-  // A car of release 0.5.0 does not say this. It may yet give an undated attach a day, so only it counts one.
-  bool keeps_day = true;
   // A stream without repairs has no reports. So after a fault its attaches have the counts that may be
   // nowhere else, and another car's deposit.
   std::vector<ReportEntry> counts;

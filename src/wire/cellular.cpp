@@ -138,7 +138,7 @@ Answer get_answer(ByteReader& in, bool up) {
   bool has_echo = false;
   bool is_elsewhere = false;
   bool has_notice = false;
-  get_flags(in, has_echo, is_elsewhere, has_notice, answer.greeted, answer.origins_read);
+  get_flags(in, has_echo, is_elsewhere, has_notice, answer.greeted);
   if (has_echo) {
     answer.echo = in.get<uint16_t>();
     answer.probe_gap = in.get<uint8_t>() * kSpanUnit;
@@ -150,8 +150,8 @@ Answer get_answer(ByteReader& in, bool up) {
 
 void put_answer(ByteWriter& out, const Answer& answer, bool up) {
   if (up) out.put(answer.car);
-  put_flags(out, answer.echo.has_value(), answer.elsewhere != kNoSite, !answer.notice.empty(), answer.greeted,
-            !up);
+  put_flags(out, answer.echo.has_value(), answer.elsewhere != kNoSite, !answer.notice.empty(),
+            answer.greeted);
   if (answer.echo) {
     out.put(*answer.echo);
     put_span(out, answer.probe_gap);

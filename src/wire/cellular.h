@@ -119,7 +119,6 @@ struct Answer {
   SiteId elsewhere = kNoSite;    // the relay for the next probe, if it is another than this
   bool greeted = false;          // it pays for the relay's greeting, without which a try learns no key
   ByteView notice;               // sealed, or empty
-  bool origins_read = false;     // only coming down: the relay is of release 0.6.0 or later
 
   // It only measures the way. The receiver reports its arrival under `echo`, and keeps its rounds.
   bool is_sounding() const { return echo && elsewhere != kNoSite && probe_gap == 0us; }
@@ -161,7 +160,7 @@ struct Reply {
   ByteView renewal;            // only in place of `revocations`, and shorter
   bool refused_late = false;   // since its last reply, it had a grant that was too late to send on
   bool unsaved = false;        // no majority is taking its counts, so the car should deposit its own
-  bool deposit_saved = false;  // the one that came with `saved_report` or this attach; 0.5.0 ignores it
+  bool deposit_saved = false;  // the one that came with `saved_report` or this attach
   // Its unsaved counts of downlinks to the car's earlier runs, which died before they could count them all.
   std::vector<ReportEntry> earlier_counts;
   bool has_earlier = false;  // with `unsaved`: it has such counts for the asking

@@ -749,15 +749,14 @@ TEST_F(StrayUplinks, LimitAnAnswerThatItsCarDoesNotLiveToReadIsUnbilledIfItsRela
 
 // One attach that names that day, at a relay that has just started and has heard those peers' clocks.
 struct LoneAttach : Crowd {
-  LoneAttach(Day day, WallTime wall, const std::vector<WallTime>& peers = {}, uint64_t counted_up = 0,
-             bool keeps_day = true) {
+  LoneAttach(Day day, WallTime wall, const std::vector<WallTime>& peers = {}, uint64_t counted_up = 0) {
     const Identity sender = fleet.issue(Role::kCar, 1, entropy, wall + 24h);
     relay.set_wall_time(wall);
     for (size_t i = 0; i < peers.size(); ++i)
       relay.note_peers_time(static_cast<SiteId>(50 + i), peers[i], now);
     datagram = secret_of(sender).write_attach(
         StreamId{1}, day, kSite,
-        {.car = CarId{1}, .credential = sender.credential, .counted_up = counted_up, .keeps_day = keeps_day});
+        {.car = CarId{1}, .credential = sender.credential, .counted_up = counted_up});
     feed(datagram);
     relay.tick(now);
     waited = relay.output().sends.empty();
@@ -826,18 +825,11 @@ TEST(UndatedAttach, IsCountedAndAnsweredAsUndatedSoThatAReplayOnAnyDayMerges) {
   EXPECT_EQ(attach.entry.down, wire::kAttachedBytes + kIpv4HeaderBytes);
 }
 
-// That car may yet give it a day, under which it would be billed again.
-TEST(UndatedAttach, OfRelease050IsLeftToItsCar) {
-  const LoneAttach attach(kNoDay, kWall, {}, 0, false);
-  EXPECT_EQ(attach.first, attach.entry);
-  EXPECT_EQ(day_of(attach.entry.key.stream), day_of(kWall));
-  EXPECT_EQ(attach.entry.up, 0);
-}
-
 TEST(UndatedAttach, CarriesOnWhatItsCarHasCountedAsUndatedForGood) {
-  const LedgerEntry entry = LoneAttach(kNoDay, kWall, {}, 900, false).first;
+  const LoneAttach attach(kNoDay, kWall, {}, 900);
+  const LedgerEntry& entry = attach.first;
   EXPECT_EQ(std::tuple(day_of(entry.key.stream), entry.key.side, entry.up),
-            std::tuple(kNoDay, Side::kCarriedOn, 900));
+            std::tuple(kNoDay, Side::kCarriedOn, 900 + attach.datagram.size() + kIpv4HeaderBytes));
 }
 
 TEST(UndatedAttach, IsNotAnsweredAgainByTheRelaysNextRun) {

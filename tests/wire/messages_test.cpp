@@ -214,8 +214,7 @@ TEST(Layout, Notice) {
 TEST(Layout, HandshakePayloads) {
   const auto write = [](const auto& message) { return encode(message); };
   expect_layout(Attach{kCar, kWriter, 300, 6}, with(put_attach), parse_attach,
-                hex("0a0b0c0d 1112131415161718 ac02 06 08"));
-  EXPECT_FALSE(parse_attach(hex("0a0b0c0d 1112131415161718 ac02 06 00"))->keeps_day);
+                hex("0a0b0c0d 1112131415161718 ac02 06 00"));
   const DownMessage attached{{.greeting = Reply::Greeting{}, .status = Reply::Status{}}};
   EXPECT_EQ(begin_cellular({Kind::kAttached}).size() + write_message(attached).size() + kTagBytes,
             kAttachedBytes);
@@ -343,9 +342,7 @@ TEST(Layout, Answer) {
   expect_layout(UpMessage{.answers = {full, {CarId{2}}}}, kWrite, up(Kind::kAnswerUp),
                 hex("00 02  0a0b0c0d 0f 0009 64 0e0f 02 9998  00000002 00"));
   expect_layout(DownMessage{.answer = full}, kWrite, down(Kind::kAnswerDown),
-                hex("00 0000 0000  1f 0009 64 0e0f 02 9998"));
-  EXPECT_TRUE(down(Kind::kAnswerDown)(hex("00 0000 0000  10"))->answer->origins_read);
-  EXPECT_FALSE(down(Kind::kAnswerDown)(hex("00 0000 0000  00"))->answer->origins_read);
+                hex("00 0000 0000  0f 0009 64 0e0f 02 9998"));
 }
 
 TEST(Layout, OriginAndDeposit) {

@@ -67,8 +67,7 @@ std::optional<wire::CellId> RelaySessions::cell_to_tell(const StreamAt& place, I
   return session->answered < session->cell_told_from ? std::optional(cell) : std::nullopt;
 }
 
-std::optional<wire::Origin> RelaySessions::origin(const StreamAt& place) const {
-  if (!origins_read_) return {};
+wire::Origin RelaySessions::origin(const StreamAt& place) const {
   return wire::Origin{place.sender, context_.writer,
                       usage_.counted_up(on_day(place.stream, usage_.today()), place.site)};
 }
@@ -227,7 +226,6 @@ void RelaySessions::take_in(RelaySession& session, Delivery& delivery) {
   const wire::Reply& reply = delivery.message.reply;
   session.more_revocations = reply.more_revocations;
   session.has_earlier = reply.has_earlier;
-  if (delivery.message.answer) origins_read_ = delivery.message.answer->origins_read;
   if (reply.status) {
     session.room = reply.status->room;
     session.clock.observe({reply.status->sent, wire::stamp(delivery.arrived)});

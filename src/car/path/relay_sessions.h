@@ -95,8 +95,7 @@ class RelaySessions {
   std::optional<wire::CellId> cell_to_tell(const StreamAt& place, Instant now);    // likewise
   void set_cell(wire::CellId cell) { modems_cell_ = cell; }
 
-  // None on relays of release 0.5.0, which would not keep so long a try until its invitation came.
-  std::optional<wire::Origin> origin(const StreamAt& place) const;
+  wire::Origin origin(const StreamAt& place) const;
 
   void note_tried() { sent_.back().trying = true; }  // what has just been sent was a try
   void note_asked(const StreamAt& place, RelaySession::Question question) {  // by the last message
@@ -155,7 +154,6 @@ class RelaySessions {
   std::deque<Sent> sent_;
   std::deque<Bytes> unopened_;        // downlinks whose greeting may yet come
   std::list<RelaySession> sessions_;  // newest first. A relay may still send in an older one
-  bool origins_read_ = true;          // by the relay that brought the last answer
   uint32_t attach_count_ = 0;
   uint32_t probe_counter_ = 0;  // one for all relays and streams, so that no key of this run meets it twice
 };
