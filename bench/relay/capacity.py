@@ -36,8 +36,8 @@ CARS_PER_STREAM = 4
 CONNECTING_PER_CORE = 2_500  # cars a second
 NEWCOMERS = ["warm", "listed", "strangers"]
 COMPARED_STREAMS = 500
-# Half of the rounds go to each stream's other relay, and so do nearly all repairs.
-RETURNING = ROUNDS | {"rounds-per-s": ROUNDS["rounds-per-s"] / 2, "repairs-per-s": 0.2, "streams": 0}
+# Nearly all repairs still take each stream's other relay.
+RETURNING = ROUNDS | {"repairs-per-s": 0.2, "streams": 0}
 HOG = 15_000  # it has the repairs of so many streams
 # The packets in each repair, and whether they cross the link as one (GSO and GRO).
 SHAPES = {"packets": (1, False), "frames": (15, False), "merged": (15, True)}
@@ -152,7 +152,8 @@ class Bench:
         print_heading("relay", "cars", "streams repaired", "the slowest after, s", "delivered",
                       "busiest threads", "MB", *CHECKS)
         for cars in self.options.cars:
-            load = RETURNING | {"newcomers": cars // CARS_PER_STREAM, "cars-per-s": cars / 2}
+            load = RETURNING | {"newcomers": cars // CARS_PER_STREAM, "cars-per-s": cars / 2,
+                                "rounds-per-s": self.options.returning_rounds}
             for relay in self.relays * self.options.repeats:
                 outcome = self.run(relay, load, "relay")
                 [theirs] = outcome.groups
@@ -197,6 +198,8 @@ def main() -> None:
     parser.add_argument("--times", nargs="+", type=float, default=[2, 4, 8], help="the floods' multiples")
     parser.add_argument("--crowd", type=int, default=10_000, help="streams that fail over")
     parser.add_argument("--newcomers", nargs="+", choices=NEWCOMERS, default=NEWCOMERS)
+    parser.add_argument("--returning-rounds", type=float, default=ROUNDS["rounds-per-s"] / 2,
+                        help="a second, for each stream after a restart (default: every other one)")
     parser.add_argument("--peers", nargs="*", choices=["coturn", "bare"], default=["coturn", "bare"])
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
     parser.add_argument("--rates", nargs="+", type=int, default=[50_000, 100_000],

@@ -17,29 +17,26 @@ constexpr int kStrikesFree = 3;
 constexpr int kStrikesFreeStalled = 25;
 constexpr int kStalledOneIn = 6;
 
-// Of the width, at each further strike. The step doubles.
+// Of the width, at each further strike. The step doubles at every third.
 constexpr double kStepFirst = 0.01;
+constexpr int kStepsAlike = 3;
 constexpr int kDoublingsMax = 3;
 constexpr double kWidthMin = 1.0 / 64;
 
 // A stream that is let in again may take most of a second to come, so a quicker pace would overshoot.
 constexpr double kWideningPerSecond = 1.5;  // of the width, if all the time is spare
-constexpr double kSpareKept = 0.03;
+constexpr double kSpareKept = 0.02;
 
 // A crowd that is arriving waits before the streams that are here give way. Ordinary traffic has a third of
 // this share of attaches.
 constexpr size_t kCrowdAttachesOneIn = 32;
 constexpr double kCrowdStep = 0.25;
 constexpr double kCrowdWideningPerSecond = 30;
-constexpr Duration kCrowdLag = 20ms;  // up to which it only delays handshakes and rounds, and none fails
+constexpr Duration kCrowdLag = 5ms;  // up to which it only delays handshakes and rounds, and none fails
 
 constexpr size_t kBarsMax = 32;
 
-// The rule moves in steps, since a datapath pays for each change.
-uint32_t place_of(double share) {
-  constexpr int kStepBits = 11;
-  return static_cast<uint32_t>(std::ceil(std::ldexp(share, kStepBits))) << (32 - kStepBits);
-}
+uint32_t place_of(double share) { return static_cast<uint32_t>(std::llround(std::ldexp(share, 32))); }
 
 }  // namespace
 
@@ -60,6 +57,13 @@ bool DoorRule::admits(ByteView datagram, const Address& from) const {
   const bool is_attach = datagram[0] == first_byte(wire::Kind::kAttach);
   return *key * factor - start <= (is_attach ? last_place_to_attach : last_place) &&
          std::ranges::count(bars, Bar::of(*key, from)) == 0;
+}
+
+DoorRule DoorRule::coarse() const {
+  constexpr uint32_t kFine = UINT32_MAX >> 7;
+  const uint64_t last = (uint64_t{last_place} + (start & kFine)) | kFine;
+  if (last >= UINT32_MAX - UINT32_MAX / 8) return {.bars = bars};
+  return {factor, start & ~kFine, static_cast<uint32_t>(last), static_cast<uint32_t>(last), bars};
 }
 
 Door::Door(uint64_t salt) : rule_{.factor = static_cast<uint32_t>(mix(salt)) | 1} {}
@@ -99,7 +103,7 @@ void Door::narrow(Duration lag) {
     if (lag > kCrowdLag) attach_share_ *= 1 - kCrowdStep;
     return;
   }
-  const double step = std::ldexp(kStepFirst, std::min(steps_++, kDoublingsMax));
+  const double step = std::ldexp(kStepFirst, std::min(steps_++ / kStepsAlike, kDoublingsMax));
   width_ = std::max(width_ * (1 - step), kWidthMin);
 }
 

@@ -44,6 +44,9 @@ struct DoorRule {
 
   bool admits_all() const { return last_place_to_attach == UINT32_MAX && bars.empty(); }
   bool admits(ByteView datagram, const Address& from) const;  // all but uplinks always
+  // It admits a little more, attaches like the rest, and seldom changes, since a datapath pays for each
+  // change.
+  DoorRule coarse() const;
   bool operator==(const DoorRule&) const = default;
 };
 
@@ -72,7 +75,7 @@ class Door {
 
   struct Turn {
     Duration work{};
-    Duration lag{};      // how long the oldest unread datagram has waited
+    Duration lag{};      // how much longer than is harmless the oldest unread datagram has waited
     Duration stalled{};  // the thread had something to do, and no processor, for so long
   };
 

@@ -58,6 +58,7 @@ TEST(Steering, TheKernelDropsWhatTheDoorDoesNotAdmit) {
     for (uint32_t key = 0; key < 50; ++key) {
       relay::DoorRule barring = rule;
       barring.bars.push_back(relay::DoorRule::Bar::of(key, from));
+      barring = barring.coarse();
       filter(relay->socket(), barring);
       std::vector<Bytes> admitted, arrived;
       const auto send = [&](const Bytes& datagram) {

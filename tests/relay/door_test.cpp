@@ -165,6 +165,22 @@ TEST(Door, NoStreamWaitsForLongerThanATurnOverTheShareThatIsServed) {
   }
 }
 
+TEST(Door, ItsCoarseRuleAdmitsAllThatItDoesAndLittleMore) {
+  SeededEntropy entropy(1);
+  for (int rules = 0; rules < 200; ++rules) {
+    const auto draw = [&] { return static_cast<uint32_t>(entropy.next()); };
+    const uint32_t last = draw();
+    const DoorRule rule{draw() | 1, draw(), last, last / 2};
+    int more = 0;
+    for (uint32_t stream = 0; stream < 1000; ++stream) {
+      const bool admitted = rule.admits(uplink(stream), kCar);
+      ASSERT_GE(rule.coarse().admits(uplink(stream), kCar), admitted);
+      more += rule.coarse().admits(uplink(stream), kCar) && !admitted ? 1 : 0;
+    }
+    EXPECT_LT(more, last < UINT32_MAX / 4 * 3 ? 40 : 180);
+  }
+}
+
 TEST(Door, BarsOneHostsDatagramsOfOneStreamForAWhile) {
   Door door(1);
   const Instant now{1h};

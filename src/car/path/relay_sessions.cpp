@@ -45,7 +45,7 @@ std::optional<Bytes> RelaySessions::write_attach(const StreamAt& place, Attached
       {context_.id(), context_.writer, attach_count_ + 1, context_.trust.revocation_version(),
        context_.config.identity.credential,
        usage_.counted_up(on_day(place.stream, usage_.today()), place.site),
-       tariff == kPlainTariff ? std::nullopt : std::optional(tariff), true,
+       tariff == kPlainTariff ? std::nullopt : std::optional(tariff),
        std::move(counts).value_or(AttachedCounts::value_type()), deposit, receipt_wanted});
 }
 

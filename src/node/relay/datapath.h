@@ -16,7 +16,7 @@ class Datapath {
 
   // In the order in which they are to be read. The last also sends.
   virtual std::vector<Port*> lanes() = 0;
-  // From now on it may drop what the rule does not admit, the sooner the better.
+  // From now on it may drop what this coarse rule does not admit, the sooner the better.
   virtual void admit(const relay::DoorRule& rule) = 0;
   // Its reader goes by the clock, and does not wait on the lanes' descriptors.
   virtual void set_polled(bool polled) = 0;

@@ -29,6 +29,8 @@ class Pump {
     Duration lag{};  // how long the last had waited, if more were behind it
   };
 
+  static constexpr Duration kGrantsMayWait = 3ms;
+
   // It sends by `port`. All three must outlive it.
   Pump(const Clock& clock, relay::Relay& relay, Port& port) : clock_(clock), relay_(relay), port_(port) {}
 

@@ -111,7 +111,7 @@ Instant RelayProcess::cycle() {
   const Instant port_due = pump_->follow_port();
   if (workers_) workers_->inform();
   const Instant next = std::min({core_->next_wakeup(), pump_->now() + kSleepMax, port_due, follow_stop()});
-  pump_->finish_turn(began, lag);
+  pump_->finish_turn(began, std::max(lag - Pump::kGrantsMayWait, 0us));
   return drained ? pace(clock_.deadline_to_system(next)) : kLongAgo;
 }
 

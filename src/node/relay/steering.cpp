@@ -71,10 +71,7 @@ void filter(const Descriptor& socket, const relay::DoorRule& rule) {
   program.insert(program.end(), {
                                     BPF_STMT(BPF_ALU | BPF_MUL, rule.factor),
                                     BPF_STMT(BPF_ALU | BPF_SUB, rule.start),
-                                    BPF_JUMP(BPF_JMP | BPF_JGT, rule.last_place_to_attach, 0, 4),
-                                    BPF_JUMP(BPF_JMP | BPF_JGT, rule.last_place, 2, 0),
-                                    BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kUdpHeaderBytes),
-                                    BPF_JUMP(BPF_JMP | BPF_JEQ, first_byte(Kind::kAttach), 0, 1),
+                                    BPF_JUMP(BPF_JMP | BPF_JGT, rule.last_place, 0, 1),
                                     BPF_STMT(BPF_RET, 0),
                                     BPF_STMT(BPF_RET, UINT32_MAX),
                                 });

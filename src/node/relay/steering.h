@@ -18,8 +18,8 @@ std::optional<size_t> worker_of(ByteView datagram, size_t workers);
 // the ledger's, and then for each worker one for all but grants, and one for grants.
 Result<> steer(const Descriptor& socket, size_t workers);
 
-// Has the kernel drop what the rule does not admit, for a socket that gets only uplinks. If it refuses, the
-// relay still drops those itself.
+// Has the kernel drop what a coarse rule does not admit, for a socket that gets only uplinks. If it refuses,
+// the relay still drops those itself.
 void filter(const Descriptor& socket, const relay::DoorRule& rule);
 
 }  // namespace sidelink::node

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Pacer::Settings kPace{.busy_per_second = 3000, .hold_aim = 320us, .pause_min = 40us};
 constexpr int kBatchesAheadMax = 4;  // from one lane, before the next has its turn
+constexpr Duration kRoundsMayWait = 15ms;
 constexpr Duration kWakingTakes = 200us;
 constexpr Duration kChoresGap = 2ms;
 constexpr Duration kMailGap = 5ms;
@@ -154,18 +155,19 @@ void Worker::leave_mail() {
   if (submits && submissions.empty()) hooks_.on_mail();
 }
 
-// Answers leave with each full batch, and the rest together.
+// Answers leave with each full batch, and the rest together. The lag is beyond what is harmless.
 Pump::Read Worker::read_lanes() {
   Pump::Read all;
   for (const FilteredPort& lane : lanes_) {
+    const bool is_last = &lane == &lanes_.back();
     Pump::Read last{.drained = false};
-    for (int left = &lane == &lanes_.back() ? 1 : kBatchesAheadMax; left > 0 && !last.drained; --left) {
+    for (int left = is_last ? 1 : kBatchesAheadMax; left > 0 && !last.drained; --left) {
       last = pump_->read(lane.front());
       all.count += last.count;
       if (!last.drained) pump_->transmit();
     }
     all.drained = all.drained && last.drained;
-    all.lag = std::max(all.lag, last.lag);
+    all.lag = std::max(all.lag, last.lag - (is_last ? kRoundsMayWait : Pump::kGrantsMayWait));
   }
   pump_->transmit();
   return all;
@@ -211,9 +213,10 @@ Instant Worker::cycle() {
     follow_up();
   const bool can_wait = pacer_.is_busy() && !pump_->keeps_back() && pump_->now() < chores_done_ + kChoresGap;
   const Instant chores_due = can_wait ? chores_done_ + kChoresGap : do_chores();
+  if (relay::DoorRule rule = relay_.door_rule().coarse(); rule != rule_)
+    datapath_->admit(rule_ = std::move(rule));
   const Duration work =
       pump_->finish_turn(began, lag, std::max(began_by_system - next_read_ - kWakingTakes, 0us));
-  if (rule_ != relay_.door_rule()) datapath_->admit(rule_ = relay_.door_rule());
 
   next_read_ = pacer_.next_read(count, began_by_system, began_by_system + work);
   listen(next_read_ == kNever);
