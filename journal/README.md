@@ -27,6 +27,10 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Frames and datagrams:** [only the sender makes a frame](frame-tags.md); [the first frame](whole-frames.md); [sealing](sealing.md); [forged handshakes](forged-handshakes.md); [testing it](security-tests.md).
 - **Keys:** [revocations stand alone](revocations-stand-alone.md); [retired keys](retired-keys.md); [delivery](delivery.md); [asking at the start](asking-at-the-start.md); [merging at every visit](merging-at-every-visit.md); [thin streams ask too](thin-streams-ask.md); [renewals](renewals.md); [the signed city file and readers](signed-city-and-readers.md); [refusing old cars](old-cars.md); [asking for news](asking-for-news.md); [what an edition follows](what-an-edition-follows.md).
 
+## Operating
+
+- **The bill and the pager:** [monthly limits](monthly-limits.md); [alerts that fire](alerts-that-fire.md).
+
 ## Video
 
 - **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [footage that nothing was tuned on](held-out-cameras.md); [reports that understate](understated-reports.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md); [sensors' counts](sensor-counts.md); [gates at the screens](gates-at-the-screens.md); [noise and print](noise-and-print.md).
@@ -44,4 +48,4 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 - **Models:** [links](link-models.md); [contention](channel-model.md); [ns-3](ns3-bridge.md); [a busy street](seeing-the-street.md).
 - **Running:** [the simulator](simulator.md); [real time](real-time-runs.md); [the fault search](fault-search.md); [a metro's load](metro-load.md), and [a metro that loses a relay](metro-failover.md); [GStreamer and SRT](peers.md), and [real cars beside them](real-cars-beside-peers.md); [the demo](demo.md).
-- **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md); [upgrades](upgrade-0.4.0.md), and [that from 0.5.0](upgrade-0.6.0.md); [CI](ci.md); [awake cores, and a lock](awake-cores.md); [the manual](manual-0.3.0.md).
+- **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md); [upgrades](upgrade-0.4.0.md), and [that from 0.5.0](upgrade-0.6.0.md); [CI](ci.md), and [its gate](ci-gate.md); [one wire](one-wire.md); [tests that pinned a seed](pinned-seeds.md); [awake cores, and a lock](awake-cores.md); [the manual](manual-0.3.0.md).
