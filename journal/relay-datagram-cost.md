@@ -1,0 +1,66 @@
+# What a datagram costs a relay, and what it does while idle
+
+**Decision.** A busy worker reads by the clock every 0.3 ms, and never polls. Transmit stamps have only a number where the kernel allows it. All that depends on sockets is behind `Datapath`.
+The figures are from the runs in [the entry on shedding](whole-streams.md), unless the text says otherwise.
+
+## Where the time goes
+
+These are shares of one worker over the veth pair, by `perf` on a shared machine. The first column had 80,000 single packets a second, and the second the ordinary mix of 12,000 cars, whose tables are colder.
+
+| % of the worker | 0.7.0, single packets | afterwards, 12,000 cars |
+| --- | --- | --- |
+| kernel, sending | 40 | 38 |
+| kernel, receiving | 19 | 11 |
+| evidence that a downlink left: stamps, netlink and matching | 12 | 13 |
+| sessions, tables and the look-ahead | 8 | 15 |
+| port and pump | 6 | 6 |
+| crypto | 2 | 3 |
+
+No function of ours has over 5%, and that one is the look-ahead waiting for memory. About 6 points of the sending are a hook of that kernel's on veth.
+So with sockets, even a relay that did nothing itself would be under twice as fast. The rest needs a datapath that passes the IP stack by.
+
+## Each change
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| Reading by the clock | a worker's share of a core with 1,000 cars on loopback, % | 59, 54, 60 | 20, 18, 21 |
+| | the whole relay's, % | 65, 60, 68 | 26, 23, 28 |
+| | hold p50, ms | 0.06, 0.06, 0.07 | 0.24, 0.23, 0.24 |
+| | hold p99, ms | 0.18, 0.17, 1.21 | 0.47, 0.42, 0.46 |
+| | 20,000 cars with their load and both other sites on the relay's four cores: repairs delivered, % | 90, 100, 76 | 100, 100, 92 |
+| Numbered stamps, addresses hashed as words, and one send for both sockets' answers, together | single packets for each CPU-second over coturn's, at 100,000 a second | 0.95, 0.63, 0.77 | 0.91, 0.83, 0.87 |
+| | the same at 130,000 | 0.64, 0.94, 0.70 | 0.90, 0.81, 0.77 |
+| Numbered stamps | a datagram that is pushed out of a queue, with `net.core.tstamp_allow_data = 0` | no stamps | left out of the bill |
+| No lock for a lagging ledger | locks and searches for each reply | 1 | 0, unless the car has had two runs here |
+
+The second group's gain is within the runs' spread, and its parts were not timed apart. The last row was not timed. The relay's figure includes its rounds and its ledger, about 6% of its time there, and coturn has neither.
+
+The hold at the median rose by 0.17 ms, which is under 1% of what a repair has left. Below 3,000 datagrams a second, a worker still wakes for each.
+
+A stamp's number is given with each send, which takes Linux 6.13. Older kernels keep the copies, and the tests run both ways. The kernel's own numbering [slips when a send fails](stamps-as-evidence.md).
+A test found the first form reading numbers as if they were copies after a refused send, which gave a wrong count.
+
+## After a restart
+
+Checking a car's keys takes about 145 µs, so a relay that had forgotten 100,000 cars needed 14 CPU-seconds before it could let them in. It now keeps them in `checked-cars`, sealed under its own key.
+That has 174 bytes a car, and 100,000 load in 0.14 s. The table of known cars also has room for every listed car, where it stopped at `cars_max`.
+
+| 25,000 streams come back within 0.8 s of a start on four cores | 0.7.0 | f9fcf65c |
+| --- | --- | --- |
+| streams with a repair after 5 s | 1,785, 6,189, 2,287 | 24,975, 24,489, 21,582 |
+
+The aim of 3 s for all was missed. The four cores are then full: those cars' rounds and reports alone are 160,000 datagrams a second, the ledger takes over half a core, and reading the list of credentials takes the first 0.4 s.
+
+The file is a cache, so it needs no sync and no migration. Keeping only the digests of good credentials would have held no secrets, but would have saved just the signature's check, and not the key agreement.
+
+## Under a CPU quota
+
+A quota stops every thread once any has spent it, so a bill's low priority did not protect repairs. Threads for queries and for keys now sleep while their process is using over 70% of its quota.
+SQLite's progress handler gives them the occasion. They still run for a fortieth of the time, so that a bill ends. A signal could have stopped them anywhere, but also while they held a lock that a worker needs.
+
+@QUOTA@
+
+## For AF_XDP
+
+A `Datapath` gives its lanes as ports, and takes the door's rule. A port that knows at once whether a datagram left gives false from `send_billed()`, and needs no stamps. The door needs a time of arrival for
+the last datagram of a batch, which a ring's depth can stand in for. Nothing of AF_XDP is built, and no real card was tried.

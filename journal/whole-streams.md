@@ -1,0 +1,59 @@
+# A full relay serves fewer streams, and serves those in full
+
+**Decision.** Streams' names lie on a circle, in each relay's own order, and one arc of it is let in. The arc narrows while a queue stands, and widens with spare time. A stream that is shed
+hears silence, and its cars go to their other relay. This replaces the shedding of single frames in [a relay's workers](relay-workers.md). `src/relay/door.h` has the rules.
+
+## The problem
+
+A full worker dropped at random and held the rest for 12 ms. With 200,000 cars it served 0 to 10 streams well, which is with 90% of their repairs within 20 ms. One stream of 200,000 datagrams a
+second cost the others 26 to 45% of their repairs.
+
+The benchmark hid some of this. It ran on loopback, where the relay asks for no transmit stamps. It counted only totals, and sent a mix from before rounds: 55 datagrams for each stream and second, where real cars cause 44.
+It now runs over a veth pair with a queue and counts softirq time (9af94240). Its streams send 20.3 datagrams a second and get 16.5 repairs, against 20.1 and 16.4 in `sidelink sim scenarios/site.toml`.
+
+## The design
+
+- **The rule is in the core,** so a relay with no workers sheds too, and tests in virtual time can drive it. A datapath may drop the same streams sooner. With sockets that is a socket filter, which needs no privilege.
+- **A stall is no overload.** After one, the queue shortens by itself, and only a queue that does not shorten counts. A worker that lacks its core for over a sixth of the time has 250 ms of grace, and others 30.
+- **Nobody is shed for good.** The arc turns, fastest when half is open. While a share `p` is served, no stream waits longer than two minutes over `p`.
+- **A crowd waits first.** While over one datagram in 32 is an attach, only the arc for attaches narrows. Otherwise a neighbour's death would throw out the relay's own streams.
+- **A flood is barred** for 5 s, by its stream and its host. The limit is 10,000 datagrams a second for one session, and only those with a good tag and a fresh number count.
+  Any member can name any stream, so a bar on the name alone would let one car bar another's.
+- **Bills stay exact,** because a shed datagram is like one that the cell lost: its car counts it, and reports that later.
+
+A forger cannot have one stream barred. But forgeries that fill a worker are load like any other, and the arc narrows until they are outside it.
+
+## What it gave
+
+0.7.0 and f9fcf65c took turns on a virtual machine of 32 cores, three times, under `bench/relay/capacity.py --seconds 3`. Three loads ran side by side on separate cores. The machine waited for its host
+for up to 73 CPU-seconds in a run of two minutes. The relay had one worker. No repair was wrong, and every car that had connected was billed to the byte.
+
+| load | | 0.7.0 | f9fcf65c |
+| --- | --- | --- | --- |
+| 18,000 cars | thousands of repairs a second | 74, 73, 74 | 73, 68, 73 |
+| | streams served well, of 4,500 | 4,500, 4,386, 4,500 | 4,169, 3,650, 4,188 |
+| | rounds answered, % | 59, 83, 99 | 97, 90, 97 |
+| 26,000 cars | thousands of repairs a second | 87, 102, 67 | 59, 71, 64 |
+| | streams served well | 1,852, 5,387, 1,160 | 3,045, 3,816, 3,664 |
+| | rounds answered, % | 41, 51, 5 | 65, 70, 60 |
+| 200,000 cars | thousands of repairs a second | 23, 56, 34 | 52, 51, 51 |
+| | streams served well | 0, 10, 1 | 3,077, 2,499, 3,010 |
+| | hold p99, ms | 20, 19, 18 | 3.5, 3.1, 3.6 |
+| | MB | 720, 827, 605 | 388, 437, 424 |
+| 8,000 cars beside a flood | their repairs delivered, % | 55, 74, 65 | 99.9, 100.0, 99.8 |
+
+0.7.0's larger totals near its peak came partly from leaving rounds unanswered, which generated cars put up with and real ones do not. But that build of the door also shed too soon, with a hold of under 2 ms at p99.
+
+@LATER@
+
+## Wrong guesses
+
+- **A patience of 30 ms for every worker.** On a busy machine the kernel at times leaves a worker on the core of its softirq for 100 ms. Each such time cut the arc by a fifth, and the relay delivered 74% of a load of which 0.7.0 delivered 93%.
+- **Time without the processor as spare time.** A worker with half a core then widened too fast, and served 78% of what it could in the model of `door_test.cpp`.
+- **A longer queue for grants.** With 1,700 places it stood at 19 ms, so all were late. It has 650 again.
+- **Widening for attaches at the pace for streams.** After a restart, the arc for attaches took 1.3 s to open again while the worker was idle for a third of the time.
+
+## Not built
+
+- Sending shed datagrams to a socket that nobody reads would count them apart from overflows. All workers share the steering program, so each change would be all of theirs.
+- Telling a shed stream so would cost a tag check and a billed datagram for each of its uplinks. Silence moves real cars within 2 s, in `repairs_test.cpp`.
