@@ -100,7 +100,7 @@ Result<> CheckedCars::save(const wire::Identity& identity, const wire::Trust& tr
   if (anew) cars = commons_->known_cars.cars();
   if (cars.empty()) return {};
   key_ = key;
-  const Result<> written = write(cars, keys_of(identity), anew);
+  Result<> written = write(cars, keys_of(identity), anew);
   if (written) return {};
   key_.reset();
   rests_ = kRestsAfterFailure;
@@ -134,7 +134,7 @@ Result<> CheckedCars::write(std::span<const CarId> cars, const std::vector<wire:
     head.put_bytes(records);
     sealer.seal(block, 0, kHeadBytes, nonce);
     if (!write_all(file.get(), {reinterpret_cast<const char*>(block.data()), block.size()})) {
-      const Result<> failed = fail("{}: {}", path_.string(), last_error());
+      Result<> failed = fail("{}: {}", path_.string(), last_error());
       unlink(path_.c_str());  // a full disk's room is the ledger's
       return failed;
     }
