@@ -2,6 +2,8 @@
 
 #include <absl/strings/strip.h>
 
+#include "ledger/query/aside.h"
+
 namespace sidelink::cli {
 
 using namespace ledger;
@@ -33,26 +35,34 @@ Result<Verdict> judge(const Witnesses& witnesses, const Layout& layout, const As
                       Purpose purpose, const Reading& read, size_t threads) {
   filter.due_is_stated |= purpose != Purpose::kBill;
   Witness witness(witnesses, layout, filter);
-  Verdict verdict{.archived = witnesses.check_archives(layout, filter, ask)};
+  Verdict verdict;
   const auto look = [&](bool stamps) {
-    return (stamps ? witness.look_and_stamp(ask) : witness.look(ask)).map([&] {
-      verdict.stamped = witness.stamped();
+    return (stamps ? witness.look_to_stamp(ask) : witness.look(ask)).map([&] {
       verdict.witnessed = witness.warning();
       verdict.unrecorded = witness.unrecorded_warning();
       verdict.unrecorded_losses = witness.unrecorded_losses();
     });
   };
+  // These only have to come before the reading, as the first part of read_with_doubts() does.
+  Aside<Result<>> archived(layout.asks_at_once,
+                           [&] { return witnesses.check_archives(layout, filter, ask); });
+  Aside<Result<>> first_look(layout.asks_at_once, [&] { return read ? look(false) : Result<>(); });
+  std::optional<Aside<Result<>>> stamping;  // it goes on while the doubts are read
   const auto read_between_looks = [&] {
-    Result<> done = read ? look(false).and_then([&] { return read(verdict); }) : Result<>();
+    verdict.archived = archived.get();
+    Result<> done = first_look.get().and_then([&] { return read ? read(verdict) : Result<>(); });
     // A loss that was seen is remembered even if it has stopped the reading.
     if (!done && verdict.witnessed.empty()) return done;
     const Result<> looked = look(purpose != Purpose::kGlance);
+    stamping.emplace(layout.asks_at_once, [&] { return witness.stamp(ask); });
     return done ? looked : fail(Error{joined(done.error().message, verdict.witnessed)});
   };
-  return read_with_doubts(layout, filter, ask, threads, read_between_looks).map([&](Doubts doubts) {
-    verdict.recorded = std::move(doubts);
-    return std::move(verdict);
-  });
+  Result<Doubts> doubts = read_with_doubts(layout, filter, ask, threads, read_between_looks);
+  const Result<> stamped = stamping ? stamping->get() : Result<>();
+  if (!doubts || !stamped) return fail(doubts ? stamped.error() : doubts.error());
+  verdict.recorded = std::move(*doubts);
+  verdict.stamped = witness.stamped();
+  return verdict;
 }
 
 }  // namespace sidelink::cli

@@ -38,14 +38,16 @@ TEST(FewThreads, AllWorkIsDoneThoughNoThreadCanBeStarted) {
   pthread_attr_setstacksize(&huge, size_t{1} << 60);
   pthread_setattr_default_np(&huge);
   std::atomic<size_t> done = 0;
+  Layout layout(first_sites(3));
+  layout.asks_at_once = true;
   const auto work = [&](size_t) {
-    std::async(launch_for({.car = CarId{1}}, 2), [&] { ++done; }).get();
-    return Result<>();
+    return side_by_side(layout, {[] { return Result<>(); }, [&] { return Result<>().map([&] { ++done; }); }});
   };
   EXPECT_NO_THROW(std::ignore = for_each_index(100, 8, work));
+  EXPECT_TRUE(for_each_shard({}, 8, work));
   pthread_setattr_default_np(&usual);
   for (pthread_attr_t* each : {&usual, &huge}) pthread_attr_destroy(each);
-  EXPECT_EQ(done, 100);
+  EXPECT_EQ(done, 100 + kShards);
 }
 
 TEST(Uplinks, LargeRequestsGoOneAtATimeUntilOneHasBeenQuick) {

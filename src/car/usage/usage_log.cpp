@@ -42,6 +42,17 @@ uint64_t sum_of(const auto& totals) {
   return sum;
 }
 
+uint64_t times_of(const Video& video) {
+  uint64_t sum = 0;
+  for (const auto count : kViewTimes) sum += video.*count;
+  return sum;
+}
+
+Video without_times(Video video) {
+  for (const auto count : kViewTimes) video.*count = 0;
+  return video;
+}
+
 void add_to(auto& totals, const LedgerEntry& entry) {
   totals.up += entry.up;
   totals.down += entry.down;
@@ -182,18 +193,28 @@ void UsageLog::count_video(StreamId stream, const Video& video) {
   waiting_video_[stream] += video;
 }
 
-void UsageLog::file_video(StreamId stream, const Video& video) {
+EntryKey UsageLog::video_key_of(StreamId stream) const {
   const auto last =
       std::ranges::find_if(served_at_, [&](const auto& each) { return same_stream(each.first, stream); });
-  const SiteId site = last == served_at_.end() ? home_ : last->second;
-  const EntryKey key = key_of(on_day(stream, today()), site);
+  return key_of(on_day(stream, today()), last == served_at_.end() ? home_ : last->second);
+}
+
+std::optional<wire::ReportEntry> UsageLog::unsaved_video(StreamId stream) const {
+  const auto found = totals_.find(video_key_of(stream));
+  return found == totals_.end() ? std::nullopt : std::optional(entry_of(found->first, found->second));
+}
+
+void UsageLog::file_video(StreamId stream, const Video& video) {
+  const EntryKey key = video_key_of(stream);
   const bool own_leg = totals_.size() < kTotalsWithVideoMax || find(key) != nullptr;
-  add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), site), .video = video});
+  add({.key = own_leg ? key : key_of(on_day(wire::kManyStreams, today()), key.site), .video = video});
 }
 
 wire::ReportEntry UsageLog::entry_of(const EntryKey& key, const Totals& totals) const {
   const auto writer = key.writer == context_.writer ? std::nullopt : std::optional(key.writer);
-  return {key.stream, key.site, writer, totals.up, totals.down, totals.video};
+  const Video video =
+      times_of(totals.video) == totals.times_saved ? without_times(totals.video) : totals.video;
+  return {key.stream, key.site, writer, totals.up, totals.down, video};
 }
 
 // Those that are unacknowledged, and that the relay of `first` has not been told in that session.
@@ -266,6 +287,8 @@ wire::UsageReport UsageLog::report(StreamId stream_on_day, SiteId site, size_t c
   if (agreed && staying_in) spares_.add_due(report.entries, std::min(with_retold, entries_max), *agreed);
   for (wire::ReportEntry& entry : report.entries) {
     if (entry.writer == context_.writer) entry.writer.reset();
+    if (staying_in && (seeking_ || entries_max < wire::kReportEntriesMax))
+      entry.video = without_times(entry.video);
   }
   if (agreed && (new_site || report_number_ % kClockCheckEvery == 0))
     report.clock = {*agreed, std::chrono::abs(context_.wall - *agreed) > kClockWrongBeyond};
@@ -384,7 +407,9 @@ void UsageLog::note_saved(const wire::Reply& reply) {
     relay_counts_.note_saved(key, entry.down);
     const auto found = totals_.find(key);
     if (found == totals_.end()) continue;
-    found->second.saved = std::max(found->second.saved, sum_of(entry));
+    const uint64_t times = times_of(entry.video);
+    found->second.times_saved = std::max(found->second.times_saved, times);
+    found->second.saved = std::max(found->second.saved, sum_of(entry) - times + found->second.times_saved);
     found->second.bytes_saved = std::max(found->second.bytes_saved, entry.up + entry.down);
     put_away(found);
   }

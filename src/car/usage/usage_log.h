@@ -36,6 +36,8 @@ class UsageLog {
   // Video is filed under the site that last carried its stream's repair path, or else under the car's own.
   void note_serving(StreamId stream, SiteId site);
   void count_video(StreamId stream, const Video& video);
+  // The times of views can wait, so they are in no report while a search for a path may need the bytes.
+  void note_seeking(bool seeking) { seeking_ = seeking; }
 
   // A report of up to `entries_max` totals, for a datagram of that stream to that site. It includes that
   // datagram, which has `carrier_bytes` besides the report. `staying_in` is its session, unless it is
@@ -68,7 +70,8 @@ class UsageLog {
   bool stranded() const { return stranded_; }
   bool unanswered() const;  // for longer than a working path takes
   bool awaits_relay() const { return stranded_ || unacknowledged_since_ != kNever; }
-  std::vector<wire::ReportEntry> newest_unsaved_bytes() const;  // as many as a report holds
+  std::vector<wire::ReportEntry> newest_unsaved_bytes() const;            // as many as a report holds
+  std::optional<wire::ReportEntry> unsaved_video(StreamId stream) const;  // of today
   // A relay has our counts. Its reply says whether it has the deposit too, if one went with them.
   void note_taken(const wire::Reply& reply, ByteView deposit);
   SpareCopies& spares() { return spares_; }
@@ -92,6 +95,7 @@ class UsageLog {
     Video video;
     uint64_t saved = 0;  // sum_of() the totals that were last acknowledged
     uint64_t bytes_saved = 0;
+    uint64_t times_saved = 0;  // of views. They grow seldom, and reports leave them out meanwhile
     Instant last_use;
     std::map<SiteId, Told> told;
   };
@@ -106,6 +110,7 @@ class UsageLog {
   void file_video(StreamId stream, const Video& video);
   void file_waiting_video();
   EntryKey key_of(StreamId stream_on_day, SiteId site) const;
+  EntryKey video_key_of(StreamId stream) const;
   EntryKey key_of(const wire::ReportEntry& entry) const;
   const Totals* find(const EntryKey& key) const;
   void put_away(std::map<EntryKey, Totals>::iterator totals);
@@ -141,6 +146,7 @@ class UsageLog {
   // Another relay's answer says nothing for these, since an attach tells of no other leg.
   std::map<SiteId, Instant> attaching_since_;
   bool stranded_ = false;
+  bool seeking_ = false;
 };
 
 }  // namespace sidelink::car

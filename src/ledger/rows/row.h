@@ -86,6 +86,8 @@ inline KeyRange branch(const RowKey& key, Level level) {
   std::memset(range.last.bytes.data() + raw(level), 0xff, kKeyBytes - raw(level));
   return range;
 }
+// The entries of one car, stream and site, from which one line is billed.
+inline KeyRange leg_of(const RowKey& key) { return branch(key, Level{raw(Level::kStream) + sizeof(SiteId)}); }
 KeyRange shard_range(Shard shard);
 inline KeyRange all_keys() { return {RowKey{}, shard_range(kShards - 1).last}; }
 // The first key past the branch, or none at the end of all keys.
@@ -102,6 +104,8 @@ struct Row {
 
   friend bool operator==(const Row&, const Row&) = default;
 };
+
+inline bool has_extra(const Row& row) { return row.video != Video{} || !row.payload.empty(); }
 
 // A branch and the exclusive-or of its rows' digests.
 struct Summary {
@@ -156,6 +160,9 @@ Row to_row(const LedgerEntry& entry);
 LedgerEntry to_entry(const Row& row);
 uint64_t digest(const Row& row);
 
+// A bit for each of some digests whose exclusive-or is `sum`, if there are such among the first eight.
+std::optional<unsigned> digests_making(uint64_t sum, std::span<const uint64_t> digests);
+
 // Takes the larger of each total, and says whether `into` grew.
 bool merge(Row& into, const Row& copy);
 // Sorts by key, and merges copies of one entry.
@@ -175,11 +182,15 @@ void for_each_branch(std::span<const Row> rows, Level level, const Visit& visit)
 // Rows as bytes: each key leaves out what it shares with the one before it.
 void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level level);
 RowKey get_key(ByteReader& in, const RowKey& before, Level level);
+void put_row(ByteWriter& out, const Row& row, const RowKey& before);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
 // Reads to the end of the input, and gives the rows in the range. An impossible one rejects the input.
 // `all` is told where every row belongs, in the range or not.
 using ShardsByDay = std::map<std::chrono::sys_days, ShardSet>;
 std::vector<Row> get_rows(ByteReader& in, const KeyRange& range = all_keys(), ShardsByDay* all = nullptr);
+// A shorter form for entries of many cars, as a relay accepts them. It is never stored.
+void put_fresh_row(ByteWriter& out, const Row& row, const RowKey& before);
+std::vector<Row> get_fresh_rows(ByteReader& in);
 // A row's video and payload. It takes no bytes if the row has neither.
 void put_extra(ByteWriter& out, const Row& row);
 void get_extra(ByteReader& in, Row& row);
