@@ -469,7 +469,7 @@ TEST_P(BridgedOutflows, FollowAGatewayToAnotherPort) {
   EXPECT_TRUE(next_leaves());
 }
 
-INSTANTIATE_TEST_SUITE_P(Family, BridgedOutflows, testing::Values(Variant{false}, Variant{true}));
+INSTANTIATE_TEST_SUITE_P(Family, BridgedOutflows, testing::ValuesIn(kVariants));
 
 TEST_P(Outflows, LeaveOutWhatAQueueHeldWhenItWasReplaced) {
   shell("tc qdisc add dev modem root tbf rate 8bit burst 1000 limit 100k");
