@@ -58,8 +58,6 @@ The file is a cache, so it needs no sync and no migration. Keeping only the dige
 A quota stops every thread once any has spent it, so a bill's low priority did not protect repairs. Threads for queries and for keys now sleep while their process is using over 70% of its quota.
 SQLite's progress handler gives them the occasion. They still run for a fortieth of the time, so that a bill ends. A signal could have stopped them anywhere, but also while they held a lock that a worker needs.
 
-@QUOTA@
-
 ## For AF_XDP
 
 A `Datapath` gives its lanes as ports, and takes the door's rule. A port that knows at once whether a datagram left gives false from `send_billed()`, and needs no stamps. The door needs a time of arrival for

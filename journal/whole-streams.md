@@ -44,7 +44,7 @@ for up to 73 CPU-seconds in a run of two minutes. The relay had one worker. No r
 
 0.7.0's larger totals near its peak came partly from leaving rounds unanswered, which generated cars put up with and real ones do not. But that build of the door also shed too soon, with a hold of under 2 ms at p99.
 
-@LATER@
+So waits of up to 3 ms for grants and 15 ms for rounds now count for nothing, the steps double more slowly, and the kernel gets a coarser rule that seldom changes.
 
 ## Wrong guesses
 
