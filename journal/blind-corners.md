@@ -39,7 +39,11 @@ The second buys speed with wrong picks where errors last, so as landed it also n
 
 A leader was dropped 8 s after it turned, which was 2 s before we followed. It is now kept if its turn is as wide as a road's bend, or we are about to reach it. Headings that are worked out from positions lag, and made a corner of 10 m look like a bend, so they do not count.
 
+Noisy velocities made up a turn in 2 of 1,000 straight jams, since two random headings in a row can agree. Ignoring headings that jitter mended that, and then missed real turns in two other tests.
+So they are still followed, but a turn of over 22° that only they show leaves the heading unknown. On a fresh seed that left 2 wrong in 40,000.
+
 ## A frozen camera at the roadside
 
 A car's movement is what convicts its camera, and a roadside camera never moves. Treating it as a car that stands showed a frozen street for good, as unverified. Treating it as one that moves would withhold every empty street from a network camera.
 So without a counter or direct noise, its pictures are shown as unverified only while most of their rows go on changing, and have for 3 s. That is longer than an encoder refines a frozen picture after a key frame.
+With real cars and x264 over RTP, a still street with noise was shown throughout. One that froze was withheld for good, also at 1 Mbps with a running counter printed on it.

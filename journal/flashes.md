@@ -20,6 +20,8 @@ Three things could not give way: the lost view is unmistakable, no stale road st
 
 These were worked out, and only the last was built. The first build halved colour as it did brightness, and a field of pure yellow then had a luminance of 0.198 and flashed. Colour now keeps three eighths.
 
+The first rule also counted returns within a whole second, and so dimmed the road for a reader that takes two pictures a second, which cannot flash. A test of such a reader failed, and 0.9 s is enough.
+
 ## Figures
 
 Two real cars, a raw output of 1280 by 720, and a radio that was cut for 175 ms in each 230 or so, twenty times. The figure is the largest share of any third of the screen each way
@@ -43,3 +45,8 @@ It is stricter than WCAG, and sidelink does nothing about a camera's own picture
 - The notices are brighter at night than they were.
 - Video that an RTP output passes through cannot be dimmed. Not asking for a key frame would not help, since a receiver asks for one itself after a loss. It is a known issue.
 - A program with its own decoder is told when to dim, by `sidelink_frame_must_dim()`.
+
+## Labels in other languages
+
+Labels are translated as they are drawn, phrase by phrase, so the notes, the driver's record and the tests keep one language. The wording holds for a whole process, because notices are drawn in five places that share nothing else.
+stb_truetype draws any TrueType font, and was already a dependency. It cannot join or reorder letters, so Arabic, Hebrew and the scripts of South and South-East Asia are refused by name. They would need HarfBuzz.

@@ -170,14 +170,7 @@ TEST_F(SlowTurns, NoiseThatLastsDoesNotTakeTheHeadingAtARedLight) {
   EXPECT_LT(lost, 15);
 }
 
-using KnownBugOfHeadings = SlowTurns;
-
-TEST_F(KnownBugOfHeadings, ATurnThatIsAsSlowAsNoiseCanLeaveAWrongOne) {
-  const int wrong = wrong_after_crawls(0.1, 0.2, 0);
-  known_bug([&] { EXPECT_EQ(wrong, 0); });
-}
-
-TEST_F(KnownBugOfHeadings, VeryNoisyVelocitiesCanLeaveAWrongOneInAStraightJam) {
+TEST_F(SlowTurns, VeryNoisyVelocitiesMakeUpNoneInAStraightJam) {
   int wrong = 0;
   for (int trial = 0; trial < 4000; ++trial) {
     arrive();
@@ -188,7 +181,13 @@ TEST_F(KnownBugOfHeadings, VeryNoisyVelocitiesCanLeaveAWrongOneInAStraightJam) {
     }
     wrong += is_wrong();
   }
-  EXPECT_LT(wrong, 20);
+  EXPECT_EQ(wrong, 0);
+}
+
+using KnownBugOfHeadings = SlowTurns;
+
+TEST_F(KnownBugOfHeadings, ATurnThatIsAsSlowAsNoiseCanLeaveAWrongOne) {
+  const int wrong = wrong_after_crawls(0.1, 0.2, 0);
   known_bug([&] { EXPECT_EQ(wrong, 0); });
 }
 

@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from fleet import GENERATED, FleetTest, Member, until
@@ -114,6 +115,18 @@ class Corners(FleetTest):
         camera = self.loopback_car(2, ALONE + roadside(0, 0, 40)).start()
         _, text = camera.call("PUT", "/v1/position", '{"latitude":1,"longitude":1}')
         self.assertIn("roadside camera", text)
+
+    def test_labels_are_drawn_in_the_drivers_language(self) -> None:
+        self.found_city(1)
+        (self.folder / "bad.toml").write_text('view_lost = "KEIN BÜLD"')
+        car = self.loopback_car(1, ALONE, 'labels = "bad.toml"')
+        self.assertIn("bad.toml:1: view_lost", self.sidelink("car", str(car.config), expect=2))
+        notices = set()
+        for keys in "", f'labels = "{Path(__file__).parents[2]}/examples/config/labels-de.toml"':
+            car = self.loopback_car(1, ALONE + CORNER + RAW, keys).start()
+            notices.add(next(pictures_of(self.folder / "dash.y4m")))
+            car.stop()
+        self.assertEqual(len(notices), 2)
 
     def test_a_camera_is_enrolled_with_its_place(self) -> None:
         self.found_city(1)

@@ -29,6 +29,12 @@ constexpr double kDegreesPerMetreMax = 20;
 constexpr double kRoughError = 12;
 constexpr double kAstrayMax = 3;
 
+// Headings that keep jumping by so many degrees are noise, even where two happen to agree. A turn that
+// they show is then in doubt, until the positions show it too.
+constexpr double kJitterMax = 10;
+constexpr double kJitteryTurnMax = 22;
+constexpr double kJitterShare = 0.15;
+
 constexpr double kStoppedSpeed = 0.01;
 constexpr double kCrawlSpeedMax = 0.45;
 constexpr double kCrawlSpeedMin = 0.16;  // of the mean, which noise alone seldom reaches
@@ -130,6 +136,7 @@ void Facing::creep(const Lingering& fix, double heading) {
   const double speed = fix.speed.value_or(0);
   const double most = kDegreesPerMetreMax * speed * fix.seconds;
   const bool follows = change != 0 && std::abs(std::remainder(change, 180)) <= most + kRoughError;
+  jitter_ = std::lerp(jitter_, std::max(0.0, std::abs(std::remainder(change, 180)) - most), kJitterShare);
   const double metres = speed > kSpeedError ? speed * fix.seconds : 0;
   const double turn = turn_to(heading);
   const bool astray = std::abs(turn) > kSameWay;
@@ -153,6 +160,7 @@ void Facing::jump_to(const Position& position, bool unseen) {
 
 std::optional<Course> Facing::course() const {
   if (doubted_at_ || !driven_) return std::nullopt;
+  if (jitter_ > kJitterMax && std::abs(turn_to(driven_->heading)) > kJitteryTurnMax) return std::nullopt;
   return std::abs(turn_to(driven_->heading)) > kRoughError ? Course{*steered_, kRoughError} : driven_;
 }
 

@@ -63,6 +63,7 @@ class Facing {
   bool steered_lately_ = false;  // since `position_`
   Offset crawl_;                 // the mean of its latest velocities at a crawl
   double last_given_ = 0;
+  double jitter_ = 0;  // the mean of how much further those headings change than a car can steer
 };
 
 }  // namespace sidelink::car

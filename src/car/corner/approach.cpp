@@ -133,7 +133,8 @@ const Approach& Approaches::follow(const Pose& own, Instant now) {
   // Between two fixes the heading stands still, which must not pass for a straight.
   while (marks_.size() > 1 && metres_to(marks_[1]) >= std::max(kStraightMetres, 1.5 * own.speed))
     marks_.pop_front();
-  const double swing = std::abs(turn_between(marks_.front().heading, heading));
+  double swing = 0;  // An S-bend ends on the heading with which it began.
+  for (const Mark& mark : marks_) swing = std::max(swing, std::abs(turn_between(mark.heading, heading)));
   const double noise = 2 * own.heading_error;
   if (!approach_ || swing <= kStraightDegrees + noise || approach_->place_of(here).length() > kTurningMax)
     begin_anew(

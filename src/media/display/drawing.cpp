@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <array>
 
+#include "media/display/wording.h"
+
 namespace sidelink::media {
 namespace {
 
@@ -45,17 +47,29 @@ Picture scaled_with_bars(const Picture& view, PictureSize size) {
   return canvas;
 }
 
-Text::Text(std::string_view text, int scale) : letters_(text), scale_(std::max(1, scale)) {
+Text::Text(std::string_view text, int scale)
+    : wording_(Wording::in_use()), letters_(text), scale_(std::max(1, scale)) {
+  if (wording_) letters_ = wording_->translate(text);
+  if (wording_ && wording_->font() != nullptr) {
+    unscaled_width_ = wording_->font()->width(letters_);
+    return;
+  }
   std::ranges::replace_if(
       letters_, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
   unscaled_width_ = stb_easy_font_width(letters_.data());
 }
 
 Text Text::fitted(int width_max) const {
-  return {letters_, std::min(scale_, width_max / std::max(1, unscaled_width_))};
+  Text smaller = *this;
+  smaller.scale_ = std::clamp(width_max / std::max(1, unscaled_width_), 1, scale_);
+  return smaller;
 }
 
 void Text::draw(Picture& canvas, Box box, int x, uint8_t brightness) const {
+  const int y = box.y + (box.height - kLetterHeight * scale_) / 2;
+  box = inside(canvas, box);
+  if (wording_ && wording_->font() != nullptr)
+    return wording_->font()->draw(canvas, box, x, y + kLetterHeight * scale_, letters_, scale_, brightness);
   struct Corner {
     float x, y, z;
     uint32_t colour;
@@ -65,8 +79,7 @@ void Text::draw(Picture& canvas, Box box, int x, uint8_t brightness) const {
   std::vector<std::array<Corner, 4>> strokes(letters.size() * kStrokesPerLetterMax);
   strokes.resize(stb_easy_font_print(0, 0, letters.data(), nullptr, strokes.data(),
                                      static_cast<int>(std::span(strokes).size_bytes())));
-  const int y = box.y + (box.height - kLetterHeight * scale_) / 2;
-  box = inside(canvas, box);
+
   const auto column = [&](float at) { return std::clamp<int>(x + at * scale_, box.x, box.x + box.width); };
   const auto row = [&](float at) { return std::clamp<int>(y + at * scale_, box.y, box.y + box.height); };
   for (const auto& stroke : strokes)

@@ -32,7 +32,10 @@ void fill(Picture& canvas, Box box, Colour colour);
 void draw_scaled(Picture& canvas, Box box, const Picture& view);
 Picture scaled_with_bars(const Picture& view, PictureSize size);  // the same, on a canvas of its own
 
-// One line in stb's built-in font, which needs no file, so that "view lost" can always be said.
+class Wording;
+
+// One line, in the wording that is in use. Unless that has a font, it is in stb's built-in one, which needs
+// no file, so that "view lost" can always be said.
 class Text {
  public:
   static constexpr int kLetterHeight = 7;
@@ -48,6 +51,7 @@ class Text {
   void draw_centred(Picture& canvas, Box box, uint8_t brightness) const;
 
  private:
+  std::shared_ptr<const Wording> wording_;
   std::string letters_;
   int unscaled_width_ = 0;
   int scale_;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "media/display/wording.h"
 #include "node/api/calls.h"
 
 namespace sidelink::api {
@@ -133,6 +134,7 @@ void ViewerScreen::blank() {
 
 void ViewerScreen::annotate(const node::Notes& notes) {
   const bool refused = std::exchange(notes_, notes).refusal != notes.refusal && !notes.refusal.empty();
+  if (const auto wording = media::Wording::in_use()) notes_.warning = wording->translate(notes_.warning);
   if (refused && viewer_.on_refused != nullptr) viewer_.on_refused(viewer_.user, notes.refusal.c_str());
 }
 

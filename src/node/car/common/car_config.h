@@ -7,6 +7,7 @@
 #include "car/common/output.h"
 #include "media/codec/layout.h"
 #include "media/codec/settings.h"
+#include "media/display/drawing.h"
 #include "node/camera/live_camera.h"
 #include "node/io/cellular_fence.h"
 #include "node/io/udp_socket.h"
@@ -98,6 +99,7 @@ struct CarConfig {
   std::optional<wire::CameraNumbers> camera;
   std::vector<OutputConfig> outputs;
   std::optional<car::Mount> roadside;
+  std::shared_ptr<const media::Wording> wording;  // null: English
   // Where to write traces of the links, which the lab can replay. None is set by default, because the traces
   // grow for as long as the car drives. Set it on a test drive. See journal/processes.md.
   std::filesystem::path record;

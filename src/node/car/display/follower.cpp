@@ -95,8 +95,12 @@ void Follower::take_over() {
 void Follower::look() {
   FollowerStatus next = aim_ == Aim::kCorner ? choose_corner() : choose_ahead();
   if (next.car != status_.car) {
-    if (status_.car) watches_.remove(*status_.car, aim_, next.notes);
-    if (const Result<> added = next.car ? watches_.add(*next.car, aim_, outlet_) : Result<>(); !added)
+    const Notes looking = aim_ == Aim::kCorner ? notes_for(car::CornerView::Doubt::kSettling)
+                                               : notes_for(car::CarAhead::Doubt::kSettling);
+    if (status_.car) watches_.remove(*status_.car, aim_, next.car ? looking : next.notes);
+    if (const Result<> added =
+            next.car ? watches_.add(*next.car, aim_, outlet_, looking.lost_reason) : Result<>();
+        !added)
       next = {screen_, {}, added.error().message};
   }
   note(next);

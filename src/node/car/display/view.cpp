@@ -39,9 +39,9 @@ View::~View() {
   thread_.finish();
 }
 
-void View::begin_watch() {
+void View::begin_watch(Notes notes) {
   shown_at_ = system_now();
-  annotate({});
+  annotate(std::move(notes));
   thread_.loop().post([this] {
     watching_ = true;
     broken_ = true;  // Another view may have had the stream's key frame.

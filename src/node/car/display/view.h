@@ -78,7 +78,7 @@ class View {
   void offer(ReceivedFrame frame, std::shared_ptr<FrameAccount> account = {});
   void annotate(Notes notes);
   // A view outlasts its watches. Between two it is blank, and the driver's record may be told why.
-  void begin_watch();
+  void begin_watch(Notes notes = {});
   void change_source();  // with no blank: the next frame is another car's key frame
   void end_watch(Notes then = {});
   void explain_absence(std::string reason);

@@ -8,6 +8,7 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kReviewEvery = 200ms;
+constexpr Duration kJoiningMax = 500ms;
 constexpr Duration kKeyFrameJourney = 200ms;  // from asking for one to showing it
 
 std::string what_it_needs(Codec codec) {
@@ -73,11 +74,13 @@ void Watches::hand_over(CarId from, CarId to, Aim aim) {
   leave_if_unwanted(from);
 }
 
-Result<> Watches::add(CarId sender, Aim aim, const std::shared_ptr<Outlet>& outlet) {
+Result<> Watches::add(CarId sender, Aim aim, const std::shared_ptr<Outlet>& outlet, std::string meanwhile) {
   if (has(sender, aim)) return fail("car {} is already being watched", raw(sender));
   if (Result<> joined = join(sender); !joined) return joined;
-  watches_[sender].viewings.emplace(aim, Viewing{outlet});
-  outlet->view.begin_watch();
+  const Notes notes{.lost_reason = meanwhile};
+  watches_[sender].viewings.emplace(
+      aim, Viewing{.outlet = outlet, .notes = notes, .meanwhile = std::move(meanwhile)});
+  outlet->view.begin_watch(notes);
   follow_offers();
   task_.wake();
   return {};
@@ -212,6 +215,8 @@ void Watches::annotate(CarId sender, Viewing& viewing) {
   const SenderTrouble trouble = car_.troubles().watched[sender].senders(system_now());
   Notes notes = notes_for(sender, viewing.vantage, trouble, viewing.unverified.stands);
   notes.refusal = viewing.refusal;
+  if (!viewing.view->lost() || system_now() - viewing.added_at > kJoiningMax) viewing.meanwhile.clear();
+  if (notes.lost_reason.empty()) notes.lost_reason = viewing.meanwhile;
   if (notes != viewing.notes) viewing.view->annotate(viewing.notes = std::move(notes));
 }
 

@@ -39,7 +39,9 @@ class Watches {
   // On the loop's thread.
   // A car may be watched once with each aim.
   bool has(CarId sender, Aim aim) const;
-  Result<> add(CarId sender, Aim aim, const std::shared_ptr<Outlet>& outlet);
+  // `meanwhile` stays on the screen for the moment that joining takes, so that it does not look like a
+  // failure.
+  Result<> add(CarId sender, Aim aim, const std::shared_ptr<Outlet>& outlet, std::string meanwhile = {});
   // Null if it was not being watched so. `then` is what its screen says from now on.
   std::shared_ptr<Outlet> remove(CarId sender, Aim aim, Notes then = {});
   std::optional<CarId> shown_on(const Outlet& outlet) const;
@@ -65,6 +67,8 @@ class Watches {
     Coverage coverage;
     UnverifiedLabel unverified;
     Notes notes;
+    std::string meanwhile;
+    Instant added_at = system_now();
   };
   struct Watch {
     bool unfit(const Viewing& viewing) const { return codec && !viewing.screen->shows(*codec); }

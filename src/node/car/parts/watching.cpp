@@ -1,5 +1,6 @@
 #include "node/car/parts/watching.h"
 
+#include "media/display/wording.h"
 #include "node/car/display/raw_output.h"
 #include "node/car/display/rtp_output.h"
 #include "node/car/parts/car_status.h"
@@ -19,6 +20,7 @@ Result<std::unique_ptr<Screen>> open_output(const OutputConfig& config, const st
 }  // namespace
 
 Result<> WatchingPart::start() {
+  if (car_.config.wording) media::Wording::use(car_.config.wording);
   for (const OutputConfig& output : car_.config.outputs) {
     Result<std::unique_ptr<Screen>> screen = open_output(output, car_.config.member.data);
     if (!screen) return blame(output.table, output.rtp ? "rtp" : "raw", screen.error());

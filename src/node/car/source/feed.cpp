@@ -112,7 +112,9 @@ bool StreamHandle::admit(media::Life life, std::string_view unproved) {
     return true;
   }
   const bool dead = life == media::Life::kDead;
+  bool roadside = false;
   const auto stands = [&] {
+    roadside = car_.core().pose() && car_.core().pose()->roadside;
     if (life != media::Life::kUnknown) state_.health.note_repeats(system_now());
     return !freeze_judge_.frozen(car_.core().pose(), car_.now());
   };
@@ -123,9 +125,11 @@ bool StreamHandle::admit(media::Life life, std::string_view unproved) {
     return false;
   }
   withhold({SenderTrouble::kFrozenCamera,
-            dead ? "the camera has frozen, and is withheld: it gives pictures that it gave before"
-                 : "the camera has frozen, or its view is too dark or its bit rate too low to show "
-                   "otherwise, and is withheld: the car moves, and its picture shows nothing new"});
+            dead       ? "the camera has frozen, and is withheld: it gives pictures that it gave before"
+            : roadside ? "the camera has frozen, or compresses its noise away, and is withheld: nothing in "
+                         "its picture changes"
+                       : "the camera has frozen, or its view is too dark or its bit rate too low to show "
+                         "otherwise, and is withheld: the car moves, and its picture shows nothing new"});
   return false;
 }
 
