@@ -125,6 +125,7 @@ void MembershipPart::follow_city() {
 void MembershipPart::report(CarStatus& status) const {
   status.settings_version = car_.process->core().slips().settings_version();
   status.settings = car_.process->core().settings();
+  status.month = car_.process->core().month().status();
 }
 
 void MembershipPart::add_metrics(Metrics& out) const { out.member_files(member_files_, reloaded_); }
