@@ -25,6 +25,7 @@ constexpr double kPassedBy = 10;
 constexpr double kAtCorner = 18;
 constexpr double kComingSeconds = 4.5;
 constexpr double kRoadsideMax = 40;
+constexpr double kExitMax = 45;  // along the road that we have said we take
 constexpr double kSightMax = 70;
 constexpr double kSightKept = 150;
 
@@ -37,8 +38,8 @@ constexpr double kBendMax = 100;     // metres from where it begins to its corne
 
 // One road crosses over another at least this much higher.
 constexpr double kBridge = 6;
-constexpr double kStepMax = 3.2;
-constexpr double kSure = 2.8;  // standard errors
+constexpr double kStepMax = 2.5;
+constexpr double kSure = 3;  // standard errors
 constexpr double kGradeError = 0.02;
 
 enum class Level : uint8_t { kSame, kOther, kUnclear, kNotGiven };
@@ -119,10 +120,12 @@ tl::expected<Sighting, Misfit> prove(const Sighting& seen, const Pose& camera, c
   const Way way = trace_back(camera, seen, approach, error);
   const bool stated = approach.corner && std::abs(*approach.corner - seen.corner) <= kSameCorner;
   const bool on_our_exit =
-      stated && static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0;
+      stated && static_cast<double>(approach.turn.value_or(Turn::kStraight)) * seen.camera.east > 0 &&
+      std::abs(seen.to_corner) - approach.bend <= kExitMax;
   const bool known = stated || way.bend;
   const bool behind = (seen.camera - seen.us).along(direction_of(seen.turned)) < 0;
-  if (behind && (seen.corner < seen.us.north || std::abs(seen.turned) >= kAngleKept))
+  // In a turn, our line may be only a part of a roundabout.
+  if (std::abs(seen.turned) >= kAngleKept ? behind || !known : behind && seen.corner < seen.us.north)
     return tl::unexpected(Misfit::kElsewhere);
   const double bend = std::max(way.bend.value_or(0), stated ? approach.bend : 0);
   const double seconds = known || seen.roadside ? kLookAheadSecondsKnown : kLookAheadSeconds;
