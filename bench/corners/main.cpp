@@ -67,6 +67,7 @@ void report_following(const Options& options, const Gnss& gnss, bool bend) {
   const auto verdicts =
       judge_all(options, [&](uint64_t seed) { return judge_following(draw_following(seed, gnss, bend), 0); });
   std::vector<double> waits;
+  waits.reserve(verdicts.size());
   for (const FollowingVerdict& each : verdicts) waits.push_back(each.picked_s.value_or(INFINITY));
   const auto quick = std::ranges::count_if(waits, [](double wait) { return wait <= 3.05; });
   fmt::print("{:10} {:8} picked within 3 s: {:.1f}%, median {:.1f} s, p95 {:.1f} s; {} wrong, {} dropped\n",

@@ -66,8 +66,10 @@ class FlashMeter {
       return share <= 0.04045 ? share / 12.92 : std::pow((share + 0.055) / 1.055, 2.4);
     };
     const double luma = 1.164 * (picture.row(0, static_cast<int>(y))[x] - 16);
-    const double u = picture.row(1, static_cast<int>(y / 2))[x / 2] - 128;
-    const double v = picture.row(2, static_cast<int>(y / 2))[x / 2] - 128;
+    const auto half_row = static_cast<int>(y / 2);
+    const size_t half_column = x / 2;
+    const double u = picture.row(1, half_row)[half_column] - 128;
+    const double v = picture.row(2, half_row)[half_column] - 128;
     const double red = linear(luma + 1.596 * v);
     const double green = linear(luma - 0.392 * u - 0.813 * v);
     const double blue = linear(luma + 2.017 * u);

@@ -14,7 +14,7 @@ constexpr double kFacingKept = 142;
 
 // A corner is ours from so many seconds before it, and so many metres. The further that we look, the likelier
 // it is that our road ends or turns first. So only a corner that is known to be one gets the longer time.
-constexpr double kLookAheadSeconds = 4.5;
+constexpr double kLookAheadSeconds = 5.5;
 constexpr double kLookAheadSecondsKnown = 6.5;
 constexpr double kLookAheadMetres = 14;
 constexpr double kLookAheadMin = 25;
