@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "media/display/overlay.h"
+#include "media/sources/labels_file.h"
 #include "scratch.h"
 
 namespace sidelink::media {
@@ -18,7 +19,7 @@ class Labels : public testing::Test {
  protected:
   ~Labels() override { Wording::use(nullptr); }
   auto load(const std::string& text) const {
-    return Wording::load(scratch.write("labels.toml", bytes_of(text)));
+    return load_labels(scratch.write("labels.toml", bytes_of(text)));
   }
   std::string refusal(const std::string& text) const { return load(text).error().message; }
 

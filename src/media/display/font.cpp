@@ -8,13 +8,11 @@
 
 #include <algorithm>
 #include <cmath>
-
-#include "base/file.h"
+#include <locale>
 
 namespace sidelink::media {
 namespace {
 
-constexpr size_t kBytesMax = 40'000'000;
 constexpr float kEm = 9.5;  // pixels
 
 // stb_truetype checks no bounds, and a file may have been cut short.
@@ -39,22 +37,32 @@ struct Font::Face {
   float pixels_per_unit = 0;
 };
 
-std::u32string letters_of(std::string_view utf8) { return std::filesystem::path(utf8).u32string(); }
+std::u32string letters_of(std::string_view utf8) {
+  using Converter = std::codecvt<char32_t, char8_t, std::mbstate_t>;
+  const std::u8string bytes(utf8.begin(), utf8.end());
+  std::u32string letters(bytes.size(), 0);
+  std::mbstate_t state{};
+  const char8_t* read = nullptr;
+  char32_t* written = nullptr;
+  std::use_facet<Converter>(std::locale::classic())
+      .in(state, bytes.data(), bytes.data() + bytes.size(), read, letters.data(),
+          letters.data() + letters.size(), written);
+  letters.resize(written - letters.data());
+  return letters;
+}
 
 Font::Font() : face_(std::make_unique<Face>()) {}
 Font::~Font() = default;
 
-Result<std::unique_ptr<Font>> Font::load(const std::filesystem::path& path) {
-  Result<std::string> file = read_file(path, kBytesMax);
-  if (!file) return fail(file.error());
+Result<std::unique_ptr<Font>> Font::of(std::string file) {
   std::unique_ptr<Font> font(new Font);
   Face& face = *font->face_;
-  face.bytes = std::move(*file);
+  face.bytes = std::move(file);
   const ByteView bytes = bytes_of(face.bytes);
   constexpr size_t kHeaderBytes = 16;
   const int start = bytes.size() < kHeaderBytes ? -1 : stbtt_GetFontOffsetForIndex(bytes.data(), 0);
   if (start < 0 || !has_whole_tables(bytes, start) || stbtt_InitFont(&face.info, bytes.data(), start) == 0)
-    return fail("{} is not a whole TrueType or OpenType font", path.string());
+    return fail("it is not a whole TrueType or OpenType font");
   face.pixels_per_unit = stbtt_ScaleForMappingEmToPixels(&face.info, kEm);
   return font;
 }

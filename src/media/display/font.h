@@ -1,7 +1,6 @@
 // A TrueType font, for labels that are not in ASCII. Letters stand side by side, from left to right.
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -16,7 +15,7 @@ std::u32string letters_of(std::string_view utf8);  // which must be valid
 class Font {
  public:
   // The file is trusted, as the config file that names it is.
-  static Result<std::unique_ptr<Font>> load(const std::filesystem::path& path);
+  static Result<std::unique_ptr<Font>> of(std::string file);
   ~Font();
 
   bool has(char32_t letter) const;

@@ -6,8 +6,6 @@
 #include <array>
 #include <mutex>
 
-#include "base/toml_table.h"
-
 namespace sidelink::media {
 namespace {
 
@@ -84,27 +82,15 @@ InUse& the_one() {
 
 }  // namespace
 
-Result<std::shared_ptr<const Wording>> Wording::load(const std::filesystem::path& path) {
-  const Result<TomlTable> file = TomlTable::load(path);
-  if (!file) return fail(file.error());
-  auto wording = std::make_shared<Wording>();
-  if (file->has("font")) {
-    Result<std::unique_ptr<Font>> font = Font::load(file->path("font", TomlTable::kRequired));
-    if (font)
-      wording->font_ = std::move(*font);
-    else
-      file->reject("font", font.error().message);
-  }
+Wording::Wording(const TomlTable& table, std::unique_ptr<Font> font) : font_(std::move(font)) {
   for (const auto& [key, english] : kPhrases) {
-    Translation translation{file->text(key, english)};
+    Translation translation{table.text(key, english)};
     for (const char* blank : {"{car}", "{metres}"})
       if (english.find(blank) != std::string_view::npos) translation.blanks.emplace_back(blank);
-    if (const Result<> sound = check(translation.text, translation.blanks, wording->font()); !sound)
-      file->reject(key, sound.error().message);
-    wording->by_english_[absl::StrReplaceAll(std::string(english), {{"{car}", "#"}, {"{metres}", "#"}})] =
-        translation;
+    if (const Result<> sound = check(translation.text, translation.blanks, font_.get()); !sound)
+      table.reject(key, sound.error().message);
+    by_english_[absl::StrReplaceAll(std::string(english), {{"{car}", "#"}, {"{metres}", "#"}})] = translation;
   }
-  return file->finish().map([&] { return std::shared_ptr<const Wording>(wording); });
 }
 
 void Wording::use(std::shared_ptr<const Wording> wording) {

@@ -2,19 +2,18 @@
 // the English, which is translated as it is drawn. Like a locale, a wording holds for the whole process.
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <memory>
 
-#include "base/result.h"
+#include "base/toml_table.h"
 #include "media/display/font.h"
 
 namespace sidelink::media {
 
 class Wording {
  public:
-  // From a file such as examples/config/labels-de.toml. A phrase that it lacks stays English.
-  static Result<std::shared_ptr<const Wording>> load(const std::filesystem::path& path);
+  // A phrase that the table lacks stays English, and one that could not be drawn is rejected there.
+  Wording(const TomlTable& table, std::unique_ptr<Font> font);
 
   static void use(std::shared_ptr<const Wording> wording);  // null: English
   static std::shared_ptr<const Wording> in_use();

@@ -4,7 +4,7 @@
 
 #include "car/car.h"
 #include "car/common/config.h"
-#include "media/display/wording.h"
+#include "media/sources/labels_file.h"
 #include "node/io/socket_address.h"
 #include "node/service/unit_folder.h"
 
@@ -273,7 +273,7 @@ Result<CarConfig> load_car_config(const std::filesystem::path& path, bool http_b
   config.video = read_video(file->table("video"));
   if (file->has("camera")) config.camera = read_camera(file->table("camera"));
   if (file->has("labels")) {
-    const auto wording = media::Wording::load(file->path("labels", TomlTable::kRequired));
+    const auto wording = media::load_labels(file->path("labels", TomlTable::kRequired));
     wording ? void(config.wording = *wording) : file->reject("labels", wording.error().message);
   }
   if (file->has("roadside")) config.roadside = read_mount(*file);
