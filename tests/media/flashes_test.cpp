@@ -106,7 +106,8 @@ double flashing_area(const Picture& road, bool guarded, const std::function<bool
     const Overlay overlay{.coverage = {640, 360, {0, 160, 640, 96}, Narrowing::kLoss},
                           .caption = "CAR 17, 40 m AHEAD",
                           .warning = "THIS CAR HAS TURNED LEFT",
-                          .dimmed = guarded && guard.dims(now)};
+                          .dimmed = guarded && guard.dims(now),
+                          .corner = CornerPlan{.camera = {20, 40}, .camera_heading = 90, .corner = 40}};
     draw_overlay(picture, overlay);
     display.note_shown(now);
     guard.note_shown(overlay.dimmed, now);

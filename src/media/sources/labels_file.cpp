@@ -12,7 +12,7 @@ Result<std::shared_ptr<const Wording>> load_labels(const std::filesystem::path& 
   if (file->has("font"))
     font = read_file(file->path("font", TomlTable::kRequired), kFontBytesMax).and_then(Font::of);
   if (!font) file->reject("font", font.error().message);
-  const auto wording = std::make_shared<const Wording>(*file, font ? std::move(*font) : nullptr);
+  auto wording = std::make_shared<const Wording>(*file, font ? std::move(*font) : nullptr);
   return file->finish().map([&] { return wording; });
 }
 
