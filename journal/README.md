@@ -19,7 +19,7 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 - **Counting:** [cellular bytes](cellular-bytes.md); [counting on evidence](counting-on-evidence.md); [queues that drop late](queues-that-drop-late.md); [transmit stamps](stamps-as-evidence.md); [second counts](second-counts.md); [keeping a count until it is saved](counts-until-saved.md); [the last wrong bills](last-wrong-bills.md), and [a second look at them](bills-that-stayed.md); [counts that only one car had](tries-and-bursts.md); [seats and greetings](seats-and-greetings.md); [measured figures](measured-figures.md); [evidence that was there](evidence-that-was-there.md); [the outbox](usage-outbox.md), [its pace](outbox-pace.md) and [its shelf](outbox-shelf.md); [whose clock dates a byte](usage-dates.md); [one view of each queue](one-view-of-each-queue.md); [short bills](short-bills.md).
 - **Replication:** [our own and not a store](ledger-replication.md); [who speaks for a site](ledger-incarnations.md); [sites and shards](ledger-sites.md); [epochs and healing](ledger-epochs.md); [founders](ledger-founders.md); [metros](metros.md); [old relays and new disks](old-relays-and-new-disks.md); [failed syncs](failed-syncs.md); [ended epochs](ledger-ended-epochs.md); [the fleet's mark](fleet-mark.md); [one verdict](one-verdict.md).
 - **Lost disks:** [past the cover](recovery-past-the-cover.md); [no clock dates a loss](losses-without-clocks.md); [stamps](ledger-stamps.md).
-- **The store:** [a log inside SQLite](ledger-store.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
+- **The store:** [a log inside SQLite](ledger-store.md); [live entries](live-entries.md); [damage and full disks](ledger-format-2.md); [keeping every leg](ledger-every-leg.md).
 - **Bills:** [closing a day](ledger-closing.md); [large bills](streaming-bills.md); [carriers' files](operators-files.md); [rows that are no records](rows-that-are-no-records.md).
 
 ## Security
@@ -29,14 +29,14 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 ## Operating
 
-- **The bill and the pager:** [monthly limits](monthly-limits.md); [alerts that fire](alerts-that-fire.md).
+- **The bill and the pager:** [monthly limits](monthly-limits.md); [alerts that fire](alerts-that-fire.md); [telling a buyer what it costs](planning.md).
 
 ## Video
 
 - **Cameras:** [the way in](cameras.md); [evidence of life](liveness.md); [replays](replays.md); [footage that nothing was tuned on](held-out-cameras.md); [reports that understate](understated-reports.md); [what is refused](camera-refusals.md); [damage](camera-damage.md); [slip or lag](capture-clock.md); [passing H.264 through](pass-through.md); [encoding it again](h264-cameras.md); [sensors' counts](sensor-counts.md); [gates at the screens](gates-at-the-screens.md); [noise and print](noise-and-print.md).
 - **The codec:** [which codec](codec.md); [our own VP8](own-vp8.md); [tiles](tiles.md); [pieces](pieces.md); [small frames show the whole road](graded-pictures.md); [a car's own codec](own-codec.md).
 - **Displays:** [the display checks last](display-checks-last.md); [a screen that does not flash](flashes.md); [from sensor to screen](sensor-to-screen.md); [what a viewer can know](viewers-evidence.md); [video that nothing would label](unlabelled-video.md); [the player asks the time](player-asks-the-time.md); [the driver's record](driver-record.md).
-- **In the car:** [GStreamer's elements](gstreamer-elements.md); [what an overlay needs](frame-annex.md).
+- **In the car:** [GStreamer's elements](gstreamer-elements.md); [one owner of a picture's age](one-age.md); [time without a view](time-of-a-view.md); [what an overlay needs](frame-annex.md).
 - **The car ahead:** [which car](car-ahead.md); [when to believe it](car-ahead-believed.md); [GNSS time](gnss-time.md); [blind corners](blind-corners.md).
 
 ## Processes
@@ -48,4 +48,4 @@ These are the decisions that stand, at least in part. [Replaced decisions, revie
 
 - **Models:** [links](link-models.md); [contention](channel-model.md); [ns-3](ns3-bridge.md); [a busy street](seeing-the-street.md).
 - **Running:** [the simulator](simulator.md); [real time](real-time-runs.md); [the fault search](fault-search.md); [a metro's load](metro-load.md), and [a metro that loses a relay](metro-failover.md); [GStreamer and SRT](peers.md), and [real cars beside them](real-cars-beside-peers.md); [the demo](demo.md).
-- **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md); [upgrades](upgrade-0.4.0.md), and [that from 0.5.0](upgrade-0.6.0.md); [CI](ci.md); [awake cores, and a lock](awake-cores.md); [the manual](manual-0.3.0.md).
+- **Checking:** [the checker](checker.md); [small frames](judging-small-frames.md); [from outside](outside-check.md); [upgrades](upgrade-0.4.0.md), and [that from 0.5.0](upgrade-0.6.0.md); [CI](ci.md), and [its gate](ci-gate.md); [one wire](one-wire.md); [tests that pinned a seed](pinned-seeds.md); [awake cores, and a lock](awake-cores.md); [the manual](manual-0.3.0.md).

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "ledger/closing/sweeper.h"
+#include "ledger/rows/live_rows.h"
 
 namespace sidelink::ledger {
 
@@ -43,6 +44,9 @@ class MemoryStore final : public Store {
   uint64_t commits() const override { return disk_.commits; }
   Result<> scan(std::span<const KeyRange> ranges, const RowVisitor& visit) const override;
   Result<std::vector<RowKey>> days(const KeyRange& range) const override;
+  std::vector<Row> changing(const KeyRange& range) const override {
+    return live_->changed_within(kChangingFor, range);
+  }
 
  private:
   struct Queued {
@@ -60,6 +64,7 @@ class MemoryStore final : public Store {
   bool full_ = false;
   uint64_t generation_ = 0;
   Sweeper sweeper_{[this](const Listing& listing) { return page_of(listing); }};
+  std::unique_ptr<LiveRows> live_ = std::make_unique<LiveRows>();
   std::deque<Queued> queue_;
   Instant sync_start_ = kLongAgo;  // of the last group commit planned; writes that come before it join it
   Instant sync_end_ = kLongAgo;

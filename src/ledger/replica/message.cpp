@@ -5,16 +5,21 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr uint8_t kVersion = 4;
+constexpr uint8_t kVersion = 5;
 constexpr uint8_t kHasEpochs = 128;   // in a message's kind
 constexpr uint8_t kHasPromise = 128;  // in a reply's level
 
 void put(ByteWriter& out, const WriteId& id) {
   out.put(id.round);
-  out.put(id.part);
+  out.put(static_cast<uint16_t>(id.part << 1 | (id.repeat ? 1 : 0)));
 }
 
-void get(ByteReader& in, WriteId& id) { id = {in.get<uint64_t>(), in.get<uint16_t>()}; }
+void get(ByteReader& in, WriteId& id) {
+  id.round = in.get<uint64_t>();
+  const auto rest = in.get<uint16_t>();
+  id.part = rest >> 1;
+  id.repeat = (rest & 1) != 0;
+}
 
 void check(ByteReader& in, Level& level) {
   if (level == Level::kDay || level == Level::kCar || level == Level::kStream || level == Level::kEntry)
@@ -32,38 +37,28 @@ void put(ByteWriter& out, std::span<const SiteIncarnation> lives) {
 
 SiteIncarnation get_life(ByteReader& in) { return {in.get<SiteId>(), in.get<Incarnation>()}; }
 
-// The lowest three of a hello's flags were for releases before 0.5.0.
-constexpr uint8_t kSinceLastRelease = 8;
-constexpr uint8_t kDeaf = 16;
-constexpr uint8_t kTold = 32;
-constexpr uint8_t kSinceOurRelease = 64;
-constexpr uint8_t kHasLedger = 128;
+// Of a hello.
+constexpr uint8_t kDeaf = 1;
+constexpr uint8_t kTold = 2;
+constexpr uint8_t kHasLedger = 4;
 
 // Of Hello::Ledger.
 constexpr uint8_t kFounded = 1;
 constexpr uint8_t kAllMet = 2;
 constexpr uint8_t kHasSeals = 4;
-constexpr uint8_t kRevived = 8;  // release 0.6.0 passes over these five
+constexpr uint8_t kRevived = 8;
 constexpr uint8_t kSplit = 16;
 constexpr uint8_t kCopied = 32;
 constexpr uint8_t kDiskFailing = 64;
 constexpr uint8_t kHasHandedIn = 128;
 
-// Release 0.5.0 expects readings of clocks, and the fields of its own changes of sites. Zero is for none.
-using Unused = uint32_t;
-
 constexpr uint8_t kHasTestimony = 128;
-constexpr size_t kTestimonyBytesMax =
-    2 + sizeof(Unused) + 2 * kHomesMax * (sizeof(SiteId) + sizeof(Stamp) + sizeof(Unused));
-constexpr size_t kPromiseBytesMax = 33 + kHomesMax * kLifeBytes;
 
 void put(ByteWriter& out, const Hello& hello) {
   out.put(hello.known);
   out.put(static_cast<uint8_t>(hello.watching));
   put_shards(out, hello.caught_up);
-  out.put(static_cast<uint8_t>((hello.release >= Release::kLast ? kSinceLastRelease : 0) |
-                               (hello.release == Release::kOurs ? kSinceOurRelease : 0) |
-                               (hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
+  out.put(static_cast<uint8_t>((hello.deaf ? kDeaf : 0) | (hello.told ? kTold : 0) |
                                (hello.ledger ? kHasLedger : 0)));
   if (hello.ledger) {
     out.put(static_cast<uint8_t>(
@@ -75,11 +70,11 @@ void put(ByteWriter& out, const Hello& hello) {
     out.put(hello.ledger->digest);
     if (hello.ledger->sealed.any()) put_shards(out, hello.ledger->sealed);
   }
-  if (!hello.more) return;
+  if (!hello.ledger || !hello.more) return;
   put_shards(out, hello.more->claim.held);
   put_stamp(out, hello.more->claim.at_start);
   put_shards(out, hello.more->claim.regained);
-  put_shards(out, hello.ledger ? hello.more->claim.outdated : ShardSet());
+  put_shards(out, hello.more->claim.outdated);
   out.put(hello.more->commits);
   out.put_varint(std::clamp<int64_t>(hello.more->time.time_since_epoch().count(), 0, UINT32_MAX));
   put_stamp(out, hello.more->last_heard);
@@ -93,8 +88,6 @@ void put(ByteWriter& out, const Hello& hello) {
 void get(ByteReader& in, Hello& hello) {
   hello = {in.get<Incarnation>(), in.get<uint8_t>() != 0, get_shards(in)};
   const auto flags = in.get<uint8_t>();
-  if ((flags & kSinceOurRelease) == 0)
-    hello.release = (flags & kSinceLastRelease) != 0 ? Release::kLast : Release::kTooOld;
   uint8_t state = 0;
   if ((flags & kHasLedger) != 0) {
     state = in.get<uint8_t>();
@@ -107,9 +100,9 @@ void get(ByteReader& in, Hello& hello) {
   }
   hello.deaf = (flags & kDeaf) != 0;
   hello.told = (flags & kTold) != 0;
-  if (in.remaining() == 0) return;
+  if (!hello.ledger || in.remaining() == 0) return;
   hello.more = Hello::More{{get_shards(in), get_stamp(in), get_shards(in), (state & kCopied) != 0}};
-  if (const ShardSet outdated = get_shards(in); hello.ledger) hello.more->claim.outdated = outdated;
+  hello.more->claim.outdated = get_shards(in);
   hello.more->commits = in.get<uint64_t>();
   hello.more->time = WallTime{std::chrono::seconds(static_cast<uint32_t>(in.get_varint()))};
   hello.more->last_heard = get_stamp(in);
@@ -118,45 +111,41 @@ void get(ByteReader& in, Hello& hello) {
 }
 
 void put(ByteWriter& out, const Testimony& testimony) {
-  out.put(uint8_t{0});
   out.put(static_cast<uint8_t>(testimony.size()));
   for (const auto& [site, stamp] : testimony) {
     out.put(site);
     put_stamp(out, stamp);
-    out.put(Unused{});
   }
-  out.put(Unused{});
 }
 
 void get(ByteReader& in, Testimony& testimony) {
-  in.get_bytes(in.get<uint8_t>() * sizeof(SiteId));
   for (auto count = in.get<uint8_t>(); count > 0; --count) {
     const auto site = in.get<SiteId>();
     testimony.emplace_back(site, get_stamp(in));
-    in.get<Unused>();
   }
-  in.get<Unused>();
 }
 
 void put(ByteWriter& out, const Write& write) {
   put(out, write.id);
-  put_rows(out, write.rows);
+  RowKey before;
+  for (const Row& row : write.rows) put_fresh_row(out, row, std::exchange(before, row.key));
 }
 
 void get(ByteReader& in, Write& write) {
   get(in, write.id);
-  write.rows = get_rows(in);
-  if (write.rows.size() > kWriteRowsMax) in.reject();
+  write.rows = get_fresh_rows(in);
 }
 
 void put(ByteWriter& out, const Vote& vote) {
-  put(out, vote.id);
+  out.put(static_cast<uint8_t>(vote.ids.size()));
+  for (const WriteId& id : vote.ids) put(out, id);
   put_shards(out, vote.shards);
   put(out, vote.lives);
 }
 
 void get(ByteReader& in, Vote& vote) {
-  get(in, vote.id);
+  vote.ids.resize(in.get<uint8_t>());
+  for (WriteId& id : vote.ids) get(in, id);
   vote.shards = get_shards(in);
   while (in.remaining() > 0) vote.lives.push_back(get_life(in));
 }
@@ -164,6 +153,7 @@ void get(ByteReader& in, Vote& vote) {
 void put(ByteWriter& out, const ListRequest& request) {
   out.put(request.id);
   out.put(request.level);
+  out.put(request.pieces);
   out.put_bytes(request.range.first.bytes);
   out.put_bytes(request.range.last.bytes);
 }
@@ -172,6 +162,8 @@ void get(ByteReader& in, ListRequest& request) {
   request.id = in.get<uint64_t>();
   request.level = in.get<Level>();
   check(in, request.level);
+  request.pieces = in.get<uint8_t>();
+  if (request.pieces == 0 || request.pieces > kPiecesMax) in.reject();
   request.range = {{in.get_array<kKeyBytes>()}, {in.get_array<kKeyBytes>()}};
   if (request.range.first.shard() != request.range.last.shard()) in.reject();
 }
@@ -179,21 +171,23 @@ void get(ByteReader& in, ListRequest& request) {
 void put(ByteWriter& out, const ListReply& reply) {
   out.put(reply.id);
   out.put(static_cast<uint8_t>(raw(reply.level) | (reply.promise ? kHasPromise : 0)));
-  out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) |
-                               (reply.moving ? 4 : 0) | (reply.forgetful ? 8 : 0) | reply.lives.size() << 4 |
+  out.put(static_cast<uint8_t>((reply.caught_up ? 1 : 0) | (reply.page.more ? 2 : 0) | (reply.last ? 4 : 0) |
+                               (reply.forgetful ? 8 : 0) | reply.lives.size() << 4 |
                                (reply.testimony ? kHasTestimony : 0)));
-  out.put(kNoSite);
+  out.put_bytes(reply.from.bytes);
+  out.put(static_cast<uint16_t>(std::clamp<int64_t>(reply.held / 1ms, 0, UINT16_MAX)));
   if (reply.promise) put_promise(out, *reply.promise);
   if (reply.level == Level::kDay) out.put(reply.page.days_swept);
   put(out, reply.lives);
   if (reply.testimony) put(out, *reply.testimony);
-  put_rows(out, reply.page.rows);
+  out.put(static_cast<uint8_t>(reply.page.summaries.size()));
   RowKey before;
   for (const Summary& summary : reply.page.summaries) {
     put_key(out, summary.key, before, reply.level);
     out.put(summary.digest);
     before = summary.key;
   }
+  put_rows(out, reply.page.rows);
 }
 
 void get(ByteReader& in, ListReply& reply) {
@@ -204,19 +198,22 @@ void get(ByteReader& in, ListReply& reply) {
   const auto flags = in.get<uint8_t>();
   reply.caught_up = (flags & 1) != 0;
   reply.page.more = (flags & 2) != 0;
-  reply.moving = (flags & 4) != 0;
+  reply.last = (flags & 4) != 0;
   reply.forgetful = (flags & 8) != 0;
-  in.get<SiteId>();
+  reply.from = {in.get_array<kKeyBytes>()};
+  reply.held = std::chrono::milliseconds(in.get<uint16_t>());
   if ((level & kHasPromise) != 0) reply.promise = get_promise(in);
   if (reply.level == Level::kDay) reply.page.days_swept = in.get<uint16_t>();
   for (int lives = flags >> 4 & 7; lives > 0; --lives) reply.lives.push_back(get_life(in));
   if ((flags & kHasTestimony) != 0) get(in, reply.testimony.emplace());
-  if (reply.level == Level::kEntry) reply.page.rows = get_rows(in);
-  for (RowKey key; in.remaining() > 0;) {
+  RowKey key;
+  for (auto count = in.get<uint8_t>(); count > 0 && in.ok(); --count) {
     key = get_key(in, key, reply.level);
     reply.page.summaries.push_back({key, in.get<uint64_t>()});
   }
-  if (reply.page.more && reply.page.rows.empty() && reply.page.summaries.empty()) in.reject();
+  reply.page.rows = get_rows(in);
+  const bool empty = reply.level == Level::kEntry ? reply.page.rows.empty() : reply.page.summaries.empty();
+  if ((reply.page.more && empty) || (!reply.last && !reply.page.more)) in.reject();
 }
 
 void put(ByteWriter& out, const News& news) {
@@ -303,7 +300,9 @@ EpochNumber number_in(const EpochNumbers& numbers, Shard shard) {
 
 Bytes encode(const Message& message) {
   Bytes bytes;
-  bytes.reserve(256);
+  bytes.reserve(std::holds_alternative<Write>(message.body) || std::holds_alternative<ListReply>(message.body)
+                    ? kMessageBytesMax
+                    : 256);
   ByteWriter out(bytes);
   out.put(kVersion);
   out.put(static_cast<uint8_t>(message.body.index() | (message.epochs.empty() ? 0 : kHasEpochs)));
@@ -324,21 +323,6 @@ std::optional<Message> decode(ByteView bytes) {
   get_body(in, kind & ~kHasEpochs, message.body);
   if (!in.finished()) return std::nullopt;
   return message;
-}
-
-size_t page_limit(Level level) {
-  constexpr size_t kRowBytesUsual = 20;
-  const size_t bytes =
-      kPayloadBytesMax - (level == Level::kDay ? kHomesMax * kLifeBytes + sizeof(Page::days_swept) +
-                                                     kTestimonyBytesMax + kPromiseBytesMax
-                                               : 0);
-  return bytes / (level == Level::kEntry ? kRowBytesUsual : 1 + raw(level) + sizeof(uint64_t));
-}
-
-void trim_to_fit(Page& page) {
-  const size_t count = rows_fitting(page.rows, kPayloadBytesMax);
-  page.more |= count < page.rows.size();
-  page.rows.resize(count);
 }
 
 }  // namespace sidelink::ledger

@@ -5,7 +5,8 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr int kOutcomesPerTickMax = 16;
+constexpr int kOutcomesPerTickMax = 256;
+constexpr size_t kRepliesPerTickMax = 32;
 constexpr Duration kReviewInterval = 500ms;
 constexpr Duration kNewsGathering = 20ms;
 // Twins supersede each other for as long as both run. This spaces their turns.
@@ -58,10 +59,6 @@ Replica::Replica(SiteId self, const Plan& plan, Store& store, Entropy& entropy)
 Result<> Replica::set_plan(const Plan& plan) {
   if (Result<> admitted = admit(context_.self, {}, plan); !admitted) return admitted;
   const bool moves_homes = plan.fingerprint() != context_.plan.fingerprint();
-  if (const std::optional<SiteId> old = roster_.of_last_release();
-      old && moves_homes && context_.founded() && plan.has(*old) &&
-      plan.fingerprint() != context_.layout.fingerprint() && context_.numbers.empty())
-    return fail("sites cannot change while site {} runs release 0.5.0; upgrade it first", raw(*old));
   const Plan before = std::exchange(context_.plan, plan);
   if (moves_homes && !context_.founded()) {
     context_.guess_layout();
@@ -134,8 +131,6 @@ void Replica::handle(SiteId from, Message message) {
   Body& body = message.body;
   if (const auto* hello = std::get_if<Hello>(&body)) {
     on_hello(from, message, *hello);
-  } else if (roster_.too_old().contains(from)) {
-    ++context_.counters.messages_malformed;
   } else if (message.layout != context_.layout.fingerprint()) {
     ++context_.counters.messages_foreign;
   } else if (auto* write = std::get_if<Write>(&body)) {
@@ -170,16 +165,11 @@ void Replica::handle(SiteId from, Message message) {
 // has begun again without it joins too.
 void Replica::on_hello(SiteId from, const Message& message, const Hello& hello) {
   const bool guessed_right = message.layout == context_.layout.fingerprint();
-  // Release 0.5.0 tells of no epochs. Its ledger has only the first ones, which its city file gives.
-  const bool by_our_file = hello.release == Release::kLast && message.layout == context_.plan.fingerprint();
-  const bool founded = hello.ledger
-                           ? hello.ledger->founded
-                           : (guessed_right || by_our_file) && hello.more && hello.more->claim.held.any();
+  const bool founded = hello.ledger && hello.ledger->founded;
   if (!context_.plan.has(from) && !guessed_right && !founded) return;
   const auto join = [&] {
     context_.join(message.layout);
     if (guessed_right) return;
-    if (by_our_file) context_.adopt_the_plan();
     acceptor_.abandon_rounds();
     roster_.forget_stamps();
     roster_.greet_afresh();
@@ -246,7 +236,8 @@ void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
       ahead[shard] = number_in(epochs, shard) > context_.layout.epoch(shard).number;
       behind[shard] = number_in(epochs, shard) < context_.layout.epoch(shard).number;
     }
-    vote(from, id, shards & ~ahead & ~behind & context_.serving());
+    const ShardSet taken = shards & ~ahead & ~behind & context_.serving();
+    taken == shards ? gather_vote(from, id, shards) : send_vote(from, {{id}, taken});
     if (from == context_.self) return;
     roster_.tell(from, behind);
     for (const auto& [shard, promise] : context_.record.promises) {
@@ -256,20 +247,38 @@ void Replica::on_write(SiteId from, Write write, EpochNumbers epochs) {
   context_.submit({.kind = StoreJob::Kind::kSave, .rows = std::move(write.rows)}, std::move(when_saved));
 }
 
-void Replica::vote(SiteId to, WriteId id, ShardSet shards) {
-  if (shards.none()) return;
-  Vote ballot{id, shards};
-  const size_t others = context_.numbers.empty() ? context_.layout.sites().size() - 1 : kLivesMax;
-  for (size_t shard = 0; shard < kShards && ballot.lives.size() < others; ++shard) {
-    if (!shards[shard]) continue;
+// A vote's lives take as much room as a dozen entries, so the writes of one sync share them.
+void Replica::gather_vote(SiteId to, WriteId id, const ShardSet& shards) {
+  Vote& vote = votes_[to];
+  vote.ids.push_back(id);
+  vote.shards |= shards;
+  const size_t sites =
+      std::max(context_.layout.sites().size(), context_.plan.sites().size() + context_.plan.retired().size());
+  if (vote.ids.size() + sites > kLivesMax / 2) send_vote(to, std::exchange(vote, {}));
+}
+
+void Replica::send_vote(SiteId to, Vote vote) {
+  if (vote.shards.none()) return;
+  const size_t lives_max = kLivesMax + 1 - vote.ids.size();
+  const size_t others = context_.numbers.empty() ? context_.layout.sites().size() - 1 : lives_max;
+  for (size_t shard = 0; shard < kShards && vote.lives.size() < others; ++shard) {
+    if (!vote.shards[shard]) continue;
     for (const SiteId home : context_.layout.homes(shard)) {
-      if (std::ranges::count(ballot.lives, home, &SiteIncarnation::site) > 0 ||
-          ballot.lives.size() == kLivesMax)
+      if (std::ranges::count(vote.lives, home, &SiteIncarnation::site) > 0 || vote.lives.size() == lives_max)
         continue;
-      if (const auto incarnation = roster_.incarnation_of(home)) ballot.lives.push_back({home, *incarnation});
+      if (const auto incarnation = roster_.incarnation_of(home)) vote.lives.push_back({home, *incarnation});
     }
   }
-  context_.send(to, std::move(ballot));
+  context_.send(to, std::move(vote));
+}
+
+void Replica::collect_outcomes() {
+  const size_t replies_end = context_.outbox.size() + kRepliesPerTickMax;
+  outcomes_left_ = true;
+  for (int outcomes = 0;
+       outcomes_left_ && outcomes < kOutcomesPerTickMax && context_.outbox.size() < replies_end; ++outcomes)
+    outcomes_left_ = context_.collect();
+  for (auto& [to, vote] : std::exchange(votes_, {})) send_vote(to, std::move(vote));
 }
 
 void Replica::on_list_request(SiteId from, const ListRequest& request) {
@@ -284,15 +293,15 @@ void Replica::on_list_request(SiteId from, const ListRequest& request) {
     if (const auto& promises = context_.record_on_disk.promises; promises.contains(shard))
       reply.promise = promises.at(shard);
   }
-  context_.submit(
-      {.kind = StoreJob::Kind::kList, .listing = {request.range, request.level, page_limit(request.level)}},
-      [this, from, reply, layout = context_.layout.fingerprint()](StoreOutcome& outcome) mutable {
-        if (!outcome.ok || layout != context_.layout.fingerprint()) return;
-        reply.forgetful = !roster_.on_disk(from);
-        reply.page = std::move(outcome.page);
-        trim_to_fit(reply.page);
-        context_.send(from, std::move(reply));
-      });
+  context_.submit({.kind = StoreJob::Kind::kList, .listing = listing_for(request)},
+                  [this, from, request, reply, came = context_.now,
+                   layout = context_.layout.fingerprint()](StoreOutcome& outcome) mutable {
+                    if (!outcome.ok || layout != context_.layout.fingerprint()) return;
+                    reply.forgetful = !roster_.on_disk(from);
+                    reply.held = context_.now - came;
+                    for (ListReply& piece : cut_into_pieces(request, reply, std::move(outcome.page)))
+                      context_.send(from, std::move(piece));
+                  });
 }
 
 // The file may be one that could not be read when this replica started.
@@ -316,9 +325,7 @@ void Replica::tick(Instant now) {
   if (!context_.record.unwitnessed.empty()) context_.settle_starts(roster_.reached_all_fellow_homes());
   note_lives();
   publish();  // queries must obey a seal before the disk has it
-  int outcomes = 0;
-  while (outcomes < kOutcomesPerTickMax && context_.collect()) ++outcomes;
-  outcomes_left_ = outcomes == kOutcomesPerTickMax;
+  collect_outcomes();
   acceptor_.tick();
   for (; !context_.loopback.empty(); context_.loopback.pop_front())
     handle(context_.self, std::move(context_.loopback.front()));
@@ -465,7 +472,6 @@ LedgerStatus Replica::status() const {
           .past_cover = missing.past_cover,
           .shards_without_majority = roster_.shards_without_majority(),
           .shards_stranded = recovery_.stranded().count(),
-          .too_old = {roster_.too_old().begin(), roster_.too_old().end()},
           .counters = context_.counters};
 }
 
