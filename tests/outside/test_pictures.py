@@ -81,6 +81,10 @@ class FarCars(SceneTest[Pictures]):
         self.scene.second_digests = [(shown.number or 0, b"another") for shown in self.screen]
         self.assert_broken("frames.altered")
 
+    def test_a_steady_view_that_is_dimmed(self) -> None:
+        self.change_looks(dimmed=True)
+        self.assert_broken("pictures.dimmed_needlessly")
+
     def test_not_blanked(self) -> None:
         del self.screen[self.place + 1:self.place + 9]
         self.assert_broken("frames.not_blanked")

@@ -63,7 +63,7 @@ class DemoTest(DemoRig):
 
         def shows_lost() -> bool:
             red, green, _, _ = colour("direct")
-            return bool(red > 2 * green) and "view lost" in text("direct")
+            return bool(red > 1.6 * green) and "view lost" in text("direct")
 
         for view in ("camera", "direct", "repaired", "both"):
             until(f"{view} shows the sky", lambda: colour(view)[2] > 150)

@@ -94,6 +94,7 @@ class Look:
     blocks_wrong: float = 0
     kept: list[tuple[int, float]] = field(default_factory=list)
     ghosts: list[float] = field(default_factory=list)
+    dimmed: bool = False
 
 
 def _sum(picture: bytes | bytearray, box: Box) -> int:
@@ -224,7 +225,22 @@ def _is_slate(picture: bytes, x: int, y: int) -> bool:
     return abs(picture[y * WIDTH + x] - 42) + abs(blue - 134) + abs(red - 123) < 20
 
 
-def look_at(picture: bytes) -> Look:
+def is_dimmed(picture: bytes) -> bool:
+    """A view that comes and goes is shown at half its brightness, which the grating's mean level shows."""
+    level = level_of(picture, Box(_GRATING_X, _GRATING_Y, _GRATING_SIDE, _GRATING_SIDE))
+    return abs(level - (_DARK + _LIGHT) / 4 - 8) < 15
+
+
+def undimmed(picture: bytes) -> bytes:
+    """With its brightness doubled again if it was halved, so that it is judged as any other."""
+    if not is_dimmed(picture):
+        return picture
+    doubled = bytes(min(max(2 * level - 16, 0), 255) for level in range(256))
+    return picture[:WIDTH * HEIGHT].translate(doubled) + picture[WIDTH * HEIGHT:]
+
+
+def look_at(shown: bytes) -> Look:
+    picture = undimmed(shown)
     marks = [y for y in range(_STRIP_HEIGHT, HEIGHT, 2) if _chroma(picture, 8, y)[1] < 85]
     band = Box(0, marks[0] + 2, WIDTH, marks[-1] - marks[0] - 2) if marks else Box(0, 0, WIDTH, HEIGHT)
     strip = [_chroma(picture, x, 4) for x in range(12, WIDTH, 48)]
@@ -234,7 +250,8 @@ def look_at(picture: bytes) -> Look:
     at = (_GRATING_Y + 8) * WIDTH + _GRATING_X + 6
     edge = picture[at] - picture[at - 1]
     return Look(read_label(picture), band, warned, min(light - dark, edge) < 0.6 * (_LIGHT - _DARK),
-                all(_is_slate(picture, WIDTH - x, 42 if warned else 4) for x in (8, 200)))
+                all(_is_slate(shown, WIDTH - x, 42 if warned else 4) for x in (8, 200)),
+                dimmed=is_dimmed(shown))
 
 
 def compare(look: Look, picture: bytes, truth: Truth) -> None:

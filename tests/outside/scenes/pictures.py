@@ -120,7 +120,7 @@ class _Showing:
 
     def digest_pipe(self, path: Path) -> list[tuple[int, bytes]]:
         return [(number, _digest(picture)) for picture, _, at in self._read_pipe(path)
-                if not film.is_blank(picture)
+                if not film.is_blank(picture) and not film.is_dimmed(picture)
                 and (number := self._number_of(film.read_label(picture), at)) is not None]
 
     def watch_rtp(self, source: socket.socket) -> list[Shown]:
@@ -151,7 +151,7 @@ class _Showing:
         look = film.look_at(picture)
         number = self._number_of(look.label, at)
         if number is not None:
-            film.compare(look, picture, self._truths[number])
+            film.compare(look, film.undimmed(picture), self._truths[number])
         sort = ("unknown" if number is None else "warned" if look.warned
                 else "car-lost" if any(levels == 40 and kept < 0.5 for levels, kept in look.kept)
                 else "reduced" if look.reduced else "full")

@@ -11,6 +11,7 @@ _BLANK_AFTER = 0.200
 _SIGHTINGS_KEPT = 0.995
 _FAR_ROAD = Box(0, HORIZON_Y - 62, WIDTH, 130)
 _MARKING_LASTS = 1.5
+_DIMMING_LASTS = 1.0 + _BLANK_AFTER
 _WRONG_BLOCKS_SHARE_MAX = 0.02
 # A camera's failure must show after this long, and its recovery too.
 _NOTICED_AFTER = 1.0
@@ -71,12 +72,23 @@ def _check_marking(scene: Pictures, car: int, verdict: Verdict) -> None:
             since = None
 
 
+def _check_dimming(scene: Pictures, car: int, verdict: Verdict) -> None:
+    lost_at = float("-inf")
+    for shown in scene.screens[car]:
+        if shown.look is None:
+            lost_at = shown.at
+        elif shown.look.dimmed and shown.at - lost_at > _DIMMING_LASTS:
+            verdict.fail("pictures.dimmed_needlessly", shown.at, f"car {car}")
+
+
 def _check_same_pixels(scene: Pictures, verdict: Verdict) -> None:
     """Two cars that lost different packets decode the same pixels, as a decoder that lost none would.
 
     Each car times the warning of a frozen camera for itself, so the pictures that may bear it are left out.
+    So are those that either has dimmed.
     """
-    first = {shown.number: shown.digest for shown in scene.screens[RAW_VIEWER]}
+    first = {shown.number: shown.digest for shown in scene.screens[RAW_VIEWER]
+             if not (shown.look and shown.look.dimmed)}
     for number, digest in scene.second_digests:
         lately = (number, max(number - int(_NOTICED_AFTER * FPS), 0))
         if number in first and all(scene.reels[each // REEL] == ROAD for each in lately):
@@ -123,6 +135,7 @@ def judge(scene: Pictures) -> Verdict:
         _check_times(scene, car, verdict)
         _check_far_cars(scene, car, verdict)
         _check_marking(scene, car, verdict)
+        _check_dimming(scene, car, verdict)
         for shown in screen:
             _check_picture(scene, car, shown, verdict)
     _check_same_pixels(scene, verdict)
