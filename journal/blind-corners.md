@@ -24,6 +24,15 @@ Offers carry up to 8 more bytes for that: an altitude with its grade, and where 
 - A car that comes round toward us was often the nearest, took the view, and was gone a second later. Facing us now costs a camera its rank.
 - Altitudes were first carried to the corner with a grade that erred by 1.5%. That showed 5 bridges in 2,000 drives with ordinary fixes, and 2% shows 5 in 4,000, at a cost of about 2 points of views in time.
 
+- A stricter test of standard errors hardly helped with bridges. Those that passed were near, with lasting errors of 3 m between the two cars, so the cure was to allow a step of 2.5 m and not 3.2.
+- In a roundabout we turn one way and then the other, and our heading 12 m apart was the same. That passed for a straight, from which a parallel street seemed to cross. The whole of those 12 m now counts, and no unknown corner is taken up in a turn.
+- Looking 5.5 s ahead in place of 4.5 gained 0.9 points, and showed a street behind a tee in 14 of 1,000 drives with dead ends, in place of 9. At 6.5 s it gained 0.2 more.
+
+## What stands in the way of 95%
+
+It holds for corrected fixes, at 96.1%, and not for ordinary ones, at 89.1%. Of their 768 late views in 10,000 drives, 413 could have been on a bridge: two receivers whose altitudes differ by a lasting metre cannot meet both aims.
+Another 125 are mostly roadside cameras that stand far round a bend and look away, which an enrolled point on the road that they serve would mend. A street that points at ours and ends short of it cannot be told from a crossing at all. Only a map's list of junctions would do that.
+
 ## The car ahead
 
 Choosing began with the wish, and so took 3 s. It now runs all the time. Two changes make the lane quicker to tell. These are 3,000 drives on a straight road, with a car in the next lane in half of them.
@@ -39,7 +48,11 @@ The second buys speed with wrong picks where errors last, so as landed it also n
 
 A leader was dropped 8 s after it turned, which was 2 s before we followed. It is now kept if its turn is as wide as a road's bend, or we are about to reach it. Headings that are worked out from positions lag, and made a corner of 10 m look like a bend, so they do not count.
 
+Noisy velocities made up a turn in 2 of 1,000 straight jams, since two random headings in a row can agree. Ignoring headings that jitter mended that, and then missed real turns in two other tests.
+So they are still followed, but a turn of over 22° that only they show leaves the heading unknown. On a fresh seed that left 2 wrong in 40,000.
+
 ## A frozen camera at the roadside
 
 A car's movement is what convicts its camera, and a roadside camera never moves. Treating it as a car that stands showed a frozen street for good, as unverified. Treating it as one that moves would withhold every empty street from a network camera.
 So without a counter or direct noise, its pictures are shown as unverified only while most of their rows go on changing, and have for 3 s. That is longer than an encoder refines a frozen picture after a key frame.
+With real cars and x264 over RTP, a still street with noise was shown throughout. One that froze was withheld for good, also at 1 Mbps with a running counter printed on it.
