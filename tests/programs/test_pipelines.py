@@ -352,14 +352,17 @@ class Sink(CameraTest):
         self.expect_no_late_picture(*self.start(f"{CAMERA},framerate=60/1 ! {LATE} ! {MIXER}"))
 
     def test_nor_do_two_in_a_row_with_the_delay_between_them(self) -> None:
-        self.expect_no_late_picture(*self.start(f"{CAMERA},framerate=100/1 ! {MIXER} ! {LATE} ! {MIXER}"))
+        self.expect_found_late(f"{CAMERA},framerate=60/1 ! {MIXER} ! {LATE} ts-offset=200000000 ! {MIXER}")
 
     def test_nor_does_one_after_a_network_cameras_decoder(self) -> None:
         self.expect_no_late_picture(*self.start_network_camera("", f"! {LATE} ! {MIXER},framerate=60/1"))
 
     def test_nor_does_an_offset_that_lines_it_up_with_other_inputs(self) -> None:
-        camera, screen = self.start(f"{CAMERA},framerate=60/1 ! {LATE} ts-offset=200000000"
-                                    " ! compositor sink_0::offset=200000000 ! video/x-raw,format=I420")
+        self.expect_found_late(f"{CAMERA},framerate=60/1 ! {LATE} ts-offset=200000000"
+                               " ! compositor sink_0::offset=200000000 ! video/x-raw,format=I420")
+
+    def expect_found_late(self, camera: str) -> None:
+        _, screen = self.start(camera)
         until("it decides", lambda: len(screen.roads()) > 30 or "ms old" in self.sender_trouble())
         self.assertEqual(screen.roads(), [])
 
