@@ -57,7 +57,12 @@ class Alerts(NamespaceTest):
         self.sender = self.car(1, GENERATED)
         self.viewer = self.car(2, watching(1))
         time.sleep(minutes(0.5))  # a rate takes two scrapes
-        until("it sees rescues", lambda: self.query("rate(sidelink_relay_frames_rescued_total[1m]) > 0"))
+        try:
+            until("it sees rescues", lambda: self.query("rate(sidelink_relay_frames_rescued_total[1m]) > 0"))
+        except AssertionError as error:
+            error.add_note(f"up: {self.query('up')}; rescued: {self.viewer.metric('frames_rescued_total')}")
+            error.add_note(self.sender.log.read_text() + self.viewer.log.read_text())
+            raise
 
     def query(self, expression: str) -> Any:
         curl = ["curl", "-s", "--noproxy", "*", "--data-urlencode", f"query={expression}"]
