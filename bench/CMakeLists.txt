@@ -11,6 +11,7 @@ endfunction()
 
 add_subdirectory(cameras)
 add_subdirectory(car)
+add_subdirectory(codec_peers)
 add_subdirectory(corners)
 add_subdirectory(delay_line)
 add_subdirectory(elements)

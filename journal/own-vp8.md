@@ -2,7 +2,7 @@
 
 **Decision.** Tiles are coded by VP8 of our own, which is quicker and sharper here than libvpx.
 
-**Status.** It stands.
+**Status.** It stands for players. Tiles now have [a format of their own](own-format.md).
 
 ## The problem
 

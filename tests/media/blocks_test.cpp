@@ -8,6 +8,8 @@
 #include "media/blocks/encoder.h"
 #include "media/codec/layout.h"
 #include "media/codec/quantiser.h"
+#include "media/codec/tile_decoder.h"
+#include "media/codec/tile_format.h"
 #include "media/hard_pictures.h"
 #include "media/sources/picture_source.h"
 #include "media/vp8/encoder.h"
@@ -183,6 +185,22 @@ TEST(Blocks, DamagedTilesAreRefusedOrDecodedWithinBounds) {
   EXPECT_GT(refused, 2500);
 }
 
+// The start of a tile's code may be another valid code, so the piece's own length has to catch this.
+TEST(Blocks, APieceThatIsCutShortAnywhereIsRefused) {
+  constexpr PictureSize kSize{48, 32};
+  const Picture first = *open_pictures("road", {kSize}).value()->read().value();
+  Encoder encoder;
+  for (int n = 0; n < 20; ++n) {
+    const Picture picture = rolled(first, n, 0);
+    const ByteView tile = encoder.encode(Image(picture), kSize, {}, {kSteps[3 * n]});
+    const Bytes piece = write_piece({kSize, {whole_of(kSize)}, tile});
+    ASSERT_TRUE(TileDecoder(1).decode(0, {}, piece));
+    // Copies, so that a sanitizer sees a read past their ends.
+    for (size_t bytes = 0; bytes < piece.size(); ++bytes)
+      ASSERT_FALSE(TileDecoder(1).decode(0, {}, Bytes(piece.data(), piece.data() + bytes))) << bytes;
+  }
+}
+
 TEST(Blocks, AFewBytesForAHugeTileAreRefusedWithinItsFirstRows) {
   constexpr PictureSize kSize{4096, 2048};
   SeededEntropy entropy(1);
@@ -348,8 +366,8 @@ TEST(Blocks, ARoadIsSharperThanInVp8WithAQuarterMoreBytes) {
     const Picture& picture = *road->read().value();
     const vp8::Image reference(old_last);
     bytes += encoder.encode(Image(picture), kSize, chain.basis(n == 0), {26}).size();
-    old_bytes += old_encoder.encode(vp8::Image(picture), n == 0 ? nullptr : &reference, {30}).value().size();
-    old_last = picture_of(old_encoder.reconstruct(), kSize);
+    old_bytes += old_encoder.encode(vp8::Image(picture), n == 0 ? nullptr : &reference, 30).value().size();
+    old_last = picture_of(old_encoder.canvas(), kSize);
     sharpness += psnr_db(picture, chain.keep(encoder.reconstruct())) - psnr_db(picture, old_last);
   }
   EXPECT_GT(sharpness, 0);

@@ -35,7 +35,7 @@ class Canvas {
   void filter();
 
   // The window has the tile's size.
-  void copy_to(Picture& picture, Window window) const;
+  void copy_to(Picture& picture, Window window) const { paste(picture_, window, picture); }
 
  private:
   Corner<uint8_t> corner_of(Place place) const;

@@ -3,7 +3,7 @@
 // also where it lies across macroblocks, and likewise for each colour.
 //
 // A patch that fails is made to look more important to the quantiser, which costs a level or two. If that is
-// not enough, the whole macroblock takes a finer step.
+// not enough, the whole macroblock takes a finer step. See journal/small-things.md.
 #pragma once
 
 #include <optional>

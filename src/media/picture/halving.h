@@ -21,6 +21,9 @@ struct Tile {
   bool operator==(const Tile&) const = default;
 };
 
+// Fills the window from the top left corner of `part`.
+void paste(const Picture& part, Window window, Picture& picture);
+
 // These need at least one halving. `small` has, or is given, the tile's coded size.
 
 // Each pixel of `small` is the mean of those that it stands for.

@@ -2,6 +2,7 @@
 // their pixels.
 #pragma once
 
+#include "media/picture/halving.h"
 #include "media/vp8/macroblock.h"
 
 namespace sidelink::media::vp8 {
@@ -23,13 +24,10 @@ class Canvas {
   void predict_brightness(Place place, Mode mode, Pixels& pixels) const;
   void predict_colour(Place place, Mode mode, Pixels& pixels) const;
 
-  // VP8's simple loop filter, for when all macroblocks have been put.
-  void filter(int level);
-
   // Whole macroblocks, so it may be larger than the frame.
   Image image() const;
   // The window has the frame's size.
-  void copy_to(Picture& picture, Window window) const;
+  void copy_to(Picture& picture, Window window) const { paste(picture_, window, picture); }
 
  private:
   template <int kLength>
