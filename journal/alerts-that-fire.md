@@ -29,9 +29,9 @@ Real Prometheus 2.42 with the shipped rules and 15 s between scrapes, three rela
 
 | fault | 0.7.0 | now |
 | --- | --- | --- |
-| cellular datagrams over 600 bytes are dropped | nothing in 34 minutes | `RepairsRescueNothing` after LARGE s |
-| all cellular is cut | nothing in 34 minutes | `RepairsCutOff` after CUT s |
-| the viewer parks, or a limit stops repairs | nothing | no page |
+| cellular datagrams over 600 bytes are dropped | nothing in 34 minutes | `RepairsRescueNothing` after 170 s |
+| all cellular is cut | nothing in 34 minutes | `RepairsCutOff` after 105 s |
+| the viewer parks, or a limit stops repairs (with the rules twelve times as fast) | | no page |
 
 Two cars with one key are found by a run that is heard 10 s after a newer one began. That needs both at one relay. The ledger's homes see both runs wherever they drive, so they could find the rest.
 

@@ -70,3 +70,8 @@ The other, seed 791, was 310 bytes short, and showed two bugs:
 
 After both, 1 of 1,500 seeds fails, the same 309. The search's limits are small, and its runs short. A planted bug that never paused at a limit passed 40 seeds, since few cars spend a whole reserve,
 so `tests/sim/limits_test.cpp` pins where repairs stop.
+
+## A partition, on real processes
+
+Five relays and two streams of two cars ran in network namespaces on a shared machine, under a fleet's limit of 12 MB, whose stated excess is 8 MB. After 8 s, two relays and one stream were cut off from the rest for 90 s.
+That stream stopped at 1.5 MB a car, and said that no relay could tell what was left. The other went on until the ledger showed 12 MB. The settled bill was 14.4 MB: the excess is mostly what the cut-off cars had not been able to report.

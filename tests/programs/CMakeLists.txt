@@ -32,7 +32,7 @@ set(untimed
 list(TRANSFORM untimed PREPEND test_)
 
 file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
-list(FILTER scripts EXCLUDE REGEX "/test_witness\\.py$")
+list(FILTER scripts EXCLUDE REGEX "/test_(alerts|witness)\\.py$")
 foreach(script ${scripts})
   get_filename_component(name ${script} NAME_WE)
   set(cores 4)
@@ -43,6 +43,10 @@ foreach(script ${scripts})
   endif()
   sidelink_python_test(programs.${name} ${cores} ${CMAKE_CURRENT_SOURCE_DIR} ${name})
 endforeach()
+
+# Together these would come near the time after which a test counts as hung.
+sidelink_python_test(programs.test_alerts_1 4 ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_a_*" test_alerts)
+sidelink_python_test(programs.test_alerts_2 4 ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_[!a]*" test_alerts)
 
 # Under the sanitizers, its cases take too long for one test.
 sidelink_python_test(programs.test_witness_1 UNTIMED ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_a_*" test_witness)
