@@ -56,7 +56,11 @@ The file is a cache, so it needs no sync and no migration. Keeping only the dige
 ## Under a CPU quota
 
 A quota stops every thread once any has spent it, so a bill's low priority did not protect repairs. Threads for queries and for keys now sleep while their process is using over 70% of its quota.
-SQLite's progress handler gives them the occasion. They still run for a fortieth of the time, so that a bill ends. A signal could have stopped them anywhere, but also while they held a lock that a worker needs.
+SQLite's progress handler gives them the occasion. They still run for about a millisecond in twenty, so that a bill ends. A signal could have stopped them anywhere, but also while they held a lock that a worker needs.
+
+One relay had a quota of one core, served one stream of real cars, and answered four bills at once for 15 s. The first form set a handler that the readers then replaced with their own, so it did nothing,
+and its unit tests passed. In three runs it was throttled in 94 to 115 periods, and 64 of 87 to 70 of 82 damaged frames were rescued. With the call in the readers' own handler, one run was throttled in none,
+rescued 83 of 83, and answered 17 bills against 12 to 20.
 
 ## For AF_XDP
 

@@ -45,6 +45,16 @@ for up to 73 CPU-seconds in a run of two minutes. The relay had one worker. No r
 0.7.0's larger totals near its peak came partly from leaving rounds unanswered, which generated cars put up with and real ones do not. But that build of the door also shed too soon, with a hold of under 2 ms at p99.
 
 So waits of up to 3 ms for grants and 15 ms for rounds now count for nothing, the steps double more slowly, and the kernel gets a coarser rule that seldom changes.
+That form was timed only on six cores which other programs were using, and not with ten times its cars. The manual's table is still f9fcf65c's. With 16,000 cars, in turn:
+
+| | 0.7.0 | the later form |
+| --- | --- | --- |
+| repairs delivered, % | 100, 59, 73, 61 | 91, 99, 100, 96 |
+| streams served well, of 4,000 | 4,000, 72, 382, 129 | 3,266, 3,854, 4,000, 3,466 |
+| the load's own worst lag, ms | 11, 141, 78, 401 | 82, 8, 7, 5 |
+
+The last row shows that the runs were disturbed unequally, so they settle little. One run with 24,000 cars, whose load lagged by 685 ms, delivered 47,000 repairs a second.
+The aims of 90% of the peak, and of 75% of the most streams, are not shown: f9fcf65c had 67 to 71%, and 62 to 74%.
 
 ## Wrong guesses
 

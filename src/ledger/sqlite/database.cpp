@@ -4,7 +4,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "base/quota.h"
 #include "ledger/sqlite/folder.h"
 
 namespace sidelink::ledger {
@@ -80,9 +79,6 @@ Database::Database(const std::filesystem::path& path, Access access, const std::
     check(opened, forbidden ? SQLITE_PERM : code);
   }
   sqlite3_busy_timeout(opened, kBusyTimeoutMs);
-  constexpr int kStepsBetweenLooks = 1000;
-  sqlite3_progress_handler(
-      opened, kStepsBetweenLooks, [](void*) { return give_way_under_quota(), 0; }, nullptr);
   if (access == Access::kReadAlone) skip_closing_checkpoint(opened);
   // SQLite opens for reading what it may not write, and that connection never writes afterwards.
   if (access == Access::kWrite && sqlite3_db_readonly(opened, "main") != 0) {

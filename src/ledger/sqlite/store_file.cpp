@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "base/quota.h"
+
 namespace sidelink::ledger {
 namespace {
 
@@ -231,6 +233,7 @@ std::unique_ptr<LedgerFile> StoreFile::take_reader() {
   // A repair that just fails to preempt a scan would otherwise wait for the scheduler's next tick.
   const auto pause = [](void*) {
     std::this_thread::sleep_for(1us);
+    give_way_under_quota();
     return 0;
   };
   sqlite3_progress_handler(file->database().handle(), kScanStepsBetweenPauses, pause, nullptr);
