@@ -168,10 +168,12 @@ class Outsiders(FleetTest):
         self.assertEqual(self.bytes_answering(list(self.tap.carried)), 0)
         self.await_quiet_ledger()
 
-        self.assertEqual(state(), before)
+        # Before the bill, whose answer takes memory on whichever of the relay's threads it meets.
         for party, memory_before, refused_before in zip(parties, memory, refused):
             self.assertGreater(party.metric("unauthentic_total"), refused_before + 100, party.name)
-            self.assertLess(resident_bytes(party), memory_before + 1_000_000, party.name)
+            room = 500_000 if party is self.relay else 1_000_000
+            self.assertLess(resident_bytes(party), memory_before + room, party.name)
+        self.assertEqual(state(), before)
 
     def await_quiet_ledger(self) -> None:
         def is_quiet() -> bool:
