@@ -191,6 +191,14 @@ TEST(SourceHealth, NamesEachCause) {
               HasSubstr("key frame of 150 kB"));
 }
 
+TEST(SourceHealth, ARemarkThatIsNoTroubleDoesNotHideAFrozenCamera) {
+  SourceHealth health({.fps = 30}, {});
+  health.note_problem({SenderTrouble::kNone, "pictures are skipped"}, Instant{1s});
+  EXPECT_EQ(health.diagnose(Instant{1s}).text, "pictures are skipped");
+  health.note_repeats(Instant{1s});
+  EXPECT_EQ(health.diagnose(Instant{1s}).trouble, SenderTrouble::kRepeatedPictures);
+}
+
 TEST(RepeatFilter, ASentenceIsNewsOnceWhateverItsFigures) {
   RepeatFilter filter;
   EXPECT_TRUE(filter.is_news("packet 7 is missing", Instant{0s}));

@@ -64,7 +64,7 @@ Diagnosis SourceHealth::diagnose(Instant now) {
   dead_ = samples_.empty() && now - began_ >= kExplainAfter &&
           (diagnosis.trouble == SenderTrouble::kCamera || diagnosis.trouble == SenderTrouble::kFrozenCamera);
   // Each frame bears the mark itself, so any other trouble goes first.
-  if (!diagnosis.text.empty() || now - repeats_at_ > kCaptureGapMax) return diagnosis;
+  if (diagnosis.trouble != SenderTrouble::kNone || now - repeats_at_ > kCaptureGapMax) return diagnosis;
   return {
       SenderTrouble::kRepeatedPictures,
       "the camera repeats one picture or several, so they are marked as unverified: it has frozen, or too "
