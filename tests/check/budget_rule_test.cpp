@@ -172,7 +172,7 @@ TEST(BudgetRule, FramesThatAreSmallByChoiceExcuseNothing) {
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
-TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderFourPackets) {
+TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderTrueSize) {
   Drive drive;
   drive.resize(10, 10, kSmallestFrameBytes);
   EXPECT_THAT(drive.broken(), nothing());

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "lab/check/rules.h"
+#include "media/sources/true_sizes.h"
 
 namespace sidelink::lab::check {
 namespace {
@@ -183,6 +184,16 @@ class StreamBudget {
   Total::Steps spend_;
 };
 
+// Frames that do not stand in for our encoder's have no reference by which to tell. Two clocks that drift
+// apart give one age a little differently.
+double least_true_bytes(const record::GroupInfo& group, const Frame& frame) {
+  constexpr double kDriftBorne = 0.999;
+  if (!group.own_encoder) return kSmallestFrameBytes;
+  const std::optional<Duration> age =
+      frame.reference != nullptr ? std::optional(frame.capture() - frame.reference->capture()) : std::nullopt;
+  return std::min(kDriftBorne * media::true_frame_bytes(age), std::floor(group.frame_bytes()));
+}
+
 // Sizes that the scenario draws are not the sender's doing, so only frames of a size that it asked for count.
 void check_generated_sizes(const Convoy& convoy, const Stream& stream, Findings& findings) {
   if (!convoy.group().generated) return;
@@ -194,8 +205,8 @@ void check_generated_sizes(const Convoy& convoy, const Stream& stream, Findings&
           fmt::format("frame {} of {} {}", frame.captured->number, convoy.name_of(stream.sender), what));
     };
     if (frame.shrunk()) {
-      if (frame.captured->bytes < kSmallestFrameBytes)
-        violate(kUnderFourPackets, fmt::format("was shrunk to {} bytes", frame.captured->bytes));
+      if (frame.captured->bytes < least_true_bytes(convoy.group(), frame))
+        violate(kUnderTrueSize, fmt::format("was shrunk to {} bytes", frame.captured->bytes));
       continue;
     }
     const auto second = stream.frames_in(frame.capture() - 1s + 1ms, frame.capture());

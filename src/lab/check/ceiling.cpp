@@ -108,6 +108,7 @@ void measure_ceiling(const Convoy& convoy, Findings& findings) {
     std::map<const Frame*, Losses> losses;
     uint64_t missed = 0;
     for (const Viewing& viewing : stream.viewings) {
+      missed += viewing.skipped.size();
       for (const Frame& frame : viewing.frames) {
         const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
         if (delivery.whole_direct <= frame.deadline()) continue;

@@ -246,6 +246,11 @@ void Convoy::open_viewings(CarId receiver, CarId sender, Instant from, Instant u
       viewing.first_shown = frame.delivery(receiver).shown;
       if (viewing.first_shown != kNever) break;
     }
+    const std::vector<Skipped>& skipped = all<Skipped>();
+    for (auto each = std::ranges::lower_bound(skipped, viewing.from, {}, &Skipped::at);
+         each != skipped.end() && each->at < viewing.until; ++each) {
+      if (each->car == sender) viewing.skipped.push_back(each->at);
+    }
     stream.viewings.push_back(viewing);
   }
 }

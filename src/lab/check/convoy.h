@@ -94,6 +94,7 @@ struct Viewing {
   std::span<const Frame> frames;  // those due
   Instant first_shown = kNever;
   Instant closed = kNever;  // when the receiver asked to stop
+  std::vector<Instant> skipped{};  // the captures in it of which no frame was made
 };
 
 struct Stream {

@@ -13,6 +13,7 @@ void measure_channel(const Convoy& convoy, Findings& findings);
 void measure_ceiling(const Convoy& convoy, Findings& findings);
 
 inline constexpr const char* kChannelFull = "channel_full";
+inline constexpr const char* kSkipped = "skipped";
 
 // Why a frame that was due was not shown: the first step at which its rescue went wrong.
 const char* cause_of_miss(const Convoy& convoy, const Viewing& viewing, const Frame& frame);

@@ -50,6 +50,7 @@ struct StageSums {
 
 struct FrameSums {
   uint64_t due = 0;
+  uint64_t skipped = 0;  // of those, pictures of which no frame was made
   uint64_t shown = 0;
   uint64_t rescued = 0;
   uint64_t viewings = 0;
@@ -78,7 +79,7 @@ struct FrameSums {
   uint64_t missed_with_foresight = 0;  // this and the next are the ceiling's
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
-  SIDELINK_FIELDS(due, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst, viewing_us,
+  SIDELINK_FIELDS(due, skipped, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst, viewing_us,
                   frozen_us, blank_us, smooth_us, small, reduced, view_parts, shrunk_without_trouble,
                   softened_s, softened_share, picture_scores, ages, stages_whole, stages_repaired, first,
                   first_outside_bursts, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,

@@ -96,8 +96,16 @@ void measure_frames(const Convoy& convoy, Findings& findings) {
       measure_waits(viewing, figures);
       measure_blanks(convoy, viewing, figures);
       ReceiverCount& receiver = receivers[viewing.receiver];
-      receiver.due += viewing.frames.size();
-      figures.due += viewing.frames.size();
+      const size_t skipped = viewing.skipped.size();
+      for (const Instant at : viewing.skipped) {
+        ++findings.timeline.due[second_of(at)];
+        ++findings.timeline.missed[second_of(at)];
+      }
+      figures.skipped += skipped;
+      receiver.due += viewing.frames.size() + skipped;
+      receiver.missed += skipped;
+      figures.due += viewing.frames.size() + skipped;
+      if (skipped > 0) figures.causes_outside_bursts[kSkipped] += skipped;
       for (const Frame& frame : viewing.frames) {
         const FrameAtReceiver& delivery = frame.delivery(viewing.receiver);
         ++findings.timeline.due[second_of(frame.capture())];

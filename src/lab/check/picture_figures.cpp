@@ -13,19 +13,27 @@ void measure_viewing(const Convoy& convoy, const Viewing& viewing, const Scores&
     if (blanked.car == viewing.receiver && blanked.sender == sender) blanks.insert(blanked.at);
 
   const Frame* standing = nullptr;
-  for (const Frame& frame : viewing.frames) {
-    if (frame.delivery(viewing.receiver).shown != kNever) standing = &frame;
-    const auto found = scores.find({sender, frame.capture()});
-    if (found == scores.end()) continue;
+  // `newest` is the last frame that had been made by that capture.
+  const auto add_score = [&](Instant capture, const Frame& newest) {
+    const auto found = scores.find({sender, capture});
+    if (found == scores.end()) return;
     const record::Scored& scored = *found->second;
     uint32_t score = scored.view_lost;
     if (standing != nullptr) {
-      const auto age = static_cast<size_t>(&frame - standing);
+      const auto age = static_cast<size_t>(&newest - standing);
       const auto blank = blanks.upper_bound(standing->delivery(viewing.receiver).shown);
-      const bool blanked = age > 0 && blank != blanks.end() && *blank <= frame.deadline();
+      const bool blanked =
+          capture > standing->capture() && blank != blanks.end() && *blank <= capture + kFrameDeadline;
       if (!blanked && age < scored.frames.size()) score = scored.frames[age];
     }
     ++sums.picture_scores[score];
+  };
+  auto skipped = viewing.skipped.begin();
+  for (const Frame& frame : viewing.frames) {
+    for (; skipped != viewing.skipped.end() && *skipped < frame.capture(); ++skipped)
+      add_score(*skipped, &frame == viewing.frames.data() ? frame : *(&frame - 1));
+    if (frame.delivery(viewing.receiver).shown != kNever) standing = &frame;
+    add_score(frame.capture(), frame);
   }
 }
 

@@ -37,7 +37,7 @@ inline constexpr Rule kOverFromStart{"budget", "from_start"};
 inline constexpr Rule kOverLife{"budget", "whole_life"};
 inline constexpr Rule kNoStream{"budget", "no_stream_named"};
 inline constexpr Rule kRepairBelowFloor{"budget", "repair_below_floor"};
-inline constexpr Rule kUnderFourPackets{"budget", "frame_under_four_packets"};
+inline constexpr Rule kUnderTrueSize{"budget", "frame_under_true_size"};
 inline constexpr Rule kOverRate{"budget", "over_nominal_rate"};
 
 inline constexpr Rule kAcknowledgedLost{"ledger", "acknowledged_entry_lost"};

@@ -59,9 +59,11 @@ Json describe(const FrameSums& frames) {
   const auto [psnr_mean, psnr_p1] = describe_pictures(frames.picture_scores);
   Counts causes = frames.causes_outside_bursts;
   for (const auto& [cause, count] : frames.causes_in_burst) causes[cause] += count;
+  const uint64_t waited = causes.contains(kChannelFull) ? causes.at(kChannelFull) : 0;
   return {{"due", frames.due},
           {"shown", frames.shown},
           {"missed_share", share_of(frames.due - frames.shown, frames.due)},
+          {"unsent_share", share_of(waited + frames.skipped, frames.due)},
           {"rescued", frames.rescued},
           {"resent", frames.resent},
           {"smooth_views_share", share_of(frames.smooth_us, frames.viewing_us)},
@@ -138,6 +140,7 @@ Json describe_channel(const GroupSums& group) {
   const FrameSums& frames = group.frames;
   const auto full = frames.causes_outside_bursts.find(kChannelFull);
   const uint64_t waited = full == frames.causes_outside_bursts.end() ? 0 : full->second;
+  const uint64_t sent = frames.due - waited - frames.skipped;
   uint64_t slots = 0;
   uint64_t served = 0;
   for (const auto& [streams, count] : channel.served_while_waiting) {
@@ -145,7 +148,7 @@ Json describe_channel(const GroupSums& group) {
     served += streams * count;
   }
   return {{"waiting_share", share_of(waited, frames.due)},
-          {"served_missed_share", share_of(frames.due - frames.shown - waited, frames.due - waited)},
+          {"served_missed_share", share_of(sent - frames.shown, sent)},
           {"served_min", slots == 0 ? Json() : Json(channel.served_while_waiting.begin()->first)},
           {"served_mean", slots == 0 ? Json() : Json(share_of(served, slots))},
           {"fairness_min",

@@ -292,7 +292,8 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   if (!run.repair || ledger.video_answers == 0) return;
   // A burst can hide the whole start or end of a stream from a receiver. One that joins a stream under way
   // counts from the sender's newest frame, and the meter from the next that is captured.
-  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
+  // A skipped picture has no number, so no receiver counts it.
+  compare("frames due", ledger.frames_due, meter.frames.due - meter.frames.skipped, kVideoSlackShare, 1,
           meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due,
           ledger.joins_under_way + ledger.frames_asked_in_vain);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown,

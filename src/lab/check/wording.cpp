@@ -40,6 +40,7 @@ const char* reason_for(const std::string& cause) {
       {"whole_but_not_shown", kTooClose},
       {"repaired_but_not_shown", kTooClose},
       {kChannelFull, "the radio channel was full, so the stream waited"},
+      {kSkipped, "the picture was skipped, for want of room on the channel or in the stream's rate"},
       {"not_joined", "the viewer had not joined the stream, as at its start or while it hears no sender"},
       {"stopped_watching", "the viewer was just stopping"},
       {"not_sent", "the frame was never sent"},

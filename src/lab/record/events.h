@@ -61,6 +61,14 @@ struct Narrowed {
   SIDELINK_FIELDS(at, car, number, view, cause)
 };
 
+// A picture of which no frame was made, so it has no number.
+struct Skipped {
+  Instant at;  // of capture
+  CarId car{};
+  bool asked = false;  // by its car, for the channel's sake
+  SIDELINK_FIELDS(at, car, asked)
+};
+
 enum class Refusal : uint8_t { kLate, kCost, kFloor, kNoPath, kCrowded };
 
 // A sender refused one or more requests, and this is its own account of why.

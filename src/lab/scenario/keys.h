@@ -49,6 +49,7 @@ void visit_video(auto& video, auto&& key) {
   key("readout_ms", video.readout_ms, kCodecMs);
   key("encode_ms", video.encode_ms, kCodecMs);
   key("built_in", video.built_in);
+  key("detail", video.detail, Limits{1, 10});
   key("triggered", video.triggered);
   key("keyframe_every", video.keyframe_every, Limits{0, 1e6});
   key("keyframe_on_request", video.keyframe_on_request);

@@ -67,6 +67,8 @@ void read_video(const TomlTable& table, VideoSpec& video) {
         table, {"built_in", "keyframe_every", "stock_player"},
         "our own encoder chooses its key frames, so built_in excludes keyframe_every and stock_player");
   }
+  if (video.detail > 1 && !video.built_in)
+    reject_any(table, {"detail", "built_in"}, "only frames that stand in for our encoder's have a detail");
   if (video.readout_ms > video.capture_ms)
     reject_any(table, {"readout_ms", "capture_ms"},
                "the readout is a part of capture_ms, and cannot be longer");

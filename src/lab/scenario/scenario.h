@@ -61,6 +61,7 @@ struct VideoSpec {
   // off so that the reference scenarios stay comparable with peers that send whole frames. Turn it on to
   // model a real car. See journal/pieces.md.
   bool built_in = false;
+  double detail = 1;  // its smallest true frames, over those of the median real clip
   // The camera fires when its car advises, which saves about 0.6 points of missed frames with two streams. It
   // is off because most cameras run free. Turn it on to model a triggered one. See journal/busy-street.md.
   bool triggered = false;

@@ -111,7 +111,10 @@ Result<> Camera::encode(const Footage::Order& order, RunTime in_memory) {
     }
   });
   if (!encoded || !sent) return encoded ? sent : encoded;
-  if (frame.bytes == 0) return {};
+  if (frame.bytes == 0) {
+    context_.recorder.add(record::Skipped{frame.at, car, order.receivers.skip_wanted});
+    return {};
+  }
   if (finished)
     pace_.learn(coverage.share(), context_.charges_codec() ? charge : context_.host.now() - began);
 

@@ -49,6 +49,8 @@ class ClipFootage final : public Footage {
     read_ahead();
     if (!encoded) return fail(encoded.error());
     if (encoded->bytes > 0) appraising_ = in_background([this] { return decode_and_score(); });
+    if (frame_.bytes.empty() && scorer_.has_frames_like(original_))
+      context_.recorder.add(scorer_.score({recorded(time_), context_.plan.id}, original_));
     return {};
   }
 

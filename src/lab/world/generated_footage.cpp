@@ -20,6 +20,7 @@ media::GeneratorSettings settings_of(const VideoSpec& video) {
                                     video.size_spread,    video.keyframe_every,
                                     video.keyframe_ratio, video.keyframe_on_request};
   settings.built_in = video.built_in;
+  settings.detail = video.detail;
   if (video.built_in) settings.floor_share = media::EncoderSettings{}.floor_share;
   return settings;
 }
@@ -33,6 +34,9 @@ class GeneratedFootage final : public Footage {
   SourceInfo info() const override { return generator_.info(); }
 
   Result<> encode(const Order& order, const Sink& sink) override {
+    if (video_.built_in && order.receivers.skip_wanted && order.capture - sent_at_ < kCaptureGapMax * 3 / 4)
+      return {};
+    sent_at_ = order.capture;
     SourceFrame frame = generator_.next(order.capture, order.receivers).value();
     const media::TypicalCut& cut = cut_for(order);
     frame.coverage = cut.coverage.whole() ? Coverage{} : cut.coverage;
@@ -80,6 +84,7 @@ class GeneratedFootage final : public Footage {
   std::pair<double, Narrowing> cut_key_{-1, {}};  // what the last cut was made for
   media::TypicalCut cut_;
   uint64_t hash_ = 0;
+  Instant sent_at_ = kLongAgo;
 };
 
 }  // namespace

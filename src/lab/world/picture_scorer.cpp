@@ -19,7 +19,10 @@ record::Scored PictureScorer::score(const record::Captured& frame, const media::
     copy = std::move(recent_.back().picture);
   copy = *decoded.picture;
   recent_.push_front({frame.at, std::move(copy)});
+  return score(frame, original);
+}
 
+record::Scored PictureScorer::score(const record::Captured& frame, const media::Picture& original) const {
   const auto hundredths = [](double db) { return static_cast<uint32_t>(std::lround(100 * db)); };
   record::Scored scored{frame.at, frame.car, frame.number, hundredths(media::psnr_db(original, view_lost_))};
   for (const Decoded& shown : recent_)

@@ -15,6 +15,9 @@ class PictureScorer {
   // Takes every frame in turn. `decoded` is what a loss-free decoder makes of it.
   record::Scored score(const record::Captured& frame, const media::Picture& original,
                        const media::DecodedFrame& decoded);
+  // A picture of which no frame was made has only the scores of those before it. There must have been one.
+  record::Scored score(const record::Captured& frame, const media::Picture& original) const;
+  bool has_frames_like(const media::Picture& original) const { return view_lost_.size() == original.size(); }
 
  private:
   struct Decoded {

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/random.h"
+#include "media/sources/true_sizes.h"
 
 namespace sidelink::media {
 namespace {
@@ -16,6 +17,12 @@ constexpr size_t kNoiseStarts = 4096;
 
 // Well under a packet, so that one packet in the place of any other changes the frame's hash.
 constexpr size_t kStampEvery = 256;
+
+// A scene gets harder and easier by up to this share, over about this long.
+constexpr double kSceneSwing = 0.4;
+constexpr double kSceneLastsS = 1;
+
+double either_way(uint64_t draw) { return static_cast<double>(draw >> 11) * 0x1p-52 - 1; }
 
 ByteView noise() {
   static const auto bytes = [] {
@@ -57,6 +64,8 @@ std::optional<FrameNumber> FrameGenerator::choose_reference(Instant capture,
   if (settings_.built_in) {
     const std::optional<FrameNumber> reference = planner_.choose(capture, receivers);
     planner_.sent(number_, reference, capture);
+    std::erase_if(captures_, [&](const auto& each) { return !stays_kept(each.first, number_, reference); });
+    captures_[number_] = capture;
     return reference;
   }
   if (capture - capture_last_ > kCaptureGapMax) place_in_group_ = 0;
@@ -73,9 +82,8 @@ Result<SourceFrame> FrameGenerator::next(Instant capture, const ReferenceState& 
   const std::optional<FrameNumber> reference = choose_reference(capture, receivers);
   const uint64_t draw = mix(identity_ + number_);
   const double size = size_of(mix(draw), !reference, receivers.bytes_wanted);
-  const auto usual = static_cast<size_t>(nominal_bytes_per_s() / settings_.fps);
-  const size_t least = receivers.bytes_wanted > 0 ? std::clamp<size_t>(usual, 1, kSmallestFrameBytes) : 1;
-  const size_t bytes = std::clamp<size_t>(std::llround(size), least, kFrameBytesMax);
+  const double least = receivers.bytes_wanted > 0 ? std::ceil(least_size(capture, reference)) : 1;
+  const size_t bytes = std::clamp<size_t>(std::llround(std::max(size, least)), 1, kFrameBytesMax);
   return SourceFrame{number_++, reference, capture, content(draw, bytes)};
 }
 
@@ -84,8 +92,21 @@ double FrameGenerator::size_of(uint64_t draw, bool key, size_t wanted) const {
   if (wanted > 0) size = std::min(size, static_cast<double>(wanted));
   if (const double group = settings_.keyframe_every; group > 0)
     size *= group / (group - 1 + settings_.keyframe_ratio) * (key ? settings_.keyframe_ratio : 1);
-  const double either_way = static_cast<double>(draw >> 11) * 0x1p-52 - 1;
-  return wanted > 0 ? size : size * (1 + settings_.size_spread * either_way);
+  return wanted > 0 ? size : size * (1 + settings_.size_spread * either_way(draw));
+}
+
+// A thin stream is taken to have small pictures, so no frame needs more than the usual size.
+double FrameGenerator::least_size(Instant capture, std::optional<FrameNumber> reference) const {
+  const double usual = std::floor(nominal_bytes_per_s() / settings_.fps);
+  if (!settings_.built_in) return std::min<double>(usual, kSmallestFrameBytes);
+  const double scenes = number_ / settings_.fps / kSceneLastsS;
+  const auto swing = [&](double scene) { return either_way(mix(mix(identity_) + std::llround(scene))); };
+  const double scene = std::floor(scenes);
+  const double detail =
+      settings_.detail * (1 + kSceneSwing * std::lerp(swing(scene), swing(scene + 1), scenes - scene));
+  const std::optional<Duration> age =
+      reference ? std::optional(capture - captures_.at(*reference)) : std::nullopt;
+  return std::min(usual, std::max(detail, 1.0) * true_frame_bytes(age));
 }
 
 }  // namespace sidelink::media

@@ -3,6 +3,8 @@
 // and sizes aside.
 #pragma once
 
+#include <map>
+
 #include "base/frame.h"
 #include "base/result.h"
 #include "media/codec/reference_planner.h"
@@ -20,8 +22,9 @@ struct GeneratorSettings {
   // Its first frame, and the first of any stream, is one in any case.
   bool keyframe_on_request = false;
   double floor_share = 0.9;  // of the nominal rate
-  // Whether the frames stand in for our own encoder's, with its choice of references.
+  // Whether the frames stand in for our own encoder's, with its choice of references and its least sizes.
   bool built_in = false;
+  double detail = 1;  // those sizes, over the median real clip's: 2 for a town, and 4.5 for a forest
 };
 
 class FrameGenerator {
@@ -35,11 +38,13 @@ class FrameGenerator {
   double nominal_bytes_per_s() const { return settings_.bitrate_mbps * 1e6 / 8; }
   std::optional<FrameNumber> choose_reference(Instant capture, const ReferenceState& receivers);
   double size_of(uint64_t draw, bool key, size_t wanted) const;
+  double least_size(Instant capture, std::optional<FrameNumber> reference) const;
 
   GeneratorSettings settings_;
   uint64_t identity_;
   FrameNumber number_;
   ReferencePlanner planner_;
+  std::map<FrameNumber, Instant> captures_;  // of the frames that may be referred to
   uint32_t place_in_group_ = 0;
   Instant capture_last_ = kLongAgo;
   Instant key_last_ = kLongAgo;

@@ -1,0 +1,1 @@
+sidelink_benchmark(true_sizes sidelink_media)
