@@ -17,9 +17,12 @@ inline constexpr Duration kFrameDeadline = 50ms;   // capture to display
 inline constexpr Duration kCaptureGapMax = 200ms;  // a longer gap in capture ends the stream
 inline constexpr size_t kFrameBytesMax = 1'000'000;
 inline constexpr size_t kPacketVideoBytes = 1100;  // the video that one packet is sure to hold
-// A true picture of the whole road takes about this much, so no frame is asked to be smaller.
+// A true picture of the whole road takes about this much with an old reference, so no frame is asked to be
+// smaller in a burst, or of an encoder that would obey at any cost.
 inline constexpr size_t kSmallestFramePackets = 4;
 inline constexpr size_t kSmallestFrameBytes = kSmallestFramePackets * kPacketVideoBytes;
+// What a source that keeps its pictures true may be asked for on a shared channel.
+inline constexpr size_t kLeanFrameBytes = 2 * kPacketVideoBytes;
 inline constexpr size_t kPiecesMax = 256;
 inline constexpr size_t kAnnexBytesMax = 255;
 inline constexpr size_t kReceiversMax = 3;
@@ -45,6 +48,8 @@ struct SourceInfo {
   double nominal_bytes_per_s = 0;
   double fixed_bytes_per_s = 0;  // its rate, if it does not. With 0, its floor is taken for a quarter of that
   Duration reduced_hold{};  // for how long it goes on reducing its pictures after the last that had to be
+  // It makes a frame larger than was asked rather than untrue, and obeys ReferenceState::skip_wanted.
+  bool keeps_true = false;
 
   double full_bytes_per_s() const {
     if (nominal_bytes_per_s > 0) return nominal_bytes_per_s;
@@ -70,14 +75,14 @@ struct ReferenceState {
   FrameNumber newest = 0;  // the last frame sent
   uint64_t decoded = 0;    // bit i: every live receiver has decoded frame newest - i
   // 0: the usual size. Else the size to come as near to as it can, without going over if that can be helped:
-  // from kSmallestFrameBytes, up to the usual size.
+  // from kSmallestFrameBytes, or kLeanFrameBytes, up to the usual size.
   size_t bytes_wanted = 0;
   bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
   Narrowing cause = Narrowing::kNone;  // why it is
   bool whole_wanted =
       false;  // as soon as it fits: the last frames may have been reduced for one receiver's sake
   double least_bytes_per_s = 0;  // that small frames must keep on average, to pay for a repair path
-  bool skip_wanted = false;      // the last frames have taken this one's time on a shared channel
+  bool skip_wanted = false;      // the channel has no time for this picture
 
   // The same bits, counted from a later frame, which may still wait for its turn on the air.
   uint64_t decoded_back_from(FrameNumber given) const {

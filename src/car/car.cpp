@@ -187,7 +187,7 @@ struct Car::Parts {
   }
 
   void count_airtime(ByteView datagram, Instant now) {
-    if (context.policy().direct_resend) context.air.note_datagram(datagram.size(), now);
+    context.air.note_datagram(datagram.size(), now);
   }
 
   void on_offer(ByteView datagram, Instant arrived) {
@@ -243,7 +243,6 @@ struct Car::Parts {
     end_stream(now);
     settings = next;
     context.config.policy = with_settings(own_policy, settings);
-    if (!context.policy().direct_resend) context.air = AirGauge(context.policy().channel);  // with no room
     if (source) declare_source();
   }
 
@@ -251,7 +250,7 @@ struct Car::Parts {
     settings = fitted_to(*source, settings_given, own_policy, {context.own_header_bytes});
     context.config.policy = with_settings(own_policy, settings);
     context.channel.set_source(source->nominal_bytes_per_s, context.policy().adaptive,
-                               least_bytes_per_s({context.own_header_bytes}, context.policy()));
+                               least_bytes_per_s({context.own_header_bytes}, context.policy()), source->keeps_true);
     context.channel.expect_bytes_per_s(source->full_bytes_per_s());
   }
 
@@ -385,7 +384,7 @@ ReferenceState Car::references(Instant capture) {
   std::optional<Sender>& sender = parts_->sender;
   if (sender && sender->continues(capture)) return sender->references(capture);
   // A stream's first picture has its full size, and must not be held against the last stream's share.
-  parts_->context.channel.allow(capture, 0);
+  parts_->context.channel.note_asked(0);
   return {};
 }
 

@@ -8,6 +8,8 @@ namespace sidelink::wire {
 namespace {
 
 constexpr double kLoadUnits = 10'000;
+constexpr double kForeignUnits = 200;
+constexpr uint8_t kNotMeasured = 0xff;
 constexpr Duration kPeriodUnit = 4us;
 constexpr Duration kPeriodMin = 8ms;  // no camera is quicker, and a forged period must not make endless turns
 constexpr Duration kAgeUnit = 100ms;
@@ -20,9 +22,13 @@ void put_nearest(ByteWriter& out, Duration span, Duration unit) {
       std::clamp<int64_t>((span + unit / 2) / unit, 0, std::numeric_limits<Field>::max())));
 }
 
+void put_load(ByteWriter& out, double load) {
+  out.put(static_cast<uint16_t>(std::lround(std::clamp(load, 0.0, 1.0) * kLoadUnits)));
+}
+
 void put_need(ByteWriter& out, const Need& need) {
-  for (const double load : {need.load_least, need.load_most})
-    out.put(static_cast<uint16_t>(std::lround(std::clamp(load, 0.0, 1.0) * kLoadUnits)));
+  put_load(out, need.load_least);
+  put_load(out, need.load_most);
   put_nearest<uint16_t>(out, need.period, kPeriodUnit);
 }
 
@@ -42,11 +48,26 @@ void put_claim(ByteWriter& out, const Claim& claim) {
   put_need(out, claim.need);
   out.put(claim.neighbours);
   put_nearest<uint8_t>(out, claim.latency, kAgoUnit);
+  put_load(out, claim.need.load_small);
+  out.put(claim.wish);
+  out.put(claim.foreign_load
+              ? static_cast<uint8_t>(std::lround(std::clamp(*claim.foreign_load, 0.0, 1.0) * kForeignUnits))
+              : kNotMeasured);
+}
+
+Wish get_wish(ByteReader& in) {
+  const auto wish = in.get<Wish>();
+  if (wish > Wish::kUrgent) in.reject();
+  return wish;
 }
 
 Claim get_claim(ByteReader& in) {
-  const Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in), in.get<uint64_t>(),
+  Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in), in.get<uint64_t>(),
                     in.get<uint8_t>() * kAgoUnit};
+  claim.need.load_small = std::min(in.get<uint16_t>() / kLoadUnits, claim.need.load_most);
+  claim.wish = get_wish(in);
+  if (const auto foreign = in.get<uint8_t>(); foreign != kNotMeasured)
+    claim.foreign_load = std::min(foreign / kForeignUnits, 1.0);
   if (claim.standing > Standing::kYielding) in.reject();
   return claim;
 }

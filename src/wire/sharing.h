@@ -1,7 +1,9 @@
 // What cars tell their neighbours so that streams can share one radio channel.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -20,13 +22,22 @@ enum class Standing : uint8_t {
 
 inline constexpr std::array kStandingNames{"idle", "waiting", "sending", "yielding"};
 
+// How much a viewer needs its view. A stream has the highest wish of its viewers.
+enum class Wish : uint8_t {
+  kIdle,  // as of a car that stands: it gives way to an urgent one
+  kOrdinary,
+  kUrgent,  // as at the indicator: it goes first
+};
+
 // What a stream needs of the channel. A load is a share of the channel's time, in units of 0.0001 on the
 // wire. A stream that cannot narrow its picture has one load for both.
 struct Need {
-  double load_least = 0;
+  double load_least = 0;  // of its smallest frames, at the lowest frame rate that it can take
   double load_most = 0;
   Duration period{};  // between its frames, in units of 4 us
+  double load_small = 0;  // of its smallest frames with none skipped, if that is more. Sightings lack it
 
+  double unskipped_load() const { return std::max(load_least, load_small); }
   bool narrows() const { return load_least < load_most; }
 };
 
@@ -37,8 +48,12 @@ struct Claim {
   Need need;
   uint64_t neighbours = 0;  // the bits of the streams that its car knows to be on the air in its range
   Duration latency{};  // from socket to socket on an idle channel, in units of 0.05 ms; 0 if not measured
+  Wish wish = Wish::kOrdinary;
+  // The share of the channel's time that other traffic takes around its car, in units of 0.005.
+  std::optional<double> foreign_load;
 };
 constexpr uint64_t bit_of(StreamId stream) { return uint64_t{1} << raw(stream) % 64; }
+Wish get_wish(ByteReader& in);
 void put_claim(ByteWriter& out, const Claim& claim);
 Claim get_claim(ByteReader& in);
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/trial.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -12,12 +14,17 @@ constexpr Duration kReadingLasts = 2500ms;
 constexpr Duration kLately = 500ms;
 constexpr Duration kAsARule = 10s;
 
+// Readings err by a fifth, and come late.
+constexpr Duration kForeignMemory = 4s;
+constexpr Duration kForeignKnownAfter = 500ms;
+
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
 constexpr double kSensedShare = 0.7;
 
 // Collisions grow quickly above this load, whatever share the streams are allowed.
 constexpr double kLoadMax = 0.7;
 constexpr double kLoadMaxInSlots = 0.5;  // where nothing announces a resend, and nobody listens first
+#define kLoadMaxInCompany TRIAL(COMPANY, 0.95)
 constexpr double kNearlyFull = 0.85;     // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.
@@ -27,16 +34,28 @@ constexpr Duration kSavedFor = 15s;
 }  // namespace
 
 AirGauge::AirGauge(const ChannelSettings& settings)
-    : airtime_(settings), share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
+    : airtime_(settings), slots_(settings.slots.has_value()), share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
 
 void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.
-  if (!has_readings(now)) measured_for_ = 0us;
+  const Duration decoded = std::exchange(decoded_, 0us);
+  if (!has_readings(now)) {
+    measured_for_ = read_for_ = 0us;
+  } else if (const Duration span = now - read_at_; span > 0us) {
+    read_for_ = std::min(read_for_ + span, kForeignMemory);
+    foreign_busy_ =
+        std::lerp(foreign_busy_, busy_share - to_ms(decoded) / to_ms(span), to_ms(span) / to_ms(read_for_));
+  }
   reading_ = busy_share;
   read_at_ = now;
 }
 
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
+
+std::optional<double> AirGauge::foreign_load(Instant now) const {
+  if (!has_readings(now) || read_for_ < kForeignKnownAfter) return {};
+  return std::max(foreign_busy_, 0.0) / (slots_ ? 1 : kSensedShare);
+}
 
 void AirGauge::note_datagram(size_t bytes, Instant now) {
   // Where nothing waits for access, the count is what the radio would have read.
@@ -56,9 +75,11 @@ void AirGauge::note_datagram(size_t bytes, Instant now) {
   usual_load_ = std::lerp(usual_load_, load, weight(kAsARule));
 }
 
-double AirGauge::room() const { return measured_for_ > 0us ? share_ - std::max(load_, usual_load_) : 0; }
+double AirGauge::limit() const { return in_company_ ? std::max(share_, kLoadMaxInCompany) : share_; }
 
-bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * share_; }
+double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
+
+bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * limit(); }
 
 double AirGauge::packets_per_s() const {
   return kRationShare * room() / to_seconds(airtime_.of_datagram(wire::kDatagramBytesMax));

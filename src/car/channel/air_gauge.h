@@ -19,11 +19,17 @@ class AirGauge {
   void note_reading(double busy_share, Instant now);
   // Each that the car sends or hears. They stand in for readings that do not come.
   void note_datagram(size_t bytes, Instant now);
+  void note_video(size_t bytes) { decoded_ += airtime_.on_air(bytes); }  // those of them, but for resends
+  // Streams that share the channel leave gaps between their frames, in which resends do little harm.
+  void set_company(bool any) { in_company_ = any; }
   // Where datagrams do not contend for the air, requests are repeated closely, and wait for no access.
   void note_contention(bool contends) { waits_for_access_ = contends; }
 
   double load() const { return load_; }  // with the waits for access, as the streams' share is
   bool has_readings(Instant now) const;
+  // All that the radio senses but the video that it decodes: safety beacons, other services, distant cars,
+  // resends and short messages.
+  std::optional<double> foreign_load(Instant now) const;
   bool is_nearly_full() const;
   bool has_room() const { return room() > 0; }
 
@@ -33,10 +39,13 @@ class AirGauge {
   bool take(Ration& ration, size_t datagrams, size_t bytes_each, double depth, Instant now) const;
 
  private:
+  double limit() const;
   double room() const;
 
   Airtime airtime_;
+  bool slots_;
   double share_;
+  bool in_company_ = false;
   bool waits_for_access_ = true;
   double reading_ = 0;
   Instant read_at_ = kLongAgo;
@@ -45,6 +54,9 @@ class AirGauge {
   Duration measured_for_{};
   double load_ = 0;
   double usual_load_ = 0;
+  Duration decoded_{};  // video on the air, since the last reading
+  Duration read_for_{};
+  double foreign_busy_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -14,16 +14,20 @@ class Airtime {
  public:
   explicit Airtime(double rate_mbps)
       : byte_us_(8 / rate_mbps),
-        fixed_us_(kAccessUs * std::min(1.0, kNarrowChannelMbps / rate_mbps) + kLinkHeaderBytes * byte_us_) {}
+        fixed_us_(kAccessUs * std::min(1.0, kNarrowChannelMbps / rate_mbps) + kLinkHeaderBytes * byte_us_),
+        on_air_fixed_us_(kPreambleUs + kLinkHeaderBytes * byte_us_) {}
 
   explicit Airtime(const ChannelSettings& settings) : Airtime(settings.rate_mbps) {
-    if (settings.slots) fixed_us_ = Slots::kHeaderBytes * byte_us_;
+    if (settings.slots) fixed_us_ = on_air_fixed_us_ = Slots::kHeaderBytes * byte_us_;
   }
 
   // With the usual wait for access.
   Duration of_datagram(size_t bytes) const { return span(fixed_us_ + static_cast<double>(bytes) * byte_us_); }
 
-  // With no wait.
+  // For which a radio sends it.
+  Duration on_air(size_t bytes) const { return span(on_air_fixed_us_ + static_cast<double>(bytes) * byte_us_); }
+
+  // With no wait, and no preamble.
   Duration bare(size_t bytes) const {
     return span((kLinkHeaderBytes + static_cast<double>(bytes)) * byte_us_);
   }
@@ -50,6 +54,7 @@ class Airtime {
 
  private:
   static constexpr double kAccessUs = 250;          // the idle wait, the mean backoff and the preamble
+  static constexpr double kPreambleUs = 48;  // with the last symbol's padding
   static constexpr double kNarrowChannelMbps = 27;  // a faster radio has a wider channel, with shorter waits
   static constexpr double kLinkHeaderBytes = 86;    // with IPv6 and UDP
   static constexpr double kPacketVideoBytes = sidelink::kPacketVideoBytes;
@@ -60,6 +65,7 @@ class Airtime {
 
   double byte_us_;
   double fixed_us_;
+  double on_air_fixed_us_;
 };
 
 }  // namespace sidelink::car

@@ -1,5 +1,7 @@
 #include "car/channel/neighbours.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -94,6 +96,8 @@ void Neighbours::note_offer(CarId car, StreamId stream, const wire::Claim& claim
   neighbour.vouched_at = arrived;
   neighbour.standing = claim.standing;
   neighbour.need = claim.need;
+  neighbour.wish = claim.wish;
+  neighbour.foreign_load = claim.foreign_load;
   neighbour.neighbours = claim.neighbours;
   neighbour.offered_at = arrived;
   neighbour.repeated = false;
@@ -229,6 +233,19 @@ bool Neighbours::is_deaf(Instant now) const {
     return each.keeps_place(now) && each.is_heard_well() && newest - last_news(each) < kSilenceMin;
   };
   return now - newest >= kSilenceMin && std::ranges::count_if(all_, went_last) > 1;
+}
+
+std::optional<double> Neighbours::foreign_load(std::optional<double> own, Instant now) const {
+  absl::InlinedVector<double, 64> loads;
+  if (own) loads.push_back(*own);
+  for (const Neighbour& each : all_) {
+    if (each.foreign_load && !each.repeated && now - each.offered_at < kInTouchFor)
+      loads.push_back(*each.foreign_load);
+  }
+  if (loads.empty()) return {};
+  auto* const middle = loads.begin() + (loads.size() - 1) / 2;
+  std::ranges::nth_element(loads, middle);
+  return *middle;
 }
 
 size_t Neighbours::count_on_air(Instant now) const {

@@ -36,6 +36,8 @@ struct Neighbour {
   std::optional<CarId> car;  // none if we have not heard its offer
   wire::Standing standing = wire::Standing::kSending;
   wire::Need need;
+  wire::Wish wish = wire::Wish::kOrdinary;
+  std::optional<double> foreign_load;
   uint64_t neighbours = 0;
   bool repeated = false;          // its last offer came through one of its viewers
   Instant since = kNever;         // when it began to wait, or got its place
@@ -89,6 +91,8 @@ class Neighbours {
   std::span<const Neighbour> all() const { return all_; }
   // For so long that its place is free. None is if we seem to have gone deaf.
   bool is_silent(const Neighbour& neighbour, Instant now) const;
+  // The median of our own measure and those in fresh offers, since each radio errs, and all should agree.
+  std::optional<double> foreign_load(std::optional<double> own, Instant now) const;
   size_t count_on_air(Instant now) const;
   int count_strangers(Instant now) const;  // streams whose video is heard, but no offer of a place
   uint64_t bits_on_air(Instant now) const;

@@ -2,14 +2,16 @@
 
 #include <utility>
 
+#include "base/trial.h"
 #include "wire/direct.h"
 
 namespace sidelink::car {
 namespace {
 
-// The share of the channel that a stream needs beside its video: for its feedback, notices and offers, and
-// for its part of what waiting streams send.
-constexpr double kUpkeepLoad = 0.012;
+// The share of the channel that a stream needs beside its video: for its offers and its part of what waiting
+// streams send, and for each viewer's feedback and notices.
+constexpr double kOffersLoad = 0.004;
+constexpr double kViewerLoad = 0.004;
 
 constexpr double kLoadStep = 0.0002;  // which the wire can tell
 
@@ -18,21 +20,24 @@ constexpr double kPeriodMemory = 256;
 constexpr double kSizeMemory = 128;
 constexpr double kExpectedSizeWeight = 8;
 
-// Frames are cut into packets, and so miss their time on the air by up to this share, which is let pass.
+// A frame may be larger than was asked by this share, which says nothing of what it needs.
 constexpr double kExcessBorne = 0.1;
-constexpr double kExcessMemory = 32;  // pictures
-// In frames. Some may be saved for a key frame.
-constexpr double kArrearsMin = -2;
-constexpr double kArrearsMax = 4;
+constexpr double kTrueSizeMemory = 32;  // frames
+// A frame that was as small as was asked might have been smaller still, so it counts for this share.
+constexpr double kHopefulShare = 0.9;
+
+// Fewer than 15 frames a second are never sent. Cameras' clocks differ a little.
+constexpr double kHalvedPeriodMaxS = 1.02 / 15;
 
 bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
 }  // namespace
 
-void OwnStream::set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s) {
+void OwnStream::set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s, bool keeps_true) {
   least_bytes_per_s_ = least_bytes_per_s;
   full_bytes_per_s_ = full_bytes_per_s;
   narrows_ = narrows && full_bytes_per_s > 0;
+  keeps_true_ = keeps_true;
 }
 
 void OwnStream::expect_bytes_per_s(double rate) {
@@ -43,6 +48,7 @@ void OwnStream::expect_bytes_per_s(double rate) {
 void OwnStream::note_piece(const SourceFrame& piece) {
   frame_bytes_ += static_cast<double>(piece.bytes.size());
   if (piece.more) return;
+  if (asked_bytes_ > 0) learn_true_size(frame_bytes_);
   sizes_seen_ = std::min(sizes_seen_ + 1, kSizeMemory);
   usual_bytes_per_s_ += (std::exchange(frame_bytes_, 0) / period_s_ - usual_bytes_per_s_) / sizes_seen_;
 }
@@ -59,52 +65,58 @@ void OwnStream::note_capture(Instant capture) {
   if (!odd || periods_seen_ == 0) period_s_ += error_s / std::max(periods_seen_, 1.0);
 }
 
-bool OwnStream::allow(Instant capture, size_t bytes) {
-  // A picture that is skipped for our share does not make the camera slower.
-  if (bytes > 0) note_capture(capture);
-  if (allowed_ > 0us && bytes > 0) {
-    const double excess = to_seconds(taken_) / to_seconds(allowed_) - 1;
-    arrears_ = std::clamp(arrears_ + excess - kExcessBorne, kArrearsMin, kArrearsMax);
-    excess_ += (excess - excess_) / kExcessMemory;
-    oversized_ += ((excess > kExcessBorne ? 1 : 0) - oversized_) / kExcessMemory;
-  } else {
-    arrears_ = kArrearsMin;
-    excess_ = oversized_ = 0;
-  }
-  taken_ = 0us;
-  allowed_ = airtime_.of_frame(static_cast<double>(bytes));
-  return arrears_ < 1;
+void OwnStream::note_asked(size_t bytes) { asked_bytes_ = static_cast<double>(bytes); }
+
+void OwnStream::learn_true_size(double bytes) {
+  const bool over = bytes > (1 + kExcessBorne) * asked_bytes_;
+  oversized_ += ((over ? 1 : 0) - oversized_) / kTrueSizeMemory;
+  double seen = bytes;
+  if (!over && asked_bytes_ > least_frame_bytes()) seen = kHopefulShare * std::min(bytes, true_frame_bytes());
+  // If only a few are too large, as another encoder's key frames are, they would shrink with the others.
+  if (over && !keeps_true_ && oversized_ < 0.5) seen *= least_frame_bytes() / asked_bytes_;
+  true_bytes_ = std::lerp(true_frame_bytes(), seen, 1 / kTrueSizeMemory);
+  const Duration least = airtime_.of_frame(least_frame_bytes());
+  true_airtime_ = std::max(true_airtime_, least);
+  true_airtime_ += from_ms(to_ms(airtime_.of_frame(seen) - true_airtime_) / kTrueSizeMemory);
+}
+
+bool OwnStream::can_halve() const { return narrows_ && keeps_true_ && 2 * period_s_ <= kHalvedPeriodMaxS && TRIAL(HALVE, 1) > 0; }
+
+bool OwnStream::skips(Instant capture) {
+  // A picture that is skipped does not make the camera slower.
+  if (halved_) note_capture(capture);
+  if (halved_ && to_seconds(capture - unskipped_) < 1.5 * period_s_) return true;
+  unskipped_ = capture;
+  return false;
 }
 
 double OwnStream::least_frame_bytes() const {
-  return std::max<double>(kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
+  return std::max<double>(keeps_true_ ? TRIAL(LEAN, 2200) : kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
 }
 
-double OwnStream::load_of(double frame_bytes) const {
-  return to_seconds(airtime_.of_frame(frame_bytes)) / period_s_ + kUpkeepLoad;
+void OwnStream::set_viewers(size_t count) { viewers_ = count > 0 ? count : viewers_; }
+
+double OwnStream::upkeep_load() const { return kOffersLoad + kViewerLoad * static_cast<double>(viewers_); }
+
+double OwnStream::load_of(Duration each_picture) const {
+  return to_seconds(each_picture) / period_s_ + upkeep_load();
 }
 
+// One whose usual frames are already the smallest still says that it narrows, so that it queues like any other.
 wire::Need OwnStream::need() const {
-  wire::Need need = need_if_obedient();
-  if (arrears_ < kArrearsMax - 1 || excess_ <= kExcessBorne) return need;
-  // If only a few are too large, as key frames are, the source can still shrink.
-  const Duration least = oversized_ < 0.5 ? airtime_.of_frame(least_frame_bytes()) : allowed_;
-  const double taken = (1 + excess_) * to_seconds(least) / period_s_ + kUpkeepLoad;
-  need.load_least = std::max(need.load_least, std::min(taken, need.load_most - kLoadStep));
-  return need;
+  const Duration usual = airtime_.of_frame(usual_frame_bytes());
+  const double most = load_of(usual);
+  if (!narrows_) return {most, most, period()};
+  const Duration smallest = std::min(usual, std::max(true_airtime_, airtime_.of_frame(least_frame_bytes())));
+  const double small = std::min(load_of(smallest), most - kLoadStep);
+  return {can_halve() ? load_of(smallest / 2) : small, most, period(), small};
 }
 
-wire::Need OwnStream::need_if_obedient() const {
-  const double most = load_of(bytes_per_s() * period_s_);
-  // One whose usual frames are already the smallest still says that it narrows, so that it queues like any
-  // other.
-  return {narrows_ ? std::min(load_of(least_frame_bytes()), most - kLoadStep) : most, most, period()};
-}
-
-std::optional<double> OwnStream::bytes_per_s_at(double load) const {
-  if (!narrows_ || load >= need().load_most - 2 * kLoadStep) return {};
-  const double bytes = airtime_.frame_bytes_in(from_seconds((load - kUpkeepLoad) * period_s_));
-  return std::max(bytes, least_frame_bytes()) / period_s_;
+std::optional<double> OwnStream::frame_bytes_at(double load) const {
+  const wire::Need needed = need();
+  if (!narrows_ || (load >= needed.load_most - 2 * kLoadStep && !halved_)) return {};
+  if (load <= needed.load_small + kLoadStep || halved_) return std::min(least_frame_bytes(), usual_frame_bytes());
+  return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)), least_frame_bytes());
 }
 
 Duration OwnStream::expected_length(const SourceFrame& first_piece) const {
@@ -127,7 +139,6 @@ void OwnStream::mark(std::span<Bytes> datagrams, Instant ready, Instant now) {
     }
     const Duration airtime = airtime_.of_datagram(datagram.size());
     left -= airtime;
-    taken_ += airtime;
     turn_.end = std::max(turn_.end, now) + airtime;
     turn_.length = turn_.end - turn_.start;
     const Duration expected = header.more ? std::max(left + airtime, usual_length_ - turn_.length) : left;

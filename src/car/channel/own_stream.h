@@ -12,23 +12,31 @@ class OwnStream {
   explicit OwnStream(const ChannelSettings& settings) : airtime_(settings) {}
 
   // `full_bytes_per_s` is 0 if the source does not declare it. It is never narrowed below
-  // `least_bytes_per_s`, nor below one packet a frame.
-  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s);
+  // `least_bytes_per_s`, unless it skips pictures. `keeps_true` is as in SourceInfo.
+  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s, bool keeps_true);
   // Such a source is first taken to have this rate, and then the one that its frames show.
   void expect_bytes_per_s(double rate);
+  void set_viewers(size_t count);  // 0 leaves the last count
   void note_piece(const SourceFrame& piece);
   void note_capture(Instant capture);
-  // That picture's share of the channel is so many bytes, or 0 if it has its full size. False if earlier
-  // frames have taken that share too, so that it should be skipped. If the source does not keep to its share
-  // even so, the stream claims what it really takes.
-  bool allow(Instant capture, size_t bytes);
+  // The next frame is asked for so many bytes, or 0 if it has its full size. If frames come out larger than
+  // they are asked to be, the stream claims what they really take.
+  void note_asked(size_t bytes);
 
-  Duration period() const { return from_seconds(period_s_); }
+  // A halved stream sends every second picture.
+  void set_halved(bool halved) { halved_ = halved && can_halve(); }
+  bool halved() const { return halved_; }
+  bool skips(Instant capture);  // once for each picture
+
+  Duration period() const { return from_seconds(period_s_ * (halved_ ? 2 : 1)); }  // between frames that are sent
   double bytes_per_s() const { return full_bytes_per_s_ > 0 ? full_bytes_per_s_ : usual_bytes_per_s_; }
   wire::Need need() const;
-  wire::Need need_if_obedient() const;
-  // The rate at which it takes that load, or none if its full rate takes no more.
-  std::optional<double> bytes_per_s_at(double load) const;
+  // The size to ask of its frames so that it takes that load, or none if its full rate takes no more.
+  std::optional<double> frame_bytes_at(double load) const;
+  double least_frame_bytes() const;  // that may be asked for
+  double usual_frame_bytes() const { return bytes_per_s() * period_s_; }
+  double true_frame_bytes() const { return std::max(true_bytes_, least_frame_bytes()); }
+  bool narrows() const { return narrows_; }
   Duration expected_length(const SourceFrame& first_piece) const;
 
   // Writes the turn marks of the video among datagrams that go to the radio now. A frame that begins here was
@@ -40,14 +48,20 @@ class OwnStream {
   const Turn& turn() const { return turn_; }
 
  private:
-  double least_frame_bytes() const;
-  double load_of(double frame_bytes) const;
+  bool can_halve() const;
+  void learn_true_size(double bytes);
+  double upkeep_load() const;
+  double load_of(Duration each_picture) const;
 
   Airtime airtime_;
   double full_bytes_per_s_ = 0;
   double least_bytes_per_s_ = 0;
   bool narrows_ = false;
-  double period_s_ = 1.0 / 30;
+  bool keeps_true_ = false;
+  bool halved_ = false;
+  size_t viewers_ = 2;
+  Instant unskipped_ = kLongAgo;  // the last such capture
+  double period_s_ = 1.0 / 30;  // the camera's
   double periods_seen_ = 0;
   Instant last_capture_ = kLongAgo;
   StreamId stream_{};
@@ -56,11 +70,10 @@ class OwnStream {
   double usual_bytes_per_s_ = 0;
   double sizes_seen_ = 0;
   Duration usual_length_{};
-  Duration allowed_{};    // on the air, for the newest picture; 0 if it is not narrowed
-  Duration taken_{};      // since then
-  double arrears_ = 0;    // in such allowances
-  double excess_ = 0;     // the share by which frames lately exceeded them
-  double oversized_ = 0;  // the share of recent frames that had any
+  double asked_bytes_ = 0;  // of the newest frame; 0 if it is not narrowed
+  double true_bytes_ = 0;   // what its smallest frames take, as far as that has shown
+  Duration true_airtime_{};
+  double oversized_ = 0;    // the share of recent frames that were larger than was asked
 };
 
 }  // namespace sidelink::car

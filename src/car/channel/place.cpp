@@ -14,9 +14,6 @@ constexpr Duration kListening = 70ms;
 // A new standing is given this long to reach every viewer.
 constexpr Duration kNewsFlight = 300ms;
 
-// A stream two hops away can often send at the same time as ours, so it counts for less in the shares.
-constexpr double kBeyondWeight = 0.6;
-
 }  // namespace
 
 void Place::become(Standing standing, Instant now) {
@@ -108,27 +105,6 @@ void Place::review_use(const Queue& seen, Instant now) {
     become(Standing::kWaiting, now);
     wanted_at_ = now;
   }
-}
-
-double Place::fair_load(const wire::Need& need, double share, Hearsay hearsay, Instant now) const {
-  std::vector<wire::Need> needs{need};
-  for (const Neighbour& each : neighbours_.all()) {
-    if (each.on_air(now)) needs.push_back(each.need);
-  }
-  const double beyond = kBeyondWeight * neighbours_.count_beyond(own_bits(), hearsay, now);
-  const auto fits = [&](double level) {
-    double total = beyond * level;
-    for (const wire::Need& each : needs) total += std::clamp(level, each.load_least, each.load_most);
-    return total <= share;
-  };
-  double low = need.load_least;
-  double high = need.load_most;
-  if (fits(high)) return high;
-  for (int halving = 0; halving < 12; ++halving) {
-    const double middle = (low + high) / 2;
-    (fits(middle) ? low : high) = middle;
-  }
-  return low;
 }
 
 }  // namespace sidelink::car

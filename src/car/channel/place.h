@@ -21,6 +21,8 @@ class Place {
   // `share` is what all streams together may take of the channel's time.
   Place(const Neighbours& neighbours, double share) : neighbours_(neighbours), share_(share) {}
 
+  void set_share(double share) { share_ = share; }
+  double share() const { return share_; }
   void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
   void note_wanted(const wire::Need& need, Instant now);
   void leave(Instant now);
@@ -36,9 +38,6 @@ class Place {
   bool usable() const { return held() && !announcing_; }
   Instant since() const { return standing_ == wire::Standing::kWaiting ? turn_ : since_; }
   uint64_t own_bits() const;
-
-  // The most that any stream may take, of that share, if those that need less leave the rest to the others.
-  double fair_load(const wire::Need& need, double share, Hearsay hearsay, Instant now) const;
 
  private:
   Queue queue(const wire::Need& need, Instant now) const;

@@ -9,6 +9,7 @@
 
 #include "base/random.h"
 #include "base/trouble.h"
+#include "car/channel/air_gauge.h"
 #include "car/channel/own_stream.h"
 #include "car/channel/place.h"
 #include "car/channel/settings.h"
@@ -48,10 +49,11 @@ class SharedChannel {
   }
 
   // The car's own stream. The source is described as for OwnStream.
-  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s = 0) {
-    own_.set_source(full_bytes_per_s, narrows && settings_.shared, least_bytes_per_s);
+  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s = 0, bool keeps_true = false) {
+    own_.set_source(full_bytes_per_s, narrows && settings_.shared, least_bytes_per_s, keeps_true);
   }
   void expect_bytes_per_s(double rate) { own_.expect_bytes_per_s(rate); }
+  void set_viewers(size_t count) { own_.set_viewers(count); }
   void note_piece(const SourceFrame& piece) { own_.note_piece(piece); }  // each one, sent or not
   void note_picture(Instant capture, Instant now);                       // each one, sent or not
   void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }
@@ -60,7 +62,10 @@ class SharedChannel {
   wire::Standing standing() const { return place_.standing(); }
   bool has_place() const { return place_.usable(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
-  bool allow(Instant capture, size_t bytes) { return own_.allow(capture, bytes); }
+  // Once for each picture of a stream that has begun. On a full channel it may be every second one.
+  bool skips(Instant capture) { return own_.skips(capture); }
+  bool halved() const { return own_.halved(); }
+  void note_asked(size_t bytes) { own_.note_asked(bytes); }  // of the next frame; 0 for its full size
   void note_damage(FrameNumber frame);  // a receiver has asked for a part of it
   // How much later a triggered camera should take its next picture, so that no frame waits. Negative: sooner.
   Duration capture_shift(Instant now) const;
@@ -98,13 +103,18 @@ class SharedChannel {
   // Whether a datagram of ours could collide with a frame whose packets come that far apart.
   bool could_collide(Duration spacing, Instant now) const;
   Instant next_gap(Instant now);                    // for routine feedback
-  uint32_t frames_per_feedback(Instant now) const;  // 1 while at most one stream is on the air
+  uint32_t frames_per_feedback(Duration interval, Instant now) const;  // of frames that come so far apart
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
   bool hears_offers(Instant now) const;
 
+  AirGauge& air() { return air_; }
   ChannelStatus status(Instant now) const;
 
  private:
+  void review_room(Instant now);
+  void review_halving(Instant now);
+  std::optional<double> fair_frame_bytes(Instant now) const;
+  bool is_alone(Instant now) const;
   void note_video(StreamId stream, const wire::TurnMark& mark, Instant arrived);
   void measure_latency(const wire::Sighting& own, Instant sent);
   size_t streams_on_air(Instant now) const { return neighbours_.count_on_air(now) + (has_place() ? 1 : 0); }
@@ -116,11 +126,14 @@ class SharedChannel {
 
   ChannelSettings settings_;
   OwnStream own_{settings_};
+  AirGauge air_{settings_};
   std::optional<SlotPlan> slot_plan_{settings_.slots};
   SeededEntropy jitter_;
   Neighbours neighbours_;
   Place place_{neighbours_, settings_.share};
 
+  Instant room_reviewed_at_ = kLongAgo;
+  Instant halving_needed_at_ = kLongAgo;
   bool latency_measured_ = false;
   FrameNumber damaged_frame_ = 0;  // the newest
   double damaged_share_ = 0;       // of recent frames

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/trial.h"
 #include "wire/direct.h"
 #include "wire/packet.h"
 
@@ -11,6 +12,10 @@ namespace {
 
 constexpr Duration kShowingTime = 4ms;     // from the last slot until the frame is on a display
 constexpr Duration kQuickestRepair = 6ms;  // over both cellular legs
+constexpr size_t kPacketWrapBytes = 12 + wire::kPacketHeaderBytes + wire::kTagBytes + Slots::kHeaderBytes;
+constexpr size_t kPiecesMost = 10;  // of one frame. A small frame has no more than packets
+constexpr Duration kBeaconPeriod = 100ms;
+constexpr int kReservationsForVideo = 3;  // a radio holds four, and beacons take one
 constexpr double kSizeChangeBorne = 0.2;
 constexpr Duration kPeriodChangeBorne = 1ms;
 
@@ -35,7 +40,7 @@ void SlotPlan::fill_blocks(std::vector<Bytes>& datagrams, size_t first, Instant 
     }
     const wire::PacketHeader header = wire::parse_packet(wire::parse_direct(datagram).value().body).value();
     block_fill_ = (header.index == 0 ? 0 : block_fill_) + datagram.size() + Slots::kHeaderBytes;
-    if (block_fill_ > slots_.block_bytes) release();
+    if (block_fill_ > slots_.block_bytes && !whole_frames_) release();
     block_fill_ %= slots_.block_bytes;
     kept_.push_back(std::move(datagram));
     kept_until_ = std::min(kept_until_, header.is_last() ? now : now + slots_.window);
@@ -43,8 +48,30 @@ void SlotPlan::fill_blocks(std::vector<Bytes>& datagrams, size_t first, Instant 
   if (now >= kept_until_) release();
 }
 
-void SlotPlan::review(Duration period, double frame_bytes) {
-  const double bytes = frame_bytes * (wire::kDatagramBytesMax + Slots::kHeaderBytes) / wire::kPayloadBytesMax;
+double SlotPlan::in_whole_blocks(double frame_bytes) const {
+  double fitted = 0;
+  for (size_t room = slots_.block_bytes;; room += slots_.block_bytes) {
+    const size_t packets = room / (wire::kPayloadBytesMax + kPacketWrapBytes) + 1;
+    const size_t wraps = packets * kPacketWrapBytes + std::min(packets, kPiecesMost) * wire::kPieceWrapBytesMax;
+    const double video = static_cast<double>(room) - static_cast<double>(wraps);
+    if (video > frame_bytes) return fitted;
+    fitted = std::max(video, 0.0);
+  }
+}
+
+// A reservation of 33 ms drifts into beacons and away from its frames, and then begins again unannounced. One
+// for each frame of a few beacons' periods does neither, but a radio holds too few for frames of many blocks.
+void SlotPlan::review(Duration period, double frame_bytes, bool in_company) {
+  double bytes = frame_bytes * (wire::kDatagramBytesMax + Slots::kHeaderBytes) / wire::kPayloadBytesMax;
+  frame_period_ = period;
+  frame_bytes_ = static_cast<size_t>(bytes);
+  const auto block = static_cast<double>(slots_.block_bytes);
+  const Duration round = kReservationsForVideo * period;
+  const Duration beacons = kBeaconPeriod * ((round + kBeaconPeriod / 2) / kBeaconPeriod);
+  if (bytes <= (in_company ? TRIAL(HUNDRED, 2) : std::min(1.0, TRIAL(HUNDRED, 2))) * block && std::chrono::abs(round - beacons) < kPeriodChangeBorne) {
+    bytes = kReservationsForVideo * block;
+    period = beacons;
+  }
   if (std::abs(bytes - static_cast<double>(reservation_.bytes)) > kSizeChangeBorne * bytes ||
       std::chrono::abs(period - reservation_.period) > kPeriodChangeBorne)
     reservation_ = {period, static_cast<size_t>(bytes)};
@@ -52,11 +79,11 @@ void SlotPlan::review(Duration period, double frame_bytes) {
 
 RadioFit SlotPlan::fit() const {
   const Duration on_air =
-      static_cast<int64_t>((reservation_.bytes + slots_.block_bytes - 1) / slots_.block_bytes) * slots_.slot;
+      static_cast<int64_t>((frame_bytes_ + slots_.block_bytes - 1) / slots_.block_bytes) * slots_.slot;
   // An older frame is the source's fault, and is named as such.
   const Duration age = std::min<Duration>(age_, kFrameDeadline * 3 / 5);
   const Duration left = kFrameDeadline - age - std::max(slots_.window, on_air) - kShowingTime;
-  if (left < 0us || on_air > reservation_.period) return RadioFit::kNoFrame;
+  if (left < 0us || on_air > frame_period_) return RadioFit::kNoFrame;
   return left < slots_.short_window + kQuickestRepair ? RadioFit::kNoRepair : RadioFit::kFits;
 }
 

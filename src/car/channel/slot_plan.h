@@ -22,7 +22,11 @@ class SlotPlan {
 
   // For frames of that size. It stays the same until they have changed by much, because each new reservation
   // begins unannounced.
-  void review(Duration period, double frame_bytes);
+  void review(Duration period, double frame_bytes, bool in_company = false);
+  // The most video, up to that much, that leaves no block nearly empty. Such a frame has no room to spare,
+  // so it is handed over whole, and the radio fills each block.
+  double in_whole_blocks(double frame_bytes) const;
+  void set_whole_frames(bool whole) { whole_frames_ = whole; }
   const Reservation& reservation() const { return reservation_; }
   RadioFit fit() const;
 
@@ -33,6 +37,9 @@ class SlotPlan {
   std::vector<Bytes> kept_;
   Instant kept_until_ = kNever;
   size_t block_fill_ = 0;
+  bool whole_frames_ = false;
+  Duration frame_period_{};
+  size_t frame_bytes_ = 0;  // with their headers
 };
 
 }  // namespace sidelink::car

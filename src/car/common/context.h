@@ -3,7 +3,6 @@
 
 #include "base/random.h"
 #include "base/tariff.h"
-#include "car/channel/air_gauge.h"
 #include "car/channel/shared_channel.h"
 #include "car/common/allowance.h"
 #include "car/common/calendar.h"
@@ -45,7 +44,7 @@ struct Context {
   Output output;
   Counters<Counter> counters;
   SharedChannel channel{config.policy.channel, raw(writer)};
-  AirGauge air{config.policy.channel};  // it has no room unless the direct resend is on
+  AirGauge& air = channel.air();
 
   CarId id() const { return CarId{config.identity.credential.id}; }
   bool fleet_has_records() const { return relays_have_records || trust.record_count() > 0; }

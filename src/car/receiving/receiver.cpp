@@ -1,5 +1,7 @@
 #include "car/receiving/receiver.h"
 
+#include "base/trial.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -165,7 +167,12 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
 
 // At once, because only the newest arrival is reported, and the next relay's may follow soon.
 void Receiver::report_echo(SiteId via, Instant now) {
-  send_direct(compose(now), now);
+  // Among other streams it would land in somebody's frame.
+  if (context_.channel.is_crowded(now) && TRIAL(ECHO, 1) > 0) {
+    feedback_wait_.begin(context_.channel.next_gap(now), kRoutineWaitMax);
+  } else {
+    send_direct(compose(now), now);
+  }
   if (now - last_direct_notice_ <= kBlindAfter && !notices_by_cellular_) return;
   wire::Feedback feedback = compose(now);
   feedback.notice_wanted = now - last_direct_notice_ > kBlindAfter;
@@ -291,7 +298,8 @@ void Receiver::tick(Instant now) {
 }
 
 void Receiver::keep_sender_told(Instant now) {
-  const uint32_t every = context_.channel.frames_per_feedback(now);
+  const uint32_t every = context_.channel.frames_per_feedback(frame_clock_.interval(), now);
+  const bool crowded = context_.channel.is_crowded(now);
   const FrameNumber decoded = assembler_.decoded().value_or(wire::Feedback::Decoded{}).newest;
   const bool acknowledges = acknowledges_ && assembler_.delivered_count() != delivered_told_ &&
                             (every == 1 || decoded / every != acknowledged_ / every);
@@ -301,7 +309,7 @@ void Receiver::keep_sender_told(Instant now) {
   key_wanted_told_ = assembler_.key_wanted();
   // A stream that is alone has its news in the first gap, with no pause to spread its receivers out.
   SharedChannel& channel = context_.channel;
-  if (news && every == 1) feedback_wait_.begin(now, kRoutineWaitMax);
+  if (news && !crowded) feedback_wait_.begin(now, kRoutineWaitMax);
   if (!feedback_wait_.is_begun() && (news || now >= feedback_at_))
     feedback_wait_.begin(channel.next_gap(now), kRoutineWaitMax);
   // On a radio with slots it waits for the end of a frame, unless that is lost.
@@ -313,9 +321,11 @@ void Receiver::keep_sender_told(Instant now) {
     feedback_wait_ = {};
     acknowledged_ = decoded;
     // On a shared channel, an acknowledgement stands in for the feedback that would soon be due.
-    if (every > 1) feedback_at_ = now;
     wire::Feedback feedback = compose(now);
-    feedback.sightings = channel.sightings(stream_, now);
+    if (!crowded || feedback_at_ - now < kFeedbackGapCrowded / 4 || TRIAL(ACK, 70) == 0) {
+      if (crowded) feedback_at_ = now;
+      feedback.sightings = channel.sightings(stream_, now);
+    }
     send_direct(std::move(feedback), now);
   }
   for (int left = router_.take_burst_news(); left > 0 && channel.admits(Sort::kFeedback, news_ration_, now);

@@ -12,6 +12,7 @@ constexpr Duration kOfferGapOnAir = 230ms;
 // true.
 constexpr Duration kOfferGap = 480ms;
 constexpr Duration kLatencyNews = 500us;
+constexpr double kLoadNews = 0.1;
 
 }  // namespace
 
@@ -31,7 +32,8 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   const bool changed =
       full != offer_.full || std::chrono::abs(claim.latency - offer_.claim.latency) > kLatencyNews ||
       claim.neighbours != offer_.claim.neighbours || context_.own_trouble() != offer_.trouble ||
-      std::chrono::abs(claim.need.period - offer_.claim.need.period) > claim.need.period / 100;
+      std::chrono::abs(claim.need.period - offer_.claim.need.period) > claim.need.period / 100 ||
+      claim.wish != offer_.claim.wish || std::abs(claim.need.load_least / offer_.claim.need.load_least - 1) > kLoadNews;
   // A position is true only for the moment at which it is signed.
   if (placed || offer_.pose || new_standing ||
       now - signed_at_ >= (changed ? kOfferGap : wire::kOfferSignedFor)) {

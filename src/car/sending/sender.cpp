@@ -113,6 +113,7 @@ void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
 
 void Sender::open_frame(const SourceFrame& frame, Instant now) {
   audience_.expire(now);
+  context_.channel.set_viewers(receiver_count());
   watched() ? context_.channel.note_wanted(now) : wind_down(now);
   outlet_ = Outlet::kNone;
   if (wanted(frame, now) && !held_.empty() && !held_.back().more && held_.back().number == frame.reference &&
@@ -249,8 +250,11 @@ ReferenceState Sender::references(Instant capture) {
   ReferenceState state;
   state.least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy());
   narrow_to_fair_share(state, capture);
-  state.skip_wanted = !context_.channel.allow(capture, state.bytes_wanted);
+  // Until then all are key frames, which say little of the rest.
+  context_.channel.note_asked(begun() ? state.bytes_wanted : 0);
   if (!begun()) return state;
+  state.skip_wanted = state.small && context_.channel.skips(capture);
+  if (state.skip_wanted) return state;
   // A frame that is usually no larger than the smallest must not be asked to shrink after a dropped picture.
   const bool may_shrink =
       source_.nominal_bytes_per_s * to_seconds(context_.channel.period()) > kSmallestFrameBytes;
@@ -277,7 +281,7 @@ bool Sender::has_none_of_last(const Watcher& watcher, uint32_t frames) const {
 // A receiver that has none of so many frames is behind. Among other streams, acknowledgements are further
 // apart, and one may be lost. All acknowledge the same frames, so it is also judged against the foremost.
 uint32_t Sender::frames_behind(Instant capture) {
-  const uint32_t per_feedback = context_.channel.frames_per_feedback(capture);
+  const uint32_t per_feedback = context_.channel.frames_per_feedback(context_.channel.period(), capture);
   const auto trailing = std::max<uint32_t>(per_feedback, kTrailingMax / context_.channel.period());
   uint32_t frames = kRecentFrames + 2 * (per_feedback - 1);
   for (const Watcher& watcher : audience_.watchers()) {
@@ -338,7 +342,7 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
 void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
   const SharedChannel& channel = context_.channel;
   const std::optional<double> rate = budget_.narrow_to(channel.fair_bytes_per_s(capture), capture);
-  if (!rate || *rate >= source_.nominal_bytes_per_s) return;
+  if (!rate || *rate * (channel.halved() ? 2 : 1) >= source_.nominal_bytes_per_s) return;
   state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
   state.small = true;
   state.cause = Narrowing::kSharedChannel;

@@ -31,7 +31,11 @@ class GeneratedFootage final : public Footage {
       : video_(context.video),
         generator_(settings_of(video_), context.scenario.seed, context.plan.id, first) {}
 
-  SourceInfo info() const override { return generator_.info(); }
+  SourceInfo info() const override {
+    SourceInfo info = generator_.info();
+    info.keeps_true = video_.built_in;
+    return info;
+  }
 
   Result<> encode(const Order& order, const Sink& sink) override {
     if (video_.built_in && order.receivers.skip_wanted && order.capture - sent_at_ < kCaptureGapMax * 3 / 4)

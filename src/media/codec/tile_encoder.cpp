@@ -111,7 +111,8 @@ SourceInfo TileEncoder::info() const {
   const EncoderSettings& settings = state_->settings;
   return {.codec = Codec::kVp8Tiles,
           .floor_bytes_per_s = floor_bytes_per_s(settings, settings.format.size),
-          .nominal_bytes_per_s = settings.bitrate_mbps * 1e6 / 8};
+          .nominal_bytes_per_s = settings.bitrate_mbps * 1e6 / 8,
+          .keeps_true = true};
 }
 
 Result<EncodedFrame> TileEncoder::encode(const Picture& picture, const EncodeRequest& request,
