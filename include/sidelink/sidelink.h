@@ -112,7 +112,8 @@ typedef enum SidelinkNarrowing {
   SIDELINK_NARROWING_SLOW_RADIO,
   SIDELINK_NARROWING_SHARED_CHANNEL,
   SIDELINK_NARROWING_SLOW_COMPUTER,
-  SIDELINK_NARROWING_HARD_PICTURE
+  SIDELINK_NARROWING_HARD_PICTURE,
+  SIDELINK_NARROWING_HALF_RATE  // a full channel, so every second picture is skipped too
 } SidelinkNarrowing;
 
 // The part of the picture that a frame shows at full resolution. A frame that must be small has that only in
@@ -317,6 +318,9 @@ bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car);
 // Both cars need current locations.
 bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer);
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle);
+
+// While it is set, as while the indicator is on, this car's views go first on a full channel.
+bool sidelink_set_urgent(SidelinkVehicle* vehicle, bool urgent);
 // Whose camera that view shows, and how far ahead along the road it is. With no such car, both are -1.
 bool sidelink_car_ahead(SidelinkVehicle* vehicle, int64_t* car, double* metres);
 

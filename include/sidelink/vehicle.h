@@ -143,6 +143,7 @@ class Vehicle {
   // The same for the car whose track we are on, whichever that is.
   void watch_ahead(Viewer viewer);
   void stop_watching_ahead();
+  void set_urgent(bool urgent);  // see sidelink_set_urgent()
   std::optional<CarAhead> car_ahead();
 
   SidelinkStatus status();

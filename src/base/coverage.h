@@ -8,7 +8,9 @@
 namespace sidelink {
 
 // Why a frame is reduced.
-enum class Narrowing : uint8_t { kNone, kLoss, kSlowRadio, kSharedChannel, kSlowComputer, kHardPicture };
+enum class Narrowing : uint8_t { kNone, kLoss, kSlowRadio, kSharedChannel, kSlowComputer, kHardPicture,
+ kHalfRate,  // as kSharedChannel, and every second picture is skipped too
+};
 
 constexpr std::string_view describe(Narrowing cause) {
   switch (cause) {
@@ -24,6 +26,8 @@ constexpr std::string_view describe(Narrowing cause) {
       return "slow computer";
     case Narrowing::kHardPicture:
       return "too much detail";
+    case Narrowing::kHalfRate:
+      return "full channel, half rate";
   }
   return "";
 }

@@ -102,6 +102,7 @@ Bytes encode(const Join& join) {
   out.put(join.overhead_bytes);
   out.put(join.writer);
   put_flags(out, join.withdrawn);
+  out.put(join.wish);
   return payload;
 }
 
@@ -109,6 +110,7 @@ std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
   Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>()};
   get_flags(in, join.withdrawn);
+  join.wish = get_wish(in);
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 

@@ -39,6 +39,7 @@ struct Join {
   uint8_t overhead_bytes = 0;  // what its carrier bills with each datagram
   WriterId writer{};           // its run, by which relays derive the key of its probes
   bool withdrawn = false;      // it no longer waits to watch
+  Wish wish = Wish::kOrdinary;
 };
 Bytes encode(const Join& join);
 std::optional<Join> parse_join(ByteView payload);

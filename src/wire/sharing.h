@@ -37,6 +37,7 @@ struct Need {
   Duration period{};  // between its frames, in units of 4 us
   double load_small = 0;  // of its smallest frames with none skipped, if that is more. Sightings lack it
 
+  bool halves() const { return load_small > load_least; }
   double unskipped_load() const { return std::max(load_least, load_small); }
   bool narrows() const { return load_least < load_most; }
 };

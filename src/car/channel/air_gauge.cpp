@@ -75,6 +75,8 @@ void AirGauge::note_datagram(size_t bytes, Instant now) {
   usual_load_ = std::lerp(usual_load_, load, weight(kAsARule));
 }
 
+double AirGauge::busy_share() const { return load_ * kSensedShare; }
+
 double AirGauge::limit() const { return in_company_ ? std::max(share_, kLoadMaxInCompany) : share_; }
 
 double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }

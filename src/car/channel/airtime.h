@@ -6,7 +6,7 @@
 
 #include "base/frame.h"
 #include "car/channel/settings.h"
-#include "wire/format.h"
+#include "wire/packet.h"
 
 namespace sidelink::car {
 
@@ -42,6 +42,13 @@ class Airtime {
     return span(std::ceil(video_bytes / kPacketVideoBytes) * packet_fixed_us() + video_bytes * byte_us_);
   }
 
+  // At the most, for a piece of a frame. The frame's last packet may be nearly empty.
+  Duration on_air_for_piece(double video_bytes, bool first) const {
+    const double wrapped = video_bytes + wire::kPieceWrapBytesMax;
+    const double packets = wrapped / wire::kPayloadBytesMax + (first ? 1 : 0);
+    return span(packets * (on_air_fixed_us_ + kPacketHeadersBytes * byte_us_) + wrapped * byte_us_);
+  }
+
   // The most video that fits, and never less than one packet's. A last packet with little in it is left out,
   // because it is as easily lost as a full one.
   double frame_bytes_in(Duration time) const {
@@ -59,6 +66,7 @@ class Airtime {
   static constexpr double kLinkHeaderBytes = 86;    // with IPv6 and UDP
   static constexpr double kPacketVideoBytes = sidelink::kPacketVideoBytes;
   static constexpr double kPacketWrapBytes = 78;
+  static constexpr double kPacketHeadersBytes = 12 + wire::kPacketHeaderBytes + wire::kTagBytes;
 
   static Duration span(double microseconds) { return Duration{std::llround(microseconds)}; }
   double packet_fixed_us() const { return fixed_us_ + kPacketWrapBytes * byte_us_; }

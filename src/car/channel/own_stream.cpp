@@ -102,20 +102,30 @@ double OwnStream::load_of(Duration each_picture) const {
   return to_seconds(each_picture) / period_s_ + upkeep_load();
 }
 
+// The time for a picture, with its waits for access, as far as the car's limit allows.
+Duration OwnStream::limited(Duration each_picture) const {
+  if (!limit_) return each_picture;
+  const double with_waits = to_ms(airtime_.of_datagram(wire::kDatagramBytesMax)) / to_ms(airtime_.on_air(wire::kDatagramBytesMax));
+  return std::min(each_picture, from_seconds(*limit_ * with_waits * period_s_));
+}
+
+Duration OwnStream::smallest() const {
+  return std::min(airtime_.of_frame(usual_frame_bytes()), std::max(true_airtime_, airtime_.of_frame(least_frame_bytes())));
+}
+
+bool OwnStream::is_over_limit() const { return limited(smallest()) < smallest(); }
+
 // One whose usual frames are already the smallest still says that it narrows, so that it queues like any other.
 wire::Need OwnStream::need() const {
-  const Duration usual = airtime_.of_frame(usual_frame_bytes());
-  const double most = load_of(usual);
+  const double most = load_of(limited(airtime_.of_frame(usual_frame_bytes())));
   if (!narrows_) return {most, most, period()};
-  const Duration smallest = std::min(usual, std::max(true_airtime_, airtime_.of_frame(least_frame_bytes())));
-  const double small = std::min(load_of(smallest), most - kLoadStep);
-  return {can_halve() ? load_of(smallest / 2) : small, most, period(), small};
+  const double small = std::min(load_of(smallest()), most - kLoadStep);
+  return {can_halve() ? std::min(load_of(smallest() / 2), small) : small, most, period(), small};
 }
 
 std::optional<double> OwnStream::frame_bytes_at(double load) const {
-  const wire::Need needed = need();
-  if (!narrows_ || (load >= needed.load_most - 2 * kLoadStep && !halved_)) return {};
-  if (load <= needed.load_small + kLoadStep || halved_) return std::min(least_frame_bytes(), usual_frame_bytes());
+  if (!narrows_ || (load >= load_of(airtime_.of_frame(usual_frame_bytes())) - 2 * kLoadStep && !halved_)) return {};
+  if (load <= load_of(smallest()) + kLoadStep || halved_) return std::min(least_frame_bytes(), usual_frame_bytes());
   return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)), least_frame_bytes());
 }
 

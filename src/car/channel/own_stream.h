@@ -23,6 +23,10 @@ class OwnStream {
   // they are asked to be, the stream claims what they really take.
   void note_asked(size_t bytes);
 
+  // Its video may be on the air for that share of the time, so it needs no more.
+  void set_limit(double share) { limit_ = share; }
+  bool is_over_limit() const;  // even at its smallest
+
   // A halved stream sends every second picture.
   void set_halved(bool halved) { halved_ = halved && can_halve(); }
   bool halved() const { return halved_; }
@@ -51,6 +55,8 @@ class OwnStream {
   bool can_halve() const;
   void learn_true_size(double bytes);
   double upkeep_load() const;
+  Duration limited(Duration each_picture) const;
+  Duration smallest() const;
   double load_of(Duration each_picture) const;
 
   Airtime airtime_;
@@ -58,6 +64,7 @@ class OwnStream {
   double least_bytes_per_s_ = 0;
   bool narrows_ = false;
   bool keeps_true_ = false;
+  std::optional<double> limit_;
   bool halved_ = false;
   size_t viewers_ = 2;
   Instant unskipped_ = kLongAgo;  // the last such capture

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/frame.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -14,14 +16,32 @@ constexpr Duration kListening = 70ms;
 // A new standing is given this long to reach every viewer.
 constexpr Duration kNewsFlight = 300ms;
 
+// A car's streams may be urgent on a contended channel for so long, and earn a third of their other time back.
+// So in the long run, urgency gives a camera a quarter of the time.
+constexpr Duration kUrgencySaved = 60s;
+constexpr int kUrgencyEarnedOneIn = 3;
+
 }  // namespace
 
 void Place::become(Standing standing, Instant now) {
   standing_ = standing;
   announcing_ = false;
+  entered_urgently_ = standing == Standing::kSending && wish() == wire::Wish::kUrgent;
+  urged_since_ = kNever;
   since_ = used_at_ = now;
   cause_since_ = kNever;
   if (standing != Standing::kIdle) turn_ = std::min(turn_, now);
+}
+
+wire::Wish Place::wish() const {
+  return urgency_spent_ < kUrgencySaved ? asked_ : std::min(asked_, wire::Wish::kOrdinary);
+}
+
+// A place that urgency has won is paid for until it is left, so a short signal buys no long stay.
+void Place::ration_urgency(bool spends, Instant now) {
+  const Duration span = std::min<Duration>(now - std::exchange(rationed_at_, now), 1h);
+  const Duration spent = spends ? std::min(span, kCaptureGapMax) : 0us;
+  urgency_spent_ = std::max(urgency_spent_ + spent - (span - spent) / kUrgencyEarnedOneIn, 0us);
 }
 
 // Neighbours name our stream as soon as it claims a place, and for a while after it has ended.
@@ -31,7 +51,7 @@ Queue Place::queue(const wire::Need& need, Instant now) const {
   const Instant since = held() ? since_ : std::min(turn_, now);
   return {neighbours_,
           share_,
-          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue},
+          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue, wish(), need.halves()},
           now};
 }
 
@@ -70,8 +90,9 @@ void Place::note_used(StreamId stream, Instant now) {
 }
 
 void Place::review(const wire::Need& need, Instant now) {
-  if (standing_ == Standing::kIdle) return;
+  if (standing_ == Standing::kIdle) return ration_urgency(false, now);
   const Queue seen = queue(need, now);
+  ration_urgency(held() && entered_urgently_ && seen.is_contended(), now);
   if (standing_ == Standing::kWaiting) return review_wait(seen, now);
   if (now - used_at_ > kUnusedMax) {
     // A place that it never used leaves it its turn, if what it lacked was word from its viewers.
@@ -91,6 +112,13 @@ void Place::review_wait(const Queue& seen, Instant now) {
 }
 
 void Place::review_use(const Queue& seen, Instant now) {
+  const std::optional<Duration> urged = seen.patience_to_give_way();
+  urged_since_ = urged ? std::min(urged_since_, now) : kNever;
+  if (urged && now - urged_since_ >= *urged) {
+    become(Standing::kWaiting, now);
+    wanted_at_ = now;
+    return;
+  }
   const std::optional<Duration> patience = seen.patience_to_yield(warned_at_);
   if (standing_ == Standing::kSending) {
     if (!cause_has_lasted(patience, now) || now - since_ < kTenure) return;

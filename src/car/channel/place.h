@@ -23,6 +23,8 @@ class Place {
 
   void set_share(double share) { share_ = share; }
   double share() const { return share_; }
+  void set_wish(wire::Wish wish) { asked_ = wish; }
+  wire::Wish wish() const;  // as far as the ration of urgency allows
   void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
   void note_wanted(const wire::Need& need, Instant now);
   void leave(Instant now);
@@ -42,6 +44,7 @@ class Place {
  private:
   Queue queue(const wire::Need& need, Instant now) const;
   bool cause_has_lasted(std::optional<Duration> patience, Instant now);
+  void ration_urgency(bool spends, Instant now);
   void review_wait(const Queue& seen, Instant now);
   void review_use(const Queue& seen, Instant now);
   void become(wire::Standing standing, Instant now);
@@ -52,6 +55,11 @@ class Place {
   StreamId offered_{};
   std::optional<StreamId> claimant_;  // the last that was offered as having a place
   wire::Standing standing_ = wire::Standing::kIdle;
+  wire::Wish asked_ = wire::Wish::kOrdinary;
+  bool entered_urgently_ = false;
+  Duration urgency_spent_{};
+  Instant rationed_at_ = kLongAgo;
+  Instant urged_since_ = kNever;  // to give way
   bool announcing_ = false;  // a place that other cars may have taken at the same moment
   Instant listening_since_ = kLongAgo;
   Instant since_;          // it is idle, or has its place

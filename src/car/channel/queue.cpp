@@ -7,12 +7,19 @@ namespace sidelink::car {
 namespace {
 
 using wire::Standing;
+using wire::Wish;
 
 // Cars know each other's ages only roughly, so streams that follow each other this closely go by their names.
 constexpr Duration kSameAge = 150ms;
 
 // So many of the last places are taken one at a time.
 constexpr int kPlacesContested = 2;
+
+// A channel with fewer places keeps none free.
+constexpr int kPlacesToKeepOne = 5;
+
+// For an urgent stream that is before ours to begin, or an idle one to give way.
+constexpr Duration kUrgentPatience = 200ms;
 
 // A little longer for each stream that is before ours, so that we do not all give up together.
 Duration patience_behind(int streams) { return kPatience + streams * kPatience / 12; }
@@ -25,8 +32,15 @@ Queue::Queue(const Neighbours& neighbours, double share, const Own& own, Instant
     const bool holds = own.standing >= Standing::kSending ? each.on_air(now) : each.keeps_place(now);
     if (!holds || neighbours.is_silent(each, now) || (own.overdue && !each.is_in_touch(now))) continue;
     taken_ += each.need.load_least;
+    any_idle_ = any_idle_ || each.wish == Wish::kIdle;
     if (each.since > now - kTenure) protected_ += each.need.load_least;
   }
+}
+
+// One place is kept for an urgent view. An idle stream gives way at once, so its place will do.
+double Queue::kept() const {
+  const bool keeps = own_.lean && own_.wish == Wish::kOrdinary && !any_idle_;
+  return keeps && kPlacesToKeepOne * own_.load <= share_ ? own_.load : 0;
 }
 
 // At least one may be, though its offers have been lost.
@@ -40,6 +54,8 @@ bool Queue::has_room_for_all() const {
 // Among the streams that wait, or those that have places. A whole row of streams that each began just after
 // the last is of one age, or three could each be older than the next.
 bool Queue::is_older(const Neighbour& other) const {
+  if (!other.has_place() && (other.wish == Wish::kUrgent) != (own_.wish == Wish::kUrgent))
+    return other.wish == Wish::kUrgent;
   auto [reached, last] = std::pair{std::min(other.since, own_.since), std::max(other.since, own_.since)};
   while (last - reached >= kSameAge) {
     const Instant from = reached;
@@ -92,8 +108,38 @@ bool Queue::is_unsettled(Duration stagger, Instant listening_since) const {
          });
 }
 
+std::optional<Duration> Queue::patience_if_urgent() const {
+  int elders = 0;
+  double ahead = 0;
+  for (const Neighbour& each : neighbours_.all()) {
+    if (!each.waits(now_) || !is_older(each)) continue;
+    ++elders;
+    ahead += each.need.load_least;
+  }
+  return fits(taken_ + ahead, own_.load) ? 0us : elders * kUrgentPatience;
+}
+
+// The oldest idle streams go, until the urgent ones fit.
+std::optional<Duration> Queue::patience_to_give_way() const {
+  if (own_.wish != Wish::kIdle) return {};
+  double urgent = 0;
+  int elders = 0;
+  double of_elders = 0;
+  for (const Neighbour& each : neighbours_.all()) {
+    if (each.wish == Wish::kUrgent && each.waits(now_) && !each.repeated && now_ - each.offered_at < kPatience) {
+      urgent += each.need.load_least;
+    } else if (each.wish == Wish::kIdle && each.on_air(now_) && is_older(each)) {
+      ++elders;
+      of_elders += each.need.load_least;
+    }
+  }
+  if (urgent == 0 || fits(taken_ + urgent, own_.load)) return {};
+  return fits(taken_ + urgent - of_elders, own_.load) ? kUrgentPatience + elders * kUrgentPatience / 2 : 0us;
+}
+
 std::optional<Duration> Queue::patience_to_begin(Instant listening_since) const {
-  if (!has_room()) return {};
+  if (!fits(taken_, own_.load + kept())) return {};
+  if (own_.wish == Wish::kUrgent) return patience_if_urgent();
   int elders = 0;
   double ahead = 0;
   double ahead_unheard = 0;  // their offers have stopped, so they may have left

@@ -30,21 +30,27 @@ class Queue {
     double load = 0;  // of its narrowest frames
     Instant since;    // when it began to wait, or got its place
     bool overdue = false;
+    wire::Wish wish = wire::Wish::kOrdinary;
+    bool lean = false;  // its place is small, so it can afford to leave one free
   };
 
   // `share` is what all streams together may take of the channel's time.
   Queue(const Neighbours& neighbours, double share, const Own& own, Instant now);
 
   bool has_room() const { return fits(taken_, own_.load); }
+  bool is_contended() const { return !fits(taken_, 2 * own_.load); }
   bool has_room_for_all() const;  // that may be beginning just as ours is
 
   // None if there is no cause.
   std::optional<Duration> patience_to_begin(Instant listening_since) const;
   std::optional<Duration> patience_to_yield(Instant warned_at) const;
+  std::optional<Duration> patience_to_give_way() const;  // to an urgent stream, with no tenure or warning
 
  private:
   // A stream that is alone always fits.
   bool fits(double taken, double load) const { return taken == 0 || taken + load <= share_; }
+  double kept() const;
+  std::optional<Duration> patience_if_urgent() const;
   bool is_older(const Neighbour& other) const;
   bool is_due(const Neighbour& waiting) const;
   double taken_beside(const Neighbour& other) const;
@@ -58,6 +64,7 @@ class Queue {
   Instant now_;
   double taken_ = 0;      // by the other streams that have places
   double protected_ = 0;  // by those of them that are in their tenure
+  bool any_idle_ = false;  // of them
 };
 
 }  // namespace sidelink::car

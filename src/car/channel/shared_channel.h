@@ -15,6 +15,7 @@
 #include "car/channel/settings.h"
 #include "car/channel/short_messages.h"
 #include "car/channel/slot_plan.h"
+#include "car/channel/station_limit.h"
 #include "car/channel/turns.h"
 #include "wire/direct.h"
 
@@ -56,6 +57,7 @@ class SharedChannel {
   void set_viewers(size_t count) { own_.set_viewers(count); }
   void note_piece(const SourceFrame& piece) { own_.note_piece(piece); }  // each one, sent or not
   void note_picture(Instant capture, Instant now);                       // each one, sent or not
+  void set_wish(wire::Wish wish) { place_.set_wish(wish); }
   void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }
   void leave(Instant now) { place_.leave(now); }  // its place, or the queue
   void note_offered(StreamId stream) { place_.note_offered(stream); }
@@ -63,7 +65,7 @@ class SharedChannel {
   bool has_place() const { return place_.usable(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
   // Once for each picture of a stream that has begun. On a full channel it may be every second one.
-  bool skips(Instant capture) { return own_.skips(capture); }
+  bool skips(Instant capture);
   bool halved() const { return own_.halved(); }
   void note_asked(size_t bytes) { own_.note_asked(bytes); }  // of the next frame; 0 for its full size
   void note_damage(FrameNumber frame);  // a receiver has asked for a part of it
@@ -72,6 +74,11 @@ class SharedChannel {
   Duration period() const { return own_.period(); }
   wire::Claim claim(Instant now) const;
   SenderTrouble trouble() const;
+
+  // False if the car's limit has no room for the piece, or had none for an earlier one of its frame.
+  bool has_airtime_for(const SourceFrame& piece, uint8_t index, Instant now);
+  // Drops the messages and resends for which that limit has no room.
+  void keep_to_limit(std::vector<Bytes>& datagrams, Instant now);
 
   // True if the piece has to wait for its turn, and has been kept. take_piece() gives it back.
   bool hold(const SourceFrame& piece, uint8_t index, Instant now);
@@ -105,6 +112,7 @@ class SharedChannel {
   Instant next_gap(Instant now);                    // for routine feedback
   uint32_t frames_per_feedback(Duration interval, Instant now) const;  // of frames that come so far apart
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
+  bool is_thronged(Instant now) const { return streams_on_air(now) >= 8; }
   bool hears_offers(Instant now) const;
 
   AirGauge& air() { return air_; }
@@ -128,12 +136,14 @@ class SharedChannel {
   OwnStream own_{settings_};
   AirGauge air_{settings_};
   std::optional<SlotPlan> slot_plan_{settings_.slots};
+  std::optional<StationLimit> limit_{settings_.station_share};
   SeededEntropy jitter_;
   Neighbours neighbours_;
   Place place_{neighbours_, settings_.share};
 
   Instant room_reviewed_at_ = kLongAgo;
   Instant halving_needed_at_ = kLongAgo;
+  bool frame_over_limit_ = false;
   bool latency_measured_ = false;
   FrameNumber damaged_frame_ = 0;  // the newest
   double damaged_share_ = 0;       // of recent frames

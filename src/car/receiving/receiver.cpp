@@ -426,13 +426,14 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     // Airtime is not free, so on a settled link only every second feedback asks for a notice.
     const Duration since_notice = now - last_direct_notice_;
     const bool crowded = context_.channel.is_crowded(now);
-    const Duration gap = crowded ? kFeedbackGapCrowded : kFeedbackGap;
+    const Duration gap = crowded ? (context_.channel.is_thronged(now) ? from_ms(TRIAL(FB, 225)) : kFeedbackGapCrowded) : kFeedbackGap;
     const bool young = now - joined_at_ < kYouth;
     feedback.notice_wanted = since_notice > gap || young || feedback.searching;
     if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());
     const bool unanswered = since_notice > gap * 5 / 2;
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
+  feedback.wish = wish_;
   feedback.delivered = cellular_arrivals_.newest();
   late_repair_untold_ = false;
   delivered_told_ = assembler_.delivered_count();

@@ -33,6 +33,7 @@ class Receiver {
     companions_.on_feedback(car, sealed, arrived, now);
     wakeup_ = std::min(wakeup_, companions_.next_wakeup());
   }
+  void set_wish(wire::Wish wish) { wish_ = wish; }
   void note_decode_time(Duration spent);
   void note_decode_failed();
   void ask_for_key_frame() { assembler_.ask_for_key_frame(); }
@@ -91,6 +92,7 @@ class Receiver {
   NeededRepairs needed_repairs_;
 
   Instant over_at_ = kNever;
+  wire::Wish wish_ = wire::Wish::kOrdinary;
   uint8_t rescues_ = 0;
   bool large_refused_ = false;
   SenderTrouble sender_trouble_{};

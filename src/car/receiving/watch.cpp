@@ -19,6 +19,8 @@ constexpr Duration kVideoHeardFor = 1s;
 constexpr Duration kHurryMax = 4s;
 constexpr Duration kHailGapSlow = 1s;
 
+constexpr double kStandingSpeed = 0.5;  // metres a second
+
 constexpr Duration kOfferFresh = 600ms;  // the next comes sooner, unless it is lost
 constexpr Duration kOfferLife = 3s;
 constexpr Duration kLiveFor = 100ms;  // three frames, and less than a car needs to restart
@@ -46,6 +48,23 @@ void Watch::note_offer() {
   Bytes datagram = wire::begin_direct(wire::Kind::kRepeatedOffer, entry.offer.stream);
   ByteWriter(datagram).put_bytes(entry.datagram);
   context_.send_in_gap(datagram, kRoutineWaitMax, entry.last_heard);
+}
+
+void Watch::set_wish(wire::Wish wish, Instant now) {
+  asked_ = wish;
+  review_wish(now);
+}
+
+void Watch::review_wish(Instant now) {
+  const bool stands = context_.pose && !context_.pose->expired(now) && context_.pose->speed < kStandingSpeed;
+  wire::Wish wish = asked_ == wire::Wish::kOrdinary && stands ? wire::Wish::kIdle : asked_;
+  if (context_.urgent) wish = wire::Wish::kUrgent;
+  // A stream that waits hears of its viewers only through their joins.
+  if (std::exchange(wish_, wish) < wish && channel_full_) {
+    join_.reset();
+    wakeup_ = kLongAgo;
+  }
+  if (receiver_) receiver_->set_wish(wish);
 }
 
 bool Watch::is_live(Instant now) const { return receiver_ && now - receiver_->last_in_range() < kLiveFor; }
@@ -164,6 +183,7 @@ void Watch::on_welcome(ByteView message, Instant arrived, Instant now) {
   stop(now);
   receiver_ =
       std::make_unique<Receiver>(context_, link_, sender_, join.stream, finished->keys, *welcome, now);
+  receiver_->set_wish(wish_);
   if (const std::optional<Early> notice = std::exchange(early_notice_, std::nullopt))
     receiver_->on_early_notice(notice->packet, notice->arrived, now);
   for (const Early& each : std::exchange(early_, {})) {
@@ -204,6 +224,7 @@ void Watch::drop_invalid(Instant now) {
 }
 
 void Watch::tick(Instant now) {
+  review_wish(now);
   if (receiver_ && now - receiver_->last_in_range() > kOutOfRangeAfter) {
     lost_ = receiver_->stream();
     lost_heard_at_ = kLongAgo;
@@ -277,7 +298,7 @@ void Watch::begin_join(const OfferBoard::Entry& entry, Instant now, bool withdra
                      context_.channel.next_gap(now)});
   const Bytes payload =
       wire::encode(wire::Join{offer.number, context_.wall, static_cast<uint8_t>(context_.own_header_bytes),
-                              context_.writer, withdrawn});
+                              context_.writer, withdrawn, wish_});
   join_->initiator.write_first(join_->datagram, payload, join_->datagram);
 }
 

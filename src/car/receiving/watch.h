@@ -12,6 +12,8 @@ class Watch {
       : context_(context), link_(link), offers_(offers), sender_(sender) {}
 
   void note_offer();
+  void set_wish(wire::Wish wish, Instant now);
+  void review_wish(Instant now);  // the car's urgency or its speed may have changed
 
   // False if the datagram belongs to none of this watch's streams.
   bool on_direct(const wire::DirectDatagram& datagram, Instant arrived, Instant now);
@@ -72,6 +74,8 @@ class Watch {
   RelayLink& link_;
   const OfferBoard& offers_;
   CarId sender_;
+  wire::Wish asked_ = wire::Wish::kOrdinary;
+  wire::Wish wish_ = asked_;  // as the sender is told
   std::optional<Join> join_;
   std::optional<Join> earlier_join_;  // the one that it replaced, whose welcome may yet come
   Video video_;

@@ -1,5 +1,7 @@
 #include "car/sending/advertiser.h"
 
+#include "base/trial.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -18,13 +20,14 @@ constexpr double kLoadNews = 0.1;
 
 void Advertiser::advertise(Vacancy vacancy, Instant now) {
   const wire::Claim claim = context_.channel.claim(now);
-  const bool new_standing = claim.standing != offer_.claim.standing;
+  const bool new_standing = claim.standing != offer_.claim.standing ||
+      (claim.standing == wire::Standing::kWaiting && claim.wish > offer_.claim.wish);
   // A car that is alone has nobody to tell that it has begun, and those who wanted it have joined.
   const bool in_company = context_.channel.hears_offers(now);
   if (new_standing && in_company) quick_left_ = kFirstOffers;
   const bool placed = context_.pose && !context_.pose->expired(now);
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
-  const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place();
+  const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place() && !(TRIAL(OFF, 0) > 0 && context_.channel.is_thronged(now));
   const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
   if (quick_left_ == 0 && hailed_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 

@@ -136,7 +136,7 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     context_.counters.add(Counter::kUnauthentic);
     return false;
   }
-  std::erase_if(asked_, [&](const auto& each) { return now - each.second > kWantedFor; });
+  std::erase_if(asked_, [&](const auto& each) { return now - each.second.at > kWantedFor && find(each.first) == nullptr; });
   if (said->withdrawn) {
     asked_.erase(join.receiver);
     std::erase_if(applicants_,
@@ -144,7 +144,7 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     remember({name});
     return true;
   }
-  asked_[join.receiver] = arrived;
+  asked_[join.receiver] = {arrived, said->wish};
   if (recent) context_.calendar.note_witness(said->wall, arrived, wire::kJoinLife);
   Copies copies{Bytes(message.begin(), message.end()), handshake->first_key(), *sent};
   applicants_.push_back(
@@ -169,7 +169,19 @@ void Audience::review_headers() {
 }
 
 bool Audience::is_asked_for(Instant now) const {
-  return std::ranges::any_of(asked_, [&](const auto& each) { return now - each.second <= kWantedFor; });
+  return std::ranges::any_of(asked_, [&](const auto& each) { return now - each.second.at <= kWantedFor; });
+}
+
+void Audience::note_wish(CarId car, wire::Wish wish) { asked_.try_emplace(car, Asking{kLongAgo}).first->second.wish = wish; }
+
+wire::Wish Audience::wish(Instant now) const {
+  std::optional<wire::Wish> highest;
+  for (const auto& [car, asking] : asked_) {
+    const bool watches = std::ranges::count(watchers_, car, &Watcher::car) > 0;
+    if (watches || now - asking.at <= (watchers_.empty() ? kWantedFor : wire::kJoinLife))
+      highest = std::max(highest.value_or(asking.wish), asking.wish);
+  }
+  return highest.value_or(wire::Wish::kOrdinary);
 }
 
 void Audience::remember(const Answered& answered) {

@@ -114,6 +114,7 @@ void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
 void Sender::open_frame(const SourceFrame& frame, Instant now) {
   audience_.expire(now);
   context_.channel.set_viewers(receiver_count());
+  if (watched()) context_.channel.set_wish(audience_.wish(now));
   watched() ? context_.channel.note_wanted(now) : wind_down(now);
   outlet_ = Outlet::kNone;
   if (wanted(frame, now) && !held_.empty() && !held_.back().more && held_.back().number == frame.reference &&
@@ -344,7 +345,7 @@ void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
   if (!rate || *rate * (channel.halved() ? 2 : 1) >= source_.nominal_bytes_per_s) return;
   state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
   state.small = true;
-  state.cause = Narrowing::kSharedChannel;
+  state.cause = channel.halved() ? Narrowing::kHalfRate : Narrowing::kSharedChannel;
   narrowed_capture_ = capture;
 }
 
@@ -354,6 +355,7 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
   if (was_asked_for && !audience_.is_asked_for(now) &&
       context_.channel.standing() == wire::Standing::kWaiting)
     context_.channel.leave(now);
+  context_.channel.set_wish(audience_.wish(now));
   if (watched()) context_.channel.note_wanted(now);
   // A welcome vouches only for finished frames, so it waits for one that is being encoded.
   if (outlet_ != Outlet::kNone) return;
@@ -425,6 +427,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
     watcher->last_in_range = std::max(watcher->last_in_range, arrived);
   if (direct) {
     watcher->last_direct = arrived;
+    audience_.note_wish(car, feedback->wish);
     if (feedback->notice_wanted) watcher->clock_gain = feedback->clock_gain;
     context_.channel.note_sightings(feedback->sightings, sent);
     context_.troubles.note_receiver(car, feedback->trouble, arrived);

@@ -26,7 +26,6 @@ void Membership::follow_settings(Instant now) {
   parts.outbound.end_stream(now);
   settings = next;
   context.config.policy = with_settings(own_policy, settings);
-  if (!context.policy().direct_resend) context.air = AirGauge(context.policy().channel);  // with no room
   if (parts.outbound.source) declare_source();
 }
 
@@ -34,7 +33,7 @@ void Membership::declare_source() {
   settings = fitted_to(*parts.outbound.source, settings_given, own_policy, {context.own_header_bytes});
   context.config.policy = with_settings(own_policy, settings);
   context.channel.set_source(parts.outbound.source->nominal_bytes_per_s, context.policy().adaptive,
-                             least_bytes_per_s({context.own_header_bytes}, context.policy()));
+                             least_bytes_per_s({context.own_header_bytes}, context.policy()), parts.outbound.source->keeps_true);
   context.channel.expect_bytes_per_s(parts.outbound.source->full_bytes_per_s());
 }
 

@@ -89,7 +89,7 @@ struct Parts {
   }
 
   void count_airtime(ByteView datagram, Instant now) {
-    if (context.policy().direct_resend) context.air.note_datagram(datagram.size(), now);
+    context.air.note_datagram(datagram.size(), now);
   }
 
   // In cellular.cpp.

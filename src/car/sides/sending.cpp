@@ -66,6 +66,8 @@ void SendingSide::set_radio_queue(size_t bytes) { parts_.context.radio_queue_byt
 
 void SendingSide::set_channel_busy(double share, Instant now) { parts_.context.air.note_reading(share, now); }
 
+void SendingSide::keep_to_limit(Instant now) { parts_.context.channel.keep_to_limit(parts_.context.output.direct, now); }
+
 void SendingSide::note_unaired(size_t video_bytes, bool dead, Instant now) {
   parts_.outbound.radio_dead_since = dead ? std::min(parts_.outbound.radio_dead_since, now) : kNever;
   if (!parts_.outbound.sender || !parts_.outbound.sender->begun()) return;
@@ -84,7 +86,7 @@ ReferenceState SendingSide::references(Instant capture) {
   std::optional<Sender>& sender = parts_.outbound.sender;
   if (sender && sender->continues(capture)) return sender->references(capture);
   // A stream's first picture has its full size, and must not be held against the last stream's share.
-  parts_.context.channel.allow(capture, 0);
+  parts_.context.channel.note_asked(0);
   return {};
 }
 
@@ -100,6 +102,7 @@ Result<> SendingSide::send_frame(const SourceFrame& frame, Instant now) {
 
   SharedChannel& channel = parts_.context.channel;
   channel.note_piece(frame);
+  if (watched() && !channel.has_airtime_for(frame, *index, now)) return {};
   if ((watched() || channel.holds_pieces()) && channel.hold(frame, *index, now)) return {};
   parts_.through_channel(now, [&] { parts_.outbound.send_piece(frame, *index, now); });
   return {};

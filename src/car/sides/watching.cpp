@@ -57,15 +57,23 @@ void Inbound::on_offer(ByteView datagram, Instant arrived) {
   waits.note_offer(*car, offer, arrived);
 }
 
-Result<> WatchingSide::watch(CarId sender, Instant now) {
+Result<> WatchingSide::watch(CarId sender, Instant now, wire::Wish wish) {
   if (sender == parts_.context.id()) return fail("car {} cannot watch itself", raw(sender));
-  if (parts_.inbound.find_watch(sender) != nullptr) return {};
+  if (Watch* known = parts_.inbound.find_watch(sender)) {
+    known->set_wish(wish, now);
+    return {};
+  }
   if (parts_.inbound.watches.size() == kWatchesMax)
     return fail("a car can watch at most {} others", kWatchesMax);
-  parts_.inbound.watches.emplace_back(parts_.context, parts_.link, parts_.offers, sender);
+  parts_.inbound.watches.emplace_back(parts_.context, parts_.link, parts_.offers, sender).set_wish(wish, now);
   const OfferBoard::Entry* heard = parts_.offers.find(sender);
   parts_.inbound.waits.note_asking(sender, heard != nullptr ? &heard->offer : nullptr, now);
   return {};
+}
+
+void WatchingSide::set_urgent(bool urgent, Instant now) {
+  parts_.context.urgent = urgent;
+  for (Watch& watch : parts_.inbound.watches) watch.review_wish(now);
 }
 
 void WatchingSide::note_asked_earlier(CarId sender, Duration by) {

@@ -17,6 +17,8 @@ constexpr Duration kWarning = 5s;
 constexpr Duration kRound = 60s;  // for each round of places that the waiting streams need
 // Counts are of the second before, so a stream that has just ended is gone from them only after this long.
 constexpr Duration kCountLag = 2 * kCrowdSlot;
+constexpr double kFramesLeast = 14.7;  // a second. Cameras' clocks differ a little
+constexpr Duration kSkipsOnFor = 2s;  // a stream is slow to take up its full rate, and to hear of an end
 constexpr Duration kComparedFor = 2s;  // a stream that was on the air for less has no rate to compare
 
 void check_waits(const Convoy& convoy, const Stream& stream, Findings& findings) {
@@ -45,11 +47,16 @@ Instant placed_at(const Convoy& convoy, const Stream& stream) {
 }
 
 // The counts around that car from `from` to `until`.
+template <typename Count>
+auto counts_in(const Convoy& convoy, CarId car, Instant from, Instant until) {
+  const std::vector<Count>& all = convoy.all<Count>();
+  return std::ranges::subrange(std::ranges::lower_bound(all, from, {}, &Count::at),
+                               std::ranges::upper_bound(all, std::max(from, until), {}, &Count::at)) |
+         std::views::filter([car](const Count& each) { return each.car == car; });
+}
+
 auto places_in(const Convoy& convoy, CarId car, Instant from, Instant until) {
-  const std::vector<Places>& all = convoy.all<Places>();
-  return std::ranges::subrange(std::ranges::lower_bound(all, from, {}, &Places::at),
-                               std::ranges::upper_bound(all, std::max(from, until), {}, &Places::at)) |
-         std::views::filter([car](const Places& each) { return each.car == car; });
+  return counts_in<Places>(convoy, car, from, until);
 }
 
 // The wait runs for as long as somebody wants the stream, whatever its car says after it has begun to wait.
@@ -68,9 +75,13 @@ void check_starving(const Convoy& convoy, const Stream& stream, Findings& findin
     until = frame.capture();
   }
   uint32_t rounds = 0;
-  for (const Places& each : places_in(convoy, stream.sender, since, until))
+  Duration urgent{};  // the part of the channel's places that urgent views took, over that time
+  for (const Places& each : places_in(convoy, stream.sender, since, until)) {
     rounds = std::max(rounds, (each.streams_waiting + each.places - 1) / each.places);
-  if (rounds > 0 && until - since > rounds * kRound)
+    for (const Air& air : counts_in<Air>(convoy, stream.sender, each.at, each.at))
+      urgent += kCrowdSlot * std::min(air.streams_urgent, each.places) / each.places;
+  }
+  if (rounds > 0 && until - since - urgent > rounds * kRound)
     findings.violate(
         kStarved, since,
         fmt::format("{} waited {:.0f} s for a place, where {} s are allowed", convoy.name_of(stream.sender),
@@ -102,6 +113,7 @@ void check_overfilling(const Convoy& convoy, const Stream& stream, Findings& fin
 void check_yield(const Convoy& convoy, const Stream& stream, Findings& findings) {
   if (!stream.yielded) return;
   const Instant last = stream.last_capture();
+  if (std::ranges::any_of(counts_in<Air>(convoy, stream.sender, last, last + kCountLag), &Air::may_give_way)) return;
   const Claimed* before = convoy.channel().claim_at(stream.sender, last);
   const Duration warned =
       before != nullptr && before->standing == Standing::kYielding ? last - before->at : 0us;
@@ -113,9 +125,35 @@ void check_yield(const Convoy& convoy, const Stream& stream, Findings& findings)
                     convoy.name_of(stream.sender), to_seconds(last - placed), to_seconds(warned)));
 }
 
+// Only a full channel or the car's limit lets it skip pictures, and only that limit more than every second one.
+void check_skips(const Convoy& convoy, Findings& findings) {
+  if (convoy.group().station_share < 1) return;
+  std::map<CarId, Instant> last;
+  for (const Skipped& skipped : convoy.all<Skipped>()) {
+    if (!skipped.asked) continue;
+    const Instant before = std::exchange(last.try_emplace(skipped.car, kLongAgo).first->second, skipped.at);
+    if (to_seconds(skipped.at - before) * convoy.group().fps < 1.5 || convoy.group().fps < 2 * kFramesLeast)
+      findings.violate(kSkippedTooMany, skipped.at, convoy.name_of(skipped.car) + " sent under 15 frames a second");
+    auto counts = counts_in<Air>(convoy, skipped.car, skipped.at - kSkipsOnFor, skipped.at + kCountLag);
+    if (std::ranges::none_of(counts, &Air::tight))
+      findings.violate(kSkippedWithRoom, skipped.at,
+                       convoy.name_of(skipped.car) + " skipped a picture though the channel had room");
+  }
+}
+
+void check_station_limit(const Convoy& convoy, Findings& findings) {
+  for (const Air& air : convoy.all<Air>()) {
+    if (convoy.group().station_share < 1 && to_seconds(air.sent_most) > convoy.group().station_share)
+      findings.violate(kOverStationLimit, air.at,
+                       fmt::format("{} sent for {:.1f} ms of one second", convoy.name_of(air.car), to_ms(air.sent_most)));
+  }
+}
+
 }  // namespace
 
 void check_channel(const Convoy& convoy, Findings& findings) {
+  check_skips(convoy, findings);
+  check_station_limit(convoy, findings);
   for (const Stream& stream : convoy.streams()) {
     check_waits(convoy, stream, findings);
     check_starving(convoy, stream, findings);

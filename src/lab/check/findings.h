@@ -74,6 +74,7 @@ struct FrameSums {
   StageSums stages_repaired;
   ExactHistogram first;
   ExactHistogram first_outside_bursts;
+  ExactHistogram first_urgent;
   Counts causes_in_burst;
   Counts causes_outside_bursts;
   Counts missed_by_packets_lost;
@@ -83,7 +84,7 @@ struct FrameSums {
   SIDELINK_FIELDS(due, skipped, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst, viewing_us,
                   frozen_us, blank_us, smooth_us, small, reduced, view_parts, shrunk_without_trouble,
                   softened_s, softened_share, picture_scores, ages, stages_whole, stages_repaired, first,
-                  first_outside_bursts, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
+                  first_outside_bursts, first_urgent, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
                   missed_with_foresight, missed_with_foresight_no_window, receivers)
 };
 

@@ -33,7 +33,7 @@ void count_shown(const Frame& frame, const FrameAtReceiver& delivery, FrameSums&
   }
 }
 
-void measure_waits(const Viewing& viewing, FrameSums& figures) {
+void measure_waits(const Convoy& convoy, const Viewing& viewing, FrameSums& figures) {
   Instant last_shown = viewing.from;
   std::set<int64_t> spoilt_spans;
   const auto span_of = [&](Instant at) { return (at - viewing.from) / kSmoothSpan; };
@@ -59,6 +59,7 @@ void measure_waits(const Viewing& viewing, FrameSums& figures) {
   // A receiver that never got a frame waited at least as long as it watched.
   const Duration wait = (viewing.first_shown == kNever ? viewing.until : viewing.first_shown) - viewing.from;
   figures.first.add(wait);
+  if (convoy.info().urgent) figures.first_urgent.add(wait);
   ++figures.viewings;
   figures.viewings_without_a_frame += viewing.first_shown == kNever ? 1 : 0;
   if (!burst_before_first) figures.first_outside_bursts.add(wait);
@@ -93,7 +94,7 @@ void measure_frames(const Convoy& convoy, Findings& findings) {
   std::map<CarId, ReceiverCount> receivers;
   for (const Stream& stream : convoy.streams()) {
     for (const Viewing& viewing : stream.viewings) {
-      measure_waits(viewing, figures);
+      measure_waits(convoy, viewing, figures);
       measure_blanks(convoy, viewing, figures);
       ReceiverCount& receiver = receivers[viewing.receiver];
       const size_t skipped = viewing.skipped.size();

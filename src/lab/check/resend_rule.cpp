@@ -51,7 +51,7 @@ void check_resends(const Convoy& convoy, Findings& findings) {
         return request->at >= overdue && asks_for(*request, message, frame->stream->sender);
       });
     };
-    if (frame != nullptr && answered()) continue;
+    if (convoy.run().direct_resend && frame != nullptr && answered()) continue;
     findings.violate(
         kBlindResend, message.at,
         fmt::format("{} sent packet {} of frame {} again, with no request since its last copy was due",

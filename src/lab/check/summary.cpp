@@ -100,6 +100,7 @@ Json describe(const FrameSums& frames) {
           {"viewings_without_a_frame", frames.viewings_without_a_frame},
           {"first_ms_p50", frames.first.quantile_ms(0.5)},
           {"first_ms_p99", frames.first.quantile_ms(0.99)},
+          {"urgent_first_ms_p90", frames.first_urgent.quantile_ms(0.9)},
           {"first_ms_p99_outside_bursts", frames.first_outside_bursts.quantile_ms(0.99)},
           {"due_in_burst", frames.due_in_burst},
           {"causes", ranked(causes)},

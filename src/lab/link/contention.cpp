@@ -31,12 +31,11 @@ double margin_at(double rate_mbps) {
   return from_decibels(rate != kDecibels.end() ? rate->second : 22);
 }
 
-Duration time_on_air(const DirectSpec& spec, size_t bytes) {
-  return kPreamble +
-         Duration{std::llround(static_cast<double>(bytes + Contention::kHeaderBytes) * 8 / spec.rate_mbps)};
-}
-
 }  // namespace
+
+Duration Contention::time_on_air(const DirectSpec& spec, size_t bytes) {
+  return kPreamble + Duration{std::llround(static_cast<double>(bytes + kHeaderBytes) * 8 / spec.rate_mbps)};
+}
 
 Duration Contention::mean_time(const DirectSpec& spec, size_t bytes) {
   return kIdleWait[kBestEffort] + kSlot * (kBackoffSlots[kBestEffort] - 1) / 2 + time_on_air(spec, bytes);

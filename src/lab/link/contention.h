@@ -15,6 +15,7 @@ class Contention final : public Medium {
  public:
   // What one datagram takes of the channel, with the mean wait for access.
   static Duration mean_time(const DirectSpec& spec, size_t bytes);
+  static Duration time_on_air(const DirectSpec& spec, size_t bytes);
 
   static constexpr size_t kHeaderBytes = 48 + 38;  // of UDP over IPv6, and of the link
 

@@ -132,6 +132,17 @@ struct Places {
   SIDELINK_FIELDS(at, car, places, streams_heard, streams_waiting)
 };
 
+// At the same times.
+struct Air {
+  Instant at;
+  CarId car{};
+  bool tight = false;           // the streams in earshot do not fit at their smallest, unless some skip pictures
+  bool may_give_way = false;    // its viewers stand, and an urgent stream in earshot has waited
+  uint32_t streams_urgent = 0;  // on the air, in earshot
+  Duration sent_most{};         // by the car, in any second that ended in this slot
+  SIDELINK_FIELDS(at, car, tight, may_give_way, streams_urgent, sent_most)
+};
+
 enum class Direction : uint8_t { kUp, kDown };
 
 enum class CellularFate : uint8_t {

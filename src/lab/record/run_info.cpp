@@ -27,10 +27,10 @@ json describe(const RunInfo& run) {
                       {"description", group.description},
                       {"shared_clock", group.shared_clock},
                       {"clocks_off", group.clocks_off},
-                      {"own_encoder", group.own_encoder}});
+                      {"own_encoder", group.own_encoder}, {"station_share", group.station_share}});
   json convoys = json::array();
   for (const ConvoyInfo& convoy : run.convoys)
-    convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}, {"drifts_ppm", convoy.drifts_ppm}});
+    convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}, {"drifts_ppm", convoy.drifts_ppm}, {"urgent", convoy.urgent}});
   return {
       {"version", kFormatVersion},
       {"mode", run.mode},
@@ -65,10 +65,10 @@ RunInfo interpret(const json& in) {
                           Duration{group.value("capture_us", 0)}, Duration{group.value("decode_us", 0)},
                           Duration{group.value("encode_us", 0)}, group.value("description", ""),
                           group.value("shared_clock", false), group.value("clocks_off", false),
-                          group.value("own_encoder", false)});
+                          group.value("own_encoder", false), group.value("station_share", 1.0)});
   for (const json& convoy : in.at("convoys"))
     run.convoys.push_back(
-        {convoy.at("group"), convoy.at("cars"), convoy.value("drifts_ppm", std::vector<double>())});
+        {convoy.at("group"), convoy.at("cars"), convoy.value("drifts_ppm", std::vector<double>()), convoy.value("urgent", false)});
   run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
   if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())
     run.wall_at_start = WallTime{std::chrono::seconds{wall.get<int64_t>()}};

@@ -73,6 +73,7 @@ void visit_direct(auto& direct, auto&& key) {
   key("shared", direct.shared, kShare);
   key("at_receiver", direct.at_receiver, kShare);
   key("channel_share", direct.channel_share, Limits{0.05, 1});
+  key("station_share", direct.station_share, Limits{0.03, 1});
   key("turns", direct.turns);
   key("priority", direct.priority);
   key("crowding", direct.crowding, Limits{0, 1000});
@@ -122,6 +123,7 @@ void visit_group(auto& group, auto&& key) {
   key("road_spacing_m", group.road_spacing_m, Limits{0, 1e5});
   key("road_speed_kmh", group.road_speed_kmh, Limits{0, 300});
   key("beacons", group.beacons);
+  key("urgent_share", group.urgent_share, kShare);
   key("cellular_alone", group.cellular_alone);
   key("cell", group.cell, Limits{0, 1000});
   key("names_cell", group.names_cell);

@@ -152,6 +152,7 @@ void check_channel(const TomlTable& table, const Group& group) {
     table.reject("road_speed_kmh", "needs a road; set road_spacing_m");
   if (group.channel == 0) {
     if (group.direct.nr_v2x) table.reject("channel", "must be 1 or more for NR-V2X");
+    if (group.direct.station_share < 1) table.reject("channel", "must be 1 or more for a station_share");
     if (group.road_spacing_m > 0 || group.beacons)
       table.reject(group.beacons ? "beacons" : "road_spacing_m", "needs a shared channel; set channel");
   } else if (std::min(group.channel, group.count) * group.cars > kChannelCarsMax) {

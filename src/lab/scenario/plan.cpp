@@ -171,6 +171,12 @@ std::vector<Span> watch_spans(const ConvoyPlan& plan, uint32_t position, uint32_
   return spans;
 }
 
+bool is_urgent(const Scenario& scenario, uint32_t convoy) {
+  const ConvoyPlace place = find_convoy(scenario, convoy);
+  const double share = scenario.groups[place.group].urgent_share;
+  return std::ceil((place.rank + 1) * share) > std::ceil(place.rank * share);
+}
+
 ConvoyPlan plan_convoy(const Scenario& scenario, uint32_t convoy) {
   const ConvoyPlace place = find_convoy(scenario, convoy);
   const Group& group = scenario.groups[place.group];

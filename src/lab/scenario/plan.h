@@ -61,6 +61,8 @@ struct ConvoyPlan {
   std::vector<CarPlan> cars;  // front to back; their ids are consecutive
 };
 
+// Whether `urgent_share` marks that convoy. The marked ones are spread evenly, from a group's first on.
+bool is_urgent(const Scenario& scenario, uint32_t convoy);
 ConvoyPlan plan_convoy(const Scenario& scenario, uint32_t convoy);  // the scenario must outlive it
 
 // When the car at `position` is alive and wants to watch the one at `sender`. It waits out the last frame of

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/frame.h"
+#include "base/trial.h"
 #include "lab/link/contention.h"
 #include "lab/link/direct.h"
 #include "lab/link/nr_pool.h"
@@ -16,8 +17,19 @@ namespace {
 constexpr double kRangeM = 200;    // beyond it, most packets are too weak to be decoded
 constexpr double kEarshotM = 500;  // and beyond this, all are
 
-// The share of the channel's time that one stream's feedback, notices and offers take.
-constexpr double kUpkeepLoad = 0.012;
+// The share of the channel's time that one stream's offers take, and each viewer's feedback and notices.
+constexpr double kOffersLoad = 0.004;
+constexpr double kViewerLoad = 0.004;
+
+// All traffic together may take this much, with its waits for access, but streams always have a little.
+#define kLoadMax TRIAL(TOTAL, 0.93)
+#define kLoadMaxInSlots TRIAL(TOTAL_NR, 0.93)
+constexpr double kRoomMin = 0.1;
+constexpr double kSensedShare = 0.7;  // of that time, where there are such waits
+// Other traffic is averaged over so many slots, and cars may go by what they were told as long ago.
+constexpr size_t kForeignSlots = 16;
+
+constexpr int kPlacesToKeepOne = 5;
 
 // A car reckons airtime by itself, and may differ from the channel's model by this much either way.
 constexpr double kReckoningError = 0.05;
@@ -51,14 +63,67 @@ Census::Census(const Group& group, const Propagation& propagation, double budget
       smallest_frame_bytes_max_(std::max<double>(
           kSmallestFrameBytes,
           record::least_bytes_per_s_max(group.cellular.overhead_bytes, budget_share) / group.video.fps)),
-      cars_(propagation.cars(), {.load = load_of(kSmallestFrameBytes)}),
+      cars_(propagation.cars(), {.load = least_load()}),
       heard_(cars_.size() * cars_.size()) {}
+
+bool Census::halves() const {
+  const VideoSpec& video = group_.video;
+  return video.adapts() && (video.built_in || !video.file.empty()) && video.fps > 29;
+}
+
+double Census::upkeep_load() const { return kOffersLoad + kViewerLoad * std::max(group_.receivers, 2U); }
+
+// With one viewer.
+double Census::least_load() const {
+  const VideoSpec& video = group_.video;
+  const double bytes = video.built_in || !video.file.empty() ? kLeanFrameBytes : kSmallestFrameBytes;
+  return (load_of(bytes) - upkeep_load()) / (halves() ? 2 : 1) + kOffersLoad + kViewerLoad;
+}
+
+Duration Census::on_air(size_t bytes) const {
+  return group_.direct.nr_v2x ? airtime_of(group_.direct, bytes) : Contention::time_on_air(group_.direct, bytes);
+}
+
+void Census::note_sent(uint32_t car, size_t bytes, Instant start) {
+  Car& sender = cars_[car];
+  for (; !sender.sent.empty() && start - sender.sent.front().first >= 1s; sender.sent.pop_front())
+    sender.sent_in_all -= sender.sent.front().second;
+  sender.sent_in_all += sender.sent.emplace_back(start, on_air(bytes)).second;
+  sender.sent_most = std::max(sender.sent_most, sender.sent_in_all);
+}
+
+void Census::note_busy(uint32_t car, Duration in_all) {
+  Car& each = cars_[car];
+  const Duration foreign = in_all - std::exchange(each.busy, in_all) - std::exchange(each.video_known, 0us);
+  const bool slots = group_.direct.nr_v2x && group_.direct.nr_v2x->described;
+  const double load = to_ms(foreign) / to_ms(record::kCrowdSlot) / (slots ? 1 : kSensedShare);
+  std::deque<double>& loads = each.foreign_loads;
+  loads.push_front(loads.empty() ? load : std::lerp(loads.front(), load, 1.0 / static_cast<double>(loads.size())));
+  if (loads.size() > kForeignSlots) loads.pop_back();
+}
+
+// What streams may take together. Cars go by what those in range have lately measured, so it has two bounds.
+Range Census::room_around(uint32_t car) const {
+  const DirectSpec& direct = group_.direct;
+  Range foreign{INFINITY, 0};
+  for (uint32_t other = 0; direct.gives_busy_share && other < cars_.size(); ++other) {
+    if (propagation_.distance_m(car, other) > kEarshotM) continue;
+    const std::deque<double>& loads = cars_[other].foreign_loads;
+    if (loads.size() < kForeignSlots / 2) foreign.low = 0;
+    for (const double load : loads) foreign = {std::min(foreign.low, load), std::max(foreign.high, load)};
+  }
+  const double most = direct.nr_v2x && direct.nr_v2x->described ? kLoadMaxInSlots : kLoadMax;
+  const auto room = [&](double load) {
+    return foreign.high == 0 ? direct.channel_share : std::min(direct.channel_share, std::max(most - load, kRoomMin));
+  };
+  return {(1 - kReckoningError) * room(foreign.high), (1 + kReckoningError) * room(foreign.low)};
+}
 
 double Census::load_of(double frame_bytes) const { return load_of(frame_bytes, packet_time(group_.direct)); }
 
 double Census::load_of(double frame_bytes, Duration each_packet) const {
   const double packets_per_s = std::ceil(frame_bytes / kPacketVideoBytes) * group_.video.fps;
-  return packets_per_s * to_seconds(each_packet) + kUpkeepLoad;
+  return packets_per_s * to_seconds(each_packet) + upkeep_load();
 }
 
 double Census::nominal_frame_bytes() const { return group_.video.bitrate_mbps * 1e6 / 8 / group_.video.fps; }
@@ -69,11 +134,14 @@ void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].left = false;
 }
 
-// A claim is believed only within what the promises allow, or a large one would excuse any wait.
+// A claim is believed only within what the promises allow, or what a hard scene has really taken. Else a large
+// one would excuse any wait.
 void Census::note_claim(uint32_t car, const wire::Claim& claim) {
   const double bytes = std::max(smallest_frame_bytes_max_, group_.video.adapts() ? 0 : nominal_frame_bytes());
-  const double most = load_of(bytes, packet_time_as_told(group_.direct));
-  cars_[car].load = std::clamp(claim.need.load_least, load_of(kSmallestFrameBytes), most);
+  const Duration each_packet = packet_time_as_told(group_.direct);
+  const double allowed = (load_of(bytes, each_packet) - upkeep_load()) / (halves() ? 2 : 1);
+  const double most = std::max(allowed, cars_[car].video_load * to_ms(each_packet) / to_ms(packet_time(group_.direct))) + upkeep_load();
+  cars_[car].load = std::min(std::max(claim.need.load_least, least_load()), most);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
   cars_[car].left = claim.standing < wire::Standing::kSending;
 }
@@ -94,8 +162,11 @@ record::Crowd Census::around(uint32_t car) const {
     crowd.range_bytes += sum(slots);
   }
   const double share = group_.direct.channel_share;
-  crowd.full = taken > 0 && taken + cars_[car].load > (1 - kReckoningError) * share;
-  const double video_load = std::max(0.0, share / (crowd.streams_in_earshot + 1.0) - kUpkeepLoad);
+  const Range room = room_around(car);
+  const double load = cars_[car].load;
+  const bool keeps_one = halves() && !group_.stands() && !cars_[car].urgent && kPlacesToKeepOne * load <= room.high;
+  crowd.full = taken > 0 && taken + (keeps_one ? 2 : 1) * load > room.low;
+  const double video_load = std::max(0.0, share / (crowd.streams_in_earshot + 1.0) - upkeep_load());
   crowd.equal_bytes_per_s =
       static_cast<uint64_t>(video_load / to_seconds(packet_time(group_.direct)) * kPacketVideoBytes);
   return crowd;
@@ -106,6 +177,7 @@ record::Places Census::places_around(uint32_t car, Instant now) const {
   const bool shrinks = group_.video.adapts() && large && nominal_load() > cars_[car].load;
   const bool judged = shrinks || (large && !group_.video.adapts());
   record::Places places{.streams_waiting = 1};
+  double heard_load = 0;
   double load = shrinks ? cars_[car].load : nominal_load();
   for (uint32_t other = 0; other < cars_.size(); ++other) {
     const Car& each = cars_[other];
@@ -116,15 +188,36 @@ record::Places Census::places_around(uint32_t car, Instant now) const {
     const bool ended = each.left || now - each.queued_at > kCaptureGapMax;
     if (!judged || ended || !is_steady(heard) || 2 * sum(heard) < sum(each.video_datagrams)) continue;
     ++places.streams_heard;
-    load = std::min(load, each.load);
+    heard_load += each.load;
   }
-  places.places =
-      std::max(1U, static_cast<uint32_t>((1 + kReckoningError) * group_.direct.channel_share / load));
+  if (places.streams_heard > 0) load = std::min(load, heard_load / places.streams_heard);
+  places.places = std::max(1U, static_cast<uint32_t>(room_around(car).high / load));
   return places;
+}
+
+record::Air Census::air_around(uint32_t car) const {
+  record::Air air{.sent_most = cars_[car].sent_most};
+  double unskipped = 0;
+  for (uint32_t other = 0; other < cars_.size(); ++other) {
+    const Car& each = cars_[other];
+    if (propagation_.distance_m(car, other) >= kEarshotM) continue;
+    const bool urgent = each.urgent && other != car;
+    air.may_give_way |= urgent && sum(each.waiting_offers) > 0 && group_.stands() && !cars_[car].urgent;
+    if (sum(each.video_bytes) == 0 && other != car) continue;
+    air.streams_urgent += urgent ? 1 : 0;
+    unskipped += 2 * each.load - kOffersLoad - kViewerLoad;
+  }
+  air.tight = unskipped > room_around(car).low;
+  return air;
 }
 
 void Census::next_slot() {
   for (Car& car : cars_) {
+    car.sent_most = 0us;
+    if (const uint32_t datagrams = sum(car.video_datagrams); datagrams > 0) {
+      const double load = datagrams * to_seconds(packet_time(group_.direct));
+      car.video_load = std::max(load, std::lerp(car.video_load, load, 1.0 / kForeignSlots));
+    }
     for (Slots* slots : {&car.video_bytes, &car.video_datagrams, &car.waiting_offers}) shift(*slots);
   }
   for (Slots& slots : heard_) shift(slots);

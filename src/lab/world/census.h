@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 
 #include "lab/link/propagation.h"
 #include "lab/record/metered.h"
@@ -19,11 +20,17 @@ class Census {
   void note_video_queued(uint32_t car, Instant at) { cars_[car].queued_at = at; }
   void note_video(uint32_t car, size_t bytes);
   void note_video_heard(uint32_t from, uint32_t by) { ++heard_[from * cars_.size() + by].front(); }
+  // A datagram of any kind, and then for each car that has sent or decoded it, if it is video.
+  void note_sent(uint32_t car, size_t bytes, Instant start);
+  void note_video_known(uint32_t car, size_t bytes) { cars_[car].video_known += on_air(bytes); }
+  void note_busy(uint32_t car, Duration in_all);  // for which it has sensed the channel, once in each slot
+  void set_urgent(uint32_t car) { cars_[car].urgent = true; }  // its viewers' wishes, by the scenario
   void note_claim(uint32_t car, const wire::Claim& claim);
 
   // What that car has had around it in the last second. The caller fills in the time and the car's id.
   record::Crowd around(uint32_t car) const;
   record::Places places_around(uint32_t car, Instant now) const;
+  record::Air air_around(uint32_t car) const;
   void next_slot();  // every record::kCrowdSlot
 
  private:
@@ -35,7 +42,21 @@ class Census {
     Instant queued_at = kLongAgo;
     double load = 0;    // of its smallest frames
     bool left = false;  // since its last video, it has said that it has no place
+    bool urgent = false;
+    double video_load = 0;  // what it really took, when it last sent
+    Duration busy{};
+    Duration video_known{};           // in this slot
+    std::deque<double> foreign_loads;  // a running mean, at each of the last slots; the newest first
+    std::deque<std::pair<Instant, Duration>> sent;  // in the last second
+    Duration sent_in_all{};
+    Duration sent_most{};  // in this slot
   };
+
+  bool halves() const;
+  double upkeep_load() const;
+  double least_load() const;
+  Duration on_air(size_t bytes) const;
+  Range room_around(uint32_t car) const;
 
   double load_of(double frame_bytes) const;
   double load_of(double frame_bytes, Duration each_packet) const;

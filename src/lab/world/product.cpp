@@ -164,6 +164,7 @@ car::Config Product::car_config(CarId car) const {
   config.policy.shared_clock = group.shared_clock_ms > 0;
   config.policy.radio_delay_min = from_ms(group.direct.delay_ms.low);
   config.policy.channel = channel_settings(group);
+  if (group.direct.station_share < 1) config.policy.channel.station_share = group.direct.station_share;
   return config;
 }
 

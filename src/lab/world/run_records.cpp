@@ -102,9 +102,10 @@ record::RunInfo run_info(const Scenario& scenario, const std::string& mode) {
          group.video.fps, group.video.file.empty(), group.video.adapts(), from_ms(group.video.capture_ms),
          group.video.decode_time(), from_ms(group.video.encode_ms), describe(scenario, group),
          group.shared_clock_ms > 0, clock_error_ms_max(scenario, group) > group.shared_clock_ms,
-         group.video.built_in || !group.video.file.empty()});
+         group.video.built_in || !group.video.file.empty(), group.direct.station_share});
   for (uint32_t convoy = 0; convoy < scenario.convoy_count(); ++convoy) {
     record::ConvoyInfo& added = info.convoys.emplace_back(record::ConvoyInfo{group_of(scenario, convoy)});
+    added.urgent = is_urgent(scenario, convoy);
     for (uint32_t position = 0; position < scenario.groups[added.group].cars; ++position)
       added.cars.push_back(car_at(scenario, convoy, position));
     if (const Range& drift = scenario.groups[added.group].clock_drift_ppm; drift.low == drift.high) continue;

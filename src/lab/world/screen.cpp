@@ -4,6 +4,17 @@
 
 namespace sidelink::lab {
 
+namespace {
+
+// Lab cars have no pose, so they are told that they stand.
+wire::Wish wish_of(const CarContext& context) {
+  const CarPlace place = place_of(context.scenario, context.plan.id);
+  if (is_urgent(context.scenario, place.convoy)) return wire::Wish::kUrgent;
+  return context.scenario.groups[place.group].stands() ? wire::Wish::kIdle : wire::Wish::kOrdinary;
+}
+
+}  // namespace
+
 EmulatedScreen::EmulatedScreen(const CarContext& context, node::CarProcess& car, CarId sender,
                                std::vector<Span> spans)
     : context_(context), car_(car), sender_(sender), spans_(std::move(spans)) {
@@ -91,7 +102,7 @@ void EmulatedScreen::advance(RunTime now) {
     display_ = {};
   }
   if (watching_ || span_ == spans_.size() || now < spans_[span_].from) return;
-  watching_ = car_.change().watch(sender_, car_.now()).has_value();
+  watching_ = car_.change().watch(sender_, car_.now(), wish_of(context_)).has_value();
   SIDELINK_ASSERT(watching_);
 }
 

@@ -50,6 +50,8 @@ SharedRadio::SharedRadio(const Scenario& scenario, ConvoyRange convoys, record::
 }
 
 void SharedRadio::add(EmulatedConvoy& convoy) {
+  for (uint32_t position = 0; is_urgent(scenario_, convoy.plan().index) && position < group_.cars; ++position)
+    census_.set_urgent(static_cast<uint32_t>(convoys_.size()) * group_.cars + position);
   convoys_.push_back(&convoy);
   convoy.share(*this);
 }
@@ -84,14 +86,16 @@ void SharedRadio::send_beacon() {
 }
 
 void SharedRadio::take_census() {
+  for (uint32_t car = 0; car < queued_.size(); ++car) census_.note_busy(car, channel_->busy_time(car));
   for (uint32_t car = 0; car < queued_.size(); ++car) {
     const CarPlan& plan = convoys_[car / group_.cars]->plan().cars[car % group_.cars];
-    if (plan.sessions.empty()) continue;
     const auto add = [&](auto count) {
       count.at = recorded(census_at_);
       count.car = plan.id;
       recorder_.add(count);
     };
+    if (!plan.sessions.empty() || group_.direct.station_share < 1) add(census_.air_around(car));
+    if (plan.sessions.empty()) continue;
     add(census_.around(car));
     add(census_.places_around(car, recorded(census_at_)));
   }
@@ -117,7 +121,10 @@ void SharedRadio::deliver(const Medium::Outcome& outcome, const Queued& queued) 
   EmulatedConvoy& home = *convoys_[outcome.from / group_.cars];
   const uint32_t position = outcome.from % group_.cars;
   const bool video = wire::kind_of(queued.datagram) == wire::Kind::kVideo;
-  if (video) census_.note_video(outcome.from, queued.datagram.size());
+  const size_t bytes = queued.datagram.size();
+  if (!outcome.dropped) census_.note_sent(outcome.from, bytes, recorded(outcome.start));
+  if (video) census_.note_video(outcome.from, bytes);
+  if (video) census_.note_video_known(outcome.from, bytes);
   if (const std::optional<wire::Offer> offer = wire::parse_offer(queued.datagram))
     census_.note_claim(outcome.from, offer->claim);
   const double street_loss = home.loss_chance(position, outcome.start);
@@ -132,9 +139,11 @@ void SharedRadio::deliver(const Medium::Outcome& outcome, const Queued& queued) 
     if (&convoy == &home && home.are_linked(position, seat)) {
       const auto lost = [&](RunTime part) { return home.lost(position, seat, part); };
       if (std::ranges::none_of(outcome.earlier, lost)) at_home.at(seat) = arrival;
+      if (video && !lost(outcome.start)) census_.note_video_known(car, bytes);
     } else if (!dice[kFade][car].chance(street_loss)) {
       convoy.overhear(seat, arrival, queued.datagram);
       if (video) census_.note_video_heard(outcome.from, car);
+      if (video) census_.note_video_known(car, bytes);
     }
   }
   home.aired(position, queued.sent, queued.datagram, outcome.start, std::span(at_home).first(group_.cars));

@@ -46,7 +46,7 @@ inline int64_t nanoseconds_of(std::chrono::steady_clock::time_point time) {
 }
 
 static_assert(SIDELINK_CODEC_OTHER == static_cast<int>(Codec::kOther) &&
-                  SIDELINK_NARROWING_HARD_PICTURE == static_cast<int>(Narrowing::kHardPicture),
+                  SIDELINK_NARROWING_HALF_RATE == static_cast<int>(Narrowing::kHalfRate),
               "the library's lists are in the order of ours");
 
 // The car's software never sees tiles: it gets pictures, or plain VP8.
@@ -56,7 +56,7 @@ inline SidelinkCodec codec_of(Codec codec) {
 
 inline SidelinkCoverage plain_coverage(const Coverage& coverage) {
   const auto [x, y, width, height] = coverage.window;
-  const Narrowing cause = coverage.cause <= Narrowing::kHardPicture ? coverage.cause : Narrowing::kNone;
+  const Narrowing cause = coverage.cause <= Narrowing::kHalfRate ? coverage.cause : Narrowing::kNone;
   return {coverage.picture_width,
           coverage.picture_height,
           x,

@@ -114,6 +114,8 @@ void Vehicle::set_location(const Location& location, double metres_per_second, C
 void Vehicle::set_cell(const std::string& name) { check(sidelink_set_cell(handle(), name.c_str())); }
 void Vehicle::set_service(bool available) { check(sidelink_set_service(handle(), available)); }
 void Vehicle::set_radio_suspended(const char* cause) { check(sidelink_set_radio_suspended(handle(), cause)); }
+void Vehicle::set_urgent(bool urgent) { check(sidelink_set_urgent(handle(), urgent)); }
+
 void Vehicle::set_channel_busy(double share) { check(sidelink_set_channel_busy(handle(), share)); }
 void Vehicle::set_location(const Location& location) { set_location(location, -1, Clock::now()); }
 

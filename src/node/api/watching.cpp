@@ -25,6 +25,13 @@ bool sidelink_watch_ahead(SidelinkVehicle* vehicle, const SidelinkViewer* viewer
   });
 }
 
+bool sidelink_set_urgent(SidelinkVehicle* vehicle, bool urgent) {
+  return attempt({vehicle}, [&] {
+    vehicle->service->watching().set_urgent(urgent);
+    return Result<>();
+  });
+}
+
 bool sidelink_stop_watching_ahead(SidelinkVehicle* vehicle) {
   return attempt({vehicle}, [&] {
     vehicle->service->watching().unwatch({});

@@ -217,6 +217,15 @@ HttpReply put_channel(CarService& service, const HttpRequest& request) {
   return answer(service, object_of(request, {"busy"}).and_then(apply), kBadRequest);
 }
 
+HttpReply put_urgency(CarService& service, const HttpRequest& request) {
+  const auto apply = [&](const Json& body) -> Result<> {
+    if (!body.value("urgent", Json()).is_boolean()) return fail("urgent must be true or false");
+    service.watching().set_urgent(body["urgent"]);
+    return {};
+  };
+  return answer(service, object_of(request, {"urgent"}).and_then(apply), kBadRequest);
+}
+
 HttpReply put_horizon(CarService& service, const HttpRequest& request) {
   const auto apply = [&](const Json& body) -> Result<> {
     if (!body.value("x", Json()).is_number() || !body.value("y", Json()).is_number())
@@ -295,6 +304,7 @@ std::vector<Route> local_api_routes(CarService& service, const OwnUsers& users) 
           route(Method::kPut, "/v1/position", put_position),
           route(Method::kPut, "/v1/service", put_service),
           route(Method::kPut, "/v1/channel", put_channel),
+          route(Method::kPut, "/v1/urgency", put_urgency),
           route(Method::kPut, "/v1/horizon", put_horizon),
           route(Method::kDelete, "/v1/horizon", delete_horizon),
           route(Method::kPut, "/v1/streaming", put_streaming),

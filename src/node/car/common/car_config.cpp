@@ -35,6 +35,7 @@ void read_direct(const TomlTable& table, CarConfig& config) {
   car::ChannelSettings& channel = config.policy->channel;
   channel.rate_mbps = config.radio_mbps;
   channel.share = table.number("channel_percent", channel.share * 100, 5, 100) / 100;
+  if (table.has("station_percent")) channel.station_share = table.number("station_percent", 0, 3, 100) / 100;
   channel.turns = table.boolean("turns", channel.turns);
   config.direct.voice_priority = channel.priority = table.boolean("priority", channel.priority);
   if (table.has("slots")) {

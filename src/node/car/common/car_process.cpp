@@ -203,6 +203,7 @@ void CarProcess::send_output() {
     follow_modem();
   }
   if (!output.direct.empty()) {
+    core_.keep_to_limit(now());
     for (const Address& to : links_.direct_to)
       for (const Bytes& datagram : output.direct) links_.direct.send(to, datagram, kNever);
     links_.direct.flush();

@@ -70,8 +70,7 @@ Result<> LinksPart::set_channel_busy(double share) {
 void LinksPart::follow_city() { car_.cellular->set_relays(relay_addresses(*car_.city)); }
 
 void LinksPart::follow_settings() {
-  if (!survey_ && !car_.config.direct.interface.empty() &&
-      with_settings(*car_.config.policy, car_.process->core().settings()).direct_resend)
+  if (!survey_ && !car_.config.direct.interface.empty())
     survey_.emplace(car_.config.direct.interface,
                     [this](double share) { std::ignore = set_channel_busy(share); });
 }

@@ -76,6 +76,10 @@ Result<> WatchingPart::watch(const Target& target, const std::optional<std::stri
   });
 }
 
+void WatchingPart::set_urgent(bool urgent) {
+  ask(car_.network.loop(), [&] { car_.process->change().set_urgent(urgent, car_.process->now()); });
+}
+
 // A viewer's outlet comes back to be destroyed here, so that no callback follows.
 bool WatchingPart::unwatch(const Target& target) {
   std::promise<void> ended;  // as it goes, after the outlet

@@ -19,6 +19,7 @@ class WatchingPart {
   // An output that is named drops what it was showing. None: the first that is free.
   Result<> watch(const Target& target, const std::optional<std::string>& output,
                  Instant asked = system_now());
+  void set_urgent(bool urgent);
   bool unwatch(const Target& target);
   void await_viewers(const std::optional<Target>& target);  // that other threads are ending. None: all
   std::string name_of_output(const Screen* screen) const;

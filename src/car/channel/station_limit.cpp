@@ -1,0 +1,44 @@
+#include "car/channel/station_limit.h"
+
+#include <algorithm>
+
+namespace sidelink::car {
+namespace {
+
+// A datagram may wait for its turn and for the radio, and so be on the air in a later second.
+constexpr Duration kCountedFor = 1s + 70ms;
+
+// Video stops at this part of the limit, and aims at a lower one, since frames vary.
+constexpr double kVideoPart = 0.94;
+constexpr double kVideoPartAimed = 0.8;
+
+// From this busy share on, a station sends for one part in kSteepness x (busy - kBusy) / busy of the time.
+constexpr double kBusy = 0.62;
+constexpr double kSteepness = 4000;
+
+}  // namespace
+
+void StationLimit::note_busy(double busy_share) {
+  share_ = busy_share > kBusy ? std::min(share_most_, busy_share / (kSteepness * (busy_share - kBusy))) : share_most_;
+}
+
+double StationLimit::video_share() const { return kVideoPartAimed * share_; }
+
+bool StationLimit::has_room(Duration airtime, double share, Instant now) {
+  for (; !sent_.empty() && now - sent_.front().first > kCountedFor; sent_.pop_front())
+    taken_ -= sent_.front().second;
+  return to_seconds(taken_ + airtime) <= share;
+}
+
+bool StationLimit::take(Duration airtime, Instant now) {
+  if (!has_room(airtime, share_, now)) return false;
+  sent_.emplace_back(now, airtime);
+  taken_ += airtime;
+  return true;
+}
+
+bool StationLimit::has_room_for_video(Duration airtime, Instant now) {
+  return has_room(airtime, kVideoPart * share_, now);
+}
+
+}  // namespace sidelink::car
