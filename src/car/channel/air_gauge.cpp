@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -24,7 +22,7 @@ constexpr double kSensedShare = 0.7;
 // Collisions grow quickly above this load, whatever share the streams are allowed.
 constexpr double kLoadMax = 0.7;
 constexpr double kLoadMaxInSlots = 0.5;  // where nothing announces a resend, and nobody listens first
-#define kLoadMaxInCompany TRIAL(COMPANY, 0.95)
+constexpr double kLoadMaxInCompany = 0.95;
 constexpr double kNearlyFull = 0.85;     // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.

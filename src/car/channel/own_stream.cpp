@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
 #include "wire/direct.h"
 
 namespace sidelink::car {
@@ -80,7 +79,8 @@ void OwnStream::learn_true_size(double bytes) {
   true_airtime_ += from_ms(to_ms(airtime_.of_frame(seen) - true_airtime_) / kTrueSizeMemory);
 }
 
-bool OwnStream::can_halve() const { return narrows_ && keeps_true_ && 2 * period_s_ <= kHalvedPeriodMaxS && TRIAL(HALVE, 1) > 0; }
+// In slots an older reference pushes a frame over its reserved block, which costs more than the skipping saves.
+bool OwnStream::can_halve() const { return narrows_ && keeps_true_ && (halving_frees_time_ || limit_) && 2 * period_s_ <= kHalvedPeriodMaxS; }
 
 bool OwnStream::skips(Instant capture) {
   // A picture that is skipped does not make the camera slower.
@@ -91,7 +91,7 @@ bool OwnStream::skips(Instant capture) {
 }
 
 double OwnStream::least_frame_bytes() const {
-  return std::max<double>(keeps_true_ ? TRIAL(LEAN, 2200) : kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
+  return std::max<double>(keeps_true_ ? kLeanFrameBytes : kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
 }
 
 void OwnStream::set_viewers(size_t count) { viewers_ = count > 0 ? count : viewers_; }

@@ -9,7 +9,7 @@ namespace sidelink::car {
 
 class OwnStream {
  public:
-  explicit OwnStream(const ChannelSettings& settings) : airtime_(settings) {}
+  explicit OwnStream(const ChannelSettings& settings) : airtime_(settings), halving_frees_time_(!settings.slots) {}
 
   // `full_bytes_per_s` is 0 if the source does not declare it. It is never narrowed below
   // `least_bytes_per_s`, unless it skips pictures. `keeps_true` is as in SourceInfo.
@@ -40,6 +40,7 @@ class OwnStream {
   double least_frame_bytes() const;  // that may be asked for
   double usual_frame_bytes() const { return bytes_per_s() * period_s_; }
   double true_frame_bytes() const { return std::max(true_bytes_, least_frame_bytes()); }
+  bool can_halve() const;
   bool narrows() const { return narrows_; }
   Duration expected_length(const SourceFrame& first_piece) const;
 
@@ -52,7 +53,6 @@ class OwnStream {
   const Turn& turn() const { return turn_; }
 
  private:
-  bool can_halve() const;
   void learn_true_size(double bytes);
   double upkeep_load() const;
   Duration limited(Duration each_picture) const;
@@ -60,6 +60,7 @@ class OwnStream {
   double load_of(Duration each_picture) const;
 
   Airtime airtime_;
+  bool halving_frees_time_;
   double full_bytes_per_s_ = 0;
   double least_bytes_per_s_ = 0;
   bool narrows_ = false;

@@ -61,6 +61,7 @@ class SharedChannel {
   void note_wanted(Instant now) { place_.note_wanted(own_.need(), now); }
   void leave(Instant now) { place_.leave(now); }  // its place, or the queue
   void note_offered(StreamId stream) { place_.note_offered(stream); }
+  wire::Wish wish() const { return place_.wish(); }
   wire::Standing standing() const { return place_.standing(); }
   bool has_place() const { return place_.usable(); }
   std::optional<double> fair_bytes_per_s(Instant now) const;  // none: its full rate
@@ -77,7 +78,7 @@ class SharedChannel {
 
   // False if the car's limit has no room for the piece, or had none for an earlier one of its frame.
   bool has_airtime_for(const SourceFrame& piece, uint8_t index, Instant now);
-  // Drops the messages and resends for which that limit has no room.
+  // Drops the datagrams for which that limit has no room.
   void keep_to_limit(std::vector<Bytes>& datagrams, Instant now);
 
   // True if the piece has to wait for its turn, and has been kept. take_piece() gives it back.
@@ -112,7 +113,6 @@ class SharedChannel {
   Instant next_gap(Instant now);                    // for routine feedback
   uint32_t frames_per_feedback(Duration interval, Instant now) const;  // of frames that come so far apart
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
-  bool is_thronged(Instant now) const { return streams_on_air(now) >= 8; }
   bool hears_offers(Instant now) const;
 
   AirGauge& air() { return air_; }
@@ -144,6 +144,7 @@ class SharedChannel {
   Instant room_reviewed_at_ = kLongAgo;
   Instant halving_needed_at_ = kLongAgo;
   bool frame_over_limit_ = false;
+  Duration video_paid_{};  // to the limit, and not yet sent
   bool latency_measured_ = false;
   FrameNumber damaged_frame_ = 0;  // the newest
   double damaged_share_ = 0;       // of recent frames

@@ -3,7 +3,6 @@
 #include <cmath>
 #include <utility>
 
-#include "base/trial.h"
 #include "wire/direct.h"
 #include "wire/packet.h"
 
@@ -68,7 +67,7 @@ void SlotPlan::review(Duration period, double frame_bytes, bool in_company) {
   const auto block = static_cast<double>(slots_.block_bytes);
   const Duration round = kReservationsForVideo * period;
   const Duration beacons = kBeaconPeriod * ((round + kBeaconPeriod / 2) / kBeaconPeriod);
-  if (bytes <= (in_company ? TRIAL(HUNDRED, 2) : std::min(1.0, TRIAL(HUNDRED, 2))) * block && std::chrono::abs(round - beacons) < kPeriodChangeBorne) {
+  if (bytes <= (in_company ? 2 : 1) * block && std::chrono::abs(round - beacons) < kPeriodChangeBorne) {
     bytes = kReservationsForVideo * block;
     period = beacons;
   }

@@ -1,12 +1,10 @@
 #include "car/receiving/receiver.h"
 
-#include "base/trial.h"
-
 namespace sidelink::car {
 namespace {
 
 constexpr Duration kFeedbackGap = 100ms;
-constexpr Duration kFeedbackGapCrowded = 225ms;  // a little longer than between two acknowledgements
+constexpr Duration kFeedbackGapCrowded = 225ms;
 
 // A new receiver sends feedback this many times as often, to tighten its clock bound and get its credit.
 constexpr int kYoungFeedbacks = 5;
@@ -168,7 +166,7 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
 // At once, because only the newest arrival is reported, and the next relay's may follow soon.
 void Receiver::report_echo(SiteId via, Instant now) {
   // Among other streams it would land in somebody's frame.
-  if (context_.channel.is_crowded(now) && TRIAL(ECHO, 1) > 0) {
+  if (context_.channel.is_crowded(now)) {
     feedback_wait_.begin(context_.channel.next_gap(now), kRoutineWaitMax);
   } else {
     send_direct(compose(now), now);
@@ -320,9 +318,9 @@ void Receiver::keep_sender_told(Instant now) {
       (!detector_.could_collide(now) || channel.gap_has_come(feedback_wait_, now))) {
     feedback_wait_ = {};
     acknowledged_ = decoded;
-    // On a shared channel, an acknowledgement stands in for the feedback that would soon be due.
     wire::Feedback feedback = compose(now);
-    if (!crowded || feedback_at_ - now < kFeedbackGapCrowded / 4 || TRIAL(ACK, 70) == 0) {
+    // Acknowledgements are many, and so are kept short. One stands in for the feedback that would soon be due.
+    if (!crowded || feedback_at_ - now < kFeedbackGapCrowded / 4) {
       if (crowded) feedback_at_ = now;
       feedback.sightings = channel.sightings(stream_, now);
     }
@@ -426,7 +424,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     // Airtime is not free, so on a settled link only every second feedback asks for a notice.
     const Duration since_notice = now - last_direct_notice_;
     const bool crowded = context_.channel.is_crowded(now);
-    const Duration gap = crowded ? (context_.channel.is_thronged(now) ? from_ms(TRIAL(FB, 225)) : kFeedbackGapCrowded) : kFeedbackGap;
+    const Duration gap = crowded ? kFeedbackGapCrowded : kFeedbackGap;
     const bool young = now - joined_at_ < kYouth;
     feedback.notice_wanted = since_notice > gap || young || feedback.searching;
     if (feedback.notice_wanted) feedback.clock_gain = clock_.gain(frame_clock_.newest_capture());

@@ -1,7 +1,5 @@
 #include "car/sending/advertiser.h"
 
-#include "base/trial.h"
-
 namespace sidelink::car {
 namespace {
 
@@ -27,7 +25,7 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
   if (new_standing && in_company) quick_left_ = kFirstOffers;
   const bool placed = context_.pose && !context_.pose->expired(now);
   const bool quick = vacancy != Vacancy::kNone && !placed && !in_company;
-  const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place() && !(TRIAL(OFF, 0) > 0 && context_.channel.is_thronged(now));
+  const bool joinable = vacancy != Vacancy::kNone && context_.channel.has_place();
   const Duration gap = quick ? kOfferGapQuick : joinable ? kOfferGapOnAir : kOfferGap;
   if (quick_left_ == 0 && hailed_left_ == 0 && !new_standing && now - sent_at_ < gap) return;
 

@@ -253,7 +253,8 @@ ReferenceState Sender::references(Instant capture) {
   // Until then all are key frames, which say little of the rest.
   context_.channel.note_asked(begun() ? state.bytes_wanted : 0);
   if (!begun()) return state;
-  state.skip_wanted = state.small && context_.channel.skips(capture);
+  const bool hurries = context_.channel.wish() == wire::Wish::kUrgent && key_wanted(capture);
+  state.skip_wanted = state.small && !hurries && context_.channel.skips(capture);
   if (state.skip_wanted) return state;
   // A frame that is usually no larger than the smallest must not be asked to shrink after a dropped picture.
   const bool may_shrink =

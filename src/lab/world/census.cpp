@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/frame.h"
-#include "base/trial.h"
 #include "lab/link/contention.h"
 #include "lab/link/direct.h"
 #include "lab/link/nr_pool.h"
@@ -22,9 +21,9 @@ constexpr double kOffersLoad = 0.004;
 constexpr double kViewerLoad = 0.004;
 
 // All traffic together may take this much, with its waits for access, but streams always have a little.
-#define kLoadMax TRIAL(TOTAL, 0.93)
-#define kLoadMaxInSlots TRIAL(TOTAL_NR, 0.93)
-constexpr double kRoomMin = 0.1;
+constexpr double kLoadMax = 0.93;
+constexpr double kLoadMaxInSlots = 0.85;
+constexpr double kRoomMin = 0.08;
 constexpr double kSensedShare = 0.7;  // of that time, where there are such waits
 // Other traffic is averaged over so many slots, and cars may go by what they were told as long ago.
 constexpr size_t kForeignSlots = 16;
@@ -68,7 +67,8 @@ Census::Census(const Group& group, const Propagation& propagation, double budget
 
 bool Census::halves() const {
   const VideoSpec& video = group_.video;
-  return video.adapts() && (video.built_in || !video.file.empty()) && video.fps > 29;
+  const bool slots = group_.direct.nr_v2x && group_.direct.nr_v2x->described && group_.direct.station_share == 1;
+  return video.adapts() && (video.built_in || !video.file.empty()) && video.fps > 29 && !slots;
 }
 
 double Census::upkeep_load() const { return kOffersLoad + kViewerLoad * std::max(group_.receivers, 2U); }

@@ -1,6 +1,5 @@
 #include "lab/world/shared_radio.h"
 
-#include "base/trial.h"
 #include "lab/link/contention.h"
 #include "lab/link/nr_channel.h"
 #include "lab/scenario/keys.h"
@@ -158,7 +157,6 @@ void SharedRadio::advance(RunTime now) {
     } else if (const std::optional<Medium::Outcome> outcome = channel_->step()) {
       std::deque<Queued>& queue = queued_[outcome->from][outcome->category];
       const Queued& queued = queue.front();
-      if (TRIAL(AIRLOG, 0) > 0) fprintf(stderr, "A %ld %ld %u %d %zu %d %ld\n", outcome->start.count(), outcome->end.count(), outcome->from, queued.datagram.empty() ? -1 : wire::is_request(queued.datagram) ? -2 : int(*wire::kind_of(queued.datagram)), queued.datagram.size(), int(std::ranges::count(outcome->heard_by, outcome->from + 1)), queued.sent.count());
       queued.datagram.empty() ? count_beacon(*outcome, queued.sent) : deliver(*outcome, queued);
       queue.pop_front();
     }

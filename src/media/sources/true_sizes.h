@@ -7,15 +7,14 @@
 #include <optional>
 
 #include "base/time.h"
-#include "base/trial.h"
 
 namespace sidelink::media {
 
 // `reference_age` is from its reference's capture to its own, and none for a key frame.
 inline double true_frame_bytes(std::optional<Duration> reference_age) {
-  const double kNextPictureBytes = 2120 * TRIAL(SCALE, 1);  // a thirtieth of a second after its reference
+  constexpr double kNextPictureBytes = 2120;  // a thirtieth of a second after its reference
   constexpr double kGrowthWithAge = 0.38;
-  const double kKeyBytes = 6550 * TRIAL(SCALE, 1);
+  constexpr double kKeyBytes = 6550;
   if (!reference_age) return kKeyBytes;
   return std::min(kKeyBytes, kNextPictureBytes * std::pow(30 * to_seconds(*reference_age), kGrowthWithAge));
 }
