@@ -1,5 +1,6 @@
-// What the built-in encoder's frames of a clip really take, by the size that is asked for and the age of their
-// reference. media/sources/true_sizes.h is fitted to these figures, and must follow when the encoder changes.
+// What the built-in encoder's frames of a clip really take, by the size that is asked for and the age of
+// their reference. media/sources/true_sizes.h is fitted to these figures, and must follow when the encoder
+// changes.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

@@ -8,8 +8,14 @@
 namespace sidelink {
 
 // Why a frame is reduced.
-enum class Narrowing : uint8_t { kNone, kLoss, kSlowRadio, kSharedChannel, kSlowComputer, kHardPicture,
- kHalfRate,  // as kSharedChannel, and every second picture is skipped too
+enum class Narrowing : uint8_t {
+  kNone,
+  kLoss,
+  kSlowRadio,
+  kSharedChannel,
+  kSlowComputer,
+  kHardPicture,
+  kHalfRate,  // as kSharedChannel, and every second picture is skipped too
 };
 
 constexpr std::string_view describe(Narrowing cause) {

@@ -182,7 +182,8 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
   if (feedback.delivered) put_delivered(out, *feedback.delivered);
   if (!feedback.requests.empty()) put_requests(out, feedback);
   const bool gains = feedback.clock_gain > 0us || feedback.resends;
-  if (gains || feedback.trouble != ViewTrouble::kNone || feedback.wish != Wish::kOrdinary || !feedback.sightings.empty()) {
+  if (gains || feedback.trouble != ViewTrouble::kNone || feedback.wish != Wish::kOrdinary ||
+      !feedback.sightings.empty()) {
     out.put(feedback.trouble);
     out.put(feedback.wish);
   }

@@ -89,7 +89,7 @@ struct Feedback {
   std::vector<Request> requests;
 
   ViewTrouble trouble{};            // why it has shown nothing for a while; only on the direct link
-  Wish wish = Wish::kOrdinary;  // only on the direct link
+  Wish wish = Wish::kOrdinary;      // only on the direct link
   std::vector<Sighting> sightings;  // only on the direct link
   // How much later a shared clock lets its deadlines be. Only on the direct link, with `notice_wanted`.
   Duration clock_gain{};

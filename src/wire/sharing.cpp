@@ -63,7 +63,7 @@ Wish get_wish(ByteReader& in) {
 
 Claim get_claim(ByteReader& in) {
   Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in), in.get<uint64_t>(),
-                    in.get<uint8_t>() * kAgoUnit};
+              in.get<uint8_t>() * kAgoUnit};
   claim.need.load_small = std::min(in.get<uint16_t>() / kLoadUnits, claim.need.load_most);
   claim.wish = get_wish(in);
   if (const auto foreign = in.get<uint8_t>(); foreign != kNotMeasured)

@@ -34,7 +34,7 @@ enum class Wish : uint8_t {
 struct Need {
   double load_least = 0;  // of its smallest frames, at the lowest frame rate that it can take
   double load_most = 0;
-  Duration period{};  // between its frames, in units of 4 us
+  Duration period{};      // between its frames, in units of 4 us
   double load_small = 0;  // of its smallest frames with none skipped, if that is more. Sightings lack it
 
   bool halves() const { return load_small > load_least; }

@@ -232,6 +232,7 @@ TEST_F(Recovery, ASlowSpellIsForgottenHoweverSlowItWasAndWhicheverCarHadIt) {
 
 // As on a thin uplink, or in a cell that drops large datagrams.
 TEST_F(Recovery, RepairsStopWhileOnlySmallMessagesAreInTimeAndThenResume) {
+  int moves_most = 0;
   for (const bool lost : {false, true}) {
     SCOPED_TRACE(lost);
     begin_with(3);
@@ -245,11 +246,12 @@ TEST_F(Recovery, RepairsStopWhileOnlySmallMessagesAreInTimeAndThenResume) {
     trip->run(15s);
     EXPECT_EQ(trip->sent[Kind::kUpload], uploads);
     EXPECT_LE(moves_counted(), 2);
-    known_bug([&] { EXPECT_LE(moves(), 2); });
+    moves_most = std::max(moves_most, static_cast<int>(moves()));
     trip->drops = [](const Datagram&) { return false; };
     trip->extra_delay = [](const Datagram&) { return 0ms; };
     expect_repairs_to_resume_for(2s);
   }
+  known_bug([&] { EXPECT_LE(moves_most, 2); });
 }
 
 TEST_F(Recovery, ARelayThatMakesOnlyRepairsLateIsLeftThoughTheyAreSecondsApart) {

@@ -28,45 +28,35 @@ TEST_F(Sharing, StreamsThatOnlyOurReceiversOrNeighboursHearAreCounted) {
 }
 
 struct DetailedScene : Sharing {
-  // Of 300 pictures on a full channel, how many are sent.
-  int send_frames_of(uint16_t packets, bool skips) {
-    return send_frames(kPlaces - 1, skips, [=](int, double) { return packets; });
+  // On a full channel.
+  void send_frames_of(uint16_t packets) {
+    send_frames(kPlaces - 1, [=](int, double) { return packets; });
   }
 
-  int send_frames(int others, bool skips,
-                  const std::function<uint16_t(int frame, double asked)>& packets_in) {
-    int sent = 0;
+  void send_frames(int others, const std::function<uint16_t(int frame, double asked)>& packets_in) {
     for (int frame = 0; frame < 300; ++frame, now += kPeriod) {
       hear_offers(1, others, Standing::kSending);
       const double bytes = channel.fair_bytes_per_s(now).value() * to_seconds(channel.period());
-      const uint16_t packets = packets_in(frame, bytes);
-      if (!channel.allow(now, static_cast<size_t>(bytes)) && skips) continue;
+      channel.note_asked(static_cast<size_t>(bytes));
+      channel.note_piece({.bytes = Bytes(packets_in(frame, bytes) * kPacketVideoBytes)});
       channel.note_picture(now, now);
-      std::vector<Bytes> out;
-      for (uint16_t index = 0; index < packets; ++index) {
-        ByteWriter packet(out.emplace_back(wire::begin_direct(wire::Kind::kVideo, kOwn)));
-        wire::put_packet_header(packet, {.index = index, .count = packets});
-        packet.put_bytes(Bytes(wire::kPayloadBytesMax + wire::kTagBytes));
-      }
-      channel.pass(out, 0, now);
-      ++sent;
+      send_frame();
     }
-    return sent;
   }
 };
 
 TEST_F(DetailedScene, AStreamClaimsTheSizeThatItsSmallestFramesReallyHave) {
   run(1s, [] {});
-  send_frames_of(6, false);
+  send_frames_of(6);
   ASSERT_LT(fair_mbps(), 1.2);
   EXPECT_GT(channel.claim(now).need.load_least, 1.2 * kUsualNeed.load_least);
-  send_frames_of(4, false);
+  send_frames_of(4);
   EXPECT_NEAR(channel.claim(now).need.load_least, kUsualNeed.load_least, 0.005);
 }
 
 TEST_F(DetailedScene, LargeKeyFramesDoNotMakeAStreamClaimAllThatItNowTakes) {
   run(1s, [] {});
-  send_frames(3, false, [](int frame, double asked) {
+  send_frames(3, [](int frame, double asked) {
     return static_cast<uint16_t>((frame % 10 == 0 ? 3 : 1) * std::lround(asked / kPacketVideoBytes));
   });
   EXPECT_GT(channel.claim(now).need.load_least, 1.05 * kUsualNeed.load_least);
@@ -75,15 +65,8 @@ TEST_F(DetailedScene, LargeKeyFramesDoNotMakeAStreamClaimAllThatItNowTakes) {
 
 TEST_F(DetailedScene, AStreamThatDoesNotShrinkClaimsAllThatItTakesWhileThereIsRoomToo) {
   run(1s, [] {});
-  send_frames(3, false, [](int, double) { return 10; });
+  send_frames(3, [](int, double) { return 10; });
   EXPECT_GT(channel.claim(now).need.load_least, 2.2 * kUsualNeed.load_least);
-}
-
-TEST_F(DetailedScene, AStreamThatSkipsPicturesKeepsToItsShareAndItsClaim) {
-  run(1s, [] {});
-  EXPECT_EQ(send_frames_of(4, true), 300);
-  EXPECT_NEAR(send_frames_of(6, true), 220, 20);
-  EXPECT_NEAR(channel.claim(now).need.load_least, kUsualNeed.load_least, 0.005);
 }
 
 TEST_F(Sharing, ForgedVideoDoesNotKeepAStreamCountedOnceItsOffersStop) {

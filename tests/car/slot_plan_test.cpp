@@ -29,5 +29,25 @@ TEST(SlotPlan, KeepsItsReservationUntilFramesHaveChangedByMuch) {
   EXPECT_EQ(plan.reservation().bytes, first.bytes / 2);
 }
 
+TEST(SlotPlan, ReservesForSmallFramesInStepWithTheBeacons) {
+  const Slots slots;
+  SlotPlan plan(slots);
+  plan.review(33'333us, 3'000);
+  EXPECT_EQ(plan.reservation(), (Reservation{100ms, 3 * slots.block_bytes}));
+  plan.review(33'333us, 8'000);
+  EXPECT_EQ(plan.reservation().period, 33'333us) << "a lone stream reserves both of its blocks";
+  plan.review(33'333us, 8'000, true);
+  EXPECT_EQ(plan.reservation().period, 100ms);
+  plan.review(40ms, 3'000);
+  EXPECT_EQ(plan.reservation().period, 40ms);
+}
+
+TEST(SlotPlan, FitsAFrameToWholeBlocks) {
+  const SlotPlan plan(Slots{});
+  EXPECT_NEAR(plan.in_whole_blocks(16'667), 15'750, 100);
+  EXPECT_EQ(plan.in_whole_blocks(plan.in_whole_blocks(16'667)), plan.in_whole_blocks(16'667));
+  EXPECT_EQ(plan.in_whole_blocks(4'400), 0);
+}
+
 }  // namespace
 }  // namespace sidelink::car

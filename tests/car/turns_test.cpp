@@ -9,7 +9,7 @@ TEST_F(Sharing, ALoneStreamNeverWaitsAndIsNotNarrowed) {
   run(1s, [&] { hear_offers(1, 50, Standing::kIdle); });
   EXPECT_EQ(wait_of_frame(), 0us);
   EXPECT_EQ(channel.fair_bytes_per_s(now), std::nullopt);
-  EXPECT_EQ(channel.frames_per_feedback(now), 1);
+  EXPECT_EQ(channel.frames_per_feedback(kPeriod, now), 1);
 }
 
 TEST_F(Sharing, AFrameWaitsForATurnThatHasBegunAndForOneThatIsForeseen) {

@@ -177,9 +177,18 @@ TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderTrueSize) {
   drive.resize(10, 10, kSmallestFrameBytes);
   EXPECT_THAT(drive.broken(), nothing());
   drive.resize(20, 20, kSmallestFrameBytes - 1);
-  EXPECT_THAT(drive.broken(), only(kUnderFourPackets));
+  EXPECT_THAT(drive.broken(), only(kUnderTrueSize));
   drive.run.groups[0].generated = false;
   EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(BudgetRule, AStandInForOurEncoderIsNotShrunkUnderWhatATrueKeyFrameTakes) {
+  Drive drive;
+  drive.run.groups[0].own_encoder = true;
+  drive.resize(10, 10, 6550);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.resize(20, 20, 6500);
+  EXPECT_THAT(drive.broken(), only(kUnderTrueSize));
 }
 
 TEST(BudgetRule, NoSecondIsMadeOverATenthLarger) {

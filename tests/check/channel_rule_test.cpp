@@ -27,6 +27,37 @@ TEST(ChannelRule, AStreamYieldsOnlyAfterThirtySecondsAndFiveOfWarning) {
   EXPECT_THAT(yielding(30s, 34s).broken(), only(kYieldedEarly));
 }
 
+TEST(ChannelRule, AnIdleStreamGivesWayAtOnceOnlyWhileAnUrgentOneWaits) {
+  for (const Duration waited_at : {10'250ms, 5'000ms}) {
+    Drive drive = yielding(10s, 10s);
+    drive.add(Air{.at = at(waited_at), .car = kSender, .may_give_way = true});
+    EXPECT_EQ(drive.broken().empty(), waited_at > 10s);
+  }
+}
+
+TEST(ChannelRule, PicturesAreSkippedOnlyOnAFullChannelAndNeverTwoInARowAndCountAsMissed) {
+  Drive drive;
+  drive.run.groups[0].fps = 30;
+  drive.add(Skipped{capture_of(10) + 1ms, kSender, true});
+  EXPECT_THAT(drive.broken(), only(kSkippedWithRoom));
+  drive.add(Air{.at = capture_of(10), .car = kSender, .tight = true});
+  EXPECT_THAT(drive.broken(), nothing());
+  const auto frames = drive.judge().summary["frames"];
+  EXPECT_EQ(frames["due"].get<int>() - frames["shown"].get<int>(), 1);
+  EXPECT_EQ(frames["unsent_share"], frames["missed_share"]);
+  drive.add(Skipped{capture_of(10) + 34ms, kSender, true});
+  EXPECT_THAT(drive.broken(), only(kSkippedTooMany));
+}
+
+TEST(ChannelRule, NoCarSendsForMoreThanItsLimit) {
+  Drive drive;
+  drive.run.groups[0].station_share = 0.03;
+  drive.add(Air{.at = at(1s), .car = kSender, .sent_most = 29'990us});
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.add(Air{.at = at(2s), .car = kSender, .sent_most = 30'010us});
+  EXPECT_THAT(drive.broken(), only(kOverStationLimit));
+}
+
 TEST(ChannelRule, OnlyAFullChannelExcusesAStreamThatDoesNotStart) {
   for (const bool full : {true, false}) {
     Drive drive(8s);

@@ -59,6 +59,7 @@ TEST(OnceRule, ARelaySendsToAReceiverThatNeverAsked) {
 }
 
 void resend(Drive& drive, Duration age, CarId car = kSender) {
+  drive.run.direct_resend = true;
   const Instant sent = capture_of(50) + age;
   drive.add(DirectMessage{sent, car, DirectKind::kResend, kStream, {{50, 0, 0}}, {{kReceiver}}});
 }
@@ -79,6 +80,16 @@ TEST(OnceRule, AResendNeedsARequestThatHadReachedTheCarThatItWasPutTo) {
     resend(drive, 16ms);
     EXPECT_THAT(drive.broken(), only(kBlindResend));
   }
+}
+
+TEST(OnceRule, NothingIsResentWhileResendsAreOff) {
+  Drive drive;
+  drive.lose(50);
+  drive.ask(50);
+  resend(drive, 16ms);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.run.direct_resend = false;
+  EXPECT_THAT(drive.broken(), only(kBlindResend));
 }
 
 TEST(OnceRule, ASecondResendNeedsARequestMadeAfterTheFirstCouldHaveCome) {

@@ -43,6 +43,24 @@ TEST(FrameGenerator, MakesTheSizeWantedButNeverLessThanAPacket) {
   EXPECT_EQ(size_when(10), kSmallestFrameBytes);
 }
 
+TEST(FrameGenerator, StandInsForOurEncoderGrowWithTheAgeOfTheirReferenceAndTheScenesDetail) {
+  const auto mean_when = [](int age, double detail) {
+    FrameGenerator generator({.built_in = true, .detail = detail}, 1, CarId{7});
+    std::vector<SourceFrame> frames;
+    for (FrameNumber number = 0; number < 3000; ++number) {
+      const ReferenceState receivers{age == 0, number - 1, UINT64_MAX << std::max(age - 1, 0),
+                                     kLeanFrameBytes, true};
+      frames.push_back(generator.next(Instant{1h} + number * 33'333us, receivers).value());
+    }
+    return mean_size(frames);
+  };
+  // As bench/true_sizes measured them, for a town at night and one by day.
+  EXPECT_NEAR(mean_when(3, 1), 3300, 330);
+  EXPECT_NEAR(mean_when(6, 1), 4100, 450);
+  EXPECT_NEAR(mean_when(0, 1), 6550, 650);
+  EXPECT_NEAR(mean_when(3, 2), 6230, 620);
+}
+
 TEST(FrameGenerator, NeverGoesOverItsNominalSizeWhateverIsWanted) {
   EXPECT_EQ(generate({{}, 1, CarId{7}}, 1, {.bytes_wanted = 20'000})[0].bytes.size(), 16'667);
 }

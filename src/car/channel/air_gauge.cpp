@@ -23,7 +23,7 @@ constexpr double kSensedShare = 0.7;
 constexpr double kLoadMax = 0.7;
 constexpr double kLoadMaxInSlots = 0.5;  // where nothing announces a resend, and nobody listens first
 constexpr double kLoadMaxInCompany = 0.95;
-constexpr double kNearlyFull = 0.85;     // of the share
+constexpr double kNearlyFull = 0.85;  // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.
 constexpr double kRationShare = 0.6;
@@ -32,7 +32,9 @@ constexpr Duration kSavedFor = 15s;
 }  // namespace
 
 AirGauge::AirGauge(const ChannelSettings& settings)
-    : airtime_(settings), slots_(settings.slots.has_value()), share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
+    : airtime_(settings),
+      slots_(settings.slots.has_value()),
+      share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
 
 void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.

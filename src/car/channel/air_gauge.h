@@ -26,7 +26,7 @@ class AirGauge {
   void note_contention(bool contends) { waits_for_access_ = contends; }
 
   double load() const { return load_; }  // with the waits for access, as the streams' share is
-  double busy_share() const;  // lately, as a radio senses it
+  double busy_share() const;             // lately, as a radio senses it
   bool has_readings(Instant now) const;
   // All that the radio senses but the video that it decodes: safety beacons, other services, distant cars,
   // resends and short messages.

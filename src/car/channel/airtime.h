@@ -25,7 +25,9 @@ class Airtime {
   Duration of_datagram(size_t bytes) const { return span(fixed_us_ + static_cast<double>(bytes) * byte_us_); }
 
   // For which a radio sends it.
-  Duration on_air(size_t bytes) const { return span(on_air_fixed_us_ + static_cast<double>(bytes) * byte_us_); }
+  Duration on_air(size_t bytes) const {
+    return span(on_air_fixed_us_ + static_cast<double>(bytes) * byte_us_);
+  }
 
   // With no wait, and no preamble.
   Duration bare(size_t bytes) const {
@@ -61,7 +63,7 @@ class Airtime {
 
  private:
   static constexpr double kAccessUs = 250;          // the idle wait, the mean backoff and the preamble
-  static constexpr double kPreambleUs = 48;  // with the last symbol's padding
+  static constexpr double kPreambleUs = 48;         // with the last symbol's padding
   static constexpr double kNarrowChannelMbps = 27;  // a faster radio has a wider channel, with shorter waits
   static constexpr double kLinkHeaderBytes = 86;    // with IPv6 and UDP
   static constexpr double kPacketVideoBytes = sidelink::kPacketVideoBytes;

@@ -71,16 +71,19 @@ void OwnStream::learn_true_size(double bytes) {
   oversized_ += ((over ? 1 : 0) - oversized_) / kTrueSizeMemory;
   double seen = bytes;
   if (!over && asked_bytes_ > least_frame_bytes()) seen = kHopefulShare * std::min(bytes, true_frame_bytes());
-  // If only a few are too large, as another encoder's key frames are, they would shrink with the others.
-  if (over && !keeps_true_ && oversized_ < 0.5) seen *= least_frame_bytes() / asked_bytes_;
+  // Another encoder that mostly obeys would do so at any size, and its key frames would shrink with the rest.
+  if (!keeps_true_ && oversized_ < 0.5) seen = bytes * least_frame_bytes() / asked_bytes_;
   true_bytes_ = std::lerp(true_frame_bytes(), seen, 1 / kTrueSizeMemory);
   const Duration least = airtime_.of_frame(least_frame_bytes());
   true_airtime_ = std::max(true_airtime_, least);
   true_airtime_ += from_ms(to_ms(airtime_.of_frame(seen) - true_airtime_) / kTrueSizeMemory);
 }
 
-// In slots an older reference pushes a frame over its reserved block, which costs more than the skipping saves.
-bool OwnStream::can_halve() const { return narrows_ && keeps_true_ && (halving_frees_time_ || limit_) && 2 * period_s_ <= kHalvedPeriodMaxS; }
+// In slots an older reference pushes a frame over its reserved block, which costs more than the skipping
+// saves.
+bool OwnStream::can_halve() const {
+  return narrows_ && keeps_true_ && (halving_frees_time_ || limit_) && 2 * period_s_ <= kHalvedPeriodMaxS;
+}
 
 bool OwnStream::skips(Instant capture) {
   // A picture that is skipped does not make the camera slower.
@@ -91,7 +94,8 @@ bool OwnStream::skips(Instant capture) {
 }
 
 double OwnStream::least_frame_bytes() const {
-  return std::max<double>(keeps_true_ ? kLeanFrameBytes : kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
+  return std::max<double>(keeps_true_ ? kLeanFrameBytes : kSmallestFrameBytes,
+                          least_bytes_per_s_ * period_s_);
 }
 
 void OwnStream::set_viewers(size_t count) { viewers_ = count > 0 ? count : viewers_; }
@@ -105,17 +109,20 @@ double OwnStream::load_of(Duration each_picture) const {
 // The time for a picture, with its waits for access, as far as the car's limit allows.
 Duration OwnStream::limited(Duration each_picture) const {
   if (!limit_) return each_picture;
-  const double with_waits = to_ms(airtime_.of_datagram(wire::kDatagramBytesMax)) / to_ms(airtime_.on_air(wire::kDatagramBytesMax));
+  const double with_waits =
+      to_ms(airtime_.of_datagram(wire::kDatagramBytesMax)) / to_ms(airtime_.on_air(wire::kDatagramBytesMax));
   return std::min(each_picture, from_seconds(*limit_ * with_waits * period_s_));
 }
 
 Duration OwnStream::smallest() const {
-  return std::min(airtime_.of_frame(usual_frame_bytes()), std::max(true_airtime_, airtime_.of_frame(least_frame_bytes())));
+  return std::min(airtime_.of_frame(usual_frame_bytes()),
+                  std::max(true_airtime_, airtime_.of_frame(least_frame_bytes())));
 }
 
 bool OwnStream::is_over_limit() const { return limited(smallest()) < smallest(); }
 
-// One whose usual frames are already the smallest still says that it narrows, so that it queues like any other.
+// One whose usual frames are already the smallest still says that it narrows, so that it queues like any
+// other.
 wire::Need OwnStream::need() const {
   const double most = load_of(limited(airtime_.of_frame(usual_frame_bytes())));
   if (!narrows_) return {most, most, period()};
@@ -124,9 +131,12 @@ wire::Need OwnStream::need() const {
 }
 
 std::optional<double> OwnStream::frame_bytes_at(double load) const {
-  if (!narrows_ || (load >= load_of(airtime_.of_frame(usual_frame_bytes())) - 2 * kLoadStep && !halved_)) return {};
-  if (load <= load_of(smallest()) + kLoadStep || halved_) return std::min(least_frame_bytes(), usual_frame_bytes());
-  return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)), least_frame_bytes());
+  if (!narrows_ || (load >= load_of(airtime_.of_frame(usual_frame_bytes())) - 2 * kLoadStep && !halved_))
+    return {};
+  if (load <= load_of(smallest()) + kLoadStep || halved_)
+    return std::min(least_frame_bytes(), usual_frame_bytes());
+  return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)),
+                  least_frame_bytes());
 }
 
 Duration OwnStream::expected_length(const SourceFrame& first_piece) const {

@@ -9,7 +9,8 @@ namespace sidelink::car {
 
 class OwnStream {
  public:
-  explicit OwnStream(const ChannelSettings& settings) : airtime_(settings), halving_frees_time_(!settings.slots) {}
+  explicit OwnStream(const ChannelSettings& settings)
+      : airtime_(settings), halving_frees_time_(!settings.slots) {}
 
   // `full_bytes_per_s` is 0 if the source does not declare it. It is never narrowed below
   // `least_bytes_per_s`, unless it skips pictures. `keeps_true` is as in SourceInfo.
@@ -32,7 +33,9 @@ class OwnStream {
   bool halved() const { return halved_; }
   bool skips(Instant capture);  // once for each picture
 
-  Duration period() const { return from_seconds(period_s_ * (halved_ ? 2 : 1)); }  // between frames that are sent
+  Duration period() const {
+    return from_seconds(period_s_ * (halved_ ? 2 : 1));
+  }  // between frames that are sent
   double bytes_per_s() const { return full_bytes_per_s_ > 0 ? full_bytes_per_s_ : usual_bytes_per_s_; }
   wire::Need need() const;
   // The size to ask of its frames so that it takes that load, or none if its full rate takes no more.
@@ -69,7 +72,7 @@ class OwnStream {
   bool halved_ = false;
   size_t viewers_ = 2;
   Instant unskipped_ = kLongAgo;  // the last such capture
-  double period_s_ = 1.0 / 30;  // the camera's
+  double period_s_ = 1.0 / 30;    // the camera's
   double periods_seen_ = 0;
   Instant last_capture_ = kLongAgo;
   StreamId stream_{};
@@ -81,7 +84,7 @@ class OwnStream {
   double asked_bytes_ = 0;  // of the newest frame; 0 if it is not narrowed
   double true_bytes_ = 0;   // what its smallest frames take, as far as that has shown
   Duration true_airtime_{};
-  double oversized_ = 0;    // the share of recent frames that were larger than was asked
+  double oversized_ = 0;  // the share of recent frames that were larger than was asked
 };
 
 }  // namespace sidelink::car

@@ -16,8 +16,8 @@ constexpr Duration kListening = 70ms;
 // A new standing is given this long to reach every viewer.
 constexpr Duration kNewsFlight = 300ms;
 
-// A car's streams may be urgent on a contended channel for so long, and earn a third of their other time back.
-// So in the long run, urgency gives a camera a quarter of the time.
+// A car's streams may be urgent on a contended channel for so long, and earn a third of their other time
+// back. So in the long run, urgency gives a camera a quarter of the time.
 constexpr Duration kUrgencySaved = 60s;
 constexpr int kUrgencyEarnedOneIn = 3;
 
@@ -51,7 +51,8 @@ Queue Place::queue(const wire::Need& need, Instant now) const {
   const Instant since = held() ? since_ : std::min(turn_, now);
   return {neighbours_,
           share_,
-          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue, wish(), need.halves()},
+          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue, wish(),
+           need.halves()},
           now};
 }
 

@@ -24,7 +24,7 @@ class Place {
   void set_share(double share) { share_ = share; }
   double share() const { return share_; }
   void set_wish(wire::Wish wish) { asked_ = wish; }
-  wire::Wish wish() const;  // as far as the ration of urgency allows
+  wire::Wish wish() const;                                      // as far as the ration of urgency allows
   void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
   void note_wanted(const wire::Need& need, Instant now);
   void leave(Instant now);
@@ -60,7 +60,7 @@ class Place {
   Duration urgency_spent_{};
   Instant rationed_at_ = kLongAgo;
   Instant urged_since_ = kNever;  // to give way
-  bool announcing_ = false;  // a place that other cars may have taken at the same moment
+  bool announcing_ = false;       // a place that other cars may have taken at the same moment
   Instant listening_since_ = kLongAgo;
   Instant since_;          // it is idle, or has its place
   Instant turn_ = kNever;  // when it began to wait. It keeps that until it has used a place, or left

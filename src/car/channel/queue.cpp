@@ -126,7 +126,8 @@ std::optional<Duration> Queue::patience_to_give_way() const {
   int elders = 0;
   double of_elders = 0;
   for (const Neighbour& each : neighbours_.all()) {
-    if (each.wish == Wish::kUrgent && each.waits(now_) && !each.repeated && now_ - each.offered_at < kPatience) {
+    if (each.wish == Wish::kUrgent && each.waits(now_) && !each.repeated &&
+        now_ - each.offered_at < kPatience) {
       urgent += each.need.load_least;
     } else if (each.wish == Wish::kIdle && each.on_air(now_) && is_older(each)) {
       ++elders;

@@ -62,8 +62,8 @@ class Queue {
   double share_;
   Own own_;
   Instant now_;
-  double taken_ = 0;      // by the other streams that have places
-  double protected_ = 0;  // by those of them that are in their tenure
+  double taken_ = 0;       // by the other streams that have places
+  double protected_ = 0;   // by those of them that are in their tenure
   bool any_idle_ = false;  // of them
 };
 

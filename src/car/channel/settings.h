@@ -37,7 +37,7 @@ struct ChannelSettings {
   bool priority = true;       // requests go at 802.11p's voice priority, so they need not wait long for a gap
   bool shared = true;         // false if each car has a channel to itself, as in some of the lab's scenarios
   bool listens_first = true;  // false if no other stream can have begun before the car
-  std::optional<Slots> slots;  // none for a radio that listens before it sends, as 802.11p does
+  std::optional<Slots> slots;           // none for a radio that listens before it sends, as 802.11p does
   std::optional<double> station_share;  // of any second, for which this car may send; see station_limit.h
 
   void set_slots(const Slots& radio) {

@@ -50,7 +50,8 @@ class SharedChannel {
   }
 
   // The car's own stream. The source is described as for OwnStream.
-  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s = 0, bool keeps_true = false) {
+  void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s = 0,
+                  bool keeps_true = false) {
     own_.set_source(full_bytes_per_s, narrows && settings_.shared, least_bytes_per_s, keeps_true);
   }
   void expect_bytes_per_s(double rate) { own_.expect_bytes_per_s(rate); }
@@ -69,7 +70,7 @@ class SharedChannel {
   bool skips(Instant capture);
   bool halved() const { return own_.halved(); }
   void note_asked(size_t bytes) { own_.note_asked(bytes); }  // of the next frame; 0 for its full size
-  void note_damage(FrameNumber frame);  // a receiver has asked for a part of it
+  void note_damage(FrameNumber frame);                       // a receiver has asked for a part of it
   // How much later a triggered camera should take its next picture, so that no frame waits. Negative: sooner.
   Duration capture_shift(Instant now) const;
   Duration period() const { return own_.period(); }
@@ -110,7 +111,7 @@ class SharedChannel {
   Instant frame_due(StreamId stream, Instant now) const;
   // Whether a datagram of ours could collide with a frame whose packets come that far apart.
   bool could_collide(Duration spacing, Instant now) const;
-  Instant next_gap(Instant now);                    // for routine feedback
+  Instant next_gap(Instant now);                                       // for routine feedback
   uint32_t frames_per_feedback(Duration interval, Instant now) const;  // of frames that come so far apart
   bool is_crowded(Instant now) const { return streams_on_air(now) > 1; }
   bool hears_offers(Instant now) const;
@@ -141,6 +142,7 @@ class SharedChannel {
   Neighbours neighbours_;
   Place place_{neighbours_, settings_.share};
 
+  double foreign_load_ = 0;
   Instant room_reviewed_at_ = kLongAgo;
   Instant halving_needed_at_ = kLongAgo;
   bool frame_over_limit_ = false;

@@ -51,7 +51,8 @@ double SlotPlan::in_whole_blocks(double frame_bytes) const {
   double fitted = 0;
   for (size_t room = slots_.block_bytes;; room += slots_.block_bytes) {
     const size_t packets = room / (wire::kPayloadBytesMax + kPacketWrapBytes) + 1;
-    const size_t wraps = packets * kPacketWrapBytes + std::min(packets, kPiecesMost) * wire::kPieceWrapBytesMax;
+    const size_t wraps =
+        packets * kPacketWrapBytes + std::min(packets, kPiecesMost) * wire::kPieceWrapBytesMax;
     const double video = static_cast<double>(room) - static_cast<double>(wraps);
     if (video > frame_bytes) return fitted;
     fitted = std::max(video, 0.0);

@@ -19,7 +19,8 @@ constexpr double kSteepness = 4000;
 }  // namespace
 
 void StationLimit::note_busy(double busy_share) {
-  share_ = busy_share > kBusy ? std::min(share_most_, busy_share / (kSteepness * (busy_share - kBusy))) : share_most_;
+  share_ = busy_share > kBusy ? std::min(share_most_, busy_share / (kSteepness * (busy_share - kBusy)))
+                              : share_most_;
 }
 
 double StationLimit::video_share() const { return kVideoPartAimed * share_; }

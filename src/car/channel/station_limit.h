@@ -1,7 +1,7 @@
 // Holds one car to a share of the air in every second, whatever it sends.
 //
-// On a busy channel the share falls as in ETSI EN 302 571, 4.2.10.2. That clause also asks for 25 ms between two
-// datagrams, which no frame of several packets can keep.
+// On a busy channel the share falls as in ETSI EN 302 571, 4.2.10.2. That clause also asks for 25 ms between
+// two datagrams, which no frame of several packets can keep.
 #pragma once
 
 #include <deque>

@@ -30,7 +30,7 @@ struct Context {
   uint32_t slip_changes = 0;
   std::optional<wire::Credential> renewal;  // from a relay. It waits here until the driver has stored it
   std::optional<Pose> pose;
-  bool urgent = false;  // its software says so of every view
+  bool urgent = false;           // its software says so of every view
   size_t radio_queue_bytes = 0;  // as the driver last said
   Bearers bearers;               // likewise
   // The most that the car's carrier bills beyond a whole datagram's payload, to or from any relay in its

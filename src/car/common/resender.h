@@ -58,7 +58,7 @@ class Resender {
   // them. Other streams' resends take the same room, so beside those there must be as much again.
   bool has_room(Instant now) const {
     return context_.policy().direct_resend &&
- context_.air.packets_per_s() > (context_.channel.is_crowded(now) ? 2 : 1) * need_per_s_;
+           context_.air.packets_per_s() > (context_.channel.is_crowded(now) ? 2 : 1) * need_per_s_;
   }
 
   // That rounds of resends alone would bring so many packets in time.

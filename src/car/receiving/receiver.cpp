@@ -319,7 +319,8 @@ void Receiver::keep_sender_told(Instant now) {
     feedback_wait_ = {};
     acknowledged_ = decoded;
     wire::Feedback feedback = compose(now);
-    // Acknowledgements are many, and so are kept short. One stands in for the feedback that would soon be due.
+    // Acknowledgements are many, and so are kept short. One stands in for the feedback that would soon be
+    // due.
     if (!crowded || feedback_at_ - now < kFeedbackGapCrowded / 4) {
       if (crowded) feedback_at_ = now;
       feedback.sightings = channel.sightings(stream_, now);

@@ -21,7 +21,10 @@ class RequestRouter {
       : context_(context), frame_clock_(frame_clock), detector_(detector) {}
 
   // Whether the sender is likely to answer on the direct link, which makes repeats worth their airtime.
-  bool expects_resend() const { return context_.policy().direct_resend && context_.air.has_room() && losses_unresent_ < kLossesUnresentMax; }
+  bool expects_resend() const {
+    return context_.policy().direct_resend && context_.air.has_room() &&
+           losses_unresent_ < kLossesUnresentMax;
+  }
   void note_resend() { losses_unresent_ = 0; }
 
   // A notice took this long, as read through the bound on the sender's clock, which adds the way back.

@@ -19,7 +19,7 @@ constexpr double kLoadNews = 0.1;
 void Advertiser::advertise(Vacancy vacancy, Instant now) {
   const wire::Claim claim = context_.channel.claim(now);
   const bool new_standing = claim.standing != offer_.claim.standing ||
-      (claim.standing == wire::Standing::kWaiting && claim.wish > offer_.claim.wish);
+                            (claim.standing == wire::Standing::kWaiting && claim.wish > offer_.claim.wish);
   // A car that is alone has nobody to tell that it has begun, and those who wanted it have joined.
   const bool in_company = context_.channel.hears_offers(now);
   if (new_standing && in_company) quick_left_ = kFirstOffers;
@@ -34,7 +34,8 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
       full != offer_.full || std::chrono::abs(claim.latency - offer_.claim.latency) > kLatencyNews ||
       claim.neighbours != offer_.claim.neighbours || context_.own_trouble() != offer_.trouble ||
       std::chrono::abs(claim.need.period - offer_.claim.need.period) > claim.need.period / 100 ||
-      claim.wish != offer_.claim.wish || std::abs(claim.need.load_least / offer_.claim.need.load_least - 1) > kLoadNews;
+      claim.wish != offer_.claim.wish ||
+      std::abs(claim.need.load_least / offer_.claim.need.load_least - 1) > kLoadNews;
   // A position is true only for the moment at which it is signed.
   if (placed || offer_.pose || new_standing ||
       now - signed_at_ >= (changed ? kOfferGap : wire::kOfferSignedFor)) {

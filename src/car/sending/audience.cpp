@@ -136,7 +136,9 @@ bool Audience::on_join(const wire::DirectDatagram& join, const Advertiser& adver
     context_.counters.add(Counter::kUnauthentic);
     return false;
   }
-  std::erase_if(asked_, [&](const auto& each) { return now - each.second.at > kWantedFor && find(each.first) == nullptr; });
+  std::erase_if(asked_, [&](const auto& each) {
+    return now - each.second.at > kWantedFor && find(each.first) == nullptr;
+  });
   if (said->withdrawn) {
     asked_.erase(join.receiver);
     std::erase_if(applicants_,
@@ -172,7 +174,9 @@ bool Audience::is_asked_for(Instant now) const {
   return std::ranges::any_of(asked_, [&](const auto& each) { return now - each.second.at <= kWantedFor; });
 }
 
-void Audience::note_wish(CarId car, wire::Wish wish) { asked_.try_emplace(car, Asking{kLongAgo}).first->second.wish = wish; }
+void Audience::note_wish(CarId car, wire::Wish wish) {
+  asked_.try_emplace(car, Asking{kLongAgo}).first->second.wish = wish;
+}
 
 wire::Wish Audience::wish(Instant now) const {
   std::optional<wire::Wish> highest;

@@ -80,7 +80,7 @@ class Audience {
   void note_probe(Watcher& watcher, const wire::Probe& probe, Instant arrived);
 
   void note_wish(CarId car, wire::Wish wish);
-  wire::Wish wish(Instant now) const;  // the highest, of those that watch or ask to
+  wire::Wish wish(Instant now) const;    // the highest, of those that watch or ask to
   bool is_asked_for(Instant now) const;  // by a car that has not withdrawn its join
   bool is_short_of_credit(const Watcher& watcher, Instant now) const;
   void renew_credit(Watcher& watcher, Instant now);
@@ -170,7 +170,7 @@ class Audience {
     Instant at;
     wire::Wish wish{};  // by its last word on the direct link
   };
-  std::map<CarId, Asking> asked_;  // when each car last asked to join
+  std::map<CarId, Asking> asked_;     // when each car last asked to join
   std::map<CarId, WriterId> absent_;  // they were dropped for their silence, and may still want the stream
   std::deque<Answered> answered_;
   std::vector<wire::Credential> key_holders_;

@@ -33,7 +33,8 @@ void Membership::declare_source() {
   settings = fitted_to(*parts.outbound.source, settings_given, own_policy, {context.own_header_bytes});
   context.config.policy = with_settings(own_policy, settings);
   context.channel.set_source(parts.outbound.source->nominal_bytes_per_s, context.policy().adaptive,
-                             least_bytes_per_s({context.own_header_bytes}, context.policy()), parts.outbound.source->keeps_true);
+                             least_bytes_per_s({context.own_header_bytes}, context.policy()),
+                             parts.outbound.source->keeps_true);
   context.channel.expect_bytes_per_s(parts.outbound.source->full_bytes_per_s());
 }
 

@@ -88,9 +88,7 @@ struct Parts {
       count_airtime(datagram, now);
   }
 
-  void count_airtime(ByteView datagram, Instant now) {
-    context.air.note_datagram(datagram.size(), now);
-  }
+  void count_airtime(ByteView datagram, Instant now) { context.air.note_datagram(datagram.size(), now); }
 
   // In cellular.cpp.
   void review_headers();

@@ -66,7 +66,9 @@ void SendingSide::set_radio_queue(size_t bytes) { parts_.context.radio_queue_byt
 
 void SendingSide::set_channel_busy(double share, Instant now) { parts_.context.air.note_reading(share, now); }
 
-void SendingSide::keep_to_limit(Instant now) { parts_.context.channel.keep_to_limit(parts_.context.output.direct, now); }
+void SendingSide::keep_to_limit(Instant now) {
+  parts_.context.channel.keep_to_limit(parts_.context.output.direct, now);
+}
 
 void SendingSide::note_unaired(size_t video_bytes, bool dead, Instant now) {
   parts_.outbound.radio_dead_since = dead ? std::min(parts_.outbound.radio_dead_since, now) : kNever;

@@ -14,10 +14,10 @@ inline constexpr size_t kWatchesMax = 8;
 
 class WatchingSide {
  public:
-  // Follows that car through all its streams, until unwatch(). Another call changes only the wish. An ordinary
-  // one counts as idle while the car's pose says that it stands.
+  // Follows that car through all its streams, until unwatch(). Another call changes only the wish. An
+  // ordinary one counts as idle while the car's pose says that it stands.
   Result<> watch(CarId sender, Instant now, wire::Wish wish = wire::Wish::kOrdinary);
-  void set_urgent(bool urgent, Instant now);  // every view, as while the indicator is on
+  void set_urgent(bool urgent, Instant now);           // every view, as while the indicator is on
   void note_asked_earlier(CarId sender, Duration by);  // than the watch() just made, so more frames were due
   void unwatch(CarId sender, Instant now);
   void note_decode_time(CarId sender, Duration spent);  // repairs must leave this much time

@@ -38,7 +38,8 @@ MissCause cause_of(PathState path) {
 
 MissCause plain_cause(const Circumstances& now, Narrowing narrowing) {
   if (now.trouble != SenderTrouble::kNone) return cause_of(now.trouble);
-  if (now.channel_full || narrowing == Narrowing::kSharedChannel || narrowing == Narrowing::kHalfRate || narrowing == Narrowing::kSlowRadio)
+  if (now.channel_full || narrowing == Narrowing::kSharedChannel || narrowing == Narrowing::kHalfRate ||
+      narrowing == Narrowing::kSlowRadio)
     return MissCause::kFullChannel;
   return cause_of(now.path);
 }

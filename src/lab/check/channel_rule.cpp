@@ -18,7 +18,7 @@ constexpr Duration kRound = 60s;  // for each round of places that the waiting s
 // Counts are of the second before, so a stream that has just ended is gone from them only after this long.
 constexpr Duration kCountLag = 2 * kCrowdSlot;
 constexpr double kFramesLeast = 14.7;  // a second. Cameras' clocks differ a little
-constexpr Duration kSkipsOnFor = 2s;  // a stream is slow to take up its full rate, and to hear of an end
+constexpr Duration kSkipsOnFor = 2s;   // a stream is slow to take up its full rate, and to hear of an end
 constexpr Duration kComparedFor = 2s;  // a stream that was on the air for less has no rate to compare
 
 void check_waits(const Convoy& convoy, const Stream& stream, Findings& findings) {
@@ -113,7 +113,8 @@ void check_overfilling(const Convoy& convoy, const Stream& stream, Findings& fin
 void check_yield(const Convoy& convoy, const Stream& stream, Findings& findings) {
   if (!stream.yielded) return;
   const Instant last = stream.last_capture();
-  if (std::ranges::any_of(counts_in<Air>(convoy, stream.sender, last, last + kCountLag), &Air::may_give_way)) return;
+  if (std::ranges::any_of(counts_in<Air>(convoy, stream.sender, last, last + kCountLag), &Air::may_give_way))
+    return;
   const Claimed* before = convoy.channel().claim_at(stream.sender, last);
   const Duration warned =
       before != nullptr && before->standing == Standing::kYielding ? last - before->at : 0us;
@@ -125,7 +126,8 @@ void check_yield(const Convoy& convoy, const Stream& stream, Findings& findings)
                     convoy.name_of(stream.sender), to_seconds(last - placed), to_seconds(warned)));
 }
 
-// Only a full channel or the car's limit lets it skip pictures, and only that limit more than every second one.
+// Only a full channel or the car's limit lets it skip pictures, and only that limit more than every second
+// one.
 void check_skips(const Convoy& convoy, Findings& findings) {
   if (convoy.group().station_share < 1) return;
   std::map<CarId, Instant> last;
@@ -133,7 +135,8 @@ void check_skips(const Convoy& convoy, Findings& findings) {
     if (!skipped.asked) continue;
     const Instant before = std::exchange(last.try_emplace(skipped.car, kLongAgo).first->second, skipped.at);
     if (to_seconds(skipped.at - before) * convoy.group().fps < 1.5 || convoy.group().fps < 2 * kFramesLeast)
-      findings.violate(kSkippedTooMany, skipped.at, convoy.name_of(skipped.car) + " sent under 15 frames a second");
+      findings.violate(kSkippedTooMany, skipped.at,
+                       convoy.name_of(skipped.car) + " sent under 15 frames a second");
     auto counts = counts_in<Air>(convoy, skipped.car, skipped.at - kSkipsOnFor, skipped.at + kCountLag);
     if (std::ranges::none_of(counts, &Air::tight))
       findings.violate(kSkippedWithRoom, skipped.at,
@@ -144,8 +147,9 @@ void check_skips(const Convoy& convoy, Findings& findings) {
 void check_station_limit(const Convoy& convoy, Findings& findings) {
   for (const Air& air : convoy.all<Air>()) {
     if (convoy.group().station_share < 1 && to_seconds(air.sent_most) > convoy.group().station_share)
-      findings.violate(kOverStationLimit, air.at,
-                       fmt::format("{} sent for {:.1f} ms of one second", convoy.name_of(air.car), to_ms(air.sent_most)));
+      findings.violate(
+          kOverStationLimit, air.at,
+          fmt::format("{} sent for {:.1f} ms of one second", convoy.name_of(air.car), to_ms(air.sent_most)));
   }
 }
 

@@ -93,7 +93,7 @@ struct Viewing {
   Instant until;
   std::span<const Frame> frames;  // those due
   Instant first_shown = kNever;
-  Instant closed = kNever;  // when the receiver asked to stop
+  Instant closed = kNever;         // when the receiver asked to stop
   std::vector<Instant> skipped{};  // the captures in it of which no frame was made
 };
 

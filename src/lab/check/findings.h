@@ -81,11 +81,12 @@ struct FrameSums {
   uint64_t missed_with_foresight = 0;  // this and the next are the ceiling's
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
-  SIDELINK_FIELDS(due, skipped, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst, viewing_us,
-                  frozen_us, blank_us, smooth_us, small, reduced, view_parts, shrunk_without_trouble,
-                  softened_s, softened_share, picture_scores, ages, stages_whole, stages_repaired, first,
-                  first_outside_bursts, first_urgent, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
-                  missed_with_foresight, missed_with_foresight_no_window, receivers)
+  SIDELINK_FIELDS(due, skipped, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst,
+                  viewing_us, frozen_us, blank_us, smooth_us, small, reduced, view_parts,
+                  shrunk_without_trouble, softened_s, softened_share, picture_scores, ages, stages_whole,
+                  stages_repaired, first, first_outside_bursts, first_urgent, causes_in_burst,
+                  causes_outside_bursts, missed_by_packets_lost, missed_with_foresight,
+                  missed_with_foresight_no_window, receivers)
 };
 
 struct CellularSums {

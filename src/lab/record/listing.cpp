@@ -14,12 +14,37 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 // By tag.
-constexpr std::array kRecordNames{
-    "source_started", "captured",      "watching",   "shown",        "blanked",        "moved",
-    "car_fault",      "ledger_answer", "held_entry", "direct_frame", "direct_message", "direct_totals",
-    "cellular",       "size_asked",    "leg_delays", "scored",       "closed_day",     "ledger_video",
-    "beacon",         "claimed",       "crowd",      "narrowed",     "refused",        "ledger_legs",
-    "held_video",     "said_thin",     "places",     "counts_lost",  "kept_entry", "skipped", "air"};
+constexpr std::array kRecordNames{"source_started",
+                                  "captured",
+                                  "watching",
+                                  "shown",
+                                  "blanked",
+                                  "moved",
+                                  "car_fault",
+                                  "ledger_answer",
+                                  "held_entry",
+                                  "direct_frame",
+                                  "direct_message",
+                                  "direct_totals",
+                                  "cellular",
+                                  "size_asked",
+                                  "leg_delays",
+                                  "scored",
+                                  "closed_day",
+                                  "ledger_video",
+                                  "beacon",
+                                  "claimed",
+                                  "crowd",
+                                  "narrowed",
+                                  "refused",
+                                  "ledger_legs",
+                                  "held_video",
+                                  "said_thin",
+                                  "places",
+                                  "counts_lost",
+                                  "kept_entry",
+                                  "skipped",
+                                  "air"};
 
 template <typename Kind, size_t N>
 const char* pick(Kind kind, const std::array<const char*, N>& names) {

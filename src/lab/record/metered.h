@@ -136,7 +136,7 @@ struct Places {
 struct Air {
   Instant at;
   CarId car{};
-  bool tight = false;           // the streams in earshot do not fit at their smallest, unless some skip pictures
+  bool tight = false;  // the streams in earshot do not fit at their smallest, unless some skip pictures
   bool may_give_way = false;    // its viewers stand, and an urgent stream in earshot has waited
   uint32_t streams_urgent = 0;  // on the air, in earshot
   Duration sent_most{};         // by the car, in any second that ended in this slot

@@ -27,10 +27,14 @@ json describe(const RunInfo& run) {
                       {"description", group.description},
                       {"shared_clock", group.shared_clock},
                       {"clocks_off", group.clocks_off},
-                      {"own_encoder", group.own_encoder}, {"station_share", group.station_share}});
+                      {"own_encoder", group.own_encoder},
+                      {"station_share", group.station_share}});
   json convoys = json::array();
   for (const ConvoyInfo& convoy : run.convoys)
-    convoys.push_back({{"group", convoy.group}, {"cars", convoy.cars}, {"drifts_ppm", convoy.drifts_ppm}, {"urgent", convoy.urgent}});
+    convoys.push_back({{"group", convoy.group},
+                       {"cars", convoy.cars},
+                       {"drifts_ppm", convoy.drifts_ppm},
+                       {"urgent", convoy.urgent}});
   return {
       {"version", kFormatVersion},
       {"mode", run.mode},
@@ -67,8 +71,8 @@ RunInfo interpret(const json& in) {
                           group.value("shared_clock", false), group.value("clocks_off", false),
                           group.value("own_encoder", false), group.value("station_share", 1.0)});
   for (const json& convoy : in.at("convoys"))
-    run.convoys.push_back(
-        {convoy.at("group"), convoy.at("cars"), convoy.value("drifts_ppm", std::vector<double>()), convoy.value("urgent", false)});
+    run.convoys.push_back({convoy.at("group"), convoy.at("cars"),
+                           convoy.value("drifts_ppm", std::vector<double>()), convoy.value("urgent", false)});
   run.cell_uplink_mbps = in.value("cell_uplink_mbps", run.cell_uplink_mbps);
   if (const json wall = in.value("wall_at_start_s", json()); !wall.is_null())
     run.wall_at_start = WallTime{std::chrono::seconds{wall.get<int64_t>()}};

@@ -33,7 +33,7 @@ struct GroupInfo {
   bool shared_clock = false;  // its cars trust their wall clocks
   bool clocks_off = false;    // which are further from true time than they are told, even with no fault
   bool own_encoder = false;   // or frames that stand in for its
-  double station_share = 1;  // of any second, for which a car may send
+  double station_share = 1;   // of any second, for which a car may send
 
   double frame_bytes() const { return fps > 0 ? video_bytes_per_s / fps : 0; }
 };
@@ -42,7 +42,7 @@ struct ConvoyInfo {
   uint32_t group = 0;
   std::vector<CarId> cars;
   std::vector<double> drifts_ppm{};  // of their clocks; empty if all are alike
-  bool urgent = false;  // its viewers' wishes
+  bool urgent = false;               // its viewers' wishes
 };
 
 struct RunInfo {

@@ -152,7 +152,7 @@ struct DirectSpec {
   double at_receiver = 0.0;  // the share of a link's own bursts that strike all the links of its rear car
   double crowding = 0.0;
   bool gives_busy_share = true;
-  double station_share = 1;  // the cars' station_percent
+  double station_share = 1;    // the cars' station_percent
   double channel_share = 0.7;  // the next two are settings of the cars on a shared channel
   bool turns = true;
   bool priority = true;
@@ -207,7 +207,7 @@ struct Group {
   // channel's figures show the streams alone. Turn it on if the two share a channel. See
   // journal/channel-model.md.
   bool beacons = false;
-  double urgent_share = 0;  // of its convoys, whose viewers mark every wish as urgent
+  double urgent_share = 0;      // of its convoys, whose viewers mark every wish as urgent
   bool cellular_alone = false;  // these cars keep the direct resend off, whatever the scenario says
   Placement placement = Placement::kSpread;
   std::vector<SiteId> sites;  // when listed

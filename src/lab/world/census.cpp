@@ -67,7 +67,8 @@ Census::Census(const Group& group, const Propagation& propagation, double budget
 
 bool Census::halves() const {
   const VideoSpec& video = group_.video;
-  const bool slots = group_.direct.nr_v2x && group_.direct.nr_v2x->described && group_.direct.station_share == 1;
+  const bool slots =
+      group_.direct.nr_v2x && group_.direct.nr_v2x->described && group_.direct.station_share == 1;
   return video.adapts() && (video.built_in || !video.file.empty()) && video.fps > 29 && !slots;
 }
 
@@ -81,7 +82,8 @@ double Census::least_load() const {
 }
 
 Duration Census::on_air(size_t bytes) const {
-  return group_.direct.nr_v2x ? airtime_of(group_.direct, bytes) : Contention::time_on_air(group_.direct, bytes);
+  return group_.direct.nr_v2x ? airtime_of(group_.direct, bytes)
+                              : Contention::time_on_air(group_.direct, bytes);
 }
 
 void Census::note_sent(uint32_t car, size_t bytes, Instant start) {
@@ -98,7 +100,8 @@ void Census::note_busy(uint32_t car, Duration in_all) {
   const bool slots = group_.direct.nr_v2x && group_.direct.nr_v2x->described;
   const double load = to_ms(foreign) / to_ms(record::kCrowdSlot) / (slots ? 1 : kSensedShare);
   std::deque<double>& loads = each.foreign_loads;
-  loads.push_front(loads.empty() ? load : std::lerp(loads.front(), load, 1.0 / static_cast<double>(loads.size())));
+  loads.push_front(loads.empty() ? load
+                                 : std::lerp(loads.front(), load, 1.0 / static_cast<double>(loads.size())));
   if (loads.size() > kForeignSlots) loads.pop_back();
 }
 
@@ -114,7 +117,8 @@ Range Census::room_around(uint32_t car) const {
   }
   const double most = direct.nr_v2x && direct.nr_v2x->described ? kLoadMaxInSlots : kLoadMax;
   const auto room = [&](double load) {
-    return foreign.high == 0 ? direct.channel_share : std::min(direct.channel_share, std::max(most - load, kRoomMin));
+    return foreign.high == 0 ? direct.channel_share
+                             : std::min(direct.channel_share, std::max(most - load, kRoomMin));
   };
   return {(1 - kReckoningError) * room(foreign.high), (1 + kReckoningError) * room(foreign.low)};
 }
@@ -134,13 +138,15 @@ void Census::note_video(uint32_t car, size_t bytes) {
   cars_[car].left = false;
 }
 
-// A claim is believed only within what the promises allow, or what a hard scene has really taken. Else a large
-// one would excuse any wait.
+// A claim is believed only within what the promises allow, or what a hard scene has really taken. Else a
+// large one would excuse any wait.
 void Census::note_claim(uint32_t car, const wire::Claim& claim) {
   const double bytes = std::max(smallest_frame_bytes_max_, group_.video.adapts() ? 0 : nominal_frame_bytes());
   const Duration each_packet = packet_time_as_told(group_.direct);
   const double allowed = (load_of(bytes, each_packet) - upkeep_load()) / (halves() ? 2 : 1);
-  const double most = std::max(allowed, cars_[car].video_load * to_ms(each_packet) / to_ms(packet_time(group_.direct))) + upkeep_load();
+  const double most =
+      std::max(allowed, cars_[car].video_load * to_ms(each_packet) / to_ms(packet_time(group_.direct))) +
+      upkeep_load();
   cars_[car].load = std::min(std::max(claim.need.load_least, least_load()), most);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
   cars_[car].left = claim.standing < wire::Standing::kSending;
@@ -164,7 +170,8 @@ record::Crowd Census::around(uint32_t car) const {
   const double share = group_.direct.channel_share;
   const Range room = room_around(car);
   const double load = cars_[car].load;
-  const bool keeps_one = halves() && !group_.stands() && !cars_[car].urgent && kPlacesToKeepOne * load <= room.high;
+  const bool keeps_one =
+      halves() && !group_.stands() && !cars_[car].urgent && kPlacesToKeepOne * load <= room.high;
   crowd.full = taken > 0 && taken + (keeps_one ? 2 : 1) * load > room.low;
   const double video_load = std::max(0.0, share / (crowd.streams_in_earshot + 1.0) - upkeep_load());
   crowd.equal_bytes_per_s =

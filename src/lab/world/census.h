@@ -45,7 +45,7 @@ class Census {
     bool urgent = false;
     double video_load = 0;  // what it really took, when it last sent
     Duration busy{};
-    Duration video_known{};           // in this slot
+    Duration video_known{};            // in this slot
     std::deque<double> foreign_loads;  // a running mean, at each of the last slots; the newest first
     std::deque<std::pair<Instant, Duration>> sent;  // in the last second
     Duration sent_in_all{};

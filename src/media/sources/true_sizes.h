@@ -1,5 +1,5 @@
-// What the built-in encoder's smallest true frames take on the median real clip. It is a fit to the table that
-// bench/true_sizes prints, and must be made again when the encoder changes. See journal/true-frames.md.
+// What the built-in encoder's smallest true frames take on the median real clip. It is a fit to the table
+// that bench/true_sizes prints, and must be made again when the encoder changes. See journal/true-frames.md.
 #pragma once
 
 #include <algorithm>

@@ -1,0 +1,163 @@
+// A channel past its capacity: the room that is really there, half the frame rate, urgent views, and a car's
+// limit.
+#include "car/sharing.h"
+
+namespace sidelink::car {
+namespace {
+
+using wire::Wish;
+
+constexpr wire::Need kLeanNeed{0.032, 0.32, kPeriod, 0.052};
+constexpr uint32_t kLeanPlaces = 21;
+
+struct FullChannel : Sharing {
+  FullChannel() { channel.set_source(kFullRate, true, 0, true); }
+
+  void hear(uint32_t first, uint32_t count, Standing standing, Wish wish, Duration age = {},
+            std::optional<double> foreign_load = {}) {
+    for (uint32_t car = first; car < first + count; ++car) {
+      const wire::Claim claim{
+          .standing = standing, .age = age, .need = kLeanNeed, .wish = wish, .foreign_load = foreign_load};
+      channel.note_offer(CarId{car}, StreamId{car}, claim, now, now);
+    }
+  }
+
+  // Of the pictures of one second.
+  int count_skipped(const std::function<void()>& neighbours) {
+    int skipped = 0;
+    run(990ms, [&] {
+      neighbours();
+      skipped += channel.skips(now) ? 1 : 0;
+    });
+    return skipped;
+  }
+};
+
+TEST_F(FullChannel, ReceiversAcknowledgeAsOftenAtHalfTheFrameRate) {
+  hear(1, 10, Standing::kSending, Wish::kOrdinary);
+  EXPECT_EQ(channel.frames_per_feedback(kPeriod, now), 2);
+  EXPECT_EQ(channel.frames_per_feedback(2 * kPeriod, now), 1);
+}
+
+TEST_F(FullChannel, EverySecondPictureIsSkippedOnlyWhileTheSmallestFramesDoNotFit) {
+  const auto roomy = [&] { hear(100, 11, Standing::kSending, Wish::kOrdinary); };
+  const auto full = [&] { hear(100, 14, Standing::kSending, Wish::kOrdinary); };
+  run(2s, roomy);
+  EXPECT_EQ(count_skipped(roomy), 0);
+  run(1s, full);
+  EXPECT_EQ(count_skipped(full), 15);
+  EXPECT_NEAR(to_ms(channel.claim(now).need.period), 2 * to_ms(kPeriod), 0.1);
+  run(5s, roomy);
+  EXPECT_EQ(count_skipped(roomy), 0);
+}
+
+TEST_F(FullChannel, NoMoreStreamsSkipThanMust) {
+  const auto before_ours = [&] { hear(1, 14, Standing::kSending, Wish::kOrdinary); };
+  run(2s, before_ours);
+  EXPECT_EQ(count_skipped(before_ours), 0);
+}
+
+TEST_F(FullChannel, AnotherEncoderIsNeverAskedToSkipOrForUnderFourPackets) {
+  run(1s, [] {});
+  channel.set_source(kFullRate, true);
+  EXPECT_EQ(count_skipped([&] { hear(100, 18, Standing::kSending, Wish::kOrdinary); }), 0);
+  EXPECT_NEAR(fair_mbps(), 1.056, 0.01);
+}
+
+TEST_F(FullChannel, OtherTrafficTakesPlacesButOneCarsWordDoesNot) {
+  const auto around = [&](double foreign_load) {
+    hear(1, 14, Standing::kSending, Wish::kOrdinary, {}, foreign_load);
+    hear(15, 1, Standing::kIdle, Wish::kOrdinary, {}, 1.0);
+  };
+  run(3s, [&] { around(0.5); });
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+  run(1s, [&] { around(0.1); });
+  EXPECT_TRUE(channel.has_place());
+}
+
+TEST(AirGauge, VideoThatIsDecodedIsNoForeignLoad) {
+  AirGauge gauge({});
+  Instant now{1h};
+  for (int reading = 0; reading < 50; ++reading, now += 100ms) {
+    for (int packet = 0; packet < 60; ++packet) gauge.note_video(1200);
+    gauge.note_reading(0.5, now);
+  }
+  EXPECT_NEAR(gauge.foreign_load(now).value(), 0.3, 0.02);
+  EXPECT_EQ(gauge.foreign_load(now + 3s), std::nullopt);
+}
+
+TEST_F(FullChannel, TheLastPlaceIsKeptForAnUrgentViewWhichGoesBeforeTheQueue) {
+  const auto others = [&] {
+    hear(100, kLeanPlaces - 1, Standing::kSending, Wish::kOrdinary);
+    hear(1, 3, Standing::kWaiting, Wish::kOrdinary, 10s);
+  };
+  run(3s, others);
+  ASSERT_EQ(channel.standing(), Standing::kWaiting);
+  channel.set_wish(Wish::kUrgent);
+  run(2 * kPeriod, others);
+  EXPECT_TRUE(channel.has_place());
+}
+
+TEST_F(FullChannel, OnlyAnIdleViewGivesWayAndOnlyToAnUrgentOne) {
+  run(2s, [] {});
+  const auto with_one_waiting = [&](Wish wish) {
+    return [this, wish] {
+      hear(100, kLeanPlaces - 1, Standing::kSending, Wish::kOrdinary);
+      hear(1, 1, Standing::kWaiting, wish);
+    };
+  };
+  run(2s, with_one_waiting(Wish::kUrgent));
+  EXPECT_TRUE(channel.has_place());
+  channel.set_wish(Wish::kIdle);
+  run(2s, with_one_waiting(Wish::kOrdinary));
+  EXPECT_TRUE(channel.has_place());
+  run(kPeriod, with_one_waiting(Wish::kUrgent));
+  EXPECT_EQ(channel.standing(), Standing::kWaiting);
+}
+
+TEST_F(FullChannel, UrgencyRunsOutWhereOthersNeedTheRoomAndIsEarnedBack) {
+  channel.set_wish(Wish::kUrgent);
+  run(100s, [] {});
+  EXPECT_EQ(channel.wish(), Wish::kUrgent);
+  int urgent = 0;
+  int pictures = 0;
+  const auto contended = [&] {
+    hear(100, kLeanPlaces - 1, Standing::kSending, Wish::kOrdinary);
+    // It asks anew every 10 s, and so has a place just as often as it is let in as urgent.
+    if (++pictures % 300 == 0) channel.leave(now);
+    urgent += channel.has_place() ? 1 : 0;
+  };
+  run(100s, contended);
+  urgent = pictures = 0;
+  run(400s, contended);
+  EXPECT_NEAR(1.0 * urgent / pictures, 0.25, 0.03);
+}
+
+TEST(StationLimit, NoSecondHasMoreThanItsShare) {
+  StationLimit limit(0.03);
+  SeededEntropy draws(78);
+  std::deque<std::pair<Instant, Duration>> second;
+  Duration most{};
+  for (Instant now{1h}; now < Instant{1h + 20s}; now += Duration(draws.next() % 8000)) {
+    if (const Duration airtime(100 + draws.next() % 2000); limit.take(airtime, now))
+      second.emplace_back(now, airtime);
+    std::erase_if(second, [&](const auto& each) { return now - each.first > 1s; });
+    Duration sum{};
+    for (const auto& [at, airtime] : second) sum += airtime;
+    most = std::max(most, sum);
+  }
+  EXPECT_LE(most, 30ms);
+  EXPECT_GT(most, 29ms);
+}
+
+TEST(StationLimit, FallsOnABusyChannel) {
+  StationLimit limit(0.03);
+  const double quiet = limit.video_share();
+  limit.note_busy(0.62);
+  EXPECT_EQ(limit.video_share(), quiet);
+  limit.note_busy(0.65);
+  EXPECT_NEAR(limit.video_share() / quiet * 0.03, 0.0054, 0.0001);
+}
+
+}  // namespace
+}  // namespace sidelink::car

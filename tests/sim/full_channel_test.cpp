@@ -1,0 +1,58 @@
+// The whole product on channels that are past their capacity.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "sim/judged_run.h"
+
+namespace sidelink::lab::sim {
+namespace {
+
+auto summary_of(const std::string& video, const std::string& direct, const std::string& convoys,
+                       bool resend = false) {
+  const check::Judgement judgement = judged_run(scenario_from(fmt::format(R"(
+    duration_s = 15
+    direct_resend = {}
+    video = {{built_in = true, adaptive = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5, {}}}
+    direct = {{delay_ms = [0.3, 0.9], burst_loss = 0, {}}}
+    convoys = [{{{}}}])",
+                                                                          resend, video, direct, convoys)),
+                                                1);
+  EXPECT_TRUE(judgement.passed) << judgement.verdict;
+  return judgement.summary;
+}
+
+const std::string kJam = "count = 3, channel = 3, chain = true, cars = 12, receivers = 1, beacons = true, ";
+
+TEST(FullChannel, FreshReferencesLetSixTownsShareIt) {
+  const auto frames =
+      summary_of("detail = 1.7", "fade_loss = 0", "count = 6, channel = 6, start_s = [0, 1]")["frames"];
+  EXPECT_LT(frames["missed_share"].get<double>(), 0.08);
+}
+
+TEST(FullChannel, AJamHasTwiceTheViewsAtHalfTheRateAndResendsGoOn) {
+  const auto summary = summary_of("detail = 1", "turns = true", kJam + "start_s = [0, 2]", true);
+  EXPECT_GT(summary["frames"]["causes"]["skipped"].get<int>(), 1000);
+  EXPECT_GT(summary["frames"]["unsent_share"].get<double>(),
+            summary["channel"]["waiting_share"].get<double>());
+  EXPECT_LT(summary["channel"]["waiting_share"].get<double>(), 0.65);
+  EXPECT_LT(summary["channel"]["served_missed_share"].get<double>(), 0.15);
+}
+
+TEST(FullChannel, AnUrgentViewDoesNotWaitInAJam) {
+  const auto frames = summary_of(
+      "detail = 1", "turns = true",
+      kJam + "start_s = [0, 5], session_s = [3, 9], idle_s = [1, 3], urgent_share = 0.3")["frames"];
+  EXPECT_LT(frames["urgent_first_ms_p90"].get<double>(), 800);
+  EXPECT_GT(frames["first_ms_p99"].get<double>(), 3000);
+}
+
+TEST(FullChannel, CarsKeepToThreePercentOfEverySecondAndStillGiveAView) {
+  const auto frames = summary_of(
+      "detail = 1", "station_share = 0.03",
+      "count = 4, channel = 4, start_s = [0, 1], session_s = [3, 6], idle_s = [1, 2]", true)["frames"];
+  EXPECT_GT(frames["unsent_share"].get<double>(), 0.3);
+  EXPECT_LT(frames["blank_share"].get<double>(), 0.08);
+}
+
+}  // namespace
+}  // namespace sidelink::lab::sim
