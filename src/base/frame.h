@@ -21,8 +21,10 @@ inline constexpr size_t kPacketVideoBytes = 1100;  // the video that one packet 
 // smaller in a burst, or of an encoder that would obey at any cost.
 inline constexpr size_t kSmallestFramePackets = 4;
 inline constexpr size_t kSmallestFrameBytes = kSmallestFramePackets * kPacketVideoBytes;
-// What a source that keeps its pictures true may be asked for on a shared channel.
+// What a source that keeps its pictures true may be asked for on a shared channel, and on a full one. The second
+// is one packet, with the wrapping of three pieces.
 inline constexpr size_t kLeanFrameBytes = 2 * kPacketVideoBytes;
+inline constexpr size_t kSqueezedFrameBytes = 1050;
 inline constexpr size_t kPiecesMax = 256;
 inline constexpr size_t kAnnexBytesMax = 255;
 inline constexpr size_t kReceiversMax = 3;
@@ -75,7 +77,7 @@ struct ReferenceState {
   FrameNumber newest = 0;  // the last frame sent
   uint64_t decoded = 0;    // bit i: every live receiver has decoded frame newest - i
   // 0: the usual size. Else the size to come as near to as it can, without going over if that can be helped:
-  // from kSmallestFrameBytes, or kLeanFrameBytes, up to the usual size.
+  // from kSmallestFrameBytes, or less if it keeps its pictures true, up to the usual size.
   size_t bytes_wanted = 0;
   bool small = false;  // the size wanted is under the usual one, so the source is not held to its floor
   Narrowing cause = Narrowing::kNone;  // why it is

@@ -7,7 +7,7 @@ namespace {
 
 using wire::Wish;
 
-constexpr wire::Need kLeanNeed{0.032, 0.32, kPeriod, 0.052};
+constexpr wire::Need kLeanNeed{0.032, 0.32, kPeriod, 0.052};  // of a scene that takes two packets
 constexpr uint32_t kLeanPlaces = 21;
 
 struct FullChannel : Sharing {
@@ -22,12 +22,14 @@ struct FullChannel : Sharing {
     }
   }
 
-  // Of the pictures of one second.
+  // Of the pictures of one second, in such a scene.
   int count_skipped(const std::function<void()>& neighbours) {
     int skipped = 0;
     run(990ms, [&] {
       neighbours();
       skipped += channel.skips(now) ? 1 : 0;
+      channel.note_asked(kSqueezedFrameBytes);
+      for (int lesson = 0; lesson < 100; ++lesson) channel.note_piece({.bytes = Bytes(kLeanFrameBytes)});
     });
     return skipped;
   }
@@ -44,11 +46,19 @@ TEST_F(FullChannel, EverySecondPictureIsSkippedOnlyWhileTheSmallestFramesDoNotFi
   const auto full = [&] { hear(100, 14, Standing::kSending, Wish::kOrdinary); };
   run(2s, roomy);
   EXPECT_EQ(count_skipped(roomy), 0);
-  run(1s, full);
+  count_skipped(full);
   EXPECT_EQ(count_skipped(full), 15);
   EXPECT_NEAR(to_ms(channel.claim(now).need.period), 2 * to_ms(kPeriod), 0.1);
   run(5s, roomy);
   EXPECT_EQ(count_skipped(roomy), 0);
+}
+
+TEST_F(FullChannel, AnEasySceneTakesOnePacketAFrameOnlyOnAFullChannelAndSkipsNone) {
+  run(2s, [&] { hear(100, 11, Standing::kSending, Wish::kOrdinary); });
+  EXPECT_GT(fair_mbps(), 0.5);
+  run(2s, [&] { hear(100, 14, Standing::kSending, Wish::kOrdinary); });
+  EXPECT_NEAR(fair_mbps(), 0.25, 0.005);
+  EXPECT_FALSE(channel.halved());
 }
 
 TEST_F(FullChannel, NoMoreStreamsSkipThanMust) {

@@ -27,6 +27,7 @@ constexpr double kHopefulShare = 0.9;
 
 // Fewer than 15 frames a second are never sent. Cameras' clocks differ a little.
 constexpr double kHalvedPeriodMaxS = 1.02 / 15;
+constexpr double kHalvedShareMax = 0.7;  // of its time on the air. A smaller saving is not worth half the frames
 
 bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
@@ -79,11 +80,11 @@ void OwnStream::learn_true_size(double bytes) {
   true_airtime_ += from_ms(to_ms(airtime_.of_frame(seen) - true_airtime_) / kTrueSizeMemory);
 }
 
-// In slots an older reference pushes a frame over its reserved block, which costs more than the skipping
-// saves.
-bool OwnStream::can_halve() const {
-  return narrows_ && keeps_true_ && (halving_frees_time_ || limit_) && 2 * period_s_ <= kHalvedPeriodMaxS;
-}
+// In slots a lean frame has a reserved block, so a smaller one frees nothing, and an older reference pushes a
+// frame over that block.
+bool OwnStream::can_squeeze() const { return is_lean() && (!in_slots_ || limit_); }
+
+bool OwnStream::can_halve() const { return can_squeeze() && 2 * period_s_ <= kHalvedPeriodMaxS; }
 
 bool OwnStream::skips(Instant capture) {
   // A picture that is skipped does not make the camera slower.
@@ -93,9 +94,13 @@ bool OwnStream::skips(Instant capture) {
   return false;
 }
 
+double OwnStream::lean_frame_bytes() const {
+  return std::max<double>(keeps_true_ ? kLeanFrameBytes : kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
+}
+
 double OwnStream::least_frame_bytes() const {
-  return std::max<double>(keeps_true_ ? kLeanFrameBytes : kSmallestFrameBytes,
-                          least_bytes_per_s_ * period_s_);
+  if (!can_squeeze()) return lean_frame_bytes();
+  return std::max<double>(kSqueezedFrameBytes, least_bytes_per_s_ / 2 * period_s_);
 }
 
 void OwnStream::set_viewers(size_t count) { viewers_ = count > 0 ? count : viewers_; }
@@ -127,16 +132,19 @@ wire::Need OwnStream::need() const {
   const double most = load_of(limited(airtime_.of_frame(usual_frame_bytes())));
   if (!narrows_) return {most, most, period()};
   const double small = std::min(load_of(smallest()), most - kLoadStep);
-  return {can_halve() ? std::min(load_of(smallest() / 2), small) : small, most, period(), small};
+  // Half as many frames must still make the least rate.
+  const Duration halved = std::max(smallest(), airtime_.of_frame(2 * least_frame_bytes())) / 2;
+  const bool halves = can_halve() && to_ms(halved) < kHalvedShareMax * to_ms(smallest());
+  return {halves ? std::min(load_of(halved), small - kLoadStep) : small, most, period(), small};
 }
 
 std::optional<double> OwnStream::frame_bytes_at(double load) const {
-  if (!narrows_ || (load >= load_of(airtime_.of_frame(usual_frame_bytes())) - 2 * kLoadStep && !halved_))
-    return {};
-  if (load <= load_of(smallest()) + kLoadStep || halved_)
-    return std::min(least_frame_bytes(), usual_frame_bytes());
-  return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)),
-                  least_frame_bytes());
+  if (!narrows_) return {};
+  if (halved_) return std::min(2 * least_frame_bytes(), usual_frame_bytes());
+  if (load >= load_of(airtime_.of_frame(usual_frame_bytes())) - 2 * kLoadStep) return {};
+  if (load < lean_load() - kLoadStep) return std::min(least_frame_bytes(), usual_frame_bytes());
+  if (load <= load_of(smallest()) + kLoadStep) return std::min(lean_frame_bytes(), usual_frame_bytes());
+  return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)), lean_frame_bytes());
 }
 
 Duration OwnStream::expected_length(const SourceFrame& first_piece) const {

@@ -10,10 +10,10 @@ namespace sidelink::car {
 class OwnStream {
  public:
   explicit OwnStream(const ChannelSettings& settings)
-      : airtime_(settings), halving_frees_time_(!settings.slots) {}
+      : airtime_(settings), in_slots_(settings.slots.has_value()) {}
 
   // `full_bytes_per_s` is 0 if the source does not declare it. It is never narrowed below
-  // `least_bytes_per_s`, unless it skips pictures. `keeps_true` is as in SourceInfo.
+  // `least_bytes_per_s`, or half of that on a full channel. `keeps_true` is as in SourceInfo.
   void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s, bool keeps_true);
   // Such a source is first taken to have this rate, and then the one that its frames show.
   void expect_bytes_per_s(double rate);
@@ -29,7 +29,7 @@ class OwnStream {
   bool is_over_limit() const;  // even at its smallest
 
   // A halved stream sends every second picture.
-  void set_halved(bool halved) { halved_ = halved && can_halve(); }
+  void set_halved(bool halved) { halved_ = halved && need().halves(); }
   bool halved() const { return halved_; }
   bool skips(Instant capture);  // once for each picture
 
@@ -40,10 +40,13 @@ class OwnStream {
   wire::Need need() const;
   // The size to ask of its frames so that it takes that load, or none if its full rate takes no more.
   std::optional<double> frame_bytes_at(double load) const;
-  double least_frame_bytes() const;  // that may be asked for
+  double lean_frame_bytes() const;   // the least that is asked for, unless the channel is full
+  double lean_load() const { return load_of(airtime_.of_frame(lean_frame_bytes())); }
+  double least_frame_bytes() const;  // and if it is
   double usual_frame_bytes() const { return bytes_per_s() * period_s_; }
   double true_frame_bytes() const { return std::max(true_bytes_, least_frame_bytes()); }
   bool can_halve() const;
+  bool is_lean() const { return narrows_ && keeps_true_; }
   bool narrows() const { return narrows_; }
   Duration expected_length(const SourceFrame& first_piece) const;
 
@@ -57,13 +60,14 @@ class OwnStream {
 
  private:
   void learn_true_size(double bytes);
+  bool can_squeeze() const;
   double upkeep_load() const;
   Duration limited(Duration each_picture) const;
   Duration smallest() const;
   double load_of(Duration each_picture) const;
 
   Airtime airtime_;
-  bool halving_frees_time_;
+  bool in_slots_;
   double full_bytes_per_s_ = 0;
   double least_bytes_per_s_ = 0;
   bool narrows_ = false;

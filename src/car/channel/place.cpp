@@ -52,7 +52,7 @@ Queue Place::queue(const wire::Need& need, Instant now) const {
   return {neighbours_,
           share_,
           {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue, wish(),
-           need.halves()},
+           lean_},
           now};
 }
 

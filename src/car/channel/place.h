@@ -23,6 +23,7 @@ class Place {
 
   void set_share(double share) { share_ = share; }
   double share() const { return share_; }
+  void set_lean(bool lean) { lean_ = lean; }  // as in Queue::Own
   void set_wish(wire::Wish wish) { asked_ = wish; }
   wire::Wish wish() const;                                      // as far as the ration of urgency allows
   void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
@@ -56,6 +57,7 @@ class Place {
   std::optional<StreamId> claimant_;  // the last that was offered as having a place
   wire::Standing standing_ = wire::Standing::kIdle;
   wire::Wish asked_ = wire::Wish::kOrdinary;
+  bool lean_ = false;
   bool entered_urgently_ = false;
   Duration urgency_spent_{};
   Instant rationed_at_ = kLongAgo;

@@ -53,6 +53,7 @@ class SharedChannel {
   void set_source(double full_bytes_per_s, bool narrows, double least_bytes_per_s = 0,
                   bool keeps_true = false) {
     own_.set_source(full_bytes_per_s, narrows && settings_.shared, least_bytes_per_s, keeps_true);
+    place_.set_lean(own_.is_lean());
   }
   void expect_bytes_per_s(double rate) { own_.expect_bytes_per_s(rate); }
   void set_viewers(size_t count) { own_.set_viewers(count); }

@@ -250,8 +250,6 @@ ReferenceState Sender::references(Instant capture) {
   ReferenceState state;
   state.least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy());
   narrow_to_fair_share(state, capture);
-  // Until then all are key frames, which say little of the rest.
-  context_.channel.note_asked(begun() ? state.bytes_wanted : 0);
   if (!begun()) return state;
   const bool hurries = context_.channel.wish() == wire::Wish::kUrgent && key_wanted(capture);
   state.skip_wanted = state.small && !hurries && context_.channel.skips(capture);
@@ -341,13 +339,20 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
 }
 
 void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
-  const SharedChannel& channel = context_.channel;
-  const std::optional<double> rate = budget_.narrow_to(channel.fair_bytes_per_s(capture), capture);
+  SharedChannel& channel = context_.channel;
+  const std::optional<double> fair = channel.fair_bytes_per_s(capture);
+  const std::optional<double> rate = budget_.narrow_to(fair, capture);
+  channel.note_asked(0);
   if (!rate || *rate * (channel.halved() ? 2 : 1) >= source_.nominal_bytes_per_s) return;
   state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
   state.small = true;
   state.cause = channel.halved() ? Narrowing::kHalfRate : Narrowing::kSharedChannel;
   narrowed_capture_ = capture;
+  // What the cap adds to a squeezed frame is load too. Frames before the first are all key frames, which say
+  // little of the rest.
+  const bool squeezed = *fair < state.least_bytes_per_s;
+  if (begun()) channel.note_asked(squeezed ? std::lround(*fair * to_seconds(channel.period())) : state.bytes_wanted);
+  if (squeezed) state.least_bytes_per_s = 0;
 }
 
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {

@@ -65,20 +65,22 @@ Census::Census(const Group& group, const Propagation& propagation, double budget
       cars_(propagation.cars(), {.load = least_load()}),
       heard_(cars_.size() * cars_.size()) {}
 
+bool Census::is_lean() const {
+  return group_.video.adapts() && (group_.video.built_in || !group_.video.file.empty());
+}
+
 bool Census::halves() const {
-  const VideoSpec& video = group_.video;
   const bool slots =
       group_.direct.nr_v2x && group_.direct.nr_v2x->described && group_.direct.station_share == 1;
-  return video.adapts() && (video.built_in || !video.file.empty()) && video.fps > 29 && !slots;
+  return is_lean() && group_.video.fps > 29 && !slots;
 }
 
 double Census::upkeep_load() const { return kOffersLoad + kViewerLoad * std::max(group_.receivers, 2U); }
 
 // With one viewer.
 double Census::least_load() const {
-  const VideoSpec& video = group_.video;
-  const double bytes = video.built_in || !video.file.empty() ? kLeanFrameBytes : kSmallestFrameBytes;
-  return (load_of(bytes) - upkeep_load()) / (halves() ? 2 : 1) + kOffersLoad + kViewerLoad;
+  const double bytes = is_lean() ? kLeanFrameBytes : kSmallestFrameBytes;
+  return (load_of(bytes) - upkeep_load()) / (is_lean() ? 2 : 1) + kOffersLoad + kViewerLoad;
 }
 
 Duration Census::on_air(size_t bytes) const {
@@ -148,6 +150,7 @@ void Census::note_claim(uint32_t car, const wire::Claim& claim) {
       std::max(allowed, cars_[car].video_load * to_ms(each_packet) / to_ms(packet_time(group_.direct))) +
       upkeep_load();
   cars_[car].load = std::min(std::max(claim.need.load_least, least_load()), most);
+  cars_[car].unskipped_load = std::min(claim.need.unskipped_load(), 2 * cars_[car].load);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
   cars_[car].left = claim.standing < wire::Standing::kSending;
 }
@@ -212,7 +215,7 @@ record::Air Census::air_around(uint32_t car) const {
     air.may_give_way |= urgent && sum(each.waiting_offers) > 0 && group_.stands() && !cars_[car].urgent;
     if (sum(each.video_bytes) == 0 && other != car) continue;
     air.streams_urgent += urgent ? 1 : 0;
-    unskipped += 2 * each.load - kOffersLoad - kViewerLoad;
+    unskipped += std::max(each.load, each.unskipped_load);
   }
   air.tight = unskipped > room_around(car).low;
   return air;

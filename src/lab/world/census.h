@@ -43,6 +43,7 @@ class Census {
     double load = 0;    // of its smallest frames
     bool left = false;  // since its last video, it has said that it has no place
     bool urgent = false;
+    double unskipped_load = 0;
     double video_load = 0;  // what it really took, when it last sent
     Duration busy{};
     Duration video_known{};            // in this slot
@@ -52,6 +53,7 @@ class Census {
     Duration sent_most{};  // in this slot
   };
 
+  bool is_lean() const;
   bool halves() const;
   double upkeep_load() const;
   double least_load() const;

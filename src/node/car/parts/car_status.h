@@ -34,6 +34,7 @@ struct CarStatus {
   wire::Settings settings;
   std::vector<WatchStatus> watches;
   std::optional<FollowerStatus> ahead;
+  std::optional<FollowerStatus> corner;
 };
 
 }  // namespace sidelink::node
