@@ -21,8 +21,8 @@ inline constexpr size_t kPacketVideoBytes = 1100;  // the video that one packet 
 // smaller in a burst, or of an encoder that would obey at any cost.
 inline constexpr size_t kSmallestFramePackets = 4;
 inline constexpr size_t kSmallestFrameBytes = kSmallestFramePackets * kPacketVideoBytes;
-// What a source that keeps its pictures true may be asked for on a shared channel, and on a full one. The second
-// is one packet, with the wrapping of three pieces.
+// What a source that keeps its pictures true may be asked for on a shared channel, and on a full one. The
+// second is one packet, with the wrapping of three pieces.
 inline constexpr size_t kLeanFrameBytes = 2 * kPacketVideoBytes;
 inline constexpr size_t kSqueezedFrameBytes = 1050;
 inline constexpr size_t kPiecesMax = 256;

@@ -185,9 +185,9 @@ TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderTrueSize) {
 TEST(BudgetRule, AStandInForOurEncoderIsNotShrunkUnderWhatATrueKeyFrameTakes) {
   Drive drive;
   drive.run.groups[0].own_encoder = true;
-  drive.resize(10, 10, 6550);
+  drive.resize(10, 10, 3250);
   EXPECT_THAT(drive.broken(), nothing());
-  drive.resize(20, 20, 6500);
+  drive.resize(20, 20, 3200);
   EXPECT_THAT(drive.broken(), only(kUnderTrueSize));
 }
 

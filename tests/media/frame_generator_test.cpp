@@ -49,16 +49,16 @@ TEST(FrameGenerator, StandInsForOurEncoderGrowWithTheAgeOfTheirReferenceAndTheSc
     std::vector<SourceFrame> frames;
     for (FrameNumber number = 0; number < 3000; ++number) {
       const ReferenceState receivers{age == 0, number - 1, UINT64_MAX << std::max(age - 1, 0),
-                                     kLeanFrameBytes, true};
+                                     kSqueezedFrameBytes, true};
       frames.push_back(generator.next(Instant{1h} + number * 33'333us, receivers).value());
     }
     return mean_size(frames);
   };
   // As bench/true_sizes measured them, for a town at night and one by day.
-  EXPECT_NEAR(mean_when(3, 1), 3300, 330);
-  EXPECT_NEAR(mean_when(6, 1), 4100, 450);
-  EXPECT_NEAR(mean_when(0, 1), 6550, 650);
-  EXPECT_NEAR(mean_when(3, 2), 6230, 620);
+  EXPECT_NEAR(mean_when(3, 1), 1840, 190);
+  EXPECT_NEAR(mean_when(6, 1), 2290, 370);
+  EXPECT_NEAR(mean_when(0, 1), 3260, 330);
+  EXPECT_NEAR(mean_when(3, 1.7), 3040, 300);
 }
 
 TEST(FrameGenerator, NeverGoesOverItsNominalSizeWhateverIsWanted) {

@@ -8,7 +8,7 @@ namespace sidelink::lab::sim {
 namespace {
 
 auto summary_of(const std::string& video, const std::string& direct, const std::string& convoys,
-                       bool resend = false) {
+                bool resend = false) {
   const check::Judgement judgement = judged_run(scenario_from(fmt::format(R"(
     duration_s = 15
     direct_resend = {}

@@ -27,7 +27,8 @@ constexpr double kHopefulShare = 0.9;
 
 // Fewer than 15 frames a second are never sent. Cameras' clocks differ a little.
 constexpr double kHalvedPeriodMaxS = 1.02 / 15;
-constexpr double kHalvedShareMax = 0.7;  // of its time on the air. A smaller saving is not worth half the frames
+constexpr double kHalvedShareMax =
+    0.7;  // of its time on the air. A smaller saving is not worth half the frames
 
 bool is_video(const Bytes& datagram) { return wire::kind_of(datagram) == wire::Kind::kVideo; }
 
@@ -95,7 +96,8 @@ bool OwnStream::skips(Instant capture) {
 }
 
 double OwnStream::lean_frame_bytes() const {
-  return std::max<double>(keeps_true_ ? kLeanFrameBytes : kSmallestFrameBytes, least_bytes_per_s_ * period_s_);
+  return std::max<double>(keeps_true_ ? kLeanFrameBytes : kSmallestFrameBytes,
+                          least_bytes_per_s_ * period_s_);
 }
 
 double OwnStream::least_frame_bytes() const {
@@ -144,7 +146,8 @@ std::optional<double> OwnStream::frame_bytes_at(double load) const {
   if (load >= load_of(airtime_.of_frame(usual_frame_bytes())) - 2 * kLoadStep) return {};
   if (load < lean_load() - kLoadStep) return std::min(least_frame_bytes(), usual_frame_bytes());
   if (load <= load_of(smallest()) + kLoadStep) return std::min(lean_frame_bytes(), usual_frame_bytes());
-  return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)), lean_frame_bytes());
+  return std::max(airtime_.frame_bytes_in(from_seconds((load - upkeep_load()) * period_s_)),
+                  lean_frame_bytes());
 }
 
 Duration OwnStream::expected_length(const SourceFrame& first_piece) const {

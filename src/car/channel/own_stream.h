@@ -40,7 +40,7 @@ class OwnStream {
   wire::Need need() const;
   // The size to ask of its frames so that it takes that load, or none if its full rate takes no more.
   std::optional<double> frame_bytes_at(double load) const;
-  double lean_frame_bytes() const;   // the least that is asked for, unless the channel is full
+  double lean_frame_bytes() const;  // the least that is asked for, unless the channel is full
   double lean_load() const { return load_of(airtime_.of_frame(lean_frame_bytes())); }
   double least_frame_bytes() const;  // and if it is
   double usual_frame_bytes() const { return bytes_per_s() * period_s_; }

@@ -51,8 +51,7 @@ Queue Place::queue(const wire::Need& need, Instant now) const {
   const Instant since = held() ? since_ : std::min(turn_, now);
   return {neighbours_,
           share_,
-          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue, wish(),
-           lean_},
+          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue, wish(), lean_},
           now};
 }
 

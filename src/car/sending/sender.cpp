@@ -351,7 +351,8 @@ void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
   // What the cap adds to a squeezed frame is load too. Frames before the first are all key frames, which say
   // little of the rest.
   const bool squeezed = *fair < state.least_bytes_per_s;
-  if (begun()) channel.note_asked(squeezed ? std::lround(*fair * to_seconds(channel.period())) : state.bytes_wanted);
+  if (begun())
+    channel.note_asked(squeezed ? std::lround(*fair * to_seconds(channel.period())) : state.bytes_wanted);
   if (squeezed) state.least_bytes_per_s = 0;
 }
 

@@ -174,7 +174,7 @@ record::Crowd Census::around(uint32_t car) const {
   const Range room = room_around(car);
   const double load = cars_[car].load;
   const bool keeps_one =
-      halves() && !group_.stands() && !cars_[car].urgent && kPlacesToKeepOne * load <= room.high;
+      is_lean() && !group_.stands() && !cars_[car].urgent && kPlacesToKeepOne * load <= room.high;
   crowd.full = taken > 0 && taken + (keeps_one ? 2 : 1) * load > room.low;
   const double video_load = std::max(0.0, share / (crowd.streams_in_earshot + 1.0) - upkeep_load());
   crowd.equal_bytes_per_s =

@@ -24,7 +24,7 @@ struct GeneratorSettings {
   double floor_share = 0.9;  // of the nominal rate
   // Whether the frames stand in for our own encoder's, with its choice of references and its least sizes.
   bool built_in = false;
-  double detail = 1;  // those sizes, over the median real clip's: 2 for a town, and 4.5 for a forest
+  double detail = 1;  // those sizes, over the median real clip's: 1.7 for a town, and 2.8 for a forest
 };
 
 class FrameGenerator {
