@@ -148,10 +148,7 @@ std::optional<Feedback> parse_feedback(ByteView sealed) {
     if (count > kRequestsMax) return {};
     for (int i = 0; i < count; ++i) feedback.requests.push_back(get_request(in));
   }
-  if (in.remaining() > 0) {
-    feedback.trouble = in.get<ViewTrouble>();
-    feedback.wish = get_wish(in);
-  }
+  if (in.remaining() > 0) feedback.trouble = static_cast<ViewTrouble>(get_without_wish(in, feedback.wish));
   if (in.remaining() > 0) feedback.sightings = get_sightings(in);
   if (in.remaining() > 0) feedback.clock_gain = in.get<uint8_t>() * kClockUnit;
   if (in.remaining() > 0) feedback.resends = parse_resends(in.get_rest());
@@ -183,10 +180,8 @@ void put_feedback(ByteWriter& out, const Feedback& feedback) {
   if (!feedback.requests.empty()) put_requests(out, feedback);
   const bool gains = feedback.clock_gain > 0us || feedback.resends;
   if (gains || feedback.trouble != ViewTrouble::kNone || feedback.wish != Wish::kOrdinary ||
-      !feedback.sightings.empty()) {
-    out.put(feedback.trouble);
-    out.put(feedback.wish);
-  }
+      !feedback.sightings.empty())
+    out.put(with_wish(raw(feedback.trouble), feedback.wish));
   if (gains || !feedback.sightings.empty()) put_sightings(out, feedback.sightings);
   if (gains) put_span(out, feedback.clock_gain, kClockUnit);
   if (feedback.resends) put_resends(out, *feedback.resends);

@@ -104,16 +104,14 @@ Bytes encode(const Join& join) {
   put_wall_time(out, join.wall);
   out.put(join.overhead_bytes);
   out.put(join.writer);
-  put_flags(out, join.withdrawn);
-  out.put(join.wish);
+  out.put(with_wish(join.withdrawn ? 1 : 0, join.wish));
   return payload;
 }
 
 std::optional<Join> parse_join(ByteView payload) {
   ByteReader in(payload);
   Join join{in.get<uint32_t>(), get_wall_time(in), in.get<uint8_t>(), in.get<WriterId>()};
-  get_flags(in, join.withdrawn);
-  join.wish = get_wish(in);
+  join.withdrawn = (get_without_wish(in, join.wish) & 1) != 0;
   return in.ok() ? std::optional(join) : std::nullopt;
 }
 

@@ -7,9 +7,14 @@
 namespace sidelink::wire {
 namespace {
 
+// In the byte of a claim's standing.
+constexpr uint8_t kHalves = 0x10;
+constexpr uint8_t kHasForeignLoad = 0x20;
+constexpr uint8_t kIdleBit = 0x40;
+constexpr uint8_t kUrgentBit = 0x80;
+
 constexpr double kLoadUnits = 10'000;
 constexpr double kForeignUnits = 200;
-constexpr uint8_t kNotMeasured = 0xff;
 constexpr Duration kPeriodUnit = 4us;
 constexpr Duration kPeriodMin = 8ms;  // no camera is quicker, and a forged period must not make endless turns
 constexpr Duration kAgeUnit = 100ms;
@@ -40,34 +45,43 @@ Need get_need(ByteReader& in) {
 
 }  // namespace
 
+uint8_t with_wish(uint8_t byte, Wish wish) {
+  return byte | (wish == Wish::kIdle ? kIdleBit : 0) | (wish == Wish::kUrgent ? kUrgentBit : 0);
+}
+
+uint8_t get_without_wish(ByteReader& in, Wish& wish) {
+  const auto byte = in.get<uint8_t>();
+  wish = (byte & kUrgentBit) != 0 ? Wish::kUrgent : (byte & kIdleBit) != 0 ? Wish::kIdle : Wish::kOrdinary;
+  return byte & ~(kIdleBit | kUrgentBit);
+}
+
 void put_claim(ByteWriter& out, const Claim& claim) {
-  out.put(claim.standing);
+  out.put(with_wish(
+      raw(claim.standing) | (claim.need.halves() ? kHalves : 0) | (claim.foreign_load ? kHasForeignLoad : 0),
+      claim.wish));
   // Rounded down. If an age could grow, streams that began together would each take the others for older,
   // and none would ever give its place up.
   put_nearest<uint16_t>(out, claim.age - kAgeUnit / 2, kAgeUnit);
   put_need(out, claim.need);
   out.put(claim.neighbours);
   put_nearest<uint8_t>(out, claim.latency, kAgoUnit);
-  put_load(out, claim.need.load_small);
-  out.put(claim.wish);
-  out.put(claim.foreign_load
-              ? static_cast<uint8_t>(std::lround(std::clamp(*claim.foreign_load, 0.0, 1.0) * kForeignUnits))
-              : kNotMeasured);
-}
-
-Wish get_wish(ByteReader& in) {
-  const auto wish = in.get<Wish>();
-  if (wish > Wish::kUrgent) in.reject();
-  return wish;
+  if (claim.need.halves()) put_load(out, claim.need.load_small);
+  if (claim.foreign_load)
+    out.put(static_cast<uint8_t>(std::lround(std::clamp(*claim.foreign_load, 0.0, 1.0) * kForeignUnits)));
 }
 
 Claim get_claim(ByteReader& in) {
-  Claim claim{in.get<Standing>(), in.get<uint16_t>() * kAgeUnit, get_need(in), in.get<uint64_t>(),
-              in.get<uint8_t>() * kAgoUnit};
-  claim.need.load_small = std::min(in.get<uint16_t>() / kLoadUnits, claim.need.load_most);
-  claim.wish = get_wish(in);
-  if (const auto foreign = in.get<uint8_t>(); foreign != kNotMeasured)
-    claim.foreign_load = std::min(foreign / kForeignUnits, 1.0);
+  Wish wish{};
+  const uint8_t first = get_without_wish(in, wish);
+  Claim claim{static_cast<Standing>(first & ~(kHalves | kHasForeignLoad)),
+              in.get<uint16_t>() * kAgeUnit,
+              get_need(in),
+              in.get<uint64_t>(),
+              in.get<uint8_t>() * kAgoUnit,
+              wish};
+  if ((first & kHalves) != 0)
+    claim.need.load_small = std::min(in.get<uint16_t>() / kLoadUnits, claim.need.load_most);
+  if ((first & kHasForeignLoad) != 0) claim.foreign_load = std::min(in.get<uint8_t>() / kForeignUnits, 1.0);
   if (claim.standing > Standing::kYielding) in.reject();
   return claim;
 }

@@ -54,7 +54,9 @@ struct Claim {
   std::optional<double> foreign_load;
 };
 constexpr uint64_t bit_of(StreamId stream) { return uint64_t{1} << raw(stream) % 64; }
-Wish get_wish(ByteReader& in);
+// A wish takes the top two bits of a byte that has room for them. An ordinary one leaves those clear.
+uint8_t with_wish(uint8_t byte, Wish wish);
+uint8_t get_without_wish(ByteReader& in, Wish& wish);
 void put_claim(ByteWriter& out, const Claim& claim);
 Claim get_claim(ByteReader& in);
 

@@ -18,7 +18,7 @@ auto summary_of(const std::string& video, const std::string& direct, const std::
                                                                           resend, video, direct, convoys)),
                                                 1);
   EXPECT_TRUE(judgement.passed) << judgement.verdict;
-  return judgement.summary;
+  return judgement.summary["groups"][0];
 }
 
 const std::string kJam = "count = 3, channel = 3, chain = true, cars = 12, receivers = 1, beacons = true, ";

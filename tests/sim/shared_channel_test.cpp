@@ -109,9 +109,11 @@ TEST(SharedChannel, TheLedgerHasTheFramesThatWereDueWhileStreamsCameAndWent) {
     EXPECT_EQ(judgement.summary["violations"]["ledger"], 0) << judgement.verdict;
 }
 
+// Frames that are not our encoder's take four packets, so there are two places.
 TEST(SharedChannel, OnAFullChannelStreamsWaitAndThenTakeOverFromThoseThatYield) {
-  const check::Judgement judgement = judged_run(
-      channel_of(3, 42, "direct.channel_share = 0.2", R"({at_s = 10, do = "kill", site = 0, for_s = 5})"));
+  const check::Judgement judgement =
+      judged_run(channel_of(3, 42, "direct.channel_share = 0.2\nvideo.built_in = false",
+                            R"({at_s = 10, do = "kill", site = 0, for_s = 5})"));
   const auto& channel = judgement.summary["groups"][0]["channel"];
   EXPECT_TRUE(judgement.passed) << judgement.verdict;
   EXPECT_NEAR(channel["waiting_share"], 1.0 / 3, 0.03);

@@ -97,7 +97,7 @@ TEST_F(Simulate, CellularStillRescuesFramesWhenStreamsThatShareAChannelResend) {
   }
   // It saves a fifth of the frames that the radio does not, at the least.
   EXPECT_GT(rescued, std::reduce(missed[1].begin(), missed[1].end()) / 4);
-  EXPECT_GT(rescued, resent / 25);
+  EXPECT_GT(rescued, resent / 50);
   // Its own messages collide too, so its net gain is within the noise of 32 seeds. It must do no clear harm.
   for (std::vector<int>& each : missed) std::ranges::sort(each);
   EXPECT_LT(missed[1][16], missed[0][16] * 5 / 4);

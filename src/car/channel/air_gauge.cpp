@@ -12,8 +12,9 @@ constexpr Duration kReadingLasts = 2500ms;
 constexpr Duration kLately = 500ms;
 constexpr Duration kAsARule = 10s;
 
-// Readings err by a fifth, and come late.
+// Readings err by a fifth, and come late. But a fall that is beyond their noise is followed at once.
 constexpr Duration kForeignMemory = 4s;
+constexpr double kForeignNoise = 0.05;
 constexpr Duration kForeignKnownAfter = 500ms;
 
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
@@ -41,10 +42,15 @@ void AirGauge::note_reading(double busy_share, Instant now) {
   const Duration decoded = std::exchange(decoded_, 0us);
   if (!has_readings(now)) {
     measured_for_ = read_for_ = 0us;
-  } else if (const Duration span = now - read_at_; span > 0us) {
-    read_for_ = std::min(read_for_ + span, kForeignMemory);
-    foreign_busy_ =
-        std::lerp(foreign_busy_, busy_share - to_ms(decoded) / to_ms(span), to_ms(span) / to_ms(read_for_));
+  } else if (const Duration span = now - read_at_; span > 0us && !deaf_) {
+    read_for_ += span;
+    const double foreign = busy_share - to_ms(decoded) / to_ms(span);
+    const auto weight = [&](Duration memory) {
+      return std::min(1.0, to_ms(span) / to_ms(std::min(read_for_, memory)));
+    };
+    foreign_busy_lately_ = std::lerp(foreign_busy_lately_, foreign, weight(kLately));
+    foreign_busy_ = std::min(std::lerp(foreign_busy_, foreign, weight(kForeignMemory)),
+                             foreign_busy_lately_ + kForeignNoise);
   }
   reading_ = busy_share;
   read_at_ = now;

@@ -22,6 +22,7 @@ class AirGauge {
   void note_video(size_t bytes) { decoded_ += airtime_.on_air(bytes); }  // those of them, but for resends
   // Streams that share the channel leave gaps between their frames, in which resends do little harm.
   void set_company(bool any) { in_company_ = any; }
+  void set_deaf(bool deaf) { deaf_ = deaf; }  // then our neighbours' video would pass for foreign load
   // Where datagrams do not contend for the air, requests are repeated closely, and wait for no access.
   void note_contention(bool contends) { waits_for_access_ = contends; }
 
@@ -47,6 +48,7 @@ class AirGauge {
   bool slots_;
   double share_;
   bool in_company_ = false;
+  bool deaf_ = false;
   bool waits_for_access_ = true;
   double reading_ = 0;
   Instant read_at_ = kLongAgo;
@@ -58,6 +60,7 @@ class AirGauge {
   Duration decoded_{};  // video on the air, since the last reading
   Duration read_for_{};
   double foreign_busy_ = 0;
+  double foreign_busy_lately_ = 0;
 };
 
 }  // namespace sidelink::car

@@ -93,6 +93,7 @@ class Neighbours {
   bool is_silent(const Neighbour& neighbour, Instant now) const;
   // The median of our own measure and those in fresh offers, since each radio errs, and all should agree.
   std::optional<double> foreign_load(std::optional<double> own, Instant now) const;
+  bool is_deaf(Instant now) const;
   size_t count_on_air(Instant now) const;
   int count_strangers(Instant now) const;  // streams whose video is heard, but no offer of a place
   uint64_t bits_on_air(Instant now) const;
@@ -102,7 +103,6 @@ class Neighbours {
   int count_beyond(uint64_t own_bits, Hearsay hearsay, Instant now) const;
 
  private:
-  bool is_deaf(Instant now) const;
   Neighbour* find(StreamId stream);
   Neighbour& add(StreamId stream, Instant now);
   void forget_stranger(StreamId stream);

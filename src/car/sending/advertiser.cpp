@@ -12,7 +12,8 @@ constexpr Duration kOfferGapOnAir = 230ms;
 // true.
 constexpr Duration kOfferGap = 480ms;
 constexpr Duration kLatencyNews = 500us;
-constexpr double kLoadNews = 0.1;
+constexpr double kLoadNews = 0.1;  // of the stream's own
+constexpr double kForeignNews = 0.05;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ void Advertiser::advertise(Vacancy vacancy, Instant now) {
       claim.neighbours != offer_.claim.neighbours || context_.own_trouble() != offer_.trouble ||
       std::chrono::abs(claim.need.period - offer_.claim.need.period) > claim.need.period / 100 ||
       claim.wish != offer_.claim.wish ||
+      std::abs(claim.foreign_load.value_or(0) - offer_.claim.foreign_load.value_or(0)) > kForeignNews ||
       std::abs(claim.need.load_least / offer_.claim.need.load_least - 1) > kLoadNews;
   // A position is true only for the moment at which it is signed.
   if (placed || offer_.pose || new_standing ||

@@ -137,7 +137,10 @@ class EmulatedConvoy {
   Agenda<Due> traffic_;
   Agenda<uint32_t> changes_;  // positions; apart, to keep the busy heap small
   RunTime slot_ends_ = record::kLegSlot;
-  RunTime survey_at_ = RadioSurvey::kPeriod;
+  // Only where a car has a use for it, since it wakes every car.
+  RunTime survey_at_ = scenario_.policy.direct_resend || group_.channel > 0 || group_.direct.crowding > 0
+                           ? RadioSurvey::kPeriod
+                           : kEndOfTime;
   std::deque<Payload> payloads_;
   std::vector<uint32_t> payloads_free_;
   std::vector<uint32_t> payloads_lent_;  // free once the cars have run
