@@ -41,3 +41,24 @@ class SharedChannel(FleetTest):
         first.stop()
         viewer.await_more("frames_shown_total", 10)
         until("neither says so", lambda: not said(sender, "streaming") and not said(viewer, "watching"))
+
+    def test_a_standing_cars_view_gives_way_to_an_urgent_one(self) -> None:
+        self.found_city(cars=4)
+        self.start_relays()
+        first, its_viewer = self.start_pair(1, 5)
+        its_viewer.await_more("frames_shown_total", 5)
+        sender = self.loopback_car(3, "channel_percent = 5\n" + GENERATED).start()
+        until("it hears the first stream", lambda: sender.metric("channel_streams") == 1)
+        viewer = self.loopback_car(4, watching(3)).start()
+        until("the second waits", lambda: sender.metric("channel_full") == 1)
+        self.assertEqual(viewer.call("PUT", "/v1/urgency", '{"urgent":1}')[0], 400)
+        viewer.api("PUT", "urgency", urgent=True)
+
+        def gives_way() -> bool:
+            its_viewer.api("PUT", "position", latitude=36.85, longitude=-76.29, speed=0)
+            standing = first.api("GET", "status")["channel"]["standing"]
+            self.assertNotEqual(standing, "yielding", "it kept its place for its whole tenure")
+            return bool(standing == "waiting")
+
+        until("the first gives way", gives_way)
+        viewer.await_more("frames_shown_total", 10)
