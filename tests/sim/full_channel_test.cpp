@@ -50,7 +50,7 @@ TEST(FullChannel, CarsKeepToThreePercentOfEverySecondAndStillGiveAView) {
   const auto frames = summary_of(
       "detail = 1", "station_share = 0.03",
       "count = 4, channel = 4, start_s = [0, 1], session_s = [3, 6], idle_s = [1, 2]", true)["frames"];
-  EXPECT_GT(frames["unsent_share"].get<double>(), 0.3);
+  EXPECT_LT(frames["missed_share"].get<double>(), 0.5);
   EXPECT_LT(frames["blank_share"].get<double>(), 0.08);
 }
 

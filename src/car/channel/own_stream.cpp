@@ -23,6 +23,7 @@ constexpr double kExpectedSizeWeight = 8;
 constexpr double kExcessBorne = 0.1;
 constexpr double kTrueSizeMemory = 32;  // frames
 // A frame that was as small as was asked might have been smaller still, so it counts for this share.
+// A halved stream does not try that, because each change of rate upsets its neighbours' turns.
 constexpr double kHopefulShare = 0.9;
 
 // Fewer than 15 frames a second are never sent. Cameras' clocks differ a little.
@@ -72,7 +73,8 @@ void OwnStream::learn_true_size(double bytes) {
   const bool over = bytes > (1 + kExcessBorne) * asked_bytes_;
   oversized_ += ((over ? 1 : 0) - oversized_) / kTrueSizeMemory;
   double seen = bytes;
-  if (!over && asked_bytes_ > least_frame_bytes()) seen = kHopefulShare * std::min(bytes, true_frame_bytes());
+  if (!over && asked_bytes_ > least_frame_bytes())
+    seen = (halved_ ? 1 : kHopefulShare) * std::min(bytes, true_frame_bytes());
   // Another encoder that mostly obeys would do so at any size, and its key frames would shrink with the rest.
   if (!keeps_true_ && oversized_ < 0.5) seen = bytes * least_frame_bytes() / asked_bytes_;
   true_bytes_ = std::lerp(true_frame_bytes(), seen, 1 / kTrueSizeMemory);

@@ -32,10 +32,10 @@ double fair_load(const wire::Need& own, std::span<const Neighbour> neighbours, i
   return low;
 }
 
-bool must_halve(const Sharer& own, std::span<const Neighbour> neighbours, double room, Instant now) {
+bool must_halve(const Sharer& own, const Neighbours& neighbours, double room, Instant now) {
   double others = 0;  // once those that are before ours have halved
-  for (const Neighbour& each : neighbours) {
-    if (!each.on_air(now)) continue;
+  for (const Neighbour& each : neighbours.all()) {
+    if (!each.on_air(now) || neighbours.is_silent(each, now)) continue;
     const bool before = std::pair(each.wish, each.stream) < std::pair(own.wish, own.stream);
     others += before ? each.need.load_least : each.need.unskipped_load();
   }

@@ -19,6 +19,6 @@ double fair_load(const wire::Need& own, std::span<const Neighbour> neighbours, i
 
 // Whether our stream must skip every second picture. As few do as make the rest fit at their smallest. They
 // go by their names, which is the one order on which all cars agree, but the lesser wishes go first.
-bool must_halve(const Sharer& own, std::span<const Neighbour> neighbours, double room, Instant now);
+bool must_halve(const Sharer& own, const Neighbours& neighbours, double room, Instant now);
 
 }  // namespace sidelink::car
