@@ -71,10 +71,20 @@ TEST(KnownBugOfSlots, CellularRescuesAThirdOfTheDamagedFrames) {
 
 TEST(KnownBugOfSlots, EveryReceiverOnACrowdedChannelHasRescues) {
   const Scenario scenario = scenario_from(R"(
-    duration_s = 20
-    video = {bitrate_mbps = 1, adaptive = true}
-    direct.nr_v2x = {bandwidth_mhz = 20, short_window_ms = 10}
-    convoys = [{count = 18, channel = 6, beacons = true}])");
+    seed = 202
+    duration_s = 40
+    video = {adaptive = true, built_in = true, capture_ms = 8, encode_ms = 6, decode_ms = 2.5}
+    direct = {delay_ms = [0.3, 0.9], nr_v2x = {bandwidth_mhz = 20}}
+    [[convoys]]
+    count = 3
+    chain = true
+    cars = 12
+    receivers = 1
+    channel = 3
+    beacons = true
+    start_s = [0, 5]
+    session_s = [6, 16]
+    idle_s = [1, 5])");
   const check::Judgement judgement = judged_run(scenario, 1);
   known_bug([&] { EXPECT_EQ(judgement.verdict.find("[failover.rescues_stopped]"), std::string::npos); });
 }

@@ -30,14 +30,14 @@ TEST(KnownBugOfBills, ASearchedScenarioLeavesNoCountOfItsTriesAtADeadRelay) {
 }
 
 // A relay's first answer to a thin stream's car is lost, and it dies within 100 ms of its second, which comes
-// at about 11.4 s.
+// at about 14.6 s.
 TEST(KnownBugOfBills, AnAnswerIsBilledThoughAnEarlierOneWasLostAndItsRelayDiesAtOnce) {
   const auto whole = testing::Not(testing::HasSubstr("[ledger.incomplete]"));
   Scenario scenario = random_scenario(93000010771);
   const auto kill = std::ranges::find(scenario.events, RunTime{11402ms}, &Event::at);
   ASSERT_NE(kill, scenario.events.end());
   std::string verdict;
-  for (kill->at = 11s; kill->at < 13s && testing::Value(verdict, whole); kill->at += 40ms)
+  for (kill->at = 14s; kill->at < 16s && testing::Value(verdict, whole); kill->at += 40ms)
     verdict = judged_run(scenario, 1).verdict;
   known_bug([&] { EXPECT_THAT(verdict, whole); });
 }
