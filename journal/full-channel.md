@@ -24,7 +24,7 @@ These are percent, under `sim`, on seeds 201 and 202, which were not used for tu
 | `nr-v2x`, seed 201 | missed | 8.1 (the study's) | 6.9 | | 3.6 after |
 | `jam`, a third urgent | first picture, p90 | 9.6 s (the study's) | 0.32 s | 70.5 | 0.28 |
 
-The roads pay for their gain with less than half the bytes. Real clips and frames of fixed size were not run on the roads or in the jams.
+A lone stream on `real-street` misses 7.44% before and after (30 s, seed 201). The roads pay for their gain with less than half the bytes. Real clips and frames of fixed size were not run on the roads or in the jams.
 
 ## What each change gave
 
@@ -56,7 +56,7 @@ On `passing-nr`, cellular repair now helps: 10.6% are missed with it, and 11.7% 
 ## A car's limit
 
 The text of EN 302 571 could not be had. Its formula is taken from open source code that cites clause 4.2.10.2 of V2.1.1. At 3%, `passing` on seed 201 missed 55% (47 points of them skipped), was blank for 4.9% and lost 7.5% of beacons, at 0.28 Mbps.
-That run cut five frames short at the limit, it seems, which the checker took for frames withheld. Frames are since begun only with room for three.
+That run cut five frames short at the limit, it seems, which the checker took for frames withheld. Frames are since begun only with room for three, and the first 40 s of that seed then kept every promise.
 
 ## What stands in the way
 
