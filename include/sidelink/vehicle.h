@@ -147,6 +147,7 @@ class Vehicle {
   // The same for the car whose track we are on, whichever that is.
   void watch_ahead(Viewer viewer);
   void stop_watching_ahead();
+  void set_urgent(bool urgent);  // see sidelink_set_urgent()
   std::optional<CarAhead> car_ahead();
   // The same for the camera that sees round the next corner: see sidelink_watch_corner().
   void watch_corner(Viewer viewer);

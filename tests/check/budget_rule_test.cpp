@@ -172,14 +172,23 @@ TEST(BudgetRule, FramesThatAreSmallByChoiceExcuseNothing) {
   EXPECT_THAT(drive.broken(), only(kOverWindow));
 }
 
-TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderFourPackets) {
+TEST(BudgetRule, AGeneratedFrameIsNotShrunkUnderTrueSize) {
   Drive drive;
   drive.resize(10, 10, kSmallestFrameBytes);
   EXPECT_THAT(drive.broken(), nothing());
   drive.resize(20, 20, kSmallestFrameBytes - 1);
-  EXPECT_THAT(drive.broken(), only(kUnderFourPackets));
+  EXPECT_THAT(drive.broken(), only(kUnderTrueSize));
   drive.run.groups[0].generated = false;
   EXPECT_THAT(drive.broken(), nothing());
+}
+
+TEST(BudgetRule, AStandInForOurEncoderIsNotShrunkUnderWhatATrueKeyFrameTakes) {
+  Drive drive;
+  drive.run.groups[0].own_encoder = true;
+  drive.resize(10, 10, 3250);
+  EXPECT_THAT(drive.broken(), nothing());
+  drive.resize(20, 20, 3200);
+  EXPECT_THAT(drive.broken(), only(kUnderTrueSize));
 }
 
 TEST(BudgetRule, NoSecondIsMadeOverATenthLarger) {

@@ -12,13 +12,19 @@ constexpr Duration kReadingLasts = 2500ms;
 constexpr Duration kLately = 500ms;
 constexpr Duration kAsARule = 10s;
 
+// Readings err by a fifth, and come late. But a fall that is beyond their noise is followed at once.
+constexpr Duration kForeignMemory = 4s;
+constexpr double kForeignNoise = 0.05;
+constexpr Duration kForeignKnownAfter = 500ms;
+
 // A radio senses nothing while cars wait for access, which is 30% of a full packet's time.
 constexpr double kSensedShare = 0.7;
 
 // Collisions grow quickly above this load, whatever share the streams are allowed.
 constexpr double kLoadMax = 0.7;
 constexpr double kLoadMaxInSlots = 0.5;  // where nothing announces a resend, and nobody listens first
-constexpr double kNearlyFull = 0.85;     // of the share
+constexpr double kLoadMaxInCompany = 0.95;
+constexpr double kNearlyFull = 0.85;  // of the share
 
 // One ration is this much of the room, and can be saved up for a burst.
 constexpr double kRationShare = 0.6;
@@ -27,16 +33,35 @@ constexpr Duration kSavedFor = 15s;
 }  // namespace
 
 AirGauge::AirGauge(const ChannelSettings& settings)
-    : airtime_(settings), share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
+    : airtime_(settings),
+      slots_(settings.slots.has_value()),
+      share_(std::min(settings.share, settings.slots ? kLoadMaxInSlots : kLoadMax)) {}
 
 void AirGauge::note_reading(double busy_share, Instant now) {
   // What was only counted may have been far too little.
-  if (!has_readings(now)) measured_for_ = 0us;
+  const Duration decoded = std::exchange(decoded_, 0us);
+  if (!has_readings(now)) {
+    measured_for_ = read_for_ = 0us;
+  } else if (const Duration span = now - read_at_; span > 0us && !deaf_) {
+    read_for_ += span;
+    const double foreign = busy_share - to_ms(decoded) / to_ms(span);
+    const auto weight = [&](Duration memory) {
+      return std::min(1.0, to_ms(span) / to_ms(std::min(read_for_, memory)));
+    };
+    foreign_busy_lately_ = std::lerp(foreign_busy_lately_, foreign, weight(kLately));
+    foreign_busy_ = std::min(std::lerp(foreign_busy_, foreign, weight(kForeignMemory)),
+                             foreign_busy_lately_ + kForeignNoise);
+  }
   reading_ = busy_share;
   read_at_ = now;
 }
 
 bool AirGauge::has_readings(Instant now) const { return now - read_at_ < kReadingLasts; }
+
+std::optional<double> AirGauge::foreign_load(Instant now) const {
+  if (!has_readings(now) || read_for_ < kForeignKnownAfter) return {};
+  return std::max(foreign_busy_, 0.0) / (slots_ ? 1 : kSensedShare);
+}
 
 void AirGauge::note_datagram(size_t bytes, Instant now) {
   // Where nothing waits for access, the count is what the radio would have read.
@@ -56,9 +81,13 @@ void AirGauge::note_datagram(size_t bytes, Instant now) {
   usual_load_ = std::lerp(usual_load_, load, weight(kAsARule));
 }
 
-double AirGauge::room() const { return measured_for_ > 0us ? share_ - std::max(load_, usual_load_) : 0; }
+double AirGauge::busy_share() const { return load_ * kSensedShare; }
 
-bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * share_; }
+double AirGauge::limit() const { return in_company_ ? std::max(share_, kLoadMaxInCompany) : share_; }
+
+double AirGauge::room() const { return measured_for_ > 0us ? limit() - std::max(load_, usual_load_) : 0; }
+
+bool AirGauge::is_nearly_full() const { return usual_load_ > kNearlyFull * limit(); }
 
 double AirGauge::packets_per_s() const {
   return kRationShare * room() / to_seconds(airtime_.of_datagram(wire::kDatagramBytesMax));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/frame.h"
+
 namespace sidelink::car {
 namespace {
 
@@ -14,17 +16,32 @@ constexpr Duration kListening = 70ms;
 // A new standing is given this long to reach every viewer.
 constexpr Duration kNewsFlight = 300ms;
 
-// A stream two hops away can often send at the same time as ours, so it counts for less in the shares.
-constexpr double kBeyondWeight = 0.6;
+// A car's streams may be urgent on a contended channel for so long, and earn a third of their other time
+// back. So in the long run, urgency gives a camera a quarter of the time.
+constexpr Duration kUrgencySaved = 60s;
+constexpr int kUrgencyEarnedOneIn = 3;
 
 }  // namespace
 
 void Place::become(Standing standing, Instant now) {
   standing_ = standing;
   announcing_ = false;
+  entered_urgently_ = standing == Standing::kSending && wish() == wire::Wish::kUrgent;
+  urged_since_ = kNever;
   since_ = used_at_ = now;
   cause_since_ = kNever;
   if (standing != Standing::kIdle) turn_ = std::min(turn_, now);
+}
+
+wire::Wish Place::wish() const {
+  return urgency_spent_ < kUrgencySaved ? asked_ : std::min(asked_, wire::Wish::kOrdinary);
+}
+
+// A place that urgency has won is paid for until it is left, so a short signal buys no long stay.
+void Place::ration_urgency(bool spends, Instant now) {
+  const Duration span = std::min<Duration>(now - std::exchange(rationed_at_, now), 1h);
+  const Duration spent = spends ? std::min(span, kCaptureGapMax) : 0us;
+  urgency_spent_ = std::max(urgency_spent_ + spent - (span - spent) / kUrgencyEarnedOneIn, 0us);
 }
 
 // Neighbours name our stream as soon as it claims a place, and for a while after it has ended.
@@ -34,7 +51,7 @@ Queue Place::queue(const wire::Need& need, Instant now) const {
   const Instant since = held() ? since_ : std::min(turn_, now);
   return {neighbours_,
           share_,
-          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue},
+          {offered_, own_bits(), standing_, need.load_least, since, turn_ <= now - kOverdue, wish(), lean_},
           now};
 }
 
@@ -73,8 +90,9 @@ void Place::note_used(StreamId stream, Instant now) {
 }
 
 void Place::review(const wire::Need& need, Instant now) {
-  if (standing_ == Standing::kIdle) return;
+  if (standing_ == Standing::kIdle) return ration_urgency(false, now);
   const Queue seen = queue(need, now);
+  ration_urgency(held() && entered_urgently_ && seen.is_contended(), now);
   if (standing_ == Standing::kWaiting) return review_wait(seen, now);
   if (now - used_at_ > kUnusedMax) {
     // A place that it never used leaves it its turn, if what it lacked was word from its viewers.
@@ -89,11 +107,19 @@ void Place::review(const wire::Need& need, Instant now) {
 
 void Place::review_wait(const Queue& seen, Instant now) {
   if (now - wanted_at_ > kWantedFor) return become(Standing::kIdle, now);
-  if (cause_has_lasted(seen.patience_to_begin(listening_since_), now) && now - cause_since_ >= kListening)
+  if (cause_has_lasted(seen.patience_to_begin(listening_since_), now) &&
+      (now - cause_since_ >= kListening || wish() == wire::Wish::kUrgent))
     become(Standing::kSending, now);
 }
 
 void Place::review_use(const Queue& seen, Instant now) {
+  const std::optional<Duration> urged = seen.patience_to_give_way();
+  urged_since_ = urged ? std::min(urged_since_, now) : kNever;
+  if (urged && now - urged_since_ >= *urged) {
+    become(Standing::kWaiting, now);
+    wanted_at_ = now;
+    return;
+  }
   const std::optional<Duration> patience = seen.patience_to_yield(warned_at_);
   if (standing_ == Standing::kSending) {
     if (!cause_has_lasted(patience, now) || now - since_ < kTenure) return;
@@ -108,27 +134,6 @@ void Place::review_use(const Queue& seen, Instant now) {
     become(Standing::kWaiting, now);
     wanted_at_ = now;
   }
-}
-
-double Place::fair_load(const wire::Need& need, double share, Hearsay hearsay, Instant now) const {
-  std::vector<wire::Need> needs{need};
-  for (const Neighbour& each : neighbours_.all()) {
-    if (each.on_air(now)) needs.push_back(each.need);
-  }
-  const double beyond = kBeyondWeight * neighbours_.count_beyond(own_bits(), hearsay, now);
-  const auto fits = [&](double level) {
-    double total = beyond * level;
-    for (const wire::Need& each : needs) total += std::clamp(level, each.load_least, each.load_most);
-    return total <= share;
-  };
-  double low = need.load_least;
-  double high = need.load_most;
-  if (fits(high)) return high;
-  for (int halving = 0; halving < 12; ++halving) {
-    const double middle = (low + high) / 2;
-    (fits(middle) ? low : high) = middle;
-  }
-  return low;
 }
 
 }  // namespace sidelink::car

@@ -21,6 +21,11 @@ class Place {
   // `share` is what all streams together may take of the channel's time.
   Place(const Neighbours& neighbours, double share) : neighbours_(neighbours), share_(share) {}
 
+  void set_share(double share) { share_ = share; }
+  double share() const { return share_; }
+  void set_lean(bool lean) { lean_ = lean; }  // as in Queue::Own
+  void set_wish(wire::Wish wish) { asked_ = wish; }
+  wire::Wish wish() const;                                      // as far as the ration of urgency allows
   void note_listening(Instant now) { listening_since_ = now; }  // it knows nothing from before
   void note_wanted(const wire::Need& need, Instant now);
   void leave(Instant now);
@@ -37,12 +42,10 @@ class Place {
   Instant since() const { return standing_ == wire::Standing::kWaiting ? turn_ : since_; }
   uint64_t own_bits() const;
 
-  // The most that any stream may take, of that share, if those that need less leave the rest to the others.
-  double fair_load(const wire::Need& need, double share, Hearsay hearsay, Instant now) const;
-
  private:
   Queue queue(const wire::Need& need, Instant now) const;
   bool cause_has_lasted(std::optional<Duration> patience, Instant now);
+  void ration_urgency(bool spends, Instant now);
   void review_wait(const Queue& seen, Instant now);
   void review_use(const Queue& seen, Instant now);
   void become(wire::Standing standing, Instant now);
@@ -53,7 +56,13 @@ class Place {
   StreamId offered_{};
   std::optional<StreamId> claimant_;  // the last that was offered as having a place
   wire::Standing standing_ = wire::Standing::kIdle;
-  bool announcing_ = false;  // a place that other cars may have taken at the same moment
+  wire::Wish asked_ = wire::Wish::kOrdinary;
+  bool lean_ = false;
+  bool entered_urgently_ = false;
+  Duration urgency_spent_{};
+  Instant rationed_at_ = kLongAgo;
+  Instant urged_since_ = kNever;  // to give way
+  bool announcing_ = false;       // a place that other cars may have taken at the same moment
   Instant listening_since_ = kLongAgo;
   Instant since_;          // it is idle, or has its place
   Instant turn_ = kNever;  // when it began to wait. It keeps that until it has used a place, or left

@@ -3,7 +3,6 @@
 
 #include "base/random.h"
 #include "base/tariff.h"
-#include "car/channel/air_gauge.h"
 #include "car/channel/shared_channel.h"
 #include "car/common/allowance.h"
 #include "car/common/calendar.h"
@@ -32,6 +31,7 @@ struct Context {
   uint32_t slip_changes = 0;
   std::optional<wire::Credential> renewal;  // from a relay. It waits here until the driver has stored it
   std::optional<Pose> pose;
+  bool urgent = false;           // its software says so of every view
   size_t radio_queue_bytes = 0;  // as the driver last said
   Bearers bearers;               // likewise
   // The most that the car's carrier bills beyond a whole datagram's payload, to or from any relay in its
@@ -47,7 +47,7 @@ struct Context {
   Output output;
   Counters<Counter> counters;
   SharedChannel channel{config.policy.channel, raw(writer)};
-  AirGauge air{config.policy.channel};  // it has no room unless the direct resend is on
+  AirGauge& air = channel.air();
 
   CarId id() const { return CarId{config.identity.credential.id}; }
   bool fleet_has_records() const { return relays_have_records || trust.record_count() > 0; }

@@ -4,7 +4,7 @@ namespace sidelink::car {
 namespace {
 
 constexpr Duration kFeedbackGap = 100ms;
-constexpr Duration kFeedbackGapCrowded = 225ms;  // a little longer than between two acknowledgements
+constexpr Duration kFeedbackGapCrowded = 225ms;
 
 // A new receiver sends feedback this many times as often, to tighten its clock bound and get its credit.
 constexpr int kYoungFeedbacks = 5;
@@ -165,7 +165,12 @@ void Receiver::on_answer(const RelayLink::Delivery& delivery, Instant now) {
 
 // At once, because only the newest arrival is reported, and the next relay's may follow soon.
 void Receiver::report_echo(SiteId via, Instant now) {
-  send_direct(compose(now), now);
+  // Among other streams it would land in somebody's frame.
+  if (context_.channel.is_crowded(now)) {
+    feedback_wait_.begin(context_.channel.next_gap(now), kRoutineWaitMax);
+  } else {
+    send_direct(compose(now), now);
+  }
   if (now - last_direct_notice_ <= kBlindAfter && !notices_by_cellular_) return;
   wire::Feedback feedback = compose(now);
   feedback.notice_wanted = now - last_direct_notice_ > kBlindAfter;
@@ -293,7 +298,8 @@ void Receiver::tick(Instant now) {
 }
 
 void Receiver::keep_sender_told(Instant now) {
-  const uint32_t every = context_.channel.frames_per_feedback(now);
+  const uint32_t every = context_.channel.frames_per_feedback(frame_clock_.interval(), now);
+  const bool crowded = context_.channel.is_crowded(now);
   const FrameNumber decoded = assembler_.decoded().value_or(wire::Feedback::Decoded{}).newest;
   const bool acknowledges = acknowledges_ && assembler_.delivered_count() != delivered_told_ &&
                             (every == 1 || decoded / every != acknowledged_ / every);
@@ -303,7 +309,7 @@ void Receiver::keep_sender_told(Instant now) {
   key_wanted_told_ = assembler_.key_wanted();
   // A stream that is alone has its news in the first gap, with no pause to spread its receivers out.
   SharedChannel& channel = context_.channel;
-  if (news && every == 1) feedback_wait_.begin(now, kRoutineWaitMax);
+  if (news && !crowded) feedback_wait_.begin(now, kRoutineWaitMax);
   if (!feedback_wait_.is_begun() && (news || now >= feedback_at_))
     feedback_wait_.begin(channel.next_gap(now), kRoutineWaitMax);
   // On a radio with slots it waits for the end of a frame, unless that is lost.
@@ -314,10 +320,13 @@ void Receiver::keep_sender_told(Instant now) {
       (!detector_.could_collide(now) || channel.gap_has_come(feedback_wait_, now))) {
     feedback_wait_ = {};
     acknowledged_ = decoded;
-    // On a shared channel, an acknowledgement stands in for the feedback that would soon be due.
-    if (every > 1) feedback_at_ = now;
     wire::Feedback feedback = compose(now);
-    feedback.sightings = channel.sightings(stream_, now);
+    // Acknowledgements are many, and so are kept short. One stands in for the feedback that would soon be
+    // due.
+    if (!crowded || feedback_at_ - now < kFeedbackGapCrowded / 4) {
+      if (crowded) feedback_at_ = now;
+      feedback.sightings = channel.sightings(stream_, now);
+    }
     send_direct(std::move(feedback), now);
   }
   for (int left = router_.take_burst_news(); left > 0 && channel.admits(Sort::kFeedback, news_ration_, now);
@@ -381,7 +390,8 @@ void Receiver::ask(bool fresh, Instant now) {
     return !request.whole && request.doubtful == request.packets;
   };
   if (std::ranges::all_of(feedback.requests, only_doubts))
-    return send_request(feedback, context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
+    return send_request(
+        feedback, policy.direct_resend && context_.air.is_nearly_full() ? 0 : router_.copies_least(), now);
   const RequestRouter::Heard sender{std::max(last_direct_, companions_.last_resend()), large_refused_,
                                     notices_by_cellular_ && now - last_direct_notice_ < kBlindAfter,
                                     companions_.has_helper()};
@@ -425,6 +435,7 @@ void Receiver::send_direct(wire::Feedback feedback, Instant now) {
     const bool unanswered = since_notice > gap * 5 / 2;
     feedback_at_ = now + (young || unanswered ? gap / (young ? kYoungFeedbacks : 3) : gap);
   }
+  feedback.wish = wish_;
   feedback.delivered = cellular_arrivals_.newest();
   late_repair_untold_ = false;
   delivered_told_ = assembler_.delivered_count();

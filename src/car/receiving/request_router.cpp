@@ -95,7 +95,8 @@ bool RequestRouter::is_dead(const Heard& sender, Instant now) const {
 // A burst's channel is crowded, so only a frame that is cheap or would prevent a freeze gets many. On a
 // channel that is nearly full, copies cost more frames than they save.
 int RequestRouter::copies(const wire::Feedback& request, const Heard& sender, Instant now) const {
-  if (context_.air.is_nearly_full() && !context_.channel.is_crowded(now)) return 1;
+  if (context_.policy().direct_resend && context_.air.is_nearly_full() && !context_.channel.is_crowded(now))
+    return 1;
   const int packets = packets_in(request);
   const bool dead = is_dead(sender, now);
   const bool urgent = request.since_shown > kFreeze - 3 * kFrameDeadline && !sender.large_refused;

@@ -113,6 +113,8 @@ void Sender::send_piece(const SourceFrame& piece, uint8_t index, Instant now) {
 
 void Sender::open_frame(const SourceFrame& frame, Instant now) {
   audience_.expire(now);
+  context_.channel.set_viewers(receiver_count());
+  if (watched()) context_.channel.set_wish(audience_.wish(now));
   watched() ? context_.channel.note_wanted(now) : wind_down(now);
   outlet_ = Outlet::kNone;
   if (wanted(frame, now) && !held_.empty() && !held_.back().more && held_.back().number == frame.reference &&
@@ -248,8 +250,10 @@ ReferenceState Sender::references(Instant capture) {
   ReferenceState state;
   state.least_bytes_per_s = least_bytes_per_s(context_.prices(budget_), context_.policy());
   narrow_to_fair_share(state, capture);
-  state.skip_wanted = !context_.channel.allow(capture, state.bytes_wanted);
   if (!begun()) return state;
+  const bool hurries = context_.channel.wish() == wire::Wish::kUrgent && key_wanted(capture);
+  state.skip_wanted = state.small && !hurries && context_.channel.skips(capture);
+  if (state.skip_wanted) return state;
   // A frame that is usually no larger than the smallest must not be asked to shrink after a dropped picture.
   const bool may_shrink =
       source_.nominal_bytes_per_s * to_seconds(context_.channel.period()) > kSmallestFrameBytes;
@@ -276,7 +280,7 @@ bool Sender::has_none_of_last(const Watcher& watcher, uint32_t frames) const {
 // A receiver that has none of so many frames is behind. Among other streams, acknowledgements are further
 // apart, and one may be lost. All acknowledge the same frames, so it is also judged against the foremost.
 uint32_t Sender::frames_behind(Instant capture) {
-  const uint32_t per_feedback = context_.channel.frames_per_feedback(capture);
+  const uint32_t per_feedback = context_.channel.frames_per_feedback(context_.channel.period(), capture);
   const auto trailing = std::max<uint32_t>(per_feedback, kTrailingMax / context_.channel.period());
   uint32_t frames = kRecentFrames + 2 * (per_feedback - 1);
   for (const Watcher& watcher : audience_.watchers()) {
@@ -335,13 +339,21 @@ void Sender::find_common_frames(ReferenceState& state, Instant capture) {
 }
 
 void Sender::narrow_to_fair_share(ReferenceState& state, Instant capture) {
-  const SharedChannel& channel = context_.channel;
-  const std::optional<double> rate = budget_.narrow_to(channel.fair_bytes_per_s(capture), capture);
-  if (!rate || *rate >= source_.nominal_bytes_per_s) return;
+  SharedChannel& channel = context_.channel;
+  const std::optional<double> fair = channel.fair_bytes_per_s(capture);
+  const std::optional<double> rate = budget_.narrow_to(fair, capture);
+  channel.note_asked(0);
+  if (!rate || *rate * (channel.halved() ? 2 : 1) >= source_.nominal_bytes_per_s) return;
   state.bytes_wanted = static_cast<size_t>(std::lround(*rate * to_seconds(channel.period())));
   state.small = true;
-  state.cause = Narrowing::kSharedChannel;
+  state.cause = channel.halved() ? Narrowing::kHalfRate : Narrowing::kSharedChannel;
   narrowed_capture_ = capture;
+  // What the cap adds to a squeezed frame is load too. Frames before the first are all key frames, which say
+  // little of the rest.
+  const bool squeezed = *fair < state.least_bytes_per_s;
+  if (begun())
+    channel.note_asked(squeezed ? std::lround(*fair * to_seconds(channel.period())) : state.bytes_wanted);
+  if (squeezed) state.least_bytes_per_s = 0;
 }
 
 void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant now) {
@@ -350,6 +362,7 @@ void Sender::on_join(const wire::DirectDatagram& join, Instant arrived, Instant 
   if (was_asked_for && !audience_.is_asked_for(now) &&
       context_.channel.standing() == wire::Standing::kWaiting)
     context_.channel.leave(now);
+  context_.channel.set_wish(audience_.wish(now));
   if (watched()) context_.channel.note_wanted(now);
   // A welcome vouches only for finished frames, so it waits for one that is being encoded.
   if (outlet_ != Outlet::kNone) return;
@@ -421,6 +434,7 @@ void Sender::on_feedback(CarId car, ByteView sealed, bool direct, Instant arrive
     watcher->last_in_range = std::max(watcher->last_in_range, arrived);
   if (direct) {
     watcher->last_direct = arrived;
+    audience_.note_wish(car, feedback->wish);
     if (feedback->notice_wanted) watcher->clock_gain = feedback->clock_gain;
     context_.channel.note_sightings(feedback->sightings, sent);
     context_.troubles.note_receiver(car, feedback->trouble, arrived);

@@ -95,9 +95,7 @@ struct Parts {
       count_airtime(datagram, now);
   }
 
-  void count_airtime(ByteView datagram, Instant now) {
-    if (context.policy().direct_resend) context.air.note_datagram(datagram.size(), now);
-  }
+  void count_airtime(ByteView datagram, Instant now) { context.air.note_datagram(datagram.size(), now); }
 
   // In cellular.cpp.
   void review_headers();

@@ -51,6 +51,7 @@ struct StageSums {
 
 struct FrameSums {
   uint64_t due = 0;
+  uint64_t skipped = 0;  // of those, pictures of which no frame was made
   uint64_t shown = 0;
   uint64_t rescued = 0;
   uint64_t viewings = 0;
@@ -73,17 +74,19 @@ struct FrameSums {
   StageSums stages_repaired;
   ExactHistogram first;
   ExactHistogram first_outside_bursts;
+  ExactHistogram first_urgent;
   Counts causes_in_burst;
   Counts causes_outside_bursts;
   Counts missed_by_packets_lost;
   uint64_t missed_with_foresight = 0;  // this and the next are the ceiling's
   uint64_t missed_with_foresight_no_window = 0;
   std::vector<ReceiverCount> receivers;
-  SIDELINK_FIELDS(due, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst, viewing_us,
-                  frozen_us, blank_us, smooth_us, small, reduced, view_parts, shrunk_without_trouble,
-                  softened_s, softened_share, picture_scores, ages, stages_whole, stages_repaired, first,
-                  first_outside_bursts, causes_in_burst, causes_outside_bursts, missed_by_packets_lost,
-                  missed_with_foresight, missed_with_foresight_no_window, receivers)
+  SIDELINK_FIELDS(due, skipped, shown, rescued, viewings, viewings_without_a_frame, resent, due_in_burst,
+                  viewing_us, frozen_us, blank_us, smooth_us, small, reduced, view_parts,
+                  shrunk_without_trouble, softened_s, softened_share, picture_scores, ages, stages_whole,
+                  stages_repaired, first, first_outside_bursts, first_urgent, causes_in_burst,
+                  causes_outside_bursts, missed_by_packets_lost, missed_with_foresight,
+                  missed_with_foresight_no_window, receivers)
 };
 
 struct CellularSums {

@@ -37,7 +37,7 @@ inline constexpr Rule kOverFromStart{"budget", "from_start"};
 inline constexpr Rule kOverLife{"budget", "whole_life"};
 inline constexpr Rule kNoStream{"budget", "no_stream_named"};
 inline constexpr Rule kRepairBelowFloor{"budget", "repair_below_floor"};
-inline constexpr Rule kUnderFourPackets{"budget", "frame_under_four_packets"};
+inline constexpr Rule kUnderTrueSize{"budget", "frame_under_true_size"};
 inline constexpr Rule kOverRate{"budget", "over_nominal_rate"};
 
 inline constexpr Rule kAcknowledgedLost{"ledger", "acknowledged_entry_lost"};
@@ -56,6 +56,9 @@ inline constexpr Rule kYieldedEarly{"failover", "yielded_early"};
 inline constexpr Rule kStarved{"failover", "starved"};
 inline constexpr Rule kStartedWhenFull{"failover", "started_on_full_channel"};
 inline constexpr Rule kStayedWhenOverfull{"failover", "stayed_on_overfull_channel"};
+inline constexpr Rule kSkippedWithRoom{"failover", "skipped_though_channel_had_room"};
+inline constexpr Rule kSkippedTooMany{"failover", "under_15_frames_a_second"};
+inline constexpr Rule kOverStationLimit{"failover", "over_station_limit"};
 inline constexpr Rule kNoRepairPath{"failover", "no_repair_path"};
 inline constexpr Rule kNoPathBeforeJoining{"failover", "no_path_before_joining"};
 inline constexpr Rule kWithheldInDoubt{"failover", "withheld_in_doubt"};

@@ -67,6 +67,8 @@ void read_video(const TomlTable& table, VideoSpec& video) {
         table, {"built_in", "keyframe_every", "stock_player"},
         "our own encoder chooses its key frames, so built_in excludes keyframe_every and stock_player");
   }
+  if (video.detail > 1 && !video.built_in)
+    reject_any(table, {"detail", "built_in"}, "only frames that stand in for our encoder's have a detail");
   if (video.readout_ms > video.capture_ms)
     reject_any(table, {"readout_ms", "capture_ms"},
                "the readout is a part of capture_ms, and cannot be longer");
@@ -150,6 +152,7 @@ void check_channel(const TomlTable& table, const Group& group) {
     table.reject("road_speed_kmh", "needs a road; set road_spacing_m");
   if (group.channel == 0) {
     if (group.direct.nr_v2x) table.reject("channel", "must be 1 or more for NR-V2X");
+    if (group.direct.station_share < 1) table.reject("channel", "must be 1 or more for a station_share");
     if (group.road_spacing_m > 0 || group.beacons)
       table.reject(group.beacons ? "beacons" : "road_spacing_m", "needs a shared channel; set channel");
   } else if (std::min(group.channel, group.count) * group.cars > kChannelCarsMax) {

@@ -31,6 +31,13 @@ bool sidelink_watch_corner(SidelinkVehicle* vehicle, const SidelinkViewer* viewe
   return watch(vehicle, node::Target::corner(), viewer);
 }
 
+bool sidelink_set_urgent(SidelinkVehicle* vehicle, bool urgent) {
+  return attempt({vehicle}, [&] {
+    vehicle->service->watching().set_urgent(urgent);
+    return Result<>();
+  });
+}
+
 bool sidelink_stop_watching(SidelinkVehicle* vehicle, uint32_t car) {
   return stop_watching(vehicle, {CarId{car}});
 }
