@@ -20,6 +20,9 @@
 
 **A wrong guess.** We thought that times of change could go altogether. Two tests put back only the log, by less than the second that the count lags. So one use stays: the log alone was touched, and has the rights that it had.
 
+**A mistake.** Our first version ignored a mark of 0.7.0, so a copy from before an upgrade that was put back beside an empty disk gave a sure bill that was low. A model that tested from outside found that.
+Such a mark is now judged as 0.7.0 judged it. So a change of rights still raises a suspicion at the first start after the upgrade, until that relay has caught up.
+
 **Test.** `FolderMark.*` has seven ways of setting rights and eight of putting a folder back.
 
 **Cost.** 64 kB. On a filesystem that sets no room aside, such as ZFS, `cp -a` over the same files leaves no sign. That matters only past the cover, while a false suspicion broke the promise within it.

@@ -67,11 +67,19 @@ TEST_F(FolderMark, ALogThatIsPutBackIsSeenThoughTheMarkWasNeverRenewed) {
   EXPECT_TRUE(is_copied_folder(data));
 }
 
-TEST_F(FolderMark, AFolderOfAnEarlierReleaseIsACopyOnlyIfItWasMarkedAsOne) {
-  run("echo 1800000000.000000000 > data/folder-mark");
-  EXPECT_FALSE(is_copied_folder(data));
-  mark_folder_as_copy(data);
-  EXPECT_TRUE(is_copied_folder(data));
+TEST_F(FolderMark, EveryWayOfPuttingBackAFolderOfAnEarlierReleaseIsSeenToo) {
+  for (const char* command :
+       {"rm -r data && cp -a old data", "rm -r data && cp -r old data", "cp -a old/. data",
+        "cp -p old/ledger.db* data", "echo a copy >> data/folder-mark"}) {
+    run("touch data/folder-anchor && stat -c %.9Z data/folder-anchor > data/folder-mark");
+    run("rm -rf old && cp -a data old");
+    ASSERT_FALSE(is_copied_folder(data)) << command;
+    run(command);
+    EXPECT_TRUE(is_copied_folder(data)) << command;
+    mark_folder(data);
+    run("chgrp -R $(id -g) data");
+    EXPECT_FALSE(is_copied_folder(data)) << command;
+  }
 }
 
 TEST_F(FolderMark, IsNotRenewedInAFolderThatWasPutBackUntilTheLedgerHasBeenOpenedAnew) {

@@ -71,12 +71,26 @@ bool was_only_the_log_replaced(const std::filesystem::path& data) {
   return was_touched(log_of(data)) && !was_touched(ledger::Folder::file_in(data)) && !has_new_rights;
 }
 
+// Up to release 0.7.0 the mark named when another file last changed. A change of rights looks the same as a
+// copy by that, but nothing else can tell them apart, and the first start replaces the mark.
+bool is_copied_by_old_mark(const std::filesystem::path& data, const std::string& mark) {
+  const auto was_replaced = [&](const std::filesystem::path& file) {
+    const struct statx status = status_of(file);
+    return time_of(status.stx_ctime) >
+           std::max(time_of(status.stx_mtime), time_of(status_of(data / kName).stx_mtime));
+  };
+  const auto [seconds, nanoseconds] = time_of(status_of(data / "folder-anchor").stx_ctime);
+  return mark != fmt::format("{}.{:09}\n", seconds, nanoseconds) ||
+         was_replaced(ledger::Folder::file_in(data)) || was_replaced(log_of(data));
+}
+
 }  // namespace
 
 bool is_copied_folder(const std::filesystem::path& data) {
   const std::string mark = read_file(data / kName).value_or("");
   if (mark.starts_with(kHeading)) return mark != mark_of(data / kReach) || was_only_the_log_replaced(data);
-  return mark.ends_with(kCopy) || was_written_elsewhere(ledger::Folder::file_in(data));
+  return mark.ends_with('\n') ? is_copied_by_old_mark(data, mark)
+                              : was_written_elsewhere(ledger::Folder::file_in(data));
 }
 
 // A ledger that cannot be read has no commits.
