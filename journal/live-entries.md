@@ -37,6 +37,29 @@ fleet's load, and the ledger begins empty. The cores were full, so the times are
 The third column has two commits. Copies and the disk changed only by 4c8614ab, and commands only by d20ae239. Skimming gains nothing on an empty ledger.
 Keeping threads (c35e4a36) then took the idle fleet's bill from 3.4 and 3.6 s to 2.6 and 2.8, one car's from 1.3 and 1.4 s to 1.2 and 1.3, and `status` from 1.7 s to 1.4.
 
+## At nearly a home's full load
+
+Ten relays in five metros ran on 32 cores, nine of them with 13,336 cars, so each was a home of 60,000. Each car had a day of about 200 entries on disk. The old ledger (77d9fbc0) was run once,
+and only under steady load. The new one (db290fda) was run three times. Each run was cut off after 160 s, before a lost site's healing was timed, and the third before its home was back.
+
+| for each relay | before | after | the limit that we set |
+| --- | ---: | ---: | ---: |
+| sent to other relays, MB/s | 5.8 | 2.0 to 2.1 | 3 |
+| written to disk, MB/s | 39.3 | **9.7 to 10.0** | 8 |
+| cores: the ledger's thread; its store | 0.50; 0.61 | 0.16 to 0.20; 0.15 to 0.19 | 0.4 together |
+| writes repeated or shed a second | 3,730 | 0 | 1% |
+| memory, MB | 349 | 160 | |
+| one car's bill; `status`, s | | 1.1 to 1.3; 1.3 to 1.5 | 1.5 |
+| the fleet's bill under load, and at rest, s | | **12.1 to 14.5**, and 6.4 to 8.0 | 10 |
+| back after 10 s away, s | | **5.0 and 5.8** | 3 |
+
+The bold figures miss. None was profiled at this size. We suspect settling, which rewrites a page for each live car, and the bill's one request at a time to each relay.
+
+One more run on the four shared cores had six relays, 26,672 cars with their days, and 0.1% loss. A home was back in 2.8 s, a lost site's shards voted again 35 s after healing began, and every car was billed to the byte.
+But receipts took 4.4 s at p99, and 0.95% of repairs were lost over the whole run, against 0.01% in a run with no move and no loss. We do not know how much of that the full cores caused.
+
+With four million lines in `credentials.csv`, a command's start took 4.8 and 6.5 CPU-seconds in 1.5 GB. It now takes 0.4 and 0.2 in 19 MB.
+
 ## Saving
 
 - **The store** merges each saved row into a hash table, and folds a shard every 20 s in place of every 5. Queries read that table, and no longer decode the log.
