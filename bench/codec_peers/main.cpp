@@ -1,4 +1,4 @@
-// Takes a 720p clip through the built-in encoder and decoder on one thread, for compare.py. It writes what a
+// Takes a 720p clip through the built-in encoder and decoder on one thread, for encoders.py. It writes what a
 // viewer would see as raw I420, and prints the band, each frame's bytes and the encoder's processor time.
 #include <fmt/core.h>
 

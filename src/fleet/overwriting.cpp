@@ -41,6 +41,7 @@ Result<std::vector<std::string>> take_credentials(FleetFolder& folder, Survey& s
     for (const wire::Credential& each : folder.take_in(credentials_in(*edition)))
       added[each.role].push_back(each);
   }
+  lines.reserve(added.size());
   for (const auto& [role, members] : added)
     lines.push_back(fmt::format("Took in keys that this folder lacked. Revoke any that you do not know: {}",
                                 name_members(members)));
