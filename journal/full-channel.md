@@ -53,6 +53,13 @@ On `passing-nr`, cellular repair now helps: 10.6% are missed with it, and 11.7% 
 - **Four more bytes in an offer** moved lone streams' timing, and with it two fault tests. The new fields are now absent unless they say something.
 - With the gauge always on, fewer requests under `crowding` would make cellular alone miss less than both paths (6.7 against 7.4%). That is a gain still to take, once resends do as well there.
 
+## Joins that made a key frame late
+
+Seed 97 of the fault search broke `stream_did_not_start`. We first suspected admission, since 94% of its frames wait, but its channel has room for only one stream of 6 Mbps. That stream's key frames take 45 to 47 ms.
+The ten viewers of the five other streams renew their joins every 3 s, and each chose a gap beforehand, at most 25 ms ahead. They all fell into one key frame, which was whole after 48.8 ms, too late to be shown safely.
+A join for a waiting stream now looks for its gap when it is due, and waits up to 200 ms for one, unless the view is urgent. That frame is then shown after 47.1 ms. The checker's rule is [meant to be this strict](bugs/checker-late-key-frames-and-starved-streams.md), and stays.
+Over 30 s of seed 1, `passing` misses 13.98% as before, and `jam` 69.0% in place of 69.3%. Key frames this near the deadline are still lost to any small delay.
+
 ## A car's limit
 
 The text of EN 302 571 could not be had. Its formula is taken from open source code that cites clause 4.2.10.2 of V2.1.1. At 3%, `passing` on seed 201 missed 55% (47 points of them skipped), was blank for 4.9% and lost 7.5% of beacons, at 0.28 Mbps.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "lab/record/archive.h"
 #include "sim/judged_run.h"
 
 namespace sidelink::lab::sim {
@@ -52,6 +53,38 @@ TEST(FullChannel, CarsKeepToThreePercentOfEverySecondAndStillGiveAView) {
       "count = 4, channel = 4, start_s = [0, 1], session_s = [3, 6], idle_s = [1, 2]", true)["frames"];
   EXPECT_LT(frames["missed_share"].get<double>(), 0.5);
   EXPECT_LT(frames["blank_share"].get<double>(), 0.08);
+}
+
+// One stream fills the channel, and its key frames take over 40 ms. Ten viewers wait, and say so every 3 s.
+// That is no multiple of seven frames, so their joins come due at every point between two key frames.
+TEST(FullChannel, ViewersThatWaitKeepTheirJoinsOutOfKeyFrames) {
+  constexpr size_t kConvoys = 6;
+  const ScratchFolder folder;
+  ASSERT_TRUE(simulate(scenario_from(R"(
+    duration_s = 25
+    video = {bitrate_mbps = 6, keyframe_every = 7, keyframe_on_request = false, keyframe_ratio = 3.5, adaptive = false}
+    direct = {fade_loss = 0, burst_loss = 0}
+    convoys = [{count = 6, channel = 6, receivers = 2, start_s = [0, 1]}])"),
+                       {folder / "out", 1}));
+  const auto archive = record::Archive::open(folder / "out").value();
+  std::vector<Instant> keys;
+  std::vector<Instant> joins;
+  for (uint32_t convoy = 0; convoy < kConvoys; ++convoy) {
+    const auto records = archive.read_convoy(convoy).value();
+    for (const auto& frame : records.all<record::DirectFrame>())
+      if (frame.packets > 55) keys.push_back(frame.at);
+    for (const auto& message : records.all<record::DirectMessage>())
+      if (message.kind == record::DirectKind::kJoin) joins.push_back(message.at);
+  }
+  ASSERT_GT(keys.size(), 25U);
+  // By then every stream has a place or waits for one.
+  std::erase_if(joins, [&](Instant at) { return at < keys.front() + 2s; });
+  ASSERT_GE(joins.size(), 30U);
+  // A key frame is known for one once its first packet has been heard.
+  const auto is_in_key_frame = [&](Instant at) {
+    return std::ranges::any_of(keys, [&](Instant key) { return at > key + 5ms && at < key + 38ms; });
+  };
+  EXPECT_EQ(std::ranges::count_if(joins, is_in_key_frame), 0);
 }
 
 }  // namespace

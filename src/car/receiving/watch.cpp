@@ -10,6 +10,9 @@ constexpr Duration kRefusedGap = 1s;
 constexpr size_t kWithdrawalCopies = 3;
 constexpr size_t kEarlyPacketsMax = 128;
 
+// A stream that waits answers no join, so one for it can outwait a key frame and the frames behind that.
+constexpr Duration kWaitingJoinWaitMax = 200ms;
+
 constexpr Duration kRepeatedOfferGap =
     400ms;  // each offer of a waiting stream, and no more for a flood of copies
 
@@ -267,6 +270,10 @@ Instant Watch::keep_joining(Instant now) {
     join_->due = std::min(join_->due, now + kJoinRetryGapSlow);
   }
   if (now >= join_->due) {
+    if (waits && wish_ != wire::Wish::kUrgent) {
+      join_->gap.begin(now, kWaitingJoinWaitMax);
+      if (!context_.channel.gap_has_come(join_->gap, now)) return join_->gap.at;
+    }
     const Duration waited = now - (join_->placed_at == kNever ? join_->began : join_->placed_at);
     context_.output.direct.push_back(
         wire::stamp_join(join_->datagram, join_->initiator.first_key(), wire::stamp(now)));

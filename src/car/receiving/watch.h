@@ -43,6 +43,7 @@ class Watch {
     Instant due;
     bool sent = false;
     Instant placed_at = kNever;  // when its stream was first heard to have a place
+    GapWait gap{};               // while its stream waits
   };
   // Video or a notice that came before its key. A stream's first frame nearly always does, and may even come
   // before its offer.
