@@ -119,9 +119,10 @@ class _Showing:
         return shown
 
     def digest_pipe(self, path: Path) -> list[tuple[int, bytes]]:
-        return [(number, _digest(picture)) for picture, _, at in self._read_pipe(path)
+        """It is numbered once it has been read, since a stalled reader gets a newer one than it saw come."""
+        return [(number, _digest(picture)) for picture, _, _ in self._read_pipe(path)
                 if not film.is_blank(picture) and not film.is_dimmed(picture)
-                and (number := self._number_of(film.read_label(picture), at)) is not None]
+                and (number := self._number_of(film.read_label(picture), self._clock.now())) is not None]
 
     def watch_rtp(self, source: socket.socket) -> list[Shown]:
         machine.prioritise(machine.HARNESS_PRIORITY)
