@@ -128,6 +128,26 @@ TEST(Accounts, ACarWasLastSeenAtTheTimeOnWhichTheClocksAgree) {
   EXPECT_EQ(to_standing(context.output.submissions.at(0).entries.back()).seen, kDay + 1h);
 }
 
+TEST(Accounts, FollowTheFramesOfAViewerWhoseRepairsComeThroughAnotherSite) {
+  SeededEntropy entropy(1);
+  relay::Context context{.entropy = entropy};
+  relay::Accounts accounts(context);
+  const relay::Payer session{CarId{1}, 2, 3, WriterId{8}};
+  const StreamId stream{4};
+  accounts.count_received(session, {.kind = Kind::kUpload, .stream = stream, .day = {}}, 100, {});
+  const auto due_after = [&](uint64_t here, uint64_t elsewhere, std::optional<WriterId> run = {}) {
+    accounts.submit_report(session, {}, 1,
+                           {.entries = {{stream, context.config.site, {}, 0, 0, {.due = here}},
+                                        {stream, SiteId{7}, run, 0, 0, {.due = elsewhere}}}},
+                           {}, {});
+    return context.counters[relay::Counter::kFramesDue];
+  };
+  EXPECT_EQ(due_after(10, 500), 10) << "the other site may have counted those";
+  EXPECT_EQ(due_after(10, 530), 40);
+  EXPECT_EQ(due_after(10, 530), 40);
+  EXPECT_EQ(due_after(10, 9000, WriterId{5}), 40) << "an earlier run's are not of now";
+}
+
 TEST(Accounts, CarryACarsCountOnFromItsLastReportAndNeverPastWhatItSent) {
   SeededEntropy entropy(1);
   relay::Context context{.entropy = entropy};
