@@ -867,3 +867,4 @@ Each tells who found the bug, how it showed, its cause, its fix and its test. Th
 - [A `chgrp` at each start made a relay look like a copy](platforms-1-rights-at-each-start.md)
 - [A balancer that changed the family of addresses changed the bill](platforms-4-headers-behind-a-balancer.md)
 - [The allowance for rounding hid a fivefold overcharge](platforms-7-rounding-hid-an-overcharge.md)
+- [Thin streams waited for eight misses after a failover](thin-streams-waited-for-rescues-after-a-failover.md)

@@ -55,5 +55,27 @@ TEST(Hunger, GrowsWithCheapMissesOutsideHeavyBurstsAndEndsWithARescue) {
   EXPECT_EQ(hunger.for_repair(1, 1, now + 1min), 0);
 }
 
+TEST(Hunger, AReceiverWhosePathBrokeOrMovedIsOverdueAtItsFirstMiss) {
+  const Instant now{1h};
+  for (const std::optional<SiteId> next : {std::optional(SiteId{2}), std::optional<SiteId>()}) {
+    car::Hunger hunger;
+    hunger.note_route({});
+    hunger.note_route(SiteId{1});
+    hunger.note_miss(1, 1, 0);
+    EXPECT_EQ(hunger.for_repair(1, 1, now), 0);
+    hunger.note_route(next);
+    hunger.note_route(SiteId{1});
+    EXPECT_GT(hunger.for_repair(1, 1, now), 0.5);
+    EXPECT_EQ(hunger.for_repair(1, 0.3, now), 0);
+    EXPECT_EQ(hunger.for_repair(3, 1, now), 0);
+    hunger.note_granted(now);
+    EXPECT_EQ(hunger.for_repair(1, 1, now + 100ms), 0);
+    EXPECT_GT(hunger.for_repair(1, 1, now + 1s), 0.5);
+    hunger.note_rescue(now);
+    hunger.note_miss(1, 1, 0);
+    EXPECT_EQ(hunger.for_repair(1, 1, now + 1min), 0);
+  }
+}
+
 }  // namespace
 }  // namespace sidelink::test

@@ -159,6 +159,11 @@ TEST(KeyFrames, LargeOnesKeepNoStreamWaitingWhileItsChannelHasRoom) {
   expect_no_breach_in_search(770000225, "failover.waited_though_channel_had_room");
 }
 
+// Fourteen receivers each miss a few frames after the fault, and none misses many.
+TEST(FoundSeed, ThinStreamsHaveRescuesSoonAfterAFailover) {
+  expect_no_breach_in_search(43, "failover.no_rescues");
+}
+
 // A sender restarts on a road of six streams.
 TEST(FoundSeed, AStreamDoesNotWaitBecauseANeighboursChannelIsFull) {
   Scenario scenario = random_scenario(78000000173);

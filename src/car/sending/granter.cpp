@@ -81,6 +81,8 @@ void Granter::begin_frame(const SourceFrame& frame, Instant now) {
   std::erase_if(fortunes_, [&](const auto& each) {
     return std::ranges::count(audience_.watchers(), each.first, &Watcher::car) == 0;
   });
+  for (const Watcher& watcher : audience_.watchers())
+    fortune_of(watcher).hunger.note_route(path_.route(watcher.car));
   if (small) small_last_ = now;
   if (small) context_.counters.add(Counter::kFramesSmall);
   for (; !frames_.empty() && frames_.front().deadline < now; frames_.pop_front()) {
@@ -343,6 +345,7 @@ void Granter::grant(SentFrame& frame, SiteId site, const Asks& asks, Instant now
   }
   for (Ask* ask : asks) {
     path_.note_granted(ask->car, site, frame.number, now);
+    fortunes_[ask->car].hunger.note_granted(now);
     ++context_.troubles.repairs.granted;
     quota_.note_granted(ask->car, ask->wanted.size(), now);
     ask->wanted.clear();
