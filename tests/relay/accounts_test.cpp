@@ -3,6 +3,7 @@
 
 #include "car/common/config.h"
 #include "relay/sessions.h"
+#include "support/known_bug.h"
 #include "support/trip_test.h"
 
 namespace sidelink::test {
@@ -146,6 +147,26 @@ TEST(Accounts, FollowTheFramesOfAViewerWhoseRepairsComeThroughAnotherSite) {
   EXPECT_EQ(due_after(10, 530), 40);
   EXPECT_EQ(due_after(10, 530), 40);
   EXPECT_EQ(due_after(10, 9000, WriterId{5}), 40) << "an earlier run's are not of now";
+}
+
+TEST(KnownBugOfMetrics, TwoRelaysCountTheFramesOfAViewerThatReportsToBoth) {
+  SeededEntropy entropy(1);
+  const relay::Payer session{CarId{1}, 2, 3, WriterId{8}};
+  const StreamId stream{4};
+  uint64_t counted = 0;
+  for (const SiteId site : {SiteId{0}, SiteId{1}}) {
+    relay::Context context{.config = {.site = site}, .entropy = entropy};
+    relay::Accounts accounts(context);
+    accounts.count_received(session, {.kind = Kind::kUpload, .stream = stream, .day = {}}, 100, {});
+    for (const uint64_t due : {30, 60, 90}) {
+      wire::UsageReport report{.entries = {{stream, SiteId{0}, {}, 0, 0, {.due = due}}}};
+      if (site != SiteId{0}) report.entries.insert(report.entries.begin(), {stream, site});
+      accounts.submit_report(session, {}, 1, report, {}, {});
+    }
+    counted += context.counters[relay::Counter::kFramesDue];
+  }
+  EXPECT_GE(counted, 90);
+  known_bug([&] { EXPECT_EQ(counted, 90); });
 }
 
 TEST(Accounts, CarryACarsCountOnFromItsLastReportAndNeverPastWhatItSent) {
