@@ -3,7 +3,7 @@
 The test of the alerts sometimes never saw a rescue in Prometheus, though its viewer had 154. We first put that down to a busy machine.
 
 A viewer files its frames under the site that repairs them, and sends its reports to whichever relay has its heartbeat. A relay counted only a report's first entry, which is
-its own site's. With one viewer and three equally near relays, the count stopped within 15 s in 7 of 10 runs, and in 7 of 9 with 0.7.0. The ledger was right, but the new alerts rest on those counts.
+its own site's. With one viewer and three equally near relays, the count stopped within 15 s in 7 of 10 runs, and in 6 of 9 with 0.7.0. The ledger was right, but the new alerts rest on those counts.
 
 | option | outcome |
 | --- | --- |
