@@ -1,0 +1,99 @@
+# The check from outside, before 0.8.0
+
+A second model, which wrote none of the code, read every replaced test and broke the new procedures on real processes. It found one wrong answer, which is mended, and no lost data.
+
+Runs are of **8f86e92c** unless another build is named. Later fixes were not run. The machine was overloaded for most of the time, with a load of 20 to 460 on 32 cores.
+So the verdicts on bills count, and those on times say little.
+
+## Finds
+
+**A sure bill was low after a copy of a 0.7.0 folder was put back.** 50bf6fe8 ignored a folder's mark of the old form, so `cp -r` and `cp -a old/. data` left no sign.
+Beside an emptied disk, a bill exited 0 with 62,428 of 99,161 acknowledged bytes, where 0.7.0 exits 1. A unit test pinned the hole. An old mark is now judged as 0.7.0 judged it, and all three ways of copying exit 1.
+The first attempt put back every relay's folder. 0.7.0 misses that too, and only the control showed it.
+
+**A command waits 60 s for a home whose address has moved to a standby.** The question is on a connection that died without a reset, while the check for signs of life reaches the standby and passes.
+By the code, that command then shuns the site for 240 s. `QueryClient::Session::await()` is as in 0.7.0, which was not run for this. TCP keepalive should mend it. It is open, and has no test.
+
+Three smaller ones are open too.
+
+- A command of 0.7.0 says that an upgraded relay "runs a release before 0.5.0". It is the command that needs upgrading.
+- With no limit set, `month.bytes` in a car's status starts from zero after a lost disk, and no relay corrects it.
+- By the code, `ledger --video` leaves skipped pictures out of `frames_due`. So a stream at half rate misses nothing there, and half in `summary.json`.
+
+## Under faults
+
+A proxy carried every datagram, and bills were judged by what it carried and what relays acknowledged. Power cuts dropped unsynced writes on real filesystems.
+
+| what | how it was broken | result |
+| --- | --- | --- |
+| The upgrade of five relays of 0.7.0, twice | They were stopped, or lost power, with one lagging. Ten power cuts came in the first 200 ms of new starts. Two and then three were upgraded beside the rest. Old cars drove on. Four disks were then lost, two at a time. | Four bills, the counts of `--video`, a backup and an archive were equal to 0.7.0's, character for character. No bill was sure in mid-upgrade. 0.7.0 refused an upgraded disk. The final bills equal the carrier's count. |
+| `car_limit` of 2 MB | Cars were killed, and lost power or disks. Relays lost power, and were split. | The most carried for a car was 1.85 MB. The bill lacked 66 bytes of 9.8 MB. |
+| `total_limit` of 5 MB, for four cars | Relays were split two and three, with cars on both sides. Then all lost power, and cars restarted three times. | 8.6 MB were spent, where 13 are allowed. |
+| A stop | `apply` was killed three times, a relay was paused, all lost power, and relays and cars lost disks. | It held throughout. Repairs resumed within 12 s beside a dead relay, whose return did not undo that. |
+| The month | A relay, the sender and the viewer were in turn a month ahead and behind. A day was closed, and cars lost their disks. | No single clock began a month. The real one began though a relay lagged, and each car spent under its limit again. |
+| Catching up: five far relays, 0.5% loss, two seeded days, 1,200 generated cars | Disks were emptied two at a time. Copiers, sources and bills were killed in the middle. | None of 22 sure bills fell. Every car was billed what it counted, also without its own relay and one more. |
+| `ledger/load.py`, seed 883 | its own faults | It held, and billed every byte. |
+| `paths/load.py`, seed 880107, harsh | 181 faults and handoffs | It held, and the late blank did not recur. All its streams are too thin for repairs. |
+| `paths/load.py`, seed 880201 | 190 and 187 faults and handoffs | The first run flagged 24 unasked repairs: see the changed scripts. The second held, with 1.09 s as the longest wait for a path. |
+| `paths/load.py`, seed 880202, harsh | 183 faults and handoffs | It held, with 0.99 s as the longest wait. The bill lacked 0.09% of the bytes carried. |
+| `epochs/load.py`, seed 881 | its own faults | **It failed twice, and held once, when it had its cores nearly to itself.** No run gave a wrong sure bill. |
+
+In the first of those failures, a close outlasted the script's 170 s at a load of about 170. That run moved two addresses, so the wait above is the likely cause, but this is not proved.
+In the second, relays left one bill unanswered just as another case began 100 relays on the same four cores. An earlier build failed in that way too, under overload. The load should be run again on a quiet machine.
+
+## The kept cases
+
+On 8f86e92c, 33 cases held: all of `platforms` and `ledger`, closing-6 and 7, counts-1 and 4, fleet-3 and 4, operator-14, specs-1, 2, 6 and 7, suspects-1 to 4 and 18, and workers-6.
+ledger-1 needed a second run, since its stream ended while those 100 relays ran. fleet-5, which starts them, exited 1 because a relay gave no status, and was not run again.
+
+On a build of the ledger's branch just before db290fda, 67 of 72 held: `operator`, `closing`, `shards`, `epochs`, `tools`, ledger-2 to 8 and suspects-1 to 3.
+Of the other five, ledger-7 took 64 s for its 60 under overload, and 35 s on 8f86e92c. operator-14 lacked the package. tools-3 and 6 held from 0.7.0 on a build near 375a910e, and tools-12 ends with the old wire.
+
+## Changed scripts
+
+Their changes were checked by nobody else.
+
+- Each `wire.py` reads version 4, and that of `ledger` version 3 too.
+- tools-3 and 6 begin with 0.7.0, and restart all relays together, as the upgrade now asks.
+- `paths` forgot a request that the proxy read before any video of its frame, and then called the repair unasked. It now keeps such requests, and each must still come before its repair.
+  The second run had seven such cases, and no other. The first run's record was not kept.
+
+## Replaced tests
+
+**Looser than before**
+
+| test | what it now allows | what would make it as strict |
+| --- | --- | --- |
+| `Recovery.OrdinaryJitter…` | 20 moves a minute, where one seed was allowed 4 | a limit just over today's count for its four seeds |
+| `ThreeHungryReceivers…` | 16 s until a rescue, where one start was allowed 4 | a limit of 9 s beside the expected failure, since 8.2 were measured |
+| `Simulate.CellularStillRescues…` | a rescue for 50 resends, in place of 25 | a floor under the rescues themselves, from 0.7.0's count |
+| `KnownBugOfUpheavals…` | an open bug with no expected failure | a new seed |
+| the rolling upgrade | no check of video or of a change of sites afterwards. Its successor bounds the first bill only from above, and cars' spare copies could hide a loss | 0.7.0's bill among the recorded facts |
+| tests with a `channel_share` of 0.12 or 0.3 | by their author's word, more places and so less queueing | `built_in = false`, as `OnAFullChannel…` has |
+| `RtpAgesTest` | one more picture withheld at a start, and later packets up to 50 ms old | nothing: the 50 ms still hold, and four expected failures now pass |
+| the scene `pictures` | dimmed pictures are not compared between two cars | comparing those that both have dimmed |
+
+The static analyser no longer reads tests or benchmarks. Two expected failures have new triggers (`KnownBugOfSlots.EveryReceiver…` and `KnownBugOfBills.AnAnswerIsBilled…`), and nobody showed that their causes are the old ones.
+
+**As strict, or stricter**
+
+- The sweeps over phases in `Recovery` and `ManySlowNeighbours`, `SlowTurns`, both `Healing` tests, `AcceptedLosses`, `FewThreads`, `Reader`, `Backlog` with `Door`, `UndatedAttach`, `FleetSettings`, `test_snapshots` and `test_operator`.
+- `test_outsiders` reads memory before its own bill, and halves the relay's room. The second screen of `pictures` numbers a picture after its read (51e7bcf4), and compares the same pixels.
+- The two thin-stream tests of the codec and its fuzz test have harder or more inputs, for the same assertions. Tests of colours and wording follow the product.
+- `BridgedOutflows` had lost the path of kernels before 6.13, and the codec its test of every cut. Both came back after this review.
+- The other deleted tests went with what they tested: older members, the poller, arrears of pictures and our VP8 decoder. Limits on hanging changed, but no test's own limit of time.
+
+## The checker and the models
+
+No model of a link changed. Skipped pictures now count as missed, a resend while resends are off is a violation, and three rules on skips and a car's limit are new. Those are stricter.
+Urgent views excuse waits, and a place may be kept, as the promise now says. The rest is looser, or less independent.
+
+- **A claim is believed up to what its stream really sent.** A sender that refuses to shrink can so make the channel "full", and excuse every wait. For generated frames the true size is known, and should bound the claim.
+- **"Full" goes by the highest foreign load** that any car within 500 m had in 4 s, with the product's own thresholds. Places go by the mean stream, not the smallest, which allows longer waits and fewer streams.
+- **Only skips that the product says it asked for are judged,** and none under a car's limit. No rule keeps frames of one packet to a full channel.
+- **A generated frame may be 1,100 bytes, in place of four packets.** The generator and the checker share that fit, and no test ties it to the encoder. Simulated figures for crowded channels cannot be compared with 0.7.0's.
+
+## Not checked
+
+Alerts, lesser keys, limits of groups or in money, `plan`, corners and roadside cameras, flashes, wanted time, urgent views, and a relay that sheds real cars were only listed or read.
+A picture's age had only the three cases of `platforms`. The kept cases of cameras, screens, clients, keys, changes and the core were not run, nor anything on several machines or ARM64.
