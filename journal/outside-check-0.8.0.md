@@ -69,6 +69,7 @@ Their changes were checked by nobody else.
 | `Simulate.CellularStillRescues…` | a rescue for 50 resends, in place of 25 | a floor under the rescues themselves, from 0.7.0's count |
 | `KnownBugOfUpheavals…` | an open bug with no expected failure | a new seed |
 | the rolling upgrade | no check of video or of a change of sites afterwards. Its successor bounds the first bill only from above, and cars' spare copies could hide a loss | 0.7.0's bill among the recorded facts |
+| `OldReleases.*` | no test of two cars of different releases was put in their place | one with a recorded offer of 0.7.0 |
 | tests with a `channel_share` of 0.12 or 0.3 | by their author's word, more places and so less queueing | `built_in = false`, as `OnAFullChannel…` has |
 | `RtpAgesTest` | one more picture withheld at a start, and later packets up to 50 ms old | nothing: the 50 ms still hold, and four expected failures now pass |
 | the scene `pictures` | dimmed pictures are not compared between two cars | comparing those that both have dimmed |
