@@ -94,6 +94,14 @@ Urgent views excuse waits, and a place may be kept, as the promise now says. The
 - **Only skips that the product says it asked for are judged,** and none under a car's limit. No rule keeps frames of one packet to a full channel.
 - **A generated frame may be 1,100 bytes, in place of four packets.** The generator and the checker share that fit, and no test ties it to the encoder. Simulated figures for crowded channels cannot be compared with 0.7.0's.
 
+## Tightened after this review
+
+- `ThreeHungryReceivers…` has its limit of 9 s, and the three tests with few places also run with frames of four packets.
+- A claim is believed beyond the promised size only for a real clip, or a generated scene that is more detailed than the median. Those two cases are still open to a sender that will not shrink.
+- `Simulate.CellularStillRescues…` is still looser. On its 32 seeds, 0.7.0 rescued 1,219 frames, resent 22,623 and missed 6,019. Now those are 830, 30,180 and 6,338, with the new model of frames' sizes.
+  So 0.7.0's count cannot be a floor, and whether resends cost frames there needs a look.
+- Another model read the change to the wait in `test_alerts`. It found the same assertions, with twice the patience for spending 200 kB.
+
 ## Not checked
 
 Alerts, lesser keys, limits of groups or in money, `plan`, corners and roadside cameras, flashes, wanted time, urgent views, and a relay that sheds real cars were only listed or read.

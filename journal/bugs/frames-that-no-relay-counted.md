@@ -15,6 +15,6 @@ The cost is that a viewer which reports to two relays by turns is counted at bot
 
 ## Two tests that were wrong
 
-- The same test waited 30 s for a sender to spend 200 kB, which takes 27 to 36 s. It now waits four times for 50 kB.
+- The same test waited 30 s for a sender to spend 200 kB, which takes 27 to 36 s. It now waits twice for 100 kB.
 - `outside.pictures` said that two cars differed in one frame. In 48 short runs on crowded cores it happened once more, and the two pictures were frames 8 and 72. Labels repeat after 64, and the
   second screen's reader had stalled between its clock reading and its read. It now numbers a picture after the read. The first failure's pictures were not kept, so its cause is inferred.

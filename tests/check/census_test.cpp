@@ -74,6 +74,26 @@ TEST(Census, AClaimIsBelievedUpToTheAirtimeOfTheRadioThatItsCarWasToldOf) {
   EXPECT_LT(places_of(group, 0.08), described);
 }
 
+TEST(Census, ASenderThatWillNotShrinkAnOrdinarySceneMakesNoRoomForALargeClaim) {
+  const auto places_after_full_frames = [](double detail) {
+    Group group;
+    group.video.adaptive = group.video.built_in = true;
+    group.video.detail = detail;
+    const Propagation propagation(group, 2, Dice(1));
+    Census census(group, propagation, 0.08);
+    for (int slot = 0; slot < 20; ++slot) {
+      census.note_video_queued(0, {});
+      for (int packet = 0; packet < 100; ++packet) census.note_video(0, 1200);
+      census.next_slot();
+    }
+    wire::Claim claim;
+    claim.need.load_least = 1;
+    census.note_claim(0, claim);
+    return census.places_around(0, {}).places;
+  };
+  EXPECT_GT(places_after_full_frames(1), 2 * places_after_full_frames(10));
+}
+
 TEST(Census, AStreamIsCountedThroughAShortBreakUnlessItHasGivenUpItsPlace) {
   const Group group;
   const Propagation propagation(group, 2, Dice(1));

@@ -108,8 +108,8 @@ class Alerts(NamespaceTest):
     def test_a_limit_warns_and_neither_its_stop_nor_a_quiet_night_pages(self) -> None:
         (self.folder / "settings.toml").write_text('total_limit = "1 MB"\n')
         self.sidelink("apply")
-        for _ in range(4):  # it spends about 6 kB a second
-            self.sender.await_more("cellular_bytes_total", 50_000)
+        for _ in range(2):  # it spends about 6 kB a second
+            self.sender.await_more("cellular_bytes_total", 100_000)
         self.await_page("LimitReached", 60)
         self.assert_no_page_for(minutes(3.5))
         for panel in json.loads((CONFIG / "grafana.json").read_text())["panels"]:

@@ -76,8 +76,16 @@ TEST(SharedChannel, RecoversFromABlackoutThatHidEveryStreamFromEveryOther) {
   EXPECT_LT(judgement.charts["missed"][7].get<double>(), 0.05 * judgement.charts["due"][7].get<double>());
 }
 
+// Frames that are not our encoder's take four packets at the least, which leaves fewer places.
+void expect_all_to_pass_at_both_sizes(Scenario scenario, int seeds) {
+  expect_all_to_pass(scenario, seeds);
+  scenario.groups.front().video.built_in = false;
+  expect_all_to_pass(scenario, seeds);
+}
+
 TEST(SharedChannel, StreamsThatComeAndGoQuicklyLeaveNoPlaceUnused) {
-  expect_all_to_pass(channel_of(5, 40, "direct.channel_share = 0.3\nsession_s = [0.2, 4]\nreceivers = 1"), 3);
+  expect_all_to_pass_at_both_sizes(
+      channel_of(5, 40, "direct.channel_share = 0.3\nsession_s = [0.2, 4]\nreceivers = 1"), 3);
 }
 
 // On a road, the notice of a distant stream's end is often lost.
@@ -87,7 +95,7 @@ TEST(SharedChannel, StreamsThatEndUnheardHoldNoOtherUp) {
     video = {adaptive = true, built_in = true}
     direct.channel_share = 0.12
     convoys = [{count = 6, channel = 6, receivers = 1, road_spacing_m = 250, session_s = [0.2, 4]}])");
-  expect_all_to_pass(scenario, 10);
+  expect_all_to_pass_at_both_sizes(scenario, 10);
 }
 
 TEST(SharedChannel, ThePlaceOfAKilledSenderIsFreeWithinASecond) {
@@ -97,7 +105,7 @@ TEST(SharedChannel, ThePlaceOfAKilledSenderIsFreeWithinASecond) {
     direct.channel_share = 0.12
     convoys = [{count = 2, channel = 2}]
     events = [{at_s = 3, do = "kill_car", convoy = 0, car = 0, for_s = 5}])");
-  expect_all_to_pass(scenario, 20);
+  expect_all_to_pass_at_both_sizes(scenario, 20);
 }
 
 TEST(SharedChannel, TheLedgerHasTheFramesThatWereDueWhileStreamsCameAndWent) {

@@ -146,9 +146,9 @@ void Census::note_claim(uint32_t car, const wire::Claim& claim) {
   const double bytes = std::max(smallest_frame_bytes_max_, group_.video.adapts() ? 0 : nominal_frame_bytes());
   const Duration each_packet = packet_time_as_told(group_.direct);
   const double allowed = (load_of(bytes, each_packet) - upkeep_load()) / (halves() ? 2 : 1);
-  const double most =
-      std::max(allowed, cars_[car].video_load * to_ms(each_packet) / to_ms(packet_time(group_.direct))) +
-      upkeep_load();
+  const double taken = cars_[car].video_load * to_ms(each_packet) / to_ms(packet_time(group_.direct));
+  const bool may_be_hard = !group_.video.file.empty() || group_.video.detail > 1;
+  const double most = std::max(allowed, may_be_hard ? taken : 0) + upkeep_load();
   cars_[car].load = std::min(std::max(claim.need.load_least, least_load()), most);
   cars_[car].unskipped_load = std::min(claim.need.unskipped_load(), 2 * cars_[car].load);
   if (claim.standing == wire::Standing::kWaiting) ++cars_[car].waiting_offers.front();
