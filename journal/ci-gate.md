@@ -51,3 +51,14 @@ them, and those structs hold a `Boxed<Policy>`. These are the objects that an ed
 | counter of a relay | 76 objects, 1,034 s | 33 objects, 538 s |
 
 Half of what is left is the core itself, whose `Context` holds both by value because every packet reads them.
+
+## The first whole runs
+
+| commit | machine | minutes | what failed |
+| --- | --- | --- | --- |
+| 03c66a9a | cold, with a load of over 100 | 32 | two findings of the linter, a skip, and five real-time tests, of which two had missed the lost view's new colour |
+| 8f86e92c | warm, and shared during the timed tests | 15 | two findings of the linters, two seeds of the search, both tests of the alerts, and two scenes |
+| d108252a | warm and quiet, but the host took up to a fifth of its time | 14 | `outside.promises` |
+
+That test measured 10,495 stalls of its processors, of up to 56 ms. The late and missing frames that it listed lay in them, and one new stream spent 8.3% in its first 0.4 s, which was not traced.
+It had passed in the second run, where it happened to come last and ran alone. It now always runs alone, with the same limits. That cannot keep the host's other tenants away.

@@ -47,6 +47,7 @@ endforeach()
 # Together these would come near the time after which a test counts as hung.
 sidelink_python_test(programs.test_alerts_1 4 ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_a_*" test_alerts)
 sidelink_python_test(programs.test_alerts_2 4 ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_[!a]*" test_alerts)
+set_tests_properties(programs.test_alerts_1 programs.test_alerts_2 PROPERTIES COST 5)  # They are long.
 
 # Under the sanitizers, its cases take too long for one test.
 sidelink_python_test(programs.test_witness_1 UNTIMED ${CMAKE_CURRENT_SOURCE_DIR} -k "*.test_a_*" test_witness)
