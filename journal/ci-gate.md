@@ -59,6 +59,12 @@ Half of what is left is the core itself, whose `Context` holds both by value bec
 | 03c66a9a | cold, with a load of over 100 | 32 | two findings of the linter, a skip, and five real-time tests, of which two had missed the lost view's new colour |
 | 8f86e92c | warm, and shared during the timed tests | 15 | two findings of the linters, two seeds of the search, both tests of the alerts, and two scenes |
 | d108252a | warm and quiet, but the host took up to a fifth of its time | 14 | `outside.promises` |
+| 02770226 | the same, and that test ran alone | 15 | `outside.promises` |
 
 That test measured 10,495 stalls of its processors, of up to 56 ms. The late and missing frames that it listed lay in them, and one new stream spent 8.3% in its first 0.4 s, which was not traced.
-It had passed in the second run, where it happened to come last and ran alone. It now always runs alone, with the same limits. That cannot keep the host's other tenants away.
+It had passed in the second run, where it happened to come last and ran alone. So we made it run alone, with the same limits, and that was a wrong guess.
+Alone it measured 15,176 stalls, and failed again. They came in bursts on all its processors at once, and at other times in each run, which points to the host's other tenants.
+One more run, made to tell the causes apart, had 7,131 stalls and one frame missing amid them. We did not run 0.7.0 beside it.
+
+One violation may be the product's. In the fourth run, relays were still catching up 6 s after the last faults, so no sure bill came in time. It did not recur in that extra run.
+The window for copies now follows the delay, and stalls may close it. That was not traced.
