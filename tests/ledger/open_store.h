@@ -37,8 +37,9 @@ inline void overwrite(const std::filesystem::path& path, size_t offset, const st
 // One bit of one entry's total, which SQLite itself cannot notice.
 inline void flip_a_total(const std::filesystem::path& path) {
   const std::string content = read_file(path).value();
-  for (size_t at = 0; (at = content.find("\x12\x34\x56", at)) != std::string::npos; ++at)
-    overwrite(path, at, "\x13");
+  const std::string packed = "\xac\xd1\x91\x01";  // 0x123456, as put_totals() has it
+  ASSERT_NE(content.find(packed), std::string::npos);
+  for (size_t at = 0; (at = content.find(packed, at)) != std::string::npos; ++at) overwrite(path, at, "\xae");
 }
 
 class OpenStore {

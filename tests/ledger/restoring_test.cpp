@@ -529,5 +529,18 @@ TEST_F(Restoring, ADamagedFileIsSetAsideAndWhatIsSoundInItIsKept) {
               testing::UnorderedElementsAre(damaged, since_the_backup));
 }
 
+TEST_F(Restoring, OtherCarsEntriesInADamagedBlockAreKept) {
+  const Row damaged = to_row(entry_of(1, 0x123456));
+  ASSERT_TRUE(write_backup(folder_ / "all.db", [&](const RowSink& take) { return take({damaged}); }));
+  std::vector<Row> rows{damaged};
+  for (uint32_t car = 2; rows.size() < 10; ++car) {
+    if (shard_of(CarId{car}) == damaged.key.shard()) rows.push_back(to_row(entry_of(car, 99)));
+  }
+  OpenStore(folder_ / "relay").run({.kind = StoreJob::Kind::kCopy, .rows = rows});
+  flip_a_total(folder_ / "relay/ledger.db");
+  EXPECT_TRUE(restore_all(folder_ / "all.db", folder_ / "relay").value().set_aside);
+  EXPECT_EQ(rows_in(*OpenStore(folder_ / "relay")), rows);
+}
+
 }  // namespace
 }  // namespace sidelink::ledger

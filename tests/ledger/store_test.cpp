@@ -46,7 +46,7 @@ TEST(SqliteStore, BehavesAsTheStoreInMemoryDoesAcrossRestarts) {
       row.key = to_key(to_entry_key(row.key), Section::kDetails);
       row.payload.assign(1 + row.key.bytes[3], row.key.shard());
     } else if (entropy.next() % 2 == 0) {
-      row.video = {entropy.next() % 900, entropy.next() % 900, 0, entropy.next() % 90'000};
+      row.video = Video{entropy.next() % 900, entropy.next() % 900, 0, entropy.next() % 90'000};
     }
     return row;
   };

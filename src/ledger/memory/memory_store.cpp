@@ -82,7 +82,14 @@ Page MemoryStore::page_of(const Listing& listing) const {
 
 Page MemoryStore::list(const Listing& listing) const {
   Page page = page_of(listing);
-  live_->add_to(page, listing, std::bind_front(&MemoryStore::page_of, this));
+  live_->add_to(page, listing, [&](std::span<const RowKey> keys) {
+    std::vector<Row> rows;
+    for (const RowKey& key : keys) {
+      if (const auto found = disk_.totals.find(key); found != disk_.totals.end())
+        rows.push_back(found->second);
+    }
+    return rows;
+  });
   sweeper_.describe(listing.range.first.shard(), page);
   return page;
 }

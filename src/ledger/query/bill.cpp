@@ -104,7 +104,7 @@ void Bill::add(const Row& row) {
   }
   const EntryKey key = to_entry_key(row.key);
   // Cars of release 0.3.0 send such empty entries, as seals.
-  if (key.site == kNoSite && row.up + row.down == 0 && row.video == Video{}) return;
+  if (key.site == kNoSite && row.up + row.down == 0 && row.video.empty()) return;
   if (leg_ && std::tie(leg_->car, leg_->stream, leg_->site) != std::tie(key.car, key.stream, key.site))
     close_leg();
   if (!leg_) leg_ = BillLine{key.car, key.stream, key.site, day_of(key.stream)};
@@ -116,7 +116,7 @@ void Bill::add(const Row& row) {
     if (key.side == Side::kCar) runs_up_[key.writer] = row.up;
     add_to(key.side == Side::kCar ? leg_->by_cars : leg_->by_relays, {row.up, row.down});
   }
-  leg_->video += row.video;
+  if (!row.video.empty()) leg_->video += *row.video;
 }
 
 void Bill::close_leg() {

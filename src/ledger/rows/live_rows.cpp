@@ -55,21 +55,33 @@ size_t LiveRows::count_unfolded(Shard shard) const {
   return shards_[shard].unfolded;
 }
 
-std::vector<Row> LiveRows::select(const KeyRange& range, const auto& wanted) const {
-  std::vector<Row> rows;
+void LiveRows::each(const KeyRange& range, const auto& visit) const {
   for (size_t number = range.first.shard(); number <= range.last.shard(); ++number) {
     if (branch(shard_range(number).first, Level::kSection).last < range.first) continue;
     const OfShard& shard = shards_[number];
     const std::scoped_lock lock(shard.mutex);
-    std::vector<std::pair<RowKey, const Totals*>> found;
     for (const auto& [key, totals] : shard.rows) {
-      if (wanted(totals) && range.holds(key)) found.emplace_back(key, &totals);
+      if (range.holds(key)) visit(key, totals);
     }
-    std::ranges::sort(found, std::less{}, &decltype(found)::value_type::first);
-    if (rows.empty()) rows.reserve(found.size());
-    for (const auto& [key, totals] : found) rows.push_back(row_of(key, *totals));
   }
+}
+
+std::vector<Row> LiveRows::select(const KeyRange& range, const auto& wanted) const {
+  std::vector<Row> rows;
+  each(range, [&](const RowKey& key, const Totals& totals) {
+    if (wanted(totals)) rows.push_back(row_of(key, totals));
+  });
+  normalize(rows);
   return rows;
+}
+
+std::set<RowKey> LiveRows::unfolded_days(const KeyRange& range) const {
+  std::set<RowKey> days;
+  each({branch(range.first, Level::kDay).first, branch(range.last, Level::kDay).last},
+       [&](const RowKey& key, const Totals& totals) {
+         if (!totals.folded) days.insert(branch(key, Level::kDay).first);
+       });
+  return days;
 }
 
 std::vector<Row> LiveRows::unfolded(const KeyRange& range) const {
@@ -81,19 +93,17 @@ std::vector<Row> LiveRows::changed_within(Duration span, const KeyRange& range) 
                 [since = now_.load() - span](const Totals& totals) { return totals.changed >= since; });
 }
 
-void LiveRows::add_to(Page& page, const Listing& listing,
-                      const std::function<Page(const Listing&)>& list) const {
+void LiveRows::add_to(Page& page, const Listing& listing, const Find& find) const {
   if (listing.level != Level::kCar || page.summaries.empty()) return;
-  page.rows = changed_within(
-      kLiveFor, {page.summaries.front().key, branch(page.summaries.back().key, Level::kCar).last});
-  std::vector<Row> others;
-  for (const RowKey& key : listing.also) {
-    if (!std::ranges::binary_search(page.rows, key, std::less{}, &Row::key) &&
-        std::ranges::binary_search(page.summaries, branch(key, Level::kCar).first, std::less{},
-                                   &Summary::key))
-      std::ranges::move(list({{key, key}, Level::kEntry, 1}).rows, std::back_inserter(others));
+  const KeyRange cars{page.summaries.front().key, branch(page.summaries.back().key, Level::kCar).last};
+  page.rows = changed_within(kLiveFor, cars);
+  std::vector<RowKey> others;
+  std::ranges::copy_if(listing.also, std::back_inserter(others), [&](const RowKey& key) {
+    return cars.holds(key) && !std::ranges::binary_search(page.rows, key, std::less{}, &Row::key);
+  });
+  for (Row& row : find(others)) {
+    if (std::ranges::binary_search(others, row.key, std::less{})) page.rows.push_back(std::move(row));
   }
-  std::ranges::move(others, std::back_inserter(page.rows));
   normalize(page.rows);
 }
 

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "base/time.h"
 #include "ledger/rows/store.h"
@@ -29,14 +30,16 @@ class LiveRows {
   void note_folded(Shard shard);
 
   std::vector<Row> unfolded(const KeyRange& range) const;
+  std::set<RowKey> unfolded_days(const KeyRange& range) const;  // the first key of each that meets the range
   size_t count_unfolded(Shard shard) const;
   std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
-  // Gives a page of cars their live rows. `list` reads the store's tables.
-  void add_to(Page& page, const Listing& listing, const std::function<Page(const Listing&)>& list) const;
+  // Gives a page of cars their live rows. `find` reads the store's tables, and may give more than those keys.
+  using Find = std::function<std::vector<Row>(std::span<const RowKey>)>;
+  void add_to(Page& page, const Listing& listing, const Find& find) const;
 
  private:
   struct Extra {
-    Video video;
+    RowVideo video;
     Bytes payload;
   };
   // It takes a fraction of a row's room.
@@ -47,19 +50,15 @@ class LiveRows {
     std::unique_ptr<Extra> extra;
     bool folded = true;
   };
-  struct Hash {
-    size_t operator()(const RowKey& key) const {
-      return mix(mix(key.word_at(0) ^ key.word_at(17)) ^ key.word_at(9));
-    }
-  };
   struct OfShard {
     mutable std::mutex mutex;
-    absl::flat_hash_map<RowKey, Totals, Hash> rows;
+    absl::flat_hash_map<RowKey, Totals, RowKeyHash> rows;
     size_t unfolded = 0;
   };
 
   static Row row_of(const RowKey& key, const Totals& totals);
   static bool raise(Totals& totals, const Row& row);
+  void each(const KeyRange& range, const auto& visit) const;
   std::vector<Row> select(const KeyRange& range, const auto& wanted) const;
 
   std::array<OfShard, kShards> shards_;

@@ -28,10 +28,10 @@ constexpr uint8_t kHasPayload = 1;
 constexpr uint8_t kHasVideo = 2;
 
 void put_counts(ByteWriter& out, const Row& row) {
-  const bool has_video = row.video != Video{};
+  const bool has_video = !row.video.empty();
   out.put(uint8_t{0});
   out.put(static_cast<uint8_t>((row.payload.empty() ? 0 : kHasPayload) | (has_video ? kHasVideo : 0)));
-  if (has_video) put_video(out, row.video);
+  if (has_video) put_video(out, *row.video);
   out.put_bytes(row.payload);
 }
 
@@ -41,7 +41,7 @@ void get_counts(ByteReader& in, Row& row) {
   const uint64_t first = in.get_varint();
   const uint64_t second = in.get_varint();
   if (first != 0 || second == 0) {
-    row.video = {first, second, in.get_varint(), in.get_varint()};
+    row.video = Video{first, second, in.get_varint(), in.get_varint()};
     return;
   }
   if ((second & kHasVideo) != 0) row.video = get_video(in);
@@ -54,23 +54,23 @@ bool is_possible(const Row& row) {
   const Section section = row.key.section();
   const bool at_home =
       section == Section::kBallots || section == Section::kLosses || shard_of(key.car) == row.key.shard();
-  const auto in_bounds = [&](const auto count) { return row.video.*count <= kTotalMax; };
+  const auto in_bounds = [&](const auto count) { return (*row.video).*count <= kTotalMax; };
   return at_home && section <= Section::kLegs && key.side <= Side::kCarriedOn &&
          (key.side != Side::kStanding || section == Section::kStandings) &&
-         std::ranges::all_of(kVideoCounts, in_bounds) && std::max(row.up, row.down) <= kTotalMax;
+         (row.video.empty() || std::ranges::all_of(kVideoCounts, in_bounds)) &&
+         std::max(row.up, row.down) <= kTotalMax;
 }
 
-void put_totals(ByteWriter& out, const Row& row) {
-  out.put_varint(2 * row.up + (has_extra(row) ? 1 : 0));
-  out.put_varint(row.down);
-  put_extra(out, row);
-}
-
-void get_totals(ByteReader& in, Row& row) {
-  const uint64_t up_and_extra = in.get_varint();
-  row.up = up_and_extra / 2;
-  row.down = in.get_varint();
-  if (up_and_extra % 2 == 1) get_extra(in, row);
+template <auto get_one>
+std::vector<Row> get_possible_rows(ByteReader& in) {
+  constexpr size_t kRowBytesUsual = 20;
+  std::vector<Row> rows;
+  rows.reserve(std::min<size_t>(in.remaining() / kRowBytesUsual, 1024));
+  while (in.remaining() > 0) {
+    rows.push_back(get_one(in, rows.empty() ? RowKey{} : rows.back().key));
+    if (!is_possible(rows.back())) in.reject();
+  }
+  return rows;
 }
 
 // The first byte of a fresh row has its side, and these.
@@ -114,15 +114,20 @@ std::optional<RowKey> key_after(const RowKey& key, Level level) {
 Row to_row(const LedgerEntry& entry) {
   const Section section = entry.key.side == Side::kStanding ? Section::kStandings : Section::kEntries;
   Row row{to_key(entry.key, section), std::min(entry.up, kTotalMax), std::min(entry.down, kTotalMax)};
-  for (const auto count : kVideoCounts) row.video.*count = std::min(entry.video.*count, kTotalMax);
+  if (entry.video == Video{}) return row;
+  Video video;
+  for (const auto count : kVideoCounts) video.*count = std::min(entry.video.*count, kTotalMax);
   // Only the section of entries stores counts. Payloads merge by the largest too.
-  if (section == Section::kStandings && row.video != Video{})
-    ByteWriter(row.payload).put(static_cast<uint32_t>(std::exchange(row.video, {}).stream_bytes));
+  if (section == Section::kStandings) {
+    ByteWriter(row.payload).put(static_cast<uint32_t>(video.stream_bytes));
+  } else {
+    row.video = video;
+  }
   return row;
 }
 
 LedgerEntry to_entry(const Row& row) {
-  LedgerEntry entry{to_entry_key(row.key), row.up, row.down, row.video};
+  LedgerEntry entry{to_entry_key(row.key), row.up, row.down, *row.video};
   if (row.key.section() == Section::kStandings)
     entry.video.stream_bytes = ByteReader(row.payload).get<uint32_t>();
   return entry;
@@ -132,9 +137,9 @@ uint64_t digest(const Row& row) {
   const auto [high, middle, low] = words_of(row.key);
   uint64_t value = raw(row.key.section());
   for (const uint64_t part : {high, middle, low, row.up, row.down}) value = mix(value ^ part);
-  if (row.video != Video{}) {
+  if (!row.video.empty()) {
     for (size_t i = 0; i < kVideoCounts.size(); ++i) {
-      const uint64_t count = row.video.*kVideoCounts[i];
+      const uint64_t count = (*row.video).*kVideoCounts[i];
       if (i < kVideoCountsOfFormat2) {
         value = mix(value ^ count);
       } else if (count != 0) {
@@ -167,8 +172,12 @@ bool merge(Row& into, const Row& copy) {
   };
   raise(into.up, copy.up);
   raise(into.down, copy.down);
-  for (const auto count : kVideoCounts) raise(into.video.*count, copy.video.*count);
-  if (into.payload >= copy.payload) return grows;
+  if (!copy.video.empty() && copy.video != into.video) {
+    Video video = *into.video;
+    for (const auto count : kVideoCounts) raise(video.*count, (*copy.video).*count);
+    into.video = video == *copy.video ? copy.video : video;
+  }
+  if (copy.payload.empty() || into.payload >= copy.payload) return grows;
   into.payload = copy.payload;
   return true;
 }
@@ -199,7 +208,7 @@ RowKey get_key(ByteReader& in, const RowKey& before, Level level) {
     in.reject();
     return {};
   }
-  RowKey key = branch(before, level).first;
+  RowKey key = level == Level::kEntry ? before : branch(before, level).first;
   std::ranges::copy(in.get_bytes(raw(level) - shared), key.bytes.begin() + shared);
   return key;
 }
@@ -219,6 +228,25 @@ void get_extra(ByteReader& in, Row& row) {
     row.payload.assign(payload.begin(), payload.end());
     if (payload.size() > kRowPayloadBytesMax) in.reject();
   }
+}
+
+void put_totals(ByteWriter& out, const Row& row) {
+  out.put_varint(2 * row.up + (has_extra(row) ? 1 : 0));
+  out.put_varint(row.down);
+  put_extra(out, row);
+}
+
+void get_totals(ByteReader& in, Row& row) {
+  const uint64_t up_and_extra = in.get_varint();
+  row.up = up_and_extra / 2;
+  row.down = in.get_varint();
+  if (up_and_extra % 2 == 1) get_extra(in, row);
+}
+
+Row get_row(ByteReader& in, const RowKey& before) {
+  Row row{get_key(in, before, Level::kEntry)};
+  get_totals(in, row);
+  return row;
 }
 
 void put_row(ByteWriter& out, const Row& row, const RowKey& before) {
@@ -252,47 +280,33 @@ void put_fresh_row(ByteWriter& out, const Row& row, const RowKey& before) {
   put_totals(out, row);
 }
 
-std::vector<Row> get_fresh_rows(ByteReader& in) {
-  constexpr size_t kRowBytesUsual = 20;
-  std::vector<Row> rows;
-  rows.reserve(in.remaining() / kRowBytesUsual);
-  for (RowKey before; in.remaining() > 0;) {
-    const auto flags = in.get<uint8_t>();
-    if ((flags & kWholeKey) != 0) {
-      before = get_key(in, before, Level::kEntry);
-    } else {
-      EntryKey key = to_entry_key(before);
-      const uint64_t day = (flags & kNewDay) != 0 ? in.get<uint16_t>() : raw(key.stream) >> 48;
-      uint64_t rest = raw(key.stream) << 16 >> 16;
-      if ((flags & kNewStream) != 0) {
-        key.car = static_cast<CarId>(in.get_varint());
-        rest = uint64_t{in.get<uint16_t>()} << 32;
-        rest |= in.get<uint32_t>();
-      }
-      key.stream = StreamId{day << 48 | rest};
-      if ((flags & kNewSite) != 0) key.site = in.get<SiteId>();
-      key.side = static_cast<Side>(flags & kSideBits);
-      key.writer = in.get<WriterId>();
-      before = to_key(key);
+Row get_fresh_row(ByteReader& in, const RowKey& before) {
+  Row row;
+  const auto flags = in.get<uint8_t>();
+  if ((flags & kWholeKey) != 0) {
+    row.key = get_key(in, before, Level::kEntry);
+  } else {
+    EntryKey key = to_entry_key(before);
+    const uint64_t day = (flags & kNewDay) != 0 ? in.get<uint16_t>() : raw(key.stream) >> 48;
+    uint64_t rest = raw(key.stream) << 16 >> 16;
+    if ((flags & kNewStream) != 0) {
+      key.car = static_cast<CarId>(in.get_varint());
+      rest = uint64_t{in.get<uint16_t>()} << 32;
+      rest |= in.get<uint32_t>();
     }
-    get_totals(in, rows.emplace_back(Row{before}));
-    if (!is_possible(rows.back())) in.reject();
+    key.stream = StreamId{day << 48 | rest};
+    if ((flags & kNewSite) != 0) key.site = in.get<SiteId>();
+    key.side = static_cast<Side>(flags & kSideBits);
+    key.writer = in.get<WriterId>();
+    row.key = to_key(key);
   }
-  return rows;
+  get_totals(in, row);
+  return row;
 }
 
-std::vector<Row> get_rows(ByteReader& in, const KeyRange& range, ShardsByDay* all) {
-  std::vector<Row> rows;
-  for (RowKey before; in.remaining() > 0;) {
-    Row row{before = get_key(in, before, Level::kEntry)};
-    get_totals(in, row);
-    if (all != nullptr) (*all)[row.key.day()].set(row.key.shard());
-    if (!range.holds(row.key)) continue;
-    if (!is_possible(row)) in.reject();
-    rows.push_back(std::move(row));
-  }
-  return rows;
-}
+std::vector<Row> get_fresh_rows(ByteReader& in) { return get_possible_rows<get_fresh_row>(in); }
+
+std::vector<Row> get_rows(ByteReader& in) { return get_possible_rows<get_row>(in); }
 
 size_t rows_fitting(std::span<const Row> rows, size_t bytes) {
   size_t count = 0;

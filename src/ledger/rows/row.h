@@ -12,6 +12,7 @@
 #include <array>
 #include <cstring>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/bytes.h"
@@ -66,6 +67,12 @@ struct RowKey {
   }
 };
 
+struct RowKeyHash {
+  size_t operator()(const RowKey& key) const {
+    return mix(mix(key.word_at(0) ^ key.word_at(17)) ^ key.word_at(9));
+  }
+};
+
 // A depth in the tree. Its value is the length of the prefix that names a branch there.
 enum class Level : uint8_t { kShard = 1, kSection = 2, kDay = 4, kCar = 8, kStream = 14, kEntry = kKeyBytes };
 
@@ -86,6 +93,9 @@ inline KeyRange branch(const RowKey& key, Level level) {
   std::memset(range.last.bytes.data() + raw(level), 0xff, kKeyBytes - raw(level));
   return range;
 }
+inline bool in_one_branch(const RowKey& a, const RowKey& b, Level level) {
+  return std::memcmp(a.bytes.data(), b.bytes.data(), raw(level)) == 0;
+}
 // The entries of one car, stream and site, from which one line is billed.
 inline KeyRange leg_of(const RowKey& key) { return branch(key, Level{raw(Level::kStream) + sizeof(SiteId)}); }
 KeyRange shard_range(Shard shard);
@@ -93,11 +103,28 @@ inline KeyRange all_keys() { return {RowKey{}, shard_range(kShards - 1).last}; }
 // The first key past the branch, or none at the end of all keys.
 std::optional<RowKey> key_after(const RowKey& key, Level level);
 
+// Few rows have video, and it would be most of each. So it is kept apart, and a row's copies share it.
+class RowVideo {
+ public:
+  RowVideo() = default;
+  RowVideo(const Video& video)  // NOLINT(google-explicit-constructor)
+      : video_(video == kNone ? nullptr : std::make_shared<const Video>(video)) {}
+
+  bool empty() const { return !video_; }
+  const Video& operator*() const { return video_ ? *video_ : kNone; }
+  const Video* operator->() const { return &**this; }
+  friend bool operator==(const RowVideo& a, const RowVideo& b) { return a.video_ == b.video_ || *a == *b; }
+
+ private:
+  static constexpr Video kNone{};
+  std::shared_ptr<const Video> video_;
+};
+
 struct Row {
   RowKey key;
   uint64_t up = 0;
   uint64_t down = 0;
-  Video video{};  // only in entries
+  RowVideo video{};  // only in entries
   // Outside the entries, a key is never written with two payloads. An entry has one only if release 0.3.0
   // stored it: three varints that mean nothing now, but are part of its digest.
   Bytes payload{};
@@ -105,7 +132,7 @@ struct Row {
   friend bool operator==(const Row&, const Row&) = default;
 };
 
-inline bool has_extra(const Row& row) { return row.video != Video{} || !row.payload.empty(); }
+inline bool has_extra(const Row& row) { return !row.video.empty() || !row.payload.empty(); }
 
 // A branch and the exclusive-or of its rows' digests.
 struct Summary {
@@ -184,13 +211,16 @@ void put_key(ByteWriter& out, const RowKey& key, const RowKey& before, Level lev
 RowKey get_key(ByteReader& in, const RowKey& before, Level level);
 void put_row(ByteWriter& out, const Row& row, const RowKey& before);
 void put_rows(ByteWriter& out, std::span<const Row> rows);
-// Reads to the end of the input, and gives the rows in the range. An impossible one rejects the input.
-// `all` is told where every row belongs, in the range or not.
-using ShardsByDay = std::map<std::chrono::sys_days, ShardSet>;
-std::vector<Row> get_rows(ByteReader& in, const KeyRange& range = all_keys(), ShardsByDay* all = nullptr);
-// A shorter form for entries of many cars, as a relay accepts them. It is never stored.
+Row get_row(ByteReader& in, const RowKey& before);  // only from bytes that have passed a checksum
+// Reads to the end of the input. An impossible row rejects it.
+std::vector<Row> get_rows(ByteReader& in);
+// A shorter form for entries of many cars, as a relay accepts them.
 void put_fresh_row(ByteWriter& out, const Row& row, const RowKey& before);
+Row get_fresh_row(ByteReader& in, const RowKey& before);
 std::vector<Row> get_fresh_rows(ByteReader& in);
+// All of a row but its key.
+void put_totals(ByteWriter& out, const Row& row);
+void get_totals(ByteReader& in, Row& row);
 // A row's video and payload. It takes no bytes if the row has neither.
 void put_extra(ByteWriter& out, const Row& row);
 void get_extra(ByteReader& in, Row& row);

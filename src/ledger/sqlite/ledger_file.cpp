@@ -17,7 +17,7 @@ LedgerFile::LedgerFile(const std::filesystem::path& path, Database::Access acces
                        const FleetMark& own)
     : database_(path, access, vfs),
       version_found_(open_schema(database_, access)),
-      entries_(database_, RowTable::Holds::kEntries),
+      entries_(database_),
       closed_(database_, RowTable::Holds::kClosedDays),
       append_log_(database_, "INSERT INTO log VALUES (?, ?, ?)"),
       drop_log_(database_, "DELETE FROM log WHERE id < ?"),
@@ -52,7 +52,8 @@ void LedgerFile::each_run(std::span<const Row> rows, void (RowTable::*change)(st
     const size_t count =
         std::ranges::find_if(rows, [&](const Row& row) { return row.key.section() != section; }) -
         rows.begin();
-    std::invoke(change, section == Section::kEntries ? entries_ : closed_, rows.first(count));
+    std::invoke(change, section == Section::kEntries ? static_cast<RowTable&>(entries_) : closed_,
+                rows.first(count));
     rows = rows.subspan(count);
   }
 }
@@ -75,11 +76,7 @@ Page LedgerFile::list(const Listing& listing) {
 
 // Here and in scan(), the live rows are read first. Any that is folded by then is in the snapshot.
 std::vector<RowKey> LedgerFile::days(const KeyRange& range, const LiveRows* live) {
-  std::set<RowKey> keys;
-  if (live != nullptr) {
-    const KeyRange days{branch(range.first, Level::kDay).first, branch(range.last, Level::kDay).last};
-    for (const Row& row : live->unfolded(days)) keys.insert(branch(row.key, Level::kDay).first);
-  }
+  std::set<RowKey> keys = live != nullptr ? live->unfolded_days(range) : std::set<RowKey>();
   const Transaction snapshot(database_);
   if (live == nullptr) keys = log_.days(range);
   for (const Summary& day : list({range, Level::kDay, SIZE_MAX}).summaries) keys.insert(day.key);
@@ -111,22 +108,21 @@ std::vector<Summary> LedgerFile::skim(std::span<const KeyRange> ranges, std::spa
   std::vector<Summary> rests;
   for (const KeyRange& range : ranges) {
     std::vector<Row> rows = live.unfolded(range);
-    std::map<RowKey, RowKey> wanted;
-    for (const Row& row : rows) wanted[leg_of(row.key).first] = leg_of(row.key).last;
+    std::vector<RowKey> wanted;
+    for (const Row& row : rows) wanted.push_back(leg_of(row.key).first);
     for (const Row& row : legs) {
-      if (range.holds(row.key)) wanted[leg_of(row.key).first] = leg_of(row.key).last;
+      if (range.holds(row.key)) wanted.push_back(leg_of(row.key).first);
     }
+    std::ranges::inplace_merge(wanted, wanted.begin() + std::ssize(rows), std::less{});
     const Transaction snapshot(database_);
     std::vector<Summary> cars = list({range, Level::kCar, SIZE_MAX}).summaries;
-    for (const auto& [first, last] : wanted) {
-      const auto car =
-          std::ranges::lower_bound(cars, branch(first, Level::kCar).first, std::less{}, &Summary::key);
-      each_row({first, last}, [&](Row& row) {
-        if (car == cars.end() || row.key < car->key) throw_damaged("a car's entries have no digest");
-        car->digest ^= digest(row);
-        rows.push_back(std::move(row));
-        return true;
-      });
+    auto car = cars.begin();
+    for (Row& row : entries_.of_streams(wanted)) {
+      if (!std::ranges::binary_search(wanted, leg_of(row.key).first, std::less{})) continue;
+      while (car != cars.end() && !in_one_branch(car->key, row.key, Level::kCar)) ++car;
+      if (car == cars.end()) throw_damaged("a car's entries have no digest");
+      car->digest ^= digest(row);
+      rows.push_back(std::move(row));
     }
     normalize(rows);
     for (const Row& row : rows) visit(row);
@@ -148,36 +144,51 @@ void LedgerFile::check_day(const RowKey& key) {
 std::optional<RowKey> LedgerFile::scrub(const RowKey& first, size_t rows) {
   constexpr size_t kCarDaysAtOnce = 256;
   const Page cars = list({{first, shard_range(kShards - 1).last}, Level::kCar, kCarDaysAtOnce});
+  if (cars.summaries.empty()) return std::nullopt;
   size_t read = 0;
-  std::optional<RowKey> day;
-  for (const Summary& car : cars.summaries) {
-    if (read >= rows) return car.key;
-    if (const RowKey own = branch(car.key, Level::kDay).first; std::exchange(day, own) != own) check_day(own);
-    uint64_t found = 0;
-    each_row(branch(car.key, Level::kCar), [&](const Row& row) {
-      found ^= digest(row);
-      read += 1 + row.payload.size() / 64;
-      return true;
-    });
-    if (found != car.digest) throw_damaged("a car's entries do not match their digest");
-  }
+  std::optional<RowKey> day;  // that was checked last
+  if (const RowKey begun = branch(first, Level::kDay).first; begun != first) day = begun;
+  std::optional<RowKey> next;
+  auto car = cars.summaries.begin();
+  uint64_t found = 0;
+  const auto end_car = [&] {
+    if (std::exchange(found, 0) != car->digest) throw_damaged("a car's entries do not match their digest");
+    if (const RowKey own = branch(car->key, Level::kDay).first; std::exchange(day, own) != own)
+      check_day(own);
+    ++car;
+  };
+  each_row({car->key, branch(cars.summaries.back().key, Level::kCar).last}, [&](const Row& row) {
+    while (!in_one_branch(car->key, row.key, Level::kCar)) {
+      if (row.key < car->key) throw_damaged("a car's entries have no digest");
+      end_car();
+      if (read < rows) continue;
+      next = branch(car->key, in_one_branch(car->key, *day, Level::kDay) ? Level::kCar : Level::kDay).first;
+      return false;
+    }
+    found ^= digest(row);
+    read += 1 + row.payload.size() / 64;
+    return true;
+  });
+  if (next) return next;
+  while (car != cars.summaries.end()) end_car();
   return cars.more ? key_after(cars.summaries.back().key, Level::kCar) : std::nullopt;
 }
 
 void LedgerFile::append_log(uint64_t id, const Bytes& rows) { append_log_.run(id, rows, checksum(rows)); }
 
-// Debian's SQLite would write each page once more, as zeros. The log soon fills them again.
-void LedgerFile::drop_log_before(uint64_t id) {
+// Debian's SQLite would write each page that is freed once more, as zeros. These are soon filled again.
+void LedgerFile::without_zeroing(const std::function<void()>& work) {
   database_.execute("PRAGMA secure_delete = FAST");
-  drop_log_.run(id);
+  work();
   database_.execute("PRAGMA secure_delete = ON");
 }
 
-void LedgerFile::read_log(const std::function<void(uint64_t, std::span<const Row>)>& visit) {
-  Statement(database_, "SELECT * FROM log ORDER BY id").each([&](const Statement& result) {
-    visit(result.number(0), logged_batch(result));
-    return true;
-  });
+void LedgerFile::drop_log_before(uint64_t id) {
+  without_zeroing([&] { drop_log_.run(id); });
+}
+
+void LedgerFile::merge_some_runs() {
+  without_zeroing([&] { entries_.runs().merge_some(); });
 }
 
 std::vector<Row> LedgerFile::outbox(const KeyRange& range, size_t limit) {

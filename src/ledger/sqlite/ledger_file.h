@@ -2,9 +2,9 @@
 #pragma once
 
 #include "ledger/rows/live_rows.h"
+#include "ledger/sqlite/entry_table.h"
 #include "ledger/sqlite/fleet_mark.h"
-#include "ledger/sqlite/log_reader.h"
-#include "ledger/sqlite/row_table.h"
+#include "ledger/sqlite/log.h"
 
 namespace sidelink::ledger {
 
@@ -29,10 +29,8 @@ class LedgerFile {
 
   // Merges rows, which are in key order, into the tables.
   void merge(std::span<const Row> rows);
-  void merge_recent(std::span<const Row> entries) { entries_.merge_recent(entries); }
-  std::vector<RowKey> settle(const KeyRange& range, size_t rows_max) {
-    return entries_.settle(range, rows_max);
-  }
+  EntryTable& entries() { return entries_; }
+  void merge_some_runs();
   // Takes out, of these rows in key order, those that have not grown since they were read.
   void erase(std::span<const Row> rows);
   Page list(const Listing& listing);  // leaves the log out
@@ -46,8 +44,10 @@ class LedgerFile {
   // Their days' digests are checked too. Gives where to go on, or nothing at the end.
   std::optional<RowKey> scrub(const RowKey& first, size_t rows);
 
-  void append_log(uint64_t id, const Bytes& rows);  // from put_rows()
-  void read_log(const std::function<void(uint64_t id, std::span<const Row>)>& visit);
+  void append_log(uint64_t id, const Bytes& rows);  // from a LogWriter
+  void read_log(const std::function<void(uint64_t id, std::span<const Row>)>& visit) {
+    ledger::read_log(database_, visit);
+  }
   void drop_log_before(uint64_t id);
 
   std::vector<Row> outbox(const KeyRange& range = all_keys(), size_t limit = SIZE_MAX);
@@ -77,11 +77,13 @@ class LedgerFile {
   void each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>));
   bool read_record(uint64_t id, const std::function<void(ByteReader&)>& read);
   void write_record(uint64_t id, const Bytes& bytes);
+  void without_zeroing(const std::function<void()>& work);
   void check_day(const RowKey& key);
 
   Database database_;
   int version_found_;
-  RowTable entries_, closed_;
+  EntryTable entries_;
+  RowTable closed_;
   Statement append_log_, drop_log_, read_record_, write_record_;
   LogReader log_{database_};
 };

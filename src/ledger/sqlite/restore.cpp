@@ -101,6 +101,17 @@ uint64_t digest_of(std::span<const Row> rows) {
   return all;
 }
 
+// A block that fails its checksum has other cars' entries too.
+std::vector<Row> sound_rows_of(LedgerFile& file, const Summary& car) {
+  std::vector<Row> rows;
+  const auto read = [&](bool damaged_too) {
+    file.entries().runs().read_damaged_blocks(damaged_too);
+    return survives([&] { rows = file.list({branch(car.key, Level::kCar), Level::kEntry, SIZE_MAX}).rows; });
+  };
+  if (!read(false) && (!read(true) || digest_of(rows) != car.digest)) rows.clear();
+  return rows;
+}
+
 // Gives what cannot be read of a shard to `lost`, and its other rows to `take`. Says whether that was all.
 bool read_remains(LedgerFile& file, Shard shard, const std::function<void(const std::vector<Row>&)>& take,
                   const std::function<void(const Summary&)>& lost) {
@@ -113,8 +124,7 @@ bool read_remains(LedgerFile& file, Shard shard, const std::function<void(const 
   });
   for (const Summary& car : cars.summaries) {
     unaccounted ^= car.digest;
-    std::vector<Row> rows;
-    survives([&] { rows = file.list({branch(car.key, Level::kCar), Level::kEntry, SIZE_MAX}).rows; });
+    const std::vector<Row> rows = sound_rows_of(file, car);
     if (digest_of(rows) != car.digest) lost(car);
     if (!rows.empty()) take(rows);
   }
@@ -131,20 +141,17 @@ bool refill(const Backup& backup, const Summary& car, LedgerFile& target) {
   return true;
 }
 
-// It may be the only copy of what came after the backup. Each row has a checksum of its own. A shard keeps
+// It may be the only copy of what came after the backup. A shard keeps
 // its stamps only if the digests prove that the backup has just what cannot be read.
 void salvage(const fs::path& damaged, const Backup& backup, LedgerFile& target) {
   std::optional<LedgerFile> file;
   if (!survives([&] { file.emplace(damaged, Database::Access::kRead); })) return;
   Transaction transaction(target.database());
   survives([&] { target.change_outbox({.kind = StoreJob::Kind::kKeep, .outbox = file->outbox()}); });
-  const bool log_is_whole = survives([&] {
-    file->read_log([&](uint64_t, std::span<const Row> logged) {
-      std::vector<Row> rows(logged.begin(), logged.end());
-      normalize(rows);
-      target.merge(rows);
-    });
-  });
+  LiveRows logged;
+  const bool log_is_whole =
+      survives([&] { file->read_log([&](uint64_t, std::span<const Row> rows) { logged.add(rows); }); });
+  target.merge(logged.unfolded(all_keys()));
   for (size_t shard = 0; shard < kShards; ++shard) {
     std::vector<Row> stamps;
     bool whole = log_is_whole;

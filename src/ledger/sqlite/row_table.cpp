@@ -31,11 +31,9 @@ RowTable::RowTable(const Database& database, Holds holds)
       insert_(database, "INSERT OR IGNORE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
       update_(database, "REPLACE INTO " + name_ + " VALUES (?, ?, ?, ?, ?)"),
       delete_(database, "DELETE FROM " + name_ + " WHERE key = ? AND up = ? AND down = ? AND checksum = ?"),
+      drop_(database, "DELETE FROM " + name_ + " WHERE key = ?"),
       select_(database, rows_of(name_) + (holds == Holds::kEntries ? " UNION ALL " + rows_of("recent") : "") +
                             " ORDER BY key"),
-      update_recent_(database, "REPLACE INTO recent VALUES (?, ?, ?, ?, ?)"),
-      delete_recent_(database, "DELETE FROM recent WHERE key BETWEEN ? AND ?"),
-      select_recent_(database, rows_of("recent") + " ORDER BY key"),
       cars_(database, holds == Holds::kEntries ? "car_digests" : "closed_car_digests"),
       days_(database, holds == Holds::kEntries ? "day_digests" : "closed_day_digests") {}
 
@@ -123,7 +121,6 @@ uint64_t RowTable::merge_first(std::span<const Row> rows, size_t& held) {
   return before ^ digest(*stored);
 }
 
-// `change` gives the change to the digests above the row.
 void RowTable::change_each(std::span<const Row> rows, bool may_empty,
                            const std::function<uint64_t(const Row&)>& change) {
   uint64_t car_change = 0;
@@ -131,8 +128,7 @@ void RowTable::change_each(std::span<const Row> rows, bool may_empty,
   for (size_t i = 0; i < rows.size(); ++i) {
     const RowKey& key = rows[i].key;
     const auto close = [&](Level level, Digests& digests, uint64_t& sum) {
-      const bool goes_on =
-          i + 1 < rows.size() && std::memcmp(key.bytes.data(), rows[i + 1].key.bytes.data(), raw(level)) == 0;
+      const bool goes_on = i + 1 < rows.size() && in_one_branch(key, rows[i + 1].key, level);
       if (goes_on || sum == 0) return;
       RowKey buffer;
       const ByteView name = stored_key(key, level, buffer);
@@ -147,52 +143,12 @@ void RowTable::change_each(std::span<const Row> rows, bool may_empty,
   }
 }
 
-void RowTable::merge_recent(std::span<const Row> rows) {
-  change_each(rows, false, [&](const Row& row) -> uint64_t {
-    Row merged = row;
-    uint64_t before = 0;
-    const auto take = [&](const Statement& result) {
-      const Row stored = row_in(result);
-      before = digest(stored);
-      ledger::merge(merged, stored);
-      return false;
-    };
-    RowKey buffer;
-    const ByteView key = stored_key(row.key, Level::kEntry, buffer);
-    select_recent_.each(take, key, key);
-    if (before == 0) select_.each(take, key, key);
-    const uint64_t change = before ^ digest(merged);
-    if (change != 0) write(update_recent_, merged);
-    return change;
-  });
-}
-
-std::vector<RowKey> RowTable::settle(const KeyRange& range, size_t rows_max) {
-  std::vector<RowKey> keys;
-  RowKey first;
-  RowKey last;
-  select_recent_.each(
-      [&](const Statement& result) {
-        const Row row = row_in(result);
-        write(update_, row);
-        keys.push_back(row.key);
-        return keys.size() < rows_max;
-      },
-      stored_key(range.first, Level::kEntry, first), stored_key(range.last, Level::kEntry, last));
-  if (!keys.empty())
-    delete_recent_.run(stored_key(keys.front(), Level::kEntry, first),
-                       stored_key(keys.back(), Level::kEntry, last));
-  return keys;
-}
-
-void RowTable::settle_cars_of(std::span<const Row> rows) {
-  for_each_branch(rows, Level::kCar, [&](std::span<const Row> car) {
-    if (car.front().key.section() == Section::kEntries) settle({car.front().key, car.back().key});
-  });
+void RowTable::drop(const RowKey& key) {
+  RowKey buffer;
+  drop_.run(stored_key(key, Level::kEntry, buffer));
 }
 
 void RowTable::merge(std::span<const Row> rows) {
-  settle_cars_of(rows);
   size_t held = 0;
   change_each(rows, false, [&](const Row& row) -> uint64_t {
     if (held == 0) return merge_first(rows.subspan(&row - rows.data()), held);
@@ -202,7 +158,6 @@ void RowTable::merge(std::span<const Row> rows) {
 }
 
 void RowTable::erase(std::span<const Row> rows) {
-  settle_cars_of(rows);
   change_each(rows, true, [&](const Row& row) {
     RowKey key;
     const uint64_t sum = digest(row);

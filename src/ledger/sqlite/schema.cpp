@@ -33,8 +33,23 @@ constexpr const char* kRecent =
     "CREATE TABLE IF NOT EXISTS {}.recent (key BLOB PRIMARY KEY, up INTEGER, down INTEGER, checksum INTEGER, "
     "extra BLOB) WITHOUT ROWID";
 
-void add_recent(Database& database, const char* where = "main") {
-  database.execute(fmt::format(kRecent, where).c_str());
+constexpr int kFirstVersionWithRuns = 11;
+constexpr const char* kRuns = R"(
+  CREATE TABLE IF NOT EXISTS {0}.runs (key BLOB PRIMARY KEY, head BLOB, checksum INTEGER) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS {0}.blocks (id INTEGER PRIMARY KEY, entries BLOB, checksum INTEGER);
+)";
+
+void add_tables(Database& database, const char* tables, const char* where = "main") {
+  database.execute(fmt::format(fmt::runtime(tables), where).c_str());
+}
+
+// For a file that is only read.
+void add_empty_tables(Database& database, const char* tables, const char* name) {
+  if (database.value_of(fmt::format("SELECT count(*) FROM sqlite_schema WHERE name = '{}'", name).c_str()) >
+      0)
+    return;
+  database.execute("PRAGMA temp_store = MEMORY");
+  add_tables(database, tables, "temp");
 }
 
 // Its keys had no section, and its rows no video.
@@ -66,7 +81,9 @@ void migrate_from_version_1(Database& database) {
 
 void migrate(Database& database, int64_t version) {
   if (version == 1) migrate_from_version_1(database);
-  add_recent(database);
+  add_tables(database, kRecent);
+  add_tables(database, kRuns);
+  database.execute("REPLACE INTO entries SELECT * FROM recent; DELETE FROM recent");
   database.execute(fmt::format("PRAGMA user_version = {}", kFileVersion).c_str());
 }
 
@@ -97,7 +114,8 @@ void check_tables(const Database& database, int64_t version) {
   Database expected;
   expected.execute(kVersion1);
   if (version > 1) expected.execute(kAdditions);
-  if (version >= kFirstVersionWithRecent) add_recent(expected);
+  if (version >= kFirstVersionWithRecent) add_tables(expected, kRecent);
+  if (version >= kFirstVersionWithRuns) add_tables(expected, kRuns);
   if (!std::ranges::includes(columns_of(database), columns_of(expected)) ||
       (version == 1 && columns_of(database) != columns_of(expected)))
     throw_damaged("its tables are not those that were written");
@@ -151,11 +169,8 @@ int open_schema(Database& database, Database::Access access) {
   if (writing) check_tables(database, version);
   if (access != Database::Access::kRead && version < kFirstVersionAfterChanges)
     refuse_unfinished_change(database);
-  if (!writing && version < kFirstVersionWithRecent &&
-      database.value_of("SELECT count(*) FROM sqlite_schema WHERE name = 'recent'") == 0) {
-    database.execute("PRAGMA temp_store = MEMORY");
-    add_recent(database, "temp");
-  }
+  if (!writing && version < kFirstVersionWithRecent) add_empty_tables(database, kRecent, "recent");
+  if (!writing && version < kFirstVersionWithRuns) add_empty_tables(database, kRuns, "runs");
   if (version == kFileVersion || (!writing && version > 1)) return static_cast<int>(version);
   if (!writing) database = database.temporary_copy();
   Transaction transaction(database);

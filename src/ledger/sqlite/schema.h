@@ -1,16 +1,17 @@
 // The format of a relay's ledger file, which is also that of a backup and an archive.
 //
-//   entries      entries, by key, each with a check of its own, because SQLite keeps none
-//   recent       entries that have changed lately, each in place of any with its key in `entries`
+//   runs, blocks entries, as runs.h describes. Everything has a check of its own, because SQLite keeps none
+//   entries      those that releases up to 0.7.0 wrote, by key
+//   recent       more of those, in a file that this release has not written to
 //   car_digests  the digest of each car's day, and
 //   day_digests  of each shard's day, so that comparing two homes does not read their entries
-//   closed, closed_car_digests, closed_day_digests    the same for the rows of closed days
-//   log          batches of entries that are saved, and may not be in `entries` yet
+//   closed, closed_car_digests, closed_day_digests    the rows of closed days by key, and their digests
+//   log          batches of entries that are saved, and may not be in a run yet, as log.h describes
 //   outbox       the relay's own entries, while no majority of their homes has them
 //   membership   the shards' epochs, the disk's record, its count of commits, the fleet's mark, and a
 //                backup's period and doubt
 //
-// Versions 2 and 6 only added tables, and the others only new kinds of rows. So one short
+// Versions 2, 6 and 11 only added tables, and the others only new kinds of rows. So one short
 // transaction migrates a file of any size, and rows of older versions stay as they are.
 #pragma once
 

@@ -1,5 +1,7 @@
 #include "ledger/sqlite/writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "ledger/sqlite/schema.h"
@@ -9,15 +11,6 @@ namespace {
 
 constexpr Duration kFoldAge = 20s;
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
-
-constexpr size_t kBulkRowsMin = 32;  // a smaller copy is what two homes find when they compare live entries
-
-// A busy store goes round its shards in about two minutes, however few it has, and one with few entries much
-// sooner.
-constexpr size_t kSettleRows = 500;
-constexpr Duration kSettleRestPerShard = 500ms;
-constexpr Duration kSettleRestPerRow = 10ms;
-constexpr Duration kSettleRestMin = 20ms;
 
 constexpr int kCheckpointPages = 4000;
 constexpr int kLogPagesMax = 4 * kCheckpointPages;
@@ -36,31 +29,23 @@ Instant time_now() {
 
 // What a batch of jobs writes.
 struct Batch {
-  explicit Batch(std::span<const StoreJob> jobs);
+  Batch(std::span<const StoreJob> jobs, LogWriter& writer);
 
   ShardSet folds;  // that its listings need
   Bytes log;
-  RowKey logged_last;
   size_t rows_logged = 0;
-  std::vector<Row> recent;
   std::vector<Row> merged;
   const Membership* membership = nullptr;
   bool copies = false;
   bool changes_outbox = false;
 };
 
-Batch::Batch(std::span<const StoreJob> jobs) {
-  ByteWriter out(log);
+Batch::Batch(std::span<const StoreJob> jobs, LogWriter& writer) {
   for (const StoreJob& job : jobs) {
     for (const Row& row : job.rows) {
-      if (row.key.section() != Section::kEntries) {
-        merged.push_back(row);
-      } else if (job.kind == StoreJob::Kind::kSave) {
-        put_row(out, row, std::exchange(logged_last, row.key));
-        ++rows_logged;
-      } else {
-        (job.rows.size() < kBulkRowsMin ? recent : merged).push_back(row);
-      }
+      const bool is_logged = job.kind == StoreJob::Kind::kSave && row.key.section() == Section::kEntries;
+      is_logged ? writer.add(row) : merged.push_back(row);
+      rows_logged += is_logged ? 1 : 0;
     }
     copies |= job.kind == StoreJob::Kind::kCopy;
     changes_outbox |= !job.outbox.empty();
@@ -68,6 +53,7 @@ Batch::Batch(std::span<const StoreJob> jobs) {
     if (job.kind == StoreJob::Kind::kList && job.listing.level <= Level::kCar)
       folds.set(job.listing.range.first.shard());
   }
+  log = writer.take_batch();
 }
 
 }  // namespace
@@ -147,22 +133,30 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
       outcome.page.rows = file_.outbox(job.listing.range, job.listing.limit);
     if (job.kind != StoreJob::Kind::kList) continue;
     outcome.page = file_.list(job.listing);
-    live_.add_to(outcome.page, job.listing, std::bind_front(&LedgerFile::list, &file_));
+    live_.add_to(outcome.page, job.listing,
+                 [&](std::span<const RowKey> keys) { return file_.entries().of_streams(keys); });
     sweeper_.describe(job.listing.range.first.shard(), outcome.page);
   }
   return outcomes;
 }
 
 void Writer::write(std::span<const StoreJob> jobs) {
-  Batch batch(jobs);
+  ShardSet to_forget = ~ShardSet();  // unless the names that this gives are committed
+  const absl::Cleanup forget = [&] {
+    for (size_t shard = 0; shard < kShards && to_forget.any(); ++shard) {
+      if (to_forget[shard]) log_.forget(shard);
+    }
+  };
+  Batch batch(jobs, log_);
+  if (batch.log.empty()) to_forget.reset();
   if (batch.copies) sweep_due_ = Clock::now() + kSweepAfterCopy;
   const ShardSet folds = with_due_folds(batch.folds, std::max(kFoldRowsUsual, batch.rows_logged));
   for (size_t shard = 0; shard < kShards; ++shard) {
     if (folds[shard] && unfolded_[shard])
-      std::ranges::move(live_.unfolded(shard_range(shard)), std::back_inserter(batch.recent));
+      std::ranges::move(live_.unfolded(shard_range(shard)), std::back_inserter(batch.merged));
   }
   // The first batch always commits, so that no job succeeds on a disk that cannot be written.
-  if (synced_ && !batch.changes_outbox && batch.log.empty() && batch.recent.empty() && batch.merged.empty() &&
+  if (synced_ && !batch.changes_outbox && batch.log.empty() && batch.merged.empty() &&
       batch.membership == nullptr)
     return;
   const auto is_folded = [&](const Row& row) {
@@ -170,9 +164,8 @@ void Writer::write(std::span<const StoreJob> jobs) {
   };
   for (const StoreJob& job : jobs) {
     if (job.kind == StoreJob::Kind::kSave && folds.any())
-      std::ranges::copy_if(job.rows, std::back_inserter(batch.recent), is_folded);
+      std::ranges::copy_if(job.rows, std::back_inserter(batch.merged), is_folded);
   }
-  normalize(batch.recent);
   normalize(batch.merged);
 
   Transaction transaction(file_.database());
@@ -181,14 +174,14 @@ void Writer::write(std::span<const StoreJob> jobs) {
   if (!batch.log.empty()) file_.append_log(log_next_, batch.log);
   if (batch.membership != nullptr) file_.set_membership(*batch.membership);
   for (const StoreJob& job : jobs) file_.change_outbox(job);
-  file_.merge_recent(batch.recent);
   file_.merge(batch.merged);
   if (folds.any()) file_.drop_log_before(first_logged_outside(folds));
+  to_forget |= folds;
   transaction.commit();
+  to_forget = folds;
 
   synced_ = true;
   ++commits_;
-  for (const Row& row : batch.recent) sweeper_.note_written(row.key);
   for (const Row& row : batch.merged) sweeper_.note_written(row.key);
   for (const StoreJob& job : jobs) {
     if (job.kind == StoreJob::Kind::kSave) note_logged(log_next_, job.rows);
@@ -209,28 +202,14 @@ void Writer::sweep() {
   sweep_due_ = ended + (ended - began);
 }
 
-void Writer::settle() {
-  settle_due_ = Clock::now() + kSettleRestPerShard;
-  Duration rest{};
-  RowKey next = settle_next_;
+// Likewise.
+void Writer::merge_runs() {
+  const Clock::time_point began = Clock::now();
   Transaction transaction(file_.database());
-  for (size_t shards = 0; shards < kShards && rest == Duration{}; ++shards) {
-    const std::vector<RowKey> moved = file_.settle({next, branch(next, Level::kSection).last}, kSettleRows);
-    settled_ += moved.size();
-    if (moved.size() == kSettleRows) {
-      next = moved.back();
-      rest = kSettleRestMin;
-    } else {
-      next = shard_range(static_cast<Shard>(next.shard() + 1)).first;
-      shards_passed_ = std::min<int>(shards_passed_ + 1, kShards);
-      rest = std::min<Duration>(kSettleRestPerShard * shards_passed_,
-                                std::exchange(settled_, 0) * kSettleRestPerRow);
-      if (rest != Duration{}) shards_passed_ = 0;
-    }
-  }
+  file_.merge_some_runs();
   transaction.commit();
-  settle_next_ = next;
-  if (rest != Duration{}) settle_due_ = Clock::now() + rest;
+  const Clock::time_point ended = Clock::now();
+  merge_due_ = ended + (ended - began);
 }
 
 bool Writer::log_too_long() const { return wal_pages_ > kLogPagesMax; }
@@ -253,8 +232,8 @@ void Writer::tidy() {
   if (wal_pages_ >= wal_pages_checkpointed_ + kCheckpointPages) {
     wal_pages_checkpointed_ = wal_pages_;
     file_.database().execute("PRAGMA wal_checkpoint(PASSIVE)");
-  } else if (Clock::now() >= settle_due_) {
-    settle();
+  } else if (file_.entries().runs().may_merge() && Clock::now() >= merge_due_) {
+    merge_runs();
   } else if (sweeper_.has_work() && Clock::now() >= sweep_due_) {
     sweep();
   } else if (Clock::now() >= scrub_due_) {

@@ -1,8 +1,7 @@
 // Performs batches of jobs on a ledger file, with one sync for each batch.
 //
 // Every live entry changes about once a second. So a save only appends to the log, and merges into the live
-// rows in memory. Now and then a shard's are folded into the table together: each entry once, in key order.
-// They stay among the recent entries until their shard's turn to settle.
+// rows in memory. Now and then a shard's are folded into a run together: each entry once, in key order.
 #pragma once
 
 #include <chrono>
@@ -50,12 +49,13 @@ class Writer {
   void on_own_log(const std::function<void()>& work);
   void tidy();
   void sweep();
-  void settle();
+  void merge_runs();
 
   LedgerFile file_;
   Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
   Clock::time_point sweep_due_;
   LiveRows live_;
+  LogWriter log_;
   std::array<std::optional<Unfolded>, kShards> unfolded_;
   uint64_t log_next_ = 1;
   uint64_t commits_;
@@ -64,10 +64,7 @@ class Writer {
   int wal_pages_ = 0;
   Bytes last_frame_;  // the header of the log's last one, if nothing has failed since it was written
   int wal_pages_checkpointed_ = 0;
-  RowKey settle_next_;
-  size_t settled_ = 0;     // of that key's shard, in this turn
-  int shards_passed_ = 0;  // since the last that had any
-  Clock::time_point settle_due_;
+  Clock::time_point merge_due_;
   RowKey scrub_next_;
   Clock::time_point scrub_due_;
 };

@@ -1,0 +1,74 @@
+#include "ledger/sqlite/log.h"
+
+#include "ledger/sqlite/schema.h"
+
+namespace sidelink::ledger {
+namespace {
+
+// A batch of an earlier release has whole rows, and begins with a zero.
+constexpr uint8_t kHasNames = 0xff;
+
+using Keys = std::array<absl::flat_hash_map<uint64_t, RowKey>, kShards>;  // by name
+
+std::vector<Row> get_named_rows(ByteReader& in, Keys& keys) {
+  std::vector<Row> rows;
+  for (RowKey named_last; in.remaining() > 0;) {
+    const uint64_t name_and_new = in.get_varint();
+    const uint64_t name = name_and_new / 2;
+    if (name_and_new % 2 == 1) {
+      named_last = rows.emplace_back(get_fresh_row(in, named_last)).key;
+      keys[named_last.shard()][name] = named_last;
+      continue;
+    }
+    const auto& of_shard = keys[in.get<Shard>()];
+    const auto found = of_shard.find(name);
+    Row row{found == of_shard.end() ? RowKey{} : found->second};
+    get_totals(in, row);
+    if (found != of_shard.end()) rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+}  // namespace
+
+void LogWriter::add(const Row& entry) {
+  ByteWriter out(batch_);
+  if (batch_.empty()) out.put(kHasNames);
+  auto& names = names_[entry.key.shard()];
+  const auto [found, is_new] = names.try_emplace(entry.key, names.size());
+  out.put_varint(2 * uint64_t{found->second} + (is_new ? 1 : 0));
+  if (is_new) return put_fresh_row(out, entry, std::exchange(named_last_, entry.key));
+  out.put(entry.key.shard());
+  put_totals(out, entry);
+}
+
+Bytes LogWriter::take_batch() {
+  named_last_ = {};
+  return std::exchange(batch_, {});
+}
+
+void read_log(Database& database, const std::function<void(uint64_t, std::span<const Row>)>& visit) {
+  Keys keys;
+  Statement(database, "SELECT * FROM log ORDER BY id").each([&](const Statement& result) {
+    ByteReader in = checked_blob(result);
+    const bool has_names = ByteReader(in).get<uint8_t>() == kHasNames;
+    in.get_bytes(has_names ? 1 : 0);
+    visit(result.number(0), has_names ? get_named_rows(in, keys) : get_rows(in));
+    return true;
+  });
+}
+
+const LiveRows& LogReader::entries() {
+  const std::pair ends(database_.value_of("SELECT min(id) FROM log"),
+                       database_.value_of("SELECT max(id) FROM log"));
+  if (entries_ && ends == ends_) return *entries_;
+  auto entries = std::make_unique<LiveRows>();
+  read_log(database_, [&](uint64_t, std::span<const Row> rows) {
+    entries->add(rows);
+    ++batches_read_;
+  });
+  ends_ = ends;
+  return *(entries_ = std::move(entries));
+}
+
+}  // namespace sidelink::ledger

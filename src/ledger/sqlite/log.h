@@ -1,0 +1,48 @@
+// The table `log`, which has the last seconds' entries of all shards in the order that they came.
+//
+// A live entry comes about once a second, and its key is most of it. So the log gives a key once, with a
+// short name for later batches. A shard's names begin anew once it is folded, and the log is dropped only
+// from its start. A name whose key is gone is therefore of an entry that the tables have.
+#pragma once
+
+#include <set>
+
+#include "ledger/rows/live_rows.h"
+#include "ledger/sqlite/database.h"
+
+namespace sidelink::ledger {
+
+class LogWriter {
+ public:
+  void add(const Row& entry);
+  Bytes take_batch();  // empty if nothing was added. Unless it is committed, every shard must be forgotten
+  void forget(Shard shard) { names_[shard].clear(); }
+
+ private:
+  std::array<absl::flat_hash_map<RowKey, uint32_t, RowKeyHash>, kShards> names_;
+  Bytes batch_;
+  RowKey named_last_;
+};
+
+// These may throw DatabaseError.
+void read_log(Database& database, const std::function<void(uint64_t id, std::span<const Row>)>& visit);
+
+// For a file whose writer is not at hand. Its calls belong inside a transaction.
+class LogReader {
+ public:
+  explicit LogReader(Database& database) : database_(database) {}
+
+  const LiveRows& entries();
+  std::vector<Row> rows(const KeyRange& range) { return entries().unfolded(range); }
+  std::set<RowKey> days(const KeyRange& range) { return entries().unfolded_days(range); }
+
+  size_t batches_read() const { return batches_read_; }
+
+ private:
+  Database& database_;
+  std::pair<int64_t, int64_t> ends_;  // the ids of the first and the last batch that were read
+  std::unique_ptr<LiveRows> entries_;
+  size_t batches_read_ = 0;
+};
+
+}  // namespace sidelink::ledger
