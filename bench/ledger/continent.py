@@ -7,6 +7,7 @@ Run it under `unshare --net`, after `make benchmarks`. It exits 1 if a bill is w
 
 import argparse
 import csv
+import datetime
 import os
 import subprocess
 import sys
@@ -22,6 +23,7 @@ BUILD = Path(__file__).resolve().parents[2] / "build/release"
 HOMES = 5 * 256
 HEAL_AFTER_S = 20
 AWAY_S = 10
+RETURN_S = 60
 
 
 class Run:
@@ -81,6 +83,7 @@ class Run:
         self.report("  cores of its store", rates["ledger-store"] / 1e9)
         self.report("  writes shed or repeated a second",
                     rates["ledger_writes_shed_total"] + rates["ledger_writes_repeated_total"])
+        self.report("  cores of its workers", sum(rates[name] for name in rates if name.startswith("worker")) / 1e9)
         self.report("  memory, MB", after["memory"] / relays / 1e6)
 
     def bills(self) -> None:
@@ -109,8 +112,20 @@ class Run:
         self.time_until("a lost site's shards vote again, once healing begins, s",
                         lambda: self.fleet.total("ledger_shards_caught_up") >= HOMES)
 
-    def compare_with_cars(self, before: dict[int, int]) -> None:
+    def close(self, days_ago: int) -> None:
+        day = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days_ago)
+        self.command(f"closing {day}", "ledger", "close", str(day), "--format=csv")
+
+    def compare_with_cars(self, before: dict[int, int], returning: bool) -> None:
         seen = self.fleet.await_cars()
+        if returning:
+            self.report("the longest wait of a returning car for its first repair, s",
+                        max(each["first_repair_wait_s_max"] for each in seen))
+            self.report("cars that still hold counts", sum(car[-1] for each in seen for car in each["usage"]))
+            self.close(days_ago=1)
+        lost = [sum(each["repairs_by_second"][second]["sent"] - each["repairs_by_second"][second]["arrived"]
+                    for each in seen) for second in range(len(seen[0]["repairs_by_second"]))]
+        print("repairs lost in each second:", {second: count for second, count in enumerate(lost) if count})
         self.report("a car's receipt at p99, at the worst site, s",
                     max(each["reports"]["p99_ms"] for each in seen) / 1e3)
         self.report("repairs lost, %", 100 - 100 * sum(each["repairs"]["arrived"] for each in seen)
@@ -132,12 +147,16 @@ STEPS = {step.__name__: step for step in (Run.steady, Run.bills, Run.away, Run.e
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("steps", nargs="+", choices=STEPS, help="heal needs six sites or more, and comes last")
+    add("steps", nargs="*", choices=[[], *STEPS], help="heal needs six sites or more, and comes last")
     add("--sites", type=int, default=5)
     add("--sites-per-metro", type=int, default=1)
     add("--cars", type=int, default=13_336, help="in streams at each site")
     add("--idle-sites", type=int, default=0, help="the last ones, which the faults strike, have no cars")
     add("--seconds", type=float, default=0, help="for which cars drive. They are then compared with the bill")
+    add("--handoff-s", type=float, default=7, help="cars begin new entries this often. With 0 they never do")
+    add("--held", type=int, default=0,
+        help=f"the cars return within {RETURN_S} s from an outage of three days, each with so many counts.\n"
+             "The first of those days is closed before, and the second afterwards")
     add("--days", type=Path, help="a backup from ledger_days, with which the relays begin")
     add("--billed", type=int, default=0, help="the bytes in it, as ledger_days has printed them")
     add("--link", default="", help='options for delay_line, such as "--loss=0.001"')
@@ -164,12 +183,16 @@ def main() -> int:
         before = run.bill("the fleet's bill at rest")
         run.expect(not before or sum(before.values()) == options.billed,
                    "the bill is not what was seeded")
+        if options.held:
+            run.close(days_ago=2)
         if options.cars > 0:
-            fleet.drive(range(options.sites - options.idle_sites), options.cars, options.seconds or 600)
+            fleet.drive(range(options.sites - options.idle_sites), options.cars, options.seconds or 600,
+                        f"--cars-per-s={max(100, options.cars / RETURN_S) if options.held else 1000}",
+                        f"--handoff-s={options.handoff_s}", f"--held={options.held}")
         for step in options.steps:
             STEPS[step](run)
         if options.cars > 0 and options.seconds > 0:
-            run.compare_with_cars(before)
+            run.compare_with_cars(before, options.held > 0)
         return 1 if run.failed else 0
 
 

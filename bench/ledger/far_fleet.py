@@ -72,13 +72,13 @@ class FarFleet:
         if with_disk:
             shutil.rmtree(self.data(site))
 
-    def drive(self, sites: range, cars: int, seconds: float) -> None:
+    def drive(self, sites: range, cars: int, seconds: float, *more: str) -> None:
         """Returns once that many cars are in streams at each of those sites."""
         streams = cars // CARS_PER_STREAM
         self.loads = [subprocess.Popen(
             [self.tools / "relay_load", "--relay=sidelink", f"--fleet={self.folder}", f"--site={site}",
              f"--streams={streams}", f"--first={site * streams}", f"--seconds={seconds}", f"--seed={site}",
-             "--threads=1", "--cars-per-s=1000", *TRAFFIC], stdout=subprocess.PIPE) for site in sites]
+             "--threads=1", *TRAFFIC, *more], stdout=subprocess.PIPE) for site in sites]
         for load in self.loads:
             assert load.stdout and load.stdout.readline()
 

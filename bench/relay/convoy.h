@@ -81,6 +81,7 @@ class Convoy {
     setup_.socket.send(number_of(car), to, datagram);
   }
   void send(size_t car, ByteView datagram, Instant now) { send(car, setup_.relay, datagram, now); }
+  void note_held(size_t car, uint64_t up) { usage_[car].up += up; }  // since before the load began
   void flush() { setup_.socket.flush(); }
   void grant(uint64_t payload, size_t car, Instant now) {
     meter().grant(payload, number_of(car), now);
@@ -113,6 +114,12 @@ wire::Identity identity_of(uint32_t car, const wire::Fleet& fleet);
 // Its repairs take the first of the sites while that works.
 std::unique_ptr<Convoy> sidelink_convoy(const Convoy::Setup& setup, const wire::Fleet& fleet,
                                         std::span<const wire::Site> sites);
+struct Moves {
+  Duration stay_mean{};    // until its cars begin new entries. With none, they never do
+  size_t counts_held = 0;  // by each car at the start, as after an outage
+};
+std::unique_ptr<Convoy> moving_convoy(const Convoy::Setup& setup, const wire::Fleet& fleet,
+                                      const wire::Site& site, const Moves& moves);
 std::unique_ptr<Convoy> turn_convoy(const Convoy::Setup& setup);
 std::unique_ptr<Convoy> bare_convoy(const Convoy::Setup& setup);
 

@@ -48,6 +48,7 @@ class Generator {
 
   void run(const Schedule& schedule);
   const std::vector<std::unique_ptr<Convoy>>& convoys() const { return convoys_; }
+  Instant turn_to_repair(size_t convoy) const { return turn_of(convoy, schedule_.repairing); }
   Duration lag_max() const { return lag_max_; }  // behind its own schedule, while it was measured
 
  private:

@@ -42,6 +42,10 @@ Leg::Leg(Party& party, const wire::Site& site) : party_(party), site_(site.id), 
     cars_[car].secret = wire::PairSecret::agree(party.identities[car].exchange_keys(), site.key);
 }
 
+Leg::Leg(Party& party, const Leg& earlier) : party_(party), site_(earlier.site_), address_(earlier.address_) {
+  for (size_t car = 0; car < kConvoyCars; ++car) cars_[car].secret = earlier.cars_[car].secret;
+}
+
 Instant Leg::connect() {
   if (connected()) return kNever;
   if (node::system_now() >= retry_at_) try_to_connect();

@@ -24,6 +24,7 @@ class Leg {
   };
 
   Leg(Party& party, const wire::Site& site);
+  Leg(Party& party, const Leg& earlier);  // of the same cars, with the same relay
 
   SiteId site() const { return site_; }
   bool connected() const { return bound_ == kConvoyCars; }

@@ -1,5 +1,6 @@
 // sidelink ledger: the bill. Its subcommands are in the files ledger_*.cpp.
 #include "cli/ledger_options.h"
+#include "cli/progress_line.h"
 
 namespace sidelink::cli {
 namespace {
@@ -90,6 +91,7 @@ Action define(CLI::App& app) {
   for (const LedgerAction& action : actions)
     action.app->excludes(site)->excludes(app.get_option("--car"))->excludes(app.get_option("--stream"));
   return [=]() -> Result<int> {
+    const ProgressLine progress;
     for (const LedgerAction& action : actions) {
       if (action.app->parsed()) return action.run();
     }

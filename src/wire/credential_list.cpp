@@ -4,10 +4,12 @@
 #include <absl/strings/str_split.h>
 
 #include <set>
+#include <thread>
 
 #include "base/csv.h"
 #include "base/file.h"
 #include "base/number.h"
+#include "base/parallel.h"
 #include "wire/city_file.h"
 #include "wire/renewal.h"
 
@@ -83,6 +85,45 @@ CredentialList list_of(const Lines& lines) {
   return list;
 }
 
+// A list of millions is read in parts, side by side, and is never in memory twice. That needs its header
+// first, as to_csv() has it.
+Result<CredentialList> read_in_parts(const std::filesystem::path& path) {
+  constexpr size_t kPartBytes = 1 << 20;
+  const size_t threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  const Result<Descriptor> file = open_to_read(path);
+  if (!file) return fail(file.error());
+  CredentialList list;
+  Lines all;
+  std::string header;
+  std::string unread;
+  for (Result<bool> more = true; *more;) {
+    more = read_more(*file, path, 2 * threads * kPartBytes, unread);
+    if (!more) return fail(more.error());
+    if (header.empty()) header = unread.substr(0, unread.find('\n') + 1);
+    std::string_view rest =
+        std::string_view(unread).substr(0, *more ? unread.rfind('\n') + 1 : unread.size());
+    if (!header.starts_with("role,") || rest.empty() || rest.find('"') != std::string_view::npos)
+      return fail("it is not as it was written");
+    const size_t taken = rest.size();
+    std::vector<std::string_view> texts;
+    for (; !rest.empty(); rest.remove_prefix(texts.back().size()))
+      texts.push_back(rest.substr(0, std::min(rest.find('\n', kPartBytes), rest.size()) + 1));
+    std::vector<Lines> parts(texts.size());
+    const Result<> read = for_each_index(texts.size(), threads, [&](size_t i) {
+      return read_lines(CsvFile::parse(header + std::string(texts[i]), path.string(), kColumn))
+          .map([&](Lines lines) { parts[i] = std::move(lines); });
+    });
+    if (!read) return fail(read.error());
+    for (Lines& part : parts) {
+      for (const Listed& listed : part.listed) list.add(listed);
+      all.records.merge(part.records);
+    }
+    unread.erase(0, taken);
+  }
+  list.set_records({all.records.begin(), all.records.end()});
+  return list;
+}
+
 // A car's line, as to_csv() writes it, is of no use if it has no records, which are in the last column.
 Result<std::string> read_without_cars(const std::filesystem::path& path) {
   constexpr size_t kBytesAtOnce = 256 << 10;
@@ -111,7 +152,7 @@ Result<std::string> read_without_cars(const std::filesystem::path& path) {
 
 void CredentialList::add(const Listed& listed) {
   const Credential& next = listed.credential;
-  Listed& known = members_.try_emplace({next.role, next.id}, listed).first->second;
+  Listed& known = members_.try_emplace(members_.end(), {next.role, next.id}, listed)->second;
   if (!same_keys(known.credential, next)) {
     if (next.serial >= known.credential.serial) known = listed;
   } else if (next.expiry > known.credential.expiry) {
@@ -139,11 +180,15 @@ Result<std::vector<Listed>> read_credentials(const std::filesystem::path& path) 
   return read_lines(CsvFile::load(path, kColumn)).map([](Lines lines) { return std::move(lines.listed); });
 }
 
+// Here and below, an error is left to the whole file's reading, which knows its line.
 Result<CredentialList> load_credential_list(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::is_regular_file(path, error)) {
+    if (Result<CredentialList> list = read_in_parts(path)) return list;
+  }
   return read_lines(CsvFile::load(path, kColumn)).map(list_of);
 }
 
-// An error is left to the whole file's reading, which knows its line.
 Result<CredentialList> load_list_without_cars(const std::filesystem::path& path) {
   const Result<Lines> lines = read_without_cars(path).and_then(
       [&](const std::string& text) { return read_lines(CsvFile::parse(text, path.string(), kColumn)); });

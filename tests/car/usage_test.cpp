@@ -228,6 +228,19 @@ TEST_F(Usage, NarrowFramesAreCountedAndEachMissGetsTheCauseThatHeldThen) {
                                               .missed_camera = 1}));
 }
 
+TEST_F(Usage, PicturesThatAreSkippedAtHalfRateAreDueAndMissed) {
+  usage->set_home(kSite);
+  FrameCounter frames(context, *usage);
+  for (const FrameNumber number : {1, 2, 3, 5, 6}) {
+    const Coverage coverage{.cause = number == 1 || number == 6 ? Narrowing::kNone : Narrowing::kHalfRate};
+    frames.note_handed_over(
+        {.sender = kSender, .stream = kStream, .number = number, .deadline = now, .coverage = coverage}, now);
+    frames.note_outcome({kSender, kStream, number, true});
+  }
+  const Video video = usage->held().at(0).video;
+  EXPECT_EQ(std::tuple(video.due, video.shown, video.missed_full_channel), std::tuple(10, 5, 5));
+}
+
 TEST_F(Usage, FramesOfWhichNothingArrivedAreDueAndMissed) {
   attach(kToday + 1h);
   usage->set_home(kSite);

@@ -90,6 +90,16 @@ TEST_F(FarHomes, ACopyFillsAThinLinkAndLeavesItsQueueShort) {
   EXPECT_LT(queue_max, 2 * kRoundTrip);
 }
 
+TEST(CopyWindow, GrowsAgainOnARouteThatHasBecomeLonger) {
+  Window window;
+  const auto answer = [&](Duration round_trip) {
+    for (int i = 0; i < 300; ++i) window.note_answer(round_trip, 0s, window.size() / 4, window.size());
+    return window.size();
+  };
+  const size_t open = answer(kRoundTrip);
+  EXPECT_EQ(answer(2 * kRoundTrip), open);
+}
+
 TEST_F(FarHomes, OneThatWasAwayFor10sIsBackWithin3sWhileEveryCarStreams) {
   begin(5);
   give_each_car(10);

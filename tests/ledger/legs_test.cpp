@@ -36,7 +36,7 @@ TEST(Legs, AnyEntriesComeBackExactlyAndNoneFromAPart) {
 // Relays keep these bytes for good. A change of them needs a new section.
 TEST(Legs, TheFormatStaysAsReleased) {
   std::vector<Row> entries{to_row(count(3, Side::kCar, 1000, 700)), to_row(count(3, Side::kRelay, 990, 710))};
-  entries[0].video = {.due = 30, .shown = 28, .missed_cap = 2};
+  entries[0].video = Video{.due = 30, .shown = 28, .missed_cap = 2};
   EXPECT_EQ(pack_legs(entries), (Bytes{139, 223, 31,  0,   0,   0,   0,   0,  176, 32,  233, 43,
                                        244, 175, 120, 221, 135, 155, 175, 75, 233, 109, 110, 4}));
 }

@@ -1,5 +1,7 @@
 // Queries: the billing rule, the merging of homes that differ, and the service that carries them.
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <thread>
 
@@ -209,6 +211,40 @@ TEST_F(Service, ARelayThatHangsIsNotWaitedForAtEachQuestion) {
   for (int i = 0; i < 3; ++i) EXPECT_FALSE(ask(site(0), {}));
   EXPECT_LE(asked, 1);
   release.set_value();
+}
+
+// Ends this process's accepted connections on that port without a word to their clients, as a machine that
+// dies.
+bool forget_connections(uint16_t port) {
+  constexpr int kSocketsMax = 1024;
+  const int on = 1;
+  const sockaddr nowhere{AF_UNSPEC};
+  bool forgot = false;
+  for (int socket = 0; socket < kSocketsMax; ++socket) {
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    auto* name = reinterpret_cast<sockaddr*>(&address);
+    forgot |= getsockname(socket, name, &size) == 0 && address.sin_port == htons(port) &&
+              getpeername(socket, name, &size) == 0 &&
+              setsockopt(socket, IPPROTO_TCP, TCP_REPAIR, &on, sizeof on) == 0 &&
+              connect(socket, &nowhere, sizeof nowhere) == 0;
+  }
+  return forgot;
+}
+
+TEST_F(Service, AQuestionIsNotWaitedForOnceAStandbyHasItsRelaysAddress) {
+  std::atomic<bool> forgot = false;
+  const auto server = serve_in_place_of_first([&](const Question&) {
+    std::this_thread::sleep_for(300ms);  // until the question has been acknowledged
+    forgot = forget_connections(city.sites[0].query.port);
+    return Answer{};
+  });
+  const QueryClient client(city, operator_identity, 40s);
+  const auto began = std::chrono::steady_clock::now();
+  const bool answered = client.ask()(site(0), {}).has_value();
+  if (!forgot) GTEST_SKIP() << "it takes CAP_NET_ADMIN";
+  EXPECT_FALSE(answered);
+  EXPECT_LT(std::chrono::steady_clock::now() - began, 20s);
 }
 
 // Each read takes so long that the relay cuts its reply short after it.

@@ -29,7 +29,9 @@ void FrameCounter::miss_through(Progress& progress, FrameNumber last) {
 }
 
 void FrameCounter::count(Progress& progress, Video video) {
-  context_.counters.add(Counter::kFramesDue, video.due);
+  // At half rate, each frame follows a picture that was skipped, and so has no number.
+  const uint64_t skipped = progress.narrowing == Narrowing::kHalfRate ? video.due : 0;
+  context_.counters.add(Counter::kFramesDue, video.due + skipped);
   context_.counters.add(Counter::kFramesShown, video.shown);
   context_.counters.add(Counter::kFramesRescued, video.rescued);
   if (const uint64_t missed = video.due - video.shown; missed > 0) {
@@ -38,6 +40,7 @@ void FrameCounter::count(Progress& progress, Video video) {
     if (progress.unexplained == 0) progress.unexplained_since = progress.looked_at;
     if (cause == MissCause::kNone) progress.unexplained += missed;
   }
+  video += {.due = skipped, .missed_full_channel = skipped};
   usage_.count_video(progress.stream, video);
 }
 

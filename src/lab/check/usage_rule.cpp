@@ -261,6 +261,11 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
   for (const Stream& stream : convoy.streams()) {
     add_forgotten_video(convoy, stream, findings.ledger);
     for (const Viewing& viewing : stream.viewings) {
+      // No receiver is told of a picture that an encoder skips to keep a thin stream's rate.
+      findings.ledger.frames_due += std::ranges::count_if(convoy.all<Skipped>(), [&](const Skipped& each) {
+        return !each.asked && each.car == stream.sender &&
+               std::ranges::binary_search(viewing.skipped, each.at);
+      });
       findings.ledger.joins_under_way += &viewing.frames.front() != &stream.frames.front() ? 1 : 0;
       const Instant let_in = std::min(viewing.first_shown, first_feedback(convoy, viewing));
       const std::vector<const DirectMessage*> offers = offers_heard(convoy, viewing);
@@ -292,8 +297,7 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   if (!run.repair || ledger.video_answers == 0) return;
   // A burst can hide the whole start or end of a stream from a receiver. One that joins a stream under way
   // counts from the sender's newest frame, and the meter from the next that is captured.
-  // A skipped picture has no number, so no receiver counts it.
-  compare("frames due", ledger.frames_due, meter.frames.due - meter.frames.skipped, kVideoSlackShare, 1,
+  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
           meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due,
           ledger.joins_under_way + ledger.frames_asked_in_vain);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown,

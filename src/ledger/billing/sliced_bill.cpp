@@ -30,8 +30,7 @@ std::map<Key, uint64_t> weigh(const Layout& layout, Question question, const Ask
   const Grouping& by = question.grouping;
   const bool detailed = by.stream || question.filter.stream;
   const uint64_t car_day_lines_max = detailed ? UINT64_MAX : (by.site ? layout.sites().size() : 1);
-  question.want = Question::Want::kDigests;
-  question.live_apart = car_day_lines_max == 1;  // which is quicker, and needs no weights
+  question.want = car_day_lines_max == 1 ? Question::Want::kCars : Question::Want::kDigests;
   std::map<Key, uint64_t> lines;
   for (const Section section :
        {Section::kEntries, Section::kStatements, Section::kOldDetails, Section::kDetails, Section::kLegs}) {
@@ -136,7 +135,7 @@ Result<> read_bill_in_slices(const Layout& layout, const Filter& filter, const G
     return in_flight.hold_during(lines,
                                  [&] { return read_shard_bill(layout, part, ask).and_then(take_in_turn); });
   };
-  return for_each_shard(filter, threads, [&](Shard shard) -> Result<> {
+  return for_each_shard("reading the bill", filter, threads, [&](Shard shard) -> Result<> {
     Question question{layout.fingerprint(), shard, filter, grouping};
     for (const Slice& slice : plan_slices(layout, question, ask, slice_lines)) {
       question.filter.car_first = slice.first;

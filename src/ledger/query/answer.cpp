@@ -75,6 +75,11 @@ Result<Answer> answer_from(const RowSource& store, const Question& question) {
   const Result<std::vector<KeyRange>> ranges = ranges_of(store, question);
   if (!ranges) return fail(ranges.error());
   Answer answer;
+  if (question.want == Question::Want::kCars)
+    return store.cars(*ranges).map([&](const std::vector<Summary>& cars) {
+      for (const Summary& car : cars) answer.car_days.push_back({{car.key}});
+      return std::move(answer);
+    });
   Bill bill(question.grouping, question.filter.site);
   RowKey car_day_last;
   const std::vector<Row> changing = question.live_apart && !ranges->empty()

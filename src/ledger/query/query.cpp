@@ -11,6 +11,7 @@
 #include "ledger/query/aside.h"
 #include "ledger/query/bill.h"
 #include "ledger/query/live_legs.h"
+#include "ledger/query/progress.h"
 #include "ledger/query/read.h"
 
 namespace sidelink::ledger {
@@ -307,6 +308,13 @@ Result<> for_each_shard(const Filter& filter, size_t threads, const std::functio
   Result<> all = work_on();
   for (Aside<Result<>>& other : others) all = all.and_then([&] { return other.get(); });
   return all;
+}
+
+Result<> for_each_shard(const char* doing, const Filter& filter, size_t threads,
+                        const std::function<Result<>(Shard)>& work) {
+  Progress progress(doing, filter.car ? ShardSet(1) : ~filter.left_out);
+  return for_each_shard(filter, threads,
+                        [&](Shard shard) { return work(shard).map([&] { progress.note_shard_done(); }); });
 }
 
 Result<std::vector<RowKey>> list_car_days(const Layout& layout, Question question, const AskSite& ask) {

@@ -90,7 +90,8 @@ struct Question {
   Shard shard = 0;
   Filter filter;
   Grouping grouping;
-  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite } want = Want::kLines;
+  // kCars is quick, and only a guide: it gives no digests, and may lack the last seconds' cars.
+  enum class Want : uint8_t { kDigests, kLines, kRows, kWrite, kCars } want = Want::kLines;
   std::vector<RowKey> car_days;  // if any, only these branches, ascending
   std::vector<Row> rows;         // for kWrite: the home merges and syncs them before it answers
   bool live_apart = false;       // for kDigests and kLines: see live_legs.h
@@ -180,6 +181,9 @@ Result<> side_by_side(const Layout& layout, std::initializer_list<std::function<
 // Does the work for the filter's only shard, or for each that it does not leave out, and stops at the first
 // error.
 Result<> for_each_shard(const Filter& filter, size_t threads, const std::function<Result<>(Shard)>& work);
+// The same for a long pass, whose progress a command shows.
+Result<> for_each_shard(const char* doing, const Filter& filter, size_t threads,
+                        const std::function<Result<>(Shard)>& work);
 
 // The same, for a `read` that gives a result. `keep` gets each, on one thread at a time.
 Result<> gather_shards(const Filter& filter, size_t threads, const auto& read, const auto& keep) {

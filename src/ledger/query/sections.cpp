@@ -169,7 +169,7 @@ Result<> read_sections(const Layout& layout, const Filter& filter, const AskSite
     if (!filter.left_out[shard]) continue;
     if (Result<> taken = take({lacking_row(shard)}); !taken) return taken;
   }
-  return for_each_shard(filter, threads, [&](Shard shard) {
+  return for_each_shard("copying", filter, threads, [&](Shard shard) {
     return ShardCopier(layout, {layout.fingerprint(), shard, filter}, ask, take_in_turn).run();
   });
 }

@@ -61,8 +61,8 @@ size_t Outbox::shards_stalled() const {
 
 void Outbox::submit(relay::Submission submission, Instant now) {
   urgent_ = urgent_ || submission.urgent;
-  if (submission.ticket != 0 && hurried_) return take_on(submission.entries, now);
-  if (submission.ticket != 0) return reports_.push_back(std::move(submission));
+  if (submission.ticket != 0 && hurried_) return take_on(to_rows(submission.entries), now);
+  if (submission.ticket != 0) return reports_.push_back({submission.ticket, to_rows(submission.entries)});
   for (const LedgerEntry& entry : submission.entries) add(to_row(entry), now);
 }
 
@@ -107,14 +107,13 @@ void Outbox::send_due(Instant now) {
   }
 }
 
-void Outbox::await(std::span<const LedgerEntry> entries, InFlight what) {
-  replica_.submit(ticket_next_, entries);
+void Outbox::await(InFlight what) {
+  replica_.submit_rows(ticket_next_, what.report != 0 ? std::span(what.unsaved) : std::span(&what.row, 1));
   in_flight_.try_emplace(in_flight_.end(), ticket_next_++)->second = std::move(what);
 }
 
 void Outbox::send(Waiting& waiting, Instant now) {
-  const LedgerEntry entry = to_entry(waiting.row);
-  await({&entry, 1}, {.sent = now, .row = waiting.row, .retry = std::exchange(waiting.retried, false)});
+  await({.sent = now, .row = waiting.row, .retry = std::exchange(waiting.retried, false)});
   waiting.sent = now;
   Instant& since = shards_[waiting.row.key.shard()].unanswered_since;
   since = std::min(since, now);
@@ -122,18 +121,19 @@ void Outbox::send(Waiting& waiting, Instant now) {
 }
 
 // A report also tells a stalled shard that has nothing else waiting whether it may go on.
-void Outbox::send(const relay::Submission& report, Instant now) {
-  const Row first = to_row(report.entries.front());
+void Outbox::send(Report report, Instant now) {
+  const Row first{report.entries.front().key};
   if (in_flight_.size() >= 2 * kInFlightMax ||
       (stalled(first.key.shard(), now) && shards_[first.key.shard()].waiting > 0))
     return take_on(report.entries, now);
-  await(report.entries, {now, report.ticket, first, {report.entries.begin(), report.entries.end()}});
+  await({now, report.ticket, first, std::move(report.entries)});
 }
 
-void Outbox::take_on(std::span<const LedgerEntry> reported, Instant now) {
-  for (const LedgerEntry& entry : reported) {
-    if (entry.key.side != Side::kStanding && entry.up + entry.down > 0 && entries_waiting() < kTakenOnMax)
-      add(to_row(entry), now);
+void Outbox::take_on(std::span<const Row> reported, Instant now) {
+  for (const Row& entry : reported) {
+    if (entry.key.section() == Section::kEntries && entry.up + entry.down > 0 &&
+        entries_waiting() < kTakenOnMax)
+      add(entry, now);
   }
 }
 
@@ -277,7 +277,7 @@ void Outbox::tend_shelf(Instant now) {
 
 void Outbox::hurry(Instant now) {
   hurried_ = true;
-  for (const relay::Submission& report : std::exchange(reports_, {})) take_on(report.entries, now);
+  for (const Report& report : std::exchange(reports_, {})) take_on(report.entries, now);
   for (auto& [ticket, sent] : in_flight_) take_on(std::exchange(sent.unsaved, {}), now);
 }
 
@@ -288,7 +288,7 @@ void Outbox::tick(Instant now) {
   sent_at_ = now;
   urgent_ = false;
   send_due(now);
-  for (const relay::Submission& report : std::exchange(reports_, {})) send(report, now);
+  for (Report& report : std::exchange(reports_, {})) send(std::move(report), now);
   if (hurried_) write_to_disk(now + kKeepAfter);
   // A round that went out early does none of the periodic work.
   if (now < last_round_ + kRoundInterval) return;

@@ -74,11 +74,15 @@ class Outbox {
     Instant unanswered_since = kNever;
     Instant probed = kLongAgo;
   };
+  struct Report {
+    Ticket ticket = 0;
+    std::vector<Row> entries;
+  };
   struct InFlight {
     Instant sent;
     Ticket report = 0;  // or else it is this row, of the relay's own
     Row row;
-    std::vector<LedgerEntry> unsaved{};  // of the report, until they are saved or taken on
+    std::vector<Row> unsaved{};  // of the report, until they are saved or taken on
     bool retry = false;
   };
 
@@ -89,9 +93,9 @@ class Outbox {
   size_t sendable() const;
   void send_due(Instant now);
   void send(Waiting& waiting, Instant now);
-  void await(std::span<const LedgerEntry> entries, InFlight what);
-  void send(const relay::Submission& report, Instant now);
-  void take_on(std::span<const LedgerEntry> reported, Instant now);
+  void await(InFlight what);
+  void send(Report report, Instant now);
+  void take_on(std::span<const Row> reported, Instant now);
   void give_up_on_late(Instant now);
   void plan_to_keep(Waiting& waiting, Instant now);
   void stop_waiting(const Row& row);
@@ -118,7 +122,7 @@ class Outbox {
       waiting_{tree_memory_};
   std::array<ShardState, kShards> shards_;
   std::pmr::deque<RowKey> due_{&pool_};  // to be sent, in this order
-  std::vector<relay::Submission> reports_;
+  std::vector<Report> reports_;
   std::pmr::deque<std::pair<Instant, RowKey>> keep_queue_{&pool_};  // by Waiting::keep_at
   std::vector<Row> to_forget_;
   std::shared_ptr<size_t> unwritten_ = std::make_shared<size_t>();  // rows that the store has yet to keep

@@ -22,7 +22,7 @@ bool names(const Vote& vote, SiteId site, Incarnation incarnation) {
 
 }  // namespace
 
-void Acceptor::submit(Ticket ticket, std::span<const LedgerEntry> entries) {
+void Acceptor::submit(Ticket ticket, std::span<const Row> entries) {
   if (entries.empty()) return saved_.push_back(ticket);
   if (queue_.size() >= kEntriesMax) {
     context_.counters.entries_refused += entries.size();
@@ -30,7 +30,7 @@ void Acceptor::submit(Ticket ticket, std::span<const LedgerEntry> entries) {
   }
   const auto submission =
       std::allocate_shared<Submission>(queue_.get_allocator(), Submission{ticket, entries.size()});
-  for (const LedgerEntry& entry : entries) queue_.push_back({to_row(entry), submission});
+  for (const Row& entry : entries) queue_.push_back({entry, submission});
 }
 
 Instant Acceptor::next_wakeup() const {

@@ -24,7 +24,7 @@ class Acceptor {
  public:
   explicit Acceptor(Context& context) : context_(context), round_first_(context.entropy.next()) {}
 
-  void submit(Ticket ticket, std::span<const LedgerEntry> entries);
+  void submit(Ticket ticket, std::span<const Row> entries);
   void on_vote(SiteId from, Incarnation incarnation, Vote vote);
   void tick();
   Instant next_wakeup() const;

@@ -73,9 +73,10 @@ bool Carrier::copy(const Order& order, Work& work) {
   const bool due = !work.copied || context_.now - work.copy_began >= kCopyLasts;
   if (due && !work.copying && !homes.empty() && work.tried.empty()) {
     work.copying = true;
-    work.copy_began = context_.now;
+    const Duration behind = context_.now - std::exchange(work.copy_began, context_.now);
     homes = context_.in_turn(std::move(homes), context_.entropy.next());
-    copier_.start(order.shard, *work.tried.insert(homes.front()).first, {});
+    copier_.start(order.shard, *work.tried.insert(homes.front()).first,
+                  {.behind = std::min(behind, kLiveFor)});
   }
   return work.copied && homes.size() >= quorum_of(context_.layout.epoch(order.shard), order) &&
          !context_.record_failed;
@@ -90,9 +91,11 @@ bool Carrier::fill(const Order& order, Work& work) {
   const size_t merged = std::ranges::count_if(deciders_of(epoch, order),
                                               [&](SiteId home) { return work.merged.contains(home); });
   if (merged < quorum_of(epoch, order)) {
+    const Duration behind =
+        context_.caught_up[shard] ? 0s : std::min(context_.now - work.copy_began, kLiveFor);
     for (const SiteId home : sources(order)) {
       if (!work.merged.contains(home) && work.tried.insert(home).second && work.filling.insert(home).second)
-        filler_.start(shard, home, {.whole = true});
+        filler_.start(shard, home, {.whole = true, .behind = behind});
     }
     return false;
   }

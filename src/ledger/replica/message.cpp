@@ -154,6 +154,7 @@ void put(ByteWriter& out, const ListRequest& request) {
   out.put(request.id);
   out.put(request.level);
   out.put(request.pieces);
+  out.put(static_cast<uint8_t>(request.live_for / 1s));
   out.put_bytes(request.range.first.bytes);
   out.put_bytes(request.range.last.bytes);
 }
@@ -164,6 +165,7 @@ void get(ByteReader& in, ListRequest& request) {
   check(in, request.level);
   request.pieces = in.get<uint8_t>();
   if (request.pieces == 0 || request.pieces > kPiecesMax) in.reject();
+  request.live_for = 1s * in.get<uint8_t>();
   request.range = {{in.get_array<kKeyBytes>()}, {in.get_array<kKeyBytes>()}};
   if (request.range.first.shard() != request.range.last.shard()) in.reject();
 }

@@ -71,7 +71,8 @@ struct ListRequest {
   uint64_t id = 0;
   KeyRange range;  // within one shard
   Level level = Level::kDay;
-  uint8_t pieces = 1;  // the most datagrams that the reply may have
+  uint8_t pieces = 1;            // the most datagrams that the reply may have
+  Duration live_for = kLiveFor;  // as a listing's, in whole seconds
 };
 
 // What the sender has seen of one shard.

@@ -40,7 +40,11 @@ class PieceWriter {
 
 Listing listing_for(const ListRequest& request) {
   const size_t item_bytes_usual = request.level == Level::kEntry ? 20 : 12;
-  return {request.range, request.level, request.pieces * kPayloadBytesMax / item_bytes_usual};
+  return {request.range,
+          request.level,
+          request.pieces * kPayloadBytesMax / item_bytes_usual,
+          {},
+          request.live_for};
 }
 
 std::optional<RowKey> key_after(const Page& page, Level level) {

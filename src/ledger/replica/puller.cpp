@@ -24,6 +24,13 @@ constexpr int kTriesMax = 5;  // each waits twice as long as the last
 constexpr Duration kMuteAfter = 500ms;
 constexpr size_t kOwnSummariesMax = 8192;
 
+// Even homes that have missed nothing differ in the writes that are on their way.
+Duration live_for(const Puller::Options& options) {
+  constexpr Duration kOnTheirWayFor = 2s;
+  return std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(options.behind) + kOnTheirWayFor,
+                            kLiveFor);
+}
+
 std::span<const Row> rows_of_car(const Page& page, const RowKey& car) {
   const auto first = std::ranges::lower_bound(page.rows, car, std::less{}, &Row::key);
   return {first, std::ranges::upper_bound(first, page.rows.end(), branch(car, Level::kCar).last, std::less{},
@@ -127,7 +134,8 @@ void Puller::send(uint64_t id, Request& request) {
   const Step& step = request.step;
   unanswered_since_.try_emplace(request.source, context_.now);
   context_.send(request.source, step.range.first.shard(),
-                ListRequest{id + (request.tries > 0 ? 1 : 0), step.range, step.level, step.pieces});
+                ListRequest{id + (request.tries > 0 ? 1 : 0), step.range, step.level, step.pieces,
+                            live_for(pulls_.at(step.pull).options)});
   request.due = context_.now + windows_[request.source].patience() * (1 << request.tries++);
   next_check_ = std::min(next_check_, request.due);
 }
@@ -204,6 +212,7 @@ void Puller::end_request(uint64_t id) {
     pulls_.at(step.pull).result.live_rows += page.rows.size();
     Listing own{
         {step.range.first, branch(page.summaries.back().key, step.level).last}, step.level, kOwnSummariesMax};
+    own.live_for = live_for(pulls_.at(step.pull).options);
     std::ranges::transform(page.rows, std::back_inserter(own.also), &Row::key);
     run_job(step.pull, {.kind = StoreJob::Kind::kList, .listing = std::move(own)},
             [this, step, theirs = std::move(page)](const Page& ours) { descend(step, theirs, ours); });

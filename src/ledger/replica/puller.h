@@ -36,6 +36,9 @@ class Puller {
     std::optional<RowKey> beginning{};  // an empty disk knows it by its digest, and need not fetch it
     bool whole = false;                 // with the entries of closed days
     std::optional<KeyRange> only{};
+    // For how long this disk may have missed writes. Any span gives the same rows, but a wrong one takes
+    // longer.
+    Duration behind = kLiveFor;
   };
 
   // `random` keeps replies to other pullers and runs from matching them.

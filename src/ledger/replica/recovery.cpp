@@ -515,7 +515,9 @@ void Recovery::pass_over_mute_source(Shard shard) {
 
 void Recovery::pull(Shard shard, SiteId source) {
   progress_[shard].pulling = source;
-  puller_.start(shard, source, {context_.caught_up[shard] ? std::nullopt : std::optional(beginning(shard))});
+  Puller::Options options{context_.caught_up[shard] ? std::nullopt : std::optional(beginning(shard))};
+  if (context_.caught_up[shard] || !progress_[shard].vouched.empty()) options.behind = 0s;
+  puller_.start(shard, source, options);
 }
 
 // One source at a time: an empty disk then fetches the rows once, and only compares digests with the others.

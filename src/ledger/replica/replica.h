@@ -57,7 +57,8 @@ class Replica {
   std::map<SiteId, WallTime> take_peers_times() { return roster_.take_times(); }
 
   // Call tick() after any of these, after the store has said that it is ready, and at next_wakeup().
-  void submit(Ticket ticket, std::span<const LedgerEntry> entries) { acceptor_.submit(ticket, entries); }
+  void submit(Ticket ticket, std::span<const LedgerEntry> entries) { submit_rows(ticket, to_rows(entries)); }
+  void submit_rows(Ticket ticket, std::span<const Row> rows) { acceptor_.submit(ticket, rows); }
   void use_store(StoreJob job, Context::Continuation next) {
     context_.submit(std::move(job), std::move(next));
   }

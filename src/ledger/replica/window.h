@@ -16,7 +16,10 @@ class Window {
   void note_answer(Duration took, Duration held, size_t pieces, size_t awaited) {
     answer_time_.note(took);
     const Duration round_trip = took - held;
-    round_trip_least_ = std::min(round_trip_least_, round_trip);
+    // A delay that outlasts the least window is no queue of ours, so the route has become longer.
+    const bool is_long = round_trip > round_trip_least_ + kQueueAllowed;
+    long_at_least_size_ = is_long && size_ == kSizeMin ? long_at_least_size_ + 1 : 0;
+    if (round_trip < round_trip_least_ || long_at_least_size_ > kSizeMin) round_trip_least_ = round_trip;
     if (round_trip > round_trip_least_ + kQueueAllowed) {
       size_ = std::max(size_ - std::min(size_, pieces / 2), kSizeMin);
     } else if (2 * awaited >= size_) {
@@ -33,6 +36,7 @@ class Window {
 
   size_t size_ = kSizeUsual;
   Duration round_trip_least_ = 1h;
+  size_t long_at_least_size_ = 0;  // answers in a row
   AnswerTime answer_time_{100ms, 1s};
 };
 

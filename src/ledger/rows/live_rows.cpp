@@ -96,7 +96,7 @@ std::vector<Row> LiveRows::changed_within(Duration span, const KeyRange& range) 
 void LiveRows::add_to(Page& page, const Listing& listing, const Find& find) const {
   if (listing.level != Level::kCar || page.summaries.empty()) return;
   const KeyRange cars{page.summaries.front().key, branch(page.summaries.back().key, Level::kCar).last};
-  page.rows = changed_within(kLiveFor, cars);
+  page.rows = changed_within(listing.live_for, cars);
   std::vector<RowKey> others;
   std::ranges::copy_if(listing.also, std::back_inserter(others), [&](const RowKey& key) {
     return cars.holds(key) && !std::ranges::binary_search(page.rows, key, std::less{}, &Row::key);

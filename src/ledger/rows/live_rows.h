@@ -17,8 +17,6 @@
 
 namespace sidelink::ledger {
 
-// A home that was away for less than this lacks only rows that are live at the others.
-inline constexpr Duration kLiveFor = 20s;
 // An entry that has rested for this long is unlikely to change while a query reads it.
 inline constexpr Duration kChangingFor = 4s;
 

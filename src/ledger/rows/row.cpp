@@ -126,6 +126,12 @@ Row to_row(const LedgerEntry& entry) {
   return row;
 }
 
+std::vector<Row> to_rows(std::span<const LedgerEntry> entries) {
+  std::vector<Row> rows(entries.size());
+  std::ranges::transform(entries, rows.begin(), to_row);
+  return rows;
+}
+
 LedgerEntry to_entry(const Row& row) {
   LedgerEntry entry{to_entry_key(row.key), row.up, row.down, *row.video};
   if (row.key.section() == Section::kStandings)

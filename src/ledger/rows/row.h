@@ -184,6 +184,7 @@ inline EntryKey to_entry_key(const RowKey& key) {
           .writer = WriterId{key.word_at(17)}};
 }
 Row to_row(const LedgerEntry& entry);
+std::vector<Row> to_rows(std::span<const LedgerEntry> entries);
 LedgerEntry to_entry(const Row& row);
 uint64_t digest(const Row& row);
 

@@ -2,6 +2,11 @@
 
 namespace sidelink::ledger {
 
+Result<std::vector<Summary>> RowSource::cars(std::span<const KeyRange> ranges) const {
+  PageBuilder page({.level = Level::kCar, .limit = SIZE_MAX});
+  return scan(ranges, [&](const Row& row) { page.add(row); }).map([&] { return page.take().summaries; });
+}
+
 bool PageBuilder::add(const Row& row) {
   if (listing_.level != Level::kEntry) return add(Summary{row.key, digest(row)});
   constexpr size_t kEntryBytesUsual = 14;

@@ -14,12 +14,16 @@
 
 namespace sidelink::ledger {
 
+// A home that was away for less than this lacks only rows that are live at the others.
+inline constexpr Duration kLiveFor = 20s;
+
 // Asks for the first `limit` branches of one level in a range; at Level::kEntry, for the rows themselves.
 struct Listing {
   KeyRange range;
   Level level = Level::kDay;
   size_t limit = 0;
-  std::vector<RowKey> also{};  // at Level::kCar: entries to give beside the live ones, ascending
+  std::vector<RowKey> also{};    // at Level::kCar: entries to give beside the live ones, ascending
+  Duration live_for = kLiveFor;  // and for how long an entry that has changed counts as live
 };
 
 struct Page {
@@ -75,6 +79,8 @@ class RowSource {
   }
   // Likewise, a key in each day of one shard's range that has any entry.
   virtual Result<std::vector<RowKey>> days(const KeyRange& range) const = 0;
+  // The cars' days in those ranges. It may leave out any that have only the last seconds' entries.
+  virtual Result<std::vector<Summary>> cars(std::span<const KeyRange> ranges) const;
   // Entries that have just changed, in key order. It is only a hint: any others would give the same bills.
   virtual std::vector<Row> changing(const KeyRange& /*range*/) const { return {}; }
 };

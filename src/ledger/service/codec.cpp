@@ -82,7 +82,7 @@ Result<Question> decode_question(std::string_view body) {
       in.reject();
     question.car_days.push_back(key);
   }
-  if (!in.finished() || question.want > Question::Want::kWrite || question.car_days.size() > kCarDaysMax)
+  if (!in.finished() || question.want > Question::Want::kCars || question.car_days.size() > kCarDaysMax)
     return fail("the question is malformed");
   if (question.want == Question::Want::kRows && question.car_days.empty())
     return fail("a question for entries must name their cars and days");

@@ -1,6 +1,7 @@
 #include "ledger/service/query_client.h"
 
 #include <httplib.h>
+#include <netinet/tcp.h>
 
 #include <atomic>
 #include <csignal>
@@ -26,6 +27,17 @@ constexpr int kMovePausesMax = 60;              // for one site and shard
 constexpr std::chrono::seconds kRounding = 2s;  // of a key's serial, an uptime and the wall clock
 constexpr int kOk = 200;
 constexpr int kNotFound = 404;
+
+// A standby that has taken a relay's address over takes new connections, and resets this one once it hears of
+// it.
+void ask_for_signs_of_life(int socket) {
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kSignOfLifeEvery / 1s);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kSignOfLifeEvery / 1s);
+}
 
 }  // namespace
 
@@ -239,6 +251,7 @@ class QueryClient::Session {
     certificate_.show_on(*http.ssl_context());
     http.set_keep_alive(true);
     http.set_tcp_nodelay(true);
+    http.set_socket_options(ask_for_signs_of_life);
     http.set_connection_timeout(std::min(kConnectTimeout, client_.timeout_));
     http.set_read_timeout(client_.timeout_);
   }

@@ -95,7 +95,7 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
   for (Day day = first; day <= last; day += kOneDay) days.push_back(day);
   const auto in_every_shard = [&](const std::function<Result<>(Shard, const AskSite&)>& work) {
     const AskSite ask = connect();
-    return for_each_shard({.left_out = left_out}, kBulkThreads,
+    return for_each_shard("closing", {.left_out = left_out}, kBulkThreads,
                           [&](Shard shard) { return work(shard, ask); });
   };
   std::vector<ClosedDays> known(kShards);

@@ -3,6 +3,7 @@
 #include "base/file.h"
 #include "ledger/query/losses.h"
 #include "ledger/query/manifests.h"
+#include "ledger/query/progress.h"
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
 #include "ledger/sqlite/backup_file.h"
@@ -281,12 +282,14 @@ Result<Restored> restore_backup(const fs::path& backup, const fs::path& folder, 
     const ShardSet shards =
         order.only ? *order.only | shards_by_its_own_files(folder, membership, site) : ~ShardSet();
     restored.shards = shards.count();
+    Progress progress("restoring", shards);
     for (size_t shard = 0; shard < kShards; ++shard) {
       if (!shards[shard]) continue;
       const Result<size_t> rows = restore_shard(**source, shard, claimed->file(), target, foreign,
                                                 foreign || (order.of_this_fleet && !*mark));
       if (!rows) return fail(rows.error());
       restored.rows += *rows;
+      progress.note_shard_done();
     }
     return restored;
   });

@@ -70,6 +70,15 @@ class SqliteStore final : public Store {
       return keys;
     });
   }
+  Result<std::vector<Summary>> cars(std::span<const KeyRange> ranges) const override {
+    std::vector<Summary> all;
+    const auto read = [&](LedgerFile& file, bool) {
+      all.clear();
+      for (const KeyRange& range : ranges)
+        std::ranges::copy(file.list({range, Level::kCar, SIZE_MAX}).summaries, std::back_inserter(all));
+    };
+    return file_.read(read).map([&] { return std::move(all); });
+  }
   std::vector<Row> changing(const KeyRange& range) const override {
     std::vector<Row> rows;
     std::ignore = file_.read([&](LedgerFile&, bool) {
