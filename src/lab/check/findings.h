@@ -150,6 +150,7 @@ struct LedgerSums {
   uint64_t joins_under_way = 0;        // viewings that began after their stream had
   uint64_t frames_due_unheard_of = 0;  // by the meter: before a late join, and with no offer heard soon after
   uint64_t frames_asked_in_vain = 0;   // time asked, in frames, for which a halt left none to be captured
+  uint64_t skips_untold = 0;           // pictures that an encoder skipped by itself
   // As the cars reported them.
   uint64_t video_answers = 0;
   uint64_t frames_due = 0;
@@ -158,8 +159,8 @@ struct LedgerSums {
   uint64_t stream_bytes = 0;
   SIDELINK_FIELDS(metered_bytes, short_bytes, over_bytes, set_aside_bytes, answers, acknowledgements,
                   cars_unanswered, held_due, held_shown, held_rescued, held_stream_bytes, joins_under_way,
-                  frames_due_unheard_of, frames_asked_in_vain, video_answers, frames_due, frames_shown,
-                  frames_rescued, stream_bytes)
+                  frames_due_unheard_of, frames_asked_in_vain, skips_untold, video_answers, frames_due,
+                  frames_shown, frames_rescued, stream_bytes)
 };
 
 // After one fault, over the streams that it affected.

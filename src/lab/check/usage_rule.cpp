@@ -262,7 +262,7 @@ void add_ledger_video(const Convoy& convoy, Findings& findings) {
     add_forgotten_video(convoy, stream, findings.ledger);
     for (const Viewing& viewing : stream.viewings) {
       // No receiver is told of a picture that an encoder skips to keep a thin stream's rate.
-      findings.ledger.frames_due += std::ranges::count_if(convoy.all<Skipped>(), [&](const Skipped& each) {
+      findings.ledger.skips_untold += std::ranges::count_if(convoy.all<Skipped>(), [&](const Skipped& each) {
         return !each.asked && each.car == stream.sender &&
                std::ranges::binary_search(viewing.skipped, each.at);
       });
@@ -297,7 +297,7 @@ void conclude_ledger_video(const RunInfo& run, Findings& findings) {
   if (!run.repair || ledger.video_answers == 0) return;
   // A burst can hide the whole start or end of a stream from a receiver. One that joins a stream under way
   // counts from the sender's newest frame, and the meter from the next that is captured.
-  compare("frames due", ledger.frames_due, meter.frames.due, kVideoSlackShare, 1,
+  compare("frames due", ledger.frames_due, meter.frames.due - ledger.skips_untold, kVideoSlackShare, 1,
           meter.frames.due_in_burst + ledger.frames_due_unheard_of + ledger.held_due,
           ledger.joins_under_way + ledger.frames_asked_in_vain);
   compare("frames shown", ledger.frames_shown, meter.frames.shown, kVideoSlackShare, 1, ledger.held_shown,

@@ -37,17 +37,34 @@ void LiveRows::add(std::span<const Row> rows, bool folded) {
     if (row.key.section() != Section::kEntries) continue;
     OfShard& shard = shards_[row.key.shard()];
     const std::scoped_lock lock(shard.mutex);
-    const auto [found, is_new] = shard.rows.try_emplace(row.key);
-    Totals& totals = found->second;
-    if (raise(totals, row) || is_new) totals.changed = now_;
+    Totals& totals = shard.rows[row.key];
+    if (raise(totals, row) || totals.changed == kLongAgo) totals.changed = now_;
     if (!folded && std::exchange(totals.folded, false)) ++shard.unfolded;
   }
 }
 
 void LiveRows::note_folded(Shard shard) {
   const std::scoped_lock lock(shards_[shard].mutex);
-  for (auto& [key, totals] : shards_[shard].rows) totals.folded = true;
-  shards_[shard].unfolded = 0;
+  for (auto& [key, totals] : shards_[shard].rows) {
+    totals.folded = true;
+    totals.name = 0;
+  }
+  shards_[shard].unfolded = shards_[shard].names = 0;
+}
+
+std::pair<uint32_t, bool> LiveRows::name(const RowKey& key) {
+  OfShard& shard = shards_[key.shard()];
+  const std::scoped_lock lock(shard.mutex);
+  uint32_t& name = shard.rows[key].name;
+  if (name != 0) return {name, false};
+  return {name = ++shard.names, true};
+}
+
+void LiveRows::forget_names() {
+  for (OfShard& shard : shards_) {
+    const std::scoped_lock lock(shard.mutex);
+    for (auto& [key, totals] : shard.rows) totals.name = 0;
+  }
 }
 
 size_t LiveRows::count_unfolded(Shard shard) const {

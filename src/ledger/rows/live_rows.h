@@ -27,6 +27,14 @@ class LiveRows {
   void add(std::span<const Row> rows, bool folded = false);  // those that are entries
   void note_folded(Shard shard);
 
+  // An entry's short name in a store's log, and whether it is new. A shard's names begin anew once it is
+  // folded. Naming an entry does not add it.
+  std::pair<uint32_t, bool> name(const RowKey& key);
+  void prefetch(const RowKey& key) const {
+    shards_[key.shard()].rows.prefetch(key);
+  }  // for the changing thread
+  void forget_names();
+
   std::vector<Row> unfolded(const KeyRange& range) const;
   std::set<RowKey> unfolded_days(const KeyRange& range) const;  // the first key of each that meets the range
   size_t count_unfolded(Shard shard) const;
@@ -44,14 +52,16 @@ class LiveRows {
   struct Totals {
     uint64_t up = 0;
     uint64_t down = 0;
-    Instant changed;
+    Instant changed = kLongAgo;
     std::unique_ptr<Extra> extra;
+    uint32_t name = 0;  // none
     bool folded = true;
   };
   struct OfShard {
     mutable std::mutex mutex;
     absl::flat_hash_map<RowKey, Totals, RowKeyHash> rows;
     size_t unfolded = 0;
+    uint32_t names = 0;
   };
 
   static Row row_of(const RowKey& key, const Totals& totals);

@@ -44,7 +44,7 @@ class LedgerFile {
   // Their days' digests are checked too. Gives where to go on, or nothing at the end.
   std::optional<RowKey> scrub(const RowKey& first, size_t rows);
 
-  void append_log(uint64_t id, const Bytes& rows);  // from a LogWriter
+  void append_log(uint64_t id, const Bytes& rows);  // from batch_for_log()
   void read_log(const std::function<void(uint64_t id, std::span<const Row>)>& visit) {
     ledger::read_log(database_, visit);
   }

@@ -31,20 +31,27 @@ std::vector<Row> get_named_rows(ByteReader& in, Keys& keys) {
 
 }  // namespace
 
-void LogWriter::add(const Row& entry) {
-  ByteWriter out(batch_);
-  if (batch_.empty()) out.put(kHasNames);
-  auto& names = names_[entry.key.shard()];
-  const auto [found, is_new] = names.try_emplace(entry.key, names.size());
-  out.put_varint(2 * uint64_t{found->second} + (is_new ? 1 : 0));
-  if (is_new) return put_fresh_row(out, entry, std::exchange(named_last_, entry.key));
-  out.put(entry.key.shard());
-  put_totals(out, entry);
-}
-
-Bytes LogWriter::take_batch() {
-  named_last_ = {};
-  return std::exchange(batch_, {});
+Bytes batch_for_log(std::span<const StoreJob> jobs, LiveRows& live) {
+  Bytes batch;
+  ByteWriter out(batch);
+  RowKey named_last;
+  for (const StoreJob& job : jobs) {
+    if (job.kind != StoreJob::Kind::kSave) continue;
+    for (const Row& row : job.rows) live.prefetch(row.key);
+    for (const Row& row : job.rows) {
+      if (row.key.section() != Section::kEntries) continue;
+      if (batch.empty()) out.put(kHasNames);
+      const auto [name, is_new] = live.name(row.key);
+      out.put_varint(2 * uint64_t{name} + (is_new ? 1 : 0));
+      if (is_new) {
+        put_fresh_row(out, row, std::exchange(named_last, row.key));
+      } else {
+        out.put(row.key.shard());
+        put_totals(out, row);
+      }
+    }
+  }
+  return batch;
 }
 
 void read_log(Database& database, const std::function<void(uint64_t, std::span<const Row>)>& visit) {

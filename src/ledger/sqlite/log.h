@@ -12,19 +12,11 @@
 
 namespace sidelink::ledger {
 
-class LogWriter {
- public:
-  void add(const Row& entry);
-  Bytes take_batch();  // empty if nothing was added. Unless it is committed, every shard must be forgotten
-  void forget(Shard shard) { names_[shard].clear(); }
+// A batch for the log, or nothing if the jobs save no entry. Unless it is committed, `live` must forget its
+// names.
+Bytes batch_for_log(std::span<const StoreJob> jobs, LiveRows& live);
 
- private:
-  std::array<absl::flat_hash_map<RowKey, uint32_t, RowKeyHash>, kShards> names_;
-  Bytes batch_;
-  RowKey named_last_;
-};
-
-// These may throw DatabaseError.
+// It may throw DatabaseError.
 void read_log(Database& database, const std::function<void(uint64_t id, std::span<const Row>)>& visit);
 
 // For a file whose writer is not at hand. Its calls belong inside a transaction.

@@ -25,16 +25,14 @@ Bytes index_key(uint32_t run, const RowKey& key) {
 
 RowKey day_key(const RowKey& key) { return branch(key, Level::kDay).first; }
 
+// Each block has one for each of its streams, so that a search reads few blocks in vain.
 uint16_t mark_of_stream(const RowKey& key) {
   return static_cast<uint16_t>(mix(mix(key.word_at(0)) ^ key.word_at(8) >> 16));
 }
 
 bool has_mark(ByteView marks, const RowKey& stream) {
-  const uint16_t mark = mark_of_stream(stream);
-  for (size_t i = 0; i + 1 < marks.size(); i += 2) {
-    if ((marks[i] << 8 | marks[i + 1]) == mark) return true;
-  }
-  return false;
+  const uint16_t mark = htobe16(mark_of_stream(stream));
+  return memmem(marks.data(), marks.size(), &mark, sizeof mark) != nullptr;
 }
 
 }  // namespace
@@ -46,7 +44,10 @@ Runs::Runs(const Database& database)
       drop_head_(database, "DELETE FROM runs WHERE key = ?"),
       block_(database, "SELECT * FROM blocks WHERE id = ?"),
       add_block_(database, "INSERT INTO blocks VALUES (NULL, ?, ?)"),
-      drop_block_(database, "DELETE FROM blocks WHERE id = ?") {}
+      drop_block_(database, "DELETE FROM blocks WHERE id = ?"),
+      marks_(database, "SELECT * FROM marks WHERE id = ?"),
+      add_marks_(database, "INSERT INTO marks VALUES (?, ?, ?)"),
+      drop_marks_(database, "DELETE FROM marks WHERE id = ?") {}
 
 Runs::Head Runs::head_in(const Statement& result) {
   ByteReader key(result.blob(0));
@@ -60,8 +61,6 @@ Runs::Head Runs::head_in(const Statement& result) {
   head.first = get_key(in, head.last, Level::kEntry);
   head.block = in.get_varint();
   head.bytes = in.get_varint();
-  const ByteView marks = in.get_rest();
-  head.marks.assign(marks.begin(), marks.end());
   return head;
 }
 
@@ -94,6 +93,21 @@ std::vector<Runs::Run> Runs::runs_of(const RowKey& day) {
   }
 }
 
+bool Runs::may_have(const Head& head, std::span<const RowKey> streams) {
+  bool may = !streams.empty();
+  if (!may) return false;
+  marks_.each(
+      [&](const Statement& result) {
+        const ByteView marks = result.blob(1);
+        if ((checksum(marks) ^ checksum(head.last.bytes)) != result.number(2))
+          throw_damaged("the index of its entries fails its checksum");
+        may = std::ranges::any_of(streams, std::bind_front(has_mark, marks));
+        return false;
+      },
+      head.block);
+  return may;
+}
+
 Bytes Runs::bytes_of(const Head& head) {
   Bytes bytes;
   block_.each(
@@ -120,6 +134,7 @@ std::vector<Row> Runs::rows_of(const Head& head) {
 void Runs::drop(const Head& head) {
   drop_head_.run(index_key(head.run, head.last));
   drop_block_.run(head.block);
+  drop_marks_.run(head.block);
 }
 
 void Runs::write(Run run, std::span<const Row> rows) {
@@ -136,12 +151,13 @@ void Runs::write(Run run, std::span<const Row> rows) {
       put_row(out, rows.front(), std::exchange(last, key));
     }
     add_block_.run(bytes, checksum(bytes) ^ checksum(last.bytes));
+    const uint64_t block = sqlite3_last_insert_rowid(database_.handle());
+    add_marks_.run(block, marks, checksum(marks) ^ checksum(last.bytes));
     Bytes head;
     ByteWriter line(head);
     put_key(line, first, last, Level::kEntry);
-    line.put_varint(sqlite3_last_insert_rowid(database_.handle()));
+    line.put_varint(block);
     line.put_varint(bytes.size());
-    line.put_bytes(marks);
     const Bytes key = index_key(run, last);
     add_head_.run(key, head, checksum(key) ^ checksum(head));
   }
@@ -185,7 +201,7 @@ void Runs::erase(std::span<const Row> rows) {
 void Runs::read_streams(std::span<const RowKey> streams, std::vector<Row>& rows) {
   if (streams.empty()) return;
   const auto take = [&](const Head& head, std::span<const RowKey> wanted) {
-    if (std::ranges::none_of(wanted, std::bind_front(has_mark, ByteView(head.marks)))) return;
+    if (!may_have(head, wanted)) return;
     for (Row& row : rows_of(head)) {
       while (!wanted.empty() && branch(wanted.front(), Level::kStream).last < row.key)
         wanted = wanted.subspan(1);

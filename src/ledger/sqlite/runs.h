@@ -42,13 +42,13 @@ class Runs {
     RowKey first, last;
     uint64_t block = 0;
     uint64_t bytes = 0;
-    Bytes marks;  // two bytes for each stream, so that a search reads few blocks in vain
   };
 
   static Head head_in(const Statement& result);
   std::optional<Head> first_from(Run run, const RowKey& key);  // in the whole index
   std::optional<Head> find(Run run, const RowKey& from);  // the run's first block that does not end before
   std::vector<Run> runs_of(const RowKey& day);
+  bool may_have(const Head& head, std::span<const RowKey> streams);
   Bytes bytes_of(const Head& head);
   std::vector<Row> rows_of(const Head& head);
   void drop(const Head& head);
@@ -57,6 +57,7 @@ class Runs {
 
   const Database& database_;
   Statement heads_, add_head_, drop_head_, block_, add_block_, drop_block_;
+  Statement marks_, add_marks_, drop_marks_;
   std::set<RowKey> due_;  // days that have gained a run
   bool reads_damaged_ = false;
   RowKey merged_day_;

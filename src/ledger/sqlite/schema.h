@@ -1,6 +1,6 @@
 // The format of a relay's ledger file, which is also that of a backup and an archive.
 //
-//   runs, blocks entries, as runs.h describes. Everything has a check of its own, because SQLite keeps none
+//   runs, blocks, marks    entries, as runs.h describes. Each has a check, because SQLite keeps none
 //   entries      those that releases up to 0.7.0 wrote, by key
 //   recent       more of those, in a file that this release has not written to
 //   car_digests  the digest of each car's day, and

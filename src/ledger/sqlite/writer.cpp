@@ -29,10 +29,9 @@ Instant time_now() {
 
 // What a batch of jobs writes.
 struct Batch {
-  Batch(std::span<const StoreJob> jobs, LogWriter& writer);
+  explicit Batch(std::span<const StoreJob> jobs);
 
   ShardSet folds;  // that its listings need
-  Bytes log;
   size_t rows_logged = 0;
   std::vector<Row> merged;
   const Membership* membership = nullptr;
@@ -40,12 +39,11 @@ struct Batch {
   bool changes_outbox = false;
 };
 
-Batch::Batch(std::span<const StoreJob> jobs, LogWriter& writer) {
+Batch::Batch(std::span<const StoreJob> jobs) {
   for (const StoreJob& job : jobs) {
     for (const Row& row : job.rows) {
       const bool is_logged = job.kind == StoreJob::Kind::kSave && row.key.section() == Section::kEntries;
-      is_logged ? writer.add(row) : merged.push_back(row);
-      rows_logged += is_logged ? 1 : 0;
+      is_logged ? void(++rows_logged) : merged.push_back(row);
     }
     copies |= job.kind == StoreJob::Kind::kCopy;
     changes_outbox |= !job.outbox.empty();
@@ -53,7 +51,6 @@ Batch::Batch(std::span<const StoreJob> jobs, LogWriter& writer) {
     if (job.kind == StoreJob::Kind::kList && job.listing.level <= Level::kCar)
       folds.set(job.listing.range.first.shard());
   }
-  log = writer.take_batch();
 }
 
 }  // namespace
@@ -141,14 +138,11 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
 }
 
 void Writer::write(std::span<const StoreJob> jobs) {
-  ShardSet to_forget = ~ShardSet();  // unless the names that this gives are committed
-  const absl::Cleanup forget = [&] {
-    for (size_t shard = 0; shard < kShards && to_forget.any(); ++shard) {
-      if (to_forget[shard]) log_.forget(shard);
-    }
+  Batch batch(jobs);
+  const Bytes log = batch_for_log(jobs, live_);
+  absl::Cleanup unless_committed = [&] {
+    if (!log.empty()) live_.forget_names();
   };
-  Batch batch(jobs, log_);
-  if (batch.log.empty()) to_forget.reset();
   if (batch.copies) sweep_due_ = Clock::now() + kSweepAfterCopy;
   const ShardSet folds = with_due_folds(batch.folds, std::max(kFoldRowsUsual, batch.rows_logged));
   for (size_t shard = 0; shard < kShards; ++shard) {
@@ -156,8 +150,7 @@ void Writer::write(std::span<const StoreJob> jobs) {
       std::ranges::move(live_.unfolded(shard_range(shard)), std::back_inserter(batch.merged));
   }
   // The first batch always commits, so that no job succeeds on a disk that cannot be written.
-  if (synced_ && !batch.changes_outbox && batch.log.empty() && batch.merged.empty() &&
-      batch.membership == nullptr)
+  if (synced_ && !batch.changes_outbox && log.empty() && batch.merged.empty() && batch.membership == nullptr)
     return;
   const auto is_folded = [&](const Row& row) {
     return folds[row.key.shard()] && row.key.section() == Section::kEntries;
@@ -171,14 +164,13 @@ void Writer::write(std::span<const StoreJob> jobs) {
   Transaction transaction(file_.database());
   file_.expect_commits(commits_);
   file_.set_commits(commits_ + 1);
-  if (!batch.log.empty()) file_.append_log(log_next_, batch.log);
+  if (!log.empty()) file_.append_log(log_next_, log);
   if (batch.membership != nullptr) file_.set_membership(*batch.membership);
   for (const StoreJob& job : jobs) file_.change_outbox(job);
   file_.merge(batch.merged);
   if (folds.any()) file_.drop_log_before(first_logged_outside(folds));
-  to_forget |= folds;
   transaction.commit();
-  to_forget = folds;
+  std::move(unless_committed).Cancel();
 
   synced_ = true;
   ++commits_;

@@ -55,7 +55,6 @@ class Writer {
   Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
   Clock::time_point sweep_due_;
   LiveRows live_;
-  LogWriter log_;
   std::array<std::optional<Unfolded>, kShards> unfolded_;
   uint64_t log_next_ = 1;
   uint64_t commits_;
