@@ -113,15 +113,25 @@ TEST_P(SortedRuns, StayFew) {
 }
 
 // Shards are folded at different times, so the log keeps batches whose names it has dropped or given again.
-TEST_P(SortedRuns, AndTheLogHaveAllThatWasSavedAfterAnyRestart) {
+TEST_P(SortedRuns, AndTheLogHaveAllThatWasSavedOrCopiedAfterAnyRestart) {
   std::optional<Writer> writer;
   Model model;
   for (uint64_t round = 0; round < 60; ++round) {
-    if (round == 0 || below(10) == 0) writer.emplace(folder_ / "ledger.db", "");
+    if (round == 0 || below(10) == 0)
+      writer.emplace(folder_ / "ledger.db", "", FleetMark{}, below(3) == 0 ? 1h : 0h);
     std::vector<StoreJob> jobs{{.rows = draw_rows()}, {.rows = draw_rows()}};
+    if (below(3) == 0) jobs[1].kind = StoreJob::Kind::kCopy;
     for (const StoreJob& job : jobs) model.merge(job.rows);
-    if (below(3) == 0) jobs.push_back({.kind = StoreJob::Kind::kList, .listing = {shard_range(below(2))}});
-    writer->perform(jobs);
+    const RowKey from = jobs[0].rows[0].key;
+    for (const Level level : {Level::kDay, Level::kCar, Level::kStream, Level::kEntry})
+      jobs.push_back({.kind = StoreJob::Kind::kList,
+                      .listing = {{from, shard_range(from.shard()).last}, level, 1 + below(50)}});
+    const std::vector<StoreOutcome> outcomes = writer->perform(jobs);
+    for (size_t i = 2; i < jobs.size(); ++i) {
+      const Page &page = outcomes[i].page, expected = model.list(jobs[i].listing);
+      ASSERT_EQ(std::tie(page.summaries, page.more), std::tie(expected.summaries, expected.more)) << round;
+      ASSERT_TRUE(jobs[i].listing.level == Level::kCar || page.rows == expected.rows) << round;
+    }
     std::vector<Row> rows;
     LedgerFile(folder_ / "ledger.db", Database::Access::kReadAlone)
         .scan(std::array{all_keys()}, [&](const Row& row) { rows.push_back(row); });
@@ -131,7 +141,7 @@ TEST_P(SortedRuns, AndTheLogHaveAllThatWasSavedAfterAnyRestart) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SortedRuns, testing::Values(1, 2, 3));
 
-// Of SQLite's log, while each of 5,000 cars saves one entry and every shard is then compared.
+// Of SQLite's log, while each of 5,000 cars saves one entry and every shard is then compared and folded.
 uintmax_t bytes_written(uint64_t earlier_entries) {
   const ScratchFolder folder;
   std::vector<Row> earlier;
@@ -143,8 +153,9 @@ uintmax_t bytes_written(uint64_t earlier_entries) {
   for (size_t shard = 0; shard < kShards; ++shard)
     jobs.push_back({.kind = StoreJob::Kind::kList, .listing = {shard_range(shard), Level::kDay, 1}});
   Writer(folder / "ledger.db", {}).perform(std::array{StoreJob{StoreJob::Kind::kCopy, earlier}});
-  Writer writer(folder / "ledger.db", {});
+  Writer writer(folder / "ledger.db", {}, {}, 0s);
   writer.perform(jobs);
+  while (!writer.live().unfolded(all_keys()).empty()) writer.perform({});
   return std::filesystem::file_size(folder / "ledger.db-wal");
 }
 

@@ -43,13 +43,66 @@ void LiveRows::add(std::span<const Row> rows, bool folded) {
   }
 }
 
+// This thread alone changes the rows, so it reads them without the lock.
+LiveRows::Growth LiveRows::growth(const KeyRange& range, const Find& find, bool with_rows) {
+  OfShard& shard = shards_[range.first.shard()];
+  if (shard.unfolded == 0) return {};
+  std::vector<RowKey> unknown;
+  for (const auto& [key, totals] : shard.rows) {
+    if (!totals.folded && !totals.is_known && range.holds(key)) unknown.push_back(key);
+  }
+  std::ranges::sort(unknown, std::less{});
+  const std::vector<Row> found = find(unknown);
+  auto stored = found.begin();
+  for (const std::scoped_lock lock(shard.mutex); const RowKey& key : unknown) {
+    while (stored != found.end() && stored->key < key) ++stored;
+    const bool is_there = stored != found.end() && stored->key == key;
+    Totals& totals = shard.rows.at(key);
+    if (is_there) raise(totals, *stored);
+    totals.stored = is_there ? digest(*stored) : 0;
+    totals.is_known = true;
+  }
+
+  Growth growth;
+  absl::flat_hash_map<RowKey, uint64_t, RowKeyHash> cars;
+  for (const auto& [key, totals] : shard.rows) {
+    if (totals.folded || !range.holds(key)) continue;
+    Row row = row_of(key, totals);
+    const uint64_t change = totals.stored ^ digest(row);
+    if (change == 0) continue;
+    cars[branch(key, Level::kCar).first] ^= change;
+    if (with_rows) growth.rows.push_back(std::move(row));
+  }
+  for (const auto& [car, change] : cars) growth.cars.push_back({car, change});
+  std::ranges::sort(growth.cars, std::less{}, &Summary::key);
+  normalize(growth.rows);
+  return growth;
+}
+
 void LiveRows::note_folded(Shard shard) {
   const std::scoped_lock lock(shards_[shard].mutex);
   for (auto& [key, totals] : shards_[shard].rows) {
-    totals.folded = true;
-    totals.name = 0;
+    if (!std::exchange(totals.folded, true)) totals.stored = digest(row_of(key, totals));
   }
-  shards_[shard].unfolded = shards_[shard].names = 0;
+  shards_[shard].unfolded = 0;
+}
+
+void LiveRows::note_changed_in_tables(std::span<const Row> rows) {
+  for (const Row& row : rows) {
+    OfShard& shard = shards_[row.key.shard()];
+    const auto found = shard.rows.find(row.key);
+    if (found == shard.rows.end()) continue;
+    const std::scoped_lock lock(shard.mutex);
+    raise(found->second, row);
+    found->second.is_known = false;
+  }
+}
+
+void LiveRows::doubt_tables() {
+  for (OfShard& shard : shards_) {
+    const std::scoped_lock lock(shard.mutex);
+    for (auto& [key, totals] : shard.rows) totals.is_known = false;
+  }
 }
 
 std::pair<uint32_t, bool> LiveRows::name(const RowKey& key) {
@@ -60,11 +113,10 @@ std::pair<uint32_t, bool> LiveRows::name(const RowKey& key) {
   return {name = ++shard.names, true};
 }
 
-void LiveRows::forget_names() {
-  for (OfShard& shard : shards_) {
-    const std::scoped_lock lock(shard.mutex);
-    for (auto& [key, totals] : shard.rows) totals.name = 0;
-  }
+void LiveRows::forget_names(Shard shard) {
+  const std::scoped_lock lock(shards_[shard].mutex);
+  for (auto& [key, totals] : shards_[shard].rows) totals.name = 0;
+  shards_[shard].names = 0;
 }
 
 size_t LiveRows::count_unfolded(Shard shard) const {

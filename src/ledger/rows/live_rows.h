@@ -25,22 +25,29 @@ class LiveRows {
  public:
   void set_time(Instant now);  // it also forgets some rows that are folded and no longer live
   void add(std::span<const Row> rows, bool folded = false);  // those that are entries
-  void note_folded(Shard shard);
 
-  // An entry's short name in a store's log, and whether it is new. A shard's names begin anew once it is
-  // folded. Naming an entry does not add it.
+  // An entry's short name in a store's log, and whether it is new. Naming an entry does not add it.
   std::pair<uint32_t, bool> name(const RowKey& key);
-  void prefetch(const RowKey& key) const {
-    shards_[key.shard()].rows.prefetch(key);
-  }  // for the changing thread
-  void forget_names();
+  void prefetch(const RowKey& key) const { shards_[key.shard()].rows.prefetch(key); }
+  void forget_names(Shard shard);
+
+  // `Find` reads the store's tables, and may give more than those keys. What they have of an entry is read
+  // once, and remembered. So they must not change in any other way without one of the notes below.
+  using Find = std::function<std::vector<Row>(std::span<const RowKey>)>;
+  struct Growth {
+    std::vector<Row> rows;      // that the tables lack, or have with less
+    std::vector<Summary> cars;  // the change that those make to each car's digest
+  };
+  Growth growth(const KeyRange& range, const Find& find, bool with_rows);  // within one shard
+  void note_folded(Shard shard);
+  void note_changed_in_tables(std::span<const Row> rows);
+  void doubt_tables();
 
   std::vector<Row> unfolded(const KeyRange& range) const;
   std::set<RowKey> unfolded_days(const KeyRange& range) const;  // the first key of each that meets the range
   size_t count_unfolded(Shard shard) const;
   std::vector<Row> changed_within(Duration span, const KeyRange& range) const;
-  // Gives a page of cars their live rows. `find` reads the store's tables, and may give more than those keys.
-  using Find = std::function<std::vector<Row>(std::span<const RowKey>)>;
+  // Gives a page of cars their live rows.
   void add_to(Page& page, const Listing& listing, const Find& find) const;
 
  private:
@@ -54,8 +61,10 @@ class LiveRows {
     uint64_t down = 0;
     Instant changed = kLongAgo;
     std::unique_ptr<Extra> extra;
-    uint32_t name = 0;  // none
+    uint64_t stored = 0;  // the digest of what the tables have, if that is known
+    uint32_t name = 0;    // none
     bool folded = true;
+    bool is_known = false;
   };
   struct OfShard {
     mutable std::mutex mutex;

@@ -186,11 +186,6 @@ class QueryClient::Session {
     };
     Result<std::string> reply;
     uplink_.send(batch.size(), [&] { reply = call(id, post); });
-    if (getenv("LEDGER_TRACE"))
-      fmt::print(stderr, "T site {} at {} took {} asked {} {}B answered {} {}B\n", raw(id), (t0 - kT) / 1ms,
-                 (std::chrono::steady_clock::now() - t0) / 1ms, questions.size(), batch.size(),
-                 reply.and_then(decode_parts).map([](auto p) {
-        return p.size(); }).value_or(0),
     Result<std::vector<Result<std::string>>> parts = reply.and_then(decode_parts);
     if (!parts) return {questions.size(), fail(parts.error())};
     return std::move(*parts);

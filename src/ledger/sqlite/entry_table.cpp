@@ -53,6 +53,13 @@ void EntryTable::merge(std::span<const Row> rows) {
   for_each_branch(grown, Level::kDay, [&](std::span<const Row> day) { runs_.add(day); });
 }
 
+void EntryTable::fold(const LiveRows::Growth& growth) {
+  std::vector<Row> cars;
+  for (const Summary& car : growth.cars) cars.push_back({car.key, car.digest});
+  change_each(cars, false, &Row::up);
+  for_each_branch(growth.rows, Level::kDay, [&](std::span<const Row> day) { runs_.add(day); });
+}
+
 void EntryTable::erase(std::span<const Row> rows) {
   std::vector<Row> found = of_streams(rows);
   std::span<Row> stored = found;

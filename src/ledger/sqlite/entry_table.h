@@ -2,6 +2,7 @@
 // each, and those are read beside the runs until closing drops them.
 #pragma once
 
+#include "ledger/rows/live_rows.h"
 #include "ledger/sqlite/row_table.h"
 #include "ledger/sqlite/runs.h"
 
@@ -12,6 +13,7 @@ class EntryTable final : public RowTable {
   explicit EntryTable(const Database& database) : RowTable(database, Holds::kEntries), runs_(database) {}
 
   void merge(std::span<const Row> rows) override;
+  void fold(const LiveRows::Growth& growth);
   void erase(std::span<const Row> rows) override;
   bool each_row(const KeyRange& range, const Visitor& visit) override;
 

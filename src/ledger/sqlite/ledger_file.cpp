@@ -61,16 +61,45 @@ void LedgerFile::each_run(std::span<const Row> rows, void (RowTable::*change)(st
 void LedgerFile::merge(std::span<const Row> rows) { each_run(rows, &RowTable::merge); }
 void LedgerFile::erase(std::span<const Row> rows) { each_run(rows, &RowTable::erase); }
 
-Page LedgerFile::list(const Listing& listing) {
+// It uses `unfolded` up.
+void LedgerFile::each_row(const KeyRange& range, std::span<const Row>& unfolded,
+                          const RowTable::Visitor& visit) {
+  bool going = true;
+  const auto visit_unfolded = [&](const auto& is_due) {
+    for (; going && !unfolded.empty() && is_due(unfolded.front().key); unfolded = unfolded.subspan(1)) {
+      if (Row row = unfolded.front(); range.holds(row.key)) going = visit(row);
+    }
+  };
+  each_row(range, [&](Row& row) {
+    visit_unfolded([&](const RowKey& key) { return key < row.key; });
+    if (!unfolded.empty() && unfolded.front().key == row.key) {
+      ledger::merge(row, unfolded.front());
+      unfolded = unfolded.subspan(1);
+    }
+    return going = going && visit(row);
+  });
+  visit_unfolded([&](const RowKey& key) { return !(range.last < key); });
+}
+
+Page LedgerFile::list(const Listing& listing, const LiveRows::Growth& unfolded) {
   PageBuilder page(listing);
-  if (listing.level == Level::kDay || listing.level == Level::kCar) {
-    each_part(listing.range, [&](RowTable& table, const KeyRange& part) {
-      return table.each_digest(part, listing.level,
-                               [&](const Summary& summary) { return page.add(summary); });
-    });
-  } else {
-    each_row(listing.range, [&](const Row& row) { return page.add(row); });
+  if (listing.level != Level::kDay && listing.level != Level::kCar) {
+    std::span<const Row> rows = unfolded.rows;
+    each_row(listing.range, rows, [&](const Row& row) { return page.add(row); });
+    return page.take();
   }
+  bool going = true;
+  auto car = unfolded.cars.begin();
+  const auto add_cars_before = [&](const RowKey& end) {
+    for (; going && car != unfolded.cars.end() && car->key < end; ++car) going = page.add(*car);
+  };
+  each_part(listing.range, [&](RowTable& table, const KeyRange& part) {
+    return table.each_digest(part, listing.level, [&](const Summary& summary) {
+      add_cars_before(summary.key);
+      return going = going && page.add(summary);
+    });
+  });
+  add_cars_before(all_keys().last);
   return page.take();
 }
 
@@ -90,16 +119,12 @@ void LedgerFile::scan(std::span<const KeyRange> ranges, const RowVisitor& visit,
   const Transaction snapshot(database_);
   if (live == nullptr) logged = log_.rows(all);
 
-  auto next = logged.begin();
+  std::span<const Row> unfolded = logged;
   for (const KeyRange& range : ranges) {
-    while (next != logged.end() && next->key < range.first) ++next;
-    each_row(range, [&](Row& row) {
-      while (next != logged.end() && next->key < row.key) visit(*next++);
-      if (next != logged.end() && next->key == row.key) ledger::merge(row, *next++);
+    each_row(range, unfolded, [&](const Row& row) {
       visit(row);
       return true;
     });
-    while (next != logged.end() && !(range.last < next->key)) visit(*next++);
   }
 }
 

@@ -33,7 +33,8 @@ class LedgerFile {
   void merge_some_runs();
   // Takes out, of these rows in key order, those that have not grown since they were read.
   void erase(std::span<const Row> rows);
-  Page list(const Listing& listing);  // leaves the log out
+  // It leaves the log out, but for `unfolded`: its cars down to Level::kCar, and its rows below.
+  Page list(const Listing& listing, const LiveRows::Growth& unfolded = {});
   // One snapshot of these ascending ranges, with the log merged in. If the file's writer is at hand, its
   // `live` rows stand for the log.
   void scan(std::span<const KeyRange> ranges, const RowVisitor& visit, const LiveRows* live = nullptr);
@@ -74,6 +75,7 @@ class LedgerFile {
   // Calls `visit` with each part of the range that lies in one table, in order, until it returns false.
   void each_part(const KeyRange& range, const std::function<bool(RowTable&, const KeyRange&)>& visit);
   void each_row(const KeyRange& range, const RowTable::Visitor& visit);
+  void each_row(const KeyRange& range, std::span<const Row>& unfolded, const RowTable::Visitor& visit);
   void each_run(std::span<const Row> rows, void (RowTable::*change)(std::span<const Row>));
   bool read_record(uint64_t id, const std::function<void(ByteReader&)>& read);
   void write_record(uint64_t id, const Bytes& bytes);

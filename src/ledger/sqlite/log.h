@@ -1,7 +1,7 @@
 // The table `log`, which has the last seconds' entries of all shards in the order that they came.
 //
 // A live entry comes about once a second, and its key is most of it. So the log gives a key once, with a
-// short name for later batches. A shard's names begin anew once it is folded, and the log is dropped only
+// short name for later batches. A shard's names begin anew as it is folded, and the log is dropped only
 // from its start. A name whose key is gone is therefore of an entry that the tables have.
 #pragma once
 

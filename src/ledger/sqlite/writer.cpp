@@ -9,7 +9,6 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr Duration kFoldAge = 20s;
 constexpr size_t kFoldRowsUsual = 1000;  // in one batch, so that no acknowledgement waits long behind folding
 
 constexpr int kCheckpointPages = 4000;
@@ -31,7 +30,7 @@ Instant time_now() {
 struct Batch {
   explicit Batch(std::span<const StoreJob> jobs);
 
-  ShardSet folds;  // that its listings need
+  ShardSet listed;
   size_t rows_logged = 0;
   std::vector<Row> merged;
   const Membership* membership = nullptr;
@@ -49,14 +48,15 @@ Batch::Batch(std::span<const StoreJob> jobs) {
     changes_outbox |= !job.outbox.empty();
     if (job.kind == StoreJob::Kind::kRemember) membership = &job.membership;
     if (job.kind == StoreJob::Kind::kList && job.listing.level <= Level::kCar)
-      folds.set(job.listing.range.first.shard());
+      listed.set(job.listing.range.first.shard());
   }
 }
 
 }  // namespace
 
-Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet)
-    : file_(path, Database::Access::kWrite, vfs, fleet), commits_(file_.commits()) {
+Writer::Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet,
+               Duration fold_age)
+    : file_(path, Database::Access::kWrite, vfs, fleet), fold_age_(fold_age), commits_(file_.commits()) {
   live_.set_time(time_now());
   file_.read_log([&](uint64_t id, std::span<const Row> rows) {
     note_logged(id, rows);
@@ -104,8 +104,9 @@ uint64_t Writer::first_logged_outside(const ShardSet& shards) const {
   return first;
 }
 
-ShardSet Writer::with_due_folds(ShardSet folds, size_t rows_max) const {
-  const Clock::time_point old = Clock::now() - kFoldAge;
+ShardSet Writer::due_folds(size_t rows_max) const {
+  ShardSet folds;
+  const Clock::time_point old = Clock::now() - fold_age_;
   std::vector<std::pair<uint64_t, Shard>> due;
   for (size_t shard = 0; shard < kShards; ++shard) {
     const std::optional<Unfolded>& unfolded = unfolded_[shard];
@@ -128,38 +129,55 @@ std::vector<StoreOutcome> Writer::perform(std::span<const StoreJob> jobs) {
     StoreOutcome& outcome = outcomes.emplace_back(StoreOutcome{true});
     if (job.kind == StoreJob::Kind::kRecall)
       outcome.page.rows = file_.outbox(job.listing.range, job.listing.limit);
-    if (job.kind != StoreJob::Kind::kList) continue;
-    outcome.page = file_.list(job.listing);
-    live_.add_to(outcome.page, job.listing,
-                 [&](std::span<const RowKey> keys) { return file_.entries().of_streams(keys); });
-    sweeper_.describe(job.listing.range.first.shard(), outcome.page);
+    if (job.kind == StoreJob::Kind::kList) outcome.page = list(job.listing);
   }
   return outcomes;
 }
 
+Page Writer::list(const Listing& listing) {
+  const KeyRange& range = listing.range;
+  LiveRows::Growth unfolded;
+  if (listing.level <= Level::kCar) {
+    const KeyRange whole{branch(range.first, listing.level).first, branch(range.last, listing.level).last};
+    unfolded = live_.growth(whole, find_, false);
+  } else {
+    unfolded.rows = live_.unfolded(range);
+  }
+  Page page = file_.list(listing, unfolded);
+  live_.add_to(page, listing, find_);
+  sweeper_.describe(range.first.shard(), page);
+  return page;
+}
+
+// The sweeper sees only the tables, and must have its turn before another home takes a repeat for a late
+// entry.
+bool Writer::has_late_unfolded(Shard shard) const {
+  Page page;
+  sweeper_.describe(shard, page);
+  return page.closed && page.closed->closed_count() > 0 &&
+         std::ranges::any_of(live_.unfolded_days(shard_range(shard)), [&](const RowKey& key) {
+           return !is_plausible(key.day()) || page.closed->closed(key.day());
+         });
+}
+
 void Writer::write(std::span<const StoreJob> jobs) {
   Batch batch(jobs);
-  const Bytes log = batch_for_log(jobs, live_);
-  absl::Cleanup unless_committed = [&] {
-    if (!log.empty()) live_.forget_names();
-  };
   if (batch.copies) sweep_due_ = Clock::now() + kSweepAfterCopy;
-  const ShardSet folds = with_due_folds(batch.folds, std::max(kFoldRowsUsual, batch.rows_logged));
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (folds[shard] && unfolded_[shard])
-      std::ranges::move(live_.unfolded(shard_range(shard)), std::back_inserter(batch.merged));
+  ShardSet folds = due_folds(std::max(kFoldRowsUsual, batch.rows_logged));
+  for (size_t shard = 0; shard < kShards && (folds | batch.listed).any(); ++shard) {
+    if (batch.listed[shard] && has_late_unfolded(shard)) folds.set(shard);
+    if (folds[shard]) live_.forget_names(shard);
   }
   // The first batch always commits, so that no job succeeds on a disk that cannot be written.
-  if (synced_ && !batch.changes_outbox && log.empty() && batch.merged.empty() && batch.membership == nullptr)
+  if (synced_ && !batch.changes_outbox && batch.rows_logged == 0 && folds.none() && batch.merged.empty() &&
+      batch.membership == nullptr)
     return;
-  const auto is_folded = [&](const Row& row) {
-    return folds[row.key.shard()] && row.key.section() == Section::kEntries;
-  };
-  for (const StoreJob& job : jobs) {
-    if (job.kind == StoreJob::Kind::kSave && folds.any())
-      std::ranges::copy_if(job.rows, std::back_inserter(batch.merged), is_folded);
-  }
   normalize(batch.merged);
+  absl::Cleanup unless_committed = [&] {
+    for (size_t shard = 0; shard < kShards; ++shard) live_.forget_names(shard);
+    live_.doubt_tables();
+  };
+  const Bytes log = batch_for_log(jobs, live_);
 
   Transaction transaction(file_.database());
   file_.expect_commits(commits_);
@@ -167,6 +185,13 @@ void Writer::write(std::span<const StoreJob> jobs) {
   if (!log.empty()) file_.append_log(log_next_, log);
   if (batch.membership != nullptr) file_.set_membership(*batch.membership);
   for (const StoreJob& job : jobs) file_.change_outbox(job);
+  std::vector<RowKey> folded_cars;
+  for (size_t shard = 0; shard < kShards && folds.any(); ++shard) {
+    if (!folds[shard]) continue;
+    const LiveRows::Growth growth = live_.growth(shard_range(shard), find_, true);
+    file_.entries().fold(growth);
+    std::ranges::transform(growth.cars, std::back_inserter(folded_cars), &Summary::key);
+  }
   file_.merge(batch.merged);
   if (folds.any()) file_.drop_log_before(first_logged_outside(folds));
   transaction.commit();
@@ -174,21 +199,27 @@ void Writer::write(std::span<const StoreJob> jobs) {
 
   synced_ = true;
   ++commits_;
+  for (size_t shard = 0; shard < kShards; ++shard) {
+    if (folds[shard] && std::exchange(unfolded_[shard], std::nullopt)) live_.note_folded(shard);
+  }
+  live_.note_changed_in_tables(batch.merged);
+  for (const RowKey& car : folded_cars) sweeper_.note_written(car);
   for (const Row& row : batch.merged) sweeper_.note_written(row.key);
   for (const StoreJob& job : jobs) {
     if (job.kind == StoreJob::Kind::kSave) note_logged(log_next_, job.rows);
   }
   ++log_next_;
-  for (size_t shard = 0; shard < kShards; ++shard) {
-    if (folds[shard] && std::exchange(unfolded_[shard], std::nullopt)) live_.note_folded(shard);
-  }
 }
 
 // It rests for as long as it has worked.
 void Writer::sweep() {
   const Clock::time_point began = Clock::now();
   Transaction transaction(file_.database());
-  while (sweeper_.has_work() && Clock::now() < began + kSweepTime) file_.erase(sweeper_.step());
+  while (sweeper_.has_work() && Clock::now() < began + kSweepTime) {
+    const std::vector<Row> rows = sweeper_.step();
+    live_.note_changed_in_tables(rows);
+    file_.erase(rows);
+  }
   transaction.commit();
   const Clock::time_point ended = Clock::now();
   sweep_due_ = ended + (ended - began);

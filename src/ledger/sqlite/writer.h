@@ -14,7 +14,8 @@ namespace sidelink::ledger {
 // Every call may throw DatabaseError, and then has changed nothing.
 class Writer {
  public:
-  Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet = {});
+  Writer(const std::filesystem::path& path, const std::string& vfs, const FleetMark& fleet = {},
+         Duration fold_age = 20s);
 
   Membership membership() { return file_.membership(); }
   std::vector<Row> outbox() { return file_.outbox_at_start(); }
@@ -44,7 +45,9 @@ class Writer {
 
   void note_logged(uint64_t id, std::span<const Row> rows);
   uint64_t first_logged_outside(const ShardSet& shards) const;
-  ShardSet with_due_folds(ShardSet folds, size_t rows_max) const;
+  ShardSet due_folds(size_t rows_max) const;
+  bool has_late_unfolded(Shard shard) const;
+  Page list(const Listing& listing);
   void write(std::span<const StoreJob> jobs);
   void on_own_log(const std::function<void()>& work);
   void tidy();
@@ -52,9 +55,13 @@ class Writer {
   void merge_runs();
 
   LedgerFile file_;
+  const Duration fold_age_;
   Sweeper sweeper_{[this](const Listing& listing) { return file_.list(listing); }};
   Clock::time_point sweep_due_;
   LiveRows live_;
+  const LiveRows::Find find_ = [this](std::span<const RowKey> keys) {
+    return file_.entries().of_streams(keys);
+  };
   std::array<std::optional<Unfolded>, kShards> unfolded_;
   uint64_t log_next_ = 1;
   uint64_t commits_;
