@@ -10,7 +10,7 @@
 namespace sidelink::ledger {
 namespace {
 
-constexpr uint64_t kSlicesAtOnce = 6;
+constexpr uint64_t kSlicesAtOnce = 12;
 // With one line for each car and day, a shard's answer for this long is small.
 constexpr std::chrono::days kShortPeriod{62};
 constexpr uint64_t kCarsGuessed = 100;  // in a shard that is not weighed

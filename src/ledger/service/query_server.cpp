@@ -3,8 +3,10 @@
 #include <malloc.h>
 
 #include <mutex>
+#include <ranges>
 
 #include "base/background.h"
+#include "base/parallel.h"
 #include "base/quota.h"
 #include "http/server.h"
 #include "ledger/service/codec.h"
@@ -21,9 +23,13 @@ constexpr int kNiceness = 10;
 constexpr int kLargeBytes = 1 << 20;
 
 // The rest of a batch is left for its client to ask again, so that it takes no more than one question would.
-constexpr size_t kBatchBytesEnough = 512 << 10;
+constexpr size_t kBatchBytesEnough = 1 << 20;
 constexpr Duration kBatchTimeEnough = 250ms;
 constexpr size_t kBatchQuestionsMax = 4 * kShards;
+
+// A batch that takes longer than this goes on with several threads.
+constexpr Duration kBatchTimeAlone = 10ms;
+constexpr size_t kBatchThreads = 3;
 
 constexpr int kBadRequest = 400;
 constexpr int kForbidden = 403;
@@ -37,6 +43,30 @@ Result<Question> question_from(const wire::Credential& asker, std::string_view b
   if (question && asker.role != wire::Role::kOperator && !is_open_to_reader(asker.id, *question))
     return fail("{}", kOnlyReads);
   return question;
+}
+
+using Body = std::shared_future<Result<std::string>>;
+
+bool is_made(const Body& body) { return body.wait_for(0s) != std::future_status::deferred; }  // or under way
+
+// Makes the first, and then as many as are enough.
+void make_enough(std::span<const Body> bodies) {
+  const auto began = std::chrono::steady_clock::now();
+  std::atomic<size_t> next = 0;
+  std::atomic<size_t> bytes = 0;
+  const auto make_for = [&](Duration span) {
+    while (next == 0 || (bytes < kBatchBytesEnough && std::chrono::steady_clock::now() < began + span)) {
+      const size_t index = next++;
+      if (index >= bodies.size()) return;
+      if (const Result<std::string>& body = bodies[index].get()) bytes += body->size();
+    }
+  };
+  make_for(kBatchTimeAlone);
+  std::ignore = for_each_index(next < bodies.size() ? kBatchThreads : 0, kBatchThreads, [&](size_t) {
+    let_this_thread_wait_for_quota();
+    make_for(kBatchTimeEnough);
+    return Result<>();
+  });
 }
 
 }  // namespace
@@ -120,7 +150,7 @@ struct QueryServer::State {
     const Result<std::vector<Result<std::string>>> parts = decode_parts(batch);
     if (!parts) return refuse(kBadRequest, parts.error().message);
     // The writes go first and side by side, so that one sync carries them all.
-    std::vector<std::future<Result<std::string>>> bodies;
+    std::vector<Body> bodies;
     size_t write_count = 0;
     for (const Result<std::string>& part :
          std::span(*parts).first(std::min(parts->size(), kBatchQuestionsMax))) {
@@ -133,16 +163,12 @@ struct QueryServer::State {
             return question.and_then([&](const Question& each) { return body_for(each); });
           }));
     }
-    for (const auto& body : bodies) {
-      if (body.wait_for(0s) != std::future_status::deferred) body.wait();
+    for (const Body& body : bodies) {
+      if (is_made(body)) body.wait();
     }
-    const auto enough = std::chrono::steady_clock::now() + kBatchTimeEnough;
+    make_enough(bodies);
     std::string reply;
-    for (auto& body : bodies) {
-      const bool is_enough = reply.size() >= kBatchBytesEnough || std::chrono::steady_clock::now() >= enough;
-      if (is_enough && !reply.empty() && body.wait_for(0s) == std::future_status::deferred) break;
-      put_part(reply, body.get());
-    }
+    for (const Body& body : bodies | std::views::take_while(is_made)) put_part(reply, body.get());
     return {.body = std::move(reply), .type = kBodyType};
   }
 

@@ -10,7 +10,7 @@ namespace sidelink::ledger {
 namespace {
 
 constexpr int kScanStepsBetweenPauses = 10'000;  // about a thousand rows
-constexpr size_t kIdleReadersMax = 4;
+constexpr size_t kIdleReadersMax = 6;
 
 // Damage is proven only if it shows again when the same pages are read a second time.
 template <typename Work>
