@@ -83,7 +83,7 @@ class Run:
         self.report("  cores of its store", rates["ledger-store"] / 1e9)
         self.report("  writes shed or repeated a second",
                     rates["ledger_writes_shed_total"] + rates["ledger_writes_repeated_total"])
-        self.report("  cores of its workers", sum(rates[name] for name in rates if name.startswith("worker")) / 1e9)
+        self.report("  cores of its workers", rates["worker"] / 1e9)
         self.report("  memory, MB", after["memory"] / relays / 1e6)
 
     def bills(self) -> None:

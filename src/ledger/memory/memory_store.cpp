@@ -105,11 +105,13 @@ StoreOutcome MemoryStore::perform(const StoreJob& job) {
   ++disk_.commits;
   if (job.kind == StoreJob::Kind::kRemember && job.generation.value_or(generation_) == generation_)
     disk_.membership = job.membership;
+  if (job.kind == StoreJob::Kind::kSave) live_->add(job.rows, true);
   for (const Row& row : job.rows) {
-    merge(disk_.totals.try_emplace(row.key, Row{row.key}).first->second, row);
+    Row& stored = disk_.totals.try_emplace(row.key, Row{row.key}).first->second;
+    merge(stored, row);
+    if (stored != row || job.kind != StoreJob::Kind::kSave) live_->note_changed_in_tables({&stored, 1});
     sweeper_.note_written(row.key);
   }
-  if (job.kind == StoreJob::Kind::kSave) live_->add(job.rows, true);
   for (Row row : job.outbox) {
     const auto kept = disk_.outbox.find(row.key);
     const bool larger_there = kept != disk_.outbox.end() && merge(row, kept->second);

@@ -133,8 +133,8 @@ std::vector<Summary> LedgerFile::skim(std::span<const KeyRange> ranges, std::spa
   std::vector<Summary> rests;
   for (const KeyRange& range : ranges) {
     std::vector<Row> rows = live.unfolded(range);
-    std::vector<RowKey> wanted;
-    for (const Row& row : rows) wanted.push_back(leg_of(row.key).first);
+    std::vector<RowKey> wanted(rows.size());
+    std::ranges::transform(rows, wanted.begin(), [](const Row& row) { return leg_of(row.key).first; });
     for (const Row& row : legs) {
       if (range.holds(row.key)) wanted.push_back(leg_of(row.key).first);
     }
