@@ -1,8 +1,6 @@
 # The check from outside: one run of the real programs under faults, and then the same record doctored.
 sidelink_python_test(outside.promises 8 ${PROJECT_SOURCE_DIR}/tests SECONDS 600
   outside.test_promises outside.test_ledger outside.test_far_relays)
-# It excuses no stall, so it has the machine to itself.
-set_tests_properties(outside.promises PROPERTIES RUN_SERIAL ON)
 
 # Its scenes, each with its own doctoring.
 foreach(scene weeks pictures channel slews rejoins ahead lags)

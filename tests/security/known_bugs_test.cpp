@@ -78,7 +78,7 @@ TEST(KnownBugOfSecurity, AReceiverCannotSpoilTheOthersFrames) {
     const wire::PacketHeader header = wire::parse_packet(parsed.body).value();
     if (header.index != 1) return;
     Datagram own = genuine;
-    own.bytes.resize(own.bytes.size() - wire::kTagBytes);
+    own.bytes.erase(own.bytes.end() - wire::kTagBytes, own.bytes.end());
     stream_key.seal(own.bytes, parsed.header.size(), wire::kPacketHeaderBytes, wire::nonce_of(header));
     street.car(kNear).on_direct(own.bytes, street.now(), street.now());
   };
