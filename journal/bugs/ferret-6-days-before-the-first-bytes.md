@@ -1,6 +1,6 @@
 # The timer leaves the days before a fleet's first bytes open
 
-**Found by** a model that tested from outside. It is ferret-6, and is open.
+**Found by** a model that tested from outside. It is ferret-6, and has [since been fixed](../three-homes-and-missed-ends.md#the-timers-first-days).
 
 **How it showed.** After a loss past the cover, the bill of the fleet's first month exited 1 for good, though each day that had bytes was closed and sure.
 

@@ -240,22 +240,28 @@ Result<int> close(const LedgerOptions& shared, const Options& options) {
 
   warn_of_future_days(relays, today);
   if (!options.older_than) return close_and_report(relays, options, options.period, *period, shared.format);
-  std::vector<Day> days;
+  std::vector<Period> periods;
+  const auto note = [&](const DaysDue& due) {
+    periods.clear();
+    if (!due.unused.empty()) periods.push_back({due.unused.front(), due.unused.back()});
+    for (const Day day : due.days) periods.push_back({day, day});
+  };
   const Result<> listed =
       relays.lacking.go_on_without(relays.layout, relays.connect(), {}, [&](const Filter& rest) {
         return days_to_close(relays.layout, today - kOneDay * (*options.older_than + 1), relays.connect(),
                              rest.left_out)
-            .map([&](std::vector<Day> due) { days = std::move(due); });
+            .map(note);
       });
   if (!listed) return unsure(listed.error());
-  if (days.empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
-  for (const Day day : days) {
-    if (Result<int> code = close_and_report(relays, options, to_string(day), {day, day}); code != kExitOk)
+  if (periods.empty()) fmt::print(stderr, "sidelink: no day is due to be closed\n");
+  for (const auto& [first, last] : periods) {
+    const std::string name = to_string(first) + (first == last ? "" : "-to-" + to_string(last));
+    if (Result<int> code = close_and_report(relays, options, name, {first, last}); code != kExitOk)
       return code;
   }
   const int code = report_losses(relays, options);
   if (relays.lacking.shards().none()) return code;
-  return days.empty() ? unsure({relays.lacking.warning()}) : kExitFailed;
+  return periods.empty() ? unsure({relays.lacking.warning()}) : kExitFailed;
 }
 
 }  // namespace

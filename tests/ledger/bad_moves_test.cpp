@@ -79,6 +79,7 @@ struct AMissedRetirement : testing::Test {
     cut_power(city);
     cut_off(city, site(0), true);
     for (const SiteId id : later) city.links[{site(0), id}].cut = city.links[{id, site(0)}].cut = true;
+    for (const auto& [id, node] : city.nodes) before.emplace(id, node.disk);
     give_file(city, later);
     city.run_for(20s);
     ASSERT_EQ(count_entries(city, later), 1000);
@@ -92,6 +93,7 @@ struct AMissedRetirement : testing::Test {
 
   ModelCity city{3, 1};
   const std::vector<SiteId> later{site(3), site(4), site(5)};
+  std::map<SiteId, MemoryDisk> before;
 };
 
 TEST_F(AMissedRetirement, ARelayThatReturnsWithAHungDiskAfterAllItsFellowsHaveLeftStopsNoBill) {
@@ -99,19 +101,46 @@ TEST_F(AMissedRetirement, ARelayThatReturnsWithAHungDiskAfterAllItsFellowsHaveLe
   EXPECT_TRUE(count_entries(city, later));
 }
 
-TEST_F(AMissedRetirement, FellowsWhoseDisksWereReplacedAreNoWitnesses) {
-  for (const size_t i : {1, 2}) restart_empty(city, site(i));
-  return_with_a_hung_disk();
-  EXPECT_FALSE(count_entries(city, later));
-}
-
-struct KnownBugOfMoves : AMissedRetirement {};
-
-// Nobody can say that it acknowledged nothing after the end of its epoch.
-TEST_F(KnownBugOfMoves, ARelayThatReturnsWithAHungDiskAfterItsFellowsHaveStoppedStopsNoBill) {
+TEST_F(AMissedRetirement, NorIfItsFellowsHaveStopped) {
   for (const size_t i : {1, 2}) city.stop(site(i));
   return_with_a_hung_disk();
-  known_bug([&] { EXPECT_TRUE(count_entries(city, later)); });
+  EXPECT_EQ(count_entries(city, later), 1000);
+}
+
+TEST_F(AMissedRetirement, NorIfTheirDisksWereReplaced) {
+  for (const size_t i : {1, 2}) restart_empty(city, site(i));
+  return_with_a_hung_disk();
+  EXPECT_EQ(count_entries(city, later), 1000);
+}
+
+TEST_F(AMissedRetirement, NorIfTheShardsHaveMovedAgain) {
+  const std::vector<SiteId> last{site(3), site(4), site(6)};
+  city.links[{site(0), site(6)}].cut = city.links[{site(6), site(0)}].cut = true;
+  give_file(city, last);
+  city.run_for(20s);
+  ASSERT_EQ(city.newest_epoch(0).homes, last);
+  for (const size_t i : {1, 2}) city.stop(site(i));
+  return_with_a_hung_disk();
+  EXPECT_EQ(count_entries(city, last), 1000);
+}
+
+// It never stopped serving, but its fellows go back, begin the ended epoch again with it, and acknowledge.
+TEST_F(AMissedRetirement, BillsWaitForOneThatHasServedBesideFellowsWhoWentBack) {
+  city.links.clear();
+  for (const SiteId old : first_sites(3)) {
+    for (const SiteId id : later) city.links[{old, id}].cut = city.links[{id, old}].cut = true;
+  }
+  for (const size_t i : {1, 2}) {
+    city.stop(site(i));
+    city.nodes[site(i)].disk = before.at(site(i));
+    city.nodes[site(i)].file = Plan(first_sites(3));
+  }
+  for (const size_t i : {1, 2}) ASSERT_TRUE(city.start(site(i)));
+  city.run_for(10s);
+  ASSERT_TRUE(saves(city, site(0), many_entries(1100)));
+  for (const size_t i : {1, 2}) city.stop(site(i));
+  return_with_a_hung_disk();
+  EXPECT_FALSE(count_entries(city, later));
 }
 
 TEST(BadMoves, HealingPassesOverAStandInWhoseDiskIsFull) {

@@ -222,12 +222,13 @@ TEST_F(Closing, TheArchiveKeepsTheStreamsAndRestoresTheStatement) {
   ASSERT_TRUE(write_backup(folder / "open.db", [&](const RowSink& take) {
     return read_sections(layout_, {}, city_.ask(), take);
   }));
-  EXPECT_EQ(days_to_close(layout_, day(3), connect()).value(), (std::vector{day(0), day(1), day(2), day(3)}));
+  EXPECT_EQ(days_to_close(layout_, day(3), connect()).value().days,
+            (std::vector{day(0), day(1), day(2), day(3)}));
   EXPECT_THAT(close_and_archive(layout_, day(0), day(9), folder / "open.db", connect).error().message,
               HasSubstr("is not the archive"));
   EXPECT_TRUE(close_and_archive(layout_, day(0), day(9), folder / "archive.db", connect).value());
   EXPECT_FALSE(close_and_archive(layout_, day(0), day(9), folder / "archive.db", connect).value());
-  EXPECT_EQ(days_to_close(layout_, day(10), connect()).value(), std::vector{day(10)});
+  EXPECT_EQ(days_to_close(layout_, day(10), connect()).value().days, std::vector{day(10)});
   close(10, 10);
   EXPECT_EQ(lines(0, 0, {}).value().size(), 2);
   EXPECT_EQ(bill_from_backup(folder / "archive.db", {}, kBySite).value(), lines(0, 9).value());
@@ -251,9 +252,24 @@ TEST_F(Closing, AnOldDayIsDueToBeClosedOnceItHasAnAdjustment) {
     return city_.ask()(home, question);
   };
   close(0, 0);
-  EXPECT_THAT(days_to_close(layout_, day(400), ask).value(), testing::Not(testing::Contains(day(1))));
+  EXPECT_THAT(days_to_close(layout_, day(400), ask).value().days, testing::Not(testing::Contains(day(1))));
   save({count(0, Side::kCar, 10, 0)});
-  EXPECT_THAT(days_to_close(layout_, day(400), ask).value(), testing::Contains(day(1)));
+  EXPECT_THAT(days_to_close(layout_, day(400), ask).value().days, testing::Contains(day(1)));
+}
+
+TEST_F(Closing, TheDaysOfAMonthBeforeItsFirstBytesAreDueOnce) {
+  std::mutex mutex;
+  const AskSite ask = [&](SiteId home, const Question& question) {
+    const std::scoped_lock lock(mutex);
+    return city_.ask()(home, question);
+  };
+  ASSERT_EQ(to_string(day(0)), "2027-07-01");
+  save({count(3, Side::kCar, 100, 0)});
+  const DaysDue due = days_to_close(layout_, day(3), ask).value();
+  EXPECT_EQ(due.unused, (std::vector{day(0), day(1), day(2)}));
+  EXPECT_EQ(due.days, std::vector{day(3)});
+  close(0, 2);
+  EXPECT_THAT(days_to_close(layout_, day(3), ask).value().unused, testing::IsEmpty());
 }
 
 TEST_F(Closing, TheOldestOpenDayIsTheFirstWithEntriesOrWithoutItsArchive) {

@@ -1,7 +1,6 @@
 // Bugs of the ledger that are still open. The README's known issues name each.
 #include "ledger/city_steps.h"
 #include "ledger/closing_city.h"
-#include "ledger/sqlite/close.h"
 #include "support/known_bug.h"
 
 namespace sidelink::ledger {
@@ -43,16 +42,6 @@ TEST_F(KnownBug, AnEmptyLedgersBillTakesThousandsOfQuestions) {
   };
   ASSERT_TRUE(read_bill(layout_, {}, kBySite, counting));
   known_bug([&] { EXPECT_LT(questions, 1000); });
-}
-
-class KnownBugOfTheTimer : public Closing {};
-
-TEST_F(KnownBugOfTheTimer, ItClosesTheDaysOfAMonthBeforeItsFirstBytes) {
-  ASSERT_EQ(to_string(day(0)), "2027-07-01");
-  save({count(3, Side::kCar, 100, 0)});
-  const std::vector<Day> due = days_to_close(layout_, day(3), city_.ask()).value();
-  EXPECT_THAT(due, testing::Contains(day(3)));
-  known_bug([&] { EXPECT_THAT(due, testing::Contains(day(0))); });
 }
 
 }  // namespace

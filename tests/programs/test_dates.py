@@ -41,7 +41,8 @@ class DatesTest(FleetTest):
         for down, expect in ((2, 0), (1, 1)):
             self.relays[down].stop()
             self.sidelink("ledger", "close", "--older-than", "1", expect=expect)
-            self.assertEqual([file.name for file in (self.folder / "archive").iterdir()], ["2027-03-09.db"])
+            self.assertEqual(sorted(file.name for file in (self.folder / "archive").iterdir()),
+                             ["2027-03-01-to-2027-03-08.db", "2027-03-09.db"])
 
     def test_one_wrong_clock_is_reported_and_moves_no_bytes(self) -> None:
         noon = self.found_city_at_noon(datetime.date(2027, 3, 10))

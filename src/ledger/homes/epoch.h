@@ -16,6 +16,14 @@ inline constexpr EpochNumber kFirstEpoch = 1;
 // An epoch that an operator forced skips this far, to outrank any that the lost homes may have decided.
 inline constexpr EpochNumber kForcedStep = 100;
 
+// The end of an epoch that one of its homes was away for.
+struct MissedEnd {
+  EpochNumber epoch = kUnknownEpoch;
+  std::vector<SiteIncarnation> lives{};  // of its homes, as the mover had last seen them serve
+
+  friend auto operator<=>(const MissedEnd&, const MissedEnd&) = default;  // NOLINT(modernize-use-nullptr)
+};
+
 struct Epoch {
   uint64_t ledger = 0;  // the fingerprint of the first epochs' homes
   EpochNumber number = kUnknownEpoch;
@@ -23,6 +31,8 @@ struct Epoch {
   std::vector<SiteId> homes{};  // ascending
   // The lives that were filled from the epoch before. Only these need not catch up.
   std::vector<SiteIncarnation> founders{};
+  // The latest. By this, the home that was away can tell that it did not serve an epoch which had ended.
+  MissedEnd missed{};
 
   bool has(SiteId site) const { return std::ranges::count(homes, site) > 0; }
   size_t majority() const { return homes.size() / 2 + 1; }

@@ -55,7 +55,8 @@ Layout::Layout(const wire::City& city) : Layout(ids_of(city.sites), in_turn(plac
   places_ = std::make_shared<const wire::City>(wire::City{.sites = city.sites, .retired = city.retired});
 }
 
-std::vector<const wire::Site*> Layout::newcomers(Shard shard, std::span<const SiteId> homes) const {
+std::vector<const wire::Site*> Layout::newcomers(Shard shard, std::span<const SiteId> homes,
+                                                 Heard heard) const {
   const std::vector<SiteId>& planned = epochs_[shard].homes;
   std::vector<const wire::Site*> added;
   for (const SiteId site : planned) {
@@ -63,7 +64,8 @@ std::vector<const wire::Site*> Layout::newcomers(Shard shard, std::span<const Si
   }
   // Three homes cover one disk, as four do, and any three of four may catch up among themselves.
   const bool only_a_fourth = homes.size() == 3 && planned.size() == 4 && added.size() == 1;
-  if (!added.empty() && (homes.size() >= planned.size() || only_a_fourth) &&
+  const bool one_would_know = heard == Heard::kAll && homes.size() >= kSealsLeast && keeps(homes);
+  if (!added.empty() && (homes.size() >= planned.size() || only_a_fourth || one_would_know) &&
       std::ranges::includes(vital_places(*places_, planned), vital_places(*places_, homes)))
     added.clear();
   return added;

@@ -16,11 +16,6 @@ bool far_apart(uint64_t a, uint64_t b) {
          static_cast<double>(high - low) > kDisputeShare * static_cast<double>(high);
 }
 
-std::chrono::sys_days first_of_month(std::chrono::sys_days day) {
-  const std::chrono::year_month_day date(day);
-  return date.year() / date.month() / 1;
-}
-
 // Everything in a line that adds up. The order is that of stored statements.
 template <typename Line>
 auto figures_of(Line& line) {
@@ -42,6 +37,11 @@ void toggle_against_billed(BillLine& line) {
 }
 
 }  // namespace
+
+Day first_of_month(Day day) {
+  const std::chrono::year_month_day date(day);
+  return date.year() / date.month() / 1;
+}
 
 void put_figures(ByteWriter& out, BillLine line) {
   toggle_against_billed(line);

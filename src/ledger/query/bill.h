@@ -57,4 +57,6 @@ std::vector<BillLine> lines_of(const auto& entries_or_lines, const Grouping& gro
   return bill.take();
 }
 
+Day first_of_month(Day day);
+
 }  // namespace sidelink::ledger

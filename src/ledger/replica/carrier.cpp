@@ -164,12 +164,10 @@ size_t Carrier::takers_needed(Shard shard) const {
 
 // Whether the shard's present homes have all that this disk took in the ended epoch. A disk that has been
 // replaced since is no witness, whatever its site was.
-bool Carrier::has_passed_on(const SiteIncarnation& seen, Shard shard) {
-  const SiteId home = seen.site;
+bool Carrier::has_passed_on(SiteId home, Shard shard) {
   roster_.watch(home);
   if (roster_.has_revived(home, shard)) return false;
   const Epoch& epoch = context_.layout.epoch(shard);
-  if (!epoch.has(home)) return roster_.is_newest(seen) && roster_.has_handed_in(home, shard);
   return epoch.founder(home) != Incarnation{} && roster_.caught_up(home, shard) &&
          (roster_.is_newest({home, epoch.founder(home)}) || roster_.has_handed_in(home, shard));
 }
@@ -178,8 +176,8 @@ bool Carrier::has_passed_on(const SiteIncarnation& seen, Shard shard) {
 bool Carrier::only_missed_the_move(Shard shard) {
   const auto ended = context_.revived_with.find(shard);
   if (!context_.revived[shard] || ended == context_.revived_with.end()) return false;
-  const size_t witnesses = std::ranges::count_if(
-      ended->second, [&](const SiteIncarnation& seen) { return has_passed_on(seen, shard); });
+  const size_t witnesses =
+      std::ranges::count_if(ended->second, [&](SiteId home) { return has_passed_on(home, shard); });
   return 2 * witnesses >= ended->second.size();
 }
 

@@ -47,7 +47,7 @@ class Carrier {
   bool fill(const Order& order, Work& work);
   void on_copied(const PullResult& result);
   void hand_in(Shard shard);
-  bool has_passed_on(const SiteIncarnation& seen, Shard shard);
+  bool has_passed_on(SiteId home, Shard shard);
   bool only_missed_the_move(Shard shard);
   size_t takers_needed(Shard shard) const;
   void end_hand_in(Shard shard);

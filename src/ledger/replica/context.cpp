@@ -95,10 +95,23 @@ ShardSet Context::adopt(std::span<const std::pair<Shard, Epoch>> epochs) {
 std::vector<SiteIncarnation> Context::lives_seen_with(Shard shard) const {
   std::vector<SiteIncarnation> lives;
   for (const SiteId home : layout.homes(shard)) {
-    const Sighting& newest = sightings_of(home).newest;
-    lives.push_back({home, newest.shards[shard] ? newest.stamp.life : Incarnation{}});
+    const Sightings& seen = sightings_of(home);
+    const Sighting& last = seen.newest.shards[shard] ? seen.newest : seen.earlier;
+    lives.push_back({home, home == self         ? record.caught_up_in
+                           : last.shards[shard] ? last.stamp.life
+                                                : Incarnation{}});
   }
   return lives;
+}
+
+// An ended epoch is served again only by lives that its mover never saw.
+bool Context::served_only_before(const MissedEnd& end, Shard shard) const {
+  const auto was_known = [&](const SiteIncarnation& ours, const SiteIncarnation& movers) {
+    return ours.site == movers.site && (ours.site == self ? ours.incarnation == movers.incarnation
+                                                          : ours.incarnation <= movers.incarnation);
+  };
+  return end.epoch == layout.epoch(shard).number &&
+         std::ranges::equal(lives_seen_with(shard), end.lives, was_known);
 }
 
 // What was seen of the new homes was of earlier epochs. Of this one, the founders are known to hold it.
@@ -107,8 +120,9 @@ void Context::adopt(Shard shard, const Epoch& next) {
   record.outdated[shard] =
       !record.filled[shard] || next.founder(self) == Incarnation{} || (step != 1 && step != kForcedStep);
   record.owed[shard] = !next.has(self) && (record.owed[shard] || layout.is_home(self, shard));
-  if (step == 1 && record.promises.contains(shard) && !revived[shard]) record.unproven.reset(shard);
-  if (record.unproven[shard] && !revived[shard]) revived_with[shard] = lives_seen_with(shard);
+  const bool was_sealed = step == 1 && record.promises.contains(shard);
+  if (!revived[shard] && (was_sealed || served_only_before(next.missed, shard))) record.unproven.reset(shard);
+  if (record.unproven[shard] && !revived[shard]) revived_with[shard] = layout.epoch(shard).homes;
   revived[shard] = record.unproven[shard];
   record_on_disk.outdated.set(shard);
   for (DiskRecord* each : {&record, &record_on_disk}) {

@@ -56,6 +56,8 @@ class Context {
   bool ready() const { return caught_up == at_home; }
   // It owes no shard, and each life of this site that founded a present epoch ran on this file.
   bool has_handed_in() const;
+  // Its homes, each with the life that was last seen to serve it in this epoch, if any.
+  std::vector<SiteIncarnation> lives_seen_with(Shard shard) const;
   ShardSet serving() const;  // it votes and answers for these: they have caught up, and are not sealed
   // From the one at `turn` on, but retired sites last: they may have been stopped a moment ago.
   std::vector<SiteId> in_turn(std::vector<SiteId> sites, uint64_t turn) const;
@@ -115,10 +117,8 @@ class Context {
   ShardSet held_back;  // of those, the ones that a later city file shows may have moved
   // It may have served these in epochs that had ended, and their homes have yet to take in what it has.
   ShardSet revived;
-  // The homes of those epochs, each with the life that was last seen to serve in it, if any. A restart
-  // forgets them.
-  std::map<Shard, std::vector<SiteIncarnation>> revived_with;
-  bool copied = false;  // see Claim
+  std::map<Shard, std::vector<SiteId>> revived_with;  // the homes of those epochs. A restart forgets them
+  bool copied = false;                                // see Claim
   struct FirstCatchUp {
     Instant at;
     std::set<WallTime> losses;  // that the shard had by then
@@ -149,7 +149,7 @@ class Context {
 
   void read_record();
   void adopt(Shard shard, const Epoch& next);
-  std::vector<SiteIncarnation> lives_seen_with(Shard shard) const;
+  bool served_only_before(const MissedEnd& end, Shard shard) const;
   void index_layout();
   bool put_back() const;
   void note_put_back(const ShardSet& counted);

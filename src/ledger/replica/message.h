@@ -95,7 +95,7 @@ struct ListReply {
 
 // Epochs that the receiver seems to lack.
 struct News {
-  static constexpr size_t kEpochsMax = 16;
+  static constexpr size_t kEpochsMax = 9;  // of the largest, in one message
   std::vector<std::pair<Shard, Epoch>> epochs;
 };
 

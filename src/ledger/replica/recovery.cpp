@@ -351,9 +351,16 @@ std::vector<SiteId> Recovery::wanted_to_begin(Shard shard) const {
   return wanted;
 }
 
+bool Recovery::has_heard_all(Shard shard) const {
+  if (context_.caught_up[shard]) return heard_all_[shard];
+  const auto has_merged = [&](SiteId site) { return progress_[shard].has_merged(site); };
+  return !context_.record.promises.contains(shard) && std::ranges::all_of(sources_of(shard), has_merged);
+}
+
 std::vector<SiteId> Recovery::newcomers_unheard(Shard shard) const {
   std::vector<SiteId> sites;
-  std::ranges::transform(context_.plan.newcomers(shard, context_.layout.homes(shard)),
+  const auto heard = has_heard_all(shard) ? Layout::Heard::kAll : Layout::Heard::kSome;
+  std::ranges::transform(context_.plan.newcomers(shard, context_.layout.homes(shard), heard),
                          std::back_inserter(sites), &wire::Site::id);
   return roster_.yet_to_agree(sites, ShardSet().set(shard));
 }
@@ -599,6 +606,7 @@ void Recovery::finish(Shard shard) {
   const bool noted = note_start(shard);  // both read the disk at once
   if ((!context_.record.held[shard] && !has_disclaimed(shard)) || !noted) return;
   if (!context_.hold(shard)) return;
+  heard_all_[shard] = has_heard_all(shard);
   context_.caught_up.set(shard);
   loss_recorded_[shard] = progress_[shard].loss_recorded;
   progress_[shard] = {.turn = progress_[shard].turn};

@@ -131,6 +131,7 @@ class Recovery {
   bool is_remembered(Shard shard) const;
   bool is_vouched_for(Shard shard) const;
   bool seeks_every_site() const;
+  bool has_heard_all(Shard shard) const;
   std::vector<SiteId> newcomers_unheard(Shard shard) const;
   bool covers(Shard shard, const std::vector<SiteId>& newcomers) const;
   std::vector<SiteId> newcomers_awaited(Shard shard) const;
@@ -148,6 +149,7 @@ class Recovery {
   Context& context_;
   Roster& roster_;
   Puller puller_;
+  ShardSet heard_all_;         // it caught up on these from every other home, and found no seal
   ShardSet loss_recorded_;     // for the sites that are written off now
   std::vector<Shard> shards_;  // those that are at home here
   std::array<Progress, kShards> progress_;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "ledger/closing/closer.h"
+#include "ledger/query/bill.h"
 #include "ledger/query/read.h"
 #include "ledger/query/sections.h"
 #include "ledger/sqlite/archives.h"
@@ -130,8 +131,7 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last, const 
       .map([] { return true; });
 }
 
-Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask,
-                                       const ShardSet& left_out) {
+Result<DaysDue> days_to_close(const Layout& layout, Day last, const AskSite& ask, const ShardSet& left_out) {
   std::mutex mutex;
   std::set<Day> used;
   std::map<Day, size_t> shards_archived;
@@ -150,16 +150,15 @@ Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const Ask
     });
   });
   if (!read) return fail(read.error());
-  if (!used.empty()) {
-    for (Day day = std::max({*used.begin(), last - kEmptyDaysMax, kFirstPlausibleDay}); day <= last;
-         day += kOneDay)
-      used.insert(day);
-  }
-  std::vector<Day> days;
-  std::ranges::copy_if(used, std::back_inserter(days), [&](Day day) {
+  DaysDue due;
+  if (used.empty()) return due;
+  const Day first = std::max(*used.begin(), kFirstPlausibleDay);
+  for (Day day = first_of_month(first); day < first && day <= last; day += kOneDay) due.unused.push_back(day);
+  for (Day day = std::max(first, last - kEmptyDaysMax); day <= last; day += kOneDay) used.insert(day);
+  std::ranges::copy_if(used, std::back_inserter(due.days), [&](Day day) {
     return day <= last && shards_archived[day] + left_out.count() < kShards;
   });
-  return days;
+  return due;
 }
 
 }  // namespace sidelink::ledger

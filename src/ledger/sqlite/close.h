@@ -23,9 +23,15 @@ Result<bool> close_and_archive(const Layout& layout, Day first, Day last,
                                WallTime now = {}, const ShardSet& left_out = {}, const FleetMark& fleet = {},
                                const std::function<Result<>()>& vouch = {});
 
-// The days up to `last` that are still to close or archive: those with entries or adjustments, those that
-// were begun, and any of the last month that follow one of these or a closed day.
-Result<std::vector<Day>> days_to_close(const Layout& layout, Day last, const AskSite& ask,
-                                       const ShardSet& left_out = {});
+// The days up to `last` that are still to close or archive.
+struct DaysDue {
+  // Those of the fleet's first month that come before its first bytes. They are closed as one period.
+  std::vector<Day> unused;
+  // Those with entries or adjustments, those that were begun, and any of the last month that follow one of
+  // these or a closed day.
+  std::vector<Day> days;
+};
+Result<DaysDue> days_to_close(const Layout& layout, Day last, const AskSite& ask,
+                              const ShardSet& left_out = {});
 
 }  // namespace sidelink::ledger
