@@ -32,9 +32,10 @@ inline constexpr size_t kReceiversMax = 3;
 // Counts a source's frames, one by one, and wraps.
 using FrameNumber = uint32_t;
 
-// kH264 is a chain that any player can decode. kVp8Tiles is the built-in encoder's. The others
+// kH264 is a chain that any player can decode. kTiles is the built-in encoder's. The others
 // after kGenerated come only from a car's own encoder.
-enum class Codec : uint8_t { kGenerated, kVp8, kH264, kH264LongTerm, kH265, kVp9, kAv1, kOther, kVp8Tiles };
+enum class Codec : uint8_t { kGenerated, kVp8, kH264, kH264LongTerm, kH265, kVp9, kAv1, kOther, kTiles };
+// As the local API gives them. Tiles reach a program or a player as VP8, and so go by its name.
 inline constexpr std::array kCodecNames{"generated", "vp8",   "h264", "h264-long-term", "h265", "vp9",
                                         "av1",       "other", "vp8"};
 

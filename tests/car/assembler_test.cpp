@@ -113,7 +113,7 @@ TEST_F(AssemblerTest, FramesGoOnWhileAKeyFrameThatWasOnlyAskedForIsAwaited) {
 // Frame 0 is late, and with a decoder of 8 ms frame 1 must be begun 62 ms after frame 0's capture.
 struct LateFrame : AssemblerTest {
   static wire::Welcome acknowledged(wire::Welcome welcome) {
-    welcome.codec = Codec::kVp8Tiles;
+    welcome.codec = Codec::kTiles;
     return welcome;
   }
 
@@ -216,7 +216,7 @@ TEST_F(AssemblerTest, ALateReferenceIsStillHandedOverForTheFramesThatNeedIt) {
 
 TEST_F(AssemblerTest, ABacklogOfLateFramesIsNotDecodedUnlessTheyFormAChain) {
   wire::Welcome acknowledged = welcome();
-  acknowledged.codec = Codec::kVp8Tiles;
+  acknowledged.codec = Codec::kTiles;
   Assembler waking{context, CarId{1}, StreamId{1}, acknowledged, kFirst, clock};
   for (uint32_t place = 0; place < 50; ++place) {
     const Packet made = packet(place, 0, 1);

@@ -23,7 +23,7 @@ class References : public TripTest {
     Plan plan = Trip::plan();
     plan.policy->repair = repair;
     trip.emplace(plan);
-    source.codec = Codec::kVp8Tiles;
+    source.codec = Codec::kTiles;
     trip->car(kSender).start_streaming(source);
     trip->run(4s);
   }

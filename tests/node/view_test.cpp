@@ -145,7 +145,7 @@ struct KeepingScreen : Screen {
 TEST(View, OneCarsMarkingIsNotDrawnOnTheNextCarsPicture) {
   const media::PictureFormat format{{640, 368}};
   media::Road road(format);
-  ReceivedFrame whole = frame(0, {}, 1h, Codec::kVp8Tiles);
+  ReceivedFrame whole = frame(0, {}, 1h, Codec::kTiles);
   whole.bytes.clear();
   const auto take = [&](const SourceFrame& piece) { ByteWriter(whole.bytes).put_bytes(piece.bytes); };
   ASSERT_TRUE(media::TileEncoder::create({.format = format}).value()->encode(*road.read().value(), {}, take));
@@ -208,8 +208,7 @@ int show_tiles(Screen& screen, bool with_pieces) {
   for (FrameNumber n = 0; n < 6; ++n) {
     ReferenceState receivers{.key_wanted = n == 0, .newest = n - 1, .decoded = 1};
     if (n >= 4) receivers = {false, n - 1, 1, kSmallestFrameBytes, true, Narrowing::kLoss};
-    ReceivedFrame whole{
-        .codec = Codec::kVp8Tiles, .number = n, .deadline = system_now() + (n == 3 ? -1h : 1h)};
+    ReceivedFrame whole{.codec = Codec::kTiles, .number = n, .deadline = system_now() + (n == 3 ? -1h : 1h)};
     uint8_t index = 0;
     const auto take = [&](const SourceFrame& piece) {
       whole.reference = piece.reference;
@@ -258,7 +257,7 @@ TEST(View, AScreensDecoderGetsAKeyFrameWhenOurEncoderComesBackAfterAnother) {
   {
     View view(player, counters, [] {});
     for (FrameNumber n = 0; n < 3; ++n) {
-      ReceivedFrame key = frame(n, {}, 1h + 1s * n, n == 1 ? Codec::kVp8 : Codec::kVp8Tiles);
+      ReceivedFrame key = frame(n, {}, 1h + 1s * n, n == 1 ? Codec::kVp8 : Codec::kTiles);
       key.stream = StreamId{n};
       key.bytes = n == 1 ? media::lost_view_frame(Codec::kVp8, false) : Bytes{};
       const auto take = [&](const SourceFrame& piece) { ByteWriter(key.bytes).put_bytes(piece.bytes); };

@@ -122,7 +122,7 @@ class Car(FleetTest):
         output = f'watch = 1\nrtp = "127.0.0.1:{free_port()}"\ncodec = "h264"'
         receiver = self.loopback_car(2, OUTPUT + output).start()
         reason = until("it is refused", lambda: receiver.api("GET", "status")["watching"][0]["reason"])
-        self.assertRegex(reason, 'car 1 sends VP8, .* codec = "vp8"')
+        self.assertRegex(reason, 'car 1 sends the built-in encoder.s video, .* codec = "vp8"')
 
     def test_a_port_in_use_is_an_error_and_not_a_silent_share(self) -> None:
         self.found_city(cars=1)

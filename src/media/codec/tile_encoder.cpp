@@ -109,7 +109,7 @@ TileEncoder::~TileEncoder() = default;
 
 SourceInfo TileEncoder::info() const {
   const EncoderSettings& settings = state_->settings;
-  return {.codec = Codec::kVp8Tiles,
+  return {.codec = Codec::kTiles,
           .floor_bytes_per_s = floor_bytes_per_s(settings, settings.format.size),
           .nominal_bytes_per_s = settings.bitrate_mbps * 1e6 / 8,
           .keeps_true = true};

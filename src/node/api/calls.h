@@ -51,7 +51,7 @@ static_assert(SIDELINK_CODEC_OTHER == static_cast<int>(Codec::kOther) &&
 
 // The car's software never sees tiles: it gets pictures, or plain VP8.
 inline SidelinkCodec codec_of(Codec codec) {
-  return codec == Codec::kVp8Tiles ? SIDELINK_CODEC_VP8 : static_cast<SidelinkCodec>(codec);
+  return codec == Codec::kTiles ? SIDELINK_CODEC_VP8 : static_cast<SidelinkCodec>(codec);
 }
 
 inline SidelinkCoverage plain_coverage(const Coverage& coverage) {

@@ -29,7 +29,7 @@ bool decodes(const SidelinkViewer& viewer, Codec codec) {
 
 ViewerScreen::ViewerScreen(const SidelinkViewer& viewer, SidelinkPieceHandler on_piece)
     : Screen({.takes = decodes(viewer, Codec::kVp8) ? Takes::kBitstream : Takes::kPictures,
-              .codecs = (viewer.codecs | node::kAnyVp8) & ~node::bit_of(Codec::kGenerated),
+              .codecs = (viewer.codecs | node::kDrawableCodecs) & ~node::bit_of(Codec::kGenerated),
               .proof =
                   viewer.on_show != nullptr ? node::Witness::Proof::kTaken : node::Witness::Proof::kNoScreen,
               .caption = false,  // The car's software draws its own.

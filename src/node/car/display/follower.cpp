@@ -31,7 +31,7 @@ bool Follower::can_label(CarId car) const {
   if (offer == scout_.offers.end()) return car == status_.car;
   if (offer->codec == Codec::kVp8)
     return screen_->takes() != Screen::Takes::kBitstream || screen_->traits.caption;
-  return is_vp8(offer->codec) || offer->codec == Codec::kGenerated;
+  return is_drawable(offer->codec) || offer->codec == Codec::kGenerated;
 }
 
 FollowerStatus Follower::nobody(std::string_view reason, Notes notes) const {

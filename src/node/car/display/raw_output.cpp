@@ -67,7 +67,7 @@ class ReadTime {
 class RawOutput final : public Screen {
  public:
   RawOutput(std::filesystem::path path, media::PictureSize size)
-      : Screen({Takes::kPictures, kAnyVp8, Witness::Proof::kTaken}),
+      : Screen({Takes::kPictures, kDrawableCodecs, Witness::Proof::kTaken}),
         path_(std::move(path)),
         size_(size),
         task_(thread_.loop(), [this] { return cycle(); }) {

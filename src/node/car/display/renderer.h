@@ -9,7 +9,8 @@
 
 namespace sidelink::node {
 
-constexpr bool is_vp8(Codec codec) { return codec == Codec::kVp8 || codec == Codec::kVp8Tiles; }
+// Whether we decode it ourselves.
+constexpr bool is_drawable(Codec codec) { return codec == Codec::kVp8 || codec == Codec::kTiles; }
 
 class Renderer {
  public:

@@ -55,7 +55,7 @@ class RtpScreen final : public Screen {
  public:
   RtpScreen(std::unique_ptr<UdpSocket> socket, const Address& player, Codec codec, Numbering numbering)
       : Screen({.takes = Takes::kBitstream,
-                .codecs = codec == Codec::kVp8 ? kAnyVp8 : bit_of(codec),
+                .codecs = codec == Codec::kVp8 ? kDrawableCodecs : bit_of(codec),
                 .proof = Witness::Proof::kSent,
                 .regular_keys = true}),
         socket_(std::move(socket)),

@@ -32,7 +32,7 @@ inline constexpr ViewTrouble kShown = ViewTrouble::kNone;
 using Receipt = std::function<void(ViewTrouble, Instant at)>;
 
 constexpr uint32_t bit_of(Codec codec) { return 1U << static_cast<unsigned>(codec); }
-inline constexpr uint32_t kAnyVp8 = bit_of(Codec::kVp8) | bit_of(Codec::kVp8Tiles);
+inline constexpr uint32_t kDrawableCodecs = bit_of(Codec::kVp8) | bit_of(Codec::kTiles);
 
 // The virtual calls come from the view's thread.
 class Screen {

@@ -94,7 +94,7 @@ void View::explain_absence(std::string reason) {
 
 // A piece that is dropped costs only time, because its frame brings it again.
 void View::offer(ReceivedPiece piece) {
-  const bool ours = piece.codec == Codec::kVp8Tiles;
+  const bool ours = piece.codec == Codec::kTiles;
   if (!(ours ? renders(piece.codec) : screen_.traits.pieces) || dropping_ || piece_backlog_ >= kBacklogMax)
     return;
   ++piece_backlog_;
@@ -162,9 +162,9 @@ void View::annotate(Notes notes) {
 // Plain VP8 goes to a decoder beyond the screen as it is, unless it needs a caption. Tiles cannot. Only the
 // view's thread may ask about plain VP8.
 bool View::renders(Codec codec) const {
-  if (screen_.takes() == Screen::Takes::kPictures) return is_vp8(codec);
+  if (screen_.takes() == Screen::Takes::kPictures) return is_drawable(codec);
   if (screen_.takes() != Screen::Takes::kBitstream) return false;
-  return codec == Codec::kVp8Tiles ||
+  return codec == Codec::kTiles ||
          (codec == Codec::kVp8 && screen_.traits.caption && !notes_.caption.empty());
 }
 

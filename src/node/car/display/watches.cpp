@@ -12,7 +12,9 @@ constexpr Duration kJoiningMax = 500ms;
 constexpr Duration kKeyFrameJourney = 200ms;  // from asking for one to showing it
 
 std::string what_it_needs(Codec codec) {
-  if (is_vp8(codec)) return "VP8, which needs a raw output, or an RTP output with codec = \"vp8\"";
+  if (is_drawable(codec))
+    return fmt::format("{}, which needs a raw output, or an RTP output with codec = \"vp8\"",
+                       codec == Codec::kTiles ? "the built-in encoder's video" : "VP8");
   if (codec == Codec::kH264) return "H.264, which needs an RTP output with codec = \"h264\"";
   if (codec == Codec::kGenerated) return "generated frames, which can only be counted";
   return fmt::format("{} from its own encoder, which needs the library and a decoder for it",
@@ -134,7 +136,7 @@ void Watches::deliver(ReceivedFrame frame) {
   if (!frame.reference) watch.key_at = frame.deadline;
   // Tiles are encoded again for a screen that wants regular key frames, so those are made in this car.
   const bool key_due =
-      frame.codec != Codec::kVp8Tiles && frame.deadline - watch.key_at > kRegularKeyGap - kKeyFrameJourney;
+      frame.codec != Codec::kTiles && frame.deadline - watch.key_at > kRegularKeyGap - kKeyFrameJourney;
   auto account = std::make_shared<FrameAccount>(frame, outcomes_);
   Duration spent{};  // Told a frame late, which saves this thread a wake-up for each.
   for (auto& [aim, viewing] : watch.viewings) {
