@@ -26,10 +26,16 @@ void Canvas::begin(PictureSize size, Header header, const Basis& basis) {
     picture_ =
         Picture({std::max(needed.width, picture_.width()), std::max(needed.height, picture_.height())});
   first_ = {picture_.row(0, 0), picture_.row(1, 0), picture_.row(2, 0), picture_.width()};
+  row_steps_.clear();
+  begin_row(header.step);
+}
+
+void Canvas::begin_row(int step) {
+  row_steps_.push_back(step);
   for (int finer = 0; finer <= kFinerMax; ++finer)
     steps_[finer] = {
-        level_step(header.step, finer),
-        level_step(header.step * (header.key ? kKeyColourStepEighths : kColourStepEighths) / 8, finer)};
+        level_step(step, finer),
+        level_step(step * (header_.key ? kKeyColourStepEighths : kColourStepEighths) / 8, finer)};
 }
 
 inline Corner<uint8_t> Canvas::corner_of(Place place) const {
@@ -83,7 +89,7 @@ void Canvas::filter_edges(Place place) {
   const ptrdiff_t across = kAbove ? kHalf * stride : kHalf;
   constexpr int kNextAlong = kAbove ? 1 : 2;  // among the blocks
   constexpr int kNextAcross = 3 - kNextAlong;
-  const int step = std::min(header_.step, kFilteredStepMax);
+  const int step = std::min(row_steps_[place.row], kFilteredStepMax);
   const auto strong = static_cast<int16_t>(2 + step / 4);
   const auto weak = static_cast<int16_t>(1 + step / 5);
   // Each eight lines are filtered strongly if a block beside them has levels.

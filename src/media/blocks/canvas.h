@@ -12,6 +12,9 @@ class Canvas {
 
   // The pixels are then arbitrary. Memory is kept, so that tiles of many sizes share one canvas.
   void begin(PictureSize size, Header header, const Basis& basis);
+  // For each row of macroblocks after the first.
+  void begin_row(int step);
+  int step() const { return row_steps_.back(); }
 
   const Kernels& kernels() const { return *kernels_; }
   Header header() const { return header_; }
@@ -49,6 +52,7 @@ class Canvas {
   Grid grid_;
   Picture picture_;          // the tile is in its top left corner
   Corner<uint8_t> first_{};  // of that
+  std::vector<int> row_steps_;
   std::array<std::array<int, 2>, kFinerMax + 1> steps_{};
 };
 

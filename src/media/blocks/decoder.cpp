@@ -31,6 +31,7 @@ Result<> Decoder::decode(ByteView tile, PictureSize size, const Basis& basis) {
     for (int column = 0; column < grid.columns(); ++column)
       for (const int row : {0, 1}) basis.image.prefetch({column, row});
   for (Place place; place.row < grid.rows(); ++place.row) {
+    if (place.row > 0) canvas_.begin_row(code_step(reader, canvas_.step(), 0));
     for (place.column = 0; place.column < grid.columns(); ++place.column) {
       if (!header.key) basis.image.prefetch({place.column, place.row + 2});
       Macroblock block;

@@ -27,7 +27,6 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
   const Grid& grid = canvas_.grid();
   const Effort effort = effort_at(tuning.speed);
   Guard guard(canvas_, effort);
-  Chooser chooser(canvas_, source, basis, effort, guard.quantiser());
   Pixels pixels;
   Residual residual;
   for (int column = 0; column < grid.columns(); ++column) {
@@ -36,6 +35,13 @@ ByteView Encoder::encode(const Image& source, PictureSize size, const Basis& bas
       for (const int row : {0, 1}) basis.image.prefetch({column, row});
   }
   for (Place place; place.row < grid.rows(); ++place.row) {
+    if (place.row > 0) {
+      const int above = canvas_.step();
+      const int step = tuning.step_for ? tuning.step_for(place.row, writer.size()) : above;
+      canvas_.begin_row(code_step(writer, above, std::clamp(step, kStepMin, kStepMax)));
+      if (canvas_.step() != above) guard.follow_step();
+    }
+    Chooser chooser(canvas_, source, basis, effort, guard.quantiser());
     const bool guarded =
         kSide * (place.row + 1) > tuning.guarded_first && kSide * place.row < tuning.guarded_end;
     for (place.column = 0; place.column < grid.columns(); ++place.column) {

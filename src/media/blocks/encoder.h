@@ -2,6 +2,8 @@
 // predicted from any frame, and needs no frame but that.
 #pragma once
 
+#include <functional>
+
 #include "media/blocks/canvas.h"
 
 namespace sidelink::media::blocks {
@@ -12,6 +14,8 @@ struct Tuning {
   // The rows of pixels in which something small may stand. See guard.h.
   int guarded_first = 0;
   int guarded_end = INT32_MAX;
+  // If there is one, it gives the step of each row of macroblocks after the first, from the bytes so far.
+  std::function<int(int row, size_t bytes)> step_for;
 };
 
 class alignas(kThreadsApart) Encoder {

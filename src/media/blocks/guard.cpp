@@ -1,12 +1,13 @@
 #include "media/blocks/guard.h"
+#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 namespace {
 
-constexpr int kUnguardedStepMax = 24;
+const int kUnguardedStepMax = KNOB(UNG, 24);
 
-constexpr int kStress = 12;  // grey levels
-constexpr int kStressesMax = 6;
+const int kStress = KNOB(STRESS, 12);  // grey levels
+const int kStressesMax = KNOB(STRESSES, 6);
 
 // For the brightness or for the colours.
 struct Rule {
@@ -41,11 +42,15 @@ int16_t* Guard::Lines::turn_to(Place place) {
   return &errors_[kPatchHeight * stride_ + side_ * (place.column + 1)];
 }
 
-Guard::Guard(Canvas& canvas, const Effort& effort)
-    : canvas_(canvas), effort_(effort), guards_(canvas.header().step > kUnguardedStepMax) {
-  quantisers_[0].emplace(canvas, effort, 0);
-  for (int plane = 0; guards_ && plane < Picture::kPlanes; ++plane)
-    planes_[plane] = Lines(canvas.grid().columns(), plane == 0 ? kSide : kHalf);
+Guard::Guard(Canvas& canvas, const Effort& effort) : canvas_(canvas), effort_(effort) { follow_step(); }
+
+void Guard::follow_step() {
+  for (std::optional<Quantiser>& quantiser : quantisers_) quantiser.reset();
+  quantisers_[0].emplace(canvas_, effort_, 0);
+  if (guards_ || canvas_.step() <= kUnguardedStepMax) return;
+  guards_ = true;
+  for (int plane = 0; plane < Picture::kPlanes; ++plane)
+    planes_[plane] = Lines(canvas_.grid().columns(), plane == 0 ? kSide : kHalf);
 }
 
 void Guard::add_levels(const Pixels& source, Place place, const Surroundings& around, bool guarded,

@@ -16,7 +16,8 @@ class Guard {
  public:
   Guard(Canvas& canvas, const Effort& effort);
 
-  const Quantiser& quantiser() const { return *quantisers_[0]; }  // of the tile's own step
+  void follow_step();  // for when a row begins with another
+  const Quantiser& quantiser() const { return *quantisers_[0]; }  // of the row's own step
 
   // Macroblocks come in reading order. The trial's pixels become those that a decoder will get.
   void add_levels(const Pixels& source, Place place, const Surroundings& around, bool guarded, Trial& trial,
@@ -42,7 +43,7 @@ class Guard {
   Canvas& canvas_;
   const Effort& effort_;
   std::array<std::optional<Quantiser>, kFinerMax + 1> quantisers_;
-  bool guards_;  // at a fine step nothing can be lost
+  bool guards_ = false;  // at a fine step nothing can be lost
   std::array<Lines, Picture::kPlanes> planes_;
 };
 

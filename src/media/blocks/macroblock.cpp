@@ -1,10 +1,12 @@
 #include "media/blocks/macroblock.h"
+#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 
+const bool kNarrow = KNOB(NARROW, 0) > 0;
 const Kernels& best_kernels() {
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("avx2")) return kWideKernels;
+  if (!kNarrow && __builtin_cpu_supports("avx2")) return kWideKernels;
 #endif
   return kNarrowKernels;
 }

@@ -1,33 +1,35 @@
 #include "media/blocks/quantiser.h"
 
 #include "media/blocks/meter.h"
+#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 namespace {
 
-constexpr float kBitPrice = 0.12F;  // in squared steps
+const float kBitPrice = KNOB(PRICE, 0.12);  // in squared steps
 
 // These are in steps. A block's last coefficient must be over its knee, which rises with each diagonal.
 constexpr float kKnee = 0.67F;
 constexpr std::array<float, kKinds> kKneeRises{0.025F, 0.035F, 0.035F};
 constexpr float kSlope = 0.35F;
 constexpr float kSteepMax = 1.5F;
-constexpr float kFaint = 0.6F;
-constexpr float kRounding = 0.38F;  // under a half, since a larger level has more bits
-
-// Guesses at bits. A level has its sign, and makes the zeros near it dearer.
-constexpr float kLevelBits = 1.2F;
-constexpr float kLargerLevelBits = 1.5F;
-constexpr int kDearestSize = 6;
-constexpr float kEndingBits = 1.5F;
-constexpr float kEndingGroupBits = 0.85F;
-constexpr float kSmallBlockBits = 1;
+const float kLast = KNOB(LAST, 0.73);
+const float kLastRise = KNOB(LASTR, 0.02);
+const float kFaint = KNOB(FAINT, 0.6);
+const float kFaintRise = KNOB(FAINTR, 0.01);
+const float kRounding = KNOB(ROUND, 0.38);
+const float kLarge = 2;
+const float kEndingBits = KNOB(EB, 0.8);
+const float kEndingGroupBits = KNOB(EG, 0.85);
+const float kRankBits = KNOB(ZB, 0.15);
+const float kSmallBlockBits = KNOB(SB, 0);
 constexpr float kSplitBits = 4;
 constexpr float kSavingBitsMin = 0.5F;  // for a transform to be quantised at all
 
 // The errors under which a whole transform is not tried, and four small ones.
-constexpr float kErrorBitsMin = 6;
-constexpr float kDetailBitsMin = 90;
+const float kErrorBitsMin = KNOB(ERR, 6);
+const float kColourMax = KNOB(CMAX, 500), kColourBitsMin = KNOB(COL, 10);
+const float kDetailBitsMin = KNOB(DETAIL, 90);
 constexpr float kSecondSizeShareMin = 0.7F;  // of the likelier one's saving
 
 // In the pixels' own scale, which is a quarter of the coefficients'.
@@ -47,9 +49,20 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
   for (const Kind kind : {kWhole, kQuarter, kColour}) {
     const auto step = static_cast<float>(canvas.step_of(finer, kind == kColour));
     Scale& scale = scales_[kind];
-    scale.per_step = 1 / step;
-    scale.step_bits = squared_step(canvas, finer, kind) / bit_price_;
-    scale.faint = static_cast<int>(kFaint * step);
+    scale.surplus_bits = 2 * squared_step(canvas, finer, kind) / bit_price_ / step;
+    Rounding& rounding = scale.rounding;
+    for (int lane = 0; lane < kSide; ++lane) {
+      rounding.large[lane] = static_cast<int16_t>(kLarge * step);
+      rounding.bias[lane] = static_cast<int16_t>((0.5F - kRounding) * step + 0.5F);
+      rounding.per_step[lane] = static_cast<int16_t>(32768 / step + 0.5F);
+      for (int y = 0; y < kHalf / 2; ++y) {
+        const int line = y + lane / kHalf * kHalf / 2;
+        const auto diagonal = static_cast<float>(line + lane % kHalf);
+        rounding.ranks[y][lane] = kScan.ranks[kSide * line + lane % kHalf];
+        rounding.knees[y][lane] = static_cast<int16_t>(step * (kLast + kLastRise * diagonal));
+        rounding.faint[y][lane] = static_cast<int16_t>(step * (kFaint + kFaintRise * diagonal));
+      }
+    }
     for (int place = 0; place < kPairSamples; ++place) {
       const int diagonal = place / kSide + place % kHalf;
       scale.estimator.knees[place] =
@@ -60,62 +73,26 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
   }
 }
 
-// Goes back from the last coefficient that is worth a thought, and takes the cheaper of its level and zero
-// for each. Then it ends the block where that costs least, if anywhere. It gives the cost in bits, against
-// that of no levels.
-[[gnu::flatten]] float Quantiser::choose_levels(const int16_t* coefficients, const LevelChances& chances,
-                                                Kind kind, int& end, int16_t* levels) const {
-  const Scale& scale = scales_[kind];
-  const int first_end = end;
-  Crowding crowding;
-  float sum = 0;            // of the ranks so far
-  float least = kHopeless;  // what ending earlier adds to the whole sum
-  int best_end = 0;
-  for (int rank = first_end; rank > 0; --rank) {
-    const Spot spot = kScan.spots[rank];
-    const size_t crowd = crowding.at(spot.place);
-    const Chance any = chances.any[spot.region][crowd];
-    const int value = std::abs(coefficients[spot.place]);
-    const float dropped = bits_of(any, false);
-    if (value <= scale.faint) {
-      sum += dropped;
-      continue;
-    }
-    const float exact = static_cast<float>(value) * scale.per_step;
-    const int size = std::max(1, static_cast<int>(exact + kRounding));
-    const float kept = bits_of(any, true) + bits_of(chances.over_one[spot.region / 2][crowd], size > 1) +
-                       kLevelBits + kLargerLevelBits * static_cast<float>(std::min(size, kDearestSize) - 1) +
-                       scale.step_bits * static_cast<float>(size) * (static_cast<float>(size) - 2 * exact);
-    const bool keeps = (kept < dropped) | (rank == first_end);
-    const float ending =
-        kEndingBits + kEndingGroupBits * static_cast<float>(group_of(rank - 1)) - bits_of(any, true) - sum;
-    const bool ends = keeps & (ending < least);
-    least = ends ? ending : least;
-    best_end = ends ? rank : best_end;
-    sum += keeps ? kept : dropped;
-    const int level = keeps ? size : 0;
-    levels[spot.place] = static_cast<int16_t>(coefficients[spot.place] < 0 ? -level : level);
-    crowding.add(spot.place, level);
-  }
-  const float cost = least + sum;
-  end = cost + (kind == kWhole ? 0 : kSmallBlockBits) < 0 ? best_end : 0;
-  for (int rank = first_end; rank > end; --rank) levels[kScan.spots[rank].place] = 0;
-  return end > 0 ? cost : 0;
-}
-
-// A whole transform, or a pair.
+// A whole transform, or a pair. It gives the cost in bits, against that of no levels.
 float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block,
                                  Residual& residual) const {
-  canvas_.kernels().find_ends(coefficients, scales_[kind].estimator.knees, kScan.ranks.data(),
-                              &residual.ends[first]);
-  float cost = 0;
+  const Scale& scale = scales_[kind];
+  float sum = 0;
   for (int index = first; index < first + (kind == kWhole ? 1 : 2); ++index, coefficients += kHalf) {
-    if (residual.ends[index] == 0) continue;
-    cost += choose_levels(coefficients, canvas_.model().levels[is_intra(block.mode)][kind], kind,
-                          residual.ends[index], &residual.levels[first_sample_of(index)]);
-    if (residual.ends[index] > 0) block.coded |= kind == kWhole ? kBrightnessBlocks : 1U << index;
+    int16_t* const levels = &residual.levels[first_sample_of(index)];
+    const auto [end, surplus] = canvas_.kernels().round_levels(coefficients, scale.rounding, levels);
+    if (end == 0) continue;
+    const float cost = kEndingBits + kEndingGroupBits * static_cast<float>(group_of(end - 1)) +
+                       kRankBits * static_cast<float>(end) - scale.surplus_bits * static_cast<float>(surplus);
+    if (cost + (kind == kWhole ? 0 : kSmallBlockBits) >= 0) {
+      for (int y = 0; y < kHalf; ++y) clear(levels + kSide * y, sizeof *levels * kHalf);
+      continue;
+    }
+    sum += cost;
+    residual.ends[index] = end;
+    block.coded |= kind == kWhole ? kBrightnessBlocks : 1U << index;
   }
-  return cost;
+  return sum;
 }
 
 void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings& around,
@@ -133,7 +110,7 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   block.split = false;
   if (static_cast<float>(trial.error) > kErrorBitsMin * bit_price_) estimate(source, trial);
   const float whole_saving = trial.saving.value_or(0);
-  const bool colourful = transform_pair(kBlue) > kSavingBitsMin * bit_price_;
+  const bool colourful = static_cast<float>(canvas_.kernels().colour_error(&source[kColourFirst], &trial.pixels[kColourFirst]).squares) > std::min(kColourBitsMin * bit_price_, kColourMax) && transform_pair(kBlue) > kSavingBitsMin * bit_price_;
   const float split_saving = static_cast<float>(trial.error) > detail_min_
                                  ? transform_pair(0) + transform_pair(2) - kSplitBits * bit_price_
                                  : 0;
@@ -145,7 +122,6 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
 
   Macroblock coloured = block;
   coloured.finer = finer_;
-  clear(&residual.levels, sizeof residual.levels);
   const float colour_cost =
       colourful ? quantise_blocks(&pairs[kColourFirst], kColour, kBlue, coloured, residual) : 0;
   Meter least;
@@ -168,7 +144,6 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   if (!split) return;
   Residual second;
   Residual& used = whole ? second : residual;
-  if (whole) clear(&second.levels, sizeof(int16_t) * kColourFirst);
   Macroblock tried = coloured;
   float cost = 0;
   for (const int first : {0, 2})

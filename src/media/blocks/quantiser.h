@@ -50,13 +50,10 @@ class Quantiser {
   // For one kind of transform.
   struct Scale {
     Estimator estimator;
-    float per_step = 0;
-    float step_bits = 0;  // what an error of one step is worth
-    int faint = 0;        // no coefficient this small gets a level
+    Rounding rounding;
+    float surplus_bits = 0;  // what each unit of a surplus is worth
   };
 
-  float choose_levels(const int16_t* coefficients, const LevelChances& chances, Kind kind, int& end,
-                      int16_t* levels) const;
   float quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block,
                         Residual& residual) const;
 

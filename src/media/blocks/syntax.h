@@ -12,13 +12,20 @@ namespace sidelink::media::blocks {
 
 struct Header {
   bool key = false;
-  int step = 0;
+  int step = 0;  // of the first row
 };
 
 template <typename Coder>
 Header code_header(Coder& coder, Header header) {
   const bool key = coder.code_even(1, header.key) != 0;
   return {key, static_cast<int>(coder.code_even(kStepBits, header.step))};
+}
+
+// Each row of macroblocks after the first may have another step than the one above it.
+template <typename Coder>
+int code_step(Coder& coder, int above, int step) {
+  Chance kept = 62'000;
+  return coder.branch(kept, step != above) ? std::max<int>(kStepMin, coder.code_even(kStepBits, step)) : above;
 }
 
 // A count up to `most`, with a decision for each step.

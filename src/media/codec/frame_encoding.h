@@ -12,6 +12,7 @@
 #include "media/blocks/encoder.h"
 #include "media/codec/frame_planner.h"
 #include "media/codec/reference_store.h"
+#include "media/codec/row_pace.h"
 #include "media/codec/side_thread.h"
 #include "media/codec/tile_encoder.h"
 
@@ -61,12 +62,12 @@ class FrameEncoding {
 
   using LaterTry = std::shared_future<Try>;  // made by whichever thread first waits for it
 
-  double bytes_needed(size_t place, double spent) const;
+  ByteRange range_for(size_t place, double spent, int quantiser) const;
   int first_quantiser(size_t place, double spent) const;
   void reconstruct_sent_tile(size_t side);
-  Try compress(const TilePlan& tile, int quantiser);
+  Try compress(const TilePlan& tile, int quantiser, RowPace* pace = nullptr);
   Result<> await_rows(size_t place);
-  LaterTry try_later(size_t place, double spent);
+  LaterTry try_later(size_t place, double spent, double doubt);  // `spent` may prove larger by `doubt`
   Result<Try> first_try(size_t place);
   Try fit(size_t place, Try attempt);
   bool may_need_squeezing(std::span<const Try> held) const;

@@ -71,13 +71,28 @@ struct Estimator {
   int16_t steep_max = 0;
 };
 
+// How one transform's coefficients become levels. Each row has a line of its upper half, and one of its lower.
+struct alignas(32) Rounding {
+  int16_t ranks[kHalf / 2][kSide];  // in the scan
+  int16_t knees[kHalf / 2][kSide];  // it ends with the last coefficient that is over its knee
+  int16_t faint[kHalf / 2][kSide];  // one that is no larger gets no level
+  int16_t large[kSide];             // a coefficient counts for no more than this in the surplus
+  int16_t bias[kSide];              // this is taken off before it is rounded
+  int16_t per_step[kSide];          // in 32768ths
+};
+
+struct Rounded {
+  int end;      // the rank of the last level
+  int surplus;  // by how much the coefficients with levels are more than faint, in all
+};
+
 // The loop filter's limits, for the first and the second eight lines that cross an edge.
 struct EdgeLimits {
   int16_t steps[2];  // it takes out no larger step than half of this
   int16_t roughness;
 };
 
-// Pixels and coefficients are in rows of 16. Coefficients are four times those of an orthonormal DCT, and are
+// Pixels and coefficients are in rows of 16, which begin at multiples of 16 bytes. Coefficients are four times those of an orthonormal DCT, and are
 // transposed. A pair is two transforms of 8 side by side. A whole transform has only its lower 8 frequencies
 // each way, which lie where a pair's first would.
 struct Kernels {
@@ -93,6 +108,7 @@ struct Kernels {
   void (*extend_colour)(const Borders& borders, Mode mode, int16_t* pixels);
 
   Error (*brightness_error)(const int16_t* source, const int16_t* pixels);
+  Error (*colour_error)(const int16_t* source, const int16_t* pixels);
   Slopes (*find_slopes)(const int16_t* source, const int16_t* pixels);
   // These write the errors among those of the macroblocks above and to the left, in one plane or in the two
   // colours'. For the patch that ends at each sample, they give their sum. The result is the largest of
@@ -106,8 +122,7 @@ struct Kernels {
                          int16_t* out);
   int (*transform_pair)(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
                         int16_t* out);
-  // For each of a pair, the greatest rank of a coefficient that is over its knee.
-  void (*find_ends)(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int* ends);
+  Rounded (*round_levels)(const int16_t* coefficients, const Rounding& rounding, int16_t* levels);
 
   void (*add_whole)(const int16_t* levels, int step, int16_t* pixels);
   void (*add_pair)(const int16_t* levels, int step, int16_t* pixels);

@@ -34,19 +34,25 @@ inline constexpr int kParts = 2;
 using Part = int16_t __attribute__((vector_size(32 / kParts)));
 using WidePart = int32_t __attribute__((vector_size(32 / kParts)));
 
-struct Row {
-  Part parts[kParts];
+template <int kCount>
+struct Lanes {
+  Part parts[kCount];
 };
+using Row = Lanes<kParts>;
+// As much of a row as one vector holds. A kernel that needs many rows at once takes them a strip at a time, so
+// that they fit in the registers.
+using Strip = Lanes<1>;
+inline constexpr int kStripLanes = 16 / kParts;
 
-template <typename Work, typename... Rows>
-[[gnu::always_inline]] inline Row each_part(Work work, Rows... rows) {
-  Row made;
-  for (int i = 0; i < kParts; ++i) made.parts[i] = Part(work(rows.parts[i]...));
-  return made;
+template <int kCount, typename Work, typename... Others>
+[[gnu::always_inline]] inline Lanes<kCount> each_part(Work work, Lanes<kCount> row, Others... others) {
+  for (int i = 0; i < kCount; ++i) row.parts[i] = Part(work(row.parts[i], others.parts[i]...));
+  return row;
 }
 
 #define SIDELINK_PAIRWISE(name, expression)                                     \
-  inline Row name(Row first, Row second) {                                      \
+  template <int kCount>                                                         \
+  inline Lanes<kCount> name(Lanes<kCount> first, Lanes<kCount> second) {        \
     return each_part([](Part a, Part b) { return expression; }, first, second); \
   }
 
@@ -58,23 +64,31 @@ SIDELINK_PAIRWISE(operator>, (a > b))  // all ones where it holds
 SIDELINK_PAIRWISE(smaller, (a < b ? a : b))
 SIDELINK_PAIRWISE(larger, (a > b ? a : b))
 
-inline Row operator<<(Row row, int bits) {
+template <int kCount>
+inline Lanes<kCount> operator<<(Lanes<kCount> row, int bits) {
   return each_part([=](Part a) { return a << bits; }, row);
 }
-inline Row operator>>(Row row, int bits) {
+template <int kCount>
+inline Lanes<kCount> operator>>(Lanes<kCount> row, int bits) {
   return each_part([=](Part a) { return a >> bits; }, row);
 }
-inline Row all(int value) {
-  return each_part([=] { return Part{} + static_cast<int16_t>(value); });
+template <typename Made = Row>
+inline Made all(int value) {
+  return each_part([=](Part zero) { return zero + static_cast<int16_t>(value); }, Made{});
 }
-inline Row load_row(const void* from) {
-  Row row;
-  for (int i = 0; i < kParts; ++i)
-    std::memcpy(&row.parts[i], static_cast<const char*>(from) + 16 * i, sizeof(Part));
+// From a multiple of 16 bytes, so that SSE can read it within another instruction.
+template <typename Made = Row>
+inline Made load_row(const void* from) {
+  using Stored = int16_t __attribute__((vector_size(sizeof(Part)), aligned(16), may_alias));
+  Made row;
+  const auto* next = static_cast<const Stored*>(from);
+  for (Part& part : row.parts) part = *next++;
   return row;
 }
-inline void store_row(void* to, Row row) {
-  for (int i = 0; i < kParts; ++i) std::memcpy(static_cast<char*>(to) + 16 * i, &row.parts[i], sizeof(Part));
+inline Strip load_strip(const void* from) { return load_row<Strip>(from); }
+template <int kCount>
+inline void store_row(void* to, Lanes<kCount> row) {
+  for (int i = 0; i < kCount; ++i) std::memcpy(static_cast<char*>(to) + 16 * i, &row.parts[i], sizeof(Part));
 }
 
 // scaled() multiplies by a fraction of 32768, and rounds. The zips take lanes of so many bits from the two
@@ -84,14 +98,16 @@ inline void store_row(void* to, Row row) {
 #if defined(__SSSE3__)
 
 #define SIDELINK_NATIVE(name, x86, arm) SIDELINK_PAIRWISE(name, SIDELINK_X86(x86)(Native(a), Native(b)))
-inline Row magnitude(Row row) {
+template <int kCount>
+inline Lanes<kCount> magnitude(Lanes<kCount> row) {
   return each_part([](Part a) { return SIDELINK_X86(abs_epi16)(Native(a)); }, row);
 }
 
 #else
 
 #define SIDELINK_NATIVE(name, x86, arm) SIDELINK_PAIRWISE(name, arm)
-inline Row magnitude(Row row) {
+template <int kCount>
+inline Lanes<kCount> magnitude(Lanes<kCount> row) {
   return each_part([](Part a) { return vabsq_s16(a); }, row);
 }
 
@@ -125,12 +141,19 @@ inline Half load_half(const void* from) {
 }
 inline void store_half(void* to, Half half) { std::memcpy(to, &half, sizeof half); }
 
-// widened() makes sixteen bytes into lanes, and narrowed() makes them back, as nearly as it can.
+// load_halves() and store_halves() use as many of its two as a strip has room for. widened() makes sixteen bytes into lanes, and narrowed() makes them back, as nearly as it can.
 #if defined(__AVX2__)
 
 inline Row joined(Half low, Half high) { return {Part(_mm256_set_m128i(__m128i(high), __m128i(low)))}; }
 inline Half low_half(Row row) { return Half(_mm256_castsi256_si128(Native(row.parts[0]))); }
 inline Half high_half(Row row) { return Half(_mm256_extracti128_si256(Native(row.parts[0]), 1)); }
+inline Row load_anywhere(const int16_t* from) { return {Part(_mm256_loadu_si256(reinterpret_cast<const Native*>(from)))}; }
+inline Strip load_halves(const void* low, const void* high) { return joined(load_half(low), load_half(high)); }
+inline void store_halves(void* low, void* high, Strip strip) {
+  store_half(low, low_half(strip));
+  store_half(high, high_half(strip));
+}
+inline Strip repeated(Half half) { return joined(half, half); }
 inline Row widened(Half bytes) { return {Part(_mm256_cvtepu8_epi16(__m128i(bytes)))}; }
 
 #else
@@ -138,6 +161,10 @@ inline Row widened(Half bytes) { return {Part(_mm256_cvtepu8_epi16(__m128i(bytes
 inline Row joined(Half low, Half high) { return {low, high}; }
 inline Half low_half(Row row) { return row.parts[0]; }
 inline Half high_half(Row row) { return row.parts[1]; }
+inline Row load_anywhere(const int16_t* from) { return {load_half(from), load_half(from + 8)}; }
+inline Strip load_halves(const void* low, const void* /*high*/) { return {load_half(low)}; }
+inline void store_halves(void* low, void* /*high*/, Strip strip) { store_half(low, strip.parts[0]); }
+inline Strip repeated(Half half) { return {half}; }
 inline Row widened(Half bytes) {
   using Bytes16 = uint8_t __attribute__((vector_size(16)));
   const auto a = Bytes16(bytes);
@@ -174,12 +201,18 @@ inline void store_pixels(uint8_t* low, uint8_t* high, Row row) {
 }
 
 // Divides by a power of 2, and rounds.
-inline Row shrunk(Row row, int bits) { return scaled(row, all(32768 >> bits)); }
+template <int kCount>
+inline Lanes<kCount> shrunk(Lanes<kCount> row, int bits) { return scaled(row, all<Lanes<kCount>>(32768 >> bits)); }
 inline Row within(Row row, Row limit) { return larger(smaller(row, limit), Row{} - limit); }
 
 // Of lanes of 32 bits.
-inline int total_32(Row row) {
-  HalfOf32 sums = HalfOf32(low_half(row)) + HalfOf32(high_half(row));
+template <int kCount>
+inline int total_32(Lanes<kCount> row) {
+  auto sums = HalfOf32{};
+  if constexpr (kCount == kParts)
+    sums = HalfOf32(low_half(row)) + HalfOf32(high_half(row));
+  else
+    sums = HalfOf32(row.parts[0]);
   sums += __builtin_shufflevector(sums, sums, 2, 3, 0, 1);
   return sums[0] + sums[1];
 }
@@ -192,9 +225,10 @@ template <typename Work>
 }
 
 // Transposes the two squares of 8 by 8 that lie side by side in eight rows.
-[[gnu::always_inline]] inline void transpose_halves(Row* rows) {
-  Row pairs[8];
-  Row fours[8];
+template <int kCount>
+[[gnu::always_inline]] inline void transpose_halves(Lanes<kCount>* rows) {
+  Lanes<kCount> pairs[8];
+  Lanes<kCount> fours[8];
   for (int i = 0; i < 4; ++i) {
     pairs[i] = zip_low_16(rows[2 * i], rows[2 * i + 1]);
     pairs[4 + i] = zip_high_16(rows[2 * i], rows[2 * i + 1]);

@@ -7,15 +7,17 @@
 namespace sidelink::media::blocks {
 namespace {
 
-[[gnu::always_inline]] inline Row error_in_row(const int16_t* source, const int16_t* pixels, int y) {
-  return load_row(source + kSide * y) - load_row(pixels + kSide * y);
+template <typename Made = Row>
+[[gnu::always_inline]] inline Made error_in_row(const int16_t* source, const int16_t* pixels, int y) {
+  return load_row<Made>(source + kSide * y) - load_row<Made>(pixels + kSide * y);
 }
 
-inline Error brightness_error(const int16_t* source, const int16_t* pixels) {
+template <int kRows>
+Error error_of(const int16_t* source, const int16_t* pixels) {
   Row squares{};
   Row sums{};
 #pragma GCC unroll 16
-  for (int y = 0; y < kSide; ++y) {
+  for (int y = 0; y < kRows; ++y) {
     const Row error = error_in_row(source, pixels, y);
     squares = add_32(squares, products(error, error));
     sums = sums + error;
@@ -30,7 +32,7 @@ inline Slopes find_slopes(const int16_t* source, const int16_t* pixels) {
 #pragma GCC unroll 2
   for (int y = 1; y < kSide - 1; ++y) {
     const int16_t* const row = source + kSide * y;
-    const Row right = (load_row(row + 1) - load_row(row - 1)) & inner;
+    const Row right = (load_anywhere(row + 1) - load_anywhere(row - 1)) & inner;
     const Row down = (load_row(row + kSide) - load_row(row - kSide)) & inner;
     const Row error = error_in_row(source, pixels, y);
     const Row terms[5]{products(right, right), products(right, down), products(down, down),
@@ -60,7 +62,7 @@ int sum_patches(const int16_t* source, const int16_t* pixels, const ErrorPlanes&
     const int last = y - kHeight + 1;
     for (ptrdiff_t back = 0, at = last * stride; back < kPatchWidth; ++back, --at)
       lines[y] = lines[y] +
-                 (kRows == kSide ? load_row(low + at) : joined(load_half(low + at), load_half(high + at)));
+                 (kRows == kSide ? load_anywhere(low + at) : joined(load_half(low + at), load_half(high + at)));
     sum = sum + lines[y];
     if (last < 0) continue;
     store_row(sums + kSide * last, sum);

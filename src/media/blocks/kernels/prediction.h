@@ -29,32 +29,34 @@ inline constexpr int8_t kTaps[2][4][4]{{{0, 64, 0, 0}, {-6, 56, 16, -2}, {-6, 38
                                        {{11, 42, 11, 0}, {5, 39, 20, 0}, {1, 31, 31, 1}, {0, 20, 39, 5}}};
 
 // For pick(): each pixel of a half with the next one, from so many pixels on.
-inline Row neighbours(int first) {
+inline Half neighbours(int first) {
   constexpr Half kFirst{0x100, 0x201, 0x302, 0x403, 0x504, 0x605, 0x706, 0x807};
-  const Half places = kFirst + static_cast<int16_t>(0x101 * first);
-  return joined(places, places);
+  return kFirst + static_cast<int16_t>(0x101 * first);
 }
 
 // A sharp one may overshoot the range of a pixel a little. That is cut off when it is put.
 inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
                             int16_t* pixels) {
   const int8_t* const across = kTaps[smooth][right];
-  const Row weights[2]{all((across[0] & 255) + 256 * across[1]), all((across[2] & 255) + 256 * across[3])};
-  auto next = [&, row = first - stride - 1]() mutable {
-    const Row bytes = joined(load_half(row), load_half(row + kHalf));
-    row += stride;
-    return weigh(pick(bytes, neighbours(0)), weights[0]) + weigh(pick(bytes, neighbours(2)), weights[1]);
-  };
-  Row taps[4];
-  for (int tap = 0; tap < 4; ++tap) taps[tap] = all(256 * kTaps[smooth][down][tap]);
-  Row rows[4];
-  for (int y = 0; y < 3; ++y) rows[y] = next();
+  const Strip weights[2]{all<Strip>((across[0] & 255) + 256 * across[1]), all<Strip>((across[2] & 255) + 256 * across[3])};
+  Strip taps[4];
+  for (int tap = 0; tap < 4; ++tap) taps[tap] = all<Strip>(256 * kTaps[smooth][down][tap]);
+#pragma GCC unroll 1
+  for (int x = 0; x < kSide; x += kStripLanes) {
+    auto next = [&, row = first + x - stride - 1]() mutable {
+      const Strip bytes = load_halves(row, row + kHalf);
+      row += stride;
+      return weigh(pick(bytes, repeated(neighbours(0))), weights[0]) + weigh(pick(bytes, repeated(neighbours(2))), weights[1]);
+    };
+    Strip rows[4];
+    for (int y = 0; y < 3; ++y) rows[y] = next();
 #pragma GCC unroll 16
-  for (int y = 0; y < kSide; ++y) {
-    rows[(y + 3) % 4] = next();
-    Row sum{};
-    for (int tap = 0; tap < 4; ++tap) sum = sum + scaled(rows[(y + tap) % 4], taps[tap]);
-    store_row(pixels + kSide * y, shrunk(sum, 5));
+    for (int y = 0; y < kSide; ++y) {
+      rows[(y + 3) % 4] = next();
+      Strip sum{};
+      for (int tap = 0; tap < 4; ++tap) sum = sum + scaled(rows[(y + tap) % 4], taps[tap]);
+      store_row(pixels + kSide * y + x, shrunk(sum, 5));
+    }
   }
 }
 
@@ -62,7 +64,7 @@ inline void move_colour(const uint8_t* blue, const uint8_t* red, ptrdiff_t strid
                         int16_t* pixels) {
   const Row weights = all(64 - 8 * right + 256 * 8 * right);
   const auto across = [&](int y) {
-    return weigh(pick(joined(load_half(blue + y * stride), load_half(red + y * stride)), neighbours(0)),
+    return weigh(pick(joined(load_half(blue + y * stride), load_half(red + y * stride)), joined(neighbours(0), neighbours(0))),
                  weights);
   };
   Row upper = across(0);

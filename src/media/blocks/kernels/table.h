@@ -1,7 +1,13 @@
 // The kernels, for whichever vectors the including file is compiled for.
 #pragma once
 
+// GCC would reorder the long sums, and so keep more terms at hand than there are registers.
+#if !defined(__clang__)
+#pragma GCC optimize("no-tree-reassoc", "no-tree-ter")
+#endif
+
 #include "media/blocks/kernels/edge.h"
+#include "media/blocks/kernels/levels.h"
 #include "media/blocks/kernels/measures.h"
 #include "media/blocks/kernels/prediction.h"
 #include "media/blocks/kernels/transform.h"
@@ -15,13 +21,14 @@ inline constexpr Kernels kTable{.fetch = fetch,
                                 .move_colour = move_colour,
                                 .extend_brightness = extend<kSide>,
                                 .extend_colour = extend<kHalf>,
-                                .brightness_error = brightness_error,
+                                .brightness_error = error_of<kSide>,
+.colour_error = error_of<kHalf>,
                                 .find_slopes = find_slopes,
                                 .sum_patches = sum_patches<kSide, kPatchHeight>,
                                 .sum_colour_patches = sum_patches<kHalf, kColourPatchHeight>,
                                 .transform_whole = transform_whole,
                                 .transform_pair = transform_pair,
-                                .find_ends = find_ends,
+                                .round_levels = round_levels,
                                 .add_whole = add_whole,
                                 .add_pair = add_pair,
                                 .filter_above = filter_above,

@@ -39,30 +39,30 @@ struct Weights {
   return *hidden;
 }
 
-[[gnu::always_inline]] inline Row times_cosine(Row row, int angle) {
-  return scaled(row, load_row(weights().cosines[angle % 64]));
+[[gnu::always_inline]] inline Strip times_cosine(Strip row, int angle) {
+  return scaled(row, load_strip(weights().cosines[angle % 64]));
 }
 
 // The weight of that sample in that odd frequency, which is counted among the odd ones.
 template <int kLength>
-[[gnu::always_inline]] inline Row odd_term(Row row, int sample, int frequency) {
+[[gnu::always_inline]] inline Strip odd_term(Strip row, int sample, int frequency) {
   return times_cosine(row, (2 * sample + 1) * (2 * frequency + 1) * kSide / kLength);
 }
 
 // Both directions go down the columns, and multiply an orthonormal result by the root of half the length.
 // Only the first `kUsed` frequencies are made.
 template <int kLength, int kUsed = kLength>
-[[gnu::always_inline]] inline void dct(const Row* in, Row* out) {
+[[gnu::always_inline]] inline void dct(const Strip* in, Strip* out) {
   constexpr int kApart = kLength / 2;
   if constexpr (kLength == 2) {
-    const Row first = times_cosine(in[0], 8);
-    const Row second = times_cosine(in[1], 8);
+    const Strip first = times_cosine(in[0], 8);
+    const Strip second = times_cosine(in[1], 8);
     out[0] = first + second;
     out[1] = first - second;
   } else {
-    Row sums[kApart];
-    Row differences[kApart];
-    Row even[kApart];
+    Strip sums[kApart];
+    Strip differences[kApart];
+    Strip even[kApart];
 #pragma GCC unroll 8
     for (int n = 0; n < kApart; ++n) {
       sums[n] = in[n] + in[kLength - 1 - n];
@@ -71,7 +71,7 @@ template <int kLength, int kUsed = kLength>
     dct<kApart, kUsed / 2>(sums, even);
 #pragma GCC unroll 8
     for (int k = 0; k < kUsed / 2; ++k) {
-      Row odd{};
+      Strip odd{};
 #pragma GCC unroll 8
       for (int n = 0; n < kApart; ++n) odd = odd + odd_term<kLength>(differences[n], n, k);
       out[2 * k] = even[k];
@@ -82,17 +82,17 @@ template <int kLength, int kUsed = kLength>
 
 // Only the first `kUsed` frequencies are read.
 template <int kLength, int kUsed = kLength>
-[[gnu::always_inline]] inline void inverse_dct(const Row* in, Row* out) {
+[[gnu::always_inline]] inline void inverse_dct(const Strip* in, Strip* out) {
   constexpr int kApart = kLength / 2;
   if constexpr (kLength == 2) {
-    const Row first = times_cosine(in[0], 8);
-    const Row second = kUsed > 1 ? times_cosine(in[1], 8) : Row{};
+    const Strip first = times_cosine(in[0], 8);
+    const Strip second = kUsed > 1 ? times_cosine(in[1], 8) : Strip{};
     out[0] = first + second;
     out[1] = first - second;
   } else {
-    Row lower[kApart];
-    Row odd[kApart];
-    Row even[kApart];
+    Strip lower[kApart];
+    Strip odd[kApart];
+    Strip even[kApart];
 #pragma GCC unroll 8
     for (int k = 0; k < kUsed / 2; ++k) {
       lower[k] = in[2 * k];
@@ -101,7 +101,7 @@ template <int kLength, int kUsed = kLength>
     inverse_dct<kApart, kUsed / 2>(lower, even);
 #pragma GCC unroll 8
     for (int n = 0; n < kApart; ++n) {
-      Row sum{};
+      Strip sum{};
 #pragma GCC unroll 8
       for (int k = 0; k < kUsed / 2; ++k) sum = sum + odd_term<kLength>(odd[k], n, k);
       out[n] = even[n] + sum;
@@ -111,101 +111,108 @@ template <int kLength, int kUsed = kLength>
 }
 
 // In lanes of 32 bits.
-[[gnu::always_inline]] inline Row saving(Row coefficients, Row knees, const Estimator& estimator) {
-  const Row size = magnitude(coefficients);
-  const Row beyond = size - smaller(size, knees);
-  const Row costly = smaller(beyond, all(estimator.steep_max) + (beyond >> 2));
-  return add_32(products(beyond, size + knees), products(costly, all(-estimator.slope)));
+[[gnu::always_inline]] inline Strip saving(Strip coefficients, Strip knees, const Estimator& estimator) {
+  const Strip size = magnitude(coefficients);
+  const Strip beyond = size - smaller(size, knees);
+  const Strip costly = smaller(beyond, all<Strip>(estimator.steep_max) + (beyond >> 2));
+  return add_32(products(beyond, size + knees), products(costly, all<Strip>(-estimator.slope)));
 }
 
 inline int transform_whole(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
                            int16_t* out) {
-  Row rows[kSide];
+  Row turned[kHalf];
+#pragma GCC unroll 2
+  for (int part = 0; part < kParts; ++part) {
+    Strip rows[kSide];
 #pragma GCC unroll 16
-  for (int y = 0; y < kSide; ++y) rows[y] = error_in_row(source, pixels, y) << 2;
-  dct<kSide, kHalf>(rows, rows);
+    for (int y = 0; y < kSide; ++y) rows[y] = error_in_row<Strip>(source + kHalf * part, pixels + kHalf * part, y) << 2;
+    dct<kSide, kHalf>(rows, rows);
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y) rows[y] = shrunk(rows[y], 3);
-  transpose_halves(rows);
+    for (int y = 0; y < kHalf; ++y) rows[y] = shrunk(rows[y], 3);
+    transpose_halves(rows);
+#pragma GCC unroll 8
+    for (int y = 0; y < kHalf; ++y) turned[y].parts[part] = rows[y].parts[0];
+  }
   // Only eight lanes are left. So one half takes the sums that give even frequencies, and the other the
   // differences that give odd ones.
   Row folded[kHalf];
 #pragma GCC unroll 8
   for (int n = 0; n < kHalf; ++n) {
-    const Half near = low_half(rows[n]);
-    const Half far = high_half(rows[kHalf - 1 - n]);
+    const Half near = low_half(turned[n]);
+    const Half far = high_half(turned[kHalf - 1 - n]);
     folded[n] = joined(near + far, near - far);
   }
-  Row savings{};
+  Strip savings{};
+#pragma GCC unroll 2
+  for (int part = 0; part < kParts; ++part) {
 #pragma GCC unroll 4
-  for (int k = 0; k < kHalf / 2; ++k) {
-    Row two{};
+    for (int k = 0; k < kHalf / 2; ++k) {
+      Strip made{};
 #pragma GCC unroll 8
-    for (int n = 0; n < kHalf; ++n) two = two + scaled(folded[n], load_row(weights().folded[k][n]));
-    const int at = 2 * kSide * k;
-    store_row(out + at, two);
-    store_row(out + at + kSide, joined(high_half(two), high_half(two)));
-    const Row knees = joined(load_half(estimator.knees + at), load_half(estimator.knees + at + kSide));
-    savings = add_32(savings, saving(two, knees, estimator));
+      for (int n = 0; n < kHalf; ++n) made = made + scaled(Strip{folded[n].parts[part]}, load_strip(weights().folded[k][n] + kHalf * part));
+      const int at = kSide * (2 * k + part);
+      store_halves(out + at, out + at + kSide, made);
+      savings = add_32(savings, saving(made, load_halves(estimator.knees + at, estimator.knees + at + kSide), estimator));
+    }
   }
   return total_32(savings);
 }
 
 inline int transform_pair(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
                           int16_t* out) {
-  Row rows[kHalf];
+  Strip savings{};
+#pragma GCC unroll 1
+  for (int x = 0; x < kSide; x += kStripLanes) {
+    Strip rows[kHalf];
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y) rows[y] = error_in_row(source, pixels, y);
-  dct<kHalf>(rows, rows);
-  transpose_halves(rows);
-  dct<kHalf>(rows, rows);
-  Row savings{};
+    for (int y = 0; y < kHalf; ++y) rows[y] = error_in_row<Strip>(source + x, pixels + x, y);
+    dct<kHalf>(rows, rows);
+    transpose_halves(rows);
+    dct<kHalf>(rows, rows);
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y)
-    savings = add_32(savings, saving(rows[y], load_row(estimator.knees + kSide * y), estimator));
+    for (int y = 0; y < kHalf; ++y)
+      savings = add_32(savings, saving(rows[y], load_strip(estimator.knees + kSide * y), estimator));
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y) store_row(out + kSide * y, rows[y]);
+    for (int y = 0; y < kHalf; ++y) store_row(out + kSide * y + x, rows[y]);
+  }
   return total_32(savings);
-}
-
-inline void find_ends(const int16_t* coefficients, const int16_t* knees, const int16_t* ranks, int* ends) {
-  Row last{};
-  for (int at = 0; at < kPairSamples; at += kSide)
-    last =
-        larger(last, (magnitude(load_row(coefficients + at)) > load_row(knees + at)) & load_row(ranks + at));
-  last = across_halves(last, [](Row a, Row b) { return larger(a, b); });
-  ends[0] = low_half(last)[0];
-  ends[1] = high_half(last)[0];
 }
 
 // The rows are 32 times the residual.
 template <int kLength>
-[[gnu::always_inline]] inline void add_rows(const Row* rows, int16_t* pixels) {
+[[gnu::always_inline]] inline void add_rows(const Strip* rows, int16_t* pixels) {
 #pragma GCC unroll 16
   for (int y = 0; y < kLength; ++y)
-    store_row(pixels + kSide * y, load_row(pixels + kSide * y) + shrunk(rows[y], 5));
+    store_row(pixels + kSide * y, load_strip(pixels + kSide * y) + shrunk(rows[y], 5));
 }
 
 inline void add_whole(const int16_t* levels, int step, int16_t* pixels) {
-  Row rows[kSide];
+  Strip turned[kSide];
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y) rows[y] = load_row(levels + kSide * y) * all(step);
-  inverse_dct<kSide, kHalf>(rows, rows);
+  for (int y = 0; y < kHalf; ++y) turned[y] = load_strip(levels + kSide * y) * all<Strip>(step);
+  inverse_dct<kSide, kHalf>(turned, turned);
+#pragma GCC unroll 1
+  for (int x = 0; x < kSide; x += kStripLanes) {
+    Strip rows[kSide];
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y) rows[y] = joined(low_half(rows[y]), low_half(rows[kHalf + y]));
-  transpose_halves(rows);
-  inverse_dct<kSide, kHalf>(rows, rows);
-  add_rows<kSide>(rows, pixels);
+    for (int y = 0; y < kHalf; ++y) rows[y] = load_halves(&turned[x + y], &turned[kHalf + y]);
+    transpose_halves(rows);
+    inverse_dct<kSide, kHalf>(rows, rows);
+    add_rows<kSide>(rows, pixels + x);
+  }
 }
 
 inline void add_pair(const int16_t* levels, int step, int16_t* pixels) {
-  Row rows[kHalf];
+#pragma GCC unroll 1
+  for (int x = 0; x < kSide; x += kStripLanes) {
+    Strip rows[kHalf];
 #pragma GCC unroll 8
-  for (int y = 0; y < kHalf; ++y) rows[y] = load_row(levels + kSide * y) * all(2 * step);
-  inverse_dct<kHalf>(rows, rows);
-  transpose_halves(rows);
-  inverse_dct<kHalf>(rows, rows);
-  add_rows<kHalf>(rows, pixels);
+    for (int y = 0; y < kHalf; ++y) rows[y] = load_strip(levels + kSide * y + x) * all<Strip>(2 * step);
+    inverse_dct<kHalf>(rows, rows);
+    transpose_halves(rows);
+    inverse_dct<kHalf>(rows, rows);
+    add_rows<kHalf>(rows, pixels + x);
+  }
 }
 
 }  // namespace
