@@ -63,7 +63,8 @@ TEST(Blocks, EncodersAndDecodersOfEveryWidthAgreeOnBytesAndPixels) {
       scale(*road->read().value(), picture);
       picture = hard_picture(picture, n, entropy);
       const Basis& basis = chain.basis(n % 19 == 0);
-      const Tuning tuning{kSteps[n * 27 % 65 % kSteps.size()], 4 + n % 13};
+      Tuning tuning{kSteps[n * 27 % 65 % kSteps.size()], 4 + n % 13};
+      if (n % 2 == 0) tuning.step_for = [&](int row, size_t) { return tuning.step * (3 - row / 2 % 3) / 3; };
       const ByteView tile = best.encode(Image(picture), size, basis, tuning);
       ASSERT_TRUE(std::ranges::equal(tile, narrow.encode(Image(picture), size, basis, tuning)));
       const Picture built = picture_of(best.reconstruct(), size);
@@ -88,6 +89,9 @@ class WildTiles {
         size, code_header(writer, {!basis.image.exists(), kStepMin + below(kStepMax - 1) / (1 + below(20))}),
         basis);
     for (Place place; place.row < canvas_.grid().rows(); ++place.row) {
+      if (place.row > 0)
+        canvas_.begin_row(
+            code_step(writer, canvas_.step(), below(2) == 0 ? canvas_.step() : below(kStepMax + 1)));
       for (place.column = 0; place.column < canvas_.grid().columns(); ++place.column) {
         const Surroundings around = canvas_.surroundings(basis, place);
         Macroblock block = prediction(around);
@@ -329,21 +333,23 @@ TEST(Blocks, TheTransformsAreDctsEvenOfTheLargestErrors) {
 // It is 4 by 7 pixels, and takes every place among four macroblocks. Then it goes.
 TEST(Blocks, AFarMotorcycleShowsAndGoesAtTheCoarsestStepWhereverItStands) {
   constexpr PictureSize kSize{64, 64};
-  constexpr Tuning kCoarsest{177};
   Picture empty(kSize);
   std::ranges::fill(empty.bytes(), 100);
   Encoder encoder;
-  for (int n = 0; n < 2 * kSide * kSide; ++n) {
+  for (int n = 0; n < 4 * kSide * kSide; ++n) {
     const auto each_pixel = [&](auto use) {
       for (int i = 0; i < 28; ++i) use(22 + n % kSide + i % 4, 20 + n / kSide % kSide + i / 4);
     };
+    // Half of the tiles begin at a step that needs no guard.
+    const Tuning coarsest{.step = n < 2 * kSide * kSide ? 177 : 10,
+                          .step_for = [](int, size_t) { return 177; }};
     Picture painted = empty;
-    const int contrast = n < kSide * kSide ? 40 : -40;
+    const int contrast = n / (kSide * kSide) % 2 == 0 ? 40 : -40;
     each_pixel([&](int x, int y) { painted.row(0, y)[x] += contrast; });
     Chain chain(kSize);
     for (const bool first : {true, false, false}) {
       for (const Picture* picture : {&painted, &empty}) {
-        encoder.encode(Image(*picture), kSize, chain.basis(first && picture == &painted), kCoarsest);
+        encoder.encode(Image(*picture), kSize, chain.basis(first && picture == &painted), coarsest);
         const Picture& shown = chain.keep(encoder.reconstruct());
         double seen = 0;
         each_pixel([&](int x, int y) { seen += (shown.row(0, y)[x] - 100) / 28.0; });

@@ -320,6 +320,25 @@ TEST(TileEncoder, NoFrameIsOverItsLimitIfATruePictureFitsUnderIt) {
   EXPECT_GT(near_the_limit, 30);
 }
 
+// The grain comes and goes, so that the band's size cannot be foreseen.
+TEST(TileEncoder, ASmallFrameKeepsItsLimitWithoutBeingEncodedAgain) {
+  SeededEntropy entropy(1);
+  const auto pictures = road({});
+  TiledStream stream({});
+  stream.horizon = Horizon{0.5, 0.52};
+  int retried = 0;
+  size_t bytes = 0;
+  for (int n = 0; n < 100; ++n) {
+    const Picture picture = spoilt(rolled(*pictures->read().value(), n % 3 * 40, 0), 1, n % 5 * 3, entropy);
+    const EncodedFrame frame = send(stream, picture, kSmallestFrameBytes).encoded;
+    EXPECT_LE(frame.bytes, kSmallestFrameBytes) << n;
+    retried += frame.retries > 0 ? 1 : 0;
+    bytes += frame.bytes;
+  }
+  EXPECT_LE(retried, 3);
+  EXPECT_GT(bytes, 75 * kSmallestFrameBytes);
+}
+
 TEST(TileEncoder, APictureThatIsTooHardIsReducedOrLargerButNeverCoarser) {
   SeededEntropy entropy(1);
   const auto pictures = road(kSmall);

@@ -1,7 +1,6 @@
 #include "media/blocks/chooser.h"
 
 #include <cmath>
-#include "media/blocks/knob.h"
 
 #include "media/blocks/meter.h"
 #include "media/blocks/motion_search.h"
@@ -9,29 +8,28 @@
 namespace sidelink::media::blocks {
 namespace {
 
-const float kMeanBits = KNOB(MEAN, 8);
-const float kSmoothCost = KNOB(SC, 0), kStill = KNOB(STILL, 0), kModeWeight = KNOB(MW, 1);  // for the one level that mends a prediction's mean
+constexpr float kMeanBits = 8;  // for the one level that mends a prediction's mean
 
 // Each kind of search is made only if the best prediction costs more than so many bits.
-const float kIntraBitsMin = KNOB(INTRA, 6);
-const float kInheritedBitsMin = KNOB(INH, 20);
-const float kSmoothBitsMin = KNOB(SMO, 40);
-const float kSlopesBitsMin = KNOB(SLO, 35);
+constexpr float kIntraBitsMin = 6;
+constexpr float kInheritedBitsMin = 20;
+constexpr float kSmoothBitsMin = 40;
+constexpr float kSlopesBitsMin = 35;
 constexpr float kLoneIntraBitsMin =
     60;  // among neighbours that are not intra, but for every other macroblock
-const float kFarBitsMin = KNOB(FAR, 70);
+constexpr float kFarBitsMin = 70;
 // And more than this share of the cheaper neighbour's, which is mostly the sensor's noise.
 constexpr float kInheritedShareMin = 0.8F;
 constexpr float kSlopesShareMin = 0.9F;
 constexpr float kFarShareMin = 1.5F;
 
 // What a step along the slopes must gain, from an inherited motion and from one that is already paid for.
-const float kFirstMoveBits = KNOB(MOVE, 6);
+constexpr float kFirstMoveBits = 6;
 constexpr float kNextMoveBits = 2;
 constexpr float kFarMoveCost = 1.5F;  // in absolute error, as a share of the root of a bit's price
 
 // A rough cost misjudges an intra prediction, whose error is smooth. Up to this factor, a transform decides.
-const float kIntraDoubt = KNOB(DOUBT, 2);
+constexpr float kIntraDoubt = 2;
 
 }  // namespace
 
@@ -52,7 +50,7 @@ Chooser::Chooser(Canvas& canvas, const Image& image, const Basis& basis, const E
   Meter meter;
   code_prediction(meter, canvas_.model(), *around_, block);
   trial.block = block;
-  trial.mode_cost = (kModeWeight * meter.bits + (smooth ? kSmoothCost : 0)) * bit_price_;
+  trial.mode_cost = meter.bits * bit_price_;
   if (trial.mode_cost >= best_->rough_cost) return false;
   if (is_intra(mode))
     kernels_.extend_brightness(borders_, mode, trial.pixels.data());
@@ -118,7 +116,7 @@ void Chooser::refine() {
 
 void Chooser::choose_motion() {
   const Surroundings& around = *around_;
-  const bool smooth = (place_.column > 0 ? around.left.smooth : around.above.smooth) && !(kStill == 1 && around.candidates.motions[0] == Motion{});
+  const bool smooth = place_.column > 0 ? around.left.smooth : around.above.smooth;
   const float usual = effort_.trust * bit_price_ *
                       static_cast<float>(std::min(around.left.rough_bits, around.above.rough_bits));
   for (int index = 0; index < around.candidates.count; ++index) {
@@ -126,7 +124,6 @@ void Chooser::choose_motion() {
     if (!costs_over(kInheritedBitsMin)) return;
     if (best_->rough_cost < kInheritedShareMin * usual) break;
   }
-  if (kStill == 2 && (best_->block.motion != Motion{} || best_->block.smooth)) { const auto& c = around.candidates; int i = 0; while (i < c.count && c.motions[i] != Motion{}) ++i; attempt(i < c.count ? Mode::kInherited : Mode::kMoved, i < c.count ? i : 0, {}, false); }
   if (costs_over(kFarBitsMin) && best_->rough_cost > kFarShareMin * usual) look_far();
   if (costs_over(kSlopesBitsMin) && best_->rough_cost > kSlopesShareMin * usual) refine();
   if (costs_over(kSmoothBitsMin) && (around.left.smooth != around.above.smooth ||

@@ -1,13 +1,12 @@
 #include "media/blocks/guard.h"
-#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 namespace {
 
-const int kUnguardedStepMax = KNOB(UNG, 24);
+constexpr int kUnguardedStepMax = 24;
 
-const int kStress = KNOB(STRESS, 12);  // grey levels
-const int kStressesMax = KNOB(STRESSES, 6);
+constexpr int kStress = 12;  // grey levels
+constexpr int kStressesMax = 6;
 
 // For the brightness or for the colours.
 struct Rule {

@@ -16,7 +16,7 @@ class Guard {
  public:
   Guard(Canvas& canvas, const Effort& effort);
 
-  void follow_step();  // for when a row begins with another
+  void follow_step();                                             // for when a row begins with another
   const Quantiser& quantiser() const { return *quantisers_[0]; }  // of the row's own step
 
   // Macroblocks come in reading order. The trial's pixels become those that a decoder will get.

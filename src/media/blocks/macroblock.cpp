@@ -1,12 +1,10 @@
 #include "media/blocks/macroblock.h"
-#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 
-const bool kNarrow = KNOB(NARROW, 0) > 0;
 const Kernels& best_kernels() {
 #if defined(__x86_64__)
-  if (!kNarrow && __builtin_cpu_supports("avx2")) return kWideKernels;
+  if (__builtin_cpu_supports("avx2")) return kWideKernels;
 #endif
   return kNarrowKernels;
 }

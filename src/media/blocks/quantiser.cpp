@@ -1,41 +1,60 @@
 #include "media/blocks/quantiser.h"
 
 #include "media/blocks/meter.h"
-#include "media/blocks/knob.h"
 
 namespace sidelink::media::blocks {
 namespace {
 
-const float kBitPrice = KNOB(PRICE, 0.12);  // in squared steps
+constexpr float kBitPrice = 0.12F;  // in squared steps
 
-// These are in steps. A block's last coefficient must be over its knee, which rises with each diagonal.
+// These are in steps, and rise with each diagonal. See Estimator for the first four, and Rounding for the
+// rest.
 constexpr float kKnee = 0.67F;
 constexpr std::array<float, kKinds> kKneeRises{0.025F, 0.035F, 0.035F};
 constexpr float kSlope = 0.35F;
 constexpr float kSteepMax = 1.5F;
-const float kLast = KNOB(LAST, 0.73);
-const float kLastRise = KNOB(LASTR, 0.02);
-const float kFaint = KNOB(FAINT, 0.6);
-const float kFaintRise = KNOB(FAINTR, 0.01);
-const float kRounding = KNOB(ROUND, 0.38);
-const float kLarge = 2;
-const float kEndingBits = KNOB(EB, 0.8);
-const float kEndingGroupBits = KNOB(EG, 0.85);
-const float kRankBits = KNOB(ZB, 0.15);
-const float kSmallBlockBits = KNOB(SB, 0);
+constexpr float kLast = 0.78F;
+constexpr float kLastRise = 0.02F;
+constexpr float kFaint = 0.6F;
+constexpr float kFaintRise = 0.01F;
+constexpr float kLarge = 2;
+constexpr float kBias = 0.12F;  // since a larger level has more bits
+
+// Guesses at bits: for a block's end, and for each place before it.
+constexpr float kEndingBits = 0.8F;
+constexpr float kEndingGroupBits = 1.2F;
+constexpr float kRankBits = 0.15F;
 constexpr float kSplitBits = 4;
 constexpr float kSavingBitsMin = 0.5F;  // for a transform to be quantised at all
 
-// The errors under which a whole transform is not tried, and four small ones.
-const float kErrorBitsMin = KNOB(ERR, 6);
-const float kColourMax = KNOB(CMAX, 500), kColourBitsMin = KNOB(COL, 10);
-const float kDetailBitsMin = KNOB(DETAIL, 90);
+// The errors under which a whole transform is not tried, four small ones, and the colours' pair.
+constexpr float kErrorBitsMin = 6;
+constexpr float kDetailBitsMin = 90;
+constexpr float kColourBitsMin = 10;
+constexpr float kColourErrorSure = 500;      // squared. At a coarse step, tints would otherwise drift
 constexpr float kSecondSizeShareMin = 0.7F;  // of the likelier one's saving
 
 // In the pixels' own scale, which is a quarter of the coefficients'.
 float squared_step(const Canvas& canvas, int finer, Kind kind) {
   const int step = canvas.step_of(finer, kind == kColour);
   return static_cast<float>(step * step) / 16;
+}
+
+Rounding rounding_at(float step) {
+  Rounding rounding;
+  for (int lane = 0; lane < kSide; ++lane) {
+    rounding.large[lane] = static_cast<int16_t>(kLarge * step);
+    rounding.bias[lane] = static_cast<int16_t>(kBias * step);
+    rounding.per_step[lane] = static_cast<int16_t>((32768 + step / 2) / step);
+    for (int y = 0; y < kHalf / 2; ++y) {
+      const int line = y + lane / kHalf * kHalf / 2;
+      const auto diagonal = static_cast<float>(line + lane % kHalf);
+      rounding.ranks[y][lane] = kScan.ranks[kSide * line + lane % kHalf];
+      rounding.knees[y][lane] = static_cast<int16_t>(step * (kLast + kLastRise * diagonal));
+      rounding.faint[y][lane] = static_cast<int16_t>(step * (kFaint + kFaintRise * diagonal));
+    }
+  }
+  return rounding;
 }
 
 }  // namespace
@@ -45,24 +64,13 @@ Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
       finer_(static_cast<uint8_t>(finer)),
       both_sizes_(effort.both_sizes),
       bit_price_(kBitPrice * squared_step(canvas, finer, kWhole)),
-      detail_min_(kDetailBitsMin * effort.thrift * bit_price_) {
+      detail_min_(kDetailBitsMin * effort.thrift * bit_price_),
+      tint_min_(std::min(kColourBitsMin * bit_price_, kColourErrorSure)) {
   for (const Kind kind : {kWhole, kQuarter, kColour}) {
     const auto step = static_cast<float>(canvas.step_of(finer, kind == kColour));
     Scale& scale = scales_[kind];
     scale.surplus_bits = 2 * squared_step(canvas, finer, kind) / bit_price_ / step;
-    Rounding& rounding = scale.rounding;
-    for (int lane = 0; lane < kSide; ++lane) {
-      rounding.large[lane] = static_cast<int16_t>(kLarge * step);
-      rounding.bias[lane] = static_cast<int16_t>((0.5F - kRounding) * step + 0.5F);
-      rounding.per_step[lane] = static_cast<int16_t>(32768 / step + 0.5F);
-      for (int y = 0; y < kHalf / 2; ++y) {
-        const int line = y + lane / kHalf * kHalf / 2;
-        const auto diagonal = static_cast<float>(line + lane % kHalf);
-        rounding.ranks[y][lane] = kScan.ranks[kSide * line + lane % kHalf];
-        rounding.knees[y][lane] = static_cast<int16_t>(step * (kLast + kLastRise * diagonal));
-        rounding.faint[y][lane] = static_cast<int16_t>(step * (kFaint + kFaintRise * diagonal));
-      }
-    }
+    scale.rounding = rounding_at(step);
     for (int place = 0; place < kPairSamples; ++place) {
       const int diagonal = place / kSide + place % kHalf;
       scale.estimator.knees[place] =
@@ -84,7 +92,7 @@ float Quantiser::quantise_blocks(const int16_t* coefficients, Kind kind, int fir
     if (end == 0) continue;
     const float cost = kEndingBits + kEndingGroupBits * static_cast<float>(group_of(end - 1)) +
                        kRankBits * static_cast<float>(end) - scale.surplus_bits * static_cast<float>(surplus);
-    if (cost + (kind == kWhole ? 0 : kSmallBlockBits) >= 0) {
+    if (cost >= 0) {
       for (int y = 0; y < kHalf; ++y) clear(levels + kSide * y, sizeof *levels * kHalf);
       continue;
     }
@@ -110,7 +118,9 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   block.split = false;
   if (static_cast<float>(trial.error) > kErrorBitsMin * bit_price_) estimate(source, trial);
   const float whole_saving = trial.saving.value_or(0);
-  const bool colourful = static_cast<float>(canvas_.kernels().colour_error(&source[kColourFirst], &trial.pixels[kColourFirst]).squares) > std::min(kColourBitsMin * bit_price_, kColourMax) && transform_pair(kBlue) > kSavingBitsMin * bit_price_;
+  const Error tint = canvas_.kernels().colour_error(&source[kColourFirst], &trial.pixels[kColourFirst]);
+  const bool colourful =
+      static_cast<float>(tint.squares) > tint_min_ && transform_pair(kBlue) > kSavingBitsMin * bit_price_;
   const float split_saving = static_cast<float>(trial.error) > detail_min_
                                  ? transform_pair(0) + transform_pair(2) - kSplitBits * bit_price_
                                  : 0;

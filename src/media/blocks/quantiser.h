@@ -43,7 +43,7 @@ class Quantiser {
     return trial.mode_cost + static_cast<float>(trial.error) - *trial.saving;
   }
 
-  // Sets the pattern of the trial's macroblock. The residual means nothing if that is empty.
+  // Sets the pattern of the trial's macroblock. The residual holds only for the pairs that have levels.
   void quantise(const Pixels& source, Trial& trial, const Surroundings& around, Residual& residual) const;
 
  private:
@@ -62,6 +62,7 @@ class Quantiser {
   bool both_sizes_;
   float bit_price_;
   float detail_min_;  // the error under which four small transforms are not tried
+  float tint_min_;    // and the colours'
   std::array<Scale, kKinds> scales_;
 };
 

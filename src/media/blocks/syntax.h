@@ -25,7 +25,8 @@ Header code_header(Coder& coder, Header header) {
 template <typename Coder>
 int code_step(Coder& coder, int above, int step) {
   Chance kept = 62'000;
-  return coder.branch(kept, step != above) ? std::max<int>(kStepMin, coder.code_even(kStepBits, step)) : above;
+  return coder.branch(kept, step != above) ? std::max<int>(kStepMin, coder.code_even(kStepBits, step))
+                                           : above;
 }
 
 // A count up to `most`, with a decision for each step.

@@ -1,5 +1,5 @@
-// The encoding of one frame: its tiles, two at a time if their rows have come, each tried again if the frame
-// would otherwise end over its limit or under its floor.
+// The encoding of one frame: its tiles, two at a time if their rows have come, each paced by its rows, and
+// tried again if the frame would still end over its limit or under its floor.
 //
 // Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
 // frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave. A
@@ -81,6 +81,7 @@ class FrameEncoding {
   int planned_ = 0;  // the quantiser with which the tiles were expected to fit
   double spent_ = 0;
   size_t bytes_sent_ = 0;
+  int retries_ = 0;  // only the caller's thread makes them
   // The bytes expected of the tiles whose rows have come: by the last picture, and by those rows.
   double guessed_ = 0;
   double measured_ = 0;

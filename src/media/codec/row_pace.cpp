@@ -1,7 +1,6 @@
 #include "media/codec/row_pace.h"
 
 #include <algorithm>
-#include "media/blocks/knob.h"
 
 namespace sidelink::media {
 namespace {
@@ -9,12 +8,12 @@ namespace {
 constexpr double kPieceHeaderBytes = 16;
 
 // The first rows are trusted to speak for the rest once they should have this share of the tile's bytes.
-const double kPriorShare = KNOB(PRIOR, 0.1);
+constexpr double kPriorShare = 0.1;
 
 // The rows that are left may take this much more than is expected, or less, and this share of a mean row.
-const double kRestDoubt = KNOB(RD, 0.1);
-const double kRowDoubt = KNOB(WD, 0.5);
-const double kFloorDoubt = KNOB(FD, 0.3);
+constexpr double kRestDoubt = 0.1;
+constexpr double kRowDoubt = 0.5;
+constexpr double kFloorDoubt = 0.3;
 
 }  // namespace
 
@@ -58,7 +57,8 @@ int RowPace::mean_quantiser() const {
   if (!changed_) return first_;
   const double expected = expected_ + share_left_ * expected_bytes(quantiser_);
   int mean = 1;
-  while (mean + 1 < tile_.quantiser_max && expected_bytes(mean) + expected_bytes(mean + 1) > 2 * expected) ++mean;
+  while (mean + 1 < tile_.quantiser_max && expected_bytes(mean) + expected_bytes(mean + 1) > 2 * expected)
+    ++mean;
   return mean;
 }
 

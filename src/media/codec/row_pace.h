@@ -1,5 +1,5 @@
-// Keeps a tile between two sizes while it is encoded, by the quantiser of each row of its macroblocks. It leaves
-// the first quantiser only when the rows so far say that the tile would otherwise miss. See
+// Keeps a tile between two sizes while it is encoded, by the quantiser of each row of its macroblocks. It
+// leaves the first quantiser only when the rows so far say that the tile would otherwise miss. See
 // journal/row-pace.md.
 #pragma once
 

@@ -32,6 +32,7 @@ struct EncodedFrame {
   bool empty = false;
   Coverage coverage;
   size_t bytes = 0;  // 0 also if there was no room for it, so that it was skipped or left unfinished
+  int retries = 0;   // how often a tile had to be encoded again
 };
 
 // Gets a frame's pieces in order, on the caller's thread. All but the last have `more` set.

@@ -71,7 +71,8 @@ struct Estimator {
   int16_t steep_max = 0;
 };
 
-// How one transform's coefficients become levels. Each row has a line of its upper half, and one of its lower.
+// How one transform's coefficients become levels. Each row has a line of its upper half, and one of its
+// lower.
 struct alignas(32) Rounding {
   int16_t ranks[kHalf / 2][kSide];  // in the scan
   int16_t knees[kHalf / 2][kSide];  // it ends with the last coefficient that is over its knee
@@ -92,9 +93,9 @@ struct EdgeLimits {
   int16_t roughness;
 };
 
-// Pixels and coefficients are in rows of 16, which begin at multiples of 16 bytes. Coefficients are four times those of an orthonormal DCT, and are
-// transposed. A pair is two transforms of 8 side by side. A whole transform has only its lower 8 frequencies
-// each way, which lie where a pair's first would.
+// Pixels and coefficients are in rows of 16, which begin at multiples of 16 bytes. Coefficients are four
+// times those of an orthonormal DCT, and are transposed. A pair is two transforms of 8 side by side. A whole
+// transform has only its lower 8 frequencies each way, which lie where a pair's first would.
 struct Kernels {
   void (*fetch)(const Corner<const uint8_t>& from, int16_t* pixels);
   void (*put)(const int16_t* pixels, const Corner<uint8_t>& to);
@@ -122,6 +123,7 @@ struct Kernels {
                          int16_t* out);
   int (*transform_pair)(const int16_t* source, const int16_t* pixels, const Estimator& estimator,
                         int16_t* out);
+  // It writes all 64 levels of one transform.
   Rounded (*round_levels)(const int16_t* coefficients, const Rounding& rounding, int16_t* levels);
 
   void (*add_whole)(const int16_t* levels, int step, int16_t* pixels);

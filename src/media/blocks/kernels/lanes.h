@@ -39,8 +39,8 @@ struct Lanes {
   Part parts[kCount];
 };
 using Row = Lanes<kParts>;
-// As much of a row as one vector holds. A kernel that needs many rows at once takes them a strip at a time, so
-// that they fit in the registers.
+// As much of a row as one vector holds. A kernel that needs many rows at once takes them a strip at a time,
+// so that they fit in the registers.
 using Strip = Lanes<1>;
 inline constexpr int kStripLanes = 16 / kParts;
 
@@ -141,14 +141,19 @@ inline Half load_half(const void* from) {
 }
 inline void store_half(void* to, Half half) { std::memcpy(to, &half, sizeof half); }
 
-// load_halves() and store_halves() use as many of its two as a strip has room for. widened() makes sixteen bytes into lanes, and narrowed() makes them back, as nearly as it can.
+// load_halves() and store_halves() use as many of its two as a strip has room for. widened() makes sixteen
+// bytes into lanes, and narrowed() makes them back, as nearly as it can.
 #if defined(__AVX2__)
 
 inline Row joined(Half low, Half high) { return {Part(_mm256_set_m128i(__m128i(high), __m128i(low)))}; }
 inline Half low_half(Row row) { return Half(_mm256_castsi256_si128(Native(row.parts[0]))); }
 inline Half high_half(Row row) { return Half(_mm256_extracti128_si256(Native(row.parts[0]), 1)); }
-inline Row load_anywhere(const int16_t* from) { return {Part(_mm256_loadu_si256(reinterpret_cast<const Native*>(from)))}; }
-inline Strip load_halves(const void* low, const void* high) { return joined(load_half(low), load_half(high)); }
+inline Row load_anywhere(const int16_t* from) {
+  return {Part(_mm256_loadu_si256(reinterpret_cast<const Native*>(from)))};
+}
+inline Strip load_halves(const void* low, const void* high) {
+  return joined(load_half(low), load_half(high));
+}
 inline void store_halves(void* low, void* high, Strip strip) {
   store_half(low, low_half(strip));
   store_half(high, high_half(strip));
@@ -202,7 +207,9 @@ inline void store_pixels(uint8_t* low, uint8_t* high, Row row) {
 
 // Divides by a power of 2, and rounds.
 template <int kCount>
-inline Lanes<kCount> shrunk(Lanes<kCount> row, int bits) { return scaled(row, all<Lanes<kCount>>(32768 >> bits)); }
+inline Lanes<kCount> shrunk(Lanes<kCount> row, int bits) {
+  return scaled(row, all<Lanes<kCount>>(32768 >> bits));
+}
 inline Row within(Row row, Row limit) { return larger(smaller(row, limit), Row{} - limit); }
 
 // Of lanes of 32 bits.

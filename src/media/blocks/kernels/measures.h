@@ -61,8 +61,8 @@ int sum_patches(const int16_t* source, const int16_t* pixels, const ErrorPlanes&
   for (int y = 0; y < kRows + kHeight - 1; ++y) {
     const int last = y - kHeight + 1;
     for (ptrdiff_t back = 0, at = last * stride; back < kPatchWidth; ++back, --at)
-      lines[y] = lines[y] +
-                 (kRows == kSide ? load_anywhere(low + at) : joined(load_half(low + at), load_half(high + at)));
+      lines[y] = lines[y] + (kRows == kSide ? load_anywhere(low + at)
+                                            : joined(load_half(low + at), load_half(high + at)));
     sum = sum + lines[y];
     if (last < 0) continue;
     store_row(sums + kSide * last, sum);

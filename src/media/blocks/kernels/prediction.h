@@ -38,7 +38,8 @@ inline Half neighbours(int first) {
 inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, int down, bool smooth,
                             int16_t* pixels) {
   const int8_t* const across = kTaps[smooth][right];
-  const Strip weights[2]{all<Strip>((across[0] & 255) + 256 * across[1]), all<Strip>((across[2] & 255) + 256 * across[3])};
+  const Strip weights[2]{all<Strip>((across[0] & 255) + 256 * across[1]),
+                         all<Strip>((across[2] & 255) + 256 * across[3])};
   Strip taps[4];
   for (int tap = 0; tap < 4; ++tap) taps[tap] = all<Strip>(256 * kTaps[smooth][down][tap]);
 #pragma GCC unroll 1
@@ -46,7 +47,8 @@ inline void move_brightness(const uint8_t* first, ptrdiff_t stride, int right, i
     auto next = [&, row = first + x - stride - 1]() mutable {
       const Strip bytes = load_halves(row, row + kHalf);
       row += stride;
-      return weigh(pick(bytes, repeated(neighbours(0))), weights[0]) + weigh(pick(bytes, repeated(neighbours(2))), weights[1]);
+      return weigh(pick(bytes, repeated(neighbours(0))), weights[0]) +
+             weigh(pick(bytes, repeated(neighbours(2))), weights[1]);
     };
     Strip rows[4];
     for (int y = 0; y < 3; ++y) rows[y] = next();
@@ -64,7 +66,8 @@ inline void move_colour(const uint8_t* blue, const uint8_t* red, ptrdiff_t strid
                         int16_t* pixels) {
   const Row weights = all(64 - 8 * right + 256 * 8 * right);
   const auto across = [&](int y) {
-    return weigh(pick(joined(load_half(blue + y * stride), load_half(red + y * stride)), joined(neighbours(0), neighbours(0))),
+    return weigh(pick(joined(load_half(blue + y * stride), load_half(red + y * stride)),
+                      joined(neighbours(0), neighbours(0))),
                  weights);
   };
   Row upper = across(0);

@@ -125,7 +125,8 @@ inline int transform_whole(const int16_t* source, const int16_t* pixels, const E
   for (int part = 0; part < kParts; ++part) {
     Strip rows[kSide];
 #pragma GCC unroll 16
-    for (int y = 0; y < kSide; ++y) rows[y] = error_in_row<Strip>(source + kHalf * part, pixels + kHalf * part, y) << 2;
+    for (int y = 0; y < kSide; ++y)
+      rows[y] = error_in_row<Strip>(source + kHalf * part, pixels + kHalf * part, y) << 2;
     dct<kSide, kHalf>(rows, rows);
 #pragma GCC unroll 8
     for (int y = 0; y < kHalf; ++y) rows[y] = shrunk(rows[y], 3);
@@ -149,10 +150,12 @@ inline int transform_whole(const int16_t* source, const int16_t* pixels, const E
     for (int k = 0; k < kHalf / 2; ++k) {
       Strip made{};
 #pragma GCC unroll 8
-      for (int n = 0; n < kHalf; ++n) made = made + scaled(Strip{folded[n].parts[part]}, load_strip(weights().folded[k][n] + kHalf * part));
+      for (int n = 0; n < kHalf; ++n)
+        made = made + scaled(Strip{folded[n].parts[part]}, load_strip(weights().folded[k][n] + kHalf * part));
       const int at = kSide * (2 * k + part);
       store_halves(out + at, out + at + kSide, made);
-      savings = add_32(savings, saving(made, load_halves(estimator.knees + at, estimator.knees + at + kSide), estimator));
+      savings = add_32(
+          savings, saving(made, load_halves(estimator.knees + at, estimator.knees + at + kSide), estimator));
     }
   }
   return total_32(savings);
