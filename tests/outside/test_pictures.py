@@ -61,6 +61,21 @@ class FarCars(SceneTest[Pictures]):
         self.show_spoilt(lambda picture, _: film.fill(picture, Box(0, 480, film.WIDTH, 240), 30))
         self.assert_broken("pictures.not_the_cameras", "pictures.reduced_unmarked")
 
+    def test_the_last_frozen_picture_is_not_taken_for_the_road_after_it(self) -> None:
+        first = (self.scene.reels.index(FROZEN) + 1) * REEL
+        frozen, road = film.decoded(scene_folder(self.name) / "camera.h264", "-vf",
+                                    f"select=between(n\\,{first - 1}\\,{first})")
+        truths = [film.truth_of(frozen, 0, [], FROZEN)] * first + [film.truth_of(road, first, [])]
+        for picture, number in ((frozen, first - 1), (road, first)):
+            look = film.look_at(picture)
+            self.assertEqual(number, film.identify(look, picture, truths, first))
+            self.assertEqual(0, look.blocks_wrong)
+        for mixed in (frozen[:film.WIDTH * 300] + road[film.WIDTH * 300:],
+                      road[:film.WIDTH * 300] + frozen[film.WIDTH * 300:]):
+            look = film.look_at(mixed)
+            film.identify(look, mixed, truths, first)
+            self.assertGreater(look.blocks_wrong, 0.02)
+
     def test_a_band_that_misses_the_far_road(self) -> None:
         self.change_looks(band=Box(0, 240, film.WIDTH, 160))
         self.assert_broken("pictures.band_misplaced")

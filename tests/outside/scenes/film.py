@@ -8,7 +8,7 @@ road a fine grating, which only full resolution keeps.
 import re
 import subprocess
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import IO, NamedTuple
 
@@ -267,3 +267,19 @@ def compare(look: Look, picture: bytes, truth: Truth) -> None:
             look.ghosts.append(abs(seen - contrast) / 40)
         else:
             look.kept.append((abs(car.levels), seen / contrast))
+
+
+def identify(look: Look, picture: bytes, truths: list[Truth], newest: int) -> int:
+    """Compares the picture with the newest that has its label, and gives that number.
+
+    The road after a frozen reel begins with that reel's label, so there the pixels decide between the two.
+    """
+    def blocks_wrong(number: int) -> float:
+        trial = replace(look, kept=[], ghosts=[])
+        compare(trial, picture, truths[number])
+        return trial.blocks_wrong
+
+    shared = newest > 0 and newest % REEL == 0 and truths[newest - 1].label == truths[newest].label
+    number = min(newest, newest - 1, key=blocks_wrong) if shared else newest
+    compare(look, picture, truths[number])
+    return number

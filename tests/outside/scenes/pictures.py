@@ -152,7 +152,7 @@ class _Showing:
         look = film.look_at(picture)
         number = self._number_of(look.label, at)
         if number is not None:
-            film.compare(look, film.undimmed(picture), self._truths[number])
+            number = film.identify(look, film.undimmed(picture), self._truths, number)
         sort = ("unknown" if number is None else "warned" if look.warned
                 else "car-lost" if any(levels == 40 and kept < 0.5 for levels, kept in look.kept)
                 else "reduced" if look.reduced else "full")
