@@ -159,7 +159,7 @@ TEST(Blocks, AnyTileHasTheSamePixelsOnEveryProcessor) {
         hash = mix(hash ^ pixel_hash(chain.keep(decoder.canvas())));
       }
     }
-    EXPECT_EQ(hash, 11785931037470466106U);
+    EXPECT_EQ(hash, 14111180693019818697U);
   }
 }
 
@@ -371,7 +371,7 @@ TEST(Blocks, ARoadIsSharperThanInVp8WithAQuarterMoreBytes) {
   for (int n = 0; n < 12; ++n) {
     const Picture& picture = *road->read().value();
     const vp8::Image reference(old_last);
-    bytes += encoder.encode(Image(picture), kSize, chain.basis(n == 0), {26}).size();
+    bytes += encoder.encode(Image(picture), kSize, chain.basis(n == 0), {27}).size();
     old_bytes += old_encoder.encode(vp8::Image(picture), n == 0 ? nullptr : &reference, 30).value().size();
     old_last = picture_of(old_encoder.canvas(), kSize);
     sharpness += psnr_db(picture, chain.keep(encoder.reconstruct())) - psnr_db(picture, old_last);

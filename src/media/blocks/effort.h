@@ -14,15 +14,14 @@ struct Effort {
                       // macroblocks
   float doubt;        // predictions whose rough costs are within this factor are compared by a transform
   float intra_hope;   // the other intra modes are tried if the first is within this factor of the reference's
-  bool both_sizes;    // of transform are quantised, and not only the likelier
 };
 
 // From 4, which tries the most, to 16. See journal/own-format.md for what each gains.
 constexpr Effort effort_at(int speed) {
-  if (speed > 14) return {1.5F, 1.6F, 2, 0, 1, 0, 4, 0, 1, false};
-  if (speed > 8) return {1, 1.2F, 4, 0, 2, 0, 2, 0, 1.1F, false};
-  if (speed > 6) return {0.4F, 0.7F, 6, 0, 2, 0, 1, 0, 1.3F, false};
-  return {0.25F, 0, 8, 7 * (6 - speed), 3, 2, 1, 1.4F, 2, true};
+  if (speed > 14) return {1.5F, 1.6F, 2, 0, 1, 0, 4, 0, 1};
+  if (speed > 8) return {1, 1.2F, 4, 0, 2, 0, 2, 0, 1.1F};
+  if (speed > 6) return {0.4F, 0.7F, 6, 0, 2, 0, 1, 0, 1.3F};
+  return {0.25F, 0, 8, 7 * (6 - speed), 3, 2, 1, 1.4F, 2};
 }
 
 }  // namespace sidelink::media::blocks

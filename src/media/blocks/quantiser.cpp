@@ -31,8 +31,7 @@ constexpr float kSavingBitsMin = 0.5F;  // for a transform to be quantised at al
 constexpr float kErrorBitsMin = 6;
 constexpr float kDetailBitsMin = 90;
 constexpr float kColourBitsMin = 10;
-constexpr float kColourErrorSure = 500;      // squared. At a coarse step, tints would otherwise drift
-constexpr float kSecondSizeShareMin = 0.7F;  // of the likelier one's saving
+constexpr float kColourErrorSure = 500;  // squared. At a coarse step, tints would otherwise drift
 
 // In the pixels' own scale, which is a quarter of the coefficients'.
 float squared_step(const Canvas& canvas, int finer, Kind kind) {
@@ -62,7 +61,6 @@ Rounding rounding_at(float step) {
 Quantiser::Quantiser(Canvas& canvas, const Effort& effort, int finer)
     : canvas_(canvas),
       finer_(static_cast<uint8_t>(finer)),
-      both_sizes_(effort.both_sizes),
       bit_price_(kBitPrice * squared_step(canvas, finer, kWhole)),
       detail_min_(kDetailBitsMin * effort.thrift * bit_price_),
       tint_min_(std::min(kColourBitsMin * bit_price_, kColourErrorSure)) {
@@ -124,45 +122,25 @@ void Quantiser::quantise(const Pixels& source, Trial& trial, const Surroundings&
   const float split_saving = static_cast<float>(trial.error) > detail_min_
                                  ? transform_pair(0) + transform_pair(2) - kSplitBits * bit_price_
                                  : 0;
-  const bool whole =
-      whole_saving > kSavingBitsMin * bit_price_ && (both_sizes_ || whole_saving >= split_saving);
-  const bool split =
-      split_saving > 0 && (!whole || (both_sizes_ && split_saving > kSecondSizeShareMin * whole_saving));
+  const bool whole = whole_saving > kSavingBitsMin * bit_price_ && whole_saving >= split_saving;
+  const bool split = !whole && split_saving > 0;
   if (!colourful && !whole && !split) return;
 
-  Macroblock coloured = block;
-  coloured.finer = finer_;
-  const float colour_cost =
-      colourful ? quantise_blocks(&pairs[kColourFirst], kColour, kBlue, coloured, residual) : 0;
-  Meter least;
-  code_any_levels(least, canvas_.model(), around, block);
-  const auto consider = [&](Macroblock tried, float cost) {
-    if (tried.coded == 0) return false;
-    Meter meter{cost + colour_cost};
-    code_pattern(meter, canvas_.model(), around, tried);
-    if (meter.bits >= least.bits) return false;
-    least = meter;
-    block = tried;
-    return true;
-  };
-  if (!whole && !split) consider(coloured, 0);
-  if (whole) {
-    Macroblock tried = coloured;
-    const float cost = quantise_blocks(trial.whole.data(), kWhole, 0, tried, residual);
-    consider(tried, cost);
+  Macroblock tried = block;
+  tried.finer = finer_;
+  Meter with;
+  if (colourful) with.bits += quantise_blocks(&pairs[kColourFirst], kColour, kBlue, tried, residual);
+  if (whole) with.bits += quantise_blocks(trial.whole.data(), kWhole, 0, tried, residual);
+  if (split) {
+    for (const int first : {0, 2})
+      with.bits += quantise_blocks(&pairs[first_sample_of(first)], kQuarter, first, tried, residual);
+    tried.split = (tried.coded & kBrightnessBlocks) != 0;
   }
-  if (!split) return;
-  Residual second;
-  Residual& used = whole ? second : residual;
-  Macroblock tried = coloured;
-  float cost = 0;
-  for (const int first : {0, 2})
-    cost += quantise_blocks(&pairs[first_sample_of(first)], kQuarter, first, tried, used);
-  tried.split = tried.coded != coloured.coded;
-  if (consider(tried, cost) && whole) {
-    std::copy_n(second.levels.begin(), kColourFirst, residual.levels.begin());
-    std::copy_n(second.ends.begin(), kBlue, residual.ends.begin());
-  }
+  if (tried.coded == 0) return;
+  code_pattern(with, canvas_.model(), around, tried);
+  Meter without;
+  code_any_levels(without, canvas_.model(), around, block);
+  if (with.bits < without.bits) block = tried;
 }
 
 }  // namespace sidelink::media::blocks

@@ -59,7 +59,6 @@ class Quantiser {
 
   Canvas& canvas_;
   uint8_t finer_;
-  bool both_sizes_;
   float bit_price_;
   float detail_min_;  // the error under which four small transforms are not tried
   float tint_min_;    // and the colours'

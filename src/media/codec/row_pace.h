@@ -1,5 +1,5 @@
 // Keeps a tile between two sizes while it is encoded, by the quantiser of each row of its macroblocks. It
-// leaves the first quantiser only when the rows so far say that the tile would otherwise miss. See
+// leaves the planned quantiser only when the rows so far say that the tile would otherwise miss. See
 // journal/row-pace.md.
 #pragma once
 
@@ -17,9 +17,9 @@ struct ByteRange {
 class RowPace {
  public:
   // The map must have the tile's rows. It is not kept.
-  RowPace(const TilePlan& tile, const DifficultyMap& difficulty, int first_quantiser, ByteRange range);
+  RowPace(const TilePlan& tile, const DifficultyMap& difficulty, int planned, ByteRange range);
 
-  // For each row after the first, in order. `bytes` is what those before it took.
+  // For each row, in order. `bytes` is what those before it took.
   int quantiser_for(int row, size_t bytes);
 
   // The one that would have given the whole tile about the same size. It is the finest or the coarsest only
@@ -30,11 +30,11 @@ class RowPace {
   double expected_bytes(int quantiser) const;  // of all the rows
 
   TilePlan tile_;
-  int first_;
+  int planned_;
   ByteRange range_;
   std::vector<double> shares_;  // of the tile's bytes, for each row
   int quantiser_;
-  bool changed_ = false;
+  bool steady_ = true;     // all rows so far have had that
   double share_left_ = 1;  // with the present row
   double expected_ = 0;    // of the rows before it, at their own quantisers
 };
