@@ -335,7 +335,7 @@ TEST(TileEncoder, ASmallFrameKeepsItsLimitWithoutBeingEncodedAgain) {
     retried += frame.retries > 0 ? 1 : 0;
     bytes += frame.bytes;
   }
-  EXPECT_LE(retried, 10);
+  EXPECT_LE(retried, 10);  // 76 with one step for a tile
   EXPECT_GT(bytes, 75 * kSmallestFrameBytes);
 }
 

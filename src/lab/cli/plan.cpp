@@ -82,7 +82,7 @@ std::string traces_line(const std::vector<std::filesystem::path>& files) {
 std::string scenario_for(const Options& options) {
   return fmt::format(
       "duration_s = {}\n"
-      "[video]\ncapture_ms = 8\nencode_ms = 6\ndecode_ms = 2.5\nbuilt_in = true\nadaptive = true\n"
+      "[video]\ncapture_ms = 8\nencode_ms = 5.5\ndecode_ms = 2.5\nbuilt_in = true\nadaptive = true\n"
       "[direct]\n{}[cellular]\n{}{}[[convoys]]\ncount = {}\nreceivers = {}\n",
       options.seconds, traces_line(options.radio), traces_line(options.cell),
       options.leg_ms.empty() ? "" : fmt::format("leg_delay_ms = [{}]\n", fmt::join(options.leg_ms, ", ")),

@@ -3,8 +3,8 @@
 //
 // Every tile then passes one gate. It leaves once the tiles so far have no more than their part of the
 // frame's ceiling. So a frame that is too large is never finished, and has seldom begun to leave. A
-// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser. A
-// reduced frame with no leeway waits whole, so it is never over a limit that its coarsest tiles would keep.
+// tile also waits while the rest might take the frame over its limit, so that it can still be made coarser.
+// The smallest frames wait whole, so they are never over a limit that their coarsest tiles would keep.
 #pragma once
 
 #include <array>
