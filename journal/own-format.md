@@ -3,7 +3,7 @@
 **Decision.** Tiles are no longer VP8. They have DCTs of 8 and 16, chances that adapt and are inherited from the reference, choices by rate and distortion, and
 [a guard for small things](small-things.md). Players are still sent VP8.
 
-**Status.** It stands.
+**Status.** It stands. Its levels are now [chosen all at once](levels-at-once.md), and its frames [keep their limit row by row](row-pace.md).
 
 ## The problem
 
