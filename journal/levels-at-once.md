@@ -46,8 +46,8 @@ So it is 0.83 and 0.86 with AVX2. With SSSE3 it is 1.09 and 1.18, and the second
 
 ## The roofline
 
-A macroblock at 4 Mbps needs about 5,300 instructions of kernels with AVX2, by their compiled lengths, which is 1,300 cycles at four a cycle. Its 60 decisions each wait about 6 cycles for the one before, which adds 360.
-So 3,600 macroblocks need 6 million cycles, or 2.0 ms at 3 GHz. We take 3.6 to 4.5, which is 1.8 to 2.2 times that. With 128 bits the kernels have 2.2 times the instructions, and the limit is 3.9 ms against our 5 to 5.9.
+A macroblock at 4 Mbps needs about 5,500 instructions of kernels with AVX2, by their compiled lengths, which is 1,400 cycles at four a cycle. Its 60 decisions each wait about 6 cycles for the one before, which adds 360.
+So 3,600 macroblocks need 6.3 million cycles, or 2.1 ms at 3 GHz. We take 3.6 to 4.5, which is 1.7 to 2.1 times that. With 128 bits the kernels have 2.2 times the instructions, and the limit is 4.1 ms against our 5 to 5.9.
 Of what is left, writing levels takes a sixth, at about 10 cycles a decision, and choosing among predictions an eighth. The machine has no counters, so cycles are inferred from time.
 
 ## What lost

@@ -10,7 +10,7 @@ A tile that missed was encoded again, and a small frame's band is most of its ti
 
 ## Options
 
-- **Raising only the price of a bit** needs no change to the format. But it cannot make a tile larger for its floor, and near the coarsest step it works backwards: at twice the price the smallest frames grew by 30 to 60%, and at four times they tripled.
+- **Raising only the price of a bit** needs no change to the format. But it cannot make a tile larger for its floor, and near the coarsest step it works backwards: at twice the price the smallest frames grew by 30 to 60%, and at four times they grew fourfold.
   The guard then has to force its levels through.
 - **A step for each row** costs 0.08 bits a row, and 13 for a change. We took it. The rows' shares come from the difficulty map, and what the first rows really took corrects the rest.
 
@@ -24,7 +24,7 @@ A tile that missed was encoded again, and a small frame's band is most of its ti
 | the same, paced | 7% | 5.5, 6.7 | 39.91 |
 
 The rows with one step count frames by their extra work, and the others by `retries`. In the last row most frames are whole, and what is encoded again is mostly the last strip of sky.
-On a quiet machine the p99 at 4,400 bytes is 3.0 ms for the town and 1.8 for the highway, against 0.7.0's 4.7 and 5.3. Doubling or halving the margins changed nothing that we could measure.
+On a quiet machine the p99 at 4,400 bytes is 3.0 ms for the town and 1.8 for the highway, against 0.7.0's 4.7 and 5.1. Doubling or halving the margins moved the band by under 0.1 dB.
 
 A second try is not paced. The search over quantisers needs each try to rule some out, and it is what makes the limit sure.
 
