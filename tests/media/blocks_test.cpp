@@ -85,9 +85,9 @@ class WildTiles {
   Bytes write(PictureSize size, const Basis& basis) {
     Bytes bytes(1 << 20);
     RangeWriter writer(bytes.data());
-    canvas_.begin(
-        size, code_header(writer, {!basis.image.exists(), kStepMin + below(kStepMax - 1) / (1 + below(20))}),
-        basis);
+    const int largest = below(kStepMax - 1);
+    const int step = kStepMin + largest / (1 + below(20));
+    canvas_.begin(size, code_header(writer, {!basis.image.exists(), step}), basis);
     for (Place place; place.row < canvas_.grid().rows(); ++place.row) {
       if (place.row > 0)
         canvas_.begin_row(
