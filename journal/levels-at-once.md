@@ -44,6 +44,28 @@ It now has 958 and 45, and with AVX2 it went from 453 to 389.
 So it is 0.83 and 0.86 with AVX2. With SSSE3 it is 1.09 and 1.18, and the second still misses. On the busy Xeon, the seven other clips took 0.93, 1.00 and 1.08 of 0.7.0's time at 4, 2 and 1 Mbps. At 1 Mbps a fifth of 0.7.0's frames were reduced, and none of ours.
 `sim` takes the worse machine's ratio, and charges 5.5 ms in place of 6.
 
+## The whole result
+
+These are percentages of 0.7.0's bytes for the same PSNR at 4, 2, 1 and 0.5 Mbps, as geometric means of 30 frames of the seven clips that were not tuned on. For the whole picture, neither side favoured the band.
+
+| reference's age | whole picture | the band, as shipped |
+| --- | --- | --- |
+| 1 | 58, 51, 51, 51 | 62, 49, 53, 53 |
+| 3 | 53, 52, 53, 53 | 61, 50, 65, 63 |
+| 6 | 53, 54, 53, 54 | 61, 51, 72, 64 |
+
+The worst clip needs 70% over the whole picture. The band's figure at 1 Mbps is rough, and reads up to 140% for one clip, since the curve jumps where the grade changes. At that rate 0.7.0 reduces the boulevard and we do not,
+so our band is only 0.1 dB sharper, and our whole picture 3.5. `far_cars` kept every car, motorcycle and pedestrian on all fourteen clips.
+
+Real processes took turns on the quiet machine, with the town and three seeds. The shared channel also has the new rules for sharing it.
+
+| missed frames, % | 0.7.0 | a45a6e4b |
+| --- | --- | --- |
+| six lone streams for 30 s | 6.0, 5.8, 5.6 | 5.7, 5.0, 5.2 |
+| six streams on one channel for 12 s | 18.5, 17.0, 17.2 | 5.3, 6.5, 4.6 |
+
+The pinned hash of wild tiles differed under GCC's sanitizer. The test drew two random numbers in one division, whose order the compiler chooses.
+
 ## The roofline
 
 A macroblock at 4 Mbps needs about 5,500 instructions of kernels with AVX2, by their compiled lengths, which is 1,400 cycles at four a cycle. Its 60 decisions each wait about 6 cycles for the one before, which adds 360.
