@@ -258,7 +258,7 @@ void Runs::merge_some() {
   for (const Run run : merged_) {
     std::optional<Head> head = find(run, merged_day_);
     for (size_t taken = 0; head && taken < blocks_each; ++taken) {
-      heads.push_back(std::move(*head));
+      heads.push_back(*head);
       head = find(run, key_after(heads.back().last, Level::kEntry).value());
     }
     if (head) last = std::min(last, heads.back().last);
@@ -289,7 +289,7 @@ void Runs::Reader::open_next_day() {
   cursors_.clear();
   for (const Run run : runs_.runs_of(from)) {
     std::optional<Head> head = runs_.find(run, from);
-    if (head && !(range_.last < head->first)) cursors_.push_back({std::move(*head)});
+    if (head && !(range_.last < head->first)) cursors_.push_back({*head});
   }
   for (Cursor& cursor : cursors_) {
     bool has_row = step(cursor);
@@ -305,7 +305,7 @@ bool Runs::Reader::step(Cursor& cursor) {
     const RowKey after = key_after(cursor.head.last, Level::kEntry).value();
     std::optional<Head> next = runs_.find(cursor.head.run, after);
     if (!next || range_.last < next->first) return false;
-    cursor = {std::move(*next)};
+    cursor = {*next};
   }
   if (cursor.offset == 0) {
     cursor.bytes = runs_.bytes_of(cursor.head);
