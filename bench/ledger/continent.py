@@ -50,14 +50,14 @@ class Run:
         self.report(what, time.monotonic() - began)
 
     def command(self, what: str, *words: str) -> str:
-        began = time.monotonic()
+        began, cpu_before = time.monotonic(), sum(os.times()[2:4])
         try:
             done = subprocess.run([self.fleet.program, *words], cwd=self.fleet.folder, text=True,
                                   capture_output=True, timeout=self.patience_s)
         except subprocess.TimeoutExpired:
             self.report(f"{what}, s", None)
             return ""
-        self.report(f"{what}, s", time.monotonic() - began)
+        self.report(f"{what} ({sum(os.times()[2:4]) - cpu_before:.1f} CPU-s), s", time.monotonic() - began)
         self.expect(done.returncode == 0, done.stderr[:500])
         return done.stdout
 
@@ -92,6 +92,7 @@ class Run:
         self.command("status", "status")
         for _ in range(2):
             self.bill("the fleet's bill")
+        self.bill("the fleet's bill of this month", f"--month={datetime.datetime.now(datetime.UTC):%Y-%m}")
 
     def come_back(self, what: str, site: int) -> None:
         self.fleet.start(site)
@@ -107,9 +108,10 @@ class Run:
         self.come_back("a home that lost its disk is ready, s", self.fleet.sites - 1)
 
     def heal(self) -> None:
-        self.fleet.kill(self.fleet.sites - 1, with_disk=True)
+        for site in range(self.fleet.sites)[-self.fleet.per_metro:]:
+            self.fleet.kill(site, with_disk=True)
         time.sleep(HEAL_AFTER_S)
-        self.time_until("a lost site's shards vote again, once healing begins, s",
+        self.time_until("a lost metro's shards vote again, once healing begins, s",
                         lambda: self.fleet.total("ledger_shards_caught_up") >= HOMES)
 
     def close(self, days_ago: int) -> None:
@@ -147,7 +149,8 @@ STEPS = {step.__name__: step for step in (Run.steady, Run.bills, Run.away, Run.e
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("steps", nargs="*", choices=[[], *STEPS], help="heal needs six sites or more, and comes last")
+    add("steps", nargs="*", choices=[[], *STEPS],
+        help="heal needs five sites beside the last metro, and comes last")
     add("--sites", type=int, default=5)
     add("--sites-per-metro", type=int, default=1)
     add("--cars", type=int, default=13_336, help="in streams at each site")

@@ -22,6 +22,7 @@ class FarFleet:
     def __init__(self, folder: Path, program: Path, tools: Path, sites: int, per_metro: int,
                  settings: str, link: list[str]) -> None:
         self.folder, self.program, self.tools, self.sites = folder, program, tools, sites
+        self.per_metro = per_metro
         self.relays: dict[int, subprocess.Popen[bytes]] = {}
         self.loads: list[subprocess.Popen[bytes]] = []
         self.udp_bytes = (time.monotonic(), 0)

@@ -55,6 +55,7 @@ void EntryTable::merge(std::span<const Row> rows) {
 
 void EntryTable::fold(const LiveRows::Growth& growth) {
   std::vector<Row> cars;
+  cars.reserve(growth.cars.size());
   for (const Summary& car : growth.cars) cars.push_back({car.key, car.digest});
   change_each(cars, false, &Row::up);
   for_each_branch(growth.rows, Level::kDay, [&](std::span<const Row> day) { runs_.add(day); });
