@@ -68,6 +68,14 @@ Parts::Parts(Config config, Entropy& entropy, WallTime wall)
   review_headers();
 }
 
+void Parts::leave_streams(Instant now) {
+  context.channel.drop_pieces();
+  outbound.end_stream(now);
+  for (Watch& watch : inbound.watches) watch.start_over(now);
+  context.output.frames.clear();
+  context.output.pieces.clear();
+}
+
 Car::Car(Config config, Entropy& entropy, WallTime wall, Instant now)
     : Car(std::make_unique<Parts>(std::move(config), entropy, wall)) {
   parts_->context.channel.note_listening(now);
@@ -79,6 +87,7 @@ Car::Car(std::unique_ptr<Parts> parts)
       CellularSide(*parts),
       UsageSide(*parts),
       FleetSide(*parts),
+      PrivacySide(*parts),
       parts_(std::move(parts)) {}
 
 Car::~Car() = default;
@@ -91,13 +100,7 @@ void Car::set_shared_time(std::optional<wire::SharedTime> time) {
   parts_->context.shared_time = time && time->error <= wire::kSharedErrorMax ? time : std::nullopt;
 }
 
-void Car::note_clock_broken(Instant now) {
-  parts_->context.channel.drop_pieces();
-  parts_->outbound.end_stream(now);
-  for (Watch& watch : parts_->inbound.watches) watch.start_over(now);
-  parts_->context.output.frames.clear();
-  parts_->context.output.pieces.clear();
-}
+void Car::note_clock_broken(Instant now) { parts_->leave_streams(now); }
 
 void Car::on_direct(ByteView datagram, Instant arrived, Instant now) {
   parts_->count_airtime(datagram, now);

@@ -10,6 +10,7 @@
 #include "car/common/troubles.h"
 #include "car/sides/cellular.h"
 #include "car/sides/fleet.h"
+#include "car/sides/privacy.h"
 #include "car/sides/sending.h"
 #include "car/sides/usage.h"
 #include "car/sides/watching.h"
@@ -19,7 +20,12 @@ namespace sidelink::car {
 
 enum class Counter;  // in common/counter.h, which only the files that name one should include
 
-class Car : public SendingSide, public WatchingSide, public CellularSide, public UsageSide, public FleetSide {
+class Car : public SendingSide,
+            public WatchingSide,
+            public CellularSide,
+            public UsageSide,
+            public FleetSide,
+            public PrivacySide {
  public:
   // `entropy` must outlive the car.
   Car(Config config, Entropy& entropy, WallTime wall, Instant now);

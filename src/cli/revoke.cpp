@@ -17,7 +17,11 @@ Result<int> run(const Options& options) {
   if (!folder) return fail(folder.error());
   const wire::Role role = wire::role_named(options.role).value();
   std::vector<wire::Credential> unknown, namesakes;
+  std::optional<WallTime> last_expiry;
   for (const uint32_t id : *ids) {
+    if (const wire::Listed* listed = std::as_const(*folder).credentials().find(role, id);
+        listed && role == wire::Role::kCar)
+      last_expiry = std::max(last_expiry.value_or(WallTime{}), listed->credential.expiry);
     if (folder->knows(role, id)) continue;
     unknown.push_back({role, id});
     const wire::Role other = role == wire::Role::kOperator ? wire::Role::kReader : wire::Role::kOperator;
@@ -36,6 +40,14 @@ Result<int> run(const Options& options) {
       "Revoked {} of role {}. It takes effect once the relays have {} (version {}): run `sidelink apply`.\n"
       "Cars in a stream then learn of it from their relays within seconds.\n",
       ids->size() - unknown.size(), options.role, folder->city_path().string(), folder->city().version);
+  if (last_expiry && folder->fleet().radio())
+    fmt::print(
+        "Those keys can still read which cars are near, and where, until the end of {} (UTC). To end that "
+        "sooner, rotate the fleet's key.\n",
+        wire::date_of(*last_expiry + wire::kExpiryGrace));
+  else if (last_expiry)
+    fmt::print(
+        "Those keys can still read which cars are near, and where, until you rotate the fleet's key.\n");
   return namesakes.empty() ? kExitOk : kExitFailed;
 }
 

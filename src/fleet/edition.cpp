@@ -169,7 +169,7 @@ Edition edition_of(const wire::CredentialList& list) {
   for (Bytes item; const auto& [member, listed] : list.members()) {
     item.clear();
     ByteWriter out(item);
-    wire::put_credential(out, listed.credential);
+    wire::put_granted(out, listed.credential);
     for (const WallTime time : {listed.first_expiry, listed.old_key_expiry, listed.void_expiry})
       wire::put_wall_time(out, time);
     cutter.add(item);
@@ -200,7 +200,7 @@ wire::CredentialList credentials_in(const Edition& edition) {
   wire::CredentialList list;
   for (const Chunk& chunk : edition.chunks) {
     for (ByteReader in(*chunk); in.ok() && in.remaining() > 0;) {
-      const wire::Listed listed{wire::get_credential(in), wire::get_wall_time(in), wire::get_wall_time(in),
+      const wire::Listed listed{wire::get_granted(in), wire::get_wall_time(in), wire::get_wall_time(in),
                                 wire::get_wall_time(in)};
       if (in.ok()) list.add(listed);
     }

@@ -15,7 +15,7 @@ Result<> take_records_and_keys(FleetFolder& folder, const Fleetwide& relays, con
   if (!trust.is_newest(keys.public_key))
     return fail("the relays have a later fleet key than this folder's {}; use the folder that has it",
                 wire::kFleetKeyName);
-  folder.fleet() = wire::Fleet(keys, trust);
+  folder.fleet() = wire::Fleet(keys, trust, folder.fleet().radio());
   folder.city().version = std::max(folder.city().version, relays.city_version_max);
   folder.forget_history();
   for (std::vector<wire::Site>* listed : {&folder.city().sites, &folder.city().retired}) {

@@ -19,6 +19,7 @@ constexpr const char* kCityRemark = "city-must-be-signed";
 constexpr const char* kPlacementRemark = "placement";  // cars of release 0.5.0 would refuse a key
 constexpr const char* kRetiredRemark = "retired";
 constexpr const char* kHistoryRemark = "follows";
+constexpr const char* kRadioKey = "radio_secrets";
 constexpr int64_t kSiteIdMax = raw(kNoSite) - 1;
 
 std::string to_base64(ByteView bytes) { return absl::Base64Escape(std::string(bytes.begin(), bytes.end())); }
@@ -246,9 +247,9 @@ bool is_signed(const City& city, const Trust& judge) {
 Result<Identity> load_identity(const std::filesystem::path& path) {
   const Result<TomlTable> file = load_secret_file(path);
   if (!file) return fail(file.error());
-  const auto credential = read_bytes<kCredentialBytes>(*file, "credential");
+  const Bytes credential = from_base64(file->text("credential", kRequired));
   ByteReader reader(credential);
-  Identity identity{get_credential(reader), read_bytes(*file, "exchange_secret"),
+  Identity identity{get_granted(reader), read_bytes(*file, "exchange_secret"),
                     read_bytes(*file, "signing_secret"), std::nullopt};
   if (!reader.finished()) file->reject("credential", "is damaged");
   if (ExchangeKeys::from_secret(identity.exchange_secret).public_key != identity.credential.exchange_key)
@@ -265,7 +266,7 @@ Result<> save_identity(const std::filesystem::path& path, const Identity& identi
   const Credential& credential = identity.credential;
   Bytes bytes;
   ByteWriter writer(bytes);
-  put_credential(writer, credential);
+  put_granted(writer, credential);
   std::string text = fmt::format(
       "# The secret keys of sidelink {} {}, {}.\n"
       "format = {}\ncredential = \"{}\"\nexchange_secret = \"{}\"\nsigning_secret = \"{}\"\n",
@@ -284,14 +285,21 @@ Result<Fleet> load_fleet(const std::filesystem::path& path, const Trust& trust) 
   const SigningKeys keys = SigningKeys::from_secret(read_bytes(*file, "fleet_secret"));
   if (!trust.is_newest(keys.public_key))
     file->reject("fleet_secret", "is not the newest fleet key of the city file");
-  return file->finish().map([&] { return Fleet(keys, trust); });
+  std::optional<RadioKeys> radio;
+  if (file->has(kRadioKey)) {
+    radio = RadioKeys::unpack(read_bytes<RadioKeys::kPackedBytes>(*file, kRadioKey), kRadioDayMax);
+    if (!radio) file->reject(kRadioKey, "is damaged");
+  }
+  return file->finish().map([&] { return Fleet(keys, trust, radio); });
 }
 
 Result<> save_fleet(const std::filesystem::path& path, const Fleet& fleet) {
-  const std::string text = fmt::format(
+  std::string text = fmt::format(
       "# The key that admits cars and relays to a sidelink fleet. Keep it off both, and keep a backup.\n"
       "format = {}\nfleet_secret = \"{}\"\n",
       kFormat, to_base64(fleet.keys().secret));
+  if (fleet.radio())
+    text += fmt::format("{} = \"{}\"\n", kRadioKey, to_base64(fleet.radio()->pack(kRadioDayMax)));
   return write_file_atomically(path, text, FileAccess::kOwnerOnly);
 }
 

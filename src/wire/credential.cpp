@@ -1,5 +1,7 @@
 #include "wire/credential.h"
 
+#include <tuple>
+
 #include "wire/credential_record.h"
 
 namespace sidelink::wire {
@@ -7,10 +9,25 @@ namespace {
 
 constexpr std::array<std::string_view, 4> kRoleNames{"car", "relay", "operator", "reader"};
 
+constexpr uint8_t kGrantFollows = 0x80;  // in the byte of the role
+
 Bytes labelled(std::string_view label, ByteView content) {
   Bytes bytes(label.begin(), label.end());
   ByteWriter(bytes).put_bytes(content);
   return bytes;
+}
+
+Credential get_fields(ByteReader& in) {
+  Credential credential;
+  credential.exchange_key = in.get_array<sizeof(PublicKey)>();
+  credential.signing_key = in.get_array<sizeof(PublicKey)>();
+  credential.role = in.get<Role>();
+  credential.id = in.get<uint32_t>();
+  credential.serial = in.get<uint32_t>();
+  credential.expiry = WallTime(std::chrono::seconds(in.get<uint32_t>()));
+  credential.issuer = in.get<uint8_t>();
+  credential.signature = in.get_array<sizeof(Signature)>();
+  return credential;
 }
 
 }  // namespace
@@ -36,17 +53,35 @@ void put_credential(ByteWriter& out, const Credential& credential) {
 }
 
 Credential get_credential(ByteReader& in) {
-  Credential credential;
-  credential.exchange_key = in.get_array<sizeof(PublicKey)>();
-  credential.signing_key = in.get_array<sizeof(PublicKey)>();
-  credential.role = in.get<Role>();
-  credential.id = in.get<uint32_t>();
-  credential.serial = in.get<uint32_t>();
-  credential.expiry = WallTime(std::chrono::seconds(in.get<uint32_t>()));
-  credential.issuer = in.get<uint8_t>();
-  credential.signature = in.get_array<sizeof(Signature)>();
+  const Credential credential = get_fields(in);
   if (credential.role > Role::kReader) in.reject();
   return credential;
+}
+
+void put_granted(ByteWriter& out, const Credential& credential) {
+  Credential marked = credential;
+  if (credential.radio)
+    marked.role = static_cast<Role>(static_cast<uint8_t>(credential.role) | kGrantFollows);
+  put_credential(out, marked);
+  if (credential.radio) out.put_bytes(*credential.radio);
+}
+
+Credential get_granted(ByteReader& in) {
+  Credential credential = get_fields(in);
+  if (static_cast<uint8_t>(credential.role) == (static_cast<uint8_t>(Role::kCar) | kGrantFollows)) {
+    credential.role = Role::kCar;
+    credential.radio = in.get_array<sizeof(RadioGrant)>();
+  }
+  if (credential.role > Role::kReader) in.reject();
+  return credential;
+}
+
+bool operator==(const Credential& a, const Credential& b) {
+  const auto fields = [](const Credential& each) {
+    return std::tie(each.role, each.id, each.serial, each.expiry, each.issuer, each.exchange_key,
+                    each.signing_key, each.signature);
+  };
+  return fields(a) == fields(b);
 }
 
 Bytes signed_part(const Credential& credential) {

@@ -23,6 +23,9 @@ std::optional<Role> role_named(std::string_view name);
 // A credential is honoured this long past its expiry, because the judge's wall clock may be that wrong.
 inline constexpr std::chrono::hours kExpiryGrace{24};
 
+// A car's keys for the direct link, sealed so that only it can read them. See wire/radio_keys.h.
+using RadioGrant = std::array<uint8_t, 45>;
+
 struct Credential {
   Role role = Role::kCar;
   uint32_t id = 0;      // a CarId, a SiteId or an operator's number
@@ -32,8 +35,10 @@ struct Credential {
   PublicKey exchange_key{};
   PublicKey signing_key{};
   Signature signature{};
+  // It comes to a car with its credential, and is no part of what that car shows to others.
+  std::optional<RadioGrant> radio;
 
-  friend bool operator==(const Credential&, const Credential&) = default;
+  friend bool operator==(const Credential& a, const Credential& b);  // with or without their grants
 };
 
 inline constexpr size_t kCredentialBytes = 142;
@@ -41,6 +46,9 @@ inline constexpr size_t kCredentialBytes = 142;
 void put_credential(ByteWriter& out, const Credential& credential);
 // Check the reader's ok() afterwards. Reading proves nothing: ask Trust.
 Credential get_credential(ByteReader& in);
+// The same with its grant, for files and deliveries. Without one the bytes are the same too.
+void put_granted(ByteWriter& out, const Credential& credential);
+Credential get_granted(ByteReader& in);
 
 // A member's credential and the secrets that go with it.
 struct Identity {

@@ -29,14 +29,14 @@ std::optional<Listed> decode(const std::string& text) {
   std::string bytes;
   if (!absl::Base64Unescape(text, &bytes)) return std::nullopt;
   ByteReader in(bytes_of(bytes));
-  const Listed listed{get_credential(in), WallTime(std::chrono::seconds(in.get<uint32_t>()))};
+  const Listed listed{get_granted(in), WallTime(std::chrono::seconds(in.get<uint32_t>()))};
   return in.finished() ? std::optional(listed) : std::nullopt;
 }
 
 std::string encode(const Listed& listed) {
   Bytes bytes;
   ByteWriter out(bytes);
-  put_credential(out, listed.credential);
+  put_granted(out, listed.credential);
   out.put(static_cast<uint32_t>(listed.first_expiry.time_since_epoch().count()));
   return absl::Base64Escape(std::string(bytes.begin(), bytes.end()));
 }

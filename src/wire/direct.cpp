@@ -23,6 +23,13 @@ void put_span(ByteWriter& out, Duration span, Duration unit) {
   out.put(static_cast<uint8_t>(std::clamp<int64_t>((span + unit - 1us) / unit, 0, UINT8_MAX)));
 }
 
+// Reads a field, and notes where it lies.
+template <WireScalar T>
+T get_private(ByteReader& in, PrivateFields& from_end) {
+  from_end.push_back({in.remaining(), sizeof(T)});
+  return in.get<T>();
+}
+
 Request get_request(ByteReader& in) {
   Request request{.frame = in.get<FrameNumber>()};
   bool has_doubtful = false;
@@ -48,10 +55,10 @@ void put_requests(ByteWriter& out, const Feedback& feedback) {
   }
 }
 
-Feedback::Delivered get_delivered(ByteReader& in) {
+Feedback::Delivered get_delivered(ByteReader& in, PrivateFields& from_end) {
   bool repair = false;
   get_flags(in, repair);
-  return {repair, in.get<uint16_t>(), in.get<Stamp>(), in.get<uint8_t>() * kSpacingUnit};
+  return {repair, in.get<uint16_t>(), get_private<Stamp>(in, from_end), in.get<uint8_t>() * kSpacingUnit};
 }
 
 void put_delivered(ByteWriter& out, const Feedback::Delivered& delivered) {
@@ -61,7 +68,7 @@ void put_delivered(ByteWriter& out, const Feedback::Delivered& delivered) {
   put_span(out, delivered.spacing, kSpacingUnit);
 }
 
-std::optional<Feedback::Resends> parse_resends(ByteView rest) {
+std::optional<Feedback::Resends> parse_resends(ByteView rest, PrivateFields& from_end) {
   ByteReader in(rest);
   Feedback::Resends resends;
   bool has_helper = false;
@@ -70,7 +77,7 @@ std::optional<Feedback::Resends> parse_resends(ByteView rest) {
   resends.round_trip = in.get<uint8_t>() * kRoundTripUnit;
   resends.spacing = in.get<uint8_t>() * kDirectSpacingUnit;
   resends.misses = in.get<uint8_t>();
-  if (has_helper) resends.helper = in.get<CarId>();
+  if (has_helper) resends.helper = get_private<CarId>(in, from_end);
   if (has_tag)
     for (uint8_t& byte : resends.tag.emplace()) byte = in.get<uint8_t>();
   return in.ok() ? std::optional(resends) : std::nullopt;
@@ -90,13 +97,45 @@ ByteReader read_sealed(ByteView sealed) {
   return ByteReader(sealed.first(sealed.size() - std::min(sealed.size(), kTagBytes)));
 }
 
+std::optional<Feedback> get_feedback(ByteView sealed, PrivateFields& from_end) {
+  ByteReader in = read_sealed(sealed);
+  Feedback feedback{.counter = in.get<uint32_t>()};
+  bool has_decoded = false;
+  bool has_requests = false;
+  bool has_delivered = false;
+  get_flags(in, feedback.leaving, feedback.key_wanted, feedback.unreachable, feedback.searching,
+            feedback.notice_wanted, has_decoded, has_requests, has_delivered);
+  feedback.sent = get_private<Stamp>(in, from_end);
+  feedback.spent = in.get_varint();
+  feedback.returned = in.get_varint();
+  feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
+  feedback.site = get_private<SiteId>(in, from_end);
+  feedback.repaired = in.get<uint16_t>();
+  if (has_decoded) feedback.decoded = Feedback::Decoded{in.get<FrameNumber>(), in.get<uint32_t>()};
+  if (has_delivered) feedback.delivered = get_delivered(in, from_end);
+  if (has_requests) {
+    feedback.rescues = in.get<uint8_t>();
+    feedback.decode_time = in.get<uint8_t>() * kDecodeTimeUnit;
+    feedback.since_shown = in.get<uint8_t>() * kSinceShownUnit;
+    const auto count = in.get<uint8_t>();
+    if (count > kRequestsMax) return {};
+    for (int i = 0; i < count; ++i) feedback.requests.push_back(get_request(in));
+  }
+  if (in.remaining() > 0) feedback.trouble = static_cast<ViewTrouble>(get_without_wish(in, feedback.wish));
+  if (in.remaining() > 0) feedback.sightings = get_sightings(in);
+  if (in.remaining() > 0) feedback.clock_gain = in.get<uint8_t>() * kClockUnit;
+  if (in.remaining() > 0) feedback.resends = parse_resends(in.get_rest(), from_end);
+  if (!in.ok()) return {};
+  return feedback;
+}
+
 }  // namespace
 
 std::optional<DirectDatagram> parse_direct(ByteView datagram) {
   const std::optional<Kind> kind = kind_of(datagram);
   if (!kind || !is_direct(*kind)) return {};
   ByteReader in(datagram.subspan(1));
-  DirectDatagram parsed{.kind = *kind, .stream = in.get<StreamId>()};
+  DirectDatagram parsed{.kind = *kind, .stream = on_day(in.get<StreamId>(), {})};  // less a veil's label
   if (names_receiver(*kind)) parsed.receiver = in.get<CarId>();
   if (*kind == Kind::kVideo) parsed.mark = get_turn_mark(in);
   if (!in.ok()) return {};
@@ -125,35 +164,24 @@ void set_turn_mark(Bytes& video, const TurnMark& mark) {
 }
 
 std::optional<Feedback> parse_feedback(ByteView sealed) {
-  ByteReader in = read_sealed(sealed);
-  Feedback feedback{.counter = in.get<uint32_t>()};
-  bool has_decoded = false;
-  bool has_requests = false;
-  bool has_delivered = false;
-  get_flags(in, feedback.leaving, feedback.key_wanted, feedback.unreachable, feedback.searching,
-            feedback.notice_wanted, has_decoded, has_requests, has_delivered);
-  feedback.sent = in.get<Stamp>();
-  feedback.spent = in.get_varint();
-  feedback.returned = in.get_varint();
-  feedback.burst_loss = in.get<uint8_t>() / double{UINT8_MAX};
-  feedback.site = in.get<SiteId>();
-  feedback.repaired = in.get<uint16_t>();
-  if (has_decoded) feedback.decoded = Feedback::Decoded{in.get<FrameNumber>(), in.get<uint32_t>()};
-  if (has_delivered) feedback.delivered = get_delivered(in);
-  if (has_requests) {
-    feedback.rescues = in.get<uint8_t>();
-    feedback.decode_time = in.get<uint8_t>() * kDecodeTimeUnit;
-    feedback.since_shown = in.get<uint8_t>() * kSinceShownUnit;
-    const auto count = in.get<uint8_t>();
-    if (count > kRequestsMax) return {};
-    for (int i = 0; i < count; ++i) feedback.requests.push_back(get_request(in));
-  }
-  if (in.remaining() > 0) feedback.trouble = static_cast<ViewTrouble>(get_without_wish(in, feedback.wish));
-  if (in.remaining() > 0) feedback.sightings = get_sightings(in);
-  if (in.remaining() > 0) feedback.clock_gain = in.get<uint8_t>() * kClockUnit;
-  if (in.remaining() > 0) feedback.resends = parse_resends(in.get_rest());
-  if (!in.ok()) return {};
-  return feedback;
+  PrivateFields unused;
+  return get_feedback(sealed, unused);
+}
+
+PrivateFields private_fields(ByteView datagram) {
+  constexpr size_t kNoticeOpenBytes = 5;  // its counter and its flags
+  const std::optional<DirectDatagram> parsed = parse_direct(datagram);
+  if (!parsed || parsed->body.size() < kNoticeOpenBytes + kTagBytes) return {};
+  PrivateFields fields;
+  const size_t before_tag = parsed->body.size() - kTagBytes;
+  if (parsed->kind == Kind::kNotice)
+    fields.push_back({before_tag - kNoticeOpenBytes, before_tag - kNoticeOpenBytes});
+  else if (!get_feedback(parsed->body, fields))
+    return {};
+  fields.push_back({before_tag + sizeof(CarId), sizeof(CarId)});
+  for (Field& field : fields) field.size = std::min(field.size, field.at);  // if the resends are cut short
+  for (Field& field : fields) field.at = datagram.size() - kTagBytes - field.at;
+  return fields;
 }
 
 bool is_request(ByteView datagram) {

@@ -1,6 +1,8 @@
-// What cars say to each other. Parsers need no keys and prove nothing: an outside meter can use them, and
-// a car must still check the tag. docs/development/protocol.md has the layouts.
+// What cars say to each other, as it is under the veil (wire/veil.h). Parsers need no keys and prove nothing,
+// so a car must still check the tag. docs/development/protocol.md has the layouts.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <optional>
@@ -127,6 +129,16 @@ struct Notice {
 };
 std::optional<Notice> parse_notice(ByteView sealed);
 void put_notice(ByteWriter& out, const Notice& notice);
+
+// Where direct feedback or a notice has a car's number, its clock or its cell. None if it is malformed. The
+// answer does not depend on what those bytes hold, and leaves out the tag.
+struct Field {
+  size_t at = 0;
+  size_t size = 0;
+};
+using PrivateFields = absl::InlinedVector<Field, 5>;
+PrivateFields private_fields(ByteView datagram);
+
 Notice::Timing get_timing(ByteReader& in);
 void put_timing(ByteWriter& out, const Notice::Timing& timing);
 

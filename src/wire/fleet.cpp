@@ -7,9 +7,12 @@
 namespace sidelink::wire {
 
 Fleet::Fleet(Entropy& entropy)
-    : keys_(SigningKeys::generate(entropy)), trust_(FleetKey{0, keys_.public_key}) {}
+    : keys_(SigningKeys::generate(entropy)),
+      trust_(FleetKey{0, keys_.public_key}),
+      radio_(RadioKeys::of_secret(keys_)) {}
 
-Fleet::Fleet(const SigningKeys& keys, Trust trust) : keys_(keys), trust_(std::move(trust)) {
+Fleet::Fleet(const SigningKeys& keys, Trust trust, std::optional<RadioKeys> radio)
+    : keys_(keys), trust_(std::move(trust)), radio_(std::move(radio)) {
   SIDELINK_ASSERT(trust_.is_newest(keys_.public_key));
 }
 
@@ -24,6 +27,9 @@ Credential Fleet::renew(Credential credential, WallTime expiry) const {
   credential.expiry = std::clamp(expiry, WallTime{}, kExpiryMax);
   credential.issuer = trust_.newest_issuer();
   credential.signature = keys_.sign(signed_part(credential));
+  credential.radio.reset();
+  if (radio_ && credential.role == Role::kCar)
+    credential.radio = grant_for(credential, *radio_, exchange_keys_);
   return credential;
 }
 
@@ -54,8 +60,14 @@ void Fleet::repeat_contested() {
 
 void Fleet::rotate_key(Entropy& entropy) {
   const SigningKeys next = SigningKeys::generate(entropy);
+  // The chain that cars use keeps its place. One that an unfinished rotation brought was never used.
+  const bool newest_in_use = !radio_ || trust_.keys().size() == 1;
+  if (!radio_) radio_ = RadioKeys::of_city(trust_.root());
+  if (newest_in_use) radio_->newest = 1 - radio_->newest;
+  radio_->chains.at(radio_->newest) = RadioKeys::of_secret(next).chains[0];
   publish(RecordKind::kAddKey, next.public_key);
   keys_ = next;
+  exchange_keys_ = keys_.exchange_keys();
 }
 
 void Fleet::retire_old_keys() { publish(RecordKind::kRetireOldKeys, {}); }

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "wire/credential.h"
 #include "wire/credential_record.h"
+#include "wire/radio_keys.h"
 
 namespace sidelink::wire {
 
@@ -14,8 +15,9 @@ inline constexpr WallTime kExpiryMax{std::chrono::seconds{UINT32_MAX}};
 
 class Fleet {
  public:
-  explicit Fleet(Entropy& entropy);             // a new fleet
-  Fleet(const SigningKeys& keys, Trust trust);  // the keys must be the newest of `trust`
+  explicit Fleet(Entropy& entropy);  // a new fleet
+  // The keys must be the newest of `trust`. Without radio keys, as from 0.7.0, it gives cars no grants.
+  Fleet(const SigningKeys& keys, Trust trust, std::optional<RadioKeys> radio = {});
 
   // The serial is the least that is not revoked, so a revocation that this fleet has not seen voids these
   // keys too. Safe from many threads at once, each with its own entropy.
@@ -42,12 +44,15 @@ class Fleet {
 
   const Trust& trust() const { return trust_; }
   const SigningKeys& keys() const { return keys_; }
+  const std::optional<RadioKeys>& radio() const { return radio_; }
 
  private:
   void publish(RecordKind kind, ByteView body);
 
   SigningKeys keys_;
+  ExchangeKeys exchange_keys_ = keys_.exchange_keys();
   Trust trust_;
+  std::optional<RadioKeys> radio_;
 };
 
 }  // namespace sidelink::wire

@@ -197,6 +197,22 @@ Signature SigningKeys::sign(ByteView message) const {
   return signature;
 }
 
+ExchangeKeys SigningKeys::exchange_keys() const {
+  std::array<uint8_t, crypto_sign_ed25519_SECRETKEYBYTES> both{};
+  std::ranges::copy(public_key, std::ranges::copy(secret, both.begin()).out);
+  SecretKey converted{};
+  crypto_sign_ed25519_sk_to_curve25519(converted.data(), both.data());
+  return ExchangeKeys::from_secret(converted);
+}
+
+std::optional<PublicKey> exchange_key_of(const PublicKey& signer) {
+  return remembered({signer}, [&]() -> std::optional<PublicKey> {
+    PublicKey converted{};
+    if (crypto_sign_ed25519_pk_to_curve25519(converted.data(), signer.data()) != 0) return {};
+    return converted;
+  });
+}
+
 bool verify(const PublicKey& signer, ByteView message, const Signature& signature) {
   return remembered({signer, signature, message},
                     [&] { return check_signature(signer, message, signature); });

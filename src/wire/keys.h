@@ -38,7 +38,10 @@ struct SigningKeys {
   static SigningKeys generate(Entropy& entropy);
 
   Signature sign(ByteView message) const;
+  ExchangeKeys exchange_keys() const;  // the same pair on the other form of the curve
 };
+
+std::optional<PublicKey> exchange_key_of(const PublicKey& signer);
 
 bool verify(const PublicKey& signer, ByteView message, const Signature& signature);
 

@@ -10,6 +10,7 @@
 namespace sidelink::wire {
 
 inline constexpr size_t kPacketHeaderBytes = 14;
+inline constexpr size_t kCaptureAt = 8;           // in the header
 inline constexpr size_t kPayloadBytesMax = 1156;  // leaves room to wrap a packet in an upload
 static_assert(kPacketVideoBytes + kPieceWrapBytesMax <= kPayloadBytesMax);
 

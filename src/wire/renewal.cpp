@@ -1,6 +1,7 @@
 #include "wire/renewal.h"
 
 #include "wire/credential_record.h"
+#include "wire/radio_keys.h"
 
 namespace sidelink::wire {
 
@@ -40,16 +41,21 @@ Bytes pack_renewal(const Credential& renewed) {
   out.put(static_cast<uint32_t>(renewed.expiry.time_since_epoch().count()));
   out.put(renewed.issuer);
   out.put_bytes(renewed.signature);
+  if (renewed.radio) out.put_bytes(*renewed.radio);
   return bytes;
 }
 
-std::optional<Credential> unpack_renewal(ByteView renewal, const Credential& held, const Trust& trust) {
+std::optional<Credential> unpack_renewal(ByteView renewal, const Identity& held, const Trust& trust) {
   ByteReader in(renewal);
-  Credential renewed = held;
+  Identity next = held;
+  Credential& renewed = next.credential;
   renewed.expiry = WallTime(std::chrono::seconds(in.get<uint32_t>()));
   renewed.issuer = in.get<uint8_t>();
   renewed.signature = in.get_array<sizeof(Signature)>();
-  if (!in.finished() || !supersedes(renewed, held) || !trust.issued(renewed)) return std::nullopt;
+  if (renewed.radio || in.remaining() > 0) renewed.radio = in.get_array<sizeof(RadioGrant)>();
+  if (!in.finished() || !supersedes(renewed, held.credential) || !trust.issued(renewed) ||
+      !RadioKeys::of_car(next, trust))
+    return std::nullopt;
   return renewed;
 }
 

@@ -17,11 +17,12 @@ bool same_keys(const Credential& a, const Credential& b);  // of the same member
 // that made it came from a backup.
 bool supersedes(const Credential& next, const Credential& held);
 
-// A renewal travels as the fields that differ: the expiry, the issuer and the signature.
-inline constexpr size_t kRenewalBytes = 4 + 1 + sizeof(Signature);
-static_assert(kRenewalBytes <= kRevocationBytesMax, "a car pays for either one alike");
+// A renewal travels as the fields that differ: the expiry, the issuer, the signature and any grant.
+inline constexpr size_t kRenewalBytesMax = 4 + 1 + sizeof(Signature) + sizeof(RadioGrant);
+static_assert(kRenewalBytesMax <= kRevocationBytesMax, "a car pays for either one alike");
 Bytes pack_renewal(const Credential& renewed);
-// Nothing unless the fleet signed it for these keys, and it supersedes `held`.
-std::optional<Credential> unpack_renewal(ByteView renewal, const Credential& held, const Trust& trust);
+// Nothing unless the fleet signed it for these keys, and it supersedes what is `held`. No relay can take a
+// car's grant away, or spoil it.
+std::optional<Credential> unpack_renewal(ByteView renewal, const Identity& held, const Trust& trust);
 
 }  // namespace sidelink::wire

@@ -53,12 +53,13 @@ TEST(Survey, AsksLapsedRelaysOnlyIfNoOtherAnswers) {
 }
 
 TEST_F(KeyCommands, ACarTakesANewFleetKeysCredentialThoughItIsShorter) {
-  const Credential held = member("car-1").credential;
+  Identity car = member("car-1");
+  const Credential held = car.credential;
   ASSERT_EQ(error_of("rotate fleet"), "");
   const Fleet fleet = load_fleet(folder / "fleet.key", city().trust).value();
   const Bytes renewal = pack_renewal(fleet.renew(held, held.expiry - 24h));
-  const Credential taken = unpack_renewal(renewal, held, fleet.trust()).value();
-  EXPECT_FALSE(unpack_renewal(pack_renewal(held), taken, fleet.trust()));
+  car.credential = unpack_renewal(renewal, car, fleet.trust()).value();
+  EXPECT_FALSE(unpack_renewal(pack_renewal(held), car, fleet.trust()));
 }
 
 TEST_F(KeyCommands, RenewingAKeyFileNeverShortensItUnasked) {

@@ -372,7 +372,8 @@ std::optional<RelayLink::Delivery> RelayLink::on_datagram(ByteView datagram, Ins
   else if (!reply.revocations.empty())
     context_.learn(reply.revocations);
   if (!reply.renewal.empty()) {
-    const wire::Credential held = context_.renewal.value_or(context_.config.identity.credential);
+    wire::Identity held = context_.config.identity;
+    held.credential = context_.renewal.value_or(held.credential);
     if (const auto renewed = wire::unpack_renewal(reply.renewal, held, context_.trust))
       context_.renewal = renewed;
   }

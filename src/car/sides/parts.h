@@ -11,6 +11,7 @@
 #include "car/usage/frame_counter.h"
 #include "car/usage/view_timer.h"
 #include "car/usage/wait_counter.h"
+#include "wire/veil.h"
 
 namespace sidelink::car {
 
@@ -22,6 +23,8 @@ struct Outbound {
   std::optional<Sender> sender;
   uint64_t stream_bytes_counted = 0;
   Instant radio_dead_since = kNever;
+  FrameNumber first_number = 0;  // the source's, of the frame that is 0 on the wire
+  bool renumbers = false;        // the next frame is to be that one
 
   void count_stream_bytes(Instant now);
   void end_stream(Instant now);
@@ -71,6 +74,18 @@ struct Membership {
   void enforce_trust(Instant now);
 };
 
+// In privacy.cpp.
+struct Privacy {
+  Context& context;
+  std::optional<wire::Veil> veil;
+  std::optional<wire::Signature> veil_from;  // that of the credential
+  Bytes lifted;
+  Instant reviewed_at = kNever;
+  Instant guise_held_at = kNever;  // when it was new, or a stream last needed it
+
+  wire::Veil* current_veil();
+};
+
 struct Parts {
   Context context;
   UsageLog usage{context};
@@ -81,9 +96,12 @@ struct Parts {
   Outbound outbound{*this};
   Inbound inbound{*this, FrameCounter(context, usage), WaitCounter(usage), ViewTimer(usage)};
   Membership membership{*this, context};
+  Privacy privacy{context};
   Instant ticked_at;
 
   Parts(Config config, Entropy& entropy, WallTime wall);
+
+  void leave_streams(Instant now);  // those that it watches it joins anew
 
   // Whatever the work sends on the direct link waits for its moment on the channel.
   template <typename Work>

@@ -86,7 +86,11 @@ void SendingSide::note_waiting_video(size_t bytes, Instant now) {
 ReferenceState SendingSide::references(Instant capture) {
   if (parts_.context.channel.in_late_turn(capture)) parts_.context.radio_queue_bytes = 0;
   std::optional<Sender>& sender = parts_.outbound.sender;
-  if (sender && sender->continues(capture)) return sender->references(capture);
+  if (sender && sender->continues(capture)) {
+    ReferenceState state = sender->references(capture);
+    state.newest += parts_.outbound.first_number;
+    return state;
+  }
   // A stream's first picture has its full size, and must not be held against the last stream's share.
   parts_.context.channel.note_asked(0);
   return {};
@@ -97,10 +101,17 @@ bool SendingSide::key_wanted(Instant now) const {
   return receiver_count() > 0 && (!sender->continues(now) || sender->key_wanted(now));
 }
 
-Result<> SendingSide::send_frame(const SourceFrame& frame, Instant now) {
-  const Result<uint8_t> index =
-      parts_.outbound.piece_order.admit(frame, parts_.outbound.source.has_value(), now);
+Result<> SendingSide::send_frame(const SourceFrame& given, Instant now) {
+  Outbound& outbound = parts_.outbound;
+  const Result<uint8_t> index = outbound.piece_order.admit(given, outbound.source.has_value(), now);
   if (!index) return fail(index.error());
+  if (*index == 0 && std::exchange(outbound.renumbers, false)) outbound.first_number = given.number;
+  std::optional<SourceFrame> renumbered;
+  if (outbound.first_number != 0) {
+    renumbered.emplace(given).number -= outbound.first_number;
+    if (given.reference) renumbered->reference = *given.reference - outbound.first_number;
+  }
+  const SourceFrame& frame = renumbered ? *renumbered : given;
 
   SharedChannel& channel = parts_.context.channel;
   channel.note_piece(frame);

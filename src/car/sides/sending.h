@@ -29,7 +29,7 @@ class SendingSide {
   // Call it once for each frame, before encoding it. It moves the budget and the choice of sizes on.
   ReferenceState references(Instant capture);
   bool key_wanted(Instant now) const;  // by a receiver
-  Result<> send_frame(const SourceFrame& frame, Instant now);
+  Result<> send_frame(const SourceFrame& given, Instant now);
   // While nobody watches, a picture need not be encoded. Call skip_frame() for it instead, so that offers go
   // on.
   bool watched() const;

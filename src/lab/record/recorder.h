@@ -44,7 +44,7 @@ class Recorder {
     writer_.add(event);
   }
 
-  // The meter. It reads the clear headers of whole UDP payloads, and has no keys.
+  // The meter. It reads the headers of whole UDP payloads, with the veil lifted, and has no other keys.
   void direct(Instant sent, CarId from, ByteView datagram, std::span<const DirectFate> fates);
   void cellular(const CellularTrip& leg, ByteView datagram);
 

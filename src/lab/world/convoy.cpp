@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "lab/world/product.h"
 #include "lab/world/shared_radio.h"
 #include "wire/format.h"
 
@@ -57,6 +58,7 @@ EmulatedConvoy::EmulatedConvoy(const Scenario& scenario, uint32_t index, Network
     : scenario_(scenario),
       group_(scenario.groups[group_of(scenario, index)]),
       plan_(plan_convoy(scenario, index)),
+      veil_(fleet_of(scenario).radio().value()),
       network_(network),
       sites_(sites),
       recorder_(recorder),
@@ -192,7 +194,14 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
                      channel_.conditions().in_burst(position, to, on_air)});
   }
   if (payloads_[payload].deliveries == 0) payloads_free_.push_back(payload);
-  recorder_.direct(recorded(sent), plan_.cars[position].id, datagram, fates);
+  recorder_.direct(recorded(sent), plan_.cars[position].id, unveiled(datagram), fates);
+}
+
+ByteView EmulatedConvoy::unveiled(ByteView datagram) {
+  if (wire::kind_of(datagram) == wire::Kind::kVideo) return datagram;  // the meter has no use for its stamp
+  lifted_.assign(datagram.begin(), datagram.end());
+  veil_.lift(lifted_);
+  return lifted_;
 }
 
 void EmulatedConvoy::car_sent_direct(uint32_t position, RunTime sent, ByteView datagram) {

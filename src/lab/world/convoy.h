@@ -13,6 +13,7 @@
 #include "lab/record/recorder.h"
 #include "lab/world/agenda.h"
 #include "lab/world/interfaces.h"
+#include "wire/veil.h"
 
 namespace sidelink::lab {
 
@@ -50,6 +51,8 @@ class EmulatedConvoy {
   // `heard` says for each position when it would arrive but for the street, or kEndOfTime.
   void aired(uint32_t position, RunTime sent, ByteView datagram, RunTime on_air,
              std::span<const RunTime> heard);
+  // As the fleet's cars read it, for the meter. It holds until the next call.
+  ByteView unveiled(ByteView datagram);
   void overhear(uint32_t position, RunTime arrival, ByteView datagram);  // the meter does not see this
 
   // `entered` is from Cells::carry_down. It may lie up to the least leg delay in the past.
@@ -126,6 +129,8 @@ class EmulatedConvoy {
   const Scenario& scenario_;
   const Group& group_;
   ConvoyPlan plan_;
+  wire::Veil veil_;
+  Bytes lifted_;
   Network& network_;
   std::span<SiteShare> sites_;
   record::Recorder& recorder_;

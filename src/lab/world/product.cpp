@@ -86,9 +86,13 @@ std::vector<wire::Site> sites_of(const CitySpec& city) {
   return sites;
 }
 
-Result<Product> Product::configure(const Scenario& scenario, const AddressOf& address_of) {
+wire::Fleet fleet_of(const Scenario& scenario) {
   SeededEntropy entropy(Dice(scenario.seed).of("fleet").bits());
-  Product product(scenario, wire::Fleet(entropy));
+  return wire::Fleet(entropy);
+}
+
+Result<Product> Product::configure(const Scenario& scenario, const AddressOf& address_of) {
+  Product product(scenario, fleet_of(scenario));
 
   wire::City city{.sites = sites_of(scenario.city), .trust = product.fleet_.trust()};
   for (wire::Site& site : city.sites) {

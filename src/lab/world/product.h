@@ -15,6 +15,8 @@ namespace sidelink::lab {
 // Their ids, neighbours and failure domains, without addresses or keys.
 std::vector<wire::Site> sites_of(const CitySpec& city);
 
+wire::Fleet fleet_of(const Scenario& scenario);
+
 // All keys follow from the seed, so every process of a run derives the same ones. They protect nothing.
 class Product {
  public:

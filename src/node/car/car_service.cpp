@@ -61,7 +61,8 @@ Result<> CarService::start_core(MemberFiles files) {
       CarLinks{car_.recorder ? car_.recorder->direct() : *car_.direct, car_.config.direct_to,
                car_.recorder ? car_.recorder->cellular() : *car_.cellular,
                [this] { return car_.direct->too_slow(); }, [this] { return car_.direct->down(); },
-               car_.config.given_sockets.value_or(GivenSockets{}).reserve},
+               car_.config.given_sockets.value_or(GivenSockets{}).reserve,
+               [this] { car_.direct->change_addresses(); }},
       car::Config{files.identity, city, *car_.config.policy, state.entries},
       [this](ReceivedFrame frame) { watching_->watches().deliver(std::move(frame)); });
   car_.process->on_piece([this](const ReceivedPiece& piece) { watching_->watches().deliver(piece); });

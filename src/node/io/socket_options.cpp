@@ -53,6 +53,7 @@ void tune(const Descriptor& socket, const UdpOptions& options) {
     set_option(socket, IPPROTO_IP, IP_RECVERR, 1);
     set_option(socket, IPPROTO_IPV6, IPV6_RECVERR, 1);
   }
+  if (options.any_source) set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
   if (options.offload) set_option(socket, SOL_UDP, UDP_GRO, 1);
 }
 

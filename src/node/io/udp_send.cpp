@@ -247,7 +247,7 @@ void UdpSocket::compose(Messages& batch, size_t place, Instant now) {
   }
   if (head.voice && is_ipv4(head.to)) add_item(header, control, IPPROTO_IP, IP_TOS, kVoiceClass);
   if (head.voice && !is_ipv4(head.to)) add_item(header, control, IPPROTO_IPV6, IPV6_TCLASS, kVoiceClass);
-  std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : std::nullopt;
+  std::optional<Address> source = reply_addresses_ ? reply_addresses_->find(head.to) : source_;
   if (socket != &socket_ && socket != &other_family_ && is_destination(local_) && !is_multicast(local_))
     source = local_;
   if (const unsigned way = *way_to(head.to, now); source || way != 0)

@@ -28,6 +28,7 @@ struct UdpOptions {
   bool interface_may_come = false;  // a missing interface is no error: the port is down until it appears
   bool address_may_come = false;    // nor is an address that this machine does not have yet
   bool ipv6_only = false;           // with a `bind` of all zeros
+  bool any_source = false;          // set_source() may name an IPv6 address that this machine does not have
   bool billed = false;              // it may use cellular
   bool counted = false;             // it tells which of its datagrams left
   // It has one peer, and binds itself to the link that the cellular fence gives for that. Any other socket
@@ -86,6 +87,7 @@ class UdpSocket final : public Port {
   // Its reader does not sleep, so the errors that would wake one can wait for a send.
   void set_polled(bool polled) { polled_ = polled; }
   void move_to(const std::string& interface);
+  void set_source(const Address& source) { source_ = source; }
 
  private:
   struct Queued {
@@ -137,6 +139,7 @@ class UdpSocket final : public Port {
   std::optional<DescriptorSet> readable_;  // if the socket may have to be replaced
   int family_ = 0;
   Address local_;
+  std::optional<Address> source_;
   unsigned interface_index_ = 0;  // as it was when the socket was bound to it
   size_t bindings_ = 0;
   bool beside_ = false;

@@ -29,10 +29,15 @@ Result<wire::CredentialList> load_list(const MemberConfig& config, wire::Role ro
   return of_a_command ? wire::load_list_without_cars(path) : wire::load_credential_list(path);
 }
 
-void take_if_better(wire::Credential& held, const wire::Credential& other, const wire::Trust& trust) {
-  if (wire::same_keys(held, other) && trust.issued(other) &&
-      (wire::supersedes(other, held) || !trust.issued(held)))
-    held = other;
+// No signature covers a grant, so a copy with a damaged one must not displace a sound credential.
+void take_if_better(wire::Identity& own, const wire::Credential& other, const wire::Trust& trust) {
+  const auto is_sound = [&](const wire::Credential& credential) {
+    const wire::Identity with{credential, own.exchange_secret};
+    return trust.issued(credential) && (!credential.radio || wire::RadioKeys::of_car(with, trust));
+  };
+  const wire::Credential& held = own.credential;
+  if (wire::same_keys(held, other) && is_sound(other) && (wire::supersedes(other, held) || !is_sound(held)))
+    own.credential = other;
 }
 
 // A list with no good credential at all is another fleet's, or from before a rotation. It would renew nobody.
@@ -63,6 +68,10 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
     return fail(
         "{} has a credential for {}, from a fleet key that {} does not know; copy the newest city file too",
         list_path(config).string(), name, config.city.string());
+  if (credential.expiry == WallTime{} && listed != nullptr &&
+      wire::same_keys(credential, listed->credential) && trust.accepts(listed->credential, wall))
+    return fail("{}: the radio keys in the line for {} are damaged; copy the file again",
+                list_path(config).string(), name);
   // A member that made its own keys has its credential only in the list, so that one shows what is wrong.
   if (credential.expiry == WallTime{} && listed != nullptr && wire::same_keys(credential, listed->credential))
     return check_credential(listed->credential, nullptr, trust, config, wall);
@@ -95,7 +104,7 @@ Result<> check_credential(const wire::Credential& credential, const wire::Listed
 
 // A car waits for a slow disk only if it can do nothing without what is stored there. Gives the read if it is
 // still under way, or has failed.
-LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& credential, wire::Trust& trust,
+LateRenewal take_stored_renewal(const MemberConfig& config, wire::Identity& own, wire::Trust& trust,
                                 WallTime wall, const MemberFiles* running) {
   LateRenewal read = running != nullptr ? running->late_renewal : LateRenewal();
   const bool begun = read.valid() && (!is_answered(read) || read.get().first);
@@ -103,15 +112,15 @@ LateRenewal take_stored_renewal(const MemberConfig& config, wire::Credential& cr
   const bool late = !is_answered(read);
   // What it runs on may have come from that file, or gone into it since the read began.
   if (running != nullptr && (begun || late || !read.get().first))
-    take_if_better(credential, running->identity.credential, trust);
-  if (late && trust.accepts(credential, wall)) return read;
+    take_if_better(own, running->identity.credential, trust);
+  if (late && trust.accepts(own.credential, wall)) return read;
   const auto& [stored, known] = read.get();
   if (!stored) {
     spdlog::warn("{}; it will be read again", stored.error().message);
     return read;
   }
   trust.catch_up_with(known);
-  if (*stored) take_if_better(credential, **stored, trust);
+  if (*stored) take_if_better(own, **stored, trust);
   return {};
 }
 
@@ -271,9 +280,9 @@ Result<MemberFiles> with_delivery(const MemberConfig& config, MemberFiles runnin
     running.only_in_file = beyond(news.credentials, running.only_in_file);
     running.credentials = merged(news.credentials, running.only_in_file);
   }
-  wire::Credential& own = running.identity.credential;
+  const wire::Credential& own = running.identity.credential;
   if (const wire::Listed* listed = running.credentials->find(own.role, own.id))
-    take_if_better(own, listed->credential, running.city->trust);
+    take_if_better(running.identity, listed->credential, running.city->trust);
   drop_void_key(running.identity, running.city->trust);
   return running;
 }
@@ -381,7 +390,7 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
   Result<wire::Identity> identity = wire::load_identity(config.identity);
   if (!identity) return fail(identity.error());
 
-  wire::Credential& credential = identity->credential;
+  const wire::Credential& credential = identity->credential;
   const std::string name = config.identity.string();
   if (role == wire::Role::kOperator && credential.role == wire::Role::kReader) role = credential.role;
   if (credential.role != role)
@@ -424,16 +433,16 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
     for (const Bytes& record : list->records()) city->trust.apply_revocations(record);
   }
   const wire::Listed* listed = list->find(role, credential.id);
-  if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
+  if (listed != nullptr) take_if_better(*identity, listed->credential, city->trust);
   const wire::Trust revocations_given = city->trust;
   if (add_learnt && (is_from_unknown_key(credential, city->trust) ||
                      (listed != nullptr && is_from_unknown_key(listed->credential, city->trust))))
     add_learnt(city->trust);
   const LateRenewal late = role == wire::Role::kCar
-                               ? take_stored_renewal(config, credential, city->trust, wall, running)
+                               ? take_stored_renewal(config, *identity, city->trust, wall, running)
                                : LateRenewal();
   // The stored records may have brought the key that signed it.
-  if (listed != nullptr) take_if_better(credential, listed->credential, city->trust);
+  if (listed != nullptr) take_if_better(*identity, listed->credential, city->trust);
   // A relay may have heard that a rotation is finished before its renewal came. Only a running one gets that.
   const bool void_in_own_file = in_own_file.once_issued(credential) && !in_own_file.issued(credential);
   const bool awaits_renewal = role == wire::Role::kRelay && running == nullptr && !void_in_own_file &&
@@ -446,6 +455,9 @@ Result<MemberFiles> load_member_files(const MemberConfig& config, wire::Role rol
                ? fail("{}. Without that renewal, {}", late.get().first.error().message, good.error().message)
                : fail(good.error());
   }
+  if (credential.radio && !wire::RadioKeys::of_car(*identity, city->trust))
+    return fail("{}: the radio keys in this credential are damaged; put a list from `sidelink renew` at {}",
+                name, list_path(config).string());
   drop_void_key(*identity, city->trust);
   if (role == wire::Role::kRelay) warn_if_foreign(*list, city->trust, config);
   if (role == wire::Role::kCar && in_own_file.newest_issuer() != city->trust.newest_issuer())

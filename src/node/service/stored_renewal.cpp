@@ -18,7 +18,7 @@ Result<> store_renewal(const std::filesystem::path& data, const wire::Credential
   Bytes bytes;
   ByteWriter out(bytes);
   out.put(kFormat);
-  wire::put_credential(out, renewed);
+  wire::put_granted(out, renewed);
   for (const Bytes& record : trust.key_records()) {
     out.put_varint(record.size());
     out.put_bytes(record);
@@ -33,7 +33,7 @@ Result<std::optional<wire::Credential>> load_renewal(const std::filesystem::path
   if (!content) return fail(content.error());
   ByteReader in(bytes_of(*content));
   if (in.get<uint8_t>() == kFormat) {
-    const wire::Credential credential = wire::get_credential(in);
+    const wire::Credential credential = wire::get_granted(in);
     while (in.ok() && in.remaining() > 0) trust.apply_revocations(in.get_bytes(in.get_varint()));
     if (in.ok()) return credential;
   }

@@ -74,6 +74,7 @@ car::Car& CarProcess::change() {
 
 Result<> CarProcess::send_frame(const SourceFrame& frame) {
   core_.set_wall_time(clock_.wall());
+  if (links_.change_addresses) follow_guise(now());
   follow_suspend();
   follow_modem();
   follow_radio();
@@ -98,12 +99,13 @@ void CarProcess::set_city(std::shared_ptr<const wire::City> city) {
 // process stalls, tick() is never told a time by which an unread direct datagram had arrived.
 Instant CarProcess::cycle() {
   const Instant began = now();
+  if (links_.change_addresses) follow_guise(began);
   follow_shared_time();
   core_.set_wall_time(clock_.wall());
   follow_modem();
   follow_radio();
-  const bool cellular_drained = drain(links_.cellular, &car::Car::on_cellular);
-  const bool drained = drain(links_.direct, &car::Car::on_direct) && cellular_drained;
+  const bool cellular_drained = drain(links_.cellular);
+  const bool drained = drain(links_.direct) && cellular_drained;
   backlog_since_ = std::min(backlog_since_, began);
   if (drained || began > backlog_since_ + kTickDelayMax) {
     if (core_.next_wakeup() <= now_) core_.tick(now_);
@@ -128,18 +130,25 @@ Instant CarProcess::cycle() {
       {core_.next_wakeup(), radio_due_, now_ + (links_.cellular.keeps_back() ? Port::kKeptPoll : idle)}));
 }
 
-bool CarProcess::drain(Port& port, Input input) {
+bool CarProcess::drain(Port& port) {
   for (int i = 0; i < kBatchesMax; ++i) {
     const Batch batch = port.receive();
     if (&port == &links_.cellular) follow_bearers();
     for (const Arrival& arrival : batch.arrivals) {
       const Instant arrived = clock_.from_system(arrival.at);
       now_ = std::max(now_, arrived);
-      (core_.*input)(arrival.bytes, arrived, now_);
+      if (&port == &links_.cellular)
+        core_.on_cellular(arrival.bytes, arrived, now_);
+      else
+        core_.on_direct(core_.unveiled(arrival.bytes), arrived, now_);
     }
     if (batch.drained) return true;
   }
   return false;
+}
+
+void CarProcess::follow_guise(Instant now) {
+  if (core_.review_guise(now)) links_.change_addresses();
 }
 
 // Many machines time a suspend with a clock that counts whole seconds, so ours may now be wrong by that much.
@@ -204,6 +213,7 @@ void CarProcess::send_output() {
   }
   if (!output.direct.empty()) {
     core_.keep_to_limit(now());
+    core_.veil_output();
     for (const Address& to : links_.direct_to)
       for (const Bytes& datagram : output.direct) links_.direct.send(to, datagram, kNever);
     links_.direct.flush();

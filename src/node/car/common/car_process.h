@@ -19,6 +19,8 @@ struct CarLinks {
   std::function<bool()> direct_too_slow = [] { return false; };
   std::function<std::string()> direct_down = [] { return ""; };  // why; empty if it is not
   std::function<void(const car::Reservation&)> reserve;  // only for a radio with slots; told of each change
+  // Without it the car keeps one guise, as in the emulator, whose meter goes by the camera's numbers.
+  std::function<void()> change_addresses;
 };
 
 class CarProcess {
@@ -66,10 +68,9 @@ class CarProcess {
   void wake(Instant at = kLongAgo);
 
  private:
-  using Input = void (car::Car::*)(ByteView, Instant, Instant);
-
   Instant cycle();
-  bool drain(Port& port, Input input);
+  bool drain(Port& port);
+  void follow_guise(Instant now);
   void follow_suspend();
   void follow_shared_time();
   void follow_radio();

@@ -14,6 +14,9 @@ class DirectLink : public Port {
   virtual const std::string& trouble() const { return down(); }
   virtual bool too_slow() const { return false; }
   virtual void set_stream_mbps(double mbps) = 0;
+
+  virtual void change_addresses() {}  // those that it can choose
+  virtual bool keeps_an_address() const { return true; }
 };
 
 size_t video_bytes_in(ByteView datagram);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/frame.h"
+#include "node/car/links/radio_addresses.h"
 #include "node/io/cellular_fence.h"
 #include "node/io/clock.h"
 #include "node/io/routes.h"
@@ -35,6 +36,15 @@ Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& op
   std::vector<Lane> lanes(std::max<size_t>(destinations.size(), 1));
   UdpOptions own = options;
   own.counted = true;
+  // Nothing is ever sent to the source of a multicast, and IPv6 lets any program make one up.
+  own.any_source = options.group && !is_ipv4(*options.group);
+  // Before the socket joins its group, which the kernel announces.
+  const Result<> hardware = own.any_source ? change_hardware_address(options.interface) : Result<>();
+  if (!own.any_source)
+    spdlog::info(
+        "the radio keeps its addresses, since [direct] has no IPv6 group; a listener can follow them");
+  else if (!hardware)
+    spdlog::info("{}; a listener can follow it until the system changes it", hardware.error().message);
   own.one_peer =
       options.interface.empty() && !options.group && !std::ranges::all_of(destinations, is_loopback);
   Result<std::unique_ptr<UdpSocket>> listener;
@@ -46,12 +56,22 @@ Result<std::unique_ptr<Radio>> Radio::open(EventLoop& loop, const UdpOptions& op
   for (size_t place = 0; place < lanes.size(); ++place) {
     Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own);
     if (!socket) return fail(socket.error());
+    if (own.any_source) (*socket)->set_source(draw_link_local_address());
     lanes[place].socket = std::move(*socket);
     if (place < destinations.size()) lanes[place].to = destinations[place];
     own.bind.port = 0;  // only the first listens
   }
-  return std::unique_ptr<Radio>(
+  std::unique_ptr<Radio> radio(
       new Radio(loop, options.interface, std::move(*listener), std::move(lanes), stream_mbps));
+  radio->chooses_source_ = own.any_source;
+  radio->keeps_an_address_ = !own.any_source || !hardware;
+  return radio;
+}
+
+void Radio::change_addresses() {
+  if (!chooses_source_) return;
+  keeps_an_address_ = !change_hardware_address(interface_);
+  listener().set_source(draw_link_local_address());
 }
 
 std::unique_ptr<Radio> Radio::over(EventLoop& loop, std::unique_ptr<UdpSocket> counted, const Address& to,

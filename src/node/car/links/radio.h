@@ -37,6 +37,8 @@ class Radio final : public DirectLink {
   const std::string& trouble() const override { return down_.empty() ? slow_ : down_; }
   bool too_slow() const override { return !slow_.empty(); }
   void set_stream_mbps(double mbps) override { stream_mbps_ = mbps; }
+  void change_addresses() override;
+  bool keeps_an_address() const override { return keeps_an_address_; }
 
  private:
   struct Waiting {
@@ -84,6 +86,8 @@ class Radio final : public DirectLink {
   Instant judged_at_;
   std::string down_;
   std::string slow_;
+  bool chooses_source_ = false;
+  bool keeps_an_address_ = true;
   Task task_;
 };
 

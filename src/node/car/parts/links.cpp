@@ -87,6 +87,8 @@ void LinksPart::add_metrics(Metrics& out) const {
   out.port("cellular", car_.cellular->counters());
   out.gauge("radio_too_slow", "Whether the radio carries less than the stream needs",
             car_.direct->too_slow());
+  out.gauge("radio_keeps_an_address", "Whether the radio has an address that the car cannot change",
+            car_.direct->keeps_an_address());
   add_channel_metrics(out, car_.process->core().channel(car_.process->now()));
   out.gauge("modem_up", "Whether the cellular link is up", car_.process->modem_up());
 }

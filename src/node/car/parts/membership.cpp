@@ -8,6 +8,7 @@
 #include "node/service/clock_monitor.h"
 #include "node/service/metrics.h"
 #include "node/service/monitoring.h"
+#include "wire/radio_keys.h"
 
 namespace sidelink::node {
 
@@ -46,6 +47,10 @@ Result<MemberFiles> MembershipPart::load(const CarConfig& config) {
 MembershipPart::MembershipPart(CarBase& car, MemberFiles files, DiskWriter& disk_writer,
                                std::function<void()> on_city)
     : car_(car), disk_writer_(disk_writer), on_city_(std::move(on_city)), member_files_(std::move(files)) {
+  if (has_public_radio_keys())
+    spdlog::warn(
+        "anyone with the city file can follow this car on the radio, since the fleet's key is from release "
+        "0.7.0 or before. Rotate that key once, as docs/security.md says");
   files_.start();
 }
 
@@ -128,6 +133,17 @@ void MembershipPart::report(CarStatus& status) const {
   status.month = car_.process->core().month().status();
 }
 
-void MembershipPart::add_metrics(Metrics& out) const { out.member_files(member_files_, reloaded_); }
+void MembershipPart::add_metrics(Metrics& out) const {
+  out.member_files(member_files_, reloaded_);
+  out.gauge("radio_keys_public", "Whether anyone with the city file can read this car's offers",
+            has_public_radio_keys());
+}
+
+bool MembershipPart::has_public_radio_keys() const {
+  const wire::Trust& trust = car_.process->core().trust();
+  const std::optional<wire::RadioKeys> own = wire::RadioKeys::of_car(member_files_.identity, trust);
+  return own && own->chains.at(own->in_use(credential(), trust)).key_of(0) ==
+                    wire::RadioKeys::of_city(trust.root()).chains[0].key_of(0);
+}
 
 }  // namespace sidelink::node

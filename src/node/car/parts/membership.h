@@ -28,6 +28,7 @@ class MembershipPart {
   void finish() { files_.finish(); }  // while the loop still runs
 
  private:
+  bool has_public_radio_keys() const;
   void follow_city();
   void follow_late_renewal();
   void keep_renewal(const wire::Credential& renewal);
