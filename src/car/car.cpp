@@ -30,6 +30,10 @@ void route_direct(Parts& parts, ByteView datagram, Instant arrived, Instant now)
       if (ours) sender->on_hail();
       return;
     case wire::Kind::kRecords:
+      // Else a recorded question would find its car again on any later drive.
+      if (!ours && !parts.offers.has_asked(parsed->stream, now) &&
+          std::ranges::count(parts.streams(), parsed->stream) == 0)
+        return;
       parts.offers.on_records(datagram, now);
       return parts.membership.enforce_trust(now);
     case wire::Kind::kDeposit:

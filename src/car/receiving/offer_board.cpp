@@ -7,6 +7,7 @@ constexpr size_t kRevokedStreamsKept = 8;
 constexpr size_t kEntriesMax = 512;
 constexpr size_t kEarlierRunsKept = 256;
 constexpr Duration kListedFor = 1500ms;
+constexpr Duration kExchangeLasts = 10s;
 
 // A sender signs anew sooner than this, so the same bytes after it are a replay.
 constexpr Duration kRepeatMax = wire::kOfferSignedFor + 2s;
@@ -117,12 +118,24 @@ void OfferBoard::compare_records(const wire::Offer& offer, bool close, Instant n
   if (repeated_) return;
   if (offer.revocation_version > 0 || offer.credential.issuer != context_.trust.root().number ||
       context_.fleet_has_records())
-    send(exchange_.begin(offer.stream, CarId{offer.credential.id}, close, now), now);
+    ask(offer.stream, CarId{offer.credential.id}, close, now);
 }
 
 void OfferBoard::on_viewer(StreamId stream, CarId viewer, Instant now) {
   if (viewer != context_.id() && std::ranges::count(revoked_streams_, stream) > 0)
-    send(exchange_.begin(stream, viewer, true, now), now);
+    ask(stream, viewer, true, now);
+}
+
+void OfferBoard::ask(StreamId stream, CarId peer, bool close, Instant now) {
+  const std::optional<Bytes> question = exchange_.begin(stream, peer, close, now);
+  if (!question) return;
+  std::erase_if(asked_at_, [&](const auto& each) { return now - each.second > kExchangeLasts; });
+  asked_at_[stream] = now;
+  send(question, now);
+}
+
+bool OfferBoard::has_asked(StreamId stream, Instant now) const {
+  return asked_at_.contains(stream) && now - asked_at_.at(stream) <= kExchangeLasts;
 }
 
 void OfferBoard::send(const std::optional<Bytes>& datagram, Instant now) {

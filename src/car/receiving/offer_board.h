@@ -34,6 +34,7 @@ class OfferBoard {
   std::optional<CarId> on_offer(ByteView datagram, Instant arrived, std::span<const CarId> watched = {},
                                 std::span<const StreamId> live = {});
   void on_records(ByteView datagram, Instant now) { send(exchange_.on_datagram(datagram), now); }
+  bool has_asked(StreamId stream, Instant now) const;  // lately, about records, in that stream's name
   // A viewer of a revoked car may have no other way to hear of that.
   void on_viewer(StreamId stream, CarId viewer, Instant now);
 
@@ -47,6 +48,7 @@ class OfferBoard {
   Duration check_gap(Instant now);
   void note_heard(const Entry& entry);
   void compare_records(const wire::Offer& offer, bool close, Instant now);
+  void ask(StreamId stream, CarId peer, bool close, Instant now);
   void send(const std::optional<Bytes>& datagram, Instant now);
 
   Context& context_;
@@ -54,6 +56,7 @@ class OfferBoard {
   wire::RecordExchange exchange_;
   std::map<CarId, Entry> entries_;
   std::deque<StreamId> revoked_streams_;  // the last few that were offered
+  std::map<StreamId, Instant> asked_at_;
   Duration check_gap_{};
   Instant counted_at_ = kLongAgo;
 };

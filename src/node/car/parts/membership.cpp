@@ -47,16 +47,14 @@ Result<MemberFiles> MembershipPart::load(const CarConfig& config) {
 MembershipPart::MembershipPart(CarBase& car, MemberFiles files, DiskWriter& disk_writer,
                                std::function<void()> on_city)
     : car_(car), disk_writer_(disk_writer), on_city_(std::move(on_city)), member_files_(std::move(files)) {
-  if (has_public_radio_keys())
-    spdlog::warn(
-        "anyone with the city file can follow this car on the radio, since the fleet's key is from release "
-        "0.7.0 or before. Rotate that key once, as docs/security.md says");
+  judge_radio_keys();
   files_.start();
 }
 
 void MembershipPart::follow_renewals() {
   if (const auto& renewal = car_.process->core().renewal()) keep_renewal(*renewal);
   follow_late_renewal();
+  judge_radio_keys();
 }
 
 void MembershipPart::follow_late_renewal() {
@@ -136,14 +134,21 @@ void MembershipPart::report(CarStatus& status) const {
 void MembershipPart::add_metrics(Metrics& out) const {
   out.member_files(member_files_, reloaded_);
   out.gauge("radio_keys_public", "Whether anyone with the city file can read this car's offers",
-            has_public_radio_keys());
+            radio_keys_public_);
 }
 
-bool MembershipPart::has_public_radio_keys() const {
+void MembershipPart::judge_radio_keys() {
   const wire::Trust& trust = car_.process->core().trust();
+  const std::pair grounds(credential().signature, trust.keys());
+  if (std::exchange(radio_judged_by_, grounds) == grounds) return;
   const std::optional<wire::RadioKeys> own = wire::RadioKeys::of_car(member_files_.identity, trust);
-  return own && own->chains.at(own->in_use(credential(), trust)).key_of(0) ==
-                    wire::RadioKeys::of_city(trust.root()).chains[0].key_of(0);
+  if (!own) return;
+  const bool are_public = own->chains.at(own->in_use(credential(), trust)).key_of(0) ==
+                          wire::RadioKeys::of_city(trust.root()).chains[0].key_of(0);
+  if (!std::exchange(radio_keys_public_, are_public) && are_public)
+    spdlog::warn(
+        "anyone with the city file can follow this car on the radio, since the fleet's key is from release "
+        "0.7.0 or before. Rotate that key once, as docs/security.md says");
 }
 
 }  // namespace sidelink::node

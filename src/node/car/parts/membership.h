@@ -28,7 +28,7 @@ class MembershipPart {
   void finish() { files_.finish(); }  // while the loop still runs
 
  private:
-  bool has_public_radio_keys() const;
+  void judge_radio_keys();
   void follow_city();
   void follow_late_renewal();
   void keep_renewal(const wire::Credential& renewal);
@@ -41,6 +41,8 @@ class MembershipPart {
   uint32_t slip_changes_ = 0;
   bool reloaded_ = true;
   bool late_renewal_seen_ = false;  // a reload has been started for it
+  std::pair<wire::Signature, std::vector<wire::FleetKey>> radio_judged_by_;
+  bool radio_keys_public_ = false;
 
   std::atomic<bool> reload_waits_ = false;
   LoopThread files_;
