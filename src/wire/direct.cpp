@@ -135,7 +135,7 @@ std::optional<DirectDatagram> parse_direct(ByteView datagram) {
   const std::optional<Kind> kind = kind_of(datagram);
   if (!kind || !is_direct(*kind)) return {};
   ByteReader in(datagram.subspan(1));
-  DirectDatagram parsed{.kind = *kind, .stream = on_day(in.get<StreamId>(), {})};  // less a veil's label
+  DirectDatagram parsed{.kind = *kind, .stream = in.get<StreamId>()};
   if (names_receiver(*kind)) parsed.receiver = in.get<CarId>();
   if (*kind == Kind::kVideo) parsed.mark = get_turn_mark(in);
   if (!in.ok()) return {};

@@ -47,7 +47,7 @@ class Guise : public testing::Test {
     from.veil_output();
     for (const Bytes& datagram : std::exchange(from.output().direct, {})) {
       const wire::DirectDatagram read = wire::parse_direct(datagram).value();
-      heard.streams.insert(read.stream);
+      heard.streams.insert(on_day(read.stream, {}));
       if (read.kind == wire::Kind::kVideo && !heard.first_frame)
         heard.first_frame = wire::parse_packet(read.body).value().frame;
       to.on_direct(to.unveiled(datagram), now, now);

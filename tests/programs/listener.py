@@ -14,6 +14,8 @@ from pathlib import Path
 
 _ALL_PROTOCOLS = 3
 _UDP_PAYLOAD_AT = 14 + 40 + 8
+_LENGTHS_AT = (14 + 4, 14 + 40 + 4)
+_VIDEO = 4
 _RUN_BYTES = 6
 
 
@@ -33,17 +35,25 @@ class Heard:
     def kind(self) -> int:
         return self.payload[0] % 32 if self.payload else 0
 
+    @property
+    def head(self) -> bytes:
+        """Without the bulk of encrypted video, which holds any few bytes now and then."""
+        return self.frame[: 110 if self.kind == _VIDEO else None]
+
 
 def read(path: Path) -> list[Heard]:
     return [Heard(*each) for each in pickle.loads(path.read_bytes())]
 
 
 def runs(frames: list[Heard]) -> Counter[bytes]:
-    """In how many frames each run of bytes stands. Runs as plain as a count or a length are left out."""
+    """In how many frames each run of bytes stands. Runs as plain as a count are left out. So are the
+    datagrams' lengths, since a car's generated camera shows the same film on every drive."""
     found: Counter[bytes] = Counter()
     for heard in frames:
-        head = heard.frame[: 110 if heard.kind == 4 else None]  # the rest of video is its encrypted payload
-        each = {head[at : at + _RUN_BYTES] for at in range(len(head) - _RUN_BYTES + 1)}
+        head = bytearray(heard.head)
+        for at in _LENGTHS_AT if heard.payload else ():
+            head[at : at + 2] = bytes(2)
+        each = {bytes(head[at : at + _RUN_BYTES]) for at in range(len(head) - _RUN_BYTES + 1)}
         found.update(run for run in each if len(set(run) - {0}) >= _RUN_BYTES - 1)
     return found
 

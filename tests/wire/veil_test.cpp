@@ -77,7 +77,7 @@ TEST_F(Veils, TwoOffersOfOneCarHaveNothingInCommon) {
   EXPECT_FALSE(shares_four_bytes(body(veiled(first)), body(veiled(next))));
   EXPECT_FALSE(shares_four_bytes(body(veiled(first)), body(first)));
   EXPECT_EQ(veiled(first).size(), first.size());
-  EXPECT_EQ(parse_direct(veiled(first)).value().stream, kStream);
+  EXPECT_TRUE(same_stream(parse_direct(veiled(first)).value().stream, kStream));
 }
 
 TEST_F(Veils, AMeterReadsRequestsButNotWhoseTheyAre) {

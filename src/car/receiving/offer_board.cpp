@@ -28,7 +28,7 @@ std::optional<CarId> OfferBoard::on_offer(ByteView datagram, Instant arrived, st
                                           std::span<const StreamId> live) {
   const std::optional<wire::Offer> offer = wire::parse_offer(datagram);
   if (!offer) {
-    context_.counters.add(Counter::kMalformed);
+    context_.counters.add(Counter::kUnauthentic);  // Another fleet's offer is noise under our keys.
     return {};
   }
   const CarId car{offer->credential.id};

@@ -198,7 +198,6 @@ void EmulatedConvoy::broadcast(uint32_t position, RunTime sent, ByteView datagra
 }
 
 ByteView EmulatedConvoy::unveiled(ByteView datagram) {
-  if (wire::kind_of(datagram) == wire::Kind::kVideo) return datagram;  // the meter has no use for its stamp
   lifted_.assign(datagram.begin(), datagram.end());
   veil_.lift(lifted_);
   return lifted_;

@@ -124,7 +124,8 @@ void SharedRadio::deliver(const Medium::Outcome& outcome, const Queued& queued) 
   if (!outcome.dropped) census_.note_sent(outcome.from, bytes, recorded(outcome.start));
   if (video) census_.note_video(outcome.from, bytes);
   if (video) census_.note_video_known(outcome.from, bytes);
-  if (const std::optional<wire::Offer> offer = wire::parse_offer(home.unveiled(queued.datagram)))
+  if (const std::optional<wire::Offer> offer =
+          video ? std::nullopt : wire::parse_offer(home.unveiled(queued.datagram)))
     census_.note_claim(outcome.from, offer->claim);
   const double street_loss = home.loss_chance(position, outcome.start);
   const Dice dice = dice_[outcome.from][outcome.start.count()];

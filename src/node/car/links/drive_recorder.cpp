@@ -50,7 +50,7 @@ DriveRecorder::DriveRecorder(const std::filesystem::path& folder, WallTime wall,
 void DriveRecorder::on_direct(ByteView datagram) {
   const auto parsed = wire::parse_direct(datagram);
   if (!parsed || parsed->kind != wire::Kind::kVideo) return;
-  const auto found = followed_.find(parsed->stream);
+  const auto found = followed_.find(on_day(parsed->stream, {}));  // without the veil's label
   const auto header = wire::parse_packet(parsed->body);
   if (found != followed_.end() && header) found->second.trace.on_packet(*header);
 }
