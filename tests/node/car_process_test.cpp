@@ -74,8 +74,9 @@ class Link {
 
   void step(car::Car& core, Instant core_now, CarProcess& process) {
     for (const Bytes& datagram : std::exchange(direct_.sent, {}))
-      core.on_direct(datagram, core_now, core_now);
+      core.on_direct(core.unveiled(datagram), core_now, core_now);
     core.tick(core_now);
+    core.veil_output();
     for (Bytes& datagram : std::exchange(core.output().direct, {}))
       direct_.waiting.emplace_back(radio_free_ = std::max(radio_free_, clock_.time) + 400us,
                                    std::move(datagram));

@@ -38,7 +38,7 @@ class Heard:
     @property
     def head(self) -> bytes:
         """Without the bulk of encrypted video, which holds any few bytes now and then."""
-        return self.frame[: 110 if self.kind == _VIDEO else None]
+        return self.frame[:110 if self.kind == _VIDEO else None]
 
 
 def read(path: Path) -> list[Heard]:
@@ -52,8 +52,8 @@ def runs(frames: list[Heard]) -> Counter[bytes]:
     for heard in frames:
         head = bytearray(heard.head)
         for at in _LENGTHS_AT if heard.payload else ():
-            head[at : at + 2] = bytes(2)
-        each = {bytes(head[at : at + _RUN_BYTES]) for at in range(len(head) - _RUN_BYTES + 1)}
+            head[at:at + 2] = bytes(2)
+        each = {bytes(head[at:at + _RUN_BYTES]) for at in range(len(head) - _RUN_BYTES + 1)}
         found.update(run for run in each if len(set(run) - {0}) >= _RUN_BYTES - 1)
     return found
 
@@ -70,7 +70,7 @@ def clock_fields(frames: list[Heard]) -> set[tuple[int, int]]:
     near: Counter[tuple[int, int]] = Counter()
     for heard in frames:
         for at in range(min(len(heard.payload), 400) - 3):
-            behind = (heard.clock_us - int.from_bytes(heard.payload[at : at + 4])) % (1 << 32)
+            behind = (heard.clock_us - int.from_bytes(heard.payload[at:at + 4])) % (1 << 32)
             near[heard.kind, at] += behind < 200_000
     return {place for place, count in near.items() if count > max(kinds[place[0]] / 2, 1)}
 

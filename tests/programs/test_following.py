@@ -84,14 +84,15 @@ class Listener(NamespaceTest):
             credential = base64.b64decode(keys["credential"])
             with self.subTest("car", number=number):
                 self.assertLessEqual(text.count(number.to_bytes(4)), 1)
-                self.assertEqual([at for at in (0, 32, 80) if credential[at : at + 8] in text], [])
+                self.assertEqual([at for at in (0, 32, 80) if credential[at:at + 8] in text], [])
         with self.subTest("clock"):
             self.assertEqual(listener.clock_fields(everything), set())
         for port in ("air1", "air2"):
             drives = [[heard for heard in drive if heard.port == port] for drive in (first, again)]
             rest = [heard for heard in others if heard.port in ("air3", "air4")]
             with self.subTest("marks", port=port):
-                self.assertEqual(sorted(run.hex() for run in listener.marks(*drives, rest))[:20], [])
+                marks = listener.marks(drives[0], drives[1], rest)
+                self.assertEqual(sorted(run.hex() for run in marks)[:20], [])
                 self.assertFalse(set.intersection(*({heard.frame[6:12] for heard in one} for one in drives)))
 
     def test_a_car_without_privileges_changes_its_ip_address_and_says_what_stays(self) -> None:
