@@ -43,28 +43,25 @@ class Quantiser {
     return trial.mode_cost + static_cast<float>(trial.error) - *trial.saving;
   }
 
-  // Sets the pattern of the trial's macroblock. The residual means nothing if that is empty.
+  // Sets the pattern of the trial's macroblock. The residual holds only for the pairs that have levels.
   void quantise(const Pixels& source, Trial& trial, const Surroundings& around, Residual& residual) const;
 
  private:
   // For one kind of transform.
   struct Scale {
     Estimator estimator;
-    float per_step = 0;
-    float step_bits = 0;  // what an error of one step is worth
-    int faint = 0;        // no coefficient this small gets a level
+    Rounding rounding;
+    float surplus_bits = 0;  // what each unit of a surplus is worth
   };
 
-  float choose_levels(const int16_t* coefficients, const LevelChances& chances, Kind kind, int& end,
-                      int16_t* levels) const;
   float quantise_blocks(const int16_t* coefficients, Kind kind, int first, Macroblock& block,
                         Residual& residual) const;
 
   Canvas& canvas_;
   uint8_t finer_;
-  bool both_sizes_;
   float bit_price_;
   float detail_min_;  // the error under which four small transforms are not tried
+  float tint_min_;    // and the colours'
   std::array<Scale, kKinds> scales_;
 };
 
