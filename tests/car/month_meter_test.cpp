@@ -35,6 +35,18 @@ class Month : public testing::Test {
   uint64_t run_bytes = 0;
 };
 
+TEST_F(Month, ACountThatBeganInItsMiddleSaysSo) {
+  spend(1000, kMarch + days{9});
+  restart();
+  EXPECT_FALSE(meter.status().whole);
+  spend(1000, kApril);
+  restart();
+  EXPECT_TRUE(meter.status().whole);
+  meter = {};  // its disk is lost
+  spend(1000, kApril + days{9});
+  EXPECT_FALSE(meter.status().whole);
+}
+
 TEST_F(Month, NoSingleWrongClockStartsOrProlongsIt) {
   for (const auto& [truth, lie] :
        {std::pair(kApril - days{3}, kApril + 1h), std::pair(kApril + 1h, kMarch)}) {

@@ -51,8 +51,10 @@ void MonthMeter::begin(wire::Month month) {
   if (month > old) {
     before_ = count() - undated_;
     counted_ = undated_;
+    counted_from_start_ = true;
   } else {
     counted_ = count() + std::exchange(before_, 0);
+    counted_from_start_ = false;
   }
   learnt_ = 0;
   word_ = {.step = word_.step, .ceiling = counted_ + word_.step};
@@ -150,7 +152,7 @@ Bytes MonthMeter::to_store() const {
   out.put(rank_);
   out.put(month_);
   out.put(teller_);
-  wire::put_flags(out, own_.has_value(), pool_.has_value());
+  wire::put_flags(out, own_.has_value(), pool_.has_value(), counted_from_start_);
   for (const int64_t amount : {counted_, learnt_, before_, limit_.value_or(0)}) out.put_varint(amount);
   for (const Bound& bound : {own_.value_or(Bound()), pool_.value_or(Bound())}) {
     out.put_varint(bound.most);
@@ -170,7 +172,7 @@ void MonthMeter::restore(ByteView record) {
   stored.teller_ = in.get<SiteId>();
   bool has_own = false;
   bool has_pool = false;
-  wire::get_flags(in, has_own, has_pool);
+  wire::get_flags(in, has_own, has_pool, stored.counted_from_start_);
   for (int64_t* amount : {&stored.counted_, &stored.learnt_, &stored.before_}) *amount = wire::get_amount(in);
   const int64_t limit = wire::get_amount(in);
   const Bound own{wire::get_amount(in), wire::get_amount(in)};
@@ -182,6 +184,7 @@ void MonthMeter::restore(ByteView record) {
   learnt_ = std::max(stored.learnt_, known - counted_);
   month_ = stored.month_;
   before_ = stored.before_;
+  counted_from_start_ = stored.counted_from_start_;
   if (rank_ > stored.rank_ || words_taken_ > 0) return bound_anew();
   word_ = *word;
   teller_ = stored.teller_;

@@ -25,6 +25,7 @@ struct MonthStatus {
   int64_t bytes = 0;
   std::optional<int64_t> limit;
   Bar bar = Bar::kNone;
+  bool whole = false;  // it has counted since the month began, or a relay has told it what the ledger has
 };
 
 class MonthMeter {
@@ -47,7 +48,9 @@ class MonthMeter {
   Bytes to_store() const;
   void restore(ByteView record);  // at most once
 
-  MonthStatus status() const { return {month_, count(), limit_, bar()}; }
+  MonthStatus status() const {
+    return {month_, count(), limit_, bar(), counted_from_start_ || teller_ != kNoSite};
+  }
 
  private:
   struct Bound {
@@ -68,6 +71,7 @@ class MonthMeter {
   int64_t before_ = 0;   // the month before, in case two wrong clocks have ended it
   int64_t undated_ = 0;  // of `counted_`, what this run spent before it knew the month
   uint64_t run_bytes_ = 0;
+  bool counted_from_start_ = false;
 
   uint32_t rank_ = 0;
   bool stopped_ = false;

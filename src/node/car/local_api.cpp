@@ -39,6 +39,7 @@ Json named(const wire::Settings& settings) {
 
 Json json_of(const car::MonthStatus& month) {
   return {{"bytes", month.bytes},
+          {"whole", month.whole},
           {"limit_bytes", month.limit ? Json(*month.limit) : Json()},
           {"no_repairs", text_or_null(describe(month.bar))}};
 }

@@ -89,6 +89,8 @@ void PathMonitor::add_metrics(Metrics& out, const car::Car& core) {
   }
   const car::MonthStatus month = core.month().status();
   out.gauge("month_bytes", "Cellular bytes in this month", month.bytes);
+  out.gauge("month_whole", "Whether it has counted all of the month, or a relay has told it",
+            month.whole ? 1 : 0);
   if (month.limit) out.gauge("month_limit_bytes", "Its own monthly limit", *month.limit);
   if (const auto trip = core.last_round_trip())
     out.gauge("round_trip_seconds", "The last round trip to a relay", to_seconds(trip->took));
