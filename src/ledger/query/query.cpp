@@ -197,11 +197,15 @@ Result<> read_car_days(const Layout& layout, const Question& question, const Ask
   for (const Answer::CarDay* car_day : joined.agreed) agreed(*car_day);
   for (const Row& row : std::exchange(joined.live, {})) merged(row);
   answers->clear();
-  if (Result<> held = write_rows(layout, question.shard, joined.unheld, ask); !held) return held;
-  return merge_rows(layout, question, joined.differing, ask, [&](const std::vector<Row>& rows) {
-    for (const Row& row : rows) merged(row);
-    return Result<>{};
-  });
+  const auto write_back = [&] { return write_rows(layout, question.shard, joined.unheld, ask); };
+  Aside<Result<>> held(layout.asks_at_once && !joined.unheld.empty() && !joined.differing.empty(),
+                       write_back);
+  return merge_rows(layout, question, joined.differing, ask,
+                    [&](const std::vector<Row>& rows) {
+                      for (const Row& row : rows) merged(row);
+                      return Result<>{};
+                    })
+      .and_then([&] { return held.get(); });
 }
 
 Result<> merge_batch(const Layout& layout, const Question& question, const AskSite& ask, const RowSink& take,
@@ -268,17 +272,30 @@ Result<std::map<Day, uint64_t>> weigh_days(const Layout& layout, Question questi
 }
 
 Result<> write_rows(const Layout& layout, Shard shard, std::span<const Row> rows, const AskSite& ask) {
-  constexpr size_t kBytesAtOnce = 16 << 10;  // a relay waits only seconds for them, however slow the link
+  constexpr size_t kBytesAtOnce = 16 << 10;   // a relay waits only seconds for them, however slow the link
+  constexpr size_t kEntriesWritesAtOnce = 8;  // the order of other rows matters
+  const auto is_entry = [](const Row& row) { return row.key.section() == Section::kEntries; };
+  const size_t at_once =
+      layout.asks_at_once && std::ranges::all_of(rows, is_entry) ? kEntriesWritesAtOnce : 1;
+  const auto write = [&](std::span<const Row> batch) {
+    const Question question{.layout = layout.fingerprint(),
+                            .shard = shard,
+                            .want = Question::Want::kWrite,
+                            .rows = {batch.begin(), batch.end()}};
+    return ask_majority(layout, question, ask).map([](const std::vector<Answer>&) {});
+  };
   while (!rows.empty()) {
-    // A loss must not be saved without the days that it touches.
-    const size_t bytes_max = rows.front().key.section() == Section::kLosses ? kWriteBytesMax : kBytesAtOnce;
-    const std::span<const Row> batch = rows.first(rows_fitting(rows, bytes_max));
-    rows = rows.subspan(batch.size());
-    const Question write{.layout = layout.fingerprint(),
-                         .shard = shard,
-                         .want = Question::Want::kWrite,
-                         .rows = {batch.begin(), batch.end()}};
-    if (const auto answers = ask_majority(layout, write, ask); !answers) return fail(answers.error());
+    std::vector<Aside<Result<>>> begun;
+    while (!rows.empty() && begun.size() < at_once) {
+      // A loss must not be saved without the days that it touches.
+      const size_t bytes_max = rows.front().key.section() == Section::kLosses ? kWriteBytesMax : kBytesAtOnce;
+      const std::span<const Row> batch = rows.first(rows_fitting(rows, bytes_max));
+      rows = rows.subspan(batch.size());
+      begun.emplace_back(!begun.empty(), [&write, batch] { return write(batch); });
+    }
+    for (Aside<Result<>>& each : begun) {
+      if (Result<> written = each.get(); !written) return written;
+    }
   }
   return {};
 }

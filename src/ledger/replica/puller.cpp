@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/query/losses.h"
+#include "ledger/rows/live_rows.h"
 
 namespace sidelink::ledger {
 namespace {
@@ -24,17 +25,30 @@ constexpr int kTriesMax = 5;  // each waits twice as long as the last
 constexpr Duration kMuteAfter = 500ms;
 constexpr size_t kOwnSummariesMax = 8192;
 
-// Even homes that have missed nothing differ in the writes that are on their way.
+// Even homes that have missed nothing differ in any entry that changes between their two listings.
 Duration live_for(const Puller::Options& options) {
-  constexpr Duration kOnTheirWayFor = 2s;
-  return std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(options.behind) + kOnTheirWayFor,
-                            kLiveFor);
+  return std::min<Duration>(std::chrono::ceil<std::chrono::seconds>(options.behind) + kChangingFor, kLiveFor);
 }
 
 std::span<const Row> rows_of_car(const Page& page, const RowKey& car) {
   const auto first = std::ranges::lower_bound(page.rows, car, std::less{}, &Row::key);
   return {first, std::ranges::upper_bound(first, page.rows.end(), branch(car, Level::kCar).last, std::less{},
                                           &Row::key)};
+}
+
+// Of up to three. A home that has just caught up lists many rows, of which only the newest are news to
+// another.
+bool is_made_of_a_few(uint64_t sum, std::vector<uint64_t> digests) {
+  constexpr size_t kDigestsMax = 64;
+  digests.resize(std::min(digests.size(), kDigestsMax));
+  digests.push_back(0);
+  std::ranges::sort(digests);
+  for (size_t i = 0; i < digests.size(); ++i) {
+    for (size_t j = 0; j <= i; ++j) {
+      if (std::ranges::binary_search(digests, sum ^ digests[i] ^ digests[j])) return true;
+    }
+  }
+  return false;
 }
 
 // Whether that difference of a car's digests comes from these rows alone. If so, any other row of theirs is
@@ -57,7 +71,7 @@ bool differ_only_in(uint64_t difference, std::span<const Row> theirs, std::span<
     ours = ours.subspan(1);
   }
   for (const Row& row : ours) only_ours.push_back(digest(row));
-  if (digests_making(difference, only_ours)) return true;
+  if (digests_making(difference, only_ours) || is_made_of_a_few(difference, only_ours)) return true;
   lacking.resize(lacking_before);
   return false;
 }
