@@ -14,6 +14,8 @@
 | runs of six bytes in both drives of the sender, and in no other car's | 201 | 0 |
 | the same for the viewer | 34 | 0 |
 
+Our first listener also found six such runs in the new build. They were datagrams' lengths, because a generated camera shows the same film on every drive. It now leaves lengths out, so it does not test what sizes give away, and the counts for 0.7.0 are from before that.
+
 The issue named the credential and the position. We found four more ties by asking what outlives a stream: the monotonic clock in seven fields, which is a fingerprint for as long as a computer stays up; frame numbers, which went on from one stream to the next; the name of a stream that nobody joins, which lasted as long as the process; and the kernel's own multicast reports, from the interface's link-local address.
 
 ## Who has the key
@@ -38,7 +40,7 @@ The grant is sealed to the car, so `credentials.csv` stays public. It makes a re
 
 The first design sealed the offer in the core, paid for a nonce and an epoch by dropping fields, and replaced the receiver's number with a pseudonym. That changed four layouts and every test that reads them.
 
-Putting it on at the door changes none. The 16 bits of day in a stream's id were unused on the direct link, and take the label. A whole-body cipher needs no nonce, and the signature or tag that was already there authenticates. Lengths and random draws are as before, so joining takes the same datagrams at the same times.
+Putting it on at the door changes none. The 16 bits of day in a stream's id were unused on the direct link, and take the label. A whole-body cipher needs no nonce, and the signature or tag that was already there authenticates. Lengths and random draws are as before, so joining takes the same datagrams at the same times. Under `sim` with seed 7, `short-sessions` (75,911 frames due), `passing` and `jam` gave the same `summary.json` before and after, times to the first frame included. The veil takes about a tenth of `sim`'s samples in a profile, half of that in SipHash. Single runs on a loaded machine took a fifth more CPU time.
 
 SipHash and ChaCha20 need no key schedule, which matters because each stream has its own key.
 
