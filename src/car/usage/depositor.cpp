@@ -1,7 +1,5 @@
 #include "car/usage/depositor.h"
 
-#include <cmath>
-
 #include "car/common/allowance.h"
 
 namespace sidelink::car {
@@ -10,16 +8,9 @@ namespace {
 // A keeper that hears none of them only hands in a deposit needlessly.
 constexpr int kWithdrawals = 2;
 
-// A burst may lose six datagrams in seven. Among other streams each deposit adds to the collisions, so a car
-// sends only so many that all those of a second are lost with a chance of kAllLost.
-Duration gap_at(double loss, bool crowded) {
-  constexpr Duration kGapMin = 25ms;
-  constexpr double kHeavyLoss = 0.3;
-  constexpr double kAllLost = 0.001;
-  if (loss <= kHeavyLoss) return kDepositGap;
-  if (!crowded) return kGapMin;
-  return std::max(kGapMin, std::chrono::round<Duration>(1.0s * std::log(loss) / std::log(kAllLost)));
-}
+// A burst may lose six datagrams in seven, and a car that hears so little cannot tell how many.
+constexpr double kHeavyLoss = 0.3;
+constexpr Duration kGapInBurst = 25ms;
 
 constexpr Duration kPleaLasts = 2s;
 
@@ -39,8 +30,9 @@ constexpr Duration kKeptAfterStream = 15s;
 Instant Depositor::next_wakeup() const {
   const auto listens = [&](const auto& each) { return ticked_at_ - each.second < kSentAfterStream; };
   const bool owed = withdrawals_owed_ > 0 || usage_.awaits_relay();
-  return owed && std::ranges::any_of(streams_, listens) ? ticked_at_ + std::min(gap_, kDepositGap / 4)
-                                                        : kNever;
+  if (!owed || std::ranges::none_of(streams_, listens)) return kNever;
+  const Instant due = sent_at_ + gap_ > ticked_at_ ? sent_at_ + gap_ : ticked_at_ + gap_;
+  return std::min(due, ticked_at_ + kDepositGap / 4);
 }
 
 void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now) {
@@ -48,7 +40,7 @@ void Depositor::tick(std::span<const StreamId> streams, double loss, Instant now
   if (now - plea_heard_at_ < kPleaLasts) loss = 1;
   std::erase_if(pleaded_at_, [&](const auto& each) { return now - each.second >= kDepositGap; });
   // A relay that answers has a count of its own, and the requests for its repairs need the air.
-  gap_ = usage_.unanswered() ? gap_at(loss, context_.channel.is_crowded(now)) : kDepositGap;
+  gap_ = usage_.unanswered() && loss > kHeavyLoss ? kGapInBurst : kDepositGap;
   for (const StreamId stream : streams) streams_[stream] = now;
   std::erase_if(streams_, [&](const auto& each) { return now - each.second > kKeptAfterStream; });
   if (now - given_back_at_ >= kDepositGap / 2) {
