@@ -16,8 +16,8 @@ namespace {
 constexpr const char* kName = "checked-cars";
 constexpr size_t kHeadBytes = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kCarsPerBlock = 1024;
-constexpr int kRestsAfterFailure =
-    150;  // calls, so that a disk that is nearly full is not filled again and again
+// Calls, which take five minutes, so that a disk that is nearly full is not filled again and again.
+constexpr int kRestsAfterFailure = 600;
 constexpr size_t kBlockBytesMax = kCarsPerBlock * (wire::kCredentialBytes + 2 * sizeof(wire::Digest));
 
 std::vector<wire::PublicKey> keys_of(const wire::Identity& relay) {

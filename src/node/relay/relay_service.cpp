@@ -5,78 +5,24 @@
 #include <spdlog/spdlog.h>
 
 #include "base/quota.h"
-#include "base/version.h"
 #include "fleet/city_history.h"
 #include "fleet/sites.h"
-#include "ledger/query/losses.h"
-#include "ledger/query/read.h"
 #include "ledger/sqlite/sqlite_store.h"
 #include "node/io/ask.h"
-#include "node/io/usage.h"
 #include "node/relay/answered_file.h"
 #include "node/relay/checked_cars.h"
 #include "node/relay/cores.h"
 #include "node/service/monitoring.h"
-#include "relay/counter.h"
 #include "wire/city_file.h"
 
 namespace sidelink::node {
 namespace {
 
-// Enough for a busy relay to ride out a stall for as long as any datagram stays useful.
-constexpr Duration kSampleEvery = 5s;
-constexpr Duration kAlarmsEvery = 1s;
-constexpr Duration kOpenDaysEvery = 15s;
-constexpr Duration kKeepAnsweredEvery = 500ms;
-constexpr Duration kKeepCheckedEvery = 2s;
 constexpr Duration kListenFor = 1500ms;  // other relays greet this one every second
+constexpr Duration kKeepAdmissionsEvery = 500ms;
+constexpr Duration kMarkEvery = 1s;
+constexpr Duration kOpenDaysEvery = 15s;
 constexpr Duration kCensusEvery = 10s;
-constexpr Duration kCensusRetry = 200ms;  // while the ledger is catching up
-
-std::vector<uint16_t> numbers_of(const std::vector<SiteId>& sites) {
-  std::vector<uint16_t> numbers(sites.size());
-  std::ranges::transform(sites, numbers.begin(), raw<SiteId>);
-  return numbers;
-}
-
-Result<size_t> shards_in_doubt(const ledger::AskSite& own) {
-  const ledger::Layout& lone = ledger::lone_layout();
-  size_t count = 0;
-  const auto read = [&](ledger::Shard shard) { return read_losses(lone, shard, own); };
-  const auto note = [&](const ledger::Losses& losses) { count += losses.await_a_last_day(lone) ? 1 : 0; };
-  return ledger::gather_shards({}, 1, read, note).map([&] { return count; });
-}
-
-void add_ledger_metrics(Metrics& out, const ledger::LedgerStatus& ledger) {
-  const ledger::Counters& count = ledger.counters;
-  out.gauge("ledger_shards", "Shards at home here", ledger.shards);
-  out.gauge("ledger_shards_caught_up", "Shards for which this relay votes and answers",
-            ledger.shards_caught_up);
-  out.gauge("ledger_peers", "The other homes of its shards", ledger.peers);
-  out.gauge("ledger_peers_reachable", "Those of them that it reaches", ledger.peers_reachable);
-  out.gauge("ledger_entries_waiting", "Entries accepted and not yet saved", ledger.entries_waiting);
-  out.gauge("ledger_shards_stalled", "Shards in which those have found no majority for 2 s",
-            ledger.shards_stalled);
-  out.gauge("ledger_moving", "Whether shards have yet to move to it or from it", ledger.moving);
-  out.counter("ledger_shards_moved", "Shards that it has given other homes", count.shards_moved);
-  out.counter("ledger_entries_saved", "Entries synced by a majority", count.entries_saved);
-  out.counter("ledger_entries_expired", "Entries that found no majority in time", count.entries_expired);
-  out.counter("ledger_writes_repeated", "Writes sent again for lack of a vote", count.writes_repeated);
-  out.counter("ledger_entries_refused", "Entries refused because too many were waiting",
-              count.entries_refused);
-  out.counter("ledger_votes_superseded", "Majorities set aside because a voter restarted",
-              count.votes_superseded);
-  out.counter("ledger_writes_shed", "Writes dropped because the disk was behind", count.writes_shed);
-  out.counter("ledger_store_failures", "Jobs that the disk failed", count.store_failures);
-  out.counter("ledger_files_lost", "Times that its file was damaged, or changed under it", count.files_lost);
-  out.counter("ledger_superseded", "Times that it learnt that another process had run as this site",
-              count.superseded);
-  out.gauge("ledger_sites_missing", "Sites without which it cannot catch up", ledger.missing.size());
-  out.counter("ledger_rows_copied", "Rows fetched from other homes", count.rows_copied);
-  out.counter("ledger_pulls_abandoned", "Copies broken off by the other home", count.pulls_abandoned);
-  out.counter("ledger_messages_malformed", "Unreadable messages from other homes", count.messages_malformed);
-  out.counter("ledger_messages_foreign", "Messages from a relay of another ledger", count.messages_foreign);
-}
 
 // During a rotation the city may name either of the relay's two keys.
 bool has_key_of(const wire::Site& site, const wire::Identity& identity) {
@@ -128,10 +74,10 @@ RelayService::RelayService(EventLoop& loop, RelayConfig config, RelayMachine mac
       site_(static_cast<SiteId>(member_files_.identity.credential.id)),
       sampler_(loop, [this] { return keep_sample(); }),
       alarm_reviewer_(loop, [this] { return review_alarms(); }),
-      open_day_seeker_(loop, [this] { return look_for_open_days(); }),
-      census_taker_(loop, [this] { return count_cars(); }),
-      answered_keeper_(loop, [this] { return keep_answered(); }),
-      checked_keeper_(loop, [this] { return keep_checked_cars(); }) {}
+      admissions_keeper_(loop, data_disk_.loop(), kKeepAdmissionsEvery, [this] { return keep_admissions(); }),
+      marker_(loop, data_disk_.loop(), kMarkEvery, [this] { return renew_mark(); }),
+      open_day_seeker_(loop, data_disk_.loop(), kOpenDaysEvery, [this] { return look_for_open_days(); }),
+      census_taker_(loop, data_disk_.loop(), kCensusEvery, [this] { return count_cars(); }) {}
 
 RelayService::~RelayService() = default;
 
@@ -170,6 +116,8 @@ Result<> RelayService::check_listed(const MemberFiles& member_files) const {
   return fail("{}: site {} has a different key from {}", config_.member.city.string(), raw(site_),
               config_.member.identity.string());
 }
+
+bool RelayService::is_listed_with_own_key() const { return has_key_of(site(), member_files_.identity); }
 
 Result<> RelayService::start_core() {
   // The kernel's evidence about a given socket may be of an earlier process's datagrams. Workers send by
@@ -396,46 +344,6 @@ void RelayService::take_delivered_records(const wire::City& other) {
   keep_city_in_use();
 }
 
-// No answer waits for this. A failure costs only what a lost disk would, and the ledger tells of a bad disk.
-Instant RelayService::keep_answered() {
-  std::vector<uint64_t> names =
-      keeping_answered_ ? std::vector<uint64_t>() : process_->take_undated_answered();
-  if (!names.empty()) {
-    keeping_answered_ = true;
-    data_disk_.loop().post([this, names = std::move(names)] {
-      std::ignore = add_answered(config_.member.data, names);
-      keeping_answered_ = false;
-    });
-  }
-  return system_now() + kKeepAnsweredEvery;
-}
-
-void RelayService::load_checked_cars() {
-  checked_cars_ = std::make_unique<CheckedCars>(config_.member.data, process_->core().relay().commons());
-  data_disk_.loop().post([this, files = member_files_, now = clock_.wall()] {
-    if (const size_t cars = checked_cars_->load(files.identity, files.city->trust, now); cars > 0)
-      spdlog::info("{} cars' keys were checked in earlier runs", cars);
-  });
-}
-
-// As above, a failure costs only time.
-Instant RelayService::keep_checked_cars() {
-  if (!keeping_checked_.exchange(true)) {
-    data_disk_.loop().post([this, files = member_files_] {
-      std::ignore = checked_cars_->save(files.identity, files.city->trust);
-      keeping_checked_ = false;
-    });
-  }
-  return system_now() + kKeepCheckedEvery;
-}
-
-void RelayService::keep_city_in_use() {
-  data_disk_.loop().post([this, files = member_files_] {
-    keep_city(config_.member, *files.city);
-    note_signed_city(config_.member.data, files);
-  });
-}
-
 Result<> RelayService::adopt(const MemberFiles& member_files) {
   if (Result<> listed = check_listed(member_files); !listed) return listed;
   const std::string name = config_.member.city.string();
@@ -455,201 +363,8 @@ Result<> RelayService::adopt(const MemberFiles& member_files) {
   }
   member_files_ = member_files;
   deliveries_->follow(member_files_);
-  census_taker_.wake();
+  census_taker_.hurry();
   return {};
-}
-
-RelayService::Sample RelayService::sample() const {
-  const Traffic traffic = process_->traffic();
-  return {system_now(), traffic.port.datagrams_in + traffic.port.datagrams_out,
-          process_->core().ledger_status().counters.store_failures, traffic.work, traffic.hold};
-}
-
-Instant RelayService::keep_sample() {
-  samples_[0] = std::exchange(samples_[1], sample());
-  return samples_[1].at + kSampleEvery;
-}
-
-void RelayService::follow_month() {
-  if (!month_->is_needed()) return;
-  const ledger::LedgerStatus ledger = process_->core().ledger_status();
-  month_->follow({member_files_, process_->core().layout(),
-                  process_->core().relay().agreed_time(clock_.now()),
-                  ledger.ready() && ledger.shards_without_majority == 0});
-}
-
-Instant RelayService::review_alarms() {
-  follow_month();
-  (void)store_->timely();  // which logs a disk that hangs
-  const ledger::LedgerStatus ledger = process_->core().ledger_status();
-  alarms_.review(site_, ledger, twins());
-  if (ledger.ready() && !marking_folder_.exchange(true)) {
-    data_disk_.loop().post([this, file = ledger.counters.files_lost, commits = store_->commits()] {
-      mark_keeper_.renew(config_.member.data, file, commits);
-      marking_folder_ = false;
-    });
-  }
-  const Instant now = clock_.now();
-  const relay::Relay& relay = process_->core().relay();
-  clock_monitor_.look(clock_.wall(), relay.clock_error(now), member_files_.identity.credential,
-                      member_files_.city->trust, now);
-  const auto counters = process_->traffic().counters;
-  clock_monitor_.look_at_cars(counters[relay::Counter::kCarClocksWrong], relay.car_with_wrong_clock(), now);
-  for (const Address& old : process_->take_old_version_senders()) {
-    const auto site = std::ranges::find(member_files_.city->sites, old, &wire::Site::address);
-    const std::string who =
-        site == member_files_.city->sites.end() ? "a car" : fmt::format("relay {}", raw(site->id));
-    version_monitors_[who].look(counters[relay::Counter::kOldVersion], who + " at " + to_string(old), now);
-  }
-  return system_now() + kAlarmsEvery;
-}
-
-// Reading the store blocks, so it is done off the loop.
-Instant RelayService::look_for_open_days() {
-  data_disk_.loop().post([this, shards = process_->core().layout().shards_of(site_)] {
-    const auto day = ledger::oldest_open_day(*store_, shards);
-    const auto archives = ledger::read_archives_wanted(ledger::lone_layout(), {}, ask_store(*store_, shards));
-    loop_.post([this, day, archives, in_doubt = shards_in_doubt(ask_store(*store_, shards))] {
-      shards_in_doubt_ = in_doubt.value_or(shards_in_doubt_);
-      oldest_open_day_ = day.value_or(std::nullopt);
-      if (archives) alarms_.review(*archives);
-    });
-  });
-  return system_now() + kOpenDaysEvery;
-}
-
-Instant RelayService::count_cars() {
-  if (!process_->core().ledger_status().ready()) return system_now() + kCensusRetry;
-  data_disk_.loop().post([this, files = member_files_, layout = process_->core().layout()] {
-    if (const Result<CarCensus> census = take_census(*store_, layout, files, site_, clock_.wall()))
-      loop_.post([this, census] {
-        census_ = *census;
-        counted_cars_ = true;
-      });
-  });
-  return system_now() + kCensusEvery;
-}
-
-Result<> RelayService::readiness() const {
-  const ledger::LedgerStatus ledger = process_->core().ledger_status();
-  if (process_->stopping()) return fail("handing its cars over");
-  if (!socket_->bind_error().empty()) return fail("it has no socket: {}", socket_->bind_error());
-  if (const Result<> open = process_->workers_have_sockets(); !open)
-    return fail("its workers have no sockets: {}", open.error().message);
-  if (!has_key_of(site(), member_files_.identity))
-    return fail("its city file names another key for it; run `sidelink apply`, or copy the newest");
-  const wire::Credential& own = member_files_.identity.credential;
-  if (!member_files_.city->trust.still_valid(own, own.expiry) && member_files_.city->trust.once_issued(own))
-    return fail("the fleet key that signed its credential is retired; run `sidelink apply`, or copy {}",
-                wire::kCredentialListName);
-  if (!member_files_.city->trust.still_valid(own, clock_.wall()))
-    return fail("its credential has expired, by a clock that reads {}", text_of(clock_.wall()));
-  if (Result<> timely = store_->timely(); !timely) return timely;
-  if (store_->damaged()) return fail("its ledger.db is damaged");
-  if (ledger.counters.store_failures > samples_[0].store_failures) return fail("its disk is failing");
-  if (!ledger.missing.empty())
-    return fail("it cannot catch up without site {}", fmt::join(numbers_of(ledger.missing), " and site "));
-  if (ledger.peers > 0 && ledger.peers_reachable == 0) return fail("it reaches no other relay");
-  if (!ledger.ready()) return fail("catching up");
-  if (ledger.shards_stalled > 0)
-    return fail("its cars' bytes cannot be saved in {} shards, whose homes make no majority",
-                ledger.shards_stalled);
-  return {};
-}
-
-RelayStatus RelayService::status() const {
-  const relay::Load load = process_->load();
-  const Sample now = sample();
-  const Sample& before = samples_[0];
-  const double seconds = std::max(to_seconds(now.at - before.at), 1e-3);
-  Duration busiest{};
-  for (size_t thread = 0; thread < now.work.size(); ++thread)
-    busiest = std::max(busiest, now.work[thread] - before.work[thread]);
-  const ledger::LedgerStatus ledger = process_->core().ledger_status();
-  const Result<> ready = readiness();
-  std::map<uint16_t, std::string> twinned;
-  for (const relay::Twins& pair : twins()) twinned[raw(pair.site)] = node::describe(pair);
-  return {.trouble = ready ? clock_monitor_.trouble() : ready.error().message,
-          .version = to_string(this_version()),
-          .cars_by_version = census_.by_version,
-          .cars_expiring = census_.expiring,
-          .cars_by_settings = census_.by_settings,
-          .settings_rank = deliveries_->settings_rank(),
-          .editions = deliveries_->stamps(),
-          .cars_counted = counted_cars_,
-          .city_version = member_files_.city->version,
-          .city_digest = fmt::format("{:016x}", wire::digest_of(*member_files_.city)),
-          .city_records = static_cast<uint32_t>(member_files_.city->trust.record_count()),
-          .reload_error = reloaded_ ? "" : reloaded_.error().message,
-          .uptime_s = static_cast<uint64_t>(to_seconds(now.at - started_)),
-          .time_s = clock_.wall().time_since_epoch() / 1s,
-          .cars = load.cars,
-          .streams = load.streams,
-          .peers = ledger.peers,
-          .peers_reachable = ledger.peers_reachable,
-          .shards = ledger.shards,
-          .shards_caught_up = ledger.shards_caught_up,
-          .entries_waiting = ledger.entries_waiting,
-          .moving = ledger.moving,
-          .disk_failing = ledger.counters.store_failures > before.store_failures || !store_->timely(),
-          .file_damaged = store_->damaged(),
-          .shards_without_majority = ledger.shards_without_majority,
-          .missing = numbers_of(ledger.missing),
-          .past_cover = ledger.past_cover,
-          .shards_stranded = ledger.shards_stranded,
-          .twins = std::move(twinned),
-          .has_limits = month_->is_needed(),
-          .month = month_->report().value_or(MonthReport()),
-          .car_twins = process_->core().relay().car_twins(clock_.now()),
-          .datagrams_per_s = static_cast<double>(now.datagrams - before.datagrams) / seconds,
-          .cpu_share = to_seconds(busiest) / seconds,
-          .hold_ms_p99 = to_ms(now.hold.since(before.hold).quantile(0.99)),
-          .resident_bytes = resident_bytes()};
-}
-
-Metrics RelayService::metrics() const {
-  const relay::Load load = process_->load();
-  const Traffic traffic = process_->traffic();
-  Metrics out("sidelink_relay_");
-  out.catalogue(traffic.counters);
-  out.port("all", traffic.port);
-  out.member_files(member_files_, reloaded_.has_value());
-  clock_monitor_.add_metrics(out);
-  census_.add_metrics(out);
-  deliveries_->add_metrics(out);
-  month_->add_metrics(out);
-  const char* twinned = "Whether two cars have used this car's key within an hour";
-  const std::vector<uint32_t> car_twins = process_->core().relay().car_twins(clock_.now());
-  if (car_twins.empty()) out.gauge("car_twins", twinned, 0);
-  for (const uint32_t car : car_twins) out.gauge("car_twins", twinned, 1, {{"car", std::to_string(car)}});
-  out.histogram("hold_seconds", "From a datagram's arrival to the send that it caused", traffic.hold);
-  out.gauge("workers", "Threads that serve cars, beside the ledger's", traffic.work.size() - 1);
-  for (size_t thread = 0; thread < traffic.work.size(); ++thread)
-    out.counter("work_seconds", "Time spent working, and not waiting. Thread 0 has the ledger",
-                to_seconds(traffic.work[thread]), {{"thread", std::to_string(thread)}});
-  out.gauge("ready", "Whether /ready says so", readiness().has_value());
-  out.gauge("cars", "Cars attached", load.cars);
-  out.gauge("streams", "Streams with a car attached", load.streams);
-  out.gauge("streams_admitted_ratio", "The share of streams that its fullest thread does not shed",
-            load.open_share);
-  out.gauge("cache_bytes", "Packets held for other receivers", load.cache_bytes);
-  out.gauge("cell_room_ratio", "The share of large repairs that the fullest cell has room for", load.room);
-  out.gauge("sites_with_twins", "Other sites of which it hears two processes", twins().size());
-  for (const relay::Twins& pair : twins())
-    out.gauge("twins", "Two live relays have this site's identity", 1,
-              {{"site", std::to_string(raw(pair.site))}});
-  out.gauge("ledger_oldest_open_day_timestamp_seconds", "When the oldest day that is not closed began",
-            to_seconds(oldest_open_day_.value_or(std::chrono::floor<std::chrono::days>(clock_.wall()))
-                           .time_since_epoch()));
-  const char* wanted = "Cars whose late entries wait for this day's archive to be restored";
-  if (alarms_.archives_wanted().empty()) out.gauge("ledger_archive_wanted", wanted, 0);
-  for (const auto& [day, cars] : alarms_.archives_wanted())
-    out.gauge("ledger_archive_wanted", wanted, cars.size(), {{"day", ledger::to_string(day)}});
-  out.gauge("ledger_shards_in_doubt", "Shards with a loss whose last day has yet to be named",
-            shards_in_doubt_);
-  out.gauge("ledger_disk_stuck", "Whether a write to its disk has gone on for over 5 s", !store_->timely());
-  add_ledger_metrics(out, process_->core().ledger_status());
-  return out;
 }
 
 }  // namespace sidelink::node

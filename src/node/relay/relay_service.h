@@ -10,6 +10,7 @@
 #include "node/io/udp_socket.h"
 #include "node/relay/car_census.h"
 #include "node/relay/deliveries.h"
+#include "node/relay/disk_job.h"
 #include "node/relay/folder_mark.h"
 #include "node/relay/ledger_alarms.h"
 #include "node/relay/month_reader.h"
@@ -64,19 +65,23 @@ class RelayService {
   void start_deliveries(const fleet::Editions& stored);
   Result<> use_delivery(const Delivered& news, const Result<wire::City>& own_file);
   void take_delivered_records(const wire::City& other);
-  void keep_city_in_use();
   const wire::Site& site() const { return *member_files_.city->find_relay(site_); }
-
+  bool is_listed_with_own_key() const;
   std::vector<relay::Twins> twins() const { return process_->core().relay().twins(clock_.now()); }
-  Sample sample() const;
-  Instant keep_sample();
+
+  // In relay_chores.cpp.
   Instant review_alarms();
   void follow_month();
-  Instant look_for_open_days();
-  Instant count_cars();
-  Instant keep_answered();
   void load_checked_cars();
-  Instant keep_checked_cars();
+  void keep_city_in_use();
+  DiskJob::Work keep_admissions();
+  DiskJob::Work renew_mark();
+  DiskJob::Work look_for_open_days();
+  DiskJob::Work count_cars();
+
+  // In relay_status.cpp.
+  Sample sample() const;
+  Instant keep_sample();
   Result<> readiness() const;
   RelayStatus status() const;
   Metrics metrics() const;
@@ -103,25 +108,22 @@ class RelayService {
   Task sampler_;
   LedgerAlarms alarms_;
   MarkKeeper mark_keeper_;  // on the thread of `data_disk_`
-  std::atomic<bool> marking_folder_ = false;
   Task alarm_reviewer_;
   std::optional<std::chrono::sys_days> oldest_open_day_;
   size_t shards_in_doubt_ = 0;
-  Task open_day_seeker_;
   CarCensus census_;
   bool counted_cars_ = false;
-  Task census_taker_;
-  std::atomic<bool> keeping_answered_ = false;  // a write is under way
-  Task answered_keeper_;
   std::unique_ptr<CheckedCars> checked_cars_;  // on the thread of `data_disk_`
-  std::atomic<bool> keeping_checked_ = false;
-  Task checked_keeper_;
   std::optional<MonthReader> month_;
   std::optional<Deliveries> deliveries_;
   std::unique_ptr<ledger::QueryServer> queries_;
   std::unique_ptr<HttpServer> http_;
   LoopThread files_;      // for reloads, which a data folder that hangs must not hold up
   LoopThread data_disk_;  // for whatever touches that folder
+  DiskJob admissions_keeper_;
+  DiskJob marker_;
+  DiskJob open_day_seeker_;
+  DiskJob census_taker_;
 };
 
 }  // namespace sidelink::node
