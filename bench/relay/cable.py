@@ -19,6 +19,7 @@ _INSIDE = "SIDELINK_BENCH_NAMESPACE"
 class Link:
     """Loopback, unless it says otherwise."""
 
+    name: str = ""
     relay_ip: str = "127.0.0.1"
     cars_at: str = "127.1.0.0"
     at_cars: list[str] = field(default_factory=list)  # the words that run a command at their end
@@ -83,6 +84,6 @@ def cable(queue: str, relay_cores: list[int], cars_cores: list[int]) -> Iterator
             _shell(f"ip route add local 10.64.0.0/10 dev lo; tc qdisc add dev {far} root pfifo limit 4096",
                    at_cars)
             _place_softirqs(far, cars_cores)
-            yield Link("10.9.0.2", "10.64.0.0", list(at_cars), _place_softirqs(near, relay_cores))
+            yield Link(near, "10.9.0.2", "10.64.0.0", list(at_cars), _place_softirqs(near, relay_cores))
         finally:
             _shell(f"ip link del {near}")

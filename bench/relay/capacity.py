@@ -81,8 +81,9 @@ class Bench:
         self.options = options
         self.all_right = True
         this = Relay("this", options.cores, program=options.sidelink, settings=tuple(options.set),
-                     queue=options.queue if options.link == "cable" else None, crowded=options.crowded)
-        self.relays = [this]
+                     queue=options.queue if options.link == "cable" else None, crowded=options.crowded,
+                     profile=options.profile)
+        self.relays = [replace(this, name=each, xdp=each == "xdp") for each in options.datapaths]
         self.relays += [replace(this, name=each.parent.name, program=each) for each in options.against]
 
     def run(self, relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
@@ -165,7 +166,7 @@ class Bench:
         print_heading("repairs", "relay", "offered a second", "delivered", "hold p99, ms", "cores",
                       "busiest threads", "a CPU-second", *CHECKS)
         cores, seconds = self.options.cores, self.options.seconds
-        relays = self.relays + [replace(self.relays[0], name=kind, kind=kind) for kind in self.options.peers]
+        relays = self.relays + [replace(self.relays[0], name=kind, kind=kind, xdp=False) for kind in self.options.peers]
         for shape in self.options.shapes:
             packets, offload = SHAPES[shape]
             for rate in self.options.rates:
@@ -212,12 +213,16 @@ def main() -> None:
     parser.add_argument("--set", nargs="+", default=[], metavar="LINE", help="for its config file")
     parser.add_argument("--against", type=program, metavar="SIDELINK", nargs="+", default=[],
                         help="builds that take turns with it, each with its own relay_load beside it")
+    parser.add_argument("--datapaths", nargs="+", choices=["sockets", "xdp"], default=["sockets"])
+    parser.add_argument("--profile", type=program, metavar="FILE", help="for `perf record` of the last run")
     parser.add_argument("--link", choices=["cable", "loopback"], default="cable")
     parser.add_argument("--queue", default="pfifo limit 1000", help="the cable's, in the words of tc")
     parser.add_argument("--crowded", action="store_true", help="the load and the other sites share its cores")
     options = parser.parse_args()
     if options.link == "cable":
         enter_own_namespace()
+    elif "xdp" in options.datapaths:
+        parser.error("AF_XDP needs the cable")
     options.cars = options.cars or [5_000 * options.cores]
 
     bench = Bench(options)

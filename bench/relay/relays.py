@@ -14,7 +14,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -46,6 +46,8 @@ class Relay:
     settings: tuple[str, ...] = ()  # lines for its config file
     listed: bool = True  # the cars are in its credentials.csv
     queue: str | None = None  # of its cable, in the words of tc. Without one it is on loopback
+    xdp: bool = False  # on that cable
+    profile: Path | None = None  # for `perf record` of the measured time
     crowded: bool = False  # the load and the other sites run on its cores
 
     @property
@@ -234,6 +236,8 @@ def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
             rings = (len(for_load) + 3) // 4
             link = stack.enter_context(cable(relay.queue, own, for_load[-rings:]))
             for_load = own if relay.crowded else for_load[:-rings] or for_load
+        if relay.xdp:
+            relay = replace(relay, settings=(*relay.settings, 'datapath = "xdp"', f'interface = "{link.name}"'))
         # Not in /tmp, which may be in memory: the ledger's syncs must reach a disk.
         folder = Path(stack.enter_context(run_folder(BUILD)))
         ports = free_ports(2 * SITES)
@@ -258,6 +262,9 @@ def run(relay: Relay, load: dict[str, float], crash: str = "") -> Outcome:
         elif crash == "relay":
             pid = stack.enter_context(process(commands[0], folder, own))
         before = cpu_nanoseconds(pid, link)
+        if relay.profile:
+            record = ["perf", "record", "-q", "-F", "997", "-o", str(relay.profile), "-p", str(pid), "sleep"]
+            stack.enter_context(subprocess.Popen(pinned([*record, str(load["seconds"])], for_homes)))
         generator.stdout.readline()
         spent = cpu_nanoseconds(pid, link) - before
         output = generator.stdout.read()

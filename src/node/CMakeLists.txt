@@ -1,4 +1,5 @@
 add_subdirectory(io)
+add_subdirectory(xdp)
 add_subdirectory(service)
 add_subdirectory(relay)
 add_subdirectory(camera)

@@ -34,7 +34,7 @@ void Admission::on_attach(const Uplink& uplink) {
   if (!parsed) return context_.counters.add(Counter::kMalformed);
   const bool ready = parsed->credential ? known_cars_.is_ready(*parsed->credential)
                                         : !known_cars_.lacks_secrets(parsed->car);
-  if (uplink.moment.now - uplink.moment.arrived > kWaitMax) {
+  if (uplink.moment.waited_max() > kWaitMax) {
     if (ready)
       count_unanswered(uplink, *parsed);
     else

@@ -34,8 +34,6 @@ constexpr double kCrowdStep = 0.25;
 constexpr double kCrowdWideningPerSecond = 30;
 constexpr Duration kCrowdLag = 5ms;  // up to which it only delays handshakes and rounds, and none fails
 
-constexpr size_t kBarsMax = 32;
-
 uint32_t place_of(double share) { return static_cast<uint32_t>(std::llround(std::ldexp(share, 32))); }
 
 }  // namespace
@@ -115,7 +113,7 @@ void Door::widen(Duration span) {
 
 bool Door::bar(StreamId stream, const Address& from, Instant now) {
   const auto bar = DoorRule::Bar::of(static_cast<uint32_t>(raw(stream)), from);
-  if (rule_.bars.size() == kBarsMax || std::ranges::count(rule_.bars, bar) > 0) return false;
+  if (rule_.bars.size() == DoorRule::kBarsMax || std::ranges::count(rule_.bars, bar) > 0) return false;
   rule_.bars.push_back(bar);
   bars_end_.push_back(now + kBarLife);
   return true;

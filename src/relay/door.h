@@ -35,6 +35,8 @@ struct DoorRule {
     bool operator==(const Bar&) const = default;
   };
 
+  static constexpr size_t kBarsMax = 32;
+
   // A stream's place is its key times `factor`, less `start`, modulo 2^32.
   uint32_t factor = 1;
   uint32_t start = 0;

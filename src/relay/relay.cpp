@@ -111,7 +111,7 @@ void Relay::Parts::refuse_outdated(const Address& from) {
 }
 
 bool Relay::Parts::is_stale(Moment moment) {
-  if (moment.now - moment.arrived <= kWaitMax) return false;
+  if (moment.waited_max() <= kWaitMax) return false;
   context.counters.add(Counter::kStale);
   return true;
 }
@@ -217,7 +217,8 @@ void Relay::expect(std::span<const ByteView> datagrams) {
   parts_->lookahead.fetch();
 }
 
-void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now) {
+void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now,
+                        Duration doubt) {
   parts_->context.counters.add(Counter::kDatagramsIn);
   const std::optional<wire::Kind> kind = wire::kind_of(datagram);
   // It is shed before its tag is checked. As with a datagram that the cell lost, only its car counts it.
@@ -227,12 +228,13 @@ void Relay::on_datagram(const Address& from, ByteView datagram, Instant arrived,
   }
   parts_->context.door.note_admitted(kind == wire::Kind::kAttach);
   Backlog& backlog = parts_->context.backlog;
-  kind&& wire::is_grant(*kind) ? backlog.observe_grant(now - arrived, now)
-                               : backlog.observe(now - arrived, now);
+  const Moment moment{arrived, now, doubt};
+  kind&& wire::is_grant(*kind) ? backlog.observe_grant(moment.waited_max(), now)
+                               : backlog.observe(moment.waited_max(), now);
   if (kind && wire::is_backhaul(*kind)) return parts_->backhaul.on_datagram(from, datagram, now);
   if (!parts_->serves_cars) return;
   if (is_old_members_greeting(datagram)) return parts_->refuse_outdated(from);
-  if (!parts_->on_uplink(from, datagram, {arrived, now})) parts_->context.counters.add(Counter::kMalformed);
+  if (!parts_->on_uplink(from, datagram, moment)) parts_->context.counters.add(Counter::kMalformed);
 }
 
 void Relay::tick(Instant now) {

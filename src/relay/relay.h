@@ -33,7 +33,9 @@ class Relay {
   void expect(std::span<const ByteView> datagrams);
 
   // From a car or another relay. `arrived` is when it reached the machine, which may be well before `now`.
-  void on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now);
+  // A driver that cannot be sure of that gives the latest that it can be, and how much earlier it may have
+  // been.
+  void on_datagram(const Address& from, ByteView datagram, Instant arrived, Instant now, Duration doubt = {});
 
   // Does a bounded amount of work. Due after each batch of calls, and once next_wakeup() has passed.
   void tick(Instant now);

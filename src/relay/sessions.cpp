@@ -91,7 +91,7 @@ Session* Sessions::open(const Uplink& uplink) {
 }
 
 void Sessions::note_opened(Session& session, const Uplink& uplink) {
-  const auto [arrived, now] = uplink.moment;
+  const auto [arrived, now, doubt] = uplink.moment;
   if (!session.proved) prove(session);
   session.turned_away = !session.served && !has_place_for(session.car);
   if (session.turned_away) context_.counters.add(Counter::kLimitReached);

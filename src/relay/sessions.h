@@ -19,6 +19,9 @@ namespace sidelink::relay {
 struct Moment {
   Instant arrived;
   Instant now;
+  Duration doubt{};  // it may have arrived so much earlier
+
+  Duration waited_max() const { return now - arrived + doubt; }
 };
 
 // A datagram from a car. Its tag has not been checked.

@@ -4,9 +4,12 @@
 #include <fstream>
 
 #include "ledger/sqlite/sqlite_store.h"
+#include "node/cable.h"
 #include "node/relay/cores.h"
 #include "node/relay/relay_process.h"
+#include "node/relay/socket_datapath.h"
 #include "node/relay/steering.h"
+#include "node/relay/xdp_datapath.h"
 #include "relay/counter.h"
 #include "support/scratch_folder.h"
 #include "wire/attach.h"
@@ -85,12 +88,11 @@ TEST(Steering, TheKernelDropsWhatTheDoorDoesNotAdmit) {
 
 TEST(Workers, TheirOldSocketsDoNotKeepTheRelayOffALinkThatTakesItsNameBack) {
   std::jthread([] {
-    const auto shell = [](const std::string& script) { return std::system(script.c_str()) == 0; };
     if (unshare(CLONE_NEWNET) != 0 || !shell("ip link add eth0 type veth peer name spare"))
       GTEST_SKIP() << "cannot make an interface";
     const auto socket = UdpSocket::open({.bind = {.port = 7}, .interface = "eth0", .billed = true}).value();
     const Clock clock;
-    const auto workers = Workers::open(clock, *socket, kWorkers);
+    const auto workers = Workers::open(clock, *socket, kWorkers, open_socket_datapaths).value_or(nullptr);
     if (!workers) GTEST_SKIP() << "an emulator may pass no program on";
     for (int swap = 0; swap < 2; ++swap) {
       ASSERT_TRUE(
@@ -128,8 +130,12 @@ TEST(Cores, FollowTheTightestQuotaOfEitherVersionOfCgroups) {
               testing::ElementsAre(0, 1, 7, 14, 16));
 }
 
+enum class Way : uint8_t { kSockets, kXdp, kXdpInIpv6 };
+
+void PrintTo(Way way, std::ostream* out) { *out << std::array{"Sockets", "Xdp", "XdpInIpv6"}.at(raw(way)); }
+
 // Its cars share a socket, so the kernel merges the datagrams of different workers' streams.
-class WorkerThreads : public testing::Test {
+class WorkerThreads : public testing::TestWithParam<Way> {
  protected:
   struct Sender {
     wire::Identity identity;
@@ -141,17 +147,33 @@ class WorkerThreads : public testing::Test {
   };
 
   void SetUp() override {
-    auto workers = Workers::open(clock_, *socket_, kWorkers);
-    if (!workers) GTEST_SKIP() << "an emulator may pass no program on";
+    if (GetParam() != Way::kSockets && !cable_.emplace(GetParam() == Way::kXdpInIpv6).works())
+      GTEST_SKIP() << "cannot make a veth pair";
+    socket_ = UdpSocket::open({.bind = cable_ ? cable_->relay(7400) : loopback_address(0),
+                               .interface = cable_ ? Cable::kLink : "",
+                               .billed = true,
+                               .counted = true,
+                               .serves = true})
+                  .value();
+    cars_ = (cable_ ? cable_->at_cars([&] { return UdpSocket::open({.bind = cable_->car()}); })
+                    : UdpSocket::open({.bind = loopback_address(0)}))
+                .value();
+    auto workers =
+        Workers::open(clock_, *socket_, kWorkers, cable_ ? open_xdp_datapaths : open_socket_datapaths);
+    if (!workers && !cable_) GTEST_SKIP() << "an emulator may pass no program on";
     const wire::City city{.sites = {{.key = identity_.credential.exchange_key}}, .trust = fleet_.trust()};
     store_ = ledger::open_sqlite_store(
                  {.folder = folder_.path(), .on_ready = [this] { loop_.post([this] { relay_->wake(); }); }})
                  .value();
     relay_ = RelayProcess::start(loop_, clock_, *socket_,
-                                 {.identity = identity_, .city = std::make_shared<wire::City>(city)}, *store_,
-                                 std::move(workers))
+                                 {.identity = identity_,
+                                  .city = std::make_shared<wire::City>(city),
+                                  .overhead_bytes = header_bytes()},
+                                 *store_, std::move(workers.value()))
                  .value();
   }
+
+  size_t header_bytes() const { return GetParam() == Way::kXdpInIpv6 ? kIpv6HeaderBytes : kIpv4HeaderBytes; }
 
   void speak(StreamId stream, Sender& sender) {
     const wire::Credential& credential = sender.identity.credential;
@@ -219,21 +241,25 @@ class WorkerThreads : public testing::Test {
   EventLoop loop_;
   Clock clock_;
   Day day_ = day_of(clock_.wall());
-  std::unique_ptr<UdpSocket> socket_ =
-      UdpSocket::open({.bind = loopback_address(0), .billed = true, .counted = true, .serves = true}).value();
-  std::unique_ptr<UdpSocket> cars_ = UdpSocket::open({.bind = loopback_address(0)}).value();
+  std::optional<Cable> cable_;
+  std::unique_ptr<UdpSocket> socket_;
+  std::unique_ptr<UdpSocket> cars_;
   std::unique_ptr<ledger::Store> store_;
   std::unique_ptr<RelayProcess> relay_;
   std::map<StreamId, Sender> senders_;
 };
 
-TEST_F(WorkerThreads, LetInACrowdOfStrangersAndSaveItsReportsAndThenDrain) {
+INSTANTIATE_TEST_SUITE_P(Datapaths, WorkerThreads,
+                         testing::Values(Way::kSockets, Way::kXdp, Way::kXdpInIpv6));
+
+TEST_P(WorkerThreads, LetInACrowdOfStrangersAndSaveItsReportsAndThenDrain) {
   let_in(150);
   EXPECT_TRUE(await([&] {
     return relay_->load().cars == 150 && relay_->traffic().counters[relay::Counter::kAttaches] == 300;
   }));
   EXPECT_THAT(relay_->traffic().work,
               testing::AllOf(testing::SizeIs(1 + kWorkers), testing::Each(testing::Gt(0us))));
+  EXPECT_EQ(relay_->traffic().port.datagrams_by_xdp > 600, cable_.has_value());
   std::optional<RelayProcess::Counts> counts;
   const Instant began = system_now();
   relay_->stop([&](RelayProcess::Counts last) { counts = last; });
@@ -243,7 +269,7 @@ TEST_F(WorkerThreads, LetInACrowdOfStrangersAndSaveItsReportsAndThenDrain) {
 }
 
 // These cars report no downlinks, so only the relay's own count has them.
-TEST_F(WorkerThreads, SaveEveryDownlinkAtAStopThoughTheirCarsStay) {
+TEST_P(WorkerThreads, SaveEveryDownlinkAtAStopThoughTheirCarsStay) {
   let_in(3);
   std::optional<RelayProcess::Counts> counts;
   relay_->stop([&](RelayProcess::Counts last) { counts = last; });
@@ -260,14 +286,14 @@ TEST_F(WorkerThreads, SaveEveryDownlinkAtAStopThoughTheirCarsStay) {
       if (to_entry(row).key.side == Side::kRelay) billed += row.down;
     }));
   }
-  EXPECT_EQ(billed, cars_->counters().bytes_in + kIpv4HeaderBytes * cars_->counters().datagrams_in);
+  EXPECT_EQ(billed, cars_->counters().bytes_in + header_bytes() * cars_->counters().datagrams_in);
 }
 
-TEST_F(WorkerThreads, CountEveryByteAndAllHearOfARevocation) {
+TEST_P(WorkerThreads, CountEveryByteAndAllHearOfARevocation) {
   let_in(3);
   const auto carried = [&] {
     const PortCounters all = cars_->counters();
-    return all.bytes_in + all.bytes_out + kIpv4HeaderBytes * (all.datagrams_in + all.datagrams_out);
+    return all.bytes_in + all.bytes_out + header_bytes() * (all.datagrams_in + all.datagrams_out);
   };
   EXPECT_TRUE(await([&] { return relay_->traffic().counters[relay::Counter::kCellularBytes] == carried(); }));
   for (uint32_t id = 1; id <= 3; ++id) fleet_.revoke(wire::Role::kCar, id);

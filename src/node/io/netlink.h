@@ -55,6 +55,35 @@ inline Descriptor open(int protocol = NETLINK_ROUTE) {
   return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
 }
 
+inline constexpr uint32_t kNewsOfWays = RTMGRP_NEIGH | RTMGRP_LINK | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE |
+                                        RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1);
+
+// A socket that is told the news of those groups.
+inline Descriptor listen(uint32_t groups) {
+  Descriptor socket = open();
+  const sockaddr_nl name{.nl_family = AF_NETLINK, .nl_groups = groups};
+  const bool bound = socket && bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+  return bound ? std::move(socket) : Descriptor();
+}
+
+template <typename Head>
+struct Question {
+  Question(uint16_t type, const Head& about)
+      : header{NLMSG_LENGTH(sizeof head), type, NLM_F_REQUEST}, head(about) {}
+
+  void add(uint16_t type, ByteView value) {
+    const rtattr attribute{static_cast<uint16_t>(RTA_LENGTH(value.size())), type};
+    uint8_t* place = &attributes.at(header.nlmsg_len - NLMSG_LENGTH(sizeof head));
+    std::memcpy(place, &attribute, sizeof attribute);
+    std::memcpy(place + sizeof attribute, value.data(), value.size());
+    header.nlmsg_len += RTA_SPACE(value.size());
+  }
+
+  nlmsghdr header;
+  Head head;
+  std::array<uint8_t, 7 * RTA_SPACE(16)> attributes{};
+};
+
 // The answer's body, which is empty for an error. `question` begins a whole message.
 inline ByteView ask(const Descriptor& socket, const nlmsghdr& question, std::span<uint8_t> space) {
   if (send(socket.get(), &question, question.nlmsg_len, 0) <= 0) return {};

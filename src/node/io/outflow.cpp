@@ -34,12 +34,8 @@ constexpr std::array<uint16_t, 6> kLinkNews{RTM_NEWLINK,  RTM_DELLINK,   RTM_NEW
 }  // namespace
 
 Result<Outflow> Outflow::open() {
-  Descriptor news = netlink::open();
-  const sockaddr_nl name{.nl_family = AF_NETLINK,
-                         .nl_groups = RTMGRP_NEIGH | RTMGRP_LINK | RTMGRP_TC | RTMGRP_IPV4_ROUTE |
-                                      RTMGRP_IPV6_ROUTE | RTMGRP_IPV4_RULE | 1U << (RTNLGRP_IPV6_RULE - 1)};
-  if (!news || bind(news.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0)
-    return fail("cannot ask the kernel about its neighbours: {}", last_error());
+  Descriptor news = netlink::listen(netlink::kNewsOfWays | RTMGRP_TC);
+  if (!news) return fail("cannot ask the kernel about its neighbours: {}", last_error());
   return Routes::open().map([&](Routes routes) { return Outflow(std::move(routes), std::move(news)); });
 }
 

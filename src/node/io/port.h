@@ -18,6 +18,7 @@ struct Arrival {
   Instant at;  // when it reached this machine, however long it then waited to be read
   ByteView bytes;
   size_t fragment_bytes = 0;  // of the longest, if it came in IPv4 fragments
+  Duration doubt{};           // it may have come so much before `at`, while nobody was looking
 };
 
 struct Batch {
@@ -55,11 +56,12 @@ struct PortCounters {
   uint64_t kernel_drops = 0;  // arrived to a full receive buffer
   uint64_t expired = 0;       // not sent, because their send-by instant had passed
   uint64_t send_errors = 0;
+  uint64_t datagrams_by_xdp = 0;  // of those in and out
 
   PortCounters& operator+=(const PortCounters& other) {
     using C = PortCounters;
     for (const auto count : {&C::datagrams_in, &C::bytes_in, &C::datagrams_out, &C::bytes_out,
-                             &C::kernel_drops, &C::expired, &C::send_errors})
+                             &C::kernel_drops, &C::expired, &C::send_errors, &C::datagrams_by_xdp})
       this->*count += other.*count;
     return *this;
   }

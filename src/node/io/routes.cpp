@@ -21,20 +21,6 @@ namespace {
 constexpr Duration kMarksKeptFor = 2s;
 constexpr size_t kMarksMax = 32;
 
-struct RouteQuestion {
-  nlmsghdr header;
-  rtmsg route;
-  std::array<uint8_t, 7 * RTA_SPACE(sizeof(in6_addr))> attributes;
-
-  void add(uint16_t type, ByteView value) {
-    const rtattr attribute{static_cast<uint16_t>(RTA_LENGTH(value.size())), type};
-    uint8_t* place = &attributes.at(header.nlmsg_len - NLMSG_LENGTH(sizeof route));
-    std::memcpy(place, &attribute, sizeof attribute);
-    std::memcpy(place + sizeof attribute, value.data(), value.size());
-    header.nlmsg_len += RTA_SPACE(value.size());
-  }
-};
-
 bool is_any(const Address& address) {
   return std::ranges::count(ip_of(address), 0) == std::ssize(ip_of(address));
 }
@@ -62,9 +48,9 @@ Result<Routes> Routes::open() {
 
 std::optional<Routes::Route> Routes::find(const Address& to, const Address& from, unsigned interface,
                                           unsigned flags, uint8_t protocol, uint32_t mark) {
-  RouteQuestion question{
-      {.nlmsg_len = NLMSG_LENGTH(sizeof(rtmsg)), .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
-      {.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6), .rtm_flags = flags}};
+  netlink::Question<rtmsg> question(
+      RTM_GETROUTE,
+      {.rtm_family = static_cast<uint8_t>(is_ipv4(to) ? AF_INET : AF_INET6), .rtm_flags = flags});
   question.add(RTA_DST, ip_of(to));
   if (!is_any(from) && !is_multicast(from) && is_ipv4(from) == is_ipv4(to))
     question.add(RTA_SRC, ip_of(from));
@@ -212,10 +198,7 @@ unsigned index_of(const std::string& interface, const Descriptor& any_socket) {
 
 LinkState state_of(unsigned interface, const Descriptor& netlink) {
   if (interface <= kLoopback) return {.carries = true};
-  const struct {
-    nlmsghdr header;
-    ifinfomsg link;
-  } question{{sizeof question, RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = static_cast<int>(interface)}};
+  const netlink::Question<ifinfomsg> question(RTM_GETLINK, {.ifi_index = static_cast<int>(interface)});
   std::array<uint8_t, 16 << 10> bytes;
   const Descriptor own = netlink ? Descriptor() : netlink::open();
   const netlink::Message<ifinfomsg> said(netlink::ask(netlink ? netlink : own, question.header, bytes));

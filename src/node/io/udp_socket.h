@@ -60,6 +60,7 @@ class UdpSocket final : public Port {
   const Descriptor& socket() const { return socket_; }
 
   Address local_address() const;
+  ReplyAddresses* reply_addresses() const { return reply_addresses_.get(); }  // if it serves on every address
 
   int descriptor() const override { return readable_ ? readable_->descriptor() : socket_.get(); }
   Batch receive() override;

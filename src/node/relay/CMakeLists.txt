@@ -1,2 +1,2 @@
 sidelink_library(relay_node sidelink_ledger sidelink_ledger_sqlite sidelink_ledger_service
-  sidelink_fleet sidelink_service)
+  sidelink_fleet sidelink_service sidelink_xdp)

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "node/io/port.h"
+#include "node/io/udp_socket.h"
 #include "relay/door.h"
 
 namespace sidelink::node {
@@ -20,9 +20,16 @@ class Datapath {
   virtual void admit(const relay::DoorRule& rule) = 0;
   // Its reader goes by the clock, and does not wait on the lanes' descriptors.
   virtual void set_polled(bool polled) = 0;
+  // Its lanes must be read this often, even if nothing comes.
+  virtual Duration read_every() const { return 1h; }
 
   virtual bool is_open() const = 0;
   virtual void close() = 0;  // it then neither sends nor receives
 };
+
+using Datapaths = std::vector<std::shared_ptr<Datapath>>;
+// Opens one for each worker, on the port of `first`. It may wait for so long for what an earlier process
+// held.
+using OpenDatapaths = Result<Datapaths> (*)(UdpSocket& first, size_t workers, Duration patience);
 
 }  // namespace sidelink::node

@@ -46,7 +46,7 @@ Instant Pump::follow_port() {
 void Pump::feed(const Arrival& arrival) {
   const Instant arrived = clock_.from_system(arrival.at);
   now_ = std::max(now_, arrived);
-  relay_.on_datagram(arrival.from, arrival.bytes, arrived, now_);
+  relay_.on_datagram(arrival.from, arrival.bytes, arrived, now_, arrival.doubt);
 }
 
 Pump::Read Pump::read(Port& from) {

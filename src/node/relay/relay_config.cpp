@@ -16,7 +16,11 @@ Result<RelayConfig> load_relay_config(const std::filesystem::path& path) {
                      .listen = optional_address(*file, "listen"),
                      .query_listen = optional_address(*file, "query_listen"),
                      .interface = file->text("interface", "")};
-  config.workers = file->integer("workers", workers_for(usable_cores()), 0, 64);
+  config.xdp = file->choice("datapath", 0, {"sockets", "xdp"}) == 1;
+  if (config.xdp && config.interface.empty()) file->reject("datapath", "\"xdp\" needs the key interface");
+  const size_t workers_min = config.xdp ? 1 : 0;
+  config.workers =
+      file->integer("workers", std::max(workers_for(usable_cores()), workers_min), workers_min, 64);
   relay::Config& core = config.core;
   core.overhead_bytes = read_overhead_bytes(*file);
   core.cars_max = file->integer("cars_max", core.cars_max, 1, 1'000'000);

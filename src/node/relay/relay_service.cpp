@@ -12,6 +12,8 @@
 #include "node/relay/answered_file.h"
 #include "node/relay/checked_cars.h"
 #include "node/relay/cores.h"
+#include "node/relay/socket_datapath.h"
+#include "node/relay/xdp_datapath.h"
 #include "node/service/monitoring.h"
 #include "wire/city_file.h"
 
@@ -155,14 +157,26 @@ Result<> RelayService::start_core() {
   core.listen_for = kListenFor;
   core.folder_copied = folder_copied || has_gone_back(config_.member.data, store_->commits());
   core.folder_copied ? mark_folder_as_copy(config_.member.data) : mark_folder(config_.member.data);
+  Result<std::unique_ptr<Workers>> workers = open_workers();
+  if (!workers) return blame(config_.member.file, "datapath", workers.error());
   core.undated_answered = load_answered(config_.member.data);
-  auto process = RelayProcess::start(loop_, clock_, port_->front(), std::move(core), *store_,
-                                     Workers::open(clock_, *socket_, config_.workers, machine_.filters));
+  auto process =
+      RelayProcess::start(loop_, clock_, port_->front(), std::move(core), *store_, std::move(*workers));
   if (!process) return fail("{}: {}", config_.member.city.string(), process.error().message);
   process_ = std::move(*process);
   load_checked_cars();
   samples_.fill(sample());
   return {};
+}
+
+// Null if the main thread is to serve the cars.
+Result<std::unique_ptr<Workers>> RelayService::open_workers() {
+  if (config_.workers == 0) return nullptr;
+  auto workers = Workers::open(clock_, *socket_, config_.workers,
+                               config_.xdp ? open_xdp_datapaths : open_socket_datapaths, machine_.filters);
+  if (workers || config_.xdp) return workers;
+  spdlog::warn("one thread will serve all cars, since {}", workers.error().message);
+  return nullptr;
 }
 
 // Nobody is served before this. Cars' datagrams wait in the socket meanwhile.

@@ -57,6 +57,7 @@ class RelayService {
   RelayService(EventLoop& loop, RelayConfig config, RelayMachine machine, MemberFiles member_files);
   Result<> check_listed(const MemberFiles& member_files) const;
   Result<> start_core();
+  Result<std::unique_ptr<Workers>> open_workers();
   void catch_up_on_records();
   Result<> start_servers();
   Result<> adopt(const MemberFiles& member_files);

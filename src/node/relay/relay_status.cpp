@@ -144,6 +144,8 @@ Metrics RelayService::metrics() const {
   Metrics out("sidelink_relay_");
   out.catalogue(traffic.counters);
   out.port("all", traffic.port);
+  out.counter("xdp_datagrams", "Datagrams in and out that passed the IP stack by",
+              traffic.port.datagrams_by_xdp);
   out.member_files(member_files_, reloaded_.has_value());
   clock_monitor_.add_metrics(out);
   census_.add_metrics(out);

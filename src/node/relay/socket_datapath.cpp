@@ -11,35 +11,10 @@ constexpr int kGrantsBufferBytes = 750'000;
 // About 10,000 short datagrams. A full worker would read a longer queue too late to answer any of it.
 constexpr int kRestBufferBytes = 4 << 20;
 
-class SocketDatapath final : public Datapath {
- public:
-  SocketDatapath(std::unique_ptr<UdpSocket> grants, std::unique_ptr<UdpSocket> rest)
-      : grants_(std::move(grants)), rest_(std::move(rest)) {}
-
-  std::vector<Port*> lanes() override { return {grants_.get(), rest_.get()}; }
-
-  void admit(const relay::DoorRule& rule) override {
-    filter(grants_->socket(), rule);
-    filter(rest_->socket(), rule);
-  }
-
-  void set_polled(bool polled) override { rest_->set_polled(polled); }
-  bool is_open() const override { return static_cast<bool>(rest_->socket()); }
-
-  void close() override {
-    rest_->close();
-    grants_->close();
-  }
-
- private:
-  std::unique_ptr<UdpSocket> grants_;
-  std::unique_ptr<UdpSocket> rest_;
-};
-
 }  // namespace
 
-Result<std::vector<std::shared_ptr<Datapath>>> open_socket_datapaths(UdpSocket& first, size_t workers) {
-  std::vector<std::shared_ptr<Datapath>> all;
+Result<std::vector<std::shared_ptr<SocketDatapath>>> SocketDatapath::open(UdpSocket& first, size_t workers) {
+  std::vector<std::shared_ptr<SocketDatapath>> all;
   while (all.size() < workers) {
     auto rest = first.open_beside(kRestBufferBytes, false);
     if (!rest) return fail(rest.error());
@@ -48,6 +23,22 @@ Result<std::vector<std::shared_ptr<Datapath>>> open_socket_datapaths(UdpSocket& 
     all.push_back(std::make_shared<SocketDatapath>(std::move(*grants), std::move(*rest)));
   }
   return steer(first.socket(), workers).map([&] { return all; });
+}
+
+void SocketDatapath::admit(const relay::DoorRule& rule) {
+  filter(grants_->socket(), rule);
+  filter(rest_->socket(), rule);
+}
+
+void SocketDatapath::close() {
+  rest_->close();
+  grants_->close();
+}
+
+Result<Datapaths> open_socket_datapaths(UdpSocket& first, size_t workers, Duration /*patience*/) {
+  return SocketDatapath::open(first, workers).map([](const auto& all) {
+    return Datapaths(all.begin(), all.end());
+  });
 }
 
 }  // namespace sidelink::node

@@ -89,7 +89,8 @@ void Worker::take(const Arrival& arrival) {
   ++taken_waiting_;
   post([this, arrival, bytes = Bytes(arrival.bytes.begin(), arrival.bytes.end())] {
     --taken_waiting_;
-    if (!gate_.is_shut(system_now())) pump_->feed({arrival.from, arrival.at, bytes});
+    if (!gate_.is_shut(system_now()))
+      pump_->feed({.from = arrival.from, .at = arrival.at, .bytes = bytes, .doubt = arrival.doubt});
   });
 }
 
@@ -221,8 +222,9 @@ Instant Worker::cycle() {
   next_read_ = pacer_.next_read(count, began_by_system, began_by_system + work);
   listen(next_read_ == kNever);
   if (!drained) return kLongAgo;
-  return next_read_ != kNever ? next_read_
-                              : clock_.deadline_to_system(std::min(relay_.next_wakeup(), chores_due));
+  if (next_read_ != kNever) return next_read_;
+  return std::min(clock_.deadline_to_system(std::min(relay_.next_wakeup(), chores_due)),
+                  began_by_system + datapath_->read_every());
 }
 
 }  // namespace sidelink::node

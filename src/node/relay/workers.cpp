@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "node/io/busy.h"
-#include "node/relay/socket_datapath.h"
 #include "node/relay/steering.h"
 #include "relay/commons.h"
 
@@ -11,20 +10,18 @@ namespace sidelink::node {
 namespace {
 
 constexpr Duration kSurveyWaitMax = 100ms;  // a worker that takes longer is shown as it last was
+constexpr Duration kStartPatience = 2s;
 constexpr Duration kReopenEvery = 200ms;
 constexpr Duration kProdEvery = 1s;
 
 }  // namespace
 
-std::unique_ptr<Workers> Workers::open(const Clock& clock, UdpSocket& socket, size_t count,
-                                       const PortFilters& filters) {
-  if (count == 0) return nullptr;
+Result<std::unique_ptr<Workers>> Workers::open(const Clock& clock, UdpSocket& socket, size_t count,
+                                               OpenDatapaths open_datapaths, const PortFilters& filters) {
   std::unique_ptr<Workers> workers(new Workers(clock, socket, count));
+  workers->open_datapaths_ = open_datapaths;
   workers->filters_ = filters;
-  const Result<> opened = workers->open_sockets();
-  if (opened) return workers;
-  spdlog::warn("one thread will serve all cars, since {}", opened.error().message);
-  return nullptr;
+  return workers->open_sockets(kStartPatience).map([&] { return std::move(workers); });
 }
 
 // One may be passing a datagram to another.
@@ -32,9 +29,9 @@ Workers::~Workers() {
   for (const auto& worker : workers_) worker->finish();
 }
 
-Result<> Workers::open_sockets() {
+Result<> Workers::open_sockets(Duration patience) {
   datapaths_.clear();
-  return open_socket_datapaths(socket_, saved_.size()).map([&](auto opened) {
+  return open_datapaths_(socket_, saved_.size(), patience).map([&](auto opened) {
     datapaths_ = std::move(opened);
     bindings_ = socket_.bindings();
   });
@@ -113,7 +110,7 @@ void Workers::follow_interface() {
     for (const auto& worker : workers_) worker->close_datapath();
   }
   if (!socket_.socket() || system_now() < reopen_at_) return;
-  const Result<> before = std::exchange(have_sockets_, open_sockets());
+  const Result<> before = std::exchange(have_sockets_, open_sockets(0us));
   if (!have_sockets_) {
     if (before) spdlog::error("its workers cannot serve cars: {}", have_sockets_.error().message);
     reopen_at_ = system_now() + kReopenEvery;

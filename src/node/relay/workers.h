@@ -10,10 +10,9 @@ namespace sidelink::node {
 
 class Workers {
  public:
-  // They share the port of `socket`, which must outlive them. Null if `count` is 0, or the kernel refuses,
-  // which is logged.
-  static std::unique_ptr<Workers> open(const Clock& clock, UdpSocket& socket, size_t count,
-                                       const PortFilters& filters = {});
+  // They share the port of `socket`, which must outlive them.
+  static Result<std::unique_ptr<Workers>> open(const Clock& clock, UdpSocket& socket, size_t count,
+                                               OpenDatapaths open_datapaths, const PortFilters& filters = {});
   ~Workers();
 
   // Gives the workers' config, and leaves that of the ledger's thread.
@@ -43,14 +42,15 @@ class Workers {
   Workers(const Clock& clock, UdpSocket& socket, size_t count)
       : clock_(clock), socket_(socket), saved_(count) {}
 
-  Result<> open_sockets();
+  Result<> open_sockets(Duration patience);
   bool pass_on(const Arrival& arrival, std::optional<size_t> reader);
 
   const Clock& clock_;
   UdpSocket& socket_;
+  OpenDatapaths open_datapaths_ = nullptr;
   PortFilters filters_;
   size_t bindings_ = 0;  // of that socket, when theirs were opened; 0 once they are closed
-  std::vector<std::shared_ptr<Datapath>> datapaths_;  // until the workers have them
+  Datapaths datapaths_;  // until the workers have them
   ledger::Outbox* outbox_ = nullptr;
   std::array<std::atomic<Instant>, ledger::kShards> lags_after_;
   std::vector<std::vector<uint64_t>> saved_;  // by worker
